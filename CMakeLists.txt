@@ -1,0 +1,14 @@
+cmake_minimum_required(VERSION 3.25)
+project(troth VERSION 0.1.0 LANGUAGES CXX)
+
+include(cmake/settings.cmake)
+
+file(GLOB parts CONFIGURE_DEPENDS src/*/CMakeLists.txt)
+if(PROJECT_IS_TOP_LEVEL)
+  enable_testing()
+  file(GLOB extras CONFIGURE_DEPENDS apps/*/CMakeLists.txt examples/CMakeLists.txt tests/*/CMakeLists.txt)
+endif()
+foreach(part IN LISTS parts extras)
+  cmake_path(GET part PARENT_PATH folder)
+  add_subdirectory(${folder})
+endforeach()

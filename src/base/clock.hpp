@@ -1,0 +1,22 @@
+// Time, passed in so that the simulator can supply its own.
+#pragma once
+
+#include <chrono>
+
+namespace troth {
+
+using Duration = std::chrono::nanoseconds;
+using Instant = std::chrono::steady_clock::time_point;
+
+class Clock {
+ public:
+  virtual ~Clock() = default;
+  [[nodiscard]] virtual Instant now() const = 0;
+};
+
+class SteadyClock final : public Clock {
+ public:
+  [[nodiscard]] Instant now() const override { return std::chrono::steady_clock::now(); }
+};
+
+}  // namespace troth
