@@ -1,0 +1,101 @@
+// One machine's share of the catalog. Every keeper owns one, and uses its store() wherever the records are.
+//
+// The services of a cluster find each other, watch each other and move the records by themselves:
+//   one machine    a file
+//   two machines   a file on each, written together; it stalls while either is away
+//   three or more  three or five etcd members, which are child processes that die with their keeper
+// All that a keeper does for them is to carry one contact() to a new machine's introduce().
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "catalog/store.hpp"
+#include "security/credentials.hpp"
+
+namespace troth::catalog {
+
+enum class Start {
+  create,  // The first machine of a new cluster. Never pass this for a cluster that has run before, since
+           // with an empty disk it makes a second catalog. With a disk that has one, it means `resume`.
+  resume,  // Restarted, with no other machine named. It looks for the ones that its disk remembers.
+  join,    // New or returning, with any disk. It waits for introduce(), or for a remembered machine.
+};
+
+// Both ends are included. The default takes any free ports. A service uses up to three.
+struct PortRange {
+  std::uint16_t first = 0;
+  std::uint16_t last = 0;
+};
+
+// An etcd that the site runs. Troth's keys go under /troth/CLUSTER_ID/.
+struct SiteEtcd {
+  std::vector<std::string> endpoints;  // "https://host:port"; empty means that the keepers hold the catalog
+  std::filesystem::path authority;
+  security::CertificateFiles client;
+};
+
+struct Options {
+  std::filesystem::path dir;          // for this service alone; made if missing
+  std::string machine;                // unique in the cluster, and the same after a restart
+  std::string address = "127.0.0.1";  // the IPv4 address to listen on, which other machines can reach
+  PortRange ports;
+  Start start = Start::join;
+
+  // How many machines are being started together, if known. With `create`, the catalog is unavailable
+  // until that many (or five) have been introduced, and then begins in its final form. So do not make
+  // the exchange of contacts wait for the store.
+  std::uint32_t expected_machines = 1;
+
+  std::string etcd_program = "etcd";  // a path, or a name to find on PATH
+  SiteEtcd site_etcd;
+  std::function<void(const std::string&)> log;  // optional; one line for each event; called from any thread
+};
+
+// For `troth status`.
+struct Health {
+  std::string backend;               // "file", "mirror", "etcd", "site etcd", or "" before it is known
+  std::vector<std::string> holders;  // the machines that have the records
+  std::string problem;               // "" or a sentence, such as which machine's disk is awaited
+};
+
+// Every method may be called from any thread. Only those of store() block.
+class Service {
+ public:
+  // Starts listening and returns at once. Throws std::runtime_error if the folder or a port is unusable.
+  Service(const security::Credentials& credentials, Options options);
+
+  // Calls stop(). No call may still be running.
+  ~Service();
+
+  Service(const Service&) = delete;
+  Service& operator=(const Service&) = delete;
+
+  [[nodiscard]] Store& store();
+
+  // Where other services reach this one. It stays the same across restarts if the port is free.
+  [[nodiscard]] std::string contact() const;
+
+  // Tells this service of another machine's contact(). One live machine of the cluster is enough, and
+  // repeats and dead contacts are harmless.
+  void introduce(const std::string& contact);
+
+  [[nodiscard]] Health health() const;
+
+  // The operator's override: the `lost` machines' disks will never return, so rebuild without them.
+  // Writes that only they had are lost. Any live machine may be told.
+  void give_up_on(const std::vector<std::string>& lost);
+
+  // Stops etcd and every thread. Calls on store(), running or later, return soon, and not with `ok`.
+  void stop();
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace troth::catalog
