@@ -1,16 +1,33 @@
 // The allocator for a domain's tasks and values. All of its state lies inside the memory that it manages,
 // which every node of the domain maps at one address, so any thread of any node may free any block.
+//
+// A free block is in one of four places, and moves down the list when there is too much of it:
+// 1. a thread's HeapCache, which needs no lock;
+// 2. a stash of full batches of one small class, which carries them between threads in one step;
+// 3. the small store, which joins small blocks of all classes and keeps them from among the large ones;
+// 4. the main store, which joins everything, and serves any size.
+// The heap grows only when the main store has no fit and the stashes are small. It never shrinks.
+//
+// No thread holds two of the locks at once.
 #pragma once
 
+#include <array>
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <span>
+
+#include "base/spin_lock.hpp"
+#include "memory/free_store.hpp"
+#include "memory/poison.hpp"
+#include "memory/size_class.hpp"
 
 namespace troth::memory {
 
 // Address space that takes memory only where it is touched. A shared one survives fork().
 class Mapping {
  public:
+  // Throws std::system_error if the kernel refuses the address space.
   Mapping(std::size_t bytes, bool shared);
   ~Mapping();
   Mapping(const Mapping&) = delete;
@@ -23,25 +40,156 @@ class Mapping {
 
 class Heap {
  public:
-  // Builds a heap at the start of `zeroed`, which it then manages.
+  // Builds a heap at the start of `zeroed`, which it then manages. Requires: at least 64 KiB.
   static Heap& create(std::span<std::byte> zeroed);
   // Bytes that callers and threads' caches hold. One relaxed load.
-  [[nodiscard]] std::size_t used_bytes() const;
+  [[nodiscard]] std::size_t used_bytes() const { return used_.load(std::memory_order_relaxed); }
   // The most memory that the heap has touched.
   [[nodiscard]] std::size_t peak_bytes() const;
+
+ private:
+  friend class HeapCache;
+
+  static constexpr std::size_t largest_small = 1024;
+  static constexpr std::size_t small_classes = largest_small / granule + 1;
+  static constexpr std::size_t batch_bytes = 16 << 10;
+
+  // A free block in a cache or a stash.
+  struct Block {
+    Range range(std::size_t size_class) {
+      return {reinterpret_cast<std::byte*>(this), class_bytes(size_class)};
+    }
+
+    FreeWord<Block*> next;
+    FreeWord<Block*> next_batch;  // only in the first block of a stashed batch
+  };
+  struct Chain {
+    Block* head = nullptr;
+    std::size_t count = 0;
+  };
+  struct alignas(granule) Stash {
+    SpinLock lock;
+    Block* batches = nullptr;
+  };
+
+  static constexpr std::size_t batch_count(std::size_t size_class) {
+    return batch_bytes / class_bytes(size_class);
+  }
+
+  Heap(Range blocks, Range edge_maps, bool poisons);
+
+  // Each of these counts in used_bytes(). A take gives up to `count` blocks or a stashed batch, and
+  // nothing when the heap is full.
+  Chain take_blocks(std::size_t size_class, std::size_t count);
+  void* take_large(std::size_t bytes);
+  void give_batch(std::size_t size_class, Block* batch);
+  void give_ranges(std::span<Range> ranges, bool small);
+
+  Block* unstash(std::size_t size_class);
+  Range take_small(std::size_t bytes, std::size_t count);
+  Range take_main(std::size_t bytes, std::size_t count);
+  Range grow(std::size_t bytes, std::size_t count);
+  bool dissolve_batches();
+  void store(std::span<Range> ranges, bool small);
+
+  const Range blocks_;
+  const bool poisons_;
+  alignas(granule) std::atomic<std::size_t> used_{0};
+  std::atomic<std::size_t> stashed_batches_{0};
+  std::array<Stash, small_classes> stashes_;
+  alignas(granule) SpinLock small_lock_;
+  alignas(granule) FreeStore small_store_;  // guarded by small_lock_
+  alignas(granule) SpinLock main_lock_;
+  alignas(granule) FreeStore main_store_;  // guarded by main_lock_
+  std::atomic<std::size_t> grown_{0};  // how much of blocks_ has been handed out; written under main_lock_
 };
 
-// One thread's way into a heap.
+// One thread's way into a heap. It holds at most 1.5 MiB.
 class HeapCache {
  public:
   explicit HeapCache(Heap& heap);
-  ~HeapCache();
+  ~HeapCache() { trim(); }
+  HeapCache(const HeapCache&) = delete;
+  HeapCache& operator=(const HeapCache&) = delete;
+
   // 64-byte aligned, or null when the heap is full.
-  [[nodiscard]] void* allocate(std::size_t bytes);
+  [[nodiscard]] void* allocate(std::size_t bytes) {
+    if (bytes - 1 < Heap::largest_small) [[likely]] {
+      SmallList& list = small_[(bytes + granule - 1) / granule];
+      if (list.head != nullptr) [[likely]] {
+        return hand_out(list.pop(), bytes);
+      }
+    }
+    return allocate_slowly(bytes);
+  }
+
   // Requires: `bytes` is the size that was asked for.
-  void deallocate(void* block, std::size_t bytes);
+  void deallocate(void* block, std::size_t bytes) {
+    if (bytes - 1 < Heap::largest_small) [[likely]] {
+      SmallList& list = small_[(bytes + granule - 1) / granule];
+      if (list.room != 0) [[likely]] {
+        list.push(take_back(block, bytes));
+        return;
+      }
+    }
+    deallocate_slowly(block, bytes);
+  }
+
   // Hands every cached block back to the heap.
   void trim();
+
+ private:
+  using Block = Heap::Block;
+  class Returns;
+
+  static constexpr std::size_t largest_medium = 256 << 10;
+  static constexpr std::size_t medium_classes = class_holding(largest_medium) + 1 - Heap::small_classes;
+
+  struct SmallList {
+    Block* pop() {
+      Block* const block = head;
+      head = block->next.get();
+      __builtin_prefetch(head, 1);  // another core may have freed it
+      ++room;
+      return block;
+    }
+    void push(Block* block) {
+      block->next.set(head);
+      head = block;
+      --room;
+    }
+
+    Block* head = nullptr;
+    std::size_t room = 0;  // blocks short of a full batch
+  };
+  // What lies behind a SmallList, so that a thread that hovers at a batch's edge stays off the heap.
+  struct Reserve {
+    Block* full_batch = nullptr;
+    std::size_t next_refill = 4;  // doubles, so that a class in light use touches little memory
+  };
+
+  void* hand_out(void* block, std::size_t bytes) const {
+    if (address_sanitizer && heap_.poisons_) unpoison(block, bytes);
+    return block;
+  }
+  Block* take_back(void* block, std::size_t bytes) const {
+    if (address_sanitizer && heap_.poisons_) poison(block, round_to_granule(bytes));
+    return static_cast<Block*>(block);
+  }
+
+  void* allocate_slowly(std::size_t bytes);
+  void* try_allocate(std::size_t bytes);
+  Block* allocate_small(std::size_t size_class);
+  Block* allocate_medium(std::size_t size_class);
+  void deallocate_slowly(void* block, std::size_t bytes);
+  void shrink_medium(std::size_t to_bytes);
+
+  Heap& heap_;
+  std::array<SmallList, Heap::small_classes> small_;
+  std::array<Reserve, Heap::small_classes> reserves_;
+  std::array<Block*, medium_classes> medium_{};
+  std::size_t medium_bytes_ = 0;
+  std::size_t next_victim_ = 0;  // index in medium_
 };
 
 }  // namespace troth::memory

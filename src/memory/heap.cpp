@@ -1,0 +1,205 @@
+#include "memory/heap.hpp"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <memory>
+#include <mutex>
+#include <new>
+
+#include "base/require.hpp"
+
+namespace troth::memory {
+namespace {
+
+constexpr std::size_t page_bytes = 4096;
+// The small store borrows this much at a time, plus a granule that it never uses. That keeps ranges of
+// different chunks apart, so a free range of this size is a whole chunk, and goes back to the main store.
+constexpr std::size_t chunk_bytes = 32 << 10;
+// The heap does not grow while stashes hold more than one part in this many of it.
+constexpr std::size_t stash_share = 32;
+constexpr std::size_t most_dissolved = 512;  // batches of one class, in one go
+
+// The part of `range` that starts and ends on a multiple of `alignment`.
+Range aligned_part(Range range, std::size_t alignment) {
+  void* start = range.data();
+  std::size_t bytes = range.size();
+  if (std::align(alignment, alignment, start, bytes) == nullptr) return {};
+  return {static_cast<std::byte*>(start), bytes / alignment * alignment};
+}
+
+// Poison is kept by each process, so it would go stale in memory that another can allocate.
+// Only private memory accepts MADV_FREE, which leaves a zeroed page as it is.
+bool is_private(Range zeroed) {
+  return madvise(aligned_part(zeroed, page_bytes).data(), page_bytes, MADV_FREE) == 0;
+}
+
+// Joins those of `ranges` that touch, which is cheaper here than under a store's lock.
+std::span<Range> join_neighbours(std::span<Range> ranges) {
+  std::ranges::sort(ranges, {}, [](Range range) { return range.data(); });
+  std::size_t kept = 0;
+  for (const Range range : ranges) {
+    if (kept > 0 && std::to_address(ranges[kept - 1].end()) == range.data()) {
+      ranges[kept - 1] = {ranges[kept - 1].data(), ranges[kept - 1].size() + range.size()};
+    } else {
+      ranges[kept++] = range;
+    }
+  }
+  return ranges.first(kept);
+}
+
+}  // namespace
+
+// The layout is the Heap, its blocks, and the two stores' maps of edges.
+Heap& Heap::create(std::span<std::byte> zeroed) {
+  require(zeroed.size() >= 2 * chunk_bytes, "a heap needs at least 64 KiB");
+  const Range all = aligned_part(zeroed, granule);
+  const Range maps =
+      aligned_part(all.last(2 * FreeStore::edge_map_bytes(all.size()) + 2 * page_bytes), page_bytes);
+  madvise(maps.data(), maps.size(), MADV_NOHUGEPAGE);  // a small heap uses one page of each
+  const bool poisons = address_sanitizer && is_private(all);
+  return *new (all.data()) Heap(Range(all.data() + sizeof(Heap), maps.data()), maps, poisons);
+}
+
+Heap::Heap(Range blocks, Range edge_maps, bool poisons)
+    : blocks_(blocks),
+      poisons_(poisons),
+      small_store_(blocks.data(), edge_maps.data()),
+      main_store_(blocks.data(), edge_maps.data() + edge_maps.size() / 2) {}
+
+std::size_t Heap::peak_bytes() const {
+  const std::size_t grown = grown_.load(std::memory_order_relaxed);
+  return sizeof(Heap) + grown + 2 * FreeStore::edge_map_bytes(grown);
+}
+
+Heap::Chain Heap::take_blocks(std::size_t size_class, std::size_t count) {
+  const std::size_t bytes = class_bytes(size_class);
+  const bool small = size_class < small_classes;
+  Chain chain;
+  if (Block* const batch = small ? unstash(size_class) : nullptr) {
+    chain = {batch, batch_count(size_class)};
+  } else {
+    const Range range = small ? take_small(bytes, count) : take_main(bytes, count);
+    for (std::size_t end = range.size(); end > 0; end -= bytes) {
+      auto* const block = reinterpret_cast<Block*>(&range[end - bytes]);
+      block->next.set(chain.head);
+      chain = {block, chain.count + 1};
+    }
+    if (poisons_) poison(range.data(), range.size());
+  }
+  used_.fetch_add(chain.count * bytes, std::memory_order_relaxed);
+  return chain;
+}
+
+void* Heap::take_large(std::size_t bytes) {
+  if (bytes > blocks_.size()) return nullptr;
+  const Range range = take_main(round_to_granule(bytes), 1);
+  used_.fetch_add(range.size(), std::memory_order_relaxed);
+  return range.data();
+}
+
+void Heap::give_batch(std::size_t size_class, Block* batch) {
+  used_.fetch_sub(batch_count(size_class) * class_bytes(size_class), std::memory_order_relaxed);
+  stashed_batches_.fetch_add(1, std::memory_order_relaxed);
+  Stash& stash = stashes_[size_class];
+  const std::scoped_lock hold(stash.lock);
+  batch->next_batch.set(stash.batches);
+  stash.batches = batch;
+}
+
+void Heap::give_ranges(std::span<Range> ranges, bool small) {
+  std::size_t bytes = 0;
+  for (const Range range : ranges) bytes += range.size();
+  used_.fetch_sub(bytes, std::memory_order_relaxed);
+  store(ranges, small);
+}
+
+Heap::Block* Heap::unstash(std::size_t size_class) {
+  Stash& stash = stashes_[size_class];
+  const std::scoped_lock hold(stash.lock);
+  Block* const batch = stash.batches;
+  if (batch != nullptr) {
+    stash.batches = batch->next_batch.get();
+    stashed_batches_.fetch_sub(1, std::memory_order_relaxed);
+  }
+  return batch;
+}
+
+Range Heap::take_small(std::size_t bytes, std::size_t count) {
+  {
+    const std::scoped_lock hold(small_lock_);
+    if (const Range range = small_store_.take(bytes, count); !range.empty()) return range;
+  }
+  const Range chunk = take_main(chunk_bytes + granule, 1);
+  if (chunk.empty()) return {};
+  Range rest = chunk.first(chunk_bytes).subspan(bytes * count);
+  store({&rest, 1}, true);
+  return chunk.first(bytes * count);
+}
+
+Range Heap::take_main(std::size_t bytes, std::size_t count) {
+  bool full = false;
+  do {
+    const std::scoped_lock hold(main_lock_);
+    if (const Range range = main_store_.take(bytes, count); !range.empty()) return range;
+    const std::size_t stashed = stashed_batches_.load(std::memory_order_relaxed) * batch_bytes;
+    if (stashed <= grown_.load(std::memory_order_relaxed) / stash_share) {
+      if (const Range range = grow(bytes, count); !range.empty()) return range;
+      full = true;
+    }
+    // Without `full`, finding no batch only means that another thread was quicker.
+  } while (dissolve_batches() || !full);
+  return {};
+}
+
+// Requires: main_lock_. The new memory is not touched here, since a page fault would hold up every thread.
+Range Heap::grow(std::size_t bytes, std::size_t count) {
+  const std::size_t grown = grown_.load(std::memory_order_relaxed);
+  const Range tail = main_store_.take_ending_at(blocks_.data() + grown);
+  const Range room = blocks_.subspan(grown - tail.size());
+  const Range taken = room.first(std::min(count, room.size() / bytes) * bytes);
+  if (taken.size() < tail.size()) {
+    main_store_.give(tail.subspan(taken.size()));
+  } else {
+    grown_.store(grown + taken.size() - tail.size(), std::memory_order_relaxed);
+  }
+  return taken.empty() ? Range() : taken;
+}
+
+// Breaks up stashed batches, so that their memory can serve other sizes. Doing many at once lets them join
+// into long ranges before the first is cut up again.
+bool Heap::dissolve_batches() {
+  bool found = false;
+  std::array<Range, batch_count(1)> ranges;
+  for (std::size_t size_class = 1; size_class < small_classes; ++size_class) {
+    for (std::size_t batch = 0; batch < most_dissolved; ++batch) {
+      std::size_t count = 0;
+      for (Block* block = unstash(size_class); block != nullptr; block = block->next.get()) {
+        ranges[count++] = block->range(size_class);
+      }
+      if (count == 0) break;
+      store(std::span(ranges).first(count), true);
+      found = true;
+    }
+  }
+  return found;
+}
+
+void Heap::store(std::span<Range> ranges, bool small) {
+  ranges = join_neighbours(ranges);
+  for (const Range range : ranges) FreeStore::warm(range);
+  if (small && !ranges.empty()) {
+    std::size_t spilled = 0;
+    const std::scoped_lock hold(small_lock_);
+    for (const Range range : ranges) {
+      const Range whole = small_store_.give(range, chunk_bytes);
+      if (!whole.empty()) ranges[spilled++] = {whole.data(), chunk_bytes + granule};
+    }
+    ranges = ranges.first(spilled);
+  }
+  if (ranges.empty()) return;
+  const std::scoped_lock hold(main_lock_);
+  for (const Range range : ranges) main_store_.give(range);
+}
+
+}  // namespace troth::memory
