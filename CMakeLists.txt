@@ -5,7 +5,7 @@ include(cmake/settings.cmake)
 
 file(GLOB parts CONFIGURE_DEPENDS src/*/CMakeLists.txt)
 if(PROJECT_IS_TOP_LEVEL)
-  enable_testing()
+  include(cmake/testing.cmake)
   file(GLOB extras CONFIGURE_DEPENDS apps/*/CMakeLists.txt examples/CMakeLists.txt tests/*/CMakeLists.txt)
 endif()
 foreach(part IN LISTS parts extras)

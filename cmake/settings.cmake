@@ -1,25 +1,33 @@
-# Compiler settings and helper functions that every folder uses.
+# Compiler settings for Troth's own folders. They do not reach a project that includes this one: what a
+# user's program needs is on troth_flags, which troth::troth carries.
+set(TROTH_SANITIZE "" CACHE STRING "Sanitizers to build with: address,undefined or thread")
+
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
-if(NOT CMAKE_BUILD_TYPE)
-  set(CMAKE_BUILD_TYPE Release)
+if(PROJECT_IS_TOP_LEVEL AND NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release CACHE STRING "" FORCE)
 endif()
 
+# Programs are shipped to machines that have only the C library.
+set(OPENSSL_USE_STATIC_LIBS TRUE)
 find_package(Threads REQUIRED)
-include_directories(${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src)
-add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -g1 -march=x86-64-v3 -ffp-contract=off)
-add_compile_definitions(FMT_HEADER_ONLY XXH_INLINE_ALL)
-add_link_options(-static-libstdc++ -static-libgcc)
 
-# troth_test(NAME SOURCES file... LIBRARIES target...): a GoogleTest program, run by ctest as one test.
-function(troth_test name)
-  cmake_parse_arguments(test "" "" "SOURCES;LIBRARIES" ${ARGN})
-  find_package(GTest REQUIRED)
-  add_executable(${name} ${test_SOURCES})
-  target_link_libraries(${name} PRIVATE ${test_LIBRARIES} GTest::gtest_main)
-  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
-  add_test(NAME ${name} COMMAND ${name})
-endfunction()
+add_library(troth_flags INTERFACE)
+target_compile_features(troth_flags INTERFACE cxx_std_20)
+# A fused multiply-add rounds differently, so whether the compiler makes one must not decide a result.
+target_compile_options(troth_flags INTERFACE -ffp-contract=off)
+target_link_options(troth_flags INTERFACE -static-libstdc++ -static-libgcc)
+target_link_libraries(troth_flags INTERFACE Threads::Threads)
+if(TROTH_SANITIZE)
+  target_compile_options(troth_flags INTERFACE -fsanitize=${TROTH_SANITIZE} -fno-sanitize-recover=all
+                                               -fno-omit-frame-pointer)
+  target_link_options(troth_flags INTERFACE -fsanitize=${TROTH_SANITIZE})
+endif()
+
+link_libraries(troth_flags)
+include_directories(${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src)
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -g1 -march=x86-64-v3)
+add_compile_definitions(FMT_HEADER_ONLY XXH_INLINE_ALL)

@@ -1,0 +1,69 @@
+# shellcheck shell=bash
+# What the scripts share. Source it from the top of the repository.
+
+# Where packages are unpacked for a user who cannot install them.
+local_root=$PWD/.cache/root
+
+# Prints the packages of the given groups that are neither installed nor unpacked.
+missing_packages() {
+  local name group
+  while read -r name group _; do
+    [[ -z $name || $name == \#* ]] && continue
+    [[ -z $group || $group == \#* || " $* " == *" $group "* ]] || continue
+    [[ $(dpkg-query --show --showformat='${db:Status-Status}' "$name" 2>/dev/null) == installed ]] && continue
+    [[ -e $local_root/unpacked/$name ]] || echo "$name"
+  done <scripts/packages.txt
+}
+
+# Makes the packages of the given groups usable in this shell.
+need_packages() {
+  if ! command -v dpkg-query >/dev/null; then
+    echo "This is not Debian, so install the equivalents of scripts/packages.txt yourself." >&2
+    return
+  fi
+  local missing
+  mapfile -t missing < <(missing_packages "$@")
+  if ((${#missing[@]} > 0)); then
+    echo "Installing ${missing[*]}"
+    if ((EUID == 0)); then
+      scripts/install-packages "${missing[@]}"
+    elif sudo -n true 2>/dev/null || { [[ -t 0 ]] && sudo -v 2>/dev/null; }; then
+      sudo scripts/install-packages "${missing[@]}"
+    else
+      scripts/unpack-packages "$local_root" "${missing[@]}"
+    fi
+  fi
+  if [[ -d $local_root && $PATH != *$local_root* ]]; then
+    local libraries=$local_root/usr/lib/x86_64-linux-gnu
+    export PATH=$local_root/usr/bin:$local_root/usr/sbin:$PATH
+    export LD_LIBRARY_PATH=$libraries:$local_root/usr/lib${LD_LIBRARY_PATH:+:$LD_LIBRARY_PATH}
+    export LIBRARY_PATH=$libraries
+    export C_INCLUDE_PATH=$local_root/usr/include/x86_64-linux-gnu:$local_root/usr/include
+    export CMAKE_PREFIX_PATH=$local_root/usr
+    # These must follow the C++ library's own headers, which include them by #include_next.
+    export CXXFLAGS="-idirafter ${C_INCLUDE_PATH/:/ -idirafter } ${CXXFLAGS:-}"
+  fi
+}
+
+# Prints how many compilers may run at once: TROTH_JOBS, or one for each core that has 2 GiB of memory.
+job_count() {
+  local kib limit
+  kib=$(awk '/^MemAvailable:/ { print $2 }' /proc/meminfo)
+  limit=$(cat /sys/fs/cgroup/memory.max 2>/dev/null || true)
+  if [[ $limit =~ ^[0-9]+$ ]] && ((limit / 1024 < kib)); then kib=$((limit / 1024)); fi
+  local by_memory=$((kib >> 21 > 0 ? kib >> 21 : 1)) cores
+  cores=$(nproc)
+  echo "${TROTH_JOBS:-$((by_memory < cores ? by_memory : cores))}"
+}
+
+# configure FOLDER [CMAKE_OPTION...]
+configure() {
+  local launcher
+  launcher=$(command -v ccache || true)
+  cmake -G Ninja -S . -B "$1" --log-level=WARNING -DCMAKE_CXX_COMPILER_LAUNCHER="$launcher" "${@:2}"
+}
+
+# run_tests FOLDER [CTEST_OPTION...]. Most tests start several threads, so each is given four cores.
+run_tests() {
+  ctest --test-dir "$1" --parallel $((($(job_count) + 3) / 4)) --output-on-failure --no-tests=error "${@:2}"
+}
