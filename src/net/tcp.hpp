@@ -15,8 +15,11 @@ struct TcpOptions {
   std::string key;                     // the attempt's secret, which both ends of a connection prove
   std::string identity;                // build and numerical fingerprint; a peer with another is refused
   std::span<std::byte> region;         // the memory that peers may address
+  std::size_t max_connections = 0;     // 0 means half of the process's limit on descriptors
 };
 
-std::unique_ptr<Transport> make_tcp_transport(TcpOptions options, ReceiveBuffers& buffers, const Clock& clock);
+// Throws if an address is malformed or the listener is unusable.
+std::unique_ptr<Transport> make_tcp_transport(TcpOptions options, ReceiveBuffers& buffers,
+                                              const Clock& clock);
 
 }  // namespace troth::net

@@ -18,6 +18,8 @@ using Bytes = std::span<const std::byte>;
 
 // The largest single send, put or get.
 inline constexpr std::size_t max_transfer_bytes = std::size_t{4} << 20;
+// The most that the gets and atomics of one chain may bring back.
+inline constexpr std::size_t max_result_bytes = 16 * max_transfer_bytes;
 // A send of at most this size is copied when posted, and is received as a view.
 inline constexpr std::size_t inline_bytes = 1024;
 // Chains of this priority go before all others.
@@ -41,7 +43,9 @@ struct Operation {
   // What a put or send carries. The list is copied when posted. So are the bytes of a first piece of at
   // most inline_bytes, and of a whole payload that small. Other bytes stay put until the chain completes.
   std::span<const Bytes> gather;
-  std::span<std::byte> into;  // where a get lands, or the 8 bytes for an atomic's previous value
+  // Where a get lands, or the 8 bytes for an atomic's previous value. An atomic may leave it empty, and
+  // then costs no reply unless its chain has a cookie.
+  std::span<std::byte> into;
   std::uint64_t operand = 0;
   std::uint64_t expected = 0;
   std::uint32_t generation = any_generation;
@@ -51,7 +55,9 @@ struct Delivery {
   std::int64_t priority = 0;  // smaller goes first, and may pass a larger transfer that has begun
   // How long the chain may wait for company. When any chain to a peer is due, all that is queued goes.
   Duration patience{0};
-  std::uint64_t cookie = 0;  // if not 0, the chain ends with a `completed` event that carries it
+  // If not 0, the chain ends with a `completed` event that carries it: after one round trip if the chain
+  // has a get or an atomic or fails, and otherwise with the peer's next traffic or within tens of ms.
+  std::uint64_t cookie = 0;
 };
 
 enum class Status : std::uint8_t { ok, out_of_range, stale_generation };
@@ -98,7 +104,7 @@ class Transport {
   virtual void flush(bool all) = 0;
   // Reads, applies peers' operations, writes what is due and appends what happened. It never blocks.
   virtual void poll(std::vector<Event>& events) = 0;
-  // When flush() or poll() next has timed work; Instant::max() if none.
+  // When flush() or poll() next has timed work, which may be in the past; Instant::max() if none.
   [[nodiscard]] virtual Instant next_deadline() const = 0;
   // Readable whenever poll() has input to read or room to write. Any thread may wait on it.
   [[nodiscard]] virtual int descriptor() const = 0;

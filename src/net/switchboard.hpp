@@ -1,0 +1,123 @@
+// Keeps at most one proved connection to each peer: dials, accepts, shakes hands and stays within a limit.
+//
+// Closing a connection loses nothing, because the streams live above it. So any doubt is settled by closing.
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <map>
+
+#include "net/handshake.hpp"
+#include "net/socket.hpp"
+#include "net/tcp.hpp"
+
+namespace troth::net {
+
+struct Connection {
+  enum class Stage : std::uint8_t { connecting, greeting, established, closed };
+
+  Descriptor socket;
+  sockaddr_in address{};
+  Stage stage = Stage::greeting;
+  bool dialled = false;
+  bool blocked = false;  // epoll is watching for room to write
+  bool heard = false;    // the peer's stream has advanced over it
+  Peer peer = 0;         // known if dialled or established
+  Instant opened;
+  Instant last_used;
+  Greeting said;
+  Greeting incoming;
+  std::size_t incoming_bytes = 0;
+
+  // Once established: the positions of the next byte to be read and to be written.
+  std::uint64_t read_position = 0;
+  std::uint64_t write_position = 0;
+  std::vector<std::byte> unparsed;  // the start of a frame, just before read_position
+};
+
+class Switchboard {
+ public:
+  // The streams that connections carry.
+  class Streams {
+   public:
+    virtual ~Streams() = default;
+    [[nodiscard]] virtual std::uint64_t received_from(Peer peer) const = 0;
+    [[nodiscard]] virtual std::uint64_t sent_to(Peer peer) const = 0;
+    // Whether neither end waits for anything.
+    [[nodiscard]] virtual bool is_idle(Peer peer) const = 0;
+    virtual void connected(Peer peer) = 0;
+    // A connection or a dial has ended. Returns whether to dial again.
+    virtual bool disconnected(Peer peer) = 0;
+  };
+
+  Switchboard(const TcpOptions& options, Streams& streams);
+
+  // What epoll has to report, without waiting. Pass each entry to handle().
+  std::span<const epoll_event> ready();
+  // Returns the connection if it is established, so that the event is the caller's to deal with.
+  Connection* handle(const epoll_event& event, Instant now);
+  // Does the timed work, dialling included.
+  void work(Instant now);
+
+  // Has the next work() dial the peer, unless that is already in hand.
+  void want(Peer peer);
+  // Gives up the connection or the dial.
+  void hang_up(Peer peer);
+  // A `complaint` goes to stderr.
+  void close(Connection& connection, Instant now, std::string_view complaint);
+  void close(Connection& connection);
+  void set_blocked(Connection& connection, bool blocked);
+
+  [[nodiscard]] Connection* established(Peer peer) const {
+    Connection* connection = lines_[peer].connection;
+    return connection != nullptr && connection->stage == Connection::Stage::established ? connection
+                                                                                        : nullptr;
+  }
+  // Whether a dial is held up by our own limit, and not by the peer.
+  [[nodiscard]] bool awaits_room(Peer peer) const { return full_ && lines_[peer].wanted; }
+  [[nodiscard]] Instant next_deadline() const { return std::min(next_dial_, next_sweep_); }
+  [[nodiscard]] int descriptor() const { return epoll_.get(); }
+
+  static constexpr std::size_t max_ready = 64;
+
+ private:
+  struct Line {
+    sockaddr_in address{};
+    Connection* connection = nullptr;  // established, or our own dial
+    Instant next_dial;
+    Duration backoff{0};
+    bool wanted = false;
+  };
+
+  void dial_wanted(Instant now);
+  bool dial_peer(Peer peer, Instant now);
+  void accept_callers(Instant now);
+  void sweep(Instant now);
+  bool make_room(std::size_t limit, Instant now);
+  Connection& add(Descriptor socket, const sockaddr_in& address, Instant now, std::uint32_t events);
+  void watch(int operation, int descriptor, std::uint32_t events, Connection* connection);
+  void read_greeting(Connection& connection, Instant now);
+  void take_greeting(Connection& connection, Instant now);
+  bool greet(Connection& connection, Peer to);
+  void establish(Connection& connection, Instant now);
+  void discard(Connection& connection);
+
+  Peer self_;
+  Streams& streams_;
+  Descriptor listener_;
+  Descriptor epoll_;
+  Credentials credentials_;
+  std::size_t max_connections_;
+  std::vector<Line> lines_;
+  std::vector<Peer> wanted_;
+  std::vector<std::unique_ptr<Connection>> open_;
+  std::vector<std::unique_ptr<Connection>> closed_;  // kept until no epoll_event can point to them
+  std::array<epoll_event, max_ready> ready_{};
+  std::map<std::string, Instant> complaints_;
+  Instant next_dial_ = Instant::max();
+  Instant next_sweep_ = Instant::max();
+  bool full_ = false;
+  bool listening_ = true;
+};
+
+}  // namespace troth::net

@@ -1,0 +1,355 @@
+// Moves each peer's two streams over its connection, and decides when to write and to whom.
+#include "net/tcp.hpp"
+
+#include <sys/socket.h>
+
+#include <algorithm>
+
+#include "base/require.hpp"
+#include "net/inbox.hpp"
+#include "net/switchboard.hpp"
+
+namespace troth::net {
+namespace {
+
+using namespace std::chrono_literals;
+
+// One write carries about this much, and its order is then fixed.
+constexpr std::size_t batch_bytes = 128 << 10;
+constexpr std::size_t max_write_pieces = 256;
+// One call moves about this much each way, so that neither direction starves the other.
+constexpr std::size_t call_bytes = 1 << 20;
+constexpr std::size_t read_bytes = 64 << 10;
+// A payload with this much to come is read in place, with only a little of what follows it.
+constexpr std::size_t in_place_bytes = 8 << 10;
+constexpr std::size_t lookahead_bytes = 2 << 10;
+
+constexpr Duration ack_delay = 20ms;
+constexpr std::size_t ack_bytes = 2 << 20;
+
+// Silence is counted in ticks, so time when this process was not running adds at most one.
+constexpr Duration tick = 100ms;
+constexpr unsigned unreachable_ticks = 30;
+constexpr unsigned hang_up_ticks = 2 * unreachable_ticks;
+
+constexpr Instant at_once{};
+
+// What we hold for a peer, from its first use.
+struct Link {
+  Link(Peer index, ChainPool& pool, std::span<std::byte> region, ReceiveBuffers& buffers)
+      : peer(index), outbox(index, pool), inbox(index, region, buffers, outbox) {}
+
+  [[nodiscard]] bool needs_peer() const { return outbox.has_queued() || outbox.is_owed(); }
+
+  Peer peer;
+  Outbox outbox;
+  Inbox inbox;
+  Instant due = Instant::max();  // when to write all that there is
+  std::size_t backlog = 0;       // its share of Traffic::queued_bytes
+  unsigned silent_ticks = 0;
+  bool scheduled = false;
+  bool watched = false;
+};
+
+class TcpTransport final : public Transport, private Switchboard::Streams {
+ public:
+  TcpTransport(const TcpOptions& options, ReceiveBuffers& buffers, const Clock& clock)
+      : self_(options.self),
+        region_(options.region),
+        buffers_(buffers),
+        clock_(clock),
+        links_(options.addresses.size()),
+        switchboard_(options, *this) {}
+
+  void post(Peer to, std::span<const Operation> chain, const Delivery& delivery) override {
+    require(to < links_.size() && to != self_, "posted to an unknown peer");
+    Link& link = link_to(to);
+    link.outbox.post(chain, delivery);
+    switchboard_.want(to);
+    watch(link);
+    recount(link);
+    if (delivery.patience <= Duration::zero() || link.outbox.queued_bytes() >= batch_bytes) {
+      schedule(link, at_once);
+    } else {
+      const Instant now = clock_.now();
+      schedule(link, now + std::min(delivery.patience, Instant::max() - now));
+    }
+  }
+
+  void flush(bool all) override {
+    const Instant now = clock_.now();
+    write_due(now, all);
+    switchboard_.work(now);
+  }
+
+  void poll(std::vector<Event>& events) override {
+    const auto ready = switchboard_.ready();
+    const Instant now = clock_.now();
+    std::span<std::byte> space(*staging_);
+    std::size_t readers_left = ready.size();
+    for (const epoll_event& event : ready) {
+      const std::size_t share = space.size() / readers_left--;
+      Connection* connection = switchboard_.handle(event, now);
+      if (connection == nullptr) continue;
+      Link& link = *links_[connection->peer];
+      if ((event.events & EPOLLOUT) != 0) {
+        switchboard_.set_blocked(*connection, false);
+        schedule(link, at_once);
+      }
+      if (event.events != EPOLLOUT)
+        space = space.subspan(read(link, *connection, space.first(share), now, events));
+    }
+    write_due(now, false);
+    if (now >= next_tick_) count_silence(now, events);
+    switchboard_.work(now);
+  }
+
+  [[nodiscard]] Instant next_deadline() const override {
+    return std::min({next_due_, next_tick_, switchboard_.next_deadline()});
+  }
+  [[nodiscard]] int descriptor() const override { return switchboard_.descriptor(); }
+  [[nodiscard]] Traffic traffic() const override { return traffic_; }
+
+ private:
+  [[nodiscard]] std::uint64_t received_from(Peer peer) const override {
+    return links_[peer] ? links_[peer]->inbox.position() : 0;
+  }
+  [[nodiscard]] std::uint64_t sent_to(Peer peer) const override {
+    return links_[peer] ? links_[peer]->outbox.log().end() : 0;
+  }
+  [[nodiscard]] bool is_idle(Peer peer) const override {
+    return !links_[peer]->needs_peer() && links_[peer]->due == Instant::max();
+  }
+  void connected(Peer peer) override {
+    Link& link = link_to(peer);
+    if (link.due != Instant::max() || switchboard_.established(peer)->write_position < sent_to(peer)) {
+      schedule(link, at_once);
+    }
+  }
+  bool disconnected(Peer peer) override {
+    Link& link = *links_[peer];
+    if (!link.needs_peer()) link.outbox.shrink();
+    return link.needs_peer();
+  }
+
+  Link& link_to(Peer peer) {
+    if (!links_[peer]) links_[peer] = std::make_unique<Link>(peer, chains_, region_, buffers_);
+    return *links_[peer];
+  }
+
+  void schedule(Link& link, Instant due) {
+    link.due = std::min(link.due, due);
+    // Without a connection that has room, getting one is what schedules the link.
+    const Connection* connection = switchboard_.established(link.peer);
+    if (connection == nullptr || connection->blocked) return;
+    if (!std::exchange(link.scheduled, true)) scheduled_.push_back(&link);
+    next_due_ = std::min(next_due_, link.due);
+  }
+
+  void watch(Link& link) {
+    if (std::exchange(link.watched, true)) return;
+    watched_.push_back(&link);
+    if (next_tick_ == Instant::max()) next_tick_ = clock_.now() + tick;
+  }
+
+  void recount(Link& link) {
+    const Connection* connection = switchboard_.established(link.peer);
+    const std::size_t unwritten =
+        connection != nullptr ? link.outbox.log().end() - connection->write_position : 0;
+    const std::size_t backlog = link.outbox.queued_bytes() + unwritten;
+    traffic_.queued_bytes += backlog - std::exchange(link.backlog, backlog);
+  }
+
+  // Reads what has come, and returns how much of `space` now holds bytes that events point to.
+  std::size_t read(Link& link, Connection& connection, std::span<std::byte> space, Instant now,
+                   std::vector<Event>& events) {
+    const std::uint64_t start = link.inbox.position();
+    const std::uint64_t limit = connection.read_position + space.size();
+    std::size_t kept = 0;
+    for (bool more = true;
+         more && space.size() - kept > 2 * max_unparsed_bytes && connection.read_position < limit;) {
+      const std::size_t earlier_events = events.size();
+      std::span<std::byte> staged = space.subspan(kept);
+      more = read_once(link, connection, staged, now, events);
+      if (std::any_of(
+              events.begin() + static_cast<std::ptrdiff_t>(earlier_events), events.end(),
+              [](const Event& event) { return event.kind == Event::Kind::received && !event.owned; })) {
+        kept += staged.size();
+      }
+    }
+    if (link.inbox.position() != start) {
+      connection.heard = true;
+      connection.last_used = now;
+      link.silent_ticks = 0;
+      respond(link, now);
+    }
+    return kept;
+  }
+
+  // Makes one system call, and cuts `staged` down to the part used. Returns whether there may be more to
+  // read.
+  bool read_once(Link& link, Connection& connection, std::span<std::byte>& staged, Instant now,
+                 std::vector<Event>& events) {
+    Inbox& inbox = link.inbox;
+    auto landing = inbox.landing();
+    if (landing.size() < in_place_bytes || connection.read_position != inbox.position()) landing = {};
+    const std::size_t held = connection.unparsed.size();
+    std::ranges::copy(connection.unparsed, staged.begin());
+    const std::size_t wanted = std::min(staged.size() - held, landing.empty() ? read_bytes : lookahead_bytes);
+    std::array<iovec, 2> pieces{{{landing.data(), landing.size()}, {staged.data() + held, wanted}}};
+    msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
+    const ssize_t result = landing.empty() ? recv(connection.socket.get(), staged.data() + held, wanted, 0)
+                                           : recvmsg(connection.socket.get(), &message, 0);
+    if (result <= 0) {
+      if (result == 0 || !would_block()) switchboard_.close(connection);
+      return false;
+    }
+
+    const auto size = static_cast<std::size_t>(result);
+    const std::size_t landed = std::min(size, landing.size());
+    if (landed != 0) inbox.landed(landed, events);
+    connection.read_position += size;
+    staged = staged.first(held + size - landed);
+    // An older connection may have brought some of this after we said where to resume.
+    const auto unapplied = [&] {
+      return staged.last(connection.read_position - std::min(connection.read_position, inbox.position()));
+    };
+    if (const auto error = inbox.consume(unapplied(), now, events); !error.empty()) {
+      switchboard_.close(connection, now, error);
+      return false;
+    }
+    const auto rest = unapplied();
+    connection.unparsed.assign(rest.begin(), rest.end());
+    return size == landing.size() + wanted;
+  }
+
+  // Schedules what the input just applied calls for.
+  void respond(Link& link, Instant now) {
+    if (const auto sample = link.inbox.take_round_trip()) {
+      // One pause or resumed connection should not swamp the average.
+      Duration& average = traffic_.round_trip;
+      average =
+          average == Duration::zero() ? *sample : average + (std::min(*sample, 4 * average) - average) / 8;
+    }
+    if (link.outbox.has_answer() || link.inbox.unacknowledged() >= ack_bytes) {
+      schedule(link, at_once);
+    } else if (link.inbox.unacknowledged() != 0) {
+      schedule(link, now + ack_delay);
+    }
+    if (link.outbox.has_queued()) {
+      watch(link);
+      switchboard_.want(link.peer);
+    }
+  }
+
+  void write_due(Instant now, bool all) {
+    if (!all && now < next_due_) return;
+    next_due_ = Instant::max();
+    std::erase_if(scheduled_, [&](Link* link) {
+      if (link->due > now && !(all && link->outbox.has_queued())) {
+        next_due_ = std::min(next_due_, link->due);
+        return false;
+      }
+      link->scheduled = false;
+      link->due = at_once;
+      writers_.emplace(link->outbox.urgency(), turns_++, link);
+      return true;
+    });
+    // Short writes always go. Only bulk is left for the next call.
+    const std::uint64_t limit = traffic_.bytes_sent + call_bytes;
+    while (!writers_.empty()) {
+      Link& link = *std::get<Link*>(writers_.top());
+      writers_.pop();
+      if (traffic_.bytes_sent >= limit && link.outbox.queued_bytes() > in_place_bytes &&
+          !link.outbox.has_answer()) {
+        schedule(link, at_once);
+      } else if (write(link, now)) {
+        writers_.emplace(link.outbox.urgency(), turns_++, &link);
+      }
+    }
+  }
+
+  // Writes one batch. Returns whether there is more, and room for it.
+  bool write(Link& link, Instant now) {
+    Connection* connection = switchboard_.established(link.peer);
+    if (connection == nullptr || connection->blocked) return false;
+    const SendLog& log = link.outbox.log();
+    link.outbox.fill(link.inbox.take_ack(now),
+                     batch_bytes - std::min(batch_bytes, log.end() - connection->write_position));
+
+    const auto pieces = std::span(write_pieces_).first(log.gather(connection->write_position, write_pieces_));
+    std::size_t offered = 0;
+    for (const iovec& piece : pieces) offered += piece.iov_len;
+    const bool more = link.outbox.has_queued() || connection->write_position + offered < log.end();
+    // MSG_MORE saves the short packet that would end each batch.
+    const int flags = MSG_NOSIGNAL | (more ? MSG_MORE : 0);
+    const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
+    const ssize_t result = pieces.size() == 1
+                               ? send(connection->socket.get(), pieces[0].iov_base, offered, flags)
+                               : sendmsg(connection->socket.get(), &message, flags);
+    require(result >= 0 || errno != EFAULT, "a payload was unmapped before its chain completed");
+    const std::size_t written = result > 0 ? static_cast<std::size_t>(result) : 0;
+    connection->write_position += written;
+    connection->last_used = now;
+    traffic_.bytes_sent += written;
+    traffic_.packets_sent += written != 0 ? 1 : 0;
+    // After an error too, epoll reports the connection, and what the peer sent is read before it is closed.
+    if (written < offered) switchboard_.set_blocked(*connection, true);
+    if (written == offered && !more) link.due = Instant::max();
+    recount(link);
+    return written == offered && more;
+  }
+
+  // A live peer acknowledges even part of a transfer, so a slow link is never a silent one.
+  void count_silence(Instant now, std::vector<Event>& events) {
+    std::erase_if(watched_, [&](Link* link) {
+      if (!link->needs_peer()) {
+        link->silent_ticks = 0;
+        link->watched = false;
+        return true;
+      }
+      const bool patient =
+          !link->outbox.is_owed() && link->due > now && switchboard_.established(link->peer) != nullptr;
+      if (patient || switchboard_.awaits_room(link->peer)) return false;
+      if (++link->silent_ticks % unreachable_ticks == 0) {
+        events.push_back({.kind = Event::Kind::unreachable, .peer = link->peer});
+      }
+      // A new connection does not wait out TCP's backoff, and gets around a middlebox that forgot the old
+      // one.
+      if (link->silent_ticks % hang_up_ticks == 0) switchboard_.hang_up(link->peer);
+      return false;
+    });
+    next_tick_ = watched_.empty() ? Instant::max() : now + tick;
+  }
+
+  using Writer = std::tuple<std::int64_t, std::uint64_t, Link*>;  // by urgency, then in turn
+  using Staging = std::array<std::byte, call_bytes>;
+
+  Peer self_;
+  std::span<std::byte> region_;
+  ReceiveBuffers& buffers_;
+  const Clock& clock_;
+  ChainPool chains_;
+  std::vector<std::unique_ptr<Link>> links_;
+  Switchboard switchboard_;
+  std::vector<Link*> scheduled_;
+  std::vector<Link*> watched_;
+  std::priority_queue<Writer, std::vector<Writer>, std::greater<>> writers_;
+  std::uint64_t turns_ = 0;
+  Instant next_due_ = Instant::max();
+  Instant next_tick_ = Instant::max();
+  std::unique_ptr<Staging> staging_ = std::make_unique_for_overwrite<Staging>();
+  std::array<iovec, max_write_pieces> write_pieces_{};
+  Traffic traffic_;
+};
+
+}  // namespace
+
+std::unique_ptr<Transport> make_tcp_transport(TcpOptions options, ReceiveBuffers& buffers,
+                                              const Clock& clock) {
+  require(options.self < options.addresses.size(), "this peer has no address");
+  require(!options.key.empty(), "the transport needs a key");
+  return std::make_unique<TcpTransport>(options, buffers, clock);
+}
+
+}  // namespace troth::net

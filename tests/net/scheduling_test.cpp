@@ -1,0 +1,172 @@
+// What is written when, and in which order.
+#include <gtest/gtest.h>
+#include <poll.h>
+
+#include "network.hpp"
+
+namespace troth::net::test {
+namespace {
+
+// Three nodes, with connections from node 0 that are open and idle.
+class Scheduling : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (const Peer peer : {1, 2}) sender.post(peer, {{.verb = Verb::fetch_add}}, {.cookie = peer});
+    ASSERT_TRUE(network.run_until([&] { return sender.completed.size() == 2; }));
+    ASSERT_TRUE(network.run_until([&] { return sender.transport->next_deadline() == Instant::max(); }));
+    sender.completed.clear();
+    network.step = {};
+  }
+  bool receive(std::size_t count) {
+    return network.run_until([&] { return target.received.size() == count; });
+  }
+  static std::uint64_t packets(const Node& node) { return node.transport->traffic().packets_sent; }
+
+  Network network{3};
+  Node& sender = network.start(0);
+  Node& target = network.start(1);
+  Node& third = network.start(2);
+  const Payload small = pattern(100, 1);
+  const Payload large = pattern(max_transfer_bytes, 2);
+};
+
+TEST_F(Scheduling, QueuedChainsGoByPriorityInOneWrite) {
+  const auto before = packets(sender);
+  for (std::int64_t index = 0; index < 500; ++index) {
+    const std::int64_t priority = index * 7 % 500;
+    sender.send(1, pattern(100, priority), {.priority = priority});
+  }
+  EXPECT_EQ(packets(sender), before);
+  EXPECT_GE(sender.transport->traffic().queued_bytes, 500 * 100);
+  sender.transport->flush(false);
+  EXPECT_EQ(packets(sender), before + 1);
+  ASSERT_TRUE(receive(500));
+  for (std::size_t index = 0; index < 500; ++index) EXPECT_EQ(target.received[index], pattern(100, index));
+}
+
+TEST_F(Scheduling, AnUrgentSendPassesTransfersThatHaveBegun) {
+  const Payload middling = pattern(max_transfer_bytes, 3);
+  sender.send(1, large, {.priority = 9});
+  ASSERT_TRUE(network.run_until([&] { return target.buffers.size() == 1; }));
+  sender.send(1, middling, {.priority = 5});
+  ASSERT_TRUE(network.run_until([&] { return target.buffers.size() == 2; }));
+  sender.send(1, small, {.priority = 1});
+  ASSERT_TRUE(receive(3));
+  EXPECT_EQ(target.received, (std::vector{small, middling, large}));
+}
+
+TEST_F(Scheduling, AControlChainPassesHoweverManyTransfersHaveBegun) {
+  const Bytes payload = large;
+  for (std::int64_t priority = 0; priority > -100; --priority) {
+    sender.post(1, {{.verb = Verb::put_notice, .gather = {&payload, 1}}}, {.priority = priority});
+    network.poll();
+  }
+  const std::size_t finished = target.notices.size();
+  sender.send(1, small, {.priority = control_priority});
+  ASSERT_TRUE(receive(1));
+  EXPECT_LE(target.notices.size(), finished + 1);
+  EXPECT_TRUE(network.run_until([&] { return target.notices.size() == 100; }));
+}
+
+TEST_F(Scheduling, LittleIsLeftInTheKernelWhenThePeerDoesNotRead) {
+  sender.send(1, large);
+  for (int round = 0; round < 100; ++round) sender.poll();
+  EXPECT_GT(sender.transport->traffic().queued_bytes, large.size() * 3 / 4);
+  EXPECT_GT(sender.transport->next_deadline(), network.clock.now());
+  EXPECT_TRUE(receive(1));
+}
+
+TEST_F(Scheduling, AChainWaitsOutItsPatienceAndNoLonger) {
+  const auto before = packets(sender);
+  sender.send(1, small, {.patience = 1ms});
+  sender.send(1, small, {.patience = 1h});
+  EXPECT_EQ(sender.transport->next_deadline(), network.clock.now() + 1ms);
+  network.clock.advance(1ms - 1ns);
+  sender.poll();
+  EXPECT_EQ(packets(sender), before);
+  network.clock.advance(1ns);
+  EXPECT_TRUE(receive(2));
+  EXPECT_EQ(packets(sender), before + 1);
+}
+
+TEST_F(Scheduling, APatientChainLeavesWithADueOneOrAFullFlush) {
+  sender.send(1, small, {.patience = Duration::max()});
+  sender.send(2, small, {.patience = 1h});
+  sender.send(1, small);
+  ASSERT_TRUE(receive(2));
+  network.step = 10ms;
+  network.run_for(10s);
+  EXPECT_TRUE(third.received.empty());
+  EXPECT_TRUE(sender.unreachable.empty());
+  sender.transport->flush(true);
+  EXPECT_TRUE(network.run_until([&] { return third.received.size() == 1; }));
+}
+
+TEST_F(Scheduling, AnAckWaitsForOtherTrafficAndThenGoesAlone) {
+  const auto before = packets(target);
+  sender.send(1, small, {.cookie = 1});
+  ASSERT_TRUE(receive(1));
+  target.transport->flush(true);
+  EXPECT_EQ(packets(target), before);
+  target.send(0, small);
+  EXPECT_TRUE(network.run_until([&] { return sender.completed.contains(1); }));
+  EXPECT_EQ(packets(target), before + 1);
+
+  sender.send(1, small, {.cookie = 2});
+  ASSERT_TRUE(receive(2));
+  network.clock.advance(50ms);
+  EXPECT_TRUE(network.run_until([&] { return sender.completed.contains(2); }));
+  network.step = 10ms;
+  network.run_for(1s);
+  EXPECT_EQ(packets(target), before + 2);
+}
+
+TEST_F(Scheduling, MegabytesAndAtomicsAreAnsweredWithoutWaiting) {
+  sender.send(1, small, {.cookie = 1});
+  sender.send(1, large);
+  EXPECT_TRUE(network.run_until([&] { return sender.completed.contains(1); }));
+  sender.post(2, {{.verb = Verb::fetch_add}}, {.cookie = 2});
+  EXPECT_TRUE(network.run_until([&] { return sender.completed.contains(2); }));
+}
+
+TEST_F(Scheduling, TheRoundTripLeavesOutTheTimeThatAnAckWasHeld) {
+  network.step = 1ms;
+  for (std::uint64_t cookie = 1; cookie <= 50; ++cookie) {
+    sender.send(1, small, {.cookie = cookie});
+    ASSERT_TRUE(network.run_until([&] { return sender.completed.contains(cookie); }));
+  }
+  EXPECT_GT(sender.transport->traffic().round_trip, 500us);
+  EXPECT_LT(sender.transport->traffic().round_trip, 10ms);
+}
+
+TEST_F(Scheduling, TheDescriptorIsReadableOnlyWhenThereIsWork) {
+  pollfd wait{.fd = target.transport->descriptor(), .events = POLLIN};
+  EXPECT_EQ(::poll(&wait, 1, 0), 0);
+  sender.send(1, small);
+  sender.transport->flush(false);
+  EXPECT_EQ(::poll(&wait, 1, 30'000), 1);
+  target.poll();
+  EXPECT_EQ(::poll(&wait, 1, 0), 0);
+}
+
+TEST(ManyPeers, ThoseWithTheMostUrgentDataAreServedFirst) {
+  const Peer peers = 60;
+  Network network(peers);
+  for (Peer self = 0; self < peers; ++self) network.start(network.options_for(self), 8);
+  Node& sender = *network.nodes[0];
+  for (Peer to = 1; to < peers; ++to) sender.post(to, {{.verb = Verb::fetch_add}}, {.cookie = to});
+  ASSERT_TRUE(network.run_until([&] { return sender.completed.size() == peers - 1; }));
+
+  // This is more than one call writes.
+  const Payload payload = pattern(50'000, 1);
+  for (Peer to = 1; to < peers; ++to) sender.send(to, payload, {.priority = peers - to});
+  sender.transport->flush(false);
+  EXPECT_LE(sender.transport->next_deadline(), network.clock.now());
+  const auto stopped = std::move(network.nodes.front());
+  network.nodes.erase(network.nodes.begin());
+  EXPECT_TRUE(network.run_until([&] { return !network.nodes.back()->received.empty(); }));
+  EXPECT_TRUE(network.nodes.front()->received.empty());
+}
+
+}  // namespace
+}  // namespace troth::net::test
