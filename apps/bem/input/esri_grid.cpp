@@ -1,0 +1,206 @@
+// ESRI ASCII grids. Each height is a point at its cell's centre, and each square of four points is two
+// triangles, from the north-west corner and row by row.
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <map>
+
+#include "bem/input/read_mesh.hpp"
+
+namespace bem {
+namespace {
+
+constexpr std::array<std::string_view, 12> keywords{"ncols",     "nrows",     "xllcorner", "yllcorner",
+                                                    "xllcenter", "yllcenter", "xllcentre", "yllcentre",
+                                                    "cellsize",  "dx",        "dy",        "nodata_value"};
+constexpr std::string_view after_keyword = " \t,;=:\"";
+
+std::string keyword_of(std::string_view line) {
+  line.remove_prefix(std::min(line.find_first_not_of(after_keyword), line.size()));
+  return lower_case(line.substr(0, line.find_first_of(after_keyword)));
+}
+
+// A spreadsheet pads the header with separators, which is how we learn which one it used.
+char separator_of(std::string_view line) {
+  const std::size_t end = line.find_first_of(" \t,;");
+  const char next = end == std::string_view::npos ? ' ' : line[end];
+  return next == ',' || next == ';' ? next : ' ';
+}
+
+class GridReader {
+ public:
+  explicit GridReader(const Source& source) : source_(source), lines_(source), numbers_(source) {}
+
+  Mesh read(Units units) {
+    read_header();
+    read_heights();
+    convert_to_metres(source_, first_header_line_, units, mesh_.points);
+    for (std::size_t row = 0; row + 1 < rows_; ++row) {
+      for (std::size_t column = 0; column + 1 < columns_; ++column) add_square(row, column);
+    }
+    check_triangles(source_, mesh_, triangle_lines_);
+    return std::move(mesh_);
+  }
+
+ private:
+  struct Entry {
+    double value;
+    std::size_t line;
+  };
+
+  void read_entry(std::string_view line) {
+    if (header_.empty()) {
+      first_header_line_ = lines_.number();
+      separator_ = separator_of(trim(line));
+    }
+    std::string keyword = keyword_of(line);
+    line.remove_prefix(line.find_first_not_of(after_keyword) + keyword.size());
+    line.remove_prefix(std::min(line.find_first_not_of(after_keyword), line.size()));
+    line = line.substr(0, line.find_last_not_of(after_keyword) + 1);
+    if (keyword.ends_with("centre")) keyword.replace(3, 6, "center");
+    if (!header_.emplace(keyword, Entry{numbers_.parse(line, lines_.number()), lines_.number()}).second) {
+      source_.fail(lines_.number(), "the header gives {} twice", keyword);
+    }
+  }
+
+  [[nodiscard]] Entry entry(const std::string& keyword, const std::string& alternative = "") const {
+    const auto found = header_.find(header_.contains(alternative) ? alternative : keyword);
+    if (found == header_.end()) source_.fail(first_header_line_, "the header has no {}", keyword);
+    return found->second;
+  }
+
+  [[nodiscard]] double count(const std::string& keyword) const {
+    const auto [value, line] = entry(keyword);
+    if (!(value >= 2) || value != std::floor(value)) {
+      source_.fail(line, "{} must be a whole number, 2 or more", keyword);
+    }
+    return value;
+  }
+
+  [[nodiscard]] double step(const std::string& axis) const {
+    const auto [value, line] = entry("cellsize", "d" + axis);
+    if (!(value > 0) || std::isinf(value)) source_.fail(line, "the cell size must be positive");
+    return value;
+  }
+
+  [[nodiscard]] double first_centre(const std::string& axis) const {
+    const double origin = entry(axis + "llcorner", axis + "llcenter").value;
+    return header_.contains(axis + "llcenter") ? origin : origin + step(axis) / 2;
+  }
+
+  void read_header() {
+    for (Lines ahead = lines_; const auto line = ahead.next();) {
+      const bool is_entry = is_esri_header(*line);
+      if (!is_entry && !header_.empty() && !keyword_of(*line).empty()) break;
+      lines_ = ahead;
+      if (is_entry) read_entry(*line);
+    }
+    if (2 * (count("ncols") - 1) * (count("nrows") - 1) > max_unknowns) {
+      source_.fail(first_header_line_,
+                   "a grid of {} by {} gives more triangles than the limit of {}; crop or coarsen it",
+                   count("ncols"), count("nrows"), max_unknowns);
+    }
+    columns_ = static_cast<std::size_t>(count("ncols"));
+    rows_ = static_cast<std::size_t>(count("nrows"));
+  }
+
+  void read_heights() {
+    // The format's default. Some writers round the marker to single precision in one place only.
+    const double no_data = header_.contains("nodata_value") ? entry("nodata_value").value : -9999;
+    const double west = first_centre("x");
+    const double south = first_centre("y");
+    const double step_x = step("x");
+    const double step_y = step("y");
+    std::vector<std::string_view> fields;
+    while (const auto line = lines_.next()) {
+      if (mesh_.points.empty()) choose_separator(*line);
+      split(*line, separator_, fields);
+      while (!fields.empty() && fields.back().empty()) fields.pop_back();
+      for (const std::string_view field : fields) {
+        const std::size_t row = mesh_.points.size() / columns_;
+        const std::size_t column = mesh_.points.size() % columns_;
+        if (row == rows_)
+          source_.fail(lines_.number(), "more than the header's {} by {} heights", columns_, rows_);
+        double height = field.empty() ? no_data : numbers_.parse(field, lines_.number());
+        if (std::abs(height - no_data) <= 1e-6 * std::abs(no_data))
+          height = std::numeric_limits<double>::quiet_NaN();
+        mesh_.points.push_back({west + static_cast<double>(column) * step_x,
+                                south + static_cast<double>(rows_ - 1 - row) * step_y, height});
+        point_lines_.push_back(static_cast<std::uint32_t>(lines_.number()));
+      }
+      check_row_length(fields.size());
+    }
+    numbers_.finish();
+    if (mesh_.points.size() != rows_ * columns_) {
+      source_.fail(lines_.number(), "the file ends after {} of {} by {} heights", mesh_.points.size(),
+                   columns_, rows_);
+    }
+  }
+
+  void choose_separator(std::string_view line) {
+    line = trim(line);
+    const bool listed =
+        line.find(", ") != std::string_view::npos || line.find_first_of(" \t") == std::string_view::npos;
+    if (line.find(';') != std::string_view::npos) {
+      separator_ = ';';
+    } else if (listed && std::ranges::count(line, ',') + 1 >= static_cast<std::ptrdiff_t>(columns_)) {
+      separator_ = ',';
+    }
+  }
+
+  // Rows may wrap anywhere. But where the first line is one row, a line of another length has lost a value.
+  void check_row_length(std::size_t length) {
+    if (length == 0) return;
+    if (mesh_.points.size() == length) {
+      row_a_line_ = length == columns_;
+      if (length == rows_ && columns_ % length != 0) {
+        source_.fail(lines_.number(), "this row has {} heights; are ncols and nrows swapped?", length);
+      }
+    }
+    if (row_a_line_ && length != columns_) {
+      source_.fail(lines_.number(), "this row has {} heights, but ncols is {}", length, columns_);
+    }
+  }
+
+  // A square that lacks one height keeps the triangle of the other three.
+  void add_square(std::size_t row, std::size_t column) {
+    const std::size_t north_west = row * columns_ + column;
+    std::array<std::uint32_t, 4> present{};
+    std::size_t count = 0;
+    for (const std::size_t point :
+         {north_west, north_west + columns_, north_west + columns_ + 1, north_west + 1}) {
+      if (!std::isnan(mesh_.points[point][2])) present[count++] = static_cast<std::uint32_t>(point);
+    }
+    for (std::size_t last = 2; last < count; ++last) {
+      mesh_.corners.insert(mesh_.corners.end(), {present[0], present[last - 1], present[last]});
+      triangle_lines_.push_back(point_lines_[present[0]]);
+    }
+  }
+
+  Source source_;
+  Lines lines_;
+  Numbers numbers_;
+  std::map<std::string, Entry> header_;
+  std::size_t first_header_line_ = 0;
+  char separator_ = ' ';
+  bool row_a_line_ = false;
+  std::size_t rows_ = 0;
+  std::size_t columns_ = 0;
+  Mesh mesh_;
+  std::vector<std::uint32_t> point_lines_;
+  std::vector<std::uint32_t> triangle_lines_;
+};
+
+}  // namespace
+
+bool is_esri_header(std::string_view line) {
+  return std::ranges::find(keywords, keyword_of(line)) != keywords.end() &&
+         line.find_first_of("0123456789nN", line.find_first_of(after_keyword)) != std::string_view::npos;
+}
+
+Mesh read_esri_grid(const Source& source, Units units) {
+  require_text(source);
+  return GridReader(source).read(units);
+}
+
+}  // namespace bem

@@ -1,0 +1,125 @@
+#include "bem/input/right_hand_side.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "bem/input/table.hpp"
+
+namespace bem {
+namespace {
+
+using Complex = std::complex<double>;
+
+// Python's "(1+2j)" and MATLAB's "1+2i".
+std::optional<Complex> parse_complex(std::string_view text) {
+  if (text.starts_with('(') && text.ends_with(')')) text = text.substr(1, text.size() - 2);
+  if (!text.ends_with('j') && !text.ends_with('i')) return std::nullopt;
+  text.remove_suffix(1);
+  if (const auto imaginary = parse_number(text)) return Complex(0, *imaginary);
+  for (std::size_t sign = 1; sign < std::min<std::size_t>(text.size(), 64); ++sign) {
+    if (text[sign] != '+' && text[sign] != '-') continue;
+    const auto real = parse_number(text.substr(0, sign));
+    const auto imaginary = parse_number(text.substr(sign));
+    if (real && imaginary) return Complex(*real, *imaginary);
+  }
+  return std::nullopt;
+}
+
+bool is_value(std::string_view text) { return Numbers::resembles(text) || parse_complex(text); }
+
+// A table saved with its row numbers, as pandas and R do, has no name for that column.
+bool is_row_label(const std::string& name) {
+  return name.empty() || name == "index" || name == "id" || name == "unnamed: 0";
+}
+
+bool is_imaginary_part(const std::string& name) {
+  return name == "im" || name.starts_with("imag") || name.starts_with("im_") || name.ends_with("_im") ||
+         name.ends_with("_imag");
+}
+
+Columns mean_of_corners(const Columns& at_points, const Mesh& mesh) {
+  Columns at_cells{.rows = mesh.cells(), .count = at_points.count, .is_complex = at_points.is_complex};
+  at_cells.values.resize(at_cells.rows * at_cells.count);
+  for (std::size_t column = 0; column < at_cells.count; ++column) {
+    for (std::size_t corner = 0; corner < mesh.corners.size(); ++corner) {
+      at_cells.values[column * at_cells.rows + corner / mesh.corners_per_cell] +=
+          at_points.values[column * at_points.rows + mesh.corners[corner]];
+    }
+  }
+  for (Complex& value : at_cells.values) value /= mesh.corners_per_cell;
+  return at_cells;
+}
+
+}  // namespace
+
+Columns read_csv(const Source& source) {
+  Table table(source, 1, is_value);
+  const std::vector<std::string>& names = table.names();
+  const std::size_t first = names.size() > 1 && is_row_label(names.front()) ? 1 : 0;
+  Columns result;
+  std::vector<Complex> by_rows;
+  // A single column with decimal commas looks just like two columns of whole numbers.
+  bool ambiguous = table.separator() == ',' && table.columns() == 2 && names.empty();
+  std::string first_row;
+  const std::size_t first_line = table.line() + 1;
+  while (table.next_row()) {
+    if (ambiguous) {
+      const std::string row = fmt::format("{},{}", table.field(0), table.field(1));
+      ambiguous = Numbers::resembles(row);
+      if (first_row.empty()) first_row = row;
+    }
+    for (std::size_t column = first; column < table.columns(); ++column) {
+      const auto written_complex = parse_complex(table.field(column));
+      const Complex value = written_complex ? *written_complex : table.number(column);
+      if (!std::isfinite(value.real() + value.imag())) {
+        source.fail(table.line(), "column {} is empty or not finite", column + 1);
+      }
+      const bool imaginary = column > first && !names.empty() && is_imaginary_part(names[column]);
+      result.is_complex = result.is_complex || imaginary || written_complex;
+      imaginary ? by_rows.back().imag(value.real()) : by_rows.push_back(value);
+    }
+    ++result.rows;
+    if (by_rows.size() > max_solution_values) {
+      source.fail(table.line(), "more values than the limit of {}", max_solution_values);
+    }
+  }
+  if (ambiguous) {
+    source.fail(first_line,
+                "{} could be one number or two; use decimal points, or name both columns in a header",
+                quote(first_row));
+  }
+  result.count = by_rows.size() / result.rows;
+  result.values.resize(by_rows.size());
+  for (std::size_t index = 0; index < by_rows.size(); ++index) {
+    result.values[index % result.count * result.rows + index / result.count] = by_rows[index];
+  }
+  return result;
+}
+
+Columns read_right_hand_sides(const Source& source, const Mesh& mesh) {
+  Columns columns = source.bytes.starts_with("\x93NUMPY") ? read_npy(source) : read_csv(source);
+  const auto fits = [&](std::size_t length) {
+    return length == mesh.cells() || length == mesh.points.size();
+  };
+  if (!fits(columns.rows)) {
+    source.fail(0,
+                "wrong length: {} rows, but the surface has {} cells and {} points; give one row for each of "
+                "either{}",
+                columns.rows, mesh.cells(), mesh.points.size(), fits(columns.count) ? " (transpose it)" : "");
+  }
+  if (columns.count * mesh.cells() > max_solution_values) {
+    source.fail(0, "{} right-hand sides of {} cells pass the limit of {} values", columns.count, mesh.cells(),
+                max_solution_values);
+  }
+  if (columns.rows != mesh.cells()) columns = mean_of_corners(columns, mesh);
+  const auto bad =
+      std::ranges::find_if(columns.values, [](Complex v) { return !std::isfinite(v.real() + v.imag()); });
+  if (bad != columns.values.end()) {
+    const auto index = static_cast<std::size_t>(bad - columns.values.begin());
+    source.fail(0, "the value for cell {} in column {} is not finite", index % columns.rows + 1,
+                index / columns.rows + 1);
+  }
+  return columns;
+}
+
+}  // namespace bem

@@ -1,0 +1,151 @@
+#include "bem/input/text.hpp"
+
+#include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/replace.hpp>
+#include <charconv>
+
+namespace bem {
+namespace {
+
+constexpr std::string_view unicode_minus = "\xE2\x88\x92";
+
+bool is_blank(char c) { return c == ' ' || c == '\t' || c == '\x1A'; }
+
+std::optional<double> parse_plain(std::string_view text) {
+  double value = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  if (error != std::errc{} || end != text.data() + text.size()) return std::nullopt;
+  return value;
+}
+
+std::optional<double> parse_with_comma(std::string_view text) {
+  std::string copy(text);
+  std::ranges::replace(copy, ',', '.');
+  return parse_number(copy);
+}
+
+// "1,234" is either a thousand or one and a bit. "0,234", "1234,567" and "1,23" are not thousands.
+bool could_mark_thousands(std::string_view text) {
+  text.remove_prefix(std::min(text.find_first_of("0123456789,"), text.size()));
+  const std::size_t comma = text.find(',');
+  return comma >= 1 && comma <= 3 && text.front() != '0' && text.size() == comma + 4;
+}
+
+}  // namespace
+
+Lines::Lines(const Source& source) : rest_(source.bytes) {
+  if (rest_.starts_with("\xEF\xBB\xBF")) rest_.remove_prefix(3);
+}
+
+std::optional<std::string_view> Lines::next() {
+  while (!rest_.empty()) {
+    const auto* const end = std::ranges::find_if(rest_, [](char c) { return c == '\n' || c == '\r'; });
+    std::string_view line(rest_.begin(), end);
+    rest_.remove_prefix(line.size());
+    rest_.remove_prefix(rest_.starts_with("\r\n") ? 2 : std::min<std::size_t>(1, rest_.size()));
+    ++number_;
+    const std::string_view content = trim(line);
+    if (content.empty() || content.front() == '#' || content.front() == '%') continue;
+    // Tabs stay, because each one ends a field.
+    while (line.back() != '\t' && is_blank(line.back())) line.remove_suffix(1);
+    return line;
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string_view> Lines::take(std::size_t count) {
+  if (count > rest_.size()) return std::nullopt;
+  const std::string_view bytes = rest_.substr(0, count);
+  rest_.remove_prefix(count);
+  return bytes;
+}
+
+void require_text(const Source& source) {
+  if (source.bytes.substr(0, 4096).find('\0') != std::string_view::npos) {
+    source.fail(0, "this is UTF-16, compressed or binary data; save it as plain UTF-8 or ASCII text");
+  }
+}
+
+std::string_view trim(std::string_view text) {
+  while (!text.empty() && is_blank(text.front())) text.remove_prefix(1);
+  while (!text.empty() && is_blank(text.back())) text.remove_suffix(1);
+  return text;
+}
+
+std::string lower_case(std::string_view text) {
+  return boost::to_lower_copy(std::string(text), std::locale::classic());
+}
+
+std::string quote(std::string_view text) {
+  constexpr std::size_t longest = 40;
+  std::string shown(text.substr(0, longest));
+  std::ranges::replace_if(
+      shown, [](char c) { return c < ' ' || c > '~'; }, '?');
+  return '"' + shown + (text.size() > longest ? "...\"" : "\"");
+}
+
+void split(std::string_view line, char separator, std::vector<std::string_view>& fields) {
+  fields.clear();
+  const bool by_blanks = separator == ' ';
+  std::size_t start = 0;
+  bool quoted = false;
+  for (std::size_t at = 0; at <= line.size(); ++at) {
+    if (at < line.size()) {
+      if (line[at] == '"') quoted = !quoted;
+      if (quoted || !(by_blanks ? is_blank(line[at]) : line[at] == separator)) continue;
+    }
+    std::string_view field = trim(line.substr(start, at - start));
+    start = at + 1;
+    if (by_blanks && field.empty()) continue;
+    if (field.size() >= 2 && field.front() == '"' && field.back() == '"') {
+      field = trim(field.substr(1, field.size() - 2));
+    }
+    fields.push_back(field);
+  }
+}
+
+std::optional<double> parse_number(std::string_view text) {
+  if (const auto value = parse_plain(text)) return value;
+  if (text.starts_with('+') && !text.starts_with("+-")) text.remove_prefix(1);
+  std::string copy(text);
+  boost::replace_all(copy, unicode_minus, "-");
+  std::ranges::replace_if(
+      copy, [](char c) { return c == 'd' || c == 'D'; }, 'e');
+  return parse_plain(copy);
+}
+
+bool Numbers::resembles(std::string_view text) { return parse_with_comma(text).has_value(); }
+
+double Numbers::parse(std::string_view text, std::size_t line) {
+  const bool has_comma = text.find(',') != std::string_view::npos;
+  const auto value = has_comma ? parse_with_comma(text) : parse_number(text);
+  if (!value) {
+    source_.fail(line, "{} is not a plain number; remove any units and thousands separators", quote(text));
+  }
+  if (has_comma) {
+    if (comma_line_ == 0) {
+      comma_line_ = line;
+      first_with_comma_ = text;
+    }
+    comma_is_decimal_ = comma_is_decimal_ || !could_mark_thousands(text);
+  } else if (point_line_ == 0 && text.find('.') != std::string_view::npos) {
+    point_line_ = line;
+  }
+  if (comma_line_ != 0 && point_line_ != 0) {
+    source_.fail(line,
+                 "numbers have a comma (line {}) and a point (line {}); use one decimal mark and no "
+                 "thousands separators",
+                 comma_line_, point_line_);
+  }
+  return *value;
+}
+
+void Numbers::finish() const {
+  if (comma_line_ != 0 && !comma_is_decimal_) {
+    source_.fail(comma_line_, "the comma in {} could mark decimals or thousands; save with decimal points",
+                 quote(first_with_comma_));
+  }
+}
+
+}  // namespace bem

@@ -1,0 +1,84 @@
+// Lines, words and numbers of a text file, and errors that name a place in it.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <cstddef>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace bem {
+
+// A fault in what the user gave us, as opposed to one of ours.
+class InputError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+struct Source {
+  std::string_view name;
+  std::string_view bytes;
+
+  // Line 0 stands for the file as a whole.
+  template <class... Arguments>
+  [[noreturn]] void fail(std::size_t line, fmt::format_string<Arguments...> format,
+                         Arguments&&... arguments) const {
+    const std::string place = line == 0 ? std::string(name) : fmt::format("{}, line {}", name, line);
+    throw InputError(place + ": " + fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+};
+
+// Walks the lines of a file. They may end in LF, CRLF or CR, and a UTF-8 byte-order mark is skipped.
+class Lines {
+ public:
+  explicit Lines(const Source& source);
+
+  // The next line that is neither blank nor a comment, without its trailing blanks.
+  std::optional<std::string_view> next();
+  // The next `count` bytes as they are, or nothing if the file is shorter.
+  std::optional<std::string_view> take(std::size_t count);
+  // The number of the line that next() returned last.
+  [[nodiscard]] std::size_t number() const { return number_; }
+
+ private:
+  std::string_view rest_;
+  std::size_t number_ = 0;
+};
+
+// Refuses UTF-16, archives and other files that are not 8-bit text.
+void require_text(const Source& source);
+
+std::string_view trim(std::string_view text);
+std::string lower_case(std::string_view text);
+// A short, printable form of `text` in quotes, for messages.
+std::string quote(std::string_view text);
+
+// Splits at `separator`, or at runs of blanks if that is a space. Fields lose their blanks and double quotes.
+void split(std::string_view line, char separator, std::vector<std::string_view>& fields);
+
+// A number with a decimal point, in C or Fortran notation. "nan" and "inf" are numbers.
+std::optional<double> parse_number(std::string_view text);
+
+// Reads the numbers of one file, which may use decimal points or decimal commas but not both.
+class Numbers {
+ public:
+  explicit Numbers(const Source& source) : source_(source) {}
+
+  // Whether `text` looks like a number in either style.
+  static bool resembles(std::string_view text);
+  double parse(std::string_view text, std::size_t line);
+  // Call after the last number. Fails if every comma could as well have marked thousands.
+  void finish() const;
+
+ private:
+  Source source_;
+  std::size_t point_line_ = 0;
+  std::size_t comma_line_ = 0;
+  std::string first_with_comma_;
+  bool comma_is_decimal_ = false;
+};
+
+}  // namespace bem

@@ -1,0 +1,23 @@
+// The Delaunay triangulation of soundings, seen from above.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <vector>
+
+#include "bem/mesh.hpp"
+
+namespace bem {
+
+// A position on a lattice of 2^30 steps across the area. Integers make every geometric test exact.
+using Site = std::array<std::int32_t, 2>;
+using Triangle = std::array<std::uint32_t, 3>;
+
+// Requires: finite x and y.
+std::vector<Site> snap_to_lattice(const std::vector<Point>& points);
+
+// Anticlockwise triangles of indices into `sites`, sorted, without the slivers that line a ragged edge.
+// Requires: no two sites are equal.
+std::vector<Triangle> triangulate(const std::vector<Site>& sites);
+
+}  // namespace bem

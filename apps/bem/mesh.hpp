@@ -1,0 +1,31 @@
+// The surface as its file describes it, and the limits on what the solver accepts.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+namespace bem {
+
+using Point = std::array<double, 3>;
+
+inline constexpr std::size_t max_unknowns = std::size_t{1} << 23;
+inline constexpr std::size_t max_points = max_unknowns;
+// Unknowns times right-hand sides times frequencies. It keeps every output file inside one value.
+inline constexpr std::size_t max_solution_values = std::size_t{1} << 25;
+
+// One unknown a cell. Points keep the order of their file, so a point that no cell uses may remain, and its
+// height is NaN if it had no data.
+struct Mesh {
+  std::vector<Point> points;
+  std::vector<std::uint32_t> corners;  // indices into `points`, `corners_per_cell` for each cell
+  std::uint32_t corners_per_cell = 3;
+
+  [[nodiscard]] std::size_t cells() const { return corners.size() / corners_per_cell; }
+  [[nodiscard]] const Point& corner(std::size_t cell, std::size_t which) const {
+    return points[corners[cell * corners_per_cell + which]];
+  }
+};
+
+}  // namespace bem

@@ -1,0 +1,74 @@
+// Adaptive cross approximation: a low-rank form of a block from a few of its rows and columns.
+//
+// The usual stopping rule looks only at the last cross, so it stops early on rows that no cross came near.
+// Here a result must also pass a check that samples every row and every column, and a failed check resumes
+// from the worst entry that it saw.
+#pragma once
+
+#include <vector>
+
+#include "bem/numerics/dense.hpp"
+
+namespace bem {
+
+enum class Direction { down, across, diagonal };
+
+template <class T>
+class Entries {
+ public:
+  Entries(Index rows, Index columns) : rows_(rows), columns_(columns) {}
+  virtual ~Entries() = default;
+
+  [[nodiscard]] Index rows() const { return rows_; }
+  [[nodiscard]] Index columns() const { return columns_; }
+  // Fills the column `out` with the entries from (row, column) onward.
+  virtual void evaluate(Index row, Index column, Direction direction, View<T> out) const = 0;
+  // Lines that may hold a lone entry unlike its neighbours, which sampling could miss. Each is checked in
+  // full.
+  struct Line {
+    Direction direction;
+    Index index;
+  };
+  [[nodiscard]] virtual std::vector<Line> rough_lines() const { return {}; }
+
+ private:
+  Index rows_;
+  Index columns_;
+};
+
+// The block is about left() transpose(right()). Those views live until the thread's next approximation.
+template <class T>
+class CrossApproximation {
+ public:
+  CrossApproximation(const Entries<T>& entries, double tolerance);
+
+  [[nodiscard]] Index rank() const { return static_cast<Index>(pivot_rows_.size()); }
+  [[nodiscard]] View<const T> left() const { return left_.column_range(0, rank()); }
+  [[nodiscard]] View<const T> right() const { return right_.column_range(0, rank()); }
+  [[nodiscard]] const std::vector<Index>& pivot_rows() const { return pivot_rows_; }
+  [[nodiscard]] const std::vector<Index>& pivot_columns() const { return pivot_columns_; }
+
+  // left() = (the pivot columns) left_mix, and right() = transpose(the pivot rows) right_mix.
+  void find_mixes(View<T> left_mix, View<T> right_mix) const;
+
+ private:
+  static constexpr Index no_row = -1;
+
+  void make_room();
+  void remainder_of_row(Index row, View<T> out) const;
+  void remainder_of_column(Index column, View<T> out) const;
+  Index add_cross(Index row);
+  [[nodiscard]] Index check_diagonals() const;
+  [[nodiscard]] Index check_rough_lines() const;
+  [[nodiscard]] double allowed() const { return tolerance_ * tolerance_ * squared_norm_; }
+
+  const Entries<T>& entries_;
+  double tolerance_;
+  double squared_norm_ = 0;
+  View<T> left_;
+  View<T> right_;
+  std::vector<Index> pivot_rows_;
+  std::vector<Index> pivot_columns_;
+};
+
+}  // namespace bem

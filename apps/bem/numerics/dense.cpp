@@ -1,0 +1,121 @@
+#include "bem/numerics/dense.hpp"
+
+#include <array>
+#include <bit>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+namespace bem {
+namespace {
+
+// Scratch matrices come and go in stack order, so the one at each depth reuses that depth's memory.
+struct ScratchStack {
+  struct alignas(64) Line {
+    std::array<std::byte, 64> bytes;
+  };
+  struct Level {
+    std::unique_ptr<Line[]> lines;  // NOLINT(modernize-avoid-c-arrays): a vector would clear the memory
+    std::size_t count = 0;
+  };
+  std::vector<Level> levels;
+  std::size_t depth = 0;
+};
+
+thread_local ScratchStack scratch_stack;
+
+// Eliminates column `k` within a panel. The column is left holding the transformation's own column.
+template <class T>
+void eliminate(View<T> panel, Index k, Index pivot_row) {
+  T* __restrict multipliers = &panel(0, k);
+  const T reciprocal = T{1} / multipliers[pivot_row];
+  for (Index i = 0; i < panel.rows; ++i) multipliers[i] *= -reciprocal;
+  multipliers[pivot_row] = reciprocal;
+  for (Index j = 0; j < panel.columns; ++j) {
+    if (j == k) continue;
+    T* __restrict column = &panel(0, j);
+    const T factor = column[pivot_row];
+    for (Index i = 0; i < panel.rows; ++i) column[i] += multipliers[i] * factor;
+    column[pivot_row] = reciprocal * factor;
+  }
+}
+
+// Applies a finished panel's transformation to other columns.
+template <class T>
+void transform(View<T> others, View<T> panel, Index first_row) {
+  const View<T> pivot_rows = others.row_range(first_row, panel.columns);
+  const Scratch<T> saved(pivot_rows.rows, pivot_rows.columns);
+  copy(saved, pivot_rows);
+  fill(pivot_rows, 0);
+  multiply(others, panel, saved, Update::add);
+}
+
+}  // namespace
+
+void* detail::push_scratch(std::size_t bytes) {
+  ScratchStack& stack = scratch_stack;
+  if (stack.depth == stack.levels.size()) stack.levels.emplace_back();
+  ScratchStack::Level& level = stack.levels[stack.depth];
+  const std::size_t count = bytes / sizeof(ScratchStack::Line) + 1;
+  if (level.count < count) {
+    level.lines =
+        std::make_unique_for_overwrite<ScratchStack::Line[]>(2 * count);  // NOLINT(modernize-avoid-c-arrays)
+    level.count = 2 * count;
+  }
+  ++stack.depth;
+  return level.lines.get();
+}
+
+void detail::pop_scratch() { --scratch_stack.depth; }
+
+const ProductKernels& detail::kernels() {
+  static const ProductKernels& chosen =
+      __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512vl") ? avx512_kernels
+                                                                               : avx2_kernels;
+  return chosen;
+}
+
+// Non-negative floats order as their bits do, so the search is a maximum of integers, which vectorises. The
+// low bits hold the row, which blurs magnitudes by less than a part in 2^28.
+template <class T>
+Index largest_row(In<T> column) {
+  constexpr std::int64_t row_bits = (1 << 24) - 1;
+  std::int64_t best = 0;
+  for (Index i = 0; i < column.rows; ++i) {
+    best = std::max(best, (std::bit_cast<std::int64_t>(squared(column.data[i])) | row_bits) - i);
+  }
+  return best == 0 ? 0 : row_bits - (best & row_bits);
+}
+
+template <class T>
+bool invert(View<T> a) {
+  constexpr Index panel_width = 4;
+  const Index size = a.rows;
+  const Scratch<Index> swapped_with(size, 1);
+  const Scratch<double> least_pivots(size, 1);
+  for (Index k = 0; k < size; ++k) least_pivots(k, 0) = 1e-26 * squared_norm(a.column(k));
+
+  for (Index first = 0; first < size; first += panel_width) {
+    const Index end = std::min(size, first + panel_width);
+    const View<T> panel = a.column_range(first, end - first);
+    for (Index k = first; k < end; ++k) {
+      const Index pivot = swapped_with(k, 0) = k + largest_row<T>(a.column(k).row_range(k, size - k));
+      if (!(squared(a(pivot, k)) > least_pivots(k, 0))) return false;
+      for (Index j = 0; pivot != k && j < size; ++j) std::swap(a(k, j), a(pivot, j));
+      eliminate(panel, k - first, k);
+    }
+    transform(a.column_range(0, first), panel, first);
+    transform(a.column_range(end, size - end), panel, first);
+  }
+  for (Index k = size - 1; k >= 0; --k) {
+    if (swapped_with(k, 0) != k) std::swap_ranges(&a(0, k), &a(0, k) + size, &a(0, swapped_with(k, 0)));
+  }
+  return true;
+}
+
+template Index largest_row<double>(In<double>);
+template Index largest_row<Complex>(In<Complex>);
+template bool invert(View<double>);
+template bool invert(View<Complex>);
+
+}  // namespace bem

@@ -1,0 +1,70 @@
+// The single-layer operator, collocated at cell centres with a constant density on each cell.
+//
+// The unknown of a cell is its charge, density times area, so entry (i, j) is the mean over cell j of
+//   exp(i k r) / (4 pi r),   r the distance to centre i,
+// with k = 0 for Laplace's equation. Far from cell j the mean is the value at its centre. Within its reach
+// the 1 / r part is integrated exactly.
+#pragma once
+
+#include <array>
+#include <span>
+
+#include "bem/mesh.hpp"
+#include "bem/numerics/cross_approximation.hpp"
+
+namespace bem {
+
+using Corners = std::array<Point, 3>;
+
+// The integral of 1 / (4 pi r) over a triangle, for a point anywhere.
+double triangle_potential(const Corners& triangle, const Point& point);
+
+// What the operator needs to know of one cell.
+struct Cell {
+  Point centre;
+  double area;
+  double diagonal;  // The mean of 1 / (4 pi r) over the cell, from its own centre.
+  double squared_reach;
+};
+
+Cell triangle_cell(const Corners& triangle);
+// A cell known only by its centre and area, which acts on itself as a disc would and has no reach.
+Cell disc_cell(const Point& centre, double area);
+
+// One entry for each cell in each array. The last three are empty if no cell has any reach.
+struct SingleLayer {
+  std::span<const double> x, y, z, diagonal, squared_reach, area;
+  std::span<const Corners> corners;
+  double wavenumber = 0;
+};
+
+// A block of the operator, or of its transpose.
+template <class T>
+class OperatorBlock final : public Entries<T> {
+ public:
+  struct Span {
+    Index first;
+    Index count;
+  };
+
+  OperatorBlock(const SingleLayer& layer, Span rows, Span columns, bool transposed = false)
+      : Entries<T>(rows.count, columns.count),
+        layer_(layer),
+        rows_(rows),
+        columns_(columns),
+        transposed_(transposed) {}
+
+  void evaluate(Index row, Index column, Direction direction, View<T> out) const override;
+  [[nodiscard]] std::vector<typename Entries<T>::Line> rough_lines() const override;
+  void evaluate_all(View<T> out) const {
+    for (Index j = 0; j < out.columns; ++j) evaluate(0, j, Direction::down, out.column(j));
+  }
+
+ private:
+  SingleLayer layer_;
+  Span rows_;
+  Span columns_;
+  bool transposed_;
+};
+
+}  // namespace bem
