@@ -17,8 +17,9 @@ constexpr std::size_t page_bytes = 4096;
 // different chunks apart, so a free range of this size is a whole chunk, and goes back to the main store.
 constexpr std::size_t chunk_bytes = 32 << 10;
 // The heap does not grow while stashes hold more than one part in this many of it.
-constexpr std::size_t stash_share = 32;
-constexpr std::size_t most_dissolved = 512;  // batches of one class, in one go
+constexpr std::size_t stash_share = 256;
+constexpr std::size_t medium_stash_depth = 32;  // batches
+constexpr std::size_t most_dissolved = 512;     // batches of one class, in one go
 
 // The part of `range` that starts and ends on a multiple of `alignment`.
 Range aligned_part(Range range, std::size_t alignment) {
@@ -75,16 +76,15 @@ std::size_t Heap::peak_bytes() const {
 Heap::Chain Heap::take_blocks(std::size_t size_class, std::size_t count) {
   const std::size_t bytes = class_bytes(size_class);
   const bool small = size_class < small_classes;
-  Chain chain;
-  if (Block* const batch = small ? unstash(size_class) : nullptr) {
-    chain = {batch, batch_count(size_class)};
-  } else {
+  Chain chain = unstash(size_class);
+  if (chain.head == nullptr) {
     const Range range = small ? take_small(bytes, count) : take_main(bytes, count);
     for (std::size_t end = range.size(); end > 0; end -= bytes) {
       auto* const block = reinterpret_cast<Block*>(&range[end - bytes]);
       block->next.set(chain.head);
       chain = {block, chain.count + 1};
     }
+    lent_.fetch_add(range.size(), std::memory_order_relaxed);
     if (poisons_) poison(range.data(), range.size());
   }
   used_.fetch_add(chain.count * bytes, std::memory_order_relaxed);
@@ -94,34 +94,41 @@ Heap::Chain Heap::take_blocks(std::size_t size_class, std::size_t count) {
 void* Heap::take_large(std::size_t bytes) {
   if (bytes > blocks_.size()) return nullptr;
   const Range range = take_main(round_to_granule(bytes), 1);
+  lent_.fetch_add(range.size(), std::memory_order_relaxed);
   used_.fetch_add(range.size(), std::memory_order_relaxed);
   return range.data();
 }
 
-void Heap::give_batch(std::size_t size_class, Block* batch) {
-  used_.fetch_sub(batch_count(size_class) * class_bytes(size_class), std::memory_order_relaxed);
-  stashed_batches_.fetch_add(1, std::memory_order_relaxed);
+bool Heap::give_batch(std::size_t size_class, Chain batch) {
+  const std::size_t bytes = batch.count * class_bytes(size_class);
+  batch.head->count.set(batch.count);
   Stash& stash = stashes_[size_class];
-  const std::scoped_lock hold(stash.lock);
-  batch->next_batch.set(stash.batches);
-  stash.batches = batch;
+  {
+    const std::scoped_lock hold(stash.lock);
+    if (size_class >= small_classes && stash.depth == medium_stash_depth) return false;
+    batch.head->next_batch.set(stash.batches);
+    stash.batches = batch.head;
+    ++stash.depth;
+  }
+  used_.fetch_sub(bytes, std::memory_order_relaxed);
+  return true;
 }
 
 void Heap::give_ranges(std::span<Range> ranges, bool small) {
   std::size_t bytes = 0;
   for (const Range range : ranges) bytes += range.size();
   used_.fetch_sub(bytes, std::memory_order_relaxed);
+  lent_.fetch_sub(bytes, std::memory_order_relaxed);
   store(ranges, small);
 }
 
-Heap::Block* Heap::unstash(std::size_t size_class) {
+Heap::Chain Heap::unstash(std::size_t size_class) {
   Stash& stash = stashes_[size_class];
   const std::scoped_lock hold(stash.lock);
-  Block* const batch = stash.batches;
-  if (batch != nullptr) {
-    stash.batches = batch->next_batch.get();
-    stashed_batches_.fetch_sub(1, std::memory_order_relaxed);
-  }
+  if (stash.batches == nullptr) return {};
+  const Chain batch{stash.batches, stash.batches->count.get()};
+  stash.batches = batch.head->next_batch.get();
+  --stash.depth;
   return batch;
 }
 
@@ -138,18 +145,14 @@ Range Heap::take_small(std::size_t bytes, std::size_t count) {
 }
 
 Range Heap::take_main(std::size_t bytes, std::size_t count) {
-  bool full = false;
-  do {
+  for (bool stashes_empty = false;; stashes_empty = !dissolve_batches()) {
     const std::scoped_lock hold(main_lock_);
     if (const Range range = main_store_.take(bytes, count); !range.empty()) return range;
-    const std::size_t stashed = stashed_batches_.load(std::memory_order_relaxed) * batch_bytes;
-    if (stashed <= grown_.load(std::memory_order_relaxed) / stash_share) {
-      if (const Range range = grow(bytes, count); !range.empty()) return range;
-      full = true;
-    }
-    // Without `full`, finding no batch only means that another thread was quicker.
-  } while (dissolve_batches() || !full);
-  return {};
+    // The counters move separately, so this is an estimate.
+    const std::size_t allowance = grown_.load(std::memory_order_relaxed) / stash_share;
+    if (!stashes_empty && lent_.load(std::memory_order_relaxed) > used_bytes() + allowance) continue;
+    if (const Range range = grow(bytes, count); !range.empty() || stashes_empty) return range;
+  }
 }
 
 // Requires: main_lock_. The new memory is not touched here, since a page fault would hold up every thread.
@@ -171,14 +174,15 @@ Range Heap::grow(std::size_t bytes, std::size_t count) {
 bool Heap::dissolve_batches() {
   bool found = false;
   std::array<Range, batch_count(1)> ranges;
-  for (std::size_t size_class = 1; size_class < small_classes; ++size_class) {
+  for (std::size_t size_class = 1; size_class < classes; ++size_class) {
     for (std::size_t batch = 0; batch < most_dissolved; ++batch) {
       std::size_t count = 0;
-      for (Block* block = unstash(size_class); block != nullptr; block = block->next.get()) {
+      for (Block* block = unstash(size_class).head; block != nullptr; block = block->next.get()) {
         ranges[count++] = block->range(size_class);
       }
       if (count == 0) break;
-      store(std::span(ranges).first(count), true);
+      lent_.fetch_sub(count * class_bytes(size_class), std::memory_order_relaxed);
+      store(std::span(ranges).first(count), size_class < small_classes);
       found = true;
     }
   }

@@ -3,7 +3,7 @@
 //
 // A free block is in one of four places, and moves down the list when there is too much of it:
 // 1. a thread's HeapCache, which needs no lock;
-// 2. a stash of full batches of one small class, which carries them between threads in one step;
+// 2. a stash of batches of one class, which carries them between threads in one step;
 // 3. the small store, which joins small blocks of all classes and keeps them from among the large ones;
 // 4. the main store, which joins everything, and serves any size.
 // The heap grows only when the main store has no fit and the stashes are small. It never shrinks.
@@ -11,6 +11,7 @@
 // No thread holds two of the locks at once.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstddef>
@@ -52,6 +53,8 @@ class Heap {
 
   static constexpr std::size_t largest_small = 1024;
   static constexpr std::size_t small_classes = largest_small / granule + 1;
+  static constexpr std::size_t largest_medium = 256 << 10;  // anything larger has no class
+  static constexpr std::size_t classes = class_holding(largest_medium) + 1;
   static constexpr std::size_t batch_bytes = 16 << 10;
 
   // A free block in a cache or a stash.
@@ -61,7 +64,8 @@ class Heap {
     }
 
     FreeWord<Block*> next;
-    FreeWord<Block*> next_batch;  // only in the first block of a stashed batch
+    FreeWord<Block*> next_batch;  // this and the count are only in the first block of a stashed batch
+    FreeWord<std::size_t> count;
   };
   struct Chain {
     Block* head = nullptr;
@@ -70,10 +74,11 @@ class Heap {
   struct alignas(granule) Stash {
     SpinLock lock;
     Block* batches = nullptr;
+    std::size_t depth = 0;
   };
 
   static constexpr std::size_t batch_count(std::size_t size_class) {
-    return batch_bytes / class_bytes(size_class);
+    return std::max<std::size_t>(1, batch_bytes / class_bytes(size_class));
   }
 
   Heap(Range blocks, Range edge_maps, bool poisons);
@@ -82,10 +87,11 @@ class Heap {
   // nothing when the heap is full.
   Chain take_blocks(std::size_t size_class, std::size_t count);
   void* take_large(std::size_t bytes);
-  void give_batch(std::size_t size_class, Block* batch);
+  // False if the stash is full, which that of a small class never is.
+  bool give_batch(std::size_t size_class, Chain batch);
   void give_ranges(std::span<Range> ranges, bool small);
 
-  Block* unstash(std::size_t size_class);
+  Chain unstash(std::size_t size_class);
   Range take_small(std::size_t bytes, std::size_t count);
   Range take_main(std::size_t bytes, std::size_t count);
   Range grow(std::size_t bytes, std::size_t count);
@@ -95,8 +101,8 @@ class Heap {
   const Range blocks_;
   const bool poisons_;
   alignas(granule) std::atomic<std::size_t> used_{0};
-  std::atomic<std::size_t> stashed_batches_{0};
-  std::array<Stash, small_classes> stashes_;
+  alignas(granule) std::atomic<std::size_t> lent_{0};  // used or stashed, so a stash need not count its own
+  std::array<Stash, classes> stashes_;
   alignas(granule) SpinLock small_lock_;
   alignas(granule) FreeStore small_store_;  // guarded by small_lock_
   alignas(granule) SpinLock main_lock_;
@@ -142,8 +148,7 @@ class HeapCache {
   using Block = Heap::Block;
   class Returns;
 
-  static constexpr std::size_t largest_medium = 256 << 10;
-  static constexpr std::size_t medium_classes = class_holding(largest_medium) + 1 - Heap::small_classes;
+  static constexpr std::size_t medium_classes = Heap::classes - Heap::small_classes;
 
   struct SmallList {
     Block* pop() {

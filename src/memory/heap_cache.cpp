@@ -19,15 +19,11 @@ class HeapCache::Returns {
   Returns(const Returns&) = delete;
   Returns& operator=(const Returns&) = delete;
 
-  // Gives the bytes in the chain.
-  std::size_t add(Block* chain, std::size_t size_class) {
-    std::size_t bytes = 0;
+  void add(Block* chain, std::size_t size_class) {
     for (; chain != nullptr; chain = chain->next.get()) {
       if (count_ == ranges_.size()) flush();
       ranges_[count_++] = chain->range(size_class);
-      bytes += class_bytes(size_class);
     }
-    return bytes;
   }
 
  private:
@@ -64,7 +60,7 @@ void* HeapCache::allocate_slowly(std::size_t bytes) {
 }
 
 void* HeapCache::try_allocate(std::size_t bytes) {
-  if (bytes > largest_medium) return heap_.take_large(bytes);
+  if (bytes > Heap::largest_medium) return heap_.take_large(bytes);
   const std::size_t size_class = class_holding(std::max(bytes, granule));
   return size_class < Heap::small_classes ? allocate_small(size_class) : allocate_medium(size_class);
 }
@@ -88,8 +84,7 @@ HeapCache::Block* HeapCache::allocate_medium(std::size_t size_class) {
   Block*& head = medium_[size_class - Heap::small_classes];
   if (head == nullptr) {
     if (medium_bytes_ > medium_limit - Heap::batch_bytes) shrink_medium(medium_limit / 4 * 3);
-    const Heap::Chain chain =
-        heap_.take_blocks(size_class, std::max<std::size_t>(1, Heap::batch_count(size_class)));
+    const Heap::Chain chain = heap_.take_blocks(size_class, Heap::batch_count(size_class));
     if (chain.head == nullptr) return nullptr;
     head = chain.head;
     medium_bytes_ += chain.count * class_bytes(size_class);
@@ -100,7 +95,7 @@ HeapCache::Block* HeapCache::allocate_medium(std::size_t size_class) {
 
 void HeapCache::deallocate_slowly(void* block, std::size_t bytes) {
   Block* const freed = take_back(block, bytes);
-  if (bytes > largest_medium) {
+  if (bytes > Heap::largest_medium) {
     Range range(static_cast<std::byte*>(block), round_to_granule(bytes));
     heap_.give_ranges({&range, 1}, false);
     return;
@@ -110,7 +105,7 @@ void HeapCache::deallocate_slowly(void* block, std::size_t bytes) {
     SmallList& list = small_[size_class];
     if (list.room == 0) {
       Block* const older = std::exchange(reserves_[size_class].full_batch, list.head);
-      if (older != nullptr) heap_.give_batch(size_class, older);
+      if (older != nullptr) heap_.give_batch(size_class, {older, Heap::batch_count(size_class)});
       list = {.room = Heap::batch_count(size_class)};
     }
     list.push(freed);
@@ -126,8 +121,16 @@ void HeapCache::shrink_medium(std::size_t to_bytes) {
   Returns returns(heap_, false);
   while (medium_bytes_ > to_bytes) {
     next_victim_ = (next_victim_ + 1) % medium_classes;
-    medium_bytes_ -=
-        returns.add(std::exchange(medium_[next_victim_], nullptr), next_victim_ + Heap::small_classes);
+    const std::size_t size_class = next_victim_ + Heap::small_classes;
+    for (Block*& head = medium_[next_victim_]; head != nullptr;) {
+      Heap::Chain batch;
+      for (; head != nullptr && batch.count < Heap::batch_count(size_class); ++batch.count) {
+        Block* const block = std::exchange(head, head->next.get());
+        block->next.set(std::exchange(batch.head, block));
+      }
+      medium_bytes_ -= batch.count * class_bytes(size_class);
+      if (!heap_.give_batch(size_class, batch)) returns.add(batch.head, size_class);
+    }
   }
 }
 

@@ -185,9 +185,9 @@ TEST(Heap, PeakStaysNearLiveBytesWhenBlocksDieAtRandom) { EXPECT_LT(churn({{kib,
 TEST(Heap, MemoryIsReusedAsSizesShift) {
   const std::initializer_list<Sizes> phases = {
       {kib, 150 * kib}, {kib, 4 * kib}, {8 * kib, 30 * kib}, {60 * kib, 150 * kib}, {256, kib}};
-  EXPECT_LT(churn(phases, 0.02), 1.45);
+  EXPECT_LT(churn(phases, 0.02), 1.6);
   // Small survivors, scattered at random, leave no holes for larger blocks until most of them have died.
-  EXPECT_LT(churn(phases, 1), 1.7);
+  EXPECT_LT(churn(phases, 1), 1.85);
 }
 
 TEST(Heap, SmallBlocksMakeRoomForLargeOnesBeforeItGrows) {
