@@ -2,5 +2,15 @@ add_library(net_test_support STATIC network.cpp proxy.cpp)
 target_link_libraries(net_test_support PUBLIC troth_net)
 
 troth_test(net_test
-  SOURCES operations_test.cpp scheduling_test.cpp connections_test.cpp
+  SOURCES operations_test.cpp scheduling_test.cpp connections_test.cpp bad_input_test.cpp
   LIBRARIES net_test_support)
+
+add_executable(net-bench bench.cpp)
+target_link_libraries(net-bench PRIVATE net_test_support Threads::Threads)
+
+option(TROTH_FUZZ "Build net-fuzz. It needs Clang and -fsanitize=fuzzer-no-link in CMAKE_CXX_FLAGS." OFF)
+if(TROTH_FUZZ)
+  add_executable(net-fuzz stream_fuzzer.cpp)
+  target_link_libraries(net-fuzz PRIVATE troth_net)
+  target_link_options(net-fuzz PRIVATE -fsanitize=fuzzer)
+endif()

@@ -1,0 +1,211 @@
+// Compares the TCP transport with bare sockets over loopback, with one thread at each end.
+#include <fmt/format.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <atomic>
+#include <thread>
+
+#include "base/require.hpp"
+#include "network.hpp"
+
+namespace troth::net::test {
+namespace {
+
+constexpr Duration trial = 500ms;
+constexpr std::size_t ping_bytes = 64;
+const SteadyClock steady;
+
+// Measures what `work` moves in one trial, which it returns in bytes.
+void report_flow(const std::string& name, std::size_t size, const std::function<std::size_t(Instant)>& work) {
+  const std::clock_t cpu_start = std::clock();
+  const Instant start = steady.now();
+  const auto bytes = static_cast<double>(work(start + trial));
+  const double seconds = std::chrono::duration<double>(steady.now() - start).count();
+  const double cpu_ns = 1e9 * static_cast<double>(std::clock() - cpu_start) / CLOCKS_PER_SEC;
+  const double sends = bytes / static_cast<double>(size);
+  fmt::print("{:24} {:6} B {:8.0f} MB/s {:10.0f} sends/s   CPU {:6.2f} ns/B {:7.0f} ns/send\n", name, size,
+             bytes / seconds / 1e6, sends / seconds, cpu_ns / bytes, cpu_ns / sends);
+}
+
+void report_round_trips(const std::string& name, const std::function<void()>& round_trip) {
+  std::vector<double> times;
+  for (const Instant end = steady.now() + trial; steady.now() < end;) {
+    const Instant start = steady.now();
+    round_trip();
+    times.push_back(std::chrono::duration<double, std::micro>(steady.now() - start).count());
+  }
+  std::ranges::sort(times);
+  fmt::print("{:33} round trip: median {:.1f} us, 99th percentile {:.1f} us\n", name, times[times.size() / 2],
+             times[times.size() * 99 / 100]);
+}
+
+struct BarePair {
+  BarePair() {
+    port.listen();
+    near = connect_to(port.address);
+    far = Descriptor(accept4(port.socket.get(), nullptr, nullptr, SOCK_CLOEXEC));
+    const int on = 1;
+    for (const int end : {near.get(), far.get()}) setsockopt(end, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  }
+
+  Port port;
+  Descriptor near;
+  Descriptor far;
+};
+
+void bare_ping_pong() {
+  const BarePair pair;
+  const auto spin_for_ping = [](const Descriptor& socket) {
+    std::array<char, ping_bytes> ping{};
+    ssize_t size = -1;
+    while (size < 0) size = recv(socket.get(), ping.data(), ping.size(), MSG_DONTWAIT);
+    return size > 0;
+  };
+  const Payload ping(ping_bytes);
+  const std::jthread echo([&] {
+    while (spin_for_ping(pair.far)) send(pair.far.get(), ping.data(), ping.size(), 0);
+  });
+  report_round_trips("bare", [&] {
+    send(pair.near.get(), ping.data(), ping.size(), 0);
+    spin_for_ping(pair.near);
+  });
+  shutdown(pair.near.get(), SHUT_WR);
+}
+
+void bare_flow(std::size_t size) {
+  report_flow("bare, one call a send", size, [size](Instant end) {
+    const BarePair pair;
+    const std::jthread sink([&] {
+      Payload buffer(256 << 10);
+      while (recv(pair.far.get(), buffer.data(), buffer.size(), 0) > 0) {
+      }
+    });
+    const Payload payload(size);
+    std::size_t bytes = 0;
+    for (; steady.now() < end; bytes += size)
+      require(send(pair.near.get(), payload.data(), size, 0) > 0, "send failed");
+    shutdown(pair.near.get(), SHUT_WR);
+    return bytes;
+  });
+}
+
+// One end. It sleeps when idle unless it `spins`, so that CPU time counts only work.
+class End final : public ReceiveBuffers {
+ public:
+  End(const Network& network, Peer self, bool spins) : other_(1 - self), spins_(spins) {
+    TcpOptions options = network.options_for(self);
+    options.listener = network.ports[self].share();
+    transport = make_tcp_transport(options, *this, steady);
+  }
+  std::byte* take(std::size_t /*size*/) override { return landing_.data(); }
+  void give_back(std::byte* /*buffer*/) override {}
+
+  void send(std::size_t size, std::int64_t priority) const {
+    const Bytes payload = Bytes(source_).first(size);
+    transport->post(other_, std::array{Operation{.gather = {&payload, 1}}}, {.priority = priority});
+  }
+
+  // Returns whether a ping came.
+  bool poll() {
+    if (!spins_ && transport->next_deadline() > steady.now()) {
+      pollfd wait{.fd = transport->descriptor(), .events = POLLIN};
+      ::poll(&wait, 1, 1);
+    }
+    events_.clear();
+    transport->poll(events_);
+    for (const Event& event : events_) bytes += event.bytes.size();
+    return std::ranges::any_of(events_, [](const Event& event) { return event.bytes.size() == ping_bytes; });
+  }
+
+  void ping() const {
+    send(ping_bytes, 0);
+    transport->flush(false);
+  }
+
+  std::size_t bytes = 0;
+
+ private:
+  Peer other_;
+  bool spins_;
+  Payload source_{1 << 20};
+  Payload landing_{1 << 20};
+  std::vector<Event> events_;
+
+ public:
+  std::unique_ptr<Transport> transport;
+};
+
+// The far end answers pings and drops the rest. The near end keeps sends of `bulk_size` queued, if not 0.
+class Pair {
+ public:
+  Pair(bool spins, std::size_t bulk_size)
+      : near_(network_, 0, spins),
+        far_(network_, 1, spins),
+        bulk_size_(bulk_size),
+        echo_([this](const std::stop_token& stop) {
+          while (!stop.stop_requested()) {
+            if (far_.poll()) far_.ping();
+          }
+        }) {}
+
+  bool step() {
+    while (bulk_size_ != 0 && near_.transport->traffic().queued_bytes < 1 << 20) near_.send(bulk_size_, 1);
+    return near_.poll();
+  }
+  void round_trip() {
+    near_.ping();
+    while (!step()) {
+    }
+  }
+  std::size_t finish() {
+    echo_ = {};
+    return far_.bytes;
+  }
+
+ private:
+  Network network_{2};
+  End near_;
+  End far_;
+  std::size_t bulk_size_;
+  std::jthread echo_;
+};
+
+void transport_ping_pong(const std::string& name, std::size_t bulk_size) {
+  Pair pair(true, bulk_size);
+  report_round_trips(name, [&] { pair.round_trip(); });
+}
+
+void transport_flow(std::size_t size) {
+  report_flow("transport", size, [size](Instant end) {
+    Pair pair(false, size);
+    while (steady.now() < end) pair.step();
+    return pair.finish();
+  });
+}
+
+void empty_poll() {
+  const Network network(2);
+  End end(network, 0, true);
+  const int polls = 1'000'000;
+  const Instant start = steady.now();
+  for (int count = 0; count < polls; ++count) end.poll();
+  fmt::print("empty poll {} ns\n", (steady.now() - start).count() / polls);
+}
+
+}  // namespace
+}  // namespace troth::net::test
+
+int main() {
+  using namespace troth::net::test;
+  empty_poll();
+  bare_ping_pong();
+  transport_ping_pong("transport", 0);
+  transport_ping_pong("transport, urgent beside bulk", 100'000);
+  for (const std::size_t size : {100, 2000, 32'000, 100'000}) {
+    bare_flow(size);
+    transport_flow(size);
+  }
+}
