@@ -1,0 +1,94 @@
+// Small files that are read and replaced whole. Failures throw std::system_error, naming the file.
+#pragma once
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <cstdio>
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <system_error>
+#include <utility>
+
+namespace troth {
+
+// An open file, closed on destruction and not inherited by programs that this one starts.
+class OpenFile {
+ public:
+  // A file that this creates is for its owner alone.
+  OpenFile(std::filesystem::path path, int flags)
+      : path_(std::move(path)), descriptor_(::open(path_.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR)) {
+    check(descriptor_ >= 0, "open");
+  }
+  ~OpenFile() { ::close(descriptor_); }
+  OpenFile(const OpenFile&) = delete;
+  OpenFile& operator=(const OpenFile&) = delete;
+
+  [[nodiscard]] int descriptor() const { return descriptor_; }
+
+  [[nodiscard]] std::string read_all() const {
+    std::string contents;
+    std::array<char, 65536> chunk{};
+    for (;;) {
+      const ssize_t count = ::read(descriptor_, chunk.data(), chunk.size());
+      if (count == 0) return contents;
+      check(count > 0 || errno == EINTR, "read");
+      if (count > 0) contents.append(chunk.data(), static_cast<std::size_t>(count));
+    }
+  }
+
+  void write_all(std::string_view bytes) const {
+    while (!bytes.empty()) {
+      const ssize_t count = ::write(descriptor_, bytes.data(), bytes.size());
+      check(count >= 0 || errno == EINTR, "write");
+      if (count > 0) bytes.remove_prefix(static_cast<std::size_t>(count));
+    }
+  }
+
+  void sync() const { check(::fsync(descriptor_) == 0, "sync"); }
+
+ private:
+  void check(bool succeeded, const char* action) const {
+    if (succeeded) return;
+    const int cause = errno;
+    throw std::system_error(cause, std::generic_category(),
+                            std::string("cannot ") + action + " " + path_.string());
+  }
+
+  std::filesystem::path path_;
+  int descriptor_;
+};
+
+[[nodiscard]] inline std::string read_whole_file(const std::filesystem::path& path) {
+  return OpenFile(path, O_RDONLY).read_all();
+}
+
+// A file's name is durable only once the folder that holds it has been synced.
+inline void sync_name(const std::filesystem::path& path) {
+  OpenFile(std::filesystem::absolute(path).parent_path(), O_RDONLY | O_DIRECTORY).sync();
+}
+
+// After a power loss the file has its old contents or the new ones; once this returns, the new ones.
+// Requires: one writer of `path` at a time.
+inline void replace_whole_file(const std::filesystem::path& path, std::string_view contents) {
+  const std::filesystem::path draft = path.string() + ".new";
+  const OpenFile file(draft, O_WRONLY | O_CREAT | O_TRUNC);
+  file.write_all(contents);
+  file.sync();
+  std::filesystem::rename(draft, path);
+  sync_name(path);
+}
+
+// Like create_directories, but each new folder survives a power loss.
+inline void make_durable_folder(const std::filesystem::path& folder) {
+  const std::filesystem::path full = std::filesystem::weakly_canonical(std::filesystem::absolute(folder));
+  if (std::filesystem::is_directory(full)) return;
+  make_durable_folder(full.parent_path());
+  std::filesystem::create_directory(full);
+  sync_name(full);
+}
+
+}  // namespace troth

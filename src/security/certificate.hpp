@@ -1,0 +1,26 @@
+// Making and checking X.509 certificates, as PEM text. Failures throw std::runtime_error.
+//
+// Certificates are valid at every date, so that no skew between clocks can lock a machine out.
+#pragma once
+
+#include <string>
+
+namespace troth::security {
+
+struct Identity {
+  std::string certificate;
+  std::string key;
+};
+
+[[nodiscard]] Identity make_authority(const std::string& name);
+
+// For both ends of a connection, at "localhost", 127.0.0.1 and the IP `address`.
+[[nodiscard]] Identity make_member(const Identity& authority, const std::string& address);
+
+// Checks that the key is the certificate's, and that `authority` signed it.
+void verify(const Identity& identity, const std::string& authority);
+
+// Sixteen hexadecimal digits of the certificate's SHA-256.
+[[nodiscard]] std::string fingerprint(const std::string& certificate);
+
+}  // namespace troth::security

@@ -1,0 +1,100 @@
+#include <gtest/gtest.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/local/connect_pair.hpp>
+#include <boost/asio/local/stream_protocol.hpp>
+#include <boost/asio/ssl/stream.hpp>
+
+#include "base/whole_file.hpp"
+#include "scratch_folder.hpp"
+#include "security/tls.hpp"
+
+namespace troth::security {
+namespace {
+
+namespace asio = boost::asio;
+namespace fs = std::filesystem;
+
+// Whether both ends accept each other.
+bool handshake(asio::ssl::context server_context, asio::ssl::context client_context) {
+  using Stream = asio::ssl::stream<asio::local::stream_protocol::socket>;
+  asio::io_context io;
+  Stream server(io, server_context);
+  Stream client(io, client_context);
+  asio::local::connect_pair(server.next_layer(), client.next_layer());
+  int accepted = 0;
+  const auto begin = [&](Stream& stream, Stream::handshake_type role) {
+    stream.async_handshake(role, [&](boost::system::error_code failure) {
+      if (failure) stream.next_layer().close();
+      accepted += failure ? 0 : 1;
+    });
+  };
+  begin(server, Stream::server);
+  begin(client, Stream::client);
+  io.run();
+  return accepted == 2;
+}
+
+class Security : public testing::Test {
+ protected:
+  [[nodiscard]] std::string complaint_on_load() const {
+    try {
+      (void)Credentials::load(ours.folder());
+    } catch (const std::runtime_error& problem) {
+      return problem.what();
+    }
+    return "";
+  }
+
+  ScratchFolder scratch;
+  Credentials ours = Credentials::create(scratch / "ours");
+  Credentials theirs = Credentials::create(scratch / "theirs/");
+};
+
+TEST_F(Security, MembersOfOneClusterConnect) {
+  EXPECT_TRUE(handshake(make_tls_context(ours), make_tls_context(Credentials::load(ours.folder()))));
+  const CertificateFiles issued = ours.issue("127.0.0.9", scratch / ".");
+  EXPECT_TRUE(handshake(make_tls_context(ours.authority_file(), issued), make_tls_context(ours)));
+}
+
+TEST_F(Security, EitherEndRefusesAnotherCluster) {
+  EXPECT_NE(ours.cluster_id(), theirs.cluster_id());
+  const auto stranger = [&] { return make_tls_context(ours.authority_file(), theirs.member()); };
+  EXPECT_FALSE(handshake(make_tls_context(ours), stranger()));
+  EXPECT_FALSE(handshake(stranger(), make_tls_context(ours)));
+}
+
+TEST_F(Security, AClientWithoutACertificateIsRefused) {
+  EXPECT_FALSE(handshake(make_tls_context(ours), asio::ssl::context(asio::ssl::context::tls)));
+}
+
+TEST_F(Security, OnlyTheOwnerCanRead) {
+  EXPECT_EQ(fs::status(ours.folder()).permissions(), fs::perms::owner_all);
+  for (const auto& file : fs::directory_iterator(ours.folder())) {
+    EXPECT_EQ(file.status().permissions(), fs::perms::owner_read | fs::perms::owner_write);
+  }
+  fs::permissions(ours.folder(), fs::perms::group_exec, fs::perm_options::add);
+  EXPECT_NE(complaint_on_load().find("chmod 700"), std::string::npos);
+}
+
+TEST_F(Security, DamageIsNamed) {
+  replace_whole_file(ours.member().key, read_whole_file(theirs.member().key));
+  EXPECT_NE(complaint_on_load().find("does not match"), std::string::npos);
+  replace_whole_file(ours.member().certificate, read_whole_file(theirs.member().certificate));
+  EXPECT_NE(complaint_on_load().find("another cluster"), std::string::npos);
+  fs::remove(ours.member().key);
+  EXPECT_NE(complaint_on_load().find("member.key"), std::string::npos);
+}
+
+TEST_F(Security, CredentialsTravelButNeverReplaceOthers) {
+  EXPECT_EQ(ours.pack().find('\n'), std::string::npos);
+  EXPECT_EQ(Credentials::unpack(ours.pack(), scratch / "far/away").cluster_id(), ours.cluster_id());
+  EXPECT_EQ(Credentials::unpack(ours.pack(), scratch / "far/away").cluster_id(), ours.cluster_id());
+  EXPECT_THROW(Credentials::unpack(ours.pack(), theirs.folder()), std::runtime_error);
+  EXPECT_THROW(Credentials::unpack(ours.pack().substr(9), scratch / "cut"), std::runtime_error);
+  EXPECT_THROW(Credentials::create(theirs.folder()), std::runtime_error);
+  EXPECT_EQ(Credentials::load(theirs.folder()).cluster_id(), theirs.cluster_id());
+}
+
+}  // namespace
+}  // namespace troth::security
