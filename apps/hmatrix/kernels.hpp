@@ -67,7 +67,7 @@ struct Piece {
 };
 
 // One panel of a product or of a triangular solve. The result starts as matrices[0] in a solve and as zero
-// in a product, and the pieces are applied in order. It has as many columns as matrices.back().
+// in a product, where it has as many columns as matrices.back(). The pieces are applied in order.
 struct Update {
   Range rows;
   Side side = Side::lower;
@@ -84,7 +84,7 @@ using TermMask = uint32_t;
 struct Layout {
   Tree tree;
   double eta = 2;
-  uint8_t low_rank_terms = 4;  // The most terms in one low-rank sum; 2 to 32.
+  uint8_t low_rank_terms = 4;  // The most terms in one low-rank sum; 3 to 32.
   uint8_t dense_terms = 8;     // The most terms added to a dense leaf at once.
   uint8_t fan_in = 8;          // Of the trees that add projections and Gram matrices; a power of two.
 };

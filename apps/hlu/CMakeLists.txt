@@ -1,0 +1,2 @@
+add_executable(troth-hlu-check check/main.cpp check/ledger.cpp check/blocks.cpp check/sequential.cpp)
+target_link_libraries(troth-hlu-check PRIVATE hmatrix)

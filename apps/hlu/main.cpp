@@ -1,0 +1,123 @@
+// troth-hlu: assembles, factors and solves hierarchical systems with the calibrated kernels.
+
+#include <fmt/format.h>
+
+#include <iostream>
+#include <troth/troth.hpp>
+
+#include "hlu/engine.hpp"
+#include "hlu/exact_kernels.hpp"
+#include "hlu/profile.hpp"
+#include "hmatrix/lu.hpp"
+#include "hmatrix/seafloor.hpp"
+
+namespace hlu {
+namespace {
+
+using K = ExactKernels<Engine>;
+using Matrix = K::Matrix;
+using Node = hmatrix::Node<K>;
+using Plan = hmatrix::Plan<K>;
+using hmatrix::Cluster;
+
+struct Options {
+  Job job;
+  bool no_hints = false;
+};
+
+// Returns an exit code if the arguments are wrong or only ask for help.
+std::optional<int> parse(std::vector<std::string> arguments, Options& options) {
+  CLI::App app("Solves hierarchical-matrix systems with calibrated kernels, and returns their digest",
+               "troth-hlu");
+  add_options(app, options.job);
+  app.add_flag("--no-hints", options.no_hints, "Give the scheduler no priorities, places or teams");
+  std::ranges::reverse(arguments);
+  try {
+    app.parse(arguments);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error);
+  }
+  return std::nullopt;
+}
+
+// Work that has no deadline, on the machine that keeps `panel`, at about the time of pivot `after`.
+troth::hints beside(const Plan& plan, uint32_t panel, Cluster after) {
+  hmatrix::Site site = plan.site(hmatrix::Job::other, {after, after});
+  site.home = plan.tree().range(plan.tree().panel({}, panel)).begin;
+  return plan.at(site);
+}
+
+Matrix couple(const Matrix& pivot, uint32_t index) { return K::couple(pivot, index); }
+Matrix summarize(const std::vector<Matrix>& parts) { return K::summarize(parts); }
+
+// The parts are spread evenly over the whole matrix.
+troth::future<Matrix> summarize_all(const Plan& plan, hmatrix::Panels<K> parts, Cluster after) {
+  const uint64_t count = parts.size();
+  return hmatrix::reduce<summarize>(
+      std::move(parts), plan.layout.fan_in, [&](uint64_t first, uint32_t /*last*/) {
+        return beside(plan, static_cast<uint32_t>(first * plan.tree().panels({}) / count), after);
+      });
+}
+
+troth::future<Matrix> start_couplings(const Plan& plan, Cluster leaf, const Matrix& value,
+                                      const troth::future<Matrix>& pivot) {
+  const uint32_t count = K::couplings(plan.tree(), value);
+  hmatrix::Panels<K> parts;
+  for (uint32_t index = 0; index < count; ++index) {
+    const auto panel = static_cast<uint32_t>(uint64_t{index} * plan.tree().panels({}) / count);
+    parts.push_back(troth::spawn<couple>(beside(plan, panel, leaf), pivot, index));
+  }
+  return summarize_all(plan, std::move(parts), leaf);
+}
+
+// Follows the diagonal down from `node`, which is at `level`, to the hot pivot `leaf`.
+troth::future<Matrix> couple_below(const Plan& plan, Cluster leaf, uint32_t level, const Node& node) {
+  if (level == leaf.level) return troth::spawn<start_couplings>(plan, leaf, node.left[0], node.left[0]);
+  const uint32_t half = (leaf.index >> (leaf.level - level - 1)) % 2;
+  return troth::spawn<couple_below>(plan, leaf, level + 1, node.children[hmatrix::quadrant(half, half)]);
+}
+
+hmatrix::Boxes make_boxes(hmatrix::Tree tree, uint64_t seed) {
+  return hmatrix::to_buffer(hmatrix::cluster_points(tree, hmatrix::seafloor(tree.unknowns, seed)).boxes);
+}
+
+troth::future<Matrix> solve_system(uint32_t unknowns, uint64_t seed, hmatrix::Hints hints) {
+  const Plan plan{layout_for(unknowns), {}, hints};
+  const hmatrix::System<K> system{plan, troth::ready(K::Problem{seed}),
+                                  troth::spawn<make_boxes>(plan.tree(), seed)};
+  const hmatrix::Factors<K> factors = hmatrix::factorize(system);
+  hmatrix::Panels<K> summaries{summarize_all(plan, hmatrix::solve(system, factors), {})};
+  for (uint32_t index = 0; index < kHotPivots; ++index) {
+    const Cluster leaf = hot_pivot(plan.tree(), index);
+    summaries.push_back(
+        troth::spawn<couple_below>(plan.at(hmatrix::Job::sum, {leaf, leaf}), plan, leaf, 0U, factors.lower));
+  }
+  return troth::spawn<summarize>(summaries);
+}
+
+troth::report digest_of(const std::vector<Matrix>& systems) {
+  uint64_t digest = 0;
+  for (const Matrix& summary : systems) digest = mix(digest, Engine::first_word(summary));
+  return {fmt::format("{:016x}", digest), {}};
+}
+
+troth::future<troth::report> root(std::vector<std::string> arguments) {
+  Options options;
+  if (parse(std::move(arguments), options)) throw troth::error("troth-hlu: wrong arguments");
+  const Job& job = options.job;
+  hmatrix::Panels<K> systems;
+  for (uint32_t index = 0; index < job.systems; ++index) {
+    const auto [hints, team] = hmatrix::hints_for_system(!options.no_hints, index, job.systems, job.unknowns);
+    systems.push_back(troth::spawn<solve_system>(team, job.unknowns, system_seed(job.seed, index), hints));
+  }
+  return troth::spawn<digest_of>(systems);
+}
+
+}  // namespace
+}  // namespace hlu
+
+int main(int argc, char** argv) {
+  hlu::Options options;
+  if (const auto code = hlu::parse({argv + 1, argv + argc}, options)) return *code;
+  return troth::run<hlu::root>(argc, argv);
+}

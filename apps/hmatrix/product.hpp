@@ -1,0 +1,112 @@
+// The Schur updates: -A * B^T, where A and B are blocks of opposite factors with the same columns.
+//
+// A product starts as soon as its own two blocks have a form, without waiting for its target's other
+// products. If either is undivided it is one low-rank term. If not, it is eight smaller products.
+#pragma once
+
+#include <algorithm>
+#include <iterator>
+
+#include "hmatrix/sum.hpp"
+#include "hmatrix/sweep.hpp"
+
+namespace hmatrix {
+
+template <class K>
+struct Product {
+  Term<K> term;                               // Only ready_after is set if there are parts.
+  std::vector<troth::future<Product>> parts;  // Two for each quadrant of the target, in order.
+};
+
+template <class K>
+using Products = std::vector<troth::future<Product<K>>>;
+
+// The products that belong to one quadrant of their target.
+template <class K>
+Products<K> parts_in(const std::vector<Product<K>>& products, uint32_t quadrant) {
+  Products<K> parts;
+  for (const Product<K>& product : products) {
+    if (product.parts.empty()) continue;
+    parts.push_back(product.parts[2 * quadrant]);
+    parts.push_back(product.parts[2 * quadrant + 1]);
+  }
+  return parts;
+}
+
+template <class K>
+void append_terms(const std::vector<Product<K>>& products, Terms<K>& terms) {
+  for (const Product<K>& product : products) {
+    if (product.parts.empty()) terms.push_back(product.term);
+  }
+}
+
+template <class K>
+class Multiplier {
+ public:
+  // `a` has the target's rows and `b` its columns as rows. Both have the columns `inner`.
+  static troth::future<Product<K>> start(const Plan<K>& plan, const BlockId& target, Cluster inner,
+                                         const troth::future<Node<K>>& a, const troth::future<Node<K>>& b) {
+    return troth::spawn<multiply>(plan.at(plan.unfolding(Job::multiply, target)), plan, target, inner, a, b);
+  }
+
+  // The terms that `products` add to a low-rank block. Those of two subdivided blocks are summed in each
+  // quadrant, and give four terms.
+  static void gather(const Plan<K>& plan, const BlockId& id, const std::vector<Product<K>>& products,
+                     Terms<K>& terms) {
+    append_terms(products, terms);
+    uint32_t ready_after = 0;
+    for (const Product<K>& product : products) {
+      if (!product.parts.empty()) ready_after = std::max(ready_after, product.term.ready_after);
+    }
+    if (ready_after == 0) return;
+    // In this order the first two quadrants, like any three, reach every row and column.
+    for (const uint32_t each : {0, 3, 1, 2}) {
+      const BlockId child = child_of(id, each / 2, each % 2);
+      SumPromises<K> total = Summer<K>::promises(plan, child);
+      terms.push_back(Summer<K>::term_of(plan, child, total, ready_after));
+      troth::spawn<sum_quadrant>(plan.at(plan.unfolding(Job::sum, child)), plan, child,
+                                 parts_in(products, each), std::move(total));
+    }
+  }
+
+ private:
+  static Product<K> multiply(const Plan<K>& plan, BlockId target, Cluster inner, const Node<K>& a,
+                             const Node<K>& b) {
+    Product<K> product{{{a.rows, b.rows}, a.columns.end, {}, {}}, {}};
+    Term<K>& term = product.term;
+    if (b.form == Form::low_rank) {
+      term.left = Sweeper<K>::multiply(plan, {target, Factor::left, target.side}, a, inner, b.right);
+      term.right = b.left;
+    } else if (a.form == Form::low_rank) {
+      term.left = a.left;
+      term.right = Sweeper<K>::multiply(plan, {target, Factor::right, other(target.side)}, b, inner, a.right);
+    } else if (a.form == Form::dense) {
+      term.left = a.left;
+      term.right = b.left;
+      term.shape.subtract = true;
+    } else {
+      for (uint32_t part = 0; part < 8; ++part) {
+        const uint32_t i = part / 4;
+        const uint32_t j = part / 2 % 2;
+        const uint32_t k = part % 2;
+        const BlockId child = child_of(target, i, j);
+        const auto& from_a = a.children[quadrant(i, k)];
+        const auto& from_b = b.children[quadrant(j, k)];
+        const bool flipped = child.side != target.side;
+        product.parts.push_back(
+            start(plan, child, inner.child(k), flipped ? from_b : from_a, flipped ? from_a : from_b));
+      }
+    }
+    return product;
+  }
+
+  static void sum_quadrant(const Plan<K>& plan, BlockId id, const std::vector<Product<K>>& products,
+                           SumPromises<K> total) {
+    Terms<K> terms;
+    gather(plan, id, products, terms);
+    std::ranges::stable_sort(terms, {}, &Term<K>::ready_after);
+    Summer<K>::sum(plan, id, std::move(terms), std::move(total));
+  }
+};
+
+}  // namespace hmatrix
