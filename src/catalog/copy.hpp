@@ -1,0 +1,39 @@
+// The catalog's own files. Each is a line with a format version and a checksum, then one message.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "catalog/table.hpp"
+
+namespace troth::catalog {
+
+class CheckedFile {
+ public:
+  CheckedFile(std::filesystem::path path, std::string cluster_id)
+      : path_(std::move(path)), cluster_id_(std::move(cluster_id)) {}
+
+  // None if it is missing or damaged. Throws if it is intact, but of another cluster or format version.
+  [[nodiscard]] std::optional<json> load() const;
+
+  // Replaces it and syncs. Throws if the disk fails, and then the file may be old or new.
+  void save(const json& contents) const;
+
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+
+ private:
+  std::filesystem::path path_;
+  std::string cluster_id_;
+};
+
+// What a machine's last seat left on its disk.
+struct Copy {
+  Layout layout;  // when the seat was taken
+  std::string seat;
+  // In an era of files, the records. In an era of etcd, what the era began with, or a table of version 0 if
+  // this member joined later; etcd's own folder has the rest.
+  Table table;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Copy, layout, seat, table)
+
+}  // namespace troth::catalog

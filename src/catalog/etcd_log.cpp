@@ -1,0 +1,198 @@
+// A log is a series of files of frames. A frame is eight bytes of length, then a Protocol Buffers message
+// {1: type, 2: checksum, 3: data}, padded to eight bytes. The checksum runs over the data of every record so
+// far.
+#include "catalog/etcd_log.hpp"
+
+#include <algorithm>
+#include <array>
+#include <boost/crc.hpp>
+#include <boost/endian/conversion.hpp>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "base/whole_file.hpp"
+#include "security/credentials.hpp"
+
+namespace troth::catalog {
+namespace {
+
+namespace fs = std::filesystem;
+
+enum RecordType : std::uint8_t {
+  metadata_record = 1,  // {1: member, 2: cluster}
+  entry_record,         // {1: kind, 2: term, 3: index, 4: data}; kinds other than 0 change the membership
+  state_record,         // {1: term, 2: vote, 3: commit index}
+  checksum_record,      // begins a file, with the checksum that the one before ended on
+  snapshot_record,      // {1: index, 2: term}
+};
+
+constexpr std::size_t frame_unit = 8;
+constexpr unsigned length_bits = 56;  // the byte above them is 0, or 0x80 plus the padding
+
+// Any of the messages above. None has more than one field of bytes.
+struct Message {
+  std::array<std::uint64_t, 5> number{};
+  std::string_view bytes;
+};
+
+std::optional<std::uint64_t> take_number(std::string_view& input) {
+  std::uint64_t number = 0;
+  for (unsigned shift = 0; shift < 64 && !input.empty(); shift += 7) {
+    const auto byte = static_cast<std::uint8_t>(input.front());
+    input.remove_prefix(1);
+    number |= std::uint64_t{byte & 0x7fU} << shift;
+    if (byte < 0x80) return number;
+  }
+  return std::nullopt;
+}
+
+std::optional<Message> parse(std::string_view input) {
+  Message message;
+  while (!input.empty()) {
+    const auto tag = take_number(input);
+    const auto value = take_number(input);
+    if (!tag || !value) return std::nullopt;
+    if (*tag % 8 == 2 && *value <= input.size()) {
+      message.bytes = input.substr(0, *value);
+      input.remove_prefix(*value);
+    } else if (*tag % 8 == 0 && *tag / 8 < message.number.size()) {
+      message.number.at(*tag / 8) = *value;
+    } else {
+      return std::nullopt;
+    }
+  }
+  return message;
+}
+
+void append_number(std::string& output, std::uint64_t number) {
+  for (; number >= 0x80; number >>= 7U) output.push_back(static_cast<char>(number | 0x80U));
+  output.push_back(static_cast<char>(number));
+}
+
+// Fields 1, 2 and so on.
+std::string compose(std::initializer_list<std::uint64_t> numbers, std::string_view bytes = {}) {
+  std::string output;
+  std::uint64_t tag = 8;
+  for (const std::uint64_t number : numbers) {
+    append_number(output, tag);
+    append_number(output, number);
+    tag += 8;
+  }
+  if (bytes.empty()) return output;
+  append_number(output, tag + 2);
+  append_number(output, bytes.size());
+  return output.append(bytes);
+}
+
+std::uint32_t extend_checksum(std::uint32_t checksum, std::string_view data) {
+  std::uint32_t remainder = 0;  // Boost wants it with its bits in the other order
+  for (unsigned bit = 0; bit < 32; ++bit) remainder = (remainder << 1U) | ((~checksum >> bit) & 1U);
+  boost::crc_optimal<32, 0x1edc6f41, 0xffffffff, 0xffffffff, true, true> castagnoli(remainder);
+  castagnoli.process_bytes(data.data(), data.size());
+  return castagnoli.checksum();
+}
+
+std::set<fs::path> log_files(const fs::path& data_dir) {
+  std::set<fs::path> files;
+  if (!fs::is_directory(data_dir / "member/wal")) return files;
+  for (const auto& file : fs::directory_iterator(data_dir / "member/wal")) {
+    if (file.path().extension() == ".wal") files.insert(file.path());
+  }
+  return files;
+}
+
+// Calls visit(type, data, message) for each intact record, in order.
+void scan(const fs::path& data_dir, const auto& visit) {
+  std::optional<std::uint32_t> checksum;
+  for (const fs::path& file : log_files(data_dir)) {
+    const std::string contents = read_whole_file(file);
+    for (std::string_view rest = contents; rest.size() >= frame_unit;) {
+      const std::uint64_t heading =
+          boost::endian::load_little_u64(reinterpret_cast<const unsigned char*>(rest.data()));
+      if (heading == 0) break;  // files are made full of zeros
+      const std::uint64_t length = heading & ((std::uint64_t{1} << length_bits) - 1);
+      const std::uint64_t frame_size = frame_unit + length + (heading >> length_bits) % frame_unit;
+      if (frame_size > rest.size()) return;
+      const auto record = parse(rest.substr(frame_unit, length));
+      if (!record) return;
+      const auto stated = static_cast<std::uint32_t>(record->number[2]);
+      const auto data = parse(record->bytes);
+      if (!data || (checksum && extend_checksum(*checksum, record->bytes) != stated)) return;
+      checksum = stated;
+      visit(record->number[1], record->bytes, *data);
+      rest.remove_prefix(frame_size);
+    }
+  }
+}
+
+class LogWriter {
+ public:
+  void append(std::uint64_t type, std::string_view data) {
+    checksum_ = extend_checksum(checksum_, data);
+    const std::string record = compose({type, checksum_}, data);
+    const std::uint64_t padding = (frame_unit - record.size() % frame_unit) % frame_unit;
+    std::array<unsigned char, frame_unit> heading{};
+    boost::endian::store_little_u64(heading.data(),
+                                    record.size() | (padding == 0 ? 0 : (0x80U | padding) << length_bits));
+    bytes_.append(heading.begin(), heading.end()).append(record).append(padding, '\0');
+  }
+
+  [[nodiscard]] const std::string& bytes() const { return bytes_; }
+
+ private:
+  std::uint32_t checksum_ = 0;
+  std::string bytes_;
+};
+
+// Follows the records to where the log ends.
+struct LogEnd {
+  void follow(std::uint64_t type, const Message& data) {
+    // An entry replaces any at its index and beyond.
+    if (type == entry_record) position = {data.number[2], data.number[3]};
+    if (type == snapshot_record) snapshot = {data.number[2], data.number[1]};
+    if (type == state_record) {
+      term = data.number[1];
+      // A snapshot from the leader replaces the log, but only once a state that counts on it was written.
+      const bool ahead = snapshot.second > position.second || snapshot.first > position.first;
+      if (ahead && snapshot.second <= data.number[3]) position = snapshot;
+    }
+  }
+
+  LogPosition position;
+  LogPosition snapshot;
+  std::uint64_t term = 0;
+};
+
+}  // namespace
+
+LogPosition read_log_position(const fs::path& data_dir) {
+  LogEnd end;
+  scan(data_dir, [&](std::uint64_t type, std::string_view, const Message& data) { end.follow(type, data); });
+  return end.position;
+}
+
+void copy_with_whole_log(const fs::path& data_dir, const fs::path& copy_dir) {
+  const auto fresh_identity = [] { return std::stoull(security::random_hex(7), nullptr, 16) + 1; };
+  LogWriter log;
+  log.append(checksum_record, "");
+  log.append(metadata_record, compose({fresh_identity(), fresh_identity()}));
+  LogEnd end;
+  scan(data_dir, [&](std::uint64_t type, std::string_view bytes, const Message& data) {
+    end.follow(type, data);
+    if (type == entry_record && data.number[1] != 0) {
+      log.append(type, compose({0, data.number[2], data.number[3]}));
+    } else if (type != checksum_record && type != metadata_record) {
+      log.append(type, bytes);
+    }
+  });
+  if (end.position.second == 0) throw std::runtime_error(data_dir.string() + " has no log");
+  log.append(state_record, compose({std::max(end.term, end.position.first), 0, end.position.second}));
+
+  fs::create_directories(copy_dir / "member/wal");
+  fs::copy(data_dir / "member/snap", copy_dir / "member/snap", fs::copy_options::recursive);
+  // The name says which index the file starts from.
+  replace_whole_file(copy_dir / "member/wal" / log_files(data_dir).begin()->filename(), log.bytes());
+}
+
+}  // namespace troth::catalog

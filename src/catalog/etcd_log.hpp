@@ -1,0 +1,26 @@
+// Reads etcd's write-ahead log, to find the newest one after every member has stopped.
+//
+// etcd's own way to revive one member, --force-new-cluster, throws away the entries after the commit index on
+// its disk. That index is not synced, so after a crash it can be behind a write that was acknowledged. Raft
+// promises that the log with the greatest (term, index) has every such write, so we keep the whole of that
+// log.
+//
+// A log ends at its first damaged record, which makes a damaged disk an old one.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <utility>
+
+namespace troth::catalog {
+
+// The term and index of the last entry. Both are 0 if there is no log.
+using LogPosition = std::pair<std::uint64_t, std::uint64_t>;
+
+[[nodiscard]] LogPosition read_log_position(const std::filesystem::path& data_dir);
+
+// Copies a stopped member's folder, for --force-new-cluster to open. In the copy every entry is committed,
+// changes of membership are blank, and the member and its cluster have identities that nobody has seen.
+void copy_with_whole_log(const std::filesystem::path& data_dir, const std::filesystem::path& copy_dir);
+
+}  // namespace troth::catalog

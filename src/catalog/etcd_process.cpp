@@ -1,0 +1,135 @@
+#include "catalog/etcd_process.hpp"
+
+#include <fmt/format.h>
+
+#include "base/whole_file.hpp"
+#include "catalog/etcd_log.hpp"
+#include "catalog/ports.hpp"
+
+namespace troth::catalog {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* data_dir_prefix = "etcd-";
+constexpr auto recovery_limit = 20s;
+
+}  // namespace
+
+EtcdStore::Place whole_era(const Layout& layout, const std::string& user, const std::string& endpoint) {
+  return {.records = layout.token + "/",
+          .receipts = fmt::format("{}/receipts/{}/", layout.token, user),
+          .endpoints = [endpoint](bool) { return std::vector{endpoint}; }};
+}
+
+Layout layout_in(const Record& stored) {
+  auto layout = decode(stored.value).get<Layout>();
+  layout.revision = stored.version;
+  return layout;
+}
+
+EtcdLauncher::EtcdLauncher(const security::Credentials& credentials, const Options& options)
+    : program_(options.etcd_program),
+      dir_(options.dir),
+      address_(options.address),
+      credentials_(credentials) {}
+
+fs::path EtcdLauncher::data_dir(const std::string& seat) const { return dir_ / (data_dir_prefix + seat); }
+
+std::unique_ptr<ChildProcess> EtcdLauncher::run(const Holder& own, std::vector<std::string> flags) const {
+  const std::optional<fs::path> program = find_program(program_);
+  if (!program) throw std::runtime_error(fmt::format("there is no program \"{}\"", program_));
+  // etcd syncs what it makes, but not the folder that it is given.
+  make_durable_folder(data_dir(own.seat));
+  fs::permissions(data_dir(own.seat), fs::perms::owner_all);
+  const security::CertificateFiles identity = credentials_.issue(address_, dir_);
+  flags.insert(flags.begin(), program->string());
+  for (const char* side : {"", "peer-"}) {
+    flags.push_back(fmt::format("--{}cert-file={}", side, identity.certificate.string()));
+    flags.push_back(fmt::format("--{}key-file={}", side, identity.key.string()));
+    flags.push_back(fmt::format("--{}trusted-ca-file={}", side, credentials_.authority_file().string()));
+    flags.push_back(fmt::format("--{}client-cert-auth", side));
+  }
+  flags.insert(flags.end(),
+               {"--name=" + own.seat, "--data-dir=" + data_dir(own.seat).string(),
+                "--listen-client-urls=https://" + own.client, "--advertise-client-urls=https://" + own.client,
+                "--listen-peer-urls=https://" + own.peer, "--initial-advertise-peer-urls=https://" + own.peer,
+                "--logger=zap", "--log-outputs=stderr", "--log-level=error"});
+  // A catalog needs little, and a Go program otherwise spreads over every core that the job wants.
+  return std::make_unique<ChildProcess>(std::move(flags), std::vector<std::string>{"GOMAXPROCS=2"},
+                                        dir_ / "etcd.log");
+}
+
+std::unique_ptr<ChildProcess> EtcdLauncher::start(const Layout& layout, const Holder& own,
+                                                  bool founder) const {
+  std::vector<std::string> members;
+  members.reserve(layout.holders.size());
+  for (const Holder& holder : layout.holders) members.push_back(holder.seat + "=https://" + holder.peer);
+  return run(own,
+             {fmt::format("--initial-cluster={}", fmt::join(members, ",")),
+              "--initial-cluster-token=" + layout.token,
+              founder ? "--initial-cluster-state=new" : "--initial-cluster-state=existing",
+              // A follower calls an election after 0.7 to 1.4 s of silence, and only if others agree to one.
+              "--heartbeat-interval=70", "--election-timeout=700", "--pre-vote",
+              // That check refuses changes for five seconds after any connection is made. The healer adds
+              // only learners, and makes its own check before a removal.
+              "--strict-reconfig-check=false",
+              // A machine with several interfaces may dial from an address that it does not listen on.
+              "--experimental-peer-skip-client-san-verification",
+              // Nobody reads history.
+              "--auto-compaction-mode=periodic", "--auto-compaction-retention=30s", "--snapshot-count=2000",
+              "--max-snapshots=2", "--max-wals=2"});
+}
+
+std::string EtcdLauncher::last_words() const {
+  std::istringstream log(fs::exists(dir_ / "etcd.log") ? read_whole_file(dir_ / "etcd.log") : "");
+  std::string last = "it printed nothing";
+  for (std::string line; std::getline(log, line);) {
+    const json entry = json::parse(line, nullptr, false);
+    if (entry.is_object()) {
+      last = entry.value("msg", "") + " " + entry.value("error", "");
+    } else if (line.starts_with("panic") || line.starts_with("flag") || line.starts_with("error")) {
+      last = line;
+    }
+  }
+  return fmt::format("{} (see {})", last, (dir_ / "etcd.log").string());
+}
+
+Copy EtcdLauncher::recover(const Copy& copy, Network& network) const {
+  const BoundPort client("127.0.0.1", {});
+  const BoundPort peer("127.0.0.1", {});
+  client.lend();
+  peer.lend();
+  const Holder reader{.seat = "reader", .client = client.endpoint(), .peer = peer.endpoint()};
+  fs::remove_all(data_dir(reader.seat));
+  copy_with_whole_log(data_dir(copy.seat), data_dir(reader.seat));
+  const auto process = run(reader, {"--initial-cluster=reader=https://" + reader.peer, "--force-new-cluster",
+                                    "--heartbeat-interval=10", "--election-timeout=100"});
+  EtcdStore::Place place = whole_era(copy.layout, reader.seat, reader.client);
+  place.endpoints = [&](bool) {
+    return process->running() ? std::vector{reader.client} : std::vector<std::string>{};
+  };
+  const Listing everything = EtcdStore(network, place).list("", recovery_limit);
+  if (everything.status != Status::ok) throw std::runtime_error("etcd cannot read its log: " + last_words());
+
+  Copy recovered{.seat = copy.seat};
+  for (Record record : everything.records) {
+    if (record.key == layout_key) recovered.layout = layout_in(record);
+    if (!record.key.starts_with(records_folder)) continue;
+    record.key.erase(0, std::string_view(records_folder).size());
+    record.version += copy.layout.version_base();
+    recovered.table.records[record.key] = record;
+  }
+  recovered.table.version = copy.layout.version_base();
+  return recovered.layout.era == 0 ? copy : recovered;  // without a layout, the era never opened
+}
+
+void EtcdLauncher::keep_only(const std::string& seat) const {
+  for (const auto& entry : fs::directory_iterator(dir_)) {
+    if (entry.path().filename().string().starts_with(data_dir_prefix) && entry.path() != data_dir(seat)) {
+      fs::remove_all(entry.path());
+    }
+  }
+}
+
+}  // namespace troth::catalog

@@ -1,0 +1,55 @@
+// Running etcd, and what Troth keeps in it.
+//
+// All keys of an era begin with its token. Under it are "records/", "receipts/" and "layout". The layout is
+// written last when the era is founded, so its presence says that the records are all there.
+#pragma once
+
+#include <memory>
+
+#include "catalog/child_process.hpp"
+#include "catalog/copy.hpp"
+#include "catalog/etcd_store.hpp"
+#include "catalog/service.hpp"
+
+namespace troth::catalog {
+
+inline constexpr const char* layout_key = "layout";
+inline constexpr const char* records_folder = "records/";
+
+// The keys of `layout`'s era at one member, with etcd's own revisions as versions.
+[[nodiscard]] EtcdStore::Place whole_era(const Layout& layout, const std::string& user,
+                                         const std::string& endpoint);
+
+// Requires: `stored` is the record under layout_key.
+[[nodiscard]] Layout layout_in(const Record& stored);
+
+class EtcdLauncher {
+ public:
+  EtcdLauncher(const security::Credentials& credentials, const Options& options);
+
+  [[nodiscard]] bool available() const { return find_program(program_).has_value(); }
+  [[nodiscard]] std::filesystem::path data_dir(const std::string& seat) const;
+
+  // Starts a member with an empty disk: one of the era's founders, or else a learner that has been added.
+  [[nodiscard]] std::unique_ptr<ChildProcess> start(const Layout& layout, const Holder& own,
+                                                    bool founder) const;
+
+  // The last thing that etcd printed.
+  [[nodiscard]] std::string last_words() const;
+
+  // The layout and the records at the end of a stopped member's log, which stays as it is. Throws on failure.
+  [[nodiscard]] Copy recover(const Copy& copy, Network& network) const;
+
+  // Deletes the folders of every other seat.
+  void keep_only(const std::string& seat) const;
+
+ private:
+  [[nodiscard]] std::unique_ptr<ChildProcess> run(const Holder& own, std::vector<std::string> flags) const;
+
+  std::string program_;
+  std::filesystem::path dir_;
+  std::string address_;
+  security::Credentials credentials_;
+};
+
+}  // namespace troth::catalog

@@ -1,0 +1,193 @@
+#include "catalog/etcd_store.hpp"
+
+#include <openssl/evp.h>
+
+#include "security/credentials.hpp"
+
+namespace troth::catalog {
+namespace {
+
+// Well above a healthy answer. It grows with each try, so that a slow cluster still gets through.
+constexpr auto first_patience = 300ms;
+
+const unsigned char* bytes_of(const std::string& text) {
+  return reinterpret_cast<const unsigned char*>(text.data());
+}
+
+std::string to_base64(const std::string& plain) {
+  std::string coded((plain.size() + 2) / 3 * 4, '\0');
+  EVP_EncodeBlock(reinterpret_cast<unsigned char*>(coded.data()), bytes_of(plain),
+                  static_cast<int>(plain.size()));
+  return coded;
+}
+
+// The gateway leaves out whatever is empty, zero or false.
+std::string bytes_field(const json& message, const char* name) {
+  const std::string coded = message.value(name, "");
+  std::string plain(coded.size() / 4 * 3, '\0');
+  if (EVP_DecodeBlock(reinterpret_cast<unsigned char*>(plain.data()), bytes_of(coded),
+                      static_cast<int>(coded.size())) < 0) {
+    throw std::runtime_error("etcd's answer is malformed");
+  }
+  plain.resize(plain.size() - (coded.ends_with("==") ? 2 : static_cast<std::size_t>(coded.ends_with('='))));
+  return plain;
+}
+
+std::int64_t number_field(const json& message, const char* name) {
+  return std::stoll(message.value(name, "0"));
+}
+
+json has_revision(const std::string& key, std::int64_t revision, const char* relation = "EQUAL") {
+  return {{"key", to_base64(key)},
+          {"target", "MOD"},
+          {"result", relation},
+          {"mod_revision", std::to_string(revision)}};
+}
+
+json put_request(const std::string& key, const std::string& value) {
+  return {{"request_put", {{"key", to_base64(key)}, {"value", to_base64(value)}}}};
+}
+
+json range_request(const std::string& key, bool as_prefix) {
+  json range{{"key", to_base64(key)}};
+  if (as_prefix) {
+    // Every key here begins with a byte below 0xff.
+    std::string end = key.substr(0, key.find_last_not_of('\xff') + 1);
+    end.back() = static_cast<char>(static_cast<unsigned char>(end.back()) + 1);
+    range["range_end"] = to_base64(end);
+  }
+  return {{"request_range", range}};
+}
+
+json pairs_in(const json& answer) {
+  return answer.at("responses").at(0).at("response_range").value("kvs", json::array());
+}
+
+}  // namespace
+
+std::optional<json> call_etcd(Network& network, const std::string& endpoint, const std::string& path,
+                              const json& request, Instant deadline) {
+  const Reply reply = network.call(Request{endpoint, path, request.dump()}, deadline);
+  return reply.ok ? std::optional(json::parse(reply.body)) : std::nullopt;
+}
+
+bool EtcdStore::persist(const std::function<json()>& compose, const std::function<bool(const json&)>& accept,
+                        Instant deadline) {
+  bool unanswered = false;
+  bool failed = false;
+  Duration patience = first_patience;
+  do {
+    const std::vector<std::string> endpoints = place_.endpoints(failed);
+    if (endpoints.empty()) break;
+    std::size_t choice = favourite_;
+    const std::string& endpoint = endpoints[choice % endpoints.size()];
+    const Instant limit = std::min(deadline, now() + patience);
+    Reply reply = network_.call(Request{endpoint, "/v3/kv/txn", compose().dump()}, limit);
+    bool accepted = false;
+    try {
+      accepted = reply.ok && accept(json::parse(reply.body));
+    } catch (const std::exception& malformed) {
+      reply = {.body = malformed.what()};
+    }
+    failed = !reply.ok;
+    {
+      const std::scoped_lock lock(mutex_);
+      last_failure_ = failed ? endpoint + ": " + reply.body.substr(0, 200) : "";
+    }
+    if (accepted) break;
+    unanswered = unanswered || (failed && reply.maybe_delivered);
+    if (failed) favourite_.compare_exchange_strong(choice, choice + 1);
+    if (now() >= limit) patience += patience / 4;
+  } while (network_.rest(deadline));
+  return unanswered;
+}
+
+json EtcdStore::guards() const {
+  return place_.guard.empty() ? json::array() : json::array({has_revision(place_.guard, 0, "GREATER")});
+}
+
+Listing EtcdStore::read(const std::string& key, bool as_prefix, Instant deadline) {
+  Listing listing;
+  const auto compose = [&] {
+    return json{{"compare", guards()},
+                {"success", json::array({range_request(place_.records + key, as_prefix)})}};
+  };
+  const auto accept = [&](const json& answer) {
+    if (!answer.value("succeeded", false)) return false;
+    std::vector<Record> records;
+    for (const json& pair : pairs_in(answer)) {
+      records.push_back({bytes_field(pair, "key").substr(place_.records.size()), bytes_field(pair, "value"),
+                         place_.version_base + static_cast<Version>(number_field(pair, "mod_revision"))});
+    }
+    listing = {Status::ok, std::move(records)};
+    return true;
+  };
+  persist(compose, accept, deadline);
+  return listing;
+}
+
+json EtcdStore::compose_commit(const Transaction& transaction, const Receipt& receipt,
+                               const std::string& nonce) const {
+  json inner{{"compare", json::array()},
+             {"success", json::array({put_request(receipt.key, nonce + "+")})},
+             {"failure", json::array({put_request(receipt.key, nonce + "-")})}};
+  for (const auto& [key, version] : transaction.conditions) {
+    std::int64_t revision = version == absent ? 0 : -1;  // no key has a version of an earlier era
+    if (version > place_.version_base) revision = static_cast<std::int64_t>(version - place_.version_base);
+    inner["compare"].push_back(has_revision(place_.records + key, revision));
+  }
+  for (const auto& [key, value] : transaction.writes) {
+    inner["success"].push_back(
+        value ? put_request(place_.records + key, *value)
+              : json{{"request_delete_range", {{"key", to_base64(place_.records + key)}}}});
+  }
+  json compare = guards();
+  compare.push_back(has_revision(receipt.key, receipt.revision));
+  const json read_receipt = range_request(receipt.key, false);
+  return {{"compare", compare},
+          {"success", json::array({{{"request_txn", inner}}})},
+          {"failure", json::array({read_receipt})}};
+}
+
+Outcome EtcdStore::write(const Transaction& transaction, Instant deadline) {
+  Receipt receipt = borrow_receipt();
+  const std::string nonce = security::random_hex(8);
+  Outcome outcome;
+  const auto accept = [&](const json& answer) {
+    bool written = false;
+    if (answer.value("succeeded", false)) {
+      receipt.revision = number_field(answer.at("header"), "revision");
+      written = answer.at("responses").at(0).at("response_txn").value("succeeded", false);
+    } else {
+      const json pairs = pairs_in(answer);
+      const json found = pairs.empty() ? json::object() : pairs.at(0);
+      receipt.revision = number_field(found, "mod_revision");
+      if (!bytes_field(found, "value").starts_with(nonce)) return false;
+      written = bytes_field(found, "value").ends_with('+');
+    }
+    outcome = written ? Outcome{Status::ok, place_.version_base + static_cast<Version>(receipt.revision)}
+                      : Outcome{Status::conflict};
+    return true;
+  };
+  const bool unanswered =
+      persist([&] { return compose_commit(transaction, receipt, nonce); }, accept, deadline);
+  if (unanswered && outcome.status == Status::unavailable) outcome.status = Status::unknown;
+  const std::scoped_lock lock(mutex_);
+  spare_receipts_.push_back(std::move(receipt));
+  return outcome;
+}
+
+EtcdStore::Receipt EtcdStore::borrow_receipt() {
+  const std::scoped_lock lock(mutex_);
+  if (spare_receipts_.empty()) return {place_.receipts + std::to_string(receipts_made_++)};
+  Receipt receipt = std::move(spare_receipts_.back());
+  spare_receipts_.pop_back();
+  return receipt;
+}
+
+std::string EtcdStore::last_failure() const {
+  const std::scoped_lock lock(mutex_);
+  return last_failure_;
+}
+
+}  // namespace troth::catalog

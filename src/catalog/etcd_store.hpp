@@ -1,0 +1,66 @@
+// The catalog's operations on etcd, through the JSON gateway of its version 3 interface.
+//
+// etcd drops a request that was on its way to a leader that died, and says so only after many seconds. So
+// requests are sent again sooner, to another member. To make that safe, a commit also replaces a *receipt*, a
+// key that only its thread writes, and is conditional on the receipt before: one of its tries takes effect at
+// most, and a later try finds that one's outcome there.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <mutex>
+
+#include "catalog/network.hpp"
+#include "catalog/table.hpp"
+
+namespace troth::catalog {
+
+// One call of the gateway. None if it failed.
+[[nodiscard]] std::optional<json> call_etcd(Network& network, const std::string& endpoint,
+                                            const std::string& path, const json& request, Instant deadline);
+
+// Thread-safe.
+class EtcdStore final : public Backend {
+ public:
+  struct Place {
+    std::string records;   // put before every key
+    std::string receipts;  // the same for receipts; no other live store may use it
+    std::string guard;     // "", or a key that must exist before anything is read or written
+    Version version_base = 0;
+    // Asked before every try, and told if the last one failed. None means that these members are history.
+    std::function<std::vector<std::string>(bool failed)> endpoints;
+  };
+
+  EtcdStore(Network& network, Place place) : network_(network), place_(std::move(place)) {}
+
+  Listing read(const std::string& key, bool as_prefix, Instant deadline) override;
+  Outcome write(const Transaction& transaction, Instant deadline) override;
+
+  // Why the last try failed, or "" if it did not.
+  [[nodiscard]] std::string last_failure() const;
+
+ private:
+  struct Receipt {
+    std::string key;
+    std::int64_t revision = 0;  // as last seen
+  };
+
+  // Sends compose() until accept(answer) or the deadline. Returns whether a try went unanswered.
+  bool persist(const std::function<json()>& compose, const std::function<bool(const json&)>& accept,
+               Instant deadline);
+  [[nodiscard]] json guards() const;
+  [[nodiscard]] json compose_commit(const Transaction& transaction, const Receipt& receipt,
+                                    const std::string& nonce) const;
+  Receipt borrow_receipt();
+
+  Network& network_;
+  const Place place_;
+  std::atomic<std::size_t> favourite_ = 0;  // the endpoint to try, modulo their number
+
+  mutable std::mutex mutex_;
+  std::vector<Receipt> spare_receipts_;
+  std::size_t receipts_made_ = 0;
+  std::string last_failure_;
+};
+
+}  // namespace troth::catalog

@@ -1,0 +1,98 @@
+#include "catalog/handover.hpp"
+
+#include <fmt/format.h>
+
+#include "catalog/replica.hpp"
+
+namespace troth::catalog {
+namespace {
+
+constexpr Duration step_limit = 10s;
+constexpr Duration fetch_limit = 30s;
+
+json demand(Answer answer, const Holder& holder) {
+  if (!answer.value) {
+    throw std::runtime_error(fmt::format("cannot move the catalog: {}: {}", holder.machine, answer.error));
+  }
+  return std::move(*answer.value);
+}
+
+std::vector<json> demand_of_all(Peers& peers, const std::vector<Holder>& holders, const std::string& verb,
+                                const json& question) {
+  std::vector<json> values;
+  for (Answer& answer : peers.ask(holders, verb, question, now() + step_limit)) {
+    values.push_back(demand(std::move(answer), holders[values.size()]));
+  }
+  return values;
+}
+
+std::vector<Holder> offers_in(const std::vector<Inventory>& inventories) {
+  std::vector<Holder> offers;
+  std::ranges::transform(inventories, std::back_inserter(offers), &Inventory::offer);
+  return offers;
+}
+
+Table newest_table(const Handover& plan, const std::vector<Inventory>& sealed, Peers& peers) {
+  std::vector<std::string> empty_handed;
+  for (const Inventory& inventory : sealed) {
+    if (inventory.era == 0) empty_handed.push_back(inventory.offer.machine);
+  }
+  const Inventory& newest = *std::ranges::max_element(
+      sealed, {}, [](const Inventory& inventory) { return std::pair(inventory.era, inventory.position); });
+  if (newest.era == 0) throw std::runtime_error("every copy of the catalog is lost or damaged");
+
+  const json question{{"offer", newest.offer.seat}};
+  auto copy =
+      demand(peers.ask(newest.offer, "fetch", question, now() + fetch_limit), newest.offer).get<Copy>();
+  if (std::pair(copy.layout.era, copy.layout.revision) > std::pair(plan.old.era, plan.old.revision)) {
+    peers.adopt(copy.layout);
+    throw std::runtime_error("the catalog's newest copy names other holders, which must be heard first");
+  }
+  const bool stale =
+      std::pair(copy.layout.era, copy.layout.revision) < std::pair(plan.old.era, plan.old.revision);
+  if ((stale || empty_handed.size() >= plan.old.quorum()) && !plan.overridden) {
+    throw std::runtime_error(fmt::format(
+        "too many of the catalog's disks came back old or empty, so writes may be lost; restore them, or go "
+        "on from the copy on {} with `troth forget {}`",
+        newest.offer.machine, empty_handed.empty() ? newest.offer.machine : empty_handed.front()));
+  }
+  return std::move(copy.table);
+}
+
+}  // namespace
+
+std::vector<Holder> choose_newcomers(const std::vector<View>& staying, const std::vector<View>& candidates) {
+  std::vector<View> able;
+  std::ranges::copy_if(candidates, std::back_inserter(able), &View::has_etcd);
+  const std::size_t possible = staying.size() + able.size();
+  const bool etcd = possible >= min_etcd_members && std::ranges::all_of(staying, &View::has_etcd);
+  std::size_t wanted = 2;
+  if (etcd) wanted = possible >= max_etcd_members ? max_etcd_members : min_etcd_members;
+  std::vector<Holder> chosen;
+  for (const View& view : etcd ? able : candidates) {
+    if (staying.size() + chosen.size() < wanted) chosen.push_back(view.offer);
+  }
+  return chosen;
+}
+
+Layout hand_over(const Handover& plan, Peers& peers) {
+  const json seal{{"era", plan.old.era}};
+  std::vector<Inventory> joining;
+  std::size_t index = 0;
+  for (Answer& answer : peers.ask(plan.newcomers, "volunteer", seal, now() + step_limit)) {
+    if (answer.value || plan.optional) joining.push_back(demand(std::move(answer), plan.newcomers[index]));
+    ++index;
+  }
+  const auto sealed = json(demand_of_all(peers, plan.staying, "seal", seal)).get<std::vector<Inventory>>();
+  const Table table = plan.old.era == 0 ? Table{} : newest_table(plan, sealed, peers);
+
+  Layout next{.era = plan.old.era + 1, .token = security::random_hex(8), .holders = offers_in(sealed)};
+  std::ranges::copy(offers_in(joining), std::back_inserter(next.holders));
+  next.etcd = next.holders.size() >= min_etcd_members;
+  const json found{{"layout", next}, {"table", table}};
+  demand_of_all(peers, offers_in(sealed), "found", found);
+  demand_of_all(peers, offers_in(joining), "found", found);
+  return next;
+}
+
+}  // namespace troth::catalog

@@ -1,0 +1,35 @@
+// Ends one era and founds the next: to make a catalog, to spread it over more machines, or to revive it.
+//
+// This is not a vote. It needs *every* voter of the old era, and stops at the first that does not answer:
+// 1. Seal them all, which ends the old era, and take the newest of their copies.
+// 2. If that copy names voters that we did not know of, start again with those too.
+// 3. Found the new era on the old voters, and only then on any new machines.
+//
+// The old voters all stay on, so a later handover that starts from the old layout meets one that knows of the
+// new. Two handovers at once are safe, since a machine obeys only the last to seal it, and an era opens only
+// with most of the old voters.
+#pragma once
+
+#include "catalog/peers.hpp"
+
+namespace troth::catalog {
+
+inline constexpr std::size_t min_etcd_members = 3;
+inline constexpr std::size_t max_etcd_members = 5;
+
+// Which `candidates` should join `staying`: to make five or three members of etcd, or else two mirrors.
+[[nodiscard]] std::vector<Holder> choose_newcomers(const std::vector<View>& staying,
+                                                   const std::vector<View>& candidates);
+
+struct Handover {
+  Layout old;                   // of era 0 to make an empty catalog
+  std::vector<Holder> staying;  // its voters, less those that the operator gave up on
+  std::vector<Holder> newcomers;
+  bool optional = false;    // the old era works, so leave it alone unless every newcomer is ready
+  bool overridden = false;  // the operator accepts the loss of writes
+};
+
+// Returns the new layout. Throws std::runtime_error, with the reason, if it could not finish.
+Layout hand_over(const Handover& plan, Peers& peers);
+
+}  // namespace troth::catalog

@@ -1,0 +1,196 @@
+#include "catalog/healer.hpp"
+
+#include <fmt/format.h>
+
+#include "catalog/handover.hpp"
+
+namespace troth::catalog {
+namespace {
+
+constexpr Timeout probe_limit = 1s;
+constexpr Timeout change_limit = 2s;
+constexpr Duration suspicion_limit = 1500ms;
+constexpr Duration recruiting_pause = 2s;  // for one machine, in case its etcd cannot run
+constexpr std::string_view url_scheme = "https://";
+
+}  // namespace
+
+Healer::Healer(const Layout& layout, Holder own, const Options& options, Network& network, Peers& peers,
+               Replica& replica)
+    : own_(std::move(own)),
+      options_(options),
+      network_(network),
+      peers_(peers),
+      replica_(replica),
+      store_(network, whole_era(layout, "healer/" + own_.machine, own_.client)) {}
+
+bool Healer::step() {
+  const Lookup stored = store_.get(layout_key, probe_limit);
+  if (stored.status != Status::ok) {
+    suspected_.clear();  // the others cannot be expected to work either
+    return false;
+  }
+  if (stored.record.version == absent) {
+    load_records();
+    return true;
+  }
+  Layout layout = layout_in(stored.record);
+  peers_.adopt(layout);
+  replica_.note_working();
+  if (!in_charge(layout)) return false;
+
+  // Read after the layout, and from the same member, so it is no older.
+  const std::optional<Members> members = list_members();
+  return members &&
+         (reconcile(layout, *members) || remove_lost(layout, *members) || promote(layout, *members) ||
+          (std::ranges::none_of(*members, [](const auto& each) { return each.second.learner; }) &&
+           recruit(layout)));
+}
+
+// Every founder does this at once. They write the same things, and none can after the layout is there.
+void Healer::load_records() {
+  const std::optional<Copy> copy = replica_.load();
+  if (!copy || copy->seat != own_.seat || copy->table.version == 0) {
+    throw std::runtime_error(replica_.path().string() + " is missing or damaged");
+  }
+  Transaction batch{.conditions = {{layout_key, absent}}};
+  std::size_t bytes = 0;
+  const auto flush = [&] {
+    const bool written = store_.write(batch, now() + 5 * change_limit).status == Status::ok;
+    batch.writes.clear();
+    bytes = 0;
+    return written;
+  };
+  for (const auto& [key, record] : copy->table.records) {
+    const std::size_t size = key.size() + record.value.size();
+    const bool full = bytes + size > max_transaction_bytes || batch.writes.size() == max_transaction_keys;
+    if (full && !flush()) return;
+    batch.writes.push_back({records_folder + key, record.value});
+    bytes += size;
+  }
+  batch.writes.push_back({layout_key, encode(copy->layout)});
+  flush();
+}
+
+bool Healer::healthy(const Holder& holder) const {
+  const std::optional<View> view = peers_.view_of(holder.machine, Peers::holder_silence);
+  return view && view->seat == holder.seat && view->working;
+}
+
+bool Healer::in_charge(const Layout& layout) const {
+  return std::ranges::none_of(
+      layout.holders, [&](const Holder& other) { return other.machine < own_.machine && healthy(other); });
+}
+
+bool Healer::lost(const Holder& holder) {
+  if (peers_.refuses_connections(holder.machine)) return true;
+  std::optional<View> view = peers_.view_of(holder.machine, Peers::holder_silence);
+  const auto gone = [&] { return view && view->seat != holder.seat && view->offer.seat != holder.seat; };
+  if (gone() && peers_.ask(holder, "greet", nullptr, now() + probe_limit).value) {
+    view = peers_.view_of(holder.machine, Peers::holder_silence);  // the last may be from before the offer
+    if (gone()) return true;
+  }
+  if (view && view->seat == holder.seat && (view->working || view->starting)) {
+    suspected_.erase(holder.seat);
+    return false;
+  }
+  return now() - suspected_.try_emplace(holder.seat, now()).first->second > suspicion_limit;
+}
+
+std::optional<Healer::Members> Healer::list_members() {
+  const auto answer =
+      call_etcd(network_, own_.client, "/v3/cluster/member/list", json::object(), now() + probe_limit);
+  if (!answer) return std::nullopt;
+  Members members;
+  for (const json& member : answer->at("members")) {
+    const auto url = member.at("peerURLs").at(0).get<std::string>();
+    members[url.substr(url_scheme.size())] = {member.at("ID"), member.value("isLearner", false)};
+  }
+  return members;
+}
+
+bool Healer::reconcile(Layout& layout, const Members& members) {
+  for (const auto& [peer, member] : members) {
+    if (member.learner && std::ranges::count(layout.holders, peer, &Holder::peer) == 0) {
+      return change("remove", {{"ID", member.id}});
+    }
+  }
+  return std::erase_if(layout.holders, [&](const Holder& holder) { return !members.contains(holder.peer); }) >
+             0 &&
+         publish(layout);
+}
+
+bool Healer::remove_lost(const Layout& layout, const Members& members) {
+  std::size_t voters = 0;
+  std::size_t sound = 0;
+  for (const Holder& holder : layout.holders) {
+    if (!members.contains(holder.peer) || members.at(holder.peer).learner) continue;
+    ++voters;
+    if (healthy(holder)) ++sound;
+  }
+  // The rest must have a quorum, and must still sync each write on two machines.
+  const bool can_spare_a_voter = voters >= min_etcd_members && sound > (voters - 1) / 2;
+  for (const Holder& holder : layout.holders) {
+    if (!members.contains(holder.peer) || !lost(holder)) continue;
+    const Member& member = members.at(holder.peer);
+    if ((member.learner || can_spare_a_voter) && change("remove", {{"ID", member.id}})) {
+      options_.log(fmt::format("removed the catalog's member on {}", holder.machine));
+      return true;
+    }
+  }
+  return false;
+}
+
+bool Healer::promote(Layout& layout, const Members& members) {
+  for (Holder& holder : layout.holders) {
+    if (!members.contains(holder.peer) || !members.at(holder.peer).learner) continue;
+    // A learner serves clients only once it has joined and caught up.
+    if (!call_etcd(network_, holder.client, "/v3/maintenance/status", json::object(), now() + probe_limit)) {
+      return false;
+    }
+    if (!std::exchange(holder.voter, true)) return publish(layout);
+    if (!change("promote", {{"ID", members.at(holder.peer).id}})) return false;
+    options_.log(fmt::format("{} now holds the catalog", holder.machine));
+    return true;
+  }
+  return false;
+}
+
+bool Healer::recruit(Layout& layout) {
+  std::vector<View> candidates = peers_.outsiders(layout);
+  std::erase_if(candidates, [&](const View& view) {
+    return !view.has_etcd || now() - recruited_[view.offer.machine] < recruiting_pause;
+  });
+  std::ranges::stable_sort(candidates, {}, [&](const View& view) { return recruited_[view.offer.machine]; });
+  const std::vector<Holder> chosen =
+      choose_newcomers(std::vector(layout.holders.size(), View{.has_etcd = true}), candidates);
+  if (chosen.empty()) return false;
+
+  const std::string& machine = chosen.front().machine;
+  recruited_[machine] = now();
+  if (!peers_.ask(chosen.front(), "greet", nullptr, now() + probe_limit).value) return false;
+  const std::optional<View> fresh = peers_.view_of(machine, Peers::other_silence);
+  if (!fresh) return false;
+  Holder recruit = fresh->offer;
+  recruit.voter = false;
+  layout.holders.push_back(recruit);
+  const json learner{{"peerURLs", {fmt::format("{}{}", url_scheme, recruit.peer)}}, {"isLearner", true}};
+  // If a step fails, later calls undo the ones before it.
+  return publish(layout) && change("add", learner) &&
+         peers_.ask(recruit, "enlist", layout, now() + change_limit).value;
+}
+
+bool Healer::publish(Layout& layout) {
+  const Outcome outcome = store_.put(layout_key, encode(layout), layout.revision, change_limit);
+  if (outcome.status != Status::ok) return false;
+  layout.revision = outcome.version;
+  peers_.adopt(layout);
+  return true;
+}
+
+bool Healer::change(const std::string& action, const json& request) {
+  return call_etcd(network_, own_.client, "/v3/cluster/member/" + action, request, now() + change_limit)
+      .has_value();
+}
+
+}  // namespace troth::catalog

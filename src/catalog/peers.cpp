@@ -1,0 +1,217 @@
+#include "catalog/peers.hpp"
+
+#include "security/credentials.hpp"
+
+namespace troth::catalog {
+namespace {
+
+constexpr Duration holder_interval = 200ms;
+constexpr Duration other_interval = 2s;
+constexpr Duration greeting_limit = 2s;
+constexpr std::size_t contacts_searched = 4;  // in one holder_interval
+constexpr std::size_t contacts_shared = 8;    // in one greeting
+
+}  // namespace
+
+Peers::Peers(Network& network, std::function<View()> own_view)
+    : network_(network), own_view_(std::move(own_view)), process_(security::random_hex(8)) {}
+
+Layout Peers::layout() const {
+  const std::scoped_lock lock(mutex_);
+  return layout_;
+}
+
+void Peers::adopt(const Layout& layout) {
+  const std::scoped_lock lock(mutex_);
+  if (!layout.newer_than(layout_)) return;
+  layout_ = layout;
+  for (const Holder& holder : layout.holders) contacts_.try_emplace(holder.contact);
+}
+
+void Peers::introduce(const std::string& contact) {
+  const std::scoped_lock lock(mutex_);
+  if (contacts_[contact].greeted == Instant{}) introduced_.insert(contact);
+}
+
+void Peers::remind(const std::string& contact) {
+  const std::scoped_lock lock(mutex_);
+  contacts_.try_emplace(contact);
+}
+
+std::set<std::string> Peers::contacts() const {
+  const std::scoped_lock lock(mutex_);
+  std::set<std::string> all;
+  for (const auto& [machine, acquaintance] : machines_) all.insert(acquaintance.view.offer.contact);
+  return all;
+}
+
+bool Peers::alive(const std::string& machine, Duration silence) const {
+  const auto found = machines_.find(machine);
+  return found != machines_.end() && !found->second.refused && now() - found->second.heard < silence;
+}
+
+std::optional<View> Peers::view_of(const std::string& machine, Duration silence) const {
+  if (View own = own_view_(); own.offer.machine == machine) return own;
+  const std::scoped_lock lock(mutex_);
+  return alive(machine, silence) ? std::optional(machines_.at(machine).view) : std::nullopt;
+}
+
+bool Peers::refuses_connections(const std::string& machine) const {
+  const std::scoped_lock lock(mutex_);
+  return machines_.contains(machine) && machines_.at(machine).refused;
+}
+
+std::vector<View> Peers::outsiders(const Layout& layout) const {
+  const std::string own = own_view_().offer.machine;
+  const std::scoped_lock lock(mutex_);
+  std::vector<View> views;
+  for (const auto& [machine, acquaintance] : machines_) {
+    if (machine != own && layout.find(machine) == nullptr && alive(machine, other_silence)) {
+      views.push_back(acquaintance.view);
+    }
+  }
+  return views;
+}
+
+std::string Peers::contact_of(const Holder& holder) const {
+  const auto found = machines_.find(holder.machine);
+  return found == machines_.end() ? holder.contact : found->second.view.offer.contact;
+}
+
+void Peers::hurry() {
+  const std::scoped_lock lock(mutex_);
+  hurried_ = true;
+}
+
+std::vector<std::string> Peers::due_greetings() {
+  const Holder own = own_view_().offer;
+  const std::scoped_lock lock(mutex_);
+  std::vector<std::string> due;
+  const auto offer = [&](const std::string& contact, Duration interval) {
+    Contact& state = contacts_[contact];
+    if (contact == own.contact || state.awaited || now() - state.greeted < interval) return;
+    state = {now(), true};
+    due.push_back(contact);
+  };
+
+  const bool holding = layout_.find(own.machine) != nullptr;
+  bool searching = layout_.holders.empty();
+  for (const Holder& holder : layout_.holders) {
+    if (holder.machine == own.machine) continue;
+    offer(contact_of(holder), holding || hurried_ ? holder_interval : other_interval);
+    searching = searching || !alive(holder.machine, holding ? holder_silence : other_silence);
+  }
+  hurried_ = false;
+  for (const std::string& contact : std::exchange(introduced_, {})) offer(contact, holder_interval);
+
+  // A lone holder searches too: it is how one that came back with an old disk hears of the rest.
+  if ((searching || (holding && layout_.holders.size() == 1)) && now() - last_search_ >= holder_interval) {
+    last_search_ = now();
+    std::multimap<Instant, std::string> neglected;
+    for (const auto& [contact, state] : contacts_) {
+      if (contact != own.contact && !state.awaited) neglected.emplace(state.greeted, contact);
+    }
+    std::size_t count = 0;
+    for (auto next = neglected.begin(); next != neglected.end() && count < contacts_searched;
+         ++next, ++count) {
+      offer(next->second, holder_interval);
+    }
+  }
+  return due;
+}
+
+void Peers::greet() {
+  for (const std::string& contact : due_greetings()) {
+    network_.send({contact, "/greet", encode(envelope(nullptr))}, now() + greeting_limit,
+                  [this, contact, sent = now()](const Reply& reply) {
+                    (void)open(contact, sent, reply);
+                    const std::scoped_lock lock(mutex_);
+                    contacts_[contact].awaited = false;
+                  });
+  }
+}
+
+json Peers::envelope(const json& payload) {
+  // Under the lock, so that a later number always has a later view.
+  const std::scoped_lock lock(mutex_);
+  json message{{"process", process_}, {"sequence", ++sequence_},   {"view", own_view_()},
+               {"layout", layout_},   {"contacts", json::array()}, {"payload", payload}};
+  if (payload.is_null() && !machines_.empty()) {
+    auto next = std::next(machines_.begin(), static_cast<std::ptrdiff_t>(sequence_ % machines_.size()));
+    for (std::size_t count = 0; count < std::min(contacts_shared, machines_.size()); ++count) {
+      message["contacts"].push_back(next->second.view.offer.contact);
+      if (++next == machines_.end()) next = machines_.begin();
+    }
+  }
+  return message;
+}
+
+void Peers::absorb(const json& envelope) {
+  adopt(envelope.at("layout").get<Layout>());
+  Acquaintance sender{envelope.at("view").get<View>(), envelope.at("process"), envelope.at("sequence"),
+                      now()};
+  const std::scoped_lock lock(mutex_);
+  for (const json& contact : envelope.at("contacts")) contacts_.try_emplace(contact.get<std::string>());
+  contacts_.try_emplace(sender.view.offer.contact);
+  Acquaintance& known = machines_[sender.view.offer.machine];
+  if (known.process != sender.process || known.sequence < sender.sequence) known = std::move(sender);
+}
+
+Answer Peers::open(const std::string& contact, Instant sent, const Reply& reply) {
+  if (reply.refused) {
+    const std::scoped_lock lock(mutex_);
+    for (auto& [machine, known] : machines_) {
+      if (known.view.offer.contact == contact && known.heard < sent) known.refused = true;
+    }
+  }
+  if (!reply.ok) return {std::nullopt, reply.maybe_delivered, reply.body};
+  try {
+    json message = decode(reply.body);
+    absorb(message);
+    if (message.contains("error")) return {std::nullopt, true, message.at("error")};
+    return {std::move(message.at("payload")), true, ""};
+  } catch (const json::exception& malformed) {
+    return {std::nullopt, true, malformed.what()};
+  }
+}
+
+std::vector<Answer> Peers::ask(const std::vector<Holder>& machines, const std::string& verb,
+                               const json& question, Instant deadline) {
+  json message = envelope(question);
+  std::vector<Request> requests;
+  std::vector<std::string> contacts;
+  for (const Holder& holder : machines) {
+    message["to"] = holder.machine;
+    {
+      const std::scoped_lock lock(mutex_);
+      contacts.push_back(contact_of(holder));
+    }
+    requests.push_back({contacts.back(), "/" + verb, encode(message)});
+  }
+  const Instant sent = now();
+  std::vector<Answer> answers;
+  for (const Reply& reply : network_.call(std::move(requests), deadline)) {
+    answers.push_back(open(contacts[answers.size()], sent, reply));
+  }
+  return answers;
+}
+
+Answer Peers::ask(const Holder& machine, const std::string& verb, const json& question, Instant deadline) {
+  return std::move(ask(std::vector{machine}, verb, question, deadline).front());
+}
+
+std::string Peers::answer(const std::string& request, const std::function<json(const json&)>& act) {
+  try {
+    const json message = decode(request);
+    absorb(message);
+    const std::string own = own_view_().offer.machine;
+    if (message.value("to", own) != own) throw std::runtime_error("this is " + own);
+    return encode(envelope(act(message.at("payload"))));
+  } catch (const std::exception& failure) {
+    json message = envelope(nullptr);
+    message["error"] = failure.what();
+    return encode(message);
+  }
+}
+
+}  // namespace troth::catalog

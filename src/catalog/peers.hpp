@@ -1,0 +1,102 @@
+// What this machine knows of the others, and its calls to them.
+//
+// Every request and every answer carries its sender's view and the newest layout that it knows, so news
+// spreads with any traffic. Holders greet each other five times a second, and other machines greet the
+// holders every two seconds. A machine that misses a holder also tries every contact that it has ever heard
+// of.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <set>
+
+#include "catalog/layout.hpp"
+#include "catalog/network.hpp"
+
+namespace troth::catalog {
+
+struct Answer {
+  std::optional<json> value;
+  bool maybe_delivered = true;
+  std::string error;  // if there is no value
+};
+
+// Thread-safe. Only ask() blocks.
+class Peers {
+ public:
+  // How long a machine may be quiet before it is not counted on: a holder to a holder, and any other pair.
+  static constexpr Duration holder_silence = 1s;
+  static constexpr Duration other_silence = 5s;
+
+  // `own_view` must not block, or call this object.
+  Peers(Network& network, std::function<View()> own_view);
+
+  [[nodiscard]] Layout layout() const;
+  void adopt(const Layout& layout);  // if it is newer
+
+  void introduce(const std::string& contact);  // greet it now
+  void remind(const std::string& contact);     // greet it if a holder is missed
+  [[nodiscard]] std::set<std::string> contacts() const;
+
+  // The machine's last view, unless that is older than `silence` or its process is known to be gone.
+  [[nodiscard]] std::optional<View> view_of(const std::string& machine, Duration silence) const;
+  [[nodiscard]] bool refuses_connections(const std::string& machine) const;
+
+  // Live machines that are not in `layout`, other than this one, in order of name.
+  [[nodiscard]] std::vector<View> outsiders(const Layout& layout) const;
+
+  // Sends the greetings that are due. Call it often.
+  void greet();
+
+  // Something failed, so greet the holders now.
+  void hurry();
+
+  // Asks all at once. Only the machine named will act on it, whoever has its address now.
+  [[nodiscard]] std::vector<Answer> ask(const std::vector<Holder>& machines, const std::string& verb,
+                                        const json& question, Instant deadline);
+  [[nodiscard]] Answer ask(const Holder& machine, const std::string& verb, const json& question,
+                           Instant deadline);
+
+  // The other end of ask(). What `act` throws becomes the answer's error.
+  [[nodiscard]] std::string answer(const std::string& request, const std::function<json(const json&)>& act);
+
+ private:
+  struct Acquaintance {
+    View view;
+    std::string process;
+    std::uint64_t sequence = 0;
+    Instant heard;
+    bool refused = false;
+  };
+
+  struct Contact {
+    Instant greeted;
+    bool awaited = false;
+  };
+
+  [[nodiscard]] json envelope(const json& payload);
+  void absorb(const json& envelope);
+  [[nodiscard]] Answer open(const std::string& contact, Instant sent, const Reply& reply);
+  [[nodiscard]] std::vector<std::string> due_greetings();
+
+  // These require mutex_.
+  [[nodiscard]] std::string contact_of(const Holder& holder) const;
+  [[nodiscard]] bool alive(const std::string& machine, Duration silence) const;
+
+  Network& network_;
+  const std::function<View()> own_view_;
+  const std::string process_;
+
+  mutable std::mutex mutex_;
+  std::uint64_t sequence_ = 0;
+  Layout layout_;
+  std::map<std::string, Acquaintance> machines_;
+  std::map<std::string, Contact> contacts_;
+  std::set<std::string> introduced_;  // and not yet greeted
+  bool hurried_ = false;
+  Instant last_search_;
+};
+
+}  // namespace troth::catalog

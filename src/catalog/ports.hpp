@@ -1,0 +1,36 @@
+// Choosing TCP ports.
+#pragma once
+
+#include <string>
+
+#include "catalog/service.hpp"
+
+namespace troth::catalog {
+
+// A bound socket, which keeps its port from being given to anyone else.
+class BoundPort {
+ public:
+  // Takes `wanted` if that is free and in the range. Throws std::runtime_error if no port is.
+  BoundPort(const std::string& address, PortRange range, std::uint16_t wanted = 0);
+  ~BoundPort();
+  BoundPort(const BoundPort&) = delete;
+  BoundPort& operator=(const BoundPort&) = delete;
+
+  [[nodiscard]] std::uint16_t port() const { return port_; }
+  [[nodiscard]] std::string endpoint() const { return address_ + ":" + std::to_string(port_); }
+
+  // Lets a child process listen there. The port stays bound, so no outgoing connection can take it first.
+  void lend() const;
+
+  // Listens, and gives the socket away.
+  [[nodiscard]] int listen();
+
+ private:
+  bool try_bind(std::uint16_t port, bool despite_lingering);
+
+  std::string address_;
+  std::uint16_t port_ = 0;
+  int socket_ = -1;
+};
+
+}  // namespace troth::catalog

@@ -1,0 +1,193 @@
+#include "catalog/replica.hpp"
+
+#include "base/whole_file.hpp"
+
+namespace troth::catalog {
+namespace {
+
+constexpr Duration starting_limit = 15s;
+constexpr Duration working_limit = 2s;
+
+// After this many, a copy counts as missing. One failure may be a passing shortage of memory or disk.
+constexpr int max_failed_recoveries = 3;
+
+}  // namespace
+
+Replica::Replica(const security::Credentials& credentials, const Options& options, const std::string& contact,
+                 Network& network, Peers& peers)
+    : options_(options),
+      network_(network),
+      peers_(peers),
+      file_(options.dir / "records", credentials.cluster_id()),
+      launcher_(credentials, options),
+      client_port_(options.address, options.ports),
+      peer_port_(options.address, options.ports),
+      view_{.offer = {options.machine, "", contact, client_port_.endpoint(), peer_port_.endpoint()},
+            .has_etcd = launcher_.available()} {
+  renew_offer();
+}
+
+View Replica::view() const {
+  const std::scoped_lock lock(state_mutex_);
+  View view = view_;
+  view.starting = worked_ < seated_ && now() - seated_ < starting_limit;
+  view.working = worked_ >= seated_ && now() - worked_ < working_limit && !view.seat.empty();
+  return view;
+}
+
+std::shared_ptr<FileSeat> Replica::file_seat(const std::string& token) const {
+  const std::scoped_lock lock(state_mutex_);
+  return files_ && files_->token() == token ? files_ : nullptr;
+}
+
+void Replica::note_working() {
+  const std::scoped_lock lock(state_mutex_);
+  worked_ = now();
+  view_.trouble.clear();
+}
+
+void Replica::note_trouble(const std::string& trouble) {
+  {
+    const std::scoped_lock lock(state_mutex_);
+    if (std::exchange(view_.trouble, trouble) == trouble) return;
+  }
+  if (!trouble.empty()) options_.log(trouble);
+}
+
+std::optional<Copy> Replica::load() const {
+  const std::optional<json> contents = file_.load();
+  return contents ? std::optional(contents->get<Copy>()) : std::nullopt;
+}
+
+void Replica::renew_offer() {
+  const std::scoped_lock lock(state_mutex_);
+  view_.offer.seat = security::random_hex(8);
+}
+
+void Replica::vacate() {
+  std::shared_ptr<FileSeat> files;
+  {
+    const std::scoped_lock lock(state_mutex_);
+    files = std::exchange(files_, nullptr);
+    view_.seat.clear();
+  }
+  if (files) files->close();
+  etcd_.reset();
+}
+
+Inventory Replica::seal(std::uint64_t era) {
+  const std::scoped_lock lock(command_mutex_);
+  if (peers_.layout().era > era) throw std::runtime_error("the catalog has already moved");
+  vacate();
+  renew_offer();
+  Inventory inventory{view().offer, launcher_.available()};
+  const std::optional<Copy> copy = load();
+  if (!copy || failed_recoveries_ >= max_failed_recoveries) return inventory;
+  inventory.position = copy->layout.etcd ? read_log_position(launcher_.data_dir(copy->seat))
+                                         : LogPosition{0, copy->table.version};
+  // A learner that got nothing before it stopped has nothing.
+  if (copy->table.version != 0 || inventory.position.second != 0) inventory.era = copy->layout.era;
+  return inventory;
+}
+
+Copy Replica::fetch(const std::string& offer) {
+  const std::scoped_lock lock(command_mutex_);
+  const std::optional<Copy> copy = load();
+  if (offer != view().offer.seat || !copy) throw std::runtime_error("another handover has begun");
+  if (!copy->layout.etcd || read_log_position(launcher_.data_dir(copy->seat)).second == 0) return *copy;
+  ++failed_recoveries_;
+  Copy recovered = launcher_.recover(*copy, network_);
+  if (recovered.table.version == 0) throw std::runtime_error("etcd's log has no records");
+  failed_recoveries_ = 0;
+  return recovered;
+}
+
+void Replica::found(const Layout& layout, Table table) {
+  const std::scoped_lock lock(command_mutex_);
+  table.version = layout.version_base();
+  take_seat(layout, std::move(table), true);
+}
+
+void Replica::enlist(const Layout& layout) {
+  const std::scoped_lock lock(command_mutex_);
+  if (peers_.layout().newer_than(layout)) throw std::runtime_error("the catalog has already moved");
+  take_seat(layout, {}, false);
+}
+
+void Replica::take_seat(const Layout& layout, Table table, bool founder) {
+  const Holder* const own = layout.find(options_.machine);
+  if (own == nullptr || own->seat != view().offer.seat) throw std::runtime_error("the offer has lapsed");
+  vacate();
+  Copy copy{layout, own->seat, std::move(table)};
+  std::shared_ptr<FileSeat> files;
+  try {
+    file_.save(copy);
+    failed_recoveries_ = 0;
+    if (layout.etcd) {
+      client_port_.lend();
+      peer_port_.lend();
+      etcd_ = launcher_.start(layout, *own, founder);
+    } else {
+      files = std::make_shared<FileSeat>(std::move(copy), file_, peers_);
+    }
+  } catch (...) {
+    renew_offer();
+    throw;
+  }
+  {
+    // In one step, so that nobody sees a machine that neither has the seat nor is about to.
+    const std::scoped_lock lock(state_mutex_);
+    view_.seat = std::exchange(view_.offer.seat, security::random_hex(8));
+    files_ = std::move(files);
+    seated_ = now();
+  }
+  peers_.adopt(layout);
+  launcher_.keep_only(own->seat);
+}
+
+void Replica::mirror(const std::string& token, Version version, const std::vector<Write>& last_writes) {
+  const std::shared_ptr<FileSeat> seat = file_seat(token);
+  if (!seat) throw std::runtime_error("the era is over");
+  try {
+    seat->mirror(version, last_writes);
+    note_trouble("");
+  } catch (const std::system_error& failure) {
+    note_trouble(failure.what());
+    throw;
+  }
+}
+
+void Replica::resume_alone() {
+  const std::scoped_lock lock(command_mutex_);
+  std::optional<Copy> copy = load();
+  if (!copy || peers_.layout().newer_than(copy->layout)) {
+    throw std::runtime_error(path().string() +
+                             " is missing, old or damaged, and no other machine has a copy");
+  }
+  sync_name(path());  // the last process may have died between renaming the file and syncing its folder
+  const std::scoped_lock state_lock(state_mutex_);
+  view_.seat = copy->seat;
+  view_.offer.seat = security::random_hex(8);
+  files_ = std::make_shared<FileSeat>(std::move(*copy), file_, peers_);
+}
+
+void Replica::check_seat() {
+  const std::unique_lock lock(command_mutex_, std::try_to_lock);
+  const std::string seat = view().seat;
+  if (!lock || seat.empty()) return;
+  const Layout layout = peers_.layout();
+  const Holder* const own = layout.find(options_.machine);
+  if (own == nullptr || own->seat != seat) {
+    vacate();
+  } else if (etcd_ && !etcd_->running()) {
+    vacate();
+    note_trouble("etcd stopped: " + launcher_.last_words());
+  }
+}
+
+void Replica::leave() {
+  const std::scoped_lock lock(command_mutex_);
+  vacate();
+}
+
+}  // namespace troth::catalog

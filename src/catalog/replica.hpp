@@ -1,0 +1,89 @@
+// This machine's copy of the catalog, and the seat that it serves from.
+//
+// Invariant: a seat is taken only under the name in the current offer, and both taking one and seal() make a
+// new offer. So a command that was delayed, repeated or overtaken by another machine's finds no such seat.
+#pragma once
+
+#include <memory>
+#include <mutex>
+
+#include "catalog/etcd_log.hpp"
+#include "catalog/etcd_process.hpp"
+#include "catalog/file_seat.hpp"
+#include "catalog/ports.hpp"
+
+namespace troth::catalog {
+
+// What a sealed machine has.
+struct Inventory {
+  Holder offer;
+  bool has_etcd = false;
+  std::uint64_t era = 0;  // of its copy; 0 if it has none that it can read
+  LogPosition position;   // within that era
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Inventory, offer, has_etcd, era, position)
+
+// Thread-safe. A command that is refused or fails throws.
+// Requires: the threads that call found() and enlist() live as long as the seat should.
+class Replica {
+ public:
+  Replica(const security::Credentials& credentials, const Options& options, const std::string& contact,
+          Network& network, Peers& peers);
+
+  // These do not block.
+  [[nodiscard]] View view() const;
+  [[nodiscard]] std::shared_ptr<FileSeat> file_seat(const std::string& token) const;  // or null
+  void note_working();
+  void note_trouble(const std::string& trouble);
+
+  // None if there is no copy, or it is damaged.
+  [[nodiscard]] std::optional<Copy> load() const;
+  [[nodiscard]] const std::filesystem::path& path() const { return file_.path(); }
+
+  // Gives up any seat, so that the copy cannot change. Refused if an era after `era` is known.
+  [[nodiscard]] Inventory seal(std::uint64_t era);
+
+  // The newest layout and records in the copy, while the `offer` that seal() made still stands.
+  [[nodiscard]] Copy fetch(const std::string& offer);
+
+  // Takes a seat in a new era, or as a learner in the current one. Either replaces the copy.
+  void found(const Layout& layout, Table table);
+  void enlist(const Layout& layout);
+
+  // As the second holder of files.
+  void mirror(const std::string& token, Version version, const std::vector<Write>& last_writes);
+
+  // Takes up the copy as it is, if no other machine ever held it.
+  void resume_alone();
+
+  // Gives up the seat if its etcd has stopped or the layout has moved on.
+  void check_seat();
+
+  void leave();
+
+ private:
+  // These require command_mutex_.
+  void take_seat(const Layout& layout, Table table, bool founder);
+  void vacate();
+  void renew_offer();
+
+  const Options& options_;
+  Network& network_;
+  Peers& peers_;
+  const CheckedFile file_;
+  const EtcdLauncher launcher_;
+  const BoundPort client_port_;
+  const BoundPort peer_port_;
+
+  std::mutex command_mutex_;  // held through each command, and taken before state_mutex_
+  std::unique_ptr<ChildProcess> etcd_;
+  int failed_recoveries_ = 0;
+
+  mutable std::mutex state_mutex_;
+  View view_;
+  std::shared_ptr<FileSeat> files_;
+  Instant seated_;
+  Instant worked_;
+};
+
+}  // namespace troth::catalog

@@ -1,0 +1,119 @@
+#include "catalog/router.hpp"
+
+#include <fmt/format.h>
+
+namespace troth::catalog {
+namespace {
+
+// The holder of files is locked through a try, and must be free before long to be sealed.
+constexpr Duration max_file_try = 3s;
+
+json file_question(const Layout& layout, Instant deadline) {
+  // The holder gives up a little sooner than we do, so that its answer arrives.
+  const Duration patience = std::min(max_file_try, (deadline - now()) * 9 / 10);
+  return {{"token", layout.token}, {"nanoseconds", patience.count()}};
+}
+
+Instant deadline_in(const json& question) {
+  return now() + Duration(question.at("nanoseconds").get<std::int64_t>());
+}
+
+}  // namespace
+
+Listing Router::read(const std::string& key, bool as_prefix, Instant deadline) {
+  do {
+    const Layout layout = peers_.layout();
+    Listing listing;
+    if (layout.etcd) {
+      listing = etcd_for(layout)->read(key, as_prefix, deadline);
+    } else if (layout.era != 0) {
+      json question = file_question(layout, deadline);
+      question.update({{"key", key}, {"as_prefix", as_prefix}});
+      if (layout.holders.front().machine == machine_) {
+        listing = serve_read(question);
+      } else if (Answer answer = peers_.ask(layout.holders.front(), "read", question, deadline);
+                 answer.value) {
+        listing = answer.value->get<Listing>();
+      }
+    }
+    if (listing.status == Status::ok) return listing;
+    peers_.hurry();
+  } while (network_.rest(deadline));
+  return {};
+}
+
+Outcome Router::write(const Transaction& transaction, Instant deadline) {
+  do {
+    const Layout layout = peers_.layout();
+    Outcome outcome;
+    if (layout.etcd) {
+      outcome = etcd_for(layout)->write(transaction, deadline);
+    } else if (layout.era != 0) {
+      json question = file_question(layout, deadline);
+      question["transaction"] = transaction;
+      if (layout.holders.front().machine == machine_) {
+        outcome = serve_write(question);
+      } else if (Answer answer = peers_.ask(layout.holders.front(), "write", question, deadline);
+                 answer.value) {
+        outcome = answer.value->get<Outcome>();
+      } else if (answer.maybe_delivered) {
+        outcome.status = Status::unknown;
+      }
+    }
+    if (outcome.status != Status::unavailable) return outcome;
+    peers_.hurry();
+  } while (network_.rest(deadline));
+  return {};
+}
+
+Listing Router::serve_read(const json& question) {
+  const std::shared_ptr<FileSeat> seat = replica_.file_seat(question.at("token"));
+  return seat ? seat->read(question.at("key"), question.at("as_prefix"), deadline_in(question)) : Listing{};
+}
+
+Outcome Router::serve_write(const json& question) {
+  const std::shared_ptr<FileSeat> seat = replica_.file_seat(question.at("token"));
+  if (!seat) return {};
+  try {
+    const Outcome outcome = seat->write(question.at("transaction").get<Transaction>(), deadline_in(question));
+    if (outcome.status == Status::ok) replica_.note_trouble("");
+    return outcome;
+  } catch (const std::system_error& failure) {
+    replica_.note_trouble(failure.what());
+    return {Status::unknown};
+  }
+}
+
+std::shared_ptr<EtcdStore> Router::etcd_for(const Layout& layout) {
+  const std::scoped_lock lock(mutex_);
+  // One store an era for as long as a call may use it, since two would share their receipts.
+  std::erase_if(etcd_,
+                [&](const auto& each) { return each.first != layout.token && each.second.use_count() == 1; });
+  std::shared_ptr<EtcdStore>& store = etcd_[layout.token];
+  if (store) return store;
+  EtcdStore::Place place = whole_era(layout, "keeper/" + machine_, "");
+  place.guard = place.records + layout_key;
+  place.records += records_folder;
+  place.version_base = layout.version_base();
+  place.endpoints = [this, token = layout.token](bool failed) { return endpoints(token, failed); };
+  store = std::make_shared<EtcdStore>(network_, std::move(place));
+  return store;
+}
+
+std::vector<std::string> Router::endpoints(const std::string& token, bool failed) {
+  if (failed) peers_.hurry();
+  const Layout layout = peers_.layout();
+  if (layout.token != token) return {};
+  std::vector<Holder> voters = layout.voters();
+  // Our own member comes first. Machines without one spread over the others.
+  auto first = std::ranges::find(voters, machine_, &Holder::machine);
+  if (first == voters.end()) {
+    first = voters.begin() + static_cast<std::ptrdiff_t>(std::hash<std::string>{}(machine_) % voters.size());
+  }
+  std::rotate(voters.begin(), first, voters.end());
+  std::vector<std::string> clients;
+  std::ranges::transform(voters, std::back_inserter(clients), &Holder::client);
+  return clients;
+}
+
+}  // namespace troth::catalog

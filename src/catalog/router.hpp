@@ -1,0 +1,34 @@
+// The store that a keeper uses. It sends each call to wherever the catalog is now.
+#pragma once
+
+#include "catalog/replica.hpp"
+
+namespace troth::catalog {
+
+// Thread-safe.
+class Router final : public Backend {
+ public:
+  Router(std::string machine, Network& network, Peers& peers, Replica& replica)
+      : machine_(std::move(machine)), network_(network), peers_(peers), replica_(replica) {}
+
+  Listing read(const std::string& key, bool as_prefix, Instant deadline) override;
+  Outcome write(const Transaction& transaction, Instant deadline) override;
+
+  // What the first holder of an era of files does for a call, whether its own or another machine's.
+  [[nodiscard]] Listing serve_read(const json& question);
+  [[nodiscard]] Outcome serve_write(const json& question);
+
+ private:
+  [[nodiscard]] std::shared_ptr<EtcdStore> etcd_for(const Layout& layout);
+  [[nodiscard]] std::vector<std::string> endpoints(const std::string& token, bool failed);
+
+  const std::string machine_;
+  Network& network_;
+  Peers& peers_;
+  Replica& replica_;
+
+  std::mutex mutex_;
+  std::map<std::string, std::shared_ptr<EtcdStore>> etcd_;  // by token
+};
+
+}  // namespace troth::catalog

@@ -1,0 +1,254 @@
+#include "catalog/service.hpp"
+
+#include <fmt/format.h>
+#include <sys/file.h>
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <regex>
+#include <thread>
+
+#include "base/whole_file.hpp"
+#include "catalog/router.hpp"
+#include "catalog/steward.hpp"
+#include "security/tls.hpp"
+
+namespace troth::catalog {
+namespace {
+
+constexpr Duration busy_tick = 10ms;  // while the catalog is not ready
+constexpr Duration idle_tick = 50ms;
+constexpr std::size_t command_threads = 2;
+constexpr std::size_t call_threads = 2;
+
+Options completed(Options options) {
+  if (!options.log) options.log = [](const std::string&) {};
+  options.dir = std::filesystem::absolute(options.dir);
+  return options;
+}
+
+// Keeps a second service out of the folder.
+std::unique_ptr<OpenFile> lock_folder(const std::filesystem::path& dir) {
+  make_durable_folder(dir);
+  std::filesystem::permissions(dir, std::filesystem::perms::owner_all);
+  auto folder = std::make_unique<OpenFile>(dir, O_RDONLY | O_DIRECTORY);
+  // A child that its killed parent had just forked can hold the lock for a moment.
+  for (const Instant limit = now() + 1s; ::flock(folder->descriptor(), LOCK_EX | LOCK_NB) != 0;) {
+    if (errno != EWOULDBLOCK) break;  // some network file systems have no locks
+    if (now() > limit) throw std::runtime_error(dir.string() + " is in use by another keeper");
+    std::this_thread::sleep_for(busy_tick);
+  }
+  return folder;
+}
+
+// The catalog that the keepers hold themselves.
+class OwnCatalog {
+ public:
+  OwnCatalog(const security::Credentials& credentials, const Options& options, Network& network)
+      : options_(options),
+        network_(network),
+        lock_(lock_folder(options.dir)),
+        memory_file_(options.dir / "peers", credentials.cluster_id()),
+        memory_(memory_file_.load().value_or(json::object())),
+        port_(options.address, options.ports, memory_.value<std::uint16_t>("port", 0)),
+        peers_(network, [this] { return replica_.view(); }),
+        replica_(credentials, options, port_.endpoint(), network, peers_),
+        router_(options.machine, network, peers_, replica_),
+        steward_(options, network, peers_, replica_) {
+    if (const std::optional<Copy> copy = replica_.load()) peers_.adopt(copy->layout);
+    peers_.adopt(memory_.value("layout", Layout{}));
+    remembered_ = memory_.value("contacts", std::set<std::string>{});
+    for (const std::string& contact : remembered_) peers_.remind(contact);
+    network.serve(port_.listen(), [this](Request request, Network::Respond respond) {
+      dispatch(std::move(request), std::move(respond));
+    });
+    greeter_ = repeat([this] { peers_.greet(); });
+    worker_ = repeat([this] {
+      steward_.step();
+      remember();
+    });
+  }
+
+  ~OwnCatalog() { stop(); }
+  OwnCatalog(const OwnCatalog&) = delete;
+  OwnCatalog& operator=(const OwnCatalog&) = delete;
+
+  Store& store() { return router_; }
+  [[nodiscard]] std::string contact() const { return port_.endpoint(); }
+  void introduce(const std::string& contact) { peers_.introduce(contact); }
+
+  [[nodiscard]] Health health() const {
+    const Layout layout = peers_.layout();
+    Health health{.problem = steward_.problem()};
+    std::ranges::transform(layout.voters(), std::back_inserter(health.holders), &Holder::machine);
+    if (layout.era != 0) health.backend = layout.holders.size() == 1 ? "file" : "mirror";
+    if (layout.etcd) health.backend = "etcd";
+    return health;
+  }
+
+  void give_up_on(const std::vector<std::string>& lost) {
+    boost::asio::post(commands_, [this, lost] {
+      steward_.give_up_on(lost);
+      (void)peers_.ask(peers_.layout().holders, "give_up", lost, now() + Peers::other_silence);
+    });
+  }
+
+  void stop() {
+    if (stopped_.exchange(true)) return;
+    network_.stop();
+    greeter_.join();
+    worker_.join();
+    calls_.join();
+    commands_.join();
+    replica_.leave();
+  }
+
+ private:
+  std::thread repeat(std::function<void()> action) {
+    return std::thread([this, action = std::move(action)] {
+      while (!stopped_) {
+        action();
+        std::this_thread::sleep_for(now() - began_ < 2s ? busy_tick : idle_tick);
+      }
+    });
+  }
+
+  // Saves what helps to find the others after a restart. Nothing depends on it for safety.
+  void remember() {
+    if (now() - remembered_at_ < 200ms) return;
+    remembered_at_ = now();
+    remembered_.merge(peers_.contacts());
+    json memory{{"port", port_.port()}, {"layout", peers_.layout()}, {"contacts", remembered_}};
+    if (memory == memory_) return;
+    try {
+      memory_file_.save(memory);
+      memory_ = std::move(memory);
+    } catch (const std::system_error& failure) {
+      replica_.note_trouble(failure.what());
+    }
+  }
+
+  // Greetings are answered at once, and commands never wait behind calls that wait for a mirror.
+  void dispatch(Request request, Network::Respond respond) {
+    const std::string verb = request.path.substr(1);
+    auto work = [this, verb, body = std::move(request.body), respond = std::move(respond)] {
+      respond(peers_.answer(body, [&](const json& question) { return act(verb, question); }));
+    };
+    if (verb == "greet" || verb == "give_up") {
+      work();
+    } else {
+      boost::asio::post(verb == "read" || verb == "write" ? calls_ : commands_, std::move(work));
+    }
+  }
+
+  json act(const std::string& verb, const json& question) {
+    if (verb == "read") return router_.serve_read(question);
+    if (verb == "write") return router_.serve_write(question);
+    if (verb == "fetch") return replica_.fetch(question.at("offer"));
+    if (verb == "volunteer") replace_whole_file(options_.dir / "writable", "");
+    if (verb == "volunteer" || verb == "seal") return replica_.seal(question.at("era"));
+    if (verb == "found") {
+      replica_.found(question.at("layout").get<Layout>(), question.at("table").get<Table>());
+    } else if (verb == "enlist") {
+      replica_.enlist(question.get<Layout>());
+    } else if (verb == "mirror") {
+      replica_.mirror(question.at("token"), question.at("version"),
+                      question.at("writes").get<std::vector<Write>>());
+    } else if (verb == "give_up") {
+      steward_.give_up_on(question.get<std::vector<std::string>>());
+    } else if (verb != "greet") {
+      throw std::runtime_error("unknown request");
+    }
+    return nullptr;
+  }
+
+  const Options& options_;
+  Network& network_;
+  const Instant began_ = now();
+  const std::unique_ptr<OpenFile> lock_;
+  const CheckedFile memory_file_;
+  json memory_;
+  std::set<std::string> remembered_;
+  Instant remembered_at_;
+  BoundPort port_;
+  Peers peers_;
+  Replica replica_;
+  Router router_;
+  Steward steward_;
+  std::atomic<bool> stopped_ = false;
+  boost::asio::thread_pool commands_{command_threads};
+  boost::asio::thread_pool calls_{call_threads};
+  std::thread greeter_;
+  std::thread worker_;
+};
+
+EtcdStore::Place site_place(const security::Credentials& credentials, const Options& options) {
+  static const std::regex form("https://([A-Za-z0-9._-]+:[0-9]{1,5})/?");
+  std::vector<std::string> endpoints;
+  for (const std::string& url : options.site_etcd.endpoints) {
+    std::smatch parts;
+    if (!std::regex_match(url, parts, form)) {
+      throw std::runtime_error(
+          fmt::format("etcd's endpoint \"{}\" is not of the form https://host:port", url));
+    }
+    endpoints.push_back(parts[1]);
+  }
+  const std::string root = "/troth/" + credentials.cluster_id();
+  return {.records = root + "/records/",
+          .receipts = fmt::format("{}/receipts/{}/", root, options.machine),
+          .endpoints = [endpoints](bool) { return endpoints; }};
+}
+
+}  // namespace
+
+class Service::Parts {
+ public:
+  Parts(const security::Credentials& credentials, Options given)
+      : options(completed(std::move(given))),
+        network(at_site() ? security::make_tls_context(options.site_etcd.authority, options.site_etcd.client)
+                          : security::make_tls_context(credentials),
+                at_site()) {
+    if (at_site()) {
+      site = std::make_unique<EtcdStore>(network, site_place(credentials, options));
+    } else {
+      own = std::make_unique<OwnCatalog>(credentials, options, network);
+    }
+  }
+
+  [[nodiscard]] bool at_site() const { return !options.site_etcd.endpoints.empty(); }
+
+  const Options options;
+  Network network;
+  std::unique_ptr<EtcdStore> site;  // exactly one of these two
+  std::unique_ptr<OwnCatalog> own;
+};
+
+Service::Service(const security::Credentials& credentials, Options options)
+    : parts_(std::make_unique<Parts>(credentials, std::move(options))) {}
+
+Service::~Service() { stop(); }
+
+Store& Service::store() { return parts_->own ? parts_->own->store() : *parts_->site; }
+
+std::string Service::contact() const { return parts_->own ? parts_->own->contact() : ""; }
+
+void Service::introduce(const std::string& contact) {
+  if (parts_->own && !contact.empty()) parts_->own->introduce(contact);
+}
+
+Health Service::health() const {
+  if (parts_->own) return parts_->own->health();
+  const std::string failure = parts_->site->last_failure();
+  return {"site etcd", parts_->options.site_etcd.endpoints, failure.empty() ? "" : "etcd at " + failure};
+}
+
+void Service::give_up_on(const std::vector<std::string>& lost) {
+  if (parts_->own) parts_->own->give_up_on(lost);
+}
+
+void Service::stop() {
+  if (parts_->own) parts_->own->stop();
+  parts_->network.stop();
+}
+
+}  // namespace troth::catalog

@@ -1,0 +1,195 @@
+#include "catalog/steward.hpp"
+
+#include <fmt/format.h>
+
+namespace troth::catalog {
+namespace {
+
+constexpr Duration healing_interval = 200ms;
+constexpr Duration founding_limit = 3s;     // for every holder of a new era to take its seat
+constexpr Duration inactivity_limit = 10s;  // after which an etcd whose machines all answer is founded anew
+constexpr Duration override_limit = 60s;
+constexpr Duration min_handover_pause = 50ms;
+constexpr Duration max_handover_pause = 3s;
+
+// How long a lone machine listens, after a restart, for a holder that says its disk is old.
+constexpr Duration listening_time = 500ms;
+
+std::string names_of(const std::vector<Holder>& holders) {
+  std::vector<std::string> names;
+  std::ranges::transform(holders, std::back_inserter(names), &Holder::machine);
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+}  // namespace
+
+Steward::Steward(const Options& options, Network& network, Peers& peers, Replica& replica)
+    : options_(options),
+      network_(network),
+      peers_(peers),
+      replica_(replica),
+      may_create_(options.start == Start::create && !std::filesystem::exists(replica.path())) {}
+
+void Steward::step() {
+  try {
+    replica_.check_seat();
+    const Layout layout = peers_.layout();
+    if (std::exchange(token_, layout.token) != layout.token) era_seen_ = era_active_ = now();
+    heal(layout);
+    if (now() < next_handover_) return;
+    if (layout.era == 0) {
+      consider_creating();
+    } else {
+      consider_handover(peers_.layout());
+    }
+  } catch (const std::exception& failure) {
+    replica_.note_trouble(failure.what());
+  }
+}
+
+void Steward::heal(const Layout& layout) {
+  const Holder* const own = layout.find(options_.machine);
+  if (!layout.etcd || own == nullptr || !own->voter || own->seat != replica_.view().seat) {
+    healer_.reset();
+    return;
+  }
+  if (!healer_ || healer_->seat() != own->seat) {
+    healer_.emplace(layout, *own, options_, network_, peers_, replica_);
+  } else if (now() < next_healing_) {
+    return;
+  }
+  next_healing_ = now() + healing_interval;
+  if (healer_->step()) next_healing_ = now();
+}
+
+void Steward::consider_creating() {
+  if (!may_create_) return;
+  const View own = replica_.view();
+  const std::vector<View> others = peers_.outsiders({});
+  if (others.size() + 1 < std::min<std::size_t>(options_.expected_machines, max_etcd_members)) return;
+  run({.staying = {own.offer}, .newcomers = choose_newcomers({own}, others), .optional = true});
+}
+
+Steward::Census Steward::count(const Layout& layout) const {
+  const bool holding = layout.find(options_.machine) != nullptr;
+  const std::set<std::string> lost = given_up();
+  Census census;
+  for (const Holder& holder : layout.voters()) {
+    std::optional<View> view =
+        peers_.view_of(holder.machine, holding ? Peers::holder_silence : Peers::other_silence);
+    if (!view && lost.contains(holder.machine)) {
+      census.written_off.push_back(holder.machine);
+      continue;
+    }
+    census.staying.push_back(holder);
+    if (!view) {
+      census.silent.push_back(holder.machine);
+      continue;
+    }
+    if (view->offer.seat == holder.seat) ++census.pending;
+    if (view->seat == holder.seat) {
+      ++census.seated;
+      census.active = census.active || view->working || view->starting;
+    }
+    census.views.push_back(std::move(*view));
+  }
+  return census;
+}
+
+bool Steward::broken(const Layout& layout, const Census& census) const {
+  const std::size_t expected = census.seated + (now() - era_seen_ < founding_limit ? census.pending : 0);
+  return expected < layout.quorum() || (layout.etcd && now() - era_active_ > inactivity_limit);
+}
+
+void Steward::consider_handover(const Layout& layout) {
+  Census census = count(layout);
+  if (census.active || !census.silent.empty()) era_active_ = now();
+  if (!census.silent.empty() || census.staying.empty() ||
+      std::ranges::min(census.staying, {}, &Holder::machine).machine != options_.machine) {
+    return;
+  }
+  const std::vector<View> others = peers_.outsiders({.holders = layout.voters()});
+  const std::vector<Holder> newcomers = choose_newcomers(census.views, others);
+  const bool growing = !layout.etcd && !newcomers.empty() && census.seated == layout.holders.size();
+  if (!growing && !broken(layout, census)) return;
+
+  if (layout.holders.size() == 1 && others.empty()) {
+    const bool expects_company = options_.start == Start::join || options_.expected_machines > 1;
+    if (!expects_company && now() - began_ >= listening_time) replica_.resume_alone();
+    return;
+  }
+  // Sealing ends an era, so be sure of the facts first.
+  for (const Answer& answer : peers_.ask(census.staying, "greet", nullptr, now() + Peers::holder_silence)) {
+    if (!answer.value) return;
+  }
+  census = count(layout);
+  if (peers_.layout().newer_than(layout) || (!growing && !broken(layout, census))) return;
+  run({.old = layout,
+       .staying = census.staying,
+       .newcomers = newcomers,
+       .optional = growing,
+       .overridden = std::ranges::any_of(given_up(), [&](const auto& name) { return layout.find(name); })});
+}
+
+void Steward::run(const Handover& plan) {
+  // The pause grows while handovers keep coming, whether they fail or their eras do.
+  if (now() - next_handover_ > max_handover_pause) handover_pause_ = {};
+  handover_pause_ = std::clamp(2 * handover_pause_, min_handover_pause, max_handover_pause);
+  try {
+    const Layout next = hand_over(plan, peers_);
+    replica_.note_trouble("");
+    options_.log(
+        fmt::format("the catalog is now in {} on {}", next.etcd ? "etcd" : "files", names_of(next.holders)));
+  } catch (const std::exception& failure) {
+    replica_.note_trouble(failure.what());
+  }
+  next_handover_ = now() + handover_pause_;
+}
+
+void Steward::give_up_on(const std::vector<std::string>& machines) {
+  std::set<std::string> all = given_up();
+  all.insert(machines.begin(), machines.end());
+  const std::uint64_t era = peers_.layout().era;
+  const std::scoped_lock lock(mutex_);
+  given_up_ = std::move(all);
+  given_up_era_ = era;
+  given_up_until_ = now() + override_limit;
+}
+
+// An override is for the trouble at hand, and must not excuse a later one.
+std::set<std::string> Steward::given_up() const {
+  const std::uint64_t era = peers_.layout().era;
+  const std::scoped_lock lock(mutex_);
+  return era == given_up_era_ && now() < given_up_until_ ? given_up_ : std::set<std::string>{};
+}
+
+std::string Steward::problem() const {
+  const Layout layout = peers_.layout();
+  if (layout.era == 0) {
+    if (std::string trouble = replica_.view().trouble; !trouble.empty()) return trouble;
+    if (may_create_) return "the catalog is waiting for the cluster's first machines";
+    return fmt::format("{} is missing or damaged, and no machine with a copy has answered",
+                       replica_.path().string());
+  }
+  const Census census = count(layout);
+  if (census.seated < layout.quorum() && !census.silent.empty()) {
+    return fmt::format("the catalog is waiting for {0}; if lost for good, run `troth forget {1}`",
+                       fmt::join(census.silent, ", "), fmt::join(census.silent, " "));
+  }
+  for (const View& view : census.views) {
+    if (!view.trouble.empty()) return view.offer.machine + ": " + view.trouble;
+  }
+  if (census.seated < layout.quorum())
+    return "the catalog is being rebuilt, or is waiting to hear from another machine";
+  const std::vector<View> others = peers_.outsiders(layout);
+  const auto lacks_etcd = [](const View& view) { return !view.has_etcd; };
+  if (layout.holders.size() == 2 && !others.empty() &&
+      (std::ranges::any_of(census.views, lacks_etcd) || std::ranges::all_of(others, lacks_etcd))) {
+    return fmt::format(
+        "too few machines have etcd, so the cluster stalls if either of {} is lost; install it",
+        names_of(layout.holders));
+  }
+  return "";
+}
+
+}  // namespace troth::catalog

@@ -1,0 +1,61 @@
+// Decides when this machine should hand the catalog over to a new era, and says why it is stalled.
+#pragma once
+
+#include "catalog/handover.hpp"
+#include "catalog/healer.hpp"
+
+namespace troth::catalog {
+
+class Steward {
+ public:
+  Steward(const Options& options, Network& network, Peers& peers, Replica& replica);
+
+  // Does what is due, which may take seconds. Call it often, from one thread.
+  void step();
+
+  // These may be called from any thread, and do not block.
+  void give_up_on(const std::vector<std::string>& machines);
+  [[nodiscard]] std::string problem() const;
+
+ private:
+  // The voters of a layout, as last heard.
+  struct Census {
+    std::vector<Holder> staying;
+    std::vector<View> views;          // of those staying that were heard
+    std::vector<std::string> silent;  // the rest of those staying
+    std::vector<std::string> written_off;
+    std::size_t seated = 0;
+    std::size_t pending = 0;  // about to be seated
+    bool active = false;      // some member works, or is starting
+  };
+
+  [[nodiscard]] Census count(const Layout& layout) const;
+  [[nodiscard]] bool broken(const Layout& layout, const Census& census) const;
+  [[nodiscard]] std::set<std::string> given_up() const;
+  void heal(const Layout& layout);
+  void consider_creating();
+  void consider_handover(const Layout& layout);
+  void run(const Handover& plan);
+
+  const Options& options_;
+  Network& network_;
+  Peers& peers_;
+  Replica& replica_;
+  const bool may_create_;
+  const Instant began_ = now();
+
+  std::optional<Healer> healer_;
+  Instant next_healing_;
+  Instant next_handover_;
+  Duration handover_pause_{};
+  std::string token_;   // of the era last seen
+  Instant era_seen_;    // when it was first seen
+  Instant era_active_;  // when it was last seen to be active
+
+  mutable std::mutex mutex_;
+  std::set<std::string> given_up_;
+  std::uint64_t given_up_era_ = 0;
+  Instant given_up_until_;
+};
+
+}  // namespace troth::catalog

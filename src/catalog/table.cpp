@@ -1,0 +1,78 @@
+#include "catalog/table.hpp"
+
+#include <fmt/format.h>
+
+#include <set>
+#include <stdexcept>
+
+namespace troth::catalog {
+
+void to_json(json& message, const Write& write) {
+  message = {{"key", write.key}};
+  if (write.value) message["value"] = *write.value;
+}
+
+void from_json(const json& message, Write& write) {
+  write = {message.at("key").get<std::string>(), std::nullopt};
+  if (message.contains("value")) write.value = message.at("value").get<std::string>();
+}
+
+bool Table::allows(const std::vector<Condition>& conditions) const {
+  return std::ranges::all_of(conditions, [&](const Condition& condition) {
+    const auto found = records.find(condition.key);
+    return condition.version == (found == records.end() ? absent : found->second.version);
+  });
+}
+
+void Table::apply(const std::vector<Write>& writes) {
+  ++version;
+  for (const Write& write : writes) {
+    if (write.value) {
+      records[write.key] = {write.key, *write.value, version};
+    } else {
+      records.erase(write.key);
+    }
+  }
+}
+
+std::vector<Record> Table::select(const std::string& key, bool as_prefix) const {
+  std::vector<Record> selected;
+  for (auto next = records.lower_bound(key); next != records.end(); ++next) {
+    if (as_prefix ? !next->first.starts_with(key) : next->first != key) break;
+    selected.push_back(next->second);
+  }
+  return selected;
+}
+
+Lookup Backend::get(const std::string& key, Timeout timeout) {
+  Listing listing = read(key, false, now() + timeout);
+  return {listing.status, listing.records.empty() ? Record{key, "", absent} : std::move(listing.records[0])};
+}
+
+Listing Backend::list(const std::string& prefix, Timeout timeout) {
+  return read(prefix, true, now() + timeout);
+}
+
+Outcome Backend::commit(const Transaction& transaction, Timeout timeout) {
+  std::size_t bytes = 0;
+  const auto count = [&](const std::string& key) {
+    if (key.empty()) throw std::invalid_argument("a key of the catalog is empty");
+    bytes += key.size();
+  };
+  std::set<std::string_view> written;
+  for (const Condition& condition : transaction.conditions) count(condition.key);
+  for (const Write& each : transaction.writes) {
+    count(each.key);
+    if (each.value) bytes += each.value->size();
+    if (!written.insert(each.key).second) throw std::invalid_argument("a transaction writes one key twice");
+  }
+  if (bytes > max_transaction_bytes ||
+      std::max(transaction.conditions.size(), transaction.writes.size()) > max_transaction_keys) {
+    throw std::invalid_argument(
+        fmt::format("a transaction is over the catalog's limit of {} keys or {} bytes", max_transaction_keys,
+                    max_transaction_bytes));
+  }
+  return write(transaction, now() + timeout);
+}
+
+}  // namespace troth::catalog

@@ -1,0 +1,41 @@
+// Every record of the catalog, in memory.
+#pragma once
+
+#include <map>
+
+#include "catalog/layout.hpp"
+
+namespace troth::catalog {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Record, key, value, version)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Condition, key, version)
+void to_json(json& message, const Write& write);
+void from_json(const json& message, Write& write);
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Transaction, conditions, writes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Listing, status, records)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outcome, status, version)
+
+struct Table {
+  Version version = 0;  // of the last write
+  std::map<std::string, Record> records;
+
+  [[nodiscard]] bool allows(const std::vector<Condition>& conditions) const;
+  void apply(const std::vector<Write>& writes);
+  [[nodiscard]] std::vector<Record> select(const std::string& key, bool as_prefix) const;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Table, version, records)
+
+// A store whose two kinds of read are one, and that counts time by deadlines.
+class Backend : public Store {
+ public:
+  [[nodiscard]] virtual Listing read(const std::string& key, bool as_prefix, Instant deadline) = 0;
+  [[nodiscard]] virtual Outcome write(const Transaction& transaction, Instant deadline) = 0;
+
+  Lookup get(const std::string& key, Timeout timeout) final;
+  Listing list(const std::string& prefix, Timeout timeout) final;
+
+  // Enforces the limits of store.hpp, so that what works on one backend works on all.
+  Outcome commit(const Transaction& transaction, Timeout timeout) final;
+};
+
+}  // namespace troth::catalog
