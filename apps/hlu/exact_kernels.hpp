@@ -112,7 +112,7 @@ struct ExactKernels {
             rank > settings.rank_limit};
   }
 
-  static Gram gram(hmatrix::TermMask present, Matrices panels) {
+  static Gram gram(const Settings& /*settings*/, hmatrix::TermMask present, Matrices panels) {
     std::array<uint16_t, 4> widths{};
     size_t next = 0;
     for (size_t term = 0; term < widths.size(); ++term) {

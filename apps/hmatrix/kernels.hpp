@@ -121,7 +121,7 @@ concept Kernels = requires(const typename K::Settings& settings, const typename 
 
   // The truncated sum on a larger block: gram for each panel of each factor, combine up a fixed tree,
   // truncate once, and apply for each panel. Every panel has at least one term.
-  { K::gram(present, matrices) } -> std::same_as<typename K::Gram>;
+  { K::gram(settings, present, matrices) } -> std::same_as<typename K::Gram>;
   { K::combine(grams) } -> std::same_as<typename K::Gram>;
   { K::truncate(settings, block, /*left=*/gram, /*right=*/gram) } -> std::same_as<typename K::Core>;
   { K::too_large(core) } -> std::same_as<bool>;  // Not a task: it reads the rank off the core.

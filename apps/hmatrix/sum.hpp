@@ -146,7 +146,7 @@ class Summer {
     };
     std::vector<troth::future<Gram>> grams;
     for (uint32_t i = 0; i < rows.size(); ++i) {
-      grams.push_back(troth::spawn<gram>(hints_for(i, i), rows[i].present, rows[i].panels));
+      grams.push_back(troth::spawn<gram>(hints_for(i, i), plan.settings, rows[i].present, rows[i].panels));
     }
     return reduce<combine>(std::move(grams), plan.layout.fan_in, hints_for);
   }
@@ -160,7 +160,10 @@ class Summer {
     result.right[0].set_value(total.right);
   }
 
-  static Gram gram(TermMask present, const std::vector<Matrix>& panels) { return K::gram(present, panels); }
+  static Gram gram(const typename K::Settings& settings, TermMask present,
+                   const std::vector<Matrix>& panels) {
+    return K::gram(settings, present, panels);
+  }
   static Gram combine(const std::vector<Gram>& grams) { return K::combine(grams); }
 
   static Core truncate(const typename K::Settings& settings, Block block, const Gram& left, const Gram& right,

@@ -188,8 +188,11 @@ Sum add_once(const Layout& layout, Cluster rows, Cluster columns, Side side, con
     }
     return results;
   };
-  const K::Gram left = fold(layout, for_each_panel(Factor::left, K::gram), K::combine);
-  const K::Gram right = fold(layout, for_each_panel(Factor::right, K::gram), K::combine);
+  const auto gram = [](hmatrix::TermMask present, const Panels& panels) {
+    return K::gram({}, present, panels);
+  };
+  const K::Gram left = fold(layout, for_each_panel(Factor::left, gram), K::combine);
+  const K::Gram right = fold(layout, for_each_panel(Factor::right, gram), K::combine);
   move_to(block);
   const K::Core core = K::truncate({}, block, left, right);
   const auto apply = [&](Factor factor) {
