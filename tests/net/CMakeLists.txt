@@ -5,7 +5,7 @@ troth_test(net_test
   SOURCES operations_test.cpp scheduling_test.cpp connections_test.cpp bad_input_test.cpp
   LIBRARIES net_test_support)
 
-add_executable(net-bench bench.cpp)
+add_executable(net-bench bench.cpp slow_link.cpp)
 target_link_libraries(net-bench PRIVATE net_test_support Threads::Threads)
 
 option(TROTH_FUZZ "Build net-fuzz. It needs Clang and -fsanitize=fuzzer-no-link in CMAKE_CXX_FLAGS." OFF)

@@ -1,22 +1,37 @@
-// Compares the TCP transport with bare sockets over loopback, with one thread at each end.
+// Compares the TCP transport with bare sockets with one thread at each end, over loopback or a slow link.
 #include <fmt/format.h>
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/socket.h>
 
+#include <CLI/CLI.hpp>
 #include <algorithm>
-#include <atomic>
 #include <thread>
 
 #include "base/require.hpp"
 #include "network.hpp"
+#include "slow_link.hpp"
 
 namespace troth::net::test {
 namespace {
 
-constexpr Duration trial = 500ms;
+constexpr Duration trial = 1s;
 constexpr std::size_t ping_bytes = 64;
 const SteadyClock steady;
+bool over_slow_link = false;
+
+Port make_port() {
+  Port port = over_slow_link ? Port(near_host) : Port();
+  port.listen();
+  if (over_slow_link) port.address = far_host + port.address.substr(port.address.find(':'));
+  return port;
+}
+
+struct TwoPorts : Network {
+  TwoPorts() : Network(0) {
+    for (int count = 0; count < 2; ++count) ports.push_back(make_port());
+  }
+};
 
 // Measures what `work` moves in one trial, which it returns in bytes.
 void report_flow(const std::string& name, std::size_t size, const std::function<std::size_t(Instant)>& work) {
@@ -44,14 +59,13 @@ void report_round_trips(const std::string& name, const std::function<void()>& ro
 
 struct BarePair {
   BarePair() {
-    port.listen();
     near = connect_to(port.address);
     far = Descriptor(accept4(port.socket.get(), nullptr, nullptr, SOCK_CLOEXEC));
     const int on = 1;
     for (const int end : {near.get(), far.get()}) setsockopt(end, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
   }
 
-  Port port;
+  Port port = make_port();
   Descriptor near;
   Descriptor far;
 };
@@ -166,7 +180,7 @@ class Pair {
   }
 
  private:
-  Network network_{2};
+  TwoPorts network_;
   End near_;
   End far_;
   std::size_t bulk_size_;
@@ -187,7 +201,7 @@ void transport_flow(std::size_t size) {
 }
 
 void empty_poll() {
-  const Network network(2);
+  const TwoPorts network;
   End end(network, 0, true);
   const int polls = 1'000'000;
   const Instant start = steady.now();
@@ -198,8 +212,20 @@ void empty_poll() {
 }  // namespace
 }  // namespace troth::net::test
 
-int main() {
+int main(int argc, char** argv) {
   using namespace troth::net::test;
+  CLI::App app("Compares the TCP transport with bare sockets.");
+  unsigned round_trip_us = 0;
+  double megabytes_per_second = 250;
+  auto* delay = app.add_option("--round-trip-us", round_trip_us,
+                               "Use a slow link with this delay, in place of loopback");
+  app.add_option("--mb-s", megabytes_per_second, "The slow link's rate")
+      ->needs(delay)
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+  CLI11_PARSE(app, argc, argv);
+  over_slow_link = round_trip_us != 0;
+  if (over_slow_link) enter_slow_link(round_trip_us * 1us, megabytes_per_second * 1e6);
   empty_poll();
   bare_ping_pong();
   transport_ping_pong("transport", 0);

@@ -19,8 +19,9 @@ Payload pattern(std::size_t size, std::uint64_t seed) {
   return bytes;
 }
 
-Port::Port() : socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
-  sockaddr_in bound{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+Port::Port(const std::string& host) : socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
+  sockaddr_in bound = parse_address(host + ":1");
+  bound.sin_port = 0;
   socklen_t size = sizeof bound;
   auto* generic = reinterpret_cast<sockaddr*>(&bound);
   require(bind(socket.get(), generic, size) == 0 && getsockname(socket.get(), generic, &size) == 0,

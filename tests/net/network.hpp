@@ -15,9 +15,10 @@ using Payload = std::vector<std::byte>;
 // `size` bytes that depend on `seed` and on their place.
 Payload pattern(std::size_t size, std::uint64_t seed);
 
-// A loopback port, which refuses connections until listen().
+// A port, which refuses connections until listen().
 struct Port {
-  Port();
+  explicit Port(const std::string& host);
+  Port() : Port("127.0.0.1") {}
   void listen() const;
   // A new descriptor for a transport to own.
   [[nodiscard]] int share() const;
