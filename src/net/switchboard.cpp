@@ -19,8 +19,8 @@ constexpr Duration first_backoff = 1ms;
 constexpr Duration longest_backoff = 250ms;
 constexpr Duration room_retry = 5ms;
 constexpr Duration greeting_limit = 10s;
-// When others wait for room, a busy connection keeps its place this long.
-constexpr Duration turn = 1s;
+// When others wait for room, a busy connection keeps its place at least this long.
+constexpr Duration first_turn = 1s;
 // A refused peer keeps dialling, so the same complaint is not printed again within this time.
 constexpr Duration complaint_gap = 60s;
 constexpr std::size_t max_complaints = 256;
@@ -45,11 +45,13 @@ Switchboard::Switchboard(const TcpOptions& options, Streams& streams)
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       credentials_(options.self, options.key, options.identity),
       max_connections_(connection_limit(options)) {
-  if (!epoll_ || fcntl(listener_.get(), F_SETFL, O_NONBLOCK) != 0) {
+  if (!epoll_ || listen(listener_.get(), SOMAXCONN) != 0 ||
+      fcntl(listener_.get(), F_SETFL, O_NONBLOCK) != 0) {
     throw std::system_error(errno, std::generic_category(), "cannot listen for peers");
   }
   lines_.reserve(options.addresses.size());
-  for (const std::string& address : options.addresses) lines_.push_back({.address = parse_address(address)});
+  for (const std::string& address : options.addresses)
+    lines_.push_back({.address = parse_address(address), .turn = first_turn});
   watch(EPOLL_CTL_ADD, listener_.get(), EPOLLIN, nullptr);
 }
 
@@ -77,7 +79,7 @@ Connection* Switchboard::handle(const epoll_event& event, Instant now) {
     return connection;
   } else if (connection->stage == Stage::greeting) {
     read_greeting(*connection, now);
-  } else if (connection->stage == Stage::connecting && greet(*connection, connection->peer)) {
+  } else if (connection->stage == Stage::connecting && greet(*connection)) {
     connection->stage = Stage::greeting;
     watch(EPOLL_CTL_MOD, connection->socket.get(), EPOLLIN, connection);
   }
@@ -131,6 +133,7 @@ bool Switchboard::dial_peer(Peer peer, Instant now) {
     line.connection->stage = Stage::connecting;
     line.connection->dialled = true;
     line.connection->peer = peer;
+    line.connection->turn_ends = now + line.turn;
   }
   return true;
 }
@@ -175,29 +178,41 @@ void Switchboard::sweep(Instant now) {
 bool Switchboard::make_room(std::size_t limit, Instant now) {
   if (open_.size() < limit) return true;
   Connection* victim = nullptr;
-  std::pair<bool, Instant> best{true, now - turn};
+  std::pair<bool, Instant> best{true, now};
   for (const auto& connection : open_) {
     const bool idle = connection->heard && streams_.is_idle(connection->peer);
-    const std::pair rank{!idle, idle ? connection->last_used : connection->opened};
+    const std::pair rank{!idle, idle ? connection->last_used : connection->turn_ends};
     if (rank < best) {
       best = rank;
       victim = connection.get();
     }
   }
-  if (victim != nullptr) close(*victim);
+  if (victim != nullptr) end_turn(*victim);
   return victim != nullptr;
+}
+
+void Switchboard::end_turn(Connection& connection) {
+  const bool known = connection.dialled || connection.said.step != 0;
+  if (known && !connection.heard)
+    lines_[connection.peer].turn = 2 * (connection.turn_ends - connection.opened);
+  close(connection);
 }
 
 Connection& Switchboard::add(Descriptor socket, const sockaddr_in& address, Instant now,
                              std::uint32_t events) {
-  Connection& connection = *open_.emplace_back(std::make_unique<Connection>(
-      Connection{.socket = std::move(socket), .address = address, .opened = now, .last_used = now}));
+  Connection& connection =
+      *open_.emplace_back(std::make_unique<Connection>(Connection{.socket = std::move(socket),
+                                                                  .address = address,
+                                                                  .opened = now,
+                                                                  .turn_ends = now + first_turn,
+                                                                  .last_used = now}));
   watch(EPOLL_CTL_ADD, connection.socket.get(), events, &connection);
   return connection;
 }
 
 // Sends the next greeting, for which a new socket always has room. Closes the connection if it cannot.
-bool Switchboard::greet(Connection& connection, Peer to) {
+bool Switchboard::greet(Connection& connection) {
+  const Peer to = connection.peer;
   const bool repeats = connection.said.step != 0;
   const std::uint64_t received = repeats ? connection.said.received : streams_.received_from(to);
   connection.said = credentials_.greet(connection.incoming, to, received);
@@ -243,17 +258,19 @@ void Switchboard::take_greeting(Connection& connection, Instant now) {
     close(connection, now, fault);
     return;
   }
-  if (greeting.step < 3 && !greet(connection, greeting.from)) return;
+  connection.peer = greeting.from;
+  connection.turn_ends = connection.opened + lines_[connection.peer].turn;
+  if (greeting.step < 3 && !greet(connection)) return;
   if (greeting.step > 1) establish(connection, now);
 }
 
 void Switchboard::establish(Connection& connection, Instant now) {
-  const Peer peer = connection.incoming.from;
+  const Peer peer = connection.peer;
   Line& line = lines_[peer];
   if (Connection* other = line.connection; other != nullptr && other != &connection) {
     // When two dials cross, both ends keep the lower peer's. Otherwise the peer has lost the older one.
     const bool crossed = other->dialled && other->stage == Stage::established && !other->heard &&
-                         now < other->last_used + turn;
+                         now < other->last_used + first_turn;
     if (crossed && self_ < peer) {
       discard(connection);
       return;
@@ -262,15 +279,15 @@ void Switchboard::establish(Connection& connection, Instant now) {
   }
   line.connection = &connection;
   connection.stage = Stage::established;
-  connection.peer = peer;
   connection.last_used = now;
   connection.read_position = connection.said.received;
   connection.write_position = connection.incoming.received;
   streams_.connected(peer);
 }
 
-void Switchboard::hang_up(Peer peer) {
-  if (Connection* connection = lines_[peer].connection) close(*connection);
+void Switchboard::hang_up(Peer peer, Instant now) {
+  Connection* connection = lines_[peer].connection;
+  if (connection != nullptr && now > connection->turn_ends) end_turn(*connection);
 }
 
 void Switchboard::close(Connection& connection, Instant now, std::string_view complaint) {
@@ -293,7 +310,10 @@ void Switchboard::close(Connection& connection) {
   Line& line = lines_[connection.peer];
   if (line.connection != &connection) return;
   line.connection = nullptr;
-  if (connection.heard) line.backoff = {};
+  if (connection.heard) {
+    line.backoff = {};
+    line.turn = first_turn;
+  }
   if (streams_.disconnected(connection.peer)) want(connection.peer);
 }
 

@@ -22,8 +22,9 @@ struct Connection {
   bool dialled = false;
   bool blocked = false;  // epoll is watching for room to write
   bool heard = false;    // the peer's stream has advanced over it
-  Peer peer = 0;         // known if dialled or established
+  Peer peer = 0;         // known if dialled, or once it has signed a greeting
   Instant opened;
+  Instant turn_ends;  // until then it is closed for others' sake only if idle
   Instant last_used;
   Greeting said;
   Greeting incoming;
@@ -61,8 +62,8 @@ class Switchboard {
 
   // Has the next work() dial the peer, unless that is already in hand.
   void want(Peer peer);
-  // Gives up the connection or the dial.
-  void hang_up(Peer peer);
+  // Gives up the connection or the dial, unless its turn has not ended.
+  void hang_up(Peer peer, Instant now);
   // A `complaint` goes to stderr.
   void close(Connection& connection, Instant now, std::string_view complaint);
   void close(Connection& connection);
@@ -86,6 +87,7 @@ class Switchboard {
     Connection* connection = nullptr;  // established, or our own dial
     Instant next_dial;
     Duration backoff{0};
+    Duration turn{0};  // doubles until one is long enough, so that a slow peer is reached in the end
     bool wanted = false;
   };
 
@@ -93,12 +95,13 @@ class Switchboard {
   bool dial_peer(Peer peer, Instant now);
   void accept_callers(Instant now);
   void sweep(Instant now);
+  void end_turn(Connection& connection);
   bool make_room(std::size_t limit, Instant now);
   Connection& add(Descriptor socket, const sockaddr_in& address, Instant now, std::uint32_t events);
   void watch(int operation, int descriptor, std::uint32_t events, Connection* connection);
   void read_greeting(Connection& connection, Instant now);
   void take_greeting(Connection& connection, Instant now);
-  bool greet(Connection& connection, Peer to);
+  bool greet(Connection& connection);
   void establish(Connection& connection, Instant now);
   void discard(Connection& connection);
 

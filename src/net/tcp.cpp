@@ -24,7 +24,7 @@ constexpr std::size_t read_bytes = 64 << 10;
 constexpr std::size_t in_place_bytes = 8 << 10;
 constexpr std::size_t lookahead_bytes = 2 << 10;
 
-constexpr Duration ack_delay = 20ms;
+constexpr Duration ack_delay = 40ms;
 constexpr std::size_t ack_bytes = 2 << 20;
 
 // Silence is counted in ticks, so time when this process was not running adds at most one.
@@ -316,7 +316,7 @@ class TcpTransport final : public Transport, private Switchboard::Streams {
       }
       // A new connection does not wait out TCP's backoff, and gets around a middlebox that forgot the old
       // one.
-      if (link->silent_ticks % hang_up_ticks == 0) switchboard_.hang_up(link->peer);
+      if (link->silent_ticks % hang_up_ticks == 0) switchboard_.hang_up(link->peer, now);
       return false;
     });
     next_tick_ = watched_.empty() ? Instant::max() : now + tick;

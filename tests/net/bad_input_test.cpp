@@ -176,6 +176,25 @@ TEST_F(BadCaller, GarbageAfterWhichThePeerStartsAgain) {
   EXPECT_TRUE(network.run_until([&] { return target.received.size() == 1; }));
 }
 
+TEST_F(BadCaller, BytesRepeatedOnANewerConnectionAreSkipped) {
+  const auto add = [&](std::uint64_t amount) {
+    write(header_of({.kind = fetch_add, .flags = alone, .offset = 8, .operand = amount}));
+  };
+  const Greeting reply = exchange(credentials.greet({}, 0, 0));
+  Descriptor other = std::exchange(caller, connect_to(network.ports[0].address));
+  write(credentials.greet(exchange(credentials.greet({}, 0, 0)), 0, 0));
+  add(1);
+  EXPECT_TRUE(network.run_until([&] { return target.region[1] == 1; }));
+
+  std::swap(caller, other);
+  write(credentials.greet(reply, 0, 0));
+  add(1);
+  add(10);
+  EXPECT_TRUE(network.run_until([&] { return target.region[1] > 10 && has_closed(other); }));
+  EXPECT_EQ(target.region[1], 11);
+  expect_complaints(0, "");
+}
+
 TEST(BadOptions, AMalformedAddressIsNamed) {
   for (const char* address :
        {"", "localhost:80", "127.0.0.1", "127.0.0.1:", "127.0.0.1:65536", "127.0.0.1:80x"}) {

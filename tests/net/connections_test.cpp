@@ -225,7 +225,27 @@ TEST(Connections, EveryoneReachesEveryoneWithFewConnectionsEach) {
   for (const auto& node : network.nodes) EXPECT_EQ(node->region[0], 2 * (peers - 1));
 }
 
-// Runs in a child process with 32 descriptors. Adds one to every other peer's word, twice over.
+TEST(Connections, PeersThatTakeSecondsToAnswerAreReachedThoughRoomIsShort) {
+  const Peer peers = 6;
+  Network network(peers);
+  TcpOptions options = network.options_for(0);
+  options.max_connections = 2;
+  Node& sender = network.start(options, 8);
+  for (Peer to = 1; to < peers; ++to) {
+    network.start(network.options_for(to), 8);
+    sender.post(to, {{.verb = Verb::fetch_add}}, {.cookie = to});
+  }
+  network.also = [&] {
+    for (int count = 0; count < 80; ++count) {
+      network.clock.advance(100ms);
+      sender.poll();
+    }
+  };
+  EXPECT_TRUE(network.run_until([&] { return sender.completed.size() == peers - 1; }));
+}
+
+// Runs in a child process with 32 descriptors. Adds one to every other peer's word, twice over, and waits for
+// each to call back.
 [[noreturn]] void add_to_all(Network& network, std::size_t max_connections) {
   TcpOptions options = network.options_for(0);
   options.max_connections = max_connections;
@@ -239,7 +259,8 @@ TEST(Connections, EveryoneReachesEveryoneWithFewConnectionsEach) {
       sender.post(to, {{.verb = Verb::fetch_add, .operand = 1}}, {.cookie = to});
     if (!network.run_until([&] { return sender.completed.size() == round * others; })) _exit(1);
   }
-  const bool has_descriptor_left = dup(STDIN_FILENO) >= 0;
+  if (!network.run_until([&] { return sender.region[0] == others; })) _exit(3);
+  const bool has_descriptor_left = dup(STDERR_FILENO) >= 0;
   _exit(max_connections != 0 || has_descriptor_left ? 0 : 2);
 }
 
@@ -251,6 +272,9 @@ TEST(Connections, AProcessReachesMorePeersThanItHasDescriptors) {
     const pid_t child = fork();
     if (child == 0) add_to_all(network, max_connections);
     for (Peer self = 1; self < peers; ++self) network.start(network.options_for(self), 8);
+    const auto added_twice = [](const auto& node) { return node->region[0] == 2; };
+    EXPECT_TRUE(network.run_until([&] { return std::ranges::all_of(network.nodes, added_twice); }));
+    for (const auto& node : network.nodes) node->post(0, {{.verb = Verb::fetch_add, .operand = 1}}, {});
     int status = -1;
     EXPECT_TRUE(network.run_until([&] { return waitpid(child, &status, WNOHANG) == child; }));
     EXPECT_EQ(status, 0);
