@@ -30,4 +30,5 @@ endif()
 link_libraries(troth_flags)
 include_directories(${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src)
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -g1 -march=x86-64-v3)
+add_compile_options($<$<CONFIG:>:-O2>) # a project that names no build type still gets a fast runtime
 add_compile_definitions(FMT_HEADER_ONLY XXH_INLINE_ALL)

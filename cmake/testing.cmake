@@ -23,3 +23,10 @@ function(troth_test name)
     troth_sanitize(${name} ${name})
   endif()
 endfunction()
+
+# troth_python_test(NAME FILE [CLASS...]): unittest classes that may import tests/support, run as one test.
+function(troth_python_test name file)
+  add_test(NAME ${name} COMMAND ${Python3_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/${file} ${ARGN})
+  set_tests_properties(${name} PROPERTIES TIMEOUT 900 ENVIRONMENT
+    "TROTH_BUILD=${PROJECT_BINARY_DIR};CXX=${CMAKE_CXX_COMPILER};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/support")
+endfunction()

@@ -1,0 +1,20 @@
+# Only bench/compare builds the peers, so that nobody else needs their packages.
+option(TROTH_PEERS "Build the benchmarks for oneTBB, MPI and StarPU" OFF)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
+
+add_executable(heap-bench heap.cpp)
+target_link_libraries(heap-bench PRIVATE troth_memory)
+
+if(TROTH_PEERS)
+  find_package(PkgConfig REQUIRED)
+  function(troth_peer name)
+    pkg_check_modules(${name}_libraries REQUIRED IMPORTED_TARGET ${ARGN})
+    add_executable(${name} peers/${name}.cpp)
+    target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/apps)
+    target_compile_definitions(${name} PRIVATE OMPI_SKIP_MPICXX)
+    target_link_libraries(${name} PRIVATE PkgConfig::${name}_libraries)
+  endfunction()
+  troth_peer(one_tbb tbb)
+  troth_peer(bare_mpi ompi-c)
+  troth_peer(starpu_mpi starpumpi-1.3 ompi-c libtcmalloc_minimal)
+endif()
