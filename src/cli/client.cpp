@@ -1,0 +1,145 @@
+#include "cli/client.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <atomic>
+#include <csignal>
+
+namespace troth::cli {
+
+using namespace std::chrono_literals;
+using keeper::Connection;
+using keeper::NetworkError;
+using keeper::now;
+
+namespace {
+
+constexpr std::size_t max_threads = 64;
+constexpr std::size_t keepers_in_a_round = 12;
+
+std::atomic<bool> interrupted = false;
+
+security::Credentials credentials_of(const fs::path& dir) {
+  if (!fs::exists(dir / keeper::credentials_folder)) {
+    throw std::runtime_error(
+        fmt::format("{} has no cluster's credentials; 'troth up --dir {}' starts a cluster there",
+                    dir.string(), dir.string()));
+  }
+  return security::Credentials::load(dir / keeper::credentials_folder);
+}
+
+}  // namespace
+
+void catch_interrupts() {
+  for (const int number : {SIGINT, SIGTERM}) (void)std::signal(number, [](int) { interrupted = true; });
+}
+
+void check_interrupt() {
+  if (interrupted) throw Interrupted();
+}
+
+std::vector<fs::path> keeper_folders(const fs::path& dir) {
+  std::vector<fs::path> folders = keeper::list_folder(dir / "machines");
+  std::ranges::sort(folders);
+  if (fs::exists(dir / keeper::config_file)) folders.push_back(dir);
+  return folders;
+}
+
+Client::Client(fs::path dir, Names addresses)
+    : dir_(std::move(dir)), tls_(credentials_of(dir_)), addresses_(std::move(addresses)) {}
+
+void Client::refresh_addresses() {
+  std::vector<fs::path> folders = keeper_folders(dir_);
+  folders.push_back(dir_);
+  for (const char* file : {keeper::address_file, keeper::peers_file}) {
+    for (const fs::path& folder : folders) {
+      for (const std::string& address : keeper::read_addresses(folder / file)) {
+        if (std::ranges::count(addresses_, address) == 0) addresses_.push_back(address);
+      }
+    }
+  }
+}
+
+void Client::try_another() {
+  connection_.reset();
+  if (!addresses_.empty()) std::ranges::rotate(addresses_, addresses_.begin() + 1);
+}
+
+std::optional<Json> Client::ask(std::string address, const std::string& type, const Json& request,
+                                keeper::Timeout timeout, Round& round) {
+  try {
+    for (int hop = 0; hop < 3; ++hop) {
+      if (!connection_) connection_ = std::make_unique<Connection>(tls_, address, timeout);
+      Json answer = connection_->call(type, request);
+      round.any_listening = has_answered_ = true;
+      if (answer.contains("again")) {
+        round.again = std::move(answer);
+        break;
+      }
+      if (!answer.contains("redirect")) return answer;
+      address = answer["redirect"];
+      connection_.reset();
+    }
+  } catch (const NetworkError& error) {
+    round.any_listening = round.any_listening || error.cause() == NetworkError::Cause::silent;
+    if (!round.any_stranger) round.failure = error.what();
+    round.any_stranger = round.any_stranger || error.cause() == NetworkError::Cause::stranger;
+  }
+  try_another();
+  return std::nullopt;
+}
+
+Json Client::try_call(const std::string& type, const Json& request, Duration patience) {
+  const Instant deadline = now() + patience;
+  Duration pause = 2ms;
+  for (keeper::Timeout timeout = 1500ms;; timeout = std::min(timeout + 1000ms, keeper::usual_timeout)) {
+    if (!connection_) refresh_addresses();
+    Round round;
+    for (std::size_t tried = 0; tried < addresses_.size(); ++tried) {
+      check_interrupt();
+      if (auto answer = ask(addresses_.front(), type, request, timeout, round)) return std::move(*answer);
+      if (!round.again.is_null() && (tried >= keepers_in_a_round || now() > deadline + 2s)) break;
+    }
+    if (!round.any_listening && round.any_stranger) throw std::runtime_error(round.failure);
+    if (!round.any_listening && (!has_answered_ || now() > deadline)) {
+      throw NoAnswer(fmt::format("the cluster of {} is not running", dir_.string()));
+    }
+    if (now() > deadline && !round.again.is_null()) return round.again;
+    if (now() > deadline && timeout > 1500ms) throw NoAnswer("no coordinator answers: " + round.failure);
+    std::this_thread::sleep_for(pause);
+    pause = std::min<Duration>(pause * 3 / 2, 200ms);
+  }
+}
+
+Json Client::call(const std::string& type, const Json& request, Duration patience) {
+  Json answer = try_call(type, request, patience);
+  if (answer.contains("again")) throw std::runtime_error(answer["again"].get<std::string>());
+  return answer;
+}
+
+std::map<std::string, std::string> Client::for_each_machine(
+    const Json& machines, const std::function<void(const std::string&, Connection&)>& visit) {
+  std::map<std::string, std::string> failures;
+  std::mutex mutex;
+  std::atomic<std::size_t> next = 0;
+  const auto work = [&] {
+    for (std::size_t index = 0; (index = next++) < machines.size();) {
+      const Json& machine = machines[index];
+      try {
+        if (machine.at("state") == "down") throw std::runtime_error("it is down");
+        Connection connection(tls_, machine.at("address").get<std::string>());
+        visit(machine.at("name"), connection);
+      } catch (const std::exception& error) {
+        const std::lock_guard lock(mutex);
+        failures[machine.at("name")] = error.what();
+      }
+    }
+  };
+  std::vector<std::jthread> threads;
+  while (threads.size() < std::min(machines.size(), max_threads)) threads.emplace_back(work);
+  threads.clear();
+  return failures;
+}
+
+}  // namespace troth::cli

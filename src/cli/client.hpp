@@ -1,0 +1,70 @@
+// A command's way to a cluster. It finds the coordinator through any keeper, and again after a failure.
+#pragma once
+
+#include "keeper/config.hpp"
+#include "keeper/connection.hpp"
+#include "keeper/loop.hpp"
+
+namespace troth::cli {
+
+using keeper::Json;
+using keeper::Names;
+namespace fs = std::filesystem;
+
+// From now on SIGINT and SIGTERM make check_interrupt() throw, so that a command can clean up.
+void catch_interrupts();
+void check_interrupt();
+
+struct Interrupted : std::runtime_error {
+  Interrupted() : std::runtime_error("interrupted") {}
+};
+
+struct NoAnswer : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// `dir` itself if a keeper has it, and the folders of its stand-in machines.
+[[nodiscard]] std::vector<fs::path> keeper_folders(const fs::path& dir);
+
+class Client {
+ public:
+  // `dir` is a cluster's folder or any of its keepers'. `addresses` are tried before the ones that it names.
+  explicit Client(fs::path dir, Names addresses = {});
+
+  // Asks the coordinator. While there is none it keeps trying, for `patience`, and then returns some keeper's
+  // answer with "again" saying why. Throws NoAnswer if none answers at all.
+  Json try_call(const std::string& type, const Json& request, Duration patience);
+  // The same, but throws in place of returning "again".
+  Json call(const std::string& type, const Json& request, Duration patience = std::chrono::seconds(30));
+
+  // The connection that gave the last answer.
+  [[nodiscard]] keeper::Connection& connection() { return *connection_; }
+  void try_another();
+  [[nodiscard]] bool has_answered() const { return has_answered_; }
+
+  // Calls `visit` for each machine that is not down, on many threads. Returns what went wrong, by machine.
+  std::map<std::string, std::string> for_each_machine(
+      const Json& machines, const std::function<void(const std::string& name, keeper::Connection&)>& visit);
+
+  [[nodiscard]] const keeper::Tls& tls() const { return tls_; }
+
+ private:
+  struct Round {
+    Json again;
+    std::string failure;
+    bool any_listening = false;
+    bool any_stranger = false;
+  };
+
+  void refresh_addresses();
+  [[nodiscard]] std::optional<Json> ask(std::string address, const std::string& type, const Json& request,
+                                        keeper::Timeout timeout, Round& round);
+
+  fs::path dir_;
+  keeper::Tls tls_;
+  Names addresses_;
+  std::unique_ptr<keeper::Connection> connection_;
+  bool has_answered_ = false;
+};
+
+}  // namespace troth::cli

@@ -1,0 +1,212 @@
+// up, down, status, ready, keeper, credentials and forget.
+#include <fmt/format.h>
+
+#include <csignal>
+
+#include "cli/options.hpp"
+#include "cli/output.hpp"
+#include "keeper/keeper.hpp"
+
+namespace troth::cli {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+void add_up(CLI::App& app) {
+  const auto options = std::make_shared<ClusterOptions>();
+  CLI::App& command =
+      *app.add_subcommand("up", "Start a cluster, or those of its machines that have stopped");
+  command.add_option("--dir", options->dir, "The cluster's folder")->required();
+  add_cluster_options(command, *options);
+  command.callback([options] {
+    catch_interrupts();
+    start_cluster(*options);
+  });
+}
+
+void stop_remote_keepers(const ClusterAddress& where) {
+  Client client = where.connect();
+  Json machines = client.try_call("status", {{"jobs", false}}, 0s).at("machines");
+  for (Json& machine : machines) machine["state"] = "unknown";  // one that is cut off may still hear us
+  const auto failures = client.for_each_machine(machines, [](const std::string&, keeper::Connection& keeper) {
+    try {
+      keeper.set_timeout(keeper::bulk_timeout);
+      keeper.call("stop");
+      (void)keeper.receive();
+    } catch (const keeper::NetworkError& error) {
+      if (error.cause() != keeper::NetworkError::Cause::closed) throw;
+    }
+  });
+  for (const auto& [machine, failure] : failures)
+    fmt::print(stderr, "troth: {} was not reached: {}\n", machine, failure);
+}
+
+void add_down(CLI::App& app) {
+  const auto where = std::make_shared<ClusterAddress>();
+  CLI::App& command =
+      *app.add_subcommand("down", "Stop every machine of a cluster; its jobs and results stay on disk");
+  add_address_options(command, *where);
+  command.callback([where] {
+    const std::vector<fs::path> folders = keeper_folders(where->dir);
+    for (const fs::path& folder : folders) {
+      if (const std::optional<int> pid = keeper::running_keeper(folder)) ::kill(*pid, SIGCONT);
+    }
+    try {
+      stop_remote_keepers(*where);
+    } catch (const NoAnswer& error) {
+      if (folders.empty()) fmt::print(stderr, "troth: {}\n", error.what());
+    } catch (const std::exception&) {
+      if (folders.empty()) throw;  // the keepers on this host can be stopped without credentials
+    }
+    stop_keepers(folders);
+  });
+}
+
+void add_status(CLI::App& app) {
+  struct Options {
+    ClusterAddress where;
+    bool json = false;
+  };
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = *app.add_subcommand("status", "Show the machines and jobs, and why a job waits");
+  add_address_options(command, options->where);
+  command.add_flag("--json", options->json, "Print one JSON object");
+  command.callback([options] {
+    Client client = options->where.connect();
+    Json status = client.try_call("status", Json::object(), 3s);
+    status.erase("again");
+    (options->json ? print_json : print_status)(status);
+  });
+}
+
+void add_ready(CLI::App& app) {
+  struct Options {
+    ClusterAddress where;
+    std::uint32_t machines = 1;
+    double timeout = 120;
+  };
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = *app.add_subcommand("ready", "Wait until a number of machines are up");
+  add_address_options(command, options->where);
+  command.add_option("--machines", options->machines, "How many")->required();
+  command.add_option("--timeout", options->timeout, "Seconds to wait")->capture_default_str();
+  command.callback([options] {
+    const Instant deadline = keeper::now() + to_duration(options->timeout);
+    // The keeper that was just started in the background may not have made its folder yet.
+    for (;; std::this_thread::sleep_for(50ms)) {
+      if (!fs::exists(options->where.dir / keeper::credentials_folder) && keeper::now() < deadline) continue;
+      try {
+        Client client = options->where.connect();
+        return await_machines(client, options->machines, deadline - keeper::now());
+      } catch (const NoAnswer&) {
+        if (keeper::now() > deadline) throw;
+      }
+    }
+  });
+}
+
+struct KeeperOptions {
+  fs::path dir;
+  fs::path credentials;
+  Json settings = Json::object();
+  Names join;
+  std::string name;
+  std::uint32_t machines = 0;
+  bool detach = false;
+  bool until_stdin_closes = false;
+};
+
+keeper::Config configure(const fs::path& dir, const KeeperOptions& options) {
+  const std::optional<Json> saved = keeper::load_versioned(dir / keeper::config_file);
+  if (!saved && options.join.empty() && options.machines == 0) {
+    throw std::runtime_error(
+        fmt::format("{} has no keeper's settings; give --join to join a cluster, or --machines to found one",
+                    dir.string()));
+  }
+  if (keeper::running_keeper(dir)) throw std::runtime_error("a keeper is already running in " + dir.string());
+  Json merged = saved.value_or(keeper::Config{.founding_machines = options.machines});
+  merged.update(options.settings);
+  keeper::Config config = merged;
+  for (const std::string& address : options.join) {
+    if (keeper::parse_endpoint(address).port == 0)
+      throw std::runtime_error(fmt::format("--join needs HOST:PORT, not '{}'", address));
+  }
+  if (!options.join.empty()) config.join = options.join;
+  if (!options.name.empty()) {
+    if (config.last_port != 0 && config.name != options.name) {
+      throw std::runtime_error(
+          fmt::format("{} is the disk of machine {}, which cannot be renamed", dir.string(), config.name));
+    }
+    config.name = options.name;
+  }
+
+  const fs::path secrets = dir / keeper::credentials_folder;
+  if (options.credentials.empty() && !fs::exists(secrets) && !config.join.empty()) {
+    throw std::runtime_error(
+        "joining needs the cluster's credentials; name a copy of their folder with --credentials");
+  }
+  keeper::make_private_folder(dir);
+  if (!options.credentials.empty()) {
+    security::Credentials::unpack(security::Credentials::load(options.credentials).pack(), secrets);
+  } else if (!saved && !fs::exists(secrets)) {
+    security::Credentials::create(secrets);
+  }
+  return config;
+}
+
+void add_keeper(CLI::App& app) {
+  const auto options = std::make_shared<KeeperOptions>();
+  CLI::App& command = *app.add_subcommand("keeper", "Run one machine's keeper; --dir alone restarts it");
+  command.add_option("--dir", options->dir, "This machine's folder")->required();
+  command.add_option("--join", options->join, "Keepers of the cluster, as HOST:PORT")->delimiter(',');
+  command.add_option("--machines", options->machines,
+                     "Found a cluster of this many, unless the first --join address is another's");
+  command.add_option("--credentials", options->credentials,
+                     "The folder of the cluster's credentials, which is copied");
+  command.add_option("--name", options->name,
+                     "This machine's name; the default is the advertised name, or the host's");
+  CLI::Option* detach =
+      command.add_flag("--detach", options->detach, "Return once the keeper listens, and leave it running");
+  command.add_flag("--until-stdin-closes", options->until_stdin_closes, "Stop at the end of standard input")
+      ->excludes(detach);
+  add_machine_options(command, options->settings);
+  command.callback([options] {
+    const fs::path dir = fs::absolute(options->dir).lexically_normal();
+    const keeper::Config config = configure(dir, *options);
+    if (!options->detach) keeper::run_keeper(dir, config, options->until_stdin_closes);
+    keeper::save_config(dir, config);
+    fmt::print("{}\n", await_keeper(dir, start_keeper(dir)));
+  });
+}
+
+void add_credentials(CLI::App& app) {
+  const auto folder = std::make_shared<fs::path>();
+  CLI::App& command =
+      *app.add_subcommand("credentials", "Make credentials for keepers that are started one by one");
+  command.add_option("folder", *folder, "A new folder")->required();
+  command.callback([folder] { security::Credentials::create(fs::absolute(*folder)); });
+}
+
+void add_forget(CLI::App& app) {
+  struct Options {
+    ClusterAddress where;
+    Names machines;
+  };
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = *app.add_subcommand("forget", "Give up on machines whose disks will never return");
+  add_address_options(command, options->where);
+  command.add_option("machines", options->machines, "Their names")->required();
+  command.callback([options] {
+    options->where.connect().call("forget", {{"machines", options->machines}}, 60s);
+  });
+}
+
+}  // namespace
+
+void add_cluster_commands(CLI::App& app) {
+  for (const auto add : {add_up, add_down, add_status, add_ready, add_keeper, add_credentials, add_forget})
+    add(app);
+}
+
+}  // namespace troth::cli

@@ -1,0 +1,178 @@
+// submit, wait, result, logs, cancel, why, trace, jobs and delete.
+#include <fmt/format.h>
+
+#include "cli/logs.hpp"
+#include "cli/options.hpp"
+#include "cli/output.hpp"
+
+namespace troth::cli {
+
+namespace {
+
+struct Options {
+  ClusterAddress where;
+  std::string job;
+  JobOptions submission;
+  bool json = false;
+  double timeout = 0;
+  fs::path out;
+  TraceFilter filter;
+  Names jobs;
+  bool all = false;
+};
+
+Json summary_of(Client& client, const std::string& job) {
+  return client.call("wait", {{"job", job}, {"at_once", true}});
+}
+
+void run_submit(const Options& options) {
+  const Parcel parcel = wrap(options.submission);
+  Client client = options.where.connect();
+  submit(client, parcel, to_duration(options.timeout > 0 ? options.timeout : 60));
+  fmt::print("{}\n", parcel.submission.id);
+}
+
+void run_wait(const Options& options) {
+  Client client = options.where.connect();
+  const auto patience = options.timeout > 0 ? std::optional(to_duration(options.timeout)) : std::nullopt;
+  throw Exit{print_outcome(await_job(client, options.job, patience), options.json)};
+}
+
+void run_result(const Options& options) {
+  Client client = options.where.connect();
+  const keeper::Unpacked result = fetch_result(client, options.job, options.out.empty() ? "." : options.out);
+  print_text(result.text);
+  for (const fs::path& file : result.files) fmt::print(stderr, "wrote {}\n", file.string());
+}
+
+void run_logs(const Options& options) {
+  Client client = options.where.connect();
+  // This refuses an unknown job. Logs are wanted most when there is no coordinator, so none is needed.
+  client.try_call("wait", {{"job", options.job}, {"at_once", true}}, Duration());
+  print_logs(client, options.job, stdout);
+}
+
+void run_cancel(const Options& options) {
+  Client client = options.where.connect();
+  std::string state = "running";
+  for (const Instant deadline = keeper::now() + std::chrono::seconds(30); !keeper::has_ended(state);) {
+    const Json job = client.call("cancel", {{"job", options.job}});
+    state = job.at("state");
+    if (job.contains("try_others")) client.try_another();
+    if (keeper::now() > deadline)
+      throw std::runtime_error("the job is not yet cancelled: " + describe_progress(job));
+  }
+  if (state != "cancelled") fmt::print(stderr, "troth: job {} had already ended as {}\n", options.job, state);
+}
+
+void run_why(const Options& options) {
+  Client client = options.where.connect();
+  const Json job =
+      client.try_call("wait", {{"job", options.job}, {"at_once", true}}, std::chrono::seconds(3));
+  if (job.contains("again")) return print_text(job["again"]);
+  print_text(describe_progress(job));
+  if (!job.value("error", "").empty()) print_text(job["error"]);
+  if (!job.value("last_failure", "").empty())
+    print_text("the last attempt ended because " + job["last_failure"].get<std::string>());
+  if (keeper::has_ended(job.at("state"))) return;
+
+  std::mutex mutex;
+  std::map<std::string, Json> answers;
+  const auto failures = client.for_each_machine(
+      client.call("status", {{"jobs", false}}).at("machines"),
+      [&](const std::string& machine, keeper::Connection& keeper) {
+        const Json reply = keeper.call("ask", {{"job", options.job}, {"what", "why"}});
+        const std::lock_guard lock(mutex);
+        answers[machine] = reply.value("answers", Json::array());
+      });
+  for (const auto& [machine, failure] : failures) fmt::print("{} does not answer: {}\n", machine, failure);
+  for (const auto& [machine, each] : answers) {
+    for (const Json& answer : each) {
+      if (!answer.value("text", "").empty())
+        print_text(fmt::format("on {}: {}", machine, answer["text"].get<std::string>()));
+    }
+  }
+}
+
+void run_trace(const Options& options) {
+  Client client = options.where.connect();
+  const fs::path file = options.out.empty() ? fs::path(options.job + ".trace.json") : options.out;
+  const std::size_t count = write_trace(client, summary_of(client, options.job), options.filter, file);
+  if (count == 0)
+    throw std::runtime_error(
+        "there are no such events; a job is traced only if it was submitted with --trace");
+  fmt::print("wrote {} events to {}\n", count, file.string());
+}
+
+void run_jobs(const Options& options) {
+  const Json status = options.where.connect().call("status", Json::object());
+  (options.json ? print_json : print_jobs)(status.at("jobs"));
+}
+
+void run_delete(const Options& options) {
+  Client client = options.where.connect();
+  const Json status = client.call("status", {{"jobs", options.all}});
+  Names jobs = options.jobs;
+  for (const Json& job : status.at("jobs")) {
+    if (keeper::has_ended(job.at("state"))) jobs.push_back(job.at("id"));
+  }
+  if (jobs.empty() && !options.all) throw std::runtime_error("name the jobs to delete, or give --all");
+  for (const std::string& job : jobs) client.call("delete", {{"job", job}});
+  const auto failures =
+      client.for_each_machine(status.at("machines"), [&](const std::string&, keeper::Connection& keeper) {
+        keeper.call("drop_logs", {{"jobs", jobs}});
+      });
+  for (const auto& [machine, failure] : failures)
+    fmt::print(stderr, "troth: logs remain on {}: {}\n", machine, failure);
+}
+
+}  // namespace
+
+void add_job_commands(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  const auto add = [&](const char* name, const char* help, void (*run)(const Options&)) {
+    CLI::App* command = app.add_subcommand(name, help);
+    add_address_options(*command, options->where);
+    return command->callback([options, run] { run(*options); });
+  };
+  const auto add_for_job = [&](const char* name, const char* help, void (*run)(const Options&)) {
+    CLI::App* command = add(name, help, run);
+    command->add_option("job", options->job, "The id that submit printed")->required();
+    return command;
+  };
+
+  CLI::App* command = add("submit", "Submit a job, and print its id once it is durable", run_submit);
+  command->add_option("--machines", options->submission.machines, "Use only this many, beside other jobs")
+      ->check(CLI::PositiveNumber);
+  command->add_option("--id", options->submission.id,
+                      "The job's id; submitting the same job again then gives one job");
+  command->add_option("--timeout", options->timeout, "Seconds to wait for the cluster to accept it (60)");
+  add_job_options(*command, options->submission);
+
+  command = add_for_job("wait", "Wait for a job to end; succeeds only if it is done", run_wait);
+  command->add_flag("--json", options->json, "Print one JSON object");
+  command->add_option("--timeout", options->timeout, "Seconds after which to stop waiting");
+
+  add_for_job("result", "Print a job's result and write its files", run_result)
+      ->add_option("--out", options->out, "The folder for the files; the default is the current one");
+  add_for_job("logs", "Print what a job's tasks wrote", run_logs);
+  add_for_job("cancel", "End a job", run_cancel);
+  add_for_job("why", "Explain what a job is waiting for", run_why);
+
+  command = add_for_job("trace", "Write a job's trace, for Perfetto", run_trace);
+  command->add_option("--out", options->out, "The file; the default is JOB.trace.json");
+  command->add_option("--node", options->filter.nodes, "Only these nodes")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  command->add_option("--from", options->filter.from_seconds, "Only from this second of the attempt");
+  command->add_option("--to", options->filter.to_seconds, "Only until this second");
+
+  add("jobs", "List jobs, old ones included", run_jobs)
+      ->add_flag("--json", options->json, "Print one JSON array");
+
+  command = add("delete", "Delete ended jobs, with their results and logs", run_delete);
+  CLI::Option* all = command->add_flag("--all", options->all, "Every job that has ended");
+  command->add_option("jobs", options->jobs, "Their ids")->excludes(all);
+}
+
+}  // namespace troth::cli

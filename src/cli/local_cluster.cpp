@@ -1,0 +1,174 @@
+#include "cli/local_cluster.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "keeper/process.hpp"
+
+namespace troth::cli {
+
+using namespace std::chrono_literals;
+using keeper::Config;
+using keeper::now;
+
+namespace {
+
+constexpr const char* cluster_file = "cluster.json";
+constexpr std::size_t max_join_addresses = 4;
+
+// Returns the number of machines and their common settings.
+std::pair<std::uint32_t, Json> settle_shape(const fs::path& dir, const ClusterOptions& options) {
+  const Json saved =
+      keeper::load_versioned(dir / cluster_file)
+          .value_or(Json{{"format", keeper::format_version}, {"machines", 1}, {"settings", Json::object()}});
+  Json shape = saved;
+  shape["settings"].update(options.settings);
+  if (options.machines > 0) shape["machines"] = options.machines;
+  if (shape["machines"] < saved["machines"]) {
+    throw std::runtime_error(
+        fmt::format("{} has {} machines, which hold its jobs; use another folder for a smaller cluster",
+                    dir.string(), saved["machines"].dump()));
+  }
+  const auto running = [](const fs::path& folder) { return keeper::running_keeper(folder).has_value(); };
+  if (shape["settings"] != saved["settings"] && std::ranges::any_of(keeper_folders(dir), running)) {
+    throw std::runtime_error(fmt::format(
+        "the cluster of {} is running with other options; stop it first with 'troth down'", dir.string()));
+  }
+  keeper::replace_file_durably(dir / cluster_file, shape.dump(2) + "\n");
+  return {shape["machines"], shape["settings"]};
+}
+
+bool await_exit(const keeper::Descriptor& process, Instant deadline) {
+  pollfd wanted{process.get(), POLLIN, 0};
+  const auto left = std::chrono::duration_cast<std::chrono::milliseconds>(deadline - now());
+  return process.get() < 0 ||
+         TEMP_FAILURE_RETRY(::poll(&wanted, 1, static_cast<int>(std::max(left, 0ms).count()))) > 0;
+}
+
+}  // namespace
+
+int start_keeper(const fs::path& dir, int leash) {
+  keeper::discard(dir / keeper::address_file);
+  const keeper::Descriptor nothing("/dev/null", O_RDONLY);
+  const keeper::Descriptor log(dir / keeper::log_file, O_WRONLY | O_CREAT | O_APPEND);
+  const fs::path program = fs::read_symlink("/proc/self/exe");
+  keeper::Spawn request{.program = program,
+                        .arguments = {program, "keeper", "--dir", dir},
+                        .directory = "/",
+                        .descriptors = {leash >= 0 ? leash : nothing.get(), log.get(), log.get()},
+                        .outlives_parent = true};
+  if (leash >= 0) request.arguments.emplace_back("--until-stdin-closes");
+  return keeper::spawn(request);
+}
+
+std::string await_keeper(const fs::path& dir, int pid) {
+  for (;; std::this_thread::sleep_for(2ms)) {
+    check_interrupt();
+    if (const Names address = keeper::read_addresses(dir / keeper::address_file); !address.empty())
+      return address.front();
+    if (int status = 0; ::waitpid(pid, &status, WNOHANG) == pid) {
+      constexpr std::string_view prefix = "troth: ";
+      const std::string words = keeper::last_line(dir / keeper::log_file);
+      if (words.starts_with(prefix)) throw std::runtime_error(words.substr(prefix.size()));
+      throw std::runtime_error(fmt::format("the keeper {}; see {}", keeper::describe_exit(status),
+                                           (dir / keeper::log_file).string()));
+    }
+  }
+}
+
+void await_machines(Client& client, std::uint32_t count, Duration patience) {
+  const Instant deadline = now() + patience;
+  for (Duration pause = 2ms;; pause = std::min<Duration>(pause * 3 / 2, 200ms)) {
+    const Json status = client.try_call("status", {{"jobs", false}}, 1s);
+    const auto up = std::ranges::count_if(status.at("machines"),
+                                          [](const Json& machine) { return machine.at("state") == "up"; });
+    const std::string problem = status.value("problem", "");
+    if (up >= count && problem.empty()) return;
+    if (now() > deadline) {
+      throw std::runtime_error(
+          fmt::format("{} of {} machines have joined{}", up, count, problem.empty() ? "" : "; " + problem));
+    }
+    std::this_thread::sleep_for(pause);
+  }
+}
+
+void start_cluster(const ClusterOptions& options, int leash) {
+  const fs::path dir = fs::absolute(options.dir).lexically_normal();
+  keeper::make_private_folder(dir);
+  if (fs::exists(dir / keeper::config_file)) {
+    throw std::runtime_error(fmt::format("{} is one keeper's folder; start it with 'troth keeper --dir {}'",
+                                         dir.string(), dir.string()));
+  }
+  const keeper::Descriptor lock = keeper::lock_folder(dir);
+  const auto [machines, settings] = settle_shape(dir, options);
+  const fs::path secrets = dir / keeper::credentials_folder;
+  const auto credentials =
+      fs::exists(secrets) ? security::Credentials::load(secrets) : security::Credentials::create(secrets);
+
+  std::vector<fs::path> stopped;
+  Names addresses;
+  for (std::uint32_t index = 0; index < machines; ++index) {
+    const fs::path folder = dir / "machines" / fmt::format("m{}", index);
+    if (!keeper::running_keeper(folder)) {
+      stopped.push_back(folder);
+    } else if (addresses.size() < max_join_addresses) {
+      std::ranges::copy(keeper::read_addresses(folder / keeper::address_file), std::back_inserter(addresses));
+    }
+  }
+  // One that remembers the cluster goes first, so that those with empty disks join it.
+  std::ranges::stable_partition(
+      stopped, [](const fs::path& folder) { return fs::exists(folder / keeper::config_file); });
+
+  std::vector<int> pids;
+  try {
+    for (const fs::path& folder : stopped) {
+      keeper::make_private_folder(folder);
+      security::Credentials::unpack(credentials.pack(), folder / keeper::credentials_folder);
+      const std::optional<Json> saved = keeper::load_versioned(folder / keeper::config_file);
+      Json merged = saved.value_or(Config{.founding_machines = addresses.empty() ? machines : 0});
+      merged.update(settings);
+      Config config = merged;
+      config.name = folder.filename();
+      config.machines_on_host = machines;
+      config.join = addresses;
+      if (config.name != "m0")
+        config.listen = keeper::parse_endpoint(config.listen).host;  // a port is for the first
+      keeper::save_config(folder, config);
+      pids.push_back(start_keeper(folder, leash));
+      if (addresses.empty()) addresses.push_back(await_keeper(folder, pids.back()));
+    }
+    for (std::size_t index = 0; index < stopped.size(); ++index) await_keeper(stopped[index], pids[index]);
+    Client client(dir);
+    await_machines(client, machines, 60s);
+  } catch (const std::exception&) {
+    stop_keepers(stopped);
+    for (const int pid : pids) {
+      if (::waitpid(pid, nullptr, WNOHANG) == 0) ::kill(pid, SIGKILL);  // it had not yet taken its folder
+    }
+    throw;
+  }
+}
+
+void stop_keepers(const std::vector<fs::path>& folders) {
+  std::vector<std::pair<int, keeper::Descriptor>> keepers;
+  for (const fs::path& folder : folders) {
+    if (const std::optional<int> pid = keeper::running_keeper(folder)) {
+      keepers.emplace_back(*pid, keeper::watch_exit(*pid));
+      ::kill(*pid, SIGTERM);
+      ::kill(*pid, SIGCONT);
+    }
+  }
+  const Instant deadline = now() + 20s;
+  for (const auto& [pid, process] : keepers) {
+    if (!await_exit(process, deadline)) ::kill(pid, SIGKILL);
+    await_exit(process, deadline + 10s);
+    ::waitpid(pid, nullptr, WNOHANG);  // in case it is this process's child
+  }
+}
+
+}  // namespace troth::cli

@@ -1,0 +1,35 @@
+// The troth command.
+#include <fmt/format.h>
+
+#include <csignal>
+
+#include "cli/options.hpp"
+
+int main(int argc, char** argv) {
+  using namespace troth::cli;
+  constexpr int usage_status = 2;
+  constexpr int interrupted_status = 128 + SIGINT;
+  (void)std::signal(SIGPIPE, SIG_IGN);
+
+  CLI::App app("Runs Troth programs on a cluster.", "troth");
+  app.require_subcommand(1);
+  add_run_command(app);
+  add_cluster_commands(app);
+  add_job_commands(app);
+  int status = 0;
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    status = app.exit(error) == 0 ? 0 : usage_status;
+  } catch (const Exit& exit) {
+    status = exit.status;
+  } catch (const Interrupted&) {
+    status = interrupted_status;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "troth: {}\n", error.what());
+    status = 1;
+  }
+  if (std::fflush(stdout) == 0) return status;
+  std::perror("troth: cannot write the output");
+  return 1;
+}

@@ -1,0 +1,91 @@
+#include "cli/options.hpp"
+
+namespace troth::cli {
+
+namespace {
+
+constexpr std::uint32_t max_workers = 1024;
+constexpr std::uint32_t max_stand_in_machines = 1000;
+
+template <typename Value>
+CLI::Option* add_setting(CLI::App& command, Json& settings, const std::string& flag, const char* field,
+                         const std::string& help) {
+  return command.add_option_function<Value>(
+      flag, [&settings, field](const Value& value) { settings[field] = value; }, help);
+}
+
+// A keeper in the background does not share the command's folder.
+CLI::Option* add_path_setting(CLI::App& command, Json& settings, const std::string& flag, const char* field,
+                              const std::string& help) {
+  return command
+      .add_option_function<std::string>(
+          flag, [&settings, field](const std::string& path) { settings[field] = fs::absolute(path); }, help)
+      ->type_name("PATH");
+}
+
+}  // namespace
+
+void add_address_options(CLI::App& command, ClusterAddress& where) {
+  command.add_option("--dir", where.dir, "The cluster's folder, or any of its keepers'")->required();
+  command.add_option("--connect", where.addresses, "Keepers to try first, as HOST:PORT")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+}
+
+void add_machine_options(CLI::App& command, Json& settings) {
+  add_setting<std::uint32_t>(command, settings, "--nodes", "nodes", "Nodes on each machine")
+      ->check(CLI::Range(1U, keeper::max_nodes_per_machine));
+  add_setting<std::uint32_t>(command, settings, "--workers", "workers",
+                             "Workers in each node; the default fills the machine")
+      ->check(CLI::Range(1U, max_workers));
+  command
+      .add_option_function<std::string>(
+          "--transport", [&settings](const std::string& name) { settings["tcp"] = name == "tcp"; },
+          "What joins the nodes of one machine")
+      ->check(CLI::IsMember({"shm", "tcp"}));
+  add_setting<std::uint64_t>(command, settings, "--memory", "memory_bytes",
+                             "Memory for a job on each machine, such as 24G")
+      ->transform(CLI::AsSizeValue(false));
+  add_path_setting(command, settings, "--checkpoint-dir", "checkpoint_dir",
+                   "Where checkpoints go, if not in the keeper's folder");
+  add_setting<std::string>(command, settings, "--listen", "listen",
+                           "HOST[:PORT] to listen on; the default is loopback and any port");
+  add_setting<std::string>(command, settings, "--advertise", "advertise",
+                           "The host name or address by which other machines reach this one");
+  add_setting<std::string>(command, settings, "--subnet", "subnet",
+                           "Use this machine's address in a subnet, such as 10.1.0.0/16");
+  command.add_option_function<std::string>(
+      "--ports", [&settings](const std::string& range) { settings["ports"] = keeper::parse_ports(range); },
+      "LO-HI: the ports that keepers, nodes and etcd may listen on");
+  add_path_setting(command, settings, "--etcd", "etcd_program", "The etcd program, if it is not on PATH")
+      ->check(CLI::ExistingFile);
+  add_setting<Names>(command, settings, "--etcd-endpoints", "etcd_endpoints",
+                     "Keep the catalog in the site's etcd")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  add_path_setting(command, settings, "--etcd-ca", "etcd_authority", "That etcd's certificate authority");
+  add_path_setting(command, settings, "--etcd-cert", "etcd_certificate", "A client certificate for it");
+  add_path_setting(command, settings, "--etcd-key", "etcd_key", "That certificate's key");
+}
+
+void add_cluster_options(CLI::App& command, ClusterOptions& options) {
+  command.add_option("--machines", options.machines, "Stand-in machines to start on this host")
+      ->check(CLI::Range(1U, max_stand_in_machines));
+  add_machine_options(command, options.settings);
+}
+
+void add_job_options(CLI::App& command, JobOptions& options) {
+  command.add_option("--input", options.inputs, "A file that tasks read with troth::input")
+      ->allow_extra_args(false);
+  command.add_flag("--no-checkpoints", options.no_checkpoints, "Restart from the root after a failure");
+  command.add_flag("--trace", options.trace, "Record a trace for 'troth trace'");
+  command.add_option("program", options.command, "After --, the program and its arguments")->required();
+  command.positionals_at_end();
+}
+
+Duration to_duration(double seconds) {
+  constexpr double ten_years = 3e8;
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(std::min(seconds, ten_years)));
+}
+
+}  // namespace troth::cli

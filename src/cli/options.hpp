@@ -1,0 +1,34 @@
+// Options that several commands share.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "cli/local_cluster.hpp"
+#include "cli/submission.hpp"
+
+namespace troth::cli {
+
+// A command that has already said what went wrong ends with this.
+struct Exit {
+  int status = 1;
+};
+
+struct ClusterAddress {
+  fs::path dir;
+  Names addresses;
+  [[nodiscard]] Client connect() const { return Client(dir, addresses); }
+};
+
+void add_address_options(CLI::App& command, ClusterAddress& where);
+// Each option that is given becomes the field of keeper::Config that it sets.
+void add_machine_options(CLI::App& command, Json& settings);
+void add_cluster_options(CLI::App& command, ClusterOptions& options);
+void add_job_options(CLI::App& command, JobOptions& options);
+
+[[nodiscard]] Duration to_duration(double seconds);
+
+void add_cluster_commands(CLI::App& app);
+void add_job_commands(CLI::App& app);
+void add_run_command(CLI::App& app);
+
+}  // namespace troth::cli

@@ -1,0 +1,129 @@
+#include "cli/output.hpp"
+
+#include <fmt/format.h>
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+namespace troth::cli {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+// Users' text must not move the cursor.
+std::string one_line(std::string text) {
+  std::ranges::replace_if(
+      text, [](unsigned char each) { return each < ' ' || each == 0x7f; }, ' ');
+  return text;
+}
+
+std::string text_of(const Json& object, const char* key) {
+  const Json value = object.value(key, Json(""));
+  return one_line(value.is_string() ? value.get<std::string>() : value.dump());
+}
+
+void print_table(const std::vector<Names>& rows) {
+  std::vector<std::size_t> widths(rows.front().size());
+  for (const Names& row : rows) {
+    for (std::size_t column = 0; column < row.size(); ++column)
+      widths[column] = std::max(widths[column], row[column].size());
+  }
+  for (const Names& row : rows) {
+    for (std::size_t column = 0; column + 1 < row.size(); ++column)
+      fmt::print("{:{}}  ", row[column], widths[column]);
+    fmt::print("{}\n", row.back());
+  }
+}
+
+}  // namespace
+
+void ProgressLine::show(const std::string& text) {
+  if (winsize window{}; ::ioctl(STDERR_FILENO, TIOCGWINSZ, &window) == 0 && window.ws_col > 1) {
+    fmt::print(stderr, "\r{}\033[K", one_line(text).substr(0, window.ws_col - 1U));
+    drawn_ = true;
+  } else if (keeper::now() >= next_) {
+    fmt::print(stderr, "{}\n", one_line(text));
+    next_ = keeper::now() + 3s;
+  }
+}
+
+ProgressLine::~ProgressLine() {
+  if (drawn_) (void)std::fputs("\r\033[K", stderr);
+}
+
+std::string describe_progress(const Json& job) {
+  std::string text = fmt::format("{} {:.1f} s", text_of(job, "state"), job.value("seconds", 0.0));
+  if (job.contains("tasks_waiting")) {
+    text +=
+        fmt::format(", {} tasks run, {:.2f} GB", text_of(job, "tasks"), job.value("memory_bytes", 0.0) / 1e9);
+  }
+  if (job.value("attempts", 0) > 1) text += ", attempt " + text_of(job, "attempts");
+  for (const char* key : {"waiting", "note"}) {
+    if (!text_of(job, key).empty()) text += "; " + text_of(job, key);
+  }
+  return text;
+}
+
+void print_json(const Json& value) { fmt::print("{}\n", keeper::to_text(value)); }
+
+void print_text(const std::string& text) { fmt::print("{}{}", text, text.ends_with('\n') ? "" : "\n"); }
+
+void print_jobs(const Json& jobs) {
+  constexpr std::size_t max_cell = 60;
+  std::vector<Names> rows{{"JOB", "STATE", "SECONDS", "ATTEMPTS", "COMMAND", "REMARK"}};
+  for (const Json& job : jobs) {
+    Names remarks{text_of(job, "waiting"), text_of(job, "note"),
+                  text_of(job, "error").substr(0, 2 * max_cell)};
+    std::erase(remarks, "");
+    rows.push_back(
+        {text_of(job, "id"), text_of(job, "state"), fmt::format("{:.2f}", job.value("seconds", 0.0)),
+         text_of(job, "attempts"),
+         one_line(fmt::format("{}", fmt::join(job.at("command").get<Names>(), " "))).substr(0, max_cell),
+         fmt::format("{}", fmt::join(remarks, "; "))});
+  }
+  print_table(rows);
+}
+
+void print_status(const Json& status) {
+  const Json& catalog = status.at("catalog");
+  if (!text_of(status, "problem").empty()) fmt::print("PROBLEM: {}\n", text_of(status, "problem"));
+  fmt::print("coordinator: {}\ncatalog: {} on {}{}\n\n",
+             status.at("coordinator").is_null() ? "none" : text_of(status, "coordinator"),
+             text_of(catalog, "backend"), fmt::join(catalog.at("holders").get<Names>(), ", "),
+             text_of(catalog, "problem").empty() ? "" : " (" + text_of(catalog, "problem") + ")");
+  std::vector<Names> rows{{"MACHINE", "STATE", "NODES", "WORKERS", "ADDRESS", "JOBS"}};
+  for (const Json& machine : status.at("machines")) {
+    const bool benched = machine.value("sitting_out", false) && machine.at("state") == "up";
+    rows.push_back({text_of(machine, "name"), benched ? "sitting out" : text_of(machine, "state"),
+                    text_of(machine, "nodes"), text_of(machine, "workers"), text_of(machine, "address"),
+                    fmt::format("{}", fmt::join(machine.value("jobs", Names()), " "))});
+  }
+  print_table(rows);
+  if (status.at("jobs").empty()) return;
+  fmt::print("\n");
+  print_jobs(status["jobs"]);
+}
+
+int print_outcome(const Json& job, bool as_json) {
+  const bool done = job.at("state") == "done";
+  if (as_json) print_json(job);
+  if (!done) {
+    fmt::print(stderr, "troth: job {} {}: {}\n", text_of(job, "id"), text_of(job, "state"),
+               job.at("error").get<std::string>());
+  } else if (!as_json) {
+    print_text(job.at("result"));
+    (void)std::fflush(stdout);
+    fmt::print(stderr, "done in {:.3f} s: {} tasks on {} cores, in {} attempt(s)\n",
+               job.at("seconds").get<double>(), text_of(job, "tasks"), text_of(job, "cores"),
+               text_of(job, "attempts"));
+    for (const Json& copy : job.at("result_copies")) {
+      fmt::print(stderr, "copy on {}, node {}: {}\n", text_of(copy, "machine"), text_of(copy, "node"),
+                 text_of(copy, "path"));
+    }
+  }
+  return done ? 0 : 1;
+}
+
+}  // namespace troth::cli

@@ -1,0 +1,34 @@
+// What the commands print.
+#pragma once
+
+#include "cli/client.hpp"
+
+namespace troth::cli {
+
+// One line on stderr. It is redrawn in place on a terminal, and otherwise repeated every few seconds.
+class ProgressLine {
+ public:
+  ProgressLine() = default;
+  ~ProgressLine();
+  ProgressLine(const ProgressLine&) = delete;
+  ProgressLine& operator=(const ProgressLine&) = delete;
+  ProgressLine(ProgressLine&&) = delete;
+  ProgressLine& operator=(ProgressLine&&) = delete;
+
+  void show(const std::string& text);
+
+ private:
+  Instant next_;
+  bool drawn_ = false;
+};
+
+[[nodiscard]] std::string describe_progress(const Json& job);
+void print_json(const Json& value);
+void print_text(const std::string& text);
+void print_jobs(const Json& jobs);
+void print_status(const Json& status);
+
+// Prints an ended job, and returns the command's exit status.
+[[nodiscard]] int print_outcome(const Json& job, bool as_json);
+
+}  // namespace troth::cli

@@ -1,0 +1,211 @@
+#include "cli/submission.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <regex>
+#include <sstream>
+
+#include "cli/output.hpp"
+#include "keeper/blob_store.hpp"
+
+namespace troth::cli {
+
+using namespace std::chrono_literals;
+using keeper::now;
+
+namespace {
+
+constexpr std::uint64_t max_input_bytes = std::uint64_t{2} << 30;
+
+fs::path find_program(const std::string& name) {
+  std::vector<fs::path> candidates{name};
+  if (name.find('/') == std::string::npos) {
+    candidates.clear();
+    const char* path = std::getenv("PATH");
+    std::istringstream folders(path != nullptr ? path : "");
+    for (std::string folder; std::getline(folders, folder, ':');)
+      candidates.push_back(fs::path(folder) / name);
+    candidates.push_back(fs::read_symlink("/proc/self/exe").parent_path() / name);
+  }
+  std::error_code ignored;
+  for (const fs::path& candidate : candidates) {
+    if (fs::is_regular_file(candidate, ignored) && ::access(candidate.c_str(), X_OK) == 0) return candidate;
+  }
+  if (!fs::exists(name, ignored)) throw std::runtime_error(fmt::format("there is no program '{}'", name));
+  if (candidates.size() > 1)
+    throw std::runtime_error(fmt::format("'{}' is not on PATH; write ./{} for the one here", name, name));
+  throw std::runtime_error(fmt::format("'{}' is not an executable file", name));
+}
+
+// An argument may name a file by itself, or as --option=FILE.
+Names inputs_among(const Names& command) {
+  Names inputs;
+  std::error_code ignored;
+  for (const std::string& argument : std::span(command).subspan(1)) {
+    const std::string value = argument.starts_with('-') ? argument.substr(argument.find('=') + 1) : argument;
+    if (fs::is_regular_file(value, ignored)) inputs.push_back(value);
+  }
+  return inputs;
+}
+
+// A job outlives a restart of every keeper, so a command that has reached the cluster once does not give up
+// at the first silence.
+Json poll(Client& client, const std::string& type, const Json& request) {
+  try {
+    Json answer = client.try_call(type, request, 2s);
+    if (answer.contains("try_others")) client.try_another();
+    return answer;
+  } catch (const NoAnswer& error) {
+    if (!client.has_answered()) throw;
+    return {{"again", error.what()}, {"unheard", true}};
+  }
+}
+
+void upload(keeper::Connection& coordinator, const fs::path& file, const keeper::Blob& blob) {
+  coordinator.set_timeout(keeper::bulk_timeout);
+  coordinator.call("put", {{"blob", blob}});
+  std::uint64_t left = blob.bytes;
+  keeper::read_chunks(file, [&](std::string_view bytes) {
+    check_interrupt();
+    bytes = bytes.substr(0, left);
+    coordinator.send_bytes(bytes);
+    left -= bytes.size();
+  });
+  if (left > 0) throw std::runtime_error(file.string() + " changed while it was being sent");
+  (void)coordinator.reply();
+  coordinator.set_timeout(2s);
+}
+
+std::optional<keeper::Unpacked> fetch_from_holders(Client& client, const Json& summary,
+                                                   const std::optional<fs::path>& folder) {
+  const Json status = client.call("status", {{"jobs", false}});
+  for (const Json& copy : summary.at("result_copies")) {
+    for (const Json& machine : status.at("machines")) {
+      if (machine.at("name") != copy.at("machine") || machine.at("state") == "down") continue;
+      keeper::Draft draft(fs::temp_directory_path());
+      fs::permissions(draft.path(), fs::perms::owner_read | fs::perms::owner_write);
+      try {
+        keeper::Connection holder(client.tls(), machine.at("address").get<std::string>());
+        if (!download(holder, summary.at("result_blob"),
+                      [&](std::string_view bytes) { draft.append(bytes); }))
+          continue;
+      } catch (const keeper::NetworkError&) {
+        continue;
+      } catch (const keeper::Refusal&) {
+        continue;
+      }
+      return keeper::unpack_result(draft.path(), folder);
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Parcel wrap(const JobOptions& options) {
+  Parcel parcel{{.id = options.id.empty() ? security::random_hex(6) : options.id,
+                 .command = options.command,
+                 .machines = options.machines,
+                 .checkpoints = !options.no_checkpoints,
+                 .trace = options.trace}};
+  keeper::Submission& submission = parcel.submission;
+  if (!std::regex_match(submission.id, std::regex("[A-Za-z0-9][A-Za-z0-9_-]{0,63}"))) {
+    throw std::runtime_error(
+        "a job's id is up to 64 letters, digits, '-' and '_', and begins with a letter or digit");
+  }
+  const auto add = [&](const fs::path& file) {
+    keeper::Blob blob = keeper::identify(file);
+    parcel.files[blob.hash] = file;
+    return blob;
+  };
+  const fs::path program = find_program(options.command.at(0));
+  submission.command.front() = program.filename();
+  submission.program = add(program);
+
+  Names inputs = inputs_among(options.command);
+  inputs.insert(inputs.end(), options.inputs.begin(), options.inputs.end());
+  for (const std::string& input : inputs) {
+    if (!fs::is_regular_file(input))
+      throw std::runtime_error(fmt::format("the input '{}' is not a file", input));
+    if (fs::file_size(input) > max_input_bytes)
+      throw std::runtime_error(fmt::format("the input '{}' is over the limit of 2 GiB", input));
+    submission.inputs[input] = add(input);
+  }
+  for (char** each = environ; *each != nullptr; ++each) {
+    const std::string variable = *each;
+    const std::size_t equals = variable.find('=');
+    if (variable.starts_with("TROTH_"))
+      submission.environment[variable.substr(0, equals)] = variable.substr(equals + 1);
+  }
+  if (Json::parse(keeper::to_text(submission)) != Json(submission)) {
+    throw std::runtime_error("a job's arguments and file names must be UTF-8");
+  }
+  return parcel;
+}
+
+void submit(Client& client, const Parcel& parcel, Duration patience) {
+  const keeper::Submission& submission = parcel.submission;
+  ProgressLine progress;
+  for (Instant deadline = now() + patience;;) {
+    const Json answer = poll(client, "submit", {{"submission", submission}});
+    if (answer.contains("missing")) {
+      const Instant began = now();
+      try {
+        for (const std::string& hash : answer["missing"].get<std::set<std::string>>()) {
+          upload(client.connection(), parcel.files.at(hash), {hash, fs::file_size(parcel.files.at(hash))});
+        }
+        deadline += now() - began;
+      } catch (const keeper::NetworkError&) {
+        client.try_another();
+      }
+    } else if (answer.value("state", "submitting") != "submitting") {
+      return;
+    }
+    const std::string reason = answer.value("again", answer.value("waiting", ""));
+    if (!reason.empty()) progress.show("waiting: " + reason);
+    if (now() > deadline) {
+      throw std::runtime_error(
+          fmt::format("the cluster has not accepted the job ({}). It still may: submit again with --id {} to "
+                      "get only one",
+                      reason.empty() ? "its files are still being copied" : reason, submission.id));
+    }
+  }
+}
+
+Json await_job(Client& client, const std::string& job, std::optional<Duration> patience) {
+  const Instant began = now();
+  ProgressLine progress;
+  for (Instant heard = now();;) {
+    Json answer = poll(client, "wait", {{"job", job}});
+    if (!answer.contains("unheard")) heard = now();
+    if (now() > heard + 60s) throw NoAnswer(answer["again"].get<std::string>());
+    if (!answer.contains("again") && keeper::has_ended(answer.at("state"))) {
+      if (answer["state"] == "done" && answer["result"].is_null())
+        answer["result"] = fetch_result(client, job, {}).text;
+      return answer;
+    }
+    progress.show(answer.contains("again") ? "waiting: " + answer["again"].get<std::string>()
+                                           : describe_progress(answer));
+    if (patience && now() > began + *patience)
+      throw std::runtime_error(fmt::format("job {} has not ended, and goes on", job));
+  }
+}
+
+keeper::Unpacked fetch_result(Client& client, const std::string& job, const std::optional<fs::path>& folder) {
+  // A copy that has just been lost is soon made again, elsewhere.
+  for (const Instant deadline = now() + 10s;; std::this_thread::sleep_for(200ms)) {
+    const Json summary = client.call("wait", {{"job", job}, {"at_once", true}});
+    if (summary.at("state") != "done") {
+      const std::string error = summary.at("error");
+      throw std::runtime_error(fmt::format("job {} has no result: its state is {}{}", job,
+                                           summary["state"].get<std::string>(),
+                                           error.empty() ? "" : ": " + error));
+    }
+    if (auto result = fetch_from_holders(client, summary, folder)) return std::move(*result);
+    if (now() > deadline)
+      throw std::runtime_error(fmt::format("no machine that is up has a sound copy of job {}'s result", job));
+  }
+}
+
+}  // namespace troth::cli

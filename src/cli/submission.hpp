@@ -1,0 +1,34 @@
+// Handing a job to a cluster, waiting for it, and fetching its result.
+#pragma once
+
+#include "cli/client.hpp"
+#include "keeper/result_file.hpp"
+
+namespace troth::cli {
+
+struct JobOptions {
+  Names command;
+  Names inputs;
+  std::string id;
+  std::uint32_t machines = 0;
+  bool no_checkpoints = false;
+  bool trace = false;
+};
+
+struct Parcel {
+  keeper::Submission submission;
+  std::map<std::string, fs::path> files;  // by hash
+};
+
+// Finds and checksums the program and inputs. Needs no cluster.
+[[nodiscard]] Parcel wrap(const JobOptions& options);
+
+// Returns once the job is durable.
+void submit(Client& client, const Parcel& parcel, Duration patience);
+
+// Returns the job's summary once it has ended, with the whole text of its result. Progress goes to stderr.
+[[nodiscard]] Json await_job(Client& client, const std::string& job, std::optional<Duration> patience);
+
+keeper::Unpacked fetch_result(Client& client, const std::string& job, const std::optional<fs::path>& folder);
+
+}  // namespace troth::cli

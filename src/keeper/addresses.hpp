@@ -1,0 +1,37 @@
+// IPv4 addresses and listening sockets.
+#pragma once
+
+#include "keeper/files.hpp"
+
+namespace troth::keeper {
+
+struct Endpoint {
+  std::string host;
+  std::uint16_t port = 0;
+  [[nodiscard]] std::string text() const { return host + ":" + std::to_string(port); }
+};
+
+// Both ends are included. Zeros mean any free port.
+struct Ports {
+  std::uint16_t first = 0;
+  std::uint16_t last = 0;
+};
+TROTH_JSON(Ports, first, last)
+
+// These throw std::invalid_argument.
+[[nodiscard]] Endpoint parse_endpoint(const std::string& text);  // HOST or HOST:PORT
+[[nodiscard]] Ports parse_ports(const std::string& text);        // LO-HI
+[[nodiscard]] std::string address_in_subnet(const std::string& subnet);
+
+// Turns the host's name into a number. Throws NetworkError.
+[[nodiscard]] Endpoint resolve(const std::string& text);
+
+struct Listener {
+  Descriptor socket;
+  std::uint16_t port = 0;
+};
+
+// Takes the first free port of the range. Throws std::system_error.
+[[nodiscard]] Listener listen_on(const std::string& host, Ports ports);
+
+}  // namespace troth::keeper

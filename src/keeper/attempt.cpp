@@ -1,0 +1,345 @@
+#include "keeper/attempt.hpp"
+
+#include <fmt/format.h>
+
+#include <sys/wait.h>
+
+#include <algorithm>
+
+#include "keeper/policy.hpp"
+#include "keeper/process.hpp"
+#include "keeper/result_file.hpp"
+
+namespace troth::keeper {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+// A stopped or killed node is seen far sooner. This catches an agent that hangs, and a program that is no
+// node.
+constexpr unsigned node_patience_ticks = 60s / tick_period;
+constexpr std::size_t relay_fan_out = 4;
+constexpr std::size_t max_partners = 3;
+constexpr std::size_t max_verdict_bytes = 16384;
+constexpr std::size_t max_inline_text_bytes = 1024;
+
+Names partners_of(const Order& order, std::size_t position, const Attempt::Addresses& address_of) {
+  Names partners;
+  for (std::size_t step = 1; step < order.machines.size() && step <= max_partners; ++step) {
+    partners.push_back(address_of(order.machines[(position + step) % order.machines.size()]));
+  }
+  return partners;
+}
+
+}  // namespace
+
+Attempt::Attempt(Machine& machine, Order order, std::size_t position, const Addresses& address_of,
+                 Events events)
+    : machine_(machine),
+      order_(std::move(order)),
+      position_(position),
+      events_(std::move(events)),
+      lifetime_(machine.loop),
+      copier_(machine, order_.submission.id, order_.attempt, partners_of(order_, position, address_of)),
+      sampler_(lifetime_.bind([this](const Verdict& verdict) { complain(verdict); })),
+      share_{.attempt = order_.attempt},
+      checkpoint_{.attempt = order_.attempt} {
+  const std::string relay = position == 0 ? "" : address_of(order_.machines[(position - 1) / relay_fan_out]);
+  Names sources;
+  for (const std::string& holder : order_.holders) sources.push_back(address_of(holder));
+  in_background([&machine, order = order_, working = position < order_.working, relay, sources,
+                 then = lifetime_.bind([this](auto prepared) { on_prepared(std::move(prepared)); })] {
+    // Whoever lets go of the folder last deletes it.
+    const auto release = [&machine](Prepared* prepared) {
+      machine.janitor.post([folder = std::unique_ptr<Prepared>(prepared)->folder] { discard(folder); });
+    };
+    then(std::shared_ptr<Prepared>(new Prepared(prepare(machine, order, working, relay, sources)), release));
+  });
+}
+
+Attempt::~Attempt() {
+  *over_ = true;
+  while (!questions_.empty()) close_question(questions_.begin()->first);
+}
+
+void Attempt::on_prepared(std::shared_ptr<Prepared> prepared) {
+  prepared_ = std::move(prepared);
+  if (prepared_->verdict.trouble != Trouble::none) return complain(prepared_->verdict);
+  for (const Listener& listener : prepared_->listeners) {
+    share_.domains.push_back({Endpoint{machine_.advertised_host, listener.port}.text(), machine_.self.name,
+                              machine_.shape.nodes / machine_.shape.domains, machine_.shape.workers});
+  }
+  for (const SavedPart& part : prepared_->parts) {
+    share_.parts.push_back({part.domain, part.manifest});
+    if (part.machine == machine_.self.name) share_.own_parts.push_back(part.domain);
+  }
+  share_.prepared = true;
+  events_.on_share();
+}
+
+void Attempt::follow(const Layout& layout) {
+  if (!awaits_layout() || layout.attempt != order_.attempt) return;
+  layout_ = layout;
+  const std::vector<Seat> seats = seats_in(layout, machine_, order_.submission.id);
+  for (const Seat& seat : seats) domains_.push_back({.seat = seat});
+  machine_.spawner.post([&machine = machine_, order = order_, layout, prepared = prepared_, seats,
+                         over = over_, this,
+                         fail = lifetime_.bind([this](const Verdict& verdict) { complain(verdict); })] {
+    try {
+      Launcher launcher(machine, order, layout, prepared);
+      for (std::size_t local = 0; local < seats.size() && !*over; ++local) {
+        const auto started = std::make_shared<Launcher::Started>(launcher.start(local, seats[local]));
+        machine.loop.post([&machine, over, this, local, started] {
+          if (!*over) return adopt(local, started->pid, std::move(started->control));
+          const DomainProcess unwanted(machine.loop, machine.groups, started->pid,
+                                       std::move(started->control), {});
+        });
+      }
+    } catch (const std::system_error& error) {
+      const bool programs_fault = error.code() == std::errc::executable_format_error ||
+                                  error.code() == std::errc::no_such_file_or_directory;
+      fail(Verdict{programs_fault ? Trouble::no_start : Trouble::unfit, error.what()});
+    }
+  });
+}
+
+void Attempt::adopt(std::size_t local, int pid, Descriptor control) {
+  Domain& domain = domains_[local];
+  DomainProcess::Events events{
+      .on_message =
+          [this, &domain](const Json& message) {
+            try {
+              on_message(domain, message);
+            } catch (const std::exception& error) {
+              complain({Trouble::exited, fmt::format("node {} sent a malformed message: {}",
+                                                     domain.seat.first_node, error.what())});
+            }
+          },
+      .on_exit = [this, &domain](int status) { on_exit(domain, status); }};
+  domain.process = std::make_unique<DomainProcess>(machine_.loop, machine_.groups, pid, std::move(control),
+                                                   std::move(events));
+  if (signal_.finishing) domain.process.reset();
+}
+
+void Attempt::follow(const Signal& signal) {
+  if (signal.attempt != order_.attempt) return;
+  const Signal before = std::exchange(signal_, signal);
+  if (!domains_.empty() && domains_.front().seat.domain == 0 && domains_.front().process) {
+    const DomainProcess& root = *domains_.front().process;
+    if (signal.committed != before.committed && signal.committed.attempt == order_.attempt) {
+      root.send({{"type", "committed"}, {"epoch", signal.committed.epoch}});
+    }
+    if (signal.abandoned_epoch != before.abandoned_epoch) {
+      root.send({{"type", "abandoned"}, {"epoch", signal.abandoned_epoch}});
+    }
+  }
+  if (signal.finishing && !before.finishing) {
+    sampler_.finish(lifetime_.bind([this](const Usage& usage) {
+      share_.usage = usage;
+      share_.measured = true;
+      share_.pids.clear();
+      for (Domain& domain : domains_) domain.process.reset();
+      events_.on_share();
+    }));
+  }
+}
+
+void Attempt::on_message(Domain& domain, const Json& message) {
+  domain.quiet_ticks = 0;
+  const std::string type = message.at("type");
+  if (type == "started") {
+    on_started(domain, message);
+  } else if (type == "progress") {
+    domain.progress = message;
+    domain.progress.attempt = order_.attempt;
+  } else if (type == "checkpoint") {
+    on_checkpoint(domain, message);
+  } else if (type == "checkpoint_failed") {
+    on_checkpoint_end(message.at("epoch"), message.at("error"));
+  } else if (type == "restore_failed") {
+    on_restore_failed(domain, message);
+  } else if (type == "unreachable") {
+    const std::string other = layout_.domains.at(message.at("domain")).machine;
+    complain({Trouble::unreachable, "its nodes cannot reach " + other, other});
+  } else if (type == "crashed") {
+    const auto text = [&](const char* key) {
+      const Json value = message.value(key, Json(""));
+      return value.is_string() ? value.get<std::string>() : to_text(value);
+    };
+    complain({Trouble::crashed,
+              fmt::format("{} cannot be set: its task died of signal {} on node {} of {}\n{}",
+                          text("promise"), text("signal"), message.value("node", domain.seat.first_node),
+                          machine_.self.name, text("backtrace")),
+              text("task")});
+  } else if (type == "failed") {
+    complain({Trouble::failed, message.at("error")});
+  } else if (type == "done") {
+    on_done(message);
+  } else if (type == "answer") {
+    on_answer(message);
+  }
+}
+
+void Attempt::on_started(Domain& domain, const Json& message) {
+  domain.started = true;
+  domain.pids = message.at("pids").get<std::vector<int>>();
+  sampler_.add_domain(domain.pids, domain.seat.first_node);
+  const std::string identity = to_text(message.at("identity"));
+  if (share_.identity.empty()) share_.identity = identity;
+  if (identity != share_.identity) {
+    return complain({Trouble::failed, fmt::format("the nodes of {} differ in build or arithmetic: {} and {}",
+                                                  machine_.self.name, share_.identity, identity)});
+  }
+  if (!std::ranges::all_of(domains_, &Domain::started)) return;
+  std::vector<SavedPart> loaded;
+  for (const Domain& each : domains_) {
+    share_.pids.insert(share_.pids.end(), each.pids.begin(), each.pids.end());
+    std::ranges::copy(parts_to_load(each), std::back_inserter(loaded));
+  }
+  share_.started = true;
+  events_.on_share();
+  // Some of these lost their other copy with the machine whose loss began this attempt.
+  if (!loaded.empty()) copier_.secure(std::move(loaded), [](const std::string&) {});
+}
+
+std::vector<SavedPart> Attempt::parts_to_load(const Domain& domain) const {
+  std::vector<SavedPart> parts;
+  std::ranges::copy_if(prepared_->parts, std::back_inserter(parts), [&](const SavedPart& part) {
+    return part.domain < layout_.restore.size() && layout_.restore[part.domain].domain == domain.seat.domain;
+  });
+  return parts;
+}
+
+void Attempt::on_checkpoint(const Domain& domain, const Json& message) {
+  SavedPart part{.attempt = order_.attempt,
+                 .epoch = message.at("epoch"),
+                 .domain = domain.seat.domain,
+                 .machine = machine_.self.name,
+                 .manifest = message.at("manifest")};
+  for (const Json& name : message.at("files")) part.files[name] = 0;
+  const std::int64_t epoch = part.epoch;
+  if (!pending_parts_.empty() && pending_parts_.front().epoch > epoch) return;
+  if (!pending_parts_.empty() && pending_parts_.front().epoch < epoch) pending_parts_.clear();
+  pending_parts_.push_back(std::move(part));
+  if (pending_parts_.size() < domains_.size()) return;
+  copier_.secure(std::exchange(pending_parts_, {}), lifetime_.bind([this, epoch](const std::string& error) {
+    on_checkpoint_end(epoch, error);
+  }));
+}
+
+void Attempt::on_checkpoint_end(std::int64_t epoch, const std::string& error) {
+  if (error.empty()) {
+    mark_safe(checkpoint_, epoch, position_);
+    checkpoint_.note.clear();
+  } else {
+    checkpoint_.failed_epoch = std::max(checkpoint_.failed_epoch, epoch);
+    checkpoint_.note = fmt::format("{} cannot save a checkpoint: {}", machine_.self.name, error);
+    log_line(checkpoint_.note);
+  }
+  events_.on_checkpoint();
+}
+
+void Attempt::on_restore_failed(const Domain& domain, const Json& message) {
+  done_ = true;  // the node's exit must not end the attempt before the bad copy is gone
+  const std::string file = fs::path(message.at("file").get<std::string>()).filename();
+  std::vector<SavedPart> parts = parts_to_load(domain);
+  const auto lacks_file = [&](const SavedPart& part) { return !part.files.contains(file); };
+  if (!std::ranges::all_of(parts, lacks_file)) std::erase_if(parts, lacks_file);
+  const Verdict verdict{Trouble::bad_part,
+                        fmt::format("checkpoint file {}: {}", file, message.value("error", ""))};
+  in_background(
+      [&machine = machine_, job = order_.submission.id, parts, file, then = lifetime_.bind([this, verdict] {
+        done_ = false;
+        complain(verdict);
+      })] {
+        for (const SavedPart& part : parts) machine.checkpoints.condemn(job, part, file);
+        then();
+      });
+}
+
+void Attempt::on_done(const Json& message) {
+  done_ = true;
+  const auto then = lifetime_.bind([this](const Blob& result, const Json& figures, const std::string& error) {
+    if (!error.empty()) {
+      done_ = false;
+      return complain({Trouble::unfit, "cannot store the result: " + error});
+    }
+    share_.result = result;
+    share_.figures = figures;
+    events_.on_share();
+  });
+  in_background([&machine = machine_, job = order_.submission.id, prepared = prepared_, message, then] {
+    try {
+      const fs::path folder = prepared->folder / "result";
+      const Blob result =
+          machine.blobs.add([&](const Sink& sink) { pack_result(job, message, folder, sink); });
+      Json figures = message;
+      for (const char* key : {"type", "text_file", "files"}) figures.erase(key);
+      const fs::path text = folder / message.at("text_file").get<std::string>();
+      if (fs::file_size(text) <= max_inline_text_bytes) figures["result"] = read_text(text).value();
+      figures["result_files"] = message.value("files", Json::array()).size();
+      then(result, figures, "");
+    } catch (const std::exception& error) {
+      then(Blob{}, Json(), std::string(error.what()));
+    }
+  });
+}
+
+void Attempt::on_exit(const Domain& domain, int status) {
+  const std::string output = last_line(domain.seat.log);
+  const std::string ending = describe_exit(status) + (output.empty() ? "" : "; its last output: " + output);
+  if (domain.started || (WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL)) {
+    complain({Trouble::exited, fmt::format("node {} {}", domain.seat.first_node, ending)});
+  } else {
+    complain({Trouble::no_start, fmt::format("{} did not start as a Troth program, and {}",
+                                             order_.submission.command.front(), ending)});
+  }
+}
+
+void Attempt::complain(Verdict verdict) {
+  const bool outranks = share_.verdict.trouble == Trouble::none || verdict.trouble < share_.verdict.trouble;
+  if (done_ || signal_.finishing || !outranks) return;
+  verdict.text.resize(std::min(verdict.text.size(), max_verdict_bytes));
+  share_.verdict = std::move(verdict);
+  events_.on_share();
+}
+
+void Attempt::tick() {
+  for (Domain& domain : domains_) {
+    if (!domain.process || ++domain.quiet_ticks < node_patience_ticks) continue;
+    if (domain.started)
+      return complain({Trouble::stalled, fmt::format("node {} is silent", domain.seat.first_node)});
+    return complain({Trouble::failed, order_.submission.command.front() +
+                                          " did not start as a Troth program within a minute"});
+  }
+}
+
+Tally Attempt::tally() const {
+  Tally total = checkpoint_;
+  for (const Domain& domain : domains_) merge(total, domain.progress);
+  total.cpu_seconds = sampler_.usage().cpu_seconds;
+  return total;
+}
+
+void Attempt::ask(const Json& question, std::function<void(Json)> then) {
+  const std::uint64_t id = next_question_++;
+  questions_[id].then = std::move(then);
+  for (const Domain& domain : domains_) {
+    if (domain.process) domain.process->send({{"type", "ask"}, {"id", id}, {"what", question}});
+  }
+  machine_.loop.after(domains_.empty() ? 0s : 3s, lifetime_.bind([this, id] { close_question(id); }));
+}
+
+void Attempt::on_answer(const Json& message) {
+  const auto question = questions_.find(message.at("id"));
+  if (question == questions_.end()) return;
+  question->second.answers.push_back(message);
+  if (question->second.answers.size() == domains_.size()) close_question(question->first);
+}
+
+void Attempt::close_question(std::uint64_t id) {
+  if (auto question = questions_.extract(id)) question.mapped().then(question.mapped().answers);
+}
+
+}  // namespace troth::keeper

@@ -1,0 +1,88 @@
+// One machine's share of one attempt: it prepares, starts its domains, and turns what they say into a Share
+// and a Tally. Destroying it kills them. For the loop's thread only.
+#pragma once
+
+#include "keeper/copier.hpp"
+#include "keeper/launcher.hpp"
+#include "keeper/sampler.hpp"
+
+namespace troth::keeper {
+
+class Attempt {
+ public:
+  struct Events {
+    Action on_share;
+    Action on_checkpoint;  // the tally has news that should not wait for the next tick
+  };
+  using Addresses = std::function<std::string(const std::string& machine)>;
+
+  // `position` is this machine's in order.machines.
+  Attempt(Machine& machine, Order order, std::size_t position, const Addresses& address_of, Events events);
+  ~Attempt();
+  Attempt(const Attempt&) = delete;
+  Attempt& operator=(const Attempt&) = delete;
+  Attempt(Attempt&&) = delete;
+  Attempt& operator=(Attempt&&) = delete;
+
+  // Repeats are harmless.
+  void follow(const Layout& layout);
+  void follow(const Signal& signal);
+  void tick();
+
+  // Puts a question to every domain. `then` gets the answers that came within a few seconds.
+  void ask(const Json& question, std::function<void(Json)> then);
+
+  [[nodiscard]] bool awaits_layout() const { return share_.prepared && layout_.attempt == 0; }
+  [[nodiscard]] const Share& share() const { return share_; }
+  [[nodiscard]] Tally tally() const;
+
+ private:
+  struct Domain {
+    Seat seat;
+    std::unique_ptr<DomainProcess> process;
+    bool started = false;
+    unsigned quiet_ticks = 0;
+    std::vector<int> pids;
+    Tally progress;
+  };
+  struct Question {
+    Json answers = Json::array();
+    std::function<void(Json)> then;
+  };
+
+  void on_prepared(std::shared_ptr<Prepared> prepared);
+  void adopt(std::size_t local, int pid, Descriptor control);
+  void on_message(Domain& domain, const Json& message);
+  void on_started(Domain& domain, const Json& message);
+  void on_checkpoint(const Domain& domain, const Json& message);
+  void on_checkpoint_end(std::int64_t epoch, const std::string& error);
+  void on_restore_failed(const Domain& domain, const Json& message);
+  void on_done(const Json& message);
+  void on_answer(const Json& message);
+  void on_exit(const Domain& domain, int status);
+  void close_question(std::uint64_t id);
+  void complain(Verdict verdict);
+  [[nodiscard]] std::vector<SavedPart> parts_to_load(const Domain& domain) const;
+
+  Machine& machine_;
+  const Order order_;
+  const std::size_t position_;
+  const Events events_;
+  Lifetime lifetime_;
+  std::shared_ptr<std::atomic<bool>> over_ = std::make_shared<std::atomic<bool>>(false);
+  Copier copier_;
+  Sampler sampler_;
+
+  std::shared_ptr<Prepared> prepared_;
+  Layout layout_;
+  Signal signal_;
+  std::vector<Domain> domains_;
+  Share share_;
+  Tally checkpoint_;  // the fields about checkpoints
+  std::vector<SavedPart> pending_parts_;
+  bool done_ = false;
+  std::uint64_t next_question_ = 1;
+  std::map<std::uint64_t, Question> questions_;
+};
+
+}  // namespace troth::keeper

@@ -1,0 +1,74 @@
+// A keeper's settings and its folder. The settings are saved there, so the folder alone restarts it.
+#pragma once
+
+#include "keeper/addresses.hpp"
+
+namespace troth::keeper {
+
+inline constexpr std::uint32_t max_nodes_per_machine = 2000;
+
+struct Config {
+  int format = format_version;
+  std::string name;  // "" takes the advertised name, or else the host's
+  Names join;
+  std::uint32_t founding_machines = 0;  // above 0 only until this keeper has founded a cluster of that many
+
+  std::string listen;  // HOST[:PORT]
+  std::string advertise;
+  std::string subnet;
+  Ports ports;
+  std::uint16_t last_port = 0;
+
+  std::uint32_t nodes = 0;  // 0 fills the machine, here and in the next two
+  std::uint32_t workers = 0;
+  std::uint64_t memory_bytes = 0;
+  bool tcp = false;
+  std::uint32_t machines_on_host = 1;
+  std::string checkpoint_dir;
+
+  std::string etcd_program = "etcd";
+  Names etcd_endpoints;
+  std::string etcd_authority;
+  std::string etcd_certificate;
+  std::string etcd_key;
+};
+TROTH_JSON(Config, format, name, join, founding_machines, listen, advertise, subnet, ports, last_port, nodes,
+           workers, memory_bytes, tcp, machines_on_host, checkpoint_dir, etcd_program, etcd_endpoints,
+           etcd_authority, etcd_certificate, etcd_key)
+
+// The files of a keeper's folder that clients also use.
+inline constexpr const char* config_file = "keeper.json";
+inline constexpr const char* address_file = "address";  // written once the keeper listens
+inline constexpr const char* peers_file = "peers";      // a few other keepers' addresses, one a line
+inline constexpr const char* log_file = "keeper.log";
+inline constexpr const char* credentials_folder = "credentials";
+inline constexpr const char* kept_folder = "kept";
+
+// Returns nothing if the file is missing. Throws if it is damaged or of another version.
+[[nodiscard]] std::optional<Json> load_versioned(const fs::path& file);
+void save_config(const fs::path& dir, const Config& config);
+[[nodiscard]] Names read_addresses(const fs::path& file);
+
+// Makes a folder that only its owner can enter, unless it exists.
+void make_private_folder(const fs::path& dir);
+
+// Held by the folder's keeper until it exits. Throws if another has it.
+[[nodiscard]] Descriptor lock_folder(const fs::path& dir);
+// The process id of the folder's keeper, if it is running.
+[[nodiscard]] std::optional<int> running_keeper(const fs::path& dir);
+
+// What a machine gives each attempt.
+struct Shape {
+  std::uint32_t cores = 1;  // of the host
+  std::uint32_t nodes = 1;
+  std::uint32_t workers = 1;
+  std::uint32_t domains = 1;
+  std::uint64_t domain_memory_bytes = 0;
+  bool crowded = false;
+};
+
+[[nodiscard]] Shape shape_of(const Config& config, std::uint32_t cores, std::uint64_t memory_bytes);
+[[nodiscard]] std::uint32_t usable_cores();
+[[nodiscard]] std::uint64_t usable_memory_bytes();
+
+}  // namespace troth::keeper

@@ -1,0 +1,296 @@
+#include "keeper/coordinator.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace troth::keeper {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+constexpr std::size_t max_submission_bytes = std::size_t{256} << 10;
+constexpr std::size_t max_repairs = 8;
+constexpr Duration ailing_after = 3s;
+
+Json saved_members(const std::vector<catalog::Record>& records) {
+  const auto found = std::ranges::find(records, members_key, &catalog::Record::key);
+  return found == records.end() ? Json() : Json::parse(found->value);
+}
+
+Json refusal(const std::string& why) { return {{"refused", why}}; }
+
+}  // namespace
+
+Coordinator::Coordinator(Machine& machine, Tree& tree, catalog::Service& catalog,
+                         const catalog::Record& leadership, const std::vector<catalog::Record>& records,
+                         Action on_deposed)
+    : advancer_(machine.loop, [this] { advance(); }),
+      ledger_(machine.loop, catalog.store(), leadership, std::move(on_deposed)),
+      roster_(machine, tree, ledger_, saved_members(records), [this] { advancer_.request(); }),
+      office_{machine,
+              tree,
+              catalog,
+              ledger_,
+              roster_,
+              [this] { advancer_.request(); },
+              {Json::parse(leadership.value).get<Leader>().term}},
+      lifetime_(machine.loop) {
+  Json board = roster_.board();
+  for (const catalog::Record& stored : records) {
+    if (!stored.key.starts_with(job_prefix)) continue;
+    const JobRecord record = Json::parse(stored.value);
+    Job& job = *(jobs_[record.submission.id] = std::make_unique<Job>(office_, record, true));
+    last_sequence_ = std::max(last_sequence_, record.sequence);
+    if (job.ended()) continue;
+    queue_[record.sequence] = &job;
+    board[board_key(order_prefix, record.submission.id)] = job.idle_order();
+  }
+  tree.lead(office_.stamp.term, board,
+            {.on_report = [this](const Report& report) { roster_.on_report(report); },
+             .on_gone = [this](const std::string& name, Loss loss) { roster_.on_gone(name, loss); },
+             .on_tallies = office_.wake});
+}
+
+Coordinator::~Coordinator() { office_.tree.resign(); }
+
+void Coordinator::tick() {
+  roster_.tick();
+  office_.tree.set_ailing(ledger_.stalled_for() > ailing_after);
+  // A client that has given up should not find its job running hours later.
+  std::erase_if(asked_at_, [&](const auto& entry) {
+    const Job& job = *jobs_.at(entry.first);
+    if (job.accepted()) return true;
+    if (!job.may_be_dropped() || now() < entry.second + 10s) return false;
+    queue_.erase(job.record().sequence);
+    jobs_.erase(entry.first);
+    return true;
+  });
+  repair();
+  if (++ticks_ % 3 == 0) release_files();
+}
+
+void Coordinator::advance() {
+  Tallies tallies = office_.tree.tallies();
+  std::size_t free = 0;
+  if (!queue_.empty() && std::ranges::none_of(queue_, [](const auto& entry) {
+        return entry.second->wants_machines() && entry.second->record().submission.machines > 0;
+      })) {
+    const std::set<std::string> claimed = claimed_by_others(nullptr);
+    for (const std::string& name : roster_.up(false)) free += claimed.contains(name) ? 0 : 1;
+  }
+  for (const auto& [sequence, job] : queue_) job->advance(tallies[job->record().submission.id], free);
+  if (std::erase_if(queue_, [](const auto& entry) { return entry.second->ended(); }) > 0) release_due_ = true;
+  schedule();
+  answer_waiters();
+}
+
+std::set<std::string> Coordinator::claimed_by_others(const Job* job) const {
+  std::set<std::string> claimed;
+  for (const auto& [sequence, other] : queue_) {
+    if (other == job) continue;
+    for (std::string& name : other->claimed()) claimed.insert(std::move(name));
+  }
+  return claimed;
+}
+
+// First come, first served. A job that has run before makes do with the machines that are left.
+void Coordinator::schedule() {
+  std::string blocker;
+  const std::string suspect = roster_.any_suspect();
+  for (const auto& [sequence, job] : queue_) {
+    if (!job->wants_machines()) continue;
+    const JobRecord& record = job->record();
+    if (!suspect.empty()) {
+      job->set_waiting("checking whether " + suspect + " is alive");
+      continue;
+    }
+    if (!blocker.empty() && record.attempts == 0) {
+      job->set_waiting("queued behind job " + blocker);
+      continue;
+    }
+    const Names all = roster_.up(true);
+    Names usable = roster_.up(job->wants_benched());
+    if (usable.empty()) usable = all;
+    const std::size_t wanted = std::min<std::size_t>(
+        usable.size(), record.submission.machines > 0 ? record.submission.machines : usable.size());
+    const std::set<std::string> claimed = claimed_by_others(job);
+    std::erase_if(usable, [&](const std::string& name) { return claimed.contains(name); });
+    if (!all.empty() && (record.attempts > 0 || usable.size() >= wanted)) {
+      job->start(usable, all);
+    } else {
+      job->set_waiting(fmt::format("queued: it needs {} machines and {} are free", wanted, usable.size()));
+      blocker = record.submission.id;
+    }
+  }
+}
+
+void Coordinator::repair() {
+  auto busy = static_cast<std::size_t>(
+      std::ranges::count_if(jobs_, [](const auto& entry) { return entry.second->repairing(); }));
+  for (const auto& [id, job] : jobs_) {
+    if (!job->ended() || job->repairing() || deleting_.contains(id) || busy >= max_repairs) continue;
+    job->repair();
+    if (job->repairing()) {
+      ++busy;
+      release_due_ = true;
+    }
+  }
+}
+
+// Tells machines which kept files are still wanted. The others belong to jobs that have ended or been
+// deleted, or have been replaced while their machine was away.
+void Coordinator::release_files() {
+  if (releasing_ || ledger_.stalled_for() > ailing_after) return;
+  if (std::exchange(release_due_, false)) released_at_boot_.clear();
+  std::vector<std::pair<std::string, Json>> requests;
+  for (const auto& [name, entry] : roster_.entries()) {
+    const Member& member = entry.report.member;
+    if (entry.state != "up" || !entry.report.keeps_files || released_at_boot_[name] == member.boot) continue;
+    if (requests.size() == Tree::fan_out) break;
+    released_at_boot_[name] = member.boot;
+    Names wanted;
+    for (const auto& [id, job] : jobs_) job->list_kept(name, wanted);
+    requests.push_back(
+        {member.address, {{"boot", member.boot}, {"wanted", wanted}, {"stamp", office_.next_stamp()}}});
+  }
+  if (requests.empty()) return;
+  releasing_ = true;
+  in_background([tls = office_.machine.tls, requests, then = lifetime_.bind([this] { releasing_ = false; })] {
+    for (const auto& [address, request] : requests) {
+      try {
+        Connection(tls, address).call("release", request);
+      } catch (const std::exception& error) {
+        log_line(std::string("cannot release old files: ") + error.what());
+      }
+    }
+    then();
+  });
+}
+
+void Coordinator::handle(const Json& request, const Reply& reply) {
+  const std::string type = request.at("type");
+  if (type == "status") return reply(status(request.value("jobs", true)));
+  if (type == "submit") return submit(request.at("submission"), reply);
+  if (type == "forget") {
+    for (const std::string& name : request.at("machines").get<Names>()) {
+      if (!roster_.forget(name)) return reply(refusal(name + " is up; stop its keeper first"));
+    }
+    return ledger_.confirm([reply] { reply(Json::object()); });
+  }
+  const std::string id = request.at("job");
+  const auto found = jobs_.find(id);
+  if (found == jobs_.end() || !found->second->accepted()) {
+    // A newer coordinator may know it.
+    if (ledger_.stalled_for() < ailing_after)
+      ledger_.confirm([reply, id] { reply(refusal("there is no job " + id)); });
+    return;
+  }
+  if (type == "delete") return remove(id, reply);
+  if (type == "cancel") found->second->cancel();
+  if (request.value("at_once", false)) return reply(summary_of(*found->second));
+  waiters_.push_back({id, true, now(), reply});
+  advancer_.request();
+}
+
+void Coordinator::submit(const Submission& submission, const Reply& reply) {
+  if (submission.command.empty() || to_text(submission).size() > max_submission_bytes) {
+    return reply(refusal("a job's arguments and input names may take up to 256 KiB"));
+  }
+  plain_name(submission.command.front());
+  if (deleting_.contains(plain_name(submission.id))) return;
+  std::unique_ptr<Job>& job = jobs_[submission.id];
+  if (!job) {
+    job = std::make_unique<Job>(
+        office_,
+        JobRecord{.submission = submission, .sequence = ++last_sequence_, .submitted_at = unix_seconds()},
+        false);
+    queue_[last_sequence_] = job.get();
+  }
+  if (Json(job->record().submission) != Json(submission)) {
+    return reply(
+        refusal(fmt::format("job {} exists, with another program, arguments or inputs", submission.id)));
+  }
+  if (!job->accepted()) asked_at_[submission.id] = now();
+  waiters_.push_back({submission.id, false, now(), reply});
+  advancer_.request();
+}
+
+void Coordinator::remove(const std::string& id, const Reply& reply) {
+  const Job& job = *jobs_.at(id);
+  if (!job.ended()) return reply(refusal(fmt::format("job {} has not ended; cancel it first", id)));
+  if (!job.may_be_deleted() || !deleting_.insert(id).second) return;
+  ledger_.write(board_key(job_prefix, id), std::nullopt, [this, id, reply] {
+    queue_.erase(jobs_.at(id)->record().sequence);
+    jobs_.erase(id);
+    asked_at_.erase(id);
+    deleting_.erase(id);
+    release_due_ = true;
+    release_files();
+    reply(Json::object());
+  });
+}
+
+void Coordinator::answer_waiters() {
+  std::erase_if(waiters_, [&](const Waiter& waiter) {
+    const auto found = jobs_.find(waiter.job);
+    if (found == jobs_.end()) return true;
+    const Job& job = *found->second;
+    if (!(waiter.for_end ? job.ended() : job.accepted()) && now() < waiter.since + 400ms) return false;
+    waiter.reply(summary_of(job));
+    return true;
+  });
+}
+
+std::string Coordinator::catalog_problem() const {
+  if (ledger_.stalled_for() < ailing_after) return "";
+  const std::string problem = office_.catalog.health().problem;
+  return "the catalog does not answer" + (problem.empty() ? "" : ": " + problem);
+}
+
+Json Coordinator::summary_of(const Job& job) const {
+  Json summary = job.summary();
+  if (!job.accepted()) summary["state"] = "submitting";
+  if (const std::string problem = catalog_problem(); !problem.empty() && !job.ended()) {
+    summary["waiting"] = problem;
+    summary["try_others"] = true;
+  }
+  return summary;
+}
+
+Json Coordinator::status(bool with_jobs) const {
+  Json machines = Json::array();
+  for (const auto& [name, entry] : roster_.entries()) {
+    const Member& member = entry.report.member;
+    std::vector<int> pids;
+    Names jobs;
+    for (const auto& [id, share] : entry.state == "down" ? Report().shares : entry.report.shares) {
+      pids.insert(pids.end(), share.pids.begin(), share.pids.end());
+      if (!share.domains.empty()) jobs.push_back(id);
+    }
+    machines.push_back({{"name", name},
+                        {"state", entry.state},
+                        {"keeper_pid", member.pid},
+                        {"dir", member.dir},
+                        {"node_pids", pids},
+                        {"address", member.address},
+                        {"nodes", member.nodes},
+                        {"workers", member.workers},
+                        {"jobs", jobs},
+                        {"sitting_out", entry.bench.holds(now())}});
+  }
+  std::map<std::uint64_t, Json> in_order;
+  for (const auto& [id, job] : jobs_) {
+    if (with_jobs && job->accepted()) in_order[job->record().sequence] = summary_of(*job);
+  }
+  Json jobs = Json::array();
+  for (auto& [sequence, summary] : in_order) jobs.push_back(std::move(summary));
+  return {{"machines", machines},
+          {"jobs", jobs},
+          {"coordinator", office_.machine.self.name},
+          {"term", office_.stamp.term},
+          {"problem", catalog_problem()}};
+}
+
+}  // namespace troth::keeper

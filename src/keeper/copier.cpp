@@ -1,0 +1,69 @@
+#include "keeper/copier.hpp"
+
+#include <algorithm>
+
+namespace troth::keeper {
+
+struct Copier::State {
+  Machine& machine;
+  std::string job;
+  std::uint32_t attempt;
+  Names partners;
+
+  std::mutex mutex;
+  std::weak_ptr<Connection> current;
+  bool cancelled = false;
+
+  void secure(std::vector<SavedPart> parts) {
+    for (SavedPart& part : parts) {
+      for (auto& [name, bytes] : part.files) {
+        if (part.attempt == attempt)
+          bytes = fs::file_size(machine.checkpoints.files_of(job) / plain_name(name));
+      }
+    }
+    machine.checkpoints.add(job, attempt, parts);
+    for (std::size_t left = partners.size(); left > 0; --left) {
+      try {
+        return send(partners.front(), parts);
+      } catch (const std::exception& error) {
+        if (left == 1)
+          throw std::runtime_error("no second machine took a copy: " + std::string(error.what()));
+        // Stay with the next one, which will then have the files that later parts reuse.
+        std::ranges::rotate(partners, partners.begin() + 1);
+      }
+    }
+  }
+
+  void send(const std::string& address, const std::vector<SavedPart>& parts) {
+    const auto partner = std::make_shared<Connection>(machine.tls, address);
+    partner->set_timeout(bulk_timeout);
+    {
+      const std::lock_guard lock(mutex);
+      if (cancelled) return;
+      current = partner;
+    }
+    machine.checkpoints.send(*partner, job, attempt, parts);
+  }
+};
+
+Copier::Copier(Machine& machine, std::string job, std::uint32_t attempt, Names partners)
+    : state_(new State{machine, std::move(job), attempt, std::move(partners)}) {}
+
+Copier::~Copier() {
+  const std::lock_guard lock(state_->mutex);
+  state_->cancelled = true;
+  if (const auto connection = state_->current.lock()) connection->interrupt();
+}
+
+void Copier::secure(std::vector<SavedPart> parts, std::function<void(std::string)> then) {
+  worker_.post([state = state_, parts = std::move(parts), then = std::move(then)] {
+    try {
+      state->secure(parts);
+      then("");
+    } catch (const std::exception& error) {
+      then(error.what());
+    }
+  });
+}
+
+}  // namespace troth::keeper

@@ -1,0 +1,95 @@
+// The coordinator's handling of one job, from its submission until it is deleted.
+//
+// Invariants:
+// 1. Clients and keepers are told only what the catalog already has: that the job is accepted, that an
+// attempt
+//    has begun, that a checkpoint is committed, that the job has ended. Only stopping an attempt comes
+//    sooner.
+// 2. A job is accepted once its program and inputs are secure, and done once its result is.
+#pragma once
+
+#include "keeper/custody.hpp"
+#include "keeper/run.hpp"
+
+namespace troth::keeper {
+
+class Job {
+ public:
+  // `accepted` says whether the record came from the catalog.
+  Job(Office& office, JobRecord record, bool accepted);
+
+  // Does whatever the reports, `tally` and the time now call for. `free` machines could join it.
+  void advance(const Tally& tally, std::size_t free);
+  void repair();
+  void cancel();
+
+  [[nodiscard]] bool wants_machines() const;
+  // `usable` are the machines that it may take. `all` are those that are up.
+  void start(const Names& usable, const Names& all);
+  void set_waiting(std::string reason) { waiting_ = std::move(reason); }
+  // The machines that it is using, or that it will want back.
+  [[nodiscard]] Names claimed() const;
+  [[nodiscard]] bool wants_benched() const { return wants_benched_; }
+
+  [[nodiscard]] bool accepted() const { return accepted_; }
+  [[nodiscard]] bool ended() const { return has_ended(saved_.state); }
+  [[nodiscard]] bool may_be_dropped() const { return !accepted_ && writes_ == 0; }
+  [[nodiscard]] bool may_be_deleted() const { return ended() && writes_ == 0; }
+  [[nodiscard]] bool repairing() const { return result_ && result_->busy(); }
+  [[nodiscard]] const JobRecord& record() const { return saved_; }
+  [[nodiscard]] Order idle_order() const;
+  [[nodiscard]] Json summary() const;
+  void list_kept(const std::string& machine, Names& names) const;
+
+ private:
+  void save(Action then = {});
+  void guard_inputs();
+  void drive(std::size_t free);
+  bool handle_trouble();
+  void handle(const Run::Finding& finding);
+  void lay_out();
+  bool check_identities();
+  void settle_checkpoint(std::size_t free);
+  void finish();
+  void stop(const std::string& reason);
+  void end(const std::string& state, const std::string& error);
+  void publish(std::string_view prefix, Json value);
+  [[nodiscard]] double seconds() const;
+
+  // The state of the current attempt.
+  struct Current {
+    Run run;
+    Instant began;
+    Signal signal;
+    std::uint32_t domains = 0;  // 0 until it is laid out
+    std::string identity;       // "" until every machine has shown the same one
+    Duration start_up{};
+    std::int64_t settled_epoch = -1;
+    std::optional<Instant> complained_at;
+    Instant finishing_at;
+    Json figures;
+    Tally tally;
+  };
+
+  Office& office_;
+  JobRecord record_;
+  JobRecord saved_;
+  bool accepted_;
+  unsigned writes_ = 0;
+  Instant submitted_at_;
+  Lifetime lifetime_;
+  std::optional<Custody> inputs_;
+  std::optional<Custody> result_;
+  std::optional<Current> current_;
+  Names previous_;  // the last attempt's machines, in order
+  std::size_t previous_working_ = 0;
+  std::set<std::string> refused_;  // machines whose nodes have another identity
+  bool wants_benched_ = false;
+  unsigned failed_starts_ = 0;
+  unsigned false_starts_ = 0;  // attempts in a row that a machine was unfit for
+  Instant not_before_;
+  std::string waiting_;
+  std::string last_failure_;
+};
+
+}  // namespace troth::keeper

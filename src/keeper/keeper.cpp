@@ -1,0 +1,241 @@
+#include "keeper/keeper.hpp"
+
+#include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <boost/asio/ip/host_name.hpp>
+#include <csignal>
+
+#include "keeper/requests.hpp"
+#include "keeper/seeker.hpp"
+
+namespace troth::keeper {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+constexpr std::size_t remembered_peers = 8;
+constexpr const char* any_host = "0.0.0.0";
+constexpr const char* loopback = "127.0.0.1";
+
+struct Station {
+  std::string listen_host;
+  std::string advertised_host;
+  Listener listener;
+};
+
+Station open_station(const Config& config) {
+  const Endpoint wanted = config.listen.empty() ? Endpoint{} : parse_endpoint(config.listen);
+  Station station{.listen_host = wanted.host.empty() ? "" : resolve(wanted.host).host};
+  if (!config.advertise.empty()) {
+    station.advertised_host = resolve(config.advertise).host;
+  } else if (!config.subnet.empty()) {
+    station.advertised_host = address_in_subnet(config.subnet);
+  } else if (station.listen_host == any_host) {
+    station.advertised_host = resolve(boost::asio::ip::host_name()).host;
+  } else {
+    station.advertised_host = station.listen_host.empty() ? loopback : station.listen_host;
+  }
+  if (station.listen_host.empty()) station.listen_host = station.advertised_host;
+  if (station.advertised_host.starts_with("127.") && !config.join.empty()) {
+    const std::string other = resolve(config.join.front()).host;
+    if (!other.starts_with("127.")) {
+      throw std::runtime_error(other +
+                               " could not reach this keeper on loopback; give --advertise or --subnet");
+    }
+  }
+
+  const std::uint16_t preferred = wanted.port != 0 ? wanted.port : config.last_port;
+  try {
+    // The same port as last time lets the others find this keeper after all have restarted.
+    station.listener =
+        listen_on(station.listen_host, preferred != 0 ? Ports{preferred, preferred} : config.ports);
+  } catch (const std::system_error&) {
+    if (wanted.port != 0) throw;
+    station.listener = listen_on(station.listen_host, config.ports);
+  }
+  return station;
+}
+
+// `--machines` may be given to every machine, and to one that returns with an empty disk. Only the first of
+// the --join addresses founds the cluster, and only if none of the others is in one already.
+bool should_found(const Machine& machine) {
+  const Config& config = machine.config;
+  if (config.founding_machines == 0) return false;
+  if (config.join.empty()) return true;
+  if (resolve(config.join.front()).text() != machine.self.address) return false;
+  return std::none_of(config.join.begin() + 1, config.join.end(), [&](const std::string& address) {
+    try {
+      return Connection(machine.tls, address, 1s).call("ping").at("term") > 0;
+    } catch (const NetworkError&) {
+      return false;
+    }
+  });
+}
+
+catalog::Options catalog_options(const Machine& machine) {
+  const Config& config = machine.config;
+  const catalog::Start otherwise = config.join.empty() ? catalog::Start::resume : catalog::Start::join;
+  return {
+      .dir = machine.dir() / "catalog",
+      .machine = machine.self.name,
+      .address = machine.advertised_host,
+      .ports = {config.ports.first, config.ports.last},
+      .start = should_found(machine) ? catalog::Start::create : otherwise,
+      .expected_machines = std::max(config.founding_machines, 1U),
+      .etcd_program = config.etcd_program,
+      .site_etcd = {config.etcd_endpoints, config.etcd_authority, {config.etcd_certificate, config.etcd_key}},
+      .log = [](const std::string& line) { log_line("catalog: " + line); }};
+}
+
+class Keeper {
+ public:
+  Keeper(Machine& machine, const security::Credentials& credentials)
+      : machine_(machine),
+        catalog_(credentials, catalog_options(machine)),
+        tree_(machine, [this](const Names& keys) { on_board(keys); }),
+        supervisor_(machine, tree_),
+        requests_(machine, tree_, supervisor_, catalog_, coordinator_),
+        seeker_(machine, tree_, catalog_,
+                [this](const auto& leadership, const auto& records) { reign(leadership, records); }) {}
+
+  [[noreturn]] void run(const Descriptor& listener) {
+    in_background([&] { requests_.accept_from(listener); });
+    in_background([&] {
+      try {
+        seeker_.greet();
+      } catch (const Refusal& refusal) {
+        return machine_.loop.post([this, why = std::string(refusal.what())] {
+          refusal_ = why;
+          machine_.loop.stop();
+        });
+      }
+      replace_file(machine_.dir() / address_file, machine_.self.address + "\n");
+      seeker_.run();
+    });
+    log_line(fmt::format("{} listens on {}", machine_.self.name, machine_.self.address));
+    tick();
+    machine_.loop.run();
+    machine_.groups.end_all();
+    catalog_.stop();
+    discard(machine_.work_dir());
+    log_line("stopped");
+    if (!refusal_.empty()) fmt::print(stderr, "troth: {}\n", refusal_);
+    ::_exit(refusal_.empty() ? 0 : 1);
+  }
+
+ private:
+  void tick() {
+    supervisor_.tick();
+    if (coordinator_) coordinator_->tick();
+    tree_.tick();
+    if (std::exchange(members_changed_, false)) remember_peers();
+    machine_.loop.after(tick_period, [this] { tick(); });
+  }
+
+  void on_board(const Names& keys) {
+    supervisor_.on_board(keys);
+    for (const std::string& key : keys) members_changed_ = members_changed_ || key.starts_with(member_prefix);
+  }
+
+  // The next few machines by name, live ones first, so that no one machine is everybody's witness.
+  void remember_peers() {
+    Names addresses;
+    Names absent;
+    const auto& board = tree_.board().get_ref<const Json::object_t&>();
+    auto entry = board.upper_bound(board_key(member_prefix, machine_.self.name));
+    for (std::size_t left = board.size(); left > 0 && addresses.size() < remembered_peers; --left, ++entry) {
+      if (entry == board.end()) entry = board.begin();
+      if (!entry->first.starts_with(member_prefix) || entry->second.at("address") == machine_.self.address)
+        continue;
+      (entry->second.at("state") == "down" ? absent : addresses).push_back(entry->second.at("address"));
+    }
+    addresses.insert(addresses.end(), absent.begin(), absent.end());
+    addresses.resize(std::min(addresses.size(), remembered_peers));
+    machine_.janitor.post(
+        [file = machine_.dir() / peers_file, text = fmt::format("{}\n", fmt::join(addresses, "\n"))] {
+          if (read_text(file) != text) replace_file_durably(file, text);
+        });
+  }
+
+  void reign(const catalog::Record& leadership, const std::vector<catalog::Record>& records) {
+    std::promise<void> deposed;
+    machine_.loop.ask([&] {
+      coordinator_ = std::make_unique<Coordinator>(machine_, tree_, catalog_, leadership, records,
+                                                   [&] { deposed.set_value(); });
+    });
+    deposed.get_future().wait();
+    machine_.loop.ask([&] { coordinator_.reset(); });
+  }
+
+  Machine& machine_;
+  catalog::Service catalog_;
+  Tree tree_;
+  Supervisor supervisor_;
+  std::unique_ptr<Coordinator> coordinator_;
+  Requests requests_;
+  Seeker seeker_;
+  bool members_changed_ = false;
+  std::string refusal_;  // why the cluster would not have this keeper
+};
+
+void set_up_process() {
+  for (const int number : {SIGPIPE, SIGHUP, SIGXFSZ}) (void)std::signal(number, SIG_IGN);
+  ::prctl(PR_SET_CHILD_SUBREAPER, 1);
+  if (rlimit limit{}; ::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = std::min<rlim_t>(limit.rlim_max, 65536);
+    ::setrlimit(RLIMIT_NOFILE, &limit);
+  }
+}
+
+}  // namespace
+
+void run_keeper(const fs::path& dir, Config config, bool until_stdin_closes) {
+  set_up_process();
+  const Descriptor lock = lock_folder(dir);
+  const auto credentials = security::Credentials::load(dir / credentials_folder);
+  const Station station = open_station(config);
+  config.last_port = station.listener.port;
+  if (config.name.empty())
+    config.name = config.advertise.empty() ? boost::asio::ip::host_name() : config.advertise;
+  const Shape shape = shape_of(config, usable_cores(), usable_memory_bytes());
+  const Tls tls(credentials);
+  // Keepers that were started one by one on a host may each have other cores.
+  const std::string boot = security::random_hex(8);
+  const std::string host =
+      config.machines_on_host > 1 ? read_text("/proc/sys/kernel/random/boot_id").value_or("") : boot;
+  const fs::path checkpoints = config.checkpoint_dir.empty()
+                                   ? dir / "checkpoints"
+                                   : fs::path(config.checkpoint_dir) /
+                                         fmt::format("troth-{}-{}", credentials.cluster_id(), config.name);
+  make_private_folder(checkpoints);
+  Machine machine{
+      .self = {plain_name(config.name), Endpoint{station.advertised_host, station.listener.port}.text(), boot,
+               dir, ::getpid(), shape.nodes, shape.workers, shape.cores, host},
+      .config = config,
+      .shape = shape,
+      .listen_host = station.listen_host,
+      .advertised_host = station.advertised_host,
+      .tls = tls,
+      .blobs = BlobStore(dir, tls),
+      .checkpoints = CheckpointStore(checkpoints)};
+  discard(machine.work_dir());
+  for (const fs::path& folder : {machine.work_dir(), dir / "logs"}) make_private_folder(folder);
+  Keeper keeper(machine, credentials);
+
+  config.founding_machines = 0;
+  save_config(dir, config);
+  if (until_stdin_closes) {
+    in_background([&] {
+      for (char ignored = 0; TEMP_FAILURE_RETRY(::read(STDIN_FILENO, &ignored, 1)) > 0;) {
+      }
+      machine.loop.stop();
+    });
+  }
+  keeper.run(station.listener.socket);
+}
+
+}  // namespace troth::keeper

@@ -1,0 +1,110 @@
+#include "keeper/launcher.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/socket.h>
+
+#include "keeper/process.hpp"
+
+namespace troth::keeper {
+
+namespace {
+
+void fetch_files(Machine& machine, const Submission& submission, const std::string& relay,
+                 const Names& sources, Prepared& prepared) {
+  // Run through a link, the nodes have the program's name in ps.
+  fs::create_directories(prepared.folder / "bin");
+  prepared.program = prepared.folder / "bin" / plain_name(submission.command.at(0));
+  fs::create_symlink(machine.blobs.obtain(submission.program, relay, sources), prepared.program);
+  for (const auto& [name, blob] : submission.inputs)
+    prepared.inputs[name] = machine.blobs.obtain(blob, relay, sources);
+}
+
+}  // namespace
+
+Prepared prepare(Machine& machine, const Order& order, bool working, const std::string& relay,
+                 const Names& sources) {
+  const std::string& job = order.submission.id;
+  Prepared prepared{.folder = machine.work_dir() / fmt::format("{}.{}", job, order.attempt)};
+  try {
+    if (working) {
+      fetch_files(machine, order.submission, relay, sources, prepared);
+      for (const char* name : {"result", "scratch"}) fs::create_directories(prepared.folder / name);
+      fs::create_directories(machine.logs_of(job));
+      Ports ports = machine.config.ports;
+      for (std::uint32_t domain = 0; domain < machine.shape.domains; ++domain) {
+        prepared.listeners.push_back(listen_on(machine.listen_host, ports));
+        if (ports.first > 0 && prepared.listeners.back().port < ports.last)
+          ports.first = prepared.listeners.back().port + 1;
+      }
+    }
+    prepared.parts = machine.checkpoints.begin_attempt(job, order.attempt, order.restore);
+  } catch (const NoCopy&) {
+    prepared.verdict = {Trouble::no_input, "no machine had the program and inputs"};
+  } catch (const std::exception& error) {
+    prepared.verdict = {Trouble::unfit, error.what()};
+  }
+  return prepared;
+}
+
+std::vector<Seat> seats_in(const Layout& layout, const Machine& machine, const std::string& job) {
+  std::vector<Seat> seats;
+  std::uint32_t node = 0;
+  for (std::uint32_t index = 0; index < layout.domains.size(); ++index) {
+    const launch::Domain& domain = layout.domains[index];
+    if (domain.machine == machine.self.name) {
+      seats.push_back({index, node,
+                       machine.logs_of(job) /
+                           fmt::format("{}-{}-{}.log", layout.attempt, node, node + domain.nodes - 1)});
+    }
+    node += domain.nodes;
+  }
+  return seats;
+}
+
+Launcher::Launcher(Machine& machine, const Order& order, const Layout& layout,
+                   std::shared_ptr<Prepared> prepared)
+    : machine_(machine), submission_(order.submission), prepared_(std::move(prepared)) {
+  Json common = launch::Launch{
+      .job = submission_.id,
+      .attempt = layout.attempt,
+      .key = layout.key,
+      .domains = layout.domains,
+      .control_fd = 3,
+      .listener_fd = 4,
+      .memory_bytes = machine.shape.domain_memory_bytes,
+      .crowded = machine.shape.crowded,
+      .inputs = prepared_->inputs,
+      .result_dir = prepared_->folder / "result",
+      .checkpoint_dir = submission_.checkpoints ? machine.checkpoints.files_of(submission_.id) : "",
+      .restore = layout.restore};
+  common.erase("domain");
+  common_ = to_text(common).substr(1);
+}
+
+Launcher::Started Launcher::start(std::size_t local, const Seat& seat) {
+  const fs::path launch_file = prepared_->folder / fmt::format("launch-{}.json", seat.domain);
+  replace_file(launch_file, fmt::format(R"({{"domain":{},{})", seat.domain, common_));
+
+  std::array<int, 2> ends{};
+  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0)
+    throw_errno("cannot make a socket");
+  Descriptor control(ends[0]);
+  const Descriptor nodes_end(ends[1]);
+  const Descriptor listener = std::move(prepared_->listeners.at(local).socket);
+  const Descriptor nothing("/dev/null", O_RDONLY);
+  const Descriptor log(seat.log, O_WRONLY | O_CREAT | O_APPEND);
+
+  Spawn request{.program = prepared_->program,
+                .arguments = submission_.command,
+                .environment = submission_.environment,
+                .directory = prepared_->folder / "scratch",
+                .descriptors = {nothing.get(), log.get(), log.get(), nodes_end.get(), listener.get()}};
+  request.environment[launch::launch_variable] = launch_file;
+  if (submission_.trace) request.environment["TROTH_TRACE"] = fs::path(seat.log).replace_extension(".trace");
+  const int pid = spawn(request);
+  machine_.groups.add(pid);
+  return {pid, std::move(control)};
+}
+
+}  // namespace troth::keeper

@@ -1,0 +1,30 @@
+// What every part of a keeper shares. It lives as long as the keeper.
+#pragma once
+
+#include "keeper/blob_store.hpp"
+#include "keeper/checkpoint_store.hpp"
+#include "keeper/config.hpp"
+#include "keeper/domain_process.hpp"
+
+namespace troth::keeper {
+
+struct Machine {
+  Member self;
+  Config config;
+  Shape shape;
+  std::string listen_host;
+  std::string advertised_host;
+  Tls tls;
+  BlobStore blobs;
+  CheckpointStore checkpoints;
+  Loop loop;
+  ProcessGroups groups;
+  Worker spawner;  // nodes die with the thread that started them, so all start from this one
+  Worker janitor;  // deletes files
+
+  [[nodiscard]] fs::path dir() const { return self.dir; }
+  [[nodiscard]] fs::path logs_of(const std::string& job) const { return dir() / "logs" / plain_name(job); }
+  [[nodiscard]] fs::path work_dir() const { return dir() / "work"; }
+};
+
+}  // namespace troth::keeper

@@ -1,0 +1,29 @@
+// What the parts of a coordinator share, for one term.
+#pragma once
+
+#include "catalog/service.hpp"
+#include "keeper/roster.hpp"
+
+namespace troth::keeper {
+
+struct Office {
+  Machine& machine;
+  Tree& tree;
+  catalog::Service& catalog;
+  Ledger& ledger;
+  Roster& roster;
+  Action wake;  // has the coordinator look at everything again
+  Stamp stamp;
+
+  [[nodiscard]] Stamp next_stamp() {
+    ++stamp.serial;
+    return stamp;
+  }
+
+  // Whether a second copy must be on a second machine. That stays so while machines are down.
+  [[nodiscard]] bool several_machines() const {
+    return roster.entries().size() > 1 || catalog.health().holders.size() > 1;
+  }
+};
+
+}  // namespace troth::keeper

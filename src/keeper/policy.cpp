@@ -1,0 +1,163 @@
+#include "keeper/policy.hpp"
+
+#include <algorithm>
+#include <bit>
+
+namespace troth::keeper {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+constexpr unsigned least_patience_ticks = 5;
+constexpr unsigned most_patience_ticks = 40;
+constexpr unsigned gap_memory_ticks = 100;
+constexpr std::size_t word_bits = 64;
+
+}  // namespace
+
+void Silence::heard() {
+  if (quiet_ >= longest_gap_) {
+    longest_gap_ = quiet_;
+    gap_age_ = 0;
+  }
+  quiet_ = 0;
+}
+
+bool Silence::tick() {
+  if (++gap_age_ > gap_memory_ticks) {
+    longest_gap_ /= 2;
+    gap_age_ = 0;
+  }
+  // A healthy link shows gaps of two ticks, whenever the two sides' timers cross.
+  const unsigned patience = longest_gap_ <= 2 ? least_patience_ticks : 3 * longest_gap_;
+  return ++quiet_ > std::min(patience, most_patience_ticks);
+}
+
+void Bench::strike(Instant now, Duration least) {
+  if (now > until_ + 2min) strikes_ = 0;
+  const unsigned doubling = 1U << std::min(strikes_, 6U);
+  const Duration penalty = least > 0s ? least * doubling : Duration(1s) * (doubling - 1);
+  until_ = std::max(until_, now + std::min<Duration>(penalty, 5min));
+  ++strikes_;
+}
+
+Names choose_machines(const Names& previous, const Names& usable, std::size_t wanted) {
+  const std::set<std::string> present(usable.begin(), usable.end());
+  const std::set<std::string> old(previous.begin(), previous.end());
+  std::deque<std::string> newcomers;
+  std::ranges::copy_if(usable, std::back_inserter(newcomers),
+                       [&](const std::string& name) { return !old.contains(name); });
+  const std::size_t survivors = usable.size() - newcomers.size();
+  newcomers.resize(std::min(newcomers.size(), wanted - std::min(wanted, survivors)));
+
+  Names chosen;
+  for (const std::string& name : previous) {
+    if (present.contains(name)) {
+      chosen.push_back(name);
+    } else if (!newcomers.empty()) {
+      chosen.push_back(newcomers.front());
+      newcomers.pop_front();
+    }
+  }
+  chosen.insert(chosen.end(), newcomers.begin(), newcomers.end());
+  chosen.resize(std::min(chosen.size(), wanted));
+  return chosen;
+}
+
+std::optional<std::vector<launch::Part>> assign_parts(
+    std::uint32_t parts, const Names& saved_by, const std::vector<launch::Domain>& domains,
+    const std::map<std::string, std::vector<launch::Part>>& held) {
+  std::map<std::string, std::vector<std::uint32_t>> domains_of;
+  for (std::uint32_t index = 0; index < domains.size(); ++index) {
+    domains_of[domains[index].machine].push_back(index);
+  }
+  std::vector<launch::Part> assigned(parts);
+  std::vector<Names> holders(parts);
+  for (const auto& [machine, copies] : held) {
+    for (const launch::Part& copy : copies) {
+      if (copy.domain >= parts || !domains_of.contains(machine)) continue;
+      holders[copy.domain].push_back(machine);
+      assigned[copy.domain].manifest = copy.manifest;
+    }
+  }
+  if (std::ranges::any_of(holders, &Names::empty)) return std::nullopt;
+
+  std::vector<std::uint32_t> load(domains.size());
+  const auto give = [&](std::uint32_t part, const Names& machines) {
+    std::uint32_t best = domains_of[machines.front()].front();
+    const auto cost = [&](std::uint32_t domain) { return std::pair(load[domain], domain != part); };
+    for (const std::string& machine : machines) {
+      for (const std::uint32_t domain : domains_of[machine]) {
+        if (cost(domain) < cost(best)) best = domain;
+      }
+    }
+    assigned[part].domain = best;
+    ++load[best];
+  };
+  std::vector<std::uint32_t> homeless;
+  for (std::uint32_t part = 0; part < parts; ++part) {
+    if (part < saved_by.size() && std::ranges::count(holders[part], saved_by[part]) > 0) {
+      give(part, {saved_by[part]});
+    } else {
+      homeless.push_back(part);
+    }
+  }
+  for (const std::uint32_t part : homeless) give(part, holders[part]);
+  return assigned;
+}
+
+std::string blame(const std::vector<Complaint>& complaints) {
+  std::map<std::string, std::pair<int, int>> scores;
+  for (const Complaint& complaint : complaints) {
+    ++scores[complaint.from].first;
+    ++scores[complaint.about].first;
+    ++scores[complaint.about].second;
+  }
+  return std::ranges::max_element(scores, {}, [](const auto& entry) { return entry.second; })->first;
+}
+
+std::string prevailing_identity(const Names& identities) {
+  std::map<std::string, int> counts;
+  for (const std::string& identity : identities) ++counts[identity];
+  return *std::ranges::max_element(identities, {}, [&](const std::string& each) { return counts[each]; });
+}
+
+bool worth_growing(std::size_t machines, std::size_t added, Duration running, Duration start_up) {
+  const double share = static_cast<double>(added) / static_cast<double>(machines + added);
+  return running * share > 2 * start_up + 2s;
+}
+
+void mark_safe(Tally& tally, std::int64_t epoch, std::size_t machine) {
+  tally.epoch = epoch;
+  tally.safe.assign(machine / word_bits + 1, 0);
+  tally.safe.back() = std::uint64_t{1} << (machine % word_bits);
+}
+
+bool all_safe(const Tally& tally, std::size_t machines) {
+  std::size_t count = 0;
+  for (const std::uint64_t word : tally.safe) count += static_cast<std::size_t>(std::popcount(word));
+  return count == machines;
+}
+
+void merge(Tally& into, const Tally& other) {
+  if (other.attempt > into.attempt) into = Tally{.attempt = other.attempt};
+  if (other.attempt < into.attempt) return;
+  into.tasks += other.tasks;
+  into.waiting += other.waiting;
+  into.ready += other.ready;
+  into.memory_bytes += other.memory_bytes;
+  into.network_bytes += other.network_bytes;
+  into.cpu_seconds += other.cpu_seconds;
+  if (into.note.empty()) into.note = other.note;
+  into.failed_epoch = std::max(into.failed_epoch, other.failed_epoch);
+  if (other.epoch > into.epoch) {
+    into.epoch = other.epoch;
+    into.safe.clear();
+  }
+  if (other.epoch < into.epoch) return;
+  into.safe.resize(std::max(into.safe.size(), other.safe.size()));
+  for (std::size_t word = 0; word < other.safe.size(); ++word) into.safe[word] |= other.safe[word];
+}
+
+}  // namespace troth::keeper

@@ -1,0 +1,79 @@
+// The control plane's decisions. Nothing here touches a clock, a disk or the network.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <set>
+
+#include "base/clock.hpp"
+#include "keeper/records.hpp"
+
+namespace troth::keeper {
+
+inline constexpr std::chrono::milliseconds tick_period{300};
+
+// Judges one link. It counts the observer's own ticks and not the time, so an observer that was paused or
+// starved suspects nobody for it. Its patience grows with the gaps that the link has recently survived.
+class Silence {
+ public:
+  void heard();
+  // Returns whether the other side should now be suspected.
+  [[nodiscard]] bool tick();
+  [[nodiscard]] unsigned quiet_ticks() const { return quiet_; }
+
+ private:
+  unsigned quiet_ = 0;
+  unsigned longest_gap_ = 0;
+  unsigned gap_age_ = 0;
+};
+
+// Keeps a machine out of new attempts, for longer each time that it fails soon after the last.
+class Bench {
+ public:
+  // With `least` zero, a first failure costs nothing.
+  void strike(Instant now, Duration least);
+  [[nodiscard]] bool holds(Instant now) const { return now < until_; }
+
+ private:
+  unsigned strikes_ = 0;
+  Instant until_;
+};
+
+// Puts "m2" before "m10".
+struct NaturalOrder {
+  bool operator()(const std::string& left, const std::string& right) const {
+    return left.size() != right.size() ? left.size() < right.size() : left < right;
+  }
+};
+
+// Up to `wanted` of `usable`. Placement follows a machine's position, so a newcomer fills the gap that a lost
+// machine left and the survivors of `previous` keep their order.
+[[nodiscard]] Names choose_machines(const Names& previous, const Names& usable, std::size_t wanted);
+
+// Gives each of a checkpoint's parts to a domain whose machine holds it: to the one that saved it if it can,
+// and otherwise to the one with the fewest. `saved_by` may be empty. Returns nothing if a part has no copy.
+[[nodiscard]] std::optional<std::vector<launch::Part>> assign_parts(
+    std::uint32_t parts, const Names& saved_by, const std::vector<launch::Domain>& domains,
+    const std::map<std::string, std::vector<launch::Part>>& held);
+
+struct Complaint {
+  std::string from;
+  std::string about;
+};
+
+// The machine whose absence mends the most broken links; among equals, the one most complained about.
+[[nodiscard]] std::string blame(const std::vector<Complaint>& complaints);
+
+// The identity that most machines have; among equals, the earliest machine's.
+[[nodiscard]] std::string prevailing_identity(const Names& identities);
+
+// Whether to restart from a fresh checkpoint in order to use more machines. The time that remains is unknown,
+// and is taken to be as long as the job has run so far.
+[[nodiscard]] bool worth_growing(std::size_t machines, std::size_t added, Duration running,
+                                 Duration start_up);
+
+void mark_safe(Tally& tally, std::int64_t epoch, std::size_t machine);
+[[nodiscard]] bool all_safe(const Tally& tally, std::size_t machines);
+void merge(Tally& into, const Tally& other);
+
+}  // namespace troth::keeper

@@ -1,0 +1,238 @@
+#include "keeper/requests.hpp"
+
+#include <fmt/format.h>
+#include <sys/socket.h>
+
+namespace troth::keeper {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+constexpr unsigned max_connections = 2048;
+
+}  // namespace
+
+void Requests::accept_from(const Descriptor& listener) {
+  for (;;) {
+    const int socket =
+        connections_ < max_connections ? ::accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC) : -1;
+    if (socket < 0) {
+      std::this_thread::sleep_for(10ms);  // callers wait in the kernel's queue until there is room
+      continue;
+    }
+    ++connections_;
+    in_background([this, socket] {
+      serve(Descriptor(socket));
+      --connections_;
+    });
+  }
+}
+
+void Requests::serve(Descriptor socket) {
+  try {
+    const auto connection = std::make_shared<Connection>(machine_.tls, std::move(socket));
+    connection->set_timeout(bulk_timeout);
+    try {
+      while (answer(connection, connection->receive())) {
+      }
+    } catch (const NetworkError&) {
+      throw;
+    } catch (const std::exception& error) {
+      connection->send({{"refused", error.what()}});
+    }
+  } catch (const NetworkError& error) {
+    if (error.cause() == NetworkError::Cause::stranger)
+      log_line("turned away a caller without this cluster's credentials");
+  } catch (const std::exception& error) {
+    log_line(error.what());
+  }
+}
+
+bool Requests::answer(const std::shared_ptr<Connection>& connection, const Json& request) {
+  if (request.value("format", 0) != format_version)
+    throw Refusal("this keeper is of another version of Troth");
+  const std::string type = request.at("type");
+  if (type == "attach") {
+    tree_.serve_child(connection, request);
+    return false;
+  }
+  if (type == "fetch") {
+    machine_.blobs.serve(*connection, request);
+  } else if (type == "put") {
+    const Blob blob = request.at("blob");
+    if (fs::space(machine_.dir()).available < blob.bytes)
+      throw Refusal("the disk of " + machine_.self.name + " is full");
+    connection->send(Json::object());
+    machine_.blobs.add([&](const Sink& sink) { connection->receive_bytes(blob.bytes, sink); }, blob);
+    connection->send(Json::object());
+  } else if (type == "copy") {
+    machine_.checkpoints.receive(*connection, request);
+  } else if (type == "logs") {
+    send_logs(*connection, request);
+  } else if (type == "stop") {
+    // The connection closes when the process exits, which is how the client knows.
+    machine_.loop.stop();
+    connection->send(Json::object());
+  } else {
+    connection->send(connection->keep_alive([&] { return compute(request); }));
+  }
+  return true;
+}
+
+Json Requests::compute(const Json& request) {
+  const std::string type = request.at("type");
+  if (type == "ping") {
+    return {{"name", machine_.self.name},
+            {"boot", machine_.self.boot},
+            {"term", machine_.loop.ask([&] { return tree_.version().term; })},
+            {"hears_coordinator", machine_.loop.ask([&] { return tree_.hears_coordinator(); })}};
+  }
+  if (type == "hello") return hello(request);
+  if (type == "keep") return keep(request);
+  if (type == "release") {
+    // Stamps are not on the disk, so only a request that was meant for this very process can be ordered.
+    if (request.at("boot") == machine_.self.boot)
+      machine_.blobs.release_all_but(request.at("wanted"), request.at("stamp"));
+    return Json::object();
+  }
+  if (type == "ask") {
+    return on_loop([&](const Reply& reply) {
+      supervisor_.ask(request.at("job"), request.at("what"), [reply](const Json& answers) {
+        reply({{"answers", answers}});
+      });
+    });
+  }
+  if (type == "drop_logs") {
+    for (const std::string& job : request.at("jobs").get<Names>()) discard(machine_.logs_of(job));
+    return Json::object();
+  }
+  if (type == "forget") {
+    for (const std::string& name : request.at("machines").get<Names>()) {
+      const bool up =
+          machine_.loop.ask([&] { return tree_.rooted() && tree_.presence_of(name).state == "up"; });
+      if (up || name == machine_.self.name) throw Refusal(name + " is up; stop its keeper first");
+    }
+    catalog_.give_up_on(request.at("machines"));
+  } else if (!std::set<std::string>{"submit", "wait", "cancel", "delete", "status"}.contains(type)) {
+    throw Refusal(fmt::format("'{}' is not a request", type));
+  }
+  return coordinate(request);
+}
+
+Json Requests::hello(const Json& request) {
+  const std::string name = request.at("name");
+  const Presence namesake = name == machine_.self.name
+                                ? Presence{machine_.self.address}
+                                : machine_.loop.ask([&] { return tree_.presence_of(name); });
+  try {
+    if (!namesake.address.empty() && namesake.state != "down") {
+      const Json other = Connection(machine_.tls, namesake.address, 1s).call("ping");
+      if (other.at("name") == name && other.at("boot") != request.at("boot")) {
+        throw Refusal(fmt::format(
+            "the cluster already has a machine named {}, at {}; give this one another with --name", name,
+            namesake.address));
+      }
+    }
+  } catch (const NetworkError&) {
+    log_line(name + " has returned");
+  }
+  catalog_.introduce(request.at("contact"));
+  return {{"boot", machine_.self.boot}, {"contact", catalog_.contact()}};
+}
+
+Json Requests::keep(const Json& request) {
+  Names sources = request.at("sources");
+  std::erase(sources, machine_.self.address);
+  Names paths(std::min(request.at("copies").get<unsigned>(), 2U));
+  try {
+    for (const Blob& blob : request.at("blobs").get<std::vector<Blob>>()) {
+      for (unsigned node = 0; node < paths.size(); ++node) {
+        const std::string path =
+            machine_.blobs.keep(request.at("job"), blob, node, request.at("stamp"), sources);
+        if (paths[node].empty()) paths[node] = path;
+      }
+      if (request.at("is_result")) machine_.blobs.drop_cached(blob);
+    }
+  } catch (const NoCopy& missing) {
+    return {{"no_copy", missing.what()}};
+  }
+  return {{"paths", paths}};
+}
+
+Json Requests::on_loop(const std::function<void(const Reply&)>& action) {
+  auto promise = std::make_shared<std::promise<Json>>();
+  std::future<Json> future = promise->get_future();
+  machine_.loop.ask([&] {
+    action([promise = std::move(promise)](Json answer) { promise->set_value(std::move(answer)); });
+  });
+  try {
+    if (future.wait_for(usual_timeout) == std::future_status::ready) return future.get();
+  } catch (const std::future_error&) {
+    return {{"again", "the coordinator is changing"}};
+  }
+  return {{"again", "the catalog does not answer"}};
+}
+
+Json Requests::coordinate(const Json& request) {
+  if (request.at("type") == "submit" && machine_.loop.ask([&] { return coordinator_ != nullptr; })) {
+    const Submission submission = request.at("submission");
+    Names missing;
+    if (!machine_.blobs.find(submission.program)) missing.push_back(submission.program.hash);
+    for (const auto& [name, blob] : submission.inputs) {
+      if (!machine_.blobs.find(blob)) missing.push_back(blob.hash);
+    }
+    if (!missing.empty()) return {{"missing", missing}};
+  }
+  Json answer = on_loop([&](const Reply& reply) {
+    if (coordinator_) return coordinator_->handle(request, reply);
+    if (!tree_.rooted()) return reply(without_coordinator());
+    reply({{"redirect", tree_.presence_of(tree_.last_coordinator()).address}});
+  });
+  if (answer.contains("machines")) {
+    const catalog::Health health = catalog_.health();
+    answer["catalog"] = {
+        {"backend", health.backend}, {"holders", health.holders}, {"problem", health.problem}};
+  }
+  return answer;
+}
+
+// What this keeper last knew, for a `status` that has nothing better to show.
+Json Requests::without_coordinator() const {
+  const std::string problem = catalog_.health().problem;
+  const std::string why =
+      machine_.self.name + " has no coordinator" + (problem.empty() ? "" : ": " + problem);
+  const auto entry = [](const Member& member, const char* state) {
+    return Json{{"name", member.name},       {"state", state},
+                {"keeper_pid", member.pid},  {"dir", member.dir},
+                {"address", member.address}, {"node_pids", Json::array()}};
+  };
+  Json answer{{"again", why}, {"problem", why}, {"coordinator", nullptr}, {"jobs", Json::array()}};
+  answer["machines"].push_back(entry(machine_.self, "cut off"));
+  for (const auto& [key, value] : tree_.board().items()) {
+    const std::string name = key.substr(key.find('/') + 1);
+    if (key.starts_with(member_prefix) && name != machine_.self.name) {
+      answer["machines"].push_back(entry({.name = name, .address = value.at("address")}, "unknown"));
+    } else if (key.starts_with(order_prefix)) {
+      answer["jobs"].push_back({{"id", name},
+                                {"state", "running"},
+                                {"waiting", why},
+                                {"attempts", value.at("attempt")},
+                                {"command", value.at("submission").at("command")}});
+    }
+  }
+  return answer;
+}
+
+void Requests::send_logs(Connection& client, const Json& request) {
+  for (const fs::path& file : list_folder(machine_.logs_of(request.at("job")))) {
+    if (file.extension() != request.at("extension").get<std::string>()) continue;
+    read_chunks(file, [&](std::string_view bytes) {
+      client.send({{"file", file.stem()}, {"bytes", bytes.size()}});
+      client.send_bytes(bytes);
+    });
+  }
+  client.send(Json::object());
+}
+
+}  // namespace troth::keeper

@@ -1,0 +1,42 @@
+// Answers what clients and other keepers ask of a keeper. Each connection has a thread of its own.
+#pragma once
+
+#include "keeper/coordinator.hpp"
+#include "keeper/supervisor.hpp"
+
+namespace troth::keeper {
+
+class Requests {
+ public:
+  // `coordinator` is empty unless this keeper is it, and belongs to the loop.
+  Requests(Machine& machine, Tree& tree, Supervisor& supervisor, catalog::Service& catalog,
+           std::unique_ptr<Coordinator>& coordinator)
+      : machine_(machine),
+        tree_(tree),
+        supervisor_(supervisor),
+        catalog_(catalog),
+        coordinator_(coordinator) {}
+
+  [[noreturn]] void accept_from(const Descriptor& listener);
+
+ private:
+  void serve(Descriptor socket);
+  // Returns whether the connection can take another request.
+  bool answer(const std::shared_ptr<Connection>& connection, const Json& request);
+  [[nodiscard]] Json compute(const Json& request);
+  [[nodiscard]] Json hello(const Json& request);
+  [[nodiscard]] Json keep(const Json& request);
+  [[nodiscard]] Json coordinate(const Json& request);
+  [[nodiscard]] Json without_coordinator() const;
+  [[nodiscard]] Json on_loop(const std::function<void(const Reply&)>& action);
+  void send_logs(Connection& client, const Json& request);
+
+  Machine& machine_;
+  Tree& tree_;
+  Supervisor& supervisor_;
+  catalog::Service& catalog_;
+  std::unique_ptr<Coordinator>& coordinator_;
+  std::atomic<unsigned> connections_ = 0;
+};
+
+}  // namespace troth::keeper

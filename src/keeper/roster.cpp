@@ -1,0 +1,156 @@
+#include "keeper/roster.hpp"
+
+#include <fmt/format.h>
+
+namespace troth::keeper {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+constexpr Duration rejoin_patience = 10s;
+constexpr Duration cold_start_patience = 5s;
+
+Presence presence(const Roster::Entry& entry) {
+  return {entry.report.member.address, entry.report.member.boot, entry.state};
+}
+
+}  // namespace
+
+Roster::Roster(Machine& machine, Tree& tree, Ledger& ledger, const Json& saved, Action on_change)
+    : machine_(machine),
+      tree_(tree),
+      ledger_(ledger),
+      on_change_(std::move(on_change)),
+      lifetime_(machine.loop) {
+  Json addresses = saved.is_null() ? Json::object() : saved.at("addresses");
+  for (const auto& [name, address] : addresses.items()) {
+    // The old board says who was alive a moment ago. Without one, everybody may be starting.
+    const Presence last = tree.presence_of(name);
+    Entry& entry = entries_[name];
+    entry.report.member = {.name = name,
+                           .address = last.boot.empty() ? address.get<std::string>() : last.address,
+                           .boot = last.boot};
+    entry.deadline = now() + (last.boot.empty() ? cold_start_patience : rejoin_patience);
+    if (last.state == "down") entry.state = "down";
+    if (last.boot.empty() || last.state == "down") continue;
+    // Most will have reported by then. The last coordinator has been suspected already.
+    const bool deposed = name == tree.last_coordinator();
+    machine.loop.after(deposed ? 0ms : 300ms, lifetime_.bind([this, name = name, deposed] {
+      if (const Entry* each = find(name); each != nullptr && each->state == "suspect")
+        probe(name, deposed ? 200ms : 1500ms);
+    }));
+  }
+}
+
+void Roster::on_report(const Report& report) {
+  const std::string& name = report.member.name;
+  Entry& entry = entries_[name];
+  const Report before = std::exchange(entry.report, report);
+  if (before.member.address != report.member.address) save();
+  if (before.damage != report.damage) ++version_;
+  const bool restarted = before.member.boot != report.member.boot;
+  if (restarted && entry.state == "up") entry.bench.strike(now(), 0s);
+  if (restarted || entry.state != "up") set_state(name, "up");
+  on_change_();
+}
+
+void Roster::on_gone(const std::string& name, Loss loss) {
+  if (!is_up(name)) return;
+  set_state(name, "suspect");
+  entries_[name].deadline = now() + rejoin_patience;
+  probe(name, loss == Loss::silent ? 600ms : 2000ms);
+}
+
+void Roster::probe(const std::string& name, Timeout timeout) {
+  const Entry& entry = entries_[name];
+  const auto condemn = lifetime_.bind([this, name, doubts = entry.doubts] {
+    if (const Entry* each = find(name); each != nullptr && each->doubts == doubts) set_state(name, "down");
+  });
+  in_background([tls = machine_.tls, member = entry.report.member, timeout, condemn] {
+    try {
+      if (Connection(tls, member.address, timeout).call("ping").at("boot") == member.boot) return;
+    } catch (const std::exception& error) {
+      log_line(fmt::format("{} does not answer: {}", member.name, error.what()));
+    }
+    condemn();
+  });
+}
+
+void Roster::set_state(const std::string& name, const std::string& state) {
+  Entry& entry = entries_[name];
+  if (state == "down" && !entry.report.member.boot.empty()) entry.bench.strike(now(), 0s);
+  if (entry.state != state && (entry.doubts > 0 || state != "up"))
+    log_line(fmt::format("{} is {}", name, state));
+  entry.state = state;
+  ++entry.doubts;
+  ++version_;
+  tree_.publish(board_key(member_prefix, name), presence(entry));
+  on_change_();
+}
+
+void Roster::tick() {
+  for (const auto& [name, entry] : entries_) {
+    if (entry.state == "suspect" && now() > entry.deadline) set_state(name, "down");
+  }
+}
+
+void Roster::sit_out(const std::string& name, Duration least) {
+  if (entries_.contains(name)) entries_[name].bench.strike(now(), least);
+}
+
+bool Roster::forget(const std::string& name) {
+  if (const Entry* entry = find(name); entry != nullptr && entry->state == "up") return false;
+  entries_.erase(name);
+  ++version_;
+  tree_.publish(board_key(member_prefix, name), nullptr);
+  save();
+  on_change_();
+  return true;
+}
+
+// One write at a time, so that a thousand machines that join together cost a few.
+void Roster::save() {
+  unsaved_ = saving_;
+  if (std::exchange(saving_, true)) return;
+  Json addresses = Json::object();
+  for (const auto& [name, entry] : entries_) addresses[name] = entry.report.member.address;
+  ledger_.write(members_key, to_text({{"format", format_version}, {"addresses", addresses}}), [this] {
+    saving_ = false;
+    if (unsaved_) save();
+  });
+}
+
+const Roster::Entry* Roster::find(const std::string& name) const {
+  const auto entry = entries_.find(name);
+  return entry == entries_.end() ? nullptr : &entry->second;
+}
+
+bool Roster::is_up(const std::string& name) const {
+  const Entry* entry = find(name);
+  return entry != nullptr && entry->state == "up";
+}
+
+Names Roster::up(bool including_benched) const {
+  Names names;
+  const Instant present = now();
+  for (const auto& [name, entry] : entries_) {
+    if (entry.state == "up" && (including_benched || !entry.bench.holds(present))) names.push_back(name);
+  }
+  return names;
+}
+
+std::string Roster::any_suspect() const {
+  for (const auto& [name, entry] : entries_) {
+    if (entry.state == "suspect") return name;
+  }
+  return "";
+}
+
+Json Roster::board() const {
+  Json board = Json::object();
+  for (const auto& [name, entry] : entries_) board[board_key(member_prefix, name)] = presence(entry);
+  return board;
+}
+
+}  // namespace troth::keeper

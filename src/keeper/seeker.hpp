@@ -1,0 +1,53 @@
+// Finds the coordinator and joins its tree, or takes its place. It runs on a thread of its own.
+//
+// There is no lease, and so no clock to trust and no write while all is well. A keeper stands for election
+// when the coordinator's process is gone, or when neither it nor the keepers that it asks can hear it. One
+// compare-and-set picks the winner, and the Ledger makes a needless election harmless.
+#pragma once
+
+#include <random>
+
+#include "catalog/service.hpp"
+#include "keeper/tree.hpp"
+
+namespace troth::keeper {
+
+class Seeker {
+ public:
+  // Coordinates until deposed. It is given the leader's record, and every record of the catalog.
+  using Reign = std::function<void(const catalog::Record&, const std::vector<catalog::Record>&)>;
+
+  Seeker(Machine& machine, Tree& tree, catalog::Service& catalog, Reign reign);
+
+  // Exchanges catalog contacts with another keeper. Returns false if it knows some and none answered, and
+  // throws Refusal if this keeper may not join.
+  bool greet();
+
+  [[noreturn]] void run();
+
+ private:
+  enum class Answer { followed, busy, gone, silent };
+
+  void seek();
+  Answer attach(std::string address, Timeout timeout, const std::string& expected_boot);
+  void follow(const std::shared_ptr<Connection>& parent);
+  bool attach_elsewhere(Timeout timeout);
+  bool read_leader();
+  void stand();
+  [[nodiscard]] Names known_addresses();
+
+  Machine& machine_;
+  Tree& tree_;
+  catalog::Service& catalog_;
+  Reign reign_;
+  std::minstd_rand random_{std::random_device()()};
+  Leader leader_;
+  catalog::Version leader_version_ = catalog::absent;
+  std::uint64_t silent_term_ = 0;  // whose tree fell silent
+  unsigned failures_ = 0;          // in this term
+  bool overthrow_ = false;
+  bool greeted_ = false;
+  Instant greeted_at_;
+};
+
+}  // namespace troth::keeper

@@ -1,0 +1,41 @@
+// Makes this machine do what the board says, and reports how that stands. For the loop's thread only.
+#pragma once
+
+#include "keeper/attempt.hpp"
+#include "keeper/tree.hpp"
+
+namespace troth::keeper {
+
+class Supervisor {
+ public:
+  Supervisor(Machine& machine, Tree& tree);
+
+  void on_board(const Names& changed_keys);
+  void tick();
+  void ask(const std::string& job, const Json& question, const std::function<void(Json)>& then);
+
+ private:
+  struct Job {
+    std::uint32_t attempt = 0;
+    std::set<std::string> blobs;
+    std::unique_ptr<Attempt> share;
+  };
+
+  void follow(const std::string& id);
+  void begin(Job& job, Order order);
+  void send_report();
+  void send_tallies(bool urgent);
+  void scrub();
+
+  Machine& machine_;
+  Tree& tree_;
+  std::map<std::string, Job> jobs_;
+  Report report_;
+  Deferred reporter_;
+  Names left_over_;  // jobs whose checkpoints were on the disk at the start
+  Worker scrubber_;
+  bool scrubbing_ = false;
+  unsigned ticks_ = 0;
+};
+
+}  // namespace troth::keeper

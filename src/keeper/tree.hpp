@@ -1,0 +1,121 @@
+// The tree of links that joins every keeper to the coordinator. The board flows down it, and reports and
+// tallies flow up. No keeper has more than about `fan_out` links, however large the cluster.
+//
+// Invariants:
+// 1. A keeper that attaches gets the whole board and sends all the reports of its subtree.
+// 2. Within a term, a keeper's board never goes back to an earlier state.
+// 3. A relay takes a child only while it hears from the coordinator itself, and never its own ancestor.
+//
+// For the loop's thread only, except where it says otherwise.
+#pragma once
+
+#include "keeper/machine.hpp"
+#include "keeper/policy.hpp"
+
+namespace troth::keeper {
+
+// How the link to a machine was lost.
+enum class Loss { closed, silent, indirect };
+
+class Tree {
+ public:
+  static constexpr std::size_t fan_out = 32;
+
+  // What the coordinator hears, while this keeper is the root.
+  struct Root {
+    std::function<void(const Report&)> on_report;
+    std::function<void(const std::string& machine, Loss)> on_gone;
+    Action on_tallies;
+  };
+
+  Tree(Machine& machine, std::function<void(const Names& changed_keys)> on_board);
+
+  // From a server thread: answers an "attach", and serves the child until it goes.
+  void serve_child(const std::shared_ptr<Connection>& connection, const Json& request);
+  // From any thread: follows a parent that has accepted this keeper, and returns when it is lost.
+  Loss follow_parent(const std::shared_ptr<Connection>& connection);
+
+  // `board` replaces the last coordinator's.
+  void lead(std::uint64_t term, const Json& board, Root root);
+  void resign();
+  void publish(const std::string& key, Json value);  // null erases it
+  void set_ailing(bool ailing) { pulse_.ailing = ailing; }
+  void leave_parent();
+
+  void set_report(const Report& report);
+  void set_tallies(Tallies tallies, bool urgent);
+  void tick();
+
+  [[nodiscard]] const Json& board() const { return board_; }
+  [[nodiscard]] const Json* find(const std::string& key) const;
+  [[nodiscard]] Presence presence_of(const std::string& machine) const;
+  [[nodiscard]] Stamp version() const { return version_; }
+  [[nodiscard]] Tallies tallies() const;
+  // The whole cluster's tally for a job, as the coordinator last told it.
+  [[nodiscard]] Tally last_total(const std::string& job) const;
+  [[nodiscard]] bool rooted() const { return !pulse_.path.empty(); }
+  [[nodiscard]] bool hears_coordinator() const;
+  [[nodiscard]] std::string last_coordinator() const {
+    return last_rooted_pulse_.path.empty() ? "" : last_rooted_pulse_.path.front();
+  }
+  // The coordinator says that it cannot reach the catalog.
+  [[nodiscard]] bool ailing() const { return rooted() && pulse_.ailing; }
+
+  struct Pulse {
+    Names path;        // from the coordinator to the sender; empty if it is cut off
+    unsigned age = 0;  // ticks for which some link of that path has been quiet
+    bool ailing = false;
+    std::map<std::string, std::tuple<std::uint32_t, std::uint64_t, double>> totals;  // attempt, tasks, CPU
+  };
+
+ private:
+  struct Link {
+    std::shared_ptr<Connection> connection;
+    std::string address;
+    std::string boot;
+    Silence silence;
+    Loss loss = Loss::closed;
+    Tallies tallies;
+  };
+  using LinkPointer = std::shared_ptr<Link>;
+  struct Entry {
+    Report report;
+    const Link* via = nullptr;  // null for this keeper's own
+  };
+
+  [[nodiscard]] Json admit(const LinkPointer& child, const Json& request);
+  void hear_child(const LinkPointer& child, const Json& message);
+  void drop_child(const LinkPointer& child);
+  void hear_parent(const Json& message);
+  void note_report(Report report, const Link* via);
+  void note_gone(const std::string& machine, const Link* via, Loss loss);
+  void replace_board(const Json& board);
+  void send_up();
+  void send_down();
+  void send_pulse();
+  void broadcast(const Json& message);
+
+  Machine& machine_;
+  std::function<void(const Names&)> on_board_;
+  std::optional<Root> root_;
+  LinkPointer parent_;
+  std::vector<LinkPointer> children_;
+  std::size_t next_relay_ = 0;
+  Pulse pulse_;
+  Pulse last_rooted_pulse_;
+  unsigned cut_off_ticks_ = 0;
+
+  Json board_ = Json::object();
+  Stamp version_;
+  Json unsent_board_ = Json::object();
+  std::map<std::string, Entry> entries_;  // of the subtree
+  std::set<std::string> unsent_reports_;
+  std::map<std::string, Loss> unsent_losses_;
+  Tallies own_tallies_;
+  bool urgent_ = false;
+  Deferred upward_;
+  Deferred downward_;
+};
+TROTH_JSON(Tree::Pulse, path, age, ailing, totals)
+
+}  // namespace troth::keeper
