@@ -1,0 +1,104 @@
+// One argument of a spawn: a value of the parameter's type, or futures that stand for it.
+#pragma once
+
+#include "troth/future.hpp"
+
+namespace troth::detail {
+
+enum class Passing : std::uint8_t { value, future, each_future };
+
+template <class T>
+struct FuturesFor {
+  struct Type {};
+};
+template <class T>
+struct FuturesFor<std::vector<T>> {
+  using Type = std::vector<future<T>>;
+};
+
+// It refers to the caller's objects, so it lives no longer than the call to spawn.
+template <class T>
+class Argument {
+  using Futures = typename FuturesFor<T>::Type;
+  template <class Other>
+  static constexpr bool converts = std::is_convertible_v<Other, T> && !std::is_same_v<std::remove_cvref_t<Other>, T>;
+
+ public:
+  // NOLINTBEGIN(*-explicit-constructor): these are the conversions that spawn accepts
+  Argument(const T& value) : value_(&value) {
+    static_assert(!holds_promise<T>(), "troth: pass a promise, or what holds one, with std::move");
+  }
+  Argument(T&& value) : value_(&value), movable_(&value) {}
+  Argument(const future<T>& input) : input_(&input), passing_(Passing::future) {}
+  Argument(future<T>&& input) : input_(&input), movable_input_(&input), passing_(Passing::future) {}
+  Argument(const Futures& inputs) : inputs_(&inputs), passing_(Passing::each_future) {}
+  template <class Other>
+    requires converts<Other>
+  Argument(Other&& other) : converted_(std::in_place, std::forward<Other>(other)) {}
+  // NOLINTEND(*-explicit-constructor)
+
+  template <class Sink>
+  void write(Sink& sink) const {
+    encode(sink, passing_);
+    if (passing_ == Passing::value) {
+      write_value(sink);
+    } else if (passing_ == Passing::future) {
+      movable_input_ != nullptr ? sink.moved(*movable_input_, Role::input)
+                                : sink.shared(Access::cell(*input_), Role::input);
+    } else if constexpr (is_a<T, std::vector>) {
+      encode(sink, std::uint64_t{inputs_->size()});
+      for (const auto& input : *inputs_) sink.shared(Access::cell(input), Role::input);
+    }
+  }
+
+ private:
+  template <class Sink>
+  void write_value(Sink& sink) const {
+    if constexpr (is_a<T, future>) {
+      if (movable_ != nullptr) return sink.moved(*movable_, Role::future);
+    }
+    encode(sink, converted_ ? *converted_ : *value_);
+  }
+
+  const T* value_ = nullptr;
+  T* movable_ = nullptr;
+  const future<T>* input_ = nullptr;
+  future<T>* movable_input_ = nullptr;
+  const Futures* inputs_ = nullptr;
+  Passing passing_ = Passing::value;
+  std::optional<T> converted_;
+};
+
+// Reads back what Argument::write wrote, one parameter after another.
+class ArgumentReader {
+ public:
+  explicit ArgumentReader(Invocation call) : reader_(*call.arguments, true), inputs_(call.inputs) {}
+
+  template <class T>
+  T next() {
+    const auto passing = decode<Passing>(reader_);
+    if (passing == Passing::future) return input<T>();
+    if constexpr (is_a<T, std::vector>) {
+      if (passing == Passing::each_future) {
+        T values;
+        const auto count = decode<std::uint64_t>(reader_);
+        values.reserve(count);
+        for (std::size_t i = 0; i < count; ++i) values.push_back(input<typename T::value_type>());
+        return values;
+      }
+    }
+    return decode<T>(reader_);
+  }
+
+ private:
+  template <class T>
+  T input() {
+    reader_.skip_handle();
+    return decode_value<T>(**inputs_++);
+  }
+
+  Reader reader_;
+  Parcel* const* inputs_;
+};
+
+}  // namespace troth::detail

@@ -1,0 +1,71 @@
+// Every call from the API's templates into the runtime. "Takes" means that a reference changes hands.
+#pragma once
+
+#include <coroutine>
+#include <exception>
+#include <string_view>
+
+#include "troth/detail/parcel.hpp"
+#include "troth/hints.hpp"
+
+namespace troth::detail {
+
+// The line of the user's program that made a promise.
+struct SourceLine {
+  const char* file;
+  std::uint32_t line;
+
+  static constexpr SourceLine here(const char* file = __builtin_FILE(), std::uint32_t line = __builtin_LINE()) {
+    return {file, line};
+  }
+};
+
+// A task's arguments, and the values of its inputs in the order of their handles.
+struct Invocation {
+  Parcel* arguments;
+  Parcel* const* inputs;
+};
+
+struct TaskKind {
+  void (*invoke)(Invocation);
+  std::string_view name;
+  bool coroutine = false;
+  bool forwards = false;  // it returns a future
+};
+
+// Called before main(). Every node runs one executable, so all number the kinds alike.
+std::uint32_t register_kind(const TaskKind& kind);
+
+void* allocate(std::size_t bytes);
+void deallocate(void* memory, std::size_t bytes) noexcept;
+Block* new_block(std::size_t bytes);
+Parcel* new_parcel(const ParcelShape& shape);
+void retain(Cell* cell) noexcept;
+void release(Cell* cell) noexcept;
+void release(Block* block) noexcept;
+void release(Parcel* parcel) noexcept;
+
+// Takes `arguments`. `wishes` may be null.
+Cell* spawn(std::uint32_t kind, Parcel* arguments, const hints* wishes, SourceLine where);
+// Takes `value`.
+Cell* new_ready(Parcel* value);
+Cell* new_promise(std::string_view label, place home, SourceLine where);
+// Takes `value`.
+void set_promise(Cell* cell, Parcel* value);
+[[noreturn]] void refuse_second_set(Cell* cell);
+// Takes `cell`, a promise that will never be set.
+void abandon_promise(Cell* cell) noexcept;
+// Throws the error that a failed parcel holds.
+[[noreturn]] void rethrow(Parcel& failure);
+
+// How the running task ends. The first two take their argument.
+void return_value(Parcel* value);
+void return_future(Cell* cell);
+void return_exception(const std::exception_ptr& thrown);
+
+void begin_coroutine(std::coroutine_handle<> frame);
+// The running coroutine is suspending on `cell`. When it resumes, awaited() lends it the value.
+void suspend_on(Cell* cell);
+Parcel& awaited();
+
+}  // namespace troth::detail

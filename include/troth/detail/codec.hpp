@@ -1,0 +1,275 @@
+// Turns values into parcels and back. Fields are written one by one, so padding never leaves a struct.
+#pragma once
+
+#include <cstring>
+#include <utility>
+
+#include "troth/buffer.hpp"
+#include "troth/detail/calls.hpp"
+#include "troth/detail/traits.hpp"
+
+namespace troth::detail {
+
+// The codec's way into the handle classes.
+struct Access {
+  template <class T>
+  static Cell* cell(const future<T>& from) {
+    return from.cell_;
+  }
+  template <class T>
+  static Cell* take(future<T>& from) {
+    return std::exchange(from.cell_, nullptr);
+  }
+  template <class T>
+  static Handle take(const promise<T>& from) {
+    return {std::exchange(from.cell_, nullptr), from.set_ ? Role::future : Role::promise};
+  }
+  template <class Future>
+  static Future adopt(Cell* cell) {
+    Future made;
+    made.cell_ = cell;
+    return made;
+  }
+  template <class Promise>
+  static Promise adopt(Handle handle) {
+    return Promise(handle.cell, handle.role != Role::promise);
+  }
+  template <class T>
+  static Slice share(const buffer<T>& from) {
+    return from.share();
+  }
+  template <class Buffer>
+  static Buffer adopt(Slice slice) {
+    Buffer made;
+    made.slice_ = slice;
+    return made;
+  }
+};
+
+// The first pass over a value.
+struct Measurer {
+  ParcelShape shape;
+
+  void bytes(const void* /*from*/, std::size_t size) { shape.body_bytes += size; }
+  void shared(Cell* /*cell*/, Role /*role*/) { ++shape.handles; }
+  template <class T>
+  void moved(future<T>& /*from*/, Role /*role*/) {
+    ++shape.handles;
+  }
+  template <class T>
+  void moved(const promise<T>& /*from*/) {
+    ++shape.handles;
+  }
+  template <class T>
+  void array(const buffer<T>& from) {
+    ++shape.buffers;
+    shape.buffer_bytes += from.size() * sizeof(T);
+  }
+};
+
+// The second pass, into a parcel of the measured shape.
+class Writer {
+ public:
+  explicit Writer(Parcel& into)
+      : body_(into.body), handle_(into.handles().data()), slice_(into.buffers().data()) {}
+
+  void bytes(const void* from, std::size_t size) {
+    if (size != 0) std::memcpy(body_, from, size);
+    body_ += size;
+  }
+  void shared(Cell* cell, Role role) {
+    if (cell != nullptr) retain(cell);
+    *handle_++ = {cell, role};
+  }
+  template <class T>
+  void moved(future<T>& from, Role role) {
+    *handle_++ = {Access::take(from), role};
+  }
+  template <class T>
+  void moved(const promise<T>& from) {
+    *handle_++ = Access::take(from);
+  }
+  template <class T>
+  void array(const buffer<T>& from) {
+    *slice_++ = Access::share(from);
+  }
+
+ private:
+  std::byte* body_;
+  Handle* handle_;
+  Slice* slice_;
+};
+
+template <class Sink, class T>
+void encode(Sink& sink, const T& value) {
+  if constexpr (is_flat<T>()) {
+    sink.bytes(&value, sizeof value);
+  } else if constexpr (is_a<T, future>) {
+    sink.shared(Access::cell(value), Role::future);
+  } else if constexpr (is_a<T, promise>) {
+    sink.moved(value);
+  } else if constexpr (is_a<T, buffer>) {
+    sink.array(value);
+  } else if constexpr (Sequence<T> || is_array<T>) {
+    using Element = typename T::value_type;
+    if constexpr (Sequence<T>) encode(sink, std::uint64_t{value.size()});
+    if constexpr (is_flat<Element>() && !std::is_same_v<Element, bool>) {
+      sink.bytes(value.data(), value.size() * sizeof(Element));
+    } else {
+      for (const auto& element : value) encode<Sink, Element>(sink, element);
+    }
+  } else if constexpr (is_a<T, std::optional>) {
+    encode(sink, value.has_value());
+    if (value) encode(sink, *value);
+  } else if constexpr (is_a<T, std::variant>) {
+    encode(sink, static_cast<std::uint32_t>(value.index()));
+    std::visit([&](const auto& held) { encode(sink, held); }, value);
+  } else if constexpr (Tuple<T> || Struct<T>) {
+    std::apply([&](const auto&... member) { (encode(sink, member), ...); }, members(value));
+  } else {
+    refuse_type<T>();
+  }
+}
+
+// Calls `write` twice, with each kind of sink.
+template <class Write>
+Parcel* build_parcel(const Write& write) {
+  Measurer measurer;
+  write(measurer);
+  Parcel* parcel = new_parcel(measurer.shape);
+  Writer writer(*parcel);
+  write(writer);
+  return parcel;
+}
+
+template <class T>
+Parcel* encode_value(const T& value) {
+  static_assert(!holds_promise<T>(),
+                "troth: a value cannot hold a promise, because many may read it and only one may set it; "
+                "pass the promise as an argument");
+  return build_parcel([&](auto& sink) { encode(sink, value); });
+}
+
+// Reads a parcel from its start, and never past its end.
+class Reader {
+ public:
+  // The only reader of a task's arguments `consumes` their handles. A value's readers share them.
+  Reader(Parcel& from, bool consumes)
+      : body_(from.body, from.body_bytes), handles_(from.handles()), slices_(from.buffers()), consumes_(consumes) {}
+
+  void bytes(void* into, std::size_t size) {
+    expect(size <= body_.size());
+    if (size != 0) std::memcpy(into, body_.data(), size);
+    body_ = body_.subspan(size);
+  }
+  // Checks a length before anything is allocated for it.
+  void expect_elements(std::size_t count, std::size_t least_bytes_each) const {
+    expect(least_bytes_each == 0 ? count <= max_value_bytes : count <= body_.size() / least_bytes_each);
+  }
+  Handle handle() {
+    Handle& slot = next(handles_);
+    if (consumes_) return {std::exchange(slot.cell, nullptr), slot.role};
+    if (slot.cell != nullptr) retain(slot.cell);
+    return slot;
+  }
+  void skip_handle() { next(handles_); }
+  Slice slice() {
+    const Slice& slot = next(slices_);
+    if (slot.owner != nullptr) slot.owner->references.fetch_add(1, std::memory_order_relaxed);
+    return slot;
+  }
+  static void expect(bool holds) {
+    if (!holds) [[unlikely]] {
+      throw error("a value does not match the type that reads it");
+    }
+  }
+
+ private:
+  template <class T>
+  static T& next(std::span<T>& table) {
+    expect(!table.empty());
+    T& first = table.front();
+    table = table.subspan(1);
+    return first;
+  }
+
+  std::span<const std::byte> body_;
+  std::span<Handle> handles_;
+  std::span<Slice> slices_;
+  bool consumes_;
+};
+
+template <class T>
+T decode(Reader& reader);
+
+template <class T>
+T decode_sequence(Reader& reader) {
+  using Element = typename T::value_type;
+  const auto count = decode<std::uint64_t>(reader);
+  T sequence;
+  if constexpr (is_flat<Element>() && !std::is_same_v<Element, bool>) {
+    reader.expect_elements(count, sizeof(Element));
+    sequence.resize(count);
+    reader.bytes(sequence.data(), count * sizeof(Element));
+  } else {
+    reader.expect_elements(count, 0);
+    sequence.reserve(std::min<std::size_t>(count, 4096));
+    for (std::size_t i = 0; i < count; ++i) sequence.push_back(decode<Element>(reader));
+  }
+  return sequence;
+}
+
+template <class T, std::size_t Index = 0>
+T decode_alternative(Reader& reader, std::size_t wanted) {
+  if constexpr (Index + 1 < std::variant_size_v<T>) {
+    if (wanted != Index) return decode_alternative<T, Index + 1>(reader, wanted);
+  }
+  Reader::expect(wanted == Index);
+  return T(std::in_place_index<Index>, decode<std::variant_alternative_t<Index, T>>(reader));
+}
+
+// Braces decode members from left to right. Nothing is default-constructed, which would make a promise.
+template <class T>
+T decode(Reader& reader) {
+  if constexpr (is_flat<T>()) {
+    T value;
+    reader.bytes(&value, sizeof value);
+    return value;
+  } else if constexpr (is_a<T, future>) {
+    return Access::adopt<T>(reader.handle().cell);
+  } else if constexpr (is_a<T, promise>) {
+    return Access::adopt<T>(reader.handle());
+  } else if constexpr (is_a<T, buffer>) {
+    return Access::adopt<T>(reader.slice());
+  } else if constexpr (Sequence<T>) {
+    return decode_sequence<T>(reader);
+  } else if constexpr (is_array<T>) {
+    return [&]<std::size_t... Index>(std::index_sequence<Index...>) {
+      return T{((void)Index, decode<typename T::value_type>(reader))...};
+    }(std::make_index_sequence<std::tuple_size_v<T>>{});
+  } else if constexpr (is_a<T, std::optional>) {
+    if (decode<std::uint8_t>(reader) == 0) return std::nullopt;
+    return T(std::in_place, decode<typename T::value_type>(reader));
+  } else if constexpr (is_a<T, std::variant>) {
+    return decode_alternative<T>(reader, decode<std::uint32_t>(reader));
+  } else if constexpr (Tuple<T> || Struct<T>) {
+    return [&]<class... Members>(TypeList<Members...>) { return T{decode<Members>(reader)...}; }(MemberTypes<T>{});
+  } else {
+    refuse_type<T>();
+    __builtin_unreachable();
+  }
+}
+
+// Throws the value's error, if it is one.
+template <class T>
+T decode_value(Parcel& value) {
+  if (value.failed) [[unlikely]] {
+    rethrow(value);
+  }
+  if constexpr (!std::is_void_v<T>) {
+    Reader reader(value, false);
+    return decode<T>(reader);
+  }
+}
+
+}  // namespace troth::detail

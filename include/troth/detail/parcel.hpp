@@ -1,0 +1,66 @@
+// The encoded form of a value or of a task's arguments, which the API writes and the runtime moves.
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+namespace troth::detail {
+
+inline constexpr std::size_t max_value_bytes = std::size_t{2} << 30;
+
+struct Cell;
+
+// Counted memory, whose bytes follow the header.
+struct alignas(64) Block {
+  std::atomic<std::uint32_t> references{1};
+  std::size_t size = 0;
+
+  std::byte* data() { return reinterpret_cast<std::byte*>(this + 1); }
+};
+
+// A buffer's bytes. Those that arrived over the network share a block with the rest of their value.
+struct Slice {
+  Block* owner = nullptr;
+  std::byte* data = nullptr;
+  std::size_t size = 0;
+};
+
+enum class Role : std::uint8_t {
+  future,   // passed on unread
+  input,    // the task starts once it is set
+  promise,  // whoever holds it must set it
+};
+
+struct Handle {
+  Cell* cell = nullptr;  // null for an empty future
+  Role role = Role::future;
+};
+
+struct ParcelShape {
+  std::size_t handles = 0;
+  std::size_t buffers = 0;
+  std::size_t body_bytes = 0;
+  std::size_t buffer_bytes = 0;
+};
+
+// Handles and buffers lie in tables beside the body, so the runtime counts them without knowing any type.
+// A parcel holds one reference to each, and a value's parcel never changes once written.
+struct Parcel {
+  std::atomic<std::uint32_t> references{1};
+  std::uint32_t handle_count = 0;
+  std::uint32_t buffer_count = 0;
+  bool failed = false;  // the body is an error message
+  std::size_t body_bytes = 0;
+  std::size_t total_bytes = 0;  // body and buffers
+  std::byte* body = nullptr;
+  Block* backing = nullptr;  // holds the body, unless that follows the tables
+
+  std::span<Handle> handles() { return {reinterpret_cast<Handle*>(this + 1), handle_count}; }
+  std::span<Slice> buffers() {
+    return {reinterpret_cast<Slice*>(handles().data() + handle_count), buffer_count};
+  }
+};
+
+}  // namespace troth::detail

@@ -1,0 +1,51 @@
+// Where and how soon a task should run. Hints never change a result.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "troth/error.hpp"
+
+namespace troth {
+
+// A position within a team. It names no machine, so it keeps its meaning when the cluster changes.
+struct place {
+  enum class rule : std::uint32_t { inherit, anywhere, node, machine, tile };
+  rule by = rule::inherit;
+  std::uint32_t first = 0;
+  std::uint32_t second = 0;
+};
+
+constexpr place anywhere() { return {place::rule::anywhere}; }
+constexpr place on_node(std::uint64_t index) { return {place::rule::node, static_cast<std::uint32_t>(index)}; }
+constexpr place on_machine(std::uint64_t index) {
+  return {place::rule::machine, static_cast<std::uint32_t>(index)};
+}
+constexpr place tile(std::uint64_t row, std::uint64_t column) {
+  return {place::rule::tile, static_cast<std::uint32_t>(row), static_cast<std::uint32_t>(column)};
+}
+
+// A share of the parent's team.
+struct team {
+  std::uint32_t index = 0;
+  std::uint32_t count = 1;
+};
+
+constexpr team part(std::uint64_t index, std::uint64_t count) {
+  if (index >= count || count > UINT32_MAX) throw error("part(k, n) needs k < n < 2^32");
+  return {static_cast<std::uint32_t>(index), static_cast<std::uint32_t>(count)};
+}
+
+struct hints {
+  std::optional<std::int64_t> priority;  // smaller is more urgent
+  troth::place place;
+  troth::team team;
+  bool pinned = false;
+};
+
+// These can change after a failure. Use them for hints, never for results.
+std::uint32_t machines();   // in the current task's team
+std::uint32_t nodes();      // in the current task's team
+std::uint32_t this_node();  // in the cluster
+
+}  // namespace troth

@@ -1,0 +1,11 @@
+// Troth: tasks joined by set-once promises, on one machine or thousands. See docs/api.md.
+#pragma once
+
+#include "troth/buffer.hpp"
+#include "troth/error.hpp"
+#include "troth/future.hpp"
+#include "troth/hints.hpp"
+#include "troth/job.hpp"
+#include "troth/promise.hpp"
+#include "troth/spawn.hpp"
+#include "troth/task.hpp"
