@@ -1,0 +1,172 @@
+#include "runtime/agent/agent.hpp"
+
+#include <fmt/format.h>
+
+namespace troth::runtime {
+namespace {
+
+constexpr std::chrono::seconds longest_overdraft{3};
+constexpr std::uint32_t coarse_clock_step = 64;  // microseconds
+
+}  // namespace
+
+Agent::Agent(Domain& domain, Host& host, const MakeTransport& make_transport, const Options& options)
+    : parts_(domain, host, make_transport, *this, options.seed),
+      checkpointer_(parts_, options.checkpoint_interval),
+      supervisor_(
+          parts_, [this] { return checkpointer_.idle(); }, [this] { checkpointer_.cancel(); }),
+      restorer_(parts_, checkpointer_.archive(), supervisor_),
+      last_spawns_(domain.scheduler.workers()) {
+  if (options.restores) {
+    restorer_.start(options.manifests, [this] { checkpointer_.start(); });
+  } else if (domain.index == 0) {
+    supervisor_.hold_root();
+    supervisor_.spawn_root();
+    supervisor_.start(0);
+    checkpointer_.start();
+  }
+}
+
+void Agent::pump() {
+  Domain& domain = parts_.domain;
+  try {
+    if (!domain.has_failed()) step();
+  } catch (const Malformed& problem) {
+    domain.fail(std::string("internal error: ") + problem.what());
+  }
+  if (domain.has_failed() && !std::exchange(reported_failure_, true)) parts_.host.failed(domain.failure.data());
+}
+
+void Agent::step() {
+  Domain& domain = parts_.domain;
+  const Instant now = domain.clock.now();
+  const auto coarse = static_cast<std::uint32_t>(now.time_since_epoch().count() / 1000);
+  if (coarse - domain.microseconds.load(std::memory_order_relaxed) >= coarse_clock_step) {
+    domain.microseconds.store(coarse, std::memory_order_relaxed);
+  }
+  parts_.pacing.forget();
+  if (drain_outbox(now)) parts_.messenger.flush();
+  parts_.messenger.poll();
+  restorer_.tend();
+  if (now >= next_tick_) {
+    next_tick_ = now + tick;
+    release_last_spawns();
+    watch_budget(now);
+    domain.network_bytes.set(static_cast<std::int64_t>(parts_.messenger.traffic().bytes_sent));
+  }
+  // A bounded number of rounds, so that busy workers cannot keep the network waiting.
+  constexpr int most_rounds = 16;
+  bool moved = true;
+  for (int round = 0; moved && round < most_rounds; ++round) {
+    drain_outbox(now);
+    parts_.directory.tend(now);
+    supervisor_.tend(now);
+    checkpointer_.tend(now);
+    moved = parts_.waves.tend() || domain.outbox.filled.load(std::memory_order_relaxed);
+  }
+  if (restorer_.done()) parts_.balancer.tend(now);
+  parts_.messenger.flush();
+}
+
+Instant Agent::next_deadline() const {
+  if (reported_failure_) return Instant::max();
+  if (parts_.domain.outbox.filled.load() || parts_.waves.has_news()) return {};
+  const net::Transport* const transport = parts_.messenger.transport();
+  return std::min({transport != nullptr ? transport->next_deadline() : Instant::max(),
+                   parts_.directory.next_deadline(), supervisor_.next_deadline(), checkpointer_.next_deadline()});
+}
+
+std::string Agent::explain() const {
+  const Domain& domain = parts_.domain;
+  const Scheduler& scheduler = domain.scheduler;
+  std::string text = fmt::format("{} of {} workers busy; {} tasks unfinished, {} ready, {} held back for memory\n",
+                                 scheduler.workers() - std::min(scheduler.workers(), scheduler.idle_workers()),
+                                 scheduler.workers(), domain.total(&Seat::unfinished), scheduler.ready_tasks(),
+                                 domain.budget.held_tasks());
+  if (scheduler.all_asleep() && scheduler.ready_tasks() == 0 && checkpointer_.idle()) text += unset_promises(domain);
+  return text;
+}
+
+bool Agent::drain_outbox(Instant now) {
+  Outbox& outbox = parts_.domain.outbox;
+  if (!outbox.filled.load(std::memory_order_acquire)) return false;
+  {
+    const std::lock_guard hold(outbox.lock);
+    std::swap(outbox.commands, commands_);
+    outbox.filled.store(false, std::memory_order_relaxed);
+  }
+  for (const Command& command : commands_.items()) {
+    switch (command.kind) {
+      case Command::Kind::send_task:
+        parts_.balancer.send(*command.task, command.task->start_domain, command.epoch);
+        break;
+      case Command::Kind::fetch:
+        parts_.exchange.fetch(*command.cell, command.priority);
+        break;
+      case Command::Kind::publish:
+        parts_.exchange.publish(*command.cell);
+        break;
+      case Command::Kind::send_home:
+        parts_.exchange.send_home(*command.cell, *command.value, command.epoch, command.priority);
+        break;
+      case Command::Kind::dropped:
+        parts_.directory.on_dropped(*command.cell, now);
+        break;
+    }
+  }
+  commands_.truncate(0);
+  ++parts_.outbox_rounds;
+  return true;
+}
+
+void Agent::on_message(Message& message) {
+  switch (message.topic) {
+    case Topic::task:
+      return parts_.balancer.on_task(message);
+    case Topic::set:
+      return parts_.exchange.on_set(message);
+    case Topic::value:
+      return parts_.exchange.on_value(message);
+    case Topic::attach:
+      return parts_.exchange.on_attach(message);
+    case Topic::release:
+      return parts_.directory.on_release(message);
+    case Topic::redirect:
+    case Topic::recheck:
+      return parts_.exchange.on_attach_again(message);
+    case Topic::hungry:
+    case Topic::surplus:
+    case Topic::steal:
+      return parts_.balancer.on_stealing(message);
+    default:
+      return parts_.waves.on_message(message);
+  }
+}
+
+// A spawn that was kept back as a possible tail call must not wait for a parent that goes on computing.
+void Agent::release_last_spawns() {
+  const std::span<Seat> seats = parts_.domain.scheduler.worker_seats();
+  for (std::size_t i = 0; i < seats.size(); ++i) {
+    Task* kept = seats[i].last_spawn.load(std::memory_order_relaxed);
+    const Sighting before = std::exchange(last_spawns_[i], {kept, seats[i].finished.get()});
+    if (kept == nullptr || before.task != kept || before.finished != last_spawns_[i].finished) continue;
+    if (seats[i].last_spawn.compare_exchange_strong(kept, nullptr)) parts_.hand.submit(*kept, kept->spawned_in);
+  }
+}
+
+void Agent::watch_budget(Instant now) {
+  Budget& budget = parts_.domain.budget;
+  const std::size_t used = budget.used();
+  if (used > budget.tight()) parts_.hand.trim();
+  if (budget.held_tasks() != 0 && used < budget.tight()) {
+    if (Task* const held = budget.resume(budget.tight())) parts_.hand.make_ready(*held);
+  }
+  if (used <= budget.limit()) {
+    over_budget_since_ = Instant::max();
+    return;
+  }
+  over_budget_since_ = std::min(over_budget_since_, now);
+  if (now - over_budget_since_ > longest_overdraft) parts_.domain.fail(budget.shortage(used));
+}
+
+}  // namespace troth::runtime

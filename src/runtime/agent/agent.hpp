@@ -1,0 +1,59 @@
+// A domain's promise layer for everything that crosses its border. It runs no user task and owns no thread: the
+// agent thread pumps it whatever the workers are doing, and workers that pass by pump it too, one at a time.
+#pragma once
+
+#include "runtime/agent/supervisor.hpp"
+#include "runtime/recovery/checkpointer.hpp"
+#include "runtime/recovery/restorer.hpp"
+
+namespace troth::runtime {
+
+class Agent : private Messenger::Listener {
+ public:
+  // While any worker is awake, pump() is wanted at least this often.
+  static constexpr std::chrono::milliseconds tick{1};
+
+  struct Options {
+    std::uint64_t seed = 0;                       // for weights; it must differ between domains
+    bool restores = false;                        // the attempt starts from a checkpoint
+    std::vector<std::string> manifests;           // the parts of it that this domain loads
+    std::optional<Duration> checkpoint_interval;  // by default it follows the cost
+  };
+
+  Agent(Domain& domain, Host& host, const MakeTransport& make_transport, const Options& options);
+
+  // Does whatever can be done now.
+  void pump();
+  // When pump() is next wanted, if the network stays silent and every worker sleeps.
+  [[nodiscard]] Instant next_deadline() const;
+  [[nodiscard]] const Messenger& messenger() const { return parts_.messenger; }
+  // Says what this domain is doing, or waiting for.
+  [[nodiscard]] std::string explain() const;
+  // For domain 0: the keeper's word on the checkpoint that it was last offered.
+  void checkpoint_settled(Epoch epoch, bool committed) { checkpointer_.settled(epoch, committed); }
+
+ private:
+  struct Sighting {
+    const Task* task = nullptr;
+    std::int64_t finished = 0;
+  };
+
+  void on_message(Message& message) override;
+  void on_unreachable(Peer peer) override { parts_.host.unreachable(peer); }
+  void step();
+  bool drain_outbox(Instant now);
+  void release_last_spawns();
+  void watch_budget(Instant now);
+
+  Parts parts_;
+  Checkpointer checkpointer_;
+  Supervisor supervisor_;
+  Restorer restorer_;
+  SharedVector<Command> commands_;
+  std::vector<Sighting> last_spawns_;
+  Instant next_tick_;
+  Instant over_budget_since_ = Instant::max();
+  bool reported_failure_ = false;
+};
+
+}  // namespace troth::runtime

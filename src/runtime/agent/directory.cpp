@@ -1,0 +1,241 @@
+#include "runtime/agent/directory.hpp"
+
+#include <bit>
+
+#include "base/require.hpp"
+
+namespace troth::runtime {
+namespace {
+
+constexpr std::chrono::milliseconds linger{10};
+constexpr std::chrono::milliseconds release_patience{20};
+constexpr std::size_t largest_cache_bytes = std::size_t{2} << 30;
+
+// Even a tiny copy is charged a page, which bounds the size of the table.
+std::size_t cache_charge(const Cell& cell) {
+  return std::max<std::size_t>(8192, cell.value_bytes.load(std::memory_order_relaxed));
+}
+
+}  // namespace
+
+Directory::Directory(Actor& actor, Messenger& messenger, std::uint64_t seed)
+    : actor_(actor),
+      domain_(actor.domain()),
+      messenger_(messenger),
+      overlay_(domain_.attempt.topology.domains(), domain_.index),
+      random_(seed) {}
+
+Directory::~Directory() {
+  for (Cell& cell : domain_.cells.touched()) delete std::exchange(cell.link, nullptr);
+}
+
+Peer Directory::home_of(const Cell& cell) const {
+  const Space home = cell.address.home;
+  return home >> 16 == domain_.attempt.number ? home & 0xffff : inherited_.at(home);
+}
+
+std::vector<Space> Directory::own_spaces() const {
+  std::vector<Space> spaces{domain_.space};
+  for (const auto& [space, domain] : inherited_) {
+    if (domain == domain_.index) spaces.push_back(space);
+  }
+  return spaces;
+}
+
+Cell* Directory::in_own_slot(const Address& address) const {
+  const std::span<Cell> cells = domain_.cells.touched();
+  return address.creator == domain_.space && address.slot < cells.size() ? &cells[address.slot] : nullptr;
+}
+
+Cell* Directory::find(const Address& address) {
+  // Only the agent unlinks a cell, so a linked one keeps its address. The comparison checks the generation.
+  Cell* const cell = in_own_slot(address);
+  if (cell != nullptr && cell->link != nullptr && cell->address == address) return cell;
+  const auto found = by_address_.find(address);
+  return found != by_address_.end() ? found->second : nullptr;
+}
+
+Link& Directory::link(Cell& cell) {
+  if (cell.link == nullptr) {
+    cell.link = new Link;
+    cell.link->cell = &cell;
+    cell.references.fetch_or(linked_bit, std::memory_order_relaxed);
+    if (in_own_slot(cell.address) != &cell) by_address_.emplace(cell.address, &cell);
+  }
+  return *cell.link;
+}
+
+void Directory::revive(Cell& cell) {
+  if (cell.references.fetch_add(1, std::memory_order_acq_rel) != linked_bit) return;
+  Link& known = *cell.link;
+  if (known.state == Link::State::used) {
+    ++known.stale_drops;
+    return;
+  }
+  if (known.state == Link::State::cached) cached_bytes_ -= cache_charge(cell);
+  known.unlink();
+  known.state = Link::State::used;
+  if (cell.is_set()) copies_.push_back(known);
+}
+
+Cell& Directory::resolve(const Address& address) {
+  if (Cell* const cell = find(address)) {
+    revive(*cell);
+    return *cell;
+  }
+  if (address.home == domain_.space && address.creator == domain_.space) {
+    throw Malformed("a message names a promise that has been freed");
+  }
+  const auto heir = inherited_.find(address.home);
+  const bool here = address.home == domain_.space || (heir != inherited_.end() && heir->second == domain_.index);
+  Cell& cell = actor_.new_cell(address, !here);
+  link(cell);
+  return cell;
+}
+
+void Directory::update_hold(Cell& cell) {
+  Link& known = *cell.link;
+  const bool needed = cell.away ? known.children != 0 : known.weight != 0;
+  if (needed == std::exchange(known.held, needed)) return;
+  needed ? Actor::retain(cell) : actor_.release(cell);
+}
+
+void Directory::count_child(Cell& cell, int change) {
+  cell.link->children += change;
+  update_hold(cell);
+}
+
+std::uint64_t Directory::split(Cell& cell) {
+  const std::uint64_t share = random_();
+  link(cell).weight -= share;
+  update_hold(cell);
+  return share;
+}
+
+void Directory::write_handle(ByteWriter& out, Cell& cell, Peer to, bool wide) {
+  out.put(cell.address);
+  out.put(split(cell));
+  Link& known = *cell.link;
+  known.destinations |= std::uint64_t{1} << to % 64;
+  known.wide = known.wide || std::popcount(known.destinations) > Overlay::destinations_until_wide;
+  out.put(static_cast<std::uint8_t>(overlay_.is_large() && (wide || known.wide)));
+}
+
+Cell& Directory::read_handle(ByteReader& in) {
+  Cell& cell = resolve(in.get<Address>());
+  cell.link->weight += in.get<std::uint64_t>();
+  if (in.get<std::uint8_t>() != 0) cell.link->wide = true;
+  update_hold(cell);
+  return cell;
+}
+
+void Directory::write_parcel(ByteWriter& out, Parcel& parcel, Peer to, bool wide) {
+  write_head(out, parcel, [&](Cell& cell) { write_handle(out, cell, to, wide); });
+}
+
+Parcel& Directory::read_parcel(ByteReader& in) {
+  return read_head(actor_, in, [&]() -> Cell& { return read_handle(in); });
+}
+
+void Directory::send_weight(Peer to, const Cell& cell, std::uint64_t weight, bool leaves_relay, Duration patience) {
+  ByteWriter& out = messenger_.begin(Topic::release);
+  out.put(cell.address);
+  out.put(weight);
+  out.put(std::array{static_cast<std::uint8_t>(to != home_of(cell)), static_cast<std::uint8_t>(leaves_relay)});
+  messenger_.send(to, {.priority = net::control_priority, .patience = patience});
+}
+
+void Directory::on_release(Message& message) {
+  Cell& cell = read_handle(message.in);
+  if (message.in.get<std::uint8_t>() != 0) count_child(cell, -1);
+  actor_.release(cell);
+}
+
+void Directory::claim_all() {
+  for (const auto& [address, cell] : by_address_) {
+    if (!cell->away || cell->references.load() == linked_bit) continue;
+    send_weight(home_of(*cell), *cell, split(*cell), false, {});
+  }
+}
+
+void Directory::note_copy(Cell& cell) {
+  if (!link(cell).is_linked()) copies_.push_back(*cell.link);
+}
+
+void Directory::on_dropped(Cell& cell, Instant now) {
+  Link& known = *cell.link;
+  if (known.stale_drops != 0) {
+    --known.stale_drops;
+    return;
+  }
+  require(cell.references.load(std::memory_order_acquire) == linked_bit, "a dropped promise has a reference");
+  if (!cell.away) return destroy(known);
+  known.unlink();
+  known.state = Link::State::lingering;
+  known.lingers_until = now + linger;
+  lingering_.push_back(known);
+}
+
+// Passes on a dropped proxy's weight. A wide promise's goes up the tree, where relays add it to their own.
+void Directory::retire(Link& link) {
+  Cell& cell = *link.cell;
+  if (link.weight != 0 || link.relay != nobody) {
+    const Peer home = home_of(cell);
+    const bool by_tree = link.relay != nobody || (link.wide && overlay_.is_large());
+    send_weight(by_tree ? overlay_.parent(home) : home, cell, std::exchange(link.weight, 0),
+                std::exchange(link.relay, nobody) != nobody, hurried_ ? Duration{} : release_patience);
+  }
+  // A value never changes and an address is never reused, so a copy needs no weight. But one that holds
+  // handles would keep their promises alive.
+  if (!cell.is_set() || cell.value->handle_count != 0) return destroy(link);
+  link.unlink();
+  link.state = Link::State::cached;
+  cached_bytes_ += cache_charge(cell);
+  cached_.push_back(link);
+}
+
+void Directory::uncache(Link& link) {
+  cached_bytes_ -= cache_charge(*link.cell);
+  destroy(link);
+}
+
+void Directory::destroy(Link& link) {
+  Cell& cell = *link.cell;
+  if (in_own_slot(cell.address) != &cell) by_address_.erase(cell.address);
+  delete std::exchange(cell.link, nullptr);
+  actor_.recycle(cell);
+}
+
+void Directory::evict(Link& link) {
+  link.unlink();
+  if (link.waiting) return;
+  Cell& cell = *link.cell;
+  Parcel* copy = nullptr;
+  {
+    const std::lock_guard hold(cell.lock);
+    copy = std::exchange(cell.value, nullptr);
+    // In this order, so that whoever waits from now on asks again.
+    cell.wanted.store(false);
+    if (copy != nullptr) cell.state.store(0);
+  }
+  if (copy != nullptr) actor_.release(*copy);
+}
+
+void Directory::tend(Instant now) {
+  const Budget& budget = domain_.budget;
+  const auto short_of_room = [&] { return budget.used() > budget.tight() || budget.held_tasks() != 0; };
+  const bool at_once = hurried_ || short_of_room();
+  while (!lingering_.empty() && (at_once || lingering_.front().lingers_until <= now)) retire(lingering_.front());
+
+  const std::size_t cache_limit = std::min(largest_cache_bytes, budget.limit() / 8);
+  while (!cached_.empty() && (cached_bytes_ > cache_limit || short_of_room())) uncache(cached_.front());
+  // The newest copies were fetched furthest ahead of their readers.
+  while (!copies_.empty() && budget.used() > budget.tight()) evict(copies_.back());
+}
+
+Instant Directory::next_deadline() const {
+  // Half a linger late, so that one wakeup serves many.
+  return lingering_.empty() ? Instant::max() : lingering_.front().lingers_until + linger / 2;
+}
+
+}  // namespace troth::runtime

@@ -1,0 +1,161 @@
+#include "runtime/agent/supervisor.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <set>
+#include <sstream>
+
+namespace troth::runtime {
+namespace {
+
+// A job that is merely waiting on the network is looked at this seldom.
+constexpr std::chrono::milliseconds patient_gap{100};
+constexpr std::chrono::microseconds eager_gap{200};
+constexpr std::size_t most_named = 6;
+
+enum IdleSum : std::size_t { sent, received, unfinished, held };
+
+std::string deadlock_message(const std::string& lines, std::uint64_t tasks) {
+  std::set<std::string> named;
+  std::istringstream in(lines);
+  for (std::string line; std::getline(in, line) && named.size() < most_named;) named.insert(line);
+  return fmt::format("deadlock: {} task{} can never run; waiting for {}", tasks, tasks == 1 ? "" : "s",
+                     fmt::join(named, ", and for "));
+}
+
+}  // namespace
+
+std::string unset_promises(const Domain& domain) {
+  // The program's own promises are where a cycle closes, so they come before the results of tasks.
+  std::vector<std::string> promises;
+  std::vector<std::string> results;
+  for (const Cell& cell : domain.cells.touched()) {
+    if ((cell.references.load() & ~linked_bit) == 0 || cell.is_set()) continue;
+    if (cell.origin != nullptr && promises.size() < most_named) promises.push_back(describe(*cell.origin));
+    if (cell.producer != nullptr && results.size() < 2) results.push_back(describe(cell.producer->spec));
+  }
+  std::string lines;
+  for (const std::string& line : promises.empty() ? results : promises) lines += line + '\n';
+  return lines;
+}
+
+Supervisor::Supervisor(Parts& parts, std::function<bool()> recovery_idle, std::function<void()> on_finishing)
+    : parts_(parts), recovery_idle_(std::move(recovery_idle)) {
+  parts.waves.on(Inquiry::idle, {.answer = [this] { return when_idle(); }});
+  parts.waves.on(Inquiry::nudge, {.answer = [this] { return nudge(); }});
+  parts.waves.on(Inquiry::totals, {.answer = [this] { return totals(); }});
+  parts.waves.on(Inquiry::finishing, {.begin = [this, notify = std::move(on_finishing)](const Words&) {
+                   parts_.directory.hurry();
+                   if (auto* const transport = parts_.messenger.transport()) transport->flush(true);
+                   notify();
+                 }});
+  // First only the domains that hold one of the program's own promises answer, and then all.
+  const auto only_promises = std::make_shared<bool>();
+  parts.waves.on(Inquiry::deadlock, {[=](const Words& question) { *only_promises = question.at(0) != 0; },
+                                     [this, only_promises] {
+                                       const std::string lines = unset_promises(parts_.domain);
+                                       const bool results = lines.find("(made by") == std::string::npos;
+                                       return Answer{.lines = *only_promises && results ? "" : lines};
+                                     }});
+}
+
+void Supervisor::hold_root() { root_ = &parts_.directory.resolve(root_address); }
+
+void Supervisor::spawn_root() {
+  Task& entry = parts_.hand.new_task({.name = 1, .kind = entry_kind, .flags = TaskSpec::pinned},
+                                     *parts_.hand.new_parcel({}));
+  Actor::retain(*root_);
+  entry.result = root_;
+  entry.node = 0;
+  parts_.hand.admit(entry, parts_.domain.cut.epoch.load());
+}
+
+void Supervisor::start(std::uint64_t restored_tasks) {
+  restored_tasks_ = restored_tasks;
+  started_ = true;
+  next_wave_ = {};
+}
+
+std::optional<Answer> Supervisor::when_idle() {
+  const Domain& domain = parts_.domain;
+  const Scheduler& scheduler = domain.scheduler;
+  // A worker counts as asleep just before its last look at the queues, hence the second test.
+  const bool idle = scheduler.all_asleep() && scheduler.ready_tasks() == 0 && scheduler.all_asleep() &&
+                    recovery_idle_() && !domain.outbox.filled.load() && parts_.directory.idle() &&
+                    !parts_.messenger.fetching() && domain.failure_state.load() == 0;
+  if (!idle) return std::nullopt;
+  return Answer{{parts_.messenger.sent(), parts_.messenger.received(),
+                 static_cast<std::uint64_t>(domain.total(&Seat::unfinished)), domain.budget.held_tasks()}};
+}
+
+Answer Supervisor::nudge() {
+  // The first always runs. If it does not fit, its allocation reports that.
+  Budget& budget = parts_.domain.budget;
+  std::size_t ceiling = SIZE_MAX;
+  for (std::uint32_t i = 0; i < parts_.domain.scheduler.workers(); ++i) {
+    Task* const task = budget.resume(std::exchange(ceiling, (budget.tight() + budget.limit()) / 2));
+    if (task != nullptr) parts_.hand.make_ready(*task);
+  }
+  return {};
+}
+
+Answer Supervisor::totals() {
+  const Domain& domain = parts_.domain;
+  const auto leaked = std::ranges::count_if(domain.cells.touched(), [](const Cell& cell) {
+    return (cell.references.load() & ~linked_bit) != 0 && cell.address != root_address;
+  });
+  const net::Traffic traffic = parts_.messenger.traffic();
+  return {{static_cast<std::uint64_t>(domain.total(&Seat::finished)), static_cast<std::uint64_t>(leaked),
+           traffic.bytes_sent, traffic.packets_sent, domain.heap.peak_bytes(), parts_.balancer.stolen()}};
+}
+
+void Supervisor::tend(Instant now) {
+  if (!started_) return;
+  if (result_ == nullptr) {
+    result_ = Actor::pin(*root_);
+    if (result_ == nullptr && root_->away) parts_.hand.want(*root_, 0);
+    if (result_ != nullptr) {
+      if (result_->failed) return parts_.domain.fail(message_of(*result_));
+      parts_.waves.ask(Inquiry::finishing, {}, [](const Answer&) {});
+      if (next_wave_ != Instant::max()) next_wave_ = now;
+    }
+  }
+  if (now < next_wave_) return;
+  next_wave_ = Instant::max();
+  parts_.waves.ask(Inquiry::idle, {}, [this](const Answer& answer) { on_idle(answer); });
+}
+
+void Supervisor::on_idle(const Answer& answer) {
+  const bool balanced = answer.sums[sent] == answer.sums[received];
+  const bool quiet = balanced && balanced_at_ == answer.sums[sent];
+  const bool first_sign = balanced && !balanced_at_;
+  balanced_at_ = balanced && !quiet ? std::optional(answer.sums[sent]) : std::nullopt;
+  if (quiet) return on_quiet(answer);
+  const bool eager = finishing() || answer.sums[held] != 0;
+  next_wave_ = parts_.domain.clock.now();
+  if (!first_sign) next_wave_ += eager ? Duration(eager_gap) : Duration(patient_gap);
+}
+
+void Supervisor::on_quiet(const Answer& answer) {
+  Waves& waves = parts_.waves;
+  if (answer.sums[held] != 0) return waves.ask(Inquiry::nudge, {}, [this](const Answer&) { next_wave_ = {}; });
+  if (const std::uint64_t stuck = answer.sums[unfinished]; stuck != 0 || !root_->is_set()) {
+    const auto fail = [this, stuck](const Answer& found) { parts_.domain.fail(deadlock_message(found.lines, stuck)); };
+    return waves.ask(Inquiry::deadlock, {1}, [&waves, fail](const Answer& found) {
+      found.lines.empty() ? waves.ask(Inquiry::deadlock, {0}, fail) : fail(found);
+    });
+  }
+  if (result_ == nullptr) {
+    next_wave_ = {};
+    return;
+  }
+  waves.ask(Inquiry::totals, {}, [this](const Answer& total) {
+    const Worker::Scope scope(parts_.hand);
+    const auto& sums = total.sums;
+    parts_.host.finished(detail::decode_value<report>(*result_),
+                         {sums[0] + restored_tasks_, restored_tasks_, sums[1], sums[2], sums[3], sums[4], sums[5]});
+  });
+}
+
+}  // namespace troth::runtime

@@ -1,0 +1,180 @@
+#include "runtime/core/actor.hpp"
+
+#include <unistd.h>
+
+namespace troth::runtime {
+namespace {
+
+std::size_t parcel_bytes(std::size_t handles, std::size_t buffers, std::size_t body_bytes) {
+  return sizeof(Parcel) + handles * sizeof(Handle) + buffers * sizeof(Slice) +
+         (body_bytes <= inline_body_bytes ? body_bytes : 0);
+}
+
+// The holder of the only reference needs no atomic update: nobody else can be taking another.
+bool drop(std::atomic<std::uint32_t>& references) {
+  return references.load(std::memory_order_acquire) == 1 || references.fetch_sub(1, std::memory_order_acq_rel) == 1;
+}
+
+}  // namespace
+
+Actor::~Actor() {
+  while (!free_cells_.empty()) domain_.cells.give(free_cells_);
+}
+
+void Actor::run_out(std::size_t bytes) {
+  domain_.fail(domain_.budget.shortage(domain_.budget.used() + bytes));
+  // The caller may hold a lock, so it cannot unwind. The process ends when the failure has been reported.
+  for (;;) pause();
+}
+
+Block* Actor::new_block(std::size_t bytes) {
+  auto* block = new (allocate(sizeof(Block) + bytes)) Block;
+  block->size = bytes;
+  return block;
+}
+
+Parcel* Actor::new_bare_parcel(const detail::ParcelShape& shape) {
+  auto* parcel = new (allocate(parcel_bytes(shape.handles, shape.buffers, shape.body_bytes))) Parcel;
+  parcel->handle_count = static_cast<std::uint32_t>(shape.handles);
+  parcel->buffer_count = static_cast<std::uint32_t>(shape.buffers);
+  parcel->body_bytes = shape.body_bytes;
+  parcel->total_bytes = shape.body_bytes + shape.buffer_bytes;
+  parcel->body = reinterpret_cast<std::byte*>(parcel->buffers().data() + shape.buffers);
+  return parcel;
+}
+
+Parcel* Actor::new_parcel(const detail::ParcelShape& shape) {
+  Parcel* parcel = new_bare_parcel(shape);
+  if (shape.body_bytes > inline_body_bytes) {
+    parcel->backing = new_block(shape.body_bytes);
+    parcel->body = parcel->backing->data();
+  }
+  return parcel;
+}
+
+Parcel* Actor::new_failure(std::string_view message) {
+  Parcel* parcel = new_parcel({.body_bytes = message.size()});
+  parcel->failed = true;
+  message.copy(reinterpret_cast<char*>(parcel->body), message.size());
+  return parcel;
+}
+
+Cell& Actor::take_cell() {
+  if (free_cells_.empty()) [[unlikely]] {
+    domain_.cells.take(free_cells_);
+    if (free_cells_.empty()) run_out(sizeof(Cell));
+  }
+  Cell& cell = *free_cells_.back();
+  free_cells_.pop_back();
+  ++cell.generation;
+  return cell;
+}
+
+Cell& Actor::new_cell(DomainIndex home, std::uint32_t references) {
+  Cell& cell = take_cell();
+  cell.address = {domain_.attempt.space_of(home), domain_.space, domain_.cells.slot_of(cell), cell.generation};
+  cell.away = home != domain_.index;
+  cell.references.store(references, std::memory_order_relaxed);
+  return cell;
+}
+
+Cell& Actor::new_cell(const Address& address, bool away) {
+  Cell& cell = take_cell();
+  cell.address = address;
+  cell.away = away;
+  cell.references.store(1, std::memory_order_relaxed);
+  return cell;
+}
+
+void Actor::set_origin(Cell& cell, const Origin& origin) {
+  if (cell.origin != nullptr) return;
+  cell.origin = new (allocate(sizeof(Origin))) Origin(origin);
+  cell.has_extras = true;
+}
+
+void Actor::release(Cell& cell) {
+  // A count of exactly 1 has no linked_bit, so not even the agent can add to it.
+  const std::uint32_t before = cell.references.load(std::memory_order_acquire) == 1
+                                   ? 1
+                                   : cell.references.fetch_sub(1, std::memory_order_acq_rel);
+  if (before == 1) {
+    recycle(cell);
+  } else if (before == (linked_bit | 1)) {
+    post({.kind = Command::Kind::dropped, .cell = &cell});
+  }
+}
+
+void Actor::release(Block& block) {
+  if (drop(block.references)) deallocate(&block, sizeof(Block) + block.size);
+}
+
+void Actor::release(Parcel& parcel) {
+  if (!drop(parcel.references)) return;
+  if (freeing_ && parcel.handle_count != 0) {
+    dying_.push_back(&parcel);
+    return;
+  }
+  const bool nested = std::exchange(freeing_, true);
+  for (Parcel* dead = &parcel;;) {
+    for (const Handle& handle : dead->handles()) {
+      if (handle.cell != nullptr) release(*handle.cell);
+    }
+    for (const Slice& slice : dead->buffers()) {
+      if (slice.owner != nullptr) release(*slice.owner);
+    }
+    if (dead->backing != nullptr) release(*dead->backing);
+    deallocate(dead, parcel_bytes(dead->handle_count, dead->buffer_count, dead->body_bytes));
+    if (nested || dying_.empty()) break;
+    dead = dying_.back();
+    dying_.pop_back();
+  }
+  freeing_ = nested;
+}
+
+bool Actor::retain_for_checkpoint(Cell& cell) {
+  const Epoch set_in = cell.value_epoch.load(std::memory_order_relaxed);
+  Cut& cut = domain_.cut;
+  if (set_in == 0 || set_in > cut.keep_through.load(std::memory_order_acquire)) return false;
+  const std::lock_guard hold(cut.lock);
+  if (set_in > cut.keep_through.load(std::memory_order_relaxed)) return false;
+  cell.next = std::exchange(cut.retained, &cell);
+  return true;
+}
+
+void Actor::recycle(Cell& cell) {
+  if (retain_for_checkpoint(cell)) return;
+  if (cell.has_extras) {
+    if (cell.origin != nullptr) deallocate(std::exchange(cell.origin, nullptr), sizeof(Origin));
+    cell.saved = {};
+    cell.has_extras = false;
+  }
+  Parcel* const value = std::exchange(cell.value, nullptr);
+  cell.producer = nullptr;
+  cell.state.store(0, std::memory_order_relaxed);
+  cell.references.store(0, std::memory_order_relaxed);
+  cell.value_epoch.store(0, std::memory_order_relaxed);
+  cell.value_bytes.store(0, std::memory_order_relaxed);
+  cell.wanted.store(false, std::memory_order_relaxed);
+  // A slot whose generation would wrap is retired.
+  if (cell.generation != UINT32_MAX) {
+    if (free_cells_.size() >= 8 * CellTable::batch) domain_.cells.give(free_cells_);
+    free_cells_.push_back(&cell);
+  }
+  if (value != nullptr) release(*value);
+}
+
+Parcel* Actor::pin(Cell& cell) {
+  if (!cell.is_set()) return nullptr;
+  if (!cell.away) return cell.value;
+  const std::lock_guard hold(cell.lock);
+  return cell.value != nullptr ? retain(*cell.value) : nullptr;
+}
+
+void Actor::post(const Command& command) {
+  Outbox& outbox = domain_.outbox;
+  const std::lock_guard hold(outbox.lock);
+  *outbox.commands.extend(*this) = command;
+  outbox.filled.store(true, std::memory_order_release);
+}
+
+}  // namespace troth::runtime

@@ -1,0 +1,122 @@
+// A cell is a domain's one record of a promise: the promise itself at its home, and a proxy elsewhere.
+//
+// Invariants:
+// 1. Waiting and setting each make one atomic update to `state`, so whichever comes second sees the first.
+// 2. Every local handle, waiting task and queued command holds one count in `references`.
+// 3. A home's value stays until the cell is freed. A proxy's is a copy that the agent may evict, so it is
+//    read under `lock`.
+// 4. No address is issued twice: a slot's generation grows at each reuse, and each attempt has new spaces.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+
+#include "base/spin_lock.hpp"
+#include "troth/detail/parcel.hpp"
+
+namespace troth::runtime {
+
+using detail::Block;
+using detail::Cell;
+using detail::Handle;
+using detail::Parcel;
+using detail::Role;
+using detail::Slice;
+
+struct Link;
+struct Task;
+
+// Names one domain of one attempt. After a failure, some domain of the new attempt takes it over.
+using Space = std::uint32_t;
+// Counts checkpoints within an attempt, from 1.
+using Epoch = std::uint32_t;
+
+struct Address {
+  Space home = 0;
+  Space creator = 0;  // whose slot and generation make the address unique
+  std::uint32_t slot = 0;
+  std::uint32_t generation = 0;
+
+  friend bool operator==(const Address&, const Address&) = default;
+};
+
+// The job's result. Its space belongs to no attempt.
+inline constexpr Address root_address{};
+
+// A source line in a form that means the same in every process of one executable.
+struct Site {
+  std::uint32_t file = 0;
+  std::uint32_t line = 0;
+};
+
+// What error messages say about a promise that the program made itself. It travels with the right to set.
+struct Origin {
+  std::uint64_t name = 0;
+  std::uint32_t maker = 0;  // a task kind
+  Site site;
+  std::uint32_t label_size = 0;
+  std::array<char, 104> label{};
+};
+
+struct Waiter {
+  Waiter* next = nullptr;
+  Task* task = nullptr;  // null for the agent, which waits on behalf of other domains
+  Cell* cell = nullptr;
+};
+
+// Where a checkpoint holds a task or value. File 0 is nowhere.
+struct SavedAt {
+  std::uint32_t file = 0;
+  std::uint32_t record = 0;
+};
+
+inline constexpr std::uintptr_t set_state = 1;
+// In `references`: the agent knows the cell, so only the agent may free it.
+inline constexpr std::uint32_t linked_bit = 1U << 31;
+
+}  // namespace troth::runtime
+
+namespace troth::detail {
+
+struct alignas(64) Cell {
+  std::atomic<std::uintptr_t> state;  // set_state, or the newest Waiter of a list
+  Parcel* value;
+  runtime::Address address;
+  std::atomic<std::uint32_t> references;
+  std::uint32_t generation;                // of this slot
+  std::atomic<runtime::Epoch> value_epoch;  // when a home was set; otherwise 0
+  std::atomic<runtime::Epoch> task_epoch;   // when `producer` last changed; 0 if there is none to save
+  runtime::Task* producer;
+  std::atomic<std::uint32_t> value_bytes;
+  SpinLock lock;
+  bool away;                 // the home is another domain
+  std::atomic<bool> wanted;  // the agent has been asked for the value
+  bool has_extras;           // `origin` or `saved` is in use
+
+  // A promise that is never named, saved or sent does not touch this second cache line.
+  runtime::Origin* origin;
+  runtime::SavedAt saved;
+  Cell* next;           // in a list of free or retained cells
+  runtime::Link* link;  // the agent's alone
+  runtime::Waiter agent_waiter;
+
+  [[nodiscard]] bool is_set() const { return state.load(std::memory_order_acquire) == runtime::set_state; }
+
+  // Returns false if the value is already there.
+  bool add_waiter(runtime::Waiter& waiter) {
+    // Acquire pairs with the setter's exchange; release publishes the waiter to it.
+    std::uintptr_t seen = state.load(std::memory_order_acquire);
+    while (seen != runtime::set_state) {
+      waiter.next = reinterpret_cast<runtime::Waiter*>(seen);  // NOLINT(performance-no-int-to-ptr)
+      if (state.compare_exchange_weak(seen, reinterpret_cast<std::uintptr_t>(&waiter), std::memory_order_acq_rel,
+                                      std::memory_order_acquire)) {
+        return true;
+      }
+    }
+    return false;
+  }
+};
+static_assert(sizeof(Cell) == 128);
+
+}  // namespace troth::detail

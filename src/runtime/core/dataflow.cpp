@@ -1,0 +1,135 @@
+#include "runtime/core/dataflow.hpp"
+
+#include "base/require.hpp"
+
+namespace troth::runtime {
+namespace {
+
+// Counts `arrived` values off. Returns true for the last.
+bool count_down(Task& task, std::uint32_t arrived) {
+  return task.missing.load(std::memory_order_acquire) == arrived ||
+         task.missing.fetch_sub(arrived, std::memory_order_acq_rel) == arrived;
+}
+
+void note_size(Cell& cell, const Parcel& value) {
+  cell.value_bytes.store(static_cast<std::uint32_t>(value.total_bytes), std::memory_order_relaxed);
+}
+
+}  // namespace
+
+Task& Dataflow::new_task(const TaskSpec& spec, Parcel& arguments) {
+  std::uint32_t inputs = 0;
+  for (const Handle& handle : arguments.handles()) inputs += handle.role == Role::input ? 1 : 0;
+  Task& task = *new (allocate(Task::bytes_for(inputs))) Task{.spec = spec, .arguments = &arguments, .input_count = inputs};
+  std::size_t next = 0;
+  for (const Handle& handle : arguments.handles()) {
+    if (handle.role != Role::input) continue;
+    task.waiters()[next] = {nullptr, &task, handle.cell};
+    task.inputs()[next++] = nullptr;
+  }
+  return task;
+}
+
+void Dataflow::free_task(Task& task) {
+  if (task.arguments != nullptr) {
+    for (Waiter& waiter : task.waiters()) {
+      if (Parcel* const value = task.inputs()[&waiter - task.waiters().data()]) unpin(*waiter.cell, *value);
+    }
+    release(*task.arguments);
+  }
+  if (task.result != nullptr) release(*task.result);
+  deallocate(&task, Task::bytes_for(task.input_count));
+}
+
+void Dataflow::route(Task& task) const {
+  Location start{domain().index, any_node};
+  if ((task.spec.flags & TaskSpec::routed) != 0) {
+    start = domain().attempt.topology.locate(task.spec.team, task.spec.place);
+  } else if ((task.spec.flags & TaskSpec::pinned) != 0) {
+    start.node = domain().scheduler.node_of(seat_number_);
+  }
+  task.start_domain = static_cast<std::uint16_t>(start.domain);
+  task.node = start.node;
+}
+
+void Dataflow::submit(Task& task, Epoch epoch) {
+  if (task.start_domain == domain().index) return admit(task, epoch);
+  post({.kind = Command::Kind::send_task, .epoch = epoch, .task = &task});
+}
+
+void Dataflow::admit(Task& task, Epoch epoch) {
+  seat_.unfinished.add(1);
+  task.result->producer = &task;
+  // Release publishes the task to a checkpoint's scan.
+  task.result->task_epoch.store(epoch, std::memory_order_release);
+  task.input_count == 0 ? make_ready(task) : wait(task, task.waiters());
+}
+
+void Dataflow::wait(Task& task, std::span<Waiter> waiters) {
+  // The extra count keeps the task, and so its cells, from going before this loop ends.
+  task.missing.store(static_cast<std::uint32_t>(waiters.size()) + 1, std::memory_order_relaxed);
+  std::uint32_t present = 1;
+  for (Waiter& waiter : waiters) {
+    Cell& cell = *waiter.cell;
+    if ((task.pins_on_wake && task.value_for(waiter) != nullptr) || !cell.add_waiter(waiter)) {
+      ++present;
+    } else if (cell.away) {
+      want(cell, task.spec.priority);
+    }
+  }
+  if (count_down(task, present)) make_ready(task);
+}
+
+void Dataflow::make_ready(Task& task) {
+  task.ready_at = domain().microseconds.load(std::memory_order_relaxed);
+  domain().scheduler.push(*this, seat_number_, next_turn(), task);
+}
+
+void Dataflow::want(Cell& cell, std::int64_t priority) {
+  if (cell.wanted.load() || cell.wanted.exchange(true)) return;
+  retain(cell);
+  post({.kind = Command::Kind::fetch, .priority = priority, .cell = &cell});
+}
+
+void Dataflow::set(Cell& cell, Parcel& value, Epoch epoch, std::int64_t priority) {
+  if (cell.away) {
+    retain(cell);
+    post({.kind = Command::Kind::send_home, .epoch = epoch, .priority = priority, .cell = &cell, .value = retain(value)});
+    return fill(cell, value);
+  }
+  require(cell.value == nullptr, "a promise was set twice at its home");
+  cell.value = &value;
+  note_size(cell, value);
+  cell.value_epoch.store(epoch, std::memory_order_release);
+  wake(cell, cell.state.exchange(set_state, std::memory_order_acq_rel), value);
+}
+
+void Dataflow::fill(Cell& cell, Parcel& value) {
+  std::uintptr_t waiters = 0;
+  {
+    const std::lock_guard hold(cell.lock);
+    if (cell.value == nullptr) {
+      cell.value = retain(value);
+      note_size(cell, value);
+      waiters = cell.state.exchange(set_state, std::memory_order_acq_rel);
+    }
+  }
+  wake(cell, waiters, value);
+  release(value);
+}
+
+void Dataflow::wake(Cell& cell, std::uintptr_t waiters, Parcel& value) {
+  for (auto* waiter = reinterpret_cast<Waiter*>(waiters); waiter != nullptr;) {  // NOLINT(*-no-int-to-ptr)
+    // Once counted off, the waiter may be freed by whoever runs its task.
+    Waiter* const next = waiter->next;
+    if (Task* const task = waiter->task) {
+      if (task->pins_on_wake) task->value_for(*waiter) = cell.away ? retain(value) : &value;
+      if (count_down(*task, 1)) make_ready(*task);
+    } else {
+      post({.kind = Command::Kind::publish, .cell = &cell});
+    }
+    waiter = next;
+  }
+}
+
+}  // namespace troth::runtime

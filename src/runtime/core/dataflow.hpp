@@ -1,0 +1,48 @@
+// Joins tasks to promises inside a domain: waiting, setting and waking. Workers and the agent each have one.
+#pragma once
+
+#include "runtime/core/actor.hpp"
+
+namespace troth::runtime {
+
+class Dataflow : public Actor {
+ public:
+  Dataflow(Domain& domain, std::uint32_t seat)
+      : Actor(domain), seat_number_(seat), seat_(domain.scheduler.seats()[seat]), turn_(seat) {}
+
+  [[nodiscard]] Seat& seat() const { return seat_; }
+
+  // Takes `arguments`. The caller gives the task its result.
+  Task& new_task(const TaskSpec& spec, Parcel& arguments);
+  // Frees a task that has not started, or has ended, with whatever references it still has.
+  void free_task(Task& task);
+  // Chooses where the task starts, from its hints.
+  void route(Task& task) const;
+  // Sends a routed task on its way. `epoch` is the one in which it was spawned.
+  void submit(Task& task, Epoch epoch);
+  // Makes the task this domain's, and queues it once its inputs are set.
+  void admit(Task& task, Epoch epoch);
+  // Queues the task once all of `waiters` have their values, leaving out those that it has pinned.
+  void wait(Task& task, std::span<Waiter> waiters);
+  void make_ready(Task& task);
+  // Asks the agent for the value of a proxy, unless someone has.
+  void want(Cell& cell, std::int64_t priority);
+
+  // Sets a promise, wherever its home is. Takes `value`.
+  void set(Cell& cell, Parcel& value, Epoch epoch, std::int64_t priority);
+  // Gives a proxy a copy of its value, unless it has one. Takes `value`.
+  void fill(Cell& cell, Parcel& value);
+
+ protected:
+  [[nodiscard]] std::uint32_t seat_number() const { return seat_number_; }
+  std::uint32_t next_turn() { return ++turn_; }
+
+ private:
+  void wake(Cell& cell, std::uintptr_t waiters, Parcel& value);
+
+  const std::uint32_t seat_number_;
+  Seat& seat_;
+  std::uint32_t turn_;
+};
+
+}  // namespace troth::runtime

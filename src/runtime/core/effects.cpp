@@ -1,0 +1,133 @@
+// What a running task does through its worker: spawn, make and set promises, and return.
+#include "runtime/core/names.hpp"
+#include "runtime/core/worker.hpp"
+
+namespace troth::runtime {
+
+void Worker::note_allocation(std::size_t bytes) {
+  if (task_ == nullptr || recorder_.replaying()) return;
+  allocated_bytes_ += bytes;
+  // The record is shared by all workers, so it changes only when it is well off.
+  std::atomic<std::uint32_t>& seen = domain().kinds[task_->spec.kind].output_bytes;
+  const std::size_t before = seen.load(std::memory_order_relaxed);
+  if (allocated_bytes_ > before) {
+    seen.store(static_cast<std::uint32_t>(std::min<std::size_t>(allocated_bytes_, UINT32_MAX)), std::memory_order_relaxed);
+  } else if (allocated_bytes_ < before / 8) {
+    seen.store(static_cast<std::uint32_t>(before - before / 8), std::memory_order_relaxed);
+  }
+  domain().budget.wait_for_room(bytes);
+}
+
+TaskSpec Worker::child_spec(std::uint32_t kind, const hints* wishes, detail::SourceLine where) {
+  TaskSpec spec = task_->spec;
+  spec.ordinal = children_++;
+  spec.name = child_name(spec.name, spec.ordinal);
+  spec.kind = kind;
+  spec.site = site_of(where);
+  spec.flags = 0;
+  if (wishes != nullptr) {
+    // The two extremes are the runtime's own.
+    if (wishes->priority) spec.priority = std::clamp(*wishes->priority, INT64_MIN + 1, INT64_MAX - 1);
+    if (wishes->team.count > 1) {
+      spec.team = spec.team.divided(wishes->team);
+      spec.place = anywhere();
+      spec.flags |= TaskSpec::routed;
+    }
+    if (wishes->place.by != place::rule::inherit) spec.place = wishes->place;
+    if (wishes->pinned) spec.flags |= TaskSpec::pinned;
+  }
+  if (spec.place.by != place::rule::anywhere) spec.flags |= TaskSpec::routed;
+  return spec;
+}
+
+// Notes a new promise in a coroutine's history. In a replay, swaps it for the one that the first run made.
+Cell& Worker::made(Cell& fresh) { return recorder_.active() ? recorder_.made(fresh) : fresh; }
+
+Cell* Worker::spawn(std::uint32_t kind, Parcel& arguments, const hints* wishes, detail::SourceLine where) {
+  const auto empty_input = [](const Handle& handle) { return handle.role == Role::input && handle.cell == nullptr; };
+  if (std::ranges::any_of(arguments.handles(), empty_input)) [[unlikely]] {
+    for (Handle& handle : arguments.handles()) {
+      if (handle.role == Role::promise && handle.cell != nullptr) abandon_promise(*std::exchange(handle.cell, nullptr));
+    }
+    release(arguments);
+    throw error("task " + std::string(kinds_[kind].name) + " cannot wait for an empty future");
+  }
+  if (recorder_.active()) recorder_.effect(kind, arguments);
+  Task& child = new_task(child_spec(kind, wishes, where), arguments);
+  if (recorder_.replaying()) {
+    free_task(child);
+    return &made(new_cell(domain().index, 1));
+  }
+  route(child);
+  Cell& result = made(new_cell(child.start_domain, 2));
+  child.result = &result;
+  child.spawned_in = epoch_;
+  if (!keeps_last_spawn_) {
+    submit(child, epoch_);
+  } else if (Task* const earlier = seat().last_spawn.exchange(&child, std::memory_order_acq_rel)) {
+    submit(*earlier, epoch_);
+  }
+  return &result;
+}
+
+Cell* Worker::new_ready(Parcel& value) {
+  ++children_;
+  if (recorder_.active()) recorder_.effect(0, value);
+  Cell& cell = made(new_cell(domain().index, 1));
+  if (recorder_.replaying()) {
+    release(value);
+    return &cell;
+  }
+  // Nobody can be waiting yet, so plain stores do.
+  cell.value = &value;
+  cell.value_bytes.store(static_cast<std::uint32_t>(value.total_bytes), std::memory_order_relaxed);
+  cell.state.store(set_state, std::memory_order_relaxed);
+  cell.value_epoch.store(epoch_, std::memory_order_release);
+  return &cell;
+}
+
+Cell* Worker::new_promise(std::string_view label, place home, detail::SourceLine where) {
+  const bool placed = home.by != place::rule::inherit && home.by != place::rule::anywhere;
+  Cell& cell =
+      made(new_cell(placed ? domain().attempt.topology.locate(task_->spec.team, home).domain : domain().index, 1));
+  Origin origin{.name = child_name(task_->spec.name, children_++), .maker = task_->spec.kind, .site = site_of(where)};
+  origin.label_size = static_cast<std::uint32_t>(label.copy(origin.label.data(), origin.label.size()));
+  set_origin(cell, origin);
+  return &cell;
+}
+
+void Worker::set_promise(Cell& cell, Parcel& value) {
+  if (recorder_.active()) {
+    recorder_.effect(cell.address);
+    recorder_.effect(0, value);
+  }
+  recorder_.replaying() ? release(value) : set(cell, value, epoch_, task_->spec.priority);
+}
+
+// A destructor may throw, and a coroutine's may do so after its co_return.
+void Worker::discard_outcome() {
+  if (returned_value_ != nullptr) release(*std::exchange(returned_value_, nullptr));
+  if (returned_future_ != nullptr) release(*std::exchange(returned_future_, nullptr));
+}
+
+void Worker::return_value(Parcel& value) { returned_value_ = &value; }
+
+void Worker::return_future(Cell* cell) {
+  if (cell == nullptr) throw error("a task returned an empty future as its result");
+  returned_future_ = cell;
+}
+
+void Worker::return_exception(const std::exception_ptr& thrown) {
+  discard_outcome();
+  try {
+    std::rethrow_exception(thrown);
+  } catch (const PassedError& passed) {
+    returned_value_ = new_failure(passed.what());
+  } catch (const std::exception& own) {
+    returned_value_ = new_failure(std::string(own.what()) + "; thrown for " + describe(task_->spec));
+  } catch (...) {
+    returned_value_ = new_failure("an exception that is no std::exception; thrown for " + describe(task_->spec));
+  }
+}
+
+}  // namespace troth::runtime

@@ -1,0 +1,87 @@
+#include "runtime/core/image.hpp"
+
+namespace troth::runtime {
+namespace {
+
+struct Shape {
+  std::uint32_t handles;
+  std::uint32_t buffers;
+  std::uint32_t body_bytes;
+  std::uint32_t failed;
+};
+
+}  // namespace
+
+void bind_bulk(Parcel& parcel, Block& block, std::byte* start) {
+  visit_bulk(parcel, [&](std::size_t offset, Slice& slice) {
+    slice.owner = Actor::retain(block);
+    slice.data = start + offset;
+  });
+  if (parcel.body_bytes > inline_body_bytes) {
+    parcel.backing = &block;
+    parcel.body = start;
+  }
+}
+
+void take_bulk(Actor& actor, Parcel& parcel, Bytes rest, Block* block) {
+  const std::size_t size = bulk_bytes(parcel);
+  if (size == 0) return;
+  if (size > rest.size()) throw Malformed("a value is cut short");
+  const std::byte* const start = rest.last(size).data();
+  if (block != nullptr && reinterpret_cast<std::uintptr_t>(start) % bulk_alignment == 0) {
+    return bind_bulk(parcel, *block, block->data() + (start - block->data()));
+  }
+  Block& copy = *actor.new_block(size);
+  std::memcpy(copy.data(), start, size);
+  bind_bulk(parcel, copy, copy.data());
+  actor.release(copy);
+}
+
+void append_bulk(ByteWriter& out, Parcel& parcel) {
+  visit_bulk(parcel, [&](std::size_t /*offset*/, const Slice& slice) {
+    out.pad_to(bulk_alignment);
+    out.append({slice.data, slice.size});
+  });
+}
+
+void write_shape(ByteWriter& out, Parcel& parcel) {
+  out.put(Shape{parcel.handle_count, parcel.buffer_count, static_cast<std::uint32_t>(parcel.body_bytes),
+                parcel.failed ? 1U : 0U});
+  for (const Slice& slice : parcel.buffers()) out.put(static_cast<std::uint32_t>(slice.size));
+  if (parcel.body_bytes <= inline_body_bytes) out.append({parcel.body, parcel.body_bytes});
+}
+
+Parcel& read_shape(Actor& actor, ByteReader& in) {
+  const auto shape = in.get<Shape>();
+  if (shape.handles > in.rest().size() || shape.buffers > in.rest().size()) {
+    throw Malformed("a value's tables are larger than the value");
+  }
+  Parcel& parcel = *actor.new_bare_parcel({shape.handles, shape.buffers, shape.body_bytes});
+  parcel.failed = shape.failed != 0;
+  for (Slice& slice : parcel.buffers()) {
+    slice = {.size = in.get<std::uint32_t>()};
+    parcel.total_bytes += slice.size;
+  }
+  if (parcel.total_bytes > detail::max_value_bytes) throw Malformed("a value is over the size limit");
+  if (shape.body_bytes <= inline_body_bytes) std::ranges::copy(in.take(shape.body_bytes), parcel.body);
+  return parcel;
+}
+
+void write_origin(ByteWriter& out, const Origin& origin) {
+  out.append(std::as_bytes(std::span(&origin, 1)).first(offsetof(Origin, label) + origin.label_size));
+}
+
+Origin read_origin(ByteReader& in) {
+  Origin origin{in.get<std::uint64_t>(), in.get<std::uint32_t>(), in.get<Site>(), in.get<std::uint32_t>()};
+  if (origin.label_size > origin.label.size()) throw Malformed("a promise's label is too long");
+  std::ranges::copy(in.take(origin.label_size), std::as_writable_bytes(std::span(origin.label)).begin());
+  return origin;
+}
+
+Parcel& read_saved(Actor& actor, ByteReader& in, Block* block, const Resolver& resolve) {
+  Parcel& parcel = read_head(actor, in, [&]() -> Cell& { return resolve(in.get<Address>()); });
+  take_bulk(actor, parcel, in.rest(), block);
+  return parcel;
+}
+
+}  // namespace troth::runtime

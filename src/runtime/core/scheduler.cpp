@@ -1,0 +1,122 @@
+#include "runtime/core/scheduler.hpp"
+
+namespace troth::runtime {
+
+std::size_t Scheduler::ready_tasks() const {
+  std::size_t count = 0;
+  for (const Seat& seat : worker_seats()) count += seat.queue.size();
+  for (const RunQueue& queue : node_queues_) count += queue.size();
+  return count;
+}
+
+std::int64_t Scheduler::top() const {
+  std::int64_t best = no_priority;
+  for (const Seat& seat : worker_seats()) best = std::min(best, seat.queue.top());
+  return best;
+}
+
+void Scheduler::push(Actor& actor, std::uint32_t from, std::uint32_t turn, Task& task) {
+  if (task.spec.priority != 0 && !uses_priorities()) uses_priorities_.store(true, std::memory_order_relaxed);
+  const std::uint32_t node = node_queues_.size() == 1 ? any_node : task.node;
+  if (node != any_node && task.tied_to_node()) {
+    node_queues_[node].push(actor, task);
+    wake_in_node(node);
+    return;
+  }
+  std::uint32_t seat = from;
+  if (node != any_node && (from == workers_ || node != node_of(from))) {
+    seat = node * per_node_ + turn % per_node_;
+  } else if (from == workers_) {
+    seat = turn % workers_;
+  }
+  seats_[seat].queue.push(actor, task);
+  if (asleep_.load() != 0 && searching_.load() == 0) wake_among(seat, workers_, 1);
+}
+
+Task* Scheduler::take_near(std::uint32_t seat, std::uint32_t node) {
+  RunQueue& own = seats_[seat].queue;
+  const std::int64_t own_top = own.top();
+  const std::int64_t node_top = node_queues_[node].top();
+  if (node_top != no_priority && node_top <= own_top) return node_queues_[node].pop();
+  return own_top != no_priority ? own.pop() : nullptr;
+}
+
+Task* Scheduler::take_best(Actor& actor, std::uint32_t seat, std::uint32_t turn) {
+  const std::uint32_t node = node_of(seat);
+  std::int64_t best = std::min(seats_[seat].queue.top(), node_queues_[node].top());
+  RunQueue* victim = nullptr;
+  const bool any_will_do = !uses_priorities();
+  const auto look = [&](std::uint32_t first, std::uint32_t count) {
+    for (std::uint32_t i = 0, at = turn % count; i < count; ++i, at = at + 1 == count ? 0 : at + 1) {
+      if (any_will_do && best != no_priority) return;
+      RunQueue& queue = seats_[first + at].queue;
+      if (const std::int64_t top = queue.top(); top < best) {
+        best = top;
+        victim = &queue;
+      }
+    }
+  };
+  look(node * per_node_, per_node_);
+  if (per_node_ != workers_) look(0, workers_);
+
+  Task* const stolen = victim != nullptr ? victim->steal() : nullptr;
+  if (stolen == nullptr) return take_near(seat, node);
+  for (Task* extra = stolen->newer; extra != nullptr;) {
+    Task* const next = extra->newer;
+    seats_[seat].queue.push(actor, *extra);
+    extra = next;
+  }
+  return stolen;
+}
+
+void Scheduler::begin_search(std::uint32_t seat) {
+  seats_[seat].state.store(Seat::searching);
+  searching_.fetch_add(1);
+}
+
+void Scheduler::end_search(std::uint32_t seat) {
+  seats_[seat].state.store(Seat::running);
+  // Pushers counted on this searcher, so it passes the duty on. Waking two makes a wide start take log time.
+  const bool was_last = searching_.fetch_sub(1) == 1;
+  if (asleep_.load() == 0) return;
+  if (was_last && top() != no_priority) wake_among(seat, workers_, ready_tasks() > 1 ? 2 : 1);
+  if (node_queues_[node_of(seat)].top() != no_priority) wake_in_node(node_of(seat));
+}
+
+bool Scheduler::fall_asleep(std::uint32_t seat) {
+  // The count rises first, so a waker that claims this seat never takes it below zero.
+  asleep_.fetch_add(1);
+  seats_[seat].state.store(Seat::asleep);
+  searching_.fetch_sub(1);
+  if (top() == no_priority && node_queues_[node_of(seat)].top() == no_priority) return true;
+  claim_sleeper(seat);
+  return false;
+}
+
+bool Scheduler::claim_sleeper(std::uint32_t seat) {
+  std::uint32_t expected = Seat::asleep;
+  std::atomic<std::uint32_t>& state = seats_[seat].state;
+  if (state.load() != expected || !state.compare_exchange_strong(expected, Seat::searching)) return false;
+  searching_.fetch_add(1);
+  asleep_.fetch_sub(1);
+  return true;
+}
+
+void Scheduler::wake_among(std::uint32_t first, std::uint32_t count, std::uint32_t wanted) {
+  for (std::uint32_t i = 0; i < count && wanted > 0; ++i) {
+    const std::uint32_t seat = (first + i) % workers_;
+    if (!claim_sleeper(seat)) continue;
+    signals_.wake_worker(seat, seats_[seat].state);
+    --wanted;
+  }
+}
+
+void Scheduler::wake_in_node(std::uint32_t node) {
+  if (asleep_.load() == 0) return;
+  for (const Seat& seat : seats_.subspan(std::size_t{node} * per_node_, per_node_)) {
+    if (seat.state.load() == Seat::searching) return;
+  }
+  wake_among(node * per_node_, per_node_, 1);
+}
+
+}  // namespace troth::runtime

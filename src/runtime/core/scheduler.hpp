@@ -1,0 +1,95 @@
+// Hands ready tasks to the workers of a domain, whichever node they belong to, and wakes those that sleep.
+//
+// No wakeup is lost: a worker announces its sleep and then looks at every queue, while a pusher fills a queue
+// and then looks for sleepers. Both orders are sequentially consistent, so one of them sees the other.
+#pragma once
+
+#include "runtime/core/run_queue.hpp"
+
+namespace troth::runtime {
+
+// How threads are woken. The simulator supplies its own.
+class Signals {
+ public:
+  virtual ~Signals() = default;
+  virtual void wake_worker(std::uint32_t seat, std::atomic<std::uint32_t>& state) = 0;
+  virtual void wake_agent() = 0;
+};
+
+// A count that one thread changes and others read.
+class Tally {
+ public:
+  void add(std::int64_t change) { set(get() + change); }
+  void set(std::int64_t count) { count_.store(count, std::memory_order_relaxed); }
+  [[nodiscard]] std::int64_t get() const { return count_.load(std::memory_order_relaxed); }
+
+ private:
+  std::atomic<std::int64_t> count_{0};
+};
+
+// The part of a worker that the rest of its domain sees.
+struct Seat {
+  enum State : std::uint32_t { running, searching, asleep };
+
+  RunQueue queue;
+  alignas(64) std::atomic<std::uint32_t> state{running};
+  alignas(64) std::atomic<Task*> last_spawn{nullptr};  // kept back in case it is a tail call
+  std::atomic<Epoch> epoch{1};                         // nothing that it runs from now on is older
+  Tally finished;
+  Tally finished_before_cut;
+  Tally unfinished;  // its share of the domain's count, which may be negative
+};
+
+class Scheduler {
+ public:
+  // `seats` has one more than there are workers: the agent's, whose queue stays empty.
+  Scheduler(std::span<Seat> seats, std::span<RunQueue> node_queues, Signals& signals)
+      : seats_(seats),
+        node_queues_(node_queues),
+        signals_(signals),
+        workers_(static_cast<std::uint32_t>(seats.size() - 1)),
+        per_node_(static_cast<std::uint32_t>(workers_ / node_queues.size())) {}
+
+  [[nodiscard]] std::uint32_t workers() const { return workers_; }
+  [[nodiscard]] std::span<Seat> seats() const { return seats_; }
+  [[nodiscard]] std::span<Seat> worker_seats() const { return seats_.first(workers_); }
+  [[nodiscard]] std::uint32_t node_of(std::uint32_t seat) const { return seat < workers_ ? seat / per_node_ : 0; }
+  [[nodiscard]] std::uint32_t idle_workers() const { return searching_.load() + asleep_.load(); }
+  [[nodiscard]] bool anyone_searching() const { return searching_.load() != 0; }
+  [[nodiscard]] bool all_asleep() const { return asleep_.load() == workers_; }
+  [[nodiscard]] bool uses_priorities() const { return uses_priorities_.load(std::memory_order_relaxed); }
+  [[nodiscard]] std::size_t ready_tasks() const;
+  // The most urgent priority in any worker's queue, or no_priority.
+  [[nodiscard]] std::int64_t top() const;
+
+  // `from` is the caller's seat, and `turn` any number that it varies.
+  void push(Actor& actor, std::uint32_t from, std::uint32_t turn, Task& task);
+  // The best of the seat's own queue and its node's.
+  Task* take_near(std::uint32_t seat, std::uint32_t node);
+  // The most urgent task of the domain, the nearest among equals.
+  Task* take_best(Actor& actor, std::uint32_t seat, std::uint32_t turn);
+
+  // A worker goes from running to searching, and from there back or to sleep. A waker makes it search again.
+  void begin_search(std::uint32_t seat);
+  void end_search(std::uint32_t seat);
+  // Returns false, and goes on searching, if there is work.
+  bool fall_asleep(std::uint32_t seat);
+  void wake_all() { wake_among(0, workers_, workers_); }
+  void wake_one() { wake_among(0, workers_, 1); }
+
+ private:
+  bool claim_sleeper(std::uint32_t seat);
+  void wake_among(std::uint32_t first, std::uint32_t count, std::uint32_t wanted);
+  void wake_in_node(std::uint32_t node);
+
+  std::span<Seat> seats_;
+  std::span<RunQueue> node_queues_;  // for tasks that may not leave a node
+  Signals& signals_;
+  std::uint32_t workers_;
+  std::uint32_t per_node_;
+  std::atomic<bool> uses_priorities_{false};
+  alignas(64) std::atomic<std::uint32_t> asleep_{0};
+  alignas(64) std::atomic<std::uint32_t> searching_{0};
+};
+
+}  // namespace troth::runtime

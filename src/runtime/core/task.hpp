@@ -1,0 +1,76 @@
+// The record of an unfinished task. It lives in the domain's heap, so any node of the domain may run it.
+#pragma once
+
+#include <span>
+
+#include "runtime/core/cell.hpp"
+#include "runtime/core/topology.hpp"
+#include "runtime/recovery/history.hpp"
+
+namespace troth::runtime {
+
+inline constexpr std::uint32_t any_node = UINT32_MAX;
+
+// What a task is, apart from its arguments. It has no padding, and is sent and saved as it is.
+struct TaskSpec {
+  static constexpr std::uint16_t pinned = 1;
+  static constexpr std::uint16_t routed = 2;  // it starts where its team and place say
+
+  std::uint64_t name = 0;  // from its parent's name and its ordinal, so the same in every run
+  std::int64_t priority = 0;
+  troth::place place = anywhere();
+  Team team;
+  Site site;
+  std::uint32_t kind = 0;
+  std::uint32_t ordinal = 0;
+  std::uint16_t flags = 0;
+  std::uint16_t unused = 0;
+};
+static_assert(std::has_unique_object_representations_v<TaskSpec>);
+
+// The state of a coroutine that has started, and so belongs to one node.
+struct Coroutine {
+  void* frame = nullptr;
+  Waiter waiter;  // for what it awaits
+  Parcel* awaited = nullptr;
+  std::uint32_t children = 0;
+  History history;
+};
+
+struct Task {
+  TaskSpec spec;
+  Cell* result = nullptr;
+  Parcel* arguments = nullptr;
+  Coroutine* coroutine = nullptr;
+  Task* newer = nullptr;  // in a run queue
+  Task* older = nullptr;
+  SavedAt saved;
+  std::atomic<std::uint32_t> missing{0};  // values that it still waits for
+  std::uint32_t input_count = 0;
+  std::uint32_t node = any_node;  // where it would like to run, within its domain
+  union {
+    Epoch spawned_in = 0;    // while it is its parent's last spawn
+    std::uint32_t ready_at;  // Domain::microseconds when it was queued
+  };
+  std::uint32_t reserved_bytes = 0;  // not 0 once it has been held back for memory and let go
+  std::uint16_t start_domain = 0;
+  bool pins_on_wake = false;      // an input was evicted under it once, and must not be again
+
+  static std::size_t bytes_for(std::size_t inputs) { return sizeof(Task) + inputs * (sizeof(Waiter) + sizeof(void*)); }
+  // One waiter and one value for each input follow the record.
+  std::span<Waiter> waiters() { return {reinterpret_cast<Waiter*>(this + 1), input_count}; }
+  std::span<Parcel*> inputs() { return {reinterpret_cast<Parcel**>(waiters().data() + input_count), input_count}; }
+
+  Parcel*& value_for(Waiter& waiter) {
+    return coroutine != nullptr ? coroutine->awaited : inputs()[&waiter - waiters().data()];
+  }
+  [[nodiscard]] bool tied_to_node() const { return coroutine != nullptr || (spec.flags & TaskSpec::pinned) != 0; }
+  [[nodiscard]] std::size_t input_bytes() {
+    std::size_t bytes = arguments->total_bytes;
+    for (const Waiter& waiter : waiters()) bytes += waiter.cell->value_bytes.load(std::memory_order_relaxed);
+    return bytes;
+  }
+};
+static_assert(sizeof(Task) == 128);
+
+}  // namespace troth::runtime

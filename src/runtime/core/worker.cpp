@@ -1,0 +1,283 @@
+// A task's life on a worker, from the queue to its result. What it does in between is in effects.cpp.
+#include "runtime/core/worker.hpp"
+
+#include "runtime/core/names.hpp"
+#include "runtime/recovery/cut.hpp"
+
+namespace troth::runtime {
+namespace {
+
+// A look at every queue costs about a microsecond, so short tasks go without for this long.
+constexpr std::chrono::microseconds survey_interval{30};
+constexpr std::uint32_t runs_between_timings = 32;
+
+void note_duration(KindRecord& kind, Duration took) {
+  const auto sample = static_cast<std::uint64_t>(std::clamp<std::int64_t>(took.count(), 1, UINT32_MAX));
+  const std::uint64_t before = kind.nanoseconds.load(std::memory_order_relaxed);
+  kind.nanoseconds.store(static_cast<std::uint32_t>(before == 0 ? sample : (3 * before + sample) / 4),
+                         std::memory_order_relaxed);
+}
+
+}  // namespace
+
+Worker::Worker(Domain& domain, std::uint32_t seat)
+    : Dataflow(domain, seat), node_(domain.scheduler.node_of(seat)), kinds_(task_kinds()), recorder_(*this) {}
+
+void Worker::follow_epoch() {
+  const Epoch now = domain().cut.epoch.load(std::memory_order_acquire);
+  if (now == epoch_) [[likely]] {
+    return;
+  }
+  epoch_ = now;
+  seat().finished_before_cut.set(seat().finished.get());
+  // Release: whoever sees the new epoch here sees every effect of the old one.
+  seat().epoch.store(now, std::memory_order_release);
+}
+
+Task* Worker::find() {
+  follow_epoch();
+  Scheduler& scheduler = domain().scheduler;
+  bool survey = false;
+  if (scheduler.uses_priorities()) {
+    const Instant now = domain().clock.now();
+    survey = now >= next_survey_;
+    if (survey) next_survey_ = now + survey_interval;
+  }
+  Task* task = survey ? nullptr : scheduler.take_near(seat_number(), node_);
+  if (task == nullptr) task = scheduler.take_best(*this, seat_number(), next_turn());
+  if (task == nullptr && domain().budget.held_tasks() != 0) {
+    trim();
+    if (Task* const held = domain().budget.resume(domain().budget.tight())) make_ready(*held);
+    task = scheduler.take_near(seat_number(), node_);
+  }
+  return task;
+}
+
+bool Worker::pin_all(Task& task, std::span<Waiter> waiters) {
+  bool complete = true;
+  for (Waiter& waiter : waiters) {
+    Parcel*& value = task.value_for(waiter);
+    if (value == nullptr) value = pin(*waiter.cell);
+    complete = complete && value != nullptr;
+  }
+  if (complete) return true;
+  task.pins_on_wake = true;
+  wait(task, waiters);
+  return false;
+}
+
+// Begins a segment. The epoch is read after the inputs, so it is at least as new as each of them.
+void Worker::claim(Task& task, bool goes_on) {
+  follow_epoch();
+  save_if_overtaken(*this, task, epoch_);
+  task.saved = {};
+  task.result->task_epoch.store(goes_on ? epoch_ : 0, std::memory_order_relaxed);
+}
+
+void Worker::enter(Task& task) {
+  task_ = &task;
+  children_ = task.coroutine != nullptr ? task.coroutine->children : 0;
+  keeps_last_spawn_ = kinds_[task.spec.kind].forwards;
+  allocated_bytes_ = 0;
+}
+
+void Worker::run(Task& task) {
+  KindRecord& kind = domain().kinds[task.spec.kind];
+  std::size_t reserved = 0;
+  if (task.reserved_bytes != 0 || kind.output_bytes.load(std::memory_order_relaxed) != 0) {
+    const std::optional<std::size_t> admitted = domain().budget.admit(*this, task);
+    if (!admitted) return;
+    reserved = *admitted;
+  }
+  const bool timed = !domain().alone() &&
+                     (++runs_ % runs_between_timings == 0 || kind.nanoseconds.load(std::memory_order_relaxed) == 0);
+  const Instant began = timed ? domain().clock.now() : Instant{};
+
+  enter(task);
+  if (task.coroutine != nullptr) {
+    if (continue_coroutine(task)) finish(task);
+  } else if (pin_all(task, task.waiters())) {
+    start(task);
+  }
+  task_ = nullptr;
+  recorder_.stop();
+
+  if (timed) note_duration(kind, domain().clock.now() - began);
+  if (reserved != 0) domain().budget.finish(reserved);
+}
+
+void Worker::start(Task& task) {
+  const bool is_coroutine = kinds_[task.spec.kind].coroutine;
+  claim(task, is_coroutine);
+  const auto failed = std::ranges::find_if(task.inputs(), [](const Parcel* input) { return input->failed; });
+  if (failed != task.inputs().end()) {
+    returned_value_ = retain(**failed);
+  } else if (task.spec.kind == forward_kind) {
+    returned_value_ = retain(*task.inputs()[0]);
+  } else if (!is_coroutine) {
+    invoke(task);
+  } else {
+    task.coroutine = new (allocate(sizeof(Coroutine))) Coroutine;
+    task.node = node_;
+    if (domain().attempt.checkpoints) recorder_.begin(task);
+    invoke(task);
+    drop_arguments(task);
+    if (task.coroutine->frame != nullptr) {
+      step_coroutine(*task.coroutine);
+      if (!continue_coroutine(task)) return;
+    }
+  }
+  finish(task);
+}
+
+void Worker::invoke(Task& task) {
+  try {
+    if (task.spec.kind == entry_kind) {
+      future<report> result = domain().attempt.entry(domain().attempt.arguments);
+      detail::finish_with(result);
+    } else {
+      kinds_[task.spec.kind].invoke({task.arguments, task.inputs().data()});
+    }
+  } catch (...) {
+    return_exception(std::current_exception());
+  }
+}
+
+void Worker::drop_arguments(Task& task) {
+  if (task.arguments == nullptr) return;
+  for (std::size_t i = 0; i < task.input_count; ++i) unpin(*task.waiters()[i].cell, *task.inputs()[i]);
+  // Promises are still here only if the function was never called.
+  for (Handle& handle : task.arguments->handles()) {
+    if (handle.role == Role::promise && handle.cell != nullptr) abandon_promise(*std::exchange(handle.cell, nullptr));
+  }
+  release(*std::exchange(task.arguments, nullptr));
+}
+
+// Runs one segment. If the coroutine is not done after it, `waiter` has what it awaits.
+void Worker::step_coroutine(Coroutine& coroutine) {
+  const auto frame = std::coroutine_handle<>::from_address(coroutine.frame);
+  frame.resume();
+  if (frame.done()) {
+    frame.destroy();
+    coroutine.frame = nullptr;
+    return;
+  }
+  if (recorder_.active()) recorder_.effect(coroutine.waiter.cell->address);
+  coroutine.children = children_;
+  end_segment();
+}
+
+// Returns true when the coroutine has ended, and false when it waits.
+bool Worker::continue_coroutine(Task& task) {
+  Coroutine& coroutine = *task.coroutine;
+  while (coroutine.frame != nullptr) {
+    if (!pin_all(task, {&coroutine.waiter, 1})) return false;
+    claim(task, true);
+    // The segment may drop the future, and the cell with it, so it borrows the value on its own account.
+    Parcel& value = coroutine.waiter.cell->away ? *coroutine.awaited : *retain(*coroutine.awaited);
+    if (domain().attempt.checkpoints) recorder_.resume(coroutine.history, value);
+    step_coroutine(coroutine);
+    coroutine.awaited = nullptr;
+    release(value);
+  }
+  return true;
+}
+
+void Worker::submit_last_spawn() {
+  if (seat().last_spawn.load(std::memory_order_relaxed) == nullptr) return;
+  if (Task* const last = seat().last_spawn.exchange(nullptr, std::memory_order_acq_rel)) submit(*last, epoch_);
+}
+
+void Worker::end_segment() {
+  submit_last_spawn();
+  for (Cell* const cell : abandoned_) {
+    if (!recorder_.replaying()) {
+      const bool threw = returned_value_ != nullptr && returned_value_->failed;
+      Parcel* const why = threw ? retain(*returned_value_)
+                                : new_failure(describe(*cell->origin) + " was dropped without being set, by task " +
+                                              std::string(kinds_[task_->spec.kind].name));
+      set(*cell, *why, epoch_, task_->spec.priority);
+    }
+    release(*cell);
+  }
+  abandoned_.clear();
+}
+
+void Worker::finish(Task& task) {
+  drop_arguments(task);
+  if (task.coroutine != nullptr) {
+    recorder_.discard(task.coroutine->history);
+    deallocate(std::exchange(task.coroutine, nullptr), sizeof(Coroutine));
+  }
+  Cell& result = *task.result;
+  result.task_epoch.store(0, std::memory_order_relaxed);
+  result.producer = nullptr;
+  if (returned_future_ != nullptr) {
+    forward(task, *std::exchange(returned_future_, nullptr));
+    end_segment();
+  } else {
+    end_segment();
+    set(result, *std::exchange(returned_value_, nullptr), epoch_, task.spec.priority);
+  }
+  if (task.spec.kind != forward_kind) seat().finished.add(1);
+  seat().unfinished.add(-1);
+  free_task(task);
+}
+
+// Makes the task's result follow `source`, and takes `source`.
+void Worker::forward(Task& task, Cell& source) {
+  Task* const last = seat().last_spawn.exchange(nullptr, std::memory_order_acq_rel);
+  if (last != nullptr) {
+    // A tail call: nobody else has seen the child's promise, so the child sets ours instead.
+    const bool tail_call = last->result == &source && source.references.load(std::memory_order_acquire) == 2;
+    if (tail_call) {
+      recycle(source);
+      last->result = std::exchange(task.result, nullptr);
+    }
+    submit(*last, epoch_);
+    if (tail_call) return;
+  }
+  if (Parcel* const value = pin(source)) {
+    // A value of a newer epoch must not become the effect of an older segment.
+    const bool usable = domain().cut.epoch.load(std::memory_order_acquire) == epoch_;
+    if (usable) set(*task.result, *retain(*value), epoch_, task.spec.priority);
+    unpin(source, *value);
+    if (usable) return release(source);
+  }
+  Parcel* const arguments = new_parcel({.handles = 1});
+  arguments->handles()[0] = {&source, Role::input};
+  TaskSpec spec = task.spec;
+  spec.kind = forward_kind;
+  spec.flags = 0;
+  Task& pending = new_task(spec, *arguments);
+  pending.result = std::exchange(task.result, nullptr);
+  admit(pending, epoch_);
+}
+
+bool Worker::replay(Task& task, const Resolver& resolve) {
+  Coroutine& coroutine = *task.coroutine;
+  enter(task);
+  recorder_.begin_replay(task, resolve);
+  invoke(task);
+  for (Parcel* const input : task.inputs()) release(*input);
+  release(*std::exchange(task.arguments, nullptr));
+  if (coroutine.frame != nullptr) step_coroutine(coroutine);
+  while (coroutine.frame != nullptr) {
+    coroutine.awaited = recorder_.next_value();
+    if (coroutine.awaited == nullptr) break;
+    step_coroutine(coroutine);
+    release(*std::exchange(coroutine.awaited, nullptr));
+  }
+  task_ = nullptr;
+  return recorder_.end_replay() && coroutine.frame != nullptr;
+}
+
+void Worker::resume_replayed(Task& task) {
+  seat().unfinished.add(1);
+  task.node = node_;
+  task.result->producer = &task;
+  task.result->task_epoch.store(epoch_, std::memory_order_release);
+  wait(task, {&task.coroutine->waiter, 1});
+}
+
+}  // namespace troth::runtime

@@ -1,0 +1,163 @@
+#include "runtime/process/crew.hpp"
+
+#include <linux/futex.h>
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <system_error>
+
+#include "runtime/process/crash.hpp"
+
+namespace troth::runtime {
+namespace {
+
+using std::chrono::microseconds;
+
+// Waking a sleeper takes about 40 µs, and much longer on a virtual machine whose core has halted.
+constexpr microseconds spin_time{500};
+// Short tasks leave their messages for this long, so that they go in batches.
+constexpr microseconds pump_interval{25};
+// If no worker has pumped for this long, the agent's thread watches the network itself.
+constexpr microseconds unattended{600};
+constexpr unsigned default_float_mode = 0x1f80;
+
+void futex(std::atomic<std::uint32_t>& word, int operation, std::uint32_t value) {
+  syscall(SYS_futex, &word, operation, value, nullptr, nullptr, 0);
+}
+
+Instant now() { return std::chrono::steady_clock::now(); }
+
+}  // namespace
+
+Bells::Bells()
+    : mapping_(sizeof(Shared), true),
+      shared_(new(mapping_.bytes().data()) Shared),
+      agent_bell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+  if (agent_bell_ < 0) throw std::system_error(errno, std::generic_category(), "eventfd");
+}
+
+Bells::~Bells() { close(agent_bell_); }
+
+void Bells::wake_worker(std::uint32_t /*seat*/, std::atomic<std::uint32_t>& state) { futex(state, FUTEX_WAKE, 1); }
+
+void Bells::wake_agent() {
+  if (!shared_->agent_rung.exchange(true)) eventfd_write(agent_bell_, 1);
+}
+
+void Crew::start_workers(std::uint32_t node) {
+  const std::uint32_t count = domain_.attempt.topology.shape(domain_.index).workers;
+  for (std::uint32_t i = 0; i < count; ++i) workers_.emplace_back([this, seat = node * count + i] { work(seat); });
+}
+
+void Crew::stop() {
+  bells_.shared().stopping.store(true);
+  domain_.scheduler.wake_all();
+  bells_.wake_agent();
+}
+
+void Crew::join_workers() {
+  for (std::thread& worker : workers_) worker.join();
+}
+
+void Crew::help_agent(Instant time) {
+  std::atomic<Instant>& pumped_at = bells_.shared().worker_pumped_at;
+  if (agent_ == nullptr) {
+    const bool needed = domain_.outbox.filled.load(std::memory_order_relaxed) &&
+                        time - pumped_at.load(std::memory_order_relaxed) > 2 * pump_interval &&
+                        !bells_.shared().agent_rung.load(std::memory_order_relaxed);
+    if (needed) bells_.wake_agent();
+    return;
+  }
+  if (pumping_.load(std::memory_order_relaxed) || !agent_lock_.try_lock()) return;
+  pumping_.store(true, std::memory_order_relaxed);
+  pumped_at.store(time, std::memory_order_relaxed);
+  agent_->pump();
+  pumping_.store(false, std::memory_order_relaxed);
+  agent_lock_.unlock();
+}
+
+void Crew::work(std::uint32_t seat) {
+  _mm_setcsr(default_float_mode);
+  const CrashStack crash_stack;
+  Worker worker(domain_, seat);
+  const Worker::Scope scope(worker);
+  const bool networked = !domain_.alone();
+  Instant next_pump;
+  for (;;) {
+    Task* task = worker.find();
+    if (task == nullptr) task = search(worker, seat);
+    if (task == nullptr) return;
+    worker.run(*task);
+    if (!networked) continue;
+    if (const Instant time = now(); time >= next_pump) {
+      help_agent(time);
+      next_pump = now() + pump_interval;
+    }
+  }
+}
+
+// Returns null only when the node is stopping.
+Task* Crew::search(Worker& worker, std::uint32_t seat) {
+  Scheduler& scheduler = domain_.scheduler;
+  std::atomic<std::uint32_t>& state = worker.seat().state;
+  const std::atomic<bool>& stopping = bells_.shared().stopping;
+  scheduler.begin_search(seat);
+  for (Instant give_up = now() + spin_time;;) {
+    const Instant time = now();
+    if (!domain_.alone()) help_agent(time);
+    if (Task* const task = worker.find()) {
+      scheduler.end_search(seat);
+      return task;
+    }
+    if (!crowded_ && time < give_up) {
+      for (int i = 0; i < 4; ++i) _mm_pause();
+      continue;
+    }
+    if (domain_.budget.used() > domain_.budget.tight()) worker.trim();
+    if (scheduler.fall_asleep(seat)) {
+      if (stopping.load()) return nullptr;
+      // The agent may be waiting for the domain to go idle, or counting on this worker to watch the network.
+      const bool was_watching = agent_ != nullptr && !domain_.alone() && !scheduler.anyone_searching();
+      if (was_watching) bells_.shared().worker_pumped_at.store({}, std::memory_order_relaxed);
+      if (scheduler.all_asleep() || (was_watching && !crowded_)) bells_.wake_agent();
+      while (state.load() == Seat::asleep) futex(state, FUTEX_WAIT, Seat::asleep);
+    }
+    give_up = now() + spin_time;
+  }
+}
+
+void Crew::serve() {
+  Bells::Shared& shared = bells_.shared();
+  const net::Transport* const transport = agent_->messenger().transport();
+  while (!shared.stopping.load()) {
+    Instant deadline;
+    {
+      const std::lock_guard hold(agent_lock_);
+      pumping_.store(true, std::memory_order_relaxed);
+      agent_->pump();
+      deadline = agent_->next_deadline();
+      pumping_.store(false, std::memory_order_relaxed);
+    }
+    const Instant time = now();
+    const bool attended = !crowded_ && time - shared.worker_pumped_at.load(std::memory_order_relaxed) < unattended;
+    if (attended) {
+      deadline = time + Agent::tick;
+    } else if (!domain_.scheduler.all_asleep()) {
+      deadline = std::min(deadline, time + Agent::tick);
+    }
+    const Duration wait = std::clamp<Duration>(deadline - std::min(deadline, time), {}, std::chrono::seconds(10));
+    const timespec timeout{wait.count() / 1'000'000'000, wait.count() % 1'000'000'000};
+    std::array<pollfd, 2> watched{{{bells_.agent_bell(), POLLIN, 0},
+                                   {transport != nullptr && !attended ? transport->descriptor() : -1, POLLIN, 0}}};
+    ppoll(watched.data(), watched.size(), &timeout, nullptr);
+    if (watched[0].revents != 0) {
+      eventfd_t rings = 0;
+      eventfd_read(bells_.agent_bell(), &rings);
+      shared.agent_rung.exchange(false);
+    }
+  }
+}
+
+}  // namespace troth::runtime

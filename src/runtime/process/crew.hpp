@@ -1,0 +1,76 @@
+// The threads of a real node: its workers and, in a domain's first node, the agent's.
+//
+// Workers of the first node pump the agent between tasks and while they are idle, which costs no wakeup. The
+// agent's thread takes over whenever none of them has done so lately.
+#pragma once
+
+#include <mutex>
+#include <thread>
+
+#include "runtime/agent/agent.hpp"
+
+namespace troth::runtime {
+
+// What the threads of all nodes share, beside the Domain. It is made before the nodes fork.
+class Bells final : public Signals {
+ public:
+  Bells();
+  ~Bells() override;
+  Bells(const Bells&) = delete;
+  Bells& operator=(const Bells&) = delete;
+
+  void wake_worker(std::uint32_t seat, std::atomic<std::uint32_t>& state) override;
+  void wake_agent() override;
+
+  struct Shared {
+    alignas(64) std::atomic<Instant> worker_pumped_at;
+    alignas(64) std::atomic<bool> agent_rung{false};
+    std::atomic<bool> stopping{false};
+  };
+  [[nodiscard]] Shared& shared() const { return *shared_; }
+  [[nodiscard]] int agent_bell() const { return agent_bell_; }
+
+ private:
+  memory::Mapping mapping_;
+  Shared* shared_;
+  int agent_bell_;
+};
+
+class Crew {
+ public:
+  // `agent` is null in every node but the first. Idle workers of a `crowded` host sleep at once.
+  Crew(Domain& domain, Bells& bells, Agent* agent, bool crowded)
+      : domain_(domain), bells_(bells), agent_(agent), crowded_(crowded) {}
+
+  void start_workers(std::uint32_t node);
+  // Pumps the agent on the calling thread, until stop().
+  void serve();
+  // Ends serve(), and the workers of every node once they are idle.
+  void stop();
+  void join_workers();
+
+  // For other threads that need the agent.
+  template <class Use>
+  void with_agent(const Use& use) {
+    {
+      const std::lock_guard hold(agent_lock_);
+      use(*agent_);
+    }
+    bells_.wake_agent();
+  }
+
+ private:
+  void work(std::uint32_t seat);
+  Task* search(Worker& worker, std::uint32_t seat);
+  void help_agent(Instant now);
+
+  Domain& domain_;
+  Bells& bells_;
+  Agent* const agent_;
+  const bool crowded_;
+  std::vector<std::thread> workers_;
+  alignas(64) std::atomic<bool> pumping_{false};  // a hint that spares passing workers the mutex
+  std::mutex agent_lock_;
+};
+
+}  // namespace troth::runtime

@@ -1,0 +1,25 @@
+// A folder of the real file system.
+#pragma once
+
+#include <filesystem>
+
+#include "runtime/agent/host.hpp"
+
+namespace troth::runtime {
+
+// Maps a whole file for reading. Throws std::system_error.
+std::shared_ptr<const Bytes> map_file(const std::filesystem::path& path);
+
+class LocalDisk final : public Disk {
+ public:
+  explicit LocalDisk(std::filesystem::path folder) : folder_(std::move(folder)) {}
+
+  void append(const std::string& name, Bytes bytes) override;
+  std::shared_ptr<const Bytes> read(const std::string& name) override { return map_file(folder_ / name); }
+  void remove(const std::string& name) override;
+
+ private:
+  std::filesystem::path folder_;
+};
+
+}  // namespace troth::runtime

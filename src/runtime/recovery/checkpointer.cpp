@@ -1,0 +1,134 @@
+#include "runtime/recovery/checkpointer.hpp"
+
+#include "runtime/recovery/saver.hpp"
+
+namespace troth::runtime {
+namespace {
+
+using std::chrono::milliseconds;
+
+// After a failure the next is likelier, so checkpoints come sooner.
+constexpr milliseconds shortest_interval{2000};
+constexpr milliseconds shortest_interval_after_failure{700};
+constexpr milliseconds longest_interval{20000};
+// Saving may take one part in this many of the workers' time.
+constexpr std::int64_t cost_share = 100;
+
+enum DrainSum : std::size_t { sent, landed, unsavable };
+enum SaveSum : std::size_t { nanoseconds, workers };
+
+}  // namespace
+
+Checkpointer::Checkpointer(Parts& parts, std::optional<Duration> fixed_interval)
+    : parts_(parts), fixed_interval_(fixed_interval) {
+  parts.waves.on(Inquiry::arm, {.begin = [this](const Words& question) {
+                   arm(static_cast<Epoch>(question.at(0)), question.at(1) != 0);
+                 }});
+  parts.waves.on(Inquiry::drain, {[this](const Words&) { parts_.domain.cut.epoch.store(epoch_ + 1); },
+                                  [this] { return when_drained(); }});
+  parts.waves.on(Inquiry::save,
+                 {[this](const Words& question) { save(question.at(0) != 0); }, [this] { return when_saved(); }});
+}
+
+void Checkpointer::arm(Epoch epoch, bool last_committed) {
+  // The keeper deletes the files of a checkpoint that did not commit.
+  if (!last_committed) archive_.files.erase(archive_.files.upper_bound(archive_.last_committed_file), archive_.files.end());
+  archive_.last_committed_file = archive_.last_file;
+  epoch_ = epoch;
+  Cut& cut = parts_.domain.cut;
+  const std::lock_guard hold(cut.lock);
+  cut.overtaken.free(parts_.hand);
+  cut.spoiled.store(false);
+  cut.keep_through.store(epoch);
+}
+
+std::optional<Answer> Checkpointer::when_drained() {
+  Domain& domain = parts_.domain;
+  for (const Seat& seat : domain.scheduler.worker_seats()) {
+    if (seat.epoch.load(std::memory_order_acquire) > epoch_) continue;
+    if (seat.state.load() == Seat::asleep) domain.scheduler.wake_all();
+    return std::nullopt;
+  }
+  // Whatever the old epoch left in the outbox is counted only once the agent has taken it.
+  if (!std::exchange(workers_drained_, true)) outbox_mark_ = parts_.outbox_rounds;
+  if (domain.outbox.filled.load() && parts_.outbox_rounds == outbox_mark_) return std::nullopt;
+  workers_drained_ = false;
+  return Answer{{parts_.transit.sent[epoch_ % 2], parts_.transit.landed[epoch_ % 2],
+                 static_cast<std::uint64_t>(domain.cut.unsavable.load())}};
+}
+
+void Checkpointer::save(bool wanted) {
+  saving_.store(true);
+  parts_.host.in_background([this, wanted, spaces = parts_.directory.own_spaces()] {
+    const Instant began = parts_.domain.clock.now();
+    outcome_ = {};
+    {
+      Saver saver(parts_.domain, archive_, epoch_);
+      const bool scanned = wanted && !cancelled_.load();
+      const bool savable = scanned && saver.scan();
+      saver.disarm();
+      try {
+        if (savable) outcome_.files = saver.write(parts_.host.disk(), spaces, cancelled_);
+        if (scanned && !savable) outcome_.error = "a coroutine's history has outgrown its budget";
+      } catch (const std::exception& problem) {
+        outcome_.error = problem.what();
+      }
+    }
+    if (outcome_.files.empty()) {
+      for (auto file = archive_.files.upper_bound(archive_.last_committed_file); file != archive_.files.end(); ++file) {
+        parts_.host.disk().remove(file->second.name);
+      }
+    }
+    outcome_.took = parts_.domain.clock.now() - began;
+    saving_.store(false);
+  });
+}
+
+std::optional<Answer> Checkpointer::when_saved() {
+  if (saving_.load()) return std::nullopt;
+  if (!outcome_.error.empty()) parts_.host.save_failed(epoch_, outcome_.error);
+  if (!outcome_.files.empty()) parts_.host.saved(epoch_, outcome_.files.back(), outcome_.files);
+  return Answer{{static_cast<std::uint64_t>(outcome_.took.count()), parts_.domain.scheduler.workers()}};
+}
+
+void Checkpointer::start() {
+  if (parts_.domain.attempt.checkpoints && parts_.domain.index == 0) schedule();
+}
+
+void Checkpointer::schedule() {
+  if (!wave_done_ || !committed_) return;
+  const Duration shortest = parts_.domain.attempt.number > 1 ? shortest_interval_after_failure : shortest_interval;
+  next_ = parts_.domain.clock.now() +
+          fixed_interval_.value_or(std::clamp<Duration>(last_cost_ * cost_share, shortest, longest_interval));
+}
+
+void Checkpointer::settled(Epoch epoch, bool committed) {
+  if (epoch != epoch_ || committed_) return;
+  committed_ = committed;
+  schedule();
+}
+
+void Checkpointer::tend(Instant now) {
+  if (now < next_) return;
+  next_ = Instant::max();
+  if (cancelled_.load()) return;
+  wave_done_ = false;
+  const bool last_committed = *std::exchange(committed_, std::nullopt);
+  parts_.waves.ask(Inquiry::arm, {parts_.domain.cut.epoch.load(), last_committed ? 1U : 0U},
+                   [this](const Answer&) { drain(); });
+}
+
+void Checkpointer::drain() {
+  parts_.waves.ask(Inquiry::drain, {}, [this](const Answer& drained) {
+    if (drained.sums[sent] != drained.sums[landed]) return drain();
+    const bool wanted = drained.sums[unsavable] == 0;
+    if (!wanted) committed_ = false;
+    parts_.waves.ask(Inquiry::save, {wanted ? 1U : 0U}, [this](const Answer& saved) {
+      last_cost_ = Duration(saved.sums[nanoseconds] / saved.sums[workers]);
+      wave_done_ = true;
+      schedule();
+    });
+  });
+}
+
+}  // namespace troth::runtime

@@ -1,0 +1,57 @@
+// Takes checkpoints: three waves, led by domain 0. `arm` makes every domain keep what the cut will need. `drain`
+// opens the next epoch, and repeats until every segment, task and set of the old one has ended or landed. `save`
+// writes each domain's part. The keepers then copy the parts and commit them.
+#pragma once
+
+#include "runtime/agent/parts.hpp"
+#include "runtime/recovery/archive.hpp"
+
+namespace troth::runtime {
+
+class Checkpointer {
+ public:
+  Checkpointer(Parts& parts, std::optional<Duration> fixed_interval);
+
+  Archive& archive() { return archive_; }
+  [[nodiscard]] bool idle() const { return parts_.domain.cut.keep_through.load() == 0 && !saving_.load(); }
+  // The job has its result, so a checkpoint is no longer worth finishing.
+  void cancel() { cancelled_.store(true); }
+
+  // For domain 0.
+  void start();
+  void settled(Epoch epoch, bool committed);
+  void tend(Instant now);
+  [[nodiscard]] Instant next_deadline() const { return next_; }
+
+ private:
+  struct Outcome {
+    std::vector<std::string> files;
+    std::string error;
+    Duration took{};
+  };
+
+  void arm(Epoch epoch, bool last_committed);
+  std::optional<Answer> when_drained();
+  void save(bool wanted);
+  std::optional<Answer> when_saved();
+  void drain();
+  void schedule();
+
+  Parts& parts_;
+  Archive archive_;
+  std::atomic<bool> saving_{false};
+  std::atomic<bool> cancelled_{false};
+  Epoch epoch_ = 0;  // that is being saved
+  bool workers_drained_ = false;
+  std::uint64_t outbox_mark_ = 0;
+  Outcome outcome_;
+
+  // Domain 0's.
+  const std::optional<Duration> fixed_interval_;
+  Instant next_ = Instant::max();
+  Duration last_cost_{};
+  bool wave_done_ = true;
+  std::optional<bool> committed_ = true;
+};
+
+}  // namespace troth::runtime

@@ -1,0 +1,148 @@
+#include "runtime/recovery/restorer.hpp"
+
+#include "runtime/recovery/cut.hpp"
+
+namespace troth::runtime {
+
+void Restorer::start(std::vector<std::string> manifests, std::function<void()> then) {
+  then_ = std::move(then);
+  restoring_ = true;
+  Waves& waves = parts_.waves;
+  waves.on(Inquiry::spaces, {.answer = [this] { return when_loaded(); }});
+  waves.on(Inquiry::claim, {.begin = [this](const Words& table) {
+             for (const std::uint64_t entry : table) {
+               parts_.directory.assign(static_cast<Space>(entry >> 32), static_cast<DomainIndex>(entry));
+             }
+             parts_.directory.claim_all();
+           }});
+  waves.on(Inquiry::claimed,
+           {.answer = [this] { return Answer{{parts_.messenger.sent(), parts_.messenger.received()}}; }});
+  waves.on(Inquiry::begin, {.begin = [this](const Words&) { begin(); }});
+
+  reading_.store(true);
+  parts_.host.in_background([this, manifests = std::move(manifests)] {
+    read(manifests);
+    reading_.store(false);
+  });
+  if (parts_.domain.index != 0) return;
+  waves.ask(Inquiry::spaces, {}, [this](const Answer& found) {
+    restored_tasks_ = found.sums[0];
+    parts_.waves.ask(Inquiry::claim, found.items, [this](const Answer&) { wait_for_claims(); });
+  });
+}
+
+void Restorer::read(const std::vector<std::string>& manifests) {
+  for (const std::string& name : manifests) {
+    try {
+      Manifest manifest = Manifest::decode(*parts_.host.disk().read(name));
+      archive_.inherited_tasks += manifest.finished_tasks;
+      spaces_.insert(spaces_.end(), manifest.spaces.begin(), manifest.spaces.end());
+      for (DataFile& file : manifest.files) files_.push_back({std::move(file), {}, {}});
+    } catch (const std::exception& problem) {
+      files_ = {{{.name = name}, {}, problem.what()}};
+      return;
+    }
+  }
+  parts_.host.in_parallel(files_.size(), [this](std::size_t index) { read_file(files_[index]); });
+}
+
+void Restorer::read_file(File& file) {
+  Actor actor(parts_.domain);
+  try {
+    read_records(*parts_.host.disk().read(file.description.name), file.description, [&](std::uint32_t index, Bytes bytes) {
+      Block* const copy = actor.new_block(bytes.size());
+      std::ranges::copy(bytes, copy->data());
+      file.records.push_back({index, copy});
+    });
+  } catch (const std::exception& problem) {
+    file.error = problem.what();
+  }
+}
+
+void Restorer::tend() {
+  if (!restoring_ || rebuilt_ || broken_ || reading_.load()) return;
+  for (const File& file : files_) {
+    if (file.error.empty()) continue;
+    broken_ = true;
+    return parts_.host.restore_failed(file.description.name, file.error);
+  }
+  parts_.directory.forget_spaces();
+  for (const Space space : spaces_) parts_.directory.assign(space, parts_.domain.index);
+  if (parts_.domain.index == 0) supervisor_.hold_root();
+
+  const Worker::Scope scope(parts_.hand);
+  for (File& file : std::exchange(files_, {})) {
+    archive_.files[++archive_.last_file] = std::move(file.description);
+    for (const Loaded& loaded : file.records) {
+      if (parts_.domain.has_failed()) return;
+      rebuild(*loaded.bytes, {archive_.last_file, loaded.record});
+      parts_.hand.release(*loaded.bytes);
+    }
+  }
+  archive_.last_committed_file = archive_.last_file;
+  rebuilt_ = true;
+}
+
+std::optional<Answer> Restorer::when_loaded() {
+  if (!rebuilt_) return std::nullopt;
+  Answer answer{{archive_.inherited_tasks}};
+  for (const Space space : spaces_) answer.items.push_back(std::uint64_t{space} << 32 | parts_.domain.index);
+  return answer;
+}
+
+void Restorer::rebuild(Block& record, SavedAt saved) {
+  Worker& hand = parts_.hand;
+  const Resolver resolve = [this](const Address& address) -> Cell& { return parts_.directory.resolve(address); };
+  ByteReader in({record.data(), record.size});
+  const auto kind = in.get<RecordKind>();
+  Cell& cell = resolve(in.get<Address>());
+  if (kind == RecordKind::value) {
+    hand.set(cell, read_saved(hand, in, &record, resolve), parts_.domain.cut.epoch.load(), 0);
+    cell.saved = saved;
+    cell.has_extras = true;
+    return values_.push_back(&cell);
+  }
+
+  const auto spec = in.get<TaskSpec>();
+  const auto effects = kind == RecordKind::coroutine ? in.get<std::uint64_t>() : 0;
+  Task& task = hand.new_task(spec, kind == RecordKind::task ? read_saved(hand, in, &record, resolve)
+                                                            : Recorder::read_arguments(hand, in.rest(), resolve));
+  task.result = &cell;
+  task.saved = saved;
+  tasks_.push_back(&task);
+  if (kind == RecordKind::task) return;
+  task.coroutine = hand.create<Coroutine>();
+  task.coroutine->history.effects = effects;
+  std::ranges::copy(in.rest(), task.coroutine->history.events.extend(hand, in.rest().size()));
+  if (!hand.replay(task, resolve)) {
+    parts_.domain.fail(describe(spec) +
+                       " cannot be recovered: its coroutine behaved differently when it was replayed; a task must "
+                       "depend only on its arguments and on what it awaits");
+  }
+}
+
+void Restorer::wait_for_claims() {
+  parts_.waves.ask(Inquiry::claimed, {}, [this](const Answer& counts) {
+    if (counts.sums[0] != counts.sums[1]) return wait_for_claims();
+    parts_.waves.ask(Inquiry::begin, {}, [this](const Answer&) {
+      supervisor_.start(restored_tasks_);
+      then_();
+    });
+  });
+}
+
+void Restorer::begin() {
+  Worker& hand = parts_.hand;
+  for (Cell* const cell : std::exchange(values_, {})) hand.release(*cell);
+  for (Task* const task : std::exchange(tasks_, {})) {
+    if (task->coroutine != nullptr) {
+      hand.resume_replayed(*task);
+    } else {
+      hand.route(*task);
+      hand.submit(*task, parts_.domain.cut.epoch.load());
+    }
+  }
+  restoring_ = false;
+}
+
+}  // namespace troth::runtime
