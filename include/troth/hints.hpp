@@ -17,7 +17,9 @@ struct place {
 };
 
 constexpr place anywhere() { return {place::rule::anywhere}; }
-constexpr place on_node(std::uint64_t index) { return {place::rule::node, static_cast<std::uint32_t>(index)}; }
+constexpr place on_node(std::uint64_t index) {
+  return {place::rule::node, static_cast<std::uint32_t>(index)};
+}
 constexpr place on_machine(std::uint64_t index) {
   return {place::rule::machine, static_cast<std::uint32_t>(index)};
 }

@@ -64,7 +64,8 @@ class Spawner {
   }
 
   static Returned call(Arguments& arguments) {
-    return std::apply([](auto&... each) { return (+Function)(std::forward<Parameters>(each)...); }, arguments);
+    return std::apply([](auto&... each) { return (+Function)(std::forward<Parameters>(each)...); },
+                      arguments);
   }
 
   static void invoke(Invocation invocation) {

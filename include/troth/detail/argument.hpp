@@ -21,7 +21,8 @@ template <class T>
 class Argument {
   using Futures = typename FuturesFor<T>::Type;
   template <class Other>
-  static constexpr bool converts = std::is_convertible_v<Other, T> && !std::is_same_v<std::remove_cvref_t<Other>, T>;
+  static constexpr bool converts =
+      std::is_convertible_v<Other, T> && !std::is_same_v<std::remove_cvref_t<Other>, T>;
 
  public:
   // NOLINTBEGIN(*-explicit-constructor): these are the conversions that spawn accepts

@@ -15,7 +15,8 @@ struct SourceLine {
   const char* file;
   std::uint32_t line;
 
-  static constexpr SourceLine here(const char* file = __builtin_FILE(), std::uint32_t line = __builtin_LINE()) {
+  static constexpr SourceLine here(const char* file = __builtin_FILE(),
+                                   std::uint32_t line = __builtin_LINE()) {
     return {file, line};
   }
 };

@@ -155,7 +155,10 @@ class Reader {
  public:
   // The only reader of a task's arguments `consumes` their handles. A value's readers share them.
   Reader(Parcel& from, bool consumes)
-      : body_(from.body, from.body_bytes), handles_(from.handles()), slices_(from.buffers()), consumes_(consumes) {}
+      : body_(from.body, from.body_bytes),
+        handles_(from.handles()),
+        slices_(from.buffers()),
+        consumes_(consumes) {}
 
   void bytes(void* into, std::size_t size) {
     expect(size <= body_.size());
@@ -253,7 +256,9 @@ T decode(Reader& reader) {
   } else if constexpr (is_a<T, std::variant>) {
     return decode_alternative<T>(reader, decode<std::uint32_t>(reader));
   } else if constexpr (Tuple<T> || Struct<T>) {
-    return [&]<class... Members>(TypeList<Members...>) { return T{decode<Members>(reader)...}; }(MemberTypes<T>{});
+    return [&]<class... Members>(TypeList<Members...>) {
+      return T{decode<Members>(reader)...};
+    }(MemberTypes<T>{});
   } else {
     refuse_type<T>();
     __builtin_unreachable();

@@ -43,7 +43,8 @@ void render(std::vector<Fragment>& out, const T& value) {
     render(out, +static_cast<std::underlying_type_t<T>>(value));
   } else if constexpr (std::is_arithmetic_v<T>) {
     std::array<char, 64> digits{};
-    out.back().text.append(digits.data(), std::to_chars(digits.data(), digits.data() + digits.size(), +value).ptr);
+    out.back().text.append(digits.data(),
+                           std::to_chars(digits.data(), digits.data() + digits.size(), +value).ptr);
   } else if constexpr (is_a<T, std::complex>) {
     render(out, std::pair(value.real(), value.imag()));
   } else if constexpr (is_a<T, future>) {

@@ -34,7 +34,8 @@ void Agent::pump() {
   } catch (const Malformed& problem) {
     domain.fail(std::string("internal error: ") + problem.what());
   }
-  if (domain.has_failed() && !std::exchange(reported_failure_, true)) parts_.host.failed(domain.failure.data());
+  if (domain.has_failed() && !std::exchange(reported_failure_, true))
+    parts_.host.failed(domain.failure.data());
 }
 
 void Agent::step() {
@@ -73,17 +74,19 @@ Instant Agent::next_deadline() const {
   if (parts_.domain.outbox.filled.load() || parts_.waves.has_news()) return {};
   const net::Transport* const transport = parts_.messenger.transport();
   return std::min({transport != nullptr ? transport->next_deadline() : Instant::max(),
-                   parts_.directory.next_deadline(), supervisor_.next_deadline(), checkpointer_.next_deadline()});
+                   parts_.directory.next_deadline(), supervisor_.next_deadline(),
+                   checkpointer_.next_deadline()});
 }
 
 std::string Agent::explain() const {
   const Domain& domain = parts_.domain;
   const Scheduler& scheduler = domain.scheduler;
-  std::string text = fmt::format("{} of {} workers busy; {} tasks unfinished, {} ready, {} held back for memory\n",
-                                 scheduler.workers() - std::min(scheduler.workers(), scheduler.idle_workers()),
-                                 scheduler.workers(), domain.total(&Seat::unfinished), scheduler.ready_tasks(),
-                                 domain.budget.held_tasks());
-  if (scheduler.all_asleep() && scheduler.ready_tasks() == 0 && checkpointer_.idle()) text += unset_promises(domain);
+  std::string text = fmt::format(
+      "{} of {} workers busy; {} tasks unfinished, {} ready, {} held back for memory\n",
+      scheduler.workers() - std::min(scheduler.workers(), scheduler.idle_workers()), scheduler.workers(),
+      domain.total(&Seat::unfinished), scheduler.ready_tasks(), domain.budget.held_tasks());
+  if (scheduler.all_asleep() && scheduler.ready_tasks() == 0 && checkpointer_.idle())
+    text += unset_promises(domain);
   return text;
 }
 
@@ -150,7 +153,8 @@ void Agent::release_last_spawns() {
     Task* kept = seats[i].last_spawn.load(std::memory_order_relaxed);
     const Sighting before = std::exchange(last_spawns_[i], {kept, seats[i].finished.get()});
     if (kept == nullptr || before.task != kept || before.finished != last_spawns_[i].finished) continue;
-    if (seats[i].last_spawn.compare_exchange_strong(kept, nullptr)) parts_.hand.submit(*kept, kept->spawned_in);
+    if (seats[i].last_spawn.compare_exchange_strong(kept, nullptr))
+      parts_.hand.submit(*kept, kept->spawned_in);
   }
 }
 

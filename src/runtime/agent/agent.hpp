@@ -1,5 +1,6 @@
-// A domain's promise layer for everything that crosses its border. It runs no user task and owns no thread: the
-// agent thread pumps it whatever the workers are doing, and workers that pass by pump it too, one at a time.
+// A domain's promise layer for everything that crosses its border. It runs no user task and owns no thread:
+// the agent thread pumps it whatever the workers are doing, and workers that pass by pump it too, one at a
+// time.
 #pragma once
 
 #include "runtime/agent/supervisor.hpp"

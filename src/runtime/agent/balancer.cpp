@@ -16,7 +16,8 @@ double nanoseconds_per_byte(Duration round_trip) { return round_trip > microseco
 
 }  // namespace
 
-Balancer::Balancer(Dataflow& flow, Messenger& messenger, Directory& directory, Pacing& pacing, Transit& transit)
+Balancer::Balancer(Dataflow& flow, Messenger& messenger, Directory& directory, Pacing& pacing,
+                   Transit& transit)
     : flow_(flow),
       domain_(flow.domain()),
       messenger_(messenger),
@@ -24,7 +25,8 @@ Balancer::Balancer(Dataflow& flow, Messenger& messenger, Directory& directory, P
       pacing_(pacing),
       transit_(transit) {
   const std::uint32_t domains = domain_.attempt.topology.domains();
-  for (std::uint32_t step = 1; step < domains; step *= 2) lifelines_.push_back({(domain_.index + domains - step) % domains});
+  for (std::uint32_t step = 1; step < domains; step *= 2)
+    lifelines_.push_back({(domain_.index + domains - step) % domains});
 }
 
 void Balancer::send(Task& task, Peer to, Epoch epoch) {
@@ -41,7 +43,8 @@ void Balancer::send(Task& task, Peer to, Epoch epoch) {
 void Balancer::on_task(Message& message) {
   const auto epoch = message.in.get<Epoch>();
   const auto spec = message.in.get<TaskSpec>();
-  if (spec.kind >= task_kinds().size()) throw Malformed("a task is of a kind that this program does not have");
+  if (spec.kind >= task_kinds().size())
+    throw Malformed("a task is of a kind that this program does not have");
   Cell& result = directory_.read_handle(message.in);
   Task& task = flow_.new_task(spec, directory_.read_parcel(message.in));
   task.result = &result;
@@ -68,7 +71,8 @@ bool Balancer::worth_moving(Task& task, Duration round_trip) const {
   Duration move = 2 * round_trip + microseconds(200) + Duration(static_cast<std::int64_t>(transfer));
   // A placed task's result has to come back, and its readers were placed near it.
   if (task.spec.place.by != place::rule::anywhere) move = 4 * move + microseconds(2000);
-  const auto waited = static_cast<std::int32_t>(domain_.microseconds.load(std::memory_order_relaxed) - task.ready_at);
+  const auto waited =
+      static_cast<std::int32_t>(domain_.microseconds.load(std::memory_order_relaxed) - task.ready_at);
   return microseconds(waited) >= move;
 }
 
@@ -97,7 +101,8 @@ void Balancer::give(Peer thief, std::uint32_t idle_workers) {
     // The oldest task of a recursion is half of its work. A loop's tasks are all alike.
     std::size_t share = queue.size() > 64 ? queue.size() / 2 : 1 + queue.size() / 16;
     queue.shed(share + 8, [&](Task& task) {
-      const bool enough = taken.size() >= largest_batch || (taken.size() >= idle_workers && wanted_nanoseconds <= 0);
+      const bool enough =
+          taken.size() >= largest_batch || (taken.size() >= idle_workers && wanted_nanoseconds <= 0);
       if (share == 0 || enough || !worth_moving(task, round_trip)) return false;
       --share;
       wanted_nanoseconds -= domain_.kinds[task.spec.kind].nanoseconds.load(std::memory_order_relaxed);
@@ -122,7 +127,8 @@ void Balancer::give(Peer thief, std::uint32_t idle_workers) {
 void Balancer::on_stealing(Message& message) {
   if (message.topic == Topic::hungry) return hungry_.push_back(message.from);
   if (message.topic == Topic::steal) return give(message.from, message.in.get<std::uint32_t>());
-  for (Lifeline& lifeline : lifelines_) lifeline.registered = lifeline.registered && lifeline.peer != message.from;
+  for (Lifeline& lifeline : lifelines_)
+    lifeline.registered = lifeline.registered && lifeline.peer != message.from;
   if (!is_idle()) return;
   messenger_.begin(Topic::steal).put(domain_.scheduler.idle_workers());
   messenger_.send_control(message.from);

@@ -18,8 +18,8 @@ void Messenger::write_offer(std::span<const Slice> slices) {
     offer.held.push_back(Actor::retain(*slice.owner));
     pieces.push_back({static_cast<std::uint64_t>(slice.data - actor_.domain().region.data()), slice.size});
   }
-  const auto source =
-      std::ranges::find_if(pulls_, [&](const auto& entry) { return entry.second.into == slices.front().owner; });
+  const auto source = std::ranges::find_if(
+      pulls_, [&](const auto& entry) { return entry.second.into == slices.front().owner; });
   if (source != pulls_.end()) offer.source = source->first;
   head_.put(id);
   head_.put(source != pulls_.end() ? source->second.landed : everything);

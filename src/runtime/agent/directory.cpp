@@ -87,7 +87,8 @@ Cell& Directory::resolve(const Address& address) {
     throw Malformed("a message names a promise that has been freed");
   }
   const auto heir = inherited_.find(address.home);
-  const bool here = address.home == domain_.space || (heir != inherited_.end() && heir->second == domain_.index);
+  const bool here =
+      address.home == domain_.space || (heir != inherited_.end() && heir->second == domain_.index);
   Cell& cell = actor_.new_cell(address, !here);
   link(cell);
   return cell;
@@ -137,11 +138,13 @@ Parcel& Directory::read_parcel(ByteReader& in) {
   return read_head(actor_, in, [&]() -> Cell& { return read_handle(in); });
 }
 
-void Directory::send_weight(Peer to, const Cell& cell, std::uint64_t weight, bool leaves_relay, Duration patience) {
+void Directory::send_weight(Peer to, const Cell& cell, std::uint64_t weight, bool leaves_relay,
+                            Duration patience) {
   ByteWriter& out = messenger_.begin(Topic::release);
   out.put(cell.address);
   out.put(weight);
-  out.put(std::array{static_cast<std::uint8_t>(to != home_of(cell)), static_cast<std::uint8_t>(leaves_relay)});
+  out.put(
+      std::array{static_cast<std::uint8_t>(to != home_of(cell)), static_cast<std::uint8_t>(leaves_relay)});
   messenger_.send(to, {.priority = net::control_priority, .patience = patience});
 }
 
@@ -225,7 +228,8 @@ void Directory::tend(Instant now) {
   const Budget& budget = domain_.budget;
   const auto short_of_room = [&] { return budget.used() > budget.tight() || budget.held_tasks() != 0; };
   const bool at_once = hurried_ || short_of_room();
-  while (!lingering_.empty() && (at_once || lingering_.front().lingers_until <= now)) retire(lingering_.front());
+  while (!lingering_.empty() && (at_once || lingering_.front().lingers_until <= now))
+    retire(lingering_.front());
 
   const std::size_t cache_limit = std::min(largest_cache_bytes, budget.limit() / 8);
   while (!cached_.empty() && (cached_bytes_ > cache_limit || short_of_room())) uncache(cached_.front());

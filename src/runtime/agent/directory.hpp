@@ -2,12 +2,14 @@
 // their copies.
 //
 // Handles are counted by weight, modulo 2^64. Every message that names a promise moves a fresh random weight
-// from its sender to its receiver, so the weights of all holders and messages always sum to zero. A domain that
-// drops its last handle passes its weight towards the home. The home's own weight is therefore zero exactly when
-// nobody else has any, except by a coincidence of one in 2^64. Weight never runs out and no order of arrival is
-// wrong: whichever message comes first makes the cell, and none can come after it has been freed.
+// from its sender to its receiver, so the weights of all holders and messages always sum to zero. A domain
+// that drops its last handle passes its weight towards the home. The home's own weight is therefore zero
+// exactly when nobody else has any, except by a coincidence of one in 2^64. Weight never runs out and no
+// order of arrival is wrong: whichever message comes first makes the cell, and none can come after it has
+// been freed.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <boost/intrusive/list.hpp>
 #include <random>
 

@@ -64,7 +64,8 @@ void Exchange::publish(Cell& cell) {
   link.waiting = false;
   for (const Link::Subscriber& reader : link.subscribers) {
     // The setter has the value, unless it has evicted it since.
-    reader.peer == link.setter ? send_back(Topic::recheck, cell, reader) : send_value(cell, *cell.value, reader);
+    reader.peer == link.setter ? send_back(Topic::recheck, cell, reader)
+                               : send_value(cell, *cell.value, reader);
   }
   link.subscribers.clear();
   if (cell.away) directory_.note_copy(cell);

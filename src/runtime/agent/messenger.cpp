@@ -15,7 +15,9 @@ bool is_counted(Topic topic) { return topic < Topic::hungry; }
 }  // namespace
 
 Messenger::Messenger(Actor& actor, const MakeTransport& make_transport, Listener& listener)
-    : actor_(actor), listener_(listener), transport_(actor.domain().alone() ? nullptr : make_transport(*this)) {}
+    : actor_(actor),
+      listener_(listener),
+      transport_(actor.domain().alone() ? nullptr : make_transport(*this)) {}
 
 ByteWriter& Messenger::begin(Topic topic) {
   if (is_counted(topic)) ++sent_;
@@ -33,7 +35,8 @@ void Messenger::send(Peer to, net::Delivery delivery) {
 
 void Messenger::send(Peer to, net::Delivery delivery, Parcel& parcel) {
   slices_.clear();
-  const std::size_t size = visit_bulk(parcel, [&](std::size_t, const Slice& slice) { slices_.push_back(slice); });
+  const std::size_t size =
+      visit_bulk(parcel, [&](std::size_t, const Slice& slice) { slices_.push_back(slice); });
   const bool offered = size > pushed_bulk_bytes || (size != 0 && head_.size() > pushed_head_bytes);
   head_.put(static_cast<std::uint8_t>(offered));
   if (offered) write_offer(slices_);

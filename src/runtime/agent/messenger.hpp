@@ -1,11 +1,10 @@
 // Turns what the promise layer has to say into one-sided operations.
 //
-// A message is one put with a notice. A value's bulk rides in the same put unless it is large: then the message
-// only says where it lies, and the receiver fetches it with gets, a window at a time. A relay offers a bulk
-// while it is still arriving, so large values are pipelined and a slow reader delays nobody else.
+// A message is one put with a notice. A value's bulk rides in the same put unless it is large: then the
+// message only says where it lies, and the receiver fetches it with gets, a window at a time. A relay offers
+// a bulk while it is still arriving, so large values are pipelined and a slow reader delays nobody else.
 #pragma once
 
-#include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
@@ -88,7 +87,7 @@ class Messenger : private net::ReceiveBuffers {
   void flush();
 
  private:
-  using Blocks = boost::container::small_vector<Block*, 3>;
+  using Blocks = std::vector<Block*>;
 
   struct Piece {
     std::uint64_t offset;  // in the sender's region

@@ -25,8 +25,8 @@ class Overlay {
     return domains_ <= 2 * radix + 1 ? UINT32_MAX : is_large() ? radix : 2 * radix;
   }
 
-  // In a large cluster, even turning every reader away would swamp the home. So a handle that is seen to go to
-  // many domains is marked wide, and its holders go by the tree first.
+  // In a large cluster, even turning every reader away would swamp the home. So a handle that is seen to go
+  // to many domains is marked wide, and its holders go by the tree first.
   [[nodiscard]] bool is_large() const { return domains_ > 64; }
   static constexpr int destinations_until_wide = 16;
 

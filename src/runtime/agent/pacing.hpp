@@ -1,5 +1,5 @@
-// How long a message may wait for company. A lone packet can cost as much CPU as a task, so a domain with work
-// in hand batches; one that is short of work has CPU to spare, and sends at once.
+// How long a message may wait for company. A lone packet can cost as much CPU as a task, so a domain with
+// work in hand batches; one that is short of work has CPU to spare, and sends at once.
 #pragma once
 
 #include "runtime/agent/messenger.hpp"
@@ -8,14 +8,16 @@ namespace troth::runtime {
 
 class Pacing {
  public:
-  Pacing(const Scheduler& scheduler, const Messenger& messenger) : scheduler_(scheduler), messenger_(messenger) {}
+  Pacing(const Scheduler& scheduler, const Messenger& messenger)
+      : scheduler_(scheduler), messenger_(messenger) {}
 
   // The domain's load may have changed.
   void forget() { patience_.reset(); }
 
   net::Delivery delivery(std::int64_t priority) {
     if (!patience_) {
-      const bool short_of_work = scheduler_.idle_workers() != 0 || scheduler_.ready_tasks() < scheduler_.workers();
+      const bool short_of_work =
+          scheduler_.idle_workers() != 0 || scheduler_.ready_tasks() < scheduler_.workers();
       patience_ = short_of_work ? Duration{} : std::clamp(messenger_.traffic().round_trip / 2, least, most);
     }
     return {.priority = priority, .patience = *patience_};

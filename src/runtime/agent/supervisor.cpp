@@ -139,9 +139,12 @@ void Supervisor::on_idle(const Answer& answer) {
 
 void Supervisor::on_quiet(const Answer& answer) {
   Waves& waves = parts_.waves;
-  if (answer.sums[held] != 0) return waves.ask(Inquiry::nudge, {}, [this](const Answer&) { next_wave_ = {}; });
+  if (answer.sums[held] != 0)
+    return waves.ask(Inquiry::nudge, {}, [this](const Answer&) { next_wave_ = {}; });
   if (const std::uint64_t stuck = answer.sums[unfinished]; stuck != 0 || !root_->is_set()) {
-    const auto fail = [this, stuck](const Answer& found) { parts_.domain.fail(deadlock_message(found.lines, stuck)); };
+    const auto fail = [this, stuck](const Answer& found) {
+      parts_.domain.fail(deadlock_message(found.lines, stuck));
+    };
     return waves.ask(Inquiry::deadlock, {1}, [&waves, fail](const Answer& found) {
       found.lines.empty() ? waves.ask(Inquiry::deadlock, {0}, fail) : fail(found);
     });
@@ -153,8 +156,9 @@ void Supervisor::on_quiet(const Answer& answer) {
   waves.ask(Inquiry::totals, {}, [this](const Answer& total) {
     const Worker::Scope scope(parts_.hand);
     const auto& sums = total.sums;
-    parts_.host.finished(detail::decode_value<report>(*result_),
-                         {sums[0] + restored_tasks_, restored_tasks_, sums[1], sums[2], sums[3], sums[4], sums[5]});
+    parts_.host.finished(
+        detail::decode_value<report>(*result_),
+        {sums[0] + restored_tasks_, restored_tasks_, sums[1], sums[2], sums[3], sums[4], sums[5]});
   });
 }
 

@@ -1,7 +1,8 @@
 // Starts the job and finds its end. Domain 0 decides; the others only answer.
 //
 // The job is *quiet* when two waves in a row find every domain idle and the same number of messages sent and
-// received: nothing runs, and nothing can start. A quiet job has either ended, stalled for memory or deadlocked.
+// received: nothing runs, and nothing can start. A quiet job has either ended, stalled for memory or
+// deadlocked.
 #pragma once
 
 #include "runtime/agent/parts.hpp"

@@ -45,8 +45,8 @@ void Waves::on_message(Message& message) {
   const auto inquiry = message.in.get<Inquiry>();
   if (message.topic == Topic::question) return pass_down(inquiry, message.in.get_all<Words>());
   Lane& wave = lane(inquiry);
-  merge(wave.gathered,
-        {message.in.get<decltype(Answer::sums)>(), message.in.get_all<Words>(), message.in.get_all<std::string>()});
+  merge(wave.gathered, {message.in.get<decltype(Answer::sums)>(), message.in.get_all<Words>(),
+                        message.in.get_all<std::string>()});
   if (--wave.awaited == 0) due_ |= bit_of(inquiry);
 }
 

@@ -12,7 +12,8 @@ std::size_t parcel_bytes(std::size_t handles, std::size_t buffers, std::size_t b
 
 // The holder of the only reference needs no atomic update: nobody else can be taking another.
 bool drop(std::atomic<std::uint32_t>& references) {
-  return references.load(std::memory_order_acquire) == 1 || references.fetch_sub(1, std::memory_order_acq_rel) == 1;
+  return references.load(std::memory_order_acquire) == 1 ||
+         references.fetch_sub(1, std::memory_order_acq_rel) == 1;
 }
 
 }  // namespace
@@ -72,7 +73,8 @@ Cell& Actor::take_cell() {
 
 Cell& Actor::new_cell(DomainIndex home, std::uint32_t references) {
   Cell& cell = take_cell();
-  cell.address = {domain_.attempt.space_of(home), domain_.space, domain_.cells.slot_of(cell), cell.generation};
+  cell.address = {domain_.attempt.space_of(home), domain_.space, domain_.cells.slot_of(cell),
+                  cell.generation};
   cell.away = home != domain_.index;
   cell.references.store(references, std::memory_order_relaxed);
   return cell;

@@ -5,7 +5,8 @@
 
 namespace troth::runtime {
 
-// Smaller bodies lie inside their parcel and are copied into messages. Larger ones have a block, sent as it is.
+// Smaller bodies lie inside their parcel and are copied into messages. Larger ones have a block, sent as it
+// is.
 inline constexpr std::size_t inline_body_bytes = 512;
 
 class Actor {

@@ -19,7 +19,8 @@ std::string Budget::shortage(std::size_t needed_bytes) const {
   return fmt::format(
       "out of memory: live data needs {} bytes ({:.1f} MiB), and the budget is {} bytes ({:.1f} MiB); "
       "raise --memory or add machines",
-      needed_bytes, static_cast<double>(needed_bytes) / mebibyte, limit_, static_cast<double>(limit_) / mebibyte);
+      needed_bytes, static_cast<double>(needed_bytes) / mebibyte, limit_,
+      static_cast<double>(limit_) / mebibyte);
 }
 
 std::optional<std::size_t> Budget::admit(Actor& actor, Task& task) {
@@ -31,7 +32,8 @@ std::optional<std::size_t> Budget::admit(Actor& actor, Task& task) {
   if (expected <= task.input_bytes()) return 0;
   // While any task is held, newcomers queue behind it, so that the order of spawning decides.
   if (held_tasks() == 0) {
-    if (in_use + expected + reserved_.fetch_add(expected, std::memory_order_relaxed) < tight()) return expected;
+    if (in_use + expected + reserved_.fetch_add(expected, std::memory_order_relaxed) < tight())
+      return expected;
     finish(expected);
   }
   const std::lock_guard hold(lock_);

@@ -82,8 +82,9 @@ class ByteReader {
   template <class Range>
   Range get_all() {
     const auto count = get<std::uint64_t>();
-    const Bytes items = take(std::min<std::size_t>(count, rest_.size() + 1) * sizeof(typename Range::value_type));
-    Range range(count, {});
+    const Bytes items =
+        take(std::min<std::size_t>(count, rest_.size() + 1) * sizeof(typename Range::value_type));
+    Range range(count, typename Range::value_type{});
     if (count != 0) std::memcpy(range.data(), items.data(), items.size());
     return range;
   }

@@ -28,14 +28,15 @@ void release_if_possible(Counted* counted) {
 
 void check_size(std::size_t bytes) {
   if (bytes <= detail::max_value_bytes) return;
-  throw error(fmt::format("a value of {} bytes is over the limit of {} bytes (2 GiB); split it into several", bytes,
-                          detail::max_value_bytes));
+  throw error(fmt::format("a value of {} bytes is over the limit of {} bytes (2 GiB); split it into several",
+                          bytes, detail::max_value_bytes));
 }
 
 buffer<char> read_input(const std::string& name) {
   const auto& inputs = worker().domain().attempt.inputs;
   if (inputs && !inputs->contains(name)) {
-    throw error(fmt::format("input '{}' was not found when the job was submitted; give it with --input", name));
+    throw error(
+        fmt::format("input '{}' was not found when the job was submitted; give it with --input", name));
   }
   const std::string& path = inputs ? inputs->at(name) : name;
   std::error_code problem;
@@ -62,7 +63,8 @@ std::uint32_t nodes() {
 
 std::uint32_t this_node() {
   Worker& current = worker();
-  return current.observe(current.domain().attempt.topology.node_number({current.domain().index, current.node()}));
+  return current.observe(
+      current.domain().attempt.topology.node_number({current.domain().index, current.node()}));
 }
 
 future<buffer<char>> input(const std::string& name) { return spawn<read_input>(name); }
@@ -110,7 +112,8 @@ void set_promise(Cell* cell, Parcel* value) { worker().set_promise(*cell, *value
 
 void refuse_second_set(Cell* cell) {
   const std::string message = (cell->origin != nullptr ? runtime::describe(*cell->origin) : "a promise") +
-                              " was set a second time, by the task of " + runtime::describe(worker().running()->spec);
+                              " was set a second time, by the task of " +
+                              runtime::describe(worker().running()->spec);
   worker().domain().fail(message);
   throw runtime::PassedError(message);
 }

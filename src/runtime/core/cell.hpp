@@ -84,7 +84,7 @@ struct alignas(64) Cell {
   Parcel* value;
   runtime::Address address;
   std::atomic<std::uint32_t> references;
-  std::uint32_t generation;                // of this slot
+  std::uint32_t generation;                 // of this slot
   std::atomic<runtime::Epoch> value_epoch;  // when a home was set; otherwise 0
   std::atomic<runtime::Epoch> task_epoch;   // when `producer` last changed; 0 if there is none to save
   runtime::Task* producer;
@@ -109,8 +109,8 @@ struct alignas(64) Cell {
     std::uintptr_t seen = state.load(std::memory_order_acquire);
     while (seen != runtime::set_state) {
       waiter.next = reinterpret_cast<runtime::Waiter*>(seen);  // NOLINT(performance-no-int-to-ptr)
-      if (state.compare_exchange_weak(seen, reinterpret_cast<std::uintptr_t>(&waiter), std::memory_order_acq_rel,
-                                      std::memory_order_acquire)) {
+      if (state.compare_exchange_weak(seen, reinterpret_cast<std::uintptr_t>(&waiter),
+                                      std::memory_order_acq_rel, std::memory_order_acquire)) {
         return true;
       }
     }

@@ -16,7 +16,9 @@ class CellTable {
   explicit CellTable(std::span<Cell> zeroed) : cells_(zeroed) {}
 
   // Every cell that has ever been handed out.
-  [[nodiscard]] std::span<Cell> touched() const { return cells_.first(touched_.load(std::memory_order_acquire)); }
+  [[nodiscard]] std::span<Cell> touched() const {
+    return cells_.first(touched_.load(std::memory_order_acquire));
+  }
   [[nodiscard]] std::uint32_t slot_of(const Cell& cell) const {
     return static_cast<std::uint32_t>(&cell - cells_.data());
   }

@@ -20,7 +20,8 @@ void note_size(Cell& cell, const Parcel& value) {
 Task& Dataflow::new_task(const TaskSpec& spec, Parcel& arguments) {
   std::uint32_t inputs = 0;
   for (const Handle& handle : arguments.handles()) inputs += handle.role == Role::input ? 1 : 0;
-  Task& task = *new (allocate(Task::bytes_for(inputs))) Task{.spec = spec, .arguments = &arguments, .input_count = inputs};
+  Task& task = *new (allocate(Task::bytes_for(inputs)))
+                   Task{.spec = spec, .arguments = &arguments, .input_count = inputs};
   std::size_t next = 0;
   for (const Handle& handle : arguments.handles()) {
     if (handle.role != Role::input) continue;
@@ -94,7 +95,11 @@ void Dataflow::want(Cell& cell, std::int64_t priority) {
 void Dataflow::set(Cell& cell, Parcel& value, Epoch epoch, std::int64_t priority) {
   if (cell.away) {
     retain(cell);
-    post({.kind = Command::Kind::send_home, .epoch = epoch, .priority = priority, .cell = &cell, .value = retain(value)});
+    post({.kind = Command::Kind::send_home,
+          .epoch = epoch,
+          .priority = priority,
+          .cell = &cell,
+          .value = retain(value)});
     return fill(cell, value);
   }
   require(cell.value == nullptr, "a promise was set twice at its home");

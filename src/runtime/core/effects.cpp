@@ -11,7 +11,8 @@ void Worker::note_allocation(std::size_t bytes) {
   std::atomic<std::uint32_t>& seen = domain().kinds[task_->spec.kind].output_bytes;
   const std::size_t before = seen.load(std::memory_order_relaxed);
   if (allocated_bytes_ > before) {
-    seen.store(static_cast<std::uint32_t>(std::min<std::size_t>(allocated_bytes_, UINT32_MAX)), std::memory_order_relaxed);
+    seen.store(static_cast<std::uint32_t>(std::min<std::size_t>(allocated_bytes_, UINT32_MAX)),
+               std::memory_order_relaxed);
   } else if (allocated_bytes_ < before / 8) {
     seen.store(static_cast<std::uint32_t>(before - before / 8), std::memory_order_relaxed);
   }
@@ -44,10 +45,13 @@ TaskSpec Worker::child_spec(std::uint32_t kind, const hints* wishes, detail::Sou
 Cell& Worker::made(Cell& fresh) { return recorder_.active() ? recorder_.made(fresh) : fresh; }
 
 Cell* Worker::spawn(std::uint32_t kind, Parcel& arguments, const hints* wishes, detail::SourceLine where) {
-  const auto empty_input = [](const Handle& handle) { return handle.role == Role::input && handle.cell == nullptr; };
+  const auto empty_input = [](const Handle& handle) {
+    return handle.role == Role::input && handle.cell == nullptr;
+  };
   if (std::ranges::any_of(arguments.handles(), empty_input)) [[unlikely]] {
     for (Handle& handle : arguments.handles()) {
-      if (handle.role == Role::promise && handle.cell != nullptr) abandon_promise(*std::exchange(handle.cell, nullptr));
+      if (handle.role == Role::promise && handle.cell != nullptr)
+        abandon_promise(*std::exchange(handle.cell, nullptr));
     }
     release(arguments);
     throw error("task " + std::string(kinds_[kind].name) + " cannot wait for an empty future");
@@ -88,9 +92,10 @@ Cell* Worker::new_ready(Parcel& value) {
 
 Cell* Worker::new_promise(std::string_view label, place home, detail::SourceLine where) {
   const bool placed = home.by != place::rule::inherit && home.by != place::rule::anywhere;
-  Cell& cell =
-      made(new_cell(placed ? domain().attempt.topology.locate(task_->spec.team, home).domain : domain().index, 1));
-  Origin origin{.name = child_name(task_->spec.name, children_++), .maker = task_->spec.kind, .site = site_of(where)};
+  Cell& cell = made(
+      new_cell(placed ? domain().attempt.topology.locate(task_->spec.team, home).domain : domain().index, 1));
+  Origin origin{
+      .name = child_name(task_->spec.name, children_++), .maker = task_->spec.kind, .site = site_of(where)};
   origin.label_size = static_cast<std::uint32_t>(label.copy(origin.label.data(), origin.label.size()));
   set_origin(cell, origin);
   return &cell;
@@ -126,7 +131,8 @@ void Worker::return_exception(const std::exception_ptr& thrown) {
   } catch (const std::exception& own) {
     returned_value_ = new_failure(std::string(own.what()) + "; thrown for " + describe(task_->spec));
   } catch (...) {
-    returned_value_ = new_failure("an exception that is no std::exception; thrown for " + describe(task_->spec));
+    returned_value_ =
+        new_failure("an exception that is no std::exception; thrown for " + describe(task_->spec));
   }
 }
 

@@ -1,7 +1,7 @@
 // A parcel as bytes, in the one form that messages, histories and checkpoints share.
 //
-// The *head* has the tables and a small body. The *bulk* has a large body and the buffers, each at a multiple of
-// 64 bytes, so it can be sent from where it lies and read where it lands.
+// The *head* has the tables and a small body. The *bulk* has a large body and the buffers, each at a multiple
+// of 64 bytes, so it can be sent from where it lies and read where it lands.
 #pragma once
 
 #include <functional>
@@ -40,7 +40,8 @@ inline std::size_t bulk_bytes(Parcel& parcel) {
 
 // Points a parcel from read_head() at its bulk, which lies at `start` within `block`.
 void bind_bulk(Parcel& parcel, Block& block, std::byte* start);
-// Gives a parcel from read_head() its bulk, which ends `rest`. It is copied unless it lies aligned in `block`.
+// Gives a parcel from read_head() its bulk, which ends `rest`. It is copied unless it lies aligned in
+// `block`.
 void take_bulk(Actor& actor, Parcel& parcel, Bytes rest, Block* block);
 // Pads `out` and appends a copy of the bulk.
 void append_bulk(ByteWriter& out, Parcel& parcel);

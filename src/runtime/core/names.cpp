@@ -30,13 +30,15 @@ Site site_of(detail::SourceLine where) {
 
 std::string describe(const Origin& promise) {
   const std::string_view label(promise.label.data(), promise.label_size);
-  return fmt::format("promise {}#{:016x} (made by task {} at {}:{})", label.empty() ? "" : fmt::format("'{}' ", label),
-                     promise.name, task_kinds().at(promise.maker).name, file_of(promise.site), promise.site.line);
+  return fmt::format("promise {}#{:016x} (made by task {} at {}:{})",
+                     label.empty() ? "" : fmt::format("'{}' ", label), promise.name,
+                     task_kinds().at(promise.maker).name, file_of(promise.site), promise.site.line);
 }
 
 std::string_view describe(const TaskSpec& task, std::span<char> room) {
-  const auto written = fmt::format_to_n(room.data(), room.size(), "promise #{:016x} (the result of task {}, spawned at {}:{})",
-                                        task.name, task_kinds().at(task.kind).name, file_of(task.site), task.site.line);
+  const auto written =
+      fmt::format_to_n(room.data(), room.size(), "promise #{:016x} (the result of task {}, spawned at {}:{})",
+                       task.name, task_kinds().at(task.kind).name, file_of(task.site), task.site.line);
   return {room.data(), written.out};
 }
 

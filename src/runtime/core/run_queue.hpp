@@ -18,7 +18,9 @@ inline constexpr std::int64_t no_priority = INT64_MAX;
 class TaskHeap {
  public:
   [[nodiscard]] std::size_t size() const { return entries_.size(); }
-  [[nodiscard]] std::int64_t top() const { return entries_.empty() ? no_priority : entries_.items()[0].priority; }
+  [[nodiscard]] std::int64_t top() const {
+    return entries_.empty() ? no_priority : entries_.items()[0].priority;
+  }
   [[nodiscard]] Task& at(std::size_t index) const { return *entries_.items()[index].task; }
   void push(Actor& actor, Task& task, std::int64_t order);
   Task& remove(std::size_t index);

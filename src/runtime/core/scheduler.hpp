@@ -53,7 +53,9 @@ class Scheduler {
   [[nodiscard]] std::uint32_t workers() const { return workers_; }
   [[nodiscard]] std::span<Seat> seats() const { return seats_; }
   [[nodiscard]] std::span<Seat> worker_seats() const { return seats_.first(workers_); }
-  [[nodiscard]] std::uint32_t node_of(std::uint32_t seat) const { return seat < workers_ ? seat / per_node_ : 0; }
+  [[nodiscard]] std::uint32_t node_of(std::uint32_t seat) const {
+    return seat < workers_ ? seat / per_node_ : 0;
+  }
   [[nodiscard]] std::uint32_t idle_workers() const { return searching_.load() + asleep_.load(); }
   [[nodiscard]] bool anyone_searching() const { return searching_.load() != 0; }
   [[nodiscard]] bool all_asleep() const { return asleep_.load() == workers_; }

@@ -54,17 +54,23 @@ struct Task {
   };
   std::uint32_t reserved_bytes = 0;  // not 0 once it has been held back for memory and let go
   std::uint16_t start_domain = 0;
-  bool pins_on_wake = false;      // an input was evicted under it once, and must not be again
+  bool pins_on_wake = false;  // an input was evicted under it once, and must not be again
 
-  static std::size_t bytes_for(std::size_t inputs) { return sizeof(Task) + inputs * (sizeof(Waiter) + sizeof(void*)); }
+  static std::size_t bytes_for(std::size_t inputs) {
+    return sizeof(Task) + inputs * (sizeof(Waiter) + sizeof(void*));
+  }
   // One waiter and one value for each input follow the record.
   std::span<Waiter> waiters() { return {reinterpret_cast<Waiter*>(this + 1), input_count}; }
-  std::span<Parcel*> inputs() { return {reinterpret_cast<Parcel**>(waiters().data() + input_count), input_count}; }
+  std::span<Parcel*> inputs() {
+    return {reinterpret_cast<Parcel**>(waiters().data() + input_count), input_count};
+  }
 
   Parcel*& value_for(Waiter& waiter) {
     return coroutine != nullptr ? coroutine->awaited : inputs()[&waiter - waiters().data()];
   }
-  [[nodiscard]] bool tied_to_node() const { return coroutine != nullptr || (spec.flags & TaskSpec::pinned) != 0; }
+  [[nodiscard]] bool tied_to_node() const {
+    return coroutine != nullptr || (spec.flags & TaskSpec::pinned) != 0;
+  }
   [[nodiscard]] std::size_t input_bytes() {
     std::size_t bytes = arguments->total_bytes;
     for (const Waiter& waiter : waiters()) bytes += waiter.cell->value_bytes.load(std::memory_order_relaxed);

@@ -62,7 +62,8 @@ std::uint32_t Topology::nodes_in(Team team) const {
 
 Location Topology::locate(Team team, place where) const {
   const Nodes nodes = nodes_of(team);
-  if (where.by == place::rule::node) return location_of(nodes.first + where.first % (nodes.last - nodes.first + 1));
+  if (where.by == place::rule::node)
+    return location_of(nodes.first + where.first % (nodes.last - nodes.first + 1));
   if (where.by != place::rule::machine && where.by != place::rule::tile) return location_of(nodes.first);
 
   const std::uint32_t machines = domain_of_[nodes.last] - domain_of_[nodes.first] + 1;

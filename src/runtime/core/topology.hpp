@@ -34,7 +34,9 @@ class Topology {
 
   [[nodiscard]] std::uint32_t domains() const { return static_cast<std::uint32_t>(shapes_.size()); }
   [[nodiscard]] const Shape& shape(DomainIndex domain) const { return shapes_[domain]; }
-  [[nodiscard]] std::uint32_t node_number(Location where) const { return first_node_[where.domain] + where.node; }
+  [[nodiscard]] std::uint32_t node_number(Location where) const {
+    return first_node_[where.domain] + where.node;
+  }
   [[nodiscard]] std::uint32_t machines_in(Team team) const;
   [[nodiscard]] std::uint32_t nodes_in(Team team) const;
   // A place that names nothing means the team's first node.

@@ -89,8 +89,8 @@ void Worker::run(Task& task) {
     if (!admitted) return;
     reserved = *admitted;
   }
-  const bool timed = !domain().alone() &&
-                     (++runs_ % runs_between_timings == 0 || kind.nanoseconds.load(std::memory_order_relaxed) == 0);
+  const bool timed = !domain().alone() && (++runs_ % runs_between_timings == 0 ||
+                                           kind.nanoseconds.load(std::memory_order_relaxed) == 0);
   const Instant began = timed ? domain().clock.now() : Instant{};
 
   enter(task);
@@ -148,7 +148,8 @@ void Worker::drop_arguments(Task& task) {
   for (std::size_t i = 0; i < task.input_count; ++i) unpin(*task.waiters()[i].cell, *task.inputs()[i]);
   // Promises are still here only if the function was never called.
   for (Handle& handle : task.arguments->handles()) {
-    if (handle.role == Role::promise && handle.cell != nullptr) abandon_promise(*std::exchange(handle.cell, nullptr));
+    if (handle.role == Role::promise && handle.cell != nullptr)
+      abandon_promise(*std::exchange(handle.cell, nullptr));
   }
   release(*std::exchange(task.arguments, nullptr));
 }
@@ -185,7 +186,8 @@ bool Worker::continue_coroutine(Task& task) {
 
 void Worker::submit_last_spawn() {
   if (seat().last_spawn.load(std::memory_order_relaxed) == nullptr) return;
-  if (Task* const last = seat().last_spawn.exchange(nullptr, std::memory_order_acq_rel)) submit(*last, epoch_);
+  if (Task* const last = seat().last_spawn.exchange(nullptr, std::memory_order_acq_rel))
+    submit(*last, epoch_);
 }
 
 void Worker::end_segment() {
@@ -193,9 +195,10 @@ void Worker::end_segment() {
   for (Cell* const cell : abandoned_) {
     if (!recorder_.replaying()) {
       const bool threw = returned_value_ != nullptr && returned_value_->failed;
-      Parcel* const why = threw ? retain(*returned_value_)
-                                : new_failure(describe(*cell->origin) + " was dropped without being set, by task " +
-                                              std::string(kinds_[task_->spec.kind].name));
+      Parcel* const why =
+          threw ? retain(*returned_value_)
+                : new_failure(describe(*cell->origin) + " was dropped without being set, by task " +
+                              std::string(kinds_[task_->spec.kind].name));
       set(*cell, *why, epoch_, task_->spec.priority);
     }
     release(*cell);

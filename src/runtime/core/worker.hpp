@@ -1,7 +1,8 @@
-// Runs tasks, and carries out what they ask of the runtime. It owns no thread: its caller decides when it works.
+// Runs tasks, and carries out what they ask of the runtime. It owns no thread: its caller decides when it
+// works.
 //
-// A *segment* is a plain task, or a coroutine from one await to the next. All of a segment's effects carry the
-// epoch in which it began.
+// A *segment* is a plain task, or a coroutine from one await to the next. All of a segment's effects carry
+// the epoch in which it began.
 #pragma once
 
 #include "runtime/core/dataflow.hpp"

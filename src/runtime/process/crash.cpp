@@ -23,7 +23,8 @@ void write_report(const TaskSpec& task, int signal) {
   std::array<char, 1024> promise{};
   const std::string_view name = describe(task, promise);
   // The two characters that JSON would need escaped.
-  std::ranges::replace_if(promise, [](char c) { return c == '"' || c == '\\'; }, '\'');
+  std::ranges::replace_if(
+      promise, [](char c) { return c == '"' || c == '\\'; }, '\'');
 
   std::array<void*, 24> frames{};
   const int depth = backtrace(frames.data(), frames.size());
@@ -40,11 +41,13 @@ void write_report(const TaskSpec& task, int signal) {
       keeper_fd < 0
           ? fmt::format_to(line.data(), "troth: SIG{} in the task of {}\nbacktrace, for addr2line: {}\n",
                            sigabbrev_np(signal), name, trace.data())
-          : fmt::format_to(line.data(),
-                           R"({{"type":"crashed","task":"{:016x}","promise":"{}","signal":{},"backtrace":"{}"}})"
-                           "\n",
-                           task.name, name, signal, trace.data());
-  [[maybe_unused]] const ssize_t written = write(keeper_fd < 0 ? STDERR_FILENO : keeper_fd, line.data(), line_end - line.data());
+          : fmt::format_to(
+                line.data(),
+                R"({{"type":"crashed","task":"{:016x}","promise":"{}","signal":{},"backtrace":"{}"}})"
+                "\n",
+                task.name, name, signal, trace.data());
+  [[maybe_unused]] const ssize_t written =
+      write(keeper_fd < 0 ? STDERR_FILENO : keeper_fd, line.data(), line_end - line.data());
 }
 
 void on_fault(int signal, siginfo_t* info, void* /*context*/) {

@@ -7,7 +7,8 @@
 
 namespace troth::runtime {
 
-// The report goes to the keeper's descriptor, or to stderr if that is negative. The process then dies as usual.
+// The report goes to the keeper's descriptor, or to stderr if that is negative. The process then dies as
+// usual.
 void report_crashes(int control_fd);
 
 // Gives its thread a stack for the handler, so that a task that overflows its own is reported too.

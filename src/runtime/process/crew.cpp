@@ -40,7 +40,9 @@ Bells::Bells()
 
 Bells::~Bells() { close(agent_bell_); }
 
-void Bells::wake_worker(std::uint32_t /*seat*/, std::atomic<std::uint32_t>& state) { futex(state, FUTEX_WAKE, 1); }
+void Bells::wake_worker(std::uint32_t /*seat*/, std::atomic<std::uint32_t>& state) {
+  futex(state, FUTEX_WAKE, 1);
+}
 
 void Bells::wake_agent() {
   if (!shared_->agent_rung.exchange(true)) eventfd_write(agent_bell_, 1);
@@ -48,7 +50,8 @@ void Bells::wake_agent() {
 
 void Crew::start_workers(std::uint32_t node) {
   const std::uint32_t count = domain_.attempt.topology.shape(domain_.index).workers;
-  for (std::uint32_t i = 0; i < count; ++i) workers_.emplace_back([this, seat = node * count + i] { work(seat); });
+  for (std::uint32_t i = 0; i < count; ++i)
+    workers_.emplace_back([this, seat = node * count + i] { work(seat); });
 }
 
 void Crew::stop() {
@@ -141,16 +144,19 @@ void Crew::serve() {
       pumping_.store(false, std::memory_order_relaxed);
     }
     const Instant time = now();
-    const bool attended = !crowded_ && time - shared.worker_pumped_at.load(std::memory_order_relaxed) < unattended;
+    const bool attended =
+        !crowded_ && time - shared.worker_pumped_at.load(std::memory_order_relaxed) < unattended;
     if (attended) {
       deadline = time + Agent::tick;
     } else if (!domain_.scheduler.all_asleep()) {
       deadline = std::min(deadline, time + Agent::tick);
     }
-    const Duration wait = std::clamp<Duration>(deadline - std::min(deadline, time), {}, std::chrono::seconds(10));
+    const Duration wait =
+        std::clamp<Duration>(deadline - std::min(deadline, time), {}, std::chrono::seconds(10));
     const timespec timeout{wait.count() / 1'000'000'000, wait.count() % 1'000'000'000};
-    std::array<pollfd, 2> watched{{{bells_.agent_bell(), POLLIN, 0},
-                                   {transport != nullptr && !attended ? transport->descriptor() : -1, POLLIN, 0}}};
+    std::array<pollfd, 2> watched{
+        {{bells_.agent_bell(), POLLIN, 0},
+         {transport != nullptr && !attended ? transport->descriptor() : -1, POLLIN, 0}}};
     ppoll(watched.data(), watched.size(), &timeout, nullptr);
     if (watched[0].revents != 0) {
       eventfd_t rings = 0;

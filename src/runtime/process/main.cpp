@@ -45,9 +45,10 @@ launch::Launch read_launch() {
   constexpr std::uint32_t most_threads = 4096;
   launch::Domain shape{.nodes = setting("TROTH_NODES", most_threads).value_or(1)};
   shape.workers = setting("TROTH_WORKERS", most_threads).value_or(std::max(1U, cores / shape.nodes));
-  return {.domains = {shape},
-          .memory_bytes = static_cast<std::uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) / 10 * 8),
-          .crowded = shape.nodes * shape.workers > cores};
+  return {
+      .domains = {shape},
+      .memory_bytes = static_cast<std::uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) / 10 * 8),
+      .crowded = shape.nodes * shape.workers > cores};
 }
 // NOLINTEND(concurrency-mt-unsafe)
 
@@ -55,7 +56,7 @@ Attempt attempt_of(const launch::Launch& launch, std::vector<std::string> argume
   std::vector<Topology::Shape> shapes;
   shapes.reserve(launch.domains.size());
   for (const launch::Domain& domain : launch.domains) shapes.push_back({domain.nodes, domain.workers});
-  Attempt attempt{Topology(std::move(shapes)), launch.attempt, entry, std::move(arguments),
+  Attempt attempt{Topology(std::move(shapes)),    launch.attempt, entry, std::move(arguments),
                   !launch.checkpoint_dir.empty(), std::nullopt};
   if (launch.control_fd >= 0) attempt.inputs = launch.inputs;
   return attempt;
@@ -63,7 +64,8 @@ Attempt attempt_of(const launch::Launch& launch, std::vector<std::string> argume
 
 Agent::Options agent_options(const launch::Launch& launch) {
   std::random_device entropy;
-  Agent::Options options{.seed = std::uint64_t{entropy()} << 32 | entropy(), .restores = !launch.restore.empty()};
+  Agent::Options options{.seed = std::uint64_t{entropy()} << 32 | entropy(),
+                         .restores = !launch.restore.empty()};
   for (const launch::Part& part : launch.restore) {
     if (part.domain == launch.domain) options.manifests.push_back(part.manifest);
   }

@@ -23,7 +23,8 @@ Bytes bytes_of(const file& output) { return std::as_bytes(output.bytes.span()); 
 std::string name_problem(const report& result) {
   for (const file& output : result.files) {
     const std::string& name = output.name;
-    if (name.empty() || name == "." || name == ".." || name.find_first_of(std::string_view("/\0", 2)) != std::string::npos) {
+    if (name.empty() || name == "." || name == ".." ||
+        name.find_first_of(std::string_view("/\0", 2)) != std::string::npos) {
       return fmt::format("the result's file '{}' needs a plain name, with no folder", name);
     }
   }
@@ -90,7 +91,8 @@ void ProcessHost::listen(const std::vector<pid_t>& nodes) {
 void ProcessHost::obey(const nlohmann::json& order) {
   const std::string type = order.at("type");
   if (type == "committed" || type == "abandoned") {
-    crew_->with_agent([&](Agent& agent) { agent.checkpoint_settled(order.at("epoch"), type == "committed"); });
+    crew_->with_agent(
+        [&](Agent& agent) { agent.checkpoint_settled(order.at("epoch"), type == "committed"); });
   } else if (type == "ask") {
     std::string text;
     crew_->with_agent([&](Agent& agent) { text = agent.explain(); });
@@ -126,7 +128,8 @@ void ProcessHost::finished(const report& result, const Totals& totals) {
   if (const std::string problem = name_problem(result); !problem.empty()) return failed(problem);
   try {
     if (!has_keeper()) {
-      if (totals.leaked_promises != 0) fmt::print(stderr, "troth: {} promises leaked\n", totals.leaked_promises);
+      if (totals.leaked_promises != 0)
+        fmt::print(stderr, "troth: {} promises leaked\n", totals.leaked_promises);
       print(result);
       ended_.store(true);
       return crew_->stop();

@@ -48,7 +48,8 @@ Manifest Manifest::decode(Bytes bytes) {
   return manifest;
 }
 
-void read_records(Bytes contents, const DataFile& file, const std::function<void(std::uint32_t, Bytes)>& visit) {
+void read_records(Bytes contents, const DataFile& file,
+                  const std::function<void(std::uint32_t, Bytes)>& visit) {
   ByteReader in(contents);
   expect_tag(in, data_tag);
   for (std::uint32_t index = 0; index < file.records; ++index) {

@@ -1,8 +1,8 @@
 // A domain's checkpoint files, and their format.
 //
-// A data file is a version tag, then records, each as its size, its bytes and their checksum. It never changes.
-// A manifest lists the data files of one checkpoint's part, with a bit for each record that is still live. So a
-// value or task is written once, however many checkpoints it lives through.
+// A data file is a version tag, then records, each as its size, its bytes and their checksum. It never
+// changes. A manifest lists the data files of one checkpoint's part, with a bit for each record that is still
+// live. So a value or task is written once, however many checkpoints it lives through.
 #pragma once
 
 #include <map>
@@ -20,7 +20,9 @@ struct DataFile {
   std::uint32_t records = 0;
   std::vector<std::uint8_t> live;  // a bit for each record
 
-  [[nodiscard]] bool is_live(std::uint32_t record) const { return (live.at(record / 8) >> record % 8 & 1) != 0; }
+  [[nodiscard]] bool is_live(std::uint32_t record) const {
+    return (live.at(record / 8) >> record % 8 & 1) != 0;
+  }
   void mark(std::uint32_t record) {
     if (record / 8 >= live.size()) live.resize(record / 8 + 1);
     live[record / 8] |= static_cast<std::uint8_t>(1U << record % 8);
@@ -38,7 +40,8 @@ struct Manifest {
 };
 
 // Calls visit(index, bytes) for each live record. Throws Malformed if one is damaged.
-void read_records(Bytes contents, const DataFile& file, const std::function<void(std::uint32_t, Bytes)>& visit);
+void read_records(Bytes contents, const DataFile& file,
+                  const std::function<void(std::uint32_t, Bytes)>& visit);
 
 // The files that this domain's saved tasks and values may point into.
 struct Archive {

@@ -26,13 +26,14 @@ Checkpointer::Checkpointer(Parts& parts, std::optional<Duration> fixed_interval)
                  }});
   parts.waves.on(Inquiry::drain, {[this](const Words&) { parts_.domain.cut.epoch.store(epoch_ + 1); },
                                   [this] { return when_drained(); }});
-  parts.waves.on(Inquiry::save,
-                 {[this](const Words& question) { save(question.at(0) != 0); }, [this] { return when_saved(); }});
+  parts.waves.on(Inquiry::save, {[this](const Words& question) { save(question.at(0) != 0); },
+                                 [this] { return when_saved(); }});
 }
 
 void Checkpointer::arm(Epoch epoch, bool last_committed) {
   // The keeper deletes the files of a checkpoint that did not commit.
-  if (!last_committed) archive_.files.erase(archive_.files.upper_bound(archive_.last_committed_file), archive_.files.end());
+  if (!last_committed)
+    archive_.files.erase(archive_.files.upper_bound(archive_.last_committed_file), archive_.files.end());
   archive_.last_committed_file = archive_.last_file;
   epoch_ = epoch;
   Cut& cut = parts_.domain.cut;
@@ -75,7 +76,8 @@ void Checkpointer::save(bool wanted) {
       }
     }
     if (outcome_.files.empty()) {
-      for (auto file = archive_.files.upper_bound(archive_.last_committed_file); file != archive_.files.end(); ++file) {
+      for (auto file = archive_.files.upper_bound(archive_.last_committed_file); file != archive_.files.end();
+           ++file) {
         parts_.host.disk().remove(file->second.name);
       }
     }
@@ -97,7 +99,8 @@ void Checkpointer::start() {
 
 void Checkpointer::schedule() {
   if (!wave_done_ || !committed_) return;
-  const Duration shortest = parts_.domain.attempt.number > 1 ? shortest_interval_after_failure : shortest_interval;
+  const Duration shortest =
+      parts_.domain.attempt.number > 1 ? shortest_interval_after_failure : shortest_interval;
   next_ = parts_.domain.clock.now() +
           fixed_interval_.value_or(std::clamp<Duration>(last_cost_ * cost_share, shortest, longest_interval));
 }

@@ -1,6 +1,6 @@
-// Takes checkpoints: three waves, led by domain 0. `arm` makes every domain keep what the cut will need. `drain`
-// opens the next epoch, and repeats until every segment, task and set of the old one has ended or landed. `save`
-// writes each domain's part. The keepers then copy the parts and commit them.
+// Takes checkpoints: three waves, led by domain 0. `arm` makes every domain keep what the cut will need.
+// `drain` opens the next epoch, and repeats until every segment, task and set of the old one has ended or
+// landed. `save` writes each domain's part. The keepers then copy the parts and commit them.
 #pragma once
 
 #include "runtime/agent/parts.hpp"

@@ -2,9 +2,9 @@
 //
 // Checkpoint e holds the tasks spawned but not run by the end of epoch e, and the values set by then. Epochs
 // ride on every message and a domain has one epoch for all its threads, so no segment of e sees an effect of
-// e + 1. Before any domain enters e + 1, all are *armed*: from then until its scan has ended, a domain keeps the
-// values of e that die, and records each task of e just before it runs in e + 1. The scan starts once e has
-// drained everywhere, so what it finds, with those records, is exactly the cut.
+// e + 1. Before any domain enters e + 1, all are *armed*: from then until its scan has ended, a domain keeps
+// the values of e that die, and records each task of e just before it runs in e + 1. The scan starts once e
+// has drained everywhere, so what it finds, with those records, is exactly the cut.
 #pragma once
 
 #include "runtime/core/image.hpp"

@@ -122,7 +122,8 @@ void Recorder::effect(std::uint32_t kind, Parcel& parcel) {
   std::uint64_t& hash = history_->effects;
   hash = XXH3_64bits_withSeed(parcel.body, parcel.body_bytes, hash + kind);
   for (const Slice& slice : parcel.buffers()) hash = XXH3_64bits_withSeed(slice.data, slice.size, hash);
-  for (const Handle& handle : parcel.handles()) effect(handle.cell != nullptr ? handle.cell->address : Address{});
+  for (const Handle& handle : parcel.handles())
+    effect(handle.cell != nullptr ? handle.cell->address : Address{});
 }
 
 std::optional<Bytes> Recorder::next_event(Event expected) {

@@ -15,8 +15,9 @@ void Restorer::start(std::vector<std::string> manifests, std::function<void()> t
              }
              parts_.directory.claim_all();
            }});
-  waves.on(Inquiry::claimed,
-           {.answer = [this] { return Answer{{parts_.messenger.sent(), parts_.messenger.received()}}; }});
+  waves.on(Inquiry::claimed, {.answer = [this] {
+             return Answer{{parts_.messenger.sent(), parts_.messenger.received()}};
+           }});
   waves.on(Inquiry::begin, {.begin = [this](const Words&) { begin(); }});
 
   reading_.store(true);
@@ -49,11 +50,12 @@ void Restorer::read(const std::vector<std::string>& manifests) {
 void Restorer::read_file(File& file) {
   Actor actor(parts_.domain);
   try {
-    read_records(*parts_.host.disk().read(file.description.name), file.description, [&](std::uint32_t index, Bytes bytes) {
-      Block* const copy = actor.new_block(bytes.size());
-      std::ranges::copy(bytes, copy->data());
-      file.records.push_back({index, copy});
-    });
+    read_records(*parts_.host.disk().read(file.description.name), file.description,
+                 [&](std::uint32_t index, Bytes bytes) {
+                   Block* const copy = actor.new_block(bytes.size());
+                   std::ranges::copy(bytes, copy->data());
+                   file.records.push_back({index, copy});
+                 });
   } catch (const std::exception& problem) {
     file.error = problem.what();
   }
@@ -92,7 +94,9 @@ std::optional<Answer> Restorer::when_loaded() {
 
 void Restorer::rebuild(Block& record, SavedAt saved) {
   Worker& hand = parts_.hand;
-  const Resolver resolve = [this](const Address& address) -> Cell& { return parts_.directory.resolve(address); };
+  const Resolver resolve = [this](const Address& address) -> Cell& {
+    return parts_.directory.resolve(address);
+  };
   ByteReader in({record.data(), record.size});
   const auto kind = in.get<RecordKind>();
   Cell& cell = resolve(in.get<Address>());
@@ -105,8 +109,9 @@ void Restorer::rebuild(Block& record, SavedAt saved) {
 
   const auto spec = in.get<TaskSpec>();
   const auto effects = kind == RecordKind::coroutine ? in.get<std::uint64_t>() : 0;
-  Task& task = hand.new_task(spec, kind == RecordKind::task ? read_saved(hand, in, &record, resolve)
-                                                            : Recorder::read_arguments(hand, in.rest(), resolve));
+  Task& task =
+      hand.new_task(spec, kind == RecordKind::task ? read_saved(hand, in, &record, resolve)
+                                                   : Recorder::read_arguments(hand, in.rest(), resolve));
   task.result = &cell;
   task.saved = saved;
   tasks_.push_back(&task);
@@ -115,9 +120,10 @@ void Restorer::rebuild(Block& record, SavedAt saved) {
   task.coroutine->history.effects = effects;
   std::ranges::copy(in.rest(), task.coroutine->history.events.extend(hand, in.rest().size()));
   if (!hand.replay(task, resolve)) {
-    parts_.domain.fail(describe(spec) +
-                       " cannot be recovered: its coroutine behaved differently when it was replayed; a task must "
-                       "depend only on its arguments and on what it awaits");
+    parts_.domain.fail(
+        describe(spec) +
+        " cannot be recovered: its coroutine behaved differently when it was replayed; a task must "
+        "depend only on its arguments and on what it awaits");
   }
 }
 

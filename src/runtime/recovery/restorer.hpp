@@ -1,7 +1,7 @@
-// Starts an attempt from a checkpoint. Each domain loads its parts and replays their coroutines. Then domain 0
-// leads four waves: `spaces` learns who holds which promises, `claim` tells everyone and has them send each home
-// the weight of their handles, `claimed` waits for those to land, and only then does `begin` let anything run or
-// be freed.
+// Starts an attempt from a checkpoint. Each domain loads its parts and replays their coroutines. Then domain
+// 0 leads four waves: `spaces` learns who holds which promises, `claim` tells everyone and has them send each
+// home the weight of their handles, `claimed` waits for those to land, and only then does `begin` let
+// anything run or be freed.
 #pragma once
 
 #include "runtime/agent/supervisor.hpp"

@@ -65,7 +65,8 @@ bool Saver::scan_task(Cell& cell) {
   if (stamp == 0 || stamp > epoch_) return true;
   Task& task = *cell.producer;
   bool savable = true;
-  if (!keep(task.saved, task.coroutine != nullptr ? task.coroutine->history.events.size() : task.arguments->total_bytes)) {
+  if (!keep(task.saved, task.coroutine != nullptr ? task.coroutine->history.events.size()
+                                                  : task.arguments->total_bytes)) {
     savable = write_task_record(scratch_, task);
     task.saved = add(open_tasks_, scratch_.bytes(), nullptr);
   }
@@ -142,7 +143,8 @@ void Saver::write_file(Disk& disk, NewFile& file) {
   flush();
 }
 
-// Once most of the bytes on disk are dead, the next checkpoint writes the survivors of the emptiest files anew.
+// Once most of the bytes on disk are dead, the next checkpoint writes the survivors of the emptiest files
+// anew.
 void Saver::retire_sparse_files() {
   std::uint64_t total = 0;
   std::uint64_t live = 0;
@@ -158,13 +160,15 @@ void Saver::retire_sparse_files() {
   });
 }
 
-std::vector<std::string> Saver::write(Disk& disk, std::vector<Space> spaces, const std::atomic<bool>& cancelled) {
+std::vector<std::string> Saver::write(Disk& disk, std::vector<Space> spaces,
+                                      const std::atomic<bool>& cancelled) {
   for (NewFile& file : new_files_) {
     if (cancelled.load()) return {};
     write_file(disk, file);
   }
   const Domain& domain = actor_.domain();
-  Manifest manifest{archive_.inherited_tasks + domain.total(&Seat::finished_before_cut), std::move(spaces), {}};
+  Manifest manifest{
+      archive_.inherited_tasks + domain.total(&Seat::finished_before_cut), std::move(spaces), {}};
   std::erase_if(archive_.files, [&](const auto& entry) { return !live_bytes_.contains(entry.first); });
   std::vector<std::string> names;
   for (const auto& [id, file] : archive_.files) {

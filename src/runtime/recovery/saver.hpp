@@ -1,4 +1,5 @@
-// Writes one domain's part of one checkpoint. It runs beside the workers and the agent, on a thread of its own.
+// Writes one domain's part of one checkpoint. It runs beside the workers and the agent, on a thread of its
+// own.
 #pragma once
 
 #include <deque>
