@@ -43,13 +43,42 @@ concept Tuple = is_a<T, std::tuple> || is_a<T, std::pair>;
 template <class T>
 concept Struct = std::is_class_v<T> && std::is_aggregate_v<T> && !is_array<T>;
 
+// Stands for any member. It never copies, since a struct that holds promises may only claim to be copyable.
+template <std::size_t>
+struct AnyMember {
+  template <class Member>
+  operator Member() const&& {  // NOLINT(*-explicit-constructor)
+    __builtin_unreachable();
+  }
+};
+
+template <class T, std::size_t... Index>
+constexpr bool has_initialisers(std::index_sequence<Index...>) {
+  return requires { T{AnyMember<Index>{}...}; };
+}
+
+// PFR's own count fails on such structs. Too few initialisers fail too, if a later member has no default.
+template <class T, std::size_t Count = 0>
+constexpr std::size_t member_count() {
+  static_assert(Count <= 100, "troth: a struct may have at most 100 members, and no C array");
+  if constexpr (Count > 100 || (has_initialisers<T>(std::make_index_sequence<Count>{}) &&
+                                !has_initialisers<T>(std::make_index_sequence<Count + 1>{}))) {
+    return Count;
+  } else {
+    return member_count<T, Count + 1>();
+  }
+}
+
 // The members of a tuple or struct, as a tuple of references.
 template <class T>
 auto members(const T& value) {
   if constexpr (Tuple<T>) {
     return std::apply([](const auto&... member) { return std::tie(member...); }, value);
   } else {
-    return boost::pfr::structure_tie(value);
+    namespace pfr = boost::pfr::detail;
+    constexpr std::size_t count = member_count<T>();
+    return pfr::make_conststdtiedtuple_from_tietuple(pfr::tie_as_tuple(value, pfr::size_t_<count>{}),
+                                                     std::make_index_sequence<count>{});
   }
 }
 
