@@ -164,10 +164,11 @@ struct ExactKernels {
                                          (update.solve ? inputs[0] : inputs.back()).columns);
   }
 
-  // How many coupling tasks read a hot pivot: one for each panel, and up to an eighth more as its data say.
+  // How many coupling tasks read a hot pivot: one for every 256 rows, and up to an eighth more as its data
+  // say.
   static uint32_t couplings(const hmatrix::Tree& tree, const Matrix& pivot) {
-    const uint32_t panels = tree.panels({});
-    return panels + static_cast<uint32_t>(scramble(Engine::first_word(pivot)) % (panels / 8 + 1));
+    const uint32_t fewest = tree.unknowns / 256;
+    return fewest + static_cast<uint32_t>(scramble(Engine::first_word(pivot)) % (fewest / 8 + 1));
   }
 
   static Matrix couple(const Matrix& pivot, uint32_t index) {

@@ -17,15 +17,15 @@ struct Job {
 };
 
 inline constexpr uint32_t kLeafSize = 64;
-inline constexpr uint32_t kPanelSize = 256;
+inline constexpr uint32_t kPanelSize = 512;
 inline constexpr uint32_t kHotPivots = 16;
 
 inline hmatrix::Layout layout_for(uint32_t unknowns) {
   return {.tree = hmatrix::make_tree(unknowns, kLeafSize, kPanelSize),
           .eta = 2,
-          .low_rank_terms = 4,
+          .low_rank_terms = 3,
           .dense_terms = 8,
-          .fan_in = 8};
+          .fan_in = 2};
 }
 
 // The middle leaf of each sixteenth of the diagonal.

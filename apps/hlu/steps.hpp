@@ -27,7 +27,7 @@ inline constexpr uint64_t kWordsPerLine = 8;
 inline constexpr uint64_t kStepsPerLine = 4;
 
 // 50 microseconds on the development machine.
-inline constexpr uint64_t kFewestSteps = 40000;
+inline constexpr uint64_t kFewestSteps = 42000;
 
 // From kFewestSteps to ten times as many, in equal ratios.
 inline constexpr auto kStepCounts = [] {

@@ -27,8 +27,9 @@ struct Site {
   BlockId block;     // The block that it works for.
   uint32_t row = 0;  // Where in that block its result goes.
   uint32_t column = 0;
-  uint32_t home = 0;     // The first row of the panels that it reads most of.
-  bool unfolds = false;  // It runs no kernel, and only spawns the tasks of this job.
+  uint32_t home = 0;             // The first row of the panels that it reads most of.
+  Factor factor = Factor::left;  // Which of the block's factors those panels are for.
+  bool unfolds = false;          // It runs no kernel, and only spawns the tasks of this job.
 };
 
 struct Hints {

@@ -112,6 +112,7 @@ struct Plan {
   [[nodiscard]] Site site(Job job, const BlockId& id, Factor factor, uint32_t position) const {
     Site result = site(job, id);
     result.home = tree().range(tree().panel(factor == Factor::left ? id.rows : id.columns, position)).begin;
+    result.factor = factor;
     (factor == Factor::left ? result.row : result.column) = result.home;
     return result;
   }

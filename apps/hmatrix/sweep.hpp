@@ -88,6 +88,7 @@ class Sweeper {
     if (sweep.transposed) row = 2 * plan.tree().unknowns - row;
     (sweep.factor == Factor::left ? result.row : result.column) = row;
     result.home = home;
+    result.factor = sweep.factor;
     return result;
   }
 
