@@ -15,9 +15,9 @@ namespace hlu {
 
 inline constexpr uint32_t kRankLimit = 9;
 
-// A rank of 4 to 9, with mean 6.5, or 3 times in 200 one of 10 to 12.
+// A rank of 4 to 9, with mean 6.5, or once in 40 times one of 10 to 12.
 inline uint32_t draw_rank(uint64_t state) {
-  if (state % 200 < 3) return kRankLimit + 1 + (state >> 32) % 3;
+  if (state % 40 == 0) return kRankLimit + 1 + (state >> 32) % 3;
   return 4 + std::popcount(state >> 59);
 }
 

@@ -1,0 +1,2 @@
+troth_test(hlu_kernels_test SOURCES cluster_tree_test.cpp kernels_test.cpp LIBRARIES hmatrix)
+troth_python_test(hlu_checker checker_test.py)

@@ -1,0 +1,59 @@
+"""troth-hlu gives the checker's digest on every kind of cluster, and leaks nothing."""
+
+import subprocess
+import unittest
+
+from jobs import BUILD, JobTest, Shape
+
+HLU = BUILD / "bin/troth-hlu"
+CHECK = BUILD / "bin/troth-hlu-check"
+TINY = ["--profile", "tiny"]
+# Leaves and panels of unequal sizes, and large enough to have low-rank blocks of several panels.
+UNEVEN = ["--unknowns", "9001"]
+
+
+class Agreement(JobTest):
+    def assert_agrees(self, shape: Shape, *problem: str, hints: bool = True) -> None:
+        expected = subprocess.run([CHECK, *problem], capture_output=True, text=True, check=True).stdout.strip()
+        self.assertRegex(expected, "^[0-9a-f]{16}$")
+        self.assertEqual(self.result_of(shape, [HLU, *problem, *([] if hints else ["--no-hints"])]), expected)
+
+
+class Direct(Agreement):
+    def test_one_worker(self) -> None:
+        self.assert_agrees(Shape(nodes=1, workers=1), *TINY)
+
+    def test_other_seeds(self) -> None:
+        for seed in ("2", "3"):
+            self.assert_agrees(Shape(nodes=1, workers=4), *TINY, "--seed", seed)
+
+    def test_uneven_size(self) -> None:
+        self.assert_agrees(Shape(nodes=1, workers=4), *UNEVEN)
+
+    def test_without_hints(self) -> None:
+        self.assert_agrees(Shape(nodes=1, workers=4), *TINY, hints=False)
+
+    def test_a_wrong_profile_is_named(self) -> None:
+        ended = subprocess.run([HLU, "--profile", "huge"], capture_output=True, text=True, timeout=60)
+        self.assertNotEqual(ended.returncode, 0)
+        self.assertIn("huge", ended.stderr)
+
+
+class Cluster(Agreement):
+    def test_shared_memory(self) -> None:
+        self.assert_agrees(Shape(nodes=8, workers=1, transport="shm"), *TINY)
+
+    def test_machines(self) -> None:
+        self.assert_agrees(Shape(nodes=2, workers=1, transport="tcp", machines=4), *UNEVEN)
+
+    def test_a_team_for_each_system(self) -> None:
+        for systems in ("2", "5"):
+            shape = Shape(nodes=1, workers=2, transport="shm", machines=4)
+            self.assert_agrees(shape, "--unknowns", "2048", "--systems", systems)
+
+    def test_machines_without_hints(self) -> None:
+        self.assert_agrees(Shape(nodes=1, workers=2, transport="shm", machines=3), *TINY, hints=False)
+
+
+if __name__ == "__main__":
+    unittest.main()
