@@ -6,7 +6,8 @@
 #include <algorithm>
 #include <array>
 #include <boost/crc.hpp>
-#include <boost/endian/conversion.hpp>
+#include <boost/endian/arithmetic.hpp>
+#include <fstream>
 #include <optional>
 #include <set>
 #include <vector>
@@ -21,7 +22,7 @@ namespace fs = std::filesystem;
 
 enum RecordType : std::uint8_t {
   metadata_record = 1,  // {1: member, 2: cluster}
-  entry_record,         // {1: kind, 2: term, 3: index, 4: data}; kinds other than 0 change the membership
+  entry_record,         // {1: kind, 2: term, 3: index, 4: data}
   state_record,         // {1: term, 2: vote, 3: commit index}
   checksum_record,      // begins a file, with the checksum that the one before ended on
   snapshot_record,      // {1: index, 2: term}
@@ -106,22 +107,24 @@ std::set<fs::path> log_files(const fs::path& data_dir) {
 void scan(const fs::path& data_dir, const auto& visit) {
   std::optional<std::uint32_t> checksum;
   for (const fs::path& file : log_files(data_dir)) {
-    const std::string contents = read_whole_file(file);
-    for (std::string_view rest = contents; rest.size() >= frame_unit;) {
-      const std::uint64_t heading =
-          boost::endian::load_little_u64(reinterpret_cast<const unsigned char*>(rest.data()));
+    std::ifstream input(file, std::ios::binary);
+    if (!input) throw std::system_error(errno, std::generic_category(), "cannot open " + file.string());
+    const std::uint64_t file_size = fs::file_size(file);
+    std::string frame;
+    for (boost::endian::little_uint64_t heading = 0;
+         input.read(reinterpret_cast<char*>(heading.data()), frame_unit);) {
       if (heading == 0) break;  // files are made full of zeros
       const std::uint64_t length = heading & ((std::uint64_t{1} << length_bits) - 1);
-      const std::uint64_t frame_size = frame_unit + length + (heading >> length_bits) % frame_unit;
-      if (frame_size > rest.size()) return;
-      const auto record = parse(rest.substr(frame_unit, length));
+      if (length > file_size) return;
+      frame.resize(length + (heading >> length_bits) % frame_unit);
+      if (!input.read(frame.data(), static_cast<std::streamsize>(frame.size()))) return;
+      const auto record = parse(std::string_view(frame).substr(0, length));
       if (!record) return;
       const auto stated = static_cast<std::uint32_t>(record->number[2]);
       const auto data = parse(record->bytes);
       if (!data || (checksum && extend_checksum(*checksum, record->bytes) != stated)) return;
       checksum = stated;
       visit(record->number[1], record->bytes, *data);
-      rest.remove_prefix(frame_size);
     }
   }
 }
@@ -132,10 +135,9 @@ class LogWriter {
     checksum_ = extend_checksum(checksum_, data);
     const std::string record = compose({type, checksum_}, data);
     const std::uint64_t padding = (frame_unit - record.size() % frame_unit) % frame_unit;
-    std::array<unsigned char, frame_unit> heading{};
-    boost::endian::store_little_u64(heading.data(),
-                                    record.size() | (padding == 0 ? 0 : (0x80U | padding) << length_bits));
-    bytes_.append(heading.begin(), heading.end()).append(record).append(padding, '\0');
+    const boost::endian::little_uint64_t heading =
+        record.size() | (padding == 0 ? 0 : (0x80U | padding) << length_bits);
+    bytes_.append(heading.data(), heading.data() + frame_unit).append(record).append(padding, '\0');
   }
 
   [[nodiscard]] const std::string& bytes() const { return bytes_; }
@@ -180,11 +182,7 @@ void copy_with_whole_log(const fs::path& data_dir, const fs::path& copy_dir) {
   LogEnd end;
   scan(data_dir, [&](std::uint64_t type, std::string_view bytes, const Message& data) {
     end.follow(type, data);
-    if (type == entry_record && data.number[1] != 0) {
-      log.append(type, compose({0, data.number[2], data.number[3]}));
-    } else if (type != checksum_record && type != metadata_record) {
-      log.append(type, bytes);
-    }
+    if (type != checksum_record && type != metadata_record) log.append(type, bytes);
   });
   if (end.position.second == 0) throw std::runtime_error(data_dir.string() + " has no log");
   log.append(state_record, compose({std::max(end.term, end.position.first), 0, end.position.second}));

@@ -20,7 +20,7 @@ using LogPosition = std::pair<std::uint64_t, std::uint64_t>;
 [[nodiscard]] LogPosition read_log_position(const std::filesystem::path& data_dir);
 
 // Copies a stopped member's folder, for --force-new-cluster to open. In the copy every entry is committed,
-// changes of membership are blank, and the member and its cluster have identities that nobody has seen.
+// and the member and its cluster have identities that nobody has seen.
 void copy_with_whole_log(const std::filesystem::path& data_dir, const std::filesystem::path& copy_dir);
 
 }  // namespace troth::catalog

@@ -2,13 +2,41 @@
 
 #include <openssl/evp.h>
 
+#include <condition_variable>
+#include <queue>
+
 #include "security/credentials.hpp"
 
 namespace troth::catalog {
 namespace {
 
-// Well above a healthy answer. It grows with each try, so that a slow cluster still gets through.
-constexpr auto first_patience = 300ms;
+// How long a try may go unanswered before another joins it. Both stay open, so a slow cluster gets through.
+constexpr Duration min_patience = 200ms;
+constexpr Duration try_limit = 5s;
+constexpr Duration retry_pause = 20ms;
+
+// The replies to one call's tries, each with the number of its endpoint.
+class Mailbox {
+ public:
+  void put(std::size_t choice, Reply reply) {
+    const std::scoped_lock lock(mutex_);
+    replies_.emplace(choice, std::move(reply));
+    arrived_.notify_one();
+  }
+
+  std::optional<std::pair<std::size_t, Reply>> take(Instant deadline) {
+    std::unique_lock lock(mutex_);
+    if (!arrived_.wait_until(lock, deadline, [&] { return !replies_.empty(); })) return std::nullopt;
+    auto first = std::move(replies_.front());
+    replies_.pop();
+    return first;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable arrived_;
+  std::queue<std::pair<std::size_t, Reply>> replies_;
+};
 
 const unsigned char* bytes_of(const std::string& text) {
   return reinterpret_cast<const unsigned char*>(text.data());
@@ -73,33 +101,41 @@ std::optional<json> call_etcd(Network& network, const std::string& endpoint, con
 
 bool EtcdStore::persist(const std::function<json()>& compose, const std::function<bool(const json&)>& accept,
                         Instant deadline) {
-  bool unanswered = false;
-  bool failed = false;
-  Duration patience = first_patience;
-  do {
-    const std::vector<std::string> endpoints = place_.endpoints(failed);
-    if (endpoints.empty()) break;
-    std::size_t choice = favourite_;
-    const std::string& endpoint = endpoints[choice % endpoints.size()];
-    const Instant limit = std::min(deadline, now() + patience);
-    Reply reply = network_.call(Request{endpoint, "/v3/kv/txn", compose().dump()}, limit);
+  const auto mailbox = std::make_shared<Mailbox>();
+  const Instant began = now();
+  Instant next_try = began;
+  std::size_t choice = favourite_;
+  std::size_t unanswered = 0;
+  bool first = true;
+  while ((first || now() < deadline) && !network_.stopped()) {
+    if (now() >= next_try) {
+      const std::vector<std::string> endpoints = place_.endpoints(!first);
+      if (endpoints.empty()) break;
+      first = false;
+      ++unanswered;
+      network_.send({endpoints[choice % endpoints.size()], "/v3/kv/txn", compose().dump()},
+                    std::min(deadline, now() + try_limit),
+                    [mailbox, choice](Reply reply) { mailbox->put(choice, std::move(reply)); });
+      ++choice;
+      next_try = now() + std::max(min_patience, (now() - began) / 4);
+    }
+    auto arrival = mailbox->take(std::min({next_try, deadline, now() + retry_pause}));
+    if (!arrival) continue;
+    auto& [chosen, reply] = *arrival;
     bool accepted = false;
     try {
       accepted = reply.ok && accept(json::parse(reply.body));
     } catch (const std::exception& malformed) {
       reply = {.body = malformed.what()};
     }
-    failed = !reply.ok;
-    {
-      const std::scoped_lock lock(mutex_);
-      last_failure_ = failed ? endpoint + ": " + reply.body.substr(0, 200) : "";
-    }
+    if (reply.ok) favourite_ = choice = chosen;
+    if (reply.ok || !reply.maybe_delivered) --unanswered;
+    const std::scoped_lock lock(mutex_);
+    last_failure_ = reply.ok ? "" : reply.body.substr(0, 200);
     if (accepted) break;
-    unanswered = unanswered || (failed && reply.maybe_delivered);
-    if (failed) favourite_.compare_exchange_strong(choice, choice + 1);
-    if (now() >= limit) patience += patience / 4;
-  } while (network_.rest(deadline));
-  return unanswered;
+    next_try = std::min(next_try, now() + retry_pause);
+  }
+  return unanswered > 0;
 }
 
 json EtcdStore::guards() const {
@@ -161,7 +197,7 @@ Outcome EtcdStore::write(const Transaction& transaction, Instant deadline) {
     } else {
       const json pairs = pairs_in(answer);
       const json found = pairs.empty() ? json::object() : pairs.at(0);
-      receipt.revision = number_field(found, "mod_revision");
+      receipt.revision = std::max(receipt.revision, number_field(found, "mod_revision"));
       if (!bytes_field(found, "value").starts_with(nonce)) return false;
       written = bytes_field(found, "value").ends_with('+');
     }

@@ -27,8 +27,8 @@ class EtcdStore final : public Backend {
     std::string receipts;  // the same for receipts; no other live store may use it
     std::string guard;     // "", or a key that must exist before anything is read or written
     Version version_base = 0;
-    // Asked before every try, and told if the last one failed. None means that these members are history.
-    std::function<std::vector<std::string>(bool failed)> endpoints;
+    // Asked before every try, and told if it is a repeat. None means that these members are history.
+    std::function<std::vector<std::string>(bool repeat)> endpoints;
   };
 
   EtcdStore(Network& network, Place place) : network_(network), place_(std::move(place)) {}

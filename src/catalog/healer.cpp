@@ -143,15 +143,18 @@ bool Healer::remove_lost(const Layout& layout, const Members& members) {
 
 bool Healer::promote(Layout& layout, const Members& members) {
   for (Holder& holder : layout.holders) {
-    if (!members.contains(holder.peer) || !members.at(holder.peer).learner) continue;
+    if (!members.contains(holder.peer) || holder.promoted) continue;
+    if (!members.at(holder.peer).learner) {
+      holder.promoted = true;
+      options_.log(fmt::format("{} now holds the catalog", holder.machine));
+      return publish(layout);
+    }
     // A learner serves clients only once it has joined and caught up.
     if (!call_etcd(network_, holder.client, "/v3/maintenance/status", json::object(), now() + probe_limit)) {
       return false;
     }
     if (!std::exchange(holder.voter, true)) return publish(layout);
-    if (!change("promote", {{"ID", members.at(holder.peer).id}})) return false;
-    options_.log(fmt::format("{} now holds the catalog", holder.machine));
-    return true;
+    return change("promote", {{"ID", members.at(holder.peer).id}});
   }
   return false;
 }
@@ -172,7 +175,7 @@ bool Healer::recruit(Layout& layout) {
   const std::optional<View> fresh = peers_.view_of(machine, Peers::other_silence);
   if (!fresh) return false;
   Holder recruit = fresh->offer;
-  recruit.voter = false;
+  recruit.voter = recruit.promoted = false;
   layout.holders.push_back(recruit);
   const json learner{{"peerURLs", {fmt::format("{}{}", url_scheme, recruit.peer)}}, {"isLearner", true}};
   // If a step fails, later calls undo the ones before it.

@@ -35,9 +35,10 @@ struct Holder {
   std::string contact;  // its service, as "address:port"
   std::string client;   // its etcd's two addresses
   std::string peer;
-  bool voter = true;
+  bool voter = true;     // it may have been promoted
+  bool promoted = true;  // it certainly has
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holder, machine, seat, contact, client, peer, voter)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holder, machine, seat, contact, client, peer, voter, promoted)
 
 struct Layout {
   std::uint64_t era = 0;       // 0 before there is a catalog

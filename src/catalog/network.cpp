@@ -237,4 +237,6 @@ bool Network::rest(Instant deadline) const {
 
 void Network::stop() { loop_->stop(); }
 
+bool Network::stopped() const { return loop_->stopped(); }
+
 }  // namespace troth::catalog

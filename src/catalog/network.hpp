@@ -55,6 +55,7 @@ class Network {
 
   // No handler or callback runs after this returns, and calls fail.
   void stop();
+  [[nodiscard]] bool stopped() const;
 
  private:
   class Loop;

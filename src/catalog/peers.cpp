@@ -38,10 +38,10 @@ void Peers::remind(const std::string& contact) {
   contacts_.try_emplace(contact);
 }
 
-std::set<std::string> Peers::contacts() const {
+std::map<std::string, std::string> Peers::contacts() const {
   const std::scoped_lock lock(mutex_);
-  std::set<std::string> all;
-  for (const auto& [machine, acquaintance] : machines_) all.insert(acquaintance.view.offer.contact);
+  std::map<std::string, std::string> all;
+  for (const auto& [machine, acquaintance] : machines_) all[machine] = acquaintance.view.offer.contact;
   return all;
 }
 
@@ -74,6 +74,7 @@ std::vector<View> Peers::outsiders(const Layout& layout) const {
 }
 
 std::string Peers::contact_of(const Holder& holder) const {
+  if (const Holder own = own_view_().offer; own.machine == holder.machine) return own.contact;
   const auto found = machines_.find(holder.machine);
   return found == machines_.end() ? holder.contact : found->second.view.offer.contact;
 }

@@ -36,9 +36,9 @@ class Peers {
   [[nodiscard]] Layout layout() const;
   void adopt(const Layout& layout);  // if it is newer
 
-  void introduce(const std::string& contact);  // greet it now
-  void remind(const std::string& contact);     // greet it if a holder is missed
-  [[nodiscard]] std::set<std::string> contacts() const;
+  void introduce(const std::string& contact);                         // greet it now
+  void remind(const std::string& contact);                            // greet it if a holder is missed
+  [[nodiscard]] std::map<std::string, std::string> contacts() const;  // by machine
 
   // The machine's last view, unless that is older than `silence` or its process is known to be gone.
   [[nodiscard]] std::optional<View> view_of(const std::string& machine, Duration silence) const;

@@ -95,13 +95,13 @@ std::shared_ptr<EtcdStore> Router::etcd_for(const Layout& layout) {
   place.guard = place.records + layout_key;
   place.records += records_folder;
   place.version_base = layout.version_base();
-  place.endpoints = [this, token = layout.token](bool failed) { return endpoints(token, failed); };
+  place.endpoints = [this, token = layout.token](bool repeat) { return endpoints(token, repeat); };
   store = std::make_shared<EtcdStore>(network_, std::move(place));
   return store;
 }
 
-std::vector<std::string> Router::endpoints(const std::string& token, bool failed) {
-  if (failed) peers_.hurry();
+std::vector<std::string> Router::endpoints(const std::string& token, bool repeat) {
+  if (repeat) peers_.hurry();
   const Layout layout = peers_.layout();
   if (layout.token != token) return {};
   std::vector<Holder> voters = layout.voters();

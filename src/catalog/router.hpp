@@ -20,7 +20,7 @@ class Router final : public Backend {
 
  private:
   [[nodiscard]] std::shared_ptr<EtcdStore> etcd_for(const Layout& layout);
-  [[nodiscard]] std::vector<std::string> endpoints(const std::string& token, bool failed);
+  [[nodiscard]] std::vector<std::string> endpoints(const std::string& token, bool repeat);
 
   const std::string machine_;
   Network& network_;

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/whole_file.hpp"
+#include "catalog/notebook.hpp"
 #include "catalog/router.hpp"
 #include "catalog/steward.hpp"
 #include "security/tls.hpp"
@@ -16,7 +17,8 @@
 namespace troth::catalog {
 namespace {
 
-constexpr Duration busy_tick = 10ms;  // while the catalog is not ready
+constexpr Duration busy_time = 2s;  // from the start, while someone waits for the cluster to come up
+constexpr Duration busy_tick = 10ms;
 constexpr Duration idle_tick = 50ms;
 constexpr std::size_t command_threads = 2;
 constexpr std::size_t call_threads = 2;
@@ -48,25 +50,22 @@ class OwnCatalog {
       : options_(options),
         network_(network),
         lock_(lock_folder(options.dir)),
-        memory_file_(options.dir / "peers", credentials.cluster_id()),
-        memory_(memory_file_.load().value_or(json::object())),
-        port_(options.address, options.ports, memory_.value<std::uint16_t>("port", 0)),
+        notebook_({options.dir / "peers", credentials.cluster_id()}),
+        port_(options.address, options.ports, notebook_.page().port),
         peers_(network, [this] { return replica_.view(); }),
         replica_(credentials, options, port_.endpoint(), network, peers_),
         router_(options.machine, network, peers_, replica_),
         steward_(options, network, peers_, replica_) {
     if (const std::optional<Copy> copy = replica_.load()) peers_.adopt(copy->layout);
-    peers_.adopt(memory_.value("layout", Layout{}));
-    remembered_ = memory_.value("contacts", std::set<std::string>{});
-    for (const std::string& contact : remembered_) peers_.remind(contact);
+    const Notebook::Page remembered = notebook_.page();
+    peers_.adopt(remembered.layout);
+    for (const auto& [machine, contact] : remembered.contacts) peers_.remind(contact);
     network.serve(port_.listen(), [this](Request request, Network::Respond respond) {
       dispatch(std::move(request), std::move(respond));
     });
-    greeter_ = repeat([this] { peers_.greet(); });
-    worker_ = repeat([this] {
-      steward_.step();
-      remember();
-    });
+    repeat([this] { peers_.greet(); });
+    repeat([this] { steward_.step(); });
+    repeat([this] { remember(); });
   }
 
   ~OwnCatalog() { stop(); }
@@ -80,7 +79,14 @@ class OwnCatalog {
   [[nodiscard]] Health health() const {
     const Layout layout = peers_.layout();
     Health health{.problem = steward_.problem()};
-    std::ranges::transform(layout.voters(), std::back_inserter(health.holders), &Holder::machine);
+    // A machine is listed from when it votes, until a restart would no longer wait for it.
+    std::set<std::string> holders;
+    for (const Layout& each : {layout, notebook_.page().layout}) {
+      for (const Holder& holder : each.holders) {
+        if (holder.promoted) holders.insert(holder.machine);
+      }
+    }
+    health.holders.assign(holders.begin(), holders.end());
     if (layout.era != 0) health.backend = layout.holders.size() == 1 ? "file" : "mirror";
     if (layout.etcd) health.backend = "etcd";
     return health;
@@ -96,33 +102,25 @@ class OwnCatalog {
   void stop() {
     if (stopped_.exchange(true)) return;
     network_.stop();
-    greeter_.join();
-    worker_.join();
+    for (std::thread& thread : threads_) thread.join();
     calls_.join();
     commands_.join();
     replica_.leave();
   }
 
  private:
-  std::thread repeat(std::function<void()> action) {
-    return std::thread([this, action = std::move(action)] {
+  void repeat(std::function<void()> action) {
+    threads_.emplace_back([this, action = std::move(action)] {
       while (!stopped_) {
         action();
-        std::this_thread::sleep_for(now() - began_ < 2s ? busy_tick : idle_tick);
+        std::this_thread::sleep_for(now() - began_ < busy_time ? busy_tick : idle_tick);
       }
     });
   }
 
-  // Saves what helps to find the others after a restart. Nothing depends on it for safety.
   void remember() {
-    if (now() - remembered_at_ < 200ms) return;
-    remembered_at_ = now();
-    remembered_.merge(peers_.contacts());
-    json memory{{"port", port_.port()}, {"layout", peers_.layout()}, {"contacts", remembered_}};
-    if (memory == memory_) return;
     try {
-      memory_file_.save(memory);
-      memory_ = std::move(memory);
+      notebook_.update({port_.port(), peers_.layout(), peers_.contacts()});
     } catch (const std::system_error& failure) {
       replica_.note_trouble(failure.what());
     }
@@ -166,10 +164,7 @@ class OwnCatalog {
   Network& network_;
   const Instant began_ = now();
   const std::unique_ptr<OpenFile> lock_;
-  const CheckedFile memory_file_;
-  json memory_;
-  std::set<std::string> remembered_;
-  Instant remembered_at_;
+  Notebook notebook_;
   BoundPort port_;
   Peers peers_;
   Replica replica_;
@@ -178,8 +173,7 @@ class OwnCatalog {
   std::atomic<bool> stopped_ = false;
   boost::asio::thread_pool commands_{command_threads};
   boost::asio::thread_pool calls_{call_threads};
-  std::thread greeter_;
-  std::thread worker_;
+  std::vector<std::thread> threads_;
 };
 
 EtcdStore::Place site_place(const security::Credentials& credentials, const Options& options) {
@@ -239,7 +233,8 @@ void Service::introduce(const std::string& contact) {
 Health Service::health() const {
   if (parts_->own) return parts_->own->health();
   const std::string failure = parts_->site->last_failure();
-  return {"site etcd", parts_->options.site_etcd.endpoints, failure.empty() ? "" : "etcd at " + failure};
+  return {"site etcd", parts_->options.site_etcd.endpoints,
+          failure.empty() ? "" : "the site's etcd does not answer: " + failure};
 }
 
 void Service::give_up_on(const std::vector<std::string>& lost) {

@@ -1,0 +1,66 @@
+// A keeper's use of the catalog and nothing else, for tests that kill, pause and restart it.
+//
+// It takes its options as one JSON argument, prints its contact, and then answers one JSON request a line.
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <iostream>
+#include <syncstream>
+
+#include "catalog/service.hpp"
+#include "catalog/table.hpp"
+
+namespace troth::catalog {
+namespace {
+
+json serve(Service& service, const json& request) {
+  const Timeout timeout(request.value("timeout_ms", 0));
+  const std::string verb = request.at("verb");
+  if (verb == "list") return service.store().list(request.at("prefix"), timeout);
+  if (verb == "commit") return service.store().commit(request.get<Transaction>(), timeout);
+  if (verb == "introduce") service.introduce(request.at("contact"));
+  if (verb == "give_up_on") service.give_up_on(request.at("machines").get<std::vector<std::string>>());
+  const Health health = service.health();
+  return {{"backend", health.backend}, {"holders", health.holders}, {"problem", health.problem}};
+}
+
+void run(const json& given) {
+  const std::map<std::string, Start> starts{
+      {"create", Start::create}, {"resume", Start::resume}, {"join", Start::join}};
+  const std::string name = given.at("name");
+  const auto log = [&](const std::string& line) {
+    std::osyncstream(std::cerr) << name << ": " << line << '\n';
+  };
+  const std::filesystem::path credentials = given.at("credentials").get<std::string>();
+  Service service(std::filesystem::exists(credentials) ? security::Credentials::load(credentials)
+                                                       : security::Credentials::create(credentials),
+                  {.dir = given.at("dir").get<std::string>(),
+                   .machine = name,
+                   .address = given.at("address"),
+                   .start = starts.at(given.at("start")),
+                   .expected_machines = given.at("expected"),
+                   .etcd_program = given.at("etcd"),
+                   .log = log});
+  std::osyncstream(std::cout) << service.contact() << '\n' << std::flush_emit;
+  boost::asio::thread_pool threads(4);
+  for (std::string line; std::getline(std::cin, line);) {
+    boost::asio::post(threads, [&service, request = json::parse(line)] {
+      json answer = serve(service, request);
+      answer["id"] = request.at("id");
+      std::osyncstream(std::cout) << answer << '\n' << std::flush_emit;
+    });
+  }
+  service.stop();
+  threads.join();
+}
+
+}  // namespace
+}  // namespace troth::catalog
+
+int main(int argc, char** argv) try {
+  if (argc != 2) throw std::invalid_argument("usage: catalog_machine OPTIONS_AS_JSON");
+  std::cin.tie(nullptr);
+  troth::catalog::run(nlohmann::json::parse(argv[1]));
+} catch (const std::exception& failure) {
+  std::cerr << failure.what() << '\n';
+  return 1;
+}

@@ -1,0 +1,161 @@
+"""The catalog on three machines or more, with real etcd."""
+
+import os
+import random
+import signal
+import time
+
+from cluster import ClusterTest, Machine, is_running, wait_until
+from history import History
+
+
+def seats(machine: Machine) -> set[str]:
+    """The identities that the machine's disk holds. Each names one etcd member."""
+    return {folder.name for folder in machine.dir.glob("etcd-*")}
+
+
+class WithAQuorum(ClusterTest):
+    def rejoin(self, machine: Machine, old_seats: set[str]) -> None:
+        machine.join(next(other for other in self.machines if other.up))
+        wait_until(lambda: seats(machine) - old_seats, f"{machine.name} has a new identity")
+        self.wait_for_holders("etcd", self.machines)
+
+    def test_each_member_in_turn_returns_with_any_disk(self) -> None:
+        first, second, third = self.start_cluster(3)
+        with History(self.machines) as clients:
+            second.back_up_disk()
+            for victim, spoil in ((first, None), (second, Machine.restore_old_disk), (third, Machine.wipe_disk)):
+                old_seats = seats(victim)
+                victim.kill()
+                clients.wait_for_writes()
+                if spoil:
+                    spoil(victim)
+                self.rejoin(victim, old_seats)
+
+    def test_etcd_dies_with_its_keeper_and_is_replaced_if_it_dies_alone(self) -> None:
+        first, second, _ = self.start_cluster(3)
+        with History(self.machines):
+            (etcd,) = first.etcd_pids()
+            old_seats = seats(first)
+            first.process.child.kill()
+            wait_until(lambda: not is_running(etcd), "etcd is gone")
+            first.up = False
+            first.process.end()
+            self.rejoin(first, old_seats)
+
+            old_seats = seats(second)
+            os.kill(second.etcd_pids()[0], signal.SIGKILL)
+            wait_until(lambda: seats(second) - old_seats, "a new member starts")
+            self.wait_for_holders("etcd", self.machines)
+
+    def test_a_paused_member_is_replaced_on_another_machine(self) -> None:
+        first, *others = self.start_cluster(3)
+        spare = self.add_machine()
+        with History(self.machines):
+            first.send(signal.SIGSTOP)
+            self.wait_for_holders("etcd", [*others, spare])
+            spare.put("job 1")
+            first.send(signal.SIGCONT)
+            self.assertEqual(first.keys(), {"job 0", "job 1"})
+            wait_until(lambda: not first.etcd_pids(), "the removed member stops")
+
+    def test_a_cluster_grows_from_one_machine_and_shrinks_to_two(self) -> None:
+        self.start_cluster(1)
+        with History(self.machines):
+            for backend, holders in (("mirror", 2), ("etcd", 3), ("etcd", 3), ("etcd", 5), ("etcd", 5)):
+                self.assertEqual(self.add_machine().keys(), {"job 0"})
+                self.wait_for_holders(backend, self.machines[:holders])
+            for count in range(1, 5):
+                self.machines[count - 1].kill()
+                self.wait_for_holders("etcd", self.machines[count:])
+            # The last two need none of the others, even to restart.
+            self.kill_all()
+            self.machines[4].start("resume")
+            self.machines[5].start("resume")
+            self.wait_for_holders("mirror", self.machines[4:])
+
+
+class WithoutAQuorum(ClusterTest):
+    def test_an_old_disk_and_a_laggard_cannot_outvote_the_only_copy(self) -> None:
+        witness, forgetful, laggard = self.start_cluster(3)
+        forgetful.back_up_disk()
+        laggard.send(signal.SIGSTOP)
+        witness.put("job 1")
+        self.kill_all()
+        forgetful.restore_old_disk()
+        forgetful.start("resume")
+        laggard.join(forgetful)
+        self.assert_stalled(forgetful, f"waiting for {witness.name}")
+        witness.join(laggard)
+        self.assertEqual(forgetful.keys(), {"job 0", "job 1"})
+
+    def test_the_last_write_survives_a_crash_of_every_machine(self) -> None:
+        machines = self.start_cluster(3)
+        for number in range(1, 4):
+            machines[number % 3].put(f"job {number}")
+            self.kill_all()
+            for machine in machines:
+                machine.start("resume")
+            self.assertEqual(machines[0].keys(), {f"job {each}" for each in range(number + 1)})
+
+    def test_a_promoted_learner_can_be_the_only_disk_left(self) -> None:
+        first, second, third = self.start_cluster(3)
+        old_seats = seats(third)
+        third.kill()
+        third.join(first)
+        wait_until(lambda: seats(third) - old_seats, "it has a new identity")
+        self.wait_for_holders("etcd", self.machines)
+        for number in range(300):  # more than one transaction can load into the next era
+            third.put(f"job {number}", "x" * 5000)
+        self.kill_all()
+        first.wipe_disk()
+        second.wipe_disk()
+        third.start("resume")
+        first.join(third)
+        second.join(third)
+        self.assert_stalled(third, "old or empty")
+        third.process.ask({"verb": "give_up_on", "machines": [first.name]})
+        self.assertEqual(len(first.keys()), 300)
+
+    def test_the_operator_can_give_up_on_a_majority(self) -> None:
+        first, second, third = self.start_cluster(3)
+        third.put("job 1")
+        outsider = self.add_machine()
+        self.assertEqual(outsider.keys(), {"job 0", "job 1"})
+        self.kill_all()
+        third.start("resume")
+        outsider.join(third)
+        self.assert_stalled(outsider, "troth forget m0 m1")
+        outsider.process.ask({"verb": "give_up_on", "machines": [first.name, second.name]})
+        outsider.put("job 2")
+        first.join(outsider)
+        self.assertEqual(first.keys(), {"job 0", "job 1", "job 2"})
+
+    def test_a_damaged_log_counts_as_an_old_disk(self) -> None:
+        machines = self.start_cluster(3)
+        with History(machines):
+            self.kill_all()
+            with next(machines[2].dir.glob("etcd-*/member/wal/*.wal")).open("r+b") as log:
+                log.seek(1500)
+                log.write(b"damage")
+            for machine in machines:
+                machine.start("resume")
+
+    def test_random_faults(self) -> None:
+        choose = random.Random(int(os.environ.get("CATALOG_SEED", "1")))
+        machines = self.start_cluster(int(os.environ.get("CATALOG_MACHINES", "4")))
+        with History(machines) as clients:
+            for _ in range(int(os.environ.get("CATALOG_ROUNDS", "3"))):
+                victims = choose.sample(machines, choose.randint(1, len(machines) - 1))
+                for victim in victims:
+                    victim.send(signal.SIGSTOP)
+                    time.sleep(choose.random() ** 3)
+                for victim in victims:
+                    if choose.random() < 0.3:
+                        victim.send(signal.SIGCONT)
+                    else:
+                        victim.kill()
+                        victim.join(next(other for other in machines if other.up))
+                    time.sleep(choose.random() ** 3)
+                if choose.random() < 0.7:  # otherwise the next fault comes during recovery
+                    clients.wait_for_writes()

@@ -1,0 +1,108 @@
+"""The catalog on one machine and on two."""
+
+import signal
+import time
+import unittest
+
+import history
+from cluster import ClusterTest, Machine, Status
+from history import Call, History
+
+
+def flip_a_bit(machine: Machine) -> None:
+    contents = bytearray((machine.dir / "records").read_bytes())
+    contents[len(contents) // 2] ^= 1
+    (machine.dir / "records").write_bytes(contents)
+
+
+class OneMachine(ClusterTest):
+    def test_writes_survive_kills(self) -> None:
+        (only,) = self.start_cluster(1)
+        with History(self.machines) as clients:
+            for start in ("resume", "create"):
+                only.kill()
+                only.start(start)
+                clients.wait_for_writes()
+
+    def test_a_damaged_file_is_never_taken_for_a_new_cluster(self) -> None:
+        (only,) = self.start_cluster(1)
+        only.kill()
+        flip_a_bit(only)
+        only.start("create")
+        self.assert_stalled(only, "damaged")
+
+    def test_a_write_that_the_disk_refuses_is_not_acknowledged(self) -> None:
+        (only,) = self.start_cluster(1)
+        (only.dir / "records.new").symlink_to("/dev/full")
+        self.assertEqual(only.commit({}, {"job 1": ""}, 1)["status"], Status.UNKNOWN)
+        self.assertIn("No space left", only.health()["problem"])
+        (only.dir / "records.new").unlink()
+        only.put("job 2")
+        self.assertEqual((only.keys(), only.health()["problem"]), ({"job 0", "job 2"}, ""))
+
+
+class TwoMachines(ClusterTest):
+    def test_either_may_return_with_any_disk(self) -> None:
+        pair = self.start_cluster(2)
+        with History(self.machines) as clients:
+            for victim, other in (pair, reversed(pair)):
+                for spoil in (lambda _: None, Machine.restore_old_disk, Machine.wipe_disk, flip_a_bit):
+                    if spoil is Machine.restore_old_disk:
+                        victim.back_up_disk()
+                        clients.wait_for_writes()
+                    victim.kill()
+                    spoil(victim)
+                    victim.join(other)
+                    clients.wait_for_writes()
+
+    def test_it_stalls_while_either_is_away(self) -> None:
+        pair = self.start_cluster(2)
+        with History(self.machines) as clients:
+            for victim, other in (pair, reversed(pair)):
+                victim.send(signal.SIGSTOP)
+                self.assert_stalled(other, f"waiting for {victim.name}")
+                victim.send(signal.SIGCONT)
+                clients.wait_for_writes()
+
+    def test_a_disk_from_before_the_second_machine_does_not_answer_alone(self) -> None:
+        (first,) = self.start_cluster(1)
+        first.back_up_disk()
+        second = self.add_machine()
+        self.wait_for_holders("mirror", self.machines)
+        second.put("job 1")
+        self.kill_all()
+        first.restore_old_disk()
+        first.start("join")
+        self.assert_stalled(first, "another machine")
+        second.join(first)
+        self.assertEqual(first.keys(), {"job 0", "job 1"})
+
+    def test_the_operator_can_give_up_on_one(self) -> None:
+        first, second = self.start_cluster(2)
+        first.kill()
+        self.assert_stalled(second, "troth forget m0")
+        second.process.ask({"verb": "give_up_on", "machines": [first.name]})
+        second.put("job 1")
+        first.join(second)
+        self.wait_for_holders("mirror", self.machines)
+        self.assertEqual(first.keys(), {"job 0", "job 1"})
+
+    def test_a_larger_cluster_without_etcd_mirrors_and_says_so(self) -> None:
+        machines = self.start_cluster(3, etcd="no-such-program")
+        self.assertEqual(machines[2].keys(), {"job 0"})
+        self.assertEqual(machines[0].health()["backend"], "mirror")
+        self.assertIn("too few machines have etcd", machines[0].health()["problem"])
+
+
+class Checker(unittest.TestCase):
+    def test_it_finds_each_kind_of_fault(self) -> None:
+        def call(status: Status, entries: str, writes: bool) -> Call:
+            return Call(time.monotonic(), time.monotonic(), status, entries.split(), writes)
+
+        for calls, complaint in (
+            ([call(Status.OK, "1", True), call(Status.OK, "2", False)], "acknowledged, then lost"),
+            ([call(Status.CONFLICT, "1", True), call(Status.OK, "1", False)], "yet written"),
+            ([call(Status.OK, "1", True), call(Status.OK, "", False), call(Status.OK, "1", False)], "saw 0"),
+        ):
+            with self.assertRaisesRegex(AssertionError, complaint):
+                history.check(calls)
