@@ -1,0 +1,4 @@
+foreach(example fib wavefront tree_merge)
+  add_executable(${example} ${example}.cpp)
+  target_link_libraries(${example} PRIVATE troth::troth)
+endforeach()

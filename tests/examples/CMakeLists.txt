@@ -1,0 +1,1 @@
+troth_python_test(examples examples_test.py)
