@@ -1,0 +1,47 @@
+// Every benchmark is a function that starts a task, whose result is the figure. main.cpp gives the units.
+#pragma once
+
+#include <troth/troth.hpp>
+
+#include "bench/workload.hpp"
+
+namespace bench {
+
+// When the readers of a hot value attach. `nested` ones find its future inside another hot value.
+enum class Attach { before, after, mixed, nested };
+
+struct Settings {
+  bool quick = false;  // a hundredth of the work, for tests
+  std::size_t bytes = hot_bytes;
+  std::size_t readers = hot_readers;
+  Attach mode = Attach::before;
+  int workers = 0;  // in the whole cluster
+
+  [[nodiscard]] int scaled(int count) const { return quick ? std::max(1, count / 100) : count; }
+};
+
+using Figure = troth::future<double>;
+
+Figure empty(const Settings& settings);
+Figure coroutine(const Settings& settings);
+Figure forward(const Settings& settings);
+Figure fan_in(const Settings& settings);
+Figure spawn_loop(const Settings& settings);
+Figure long_chain(const Settings& settings);
+Figure short_tasks(const Settings& settings);
+
+Figure wait_local(const Settings& settings);
+Figure wait_remote(const Settings& settings);
+Figure hop(const Settings& settings);
+Figure wake_median(const Settings& settings);
+Figure wake_p99(const Settings& settings);
+
+Figure metg(const Settings& settings);
+Figure tiled_lu(const Settings& settings);
+
+Figure hot(const Settings& settings);
+Figure pass_buffer(const Settings& settings);
+Figure pass_vector(const Settings& settings);
+Figure pass_string(const Settings& settings);
+
+}  // namespace bench

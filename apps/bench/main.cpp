@@ -1,0 +1,108 @@
+// troth-bench NAME: a job that checks its own answer, and whose result is one figure.
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+
+#include "bench/measure.hpp"
+
+namespace bench {
+namespace {
+
+struct Benchmark {
+  const char* name;
+  Figure (*run)(const Settings&);
+  const char* meaning;
+  std::uint32_t least_nodes = 1;
+};
+
+const std::vector<Benchmark> benchmarks = {
+    {"empty", empty, "CPU ns a task, for recursive fib with futures"},
+    {"coroutine", coroutine, "CPU ns a task, for recursive fib with co_await"},
+    {"forward", forward, "ns a task, for a million tail calls"},
+    {"fan-in", fan_in, "CPU ns an input, with its task, for tasks of 500 inputs"},
+    {"spawn-loop", spawn_loop, "ns a task, for a million spawned by one loop and then summed"},
+    {"long-chain", long_chain, "ns a task, to build and then run a chain of a million"},
+    {"short-tasks", short_tasks, "percent efficiency, for a tree of 2 us tasks"},
+    {"wait-local", wait_local, "CPU ns a wait on an unset 8-byte value of the same node"},
+    {"wait-remote", wait_remote, "CPU ns a wait on an unset 8-byte value of the next node", 2},
+    {"hop", hop, "us a hop, for a chain that moves to the next node at each task"},
+    {"wake-median", wake_median, "us from a set on one node to the wake on the next, median", 2},
+    {"wake-p99", wake_p99, "us from a set on one node to the wake on the next, 99th percentile", 2},
+    {"metg", metg, "kernel us at which a stencil keeps 50% efficiency"},
+    {"tiled-lu", tiled_lu, "percent efficiency, for 48 x 48 tiles and 50 us kernels"},
+    {"hot", hot, "ms from the set of a value to the last of its reads, spread over the nodes"},
+    {"pass-buffer", pass_buffer, "us to fill a buffer and read it on the next node"},
+    {"pass-vector", pass_vector, "us to fill a vector and read it on the next node"},
+    {"pass-string", pass_string, "us to fill a string and read it on the next node"},
+};
+
+struct Request {
+  std::string name;
+  Settings settings;
+  std::string help;  // if that is what was asked for
+};
+
+Request parse(std::vector<std::string> arguments) {
+  Request request;
+  std::vector<std::string> names = {"all"};
+  std::string list = "Benchmarks (`all` prints a table of those that fit the cluster):";
+  for (const Benchmark& benchmark : benchmarks) {
+    names.emplace_back(benchmark.name);
+    list += fmt::format("\n  {:13}{}", benchmark.name, benchmark.meaning);
+  }
+  const std::map<std::string, Attach> modes = {{"before", Attach::before},
+                                               {"after", Attach::after},
+                                               {"mixed", Attach::mixed},
+                                               {"nested", Attach::nested}};
+  std::string mode = "before";
+
+  CLI::App app("Times one way of using Troth.", "troth-bench");
+  app.footer(list);
+  app.add_option("name", request.name, "The benchmark")
+      ->required()
+      ->check(CLI::IsMember(names).description(""));
+  app.add_option("--bytes", request.settings.bytes,
+                 "The value's size for hot and pass-*, such as 8 or 256MiB")
+      ->check(CLI::Range(8, 1 << 30))
+      ->transform(CLI::AsSizeValue(false))
+      ->capture_default_str();
+  app.add_option("--readers", request.settings.readers, "The number of readers, for hot")
+      ->check(CLI::Range(1, 100'000'000))
+      ->capture_default_str();
+  app.add_option("--mode", mode, "When the readers of hot attach")
+      ->check(CLI::IsMember(modes))
+      ->capture_default_str();
+  app.add_flag("--quick", request.settings.quick,
+               "Do too little work for a true figure, to test the benchmark");
+  try {
+    std::ranges::reverse(arguments);  // CLI11 takes them from the back
+    app.parse(arguments);
+  } catch (const CLI::CallForHelp&) {
+    request.help = app.help();
+  }
+  request.settings.mode = modes.at(mode);
+  return request;
+}
+
+troth::task<std::string> root(std::vector<std::string> arguments) {
+  Request request = parse(std::move(arguments));
+  if (!request.help.empty()) co_return request.help;
+  request.settings.workers = co_await cluster_workers();
+  std::string table;
+  for (const Benchmark& benchmark : benchmarks) {
+    const bool fits = troth::nodes() >= benchmark.least_nodes;
+    const bool named = request.name == benchmark.name;
+    if (named && !fits) throw std::runtime_error(request.name + " needs at least two nodes");
+    if (!named && !(fits && request.name == "all")) continue;
+    const double figure = co_await benchmark.run(request.settings);
+    if (named) co_return fmt::format("{:.3f}", figure);
+    table += fmt::format("{}{:13}{:12.3f}  {}", table.empty() ? "" : "\n", benchmark.name, figure,
+                         benchmark.meaning);
+  }
+  co_return table;
+}
+
+}  // namespace
+}  // namespace bench
+
+int main(int argc, char** argv) { return troth::run<bench::root>(argc, argv); }

@@ -1,0 +1,1 @@
+troth_python_test(benchmarks bench_test.py)
