@@ -1,0 +1,17 @@
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+link_libraries(troth::troth)
+
+add_executable(api_cases main.cpp blocked_cases.cpp error_cases.cpp hint_cases.cpp random_cases.cpp
+                         reclamation_cases.cpp task_cases.cpp value_cases.cpp)
+add_executable(api_result result_program.cpp)
+add_executable(api_report result_program.cpp)
+target_compile_definitions(api_report PRIVATE REPORT)
+
+troth_python_test(api_compile_errors compile_test.py)
+foreach(shape OneWorker ManyWorkers ManyNodes SharedMemory Tcp Machines KnownGaps SizeLimit)
+  troth_python_test(api_${shape} api_test.py ${shape})
+endforeach()
+
+# A sanitizer sees one process, so it can follow only shapes whose nodes share no memory.
+troth_sanitize(api_ManyWorkers api_cases api_result api_report)
+troth_sanitize(api_Tcp troth-cli)

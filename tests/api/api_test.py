@@ -1,0 +1,118 @@
+"""Runs the cases of api_cases on clusters of several shapes. To repeat one: build/tests/api_cases CASE."""
+
+import unittest
+
+from jobs import BUILD, JobTest, Shape
+
+CASES = BUILD / "tests/api_cases"
+RESULT = BUILD / "tests/api_result"
+REPORT = BUILD / "tests/api_report"
+
+
+class OnEveryShape(JobTest):
+    shape: Shape
+
+    def run_case(self, *words: object) -> None:
+        self.assertEqual(self.result_of(self.shape, [CASES, *words]), "passed")
+
+    def test_the_cases_pass_and_leak_nothing(self) -> None:
+        self.run_case("all")
+
+    def test_the_cluster_has_the_shape_that_was_asked_for(self) -> None:
+        self.run_case("cluster_has_shape", self.shape.domains, self.shape.total_nodes)
+
+    def test_the_job_ends_only_when_every_task_has(self) -> None:
+        self.run_case("leaves_a_task_running", self.folder / "late")
+        self.assertEqual((self.folder / "late").read_text(), "written")
+
+    def test_a_failed_job_says_why(self) -> None:
+        for case, mentions in {
+            "fails_by_throwing": ["the pivot is zero", "thrower"],
+            "fails_by_a_second_set": ["set twice"],
+            "fails_by_a_second_set_elsewhere": ["a second time"],
+            "fails_by_a_cycle": ["deadlock", "the hen", "the egg"],
+            "fails_by_a_cycle_that_the_root_ignores": ["deadlock", "the hen", "the egg"],
+            "fails_by_waiting_for_itself": ["deadlock", "my own"],
+        }.items():
+            with self.subTest(case):
+                self.assert_fails(self.shape, [CASES, case], *mentions)
+
+    def test_the_result_is_text_with_futures_replaced_by_their_values(self) -> None:
+        result = self.result_of(self.shape, [RESULT, "two words", "", "--é"])
+        self.assertEqual(result, "{[two words, , --é], [3, 4], {0.1, true}}")
+
+    def test_inputs_are_read_and_a_missing_one_is_named(self) -> None:
+        contents = {"empty": b"", "binary": bytes(range(256)) * 5000}
+        for name, content in contents.items():
+            (self.folder / name).write_bytes(content)
+        self.assertEqual(self.result_of(self.shape, [REPORT, *contents], list(contents)), "0 1280000 bytes")
+        if not self.shape.transport:
+            for name, content in contents.items():
+                self.assertEqual((self.folder / f"{name}.copy").read_bytes(), content)
+        self.assert_fails(self.shape, [REPORT, "absent.txt"], "absent.txt")
+
+
+class OnSeveralNodes(OnEveryShape):
+    def test_others_attach_set_read_and_steal_while_a_node_is_blocked(self) -> None:
+        self.run_case(
+            "others_attach_set_read_and_steal_while_a_node_is_blocked", self.folder, self.shape.workers
+        )
+
+
+class OneWorker(OnEveryShape):
+    shape = Shape(nodes=1, workers=1)
+
+    def test_smaller_priorities_run_first(self) -> None:
+        self.run_case("smaller_priorities_run_first")
+
+    def test_each_case_passes_alone(self) -> None:
+        for case in self.result_of(self.shape, [CASES, "list"]).split():
+            with self.subTest(case):
+                self.run_case(case)
+
+
+class ManyWorkers(OnEveryShape):
+    shape = Shape(nodes=1, workers=6)
+
+
+class ManyNodes(OnSeveralNodes):
+    shape = Shape(nodes=5, workers=1)
+
+
+class SharedMemory(OnSeveralNodes):
+    shape = Shape(nodes=4, workers=2, transport="shm")
+
+
+class Tcp(OnSeveralNodes):
+    shape = Shape(nodes=4, workers=2, transport="tcp")
+
+
+class Machines(OnSeveralNodes):
+    shape = Shape(machines=3, nodes=2, workers=1, transport="shm")
+
+
+class KnownGaps(JobTest):
+    """The runtime does not yet do what docs/api.md says here."""
+
+    shape = Shape(nodes=2, workers=1, transport="tcp")
+
+    @unittest.expectedFailure
+    def test_the_only_part_starts_on_the_first_node(self) -> None:
+        self.result_of(self.shape, [CASES, "the_only_part_starts_on_the_first_node"])
+
+    @unittest.expectedFailure
+    def test_a_second_set_on_another_machine_names_the_promise(self) -> None:
+        self.assert_fails(self.shape, [CASES, "fails_by_a_second_set_elsewhere"], "set twice")
+
+
+class SizeLimit(JobTest):
+    def test_a_value_of_the_size_limit_arrives(self) -> None:
+        for transport in ("shm", "tcp"):
+            shape = Shape(nodes=2, workers=1, transport=transport)
+            self.assertEqual(self.result_of(shape, [CASES, "a_value_of_the_size_limit_arrives"]), "passed")
+
+
+del OnEveryShape, OnSeveralNodes  # so that unittest runs only their subclasses
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,70 @@
+"""The documents' programs must compile. Misuse must not, and the compiler must say why."""
+
+import os
+import re
+import subprocess
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+BORROWED = "a pointer or view cannot be a value"
+PREAMBLE = """
+#include <map>
+#include <troth/troth.hpp>
+struct Fine { std::vector<int> numbers; };
+struct Hidden { int size; std::vector<double*> rows; };
+template <class T> void take(T) {}
+template <class T> T give() { return {}; }
+"""
+MISUSES = {
+    "troth::spawn<take<const char*>>(nullptr);": BORROWED,
+    "troth::spawn<give<int*>>();": BORROWED,
+    "troth::spawn<take<std::string_view>>(std::string_view());": BORROWED,
+    "(void)troth::ready(std::span<int>());": BORROWED,
+    "troth::spawn<take<Hidden>>(Hidden());": BORROWED,
+    "troth::spawn<give<std::map<int, int>>>();": "this type cannot be a value",
+    "troth::buffer<int*> rows(3);": "troth::buffer holds plain data",
+    "troth::spawn<give<std::vector<troth::promise<int>>>>();": "a value cannot hold a promise",
+    "troth::promise<int> p; troth::spawn<take<troth::promise<int>>>(p);": "with std::move",
+}
+
+
+def errors_in(source: str) -> list[str]:
+    command = [os.environ.get("CXX", "g++"), "-std=c++20", "-fsyntax-only", f"-I{ROOT}/include", "-xc++", "-"]
+    environment = {**os.environ, "LC_ALL": "C"}
+    ended = subprocess.run(command, input=source, capture_output=True, text=True, env=environment)
+    return [line for line in ended.stderr.splitlines() if "error:" in line]
+
+
+def errors_of(statement: str) -> list[str]:
+    return errors_in(f"{PREAMBLE} void use() {{ {statement} }}")
+
+
+class Compiler(unittest.TestCase):
+    def test_the_documents_examples_compile(self) -> None:
+        """An example that includes the header claims to be a whole file. The others are fragments."""
+        examples = [
+            (page.name, block)
+            for page in [*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md")]
+            for block in re.findall(r"^```cpp\n(.*?)^```", page.read_text(), re.DOTALL | re.MULTILINE)
+            if "#include <troth/troth.hpp>" in block
+        ]
+        self.assertTrue(examples)
+        for page, example in examples:
+            with self.subTest(page):
+                self.assertEqual(errors_in(example), [])
+
+    def test_proper_use_compiles(self) -> None:
+        self.assertEqual(errors_of("troth::spawn<take<Fine>>(troth::spawn<give<Fine>>());"), [])
+
+    def test_the_first_error_says_what_is_wrong(self) -> None:
+        with ThreadPoolExecutor(2) as pool:
+            for (statement, reason), errors in zip(MISUSES.items(), pool.map(errors_of, MISUSES)):
+                with self.subTest(statement):
+                    self.assertTrue(errors)
+                    self.assertIn(reason, errors[0])
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,185 @@
+// What may be a value, and buffers.
+#include <bit>
+#include <limits>
+
+#include "cases.hpp"
+
+namespace {
+
+enum class Colour : std::uint8_t { red, green = 200 };
+
+struct Padded {
+  char small;
+  double large;
+  bool flag;
+  bool operator==(const Padded&) const = default;
+};
+
+struct Nothing {
+  bool operator==(const Nothing&) const = default;
+};
+
+struct Record {
+  std::string name;
+  std::vector<Padded> rows;
+  std::optional<std::variant<Colour, std::string, std::vector<int>>> choice;
+  std::array<std::pair<short, std::string>, 2> pairs;
+  std::tuple<std::complex<double>, Nothing, std::uint64_t> rest;
+  bool operator==(const Record&) const = default;
+};
+
+template <class T>
+void expect_same(const T& arrived, const T& sent) {
+  expect(arrived == sent, std::source_location::current().function_name());
+}
+
+template <class... Types>
+std::vector<future<void>> round_trips(const Types&... values) {
+  return {spawn<expect_same<Types>>(on(0), spawn<same<Types>>(on(1), values), values)...};
+}
+
+CASE(every_kind_of_value_survives_a_trip) {
+  const Record full{std::string("a\0b\xff", 4),
+                    {{'x', 1.5, true}, {'y', -2, false}},
+                    Colour::green,
+                    {{{1, "one"}, {2, ""}}},
+                    {{1, -1}, {}, UINT64_MAX}};
+  const auto trips = round_trips(
+      'c', true, -1.25F, 1e300L, Colour::green, Nothing(), std::string(),
+      std::vector<bool>{true, false, true}, std::vector<std::vector<std::string>>{{}, {"", "x"}},
+      std::array<int, 0>(), std::optional<int>(), std::optional<std::optional<int>>(std::optional<int>()),
+      std::variant<int, int>(std::in_place_index<1>, 5), std::variant<std::monostate, long>(), std::tuple<>(),
+      std::vector<Nothing>(3), Record(), full, std::vector<Record>(100, full), std::string(3 << 20, 'z'));
+  for (const auto& trip : trips) co_await trip;
+}
+
+CASE(floating_point_bits_are_kept) {
+  for (const std::uint64_t bits : {0x8000000000000000UL, 0x7ff8000000001234UL, 1UL}) {
+    const double back = co_await spawn<same<double>>(on(1), std::bit_cast<double>(bits));
+    expect_equal(std::bit_cast<std::uint64_t>(back), bits);
+  }
+}
+
+struct Tree {
+  long weight;
+  std::vector<future<Tree>> children;
+};
+
+Tree grow(int depth) {
+  Tree tree{1, {}};
+  for (int child = 0; child < depth; ++child)
+    tree.children.push_back(spawn<grow>(on(depth + child), depth - 1));
+  return tree;
+}
+
+future<long> weigh(const Tree& tree) {
+  std::vector<future<long>> weights(1, ready(tree.weight));
+  for (const auto& child : tree.children) weights.push_back(spawn<weigh>(on(weights.size()), child));
+  return spawn<sum>(weights);
+}
+
+CASE(a_struct_may_hold_futures_of_itself) {
+  expect_equal(co_await spawn<weigh>(spawn<grow>(5)), 1 + 5 + 20 + 60 + 120 + 120);
+}
+
+long scribble(std::vector<long> mine) {
+  for (long& element : mine) ++element;
+  return sum(mine);
+}
+
+CASE(each_reader_has_its_own_copy_of_a_vector) {
+  const auto shared = ready(std::vector<long>(100, 1));
+  std::vector<future<long>> sums(20);
+  for (auto& one : sums) one = spawn<scribble>(shared);
+  expect_equal(co_await spawn<sum>(sums), 20 * 200);
+}
+
+template <class T>
+std::uintptr_t address_of(const buffer<T>& elements) {
+  return reinterpret_cast<std::uintptr_t>(elements.data());
+}
+
+void expect_aligned(const std::string& /*odd_prefix*/, const std::vector<buffer<long>>& buffers) {
+  for (const auto& one : buffers)
+    expect(address_of(one) % 64 == 0 && counts_from(one, static_cast<long>(one.size())));
+}
+
+CASE(buffers_are_aligned_and_intact_on_every_node) {
+  std::vector<buffer<long>> buffers;
+  for (const long size : {1, 0, 3, 8, 9, 1001, 70'000, 1'200'000}) buffers.push_back(counting(size, size));
+  expect_aligned("", buffers);
+  for (std::uint32_t node = 0; node < std::min(troth::nodes(), 4U); ++node) {
+    co_await spawn<expect_aligned>(on(node), "odd", buffers);
+    co_await spawn<expect_aligned>(on(node), "odd", ready(buffers));
+  }
+}
+
+CASE(a_buffer_reads_like_a_container) {
+  const buffer<long> three = counting(3, 7);
+  expect(three.size() == 3 && !three.empty() && three[2] == 9 && three.end() - three.begin() == 3);
+  expect(three.span().data() == three.data() && three.span().size() == 3);
+  const buffer<long> none = co_await spawn<same<buffer<long>>>(on(1), buffer<long>());
+  expect(none.empty() && none.begin() == none.end() && buffer<long>(0).empty());
+}
+
+CASE(a_buffer_is_never_copied_inside_a_machine) {
+  const buffer<long> made = counting(5000, 0);
+  expect_equal(address_of(buffer<long>(made)), address_of(made));
+  const std::uint32_t neighbour = troth::machines() == 1 ? troth::nodes() - 1 : troth::this_node();
+  expect_equal(co_await spawn<address_of<long>>(on(neighbour), made), address_of(made));
+  expect_equal(co_await spawn<address_of<long>>(on(neighbour), ready(made)), address_of(made));
+}
+
+CASE(a_buffer_is_frozen_once_copied_set_or_sent) {
+  const auto frozen = [](buffer<long>& one) {
+    return !refusal_of([&] { (void)one.mutable_data(); }).empty();
+  };
+  buffer<long> original(4);
+  buffer<long> moved = std::move(original);
+  expect(!frozen(moved));
+  buffer<long> copy = moved;
+  expect(frozen(moved) && frozen(copy));
+
+  buffer<long> set = counting(4, 0);
+  promise<buffer<long>>().set_value(set);
+  expect(frozen(set));
+  buffer<long> sent = counting(4, 0);
+  buffer<long> received = co_await spawn<same<buffer<long>>>(on(1), sent);
+  expect(frozen(sent) && frozen(received));
+}
+
+constexpr std::size_t limit = std::size_t{2} << 30;
+
+// Nothing here touches the memory, so these need only address space.
+buffer<char> too_large() { return buffer<char>(limit + 1); }
+std::vector<buffer<char>> too_many() { return std::vector<buffer<char>>(3, buffer<char>(limit / 2)); }
+future<void> too_much_to_pass() {
+  return spawn<expect_aligned>("", std::vector<buffer<long>>(3, buffer<long>(limit / 16)));
+}
+
+CASE(more_than_the_size_limit_is_refused) {
+  const std::string one = co_await spawn<error_of<buffer<char>>>(spawn<too_large>());
+  expect_mentions(one, {"2 GiB"});
+  const std::string several = co_await spawn<error_of<std::vector<buffer<char>>>>(spawn<too_many>());
+  expect_mentions(several, {"2 GiB"});
+  const std::string passed = co_await spawn<error_of<void>>(spawn<too_much_to_pass>());
+  expect_mentions(passed, {"2 GiB"});
+  expect_mentions(refusal_of([] { buffer<double> overflowing(SIZE_MAX / 4); }), {"2 GiB"});
+}
+
+buffer<char> largest() {
+  buffer<char> bytes(limit);
+  bytes.mutable_data()[0] = 'a';
+  bytes.mutable_data()[limit - 1] = 'z';
+  return bytes;
+}
+
+bool is_largest(const buffer<char>& bytes) {
+  return bytes.size() == limit && bytes[0] == 'a' && bytes[limit - 1] == 'z';
+}
+
+SPECIAL_CASE(a_value_of_the_size_limit_arrives) {
+  expect(co_await spawn<is_largest>(on(1), spawn<largest>(on(0))));
+}
+
+}  // namespace
