@@ -1,0 +1,58 @@
+# Installation, the package files for CMake and pkg-config, and the Debian package.
+include(CMakePackageConfigHelpers)
+include(GNUInstallDirs)
+
+# Appends `target` and those of Troth's targets that it links to the list `found`, each before what it needs.
+function(troth_collect_libraries target)
+  list(REMOVE_ITEM found ${target})
+  list(APPEND found ${target})
+  get_target_property(needs ${target} INTERFACE_LINK_LIBRARIES)
+  string(REGEX MATCHALL "troth_[a-z_]+" needs "${needs}")
+  foreach(need IN LISTS needs)
+    troth_collect_libraries(${need})
+  endforeach()
+  set(found ${found} PARENT_SCOPE)
+endfunction()
+
+set(found "")
+troth_collect_libraries(troth)
+install(TARGETS ${found} EXPORT troth INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
+get_directory_property(folders SUBDIRECTORIES)
+foreach(folder IN LISTS folders)
+  get_directory_property(programs DIRECTORY ${folder} BUILDSYSTEM_TARGETS)
+  list(FILTER programs INCLUDE REGEX "^troth-")
+  if(programs AND NOT folder MATCHES "/tests/[^/]*$")
+    install(TARGETS ${programs})
+  endif()
+endforeach()
+install(DIRECTORY include/troth TYPE INCLUDE)
+install(FILES README.md CHANGELOG.md LICENSE TYPE DOC)
+install(DIRECTORY docs examples TYPE DOC)
+
+set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/troth)
+install(EXPORT troth NAMESPACE troth:: FILE troth-targets.cmake DESTINATION ${package_folder})
+write_basic_package_version_file(troth-config-version.cmake COMPATIBILITY SameMinorVersion)
+install(FILES cmake/troth-config.cmake ${PROJECT_BINARY_DIR}/troth-config-version.cmake DESTINATION ${package_folder})
+
+# The pkg-config file finds the prefix from its own place, so an installation can be moved.
+list(REMOVE_ITEM found troth_flags)
+list(TRANSFORM found PREPEND -l OUTPUT_VARIABLE pc_libraries)
+list(JOIN pc_libraries " " pc_libraries)
+file(RELATIVE_PATH pc_includes ${CMAKE_INSTALL_FULL_LIBDIR}/pkgconfig ${CMAKE_INSTALL_FULL_INCLUDEDIR})
+file(GENERATE OUTPUT troth.pc CONTENT "Name: troth
+Description: ${PROJECT_DESCRIPTION}
+Version: ${PROJECT_VERSION}
+Cflags: -I\${pcfiledir}/${pc_includes} -std=c++20 -pthread $<JOIN:$<TARGET_PROPERTY:troth_flags,INTERFACE_COMPILE_OPTIONS>, >
+Libs: -L\${pcfiledir}/.. ${pc_libraries} -l:libcrypto.a -pthread $<JOIN:$<TARGET_PROPERTY:troth_flags,INTERFACE_LINK_OPTIONS>, >
+")
+install(FILES ${PROJECT_BINARY_DIR}/troth.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_CONTACT "The Troth project")
+set(CPACK_PACKAGE_DESCRIPTION "The troth command, the C++ library and its headers, and the sample solvers.")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION libdevel)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "libc6 (>= 2.36), libboost1.81-dev, libssl-dev")
+# Only clusters of three machines or more need etcd, and Debian starts it as a service when it is installed.
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS etcd-server)
+include(CPack)

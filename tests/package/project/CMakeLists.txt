@@ -1,0 +1,15 @@
+# A user's project. It sets no flags of its own, so it builds only if troth::troth brings them.
+cmake_minimum_required(VERSION 3.25)
+project(outside LANGUAGES CXX)
+
+if(TROTH_URL)
+  include(FetchContent)
+  FetchContent_Declare(troth GIT_REPOSITORY ${TROTH_URL} GIT_TAG ${TROTH_COMMIT})
+  FetchContent_MakeAvailable(troth)
+else()
+  find_package(troth 0.1 REQUIRED)
+endif()
+
+add_executable(fib fib.cpp)
+target_link_libraries(fib PRIVATE troth::troth)
+set_target_properties(fib PROPERTIES RUNTIME_OUTPUT_DIRECTORY bin)
