@@ -6,7 +6,6 @@
 #include "bem/input/right_hand_side.hpp"
 #include "bem/output/formats.hpp"
 
-// NOLINTNEXTLINE(readability-identifier-naming): libFuzzer chose the name.
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   const std::string bytes(data, data + size);
   const bem::Source source{"input", bytes};
@@ -15,13 +14,13 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     bem::VtuGeometry sizes;
     bem::vtu_geometry(mesh, sizes);
     if (sizes.cells == 0 || sizes.points < 3) std::abort();
-  } catch (const bem::InputError&) {  // NOLINT(bugprone-empty-catch): a refusal is a right answer.
+  } catch (const bem::InputError&) {
   }
   try {
     const bem::Mesh square{{{0, 0, 0}, {1, 0, 0}, {1, 1, 0}, {0, 1, 0}}, {0, 1, 2, 0, 2, 3}};
     const bem::Columns columns = bem::read_right_hand_sides(source, square);
     if (columns.count == 0 || columns.values.size() != 2 * columns.count) std::abort();
-  } catch (const bem::InputError&) {  // NOLINT(bugprone-empty-catch)
+  } catch (const bem::InputError&) {
   }
   return 0;
 }

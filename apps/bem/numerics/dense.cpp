@@ -15,7 +15,7 @@ struct ScratchStack {
     std::array<std::byte, 64> bytes;
   };
   struct Level {
-    std::unique_ptr<Line[]> lines;  // NOLINT(modernize-avoid-c-arrays): a vector would clear the memory
+    std::unique_ptr<Line[]> lines;
     std::size_t count = 0;
   };
   std::vector<Level> levels;
@@ -59,7 +59,7 @@ void* detail::push_scratch(std::size_t bytes) {
   const std::size_t count = bytes / sizeof(ScratchStack::Line) + 1;
   if (level.count < count) {
     level.lines =
-        std::make_unique_for_overwrite<ScratchStack::Line[]>(2 * count);  // NOLINT(modernize-avoid-c-arrays)
+        std::make_unique_for_overwrite<ScratchStack::Line[]>(2 * count);
     level.count = 2 * count;
   }
   ++stack.depth;

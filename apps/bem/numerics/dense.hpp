@@ -40,7 +40,7 @@ struct View {
   [[nodiscard]] View column(Index index) const { return column_range(index, 1); }
   operator View<const T>() const {
     return {data, rows, columns, stride};
-  }  // NOLINT(google-explicit-constructor)
+  }
 };
 
 // A read-only operand. Its type follows from the function's other arguments.
@@ -55,7 +55,6 @@ const ProductKernels& kernels();
 template <class T>
 Product describe(View<T> c, In<T> a, Index depth, const T* b, Index b_step, Index b_stride) {
   constexpr Index parts = is_complex<T> ? 2 : 1;
-  // NOLINTBEGIN(cppcoreguidelines-pro-type-reinterpret-cast): the standard lays a complex out as two doubles.
   return {c.rows * parts,
           c.columns,
           depth,
@@ -66,7 +65,6 @@ Product describe(View<T> c, In<T> a, Index depth, const T* b, Index b_step, Inde
           b_stride * parts,
           reinterpret_cast<double*>(c.data),
           c.stride * parts};
-  // NOLINTEND(cppcoreguidelines-pro-type-reinterpret-cast)
 }
 
 template <class T>

@@ -7,7 +7,6 @@
 
 #include <immintrin.h>
 
-// NOLINTBEGIN(portability-simd-intrinsics, modernize-avoid-c-arrays, cppcoreguidelines-avoid-c-arrays)
 namespace bem {
 namespace {
 
@@ -212,4 +211,3 @@ const ProductKernels avx2_kernels{outer, inner};
 #endif
 
 }  // namespace bem
-// NOLINTEND(portability-simd-intrinsics, modernize-avoid-c-arrays, cppcoreguidelines-avoid-c-arrays)

@@ -44,7 +44,6 @@ template <class T, Index target_step, Index source_step>
 
 template <class T, Index target_step, Index source_step>
 void evaluate_line(const SingleLayer& layer, Index target, Index source, View<T> out) {
-  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-reinterpret-cast): the standard lays a complex out as two
   // doubles.
   point_rule<T, target_step, source_step>(layer, target, source, reinterpret_cast<double*>(out.data),
                                           out.rows);

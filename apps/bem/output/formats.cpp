@@ -13,10 +13,8 @@ constexpr std::size_t size_prefix = sizeof(std::uint64_t);
 template <class T>
 void append_array(std::string& out, const std::vector<T>& values) {
   const std::uint64_t bytes = values.size() * sizeof(T);
-  // NOLINTBEGIN(cppcoreguidelines-pro-type-reinterpret-cast): the file holds the values' own bytes.
   out.append(reinterpret_cast<const char*>(&bytes), size_prefix);
   out.append(reinterpret_cast<const char*>(values.data()), bytes);
-  // NOLINTEND(cppcoreguidelines-pro-type-reinterpret-cast)
 }
 
 }  // namespace
