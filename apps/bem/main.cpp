@@ -61,16 +61,19 @@ Outcome start_system(const SystemPlan& plan, bool is_complex, const Problem& sha
 troth::future<Solution> solution_of(const Outcome& outcome) { return outcome.solution; }
 troth::future<Census> census_of(const Outcome& outcome) { return outcome.census; }
 
+void limit_size(const Options& options, std::size_t unknowns, std::size_t right_hand_sides) {
+  if (unknowns * right_hand_sides * options.frequencies.size() <= max_solution_values) return;
+  throw InputError(fmt::format("{} unknowns, {} right-hand sides and {} frequencies pass the limit of {} values",
+                               unknowns, right_hand_sides, options.frequencies.size(), max_solution_values));
+}
+
 troth::future<troth::report> start_systems(const Options& options, const hmatrix::Tree& tree,
                                            const troth::future<Geometry>& geometry, const Columns& loads,
                                            const troth::future<Drawing>& drawing) {
   const auto systems = static_cast<std::uint32_t>(std::max<std::size_t>(options.frequencies.size(), 1));
   const SolutionShape shape{options.frequencies, std::max<std::size_t>(loads.count, 1),
                             loads.is_complex || !options.frequencies.empty()};
-  if (shape.right_hand_sides * systems * tree.unknowns > max_solution_values) {
-    throw InputError(fmt::format("{} unknowns, {} right-hand sides and {} frequencies pass the limit of {} values",
-                                 tree.unknowns, shape.right_hand_sides, systems, max_solution_values));
-  }
+  limit_size(options, tree.unknowns, shape.right_hand_sides);
   const auto shared = troth::spawn<make_problem>(options, geometry, loads);
   std::vector<troth::future<Solution>> solutions;
   troth::future<Census> census;
@@ -93,6 +96,7 @@ troth::task<troth::future<troth::report>> root(std::vector<std::string> argument
   Options options;
   if (parse_options(std::move(arguments), options)) throw InputError("troth-bem: wrong arguments");
   const auto tree_of = [&](std::size_t cells) {
+    limit_size(options, cells, 1);
     return hmatrix::make_tree(static_cast<std::uint32_t>(cells), options.leaf_size, options.panel_size);
   };
   hmatrix::Tree tree;

@@ -1,0 +1,202 @@
+"""troth-bem as a user runs it, checked with numpy and meshio: solver_test.py FOLDER_OF_PROGRAMS."""
+
+import json
+import os
+import subprocess
+import sys
+import tempfile
+import unittest
+from pathlib import Path
+from xml.etree import ElementTree
+
+import meshio
+import numpy as np
+
+from reference import corners_of, dense_matrix, sphere
+
+PROGRAMS = Path(sys.argv.pop(1)).resolve()
+SOLVER = PROGRAMS / "troth-bem"
+# With this speed of sound, a frequency is a wavenumber.
+AS_WAVENUMBERS = f"--sound-speed {2 * np.pi!r} --frequencies"
+
+
+def fields(result: str) -> dict[str, str]:
+    return dict(field.split("=") for field in result.split())
+
+
+class SolverCase(unittest.TestCase):
+    def setUp(self) -> None:
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+
+    def run_program(self, *command: object, **environment: str) -> subprocess.CompletedProcess[str]:
+        return subprocess.run(list(map(str, command)), cwd=self.folder, capture_output=True, text=True, timeout=300,
+                              env={**os.environ, "TROTH_WORKERS": "2", **environment})
+
+    def succeed(self, *command: object, **environment: str) -> str:
+        done = self.run_program(*command, **environment)
+        self.assertEqual(done.returncode, 0, done.stderr)
+        return done.stdout
+
+    def solve(self, arguments: str, **environment: str) -> dict[str, str]:
+        return fields(self.succeed(SOLVER, *arguments.split(), **environment))
+
+    def densities(self, arguments: str) -> np.ndarray:
+        self.solve(arguments)
+        return np.load(self.folder / "solution.npy")
+
+    def save(self, mesh: meshio.Mesh, file_format: str = "gmsh", binary: bool = True) -> None:
+        meshio.write(self.folder / "surface.msh", mesh, file_format=file_format, binary=binary)
+
+    def assert_refused(self, arguments: str, message: str) -> None:
+        done = self.run_program(SOLVER, *arguments.split())
+        self.assertNotEqual(done.returncode, 0)
+        self.assertIn(message, done.stderr)
+        self.assertFalse((self.folder / "solution.npy").exists())
+
+    def assert_close(self, found: np.ndarray, expected: np.ndarray, tolerance: float) -> None:
+        self.assertEqual(found.shape, expected.shape)
+        self.assertLess(np.linalg.norm(found - expected), tolerance * np.linalg.norm(expected))
+
+
+class Accuracy(SolverCase):
+    def test_agrees_with_a_dense_solve_on_scattered_soundings(self) -> None:
+        random = np.random.default_rng(1)
+        plan = (np.mgrid[0:25, 0:21].reshape(2, -1).T + random.uniform(0, 0.7, (525, 2))) ** 1.3
+        np.savetxt(self.folder / "bay.xyz", np.c_[plan + 5000, 4 * np.sin(plan[:, 0] / 9) - 30])
+        self.solve("bay.xyz")
+        corners = corners_of(meshio.read(self.folder / "solution.vtu"))
+        loads = np.c_[np.ones(len(corners)), np.sin(corners[:, 0, 1] / 5), random.normal(size=len(corners))]
+        np.save(self.folder / "loads.npy", loads)
+        for wavenumber in (0, 0.4):
+            matrix = dense_matrix(corners, wavenumber)
+            exact = np.linalg.solve(matrix, loads)
+            wave = f"{AS_WAVENUMBERS} {wavenumber}" if wavenumber else ""
+            for tolerance, tuning in ((1e-4, ""), (1e-5, "--leaf-size 16 --terms 3"), (1e-9, "--leaf-size 32")):
+                with self.subTest(wavenumber=wavenumber, tolerance=tolerance):
+                    result = self.solve(f"bay.xyz --rhs loads.npy --tolerance {tolerance} {wave} {tuning}")
+                    found = np.load(self.folder / "solution.npy")
+                    self.assert_close(found, exact, 10 * tolerance)
+                    residual = max(np.linalg.norm(matrix @ found - loads, axis=0) / np.linalg.norm(loads, axis=0))
+                    self.assertLess(residual, tolerance)
+                    self.assertLess(abs(np.log2(float(result["residual"]) / residual)), 1)
+
+    def test_converges_to_the_spheres_analytic_solution(self) -> None:
+        radius, wavenumber = 2, 0.6
+        turn = wavenumber * radius
+        errors = []
+        for refinements in (4, 5):
+            mesh = sphere(refinements, radius)
+            self.save(mesh)
+            cosine = corners_of(mesh).mean(axis=1)[:, 2] / radius
+            np.save(self.folder / "harmonics.npy", np.c_[np.ones_like(cosine), cosine])
+            static = self.densities("surface.msh --rhs harmonics.npy")
+            wave = self.densities(f"surface.msh --rhs harmonics.npy {AS_WAVENUMBERS} {wavenumber}")
+            # Spherical harmonics are eigenfunctions, with eigenvalues R / (2n + 1) and i k R^2 j_n(kR) h_n(kR).
+            hankel = np.exp(1j * turn) * np.array([-1j / turn, -(turn + 1j) / turn**2])
+            exact_static = np.c_[np.ones_like(cosine), 3 * cosine] / radius
+            exact_wave = np.c_[np.ones_like(cosine), cosine] / (1j * turn * radius * hankel.real * hankel)
+            errors.append([np.linalg.norm(found - exact) / np.linalg.norm(exact)
+                           for found, exact in ((static, exact_static), (wave, exact_wave))])
+        np.testing.assert_array_less(errors[1], 0.005)
+        np.testing.assert_array_less(errors[1], 0.6 * np.array(errors[0]))
+
+    def test_blocks_that_split_give_the_same_solution(self) -> None:
+        for tolerance, max_rank in ((1e-4, 6), (1e-7, 14)):
+            job = f"--seafloor 9000 --panel-size 256 --tolerance {tolerance}"
+            whole = self.densities(job)
+            result = self.solve(f"{job} --max-rank {max_rank}")
+            self.assertGreater(int(result["from_splits"]), 100)
+            self.assertLess(float(result["residual"]), tolerance)
+            self.assert_close(np.load(self.folder / "solution.npy"), whole, 30 * tolerance)
+
+    def test_every_small_size_solves(self) -> None:
+        for unknowns in (1, 2, 3, 63, 65, 129, 513, 1025):
+            self.assertLess(float(self.solve(f"--seafloor {unknowns}")["residual"]), 1e-4)
+
+    def test_a_sweep_is_its_frequencies_solved_one_by_one(self) -> None:
+        sweep = self.densities("--seafloor 2000 --frequencies 1000:3000:3")
+        np.testing.assert_array_equal(sweep[1], self.densities("--seafloor 2000 --frequency 2000"))
+
+
+class Refusals(SolverCase):
+    def test_a_singular_system_is_an_error(self) -> None:
+        mesh = sphere(3)
+        for gap in (1e-14, 1e-8):
+            points = np.r_[mesh.points, mesh.points[:3] * (1 + gap)]
+            self.save(meshio.Mesh(points, [("triangle", np.arange(len(points)).reshape(-1, 3))]))
+            np.save(self.folder / "loads.npy", np.random.default_rng(1).normal(size=len(points) // 3))
+            self.assert_refused("surface.msh --rhs loads.npy", "singular")
+
+    def test_limits_and_wrong_input_are_named(self) -> None:
+        self.assert_refused("--seafloor 9000000", "8388608")
+        self.assert_refused("--seafloor 8000000 --frequencies 1:2:64", "pass the limit")
+        self.assert_refused("--seafloor 100 --tolerance nan", "--tolerance")
+        self.assert_refused("--seafloor 100 --frequency 1e6", "too coarse")
+        self.assert_refused("missing.msh", "missing.msh")
+        (self.folder / "short.csv").write_text("1\n2\n")
+        self.assert_refused("--seafloor 100 --rhs short.csv", "short.csv: wrong length")
+
+
+class Files(SolverCase):
+    def test_every_gmsh_and_numpy_encoding_gives_the_same_bits(self) -> None:
+        loads = np.arange(256.0).reshape(128, 2)
+        digests = set()
+        for (file_format, binary), array in zip(
+                [(name, binary) for name in ("gmsh", "gmsh22") for binary in (False, True)],
+                [loads, np.asfortranarray(loads), loads.astype(">f4"), loads.astype(np.int16)]):
+            self.save(sphere(2), file_format, binary)
+            np.save(self.folder / "loads.npy", array)
+            digests.add(self.solve("surface.msh --rhs loads.npy")["digest"])
+        np.savetxt(self.folder / "loads.csv", loads, delimiter=",")
+        digests.add(self.solve("surface.msh --rhs loads.csv")["digest"])
+        self.assertEqual(len(digests), 1)
+
+    def test_the_picture_covers_the_matrix_once(self) -> None:
+        self.solve("--seafloor 20000")
+        covered = np.zeros((256, 256))
+        for path in ElementTree.parse(self.folder / "blocks.svg").findall("{*}path"):
+            for square in path.attrib["d"].split("M")[1:]:
+                x, y, size = map(int, square.split("v")[0].replace("h", " ").split())
+                covered[y:y + size, x:x + size] += 1
+        np.testing.assert_array_equal(covered, 1)
+
+    def test_troth_result_writes_files_that_meshio_and_numpy_read(self) -> None:
+        mesh = sphere(3)
+        self.save(mesh)
+        np.save(self.folder / "loads.npy", np.c_[np.ones(512), 1j * np.arange(512)])
+        troth, cluster = PROGRAMS / "troth", ("--dir", self.folder / "cluster")
+        self.succeed(troth, "up", *cluster, "--nodes", 2, "--workers", 1)
+        self.addCleanup(self.succeed, troth, "down", *cluster)
+        job = self.succeed(troth, "submit", *cluster, "--", SOLVER, "surface.msh", "--rhs", "loads.npy",
+                           "--frequencies", "100,200,300").strip()
+        self.succeed(troth, "wait", *cluster, job)
+        self.succeed(troth, "result", *cluster, job)
+        densities = np.load(self.folder / "solution.npy")
+        self.assertEqual(densities.shape, (3, 512, 2))
+        drawn = meshio.read(self.folder / "solution.vtu")
+        np.testing.assert_array_equal(corners_of(drawn), corners_of(mesh))
+        self.assertEqual(len(drawn.cell_data), 12)
+        np.testing.assert_array_equal(drawn.cell_data["density_f3_300Hz_rhs2_imag"][0], densities[2, :, 1].imag)
+
+
+class Reproducibility(SolverCase):
+    JOBS = ("--seafloor 6000 --max-rank 7 --panel-size 256", "--seafloor 1500 --frequencies 2000,5000 --tolerance 1e-6")
+
+    def test_the_result_is_the_same_on_every_cluster(self) -> None:
+        for job in self.JOBS:
+            alone = self.solve(job, TROTH_WORKERS="1")
+            for shape in ("--nodes 3", "--nodes 2 --transport tcp", "--machines 3 --nodes 1"):
+                with self.subTest(job=job, shape=shape):
+                    report = self.succeed(PROGRAMS / "troth", "run", *shape.split(), "--workers", 1, "--json", "--",
+                                          SOLVER, *job.split())
+                    self.assertEqual(fields(json.loads(report)["result"]), alone)
+
+    def test_the_result_is_the_same_on_an_emulated_avx2_processor(self) -> None:
+        self.save(sphere(3))
+        for job in ("--seafloor 1100", "surface.msh --leaf-size 16 --frequency 300 --tolerance 1e-6"):
+            emulated = self.succeed("qemu-x86_64", "-cpu", "Haswell", SOLVER, *job.split())
+            self.assertEqual(fields(emulated), self.solve(job))
+
+
+if __name__ == "__main__":
+    unittest.main()
