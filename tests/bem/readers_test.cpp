@@ -121,7 +121,7 @@ TEST(Readers, DegreesAreNeverTakenForMetres) {
   EXPECT_NEAR(projected[0][2][0] - projected[0][1][0], 1112, 1);
   EXPECT_NEAR(projected[0][0][1] - projected[0][1][1], 1112, 1);
   EXPECT_EQ(triangles("lon lat z\n" + points), projected);
-  EXPECT_EQ(triangles("lat lon z\n60 10 -300\n60 10.02 -310\n60.01 10 -320\n"), projected);
+  EXPECT_EQ(triangles("# lat lon z\n60 10 -300\n60 10.02 -310\n60.01 10 -320\n"), projected);
   EXPECT_THAT(refusal("ncols 2\nnrows 2\nxllcorner 4\nyllcorner 50\ncellsize 0.004\n-30 -31\n-32 -33\n"),
               HasSubstr("could be degrees"));
 }
@@ -135,7 +135,9 @@ TEST(Readers, DoubtfulFilesAreRefusedByCauseAndLine) {
       {"0;0;1\n1,000;0;1\n0;2,000;1\n", "line 2: the comma in \"1,000\" could mark"},
       {"0;0;1.5\n1,000;0;1\n0;2,000;1\n", "line 2: numbers have a comma"},
       {"0 0 1\n1000 0 1\n2000 0 1\n", "no triangles"},
-      {"", "found no line"},
+      {"", "the file is empty"},
+      {xyz + "#VALUE! 5 5\n", "line 7: \"#VALUE!\" is not a plain number"},
+      {"x,y,depth_ft\n0,0,9\n", "line 1: the column \"depth_ft\" is not in metres"},
       {std::string("\xFF\xFE"
                    "0\0 \0",
                    6),

@@ -12,6 +12,13 @@ constexpr std::string_view unicode_minus = "\xE2\x88\x92";
 
 bool is_blank(char c) { return c == ' ' || c == '\t' || c == '\x1A'; }
 
+// A spreadsheet's error, such as #N/A or #DIV/0!, starts a row of data and not a comment.
+bool is_comment(std::string_view line) {
+  const std::string_view word = line.substr(0, line.find_first_of(" \t,;|"));
+  const bool is_error = word == "#N/A" || (word.size() > 2 && (word.back() == '!' || word.back() == '?'));
+  return line.front() == '%' || (line.front() == '#' && !is_error);
+}
+
 std::optional<double> parse_plain(std::string_view text) {
   double value = 0;
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
@@ -46,7 +53,11 @@ std::optional<std::string_view> Lines::next() {
     rest_.remove_prefix(rest_.starts_with("\r\n") ? 2 : std::min<std::size_t>(1, rest_.size()));
     ++number_;
     const std::string_view content = trim(line);
-    if (content.empty() || content.front() == '#' || content.front() == '%') continue;
+    if (content.empty()) continue;
+    if (is_comment(content)) {
+      comment_ = content.substr(1);
+      continue;
+    }
     // Tabs stay, because each one ends a field.
     while (line.back() != '\t' && is_blank(line.back())) line.remove_suffix(1);
     return line;

@@ -42,9 +42,12 @@ class Lines {
   std::optional<std::string_view> take(std::size_t count);
   // The number of the line that next() returned last.
   [[nodiscard]] std::size_t number() const { return number_; }
+  // The last comment that next() passed, without its mark.
+  [[nodiscard]] std::string_view comment() const { return comment_; }
 
  private:
   std::string_view rest_;
+  std::string_view comment_;
   std::size_t number_ = 0;
 };
 

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <limits>
 #include <numeric>
+#include <regex>
 
 #include "bem/input/read_mesh.hpp"
 #include "bem/input/table.hpp"
@@ -50,6 +51,9 @@ Layout find_layout(const Source& source, const Table& table) {
     const std::string word = name.substr(0, name.find_first_not_of("abcdefghijklmnopqrstuvwxyz"));
     const auto* const known = std::ranges::find(column_names, word, &ColumnName::word);
     if (known == column_names.end()) continue;
+    if (std::regex_search(name, std::regex("[^a-z](km|ft|feet|fathoms?|fm)([^a-z]|$)"))) {
+      source.fail(table.header_line(), "the column {} is not in metres; convert it", quote(name));
+    }
     ++matches[known->axis];
     layout.columns[known->axis] = column;
     if (known->units != Units::unstated) layout.units = known->units;
