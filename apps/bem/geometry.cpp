@@ -1,5 +1,7 @@
 #include "bem/geometry.hpp"
 
+#include <memory>
+
 #include "bem/seafloor.hpp"
 
 namespace bem {

@@ -3,11 +3,14 @@
 #include <array>
 #include <bit>
 #include <cstdint>
+#include <cstring>
 #include <memory>
 #include <vector>
 
 namespace bem {
 namespace {
+
+constexpr Index panel_width = 8;
 
 // Scratch matrices come and go in stack order, so the one at each depth reuses that depth's memory.
 struct ScratchStack {
@@ -45,8 +48,14 @@ template <class T>
 void transform(View<T> others, View<T> panel, Index first_row) {
   const View<T> pivot_rows = others.row_range(first_row, panel.columns);
   const Scratch<T> saved(pivot_rows.rows, pivot_rows.columns);
-  copy(saved, pivot_rows);
-  fill(pivot_rows, 0);
+  const auto take_rows = [&](auto count) {
+    for (Index j = 0; j < saved.columns; ++j) {
+      std::memcpy(&saved(0, j), &pivot_rows(0, j), count * sizeof(T));
+      std::fill_n(&pivot_rows(0, j), +count, T{});
+    }
+  };
+  // With a constant count, these are a few vector moves and not two library calls for each column.
+  saved.rows == panel_width ? take_rows(std::integral_constant<Index, panel_width>()) : take_rows(saved.rows);
   multiply(others, panel, saved, Update::add);
 }
 
@@ -89,7 +98,7 @@ Index largest_row(In<T> column) {
 
 template <class T>
 bool invert(View<T> a) {
-  constexpr Index panel_width = 4;
+  
   const Index size = a.rows;
   const Scratch<Index> swapped_with(size, 1);
   const Scratch<double> least_pivots(size, 1);
