@@ -44,13 +44,15 @@ class CensusTaker {
 
   static troth::hints hints(const Plan& plan, const BlockId& id) { return plan.at(hmatrix::Job::other, id); }
 
-  static troth::future<Census> visit_later(const Plan& plan, const troth::future<Boxes>& boxes, const BlockId& id,
-                                           const troth::future<Node>& node) {
+  static troth::future<Census> visit_later(const Plan& plan, const troth::future<Boxes>& boxes,
+                                           const BlockId& id, const troth::future<Node>& node) {
     return troth::spawn<visit>(hints(plan, id), plan, boxes, id, node);
   }
 
-  static troth::future<Census> visit(const Plan& plan, const troth::future<Boxes>& boxes, BlockId id, const Node& node) {
-    if (node.form != Form::subdivided) return troth::spawn<list>(plan, boxes, id, hmatrix::Leaves<K>{node.as_leaf()});
+  static troth::future<Census> visit(const Plan& plan, const troth::future<Boxes>& boxes, BlockId id,
+                                     const Node& node) {
+    if (node.form != Form::subdivided)
+      return troth::spawn<list>(plan, boxes, id, hmatrix::Leaves<K>{node.as_leaf()});
     if (plan.tree().is_panel(id.rows)) return troth::spawn<list>(plan, boxes, id, node.leaves);
     std::vector<troth::future<Census>> parts;
     for (std::uint32_t each = 0; each < 4; ++each) {
@@ -62,7 +64,8 @@ class CensusTaker {
   }
 
   // The leaves tile the block `top`.
-  static troth::future<Census> list(const Plan& plan, const Boxes& boxes, BlockId top, const hmatrix::Leaves<K>& leaves) {
+  static troth::future<Census> list(const Plan& plan, const Boxes& boxes, BlockId top,
+                                    const hmatrix::Leaves<K>& leaves) {
     const hmatrix::Tree& tree = plan.tree();
     const auto half_with = [&](hmatrix::Cluster cluster, hmatrix::Range range) {
       return cluster.child(range.begin < tree.range(cluster.child(1)).begin ? 0 : 1);
@@ -77,18 +80,22 @@ class CensusTaker {
         id = {half_with(id.rows, leaf.rows), half_with(id.columns, leaf.columns), id.side};
       }
       const bool low_rank = leaf.form == Form::low_rank;
-      blocks.push_back({id, low_rank, low_rank && admissible(parent_box(id.rows), parent_box(id.columns), plan.layout.eta)});
+      blocks.push_back(
+          {id, low_rank,
+           low_rank && admissible(parent_box(id.rows), parent_box(id.columns), plan.layout.eta)});
       panels.push_back(leaf.left);
     }
     return troth::spawn<count>(tree, blocks, panels);
   }
 
-  static Census count(const hmatrix::Tree& tree, const std::vector<Block>& blocks, const std::vector<Matrix<T>>& panels) {
+  static Census count(const hmatrix::Tree& tree, const std::vector<Block>& blocks,
+                      const std::vector<Matrix<T>>& panels) {
     Census census{.blocks = blocks.size()};
     for (std::size_t i = 0; i < blocks.size(); ++i) {
       const auto& [id, low_rank, from_split] = blocks[i];
       const std::uint32_t columns = panels[i].columns;
-      census.bytes += sizeof(T) * columns * (tree.range(id.rows).size() + (low_rank ? tree.range(id.columns).size() : 0));
+      census.bytes +=
+          sizeof(T) * columns * (tree.range(id.rows).size() + (low_rank ? tree.range(id.columns).size() : 0));
       census.from_splits += from_split ? 1 : 0;
       if (low_rank) census.largest_rank = std::max(census.largest_rank, columns);
 

@@ -25,13 +25,16 @@ struct Patch {
 
 bool is_patch(const Tree& tree, Cluster cluster) { return tree.unknowns >> cluster.level <= points_per_task; }
 
-Patch make_patch(const Tree& tree, Cluster cluster, std::span<NumberedPoint> points, const Triangles& triangles) {
+Patch make_patch(const Tree& tree, Cluster cluster, std::span<NumberedPoint> points,
+                 const Triangles& triangles) {
   // Only this cluster's slots are ever touched.
   const auto boxes = std::make_unique_for_overwrite<Box[]>(tree.clusters());
   hmatrix::order_cluster(tree, cluster, points, {boxes.get(), tree.clusters()});
   const std::uint32_t leaves = 1U << (tree.leaf_level - cluster.level);
   const Box* const first_leaf = &boxes[Cluster{tree.leaf_level, cluster.index * leaves}.slot()];
-  Patch patch{troth::buffer<std::uint32_t>(points.size()), troth::buffer<Cell>(points.size()), {first_leaf, first_leaf + leaves}};
+  Patch patch{troth::buffer<std::uint32_t>(points.size()),
+              troth::buffer<Cell>(points.size()),
+              {first_leaf, first_leaf + leaves}};
   const Seafloor seafloor(tree.unknowns);
   std::ranges::transform(points, patch.order.mutable_data(), &NumberedPoint::number);
   std::ranges::transform(points, patch.cells.mutable_data(), [&](const NumberedPoint& each) {
@@ -46,8 +49,9 @@ std::vector<Patch> concatenate(std::vector<Patch> low, const std::vector<Patch>&
 }
 
 // The cluster's points are those of `sources`, laid end to end, from `first` on.
-troth::future<std::vector<Patch>> order_points(const Tree& tree, Cluster cluster, const std::vector<Points>& sources,
-                                               std::uint32_t first, const Triangles& triangles) {
+troth::future<std::vector<Patch>> order_points(const Tree& tree, Cluster cluster,
+                                               const std::vector<Points>& sources, std::uint32_t first,
+                                               const Triangles& triangles) {
   Points own(tree.range(cluster).size());
   const std::span points(own.mutable_data(), own.size());
   std::size_t done = 0;
@@ -80,7 +84,8 @@ hmatrix::Boxes enclose_leaves(const Tree& tree, const std::vector<Patch>& patche
 }
 
 Geometry join_patches(const Tree& tree, const std::vector<Patch>& patches, const Triangles& triangles) {
-  Geometry geometry{.order = troth::buffer<std::uint32_t>(tree.unknowns), .boxes = enclose_leaves(tree, patches)};
+  Geometry geometry{.order = troth::buffer<std::uint32_t>(tree.unknowns),
+                    .boxes = enclose_leaves(tree, patches)};
   const auto allocate = [&](troth::buffer<double>& array, bool needed = true) {
     array = troth::buffer<double>(needed ? tree.unknowns : 0);
     return array.mutable_data();
@@ -104,7 +109,8 @@ Geometry join_patches(const Tree& tree, const std::vector<Patch>& patches, const
   }
   if (!triangles.empty()) {
     geometry.corners = Triangles(tree.unknowns);
-    std::ranges::transform(geometry.order, geometry.corners.mutable_data(), [&](std::uint32_t cell) { return triangles[cell]; });
+    std::ranges::transform(geometry.order, geometry.corners.mutable_data(),
+                           [&](std::uint32_t cell) { return triangles[cell]; });
   }
   return geometry;
 }
@@ -113,7 +119,7 @@ Geometry join_patches(const Tree& tree, const std::vector<Patch>& patches, const
 Points find_centres(const Tree& tree, std::uint32_t first, const Triangles& triangles) {
   const Seafloor seafloor(tree.unknowns);
   Points points(std::min(points_per_task, tree.unknowns - first));
-  for (std::uint32_t cell = first; NumberedPoint& each : std::span(points.mutable_data(), points.size())) {
+  for (std::uint32_t cell = first; NumberedPoint & each : std::span(points.mutable_data(), points.size())) {
     each = {triangles.empty() ? seafloor.centre(cell) : triangle_cell(triangles[cell]).centre, cell};
     ++cell;
   }
@@ -125,7 +131,8 @@ troth::future<Geometry> start(const Tree& tree, const Triangles& triangles) {
   for (std::uint32_t first = 0; first < tree.unknowns; first += points_per_task) {
     centres.push_back(troth::spawn<find_centres>(tree, first, triangles));
   }
-  return troth::spawn<join_patches>(tree, troth::spawn<order_points>(tree, Cluster{}, centres, 0U, triangles), triangles);
+  return troth::spawn<join_patches>(tree, troth::spawn<order_points>(tree, Cluster{}, centres, 0U, triangles),
+                                    triangles);
 }
 
 }  // namespace
@@ -134,7 +141,7 @@ troth::future<Geometry> seafloor_geometry(const Tree& tree) { return start(tree,
 
 troth::future<Geometry> mesh_geometry(const Tree& tree, const Mesh& mesh) {
   Triangles triangles(mesh.cells());
-  for (std::size_t cell = 0; Corners& corners : std::span(triangles.mutable_data(), triangles.size())) {
+  for (std::size_t cell = 0; Corners & corners : std::span(triangles.mutable_data(), triangles.size())) {
     corners = {mesh.corner(cell, 0), mesh.corner(cell, 1), mesh.corner(cell, 2)};
     ++cell;
   }

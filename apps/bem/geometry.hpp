@@ -16,7 +16,8 @@ struct Geometry {
   double largest_area = 0;
 
   [[nodiscard]] SingleLayer layer(double wavenumber) const {
-    return {x.span(), y.span(), z.span(), diagonal.span(), squared_reach.span(), area.span(), corners.span(), wavenumber};
+    return {x.span(),    y.span(),       z.span(),  diagonal.span(), squared_reach.span(),
+            area.span(), corners.span(), wavenumber};
   }
 };
 

@@ -29,7 +29,9 @@ std::span<const Part<T>> span_of(const Parts<T>& parts) {
 
 template <class T>
 OperatorBlock<T> entries_of(const Problem& problem, Block block) {
-  return {problem.layer(), {block.rows.begin, block.rows.size()}, {block.columns.begin, block.columns.size()},
+  return {problem.layer(),
+          {block.rows.begin, block.rows.size()},
+          {block.columns.begin, block.columns.size()},
           block.side == Side::upper};
 }
 
@@ -47,12 +49,14 @@ Part<T> part_in(Range range, Range covered, const Matrix<T>& factor, Index first
 }
 
 template <class T>
-void add_terms(View<T> sum, Block block, std::span<const TermShape> terms, std::span<const Matrix<T>> matrices) {
+void add_terms(View<T> sum, Block block, std::span<const TermShape> terms,
+               std::span<const Matrix<T>> matrices) {
   for (std::size_t i = 0; i < terms.size(); ++i) {
     const Part<T> left = part_in(block.rows, terms[i].rows, matrices[2 * i]);
     const Part<T> right = part_in(block.columns, terms[i].columns, matrices[2 * i + 1]);
-    multiply_by_transpose(sum.row_range(left.first_row, left.entries.rows).column_range(right.first_row, right.entries.rows),
-                          left.entries, right.entries, terms[i].subtract ? Update::subtract : Update::add);
+    multiply_by_transpose(
+        sum.row_range(left.first_row, left.entries.rows).column_range(right.first_row, right.entries.rows),
+        left.entries, right.entries, terms[i].subtract ? Update::subtract : Update::add);
   }
 }
 
@@ -97,7 +101,8 @@ Matrix<T> recombined(const Parts<T>& parts, In<T> coefficients, Index rows) {
 }
 
 template <class T>
-hmatrix::LowRank<Matrix<T>> add_as_dense(const Accuracy& accuracy, Block block, std::span<const TermShape> terms,
+hmatrix::LowRank<Matrix<T>> add_as_dense(const Accuracy& accuracy, Block block,
+                                         std::span<const TermShape> terms,
                                          std::span<const Matrix<T>> matrices) {
   const Scratch<T> sum(block.rows.size(), block.columns.size());
   const Scratch<T> left(sum.rows, sum.columns);
@@ -110,24 +115,27 @@ hmatrix::LowRank<Matrix<T>> add_as_dense(const Accuracy& accuracy, Block block, 
 }
 
 template <class T>
-void apply_piece(const hmatrix::Update& update, const hmatrix::Piece& piece, std::span<const Matrix<T>> matrices,
-                 View<T> result) {
+void apply_piece(const hmatrix::Update& update, const hmatrix::Piece& piece,
+                 std::span<const Matrix<T>> matrices, View<T> result) {
   const View<T> y = rows_in(result, update.rows.begin, piece.rows);
   const View<const T> a = matrices[piece.first].view();
-  if (piece.form == Form::projected) return multiply(y, a, matrices[piece.first + 1].view(), Update::subtract);
+  if (piece.form == Form::projected)
+    return multiply(y, a, matrices[piece.first + 1].view(), Update::subtract);
   if (piece.form == Form::pivot) {
     if (update.side == Side::lower) return;
     const Scratch<T> before(y.rows, y.columns);
     copy(before, y);
     return update.transposed ? transpose_multiply(y, a, before) : multiply(y, a, before);
   }
-  const View<const T> operand = piece.operand == hmatrix::Piece::kResult ? result : matrices[piece.operand].view();
+  const View<const T> operand =
+      piece.operand == hmatrix::Piece::kResult ? result : matrices[piece.operand].view();
   const View<const T> x = rows_in(operand, piece.operand_begin, piece.columns);
   if (piece.form == Form::dense && !update.transposed) return multiply(y, a, x, Update::subtract);
   const View<const T> inner = piece.form == Form::dense ? a : matrices[piece.first + 1].view();
   const Scratch<T> projection(inner.columns, x.columns);
   transpose_multiply(projection, inner, x);
-  piece.form == Form::dense ? copy(y, projection, Update::subtract) : multiply(y, a, projection, Update::subtract);
+  piece.form == Form::dense ? copy(y, projection, Update::subtract)
+                            : multiply(y, a, projection, Update::subtract);
 }
 
 Complex default_load(const Problem& problem, std::uint32_t row) {
@@ -169,14 +177,16 @@ auto Kernels<T>::choose_skeleton(const Problem& problem, Block block) -> Skeleto
 }
 
 template <class T>
-Matrix<T> Kernels<T>::assemble_panel(const Problem& problem, const Skeleton& skeleton, Block block, Factor factor,
-                                     Range rows) {
+Matrix<T> Kernels<T>::assemble_panel(const Problem& problem, const Skeleton& skeleton, Block block,
+                                     Factor factor, Range rows) {
   // The right factor is the left one of the transposed block.
-  const OperatorBlock<T> entries = entries_of<T>(
-      problem, factor == Factor::left ? Block{rows, block.columns, block.side} : Block{rows, block.rows, other(block.side)});
+  const OperatorBlock<T> entries =
+      entries_of<T>(problem, factor == Factor::left ? Block{rows, block.columns, block.side}
+                                                    : Block{rows, block.rows, other(block.side)});
   const auto which = static_cast<std::size_t>(factor);
   const Scratch<T> lines(rows.size(), skeleton.mixes[which].rows);
-  for (Index t = 0; t < lines.columns; ++t) entries.evaluate(0, skeleton.lines[which][t], Direction::down, lines.column(t));
+  for (Index t = 0; t < lines.columns; ++t)
+    entries.evaluate(0, skeleton.lines[which][t], Direction::down, lines.column(t));
   return recombined<T>({{lines}}, skeleton.mixes[which].view(), lines.rows);
 }
 
@@ -207,8 +217,10 @@ Matrix<T> Kernels<T>::add_dense(const Settings& /*settings*/, Block block, const
   const Scratch<T> inverse(result.rows, result.rows);
   transpose(inverse, result.view());
   if (!invert<T>(inverse)) {
-    throw troth::error(fmt::format("the system is singular: rows {} to {} of the reordered matrix have no pivot; "
-                                   "look for cells that coincide", block.rows.begin + 1, block.rows.end));
+    throw troth::error(
+        fmt::format("the system is singular: rows {} to {} of the reordered matrix have no pivot; "
+                    "look for cells that coincide",
+                    block.rows.begin + 1, block.rows.end));
   }
   copy(result.edit(), inverse);
   return result;
@@ -254,14 +266,16 @@ auto Kernels<T>::gram(const Settings& settings, TermMask present, Matrices panel
     if ((present >> term & 1) != 0) widths[term] = static_cast<std::uint16_t>(panels[next++].columns);
   }
   Gram result{Matrix::uninitialized(total(widths), total(widths)), widths, summary_for(settings.tolerance)};
-  summarize(result.kind, panels.front().rows, span_of(side_by_side(widths, present, panels)), result.summary.edit());
+  summarize(result.kind, panels.front().rows, span_of(side_by_side(widths, present, panels)),
+            result.summary.edit());
   return result;
 }
 
 template <class T>
 auto Kernels<T>::combine(std::span<const Gram> grams) -> Gram {
   Widths widths{};
-  for (const Gram& gram : grams) std::ranges::transform(widths, gram.widths, widths.begin(), std::ranges::max);
+  for (const Gram& gram : grams)
+    std::ranges::transform(widths, gram.widths, widths.begin(), std::ranges::max);
   Gram result{Matrix::uninitialized(total(widths), total(widths)), widths, grams.front().kind};
   const View<T> sum = result.summary.edit();
   const Scratch<T> spread_out(sum.rows, sum.columns);
@@ -274,10 +288,12 @@ auto Kernels<T>::combine(std::span<const Gram> grams) -> Gram {
 }
 
 template <class T>
-auto Kernels<T>::truncate(const Settings& settings, Block block, const Gram& left, const Gram& right) -> Core {
+auto Kernels<T>::truncate(const Settings& settings, Block block, const Gram& left, const Gram& right)
+    -> Core {
   const Scratch<T> left_mix(left.summary.rows, left.summary.rows);
   const Scratch<T> right_mix(left.summary.rows, left.summary.rows);
-  const Index rank = bem::truncate<T>(settings.tolerance, left.summary.view(), right.summary.view(), left_mix, right_mix);
+  const Index rank =
+      bem::truncate<T>(settings.tolerance, left.summary.view(), right.summary.view(), left_mix, right_mix);
   return {{Matrix::copy_of(left_mix.column_range(0, rank)), Matrix::copy_of(right_mix.column_range(0, rank))},
           left.widths,
           fails_rank_test(settings, block, rank)};
@@ -305,7 +321,8 @@ Matrix<T> Kernels<T>::add(Matrices parts) {
 
 template <class T>
 Matrix<T> Kernels<T>::update(const hmatrix::Update& update, Matrices matrices) {
-  Matrix result = Matrix::uninitialized(update.rows.size(), (update.solve ? matrices.front() : matrices.back()).columns);
+  Matrix result =
+      Matrix::uninitialized(update.rows.size(), (update.solve ? matrices.front() : matrices.back()).columns);
   const View<T> y = result.edit();
   update.solve ? copy(y, matrices.front().view()) : fill(y, 0);
   for (const hmatrix::Piece& piece : update.pieces) apply_piece(update, piece, matrices, y);

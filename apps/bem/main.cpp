@@ -31,9 +31,10 @@ Problem make_problem(const Options& options, const Geometry& geometry, const Col
   const double highest = options.sound_speed / (least_cells_per_wavelength * cell_size);
   for (const double frequency : options.frequencies) {
     if (frequency <= highest) continue;
-    throw InputError(fmt::format("the surface is too coarse for {:g} Hz: its largest cell is {:.3g} m across, and "
-                                 "{} cells to a wavelength allow {:.4g} Hz",
-                                 frequency, cell_size, least_cells_per_wavelength, highest));
+    throw InputError(
+        fmt::format("the surface is too coarse for {:g} Hz: its largest cell is {:.3g} m across, and "
+                    "{} cells to a wavelength allow {:.4g} Hz",
+                    frequency, cell_size, least_cells_per_wavelength, highest));
   }
   Problem problem{.geometry = geometry,
                   .right_hand_sides = Matrix<Complex>::uninitialized(loads.rows, loads.count),
@@ -55,7 +56,8 @@ Problem at_wavenumber(Problem problem, double wavenumber) {
 Outcome start_system(const SystemPlan& plan, bool is_complex, const Problem& shared, double wavenumber) {
   const auto problem = troth::ready(at_wavenumber(shared, wavenumber));
   const auto boxes = troth::ready(shared.geometry.boxes);
-  return is_complex ? solve_system<Complex>(plan, problem, boxes) : solve_system<double>(plan, problem, boxes);
+  return is_complex ? solve_system<Complex>(plan, problem, boxes)
+                    : solve_system<double>(plan, problem, boxes);
 }
 
 troth::future<Solution> solution_of(const Outcome& outcome) { return outcome.solution; }
@@ -63,8 +65,9 @@ troth::future<Census> census_of(const Outcome& outcome) { return outcome.census;
 
 void limit_size(const Options& options, std::size_t unknowns, std::size_t right_hand_sides) {
   if (unknowns * right_hand_sides * options.frequencies.size() <= max_solution_values) return;
-  throw InputError(fmt::format("{} unknowns, {} right-hand sides and {} frequencies pass the limit of {} values",
-                               unknowns, right_hand_sides, options.frequencies.size(), max_solution_values));
+  throw InputError(
+      fmt::format("{} unknowns, {} right-hand sides and {} frequencies pass the limit of {} values", unknowns,
+                  right_hand_sides, options.frequencies.size(), max_solution_values));
 }
 
 troth::future<troth::report> start_systems(const Options& options, const hmatrix::Tree& tree,
@@ -79,10 +82,11 @@ troth::future<troth::report> start_systems(const Options& options, const hmatrix
   troth::future<Census> census;
   for (std::uint32_t index = 0; index < systems; ++index) {
     const auto [hints, team] = hmatrix::hints_for_system(true, index, systems, tree.unknowns);
-    const SystemPlan plan{{.tree = tree, .eta = options.eta, .low_rank_terms = static_cast<std::uint8_t>(options.terms)},
-                          {options.tolerance, options.max_rank},
-                          hints,
-                          index == 0};
+    const SystemPlan plan{
+        {.tree = tree, .eta = options.eta, .low_rank_terms = static_cast<std::uint8_t>(options.terms)},
+        {options.tolerance, options.max_rank},
+        hints,
+        index == 0};
     const double frequency = options.frequencies.empty() ? 0 : options.frequencies[index];
     const auto outcome = troth::spawn<start_system>(team, plan, shape.is_complex, shared,
                                                     2 * std::numbers::pi * frequency / options.sound_speed);
@@ -107,14 +111,16 @@ troth::task<troth::future<troth::report>> root(std::vector<std::string> argument
     geometry = seafloor_geometry(tree);
     mesh = troth::spawn<seafloor_mesh>(options.seafloor);
   } else {
-    mesh = troth::spawn<read_surface>(options.surface_file, troth::input(options.surface_file), options.units);
+    mesh =
+        troth::spawn<read_surface>(options.surface_file, troth::input(options.surface_file), options.units);
     const Mesh& triangles = co_await mesh;
     tree = tree_of(triangles.cells());
     geometry = mesh_geometry(tree, triangles);
   }
   const std::string& loads_file = options.right_hand_side_file;
-  const auto loads = loads_file.empty() ? troth::ready(Columns{})
-                                        : troth::spawn<read_loads>(loads_file, troth::input(loads_file), mesh);
+  const auto loads = loads_file.empty()
+                         ? troth::ready(Columns{})
+                         : troth::spawn<read_loads>(loads_file, troth::input(loads_file), mesh);
   co_return troth::spawn<start_systems>(options, tree, geometry, loads, troth::spawn<draw_mesh>(mesh));
 }
 

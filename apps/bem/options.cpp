@@ -13,7 +13,9 @@ CLI::Validator between(double least, double most) {
   const std::string range = fmt::format("{:g} to {:g}", least, most);
   return {[=](const std::string& text) {
             const auto value = parse_number(text);
-            return value && *value >= least && *value <= most ? "" : quote(text) + " is not a number from " + range;
+            return value && *value >= least && *value <= most
+                       ? ""
+                       : quote(text) + " is not a number from " + range;
           },
           range};
 }
@@ -25,9 +27,11 @@ void add_frequencies(const std::string& text, std::vector<double>& frequencies) 
   std::vector<double> numbers;
   for (const std::string_view field : fields) numbers.push_back(parse_number(field).value_or(0));
   if (numbers.size() == 1) numbers = {numbers[0], numbers[0], 1};
-  if (numbers.size() != 3 || !std::ranges::all_of(numbers, [](double x) { return x > 0 && std::isfinite(x); }) ||
+  if (numbers.size() != 3 ||
+      !std::ranges::all_of(numbers, [](double x) { return x > 0 && std::isfinite(x); }) ||
       numbers[2] != std::floor(numbers[2])) {
-    throw CLI::ValidationError("--frequencies", quote(text) + " is not a positive number or FIRST:LAST:COUNT");
+    throw CLI::ValidationError("--frequencies",
+                               quote(text) + " is not a positive number or FIRST:LAST:COUNT");
   }
   if (static_cast<double>(frequencies.size()) + numbers[2] > most_frequencies) {
     throw CLI::ValidationError("--frequencies", fmt::format("the limit is {} frequencies", most_frequencies));
@@ -64,13 +68,16 @@ void add_problem_options(CLI::App& app, Options& options) {
 
 void add_tuning_options(CLI::App& app, Options& options) {
   const auto add = [&](const char* name, auto& value, const char* help, double least, double most) {
-    app.add_option(name, value, help)->check(between(least, most))->group("Tuning, which changes the rounding");
+    app.add_option(name, value, help)
+        ->check(between(least, most))
+        ->group("Tuning, which changes the rounding");
   };
   add("--max-rank", options.max_rank, "A block of higher rank splits in four", 1, 1024);
   add("--leaf-size", options.leaf_size, "The most rows of a dense block", 16, 256);
   add("--panel-size", options.panel_size, "The most rows of a low-rank factor in one task", 256, 2048);
   add("--terms", options.terms, "The most terms in one truncated sum", 3, 16);
-  add("--eta", options.eta, "Clusters are far apart if the smaller's diameter is within eta times their gap", 0.5, 10);
+  add("--eta", options.eta, "Clusters are far apart if the smaller's diameter is within eta times their gap",
+      0.5, 10);
 }
 
 }  // namespace

@@ -32,7 +32,8 @@ troth::buffer<char> to_buffer(std::string_view text) {
   return writer.finish();
 }
 
-troth::buffer<char> make_npy(const SolutionShape& shape, std::size_t cells, const std::vector<Solution>& solutions) {
+troth::buffer<char> make_npy(const SolutionShape& shape, std::size_t cells,
+                             const std::vector<Solution>& solutions) {
   std::vector<std::size_t> axes{cells};
   if (solutions.size() > 1) axes.insert(axes.begin(), solutions.size());
   if (shape.right_hand_sides > 1) axes.push_back(shape.right_hand_sides);
@@ -58,11 +59,13 @@ std::vector<std::string> field_names(const SolutionShape& shape, std::size_t sys
   return names;
 }
 
-troth::buffer<char> make_vtu(const SolutionShape& shape, const Drawing& drawing, const std::vector<Solution>& solutions) {
+troth::buffer<char> make_vtu(const SolutionShape& shape, const Drawing& drawing,
+                             const std::vector<Solution>& solutions) {
   const std::vector<std::string> names = field_names(shape, solutions.size());
   const std::string header = vtu_header(drawing.sizes, names);
   const std::uint64_t field_bytes = drawing.sizes.cells * sizeof(double);
-  Writer writer(header.size() + drawing.arrays.size() + names.size() * (sizeof field_bytes + field_bytes) + vtu_footer.size());
+  Writer writer(header.size() + drawing.arrays.size() + names.size() * (sizeof field_bytes + field_bytes) +
+                vtu_footer.size());
   writer.append(header);
   writer.append(drawing.arrays.span());
   const std::size_t fields = names.size() / solutions.size();
@@ -91,9 +94,9 @@ troth::report make_report(const SolutionShape& shape, const Drawing& drawing, co
   const troth::buffer<char> npy = make_npy(shape, drawing.sizes.cells, solutions);
   return {fmt::format("residual={:.2e} digest={:016x} unknowns={} systems={} factor_bytes={} blocks={} "
                       "from_splits={} largest_rank={}",
-                      std::ranges::max(solutions, {}, &Solution::residual).residual, XXH3_64bits(npy.data(), npy.size()),
-                      drawing.sizes.cells, solutions.size(), census.bytes, census.blocks, census.from_splits,
-                      census.largest_rank),
+                      std::ranges::max(solutions, {}, &Solution::residual).residual,
+                      XXH3_64bits(npy.data(), npy.size()), drawing.sizes.cells, solutions.size(),
+                      census.bytes, census.blocks, census.from_splits, census.largest_rank),
           {{"solution.npy", npy},
            {"solution.vtu", make_vtu(shape, drawing, solutions)},
            {"blocks.svg", to_buffer(blocks_svg(census.tiles, drawing.sizes.cells))}}};

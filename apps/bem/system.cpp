@@ -41,7 +41,8 @@ Panel exact_product(const Problem& problem, std::uint32_t first, const std::vect
     const Scratch<T> entries(panel.rows, 1);
     const Scratch<T> share(sums.rows, sums.columns);
     for (Index i = 0; i < sums.columns; ++i) {
-      OperatorBlock<T>(problem.layer(), {rows[i], 1}, {first, panel.rows}).evaluate(0, 0, Direction::across, entries);
+      OperatorBlock<T>(problem.layer(), {rows[i], 1}, {first, panel.rows})
+          .evaluate(0, 0, Direction::across, entries);
       transpose_multiply(share.column(i), panel.view(), entries);
     }
     copy(sums, share, Update::add);
@@ -53,7 +54,8 @@ Panel exact_product(const Problem& problem, std::uint32_t first, const std::vect
 Panel add_products(const std::vector<Panel>& parts) { return K::add(parts); }
 
 std::string name_of(const Problem& problem) {
-  return problem.wavenumber == 0 ? "the system" : fmt::format("the system at wavenumber {:g}", problem.wavenumber);
+  return problem.wavenumber == 0 ? "the system"
+                                 : fmt::format("the system at wavenumber {:g}", problem.wavenumber);
 }
 
 // Returns the worst relative residual, or throws if the solution cannot be trusted.
@@ -89,15 +91,18 @@ double check(const Problem& problem, const Panel& product, const std::vector<Pan
     // The charges' potentials on their own cells can far exceed the load only by cancelling each other.
     const double growth = std::sqrt(sums.own_potential / sums.load);
     if (!(growth * problem.tolerance < 1)) {
-      throw troth::error(fmt::format("{} is singular at tolerance {:g}: its solution is {:.1e} times its load; look "
-                                     "for cells that nearly coincide, or lower --tolerance",
-                                     name_of(problem), problem.tolerance, growth));
+      throw troth::error(
+          fmt::format("{} is singular at tolerance {:g}: its solution is {:.1e} times its load; look "
+                      "for cells that nearly coincide, or lower --tolerance",
+                      name_of(problem), problem.tolerance, growth));
     }
-    worst = std::max(worst, std::sqrt(sums.error / static_cast<double>(rows.size()) / sums.load * static_cast<double>(unknowns)));
+    worst = std::max(worst, std::sqrt(sums.error / static_cast<double>(rows.size()) / sums.load *
+                                      static_cast<double>(unknowns)));
   }
   if (worst > allowed_residual * problem.tolerance) {
-    throw troth::error(fmt::format("the solution of {} is inaccurate: its residual is {:.1e} at tolerance {:g}",
-                                   name_of(problem), worst, problem.tolerance));
+    throw troth::error(
+        fmt::format("the solution of {} is inaccurate: its residual is {:.1e} at tolerance {:g}",
+                    name_of(problem), worst, problem.tolerance));
   }
   return worst;
 }
@@ -121,7 +126,9 @@ troth::buffer<double> to_densities(const Problem& problem, const std::vector<Pan
   return densities;
 }
 
-Solution to_solution(const troth::buffer<double>& densities, double residual) { return {densities, residual}; }
+Solution to_solution(const troth::buffer<double>& densities, double residual) {
+  return {densities, residual};
+}
 
 }  // namespace
 
@@ -135,12 +142,14 @@ Outcome solve_system<T>(const SystemPlan& plan, const troth::future<Problem>& pr
 
   std::vector<troth::future<Panel>> products;
   for (std::uint32_t first = 0; first < panels.size(); first += panels_per_product) {
-    const std::span group = std::span(panels).subspan(first, std::min<std::size_t>(panels_per_product, panels.size() - first));
+    const std::span group =
+        std::span(panels).subspan(first, std::min<std::size_t>(panels_per_product, panels.size() - first));
     const hmatrix::Cluster panel = tree.panel({}, first);
     troth::hints hints = system.plan.at(hmatrix::Job::other, {panel, panel});
     // These start during the back substitution, and must not hold it up.
     hints.priority = plan.hints.first_priority + std::int64_t{4} * tree.unknowns - 1;
-    products.push_back(troth::spawn<exact_product>(hints, problem, tree.range(panel).begin, std::vector(group.begin(), group.end())));
+    products.push_back(troth::spawn<exact_product>(hints, problem, tree.range(panel).begin,
+                                                   std::vector(group.begin(), group.end())));
   }
   const auto residual = troth::spawn<check>(problem, troth::spawn<add_products>(products), panels);
   return {troth::spawn<to_solution>(troth::spawn<to_densities>(problem, panels), residual),

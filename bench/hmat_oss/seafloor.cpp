@@ -108,7 +108,8 @@ int main(int argc, char** argv) {
   hmat_factorization_context_init(&factorization);
   factorization.factorization = hmat_factorization_lu;
   factorization.progress = nullptr;
-  if (solver.assemble_generic(matrix, &assembly) != 0 || solver.factorize_generic(matrix, &factorization) != 0 ||
+  if (solver.assemble_generic(matrix, &assembly) != 0 ||
+      solver.factorize_generic(matrix, &factorization) != 0 ||
       solver.solve_systems(matrix, charges.data(), 1) != 0) {
     return 1;
   }

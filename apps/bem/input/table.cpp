@@ -56,7 +56,8 @@ Table::Table(const Source& source, std::size_t least_numbers, Test is_number)
     if (starts_data(*line, least_numbers, is_number)) {
       columns_ = filled(fields_);
       read_header(previous, previous_number);
-      // numpy.savetxt writes its header as a comment, and a comment may as well be a row that was switched off.
+      // numpy.savetxt writes its header as a comment, and a comment may as well be a row that was switched
+      // off.
       const std::string_view comment = ahead.comment();
       if (names_.empty() && comment.find_first_of("0123456789") == std::string_view::npos) {
         read_header(comment, ahead.number() - 1);
@@ -70,7 +71,9 @@ Table::Table(const Source& source, std::size_t least_numbers, Test is_number)
     lines_ = ahead;
   }
   if (previous_number == 0) source.fail(0, "the file is empty");
-  source.fail(previous_number, "found no row of plain numbers, without units or thousands separators, up to {}", quote(previous));
+  source.fail(previous_number,
+              "found no row of plain numbers, without units or thousands separators, up to {}",
+              quote(previous));
 }
 
 bool Table::starts_data(std::string_view line, std::size_t least_numbers, Test is_number) {
@@ -88,7 +91,8 @@ void Table::read_header(std::string_view line, std::size_t number) {
   names.resize(filled(names));
   if (names.empty()) return;
   // A damaged first row must not pass for a header.
-  if (names.size() >= columns_ && names.size() <= fields_.size() && std::ranges::any_of(names, Numbers::resembles)) {
+  if (names.size() >= columns_ && names.size() <= fields_.size() &&
+      std::ranges::any_of(names, Numbers::resembles)) {
     source_.fail(number, "{} is neither a header nor a row of plain numbers", quote(line));
   }
   if (names.size() < columns_ || names.size() > fields_.size()) return;

@@ -67,8 +67,7 @@ void* detail::push_scratch(std::size_t bytes) {
   ScratchStack::Level& level = stack.levels[stack.depth];
   const std::size_t count = bytes / sizeof(ScratchStack::Line) + 1;
   if (level.count < count) {
-    level.lines =
-        std::make_unique_for_overwrite<ScratchStack::Line[]>(2 * count);
+    level.lines = std::make_unique_for_overwrite<ScratchStack::Line[]>(2 * count);
     level.count = 2 * count;
   }
   ++stack.depth;
@@ -98,7 +97,6 @@ Index largest_row(In<T> column) {
 
 template <class T>
 bool invert(View<T> a) {
-  
   const Index size = a.rows;
   const Scratch<Index> swapped_with(size, 1);
   const Scratch<double> least_pivots(size, 1);

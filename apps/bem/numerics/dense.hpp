@@ -38,9 +38,7 @@ struct View {
     return {data + first * stride, rows, count, stride};
   }
   [[nodiscard]] View column(Index index) const { return column_range(index, 1); }
-  operator View<const T>() const {
-    return {data, rows, columns, stride};
-  }
+  operator View<const T>() const { return {data, rows, columns, stride}; }
 };
 
 // A read-only operand. Its type follows from the function's other arguments.

@@ -16,7 +16,8 @@ constexpr int legend_steps = 8;
 std::string colour(std::int32_t rank, std::int32_t least, std::int32_t most) {
   if (rank == Tile::dense) return "#c4372c";
   if (rank == Tile::subdivided) return "#8a8a8a";
-  constexpr std::array<std::array<int, 3>, 4> stops{{{252, 250, 205}, {140, 208, 170}, {45, 150, 190}, {22, 40, 110}}};
+  constexpr std::array<std::array<int, 3>, 4> stops{
+      {{252, 250, 205}, {140, 208, 170}, {45, 150, 190}, {22, 40, 110}}};
   const int position = (rank - least) * 767 / std::max(1, most - least);
   const auto& from = stops[position / 256];
   const auto& to = stops[position / 256 + 1];
@@ -42,12 +43,15 @@ std::string blocks_svg(std::span<const Tile> tiles, std::size_t unknowns) {
       unknowns);
   int legend_y = 0;
   const auto add_to_legend = [&](std::int32_t rank, const std::string& label) {
-    svg += fmt::format(R"(<rect x="262" y="{}" width="7" height="7" fill="{}"/><text x="272" y="{}.5">{}</text>)" "\n",
-                       legend_y, colour(rank, least, most), legend_y + 5, label);
+    svg +=
+        fmt::format(R"(<rect x="262" y="{}" width="7" height="7" fill="{}"/><text x="272" y="{}.5">{}</text>)"
+                    "\n",
+                    legend_y, colour(rank, least, most), legend_y + 5, label);
     legend_y += 9;
   };
   for (const auto& [rank, path] : paths) {
-    svg += fmt::format("<path fill=\"{}\" stroke=\"#fff\" stroke-width=\".12\" d=\"{}\"/>\n", colour(rank, least, most), path);
+    svg += fmt::format("<path fill=\"{}\" stroke=\"#fff\" stroke-width=\".12\" d=\"{}\"/>\n",
+                       colour(rank, least, most), path);
     if (rank < 0) add_to_legend(rank, rank == Tile::dense ? "dense" : "finer blocks");
   }
   const int steps = std::min(legend_steps, most - least);
