@@ -54,7 +54,13 @@ void evaluate_line(const SingleLayer& layer, Index target, Index source, View<T>
     if (squared >= layer.squared_reach[j] || i == j) continue;
     const double mean =
         triangle_potential(layer.corners[j], {layer.x[i], layer.y[i], layer.z[i]}) / layer.area[j];
-    out.data[n] += mean - quarter_over_pi / std::sqrt(squared);
+    out.data[n] = mean;
+    if constexpr (is_complex<T>) {
+      // exp(i k r) - 1, in a form that does not cancel however close the centres are.
+      const double distance = std::sqrt(squared);
+      const auto [sine, cosine] = sine_cosine(layer.wavenumber * distance / 2);
+      out.data[n] += Complex(-sine, cosine) * (2 * quarter_over_pi * sine / distance);
+    }
   }
   // Where the line crosses the matrix's diagonal.
   const Index gap = (source - target) * (target_step - source_step);
