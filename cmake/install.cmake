@@ -26,7 +26,7 @@ foreach(folder IN LISTS folders)
   endif()
 endforeach()
 install(DIRECTORY include/troth TYPE INCLUDE)
-install(FILES README.md CHANGELOG.md LICENSE TYPE DOC)
+install(FILES README.md CHANGELOG.md LICENSE TYPE DOC OPTIONAL)
 install(DIRECTORY docs examples TYPE DOC)
 
 set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/troth)
