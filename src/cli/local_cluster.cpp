@@ -39,7 +39,7 @@ std::pair<std::uint32_t, Json> settle_shape(const fs::path& dir, const ClusterOp
     throw std::runtime_error(fmt::format(
         "the cluster of {} is running with other options; stop it first with 'troth down'", dir.string()));
   }
-  keeper::replace_file_durably(dir / cluster_file, shape.dump(2) + "\n");
+  replace_whole_file(dir / cluster_file, shape.dump(2) + "\n");
   return {shape["machines"], shape["settings"]};
 }
 

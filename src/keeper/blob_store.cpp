@@ -209,8 +209,8 @@ fs::path BlobStore::keep(const std::string& job, const Blob& blob, unsigned node
     remember(path);
   }
   try {
-    sync_path(path);
-    sync_path(folder);
+    OpenFile(path, O_RDONLY).sync();
+    sync_name(path);
   } catch (const std::system_error&) {
     // After a failed sync Linux marks the pages clean, so a second one would succeed and prove nothing.
     condemn(path);

@@ -31,7 +31,7 @@ std::optional<Json> load_versioned(const fs::path& file) {
 
 void save_config(const fs::path& dir, const Config& config) {
   const std::string text = Json(config).dump(2) + "\n";
-  if (read_text(dir / config_file) != text) replace_file_durably(dir / config_file, text);
+  if (read_text(dir / config_file) != text) replace_whole_file(dir / config_file, text);
 }
 
 Names read_addresses(const fs::path& file) {
@@ -40,9 +40,9 @@ Names read_addresses(const fs::path& file) {
 }
 
 void make_private_folder(const fs::path& dir) {
-  if (!fs::create_directories(dir)) return;
+  if (fs::is_directory(dir)) return;
+  make_durable_folder(dir);
   fs::permissions(dir, fs::perms::owner_all);
-  sync_path(dir / "..");
 }
 
 Descriptor lock_folder(const fs::path& dir) {

@@ -275,6 +275,7 @@ Json Coordinator::status(bool with_jobs) const {
                         {"dir", member.dir},
                         {"node_pids", pids},
                         {"address", member.address},
+                        {"parent", entry.report.parent},
                         {"nodes", member.nodes},
                         {"workers", member.workers},
                         {"jobs", jobs},

@@ -86,30 +86,16 @@ Blob identify(const fs::path& path) {
 
 std::optional<std::string> read_text(const fs::path& path) {
   try {
-    std::string text;
-    read_chunks(path, [&](std::string_view bytes) { text += bytes; });
-    return text;
+    return read_whole_file(path);
   } catch (const std::system_error&) {
     return std::nullopt;
   }
-}
-
-void sync_path(const fs::path& path) {
-  if (::fsync(Descriptor(path, O_RDONLY).get()) != 0) throw_errno("cannot sync " + path.string());
 }
 
 void replace_file(const fs::path& path, std::string_view content) {
   Draft draft(path.parent_path());
   draft.append(content);
   draft.publish(path);
-}
-
-void replace_file_durably(const fs::path& path, std::string_view content) {
-  Draft draft(path.parent_path());
-  draft.append(content);
-  sync_path(draft.path());
-  draft.publish(path);
-  sync_path(path.parent_path());
 }
 
 std::vector<fs::path> list_folder(const fs::path& folder) {

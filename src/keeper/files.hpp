@@ -9,6 +9,7 @@
 #include <string_view>
 #include <utility>
 
+#include "base/whole_file.hpp"
 #include "keeper/records.hpp"
 
 namespace troth::keeper {
@@ -83,11 +84,9 @@ void write_all(int descriptor, std::string_view bytes, const fs::path& name);
 void read_chunks(const fs::path& path, const Sink& sink);
 [[nodiscard]] Blob identify(const fs::path& path);
 [[nodiscard]] std::optional<std::string> read_text(const fs::path& path);
-void sync_path(const fs::path& path);
 
-// Readers see the old content or the new. The durable form also survives a power loss.
+// Readers see the old content or the new. Unlike replace_whole_file(), it syncs nothing.
 void replace_file(const fs::path& path, std::string_view content);
-void replace_file_durably(const fs::path& path, std::string_view content);
 
 // The entries of a folder, or none if it is missing.
 [[nodiscard]] std::vector<fs::path> list_folder(const fs::path& folder);

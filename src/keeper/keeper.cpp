@@ -157,7 +157,7 @@ class Keeper {
     addresses.resize(std::min(addresses.size(), remembered_peers));
     machine_.janitor.post(
         [file = machine_.dir() / peers_file, text = fmt::format("{}\n", fmt::join(addresses, "\n"))] {
-          if (read_text(file) != text) replace_file_durably(file, text);
+          if (read_text(file) != text) replace_whole_file(file, text);
         });
   }
 

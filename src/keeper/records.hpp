@@ -204,12 +204,13 @@ TROTH_JSON(Share, attempt, prepared, domains, parts, own_parts, started, identit
 
 struct Report {
   Member member;
+  std::string parent;        // in the tree, which fills it in
   std::uint64_t serial = 0;  // grows within one boot
   std::uint64_t damage = 0;  // how many kept files it has found missing or corrupt
   bool keeps_files = false;
   std::map<std::string, Share> shares;
 };
-TROTH_JSON(Report, member, serial, damage, keeps_files, shares)
+TROTH_JSON(Report, member, parent, serial, damage, keeps_files, shares)
 
 // What changes all through an attempt. Relays merge tallies, so the coordinator reads one for each child.
 struct Tally {

@@ -189,7 +189,7 @@ Json Requests::coordinate(const Json& request) {
     if (!tree_.rooted()) return reply(without_coordinator());
     reply({{"redirect", tree_.presence_of(tree_.last_coordinator()).address}});
   });
-  if (answer.contains("machines")) {
+  if (request.at("type") == "status" && !answer.contains("redirect")) {
     const catalog::Health health = catalog_.health();
     answer["catalog"] = {
         {"backend", health.backend}, {"holders", health.holders}, {"problem", health.problem}};

@@ -87,6 +87,7 @@ void Tree::drop_child(const LinkPointer& child) {
 void Tree::note_report(Report report, const Link* via) {
   const std::string name = report.member.name;
   if (via != nullptr && name == machine_.self.name) return;
+  if (via != nullptr && via->boot == report.member.boot) report.parent = machine_.self.name;
   Entry& entry = entries_[name];
   if (entry.report.member.boot == report.member.boot && entry.report.serial > report.serial) return;
   entry = {std::move(report), via};

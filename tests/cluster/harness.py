@@ -1,0 +1,131 @@
+"""Drives the real troth command. TROTH_BIN names the folder that has it."""
+
+import contextlib
+import json
+import os
+import pathlib
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+import unittest
+from typing import Any, Callable, TypeVar
+
+BIN = pathlib.Path(os.environ["TROTH_BIN"]).resolve()
+SCRIPTED_NODE = pathlib.Path(__file__).resolve().with_name("scripted_node.py")
+PATIENCE_SECONDS = 90
+
+Value = TypeVar("Value")
+
+
+def eventually(what: str, check: Callable[[], Value]) -> Value:
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while not (value := check()):
+        if time.monotonic() > deadline:
+            raise AssertionError(f"gave up waiting until {what}")
+        time.sleep(0.05)
+    return value
+
+
+class ClusterTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.scratch = pathlib.Path(tempfile.mkdtemp(prefix="troth-test-")).resolve()
+        self.dir = self.scratch / "cluster"
+        self.release_file = self.scratch / "release"
+        (self.scratch / "tmp").mkdir()
+        # Every process that the test causes inherits this, which is how leftovers are found.
+        self.environment = {**os.environ, "TMPDIR": str(self.scratch / "tmp")}
+        self.addCleanup(self.clean_up)
+
+    def clean_up(self) -> None:
+        for pid in self.processes():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+        if "KEEP_SCRATCH" not in os.environ:
+            shutil.rmtree(self.scratch, ignore_errors=True)
+
+    def processes(self) -> list[int]:
+        mark = f"TMPDIR={self.environment['TMPDIR']}\0".encode()
+        found = []
+        for entry in pathlib.Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):
+                if mark in (entry / "environ").read_bytes():
+                    found.append(int(entry.name))
+        return found
+
+    def start(self, *arguments: object) -> "subprocess.Popen[str]":
+        return subprocess.Popen([BIN / "troth", *map(str, arguments)], env=self.environment, text=True,
+                                cwd=self.scratch, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+
+    def attempt(self, *arguments: object) -> tuple[int, str, str]:
+        process = self.start(*arguments)
+        output, errors = process.communicate(timeout=2 * PATIENCE_SECONDS)
+        return process.returncode, output, errors
+
+    def succeed(self, *arguments: object) -> str:
+        status, output, errors = self.attempt(*arguments)
+        self.assertEqual(status, 0, errors)
+        return output
+
+    def troth(self, command: str, *arguments: object) -> str:
+        return self.succeed(command, "--dir", self.dir, *arguments)
+
+    def assert_refused(self, words: str, *arguments: object) -> None:
+        status, _, errors = self.attempt(*arguments)
+        self.assertNotEqual(status, 0)
+        self.assertIn(words, errors)
+
+    def up(self, machines: int = 1, *options: object) -> None:
+        self.troth("up", "--machines", machines, "--workers", 1, "--nodes", 1, *options)
+
+    def scripted(self, *arguments: object) -> list[object]:
+        return ["--", SCRIPTED_NODE, "--meet", self.scratch, *arguments]
+
+    def submit(self, *arguments: object, options: tuple[object, ...] = ()) -> str:
+        return self.troth("submit", *options, *self.scripted(*arguments)).strip()
+
+    def submit_held(self, *arguments: object, options: tuple[object, ...] = ()) -> str:
+        """Submits a job that goes on making checkpoints until release()."""
+        return self.submit("--until", self.release_file, *arguments, options=options)
+
+    def release(self) -> None:
+        self.release_file.mkdir()
+
+    def wait(self, job: str, state: str = "done") -> Any:
+        status, output, errors = self.attempt("wait", "--dir", self.dir, job, "--json")
+        self.assertTrue(output, errors)
+        report = json.loads(output)
+        self.assertEqual(report["state"], state, report)
+        self.assertEqual(status == 0, state == "done")
+        return report
+
+    def status(self) -> Any:
+        return json.loads(self.troth("status", "--json"))
+
+    def job(self, job: str) -> Any:
+        return next((each for each in self.status()["jobs"] if each["id"] == job), {})
+
+    def machine(self, name: str) -> Any:
+        return next(each for each in self.status()["machines"] if each["name"] == name)
+
+    def folder(self, machine: str) -> pathlib.Path:
+        return self.dir / "machines" / machine
+
+    def await_checkpoint(self, job: str, attempt: int = 1) -> None:
+        """Waits for a checkpoint to be committed from now on, by that attempt or a later one."""
+        eventually(f"attempt {attempt} runs", lambda: self.job(job).get("attempts", 0) >= attempt)
+        before = eventually("there is a coordinator", lambda: [self.job(job).get("checkpoints")])[0] or 0
+        eventually("a checkpoint commits", lambda: self.job(job).get("checkpoints", 0) > before)
+
+    def kill_machines(self, *names: str) -> None:
+        pids = [each["keeper_pid"] for each in self.status()["machines"] if each["name"] in names]
+        self.assertEqual(len(pids), len(names))
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+        eventually("the keepers are gone", lambda: not set(pids) & set(self.processes()))
+
+    def first_rounds(self, job: str) -> dict[int, int]:
+        """The round from which each attempt began."""
+        lines = [line.replace("]", "").split() for line in self.troth("logs", job).splitlines()]
+        return {int(words[4]): int(words[8]) for words in lines if words[5] == "began"}

@@ -1,0 +1,130 @@
+#include "keeper/policy.hpp"
+
+#include <gtest/gtest.h>
+
+#include "keeper/config.hpp"
+
+namespace troth::keeper {
+namespace {
+
+using namespace std::chrono_literals;
+
+unsigned ticks_until_suspected(Silence& silence) {
+  unsigned ticks = 1;
+  while (!silence.tick()) ++ticks;
+  return ticks;
+}
+
+void survive_gap(Silence& silence, unsigned ticks) {
+  for (unsigned tick = 0; tick < ticks; ++tick) EXPECT_FALSE(silence.tick());
+  silence.heard();
+}
+
+TEST(Silence, SuspectsASteadyLinkInUnderTwoSeconds) {
+  Silence silence;
+  for (const unsigned gap : {1, 1, 2, 0, 1}) survive_gap(silence, gap);
+  EXPECT_EQ(ticks_until_suspected(silence) * tick_period, 1800ms);
+}
+
+TEST(Silence, GrowsPatientUnderLoadAndThenForgets) {
+  Silence silence;
+  for (const unsigned gap : {4, 10, 25}) survive_gap(silence, gap);
+  for (int round = 0; round < 1000; ++round) survive_gap(silence, 1);
+  EXPECT_EQ(ticks_until_suspected(silence), 6U);
+}
+
+TEST(Bench, AFlappingMachineSitsOutLongerEachTime) {
+  Bench bench;
+  Instant time = Instant() + 1h;
+  bench.strike(time, 0s);
+  EXPECT_FALSE(bench.holds(time));
+  for (const Duration penalty : {1s, 3s, 7s}) {
+    bench.strike(time, 0s);
+    EXPECT_TRUE(bench.holds(time + penalty - 1ms));
+    EXPECT_FALSE(bench.holds(time += penalty));
+  }
+  bench.strike(time + 1h, 0s);
+  EXPECT_FALSE(bench.holds(time + 1h));
+}
+
+TEST(ChooseMachines, SurvivorsKeepTheirPlaces) {
+  EXPECT_EQ(choose_machines({"c", "a", "b"}, {"b", "c", "d", "e"}, 4), (Names{"c", "d", "b", "e"}));
+  EXPECT_EQ(choose_machines({"c", "a", "b"}, {"b", "c"}, 3), (Names{"c", "b"}));
+  EXPECT_EQ(choose_machines({"x", "spare"}, {"a", "spare"}, 1), (Names{"spare"}));
+  EXPECT_EQ(choose_machines({}, {"a", "b", "c"}, 2), (Names{"a", "b"}));
+}
+
+std::vector<std::uint32_t> loaders(const std::optional<std::vector<launch::Part>>& parts) {
+  std::vector<std::uint32_t> domains;
+  for (const launch::Part& part : parts.value()) domains.push_back(part.domain);
+  return domains;
+}
+
+TEST(AssignParts, OwnersKeepTheirsAndThePartnerTakesALostOne) {
+  const std::vector<launch::Domain> domains{{.machine = "a"}, {.machine = "c"}};
+  const std::map<std::string, std::vector<launch::Part>> held{{"a", {{0, "p0"}, {2, "p2"}}},
+                                                              {"c", {{1, "p1"}, {2, "p2"}}}};
+  const auto parts = assign_parts(3, {"a", "", "c"}, domains, held);
+  EXPECT_EQ(loaders(parts), (std::vector<std::uint32_t>{0, 1, 1}));
+  EXPECT_EQ(parts->at(1).manifest, "p1");
+}
+
+TEST(AssignParts, SpreadsOverAMachinesDomains) {
+  const std::vector<launch::Domain> domains{{.machine = "a"}, {.machine = "a"}};
+  const auto parts = assign_parts(4, {"a", "a"}, domains, {{"a", {{0, ""}, {1, ""}, {2, ""}, {3, ""}}}});
+  EXPECT_EQ(loaders(parts), (std::vector<std::uint32_t>{0, 1, 0, 1}));
+}
+
+TEST(AssignParts, OneMissingPartVoidsTheCheckpoint) {
+  EXPECT_FALSE(assign_parts(2, {}, {{.machine = "a"}}, {{"a", {{0, ""}}}, {"outsider", {{1, ""}}}}));
+}
+
+TEST(Blame, FindsTheMachineCommonToTheBrokenLinks) {
+  EXPECT_EQ(blame({{"a", "b"}}), "b");
+  EXPECT_EQ(blame({{"a", "b"}, {"c", "b"}, {"b", "d"}}), "b");
+  EXPECT_EQ(blame({{"deaf", "a"}, {"deaf", "b"}}), "deaf");
+}
+
+TEST(Identity, TheMajorityPrevailsAndThenTheRoot) {
+  EXPECT_EQ(prevailing_identity({"odd", "usual", "usual"}), "usual");
+  EXPECT_EQ(prevailing_identity({"root", "other"}), "root");
+}
+
+TEST(Growth, MustRepayTheRestart) {
+  EXPECT_TRUE(worth_growing(3, 1, 20s, 100ms));
+  EXPECT_FALSE(worth_growing(3, 1, 2s, 100ms));
+  EXPECT_FALSE(worth_growing(999, 1, 60s, 1s));
+  EXPECT_FALSE(worth_growing(3, 0, 1h, 0s));
+}
+
+Tally safe_on(std::size_t machine, std::int64_t epoch, std::uint32_t attempt = 1) {
+  Tally tally{.attempt = attempt};
+  mark_safe(tally, epoch, machine);
+  return tally;
+}
+
+TEST(Commit, NeedsEveryMachineAtTheSameEpochOfTheSameAttempt) {
+  Tally total;
+  for (std::size_t machine = 0; machine < 999; ++machine) merge(total, safe_on(machine, 5, 2));
+  merge(total, safe_on(7, 5, 2));  // heard through two relays
+  merge(total, safe_on(999, 4, 2));
+  merge(total, safe_on(999, 5, 1));
+  EXPECT_FALSE(all_safe(total, 1000));
+  merge(total, safe_on(999, 5, 2));
+  EXPECT_TRUE(all_safe(total, 1000));
+  merge(total, safe_on(0, 6, 2));
+  EXPECT_FALSE(all_safe(total, 1000));
+}
+
+TEST(Shape, FillsTheMachineAndDividesItsMemory) {
+  const Shape whole = shape_of({}, 32, 1000);
+  EXPECT_EQ(std::tuple(whole.nodes, whole.workers, whole.crowded), std::tuple(1U, 32U, false));
+  const Shape divided = shape_of({.nodes = 2, .tcp = true, .machines_on_host = 4}, 32, 1000);
+  EXPECT_EQ(std::tuple(divided.workers, divided.domains, divided.domain_memory_bytes),
+            std::tuple(4U, 2U, 100U));
+  EXPECT_EQ(shape_of({.workers = 4}, 32, 1000).nodes, 8U);
+  EXPECT_TRUE(shape_of({.nodes = 64}, 32, 1000).crowded);
+}
+
+}  // namespace
+}  // namespace troth::keeper

@@ -1,0 +1,151 @@
+#!/usr/bin/env python3
+"""A job that speaks the nodes' side of src/launch/launch.hpp and misbehaves on request.
+
+It counts rounds, with a checkpoint after each, so its result is the same however often it is restored.
+"""
+
+import argparse
+import hashlib
+import json
+import os
+import pathlib
+import select
+import socket
+import sys
+import time
+from typing import Any
+
+ROUND_SECONDS = 0.2
+
+
+class Domain:
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.options = options
+        self.launch = json.loads(pathlib.Path(os.environ["TROTH_LAUNCH"]).read_text())
+        self.control = socket.socket(fileno=self.launch["control_fd"])
+        self.index: int = self.launch["domain"]
+        self.machines = [domain["machine"] for domain in self.launch["domains"]]
+        self.machine = self.machines[self.index]
+        self.folder = pathlib.Path(self.launch["checkpoint_dir"])
+        self.unread = b""
+        self.settled = 0
+        self.restored = 0
+        self.round = 0
+        # The domains of an attempt share this host, and keep step through a file in place of a network.
+        self.beacon = pathlib.Path(options.meet) / self.launch["key"]
+
+    def send(self, kind: str, **fields: Any) -> None:
+        self.control.sendall(json.dumps({"type": kind, **fields}).encode() + b"\n")
+
+    def listen(self, seconds: float) -> None:
+        deadline = time.monotonic() + seconds
+        self.send("progress", tasks=self.round - self.restored if self.index == 0 else 0, note="")
+        while select.select([self.control], [], [], max(0, deadline - time.monotonic()))[0]:
+            data = self.control.recv(65536)
+            if not data:
+                sys.exit(0)
+            *lines, self.unread = (self.unread + data).split(b"\n")
+            for message in map(json.loads, lines):
+                if message["type"] == "ask":
+                    self.send("answer", id=message["id"], text=f"domain {self.index} is in a round")
+                else:
+                    self.settled = message["epoch"]
+
+    def idle(self) -> None:
+        while True:
+            self.listen(0.5)
+
+    def save(self) -> None:
+        stem = f"a{self.launch['attempt']}-d{self.index}"
+        manifest, values = f"{stem}-e{self.round}.manifest", f"{stem}.values"
+        if not (self.folder / values).exists():
+            (self.folder / values).write_bytes(os.urandom(self.options.checkpoint_bytes))
+        digest = hashlib.sha256((self.folder / values).read_bytes()).hexdigest()
+        (self.folder / manifest).write_text(json.dumps([self.round, values, digest]))
+        self.send("checkpoint", epoch=self.round, manifest=manifest, files=[manifest, values])
+
+    def restore(self) -> None:
+        for part in self.launch["restore"]:
+            self.round = self.restored = int(part["manifest"].split("-e")[1].split(".")[0])
+            if part["domain"] != self.index:
+                continue
+            saved, values, digest = json.loads((self.folder / part["manifest"]).read_text())
+            assert saved == self.round
+            if hashlib.sha256((self.folder / values).read_bytes()).hexdigest() != digest:
+                self.send("restore_failed", file=values, error="wrong checksum")
+                self.idle()
+        print(f"began at round {self.round} with {len(self.machines)} domains", flush=True)
+
+    def misbehave(self) -> None:
+        options = self.options
+        if options.fail:
+            self.send("failed", error=options.fail)
+            self.idle()
+        if options.crash and self.index == len(self.machines) - 1:
+            self.send("crashed", task="7", promise="the promise 'pivot'", signal=11, backtrace="factor")
+            sys.exit(1)
+        if options.cut and self.machine == options.cut[0] and options.cut[1] in self.machines:
+            self.send("unreachable", domain=self.machines.index(options.cut[1]))
+        if options.cut and set(options.cut) <= set(self.machines):
+            self.idle()
+
+    def lead(self) -> None:
+        options = self.options
+        while self.round < options.rounds or (options.until and not os.path.exists(options.until)):
+            self.listen(ROUND_SECONDS)
+            self.round += 1
+            if self.launch["checkpoint_dir"]:
+                self.beacon.with_suffix(".new").write_text(str(self.round))
+                self.beacon.with_suffix(".new").rename(self.beacon)
+                self.save()
+                while self.settled < self.round:
+                    self.listen(0.02)
+        self.finish()
+
+    def follow(self) -> None:
+        while True:
+            self.listen(0.05)
+            if self.beacon.exists() and int(self.beacon.read_text()) > self.round:
+                self.round = int(self.beacon.read_text())
+                self.save()
+
+    def finish(self) -> None:
+        folder = pathlib.Path(self.launch["result_dir"])
+        (folder / "text").write_text(self.options.say * self.options.repeat)
+        files = [{"name": "copy-of-" + os.path.basename(name), "path": path}
+                 for name, path in self.launch["inputs"].items()]
+        self.send("done", text_file=str(folder / "text"), files=files, tasks=self.round,
+                  restored_tasks=self.restored, leaked_promises=0, network_bytes=0, peak_heap_bytes=0)
+        self.idle()
+
+    def run(self) -> None:
+        odd = self.machine == self.options.odd_machine
+        self.send("started", pids=[os.getpid()], identity="odd" if odd else "usual")
+        if "TROTH_TRACE" in os.environ:
+            event = {"name": "round", "ph": "X", "ts": 10, "dur": 5, "pid": self.index, "tid": 0}
+            pathlib.Path(os.environ["TROTH_TRACE"]).write_text(json.dumps(event) + "\n")
+        self.restore()
+        self.misbehave()
+        if self.index == 0:
+            self.lead()
+        self.follow()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser()
+    parser.add_argument("--meet", required=True, help="a folder that all domains can reach")
+    parser.add_argument("--say", default="hello")
+    parser.add_argument("--repeat", type=int, default=1)
+    parser.add_argument("--rounds", type=int, default=0)
+    parser.add_argument("--until", help="go on until this path exists")
+    parser.add_argument("--checkpoint-bytes", type=int, default=300_000)
+    parser.add_argument("--fail")
+    parser.add_argument("--crash", action="store_true")
+    parser.add_argument("--cut", nargs=2, help="the first machine cannot reach the second")
+    parser.add_argument("--odd-machine")
+    parser.add_argument("files", nargs="*")
+    Domain(parser.parse_args()).run()
+
+
+if __name__ == "__main__":
+    main()
