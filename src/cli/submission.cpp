@@ -62,19 +62,31 @@ Json poll(Client& client, const std::string& type, const Json& request) {
   }
 }
 
-void upload(keeper::Connection& coordinator, const fs::path& file, const keeper::Blob& blob) {
-  coordinator.set_timeout(keeper::bulk_timeout);
-  coordinator.call("put", {{"blob", blob}});
+void upload(keeper::Connection& receiver, const fs::path& file, const keeper::Blob& blob) { receiver.set_timeout(keeper::bulk_timeout); receiver.call("put", {{"blob", blob}});
   std::uint64_t left = blob.bytes;
   keeper::read_chunks(file, [&](std::string_view bytes) {
     check_interrupt();
     bytes = bytes.substr(0, left);
-    coordinator.send_bytes(bytes);
+    receiver.send_bytes(bytes);
     left -= bytes.size();
   });
   if (left > 0) throw std::runtime_error(file.string() + " changed while it was being sent");
-  (void)coordinator.reply();
-  coordinator.set_timeout(2s);
+  (void)receiver.reply(); receiver.set_timeout(2s); }
+
+// For when the coordinator has no room. Returns the machine that took the files.
+std::string upload_elsewhere(Client& client, const Parcel& parcel, const std::string& refusal) {
+  const Json status = client.call("status", {{"jobs", false}});
+  for (const Json& machine : status.at("machines")) {
+    if (machine.at("state") != "up" || machine.at("name") == status.at("coordinator")) continue;
+    try {
+      keeper::Connection receiver(client.tls(), machine.at("address").get<std::string>());
+      for (const auto& [hash, file] : parcel.files) upload(receiver, file, {hash, fs::file_size(file)});
+      return machine.at("name");
+    } catch (const keeper::Refusal&) {
+      continue;
+    }
+  }
+  throw std::runtime_error(refusal);
 }
 
 std::optional<keeper::Unpacked> fetch_from_holders(Client& client, const Json& summary,
@@ -147,18 +159,18 @@ Parcel wrap(const JobOptions& options) {
 void submit(Client& client, const Parcel& parcel, Duration patience) {
   const keeper::Submission& submission = parcel.submission;
   ProgressLine progress;
-  for (Instant deadline = now() + patience;;) {
-    const Json answer = poll(client, "submit", {{"submission", submission}});
+  Json request{{"submission", submission}};
+  for (Instant deadline = now() + patience;;) { const Json answer = poll(client, "submit", request);
     if (answer.contains("missing")) {
       const Instant began = now();
       try {
         for (const std::string& hash : answer["missing"].get<std::set<std::string>>()) {
           upload(client.connection(), parcel.files.at(hash), {hash, fs::file_size(parcel.files.at(hash))});
         }
-        deadline += now() - began;
-      } catch (const keeper::NetworkError&) {
-        client.try_another();
-      }
+        deadline += now() - began; } catch (const keeper::NetworkError&) { client.try_another(); } catch (const keeper::Refusal& refusal) {
+  client.try_another();
+  request["uploaded_to"] = upload_elsewhere(client, parcel, refusal.what());
+}
     } else if (answer.value("state", "submitting") != "submitting") {
       return;
     }

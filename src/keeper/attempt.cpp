@@ -20,6 +20,7 @@ namespace {
 // node.
 constexpr unsigned node_patience_ticks = 60s / tick_period;
 constexpr std::size_t relay_fan_out = 4;
+constexpr std::uint64_t full_disk_bytes = 1 << 20;
 constexpr std::size_t max_partners = 3;
 constexpr std::size_t max_verdict_bytes = 16384;
 constexpr std::size_t max_inline_text_bytes = 1024;
@@ -43,7 +44,7 @@ Attempt::Attempt(Machine& machine, Order order, std::size_t position, const Addr
       lifetime_(machine.loop),
       copier_(machine, order_.submission.id, order_.attempt, partners_of(order_, position, address_of)),
       sampler_(lifetime_.bind([this](const Verdict& verdict) { complain(verdict); })),
-      share_{.attempt = order_.attempt},
+      share_{.token = order_.token},
       checkpoint_{.attempt = order_.attempt} {
   const std::string relay = position == 0 ? "" : address_of(order_.machines[(position - 1) / relay_fan_out]);
   Names sources;
@@ -168,9 +169,7 @@ void Attempt::on_message(Domain& domain, const Json& message) {
       return value.is_string() ? value.get<std::string>() : to_text(value);
     };
     complain({Trouble::crashed,
-              fmt::format("{} cannot be set: its task died of signal {} on node {} of {}\n{}",
-                          text("promise"), text("signal"), message.value("node", domain.seat.first_node),
-                          machine_.self.name, text("backtrace")),
+              fmt::format("{} cannot be set: its task died of signal {} on node {} of {}\nbacktrace, for addr2line: {}", text("promise"), text("signal"), message.value("node", domain.seat.first_node), machine_.self.name, text("backtrace")),
               text("task")});
   } else if (type == "failed") {
     complain({Trouble::failed, message.at("error")});
@@ -215,16 +214,22 @@ void Attempt::on_checkpoint(const Domain& domain, const Json& message) {
   SavedPart part{.attempt = order_.attempt,
                  .epoch = message.at("epoch"),
                  .domain = domain.seat.domain,
-                 .machine = machine_.self.name,
-                 .manifest = message.at("manifest")};
+                 .token = order_.token, .machine = machine_.self.name, .manifest = message.at("manifest")};
   for (const Json& name : message.at("files")) part.files[name] = 0;
-  const std::int64_t epoch = part.epoch;
-  if (!pending_parts_.empty() && pending_parts_.front().epoch > epoch) return;
-  if (!pending_parts_.empty() && pending_parts_.front().epoch < epoch) pending_parts_.clear();
-  pending_parts_.push_back(std::move(part));
-  if (pending_parts_.size() < domains_.size()) return;
-  copier_.secure(std::exchange(pending_parts_, {}), lifetime_.bind([this, epoch](const std::string& error) {
-    on_checkpoint_end(epoch, error);
+  uncopied_[part.epoch].push_back(std::move(part));
+  copy_parts();
+}
+
+// Parts that come during one copy go together in the next.
+void Attempt::copy_parts() {
+  if (copying_ || uncopied_.empty()) return;
+  copying_ = true;
+  const auto batch = uncopied_.extract(uncopied_.begin());
+  copier_.secure(batch.mapped(), lifetime_.bind([this, epoch = batch.key(), count = batch.mapped().size()](const std::string& error) {
+    copying_ = false;
+    copied_.erase(copied_.begin(), copied_.lower_bound(epoch));
+    if (!error.empty() || (copied_[epoch] += count) == domains_.size()) on_checkpoint_end(epoch, error);
+    copy_parts();
   }));
 }
 
@@ -289,7 +294,10 @@ void Attempt::on_done(const Json& message) {
 void Attempt::on_exit(const Domain& domain, int status) {
   const std::string output = last_line(domain.seat.log);
   const std::string ending = describe_exit(status) + (output.empty() ? "" : "; its last output: " + output);
-  if (domain.started || (WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL)) {
+  std::error_code ignored;
+  if (fs::space(machine_.dir(), ignored).available < full_disk_bytes) {
+    complain({Trouble::unfit, fmt::format("the disk is full, and node {} {}", domain.seat.first_node, ending)});
+  } else if (domain.started || (WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL)) {
     complain({Trouble::exited, fmt::format("node {} {}", domain.seat.first_node, ending)});
   } else {
     complain({Trouble::no_start, fmt::format("{} did not start as a Troth program, and {}",

@@ -64,7 +64,7 @@ std::vector<SavedPart> CheckpointStore::begin_attempt(const std::string& job, st
   fs::create_directories(root_ / job / "parts");
   std::vector<SavedPart> whole;
   for (SavedPart& part : load(job)) {
-    if (part.attempt == restore.attempt && part.epoch == restore.epoch && is_whole(job, part)) {
+    if (part.token == restore.token && part.epoch == restore.epoch && is_whole(job, part)) {
       whole.push_back(std::move(part));
     } else {
       discard(index_of(job, part));
@@ -93,17 +93,12 @@ void CheckpointStore::collect(const std::string& job, const Signal& signal) {
   std::unique_lock lock(mutex_);
   std::vector<SavedPart> old;
   std::vector<SavedPart> current;
-  const std::vector<SavedPart> parts = load(job);
   const std::pair committed(signal.committed.attempt, signal.committed.epoch);
-  std::map<std::uint32_t, std::int64_t> newest;
-  for (const SavedPart& part : parts) {
-    if (part.attempt == signal.attempt) newest[part.domain] = std::max(newest[part.domain], part.epoch);
-  }
-  for (const SavedPart& part : parts) {
+  for (const SavedPart& part : load(job)) {
     const std::pair age(part.attempt, part.epoch);
-    // A domain's next part may reuse the files of an abandoned one, which therefore waits for it.
+    
     const bool abandoned = part.attempt == signal.attempt && part.epoch <= signal.abandoned_epoch &&
-                           age != committed && part.epoch < newest[part.domain];
+                           age != committed ;
     (age < committed || abandoned ? old : current).push_back(part);
   }
   for (const SavedPart& part : old) discard(index_of(job, part));
@@ -152,7 +147,7 @@ void CheckpointStore::receive(Connection& sender, const Json& request) {
       if (!has_file(job, name, bytes) && lacking.insert(name).second) lacking_bytes += bytes;
     }
   }
-  if (fs::space(files_of(job)).available < lacking_bytes) throw std::runtime_error("its disk is full");
+  if (fs::space(files_of(job)).available < lacking_bytes + disk_reserve_bytes) throw std::runtime_error("its disk is full");
   sender.send({{"lacking", lacking}});
   for (const std::string& name : lacking) {
     const Blob expected = sender.receive();

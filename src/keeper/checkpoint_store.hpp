@@ -13,16 +13,20 @@
 
 namespace troth::keeper {
 
+// Copies leave this much of a disk free, for the catalog and for results.
+inline constexpr std::uint64_t disk_reserve_bytes = std::uint64_t{256} << 20;
+
 struct SavedPart {
   int format = format_version;
   std::uint32_t attempt = 0;
   std::int64_t epoch = 0;
   std::uint32_t domain = 0;
-  std::string machine;
+  std::string token;
+ std::string machine;
   std::string manifest;
   std::map<std::string, std::uint64_t> files;  // name to size
 };
-TROTH_JSON(SavedPart, format, attempt, epoch, domain, machine, manifest, files)
+TROTH_JSON(SavedPart, format, attempt, epoch, domain, token, machine, manifest, files)
 
 class CheckpointStore {
  public:

@@ -33,9 +33,7 @@ Coordinator::Coordinator(Machine& machine, Tree& tree, catalog::Service& catalog
               tree,
               catalog,
               ledger_,
-              roster_,
-              [this] { advancer_.request(); },
-              {Json::parse(leadership.value).get<Leader>().term}},
+              roster_, [this] { advancer_.request(); }, [this] { return count_free(); }, {Json::parse(leadership.value).get<Leader>().term}},
       lifetime_(machine.loop) {
   Json board = roster_.board();
   for (const catalog::Record& stored : records) {
@@ -73,17 +71,19 @@ void Coordinator::tick() {
 
 void Coordinator::advance() {
   Tallies tallies = office_.tree.tallies();
-  std::size_t free = 0;
-  if (!queue_.empty() && std::ranges::none_of(queue_, [](const auto& entry) {
-        return entry.second->wants_machines() && entry.second->record().submission.machines > 0;
-      })) {
-    const std::set<std::string> claimed = claimed_by_others(nullptr);
-    for (const std::string& name : roster_.up(false)) free += claimed.contains(name) ? 0 : 1;
-  }
-  for (const auto& [sequence, job] : queue_) job->advance(tallies[job->record().submission.id], free);
+  for (const auto& [sequence, job] : queue_) job->advance(tallies[job->record().submission.id]);
   if (std::erase_if(queue_, [](const auto& entry) { return entry.second->ended(); }) > 0) release_due_ = true;
   schedule();
   answer_waiters();
+}
+
+std::size_t Coordinator::count_free() const {
+  const auto needs_few = [](const auto& entry) { return entry.second->wants_machines() && entry.second->record().submission.machines > 0; };
+  if (std::ranges::any_of(queue_, needs_few)) return 0;
+  Names free = roster_.up(false);
+  const std::set<std::string> claimed = claimed_by_others(nullptr);
+  std::erase_if(free, [&](const std::string& name) { return claimed.contains(name); });
+  return free.size();
 }
 
 std::set<std::string> Coordinator::claimed_by_others(const Job* job) const {
@@ -172,7 +172,7 @@ void Coordinator::release_files() {
 void Coordinator::handle(const Json& request, const Reply& reply) {
   const std::string type = request.at("type");
   if (type == "status") return reply(status(request.value("jobs", true)));
-  if (type == "submit") return submit(request.at("submission"), reply);
+  if (type == "submit") return submit(request.at("submission"), request.value("uploaded_to", office_.machine.self.name), reply);
   if (type == "forget") {
     for (const std::string& name : request.at("machines").get<Names>()) {
       if (!roster_.forget(name)) return reply(refusal(name + " is up; stop its keeper first"));
@@ -194,7 +194,7 @@ void Coordinator::handle(const Json& request, const Reply& reply) {
   advancer_.request();
 }
 
-void Coordinator::submit(const Submission& submission, const Reply& reply) {
+void Coordinator::submit(const Submission& submission, const std::string& uploaded_to, const Reply& reply) {
   if (submission.command.empty() || to_text(submission).size() > max_submission_bytes) {
     return reply(refusal("a job's arguments and input names may take up to 256 KiB"));
   }
@@ -212,7 +212,7 @@ void Coordinator::submit(const Submission& submission, const Reply& reply) {
     return reply(
         refusal(fmt::format("job {} exists, with another program, arguments or inputs", submission.id)));
   }
-  if (!job->accepted()) asked_at_[submission.id] = now();
+  if (!job->accepted()) { asked_at_[submission.id] = now(); job->look_for_files_on(uploaded_to); }
   waiters_.push_back({submission.id, false, now(), reply});
   advancer_.request();
 }

@@ -36,10 +36,11 @@ class Coordinator {
   void repair();
   void answer_waiters();
   void release_files();
-  void submit(const Submission& submission, const Reply& reply);
+  void submit(const Submission& submission, const std::string& uploaded_to, const Reply& reply);
   void remove(const std::string& id, const Reply& reply);
   [[nodiscard]] std::set<std::string> claimed_by_others(const Job* job) const;
-  [[nodiscard]] Json summary_of(const Job& job) const;
+  [[nodiscard]] std::size_t count_free() const;
+ [[nodiscard]] Json summary_of(const Job& job) const;
   [[nodiscard]] Json status(bool with_jobs) const;
   [[nodiscard]] std::string catalog_problem() const;
 

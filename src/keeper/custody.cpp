@@ -30,6 +30,12 @@ bool Custody::secure() const {
          (conditions_.size() > 1 || !office_.several_machines());
 }
 
+void Custody::hint(const std::string& machine) {
+  if (std::ranges::count(charge_.hints, machine) > 0) return;
+  charge_.hints.insert(charge_.hints.begin(), machine);
+  retry_at_ = {};
+}
+
 void Custody::doubt(Names hints) {
   conditions_.clear();
   charge_.hints = std::move(hints);
@@ -140,10 +146,7 @@ void Custody::on_outcome(const Outcome& outcome, std::size_t wanted) {
     problem_.clear();
     retry_at_ = {};
   } else {
-    for (const Copy& copy : outcome.copies) {
-      if (std::ranges::count(charge_.hints, copy.machine) == 0)
-        charge_.hints.insert(charge_.hints.begin(), copy.machine);
-    }
+    for (const Copy& copy : outcome.copies) hint(copy.machine);
     conditions_.clear();
     problem_ = outcome.problem;
     retry_at_ = now() + (lost_hash_.empty() ? 1s : 30s);

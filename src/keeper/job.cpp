@@ -42,7 +42,7 @@ Job::Job(Office& office, JobRecord record, bool accepted)
   if (ended()) return;
   inputs_.emplace(
       office,
-      Custody::Charge{id, blobs_of(record_.submission), false, record_.copies, {office.machine.self.name}});
+      Custody::Charge{id, blobs_of(record_.submission), false, record_.copies});
   // An attempt that the last coordinator ran is over, but its machines have the checkpoint.
   if (const Json* entry = office.tree.find(board_key(order_prefix, id))) {
     const Order order = *entry;
@@ -73,12 +73,12 @@ void Job::publish(std::string_view prefix, Json value) {
   office_.tree.publish(board_key(prefix, record_.submission.id), std::move(value));
 }
 
-void Job::advance(const Tally& tally, std::size_t free) {
+void Job::advance(const Tally& tally) {
   if (!has_ended(record_.state)) guard_inputs();
   if (!current_ || has_ended(record_.state)) return;
   if (tally.attempt == record_.attempts) current_->tally = tally;
   if (current_->signal.finishing) return finish();
-  drive(free);
+  drive();
 }
 
 void Job::guard_inputs() {

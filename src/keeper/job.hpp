@@ -18,10 +18,11 @@ class Job {
   // `accepted` says whether the record came from the catalog.
   Job(Office& office, JobRecord record, bool accepted);
 
-  // Does whatever the reports, `tally` and the time now call for. `free` machines could join it.
-  void advance(const Tally& tally, std::size_t free);
+  // Does whatever the reports, `tally` and the time now call for.
+ void advance(const Tally& tally);
   void repair();
   void cancel();
+ void look_for_files_on(const std::string& machine) { inputs_->hint(machine); }
 
   [[nodiscard]] bool wants_machines() const;
   // `usable` are the machines that it may take. `all` are those that are up.
@@ -44,12 +45,12 @@ class Job {
  private:
   void save(Action then = {});
   void guard_inputs();
-  void drive(std::size_t free);
+  void drive();
   bool handle_trouble();
   void handle(const Run::Finding& finding);
   void lay_out();
   bool check_identities();
-  void settle_checkpoint(std::size_t free);
+  void settle_checkpoint();
   void finish();
   void stop(const std::string& reason);
   void end(const std::string& state, const std::string& error);

@@ -61,7 +61,8 @@ void Job::start(const Names& usable, const Names& all) {
     if (office_.roster.is_up(copy.machine)) order.holders.push_back(copy.machine);
   }
   order.attempt = ++record_.attempts;
-  order.restore = record_.checkpoint;
+  order.token = security::random_hex(8);
+ order.restore = record_.checkpoint;
   record_.state = "running";
   current_.emplace(
       Current{Run(office_.roster, order), now(), {.attempt = order.attempt, .committed = order.restore}});
@@ -75,7 +76,7 @@ void Job::start(const Names& usable, const Names& all) {
   });
 }
 
-void Job::drive(std::size_t free) {
+void Job::drive() {
   const Run& run = current_->run;
   if (handle_trouble()) return;
   if (current_->domains == 0) return lay_out();
@@ -86,7 +87,7 @@ void Job::drive(std::size_t free) {
                  : "";
 
   const Share& root = *run.share_of(0);
-  if (root.result.hash.empty()) return settle_checkpoint(free);
+  if (root.result.hash.empty()) return settle_checkpoint();
   current_->signal.finishing = true;
   current_->finishing_at = now();
   current_->figures = root.figures;
@@ -213,7 +214,7 @@ bool Job::check_identities() {
   return true;
 }
 
-void Job::settle_checkpoint(std::size_t free) {
+void Job::settle_checkpoint() {
   const Tally& tally = current_->tally;
   const Order& order = current_->run.order();
   if (tally.failed_epoch > current_->settled_epoch) {
@@ -222,13 +223,14 @@ void Job::settle_checkpoint(std::size_t free) {
   }
   if (tally.epoch <= current_->settled_epoch || !all_safe(tally, order.working)) return;
   current_->settled_epoch = tally.epoch;
-  record_.checkpoint = {order.attempt, tally.epoch, current_->domains};
+  record_.checkpoint = {order.attempt, tally.epoch, current_->domains, order.token};
   record_.identity = current_->identity;
   record_.exits_since_checkpoint = 0;
   false_starts_ = 0;
   ++record_.checkpoints;
 
-  std::size_t added = free - std::min(free, refused_.size());
+  const std::size_t free = office_.count_free();
+ std::size_t added = free - std::min(free, refused_.size());
   if (record_.submission.machines > 0)
     added = std::min<std::size_t>(added, record_.submission.machines - order.working);
   const bool grow = worth_growing(order.working, added, now() - current_->began, current_->start_up);

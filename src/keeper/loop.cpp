@@ -74,14 +74,11 @@ void Loop::watch(Descriptor descriptor, std::function<bool(int)> on_ready) {
   await_ready(std::make_shared<Watch>(Watch{{state_->io, descriptor.release()}, std::move(on_ready)}));
 }
 
-void Deferred::request() {
+void Deferred::request(Duration delay) {
   if (std::exchange(state_->pending, true)) return;
-  loop_.post([weak = std::weak_ptr(state_)] {
-    if (const auto state = weak.lock()) {
-      state->pending = false;
-      state->action();
-    }
-  });
+  const Action run = [weak = std::weak_ptr(state_)] { if (const auto state = weak.lock()) { state->pending = false; state->action(); } };
+  if (delay == Duration()) return loop_.post(run);
+  loop_.after(delay, run);
 }
 
 Worker::Worker() : queue_(std::make_shared<Queue>()) {

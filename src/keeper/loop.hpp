@@ -65,7 +65,7 @@ class Deferred {
  public:
   Deferred(Loop& loop, Action action)
       : loop_(loop), state_(std::make_shared<State>(State{std::move(action)})) {}
-  void request();
+  void request(Duration delay = {});
 
  private:
   struct State {

@@ -13,7 +13,8 @@ struct Office {
   Ledger& ledger;
   Roster& roster;
   Action wake;  // has the coordinator look at everything again
-  Stamp stamp;
+  std::function<std::size_t()> count_free;  // machines that no job has or waits for
+ Stamp stamp;
 
   [[nodiscard]] Stamp next_stamp() {
     ++stamp.serial;

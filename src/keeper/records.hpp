@@ -60,9 +60,10 @@ struct Checkpoint {
   std::uint32_t attempt = 0;  // 0 means that there is none
   std::int64_t epoch = 0;
   std::uint32_t parts = 0;
+  std::string token;  // of that attempt
   auto operator<=>(const Checkpoint&) const = default;
 };
-TROTH_JSON(Checkpoint, attempt, epoch, parts)
+TROTH_JSON(Checkpoint, attempt, epoch, parts, token)
 
 struct Copy {
   std::string machine;
@@ -119,13 +120,16 @@ TROTH_JSON(Presence, address, boot, state)
 struct Order {
   Submission submission;
   std::uint32_t attempt = 0;
+  // Random, and "" between attempts. A number alone could recur, if a job's id is used again after it was
+  // deleted or the catalog was rebuilt without its latest writes.
+  std::string token;
   Names machines;             // empty between attempts
   Names boots;                // of those machines, so that a restarted keeper does not run an attempt twice
   std::uint32_t working = 0;  // how many of them run nodes; a last one may only hold checkpoint copies
   Names holders;              // of the program and inputs
   Checkpoint restore;
 };
-TROTH_JSON(Order, submission, attempt, machines, boots, working, holders, restore)
+TROTH_JSON(Order, submission, attempt, token, machines, boots, working, holders, restore)
 
 // Tells the prepared machines to start their nodes.
 struct Layout {
@@ -185,7 +189,7 @@ TROTH_JSON(Usage, cpu_seconds, private_bytes, least_shared_bytes, most_shared_by
 
 // One machine's share of an attempt. It changes a fixed number of times.
 struct Share {
-  std::uint32_t attempt = 0;
+ std::string token;
   bool prepared = false;
   std::vector<launch::Domain> domains;
   std::vector<launch::Part> parts;       // of Order::restore that are here; `domain` is the one that saved it
@@ -199,7 +203,7 @@ struct Share {
   bool measured = false;
   Usage usage;
 };
-TROTH_JSON(Share, attempt, prepared, domains, parts, own_parts, started, identity, pids, verdict, result,
+TROTH_JSON(Share, token, prepared, domains, parts, own_parts, started, identity, pids, verdict, result,
            figures, measured, usage)
 
 struct Report {

@@ -15,7 +15,7 @@ const Share* Run::share_of(std::size_t position) const {
   const Roster::Entry* entry = entry_of(position);
   if (entry == nullptr) return nullptr;
   const auto share = entry->report.shares.find(order_.submission.id);
-  return share != entry->report.shares.end() && share->second.attempt == order_.attempt ? &share->second
+  return share != entry->report.shares.end() && share->second.token == order_.token ? &share->second
                                                                                         : nullptr;
 }
 

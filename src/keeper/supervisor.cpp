@@ -49,11 +49,7 @@ void Supervisor::follow(const std::string& id) {
     return;
   }
   Job& job = jobs_[id];
-  if (job.share && (order->at("attempt") != job.attempt || order->at("machines").empty())) {
-    job.share.reset();
-    reporter_.request();
-  }
-  if (order->at("attempt") > job.attempt && !order->at("machines").empty()) begin(job, *order);
+  if (order->at("token") != job.token) begin(job, *order);
 
   const Json* layout = tree_.find(board_key(layout_prefix, id));
   if (job.share && layout != nullptr && job.share->awaits_layout()) job.share->follow(layout->get<Layout>());
@@ -65,7 +61,8 @@ void Supervisor::follow(const std::string& id) {
 }
 
 void Supervisor::begin(Job& job, Order order) {
-  job.attempt = order.attempt;
+  job.token = order.token;
+ if (std::exchange(job.share, nullptr)) reporter_.request();
   job.blobs = {order.submission.program.hash};
   for (const auto& [name, blob] : order.submission.inputs) job.blobs.insert(blob.hash);
   const auto seat = std::ranges::find(order.boots, machine_.self.boot);

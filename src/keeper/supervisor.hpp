@@ -16,7 +16,7 @@ class Supervisor {
 
  private:
   struct Job {
-    std::uint32_t attempt = 0;
+    std::string token;
     std::set<std::string> blobs;
     std::unique_ptr<Attempt> share;
   };

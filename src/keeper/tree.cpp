@@ -9,6 +9,7 @@ namespace {
 // A relay that has lost the coordinator keeps its children this long, so that they move with it.
 constexpr unsigned cut_off_patience_ticks = 10;
 constexpr unsigned fresh_ticks = 3;
+constexpr std::chrono::milliseconds relay_batch_time{10};
 
 void stream_to(Loop& loop, Connection& connection, const std::function<void(const Json&)>& hear) {
   try {
@@ -93,7 +94,7 @@ void Tree::note_report(Report report, const Link* via) {
   entry = {std::move(report), via};
   unsent_reports_.insert(name);
   unsent_losses_.erase(name);
-  upward_.request();
+ request_up();
 }
 
 void Tree::note_gone(const std::string& machine, const Link* via, Loss loss) {
@@ -110,7 +111,7 @@ void Tree::set_report(const Report& report) { note_report(report, nullptr); }
 void Tree::set_tallies(Tallies tallies, bool urgent) {
   own_tallies_ = std::move(tallies);
   urgent_ = urgent_ || urgent;
-  if (urgent) upward_.request();
+  if (urgent) request_up();
 }
 
 Tallies Tree::tallies() const {
@@ -120,6 +121,9 @@ Tallies Tree::tallies() const {
   }
   return total;
 }
+
+// A relay waits a moment for its other children, so that the coordinator gets few messages.
+void Tree::request_up() { upward_.request(root_ || children_.empty() ? Duration() : relay_batch_time); }
 
 void Tree::send_up() {
   const std::set<std::string> reported = std::exchange(unsent_reports_, {});
@@ -228,7 +232,8 @@ void Tree::publish(const std::string& key, Json value) {
   unsent_board_[key] = std::move(value);
   if (!root_) return;
   ++version_.serial;
-  downward_.request();
+ // News of members can wait for the tick, which turns a thousand joins into a few messages.
+ if (!key.starts_with(member_prefix)) downward_.request();
 }
 
 void Tree::send_down() {
@@ -266,8 +271,8 @@ void Tree::tick() {
   cut_off_ticks_ = rooted() ? 0 : cut_off_ticks_ + 1;
   if (parent_ && parent_->silence.tick()) parent_->loss = Loss::silent;
   if (parent_ && (parent_->loss == Loss::silent || cut_off_ticks_ > cut_off_patience_ticks)) leave_parent();
-  send_up();
-  send_pulse();
+  if (root_ && !unsent_board_.empty()) send_down();
+ send_up(); send_pulse();
 }
 
 Tally Tree::last_total(const std::string& job) const {

@@ -90,7 +90,8 @@ class Tree {
   void note_report(Report report, const Link* via);
   void note_gone(const std::string& machine, const Link* via, Loss loss);
   void replace_board(const Json& board);
-  void send_up();
+  void request_up();
+ void send_up();
   void send_down();
   void send_pulse();
   void broadcast(const Json& message);
