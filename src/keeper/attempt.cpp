@@ -168,9 +168,13 @@ void Attempt::on_message(Domain& domain, const Json& message) {
       const Json value = message.value(key, Json(""));
       return value.is_string() ? value.get<std::string>() : to_text(value);
     };
-    complain({Trouble::crashed,
-              fmt::format("{} cannot be set: its task died of signal {} on node {} of {}\nbacktrace, for addr2line: {}", text("promise"), text("signal"), message.value("node", domain.seat.first_node), machine_.self.name, text("backtrace")),
-              text("task")});
+    complain(
+        {Trouble::crashed,
+         fmt::format(
+             "{} cannot be set: its task died of signal {} on node {} of {}\nbacktrace, for addr2line: {}",
+             text("promise"), text("signal"), message.value("node", domain.seat.first_node),
+             machine_.self.name, text("backtrace")),
+         text("task")});
   } else if (type == "failed") {
     complain({Trouble::failed, message.at("error")});
   } else if (type == "done") {
@@ -214,7 +218,9 @@ void Attempt::on_checkpoint(const Domain& domain, const Json& message) {
   SavedPart part{.attempt = order_.attempt,
                  .epoch = message.at("epoch"),
                  .domain = domain.seat.domain,
-                 .token = order_.token, .machine = machine_.self.name, .manifest = message.at("manifest")};
+                 .token = order_.token,
+                 .machine = machine_.self.name,
+                 .manifest = message.at("manifest")};
   for (const Json& name : message.at("files")) part.files[name] = 0;
   uncopied_[part.epoch].push_back(std::move(part));
   copy_parts();
@@ -225,7 +231,8 @@ void Attempt::copy_parts() {
   if (copying_ || uncopied_.empty()) return;
   copying_ = true;
   const auto batch = uncopied_.extract(uncopied_.begin());
-  copier_.secure(batch.mapped(), lifetime_.bind([this, epoch = batch.key(), count = batch.mapped().size()](const std::string& error) {
+  copier_.secure(batch.mapped(), lifetime_.bind([this, epoch = batch.key(),
+                                                 count = batch.mapped().size()](const std::string& error) {
     copying_ = false;
     copied_.erase(copied_.begin(), copied_.lower_bound(epoch));
     if (!error.empty() || (copied_[epoch] += count) == domains_.size()) on_checkpoint_end(epoch, error);
@@ -296,7 +303,8 @@ void Attempt::on_exit(const Domain& domain, int status) {
   const std::string ending = describe_exit(status) + (output.empty() ? "" : "; its last output: " + output);
   std::error_code ignored;
   if (fs::space(machine_.dir(), ignored).available < full_disk_bytes) {
-    complain({Trouble::unfit, fmt::format("the disk is full, and node {} {}", domain.seat.first_node, ending)});
+    complain(
+        {Trouble::unfit, fmt::format("the disk is full, and node {} {}", domain.seat.first_node, ending)});
   } else if (domain.started || (WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL)) {
     complain({Trouble::exited, fmt::format("node {} {}", domain.seat.first_node, ending)});
   } else {

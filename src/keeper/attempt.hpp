@@ -56,7 +56,7 @@ class Attempt {
   void on_started(Domain& domain, const Json& message);
   void on_checkpoint(const Domain& domain, const Json& message);
   void copy_parts();
- void on_checkpoint_end(std::int64_t epoch, const std::string& error);
+  void on_checkpoint_end(std::int64_t epoch, const std::string& error);
   void on_restore_failed(const Domain& domain, const Json& message);
   void on_done(const Json& message);
   void on_answer(const Json& message);
@@ -79,10 +79,10 @@ class Attempt {
   Signal signal_;
   std::vector<Domain> domains_;
   Share share_;
-  Tally checkpoint_;  // the fields about checkpoints
+  Tally checkpoint_;                                         // the fields about checkpoints
   std::map<std::int64_t, std::vector<SavedPart>> uncopied_;  // by epoch
- std::map<std::int64_t, std::size_t> copied_;
- bool copying_ = false;
+  std::map<std::int64_t, std::size_t> copied_;
+  bool copying_ = false;
   bool done_ = false;
   std::uint64_t next_question_ = 1;
   std::map<std::uint64_t, Question> questions_;

@@ -96,9 +96,9 @@ void CheckpointStore::collect(const std::string& job, const Signal& signal) {
   const std::pair committed(signal.committed.attempt, signal.committed.epoch);
   for (const SavedPart& part : load(job)) {
     const std::pair age(part.attempt, part.epoch);
-    
-    const bool abandoned = part.attempt == signal.attempt && part.epoch <= signal.abandoned_epoch &&
-                           age != committed ;
+
+    const bool abandoned =
+        part.attempt == signal.attempt && part.epoch <= signal.abandoned_epoch && age != committed;
     (age < committed || abandoned ? old : current).push_back(part);
   }
   for (const SavedPart& part : old) discard(index_of(job, part));
@@ -147,7 +147,8 @@ void CheckpointStore::receive(Connection& sender, const Json& request) {
       if (!has_file(job, name, bytes) && lacking.insert(name).second) lacking_bytes += bytes;
     }
   }
-  if (fs::space(files_of(job)).available < lacking_bytes + disk_reserve_bytes) throw std::runtime_error("its disk is full");
+  if (fs::space(files_of(job)).available < lacking_bytes + disk_reserve_bytes)
+    throw std::runtime_error("its disk is full");
   sender.send({{"lacking", lacking}});
   for (const std::string& name : lacking) {
     const Blob expected = sender.receive();

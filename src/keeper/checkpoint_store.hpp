@@ -22,7 +22,7 @@ struct SavedPart {
   std::int64_t epoch = 0;
   std::uint32_t domain = 0;
   std::string token;
- std::string machine;
+  std::string machine;
   std::string manifest;
   std::map<std::string, std::uint64_t> files;  // name to size
 };

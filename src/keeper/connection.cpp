@@ -29,14 +29,16 @@ constexpr std::size_t chunk_bytes = std::size_t{256} << 10;
 // Parsing takes any depth, but copying and printing recurse.
 bool is_shallow(const Json& value, int levels) {
   return !value.is_structured() ||
-         (levels > 0 && std::all_of(value.begin(), value.end(), [&](const Json& each) { return is_shallow(each, levels - 1); }));
+         (levels > 0 && std::all_of(value.begin(), value.end(),
+                                    [&](const Json& each) { return is_shallow(each, levels - 1); }));
 }
 
 Json decode(const std::string& body) {
   constexpr int max_depth = 32;
   Json message = Json::parse(body, nullptr, false);
   if (!message.is_object()) throw std::invalid_argument("malformed frame: it is not a JSON object");
-  if (!is_shallow(message, max_depth)) throw std::invalid_argument("malformed frame: it is nested too deeply");
+  if (!is_shallow(message, max_depth))
+    throw std::invalid_argument("malformed frame: it is nested too deeply");
   return message;
 }
 

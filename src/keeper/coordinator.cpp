@@ -33,7 +33,10 @@ Coordinator::Coordinator(Machine& machine, Tree& tree, catalog::Service& catalog
               tree,
               catalog,
               ledger_,
-              roster_, [this] { advancer_.request(); }, [this] { return count_free(); }, {Json::parse(leadership.value).get<Leader>().term}},
+              roster_,
+              [this] { advancer_.request(); },
+              [this] { return count_free(); },
+              {Json::parse(leadership.value).get<Leader>().term}},
       lifetime_(machine.loop) {
   Json board = roster_.board();
   for (const catalog::Record& stored : records) {
@@ -78,7 +81,9 @@ void Coordinator::advance() {
 }
 
 std::size_t Coordinator::count_free() const {
-  const auto needs_few = [](const auto& entry) { return entry.second->wants_machines() && entry.second->record().submission.machines > 0; };
+  const auto needs_few = [](const auto& entry) {
+    return entry.second->wants_machines() && entry.second->record().submission.machines > 0;
+  };
   if (std::ranges::any_of(queue_, needs_few)) return 0;
   Names free = roster_.up(false);
   const std::set<std::string> claimed = claimed_by_others(nullptr);
@@ -172,7 +177,8 @@ void Coordinator::release_files() {
 void Coordinator::handle(const Json& request, const Reply& reply) {
   const std::string type = request.at("type");
   if (type == "status") return reply(status(request.value("jobs", true)));
-  if (type == "submit") return submit(request.at("submission"), request.value("uploaded_to", office_.machine.self.name), reply);
+  if (type == "submit")
+    return submit(request.at("submission"), request.value("uploaded_to", office_.machine.self.name), reply);
   if (type == "forget") {
     for (const std::string& name : request.at("machines").get<Names>()) {
       if (!roster_.forget(name)) return reply(refusal(name + " is up; stop its keeper first"));
@@ -212,7 +218,10 @@ void Coordinator::submit(const Submission& submission, const std::string& upload
     return reply(
         refusal(fmt::format("job {} exists, with another program, arguments or inputs", submission.id)));
   }
-  if (!job->accepted()) { asked_at_[submission.id] = now(); job->look_for_files_on(uploaded_to); }
+  if (!job->accepted()) {
+    asked_at_[submission.id] = now();
+    job->look_for_files_on(uploaded_to);
+  }
   waiters_.push_back({submission.id, false, now(), reply});
   advancer_.request();
 }

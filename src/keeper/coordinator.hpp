@@ -40,7 +40,7 @@ class Coordinator {
   void remove(const std::string& id, const Reply& reply);
   [[nodiscard]] std::set<std::string> claimed_by_others(const Job* job) const;
   [[nodiscard]] std::size_t count_free() const;
- [[nodiscard]] Json summary_of(const Job& job) const;
+  [[nodiscard]] Json summary_of(const Job& job) const;
   [[nodiscard]] Json status(bool with_jobs) const;
   [[nodiscard]] std::string catalog_problem() const;
 

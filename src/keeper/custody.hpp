@@ -20,8 +20,8 @@ class Custody {
   // Starts to check and copy, if that is needed and due. Wakes the office when it has.
   void advance();
   // `machine` may have the blobs.
- void hint(const std::string& machine);
- // Some machine could not find the blobs, so check them again, and also look in `hints`.
+  void hint(const std::string& machine);
+  // Some machine could not find the blobs, so check them again, and also look in `hints`.
   void doubt(Names hints);
 
   // Every copy has been synced and then confirmed, and nothing has happened to its machine since.

@@ -40,9 +40,7 @@ Job::Job(Office& office, JobRecord record, bool accepted)
   if (record_.state == "done")
     result_.emplace(office, Custody::Charge{id, {record_.result}, true, record_.copies});
   if (ended()) return;
-  inputs_.emplace(
-      office,
-      Custody::Charge{id, blobs_of(record_.submission), false, record_.copies});
+  inputs_.emplace(office, Custody::Charge{id, blobs_of(record_.submission), false, record_.copies});
   // An attempt that the last coordinator ran is over, but its machines have the checkpoint.
   if (const Json* entry = office.tree.find(board_key(order_prefix, id))) {
     const Order order = *entry;

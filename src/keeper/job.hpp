@@ -19,10 +19,10 @@ class Job {
   Job(Office& office, JobRecord record, bool accepted);
 
   // Does whatever the reports, `tally` and the time now call for.
- void advance(const Tally& tally);
+  void advance(const Tally& tally);
   void repair();
   void cancel();
- void look_for_files_on(const std::string& machine) { inputs_->hint(machine); }
+  void look_for_files_on(const std::string& machine) { inputs_->hint(machine); }
 
   [[nodiscard]] bool wants_machines() const;
   // `usable` are the machines that it may take. `all` are those that are up.

@@ -62,7 +62,7 @@ void Job::start(const Names& usable, const Names& all) {
   }
   order.attempt = ++record_.attempts;
   order.token = security::random_hex(8);
- order.restore = record_.checkpoint;
+  order.restore = record_.checkpoint;
   record_.state = "running";
   current_.emplace(
       Current{Run(office_.roster, order), now(), {.attempt = order.attempt, .committed = order.restore}});
@@ -230,7 +230,7 @@ void Job::settle_checkpoint() {
   ++record_.checkpoints;
 
   const std::size_t free = office_.count_free();
- std::size_t added = free - std::min(free, refused_.size());
+  std::size_t added = free - std::min(free, refused_.size());
   if (record_.submission.machines > 0)
     added = std::min<std::size_t>(added, record_.submission.machines - order.working);
   const bool grow = worth_growing(order.working, added, now() - current_->began, current_->start_up);

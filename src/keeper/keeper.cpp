@@ -113,7 +113,8 @@ class Keeper {
           machine_.loop.stop();
         });
       }
-      machine_.janitor.post([this] { replace_file(machine_.dir() / address_file, machine_.self.address + "\n"); });
+      machine_.janitor.post(
+          [this] { replace_file(machine_.dir() / address_file, machine_.self.address + "\n"); });
       seeker_.run();
     });
     log_line(fmt::format("{} listens on {}", machine_.self.name, machine_.self.address));

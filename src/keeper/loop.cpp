@@ -76,7 +76,12 @@ void Loop::watch(Descriptor descriptor, std::function<bool(int)> on_ready) {
 
 void Deferred::request(Duration delay) {
   if (std::exchange(state_->pending, true)) return;
-  const Action run = [weak = std::weak_ptr(state_)] { if (const auto state = weak.lock()) { state->pending = false; state->action(); } };
+  const Action run = [weak = std::weak_ptr(state_)] {
+    if (const auto state = weak.lock()) {
+      state->pending = false;
+      state->action();
+    }
+  };
   if (delay == Duration()) return loop_.post(run);
   loop_.after(delay, run);
 }

@@ -12,9 +12,9 @@ struct Office {
   catalog::Service& catalog;
   Ledger& ledger;
   Roster& roster;
-  Action wake;  // has the coordinator look at everything again
+  Action wake;                              // has the coordinator look at everything again
   std::function<std::size_t()> count_free;  // machines that no job has or waits for
- Stamp stamp;
+  Stamp stamp;
 
   [[nodiscard]] Stamp next_stamp() {
     ++stamp.serial;

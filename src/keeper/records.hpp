@@ -189,7 +189,7 @@ TROTH_JSON(Usage, cpu_seconds, private_bytes, least_shared_bytes, most_shared_by
 
 // One machine's share of an attempt. It changes a fixed number of times.
 struct Share {
- std::string token;
+  std::string token;
   bool prepared = false;
   std::vector<launch::Domain> domains;
   std::vector<launch::Part> parts;       // of Order::restore that are here; `domain` is the one that saved it

@@ -175,7 +175,8 @@ Json Requests::on_loop(const std::function<void(const Reply&)>& action) {
 }
 
 Json Requests::coordinate(const Json& request) {
-  if (request.at("type") == "submit" && !request.contains("uploaded_to") && machine_.loop.ask([&] { return coordinator_ != nullptr; })) {
+  if (request.at("type") == "submit" && !request.contains("uploaded_to") &&
+      machine_.loop.ask([&] { return coordinator_ != nullptr; })) {
     const Submission submission = request.at("submission");
     Names missing;
     if (!machine_.blobs.find(submission.program)) missing.push_back(submission.program.hash);

@@ -16,7 +16,7 @@ const Share* Run::share_of(std::size_t position) const {
   if (entry == nullptr) return nullptr;
   const auto share = entry->report.shares.find(order_.submission.id);
   return share != entry->report.shares.end() && share->second.token == order_.token ? &share->second
-                                                                                        : nullptr;
+                                                                                    : nullptr;
 }
 
 std::string Run::first_without(bool Share::*flag, std::size_t count) const {

@@ -62,7 +62,7 @@ void Supervisor::follow(const std::string& id) {
 
 void Supervisor::begin(Job& job, Order order) {
   job.token = order.token;
- if (std::exchange(job.share, nullptr)) reporter_.request();
+  if (std::exchange(job.share, nullptr)) reporter_.request();
   job.blobs = {order.submission.program.hash};
   for (const auto& [name, blob] : order.submission.inputs) job.blobs.insert(blob.hash);
   const auto seat = std::ranges::find(order.boots, machine_.self.boot);

@@ -94,7 +94,7 @@ void Tree::note_report(Report report, const Link* via) {
   entry = {std::move(report), via};
   unsent_reports_.insert(name);
   unsent_losses_.erase(name);
- request_up();
+  request_up();
 }
 
 void Tree::note_gone(const std::string& machine, const Link* via, Loss loss) {
@@ -232,8 +232,8 @@ void Tree::publish(const std::string& key, Json value) {
   unsent_board_[key] = std::move(value);
   if (!root_) return;
   ++version_.serial;
- // News of members can wait for the tick, which turns a thousand joins into a few messages.
- if (!key.starts_with(member_prefix)) downward_.request();
+  // News of members can wait for the tick, which turns a thousand joins into a few messages.
+  if (!key.starts_with(member_prefix)) downward_.request();
 }
 
 void Tree::send_down() {
@@ -272,7 +272,8 @@ void Tree::tick() {
   if (parent_ && parent_->silence.tick()) parent_->loss = Loss::silent;
   if (parent_ && (parent_->loss == Loss::silent || cut_off_ticks_ > cut_off_patience_ticks)) leave_parent();
   if (root_ && !unsent_board_.empty()) send_down();
- send_up(); send_pulse();
+  send_up();
+  send_pulse();
 }
 
 Tally Tree::last_total(const std::string& job) const {

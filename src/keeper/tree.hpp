@@ -91,7 +91,7 @@ class Tree {
   void note_gone(const std::string& machine, const Link* via, Loss loss);
   void replace_board(const Json& board);
   void request_up();
- void send_up();
+  void send_up();
   void send_down();
   void send_pulse();
   void broadcast(const Json& message);
