@@ -54,7 +54,7 @@ void Exchange::subscribe(Cell& cell, Link::Subscriber reader) {
   if (std::exchange(link.waiting, true)) return;
   Actor::retain(cell);
   cell.agent_waiter = {};
-  if (!cell.add_waiter(cell.agent_waiter)) return publish(cell);
+  if (!flow_.attach(cell, cell.agent_waiter)) return publish(cell);
   if (cell.away) flow_.want(cell, reader.priority);
 }
 

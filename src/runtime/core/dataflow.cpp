@@ -72,7 +72,7 @@ void Dataflow::wait(Task& task, std::span<Waiter> waiters) {
   std::uint32_t present = 1;
   for (Waiter& waiter : waiters) {
     Cell& cell = *waiter.cell;
-    if ((task.pins_on_wake && task.value_for(waiter) != nullptr) || !cell.add_waiter(waiter)) {
+    if ((task.pins_on_wake && task.value_for(waiter) != nullptr) || !attach(cell, waiter)) {
       ++present;
     } else if (cell.away) {
       want(cell, task.spec.priority);

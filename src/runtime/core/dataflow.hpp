@@ -24,6 +24,13 @@ class Dataflow : public Actor {
   void admit(Task& task, Epoch epoch);
   // Queues the task once all of `waiters` have their values, leaving out those that it has pinned.
   void wait(Task& task, std::span<Waiter> waiters);
+  // Returns false if the value is already there.
+  bool attach(Cell& cell, Waiter& waiter) {
+    if (cell.is_set()) return false;
+    const bool parked = cell.add_waiter(waiter);
+    (parked ? seat_.parked : seat_.overtaken).add(1);
+    return parked;
+  }
   void make_ready(Task& task);
   // Asks the agent for the value of a proxy, unless someone has.
   void want(Cell& cell, std::int64_t priority);

@@ -38,6 +38,8 @@ struct Seat {
   Tally finished;
   Tally finished_before_cut;
   Tally unfinished;  // its share of the domain's count, which may be negative
+  Tally parked;      // attaches that came before their set
+  Tally overtaken;   // attaches that found no value, and then lost the race to the set
 };
 
 class Scheduler {

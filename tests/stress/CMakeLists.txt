@@ -1,0 +1,11 @@
+add_executable(race race.cpp)
+target_link_libraries(race PRIVATE troth::troth)
+set_target_properties(race PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+
+if(TROTH_SANITIZE)
+  set(waits --threads=5e5 --processes=1e5 --tcp=5e4)
+else()
+  set(waits --threads=7.4e7 --processes=2.5e7 --tcp=1e6 --small-share=0.05)
+endif()
+troth_python_test(race_test campaign.py ${waits})
+troth_sanitize(race_test race troth-cli)
