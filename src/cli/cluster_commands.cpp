@@ -5,6 +5,7 @@
 
 #include "cli/options.hpp"
 #include "cli/output.hpp"
+#include "cli/remote_cluster.hpp"
 #include "keeper/keeper.hpp"
 
 namespace troth::cli {
@@ -21,7 +22,13 @@ void add_up(CLI::App& app) {
   add_cluster_options(command, *options);
   command.callback([options] {
     catch_interrupts();
-    start_cluster(*options);
+    if (is_remote(*options)) {
+      const RemoteCluster started(*options, RemoteCluster::Life::lasting);
+    } else if (options->disk.empty()) {
+      start_cluster(*options);
+    } else {
+      throw std::runtime_error("--disk goes with --hosts; on this host the keepers use --dir");
+    }
   });
 }
 

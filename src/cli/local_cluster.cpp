@@ -52,6 +52,21 @@ bool await_exit(const keeper::Descriptor& process, Instant deadline) {
 
 }  // namespace
 
+security::Credentials credentials_in(const fs::path& dir) {
+  const fs::path secrets = dir / keeper::credentials_folder;
+  return fs::exists(secrets) ? security::Credentials::load(secrets) : security::Credentials::create(secrets);
+}
+
+Config prepare_keeper(const fs::path& folder, const std::string& credentials, const Json& settings,
+                      std::uint32_t founding_machines) {
+  keeper::make_private_folder(folder);
+  security::Credentials::unpack(credentials, folder / keeper::credentials_folder);
+  Json merged = keeper::load_versioned(folder / keeper::config_file)
+                    .value_or(Config{.founding_machines = founding_machines});
+  merged.update(settings);
+  return merged;
+}
+
 int start_keeper(const fs::path& dir, int leash) {
   keeper::discard(dir / keeper::address_file);
   const keeper::Descriptor nothing("/dev/null", O_RDONLY);
@@ -81,7 +96,8 @@ std::string await_keeper(const fs::path& dir, int pid) {
   }
 }
 
-void await_machines(Client& client, std::uint32_t count, Duration patience) {
+void await_machines(Client& client, std::uint32_t count, Duration patience,
+                    const std::function<void()>& meanwhile) {
   const Instant deadline = now() + patience;
   for (Duration pause = 2ms;; pause = std::min<Duration>(pause * 3 / 2, 200ms)) {
     const Json status = client.try_call("status", {{"jobs", false}}, 1s);
@@ -93,6 +109,7 @@ void await_machines(Client& client, std::uint32_t count, Duration patience) {
       throw std::runtime_error(
           fmt::format("{} of {} machines have joined{}", up, count, problem.empty() ? "" : "; " + problem));
     }
+    meanwhile();
     std::this_thread::sleep_for(pause);
   }
 }
@@ -106,9 +123,7 @@ void start_cluster(const ClusterOptions& options, int leash) {
   }
   const keeper::Descriptor lock = keeper::lock_folder(dir);
   const auto [machines, settings] = settle_shape(dir, options);
-  const fs::path secrets = dir / keeper::credentials_folder;
-  const auto credentials =
-      fs::exists(secrets) ? security::Credentials::load(secrets) : security::Credentials::create(secrets);
+  const std::string credentials = credentials_in(dir).pack();
 
   std::vector<fs::path> stopped;
   Names addresses;
@@ -127,12 +142,7 @@ void start_cluster(const ClusterOptions& options, int leash) {
   std::vector<int> pids;
   try {
     for (const fs::path& folder : stopped) {
-      keeper::make_private_folder(folder);
-      security::Credentials::unpack(credentials.pack(), folder / keeper::credentials_folder);
-      const std::optional<Json> saved = keeper::load_versioned(folder / keeper::config_file);
-      Json merged = saved.value_or(Config{.founding_machines = addresses.empty() ? machines : 0});
-      merged.update(settings);
-      Config config = merged;
+      Config config = prepare_keeper(folder, credentials, settings, addresses.empty() ? machines : 0);
       config.name = folder.filename();
       config.machines_on_host = machines;
       config.join = addresses;

@@ -7,22 +7,41 @@
 
 namespace troth::cli {
 
+// How the other hosts are reached.
+struct SshOptions {
+  std::string config;   // for ssh -F; "" is the user's own
+  std::string program;  // troth on the hosts; "" is the same path as here
+};
+TROTH_JSON(SshOptions, config, program)
+
 struct ClusterOptions {
   fs::path dir;
   std::uint32_t machines = 0;      // 0 means as many as last time, or one
   Json settings = Json::object();  // the fields of keeper::Config that the user gave
+  fs::path hosts;                  // a file that lists real machines
+  SshOptions ssh;
+  std::string disk;  // where each host keeps its keeper's folder
 };
 
 // Starts whichever of the cluster's machines are not running, and returns when all have joined. If that
 // fails, it stops the ones that it started. With a `leash`, they stop when that descriptor reads end-of-file.
 void start_cluster(const ClusterOptions& options, int leash = -1);
 
+// Makes them if `dir` has none.
+security::Credentials credentials_in(const fs::path& dir);
+
+// Makes a keeper's folder, with the packed credentials. Returns its saved settings with `settings` on top.
+[[nodiscard]] keeper::Config prepare_keeper(const fs::path& folder, const std::string& credentials,
+                                            const Json& settings, std::uint32_t founding_machines);
+
 // Starts the keeper whose settings are saved in `dir`, in the background, and returns its process id.
 [[nodiscard]] int start_keeper(const fs::path& dir, int leash = -1);
 // Returns its address once it listens. Throws its last words if it exits.
 std::string await_keeper(const fs::path& dir, int pid);
 
-void await_machines(Client& client, std::uint32_t count, Duration patience);
+// `meanwhile` may throw to end the wait.
+void await_machines(
+    Client& client, std::uint32_t count, Duration patience, const std::function<void()>& meanwhile = [] {});
 
 // Ends the keepers that run in these folders, by force if they do not stop when asked.
 void stop_keepers(const std::vector<fs::path>& folders);

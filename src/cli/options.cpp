@@ -69,8 +69,20 @@ void add_machine_options(CLI::App& command, Json& settings) {
 }
 
 void add_cluster_options(CLI::App& command, ClusterOptions& options) {
-  command.add_option("--machines", options.machines, "Stand-in machines to start on this host")
-      ->check(CLI::Range(1U, max_stand_in_machines));
+  CLI::Option* machines =
+      command.add_option("--machines", options.machines, "Stand-in machines to start on this host")
+          ->check(CLI::Range(1U, max_stand_in_machines));
+  command.add_option("--hosts", options.hosts, "A file of hosts to reach by ssh, one a line")
+      ->excludes(machines);
+  command.add_option("--ssh-config", options.ssh.config, "A configuration file for ssh")
+      ->check(CLI::ExistingFile);
+  command.add_option("--remote-troth", options.ssh.program,
+                     "The troth program on the hosts, if not at this one's path");
+  command
+      .add_option_function<std::string>(
+          "--disk", [&options](const std::string& path) { options.disk = fs::absolute(path); },
+          "A folder on each host's own disk, for its keeper")
+      ->excludes(machines);
   add_machine_options(command, options.settings);
 }
 

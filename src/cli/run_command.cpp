@@ -1,14 +1,12 @@
 // run: a cluster that lasts for one job.
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/wait.h>
-#include <unistd.h>
 
-#include <csignal>
-
+#include "cli/lease.hpp"
 #include "cli/logs.hpp"
 #include "cli/options.hpp"
 #include "cli/output.hpp"
+#include "cli/remote_cluster.hpp"
+#include "cli/slurm.hpp"
 
 namespace troth::cli {
 
@@ -18,92 +16,13 @@ struct Options {
   ClusterOptions cluster;
   JobOptions job;
   bool json = false;
+  bool no_slurm = false;
   fs::path out = ".";
 };
 
-// Removes everything under `path` but `spared`, and returns whether nothing was spared.
-bool prune(const fs::path& path, const std::set<fs::path>& spared) {
-  if (spared.contains(path)) return false;
-  bool empty = true;
-  if (!spared.empty() && fs::is_directory(fs::symlink_status(path))) {
-    for (const fs::path& entry : keeper::list_folder(path)) empty = prune(entry, spared) && empty;
-  }
-  if (empty) keeper::discard(path);
-  return empty;
-}
-
-// However this process ends, even by kill -9, its end of a pipe closes. The keepers then stop, and a process
-// that waits for nothing else removes a temporary folder.
-class Lease {
- public:
-  explicit Lease(fs::path dir) : dir_(std::move(dir)) {
-    std::array<int, 2> ends{};
-    if (::pipe2(ends.data(), O_CLOEXEC) != 0) keeper::throw_errno("cannot make a pipe");
-    leash_ = keeper::Descriptor(ends[0]);
-    hold_ = keeper::Descriptor(ends[1]);
-    for (const fs::path& folder : dir_.empty() ? std::vector<fs::path>() : keeper_folders(dir_)) {
-      if (keeper::running_keeper(folder))
-        throw std::runtime_error(dir_.string() + " has a running cluster; use 'troth submit'");
-    }
-    if (!dir_.empty()) return;
-    std::string name = fs::absolute(fs::temp_directory_path() / "troth-run-XXXXXX").lexically_normal();
-    if (::mkdtemp(name.data()) == nullptr) keeper::throw_errno("cannot make " + name);
-    dir_ = name;
-    sweeper_ = ::fork();
-    if (sweeper_ < 0) keeper::throw_errno("cannot start a process");
-    if (sweeper_ == 0) sweep();
-  }
-
-  ~Lease() {
-    stop_keepers(keeper_folders(dir_));
-    if (sweeper_ < 0) return;
-    ::kill(sweeper_, SIGKILL);
-    ::waitpid(sweeper_, nullptr, 0);
-    prune(dir_, spared_);
-  }
-  Lease(const Lease&) = delete;
-  Lease& operator=(const Lease&) = delete;
-  Lease(Lease&&) = delete;
-  Lease& operator=(Lease&&) = delete;
-
-  [[nodiscard]] const fs::path& dir() const { return dir_; }
-  [[nodiscard]] int leash() const { return leash_.get(); }
-  void spare(const fs::path& file) { spared_.insert(file); }
-
- private:
-  [[noreturn]] void sweep() {
-    ::setsid();
-    ::dup2(leash_.get(), STDIN_FILENO);
-    ::close_range(1, ~0U, 0);
-    for (char ignored = 0; TEMP_FAILURE_RETRY(::read(STDIN_FILENO, &ignored, 1)) > 0;) {
-    }
-    // The second round catches a keeper that was only starting.
-    for (int round = 0; round < 2; ++round, ::sleep(1)) {
-      stop_keepers(keeper_folders(dir_));
-      keeper::discard(dir_);
-    }
-    ::_exit(0);
-  }
-
-  fs::path dir_;
-  keeper::Descriptor leash_;
-  keeper::Descriptor hold_;
-  int sweeper_ = -1;
-  std::set<fs::path> spared_;
-};
-
-int run(Options& options) {
-  const Parcel parcel = wrap(options.job);
-  const std::string& id = parcel.submission.id;
-  catch_interrupts();
-  Lease lease(options.cluster.dir);
-  options.cluster.dir = lease.dir();
-  start_cluster(options.cluster, lease.leash());
-  Client client(lease.dir());
-  submit(client, parcel, std::chrono::minutes(1));
-  const Json job = await_job(client, id, std::nullopt);
+int report(const Options& options, Client& client, const Json& job) {
+  const std::string id = job.at("id");
   print_logs(client, id, stderr);
-  for (const Json& copy : job.at("result_copies")) lease.spare(copy.at("path").get<std::string>());
   if (job.value("result_files", 0) > 0) {
     for (const fs::path& file : fetch_result(client, id, options.out).files)
       fmt::print(stderr, "wrote {}\n", file.string());
@@ -115,6 +34,34 @@ int run(Options& options) {
   return print_outcome(job, options.json);
 }
 
+int run(Options& options) {
+  const bool remote = is_remote(options.cluster);
+  const bool may_use_slurm = !options.no_slurm && !remote && options.cluster.machines == 0;
+  if (const std::optional<SlurmStep> step = may_use_slurm ? current_slurm_step() : std::nullopt) {
+    catch_interrupts();
+    return run_under_slurm(*step, options.cluster, options.job,
+                           [&](Client& client, const Json& job) { return report(options, client, job); });
+  }
+  const Parcel parcel = wrap(options.job);
+  catch_interrupts();
+  using Life = RemoteCluster::Life;
+  const Life life = options.cluster.dir.empty() ? Life::temporary : Life::leased;
+  Lease lease(options.cluster.dir, remote ? "" : options.cluster.disk);
+  options.cluster.dir = lease.dir();
+  std::optional<RemoteCluster> hosts;
+  if (remote) {
+    hosts.emplace(options.cluster, life);
+  } else {
+    start_cluster(options.cluster, lease.leash());
+  }
+  Client client(lease.dir());
+  submit(client, parcel, std::chrono::minutes(1));
+  const Json job = await_job(client, parcel.submission.id, std::nullopt);
+  lease.spare(result_paths(job));
+  if (hosts) hosts->spare(result_paths(job));
+  return report(options, client, job);
+}
+
 }  // namespace
 
 void add_run_command(CLI::App& app) {
@@ -122,6 +69,7 @@ void add_run_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("run", "Start a cluster, run one job on it, and stop it");
   command.add_option("--dir", options->cluster.dir, "The cluster's folder; the default is a temporary one");
   add_cluster_options(command, options->cluster);
+  command.add_flag("--no-slurm", options->no_slurm, "Run on this host alone, even inside a step of srun");
   command.add_flag("--json", options->json, "Print one JSON object");
   command.add_option("--out", options->out,
                      "The folder for the result's files; the default is the current one");

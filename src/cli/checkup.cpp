@@ -1,0 +1,151 @@
+#include "cli/checkup.hpp"
+
+#include <fmt/format.h>
+#include <linux/magic.h>
+#include <sys/resource.h>
+#include <sys/vfs.h>
+
+#include <regex>
+
+#include "catalog/child_process.hpp"
+
+namespace troth::cli {
+
+using namespace std::chrono_literals;
+using keeper::now;
+
+namespace {
+
+constexpr double gibibyte = 1 << 30;
+constexpr Duration slow_sync = 100ms;
+
+Finding judge(bool fine, Grade otherwise, std::string subject, std::string fact, std::string remedy) {
+  return {fine ? Grade::ok : otherwise, std::move(subject), std::move(fact), fine ? "" : std::move(remedy)};
+}
+
+std::string size_text(std::uint64_t bytes) {
+  return fmt::format("{:.1f} GiB", static_cast<double>(bytes) / gibibyte);
+}
+
+rlimit limit_on(int resource) {
+  rlimit limit{};
+  if (::getrlimit(resource, &limit) != 0) keeper::throw_errno("cannot read a limit");
+  return limit;
+}
+
+std::string limit_text(rlim_t limit) {
+  return limit == RLIM_INFINITY ? "no limit" : fmt::format("at most {}", limit);
+}
+
+void check_limits(std::vector<Finding>& findings, const keeper::Shape& shape, std::size_t machines) {
+  // A node may have a connection each way with every other domain, and a keeper several for each of its own.
+  const rlim_t files = limit_on(RLIMIT_NOFILE).rlim_max;
+  const rlim_t files_needed = 256 + 4 * machines * shape.domains;
+  findings.push_back(
+      judge(files >= files_needed, Grade::problem, "open files", limit_text(files),
+            fmt::format("raise the hard nofile limit (ulimit -Hn) to {} or more", files_needed)));
+  const rlim_t threads = limit_on(RLIMIT_NPROC).rlim_cur;
+  const rlim_t threads_needed = 256 + rlim_t{shape.nodes} * (shape.workers + 4);
+  findings.push_back(judge(threads >= threads_needed, Grade::problem, "threads", limit_text(threads),
+                           fmt::format("raise the nproc limit (ulimit -u) to {} or more", threads_needed)));
+  for (const auto& [resource, subject, flag] :
+       {std::tuple(RLIMIT_AS, "address space", 'v'), std::tuple(RLIMIT_FSIZE, "file size", 'f')}) {
+    const rlim_t limit = limit_on(resource).rlim_cur;
+    findings.push_back(judge(limit == RLIM_INFINITY, Grade::warning, subject,
+                             limit == RLIM_INFINITY ? limit_text(limit) : "at most " + size_text(limit),
+                             fmt::format("run ulimit -{} unlimited", flag)));
+  }
+}
+
+void check_memory(std::vector<Finding>& findings, const keeper::Shape& shape) {
+  const std::uint64_t usable = keeper::usable_memory_bytes();
+  const std::uint64_t budget = shape.domain_memory_bytes * shape.domains;
+  findings.push_back(judge(budget <= usable, Grade::problem, "memory",
+                           fmt::format("{} for a job, of {}", size_text(budget), size_text(usable)),
+                           "give a smaller --memory"));
+  findings.push_back(judge(!shape.crowded, Grade::warning, "cores",
+                           fmt::format("{} workers on {}", shape.nodes * shape.workers, shape.cores),
+                           "give fewer --nodes or --workers"));
+  const bool strict = keeper::read_text("/proc/sys/vm/overcommit_memory").value_or("").starts_with('2');
+  findings.push_back(judge(!strict, Grade::warning, "overcommit",
+                           strict ? "strict, so a job's whole budget is charged at once" : "allowed",
+                           "run sysctl vm.overcommit_memory=0, or give a smaller --memory"));
+  // The heap is an anonymous mapping, so the size of /dev/shm does not matter.
+  constexpr const char* huge_setting = "/sys/kernel/mm/transparent_hugepage/shmem_enabled";
+  const std::string huge = keeper::read_text(huge_setting).value_or("[never]");
+  const bool off = huge.find("[never]") != std::string::npos || huge.find("[deny]") != std::string::npos;
+  findings.push_back(judge(!off, Grade::warning, "shared memory",
+                           off ? "small pages only, which is slower" : "huge pages",
+                           fmt::format("as root, run: echo advise > {}", huge_setting)));
+}
+
+void check_disk(std::vector<Finding>& findings, fs::path folder, const keeper::Shape& shape) {
+  constexpr const char* remedy = "use a folder on a local disk, with --dir or --disk";
+  while (!fs::exists(folder)) folder = folder.parent_path();
+  try {
+    const Instant began = now();
+    keeper::Draft probe(folder);
+    probe.append("probe");
+    OpenFile(probe.path(), O_WRONLY).sync();
+    const std::chrono::duration<double, std::milli> took = now() - began;
+    findings.push_back(
+        judge(took < slow_sync, Grade::warning, "disk speed",
+              fmt::format("a synced write in {} takes {:.1f} ms", folder.string(), took.count()), remedy));
+  } catch (const std::system_error& error) {
+    return findings.push_back({Grade::problem, "disk", error.what(), remedy});
+  }
+  struct statfs system {};
+  if (::statfs(folder.c_str(), &system) != 0) keeper::throw_errno("cannot examine " + folder.string());
+  if (system.f_type == TMPFS_MAGIC || system.f_type == RAMFS_MAGIC) {
+    findings.push_back({Grade::warning, "disk", "it is memory, so a power loss loses results", remedy});
+  } else if (system.f_type == NFS_SUPER_MAGIC) {
+    findings.push_back(
+        {Grade::warning, "disk", "it is NFS, so both copies of a result are on one server", remedy});
+  }
+  const std::uint64_t room = fs::space(folder).available;
+  const std::uint64_t budget = shape.domain_memory_bytes * shape.domains;
+  findings.push_back(
+      judge(room >= 2 * budget, room < gibibyte / 2 ? Grade::problem : Grade::warning, "disk space",
+            size_text(room) + " free",
+            fmt::format("a job that fills memory needs {} for its checkpoint and a neighbour's; free "
+                        "some, or give --checkpoint-dir",
+                        size_text(2 * budget))));
+}
+
+std::string etcd_version(const fs::path& program) {
+  const keeper::Draft output(fs::temp_directory_path());
+  catalog::ChildProcess process({program, "--version"}, {}, output.path());
+  for (const Instant deadline = now() + 10s; process.running() && now() < deadline;)
+    std::this_thread::sleep_for(5ms);
+  const std::string text = read_whole_file(output.path());
+  std::smatch version;
+  return std::regex_search(text, version, std::regex(R"(etcd Version: (\S+))")) ? version[1].str()
+                                                                                : "unknown";
+}
+
+Finding check_etcd(const keeper::Config& config, std::size_t machines) {
+  if (!config.etcd_endpoints.empty()) return {Grade::ok, "etcd", "the site's own is used"};
+  const Grade otherwise = machines >= 3 ? Grade::problem : Grade::warning;
+  constexpr const char* remedy =
+      "three machines or more need etcd 3.4 (Debian's etcd-server); --etcd says where it is";
+  const std::optional<fs::path> program = catalog::find_program(config.etcd_program);
+  if (!program) return {otherwise, "etcd", "not found", remedy};
+  const std::string version = etcd_version(*program);
+  return judge(version.starts_with("3.4."), otherwise, "etcd",
+               fmt::format("{}, version {}", program->string(), version), remedy);
+}
+
+}  // namespace
+
+std::vector<Finding> check_host(const fs::path& disk, const Json& settings, std::size_t machines) {
+  const auto config = settings.get<keeper::Config>();
+  const keeper::Shape shape = keeper::shape_of(config, keeper::usable_cores(), keeper::usable_memory_bytes());
+  std::vector<Finding> findings;
+  check_limits(findings, shape, machines);
+  check_memory(findings, shape);
+  check_disk(findings, fs::absolute(disk), shape);
+  findings.push_back(check_etcd(config, machines));
+  return findings;
+}
+
+}  // namespace troth::cli

@@ -1,0 +1,210 @@
+#include "cli/remote_cluster.hpp"
+
+#include <fmt/format.h>
+
+#include <sstream>
+
+#include "cli/host.hpp"
+#include "cli/lease.hpp"
+
+namespace troth::cli {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+constexpr const char* hosts_file = "hosts.json";
+
+struct Plan {
+  int format = keeper::format_version;
+  std::vector<HostEntry> hosts;
+  SshOptions ssh;
+  std::string disk;
+  Json settings = Json::object();
+};
+TROTH_JSON(Plan, format, hosts, ssh, disk, settings)
+
+Plan make_plan(const fs::path& dir, const ClusterOptions& options) {
+  if (options.machines > 0 || !keeper_folders(dir).empty()) {
+    throw std::runtime_error("a cluster has either hosts or stand-in machines; use another folder");
+  }
+  const std::optional<Json> saved = keeper::load_versioned(dir / hosts_file);
+  Plan plan = saved.value_or(Plan{});
+  if (!options.hosts.empty()) plan.hosts = read_host_file(options.hosts);
+  if (!options.ssh.config.empty()) plan.ssh.config = fs::absolute(options.ssh.config);
+  if (!options.ssh.program.empty()) plan.ssh.program = options.ssh.program;
+  if (!options.disk.empty()) {
+    if (saved && plan.disk != options.disk)
+      throw std::runtime_error("the hosts' disks cannot be moved with --disk");
+    plan.disk = options.disk;
+  }
+  plan.settings.update(options.settings);
+  require_settings_for_many(plan.settings);
+  return plan;
+}
+
+struct Arrival {
+  SshSession* session;
+  std::string address;  // "" unless its keeper runs
+  bool has_disk;
+};
+
+// One `up`, from the hosts' first answers until their keepers listen.
+class Launch {
+ public:
+  Launch(const Plan& plan, const security::Credentials& credentials, bool founded)
+      : plan_(plan), order_{.credentials = credentials.pack()}, founded_(founded) {}
+
+  void meet(SshSession& session) {
+    tolerate([&] {
+      const Json answer = session.receive();
+      order_.hints.push_back(answer.at("hint"));
+      arrivals_.push_back({&session, answer.at("address"), answer.at("has_disk")});
+    });
+  }
+
+  // Returns the addresses of all that run.
+  Names start() {
+    founded_ = founded_ || std::ranges::any_of(arrivals_, &Arrival::has_disk);
+    // One that remembers the cluster goes first, so that those with empty disks join it.
+    std::ranges::stable_partition(arrivals_, &Arrival::has_disk);
+    for (const Arrival& arrival : arrivals_) {
+      if (!arrival.address.empty()) addresses_.push_back(arrival.address);
+    }
+    std::vector<SshSession*> starting;
+    for (const Arrival& arrival : arrivals_) {
+      if (!arrival.address.empty()) continue;
+      command(*arrival.session);
+      if (addresses_.empty()) {
+        await(*arrival.session);
+      } else {
+        starting.push_back(arrival.session);
+      }
+    }
+    for (SshSession* session : starting) await(*session);
+    if (addresses_.empty()) report_failures();
+    return addresses_;
+  }
+
+  void report_failures() const {
+    if (!failures_.empty()) throw std::runtime_error(fmt::format("{}", fmt::join(failures_, "\ntroth: ")));
+  }
+
+ private:
+  void command(SshSession& session) {
+    order_.name = session.host().name;
+    order_.settings = settings_for(session.host(), plan_.settings);
+    order_.join.assign(addresses_.begin(),
+                       addresses_.begin() + std::min(std::ssize(addresses_), max_join_addresses));
+    order_.founding_machines = !founded_ && addresses_.empty() ? plan_.hosts.size() : 0;
+    session.send(order_);
+  }
+
+  void await(SshSession& session) {
+    tolerate([&] { addresses_.push_back(session.receive().at("address")); });
+  }
+
+  void tolerate(const std::function<void()>& action) {
+    try {
+      action();
+    } catch (const Interrupted&) {
+      throw;
+    } catch (const std::runtime_error& error) {
+      if (!founded_) throw;
+      failures_.emplace_back(error.what());
+    }
+  }
+
+  static constexpr std::ptrdiff_t max_join_addresses = 4;
+
+  const Plan& plan_;
+  HostOrder order_;
+  bool founded_;
+  std::vector<Arrival> arrivals_;
+  Names addresses_;
+  Names failures_;
+};
+
+}  // namespace
+
+bool is_remote(const ClusterOptions& options) {
+  return !options.hosts.empty() || (!options.dir.empty() && fs::exists(options.dir / hosts_file));
+}
+
+RemoteCluster::RemoteCluster(const ClusterOptions& options, Life life) {
+  const fs::path dir = fs::absolute(options.dir).lexically_normal();
+  const Plan plan = make_plan(dir, options);
+  keeper::make_private_folder(dir);
+  const keeper::Descriptor lock = keeper::lock_folder(dir);
+  const security::Credentials credentials = credentials_in(dir);
+  const fs::path disk = plan.disk.empty() ? dir : fs::path(plan.disk) / ("troth-" + credentials.cluster_id());
+
+  sessions_.emplace(plan.hosts, plan.ssh);
+  for (SshSession& session : *sessions_) {
+    session.send(
+        {{"task", "launch"},
+         {"life", life},
+         {"folder", life == Life::temporary ? fs::path(plan.disk) : disk / "hosts" / session.host().name}});
+  }
+  Launch launch(plan, credentials, fs::exists(dir / hosts_file));
+  for (SshSession& session : *sessions_) launch.meet(session);
+  const Names addresses = launch.start();
+  write_peers(dir, addresses);
+  // From here on a cluster that has run before stays up, since it may be waiting for `troth forget`.
+  const auto keep = [&] {
+    replace_whole_file(dir / hosts_file, Json(plan).dump(2) + "\n");
+    for (SshSession& session : *sessions_) session.send({{"keep", true}});
+  };
+  const bool founded = fs::exists(dir / hosts_file);
+  if (founded) keep();
+  launch.report_failures();
+  Client client(dir);
+  await_machines(client, static_cast<std::uint32_t>(addresses.size()), 60s);
+  if (!founded) keep();
+}
+
+void RemoteCluster::spare(const Names& files) {
+  for (SshSession& session : *sessions_) session.send({{"spare", files}});
+}
+
+std::string ssh_hint() {
+  const char* const connection = ::secure_getenv("SSH_CONNECTION");
+  std::istringstream words(connection != nullptr ? connection : "");
+  std::string address;
+  words >> address >> address >> address;  // after the client's address and port
+  if (address == "::1") return "127.0.0.1";
+  return address.find(':') == std::string::npos ? address : "";
+}
+
+void serve_launch(const Json& greeting) {
+  using Life = RemoteCluster::Life;
+  const Life life = greeting.at("life");
+  fs::path folder = greeting.at("folder").get<std::string>();
+  std::optional<Lease> lease;
+  if (life == Life::leased) lease.emplace(folder);
+  if (life == Life::temporary) folder = lease.emplace("", folder).dir() / "machines" / "this";
+  const bool has_disk = fs::exists(folder / keeper::config_file);
+  const Names running =
+      keeper::running_keeper(folder) ? keeper::read_addresses(folder / keeper::address_file) : Names{};
+  tell_launcher(
+      {{"hint", ssh_hint()}, {"has_disk", has_disk}, {"address", running.empty() ? "" : running.front()}});
+
+  const std::optional<Json> order = hear_launcher();
+  if (!order || !order->contains("name")) return;
+  const auto undo = [&, was_there = fs::exists(folder)] {
+    stop_keepers({folder});
+    if (!was_there) keeper::discard(folder);
+  };
+  try {
+    tell_launcher({{"address", start_host(folder, *order, ssh_hint(), lease ? lease->leash() : -1)}});
+    if (!hear_launcher()) return undo();
+  } catch (const std::exception&) {
+    undo();
+    throw;
+  }
+  while (const std::optional<Json> message = hear_launcher()) {
+    if (lease) lease->spare(message->value("spare", Names{}));
+  }
+}
+
+}  // namespace troth::cli

@@ -1,0 +1,42 @@
+// A cluster whose keepers are started over ssh.
+//
+//   here: DIR/credentials, DIR/hosts.json, DIR/peers      on each host: DISK/hosts/NAME/, where DISK is DIR
+//
+// A session has three rounds. The host says what it has; it starts its keeper; and it is told that the whole
+// cluster came up. If the session ends before that, the host undoes what it did.
+#pragma once
+
+#include "cli/local_cluster.hpp"
+#include "cli/ssh.hpp"
+
+namespace troth::cli {
+
+// Whether the options, or an earlier `up` of their folder, name hosts.
+[[nodiscard]] bool is_remote(const ClusterOptions& options);
+
+class RemoteCluster {
+ public:
+  enum class Life {
+    lasting,    // until `troth down`
+    leased,     // until this object or its process ends
+    temporary,  // the same, and then the hosts' folders are removed
+  };
+
+  // Starts the hosts that are not running, and returns when they have joined. A new cluster needs them all.
+  // One that has run before comes up without those that fail, and then this throws.
+  RemoteCluster(const ClusterOptions& options, Life life);
+
+  // Keeps these files when the folders are removed.
+  void spare(const Names& files);
+
+ private:
+  std::optional<SshSessions> sessions_;
+};
+
+// The hosts' side.
+void serve_launch(const Json& greeting);
+
+// The IPv4 address that ssh came to, or "".
+[[nodiscard]] std::string ssh_hint();
+
+}  // namespace troth::cli

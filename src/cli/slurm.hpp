@@ -1,0 +1,30 @@
+// `srun troth run`: each task starts its node's keeper, and together they run one job.
+//
+// The tasks meet in a private folder that they all can see. The first makes the credentials there, founds the
+// cluster and submits the job. Whichever task is first among those still up reports the result, so the job
+// outlives any one node.
+#pragma once
+
+#include "cli/local_cluster.hpp"
+#include "cli/submission.hpp"
+
+namespace troth::cli {
+
+struct SlurmStep {
+  std::string id;  // never the same twice, even for a job that is requeued
+  std::string node;
+  std::uint32_t task = 0;
+  std::uint32_t tasks = 1;
+  std::string launcher;  // the address of srun's host
+};
+
+// None unless this process is one of several tasks of a step. Throws if two of them share a node.
+[[nodiscard]] std::optional<SlurmStep> current_slurm_step();
+
+// Prints an ended job and returns the exit status.
+using Reporter = std::function<int(Client& client, const Json& job)>;
+
+[[nodiscard]] int run_under_slurm(const SlurmStep& step, const ClusterOptions& cluster, const JobOptions& job,
+                                  const Reporter& report);
+
+}  // namespace troth::cli

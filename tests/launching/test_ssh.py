@@ -1,0 +1,144 @@
+"""--hosts, against a real OpenSSH server that each test starts on loopback."""
+
+import json
+import os
+import pathlib
+import shutil
+import signal
+import socket
+import subprocess
+import unittest
+
+from harness import BIN, ClusterTest, eventually
+
+SSHD = pathlib.Path("/usr/sbin/sshd")
+ADDRESSES = {"alpha": "127.0.0.2", "beta": "127.0.0.3", "gamma": "127.0.0.4", "closed": "127.0.0.5"}
+
+
+@unittest.skipUnless(SSHD.exists(), "needs openssh-server")
+class SshTest(ClusterTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.hosts = self.scratch / "hosts"
+        self.config = self.scratch / "ssh_config"
+        self.options = ("--hosts", self.hosts, "--ssh-config", self.config)
+        self.hosts.write_text("alpha slots=1\nbeta slots=1\ngamma slots=1\n")
+        for key in ("host_key", "user_key"):
+            subprocess.run(["ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", self.scratch / key], check=True)
+        # Bound and never listening: it keeps the port ours, and makes "closed" refuse connections.
+        reservation = self.enterContext(socket.socket())
+        reservation.bind((ADDRESSES["closed"], 0))
+        port = reservation.getsockname()[1]
+        (self.scratch / "known_hosts").write_text("server " + (self.scratch / "host_key.pub").read_text())
+        self.config.write_text(
+            "".join(f"Host {name}\n HostName {address}\n" for name, address in ADDRESSES.items())
+            + f"Host *\n HostName {ADDRESSES['closed']}\n Port {port}\n IdentityFile {self.scratch}/user_key\n"
+            f" IdentitiesOnly yes\n IdentityAgent none\n HostKeyAlias server\n"
+            f" UserKnownHostsFile {self.scratch}/known_hosts\n"
+        )
+        self.start_server(port)
+
+    def start_server(self, port: int) -> None:
+        # The hosts get a home of their own, whose login script prints something, as many do.
+        (self.scratch / ".bashrc").write_text("printf 'Welcome\\nto the cluster'\n")
+        (self.scratch / "sshd_config").write_text(
+            "".join(f"ListenAddress {ADDRESSES[name]}:{port}\n" for name in ("alpha", "beta", "gamma"))
+            + f"HostKey {self.scratch}/host_key\nAuthorizedKeysFile {self.scratch}/user_key.pub\n"
+            f"PidFile {self.scratch}/sshd.pid\nStrictModes no\nUsePAM no\nPasswordAuthentication no\n"
+            f"KbdInteractiveAuthentication no\nLogLevel ERROR\n"
+            f"SetEnv TMPDIR={self.environment['TMPDIR']} HOME={self.scratch}\n"
+        )
+        if os.geteuid() == 0:
+            pathlib.Path("/run/sshd").mkdir(exist_ok=True)
+        server = subprocess.Popen([SSHD, "-D", "-e", "-f", self.scratch / "sshd_config"])
+        self.addCleanup(server.wait)
+        self.addCleanup(server.terminate)
+        eventually("sshd listens", (self.scratch / "sshd.pid").exists)
+
+    def assert_nothing_runs(self) -> None:
+        eventually("every process is gone", lambda: not self.processes())
+
+    def test_a_cluster_comes_up_heals_and_keeps_its_results(self) -> None:
+        self.hosts.write_bytes(b"\xef\xbb\xbf# rack 1\r\n\r\n  alpha\tslots=2 # big\r\nbeta\r\nbeta\r\nbeta\r\ngamma slots=1")
+        self.troth("up", *self.options)
+        machines = {each["name"]: each for each in self.status()["machines"]}
+        self.assertEqual({name: each["workers"] for name, each in machines.items()}, {"alpha": 2, "beta": 3, "gamma": 1})
+        self.assertEqual(self.status()["catalog"]["backend"], "etcd")
+        for name, machine in machines.items():
+            self.assertEqual(machine["address"].partition(":")[0], ADDRESSES[name])
+        job = self.submit("--say", "over ssh")
+        self.assertEqual(self.wait(job)["result"], "over ssh")
+
+        self.kill_machines("alpha")
+        shutil.rmtree(machines["alpha"]["dir"])
+        self.troth("up")
+        self.assertEqual(self.machine("beta")["keeper_pid"], machines["beta"]["keeper_pid"])
+        self.assertEqual(self.machine("alpha")["state"], "up")
+
+        self.troth("down")
+        self.assert_nothing_runs()
+        self.troth("up")
+        self.assertEqual(self.wait(job)["result"], "over ssh")
+
+    def test_run_leaves_only_the_result(self) -> None:
+        self.hosts.write_text("alpha slots=1\nbeta slots=1\n", encoding="utf-16")
+        report = json.loads(self.succeed("run", *self.options, "--json", *self.scripted()))
+        self.assertEqual({copy["machine"] for copy in report["result_copies"]}, {"alpha", "beta"})
+        self.assert_nothing_runs()
+        left = {str(path) for path in (self.scratch / "tmp").rglob("*") if path.is_file()}
+        self.assertEqual(left, {copy["path"] for copy in report["result_copies"]})
+
+    def test_killing_run_stops_every_host(self) -> None:
+        command = self.start("run", *self.options, *self.scripted("--until", self.release_file))
+        eventually("the job runs", lambda: list((self.scratch / "tmp").glob("*/machines/*/checkpoints/*/*")))
+        command.send_signal(signal.SIGKILL)
+        command.communicate()
+        self.assert_nothing_runs()
+        self.assertEqual(list((self.scratch / "tmp").iterdir()), [])
+
+    def test_a_new_cluster_needs_every_host_and_an_old_one_does_not(self) -> None:
+        good = self.hosts.read_text()
+        self.hosts.write_text(good + "closed\n")
+        self.assert_refused("closed: ssh: connect to host", "up", "--dir", self.dir, *self.options)
+        self.hosts.write_text(good)
+        (self.dir / "hosts").mkdir(exist_ok=True)
+        (self.dir / "hosts" / "gamma").write_text("in the way")
+        self.assert_refused("gamma: ", "up", "--dir", self.dir, *self.options)
+        self.assert_nothing_runs()
+
+        (self.dir / "hosts" / "gamma").unlink()
+        self.troth("up", *self.options)
+        self.troth("down")
+        self.hosts.write_text(good + "closed\n")
+        self.assert_refused("closed: ssh: connect to host", "up", "--dir", self.dir, *self.options)
+        self.wait(self.submit())
+
+    def test_paths_stay_text(self) -> None:
+        odd = self.scratch / "it's $(touch marker) `touch marker`; \"x\""
+        odd.mkdir()
+        (odd / "troth").symlink_to(BIN / "troth")
+        self.hosts.write_text("alpha slots=1\n")
+        self.troth("up", *self.options, "--remote-troth", odd / "troth", "--disk", odd, "--subnet", "127.0.0.0/8")
+        self.assertTrue(self.machine("alpha")["dir"].startswith(str(odd)))
+        self.assertTrue(self.machine("alpha")["address"].startswith("127.0.0.1:"))
+        self.assert_refused("--remote-troth", "up", "--dir", self.scratch / "other", *self.options,
+                            "--remote-troth", odd / "missing")
+
+    def test_a_bad_host_file_is_refused_with_its_line(self) -> None:
+        for line in ("beta; true", "$(true)", "-oPort=1", "../beta", "beta slots=many", "beta slots=0",
+                     "beta slots=99999", "beta gamma", "b" * 100_000):
+            with self.subTest(line[:20]):
+                self.hosts.write_text(f"alpha\n{line}\n")
+                self.assert_refused("hosts:2: ", "up", "--dir", self.dir, *self.options)
+        self.hosts.write_text("# none yet\n")
+        self.assert_refused("lists no hosts", "up", "--dir", self.dir, *self.options)
+        self.assertFalse(self.dir.exists())
+
+    def test_doctor_checks_each_host_and_the_paths_between_them(self) -> None:
+        output = self.succeed("doctor", *self.options)
+        self.assertEqual(output.count("reaches gamma at 127.0.0.4:"), 2)
+        self.assertEqual(output.count("version 3.4"), 3)
+        self.hosts.write_text("alpha\nclosed\n")
+        status, output, _ = self.attempt("doctor", *self.options)
+        self.assertEqual(status, 1)
+        self.assertRegex(output, r"closed\n +PROBLEM +ssh .*refused")
