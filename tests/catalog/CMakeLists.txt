@@ -1,5 +1,3 @@
-find_package(Python3 REQUIRED COMPONENTS Interpreter)
-
 troth_test(catalog_store_test SOURCES store_test.cpp LIBRARIES troth_catalog)
 
 add_executable(catalog_machine machine.cpp)
@@ -7,7 +5,9 @@ target_link_libraries(catalog_machine PRIVATE troth_catalog)
 set_target_properties(catalog_machine PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
 foreach(suite files etcd)
-  add_test(NAME catalog_${suite}_test COMMAND Python3::Interpreter -B -m unittest -v test_${suite}
+  add_test(NAME catalog_${suite}_test COMMAND ${Python3_EXECUTABLE} -B -m unittest -v test_${suite}
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-  set_tests_properties(catalog_${suite}_test PROPERTIES ENVIRONMENT CATALOG_MACHINE=$<TARGET_FILE:catalog_machine>)
+  set_tests_properties(catalog_${suite}_test PROPERTIES TIMEOUT 900
+    ENVIRONMENT CATALOG_MACHINE=$<TARGET_FILE:catalog_machine>)
+  troth_sanitize(catalog_${suite}_test catalog_machine)
 endforeach()
