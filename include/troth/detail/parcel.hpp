@@ -51,9 +51,11 @@ struct Parcel {
   std::atomic<std::uint32_t> references{1};
   std::uint32_t handle_count = 0;
   std::uint32_t buffer_count = 0;
-  bool failed = false;  // the body is an error message
-  std::size_t body_bytes = 0;
-  std::size_t total_bytes = 0;  // body and buffers
+  std::uint32_t body_bytes = 0;
+  std::uint32_t total_bytes = 0;       // body and buffers
+  bool failed = false;                 // the body is an error message
+  std::uint64_t maker = 0;             // the name of the task that wrote it
+  std::uint64_t path_nanoseconds = 0;  // the longest chain of work that led to it
   std::byte* body = nullptr;
   Block* backing = nullptr;  // holds the body, unless that follows the tables
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/clock.hpp"
 #include "runtime/core/bytes.hpp"
 #include "runtime/core/cell.hpp"
 #include "runtime/core/topology.hpp"
@@ -22,6 +23,8 @@ struct Totals {
   std::uint64_t network_packets = 0;
   std::uint64_t peak_heap_bytes = 0;
   std::uint64_t stolen_tasks = 0;
+  Duration work{};  // in tasks, during this attempt
+  Duration path{};  // the longest chain of it that led to the result
 };
 
 // The folder of a job's checkpoint files. append() and read() may throw std::exception.

@@ -107,7 +107,8 @@ Answer Supervisor::totals() {
   });
   const net::Traffic traffic = parts_.messenger.traffic();
   return {{static_cast<std::uint64_t>(domain.total(&Seat::finished)), static_cast<std::uint64_t>(leaked),
-           traffic.bytes_sent, traffic.packets_sent, domain.heap.peak_bytes(), parts_.balancer.stolen()}};
+           traffic.bytes_sent, traffic.packets_sent, domain.heap.peak_bytes(), parts_.balancer.stolen(),
+           static_cast<std::uint64_t>(domain.total(&Seat::work_nanoseconds))}};
 }
 
 void Supervisor::tend(Instant now) {
@@ -156,9 +157,9 @@ void Supervisor::on_quiet(const Answer& answer) {
   waves.ask(Inquiry::totals, {}, [this](const Answer& total) {
     const Worker::Scope scope(parts_.hand);
     const auto& sums = total.sums;
-    parts_.host.finished(
-        detail::decode_value<report>(*result_),
-        {sums[0] + restored_tasks_, restored_tasks_, sums[1], sums[2], sums[3], sums[4], sums[5]});
+    parts_.host.finished(detail::decode_value<report>(*result_),
+                         {sums[0] + restored_tasks_, restored_tasks_, sums[1], sums[2], sums[3], sums[4],
+                          sums[5], Duration(sums[6]), Duration(result_->path_nanoseconds)});
   });
 }
 

@@ -38,8 +38,8 @@ Parcel* Actor::new_bare_parcel(const detail::ParcelShape& shape) {
   auto* parcel = new (allocate(parcel_bytes(shape.handles, shape.buffers, shape.body_bytes))) Parcel;
   parcel->handle_count = static_cast<std::uint32_t>(shape.handles);
   parcel->buffer_count = static_cast<std::uint32_t>(shape.buffers);
-  parcel->body_bytes = shape.body_bytes;
-  parcel->total_bytes = shape.body_bytes + shape.buffer_bytes;
+  parcel->body_bytes = static_cast<std::uint32_t>(shape.body_bytes);
+  parcel->total_bytes = static_cast<std::uint32_t>(shape.body_bytes + shape.buffer_bytes);
   parcel->body = reinterpret_cast<std::byte*>(parcel->buffers().data() + shape.buffers);
   return parcel;
 }

@@ -78,7 +78,9 @@ void Dataflow::wait(Task& task, std::span<Waiter> waiters) {
       want(cell, task.spec.priority);
     }
   }
-  if (count_down(task, present)) make_ready(task);
+  if (!count_down(task, present)) return;
+  task.missing.store(0, std::memory_order_relaxed);
+  make_ready(task);
 }
 
 void Dataflow::make_ready(Task& task) {
@@ -129,7 +131,11 @@ void Dataflow::wake(Cell& cell, std::uintptr_t waiters, Parcel& value) {
     Waiter* const next = waiter->next;
     if (Task* const task = waiter->task) {
       if (task->pins_on_wake) task->value_for(*waiter) = cell.away ? retain(value) : &value;
-      if (count_down(*task, 1)) make_ready(*task);
+      if (count_down(*task, 1)) {
+        const auto position = task->coroutine != nullptr ? 1 : waiter - task->waiters().data() + 1;
+        task->missing.store(static_cast<std::uint32_t>(position), std::memory_order_relaxed);
+        make_ready(*task);
+      }
     } else {
       post({.kind = Command::Kind::publish, .cell = &cell});
     }

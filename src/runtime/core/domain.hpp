@@ -24,6 +24,9 @@ struct Attempt {
   bool checkpoints = false;
   // Submitted name to local path. Without the table, names are paths.
   std::optional<std::map<std::string, std::string>> inputs;
+  // If set, it is given whole lines of trace events, by any worker at any time.
+  std::function<void(std::string_view)> write_trace;
+  Duration wall_clock_lead{};  // over the domain's clock
 
   [[nodiscard]] Space space_of(DomainIndex domain) const { return number << 16 | domain; }
 };

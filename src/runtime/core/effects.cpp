@@ -56,6 +56,7 @@ Cell* Worker::spawn(std::uint32_t kind, Parcel& arguments, const hints* wishes, 
     release(arguments);
     throw error("task " + std::string(kinds_[kind].name) + " cannot wait for an empty future");
   }
+  meter_.stamp(arguments);
   if (recorder_.active()) recorder_.effect(kind, arguments);
   Task& child = new_task(child_spec(kind, wishes, where), arguments);
   if (recorder_.replaying()) {
@@ -76,6 +77,7 @@ Cell* Worker::spawn(std::uint32_t kind, Parcel& arguments, const hints* wishes, 
 
 Cell* Worker::new_ready(Parcel& value) {
   ++children_;
+  meter_.stamp(value);
   if (recorder_.active()) recorder_.effect(0, value);
   Cell& cell = made(new_cell(domain().index, 1));
   if (recorder_.replaying()) {
@@ -102,6 +104,7 @@ Cell* Worker::new_promise(std::string_view label, place home, detail::SourceLine
 }
 
 void Worker::set_promise(Cell& cell, Parcel& value) {
+  meter_.stamp(value);
   if (recorder_.active()) {
     recorder_.effect(cell.address);
     recorder_.effect(0, value);
@@ -115,7 +118,10 @@ void Worker::discard_outcome() {
   if (returned_future_ != nullptr) release(*std::exchange(returned_future_, nullptr));
 }
 
-void Worker::return_value(Parcel& value) { returned_value_ = &value; }
+void Worker::return_value(Parcel& value) {
+  meter_.stamp(value);
+  returned_value_ = &value;
+}
 
 void Worker::return_future(Cell* cell) {
   if (cell == nullptr) throw error("a task returned an empty future as its result");

@@ -8,6 +8,8 @@ struct Shape {
   std::uint32_t buffers;
   std::uint32_t body_bytes;
   std::uint32_t failed;
+  std::uint64_t maker;
+  std::uint64_t path_nanoseconds;
 };
 
 }  // namespace
@@ -45,8 +47,8 @@ void append_bulk(ByteWriter& out, Parcel& parcel) {
 }
 
 void write_shape(ByteWriter& out, Parcel& parcel) {
-  out.put(Shape{parcel.handle_count, parcel.buffer_count, static_cast<std::uint32_t>(parcel.body_bytes),
-                parcel.failed ? 1U : 0U});
+  out.put(Shape{parcel.handle_count, parcel.buffer_count, parcel.body_bytes, parcel.failed ? 1U : 0U,
+                parcel.maker, parcel.path_nanoseconds});
   for (const Slice& slice : parcel.buffers()) out.put(static_cast<std::uint32_t>(slice.size));
   if (parcel.body_bytes <= inline_body_bytes) out.append({parcel.body, parcel.body_bytes});
 }
@@ -58,11 +60,15 @@ Parcel& read_shape(Actor& actor, ByteReader& in) {
   }
   Parcel& parcel = *actor.new_bare_parcel({shape.handles, shape.buffers, shape.body_bytes});
   parcel.failed = shape.failed != 0;
+  parcel.maker = shape.maker;
+  parcel.path_nanoseconds = shape.path_nanoseconds;
+  std::size_t total_bytes = shape.body_bytes;
   for (Slice& slice : parcel.buffers()) {
     slice = {.size = in.get<std::uint32_t>()};
-    parcel.total_bytes += slice.size;
+    total_bytes += slice.size;
   }
-  if (parcel.total_bytes > detail::max_value_bytes) throw Malformed("a value is over the size limit");
+  if (total_bytes > detail::max_value_bytes) throw Malformed("a value is over the size limit");
+  parcel.total_bytes = static_cast<std::uint32_t>(total_bytes);
   if (shape.body_bytes <= inline_body_bytes) std::ranges::copy(in.take(shape.body_bytes), parcel.body);
   return parcel;
 }

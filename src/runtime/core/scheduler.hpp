@@ -37,6 +37,7 @@ struct Seat {
   std::atomic<Epoch> epoch{1};                         // nothing that it runs from now on is older
   Tally finished;
   Tally finished_before_cut;
+  Tally work_nanoseconds;
   Tally unfinished;  // its share of the domain's count, which may be negative
   Tally parked;      // attaches that came before their set
   Tally overtaken;   // attaches that found no value, and then lost the race to the set

@@ -34,6 +34,7 @@ struct Coroutine {
   Waiter waiter;  // for what it awaits
   Parcel* awaited = nullptr;
   std::uint32_t children = 0;
+  std::uint64_t path_nanoseconds = 0;
   History history;
 };
 
@@ -45,7 +46,8 @@ struct Task {
   Task* newer = nullptr;  // in a run queue
   Task* older = nullptr;
   SavedAt saved;
-  std::atomic<std::uint32_t> missing{0};  // values that it still waits for
+  // Values that it still waits for. Once it is ready: the position, from 1, of the input that came last.
+  std::atomic<std::uint32_t> missing{0};
   std::uint32_t input_count = 0;
   std::uint32_t node = any_node;  // where it would like to run, within its domain
   union {

@@ -9,19 +9,15 @@ namespace {
 
 // A look at every queue costs about a microsecond, so short tasks go without for this long.
 constexpr std::chrono::microseconds survey_interval{30};
-constexpr std::uint32_t runs_between_timings = 32;
-
-void note_duration(KindRecord& kind, Duration took) {
-  const auto sample = static_cast<std::uint64_t>(std::clamp<std::int64_t>(took.count(), 1, UINT32_MAX));
-  const std::uint64_t before = kind.nanoseconds.load(std::memory_order_relaxed);
-  kind.nanoseconds.store(static_cast<std::uint32_t>(before == 0 ? sample : (3 * before + sample) / 4),
-                         std::memory_order_relaxed);
-}
 
 }  // namespace
 
 Worker::Worker(Domain& domain, std::uint32_t seat)
-    : Dataflow(domain, seat), node_(domain.scheduler.node_of(seat)), kinds_(task_kinds()), recorder_(*this) {}
+    : Dataflow(domain, seat),
+      node_(domain.scheduler.node_of(seat)),
+      kinds_(task_kinds()),
+      meter_(domain, seat),
+      recorder_(*this) {}
 
 void Worker::follow_epoch() {
   const Epoch now = domain().cut.epoch.load(std::memory_order_acquire);
@@ -89,12 +85,10 @@ void Worker::run(Task& task) {
     if (!admitted) return;
     reserved = *admitted;
   }
-  const bool timed = !domain().alone() && (++runs_ % runs_between_timings == 0 ||
-                                           kind.nanoseconds.load(std::memory_order_relaxed) == 0);
-  const Instant began = timed ? domain().clock.now() : Instant{};
-
+  meter_.begin(task);
   enter(task);
   if (task.coroutine != nullptr) {
+    meter_.depend_on(task.coroutine->path_nanoseconds);
     if (continue_coroutine(task)) finish(task);
   } else if (pin_all(task, task.waiters())) {
     start(task);
@@ -102,13 +96,17 @@ void Worker::run(Task& task) {
   task_ = nullptr;
   recorder_.stop();
 
-  if (timed) note_duration(kind, domain().clock.now() - began);
+  meter_.end();
   if (reserved != 0) domain().budget.finish(reserved);
 }
 
 void Worker::start(Task& task) {
   const bool is_coroutine = kinds_[task.spec.kind].coroutine;
   claim(task, is_coroutine);
+  meter_.depend_on(task.arguments->path_nanoseconds);
+  for (const Parcel* const input : task.inputs()) meter_.depend_on(input->path_nanoseconds);
+  const std::uint32_t last = task.missing.load(std::memory_order_relaxed);
+  meter_.note_causes(task.arguments->maker, last != 0 ? task.inputs()[last - 1]->maker : 0);
   const auto failed = std::ranges::find_if(task.inputs(), [](const Parcel* input) { return input->failed; });
   if (failed != task.inputs().end()) {
     returned_value_ = retain(**failed);
@@ -165,6 +163,7 @@ void Worker::step_coroutine(Coroutine& coroutine) {
   }
   if (recorder_.active()) recorder_.effect(coroutine.waiter.cell->address);
   coroutine.children = children_;
+  coroutine.path_nanoseconds = meter_.path();
   end_segment();
 }
 
@@ -176,6 +175,9 @@ bool Worker::continue_coroutine(Task& task) {
     claim(task, true);
     // The segment may drop the future, and the cell with it, so it borrows the value on its own account.
     Parcel& value = coroutine.waiter.cell->away ? *coroutine.awaited : *retain(*coroutine.awaited);
+    meter_.depend_on(value.path_nanoseconds);
+    if (task.missing.load(std::memory_order_relaxed) != 0) meter_.note_causes(0, value.maker);
+    task.missing.store(0, std::memory_order_relaxed);
     if (domain().attempt.checkpoints) recorder_.resume(coroutine.history, value);
     step_coroutine(coroutine);
     coroutine.awaited = nullptr;

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "runtime/core/dataflow.hpp"
+#include "runtime/core/meter.hpp"
 #include "runtime/recovery/recorder.hpp"
 
 namespace troth::runtime {
@@ -33,6 +34,8 @@ class Worker : public Dataflow {
   Task* find();
   // Runs the task until it ends or waits. Requires: a Scope for this worker.
   void run(Task& task);
+  // Call before resting.
+  void flush_trace() { meter_.flush(); }
   // Rebuilds the frame of a saved coroutine from its history. Returns false if it behaves differently.
   // The task is then ready for resume_replayed(). Requires: a Scope for this worker.
   bool replay(Task& task, const Resolver& resolve);
@@ -79,7 +82,7 @@ class Worker : public Dataflow {
   const std::span<const detail::TaskKind> kinds_;
   Epoch epoch_ = 1;
   Instant next_survey_;
-  std::uint32_t runs_ = 0;
+  Meter meter_;
 
   // The running segment.
   Task* task_ = nullptr;

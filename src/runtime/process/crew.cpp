@@ -119,6 +119,7 @@ Task* Crew::search(Worker& worker, std::uint32_t seat) {
       continue;
     }
     if (domain_.budget.used() > domain_.budget.tight()) worker.trim();
+    worker.flush_trace();
     if (scheduler.fall_asleep(seat)) {
       if (stopping.load()) return nullptr;
       // The agent may be waiting for the domain to go idle, or counting on this worker to watch the network.

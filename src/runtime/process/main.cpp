@@ -11,6 +11,7 @@
 #include <fstream>
 #include <random>
 
+#include "base/whole_file.hpp"
 #include "net/tcp.hpp"
 #include "runtime/process/crash.hpp"
 #include "runtime/process/identity.hpp"
@@ -59,6 +60,16 @@ Attempt attempt_of(const launch::Launch& launch, std::vector<std::string> argume
   Attempt attempt{Topology(std::move(shapes)),    launch.attempt, entry, std::move(arguments),
                   !launch.checkpoint_dir.empty(), std::nullopt};
   if (launch.control_fd >= 0) attempt.inputs = launch.inputs;
+  if (const char* const path =
+          std::getenv("TROTH_TRACE")) {  // NOLINT(concurrency-mt-unsafe): no thread runs yet
+    attempt.write_trace =
+        [file = std::make_shared<OpenFile>(path, O_WRONLY | O_CREAT | O_APPEND)](std::string_view lines) {
+          // A trace that meets a full disk ends there, and the job goes on.
+          [[maybe_unused]] const ssize_t written = write(file->descriptor(), lines.data(), lines.size());
+        };
+    attempt.wall_clock_lead = std::chrono::system_clock::now().time_since_epoch() -
+                              std::chrono::steady_clock::now().time_since_epoch();
+  }
   return attempt;
 }
 

@@ -151,7 +151,9 @@ void ProcessHost::finished(const report& result, const Totals& totals) {
           {"network_bytes", totals.network_bytes},
           {"network_packets", totals.network_packets},
           {"peak_heap_bytes", totals.peak_heap_bytes},
-          {"stolen_tasks", totals.stolen_tasks}});
+          {"stolen_tasks", totals.stolen_tasks},
+          {"work_seconds", std::chrono::duration<double>(totals.work).count()},
+          {"path_seconds", std::chrono::duration<double>(totals.path).count()}});
   } catch (const std::system_error& problem) {
     // The fault is this machine's and not the job's, so the attempt ends as if the node were lost.
     leave(fmt::format("cannot write the result: {}", problem.what()));
