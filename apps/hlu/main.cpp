@@ -43,7 +43,7 @@ std::optional<int> parse(std::vector<std::string> arguments, Options& options) {
 // Work that has no deadline, on the machine that keeps `panel`, at about the time of pivot `after`.
 troth::hints beside(const Plan& plan, uint32_t panel, Cluster after) {
   hmatrix::Site site = plan.site(hmatrix::Job::other, {after, after});
-  site.home = plan.tree().range(plan.tree().panel({}, panel)).begin;
+  site.row = plan.tree().range(plan.tree().panel({}, panel)).begin;
   return plan.at(site);
 }
 

@@ -30,25 +30,24 @@ class Assembler {
   using Skeleton = typename K::Skeleton;
 
   static troth::future<Matrix> dense(const System<K>& system, const BlockId& id) {
-    return troth::spawn<assemble_dense>(system.plan.at(Job::assemble, id), system.problem,
-                                        system.plan.ranges(id));
+    return troth::spawn<assemble_dense>(system.plan.at(Job::sum, id), system.problem, system.plan.ranges(id));
   }
 
   static Term<K> low_rank(const System<K>& system, const BlockId& id) {
     const Plan<K>& plan = system.plan;
     const Block block = plan.ranges(id);
     if (plan.tree().is_panel(id.rows)) {
-      SumPromises<K> factors = Summer<K>::promises(plan, id, Job::assemble);
+      SumPromises<K> factors = Summer<K>::promises(plan, id);
       Term<K> term = Summer<K>::term_of(plan, id, factors, 0);
-      troth::spawn<assemble_low_rank>(plan.at(Job::assemble, id), system.problem, block, std::move(factors));
+      troth::spawn<assemble_low_rank>(plan.at(Job::sum, id), system.problem, block, std::move(factors));
       return term;
     }
-    const auto skeleton = troth::spawn<choose_skeleton>(plan.at(Job::assemble, id), system.problem, block);
+    const auto skeleton = troth::spawn<choose_skeleton>(plan.at(Job::sum, id), system.problem, block);
     const auto panels = [&](Factor factor, Cluster cluster) {
       Panels<K> result;
       for (uint32_t i = 0; i < plan.tree().panels(cluster); ++i) {
-        result.push_back(troth::spawn<assemble_panel>(plan.at(plan.site(Job::assemble, id, factor, i)),
-                                                      system.problem, skeleton, block, factor,
+        result.push_back(troth::spawn<assemble_panel>(plan.at(plan.site(id, factor, i)), system.problem,
+                                                      skeleton, block, factor,
                                                       plan.tree().range(plan.tree().panel(cluster, i))));
       }
       return result;
@@ -60,9 +59,9 @@ class Assembler {
     const Plan<K>& plan = system.plan;
     Panels<K> result;
     for (uint32_t i = 0; i < plan.tree().panels({}); ++i) {
-      const Cluster panel = plan.tree().panel({}, i);
-      result.push_back(troth::spawn<assemble_right_hand_side>(plan.at(Job::assemble, {panel, panel}),
-                                                              system.problem, plan.tree().range(panel)));
+      const Range rows = plan.tree().range(plan.tree().panel({}, i));
+      const Site forward_solve{Job::solve, {}, Side::lower, rows.begin, rows.begin, rows.begin};
+      result.push_back(troth::spawn<assemble_right_hand_side>(plan.at(forward_solve), system.problem, rows));
     }
     return result;
   }

@@ -1,11 +1,17 @@
 // Every scheduling hint of the H-LU. Nothing here can change a result.
+//
+// Placement follows the rows. Each strip of rows of L is kept on one machine and the same strip of W on the
+// next. A product or a solve runs where its block of the factor is kept, so only thin matrices travel.
+// Strips are narrow for small blocks, which spreads the work near the pivot, and wide for large blocks, which
+// keeps most steps of a long solve on one machine.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <utility>
 
 #include "hmatrix/kernels.hpp"
+#include "hmatrix/seafloor.hpp"
 #include "troth/hints.hpp"
 
 namespace hmatrix {
@@ -19,35 +25,83 @@ struct BlockId {
   [[nodiscard]] bool diagonal() const { return rows == columns; }
 };
 
-enum class Job : uint8_t { assemble, sum, multiply, solve, other };
+// `sum` includes assembly. `solve` and `solve_backwards` on the root block are those with the whole matrix.
+enum class Job : uint8_t { sum, multiply, solve, solve_backwards, other };
 
 // What a task does, as far as scheduling cares.
 struct Site {
   Job job = Job::sum;
-  BlockId block;     // The block that it works for.
-  uint32_t row = 0;  // Where in that block its result goes.
+  BlockId block;  // The block that it works for.
+  // It reads most of these rows of this factor: a panel of a low-rank block, or the block that a sweep
+  // applies.
+  Side side = Side::lower;
+  uint32_t row = 0;
   uint32_t column = 0;
-  uint32_t home = 0;             // The first row of the panels that it reads most of.
-  Factor factor = Factor::left;  // Which of the block's factors those panels are for.
-  bool unfolds = false;          // It runs no kernel, and only spawns the tasks of this job.
+  uint32_t progress = 0;  // In a solve, the first row that needs its result.
+  bool unfolds = false;   // It runs no kernel, and only spawns tasks.
 };
 
+// Where one task of a reduction over `count` panels runs: at the returned panel, or else where the total is
+// wanted. The task covers panels `first` to `last`. No part crosses the network more than twice.
+inline std::optional<uint32_t> gathering_panel(uint32_t first, uint32_t last, uint32_t count) {
+  constexpr uint32_t kGroup = 16;
+  if (first == last) return first;
+  if (count <= kGroup || last - first >= kGroup) return std::nullopt;
+  return first / kGroup * kGroup;
+}
+
 struct Hints {
+  static constexpr uint32_t kNarrowStrip = 256;
+  static constexpr uint32_t kWideStrip = 2048;
+  static constexpr uint32_t kLargestLocalSum = 1024;  // Sums up to this size stay on one machine.
+  static constexpr int64_t kUnfoldingLead = 2048;
+  static constexpr int64_t kForwardSolveLag = 16384;
+
   bool enabled = true;
   int64_t first_priority = 0;  // Added to every priority, to put one system behind another.
 
-  [[nodiscard]] troth::place place(const Tree& /*tree*/, const Site& site) const {
+  // Whether to ask for a value before the tasks that read it exist.
+  [[nodiscard]] bool prefetches() const { return enabled && troth::machines() > 1; }
+
+  [[nodiscard]] troth::place place(const Tree& tree, const Site& site) const {
     if (!enabled) return {};
-    return troth::on_machine(site.home / 1024);
+    if (site.job == Job::other) return narrow(site.side, site.row, site.column);
+    const Range rows = tree.range(site.block.rows);
+    const bool with_block =
+        site.job == Job::sum ? rows.size() <= kLargestLocalSum : tree.is_leaf(site.block.rows);
+    if (with_block) return narrow(site.block.side, rows.begin, tree.range(site.block.columns).begin);
+    if (rows.size() <= kNarrowStrip) return narrow(site.side, site.row, site.column);
+    return keeper(site.side, site.row / kWideStrip);
   }
 
   [[nodiscard]] troth::hints of(const Tree& tree, const Site& site) const {
     if (!enabled) return {};
-    const int64_t lead = site.unfolds ? 4096 : 0;
-    const int64_t position = site.job == Job::solve ? int64_t{site.row} + site.column
-                                                    : int64_t{tree.range(site.block.rows).begin} +
-                                                          tree.range(site.block.columns).begin;
-    return {.priority = first_priority + position - lead, .place = place(tree, site)};
+    return {.priority = first_priority + urgency(tree, site) - (site.unfolds ? kUnfoldingLead : 0),
+            .place = place(tree, site)};
+  }
+
+ private:
+  // Smallest row + column first. The forward solve stays close behind the pivot, since it is L's last reader.
+  static int64_t urgency(const Tree& tree, const Site& site) {
+    const int64_t row = tree.range(site.block.rows).begin;
+    const int64_t progress = site.progress;
+    if (site.job == Job::solve_backwards) return 3 * int64_t{tree.unknowns} - progress;
+    if (site.job != Job::solve) return row + tree.range(site.block.columns).begin;
+    return site.block.diagonal() ? 2 * progress + kForwardSolveLag : row + progress;
+  }
+
+  // The pivots of a strip, and all between them, are on one machine.
+  static troth::place narrow(Side side, uint32_t row, uint32_t column) {
+    const uint32_t strip = row / kNarrowStrip;
+    return keeper(strip == column / kNarrowStrip ? Side::lower : side, strip);
+  }
+
+  // Neighbouring strips are on different machines. Each round starts at a random one, because the cost of a
+  // strip depends on the low bits of its index.
+  static troth::place keeper(Side side, uint32_t strip) {
+    const uint32_t machines = troth::machines();
+    const uint32_t turn = 2 * strip + (side == Side::upper ? 1 : 0);
+    return troth::on_machine(turn + scramble(turn / machines) % machines);
   }
 };
 

@@ -29,8 +29,7 @@ class Factorizer {
   static Factors<K> start(const System<K>& system) {
     Opening root = prepare(system.plan, {}, Form::subdivided, {});
     Factors<K> factors{root.nodes[0].get_future(), root.nodes[1].get_future()};
-    troth::spawn<open_root>(system.plan.at(system.plan.unfolding(Job::sum, {})), system, system.boxes,
-                            std::move(root));
+    troth::spawn<open_root>(system.plan.at(system.plan.unfolding({})), system, system.boxes, std::move(root));
     return factors;
   }
 
@@ -62,7 +61,7 @@ class Factorizer {
     if (form == Form::subdivided && plan.tree().is_leaf(id.rows))
       form = id.diagonal() ? Form::pivot : Form::dense;
     Opening opening{id, form, {}};
-    const Site site = plan.unfolding(Job::sum, tested(plan.tree(), id, form) ? id : setter);
+    const Site site = plan.unfolding(tested(plan.tree(), id, form) ? id : setter);
     for (int side = 0; side < (id.diagonal() ? 2 : 1); ++side) {
       opening.nodes.push_back(plan.template promise<Node<K>>("block", site));
     }
@@ -82,7 +81,7 @@ class Factorizer {
                    const Products<K>& products) {
     const Plan<K>& plan = system.plan;
     const BlockId id = block.id;
-    const troth::hints hints = plan.at(plan.unfolding(Job::sum, id));
+    const troth::hints hints = plan.at(plan.unfolding(id));
     if (opening.form == Form::subdivided) {
       open_subdivided(system, boxes, std::move(opening.nodes), std::move(block), products);
     } else if (tested(plan.tree(), id, opening.form)) {
@@ -112,7 +111,7 @@ class Factorizer {
                        admissible(boxes[child.rows.slot()], boxes[child.columns.slot()], plan.layout.eta);
       children.push_back(prepare(plan, child, far ? Form::low_rank : Form::subdivided, id));
     }
-    const troth::hints hints = plan.at(plan.unfolding(Job::sum, id));
+    const troth::hints hints = plan.at(plan.unfolding(id));
     for (size_t side = 0; side < nodes.size(); ++side) {
       Node<K> node = node_of(plan, id, Form::subdivided);
       node.children = child_nodes(id, children, side);
@@ -214,8 +213,11 @@ class Factorizer {
     total.too_large.push_back(plan.template promise<bool>("rank test", plan.site(Job::sum, block.id)));
     Pending updated{
         block.id, false, {Summer<K>::term_of(plan, block.id, total, 0)}, std::move(block.triangle)};
-    troth::spawn<split_or_solve>(plan.at(plan.unfolding(Job::sum, block.id)), system, system.boxes,
-                                 std::move(updated), total.too_large[0].get_future(), std::move(node));
+    troth::spawn<split_or_solve>(plan.at(plan.unfolding(block.id)), system, system.boxes, std::move(updated),
+                                 total.too_large[0].get_future(), std::move(node));
+    if (plan.tree().is_panel(block.id.rows)) {
+      Sweeper<K>::prefetch(plan, solve_for(block.id), futures_of(total.right));
+    }
     update_low_rank(system, std::move(block), products, std::move(total));
   }
 
@@ -229,9 +231,11 @@ class Factorizer {
   }
 
   // left * right^T * T^-T is left * (T^-1 * right)^T.
+  static Sweep solve_for(const BlockId& id) { return {id, Factor::right, other(id.side), true}; }
+
   static void publish_and_solve(const Plan<K>& plan, const Pending& block, Term<K> updated,
                                 troth::promise<Node<K>>& promise) {
-    const Sweep sweep{block.id, Factor::right, other(block.id.side), true};
+    const Sweep sweep = solve_for(block.id);
     PanelPromises<K> solved = Sweeper<K>::promises(plan, sweep);
     Node<K> node = node_of(plan, block.id, Form::low_rank);
     node.left = std::move(updated.left);

@@ -92,6 +92,9 @@ struct Term {
 template <class K>
 using Terms = std::vector<Term<K>>;
 
+template <class T>
+void ignore(const std::vector<T>& /*values*/) {}
+
 // What every task of one system needs to know. It is small and holds no futures.
 template <class K>
 struct Plan {
@@ -106,23 +109,27 @@ struct Plan {
 
   [[nodiscard]] Site site(Job job, const BlockId& id) const {
     const Block block = ranges(id);
-    return {job, id, block.rows.begin, block.columns.begin, block.rows.begin};
+    return {job, id, id.side, block.rows.begin, block.columns.begin};
   }
-  // For the work on one panel of one of the block's factors.
-  [[nodiscard]] Site site(Job job, const BlockId& id, Factor factor, uint32_t position) const {
-    Site result = site(job, id);
-    result.home = tree().range(tree().panel(factor == Factor::left ? id.rows : id.columns, position)).begin;
-    result.factor = factor;
-    (factor == Factor::left ? result.row : result.column) = result.home;
-    return result;
+  // For the sums on one panel of one of the block's factors. The right factor has the rows of the other side.
+  [[nodiscard]] Site site(const BlockId& id, Factor factor, uint32_t position) const {
+    const bool left = factor == Factor::left;
+    const uint32_t row = tree().range(tree().panel(left ? id.rows : id.columns, position)).begin;
+    return {Job::sum, id, left ? id.side : other(id.side), row};
   }
 
   [[nodiscard]] troth::hints at(const Site& site) const { return hints.of(tree(), site); }
   [[nodiscard]] troth::hints at(Job job, const BlockId& id) const { return at(site(job, id)); }
-  [[nodiscard]] Site unfolding(Job job, const BlockId& id) const {
-    Site result = site(job, id);
+  [[nodiscard]] Site unfolding(const BlockId& id) const {
+    Site result = site(Job::sum, id);
     result.unfolds = true;
     return result;
+  }
+
+  // Brings the values to the site's machine as they are set. That spares their readers a round trip.
+  template <class T>
+  void prefetch(const Site& site, const std::vector<troth::future<T>>& values) const {
+    if (hints.prefetches()) troth::spawn<ignore<T>>(at(site), values);
   }
 
   template <class T>

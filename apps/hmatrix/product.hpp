@@ -46,7 +46,7 @@ class Multiplier {
   // `a` has the target's rows and `b` its columns as rows. Both have the columns `inner`.
   static troth::future<Product<K>> start(const Plan<K>& plan, const BlockId& target, Cluster inner,
                                          const troth::future<Node<K>>& a, const troth::future<Node<K>>& b) {
-    return troth::spawn<multiply>(plan.at(plan.unfolding(Job::multiply, target)), plan, target, inner, a, b);
+    return troth::spawn<multiply>(plan.at(plan.unfolding(target)), plan, target, inner, a, b);
   }
 
   // The terms that `products` add to a low-rank block. Those of two subdivided blocks are summed in each
@@ -64,8 +64,8 @@ class Multiplier {
       const BlockId child = child_of(id, each / 2, each % 2);
       SumPromises<K> total = Summer<K>::promises(plan, child);
       terms.push_back(Summer<K>::term_of(plan, child, total, ready_after));
-      troth::spawn<sum_quadrant>(plan.at(plan.unfolding(Job::sum, child)), plan, child,
-                                 parts_in(products, each), std::move(total));
+      troth::spawn<sum_quadrant>(plan.at(plan.unfolding(child)), plan, child, parts_in(products, each),
+                                 std::move(total));
     }
   }
 
@@ -75,11 +75,14 @@ class Multiplier {
     Product<K> product{{{a.rows, b.rows}, a.columns.end, {}, {}}, {}};
     Term<K>& term = product.term;
     if (b.form == Form::low_rank) {
-      term.left = Sweeper<K>::multiply(plan, {target, Factor::left, target.side}, a, inner, b.right);
+      term.left = Sweeper<K>::multiply(
+          plan, {target, Factor::left, target.side, false, false, a.columns.begin}, a, inner, b.right);
       term.right = b.left;
     } else if (a.form == Form::low_rank) {
       term.left = a.left;
-      term.right = Sweeper<K>::multiply(plan, {target, Factor::right, other(target.side)}, b, inner, a.right);
+      term.right = Sweeper<K>::multiply(
+          plan, {target, Factor::right, other(target.side), false, false, a.columns.begin}, b, inner,
+          a.right);
     } else if (a.form == Form::dense) {
       term.left = a.left;
       term.right = b.left;
@@ -96,6 +99,9 @@ class Multiplier {
         product.parts.push_back(
             start(plan, child, inner.child(k), flipped ? from_b : from_a, flipped ? from_a : from_b));
       }
+    }
+    if (product.parts.empty() && plan.tree().is_panel(target.rows)) {
+      plan.prefetch(plan.site(Job::sum, target), Panels<K>{term.left[0], term.right[0]});
     }
     return product;
   }

@@ -48,12 +48,12 @@ class Summer {
   using Gram = typename K::Gram;
   using Core = typename K::Core;
 
-  static SumPromises<K> promises(const Plan<K>& plan, const BlockId& id, Job job = Job::sum) {
+  static SumPromises<K> promises(const Plan<K>& plan, const BlockId& id) {
     SumPromises<K> result;
     for (const Factor factor : {Factor::left, Factor::right}) {
       for (uint32_t position = 0; position < plan.tree().panels(id.rows); ++position) {
         const Site site =
-            plan.tree().is_panel(id.rows) ? plan.site(job, id) : plan.site(job, id, factor, position);
+            plan.tree().is_panel(id.rows) ? plan.site(Job::sum, id) : plan.site(id, factor, position);
         (factor == Factor::left ? result.left : result.right)
             .push_back(plan.template promise<Matrix>("panel of a sum", site));
       }
@@ -115,10 +115,10 @@ class Summer {
         troth::spawn<truncate>(plan.at(Job::sum, id), plan.settings, plan.ranges(id), left_gram, right_gram,
                                std::move(result.too_large));
     for (uint32_t i = 0; i < left.size(); ++i) {
-      troth::spawn<apply>(plan.at(plan.site(Job::sum, id, Factor::left, i)), core, Factor::left,
-                          left[i].present, left[i].panels, std::move(result.left[i]));
-      troth::spawn<apply>(plan.at(plan.site(Job::sum, id, Factor::right, i)), core, Factor::right,
-                          right[i].present, right[i].panels, std::move(result.right[i]));
+      troth::spawn<apply>(plan.at(plan.site(id, Factor::left, i)), core, Factor::left, left[i].present,
+                          left[i].panels, std::move(result.left[i]));
+      troth::spawn<apply>(plan.at(plan.site(id, Factor::right, i)), core, Factor::right, right[i].present,
+                          right[i].panels, std::move(result.right[i]));
     }
   }
 
@@ -141,8 +141,9 @@ class Summer {
 
   static troth::future<Gram> gram_of(const Plan<K>& plan, const BlockId& id, Factor factor,
                                      const std::vector<Row>& rows) {
-    const auto hints_for = [&](uint32_t first, uint32_t /*last*/) {
-      return plan.at(plan.site(Job::sum, id, factor, first));
+    const auto hints_for = [&](uint32_t first, uint32_t last) {
+      const auto panel = gathering_panel(first, last, rows.size());
+      return plan.at(panel ? plan.site(id, factor, *panel) : plan.site(Job::sum, id));
     };
     std::vector<troth::future<Gram>> grams;
     for (uint32_t i = 0; i < rows.size(); ++i) {

@@ -19,6 +19,7 @@ struct Sweep {
   Side side = Side::lower;       // Of the matrix that is applied.
   bool solve = false;
   bool transposed = false;
+  uint32_t first_column = 0;  // Of the matrix, in a product.
 };
 
 template <class K>
@@ -33,7 +34,7 @@ class Sweeper {
     result.reserve(plan.tree().panels(rows));
     for (uint32_t position = 0; position < plan.tree().panels(rows); ++position) {
       const uint32_t row = plan.tree().range(plan.tree().panel(rows, position)).begin;
-      result.push_back(plan.template promise<Matrix>("swept panel", site(plan, sweep, row, row)));
+      result.push_back(plan.template promise<Matrix>("swept panel", site(sweep, row, row)));
     }
     return result;
   }
@@ -51,6 +52,12 @@ class Sweeper {
                     Panels<K> right_hand_side, PanelPromises<K> result) {
     const Cluster rows = rows_of(sweep);
     start(plan, {sweep, rows, {{rows, {}}}, {}, std::move(right_hand_side), std::move(result)}, {triangle});
+  }
+
+  // Sends a right-hand side of one panel to where it will be solved, if it is.
+  static void prefetch(const Plan<K>& plan, const Sweep& sweep, const Panels<K>& right_hand_side) {
+    const uint32_t row = plan.tree().range(rows_of(sweep)).begin;
+    plan.prefetch(site(sweep, row, row), right_hand_side);
   }
 
  private:
@@ -81,21 +88,17 @@ class Sweeper {
     return sweep.factor == Factor::left ? sweep.block.rows : sweep.block.columns;
   }
 
-  static Site site(const Plan<K>& plan, const Sweep& sweep, uint32_t row, uint32_t home) {
-    Site result = plan.site(sweep.solve ? Job::solve : Job::multiply, sweep.block);
-    // The solves with the whole matrix come after the factorisation, and the second runs backwards.
-    if (sweep.block.rows.level == 0) result.row = plan.tree().unknowns;
-    if (sweep.transposed) row = 2 * plan.tree().unknowns - row;
-    (sweep.factor == Factor::left ? result.row : result.column) = row;
-    result.home = home;
-    result.factor = sweep.factor;
-    return result;
+  // For a task that reads `row` of the applied matrix, for the sake of row `needed_at` of the result.
+  static Site site(const Sweep& sweep, uint32_t needed_at, uint32_t row) {
+    const Job solve = sweep.transposed ? Job::solve_backwards : Job::solve;
+    return {sweep.solve ? solve : Job::multiply,    sweep.block, sweep.side, row,
+            sweep.solve ? row : sweep.first_column, needed_at};
   }
 
   static troth::hints unfolding(const Plan<K>& plan, const Strip& strip) {
     const Range rows = plan.tree().range(strip.rows);
     const uint32_t first = strip.sweep.transposed ? rows.end - 1 : rows.begin;
-    Site where = site(plan, strip.sweep, first, first);
+    Site where = site(strip.sweep, first, first);
     where.unfolds = true;
     return plan.at(where);
   }
@@ -148,9 +151,11 @@ class Sweeper {
     const Source& source = strip.sources[index];
     const Range rows = plan.tree().range(strip.rows);
     const auto hints_for = [&](uint32_t first, uint32_t last) {
-      const Cluster newest = plan.tree().panel(source.columns, transposed ? first : last);
+      const auto panel = gathering_panel(first, last, plan.tree().panels(source.columns));
       const uint32_t needed_at = transposed ? rows.end - 1 : rows.begin;
-      return plan.at(site(plan, strip.sweep, needed_at, plan.tree().range(newest).begin));
+      const uint32_t home =
+          panel ? plan.tree().range(plan.tree().panel(source.columns, *panel)).begin : needed_at;
+      return plan.at(site(strip.sweep, needed_at, home));
     };
     const Panels<K>& inner = transposed ? node.left : node.right;
     Panels<K> parts;
@@ -200,7 +205,7 @@ class Sweeper {
       if (leaf.right.valid()) inputs.push_back(std::move(leaf.right));
     }
     add_operands(plan.tree(), strip.sources, update, inputs);
-    troth::spawn<update_panel>(plan.at(site(plan, sweep, rows.begin, rows.begin)), update, inputs,
+    troth::spawn<update_panel>(plan.at(site(sweep, rows.begin, rows.begin)), update, inputs,
                                std::move(strip.result[0]));
   }
 
