@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <thread>
 
 namespace troth {
 
@@ -12,6 +13,8 @@ class Clock {
  public:
   virtual ~Clock() = default;
   [[nodiscard]] virtual Instant now() const = 0;
+  // Blocks the calling thread.
+  virtual void sleep(Duration time) const { std::this_thread::sleep_for(time); }
 };
 
 class SteadyClock final : public Clock {

@@ -1,7 +1,5 @@
 #include "runtime/core/actor.hpp"
 
-#include <unistd.h>
-
 namespace troth::runtime {
 namespace {
 
@@ -25,7 +23,7 @@ Actor::~Actor() {
 void Actor::run_out(std::size_t bytes) {
   domain_.fail(domain_.budget.shortage(domain_.budget.used() + bytes));
   // The caller may hold a lock, so it cannot unwind. The process ends when the failure has been reported.
-  for (;;) pause();
+  for (;;) domain_.clock.sleep(std::chrono::hours(1));
 }
 
 Block* Actor::new_block(std::size_t bytes) {

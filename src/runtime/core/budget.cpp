@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <thread>
-
 #include "runtime/core/domain.hpp"
 
 namespace troth::runtime {
@@ -68,7 +66,7 @@ void Budget::wait_for_room(std::size_t bytes) {
       domain_.fail(message);
       throw error(message);
     }
-    std::this_thread::sleep_for(pause);
+    domain_.clock.sleep(pause);
   }
 }
 
