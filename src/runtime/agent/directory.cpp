@@ -211,7 +211,8 @@ void Directory::destroy(Link& link) {
 
 void Directory::evict(Link& link) {
   link.unlink();
-  if (link.waiting) return;
+  // The supervisor would fetch the job's result again and again, and never see it.
+  if (link.waiting || link.cell->address == root_address) return;
   Cell& cell = *link.cell;
   Parcel* copy = nullptr;
   {
