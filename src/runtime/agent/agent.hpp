@@ -22,6 +22,7 @@ class Agent : private Messenger::Listener {
   };
 
   Agent(Domain& domain, Host& host, const MakeTransport& make_transport, const Options& options);
+  ~Agent() override { commands_.free(parts_.hand); }
 
   // Does whatever can be done now.
   void pump();

@@ -1,0 +1,88 @@
+#include "sim/keeper.hpp"
+
+#include <fmt/format.h>
+
+#include "sim/timeline.hpp"
+
+namespace troth::sim {
+
+using runtime::Epoch;
+
+std::vector<runtime::Agent::Options> Keeper::begin_attempt(std::uint32_t domains, Settled settled) {
+  domains_ = domains;
+  settled_ = std::move(settled);
+  decided_through_ = 0;
+  pending_.clear();
+  wants_new_attempt_ = false;
+  storage_.repair();
+  remove_unlisted([](const std::string&) { return true; });
+
+  std::vector<runtime::Agent::Options> options(domains);
+  for (runtime::Agent::Options& each : options) {
+    each = {.seed = dice_.any(),
+            .restores = !committed_.empty(),
+            .checkpoint_interval = settings_.checkpoint_interval};
+  }
+  if (committed_.empty()) return options;
+  ++probes_[Probe::restores];
+  for (std::size_t part = 0; part < committed_.size(); ++part) {
+    options[settings_.uneven ? dice_.below(domains) : part].manifests.push_back(committed_[part].back());
+  }
+  if (dice_.one_in(settings_.faults.damage_one_in)) {
+    const Part& part = committed_[dice_.below(committed_.size())];
+    storage_.damage(part[dice_.below(part.size())]);
+  }
+  return options;
+}
+
+void Keeper::remove_unlisted(const std::function<bool(const std::string&)>& among) {
+  std::set<std::string> listed;
+  for (const Part& part : committed_) listed.insert(part.begin(), part.end());
+  storage_.remove_if([&](const std::string& name) { return among(name) && !listed.contains(name); });
+}
+
+void Keeper::ended(Ending ending) {
+  if (!ending_) ending_ = std::move(ending);
+}
+
+void Keeper::saved(Epoch epoch, const std::vector<std::string>& files) {
+  if (epoch <= decided_through_) return;
+  for (const std::string& name : files) storage_.seal(name);
+  pending_.push_back(files);
+  if (dice_.one_in(std::uint64_t{settings_.faults.abandon_one_in} * domains_))
+    return settle_later(epoch, false);
+  if (pending_.size() == domains_) settle_later(epoch, true);
+}
+
+void Keeper::save_failed(Epoch epoch) {
+  ++probes_[Probe::failed_saves];
+  if (epoch > decided_through_) settle_later(epoch, false);
+}
+
+void Keeper::settle_later(Epoch epoch, bool commit) {
+  decided_through_ = epoch;
+  Timeline& timeline = Timeline::current();
+  timeline.at(timeline.now() + dice_.up_to(2 * settings_.commit_time),
+              [this, epoch, commit, parts = std::exchange(pending_, {})] {
+                ++probes_[commit ? Probe::commits : Probe::abandons];
+                if (commit) committed_ = parts;
+                // Other domains may still be writing an abandoned checkpoint, so only its reported files can
+                // go.
+                remove_unlisted([&](const std::string& name) {
+                  return commit || std::ranges::any_of(parts, [&](const Part& part) {
+                           return std::ranges::count(part, name) != 0;
+                         });
+                });
+                settled_(epoch, commit);
+              });
+}
+
+void Keeper::restore_failed(const std::string& file, std::string_view error) {
+  if (!storage_.is_damaged(file)) violation(fmt::format("G4: sound file {} was refused: {}", file, error));
+  ++probes_[Probe::refused_files];
+  wants_new_attempt_ = true;
+  // Its other copy is mostly sound. If not, the job starts again from its root.
+  if (dice_.one_in(3)) committed_.clear();
+}
+
+}  // namespace troth::sim

@@ -1,0 +1,56 @@
+// Stands in for all the keepers of a job: commits or abandons checkpoints, and says what an attempt restores.
+#pragma once
+
+#include "runtime/agent/agent.hpp"
+#include "sim/storage.hpp"
+#include "sim/verdict.hpp"
+
+namespace troth::sim {
+
+class Keeper {
+ public:
+  using Settled = std::function<void(runtime::Epoch, bool committed)>;
+  struct Ending {
+    bool failed = false;
+    std::string text;  // the result or the error
+    runtime::Totals totals;
+  };
+
+  Keeper(const Settings& settings, Probes& probes)
+      : settings_(settings), probes_(probes), dice_(mix(settings.seed, 3)), storage_(settings) {}
+
+  // Forgets what the last attempt left pending, and returns the options of each domain of the new one.
+  std::vector<runtime::Agent::Options> begin_attempt(std::uint32_t domains, Settled settled);
+  [[nodiscard]] bool wants_new_attempt() const { return wants_new_attempt_; }
+  [[nodiscard]] const std::optional<Ending>& ending() const { return ending_; }
+  Storage& storage() { return storage_; }
+
+  // What domains report; see runtime::Host.
+  void ended(Ending ending);
+  void unreachable() { wants_new_attempt_ = wants_new_attempt_ || dice_.one_in(2); }
+  void saved(runtime::Epoch epoch, const std::vector<std::string>& files);
+  void save_failed(runtime::Epoch epoch);
+  void restore_failed(const std::string& file, std::string_view error);
+
+ private:
+  using Part = std::vector<std::string>;  // the manifest is last
+
+  void settle_later(runtime::Epoch epoch, bool commit);
+  void remove_unlisted(const std::function<bool(const std::string&)>& among);
+
+  const Settings& settings_;
+  Probes& probes_;
+  Dice dice_;
+  Storage storage_;
+  std::vector<Part> committed_;
+  std::optional<Ending> ending_;
+
+  // The attempt's.
+  std::uint32_t domains_ = 0;
+  Settled settled_;
+  runtime::Epoch decided_through_ = 0;
+  std::vector<Part> pending_;
+  bool wants_new_attempt_ = false;
+};
+
+}  // namespace troth::sim

@@ -1,0 +1,165 @@
+#include "sim/machine.hpp"
+
+namespace troth::sim {
+namespace {
+
+using runtime::Seat;
+using runtime::Task;
+using runtime::Worker;
+
+constexpr Duration task_overhead = 300ns;
+constexpr Duration pump_overhead = 1us;
+
+}  // namespace
+
+Machine::Machine(const Surroundings& around, runtime::DomainIndex index,
+                 const runtime::Agent::Options& options)
+    : around_(around),
+      dice_(options.seed),
+      process_{.index = index},
+      mapping_(
+          runtime::Domain::mapping_bytes(around.settings.memory_bytes, around.attempt.topology.shape(index)),
+          false),
+      domain_(runtime::Domain::create(mapping_.bytes(), around.attempt, index, around.settings.memory_bytes,
+                                      around.timeline, *this)),
+      awake_(domain_.scheduler.workers(), true) {
+  const runtime::MakeTransport make_transport = [&](net::ReceiveBuffers& buffers) {
+    return around_.network.connect(index, domain_.region, buffers, [this] { wake_agent(); });
+  };
+  runtime::Host& host = *this;
+  agent_ = std::make_unique<runtime::Agent>(domain_, host, make_transport, options);
+  // Processes do not all start at once.
+  pause_until(around_.timeline.now() + 20 * lateness());
+  for (std::uint32_t seat = 0; seat < domain_.scheduler.workers(); ++seat) {
+    workers_.push_back(std::make_unique<Worker>(domain_, seat));
+    around_.timeline.start_thread(process_, lateness(), [this, seat] {
+      domain_.scheduler.begin_search(seat);
+      work(seat);
+    });
+  }
+  wake_agent();
+}
+
+// A domain that is killed may be in the middle of anything, so it gives nothing back to its heap.
+Machine::~Machine() {
+  for (auto& worker : workers_) static_cast<void>(worker.release());  // NOLINT(bugprone-unused-return-value)
+  static_cast<void>(agent_.release());                                // NOLINT(bugprone-unused-return-value)
+}
+
+// The thread of a worker, from when it starts searching until it sleeps.
+void Machine::work(std::uint32_t seat) {
+  Worker& worker = *workers_[seat];
+  const Worker::Scope scope(worker);
+  while (Task* task = search(worker, seat)) {
+    for (; task != nullptr; task = worker.find()) {
+      worker.run(*task);
+      // A real worker helps the agent only now and then. Otherwise its messages wait for the next tick.
+      const bool helps = around_.settings.jitter == 0ns || !dice_.one_in(4);
+      if (helps && domain_.outbox.filled.load()) wake_agent();
+      spend(task_overhead + lateness() / 4);
+    }
+    domain_.scheduler.begin_search(seat);
+  }
+  awake_[seat] = false;
+}
+
+Task* Machine::search(Worker& worker, std::uint32_t seat) {
+  runtime::Scheduler& scheduler = domain_.scheduler;
+  for (;;) {
+    if (domain_.outbox.filled.load()) wake_agent();
+    if (Task* const task = worker.find()) {
+      scheduler.end_search(seat);
+      return task;
+    }
+    if (around_.settings.jitter != 0ns && dice_.one_in(3)) {
+      spend(lateness());
+      continue;
+    }
+    if (domain_.budget.used() > domain_.budget.tight()) worker.trim();
+    if (!scheduler.fall_asleep(seat)) continue;
+    if (scheduler.all_asleep()) wake_agent();
+    if (worker.seat().state.load() == Seat::asleep) return nullptr;
+  }
+}
+
+void Machine::wake_worker(std::uint32_t seat, std::atomic<std::uint32_t>& /*state*/) {
+  if (awake_[seat]) return;
+  awake_[seat] = true;
+  around_.timeline.start_thread(process_, around_.settings.wake_time + lateness(), [this, seat] {
+    // As with a futex, a late wakeup may find that the worker has gone back to sleep.
+    if (workers_[seat]->seat().state.load() != Seat::asleep) return work(seat);
+    awake_[seat] = false;
+  });
+}
+
+void Machine::wake_agent() { pump_at(around_.timeline.now() + pump_overhead + lateness()); }
+
+void Machine::pump_at(Instant time) {
+  if (time >= next_pump_) return;
+  next_pump_ = time;
+  around_.timeline.at(time, [this, time] {
+    if (next_pump_ != time || std::exchange(pumping_, true)) return;
+    around_.timeline.start_thread(process_, {}, [this] { pump(); });
+  });
+}
+
+void Machine::pump() {
+  next_pump_ = Instant::max();
+  for (const auto& [epoch, committed] : std::exchange(verdicts_, {}))
+    agent_->checkpoint_settled(epoch, committed);
+  agent_->pump();
+  Instant deadline = agent_->next_deadline();
+  const bool all_asleep = domain_.scheduler.all_asleep();
+  pumping_ = false;
+  const Instant now = around_.timeline.now();
+  if (!all_asleep) deadline = std::min(deadline, now + runtime::Agent::tick);
+  deadline = std::min(deadline, std::exchange(next_pump_, Instant::max()));
+  if (deadline != Instant::max()) pump_at(std::max(deadline, now + pump_overhead) + lateness());
+}
+
+void Machine::checkpoint_settled(runtime::Epoch epoch, bool committed) {
+  verdicts_.emplace_back(epoch, committed);
+  wake_agent();
+}
+
+void Machine::in_background(std::function<void()> work) {
+  around_.timeline.start_thread(process_, around_.settings.wake_time + 10 * lateness(),
+                                [this, work = std::move(work)] {
+                                  work();
+                                  wake_agent();
+                                });
+}
+
+void Machine::in_parallel(std::size_t count, const std::function<void(std::size_t)>& work) {
+  for (std::size_t index = 0; index < count; ++index) work(index);
+}
+
+void Machine::squeeze(std::size_t room_bytes, Duration time) {
+  around_.timeline.start_thread(process_, {}, [this, room_bytes, time] {
+    const std::size_t used = domain_.budget.used() + room_bytes;
+    if (ballast_bytes_ != 0 || used >= domain_.budget.tight()) return;
+    ballast_bytes_ = domain_.budget.tight() - used;
+    runtime::Actor actor(domain_);
+    void* const ballast = actor.allocate(ballast_bytes_);
+    spend(time);
+    actor.deallocate(ballast, std::exchange(ballast_bytes_, 0));
+    wake_agent();
+  });
+}
+
+std::size_t Machine::shut_down() {
+  workers_.clear();
+  agent_.reset();
+  {
+    // What may be left is the job's result and cached copies.
+    runtime::Actor actor(domain_);
+    for (runtime::Cell& cell : domain_.cells.touched()) {
+      if (cell.value != nullptr) actor.release(*std::exchange(cell.value, nullptr));
+    }
+    domain_.cut.overtaken.free(actor);
+    domain_.outbox.commands.free(actor);
+  }
+  return domain_.heap.used_bytes();
+}
+
+}  // namespace troth::sim

@@ -1,0 +1,80 @@
+// One simulated domain: the real Domain, Workers and Agent, driven as process/crew.cpp drives them.
+#pragma once
+
+#include "runtime/agent/agent.hpp"
+#include "sim/keeper.hpp"
+#include "sim/network.hpp"
+
+namespace troth::sim {
+
+// What the machines of one attempt share.
+struct Surroundings {
+  const Settings& settings;
+  const runtime::Attempt& attempt;
+  Timeline& timeline;
+  Network& network;
+  Keeper& keeper;
+};
+
+class Machine final : private runtime::Signals, private runtime::Host {
+ public:
+  Machine(const Surroundings& around, runtime::DomainIndex index, const runtime::Agent::Options& options);
+  ~Machine() override;
+
+  [[nodiscard]] runtime::Domain& domain() const { return domain_; }
+  [[nodiscard]] const runtime::Agent& agent() const { return *agent_; }
+  [[nodiscard]] std::span<const std::unique_ptr<runtime::Worker>> workers() const { return workers_; }
+  // Whether the agent has stopped half way through something.
+  [[nodiscard]] bool pumping() const { return pumping_; }
+
+  void checkpoint_settled(runtime::Epoch epoch, bool committed);
+  void pause_until(Instant time) { process_.paused_until = std::max(process_.paused_until, time); }
+  // For a while, leaves only `room_bytes` before memory is tight.
+  void squeeze(std::size_t room_bytes, Duration time);
+  // Ends the threads of a domain whose job is over, and returns how much of its heap nothing accounts for.
+  std::size_t shut_down();
+
+ private:
+  void work(std::uint32_t seat);
+  runtime::Task* search(runtime::Worker& worker, std::uint32_t seat);
+  void pump_at(Instant time);
+  void pump();
+  Duration lateness() { return dice_.up_to(around_.settings.jitter); }
+
+  void wake_worker(std::uint32_t seat, std::atomic<std::uint32_t>& state) override;
+  void wake_agent() override;
+
+  void finished(const report& result, const runtime::Totals& totals) override {
+    around_.keeper.ended({false, result.text, totals});
+  }
+  void failed(std::string_view error) override { around_.keeper.ended({true, std::string(error)}); }
+  void unreachable(runtime::DomainIndex /*peer*/) override { around_.keeper.unreachable(); }
+  void saved(runtime::Epoch epoch, const std::string& /*manifest*/,
+             const std::vector<std::string>& files) override {
+    around_.keeper.saved(epoch, files);
+  }
+  void save_failed(runtime::Epoch epoch, std::string_view /*error*/) override {
+    around_.keeper.save_failed(epoch);
+  }
+  void restore_failed(const std::string& file, std::string_view error) override {
+    around_.keeper.restore_failed(file, error);
+  }
+  runtime::Disk& disk() override { return around_.keeper.storage(); }
+  void in_background(std::function<void()> work) override;
+  void in_parallel(std::size_t count, const std::function<void(std::size_t)>& work) override;
+
+  const Surroundings around_;
+  Dice dice_;
+  Process process_;
+  memory::Mapping mapping_;
+  runtime::Domain& domain_;
+  std::vector<std::unique_ptr<runtime::Worker>> workers_;
+  std::vector<bool> awake_;  // by seat: it has a thread
+  std::unique_ptr<runtime::Agent> agent_;
+  Instant next_pump_ = Instant::max();
+  bool pumping_ = false;
+  std::vector<std::pair<runtime::Epoch, bool>> verdicts_;
+  std::size_t ballast_bytes_ = 0;
+};
+
+}  // namespace troth::sim

@@ -1,0 +1,57 @@
+// Everything that decides a simulated run, apart from its program.
+#pragma once
+
+#include <optional>
+
+#include "runtime/core/topology.hpp"
+#include "sim/dice.hpp"
+
+namespace troth::sim {
+
+using namespace std::chrono_literals;
+
+// Each domain has one link, which sends the most urgent bytes first.
+struct NetworkModel {
+  Duration latency = 10us;  // one way
+  double bytes_per_nanosecond = 12.5;
+  Duration packet_cost = 2us;  // at each end
+  // One chain in this many is held up for as long as `longest_delay`, while others pass it.
+  std::uint32_t delayed_one_in = 0;
+  Duration longest_delay{};
+};
+
+// In each "one in", 0 means never.
+struct Faults {
+  std::uint32_t ended_attempts = 0;
+  std::uint32_t pauses = 0;  // this and the next two are for each attempt
+  std::uint32_t partitions = 0;
+  std::uint32_t squeezes = 0;  // something else fills a domain's memory, up to where copies are evicted
+  std::uint32_t abandon_one_in = 0;
+  std::uint32_t full_disk_one_in = 0;
+  std::uint32_t damage_one_in = 0;
+};
+
+struct Settings {
+  std::uint64_t seed = 1;
+  std::uint32_t domains = 4;
+  runtime::Topology::Shape shape;
+  bool uneven = false;  // domains have up to `shape`, and each attempt has its own number of them
+  std::size_t memory_bytes = std::size_t{4} << 30;
+  bool may_run_out = false;  // the program may not fit, and an error that says so is a right answer
+
+  NetworkModel network;
+  Duration wake_time = 5us;  // of a thread that sleeps
+  Duration jitter{};         // the most that any thread is late by
+
+  bool checkpoints = false;
+  std::optional<Duration> checkpoint_interval;
+  double disk_bytes_per_nanosecond = 1;
+  Duration commit_time = 1ms;
+  Faults faults;
+  Duration fault_window = 20ms;  // after an attempt starts
+};
+
+// A small cluster with a bad network, tiny checkpoint intervals and, if asked, faults.
+Settings hostile_settings(std::uint64_t seed, bool with_faults);
+
+}  // namespace troth::sim

@@ -1,0 +1,241 @@
+#include "sim/simulation.hpp"
+
+#include <fmt/format.h>
+
+#include "sim/monitor.hpp"
+
+namespace troth::sim {
+namespace {
+
+using runtime::Topic;
+
+// A job has hung if no task ends for this long, or for this many steps of each worker.
+constexpr Duration longest_stall = 120s;
+constexpr std::uint64_t longest_stall_steps = 200'000;
+// The entry task, and the one that renders the result.
+constexpr std::uint64_t runtime_tasks = 2;
+// Queues keep their arrays, which have an entry or two for each task at most.
+constexpr std::size_t kept_bytes = 4096;
+constexpr std::size_t kept_bytes_for_each_task = 64;
+
+runtime::Topology draw_topology(const Settings& settings, Dice& dice, bool first) {
+  if (!settings.uneven) return runtime::Topology(std::vector(settings.domains, settings.shape));
+  std::vector<runtime::Topology::Shape> shapes(
+      first ? settings.domains : dice.between((settings.domains + 1) / 2, settings.domains + 2));
+  for (auto& shape : shapes)
+    shape = {dice.between(1, settings.shape.nodes), dice.between(1, settings.shape.workers)};
+  return runtime::Topology(std::move(shapes));
+}
+
+// What lasts from one attempt to the next.
+struct Job {
+  const Settings& settings;
+  const Program& program;
+  Probes probes;
+  Dice dice{mix(settings.seed, 4)};
+  Keeper keeper{settings, probes};
+  // The runtime's coarse clock has 32 bits of microseconds, so some runs start just before it wraps.
+  Instant now{std::chrono::microseconds((std::int64_t{1} << 32) - dice.scaled(1'000'000'000))};
+};
+
+class AttemptRun {
+ public:
+  AttemptRun(Job& job, std::uint32_t number)
+      : job_(job),
+        settings_(job.settings),
+        dice_(job.dice),
+        attempt_{.topology = draw_topology(settings_, dice_, number == 1),
+                 .number = number,
+                 .entry = job.program.entry,
+                 .checkpoints = settings_.checkpoints},
+        timeline_(job.now),
+        network_(timeline_, settings_.network, dice_.any(), domains(),
+                 [this](net::Peer from, net::Peer to, net::Bytes head) { return tap(from, to, head); }),
+        monitor_(domains(), job.probes) {
+    const auto options = job.keeper.begin_attempt(domains(), [this](runtime::Epoch epoch, bool committed) {
+      if (committed && --commits_left_ == 0) end_after(dice_.scaled(200));
+      machines_[0]->checkpoint_settled(epoch, committed);
+    });
+    restoring_ = options[0].restores;
+    const Surroundings around{settings_, attempt_, timeline_, network_, job.keeper};
+    for (std::uint32_t index = 0; index < domains(); ++index) {
+      machines_.push_back(std::make_unique<Machine>(around, index, options[index]));
+    }
+    plan_faults();
+  }
+
+  // Returns true if the job has ended.
+  bool run() {
+    while (!job_.keeper.ending()) {
+      if (job_.keeper.wants_new_attempt() || steps_ >= last_step_) {
+        ++job_.probes[Probe::attempts_ended];
+        if (restoring_) ++job_.probes[Probe::ended_in_restore];
+        return false;
+      }
+      if (timeline_.idle()) report_hang("nothing more will happen");
+      step();
+    }
+    job_.probes[Probe::simulated_us] = (job_.now - Instant{}) / 1us;
+    if (!job_.keeper.ending()->failed) check_memory();
+    return true;
+  }
+
+ private:
+  [[nodiscard]] std::uint32_t domains() const { return attempt_.topology.domains(); }
+  Machine& any_machine() { return *machines_[dice_.below(domains())]; }
+  void end_after(std::uint64_t steps) { last_step_ = std::min(last_step_, steps_ + steps); }
+
+  void sometime(std::uint32_t count, const std::function<void()>& fault) {
+    for (; count > 0; --count) timeline_.at(timeline_.now() + dice_.up_to(settings_.fault_window), fault);
+  }
+
+  // Mostly short, and now and then past the time at which a peer counts as unreachable.
+  Instant end_of_outage() { return timeline_.now() + dice_.up_to(dice_.one_in(10) ? 5s : 30ms); }
+
+  void plan_faults() {
+    const Faults& faults = settings_.faults;
+    sometime(faults.pauses, [this] {
+      ++job_.probes[Probe::pauses];
+      any_machine().pause_until(end_of_outage());
+    });
+    sometime(faults.partitions, [this] {
+      ++job_.probes[Probe::partitions];
+      std::vector<bool> side;
+      for (std::uint32_t index = 0; index < domains(); ++index) side.push_back(dice_.one_in(3));
+      const bool one_way = dice_.one_in(3);
+      network_.partition(std::move(side), one_way, end_of_outage());
+    });
+    sometime(faults.squeezes, [this] {
+      const std::size_t room = dice_.scaled(1 << 18);
+      const Duration time = dice_.up_to(dice_.one_in(3) ? 2s : 20ms);
+      any_machine().squeeze(room, time);
+    });
+    if (job_.probes[Probe::attempts_ended] >= faults.ended_attempts) return;
+    // Most attempts end just after a commit, since only a restore shows whether a cut was right.
+    if (!dice_.one_in(3)) {
+      commits_left_ = 1 + static_cast<std::int64_t>(dice_.scaled(8));
+    } else {
+      end_after(dice_.below(dice_.one_in(2) ? 60 * domains() : 10 * job_.program.tasks));
+    }
+  }
+
+  Duration tap(net::Peer from, net::Peer to, net::Bytes head) {
+    runtime::ByteReader in(head);
+    Sighting seen{from, to, in.get<Topic>()};
+    in.get<runtime::Epoch>();
+    if (seen.topic > Topic::task && seen.topic < Topic::hungry) seen.about = in.get<runtime::Address>();
+    if (seen.topic == Topic::redirect) ++job_.probes[Probe::redirects];
+    if (seen.topic == Topic::recheck) ++job_.probes[Probe::rechecks];
+    if (seen.topic == Topic::await_bulk) ++job_.probes[Probe::pipelined_waits];
+    if (seen.topic == Topic::value && seen.about->home >> 16 == attempt_.number &&
+        seen.about->home != attempt_.space_of(from)) {
+      ++job_.probes[Probe::relayed_values];
+    }
+    return job_.program.watch ? job_.program.watch(seen) : Duration{};
+  }
+
+  void step() {
+    if (const Process* const process = timeline_.step()) monitor_.check(*machines_[process->index]);
+    job_.now = timeline_.now();
+    ++job_.probes[Probe::steps];
+    if (++steps_ % (std::uint64_t{16} * domains()) == 0) check_progress();
+  }
+
+  void check_progress() {
+    std::int64_t finished = 0;
+    std::uint64_t workers = 0;
+    for (const auto& machine : machines_) {
+      finished += machine->domain().total(&runtime::Seat::finished);
+      workers += machine->workers().size();
+    }
+    if (finished != progress_.finished) progress_ = {finished, timeline_.now(), steps_};
+    restoring_ = restoring_ && finished == 0;
+    if (timeline_.now() - progress_.time > longest_stall ||
+        steps_ - progress_.step > longest_stall_steps * (workers + 10)) {
+      report_hang("no task ends");
+    }
+  }
+
+  [[noreturn]] void report_hang(std::string_view sign) const {
+    std::string text = fmt::format("G2: the job hangs in attempt {}: {}\n", attempt_.number, sign);
+    for (std::uint32_t index = 0; index < std::min(domains(), 8U); ++index) {
+      text += fmt::format("domain {}: {}", index, machines_[index]->agent().explain());
+    }
+    violation(text);
+  }
+
+  // Lets the last completions arrive, and then looks for memory that nobody will free.
+  void check_memory() {
+    while (!timeline_.idle()) step();
+    for (const auto& machine : machines_) {
+      const std::size_t allowed =
+          kept_bytes * machine->workers().size() + kept_bytes_for_each_task * job_.program.tasks;
+      if (const std::size_t left = machine->shut_down(); left > allowed) {
+        violation(fmt::format("G3: domain {} leaked {} bytes", machine->domain().index, left));
+      }
+    }
+  }
+
+  struct Progress {
+    std::int64_t finished = 0;
+    Instant time;
+    std::uint64_t step = 0;
+  };
+
+  Job& job_;
+  const Settings& settings_;
+  Dice& dice_;
+  const runtime::Attempt attempt_;
+  Timeline timeline_;
+  Network network_;
+  Monitor monitor_;
+  std::vector<std::unique_ptr<Machine>> machines_;
+  std::uint64_t steps_ = 0;
+  std::uint64_t last_step_ = UINT64_MAX;
+  std::int64_t commits_left_ = 0;
+  bool restoring_ = false;
+  Progress progress_{.time = timeline_.now()};
+};
+
+void check_ending(Job& job, const Keeper::Ending& ending) {
+  const Program& program = job.program;
+  if (ending.failed) {
+    const bool ran_out = job.settings.may_run_out && ending.text.starts_with("out of memory");
+    if (ran_out) ++job.probes[Probe::out_of_memory];
+    if (ran_out || (!program.error.empty() && ending.text.find(program.error) != std::string::npos)) return;
+    violation("the job failed: " + ending.text);
+  }
+  const runtime::Totals& totals = ending.totals;
+  if (ending.text != program.result) {
+    violation(fmt::format("G4: the result is {}, and should be {}", ending.text, program.result));
+  }
+  if (totals.tasks != program.tasks + runtime_tasks) {
+    violation(
+        fmt::format("G4: the job counted {} tasks, and has {}", totals.tasks, program.tasks + runtime_tasks));
+  }
+  if (totals.leaked_promises != 0) violation(fmt::format("G3: {} promises leaked", totals.leaked_promises));
+  job.probes[Probe::tasks] = totals.tasks;
+  job.probes[Probe::restored_tasks] = totals.restored_tasks;
+  job.probes[Probe::stolen_tasks] = totals.stolen_tasks;
+  job.probes[Probe::packets] = totals.network_packets;
+  job.probes[Probe::network_bytes] = totals.network_bytes;
+}
+
+}  // namespace
+
+void violation(std::string_view what) {
+  fmt::print(stderr, "{}\n", what);
+  std::abort();
+}
+
+Probes simulate(const Settings& settings, const Program& program) {
+  Job job{settings, program};
+  const Instant began = job.now;
+  for (std::uint32_t number = 1; !AttemptRun(job, number).run();) ++number;
+  check_ending(job, *job.keeper.ending());
+  job.probes[Probe::runs] = 1;
+  job.probes[Probe::simulated_us] -= (began - Instant{}) / 1us;
+  return job.probes;
+}
+
+}  // namespace troth::sim

@@ -1,0 +1,32 @@
+// Runs one job from a seed, through as many attempts as its faults force, and checks how it ends.
+#pragma once
+
+#include "runtime/agent/messenger.hpp"
+#include "sim/settings.hpp"
+#include "sim/verdict.hpp"
+#include "troth/job.hpp"
+
+namespace troth::sim {
+
+// A message between agents, as it is posted.
+struct Sighting {
+  net::Peer from = 0;
+  net::Peer to = 0;
+  runtime::Topic topic{};
+  std::optional<runtime::Address> about;
+};
+
+struct Program {
+  detail::Entry entry = nullptr;
+  std::string result;
+  std::uint64_t tasks = 0;  // the root and all that it spawns, with the runtime's own left out
+  // If not empty, the job may instead fail with an error that contains this.
+  std::string error;
+  // Returns how much longer the message is to take. It may be empty.
+  std::function<Duration(const Sighting&)> watch;
+};
+
+// Ends the process if a rule is broken. Killed attempts leak their private memory, so see sweep.hpp.
+Probes simulate(const Settings& settings, const Program& program);
+
+}  // namespace troth::sim

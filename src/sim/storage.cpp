@@ -1,0 +1,56 @@
+#include "sim/storage.hpp"
+
+#include "sim/timeline.hpp"
+#include "sim/verdict.hpp"
+
+namespace troth::sim {
+
+using runtime::Bytes;
+
+void Storage::take_time(std::size_t bytes) const {
+  spend(20us + Duration(static_cast<std::int64_t>(static_cast<double>(bytes) /
+                                                  settings_.disk_bytes_per_nanosecond)));
+}
+
+void Storage::append(const std::string& name, Bytes bytes) {
+  take_time(bytes.size());
+  expect(!sealed_.contains(name), "a checkpoint file was written after the keeper had been told of it");
+  const bool full = dice_.one_in(settings_.faults.full_disk_one_in);
+  if (full) bytes = bytes.first(dice_.below(bytes.size()));
+  std::vector<std::byte>& file = files_[name];
+  file.insert(file.end(), bytes.begin(), bytes.end());
+  if (full) throw std::runtime_error("No space left on device");
+}
+
+std::shared_ptr<const Bytes> Storage::read(const std::string& name) {
+  const auto found = files_.find(name);
+  if (found == files_.end() || (is_damaged(name) && dice_.one_in(5)))
+    throw std::runtime_error("No such file");
+  struct Copy {
+    std::vector<std::byte> bytes;
+    Bytes view;
+  };
+  const auto copy = std::make_shared<Copy>(Copy{found->second});
+  if (is_damaged(name)) {
+    const std::size_t at = dice_.below(copy->bytes.size());
+    dice_.one_in(3) ? copy->bytes.resize(at) : void(copy->bytes[at] ^= std::byte{1} << dice_.below(8));
+  }
+  copy->view = copy->bytes;
+  take_time(copy->bytes.size());
+  return {copy, &copy->view};
+}
+
+void Storage::remove(const std::string& name) { files_.erase(name); }
+
+void Storage::seal(const std::string& name) {
+  if (!files_.contains(name)) violation("G4: a checkpoint lists " + name + ", which does not exist");
+  sealed_.insert(name);
+}
+
+void Storage::remove_if(const std::function<bool(const std::string&)>& doomed) {
+  std::erase_if(files_, [&](const auto& entry) { return doomed(entry.first); });
+}
+
+void Storage::damage(const std::string& name) { damaged_.insert(name); }
+
+}  // namespace troth::sim

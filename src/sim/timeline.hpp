@@ -1,0 +1,72 @@
+// Simulated time and threads. One real thread runs every event in order of time, and then of scheduling.
+//
+// A simulated thread is a fiber, so a task can stop half way while others go on. A Timeline that is destroyed
+// unwinds none of its fibers, like a process that is killed.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/clock.hpp"
+
+namespace troth::sim {
+
+// The threads of one domain.
+struct Process {
+  std::uint32_t index = 0;
+  Instant paused_until;
+};
+
+class Timeline final : public Clock {
+ public:
+  using Action = std::function<void()>;
+
+  explicit Timeline(Instant start);
+  ~Timeline() override;
+  Timeline(const Timeline&) = delete;
+  Timeline& operator=(const Timeline&) = delete;
+
+  // The one that exists.
+  static Timeline& current() { return *current_; }
+
+  [[nodiscard]] Instant now() const override { return now_; }
+  // Requires: the caller is a simulated thread.
+  void sleep(Duration time) const override;
+
+  // `action` must not sleep.
+  void at(Instant time, Action action);
+  void start_thread(Process& process, Duration delay, Action body);
+  [[nodiscard]] bool idle() const { return events_.empty(); }
+  // Runs the next event, and returns the process that it belonged to, if any. Requires: !idle().
+  Process* step();
+
+ private:
+  struct Fiber;
+  struct Event {
+    Instant time;
+    std::uint64_t order = 0;
+    Process* process = nullptr;
+    Fiber* fiber = nullptr;  // null until the thread has begun
+    Action action;
+  };
+
+  static void fiber_main();
+  static bool later(const Event& left, const Event& right);
+  void schedule(Event event);
+  Fiber& free_fiber();
+
+  static inline Timeline* current_ = nullptr;
+
+  Instant now_;
+  std::uint64_t scheduled_ = 0;
+  std::vector<Event> events_;  // a heap
+  std::vector<std::unique_ptr<Fiber>> fibers_;
+  std::vector<Fiber*> free_fibers_;
+  Fiber* running_ = nullptr;
+};
+
+// For a simulated program: the running task computes for this long.
+inline void spend(Duration time) { Timeline::current().sleep(time); }
+
+}  // namespace troth::sim

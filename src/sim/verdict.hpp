@@ -1,0 +1,65 @@
+// What a simulated run reports: a broken rule, or counts of what happened.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+namespace troth::sim {
+
+// Prints what went wrong, and ends the process of this run.
+[[noreturn]] void violation(std::string_view what);
+
+inline void expect(bool holds, std::string_view otherwise) {
+  if (!holds) violation(otherwise);
+}
+
+// Each shows that runs reach some state. A sweep adds them up.
+enum class Probe : std::uint8_t {
+  runs,
+  steps,
+  simulated_us,
+  tasks,
+  restored_tasks,
+  stolen_tasks,
+  packets,
+  network_bytes,
+  attempts_ended,
+  ended_in_restore,
+  restores,
+  commits,
+  abandons,
+  failed_saves,
+  refused_files,
+  pauses,
+  partitions,
+  evictions,
+  redirects,
+  rechecks,
+  relayed_values,
+  pipelined_waits,
+  out_of_memory,
+  count,
+};
+
+class Probes {
+ public:
+  static constexpr std::size_t size = static_cast<std::size_t>(Probe::count);
+  static constexpr std::array<std::string_view, size> names{
+      "runs",           "steps",           "simulated_us",  "tasks",          "restored_tasks",
+      "stolen_tasks",   "packets",         "network_bytes", "attempts_ended", "ended_in_restore",
+      "restores",       "commits",         "abandons",      "failed_saves",   "refused_files",
+      "pauses",         "partitions",      "evictions",     "redirects",      "rechecks",
+      "relayed_values", "pipelined_waits", "out_of_memory"};
+
+  std::uint64_t& operator[](Probe probe) { return counts_[static_cast<std::size_t>(probe)]; }
+  std::uint64_t operator[](Probe probe) const { return counts_[static_cast<std::size_t>(probe)]; }
+  void add(const Probes& more) {
+    for (std::size_t i = 0; i < size; ++i) counts_[i] += more.counts_[i];
+  }
+
+ private:
+  std::array<std::uint64_t, size> counts_{};
+};
+
+}  // namespace troth::sim
