@@ -89,8 +89,8 @@ troth::future<Matrix> solve_system(uint32_t unknowns, uint64_t seed, hmatrix::Hi
   hmatrix::Panels<K> summaries{summarize_all(plan, hmatrix::solve(system, factors), {})};
   for (uint32_t index = 0; index < kHotPivots; ++index) {
     const Cluster leaf = hot_pivot(plan.tree(), index);
-    summaries.push_back(
-        troth::spawn<couple_below>(plan.at(hmatrix::Job::sum, {leaf, leaf}), plan, leaf, 0U, factors.lower));
+    // As urgent as the root, since a walk that has not started keeps the whole of L alive.
+    summaries.push_back(troth::spawn<couple_below>(beside(plan, 0, {}), plan, leaf, 0U, factors.lower));
   }
   return troth::spawn<summarize>(summaries);
 }
