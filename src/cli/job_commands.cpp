@@ -164,7 +164,7 @@ void add_job_commands(CLI::App& app) {
   command->add_option("--node", options->filter.nodes, "Only these nodes")
       ->delimiter(',')
       ->allow_extra_args(false);
-  command->add_option("--from", options->filter.from_seconds, "Only from this second of the attempt");
+  command->add_option("--from", options->filter.from_seconds, "Only from this second after submission");
   command->add_option("--to", options->filter.to_seconds, "Only until this second");
 
   add("jobs", "List jobs, old ones included", run_jobs)

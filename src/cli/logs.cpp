@@ -75,7 +75,7 @@ std::size_t write_trace(Client& client, const Json& job, const TraceFilter& filt
     if (origin.attempt != job.at("attempts")) return;
     const Json event = Json::parse(line, nullptr, false);
     if (!event.is_object()) return;  // the last line of a node that is still writing
-    const double start = event.value("ts", 0.0) * 1e-6;
+    const double start = event.value("ts", 0.0) * 1e-6 - job.at("submitted_at").get<double>();
     const bool in_time =
         !event.contains("ts") ||
         (start + event.value("dur", 0.0) * 1e-6 >= filter.from_seconds && start <= filter.to_seconds);

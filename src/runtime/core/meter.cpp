@@ -50,7 +50,7 @@ void Meter::stop_clock() {
                   "\n"),
       function, wall / 1000, wall % 1000, took / 1000, took % 1000,
       domain_.attempt.topology.node_number({domain_.index, domain_.scheduler.node_of(seat_number_)}),
-      seat_number_, name_, causes_[0], causes_[1], std::max(0, queued), priority_);
+      seat_number_, name_, causes_[0], causes_[1], ready_at_ != 0 ? std::max(0, queued) : 0, priority_);
   if (lines_.size() >= flush_bytes) flush();
 }
 
