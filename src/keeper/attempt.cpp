@@ -18,7 +18,8 @@ namespace {
 
 // A stopped or killed node is seen far sooner. This catches an agent that hangs, and a program that is no
 // node.
-constexpr unsigned node_patience_ticks = 60s / tick_period;
+constexpr Duration node_patience = 60s;
+constexpr Duration unreachable_repeat_gap = 5s;
 constexpr std::size_t relay_fan_out = 4;
 constexpr std::uint64_t full_disk_bytes = 1 << 20;
 constexpr std::size_t max_partners = 3;
@@ -161,8 +162,7 @@ void Attempt::on_message(Domain& domain, const Json& message) {
   } else if (type == "restore_failed") {
     on_restore_failed(domain, message);
   } else if (type == "unreachable") {
-    const std::string other = layout_.domains.at(message.at("domain")).machine;
-    complain({Trouble::unreachable, "its nodes cannot reach " + other, other});
+    on_unreachable(domain, message.at("domain"));
   } else if (type == "crashed") {
     const auto text = [&](const char* key) {
       const Json value = message.value(key, Json(""));
@@ -270,6 +270,20 @@ void Attempt::on_restore_failed(const Domain& domain, const Json& message) {
       });
 }
 
+// A node repeats this every few seconds. Once proves little: the other may be starting, or short of a core.
+void Attempt::on_unreachable(Domain& domain, std::uint32_t other) {
+  if (!signal_.started) return;
+  const std::string machine = layout_.domains.at(other).machine;
+  auto& [first, last] = domain.unanswered[other];
+  if (now() > last + unreachable_repeat_gap) first = now();
+  last = now();
+  if (machine != machine_.self.name && last > first) {
+    complain({Trouble::unreachable, "its nodes cannot reach " + machine, machine});
+  } else if (last > first + node_patience) {
+    complain({Trouble::stalled, "its nodes do not answer each other"});
+  }
+}
+
 void Attempt::on_done(const Json& message) {
   done_ = true;
   const auto then = lifetime_.bind([this](const Blob& result, const Json& figures, const std::string& error) {
@@ -323,7 +337,7 @@ void Attempt::complain(Verdict verdict) {
 
 void Attempt::tick() {
   for (Domain& domain : domains_) {
-    if (!domain.process || ++domain.quiet_ticks < node_patience_ticks) continue;
+    if (!domain.process || ++domain.quiet_ticks < node_patience / tick_period) continue;
     if (domain.started)
       return complain({Trouble::stalled, fmt::format("node {} is silent", domain.seat.first_node)});
     return complain({Trouble::failed, order_.submission.command.front() +

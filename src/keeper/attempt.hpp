@@ -44,6 +44,7 @@ class Attempt {
     unsigned quiet_ticks = 0;
     std::vector<int> pids;
     Tally progress;
+    std::map<std::uint32_t, std::pair<Instant, Instant>> unanswered;  // first and last report of each domain
   };
   struct Question {
     Json answers = Json::array();
@@ -58,6 +59,7 @@ class Attempt {
   void copy_parts();
   void on_checkpoint_end(std::int64_t epoch, const std::string& error);
   void on_restore_failed(const Domain& domain, const Json& message);
+  void on_unreachable(Domain& domain, std::uint32_t other);
   void on_done(const Json& message);
   void on_answer(const Json& message);
   void on_exit(const Domain& domain, int status);

@@ -211,6 +211,8 @@ bool Job::check_identities() {
   current_->identity = identity;
   current_->start_up = now() - current_->began;
   failed_starts_ = 0;
+  current_->signal.started = true;
+  publish(signal_prefix, current_->signal);
   return true;
 }
 

@@ -145,9 +145,10 @@ struct Signal {
   std::uint32_t attempt = 0;
   Checkpoint committed;
   std::int64_t abandoned_epoch = -1;
+  bool started = false;    // on every machine
   bool finishing = false;  // measure the nodes and end them
 };
-TROTH_JSON(Signal, attempt, committed, abandoned_epoch, finishing)
+TROTH_JSON(Signal, attempt, committed, abandoned_epoch, started, finishing)
 
 // Why an attempt cannot go on, as one machine sees it. Of several, the earliest here is likeliest the cause.
 enum class Trouble {

@@ -15,6 +15,7 @@ from typing import Any, Callable, TypeVar
 BIN = pathlib.Path(os.environ["TROTH_BIN"]).resolve()
 SCRIPTED_NODE = pathlib.Path(__file__).resolve().with_name("scripted_node.py")
 PATIENCE_SECONDS = 90
+HLU_OPTIONS = ("--profile", "tiny", "--seed", "1", "--systems", "3")
 
 Value = TypeVar("Value")
 
@@ -129,3 +130,14 @@ class ClusterTest(unittest.TestCase):
         """The round from which each attempt began."""
         lines = [line.replace("]", "").split() for line in self.troth("logs", job).splitlines()]
         return {int(words[4]): int(words[8]) for words in lines if words[5] == "began"}
+
+    def submit_hlu(self) -> str:
+        self.environment["TROTH_CHECKPOINT_MS"] = "200"
+        return self.troth("submit", "--", BIN / "troth-hlu", *HLU_OPTIONS).strip()
+
+    def assert_hlu_resumed(self, job: str) -> Any:
+        report = self.wait(job)
+        checked = json.loads(subprocess.check_output([BIN / "troth-hlu-check", *HLU_OPTIONS, "--json"]))
+        self.assertEqual((report["result"], report["leaked_promises"]), (checked["digest"], 0))
+        self.assertGreater(report["restored_tasks"], 0)
+        return report

@@ -84,10 +84,10 @@ class Domain:
         if options.crash and self.index == len(self.machines) - 1:
             self.send("crashed", task="7", promise="the promise 'pivot'", signal=11, backtrace="factor")
             sys.exit(1)
-        if options.cut and self.machine == options.cut[0] and options.cut[1] in self.machines:
-            self.send("unreachable", domain=self.machines.index(options.cut[1]))
-        if options.cut and set(options.cut) <= set(self.machines):
-            self.idle()
+        while options.cut and set(options.cut) <= set(self.machines):
+            if self.machine == options.cut[0]:
+                self.send("unreachable", domain=self.machines.index(options.cut[1]))
+            self.listen(0.3)
 
     def lead(self) -> None:
         options = self.options

@@ -1,0 +1,163 @@
+"""Partitions and full disks. Each machine has a network namespace and a small disk of its own.
+
+Run as a program, it first enters namespaces in which it may make those, or exits with 77 if it cannot.
+"""
+
+import json
+import os
+import re
+import shutil
+import subprocess
+import sys
+import unittest
+from typing import Any
+
+from harness import BIN, ClusterTest, eventually
+
+SKIPPED = 77
+
+
+def shell(command: str) -> None:
+    subprocess.run(command.split(), check=True)
+
+
+class IsolatedCase(ClusterTest):
+    def up_apart(self, count: int) -> None:
+        self.names = [f"m{index}" for index in range(count)]
+        shell("ip link add switch up type bridge")
+        self.addCleanup(shell, "ip link delete switch")
+        shell("ip address add 10.0.0.254/24 dev switch")
+        self.succeed("credentials", self.scratch / "secret")
+        for name in self.names:
+            self.folder(name).mkdir(parents=True)
+            shell(f"mount -t tmpfs -o size=600m disk {self.folder(name)}")
+            self.addCleanup(shell, f"umount --lazy {self.folder(name)}")
+            shell(f"ip netns add {name}")
+            self.addCleanup(shell, f"ip netns delete {name}")
+            shell(f"ip link add to-{name} up master switch type veth peer name wire netns {name}")
+            self.addCleanup(shell, f"ip link delete to-{name}")
+            for step in (f"address add {self.host(name)}/24 dev wire", "link set wire up", "link set lo up"):
+                shell(f"ip -n {name} {step}")
+            subprocess.run(["nsenter", f"--net=/run/netns/{name}", BIN / "troth", "keeper", "--dir", self.folder(name),
+                            "--name", name, "--credentials", self.scratch / "secret", "--subnet", "10.0.0.0/24",
+                            "--listen", "0.0.0.0:7000", "--ports", "7001-7020", "--join", "10.0.0.1:7000",
+                            "--machines", str(count), "--nodes", "1", "--workers", "1", "--detach"],
+                           env=self.environment, stdout=subprocess.DEVNULL, check=True)
+        shutil.copytree(self.scratch / "secret", self.dir / "credentials")
+        self.troth("ready", "--machines", count)
+
+    def host(self, name: str) -> str:
+        return f"10.0.0.{self.names.index(name) + 1}"
+
+    def mute(self, senders: list[str], receivers: list[str]) -> None:
+        """What the senders send to the receivers goes to a hardware address that nobody has."""
+        for sender in senders:
+            for receiver in receivers:
+                shell(f"ip -n {sender} neighbour replace {self.host(receiver)} lladdr 02:00:00:00:00:01 dev wire")
+
+    def split(self, side: list[str]) -> list[str]:
+        rest = [name for name in self.names if name not in side]
+        self.mute(side, rest)
+        self.mute(rest, side)
+        return rest
+
+    def heal(self) -> None:
+        for name in self.names:
+            shell(f"ip -n {name} neighbour flush dev wire nud permanent")
+
+    def seen_from(self, name: str) -> Any:
+        return json.loads(self.troth("status", "--json", "--connect", f"{self.host(name)}:7000"))
+
+    def await_all_up(self) -> None:
+        self.troth("ready", "--machines", len(self.names))
+
+    def bystanders(self) -> list[str]:
+        coordinator = self.status()["coordinator"]
+        return [name for name in self.names if name != coordinator]
+
+
+class PartitionTest(IsolatedCase):
+    def test_the_majority_finishes_the_job_without_the_coordinator(self) -> None:
+        self.up_apart(3)
+        job = self.submit_held()
+        self.await_checkpoint(job)
+        old = self.status()["coordinator"]
+        rest = self.split([old])
+        self.release()
+        self.assertEqual({copy["machine"] for copy in self.wait(job)["result_copies"]}, set(rest))
+        self.heal()
+        self.await_all_up()
+        eventually("it knows", lambda: [each["state"] for each in self.seen_from(old)["jobs"]] == ["done"])
+
+    def test_a_machine_that_can_only_listen_is_left_out(self) -> None:
+        self.up_apart(3)
+        job = self.submit_held()
+        self.await_checkpoint(job)
+        victim = self.bystanders()[0]
+        self.mute([victim], [name for name in self.names if name != victim])
+        self.await_checkpoint(job, attempt=2)
+        self.release()
+        self.assertEqual(self.wait(job)["machines"], 2)
+
+    def test_two_machines_apart_stall_until_they_meet(self) -> None:
+        self.up_apart(2)
+        job = self.submit_held()
+        self.await_checkpoint(job)
+        self.split(["m0"])
+        self.release()
+        eventually("both say why", lambda: all(self.seen_from(name)["problem"] for name in self.names))
+        self.assertEqual(self.job(job)["state"], "running")
+        self.heal()
+        self.assertEqual(len({copy["machine"] for copy in self.wait(job)["result_copies"]}), 2)
+
+    def test_real_nodes_get_round_one_broken_link(self) -> None:
+        self.up_apart(3)
+        job = self.submit_hlu()
+        self.await_checkpoint(job)
+        first, second = self.bystanders()
+        self.mute([first], [second])
+        self.assertEqual(self.assert_hlu_resumed(job)["machines"], 2)
+
+    def test_a_keeper_that_cannot_reach_the_coordinator_goes_through_another(self) -> None:
+        self.up_apart(3)
+        before = self.status()
+        first, second = self.bystanders()
+        self.mute([first], [before["coordinator"]])
+        eventually("it has a relay", lambda: self.machine(first)["parent"] == second)
+        self.assertEqual(self.status()["term"], before["term"])
+
+
+class FullDiskTest(IsolatedCase):
+    def fill(self, name: str) -> None:
+        with self.assertRaises(OSError), open(self.folder(name) / "ballast", "wb", buffering=0) as ballast:
+            while True:
+                ballast.write(bytes(1 << 20))
+
+    def test_a_job_goes_round_the_coordinators_full_disk(self) -> None:
+        self.up_apart(3)
+        full = self.status()["coordinator"]
+        self.fill(full)
+        self.assertNotIn(full, [copy["machine"] for copy in self.wait(self.submit("--rounds", 1))["result_copies"]])
+
+    def test_a_lone_machine_goes_on_once_it_has_room(self) -> None:
+        self.up_apart(1)
+        job = self.submit_held()
+        self.await_checkpoint(job)
+        self.fill("m0")
+        self.release()
+        eventually("status says why", lambda: re.search("disk is full|No space left", self.job(job)["waiting"]))
+        self.assert_refused("full", "submit", "--dir", self.dir, "--", BIN / "troth")
+        (self.folder("m0") / "ballast").unlink()
+        self.assertEqual(self.wait(job)["result"], "hello")
+
+
+if __name__ == "__main__":
+    if "TROTH_TEST_ISOLATED" in os.environ:
+        shell("mount -t tmpfs run /run")
+        shell("ip link set lo up")
+        unittest.main(verbosity=2)
+    os.environ.update(TROTH_TEST_ISOLATED="1", PATH=os.environ["PATH"] + ":/usr/sbin")
+    ENTER = ["unshare", "--map-root-user", "--net", "--mount"]
+    if subprocess.run([*ENTER, "ip", "link", "add", "type", "veth"], check=False).returncode != 0:
+        sys.exit(SKIPPED)
+    os.execvp(ENTER[0], [*ENTER, sys.executable, "-B", *sys.argv])
