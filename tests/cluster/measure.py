@@ -31,7 +31,7 @@ class Measure(ClusterTest):
             began = time.monotonic()
             self.up(count)
             print(f"\n{count} machines: up in {time.monotonic() - began:.2f} s")
-            seconds = [self.wait(self.troth("submit", "--", os.environ.get("FIB", BIN / "fib"), 1).strip())["seconds"]
+            seconds = [self.wait(self.troth("submit", "--", BIN / "fib", 1).strip())["seconds"]
                        for _ in range(9)]
             print(f"  empty job: first {seconds[0] * 1e3:.0f} ms, median {statistics.median(seconds) * 1e3:.0f} ms")
             machines = self.status()["machines"]
