@@ -1,5 +1,8 @@
-add_executable(troth-hlu-check check/main.cpp check/ledger.cpp check/blocks.cpp check/sequential.cpp)
-target_link_libraries(troth-hlu-check PRIVATE hmatrix)
+add_library(hlu_check STATIC check/ledger.cpp check/blocks.cpp check/sequential.cpp)
+target_link_libraries(hlu_check PUBLIC hmatrix)
+
+add_executable(troth-hlu-check check/main.cpp)
+target_link_libraries(troth-hlu-check PRIVATE hlu_check)
 
 add_executable(troth-hlu main.cpp)
 target_link_libraries(troth-hlu PRIVATE hmatrix troth::troth)

@@ -1,8 +1,14 @@
 #include <gtest/gtest.h>
 
+#include <cstdio>
+#include <cstdlib>
+#include <sstream>
 #include <vector>
 
+#include "hlu/check/ledger.hpp"
+#include "hlu/check/sequential.hpp"
 #include "hlu/exact_kernels.hpp"
+#include "hlu/graph.hpp"
 
 namespace hlu {
 namespace {
@@ -68,6 +74,29 @@ TEST(Kernels, TheOrderOfInputsAndOfWordsMatters) {
   EXPECT_NE(K::project(b, a).words, expected.words);
   std::swap(a.words[3], a.words[11]);
   EXPECT_NE(K::project(a, b).words, expected.words);
+}
+
+TEST(Graph, RunningItsTasksInFullGivesTheCheckersAnswer) {
+  char* text = nullptr;
+  size_t size = 0;
+  check::books = {.graph = open_memstream(&text, &size)};
+  check::Shape shape;
+  const uint64_t expected = check::solve_system(1500, 4, shape);
+  ASSERT_EQ(std::fclose(std::exchange(check::books.graph, nullptr)), 0);
+  std::istringstream lines(std::string(text, size));
+  std::free(text);
+
+  std::vector<K::Matrix> values;
+  for (std::string line; std::getline(lines, line);) {
+    const GraphTask task = parse_task(line).value();
+    std::vector<K::Matrix> inputs;
+    inputs.reserve(task.inputs.size());
+    for (const uint64_t input : task.inputs) inputs.push_back(values.at(input));
+    for (K::Matrix& output : run_task<VectorEngine>(task, inputs)) values.push_back(std::move(output));
+  }
+  EXPECT_EQ(values.back().words, std::vector{expected});
+  EXPECT_FALSE(parse_task(kGraphHeader));
+  EXPECT_THROW(parse_task("1 2 3 4 5 < 6"), std::runtime_error);
 }
 
 }  // namespace

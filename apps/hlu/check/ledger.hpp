@@ -8,7 +8,7 @@
 #include <memory>
 #include <string>
 
-#include "hlu/steps.hpp"
+#include "hlu/graph.hpp"
 
 namespace hlu::check {
 
@@ -27,13 +27,6 @@ struct Totals {
   uint64_t most_steps = 0;
   // Tasks in each tenth of the decade from kFewestSteps, and then those above it.
   std::array<uint64_t, 11> histogram{};
-};
-
-// Where a task's result goes in the matrix, and the first row of the panels that it reads most of.
-struct Position {
-  uint32_t row = 0;
-  uint32_t column = 0;
-  uint32_t home = 0;
 };
 
 // One thread's books. Kernels are static functions, so they find them here.

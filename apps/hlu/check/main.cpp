@@ -73,7 +73,7 @@ void open_graph(const std::string& path) {
   books.graph = path == "-" ? stdout : std::fopen(path.c_str(), "w");
   if (books.graph == nullptr)
     throw std::system_error(errno, std::generic_category(), "cannot create " + path);
-  fmt::print(books.graph, "troth-hlu-graph 1\n");
+  fmt::print(books.graph, "{}\n", kGraphHeader);
 }
 
 int run(int argc, char** argv) {
