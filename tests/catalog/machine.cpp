@@ -41,7 +41,7 @@ void run(const json& given) {
                    .etcd_program = given.at("etcd"),
                    .log = log});
   std::osyncstream(std::cout) << service.contact() << '\n' << std::flush_emit;
-  boost::asio::thread_pool threads(4);
+  boost::asio::thread_pool threads(16);
   for (std::string line; std::getline(std::cin, line);) {
     boost::asio::post(threads, [&service, request = json::parse(line)] {
       json answer = serve(service, request);

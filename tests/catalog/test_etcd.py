@@ -4,6 +4,7 @@ import os
 import random
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from cluster import ClusterTest, Machine, is_running, wait_until
 from history import History
@@ -102,6 +103,9 @@ class WithoutAQuorum(ClusterTest):
         first, second, third = self.start_cluster(3)
         old_seats = seats(third)
         third.kill()
+        # etcd keeps 5,000 entries, so after this many the learner begins from a snapshot.
+        with ThreadPoolExecutor(32) as writers:
+            list(writers.map(lambda number: (first, second)[number % 2].put("filler"), range(6100)))
         third.join(first)
         wait_until(lambda: seats(third) - old_seats, "it has a new identity")
         self.wait_for_holders("etcd", self.machines)
@@ -144,8 +148,9 @@ class WithoutAQuorum(ClusterTest):
     def test_random_faults(self) -> None:
         choose = random.Random(int(os.environ.get("CATALOG_SEED", "1")))
         machines = self.start_cluster(int(os.environ.get("CATALOG_MACHINES", "4")))
+        may_spoil = True  # one disk at a time
         with History(machines) as clients:
-            for _ in range(int(os.environ.get("CATALOG_ROUNDS", "3"))):
+            for _ in range(int(os.environ.get("CATALOG_ROUNDS", "5"))):
                 victims = choose.sample(machines, choose.randint(1, len(machines) - 1))
                 for victim in victims:
                     victim.send(signal.SIGSTOP)
@@ -155,7 +160,11 @@ class WithoutAQuorum(ClusterTest):
                         victim.send(signal.SIGCONT)
                     else:
                         victim.kill()
+                        if may_spoil and choose.random() < 0.5:
+                            may_spoil = False
+                            victim.wipe_disk()
                         victim.join(next(other for other in machines if other.up))
                     time.sleep(choose.random() ** 3)
                 if choose.random() < 0.7:  # otherwise the next fault comes during recovery
                     clients.wait_for_writes()
+                    may_spoil = True
