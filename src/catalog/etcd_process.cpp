@@ -16,10 +16,10 @@ constexpr auto recovery_limit = 20s;
 
 }  // namespace
 
-EtcdStore::Place whole_era(const Layout& layout, const std::string& user, const std::string& endpoint) {
+EtcdStore::Place whole_era(const Layout& layout, const std::string& user, EtcdStore::Endpoints endpoints) {
   return {.records = layout.token + "/",
           .receipts = fmt::format("{}/receipts/{}/", layout.token, user),
-          .endpoints = [endpoint](bool) { return std::vector{endpoint}; }};
+          .endpoints = std::move(endpoints)};
 }
 
 Layout layout_in(const Record& stored) {
@@ -105,10 +105,9 @@ Copy EtcdLauncher::recover(const Copy& copy, Network& network) const {
   copy_with_whole_log(data_dir(copy.seat), data_dir(reader.seat));
   const auto process = run(reader, {"--initial-cluster=reader=https://" + reader.peer, "--force-new-cluster",
                                     "--heartbeat-interval=10", "--election-timeout=100"});
-  EtcdStore::Place place = whole_era(copy.layout, reader.seat, reader.client);
-  place.endpoints = [&](bool) {
+  EtcdStore::Place place = whole_era(copy.layout, reader.seat, [&](bool) {
     return process->running() ? std::vector{reader.client} : std::vector<std::string>{};
-  };
+  });
   const Listing everything = EtcdStore(network, place).list("", recovery_limit);
   if (everything.status != Status::ok) throw std::runtime_error("etcd cannot read its log: " + last_words());
 

@@ -16,9 +16,8 @@ namespace troth::catalog {
 inline constexpr const char* layout_key = "layout";
 inline constexpr const char* records_folder = "records/";
 
-// The keys of `layout`'s era at one member, with etcd's own revisions as versions.
-[[nodiscard]] EtcdStore::Place whole_era(const Layout& layout, const std::string& user,
-                                         const std::string& endpoint);
+// The keys of `layout`'s era, with etcd's own revisions as versions.
+[[nodiscard]] EtcdStore::Place whole_era(const Layout& layout, const std::string& user, EtcdStore::Endpoints endpoints);
 
 // Requires: `stored` is the record under layout_key.
 [[nodiscard]] Layout layout_in(const Record& stored);

@@ -22,13 +22,15 @@ namespace troth::catalog {
 // Thread-safe.
 class EtcdStore final : public Backend {
  public:
+  // Asked before every try, and told if it is a repeat. None means that these members are history.
+  using Endpoints = std::function<std::vector<std::string>(bool repeat)>;
+
   struct Place {
     std::string records;   // put before every key
     std::string receipts;  // the same for receipts; no other live store may use it
     std::string guard;     // "", or a key that must exist before anything is read or written
     Version version_base = 0;
-    // Asked before every try, and told if it is a repeat. None means that these members are history.
-    std::function<std::vector<std::string>(bool repeat)> endpoints;
+    Endpoints endpoints;
   };
 
   EtcdStore(Network& network, Place place) : network_(network), place_(std::move(place)) {}

@@ -22,7 +22,12 @@ Healer::Healer(const Layout& layout, Holder own, const Options& options, Network
       network_(network),
       peers_(peers),
       replica_(replica),
-      store_(network, whole_era(layout, "healer/" + own_.machine, own_.client)) {}
+      store_(network, whole_era(layout, "healer/" + own_.machine, [this](bool) {
+        // The next seat's etcd will have the same port, and must not be sent this era's records.
+        return seated() ? std::vector{own_.client} : std::vector<std::string>{};
+      })) {}
+
+bool Healer::seated() const { return replica_.view().seat == own_.seat; }
 
 bool Healer::step() {
   const Lookup stored = store_.get(layout_key, probe_limit);
@@ -50,7 +55,8 @@ bool Healer::step() {
 // Every founder does this at once. They write the same things, and none can after the layout is there.
 void Healer::load_records() {
   const std::optional<Copy> copy = replica_.load();
-  if (!copy || copy->seat != own_.seat || copy->table.version == 0) {
+  if (!seated()) return;
+ if (!copy || copy->seat != own_.seat || copy->table.version == 0) {
     throw std::runtime_error(replica_.path().string() + " is missing or damaged");
   }
   Transaction batch{.conditions = {{layout_key, absent}}};

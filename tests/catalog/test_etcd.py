@@ -52,6 +52,7 @@ class WithAQuorum(ClusterTest):
     def test_a_paused_member_is_replaced_on_another_machine(self) -> None:
         first, *others = self.start_cluster(3)
         spare = self.add_machine()
+        self.assertEqual(spare.keys(), {"job 0"})
         with History(self.machines):
             first.send(signal.SIGSTOP)
             self.wait_for_holders("etcd", [*others, spare])
