@@ -17,7 +17,8 @@ inline constexpr const char* layout_key = "layout";
 inline constexpr const char* records_folder = "records/";
 
 // The keys of `layout`'s era, with etcd's own revisions as versions.
-[[nodiscard]] EtcdStore::Place whole_era(const Layout& layout, const std::string& user, EtcdStore::Endpoints endpoints);
+[[nodiscard]] EtcdStore::Place whole_era(const Layout& layout, const std::string& user,
+                                         EtcdStore::Endpoints endpoints);
 
 // Requires: `stored` is the record under layout_key.
 [[nodiscard]] Layout layout_in(const Record& stored);

@@ -9,7 +9,7 @@ namespace {
 
 constexpr Timeout probe_limit = 1s;
 constexpr Timeout change_limit = 2s;
-constexpr Duration suspicion_limit = 1500ms;
+constexpr Duration suspicion_limit = 1s;
 constexpr Duration recruiting_pause = 2s;  // for one machine, in case its etcd cannot run
 constexpr std::string_view url_scheme = "https://";
 
@@ -23,9 +23,9 @@ Healer::Healer(const Layout& layout, Holder own, const Options& options, Network
       peers_(peers),
       replica_(replica),
       store_(network, whole_era(layout, "healer/" + own_.machine, [this](bool) {
-        // The next seat's etcd will have the same port, and must not be sent this era's records.
-        return seated() ? std::vector{own_.client} : std::vector<std::string>{};
-      })) {}
+               // The next seat's etcd will have the same port, and must not be sent this era's records.
+               return seated() ? std::vector{own_.client} : std::vector<std::string>{};
+             })) {}
 
 bool Healer::seated() const { return replica_.view().seat == own_.seat; }
 
@@ -56,7 +56,7 @@ bool Healer::step() {
 void Healer::load_records() {
   const std::optional<Copy> copy = replica_.load();
   if (!seated()) return;
- if (!copy || copy->seat != own_.seat || copy->table.version == 0) {
+  if (!copy || copy->seat != own_.seat || copy->table.version == 0) {
     throw std::runtime_error(replica_.path().string() + " is missing or damaged");
   }
   Transaction batch{.conditions = {{layout_key, absent}}};

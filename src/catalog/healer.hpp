@@ -29,7 +29,7 @@ class Healer {
   using Members = std::map<std::string, Member>;  // by peer address
 
   void load_records();
-[[nodiscard]] bool seated() const;
+  [[nodiscard]] bool seated() const;
   [[nodiscard]] bool in_charge(const Layout& layout) const;
   [[nodiscard]] bool healthy(const Holder& holder) const;
   [[nodiscard]] bool lost(const Holder& holder);

@@ -37,6 +37,8 @@ struct Holder {
   std::string peer;
   bool voter = true;     // it may have been promoted
   bool promoted = true;  // it certainly has
+
+  bool operator==(const Holder&) const = default;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holder, machine, seat, contact, client, peer, voter, promoted)
 
@@ -78,6 +80,8 @@ struct View {
   bool starting = false;  // its etcd is new, and cannot be expected to answer yet
   bool working = false;   // its etcd has lately answered with a quorum behind it
   std::string trouble;    // why its last seat failed, or its last handover
+
+  bool operator==(const View&) const = default;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(View, offer, has_etcd, seat, starting, working, trouble)
 

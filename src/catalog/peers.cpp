@@ -13,8 +13,8 @@ constexpr std::size_t contacts_shared = 8;    // in one greeting
 
 }  // namespace
 
-Peers::Peers(Network& network, std::function<View()> own_view)
-    : network_(network), own_view_(std::move(own_view)), process_(security::random_hex(8)) {}
+Peers::Peers(Network& network, Pace& pace, std::function<View()> own_view)
+    : network_(network), pace_(pace), own_view_(std::move(own_view)), process_(security::random_hex(8)) {}
 
 Layout Peers::layout() const {
   const std::scoped_lock lock(mutex_);
@@ -25,12 +25,14 @@ void Peers::adopt(const Layout& layout) {
   const std::scoped_lock lock(mutex_);
   if (!layout.newer_than(layout_)) return;
   layout_ = layout;
+  pace_.quicken();
   for (const Holder& holder : layout.holders) contacts_.try_emplace(holder.contact);
 }
 
 void Peers::introduce(const std::string& contact) {
   const std::scoped_lock lock(mutex_);
   if (contacts_[contact].greeted == Instant{}) introduced_.insert(contact);
+  pace_.quicken();
 }
 
 void Peers::remind(const std::string& contact) {
@@ -82,6 +84,7 @@ std::string Peers::contact_of(const Holder& holder) const {
 void Peers::hurry() {
   const std::scoped_lock lock(mutex_);
   hurried_ = true;
+  pace_.quicken();
 }
 
 std::vector<std::string> Peers::due_greetings() {
@@ -99,7 +102,11 @@ std::vector<std::string> Peers::due_greetings() {
   bool searching = layout_.holders.empty();
   for (const Holder& holder : layout_.holders) {
     if (holder.machine == own.machine) continue;
-    offer(contact_of(holder), holding || hurried_ ? holder_interval : other_interval);
+    // One greeting informs both sides, so only one of two holders need send it.
+    if (!holding ||
+        !alive(holder.machine, holder.machine < own.machine ? holder_silence / 2 : holder_interval)) {
+      offer(contact_of(holder), holding || hurried_ ? holder_interval : other_interval);
+    }
     searching = searching || !alive(holder.machine, holding ? holder_silence : other_silence);
   }
   hurried_ = false;
@@ -155,14 +162,19 @@ void Peers::absorb(const json& envelope) {
   for (const json& contact : envelope.at("contacts")) contacts_.try_emplace(contact.get<std::string>());
   contacts_.try_emplace(sender.view.offer.contact);
   Acquaintance& known = machines_[sender.view.offer.machine];
-  if (known.process != sender.process || known.sequence < sender.sequence) known = std::move(sender);
+  if (known.process == sender.process && known.sequence > sender.sequence) return;
+  if (known.refused || known.view != sender.view || sender.heard - known.heard > other_silence)
+    pace_.quicken();
+  known = std::move(sender);
 }
 
 Answer Peers::open(const std::string& contact, Instant sent, const Reply& reply) {
   if (reply.refused) {
     const std::scoped_lock lock(mutex_);
     for (auto& [machine, known] : machines_) {
-      if (known.view.offer.contact == contact && known.heard < sent) known.refused = true;
+      if (known.view.offer.contact == contact && known.heard < sent && !std::exchange(known.refused, true)) {
+        pace_.quicken();
+      }
     }
   }
   if (!reply.ok) return {std::nullopt, reply.maybe_delivered, reply.body};

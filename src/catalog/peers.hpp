@@ -1,7 +1,7 @@
 // What this machine knows of the others, and its calls to them.
 //
 // Every request and every answer carries its sender's view and the newest layout that it knows, so news
-// spreads with any traffic. Holders greet each other five times a second, and other machines greet the
+// spreads with any traffic. Holders greet each other twice a second, and other machines greet the
 // holders every two seconds. A machine that misses a holder also tries every contact that it has ever heard
 // of.
 #pragma once
@@ -14,6 +14,7 @@
 
 #include "catalog/layout.hpp"
 #include "catalog/network.hpp"
+#include "catalog/pace.hpp"
 
 namespace troth::catalog {
 
@@ -27,11 +28,11 @@ struct Answer {
 class Peers {
  public:
   // How long a machine may be quiet before it is not counted on: a holder to a holder, and any other pair.
-  static constexpr Duration holder_silence = 1s;
+  static constexpr Duration holder_silence = 1500ms;
   static constexpr Duration other_silence = 5s;
 
-  // `own_view` must not block, or call this object.
-  Peers(Network& network, std::function<View()> own_view);
+  // Any news quickens `pace`. `own_view` must not block, or call this object.
+  Peers(Network& network, Pace& pace, std::function<View()> own_view);
 
   [[nodiscard]] Layout layout() const;
   void adopt(const Layout& layout);  // if it is newer
@@ -86,6 +87,7 @@ class Peers {
   [[nodiscard]] bool alive(const std::string& machine, Duration silence) const;
 
   Network& network_;
+  Pace& pace_;
   const std::function<View()> own_view_;
   const std::string process_;
 

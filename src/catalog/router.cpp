@@ -91,11 +91,13 @@ std::shared_ptr<EtcdStore> Router::etcd_for(const Layout& layout) {
                 [&](const auto& each) { return each.first != layout.token && each.second.use_count() == 1; });
   std::shared_ptr<EtcdStore>& store = etcd_[layout.token];
   if (store) return store;
-  EtcdStore::Place place = whole_era(layout, "keeper/" + machine_, [this, token = layout.token](bool repeat) { return endpoints(token, repeat); });
+  EtcdStore::Place place = whole_era(layout, "keeper/" + machine_, [this, token = layout.token](bool repeat) {
+    return endpoints(token, repeat);
+  });
   place.guard = place.records + layout_key;
   place.records += records_folder;
   place.version_base = layout.version_base();
-  
+
   store = std::make_shared<EtcdStore>(network_, std::move(place));
   return store;
 }

@@ -17,9 +17,8 @@
 namespace troth::catalog {
 namespace {
 
-constexpr Duration busy_time = 2s;  // from the start, while someone waits for the cluster to come up
-constexpr Duration busy_tick = 10ms;
-constexpr Duration idle_tick = 50ms;
+constexpr Duration holder_tick = 500ms;
+constexpr Duration other_tick = 1s;
 constexpr std::size_t command_threads = 2;
 constexpr std::size_t call_threads = 2;
 
@@ -38,7 +37,7 @@ std::unique_ptr<OpenFile> lock_folder(const std::filesystem::path& dir) {
   for (const Instant limit = now() + 1s; ::flock(folder->descriptor(), LOCK_EX | LOCK_NB) != 0;) {
     if (errno != EWOULDBLOCK) break;  // some network file systems have no locks
     if (now() > limit) throw std::runtime_error(dir.string() + " is in use by another keeper");
-    std::this_thread::sleep_for(busy_tick);
+    std::this_thread::sleep_for(10ms);
   }
   return folder;
 }
@@ -52,7 +51,7 @@ class OwnCatalog {
         lock_(lock_folder(options.dir)),
         notebook_({options.dir / "peers", credentials.cluster_id()}),
         port_(options.address, options.ports, notebook_.page().port),
-        peers_(network, [this] { return replica_.view(); }),
+        peers_(network, pace_, [this] { return replica_.view(); }),
         replica_(credentials, options, port_.endpoint(), network, peers_),
         router_(options.machine, network, peers_, replica_),
         steward_(options, network, peers_, replica_) {
@@ -102,6 +101,7 @@ class OwnCatalog {
   void stop() {
     if (stopped_.exchange(true)) return;
     network_.stop();
+    pace_.quicken();
     for (std::thread& thread : threads_) thread.join();
     calls_.join();
     commands_.join();
@@ -113,7 +113,7 @@ class OwnCatalog {
     threads_.emplace_back([this, action = std::move(action)] {
       while (!stopped_) {
         action();
-        std::this_thread::sleep_for(now() - began_ < busy_time ? busy_tick : idle_tick);
+        pace_.rest(replica_.view().seat.empty() ? other_tick : holder_tick);
       }
     });
   }
@@ -154,6 +154,7 @@ class OwnCatalog {
                       question.at("writes").get<std::vector<Write>>());
     } else if (verb == "give_up") {
       steward_.give_up_on(question.get<std::vector<std::string>>());
+      pace_.quicken();
     } else if (verb != "greet") {
       throw std::runtime_error("unknown request");
     }
@@ -162,7 +163,7 @@ class OwnCatalog {
 
   const Options& options_;
   Network& network_;
-  const Instant began_ = now();
+  Pace pace_;
   const std::unique_ptr<OpenFile> lock_;
   Notebook notebook_;
   BoundPort port_;

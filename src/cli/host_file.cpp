@@ -42,8 +42,7 @@ HostEntry parse_entry(const std::string& text) {
   if (text.size() > max_entry_bytes || !std::regex_match(text, parts, form)) {
     throw std::runtime_error(fmt::format("expected [USER@]HOST [slots=N], not {:?}", text.substr(0, 80)));
   }
-  const HostEntry host{parts[2], parts[1],
-                       parts[3].matched ? static_cast<std::uint32_t>(std::stoul(parts[3])) : 0};
+  HostEntry host{parts[2], parts[1], parts[3].matched ? static_cast<std::uint32_t>(std::stoul(parts[3])) : 0};
   if (parts[3].matched && host.slots == 0) throw std::runtime_error("slots must be at least 1");
   return host;
 }

@@ -1,7 +1,7 @@
 """Clients that append to a list by compare-and-set while faults happen, and the check of what they saw.
 
-The list is kept under two keys that every transaction writes together. Each entry is unique, so the final list
-is the one order in which the writes can have happened, and every answer is checked against it.
+The list is kept under two keys that every transaction writes together. Each entry is unique, so the final
+list is the one order in which the writes can have happened, and every answer is checked against it.
 """
 
 import dataclasses
@@ -97,7 +97,9 @@ def check(calls: list[Call]) -> None:
 
     # No call may see less than one that ended before it began.
     answered = [call for call in calls if call.status == Status.OK]
-    events = [(call.began, False, call) for call in answered] + [(call.ended, True, call) for call in answered]
+    events = [(call.began, False, call) for call in answered] + [
+        (call.ended, True, call) for call in answered
+    ]
     longest = 0
     for _, is_end, call in sorted(events, key=lambda event: event[:2]):
         if is_end:

@@ -42,7 +42,9 @@ def etcd_status(machine: Machine) -> Any:
     credentials = Path(machine.options["credentials"])
     context = ssl.create_default_context(cafile=credentials / "authority.pem")
     context.load_cert_chain(credentials / "member.pem", credentials / "member.key")
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context))
+    opener = urllib.request.build_opener(
+        urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
+    )
     with opener.open(f"{url}/v3/maintenance/status", b"{}") as answer:
         return json.load(answer)
 

@@ -25,7 +25,11 @@ class WithAQuorum(ClusterTest):
         first, second, third = self.start_cluster(3)
         with History(self.machines) as clients:
             second.back_up_disk()
-            for victim, spoil in ((first, None), (second, Machine.restore_old_disk), (third, Machine.wipe_disk)):
+            for victim, spoil in (
+                (first, None),
+                (second, Machine.restore_old_disk),
+                (third, Machine.wipe_disk),
+            ):
                 old_seats = seats(victim)
                 victim.kill()
                 clients.wait_for_writes()

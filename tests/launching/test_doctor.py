@@ -17,8 +17,9 @@ class DoctorTest(ClusterTest):
         self.assert_problem(r"etcd .*unknown\n.*etcd 3\.4", "--machines", 3, "--etcd", "/bin/true")
         (self.scratch / "file").touch()
         self.assert_problem(r"disk .*\n.*--dir", "--dir", self.scratch / "file" / "cluster")
-        cramped = subprocess.run(["prlimit", "--nofile=100", BIN / "troth", "doctor"], text=True,
-                                 capture_output=True, check=False)
+        cramped = subprocess.run(
+            ["prlimit", "--nofile=100", BIN / "troth", "doctor"], text=True, capture_output=True, check=False
+        )
         self.assertRegex(cramped.stdout, r"PROBLEM +open files +at most 100\n.*ulimit -Hn")
         self.assertEqual(list((self.scratch / "tmp").iterdir()), [])
 

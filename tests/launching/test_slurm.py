@@ -44,40 +44,85 @@ class SlurmTest(ClusterTest):
             f"SlurmctldPidFile={self.state}/control.pid\nSlurmdPidFile={self.state}/%n.pid\n"
             f"SlurmctldLogFile={self.state}/control.log\nSlurmdLogFile={self.state}/%n.log\n"
             "SlurmdParameters=config_overrides\nReturnToService=2\nPartitionName=all Nodes=ALL Default=YES\n"
-            + "".join(f"NodeName={name} NodeHostname={name} NodeAddr=127.0.0.1 Port={7000 + index} CPUs=2\n"
-                      for index, name in enumerate(NODES))
+            + "".join(
+                f"NodeName={name} NodeHostname={name} NodeAddr=127.0.0.1 Port={7000 + index} CPUs=2\n"
+                for index, name in enumerate(NODES)
+            )
         )
         (self.state / "key").write_bytes(os.urandom(64))
         (self.state / "key").chmod(0o600)
         self.servers: list[int] = []
-        self.serve("munged", "--foreground", *(f"--{option}={self.state / name}" for option, name in (
-            ("socket", "munge"), ("key-file", "key"), ("pid-file", "munge.pid"), ("seed-file", "seed"))))
+        self.serve(
+            "munged",
+            "--foreground",
+            *(
+                f"--{option}={self.state / name}"
+                for option, name in (
+                    ("socket", "munge"),
+                    ("key-file", "key"),
+                    ("pid-file", "munge.pid"),
+                    ("seed-file", "seed"),
+                )
+            ),
+        )
         eventually("munge listens", (self.state / "munge").exists)
         self.serve("slurmctld", "-D")
         eventually("the controller listens", lambda: self.slurm("scontrol", "ping").returncode == 0)
         for name in NODES:
             self.serve("slurmd", "-D", "-N", name)
-        eventually("the nodes are idle", lambda: self.slurm("sinfo", "-hN", "-o%t").stdout.split() == ["idle"] * 3)
+        eventually(
+            "the nodes are idle", lambda: self.slurm("sinfo", "-hN", "-o%t").stdout.split() == ["idle"] * 3
+        )
 
     def serve(self, program: str, *arguments: str) -> None:
         with (self.state / "servers.log").open("a") as log:
-            server = subprocess.Popen([f"/usr/sbin/{program}", *arguments], env=self.environment, stdout=log, stderr=log)
+            server = subprocess.Popen(
+                [f"/usr/sbin/{program}", *arguments], env=self.environment, stdout=log, stderr=log
+            )
         self.servers.append(server.pid)
         self.addCleanup(server.wait)
         self.addCleanup(server.kill)
 
     def slurm(self, *command: object) -> "subprocess.CompletedProcess[str]":
-        return subprocess.run(list(map(str, command)), env=self.environment, cwd=self.work, text=True,
-                              capture_output=True, stdin=subprocess.DEVNULL, timeout=PATIENCE_SECONDS, check=False)
+        return subprocess.run(
+            list(map(str, command)),
+            env=self.environment,
+            cwd=self.work,
+            text=True,
+            capture_output=True,
+            stdin=subprocess.DEVNULL,
+            timeout=PATIENCE_SECONDS,
+            check=False,
+        )
 
     def srun(self, *job: object, layout: str = "--ntasks-per-node=1") -> list[object]:
-        return ["srun", "--nodes=3", layout, "--no-kill", "--kill-on-bad-exit=0", "--wait=0",
-                BIN / "troth", "run", "--workers", 1, "--nodes", 1, "--json", *job]
+        return [
+            "srun",
+            "--nodes=3",
+            layout,
+            "--no-kill",
+            "--kill-on-bad-exit=0",
+            "--wait=0",
+            BIN / "troth",
+            "run",
+            "--workers",
+            1,
+            "--nodes",
+            1,
+            "--json",
+            *job,
+        ]
 
     def start_held_job(self) -> "subprocess.Popen[str]":
         command = self.srun(*self.scripted("--until", self.release_file))
-        step = subprocess.Popen(list(map(str, command)), env=self.environment, cwd=self.work, text=True,
-                                stdin=subprocess.DEVNULL, stdout=subprocess.PIPE)
+        step = subprocess.Popen(
+            list(map(str, command)),
+            env=self.environment,
+            cwd=self.work,
+            text=True,
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+        )
         note = eventually("the job is submitted", lambda: next(self.work.glob("troth-slurm-*/job"), None))
         self.dir = note.parent
         self.await_checkpoint(json.loads(note.read_text()))
@@ -107,7 +152,9 @@ class SlurmTest(ClusterTest):
         eventually("n0 is missed", lambda: self.machine("n0")["state"] == "down")
         self.release()
         report = json.loads(step.communicate(timeout=PATIENCE_SECONDS)[0])
-        self.assertEqual((report["result"], {copy["machine"] for copy in report["result_copies"]}), ("hello", {"n1", "n2"}))
+        self.assertEqual(
+            (report["result"], {copy["machine"] for copy in report["result_copies"]}), ("hello", {"n1", "n2"})
+        )
 
     def test_cancelling_leaves_nothing(self) -> None:
         step = self.start_held_job()

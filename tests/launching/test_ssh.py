@@ -24,7 +24,9 @@ class SshTest(ClusterTest):
         self.options = ("--hosts", self.hosts, "--ssh-config", self.config)
         self.hosts.write_text("alpha slots=1\nbeta slots=1\ngamma slots=1\n")
         for key in ("host_key", "user_key"):
-            subprocess.run(["ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", self.scratch / key], check=True)
+            subprocess.run(
+                ["ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", self.scratch / key], check=True
+            )
         # Bound and never listening: it keeps the port ours, and makes "closed" refuse connections.
         reservation = self.enterContext(socket.socket())
         reservation.bind((ADDRESSES["closed"], 0))
@@ -32,9 +34,9 @@ class SshTest(ClusterTest):
         (self.scratch / "known_hosts").write_text("server " + (self.scratch / "host_key.pub").read_text())
         self.config.write_text(
             "".join(f"Host {name}\n HostName {address}\n" for name, address in ADDRESSES.items())
-            + f"Host *\n HostName {ADDRESSES['closed']}\n Port {port}\n IdentityFile {self.scratch}/user_key\n"
-            f" IdentitiesOnly yes\n IdentityAgent none\n HostKeyAlias server\n"
-            f" UserKnownHostsFile {self.scratch}/known_hosts\n"
+            + f"Host *\n HostName {ADDRESSES['closed']}\n Port {port}\n"
+            f" IdentityFile {self.scratch}/user_key\n IdentitiesOnly yes\n IdentityAgent none\n"
+            f" HostKeyAlias server\n UserKnownHostsFile {self.scratch}/known_hosts\n"
         )
         self.start_server(port)
 
@@ -59,10 +61,14 @@ class SshTest(ClusterTest):
         eventually("every process is gone", lambda: not self.processes())
 
     def test_a_cluster_comes_up_heals_and_keeps_its_results(self) -> None:
-        self.hosts.write_bytes(b"\xef\xbb\xbf# rack 1\r\n\r\n  alpha\tslots=2 # big\r\nbeta\r\nbeta\r\nbeta\r\ngamma slots=1")
+        self.hosts.write_bytes(
+            b"\xef\xbb\xbf# rack 1\r\n\r\n  alpha\tslots=2 # big\r\nbeta\r\nbeta\r\nbeta\r\ngamma slots=1"
+        )
         self.troth("up", *self.options)
         machines = {each["name"]: each for each in self.status()["machines"]}
-        self.assertEqual({name: each["workers"] for name, each in machines.items()}, {"alpha": 2, "beta": 3, "gamma": 1})
+        self.assertEqual(
+            {name: each["workers"] for name, each in machines.items()}, {"alpha": 2, "beta": 3, "gamma": 1}
+        )
         self.assertEqual(self.status()["catalog"]["backend"], "etcd")
         for name, machine in machines.items():
             self.assertEqual(machine["address"].partition(":")[0], ADDRESSES[name])
@@ -114,19 +120,37 @@ class SshTest(ClusterTest):
         self.wait(self.submit())
 
     def test_paths_stay_text(self) -> None:
-        odd = self.scratch / "it's $(touch marker) `touch marker`; \"x\""
+        odd = self.scratch / 'it\'s $(touch marker) `touch marker`; "x"'
         odd.mkdir()
         (odd / "troth").symlink_to(BIN / "troth")
         self.hosts.write_text("alpha slots=1\n")
-        self.troth("up", *self.options, "--remote-troth", odd / "troth", "--disk", odd, "--subnet", "127.0.0.0/8")
+        self.troth(
+            "up", *self.options, "--remote-troth", odd / "troth", "--disk", odd, "--subnet", "127.0.0.0/8"
+        )
         self.assertTrue(self.machine("alpha")["dir"].startswith(str(odd)))
         self.assertTrue(self.machine("alpha")["address"].startswith("127.0.0.1:"))
-        self.assert_refused("--remote-troth", "up", "--dir", self.scratch / "other", *self.options,
-                            "--remote-troth", odd / "missing")
+        self.assert_refused(
+            "--remote-troth",
+            "up",
+            "--dir",
+            self.scratch / "other",
+            *self.options,
+            "--remote-troth",
+            odd / "missing",
+        )
 
     def test_a_bad_host_file_is_refused_with_its_line(self) -> None:
-        for line in ("beta; true", "$(true)", "-oPort=1", "../beta", "beta slots=many", "beta slots=0",
-                     "beta slots=99999", "beta gamma", "b" * 100_000):
+        for line in (
+            "beta; true",
+            "$(true)",
+            "-oPort=1",
+            "../beta",
+            "beta slots=many",
+            "beta slots=0",
+            "beta slots=99999",
+            "beta gamma",
+            "b" * 100_000,
+        ):
             with self.subTest(line[:20]):
                 self.hosts.write_text(f"alpha\n{line}\n")
                 self.assert_refused("hosts:2: ", "up", "--dir", self.dir, *self.options)
