@@ -137,8 +137,8 @@ void Machine::in_parallel(std::size_t count, const std::function<void(std::size_
 void Machine::squeeze(std::size_t room_bytes, Duration time) {
   around_.timeline.start_thread(process_, {}, [this, room_bytes, time] {
     const std::size_t used = domain_.budget.used() + room_bytes;
-    if (ballast_bytes_ != 0 || used >= domain_.budget.tight()) return;
-    ballast_bytes_ = domain_.budget.tight() - used;
+    if (ballast_bytes_ != 0 || used >= domain_.budget.copy_ceiling()) return;
+    ballast_bytes_ = domain_.budget.copy_ceiling() - used;
     runtime::Actor actor(domain_);
     void* const ballast = actor.allocate(ballast_bytes_);
     spend(time);

@@ -5,7 +5,9 @@
 namespace troth::runtime {
 namespace {
 
+// Small allocations do not ask the budget, so they may overdraw it for a while.
 constexpr std::chrono::seconds longest_overdraft{3};
+constexpr std::size_t small_overdraft_bytes = std::size_t{128} << 20;
 constexpr std::uint32_t coarse_clock_step = 64;  // microseconds
 
 }  // namespace
@@ -13,8 +15,7 @@ constexpr std::uint32_t coarse_clock_step = 64;  // microseconds
 Agent::Agent(Domain& domain, Host& host, const MakeTransport& make_transport, const Options& options)
     : parts_(domain, host, make_transport, *this, options.seed),
       checkpointer_(parts_, options.checkpoint_interval),
-      supervisor_(
-          parts_, [this] { return checkpointer_.idle(); }, [this] { checkpointer_.cancel(); }),
+      supervisor_(parts_, checkpointer_),
       restorer_(parts_, checkpointer_.archive(), supervisor_),
       last_spawns_(domain.scheduler.workers()) {
   if (options.restores) {
@@ -61,6 +62,8 @@ void Agent::step() {
   for (int round = 0; moved && round < most_rounds; ++round) {
     drain_outbox(now);
     parts_.directory.tend(now);
+    parts_.credit.tend();
+    resume_held();
     supervisor_.tend(now);
     checkpointer_.tend(now);
     moved = parts_.waves.tend() || domain.outbox.filled.load(std::memory_order_relaxed);
@@ -85,7 +88,8 @@ std::string Agent::explain() const {
       "{} of {} workers busy; {} tasks unfinished, {} ready, {} held back for memory\n",
       scheduler.workers() - std::min(scheduler.workers(), scheduler.idle_workers()), scheduler.workers(),
       domain.total(&Seat::unfinished), scheduler.ready_tasks(), domain.budget.held_tasks());
-  if (scheduler.all_asleep() && scheduler.ready_tasks() == 0 && checkpointer_.idle())
+  if (scheduler.all_asleep() && scheduler.ready_tasks() == 0 &&
+      checkpointer_.stage() == Checkpoints::Stage::none)
     text += unset_promises(domain);
   return text;
 }
@@ -110,6 +114,7 @@ bool Agent::drain_outbox(Instant now) {
         parts_.exchange.publish(*command.cell);
         break;
       case Command::Kind::send_home:
+        parts_.credit.note_set(parts_.directory.home_of(*command.cell), *command.value);
         parts_.exchange.send_home(*command.cell, *command.value, command.epoch, command.priority);
         break;
       case Command::Kind::dropped:
@@ -137,6 +142,9 @@ void Agent::on_message(Message& message) {
     case Topic::redirect:
     case Topic::recheck:
       return parts_.exchange.on_attach_again(message);
+    case Topic::claim:
+    case Topic::grant:
+      return parts_.credit.on_message(message);
     case Topic::hungry:
     case Topic::surplus:
     case Topic::steal:
@@ -158,19 +166,26 @@ void Agent::release_last_spawns() {
   }
 }
 
+void Agent::resume_held() {
+  Budget& budget = parts_.domain.budget;
+  if (budget.held_tasks() == 0) return;
+  parts_.hand.trim();
+  if (Task* const held = budget.resume()) parts_.hand.make_ready(*held);
+}
+
 void Agent::watch_budget(Instant now) {
   Budget& budget = parts_.domain.budget;
   const std::size_t used = budget.used();
   if (used > budget.tight()) parts_.hand.trim();
-  if (budget.held_tasks() != 0 && used < budget.tight()) {
-    if (Task* const held = budget.resume(budget.tight())) parts_.hand.make_ready(*held);
-  }
+  if (used < budget.limit() / 2 && budget.ceiling_is_raised() && budget.held_tasks() == 0)
+    budget.restore_ceiling();
   if (used <= budget.limit()) {
     over_budget_since_ = Instant::max();
     return;
   }
   over_budget_since_ = std::min(over_budget_since_, now);
-  if (now - over_budget_since_ > longest_overdraft) parts_.domain.fail(budget.shortage(used));
+  const bool too_far = used - budget.limit() > std::max(budget.limit() / 8, small_overdraft_bytes);
+  if (too_far || now - over_budget_since_ > longest_overdraft) parts_.domain.fail(budget.shortage(used));
 }
 
 }  // namespace troth::runtime

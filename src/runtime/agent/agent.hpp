@@ -42,9 +42,11 @@ class Agent : private Messenger::Listener {
 
   void on_message(Message& message) override;
   void on_unreachable(Peer peer) override { parts_.host.unreachable(peer); }
+  void make_room(std::size_t bytes) override { parts_.directory.make_room(bytes); }
   void step();
   bool drain_outbox(Instant now);
   void release_last_spawns();
+  void resume_held();
   void watch_budget(Instant now);
 
   Parts parts_;

@@ -37,9 +37,15 @@ Block& Messenger::pull(Message& message, std::int64_t priority, std::function<vo
   pull.pieces = message.in.get_all<std::vector<Piece>>();
   std::size_t size = 0;
   for (const Piece& piece : pull.pieces) size = round_up(size, bulk_alignment) + piece.size;
-  pull.into = actor_.new_block(size);
+  pull.into = &room_for(size);
   request(id, pull);
   return *pull.into;
+}
+
+void Messenger::decline(Message& message) {
+  message.in.get<std::uint8_t>();
+  begin(Topic::bulk_taken).put(message.in.get<std::uint64_t>());
+  send_control(message.from);
 }
 
 void Messenger::request(std::uint64_t id, Pull& pull) {

@@ -75,7 +75,7 @@ void Directory::revive(Cell& cell) {
   if (known.state == Link::State::cached) cached_bytes_ -= cache_charge(cell);
   known.unlink();
   known.state = Link::State::used;
-  if (cell.is_set()) copies_.push_back(known);
+  if (cell.is_set()) note_copy(cell);
 }
 
 Cell& Directory::resolve(const Address& address) {
@@ -162,7 +162,19 @@ void Directory::claim_all() {
 }
 
 void Directory::note_copy(Cell& cell) {
-  if (!link(cell).is_linked()) copies_.push_back(*cell.link);
+  Link& known = link(cell);
+  const std::uint32_t bytes = cell.value_bytes.load(std::memory_order_relaxed);
+  // A task takes a known size as the sign of an eviction, so an empty value must stay.
+  if (known.is_linked() || bytes == 0) return;
+  count_copy(known, bytes);
+  // The newest copies were fetched furthest ahead of their readers.
+  known.evicted ? copies_.push_front(known) : copies_.push_back(known);
+}
+
+void Directory::count_copy(Link& link, std::uint32_t bytes) {
+  if (bytes < Budget::notable_bytes) bytes = 0;
+  if (bytes != link.copy_bytes)
+    domain_.budget.count_copies(std::int64_t{bytes} - std::exchange(link.copy_bytes, bytes));
 }
 
 void Directory::on_dropped(Cell& cell, Instant now) {
@@ -205,14 +217,17 @@ void Directory::uncache(Link& link) {
 void Directory::destroy(Link& link) {
   Cell& cell = *link.cell;
   if (in_own_slot(cell.address) != &cell) by_address_.erase(cell.address);
+  count_copy(link, 0);
   delete std::exchange(cell.link, nullptr);
   actor_.recycle(cell);
 }
 
 void Directory::evict(Link& link) {
   link.unlink();
+  count_copy(link, 0);
   // The supervisor would fetch the job's result again and again, and never see it.
   if (link.waiting || link.cell->address == root_address) return;
+  link.evicted = true;
   Cell& cell = *link.cell;
   Parcel* copy = nullptr;
   {
@@ -234,8 +249,27 @@ void Directory::tend(Instant now) {
 
   const std::size_t cache_limit = std::min(largest_cache_bytes, budget.limit() / 8);
   while (!cached_.empty() && (cached_bytes_ > cache_limit || short_of_room())) uncache(cached_.front());
-  // The newest copies were fetched furthest ahead of their readers.
-  while (!copies_.empty() && budget.used() > budget.tight()) evict(copies_.back());
+  make_room(0);
+}
+
+bool Directory::has_room_for(std::size_t bytes) {
+  const Budget& budget = domain_.budget;
+  while (!cached_.empty() && !budget.has_room_for_copy(bytes)) uncache(cached_.front());
+  return budget.has_room_for_copy(bytes);
+}
+
+void Directory::make_room(std::size_t bytes) {
+  const auto is_being_read = [](Cell& cell) {
+    const std::lock_guard hold(cell.lock);
+    return cell.value != nullptr && cell.value->references.load(std::memory_order_relaxed) > 1;
+  };
+  if (has_room_for(bytes)) return;
+  for (auto kept = copies_.end(); kept != copies_.begin() && !has_room_for(bytes);) {
+    Link& next = *std::prev(kept);
+    is_being_read(*next.cell) ? (void)--kept : evict(next);
+  }
+  // These free nothing yet, but the budget learns that they are not to be had.
+  while (!copies_.empty() && !has_room_for(bytes)) evict(copies_.back());
 }
 
 Instant Directory::next_deadline() const {

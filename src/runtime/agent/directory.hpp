@@ -46,7 +46,9 @@ struct Link : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost
   bool held = false;     // by one reference on behalf of other domains
   bool waiting = false;  // the cell's agent_waiter is in use, and holds a reference
   bool wide = false;
-  Parcel* incoming = nullptr;  // a value whose bulk is still arriving
+  bool evicted = false;          // at least once, so a copy is here again because it is being read
+  std::uint32_t copy_bytes = 0;  // what the budget counts as evictable
+  Parcel* incoming = nullptr;    // a value whose bulk is still arriving
   boost::container::small_vector<Subscriber, 2> subscribers;
 };
 
@@ -83,6 +85,9 @@ class Directory {
 
   // Returns weight that has lingered long enough, and evicts what the budget has no room for.
   void tend(Instant now);
+  // Whether a copy fits without evicting one that may yet be read.
+  bool has_room_for(std::size_t bytes);
+  void make_room(std::size_t bytes);
   // From now on weight goes home at once.
   void hurry() { hurried_ = true; }
   [[nodiscard]] bool idle() const { return lingering_.empty(); }
@@ -108,6 +113,7 @@ class Directory {
   void uncache(Link& link);
   void destroy(Link& link);
   void evict(Link& link);
+  void count_copy(Link& link, std::uint32_t bytes);
 
   Actor& actor_;
   Domain& domain_;
@@ -118,7 +124,7 @@ class Directory {
   boost::unordered_flat_map<Address, Cell*, Hash> by_address_;  // all but those in their own slots
   List lingering_;
   List cached_;  // oldest first
-  List copies_;  // used proxies that have a value, oldest first
+  List copies_;  // used proxies that have a value, the first to be evicted last
   std::size_t cached_bytes_ = 0;
   bool hurried_ = false;
 };

@@ -98,6 +98,14 @@ void Exchange::on_value(Message& message) {
   Cell& cell = directory_.read_handle(message.in);
   const auto priority = message.in.get<std::int64_t>();
   Parcel& value = directory_.read_parcel(message.in);
+  // A value that tasks are not about to read stays at its home while there is no room for it.
+  if (Messenger::is_offered(message) && cell.address != root_address &&
+      !directory_.has_room_for(value.total_bytes) && flow_.announce(cell, value.total_bytes)) {
+    cell.link->evicted = true;
+    messenger_.decline(message);
+    flow_.release(value);
+    return flow_.release(cell);
+  }
   const bool whole = messenger_.receive_bulk(message, value, priority, [this, &cell, &value] {
     if (cell.link->incoming == &value) cell.link->incoming = nullptr;
     flow_.fill(cell, value);

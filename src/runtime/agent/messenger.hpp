@@ -17,6 +17,8 @@ using net::Peer;
 
 enum class Topic : std::uint8_t {
   // These can give an idle domain work, so they are counted.
+  claim,
+  grant,
   task,
   set,
   value,
@@ -51,6 +53,8 @@ class Messenger : private net::ReceiveBuffers {
     virtual ~Listener() = default;
     virtual void on_message(Message& message) = 0;
     virtual void on_unreachable(Peer peer) = 0;
+    // This much is about to arrive. It must not send.
+    virtual void make_room(std::size_t bytes) = 0;
   };
 
   Messenger(Actor& actor, const MakeTransport& make_transport, Listener& listener);
@@ -61,6 +65,8 @@ class Messenger : private net::ReceiveBuffers {
   [[nodiscard]] std::uint64_t sent() const { return sent_; }
   [[nodiscard]] std::uint64_t received() const { return received_; }
   [[nodiscard]] bool fetching() const { return !pulls_.empty(); }
+  // Whether any memory is kept only for a peer's sake.
+  [[nodiscard]] bool lending() const { return !flights_.empty() || !offers_.empty(); }
 
   // Starts the message that the next send() posts.
   ByteWriter& begin(Topic topic);
@@ -82,6 +88,13 @@ class Messenger : private net::ReceiveBuffers {
     done();
     return true;
   }
+
+  // For a message whose parcel's head has just been read: whether its bulk is only offered, and turning that
+  // down.
+  [[nodiscard]] static bool is_offered(const Message& message) {
+    return ByteReader(message.in).get<std::uint8_t>() != 0;
+  }
+  void decline(Message& message);
 
   void poll();
   void flush();
@@ -123,9 +136,13 @@ class Messenger : private net::ReceiveBuffers {
     std::uint64_t end = 0;
   };
 
-  std::byte* take(std::size_t size) override { return actor_.new_block(size)->data(); }
+  std::byte* take(std::size_t size) override { return room_for(size).data(); }
   void give_back(std::byte* buffer) override { actor_.release(*(reinterpret_cast<Block*>(buffer) - 1)); }
 
+  Block& room_for(std::size_t size) {
+    listener_.make_room(size);
+    return *actor_.new_block(size);
+  }
   void post(Peer to, net::Delivery delivery, Blocks held);
   void dispatch(Peer from, Bytes bytes, Block* block);
   void complete(const net::Event& event);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "runtime/agent/balancer.hpp"
+#include "runtime/agent/credit.hpp"
 #include "runtime/agent/exchange.hpp"
 #include "runtime/agent/host.hpp"
 #include "runtime/agent/waves.hpp"
@@ -20,6 +21,7 @@ struct Parts {
         pacing(own.scheduler, messenger),
         exchange(hand, messenger, directory, pacing, transit),
         balancer(hand, messenger, directory, pacing, transit),
+        credit(own.budget, messenger),
         waves(own, messenger) {}
 
   Domain& domain;
@@ -31,6 +33,7 @@ struct Parts {
   Transit transit;
   Exchange exchange;
   Balancer balancer;
+  Credit credit;
   Waves waves;
   std::uint64_t outbox_rounds = 0;  // how often the agent has emptied the outbox
 };

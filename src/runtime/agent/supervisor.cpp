@@ -14,7 +14,7 @@ constexpr std::chrono::milliseconds patient_gap{100};
 constexpr std::chrono::microseconds eager_gap{200};
 constexpr std::size_t most_named = 6;
 
-enum IdleSum : std::size_t { sent, received, unfinished, held };
+enum IdleSum : std::size_t { sent, received, unfinished, held, blocked, draining };
 
 std::string deadlock_message(const std::string& lines, std::uint64_t tasks) {
   std::set<std::string> named;
@@ -40,15 +40,15 @@ std::string unset_promises(const Domain& domain) {
   return lines;
 }
 
-Supervisor::Supervisor(Parts& parts, std::function<bool()> recovery_idle, std::function<void()> on_finishing)
-    : parts_(parts), recovery_idle_(std::move(recovery_idle)) {
+Supervisor::Supervisor(Parts& parts, Checkpoints& checkpoints)
+    : parts_(parts), checkpoints_(checkpoints), relief_(parts, [this] { return is_idle(); }) {
   parts.waves.on(Inquiry::idle, {.answer = [this] { return when_idle(); }});
-  parts.waves.on(Inquiry::nudge, {.answer = [this] { return nudge(); }});
+  parts.waves.on(Inquiry::give_up, {.begin = [this](const Words&) { checkpoints_.give_up(); }});
   parts.waves.on(Inquiry::totals, {.answer = [this] { return totals(); }});
-  parts.waves.on(Inquiry::finishing, {.begin = [this, notify = std::move(on_finishing)](const Words&) {
+  parts.waves.on(Inquiry::finishing, {.begin = [this](const Words&) {
                    parts_.directory.hurry();
                    if (auto* const transport = parts_.messenger.transport()) transport->flush(true);
-                   notify();
+                   checkpoints_.cancel();
                  }});
   // First only the domains that hold one of the program's own promises answer, and then all.
   const auto only_promises = std::make_shared<bool>();
@@ -77,27 +77,26 @@ void Supervisor::start(std::uint64_t restored_tasks) {
   next_wave_ = {};
 }
 
-std::optional<Answer> Supervisor::when_idle() {
-  const Domain& domain = parts_.domain;
-  const Scheduler& scheduler = domain.scheduler;
+bool Supervisor::is_idle() const {
+  const Scheduler& scheduler = parts_.domain.scheduler;
+  const auto all_at_rest = [&] {
+    return scheduler.sleepers() + parts_.domain.budget.blocked_tasks() == scheduler.workers();
+  };
   // A worker counts as asleep just before its last look at the queues, hence the second test.
-  const bool idle = scheduler.all_asleep() && scheduler.ready_tasks() == 0 && scheduler.all_asleep() &&
-                    recovery_idle_() && !domain.outbox.filled.load() && parts_.directory.idle() &&
-                    !parts_.messenger.fetching() && domain.failure_state.load() == 0;
-  if (!idle) return std::nullopt;
-  return Answer{{parts_.messenger.sent(), parts_.messenger.received(),
-                 static_cast<std::uint64_t>(domain.total(&Seat::unfinished)), domain.budget.held_tasks()}};
+  return all_at_rest() && scheduler.ready_tasks() == 0 && all_at_rest();
 }
 
-Answer Supervisor::nudge() {
-  // The first always runs. If it does not fit, its allocation reports that.
-  Budget& budget = parts_.domain.budget;
-  std::size_t ceiling = SIZE_MAX;
-  for (std::uint32_t i = 0; i < parts_.domain.scheduler.workers(); ++i) {
-    Task* const task = budget.resume(std::exchange(ceiling, (budget.tight() + budget.limit()) / 2));
-    if (task != nullptr) parts_.hand.make_ready(*task);
-  }
-  return {};
+std::optional<Answer> Supervisor::when_idle() {
+  const Domain& domain = parts_.domain;
+  const Checkpoints::Stage stage = checkpoints_.stage();
+  const bool room_is_coming = domain.budget.held_tasks() != 0 && parts_.messenger.lending();
+  const bool idle = is_idle() && stage != Checkpoints::Stage::saving && !domain.outbox.filled.load() &&
+                    parts_.directory.idle() && !parts_.messenger.fetching() && !room_is_coming &&
+                    domain.failure_state.load() == 0;
+  if (!idle) return std::nullopt;
+  return Answer{{parts_.messenger.sent(), parts_.messenger.received(),
+                 static_cast<std::uint64_t>(domain.total(&Seat::unfinished)), domain.budget.held_tasks(),
+                 domain.budget.blocked_tasks(), stage == Checkpoints::Stage::draining ? 1U : 0U}};
 }
 
 Answer Supervisor::totals() {
@@ -140,8 +139,13 @@ void Supervisor::on_idle(const Answer& answer) {
 
 void Supervisor::on_quiet(const Answer& answer) {
   Waves& waves = parts_.waves;
-  if (answer.sums[held] != 0)
-    return waves.ask(Inquiry::nudge, {}, [this](const Answer&) { next_wave_ = {}; });
+  const auto look_again = [this] { next_wave_ = parts_.domain.clock.now() + eager_gap; };
+  if (answer.sums[draining] != 0) {
+    if (answer.sums[blocked] == 0) return look_again();
+    // The cut waits for a blocked task, which may be waiting for the memory that the cut keeps.
+    return waves.ask(Inquiry::give_up, {}, [look_again](const Answer&) { look_again(); });
+  }
+  if (answer.sums[held] != 0) return relief_.start([this] { next_wave_ = {}; });
   if (const std::uint64_t stuck = answer.sums[unfinished]; stuck != 0 || !root_->is_set()) {
     const auto fail = [this, stuck](const Answer& found) {
       parts_.domain.fail(deadlock_message(found.lines, stuck));

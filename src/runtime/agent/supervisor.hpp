@@ -5,17 +5,29 @@
 // deadlocked.
 #pragma once
 
-#include "runtime/agent/parts.hpp"
+#include "runtime/agent/relief.hpp"
 
 namespace troth::runtime {
 
 // Describes, a line each, the promises that this domain's tasks wait for. Requires: no worker is running.
 std::string unset_promises(const Domain& domain);
 
+// What the supervisor needs of a domain's checkpoints.
+class Checkpoints {
+ public:
+  enum class Stage : std::uint8_t { none, draining, saving };
+
+  virtual ~Checkpoints() = default;
+  [[nodiscard]] virtual Stage stage() const = 0;
+  // The job has its result, so a checkpoint is no longer worth finishing.
+  virtual void cancel() = 0;
+  // Frees what is being kept for a cut that has not drained, which then fails.
+  virtual void give_up() = 0;
+};
+
 class Supervisor {
  public:
-  // `recovery_idle` says whether no checkpoint is being cut here, and `on_finishing` that none is needed now.
-  Supervisor(Parts& parts, std::function<bool()> recovery_idle, std::function<void()> on_finishing);
+  Supervisor(Parts& parts, Checkpoints& checkpoints);
 
   // For domain 0: holds on to the result, which makes it part of every checkpoint.
   void hold_root();
@@ -27,14 +39,15 @@ class Supervisor {
   [[nodiscard]] bool finishing() const { return result_ != nullptr; }
 
  private:
+  [[nodiscard]] bool is_idle() const;
   std::optional<Answer> when_idle();
-  Answer nudge();
   Answer totals();
   void on_idle(const Answer& answer);
   void on_quiet(const Answer& answer);
 
   Parts& parts_;
-  std::function<bool()> recovery_idle_;
+  Checkpoints& checkpoints_;
+  Relief relief_;
   Cell* root_ = nullptr;
   Parcel* result_ = nullptr;
   std::uint64_t restored_tasks_ = 0;

@@ -9,10 +9,14 @@ namespace troth::runtime {
 enum class Inquiry : std::uint8_t {
   // The end of a job: agent/supervisor.hpp.
   idle,
-  nudge,
   finishing,
   totals,
   deadlock,
+  give_up,
+  // A stall for memory: agent/relief.hpp.
+  demand,
+  offer,
+  force,
   // A checkpoint: recovery/checkpointer.hpp.
   arm,
   drain,

@@ -103,6 +103,12 @@ struct alignas(64) Cell {
 
   [[nodiscard]] bool is_set() const { return state.load(std::memory_order_acquire) == runtime::set_state; }
 
+  static runtime::Waiter* waiters_in(std::uintptr_t state) {
+    return state == runtime::set_state
+               ? nullptr
+               : reinterpret_cast<runtime::Waiter*>(state);  // NOLINT(*-no-int-to-ptr)
+  }
+
   // Returns false if the value is already there.
   bool add_waiter(runtime::Waiter& waiter) {
     // Acquire pairs with the setter's exchange; release publishes the waiter to it.

@@ -96,6 +96,8 @@ void Dataflow::want(Cell& cell, std::int64_t priority) {
 
 void Dataflow::set(Cell& cell, Parcel& value, Epoch epoch, std::int64_t priority) {
   if (cell.away) {
+    if (value.total_bytes >= Budget::notable_bytes)
+      domain().budget.count_shipped(static_cast<std::int64_t>(value.total_bytes));
     retain(cell);
     post({.kind = Command::Kind::send_home,
           .epoch = epoch,
@@ -108,7 +110,7 @@ void Dataflow::set(Cell& cell, Parcel& value, Epoch epoch, std::int64_t priority
   cell.value = &value;
   note_size(cell, value);
   cell.value_epoch.store(epoch, std::memory_order_release);
-  wake(cell, cell.state.exchange(set_state, std::memory_order_acq_rel), value);
+  wake(cell, cell.state.exchange(set_state, std::memory_order_acq_rel), &value);
 }
 
 void Dataflow::fill(Cell& cell, Parcel& value) {
@@ -121,16 +123,38 @@ void Dataflow::fill(Cell& cell, Parcel& value) {
       waiters = cell.state.exchange(set_state, std::memory_order_acq_rel);
     }
   }
-  wake(cell, waiters, value);
+  wake(cell, waiters, &value);
   release(value);
 }
 
-void Dataflow::wake(Cell& cell, std::uintptr_t waiters, Parcel& value) {
-  for (auto* waiter = reinterpret_cast<Waiter*>(waiters); waiter != nullptr;) {  // NOLINT(*-no-int-to-ptr)
+bool Dataflow::announce(Cell& cell, std::size_t value_bytes) {
+  std::uintptr_t waiters = 0;
+  {
+    // The lock keeps a local setter from waking the list.
+    const std::lock_guard hold(cell.lock);
+    if (cell.value != nullptr) return true;
+    cell.value_bytes.store(static_cast<std::uint32_t>(value_bytes), std::memory_order_relaxed);
+    // First, so that whoever waits after the list is taken asks again.
+    cell.wanted.store(false);
+    waiters = cell.state.load();
+    do {
+      for (const Waiter* waiter = Cell::waiters_in(waiters); waiter != nullptr; waiter = waiter->next) {
+        if (waiter->task != nullptr && !waiter->task->pins_on_wake) continue;
+        cell.wanted.store(true);
+        return false;
+      }
+    } while (!cell.state.compare_exchange_weak(waiters, 0));
+  }
+  wake(cell, waiters, nullptr);
+  return true;
+}
+
+void Dataflow::wake(Cell& cell, std::uintptr_t waiters, Parcel* value) {
+  for (Waiter* waiter = Cell::waiters_in(waiters); waiter != nullptr;) {
     // Once counted off, the waiter may be freed by whoever runs its task.
     Waiter* const next = waiter->next;
     if (Task* const task = waiter->task) {
-      if (task->pins_on_wake) task->value_for(*waiter) = cell.away ? retain(value) : &value;
+      if (task->pins_on_wake) task->value_for(*waiter) = cell.away ? retain(*value) : value;
       if (count_down(*task, 1)) {
         const auto position = task->coroutine != nullptr ? 1 : waiter - task->waiters().data() + 1;
         task->missing.store(static_cast<std::uint32_t>(position), std::memory_order_relaxed);

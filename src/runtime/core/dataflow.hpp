@@ -39,13 +39,17 @@ class Dataflow : public Actor {
   void set(Cell& cell, Parcel& value, Epoch epoch, std::int64_t priority);
   // Gives a proxy a copy of its value, unless it has one. Takes `value`.
   void fill(Cell& cell, Parcel& value);
+  // Tells a proxy's tasks that its value exists, as if a copy had come and been evicted. Returns false,
+  // having done nothing, if any waiter needs the copy itself.
+  bool announce(Cell& cell, std::size_t value_bytes);
 
  protected:
   [[nodiscard]] std::uint32_t seat_number() const { return seat_number_; }
   std::uint32_t next_turn() { return ++turn_; }
 
  private:
-  void wake(Cell& cell, std::uintptr_t waiters, Parcel& value);
+  // `value` is null only if no waiter pins it.
+  void wake(Cell& cell, std::uintptr_t waiters, Parcel* value);
 
   const std::uint32_t seat_number_;
   Seat& seat_;

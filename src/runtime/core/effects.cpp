@@ -5,18 +5,7 @@
 namespace troth::runtime {
 
 void Worker::note_allocation(std::size_t bytes) {
-  if (task_ == nullptr || recorder_.replaying()) return;
-  allocated_bytes_ += bytes;
-  // The record is shared by all workers, so it changes only when it is well off.
-  std::atomic<std::uint32_t>& seen = domain().kinds[task_->spec.kind].output_bytes;
-  const std::size_t before = seen.load(std::memory_order_relaxed);
-  if (allocated_bytes_ > before) {
-    seen.store(static_cast<std::uint32_t>(std::min<std::size_t>(allocated_bytes_, UINT32_MAX)),
-               std::memory_order_relaxed);
-  } else if (allocated_bytes_ < before / 8) {
-    seen.store(static_cast<std::uint32_t>(before - before / 8), std::memory_order_relaxed);
-  }
-  domain().budget.wait_for_room(bytes);
+  if (task_ != nullptr && !recorder_.replaying()) allowance_.spend(*task_, bytes);
 }
 
 TaskSpec Worker::child_spec(std::uint32_t kind, const hints* wishes, detail::SourceLine where) {

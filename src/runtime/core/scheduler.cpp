@@ -15,6 +15,14 @@ std::int64_t Scheduler::top() const {
   return best;
 }
 
+bool Scheduler::is_starved(std::uint32_t seat) const {
+  const auto blocked = [](const Seat& other) { return other.state.load() == Seat::blocked; };
+  const std::uint32_t node = node_of(seat);
+  if (!std::ranges::all_of(seats_.subspan(std::size_t{node} * per_node_, per_node_), blocked)) return false;
+  return node_queues_[node].top() != no_priority ||
+         (top() != no_priority && std::ranges::all_of(worker_seats(), blocked));
+}
+
 void Scheduler::push(Actor& actor, std::uint32_t from, std::uint32_t turn, Task& task) {
   if (task.spec.priority != 0 && !uses_priorities()) uses_priorities_.store(true, std::memory_order_relaxed);
   const std::uint32_t node = node_queues_.size() == 1 ? any_node : task.node;

@@ -29,7 +29,7 @@ class Tally {
 
 // The part of a worker that the rest of its domain sees.
 struct Seat {
-  enum State : std::uint32_t { running, searching, asleep };
+  enum State : std::uint32_t { running, searching, asleep, blocked };  // blocked: its task waits for memory
 
   RunQueue queue;
   alignas(64) std::atomic<std::uint32_t> state{running};
@@ -62,6 +62,9 @@ class Scheduler {
   [[nodiscard]] std::uint32_t idle_workers() const { return searching_.load() + asleep_.load(); }
   [[nodiscard]] bool anyone_searching() const { return searching_.load() != 0; }
   [[nodiscard]] bool all_asleep() const { return asleep_.load() == workers_; }
+  [[nodiscard]] std::uint32_t sleepers() const { return asleep_.load(); }
+  // Whether a task is ready that this seat could run, and all the workers that could are blocked.
+  [[nodiscard]] bool is_starved(std::uint32_t seat) const;
   [[nodiscard]] bool uses_priorities() const { return uses_priorities_.load(std::memory_order_relaxed); }
   [[nodiscard]] std::size_t ready_tasks() const;
   // The most urgent priority in any worker's queue, or no_priority.

@@ -54,9 +54,10 @@ struct Task {
     Epoch spawned_in = 0;    // while it is its parent's last spawn
     std::uint32_t ready_at;  // Domain::microseconds when it was queued
   };
-  std::uint32_t reserved_bytes = 0;  // not 0 once it has been held back for memory and let go
+  std::uint32_t reserved_bytes = 0;  // of the budget: what it is held for, or has been given
   std::uint16_t start_domain = 0;
-  bool pins_on_wake = false;  // an input was evicted under it once, and must not be again
+  bool pins_on_wake = false;         // an input was evicted under it once, and must not be again
+  std::atomic<bool> blocked{false};  // it is held in the middle of an allocation
 
   static std::size_t bytes_for(std::size_t inputs) {
     return sizeof(Task) + inputs * (sizeof(Waiter) + sizeof(void*));
@@ -67,6 +68,8 @@ struct Task {
     return {reinterpret_cast<Parcel**>(waiters().data() + input_count), input_count};
   }
 
+  // The values that it needs in order to go on.
+  std::span<Waiter> awaited() { return coroutine != nullptr ? std::span(&coroutine->waiter, 1) : waiters(); }
   Parcel*& value_for(Waiter& waiter) {
     return coroutine != nullptr ? coroutine->awaited : inputs()[&waiter - waiters().data()];
   }

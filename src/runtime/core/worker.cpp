@@ -17,6 +17,7 @@ Worker::Worker(Domain& domain, std::uint32_t seat)
       node_(domain.scheduler.node_of(seat)),
       kinds_(task_kinds()),
       meter_(domain, seat),
+      allowance_(*this, seat),
       recorder_(*this) {}
 
 void Worker::follow_epoch() {
@@ -43,7 +44,7 @@ Task* Worker::find() {
   if (task == nullptr) task = scheduler.take_best(*this, seat_number(), next_turn());
   if (task == nullptr && domain().budget.held_tasks() != 0) {
     trim();
-    if (Task* const held = domain().budget.resume(domain().budget.tight())) make_ready(*held);
+    if (Task* const held = domain().budget.resume()) make_ready(*held);
     task = scheduler.take_near(seat_number(), node_);
   }
   return task;
@@ -56,10 +57,29 @@ bool Worker::pin_all(Task& task, std::span<Waiter> waiters) {
     if (value == nullptr) value = pin(*waiter.cell);
     complete = complete && value != nullptr;
   }
-  if (complete) return true;
-  task.pins_on_wake = true;
-  wait(task, waiters);
-  return false;
+  if (task.pins_on_wake && allowance_.falls_short(task)) complete = task.pins_on_wake = false;
+  if (complete) {
+    if (std::exchange(task.pins_on_wake, false)) allowance_.spend_on_inputs(task);
+  } else {
+    wait_again(task);
+  }
+  return complete;
+}
+
+// A coroutine's value is not yet set, or else a copy has been evicted.
+void Worker::wait_again(Task& task) {
+  if (!task.pins_on_wake && foreign_input_bytes(task) != 0) {
+    // It pins nothing until there is room for everything, or many such tasks would fill memory between them.
+    for (Waiter& waiter : task.awaited()) {
+      if (Parcel* const value = std::exchange(task.value_for(waiter), nullptr)) unpin(*waiter.cell, *value);
+    }
+    task.pins_on_wake = true;
+    if (!allowance_.admit_again(task)) return;
+    allowance_.leave_with(task);
+    return make_ready(task);
+  }
+  if (task.pins_on_wake) allowance_.leave_with(task);
+  wait(task, task.awaited());
 }
 
 // Begins a segment. The epoch is read after the inputs, so it is at least as new as each of them.
@@ -74,17 +94,11 @@ void Worker::enter(Task& task) {
   task_ = &task;
   children_ = task.coroutine != nullptr ? task.coroutine->children : 0;
   keeps_last_spawn_ = kinds_[task.spec.kind].forwards;
-  allocated_bytes_ = 0;
 }
 
 void Worker::run(Task& task) {
-  KindRecord& kind = domain().kinds[task.spec.kind];
-  std::size_t reserved = 0;
-  if (task.reserved_bytes != 0 || kind.output_bytes.load(std::memory_order_relaxed) != 0) {
-    const std::optional<std::size_t> admitted = domain().budget.admit(*this, task);
-    if (!admitted) return;
-    reserved = *admitted;
-  }
+  const std::uint32_t kind = task.spec.kind;
+  if (!allowance_.begin(task)) return;
   meter_.begin(task);
   enter(task);
   if (task.coroutine != nullptr) {
@@ -97,7 +111,7 @@ void Worker::run(Task& task) {
   recorder_.stop();
 
   meter_.end();
-  if (reserved != 0) domain().budget.finish(reserved);
+  allowance_.end(kind);
 }
 
 void Worker::start(Task& task) {

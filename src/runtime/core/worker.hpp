@@ -5,6 +5,7 @@
 // the epoch in which it began.
 #pragma once
 
+#include "runtime/core/allowance.hpp"
 #include "runtime/core/dataflow.hpp"
 #include "runtime/core/meter.hpp"
 #include "runtime/recovery/recorder.hpp"
@@ -61,6 +62,7 @@ class Worker : public Dataflow {
  private:
   void follow_epoch();
   bool pin_all(Task& task, std::span<Waiter> waiters);
+  void wait_again(Task& task);
   void claim(Task& task, bool goes_on);
   void enter(Task& task);
   void start(Task& task);
@@ -83,11 +85,11 @@ class Worker : public Dataflow {
   Epoch epoch_ = 1;
   Instant next_survey_;
   Meter meter_;
+  Allowance allowance_;
 
   // The running segment.
   Task* task_ = nullptr;
   std::uint32_t children_ = 0;
-  std::size_t allocated_bytes_ = 0;
   bool keeps_last_spawn_ = false;
   Parcel* returned_value_ = nullptr;
   Cell* returned_future_ = nullptr;

@@ -125,7 +125,8 @@ Task* Crew::search(Worker& worker, std::uint32_t seat) {
       // The agent may be waiting for the domain to go idle, or counting on this worker to watch the network.
       const bool was_watching = agent_ != nullptr && !domain_.alone() && !scheduler.anyone_searching();
       if (was_watching) bells_.shared().worker_pumped_at.store({}, std::memory_order_relaxed);
-      if (scheduler.all_asleep() || (was_watching && !crowded_)) bells_.wake_agent();
+      const bool all_at_rest = scheduler.sleepers() + domain_.budget.blocked_tasks() == scheduler.workers();
+      if (all_at_rest || (was_watching && !crowded_)) bells_.wake_agent();
       while (state.load() == Seat::asleep) futex(state, FUTEX_WAIT, Seat::asleep);
     }
     give_up = now() + spin_time;

@@ -43,6 +43,15 @@ void Checkpointer::arm(Epoch epoch, bool last_committed) {
   cut.keep_through.store(epoch);
 }
 
+Checkpoints::Stage Checkpointer::stage() const {
+  if (saving_.load()) return Stage::saving;
+  return parts_.domain.cut.keep_through.load() != 0 ? Stage::draining : Stage::none;
+}
+
+void Checkpointer::give_up() {
+  if (stage() == Stage::draining) Saver(parts_.domain, archive_, epoch_).disarm();
+}
+
 std::optional<Answer> Checkpointer::when_drained() {
   Domain& domain = parts_.domain;
   for (const Seat& seat : domain.scheduler.worker_seats()) {
@@ -65,7 +74,9 @@ void Checkpointer::save(bool wanted) {
     outcome_ = {};
     {
       Saver saver(parts_.domain, archive_, epoch_);
-      const bool scanned = wanted && !cancelled_.load();
+      const bool given_up = parts_.domain.cut.keep_through.load() == 0;
+      if (wanted && given_up) outcome_.error = "there was no memory to spare for it";
+      const bool scanned = wanted && !given_up && !cancelled_.load();
       const bool savable = scanned && saver.scan();
       saver.disarm();
       try {

@@ -3,19 +3,19 @@
 // landed. `save` writes each domain's part. The keepers then copy the parts and commit them.
 #pragma once
 
-#include "runtime/agent/parts.hpp"
+#include "runtime/agent/supervisor.hpp"
 #include "runtime/recovery/archive.hpp"
 
 namespace troth::runtime {
 
-class Checkpointer {
+class Checkpointer final : public Checkpoints {
  public:
   Checkpointer(Parts& parts, std::optional<Duration> fixed_interval);
 
   Archive& archive() { return archive_; }
-  [[nodiscard]] bool idle() const { return parts_.domain.cut.keep_through.load() == 0 && !saving_.load(); }
-  // The job has its result, so a checkpoint is no longer worth finishing.
-  void cancel() { cancelled_.store(true); }
+  [[nodiscard]] Stage stage() const override;
+  void cancel() override { cancelled_.store(true); }
+  void give_up() override;
 
   // For domain 0.
   void start();

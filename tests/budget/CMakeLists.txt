@@ -1,0 +1,3 @@
+add_executable(pressure pressure.cpp)
+target_link_libraries(pressure PRIVATE troth::troth)
+set_target_properties(pressure PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)

@@ -1,0 +1,219 @@
+// Programs that press on the memory budget. Usage: pressure CASE VALUE_BYTES VALUES
+// Each checks every value that it reads, and returns how many it read and the most memory that any
+// machine's first node ever had resident.
+#include <algorithm>
+#include <fstream>
+#include <map>
+#include <numeric>
+#include <thread>
+#include <troth/troth.hpp>
+
+namespace {
+
+using troth::future;
+using troth::spawn;
+using Count = std::uint64_t;
+using Value = troth::buffer<Count>;
+
+struct Load {
+  std::size_t bytes;
+  Count values;
+};
+
+troth::hints on(Count machine) { return {.place = troth::on_machine(machine), .pinned = true}; }
+// Any machine but the consumer's, if there is one.
+troth::hints elsewhere(Count index) { return on(1 + index % std::max(1U, troth::machines() - 1)); }
+
+Value produce(std::size_t bytes, Count index) {
+  Value value(bytes / sizeof(Count));
+  std::fill_n(value.mutable_data(), value.size(), index);
+  return value;
+}
+
+void check(const Value& value, Count index) {
+  if (static_cast<std::size_t>(std::ranges::count(value, index)) != value.size())
+    throw troth::error("wrong value");
+}
+
+Count consume(Count before, const Value& value, Count index) {
+  check(value, index);
+  std::this_thread::sleep_for(std::chrono::nanoseconds(value.size() * sizeof(Count)));
+  return before + 1;
+}
+
+Count add(const std::vector<Count>& counts) {
+  return std::accumulate(counts.begin(), counts.end(), Count{0});
+}
+
+// One slow consumer reads `values` in the order of order(0), order(1), ...
+template <class Order>
+future<Count> drain(std::vector<future<Value>> values, const Order& order) {
+  future<Count> read = troth::ready<Count>(0);
+  for (Count turn = 0; turn < values.size(); ++turn) {
+    read = spawn<consume>(on(0), std::move(read), std::move(values[order(turn)]), order(turn));
+  }
+  return read;
+}
+
+template <class Start>
+std::vector<future<Value>> start_all(Load load, const Start& start) {
+  std::vector<future<Value>> values;
+  for (Count index = 0; index < load.values; ++index) values.push_back(start(index));
+  return values;
+}
+
+std::vector<future<Value>> placed_producers(Load load) {
+  return start_all(load, [&](Count index) { return spawn<produce>(elsewhere(index), load.bytes, index); });
+}
+
+future<Count> in_order(Load load) { return drain(placed_producers(load), std::identity()); }
+
+future<Count> backwards(Load load) {
+  return drain(placed_producers(load), [&](Count turn) { return load.values - 1 - turn; });
+}
+
+future<Count> shuffled(Load load) {
+  constexpr Count prime = 1'000'003;
+  return drain(placed_producers(load), [&](Count turn) { return turn * prime % load.values; });
+}
+
+// Idle machines steal these, and send the values back.
+future<Count> unplaced(Load load) {
+  return drain(start_all(load, [&](Count index) { return spawn<produce>(load.bytes, index); }),
+               std::identity());
+}
+
+void produce_into(troth::promise<Value> value, std::size_t bytes, Count index) {
+  value.set_value(produce(bytes, index));
+}
+
+// The values' home is the consumer's machine.
+future<Count> promised(Load load) {
+  const auto start = [&](Count index) {
+    troth::promise<Value> promise;
+    future<Value> value = promise.get_future();
+    spawn<produce_into>(elsewhere(index), std::move(promise), load.bytes, index);
+    return value;
+  };
+  return drain(start_all(load, start), std::identity());
+}
+
+Value produce_from(const Value& source, Count index) { return produce(source.size() * sizeof(Count), index); }
+
+// Each producer reads as much as it writes, but frees nothing.
+future<Count> shared_input(Load load) {
+  const future<Value> source = spawn<produce>(load.bytes, 0);
+  return drain(
+      start_all(load, [&](Count index) { return spawn<produce_from>(elsewhere(index), source, index); }),
+      std::identity());
+}
+
+future<Count> two_stages(Load load) {
+  const auto start = [&](Count index) {
+    return spawn<produce_from>(elsewhere(index + 1), spawn<produce>(elsewhere(index), load.bytes, index),
+                               index);
+  };
+  return drain(start_all(load, start), std::identity());
+}
+
+// The consumers do not wait for each other, only for a worker.
+future<Count> many_consumers(Load load) {
+  std::vector<future<Count>> reads;
+  for (future<Value>& value : placed_producers(load))
+    reads.push_back(spawn<consume>(on(0), 0, std::move(value), reads.size()));
+  return spawn<add>(reads);
+}
+
+troth::task<Count> await_in_turn(std::vector<future<Value>> values) {
+  Count read = 0;
+  for (future<Value>& value : values) {
+    const Value arrived = co_await std::move(value);
+    value = {};
+    read = consume(read, arrived, read);
+  }
+  co_return read;
+}
+
+future<Count> awaited(Load load) { return spawn<await_in_turn>(on(0), placed_producers(load)); }
+
+// One task makes every value, so it has to wait in mid-run.
+future<Count> one_loop(Load load) {
+  future<Count> read = troth::ready<Count>(0);
+  for (Count index = 0; index < load.values; ++index) {
+    read = spawn<consume>(on(0), std::move(read), troth::ready(produce(load.bytes, index)), index);
+  }
+  return read;
+}
+
+Count read_three(const Value& first, const Value& second, const Value& third, std::array<Count, 3> indexes) {
+  check(first, indexes[0]);
+  check(second, indexes[1]);
+  check(third, indexes[2]);
+  return 3;
+}
+
+// Every value is read three times, beside two others, by tasks on a machine that is home to none.
+future<Count> three_inputs(Load load) {
+  const std::vector<future<Value>> values = placed_producers(load);
+  std::vector<future<Count>> reads;
+  for (Count index = 0; index < load.values; ++index) {
+    const std::array indexes{index, (index + 1) % load.values, (index + 3) % load.values};
+    reads.push_back(
+        spawn<read_three>(on(0), values[indexes[0]], values[indexes[1]], values[indexes[2]], indexes));
+  }
+  return spawn<add>(reads);
+}
+
+Count read_all(const std::vector<Value>& values) {
+  for (Count index = 0; index < values.size(); ++index) check(values[index], index);
+  return values.size();
+}
+
+future<Count> all_live(Load load) { return spawn<read_all>(on(0), placed_producers(load)); }
+
+struct List {
+  std::vector<char> bytes;
+  future<List> rest;
+};
+
+// Values too small to ask the budget.
+future<Count> grow_list(Load load, future<List> list, Count length) {
+  if (length == load.values) return troth::ready(length);
+  return spawn<grow_list>(load, troth::ready(List{std::vector<char>(load.bytes), std::move(list)}),
+                          length + 1);
+}
+
+future<Count> small_values(Load load) { return spawn<grow_list>(load, future<List>(), 0); }
+
+Count peak_resident_bytes() {
+  std::ifstream status("/proc/self/status");
+  for (std::string word; status >> word && word != "VmHWM:";) {
+  }
+  Count kibibytes = 0;
+  status >> kibibytes;
+  return kibibytes * 1024;
+}
+
+troth::task<std::string> summarize(Count read) {
+  Count most = 0;
+  for (Count machine = 0; machine < troth::machines(); ++machine)
+    most = std::max(most, co_await spawn<peak_resident_bytes>(on(machine)));
+  co_return std::to_string(read) + " " + std::to_string(most);
+}
+
+future<std::string> root(const std::vector<std::string>& arguments) {
+  const std::map<std::string, future<Count> (*)(Load)> cases{
+      {"in_order", in_order},         {"backwards", backwards},
+      {"shuffled", shuffled},         {"unplaced", unplaced},
+      {"promised", promised},         {"shared_input", shared_input},
+      {"two_stages", two_stages},     {"many_consumers", many_consumers},
+      {"awaited", awaited},           {"one_loop", one_loop},
+      {"three_inputs", three_inputs}, {"all_live", all_live},
+      {"small_values", small_values}};
+  return spawn<summarize>(
+      cases.at(arguments.at(0))({std::stoull(arguments.at(1)), std::stoull(arguments.at(2))}));
+}
+
+}  // namespace
+
+int main(int argc, char** argv) { return troth::run<root>(argc, argv); }
