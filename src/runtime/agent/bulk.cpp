@@ -5,7 +5,8 @@ namespace troth::runtime {
 namespace {
 
 constexpr std::uint64_t get_bytes = std::uint64_t{512} << 10;
-constexpr std::uint64_t window_bytes = 8 * get_bytes;
+// For all pulls from one peer, which keeps a copy of each get until it is acknowledged.
+constexpr std::uint32_t gets_in_flight = 4;
 constexpr std::uint64_t everything = UINT64_MAX;
 
 }  // namespace
@@ -49,7 +50,8 @@ void Messenger::decline(Message& message) {
 }
 
 void Messenger::request(std::uint64_t id, Pull& pull) {
-  while (pull.next_piece < pull.pieces.size() && pull.requested - pull.landed < window_bytes) {
+  std::uint32_t& in_flight = gets_from_[pull.from];
+  while (pull.next_piece < pull.pieces.size() && in_flight < gets_in_flight) {
     if (pull.requested >= pull.available) {
       if (std::exchange(pull.awaiting_more, true)) return;
       begin(Topic::await_bulk).put(std::array{pull.offer, pull.requested});
@@ -66,10 +68,21 @@ void Messenger::request(std::uint64_t id, Pull& pull) {
       pull.requested = round_up(pull.requested, bulk_alignment);
     }
     pull.gets[pull.requested] = false;
+    ++in_flight;
     flights_[++last_id_] = {.pull = id, .end = pull.requested};
     transport_->post(pull.from, {&get, 1}, {.priority = pull.priority, .cookie = last_id_});
     posted_ = true;
   }
+}
+
+// Refills the window, most urgent first.
+void Messenger::request_from(Peer peer) {
+  std::vector<std::pair<std::int64_t, std::uint64_t>> waiting;
+  for (const auto& [id, pull] : pulls_) {
+    if (pull.from == peer) waiting.emplace_back(pull.priority, id);
+  }
+  std::ranges::sort(waiting);
+  for (const auto& [priority, id] : waiting) request(id, pulls_.at(id));
 }
 
 void Messenger::tell_available(Follower follower, std::uint64_t bytes) {
@@ -80,12 +93,14 @@ void Messenger::tell_available(Follower follower, std::uint64_t bytes) {
 void Messenger::land(std::uint64_t id, std::uint64_t end) {
   Pull& pull = pulls_.at(id);
   pull.gets.at(end) = true;
+  --gets_from_[pull.from];
+  request_from(pull.from);
   if (!pull.gets.begin()->second) return;
   for (; !pull.gets.empty() && pull.gets.begin()->second; pull.gets.erase(pull.gets.begin())) {
     pull.landed = pull.gets.begin()->first;
   }
   for (const Follower& follower : std::exchange(pull.followers, {})) tell_available(follower, pull.landed);
-  if (pull.landed < pull.into->size) return request(id, pull);
+  if (pull.landed < pull.into->size) return;
 
   begin(Topic::bulk_taken).put(pull.offer);
   send_control(pull.from);

@@ -151,6 +151,7 @@ class Messenger : private net::ReceiveBuffers {
   void write_offer(std::span<const Slice> slices);
   Block& pull(Message& message, std::int64_t priority, std::function<void()> done);
   void request(std::uint64_t id, Pull& pull);
+  void request_from(Peer peer);
   void land(std::uint64_t id, std::uint64_t end);
   void tell_available(Follower follower, std::uint64_t bytes);
   void on_bulk_message(Message& message);
@@ -168,6 +169,7 @@ class Messenger : private net::ReceiveBuffers {
   boost::unordered_flat_map<std::uint64_t, Flight> flights_;
   std::map<std::uint64_t, Offer> offers_;
   std::map<std::uint64_t, Pull> pulls_;
+  std::map<Peer, std::uint32_t> gets_from_;  // in flight
   std::unique_ptr<net::Transport> transport_;
 };
 
