@@ -1,0 +1,147 @@
+"""Jobs finish inside --memory, as the kernel counts it, or fail with both sizes."""
+
+import json
+import re
+import subprocess
+import unittest
+from dataclasses import dataclass
+from pathlib import Path
+
+from jobs import BUILD, TIME_LIMIT_SECONDS, TROTH, JobTest, Shape
+
+PRESSURE = BUILD / "tests/pressure"
+KIB, MIB = 1 << 10, 1 << 20
+BUDGET = 64 * MIB
+# The program's code and stacks, and for each peer the transport's buffers.
+PROCESS_BYTES = 10 * MIB
+PEER_BYTES = 5 * MIB
+ORDERS = ["in_order", "backwards", "shuffled"]
+PATTERNS = [*ORDERS, "unplaced", "promised", "shared_input", "two_stages", "many_consumers", "awaited"]
+
+
+@dataclass(frozen=True)
+class Limited(Shape):
+    """Each domain has BUDGET."""
+
+    def options(self) -> list[str]:
+        return [*super().options(), f"--memory={BUDGET * self.domains // self.machines}"]
+
+
+class BudgetTest(JobTest):
+    shape: Limited
+
+    def assert_fits(self, case: str, value_bytes: int, values: int, reads_each: int = 1) -> None:
+        with self.subTest(case=case, value_bytes=value_bytes):
+            reads, resident = map(int, self.result_of(self.shape, [PRESSURE, case, value_bytes, values]).split())
+            self.assertEqual(reads, values * reads_each)
+            self.assertGreater(resident, value_bytes)
+            self.assertLess(resident, BUDGET + PROCESS_BYTES + PEER_BYTES * (self.shape.domains - 1))
+
+    def assert_tenfold_fits(self, cases: list[str], value_bytes: int) -> None:
+        for case in cases:
+            self.assert_fits(case, value_bytes, 10 * BUDGET // value_bytes)
+
+    def needed_by(self, case: str, value_bytes: int, values: int) -> int:
+        outcome = self.run_job(self.shape, [PRESSURE, case, value_bytes, values])
+        sizes = re.search(r"out of memory: .* needs (\d+) bytes .* budget is (\d+) bytes", outcome.text)
+        assert not outcome.done and sizes, outcome
+        self.assertEqual(int(sizes[2]), BUDGET)
+        self.assertGreater(int(sizes[1]), BUDGET)
+        return int(sizes[1])
+
+
+class OneWorker(BudgetTest):
+    shape = Limited(nodes=1, workers=1, transport="shm")
+
+    def test_ten_times_the_budget_passes_through(self) -> None:
+        self.assert_tenfold_fits(ORDERS, 2 * MIB)
+
+    def test_live_data_may_nearly_fill_the_budget(self) -> None:
+        self.assert_fits("all_live", 64 * KIB, 940)
+
+    def test_one_value_that_cannot_fit(self) -> None:
+        self.assertEqual(self.needed_by("in_order", 100 * MIB, 1), 100 * MIB)
+
+    def test_live_data_that_cannot_fit(self) -> None:
+        self.needed_by("all_live", 64 * KIB, 10_000)
+        self.needed_by("all_live", 24 * MIB, 3)
+
+    def test_small_values_that_cannot_fit(self) -> None:
+        self.needed_by("small_values", KIB, 10**9)
+
+
+class ManyWorkers(BudgetTest):
+    shape = Limited(nodes=1, workers=16, transport="shm")
+
+    def test_ten_times_the_budget_passes_through(self) -> None:
+        self.assert_tenfold_fits([*PATTERNS, "one_loop"], 512 * KIB)
+
+    def test_the_first_outputs_of_all_workers_exceed_the_budget(self) -> None:
+        self.assert_tenfold_fits([*PATTERNS, "one_loop"], 8 * MIB)
+
+    def test_live_data_that_cannot_fit(self) -> None:
+        self.needed_by("all_live", 8 * MIB, 100)
+
+
+class ManyNodes(BudgetTest):
+    shape = Limited(nodes=4, workers=1, transport="shm")
+
+    def test_ten_times_the_budget_passes_through(self) -> None:
+        self.assert_tenfold_fits(ORDERS, 8 * MIB)
+
+
+class Pushed(BudgetTest):
+    shape = Limited(nodes=4, workers=4, transport="tcp")
+
+    def test_ten_times_the_budget_passes_through(self) -> None:
+        self.assert_tenfold_fits(PATTERNS, 1000 * KIB)
+
+
+class Pulled(BudgetTest):
+    shape = Limited(nodes=4, workers=4, transport="tcp")
+
+    def test_ten_times_the_budget_passes_through(self) -> None:
+        self.assert_tenfold_fits(PATTERNS, 8 * MIB)
+
+
+class Machines(BudgetTest):
+    shape = Limited(nodes=1, workers=2, transport="shm", machines=4)
+
+    def test_ten_times_the_budget_passes_through(self) -> None:
+        self.assert_tenfold_fits(["in_order", "promised"], 2 * MIB)
+
+    def test_a_cache_that_barely_holds_one_tasks_inputs(self) -> None:
+        self.assert_fits("three_inputs", 20 * MIB, 6, reads_each=3)
+
+    def test_inputs_that_cannot_fit_together(self) -> None:
+        self.assertGreaterEqual(self.needed_by("three_inputs", 24 * MIB, 6), 3 * 24 * MIB)
+
+
+class ManyJobs(JobTest):
+    def troth(self, command: str, *words: object) -> str:
+        line = [str(word) for word in (TROTH, command, "--dir", self.folder / "cluster", *words)]
+        return subprocess.run(line, capture_output=True, text=True, check=True, timeout=TIME_LIMIT_SECONDS).stdout
+
+    def keepers_bytes(self) -> int:
+        machines = json.loads(self.troth("status", "--json"))["machines"]
+        statuses = [Path(f"/proc/{machine['keeper_pid']}/status").read_text() for machine in machines]
+        return sum(int(status.split("RssAnon:")[1].split()[0]) * KIB for status in statuses)
+
+    def test_memory_is_flat_over_100_jobs(self) -> None:
+        self.troth("up", "--machines=2", "--nodes=1", "--workers=2")
+        self.addCleanup(self.troth, "down")
+        keepers, nodes = [], []
+        for _ in range(100):
+            job = self.troth("submit", "--", PRESSURE, "in_order", MIB, 2).strip()
+            report = json.loads(self.troth("wait", "--json", job))
+            self.assertEqual(report["leaked_promises"], 0)
+            nodes.append(int(report["result"].split()[1]))
+            keepers.append(self.keepers_bytes())
+        for name, sizes in ("keepers", keepers), ("nodes", nodes):
+            early, late = max(sizes[:30]), min(sizes[-10:])
+            print(f"{name}: at most {early} bytes in the first 30 jobs, at least {late} in the last 10")
+            self.assertLess(late, early + 2 * MIB, sizes)
+
+
+if __name__ == "__main__":
+    unittest.main()
