@@ -28,6 +28,14 @@ Layout layout_in(const Record& stored) {
   return layout;
 }
 
+void await_first_founder(const Layout& layout, const Holder& own, Network& network) {
+  const std::string first = std::ranges::min(layout.holders, {}, &Holder::peer).peer;
+  const Instant deadline = now() + 1s;
+  while (first != own.peer && !network.call(Request{first, "/raft/probing", ""}, deadline).ok &&
+         network.rest(deadline)) {
+  }
+}
+
 EtcdLauncher::EtcdLauncher(const security::Credentials& credentials, const Options& options)
     : program_(options.etcd_program),
       dir_(options.dir),

@@ -23,6 +23,11 @@ inline constexpr const char* records_folder = "records/";
 // Requires: `stored` is the record under layout_key.
 [[nodiscard]] Layout layout_in(const Record& stored);
 
+// A founder asks the others, in order of address, whether the cluster has begun, and answers nobody
+// meanwhile. Started together, each would wait a second for each of the others. So the rest let the first go
+// ahead.
+void await_first_founder(const Layout& layout, const Holder& own, Network& network);
+
 class EtcdLauncher {
  public:
   EtcdLauncher(const security::Credentials& credentials, const Options& options);

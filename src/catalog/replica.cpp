@@ -72,6 +72,7 @@ void Replica::vacate() {
     view_.seat.clear();
   }
   if (files) files->close();
+  start_etcd_ = nullptr;
   etcd_.reset();
 }
 
@@ -124,9 +125,12 @@ void Replica::take_seat(const Layout& layout, Table table, bool founder) {
     file_.save(copy);
     failed_recoveries_ = 0;
     if (layout.etcd) {
-      client_port_.lend();
-      peer_port_.lend();
-      etcd_ = launcher_.start(layout, *own, founder);
+      start_etcd_ = [this, layout, holder = *own, founder] {
+        client_port_.lend();
+        peer_port_.lend();
+        if (founder) await_first_founder(layout, holder, network_);
+        return launcher_.start(layout, holder, founder);
+      };
     } else {
       files = std::make_shared<FileSeat>(std::move(copy), file_, peers_);
     }
@@ -171,18 +175,26 @@ void Replica::resume_alone() {
   files_ = std::make_shared<FileSeat>(std::move(*copy), file_, peers_);
 }
 
-void Replica::check_seat() {
+bool Replica::check_seat() {
   const std::unique_lock lock(command_mutex_, std::try_to_lock);
   const std::string seat = view().seat;
-  if (!lock || seat.empty()) return;
+  if (!lock || seat.empty()) return lock.owns_lock();
   const Layout layout = peers_.layout();
   const Holder* const own = layout.find(options_.machine);
   if (own == nullptr || own->seat != seat) {
     vacate();
+  } else if (start_etcd_) {
+    try {
+      etcd_ = std::exchange(start_etcd_, nullptr)();
+    } catch (...) {
+      vacate();
+      throw;
+    }
   } else if (etcd_ && !etcd_->running()) {
     vacate();
     note_trouble("etcd stopped: " + launcher_.last_words());
   }
+  return true;
 }
 
 void Replica::leave() {

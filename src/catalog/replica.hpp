@@ -24,7 +24,7 @@ struct Inventory {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Inventory, offer, has_etcd, era, position)
 
 // Thread-safe. A command that is refused or fails throws.
-// Requires: the threads that call found() and enlist() live as long as the seat should.
+// Requires: the threads that call check_seat() live as long as the seat should.
 class Replica {
  public:
   Replica(const security::Credentials& credentials, const Options& options, const std::string& contact,
@@ -56,8 +56,9 @@ class Replica {
   // Takes up the copy as it is, if no other machine ever held it.
   void resume_alone();
 
-  // Gives up the seat if its etcd has stopped or the layout has moved on.
-  void check_seat();
+  // Starts a new seat's etcd. Gives up the seat if its etcd has stopped or the layout has moved on.
+  // Returns false, having done nothing, while a command is under way.
+  [[nodiscard]] bool check_seat();
 
   void leave();
 
@@ -76,6 +77,7 @@ class Replica {
   const BoundPort peer_port_;
 
   std::mutex command_mutex_;  // held through each command, and taken before state_mutex_
+  std::function<std::unique_ptr<ChildProcess>()> start_etcd_;  // set from taking a seat until it is called
   std::unique_ptr<ChildProcess> etcd_;
   int failed_recoveries_ = 0;
 

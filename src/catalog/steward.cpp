@@ -32,8 +32,9 @@ Steward::Steward(const Options& options, Network& network, Peers& peers, Replica
 
 void Steward::step() {
   try {
-    replica_.check_seat();
+    // In this order, so that the healer is never given a seat whose etcd has not been started.
     const Layout layout = peers_.layout();
+    if (!replica_.check_seat()) return;
     if (std::exchange(token_, layout.token) != layout.token) era_seen_ = era_active_ = now();
     heal(layout);
     if (now() < next_handover_) return;

@@ -35,6 +35,7 @@ class SshTest(ClusterTest):
         self.config.write_text(
             "".join(f"Host {name}\n HostName {address}\n" for name, address in ADDRESSES.items())
             + f"Host *\n HostName {ADDRESSES['closed']}\n Port {port}\n"
+            f" IdentityFile {self.scratch}/user_key\n"
             f" IdentityFile {self.scratch}/user_key\n IdentitiesOnly yes\n IdentityAgent none\n"
             f" HostKeyAlias server\n UserKnownHostsFile {self.scratch}/known_hosts\n"
         )
