@@ -51,14 +51,17 @@ inline std::optional<uint32_t> gathering_panel(uint32_t first, uint32_t last, ui
 }
 
 struct Hints {
-  static constexpr uint32_t kNarrowStrip = 256;
-  static constexpr uint32_t kWideStrip = 2048;
-  static constexpr uint32_t kLargestLocalSum = 1024;  // Sums up to this size stay on one machine.
   static constexpr int64_t kUnfoldingLead = 2048;
   static constexpr int64_t kForwardSolveLag = 16384;
 
   bool enabled = true;
   int64_t first_priority = 0;  // Added to every priority, to put one system behind another.
+
+  uint32_t narrow_strip = 256;
+  uint32_t wide_strip = 2048;
+  // Up to these numbers of rows, a block's sums, and its products and solves, run on the block's own machine.
+  uint32_t local_sums = 1024;
+  uint32_t local_sweeps = 64;
 
   // Whether to ask for a value before the tasks that read it exist.
   [[nodiscard]] bool prefetches() const { return enabled && troth::machines() > 1; }
@@ -67,11 +70,10 @@ struct Hints {
     if (!enabled) return {};
     if (site.job == Job::other) return narrow(site.side, site.row, site.column);
     const Range rows = tree.range(site.block.rows);
-    const bool with_block =
-        site.job == Job::sum ? rows.size() <= kLargestLocalSum : tree.is_leaf(site.block.rows);
+    const bool with_block = rows.size() <= (site.job == Job::sum ? local_sums : local_sweeps);
     if (with_block) return narrow(site.block.side, rows.begin, tree.range(site.block.columns).begin);
-    if (rows.size() <= kNarrowStrip) return narrow(site.side, site.row, site.column);
-    return keeper(site.side, site.row / kWideStrip);
+    if (rows.size() <= narrow_strip) return narrow(site.side, site.row, site.column);
+    return keeper(site.side, site.row / wide_strip);
   }
 
   [[nodiscard]] troth::hints of(const Tree& tree, const Site& site) const {
@@ -91,9 +93,9 @@ struct Hints {
   }
 
   // The pivots of a strip, and all between them, are on one machine.
-  static troth::place narrow(Side side, uint32_t row, uint32_t column) {
-    const uint32_t strip = row / kNarrowStrip;
-    return keeper(strip == column / kNarrowStrip ? Side::lower : side, strip);
+  [[nodiscard]] troth::place narrow(Side side, uint32_t row, uint32_t column) const {
+    const uint32_t strip = row / narrow_strip;
+    return keeper(strip == column / narrow_strip ? Side::lower : side, strip);
   }
 
   // Neighbouring strips are on different machines. Each round starts at a random one, because the cost of a
@@ -107,10 +109,11 @@ struct Hints {
 
 // The hints of system `index` of `count`, and those with which to spawn its first task.
 inline std::pair<Hints, troth::hints> hints_for_system(bool enabled, uint32_t index, uint32_t count,
-                                                       uint32_t unknowns) {
-  if (!enabled) return {{.enabled = false}, {}};
-  const int64_t first = int64_t{index} * 4 * unknowns;
-  return {{.first_priority = first}, {.priority = first, .team = troth::part(index, count)}};
+                                                       uint32_t unknowns, Hints hints = {}) {
+  hints.enabled = enabled;
+  if (!enabled) return {hints, {}};
+  hints.first_priority = int64_t{index} * 4 * unknowns;
+  return {hints, {.priority = hints.first_priority, .team = troth::part(index, count)}};
 }
 
 }  // namespace hmatrix

@@ -33,6 +33,7 @@ const double kCpuPerByte = setting("NS_PER_BYTE", 5) / 1000;
 const double kCpuPerMessage = setting("MESSAGE_US", 0.5);
 const double kCpuPerPacket = setting("PACKET_US", 20);
 const double kPacketWindow = setting("WINDOW_US", 300);
+const bool kFifo = setting("FIFO", 0) != 0;
 const double kVerbosity = setting("VERBOSE", 0);
 constexpr double kBin = 5e5;
 
@@ -187,7 +188,8 @@ void transmit(Event message, double leaves) {
       std::max(to.receiving_until, leaves) + kLinkPerByte * static_cast<double>(message.bytes);
   const auto period = static_cast<uint64_t>(leaves / kSlowDelay);
   const bool stalled = hmatrix::fraction(hmatrix::mix(period, message.from * 64 + message.to)) < kSlowShare;
-  const double arrives = kLatency + std::max(to.receiving_until, stalled ? static_cast<double>(period + 1) * kSlowDelay : 0);
+  const double arrives =
+      kLatency + std::max(to.receiving_until, stalled ? static_cast<double>(period + 1) * kSlowDelay : 0);
   message.chain.network += static_cast<float>(arrives - message.time);
   ++message.chain.hops;
   message.time = arrives;
@@ -210,8 +212,9 @@ void drain(uint8_t index) {
 void send(What what, uint8_t from, uint8_t to, int64_t priority, void* subject, size_t bytes,
           const Chain& chain) {
   if (what != What::task) retain(static_cast<Cell*>(subject));
-  const Event message{now, what, from, to, priority, subject, bytes, chain};
-  if (bytes < 2048) return transmit(message, now);
+  Event message{now, what, from, to, priority, subject, bytes, chain};
+  if (kFifo) message.priority = static_cast<int64_t>(++order);
+  if (bytes < 2048 && !kFifo) return transmit(message, now);
   cluster[from].outbox.push(message);
   if (!cluster[from].sending) drain(from);
 }
@@ -403,14 +406,16 @@ void print_report(const Chain& chain) {
     totals.waited.network += step.before.network - earlier.network;
     totals.waited.hops += step.before.hops - earlier.hops;
     if (kVerbosity < 2) continue;
-    std::printf("step %9.0f machine %2d priority %7ld queue %5.0f network %5.0f hops %u %s\n", step.start, step.machine,
-                step.priority, step.before.queue - earlier.queue, step.before.network - earlier.network,
-                step.before.hops - earlier.hops, totals.name().c_str());
+    std::printf("step %9.0f machine %2d priority %7ld queue %5.0f network %5.0f hops %u %s\n", step.start,
+                step.machine, step.priority, step.before.queue - earlier.queue,
+                step.before.network - earlier.network, step.before.hops - earlier.hops,
+                totals.name().c_str());
   }
   for (const KindTotals& totals : kinds()) {
     if (totals.tasks < 100) continue;
-    std::printf("%26s %9lu tasks, fetched %5.0f B a kernel; on the chain: queue %.2f network %.2f hops %u\n", totals.name().c_str(),
-                totals.tasks, each(totals.bytes), totals.waited.queue / 1e6, totals.waited.network / 1e6, totals.waited.hops);
+    std::printf("%26s %9lu tasks, fetched %5.0f B a kernel; on the chain: queue %.2f network %.2f hops %u\n",
+                totals.name().c_str(), totals.tasks, each(totals.bytes), totals.waited.queue / 1e6,
+                totals.waited.network / 1e6, totals.waited.hops);
   }
 }
 

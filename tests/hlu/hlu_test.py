@@ -2,6 +2,7 @@
 
 import subprocess
 import unittest
+from typing import Sequence
 
 from jobs import BUILD, JobTest, Shape
 
@@ -13,10 +14,10 @@ UNEVEN = ["--unknowns", "9001"]
 
 
 class Agreement(JobTest):
-    def assert_agrees(self, shape: Shape, *problem: str, hints: bool = True) -> None:
+    def assert_agrees(self, shape: Shape, *problem: str, hints: Sequence[str] = ()) -> None:
         expected = subprocess.run([CHECK, *problem], capture_output=True, text=True, check=True).stdout.strip()
         self.assertRegex(expected, "^[0-9a-f]{16}$")
-        self.assertEqual(self.result_of(shape, [HLU, *problem, *([] if hints else ["--no-hints"])]), expected)
+        self.assertEqual(self.result_of(shape, [HLU, *problem, *hints]), expected)
 
 
 class Direct(Agreement):
@@ -31,7 +32,7 @@ class Direct(Agreement):
         self.assert_agrees(Shape(nodes=1, workers=4), *UNEVEN)
 
     def test_without_hints(self) -> None:
-        self.assert_agrees(Shape(nodes=1, workers=4), *TINY, hints=False)
+        self.assert_agrees(Shape(nodes=1, workers=4), *TINY, hints=["--no-hints"])
 
     def test_a_wrong_profile_is_named(self) -> None:
         ended = subprocess.run([HLU, "--profile", "huge"], capture_output=True, text=True, timeout=60)
@@ -51,8 +52,12 @@ class Cluster(Agreement):
             shape = Shape(nodes=1, workers=2, transport="shm", machines=4)
             self.assert_agrees(shape, "--unknowns", "2048", "--systems", systems)
 
+    def test_other_strips(self) -> None:
+        shape = Shape(nodes=1, workers=2, transport="shm", machines=3)
+        self.assert_agrees(shape, *TINY, hints=["--narrow-strip=100", "--wide-strip=700", "--local-sweeps=512"])
+
     def test_machines_without_hints(self) -> None:
-        self.assert_agrees(Shape(nodes=1, workers=2, transport="shm", machines=3), *TINY, hints=False)
+        self.assert_agrees(Shape(nodes=1, workers=2, transport="shm", machines=3), *TINY, hints=["--no-hints"])
 
 
 if __name__ == "__main__":
