@@ -29,9 +29,30 @@ half, from runs that were not comparable.)
 Tiles lose because a solve or a product then fetches up to a megabyte of the factor to apply it to 27 kB. With strips the
 thin matrix goes to the factor. Wide strips move the fewest bytes, but the machine that holds the pivot has a queue.
 
+At full size the chosen rule replays in 73.3 s on 32 machines (2.5 times the bound, 5.5 kB a task) and 287.5 s on 4
+(1.23 times, 3.3 kB a task). An earlier variant took 68.6 s on 32. It gave each strip's pivots a machine of their own, kept L and W
+together for small blocks, and prefetched structure. It was 2% slower at 524,288 unknowns, so the smaller runs do not rank
+close placements reliably.
+
+## A harsher network
+
+The first runs on real machines showed each link behaving as one queue of about 250 MB/s, with a round trip of 1.7 ms. That
+suggested wider strips and solves beside their sums, to make fewer trips. The replay disagrees, because both make bursts larger.
+
+| With `MB_PER_S=250 LATENCY_US=850 NS_PER_BYTE=3.5` | Seconds |
+|---|---|
+| Sends in order of priority | 5.59 |
+| `FIFO=1` | 7.82 |
+| `FIFO=1`, `--wide-strip 4096` | 7.67 |
+| `FIFO=1`, `--narrow-strip` 128; 512; 1024 | 8.42; 11.53; 11.61 |
+| `FIFO=1`, 65,536 unknowns, `--local-sweeps` 64; 128; 512 | 4.12; 4.16; 5.68 |
+
+So keeping bulk out of the link's queue is worth more than any placement tried. The sizes became options, to be tuned on
+real machines.
+
 ## What did not help
 
-A hill climb of about 400 runs over 30 parameters found nothing more than 4% better than the simple rule.
+A hill climb of about 400 runs over 30 parameters found nothing more than 4% better at 131,072 unknowns than the simple rule.
 
 - **Keeping the pivot chain on one machine for long.** This was the starting guess. Strips of 1,024 were the slowest strips.
   With no latency at all, one placement still took 3.4 s, all of it in queues, against 1.5 s on one machine of 256 cores.
