@@ -1,0 +1,11 @@
+add_subdirectory(${PROJECT_SOURCE_DIR}/tools/chaos ${PROJECT_BINARY_DIR}/tools/chaos)
+
+troth_python_test(chaos_checker checker_test.py)
+
+function(chaos_test name)
+  add_test(NAME ${name} COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/troth-chaos --parallel 3 ${ARGN})
+  set_tests_properties(${name} PROPERTIES TIMEOUT 1800 PROCESSORS 2)
+endfunction()
+
+chaos_test(chaos_quick random:1-4 named_errors replay_differs input_lost clock_reader resumes:1-2 holder_dies_at_sync
+           power_loss_when_done old_disk_must_not_vote minority broken_link full_disk copied_again silent_decay)

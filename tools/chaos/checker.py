@@ -1,0 +1,189 @@
+"""Judges a record against the promises listed in docs/fault-testing.md. It sees nothing but the record."""
+
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+from pathlib import PurePath
+
+import jobs
+from jobs import Job
+from record import Json
+
+ENDED = ("done", "failed", "cancelled")
+NAMING_PROMISE = {
+    "crash": "G4.crash",
+    "diverge": "G4.replay",
+    "twice": "G1.set-once",
+    "drop": "G2.named",
+    "deadlock": "G2.named",
+}
+
+
+@dataclass
+class Verdict:
+    checks: Counter[str] = field(default_factory=Counter)
+    violations: list[tuple[str, str]] = field(default_factory=list)
+
+    def require(self, promise: str, kept: bool, detail: str) -> None:
+        self.checks[promise] += 1
+        if not kept and (promise, detail) not in self.violations:
+            self.violations.append((promise, detail))
+
+
+@dataclass
+class Story:
+    """All that the record says of one job."""
+
+    job: Job
+    sent: Json
+    events: dict[str, list[Json]] = field(default_factory=lambda: defaultdict(list))
+
+    def __str__(self) -> str:
+        return f"job '{' '.join(self.job.arguments())}'"
+
+    def ends(self) -> list[Json]:
+        return [report for report in self.events["report"] if report["state"] in ENDED]
+
+
+def is_one_run(job: Job, text: str) -> bool:
+    """Whether all readers of each clock reading saw the same, and the readings are in order."""
+    seed, *groups = text.split() or [""]
+    readings = [group.split(",") for group in groups]
+    if seed != str(job.seed) or len(readings) != job.rounds or any(len(set(seen)) != 1 for seen in readings):
+        return False
+    stamps = [int(seen[0]) for seen in readings]
+    return sum(map(len, readings)) == job.rounds * (job.width + 1) and stamps == sorted(stamps)
+
+
+class Checker:
+    def __init__(self, events: list[Json]) -> None:
+        self.verdict = Verdict()
+        self.require = self.verdict.require
+        self.events: dict[str, list[Json]] = defaultdict(list)
+        self.stories: dict[str, Story] = {}
+        for event in events:
+            self.events[event["kind"]].append(event)
+            if event["kind"] == "sent":
+                self.stories[event["job"]] = Story(Job(**event["description"]), event)
+            elif event.get("job") in self.stories:
+                self.stories[event["job"]].events[event["kind"]].append(event)
+            elif "job" in event:
+                self.require("G7.one-job", False, f"nobody submitted '{event['job']}'")
+        self.machines: int = self.events["cluster"][0]["machines"] if self.events["cluster"] else 0
+
+    def judge(self) -> Verdict:
+        self.require("run.complete", bool(self.events["finished"]), "the run stopped before its last check")
+        for event in self.events["observed"]:
+            self.require(event["promise"], event["kept"], event["detail"])
+        for story in self.stories.values():
+            self.check_identity(story)
+            self.check_reads(story)
+            self.check_stalls(story)
+            if story.ends():
+                self.check_end(story)
+            if self.events["finished"] and (story.events["accepted"] or story.ends()):
+                self.check_kept(story)
+        return self.verdict
+
+    def check_identity(self, story: Story) -> None:
+        ids = {event["id"] for event in story.events["accepted"] + story.events["report"]}
+        self.require("G7.one-job", len(ids) <= 1, f"{story} became {sorted(ids)}")
+
+    def check_reads(self, story: Story) -> None:
+        for event in story.events["reads"]:
+            rows = jobs.rows(story.job)
+            for round_, column, value in event["reads"]:
+                right = round_ < len(rows) and column < story.job.width and rows[round_][column] == value
+                self.require("G1.read", right, f"{story} read {value} from cell ({round_}, {column})")
+
+    def check_text(self, story: Story, text: str) -> None:
+        job = story.job
+        if job.kind == "clock":
+            self.require("G1.one-run", is_one_run(job, text), f"{story} mixes runs: {text[:300]}")
+        elif job.kind in jobs.MUST_NAME:
+            self.require(NAMING_PROMISE[job.kind], False, f"{story} must fail, but gave {text}")
+        else:
+            expected = story.sent["digest"] if job.kind == "hlu" else str(jobs.digest(job))
+            self.require("G4.result", text == expected, f"{story} gave {text}, not {expected}")
+
+    def check_end(self, story: Story) -> None:
+        first = story.ends()[0]
+        for end in story.ends():
+            same = end["state"] == first["state"] and end["error"] == first["error"]
+            self.require("ended.final", same, f"{story} was {first['state']}, then {end['state']} or changed")
+        for report in story.events["report"]:
+            if report["asked"] > first["at"] and report["current"]:
+                self.require("ended.final", report["state"] in ENDED, f"{story} ended, then ran again")
+        if first["state"] == "done":
+            self.check_done(story, first)
+        elif first["state"] == "failed":
+            self.check_failure(story, first["error"])
+        else:
+            self.require("cancel", bool(story.events["cancelling"]), f"nobody cancelled {story}")
+
+    def check_failure(self, story: Story, error: str) -> None:
+        kind = story.job.kind
+        if story.events["input destroyed"]:
+            self.require("G4.input", f'input("{story.job.input_name()}")' in error, f"{story}: {error}")
+        elif kind in jobs.MUST_NAME:
+            self.require(NAMING_PROMISE[kind], jobs.MUST_NAME[kind] in error, f"{story}: {error}")
+        else:
+            self.require("G4.result", False, f"{story} failed: {error}")
+
+    def check_done(self, story: Story, first: Json) -> None:
+        # A list of jobs leaves out a long result.
+        texts = {end["result"] for end in story.ends() if end["result"] is not None}
+        texts |= {fetched["text"] for fetched in story.events["result"]}
+        self.require("ended.final", len(texts) <= 1, f"{story} has {len(texts)} results")
+        for text in texts:
+            self.check_text(story, text)
+        self.require("G3.no-leak", first["leaked"] == 0, f"{story} leaked {first['leaked']} promises")
+        for fetched in story.events["result"]:
+            right = fetched["files"] == jobs.result_files(story.job)
+            self.require("G5.fetch", right, f"`troth result` of {story} gave other files")
+        places = self.synced_places(story, first["at"])
+        self.require("G5.synced", len(places) >= 2, f"{story} was done when synced only in {sorted(places)}")
+
+    def place(self, path: str) -> PurePath:
+        """What two copies must not share: a machine's folder, or on a cluster of one a node's."""
+        return PurePath(path).parents[0 if self.machines == 1 else 2]
+
+    def result_syncs(self, story: Story) -> list[Json]:
+        names = {PurePath(path).name for end in story.ends() for path in end["copies"]}
+        return [sync for sync in self.events["file synced"] if any(name in sync["path"] for name in names)]
+
+    def synced_places(self, story: Story, until: float) -> set[str]:
+        """Where the result's file and then its folder had been synced by then."""
+        return {
+            str(self.place(file["path"]))
+            for file in self.result_syncs(story)
+            for folder in self.events["folder synced"]
+            if file["when"] <= folder["when"] <= until and file["path"].startswith(folder["path"] + "/")
+        }
+
+    def check_stalls(self, story: Story) -> None:
+        """A `cut off` event names machines that could reach no catalog majority from `since` until `at`."""
+        for cut in self.events["cut off"]:
+            for accepted in story.events["accepted"]:
+                inside = cut["since"] < story.sent["at"] and accepted["at"] < cut["at"]
+                kept = not (inside and accepted["via"] in cut["machines"])
+                self.require("G6.stall", kept, f"{story} was accepted with no majority")
+            syncs = [sync["when"] for sync in self.result_syncs(story)]
+            if len(cut["machines"]) == self.machines and syncs and min(syncs) > cut["since"]:
+                self.require("G6.stall", story.ends()[0]["at"] > cut["at"], f"{story} ended with no majority")
+
+    def check_kept(self, story: Story) -> None:
+        last = story.events["last seen"]
+        self.require("G7.kept", bool(last), f"{story} was accepted, and is gone")
+        for seen in last:
+            self.require("G2.ends", seen["state"] in ENDED, f"{story} never ended: {seen['remarks']}")
+            if seen["state"] == "done":
+                places = {self.place(path) for path in seen["copies"]}
+                whole = all(copy == jobs.result_files(story.job) for copy in seen["copies"].values())
+                self.require("G7.two-copies", len(places) >= 2 and whole, f"{story} has {seen['copies']}")
+                self.require(
+                    "G7.kept", bool(story.events["result"]), f"the result of {story} cannot be fetched"
+                )
+
+
+def check(events: list[Json]) -> Verdict:
+    return Checker(events).judge()

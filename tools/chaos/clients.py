@@ -1,0 +1,192 @@
+"""Clients: they submit, wait, cancel and fetch through the `troth` command, and record all of it."""
+
+import contextlib
+import json
+import random
+import subprocess
+import tempfile
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import asdict
+from pathlib import Path
+from typing import Iterator
+
+import jobs
+from checker import ENDED
+from cluster import PATIENCE_SECONDS, Cluster, eventually, remarks
+from jobs import Job
+from machine import Machine
+from record import Json
+
+
+class Client:
+    def __init__(self, cluster: Cluster, via: Machine | None = None) -> None:
+        self.cluster, self.record, self.via = cluster, cluster.record, via
+
+    def announce(self, job: Job) -> None:
+        digest = ""
+        if job.kind == "hlu":
+            command = [str(self.cluster.site.build / "bin/troth-hlu-check"), *job.arguments(), "--json"]
+            digest = json.loads(subprocess.check_output(command))["digest"]
+        if job.input_bytes:
+            (self.cluster.client_folder / job.input_name()).write_bytes(job.input_data())
+        self.record.add("sent", job=" ".join(job.arguments()), description=asdict(job), digest=digest)
+
+    def offer(self, job: Job, *options: str, seconds: float = 70, checkpoint_ms: int = 100) -> str:
+        """One try at submitting an announced job. Gives its id, or nothing."""
+        program = self.cluster.site.build / ("bin/troth-hlu" if job.kind == "hlu" else "tests/chaos_job")
+        words = [*options, "--", program, *job.arguments()]
+        answer = self.cluster.troth(
+            "submit", *words, via=self.via, seconds=seconds, checkpoint_ms=checkpoint_ms
+        )
+        name, printed = " ".join(job.arguments()), answer.stdout.strip()
+        if printed:
+            self.record.add("accepted", job=name, id=printed, via=self.via.name if self.via else "")
+        else:
+            self.record.add("unanswered", job=name, code=answer.returncode, error=answer.stderr[-300:])
+        return printed
+
+    def submit(self, job: Job, *options: str, checkpoint_ms: int = 100) -> str:
+        """Submits to a cluster that is able to accept."""
+        self.announce(job)
+        name = f"job-{job.seed}"
+        accepted = eventually(lambda: self.offer(job, f"--id={name}", *options, checkpoint_ms=checkpoint_ms))
+        self.record.expect("G6.advances", accepted, f"{name} was not accepted")
+        return name
+
+    def look(self, name: str) -> Json:
+        """The job as `status` shows it, or nothing."""
+        return next((job for job in self.cluster.status(self.via).get("jobs", []) if job["id"] == name), {})
+
+    def wait(self, name: str, seconds: float = PATIENCE_SECONDS) -> Json:
+        """The job's last report, or nothing if it has not ended in time."""
+        asked = self.record.now()
+        answer = self.cluster.troth(
+            "wait", name, "--json", f"--timeout={seconds}", via=self.via, seconds=seconds + 9
+        )
+        report: Json = json.loads(answer.stdout) if answer.stdout.endswith("}\n") else {}
+        agrees = (answer.returncode == 0) == (report.get("state") == "done") or answer.returncode < 0
+        self.record.expect("wait.exit", agrees, f"wait for {name} exited with {answer.returncode}")
+        if report.get("state") not in ENDED:
+            return {}
+        self.cluster.note_report(report, asked, current=False)
+        return report
+
+    def fetch(self, report: Json) -> bool:
+        """Fetches a result, and puts its text in the report."""
+        with tempfile.TemporaryDirectory(dir=self.cluster.site.scratch) as out:
+            answer = self.cluster.troth("result", report["id"], "--out", out, via=self.via)
+            files = {path.name: jobs.fingerprint(path.read_bytes()) for path in Path(out).iterdir()}
+        name = " ".join(report["command"][1:])
+        if answer.returncode == 0:
+            report["result"] = answer.stdout.removesuffix("\n")
+            self.record.add("result", job=name, text=report["result"], files=files)
+        else:
+            self.record.add("no result", job=name, error=answer.stderr[-300:])
+        return answer.returncode == 0
+
+    def read_log(self, report: Json) -> list[list[int]]:
+        """Every read that a graph job has logged, repeats included."""
+        if report["command"][1] != "graph":
+            return []
+        reads = jobs.parse_reads(self.cluster.troth("logs", report["id"], via=self.via).stdout)
+        self.record.add(
+            "reads", job=" ".join(report["command"][1:]), reads=sorted({(*read,) for read in reads})
+        )
+        return reads
+
+    def cancel(self, job: Job, name: str) -> None:
+        self.record.add("cancelling", job=" ".join(job.arguments()))
+        self.cluster.troth("cancel", name, via=self.via)
+
+    def run_random_job(self, rng: random.Random, stopping: threading.Event) -> None:
+        job = jobs.random_job(rng)
+        options = ["--timeout=8"]
+        if rng.random() < 0.6:
+            options.append(f"--machines={rng.randint(1, len(self.cluster.machines))}")
+        if rng.random() < 0.05:
+            options.append("--no-checkpoints")
+        interval = rng.choice([20, 100, 100, 100, 300, 0])
+        manner, moment = rng.choice(["plain"] * 5 + ["retry"] * 4 + ["cancel"]), rng.random()
+        self.announce(job)
+        if manner == "retry":
+            options.append(f"--id=job-{job.seed}")
+            self.offer(job, *options, seconds=moment * 0.15, checkpoint_ms=interval)
+        name = self.offer(job, *options, checkpoint_ms=interval)
+        if name and manner == "cancel":
+            time.sleep(moment)
+            self.cancel(job, name)
+        while name and not stopping.is_set():
+            if report := self.wait(name, 3):
+                if report["state"] == "done":
+                    self.fetch(report)
+                self.read_log(report)
+                return
+            time.sleep(0.1)
+
+
+@contextlib.contextmanager
+def load(cluster: Cluster, seed: int, clients: int = 3) -> Iterator[None]:
+    """Keeps clients running random jobs, and one asking for the status, each from changing places."""
+    stopping = threading.Event()
+
+    def work(index: int) -> None:
+        rng = random.Random(f"client {index} of {seed}")
+        while not stopping.wait(0.1 if index else 0.4):
+            via = rng.choice([None, None, rng.choice(cluster.machines)])
+            if index == 0:
+                cluster.status(via)
+            else:
+                Client(cluster, via).run_random_job(rng, stopping)
+
+    with ThreadPoolExecutor(clients + 1) as pool:
+        workers = [pool.submit(work, index) for index in range(clients + 1)]
+        try:
+            yield
+        finally:
+            stopping.set()
+    for worker in workers:
+        worker.result()
+
+
+def files_in_copy(path: str, text: str) -> dict[str, str] | None:
+    """Reads a copy of a result straight from its disk: a line of JSON, the text, then the files."""
+    with contextlib.suppress(OSError):
+        body = Path(path).read_bytes().partition(b"\n")[2]
+        if body.startswith(text.encode()):
+            payload = body[len(text) :]
+            return {"payload": jobs.fingerprint(payload)} if payload else {}
+    return None
+
+
+def take_stock(cluster: Cluster) -> None:
+    """Ends every fault, lets the jobs end, and records what is then left of each."""
+    client, record = Client(cluster), cluster.record
+    cluster.heal()
+    if not cluster.settle():
+        return
+    eventually(lambda: cluster.status() and all(job["state"] in ENDED for job in cluster.latest["jobs"]))
+    cluster.settle()
+    cluster.status(current=True)
+    for report in json.loads(cluster.troth("jobs", "--json").stdout):
+        cluster.note_report(report, record.now(), current=True)
+        if report["state"] == "done":
+            eventually(lambda: client.fetch(report), 30)
+        elif report["state"] not in ENDED:
+            record.add("why", text=cluster.troth("why", report["id"]).stdout)
+        client.read_log(report)
+        text = report["result"] or ""
+        copies = {copy["path"]: files_in_copy(copy["path"], text) for copy in report["result_copies"]}
+        name = " ".join(report["command"][1:])
+        record.add("last seen", job=name, state=report["state"], remarks=remarks(report), copies=copies)
+
+    def leftovers() -> list[object]:
+        places = [(machine.pids("node"), machine.files("checkpoints")) for machine in cluster.machines]
+        return [left for pids, files in places for left in (*pids, *files)]
+
+    record.expect("cleans-up", eventually(lambda: not leftovers(), 90), leftovers()[:5])
+    for machine in cluster.machines:
+        cluster.restart(machine)
+    record.expect("keeper.stays", True, "")
+    record.add("finished")

@@ -1,0 +1,201 @@
+"""A cluster of stand-in machines, started and restarted as docs/operations.md tells an operator to."""
+
+import contextlib
+import filecmp
+import json
+import os
+import subprocess
+import time
+from collections import defaultdict
+from dataclasses import asdict, dataclass
+from pathlib import Path
+from typing import Callable
+
+from machine import Machine, Site, shell
+from record import Json, Record
+
+PATIENCE_SECONDS = 150  # for anything that must happen at last
+
+
+@dataclass(frozen=True)
+class Shape:
+    machines: int
+    nodes: int = 1
+    workers: int = 2
+    transport: str = "shm"
+    disk_gib: int = 2
+
+
+def eventually(
+    condition: Callable[[], object], seconds: float = PATIENCE_SECONDS, pause: float = 0.2
+) -> bool:
+    deadline = time.monotonic() + seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(pause)
+    return True
+
+
+class Cluster:
+    def __init__(self, site: Site, record: Record, shape: Shape) -> None:
+        self.site, self.record, self.shape = site, record, shape
+        record.add("cluster", isolated=site.isolated, **asdict(shape))
+        if site.isolated:
+            site.make_bridge()
+        self.machines = [Machine(site, index, shape.disk_gib) for index in range(shape.machines)]
+        self.latest: Json = {}  # the last status that came from a coordinator
+        self.disturbed: set[Machine] = set()  # those whose network has a fault
+        self.client_folder = site.scratch / "client"
+        self.client_folder.mkdir()
+        shell(site.troth, "credentials", self.client_folder / "credentials")
+
+    def found(self) -> bool:
+        for machine in self.machines:
+            founding = ["--machines", str(self.shape.machines), "--join", self.machines[0].contact]
+            machine.start(self._options(machine) + founding)
+        return self.settle("starts")
+
+    def _options(self, machine: Machine) -> list[str]:
+        shape = self.shape
+        return [
+            *("--credentials", str(self.client_folder / "credentials"), "--name", machine.name),
+            *("--listen", machine.contact, "--ports", "7001-7999", "--transport", shape.transport),
+            *("--nodes", str(shape.nodes), "--workers", str(shape.workers), "--memory", "2G"),
+        ]
+
+    def restart(self, machine: Machine) -> None:
+        """Starts the machine's keeper unless it runs. One that ended by itself is a violation."""
+        if machine.keeper:
+            code = machine.keeper.poll()
+            if code is None:
+                return
+            self.record.expect("keeper.stays", False, f"the keeper of {machine.name} ended with {code}")
+        self.record.add("restart", machine=machine.name)
+        if machine.folder.exists():
+            machine.start([])
+        else:
+            others = [f"--join={other.contact}" for other in self.machines if other is not machine]
+            machine.start(self._options(machine) + others)
+
+    def heal(self) -> None:
+        self.record.add("heal")
+        while self.disturbed:
+            self.disturbed.pop().mend_network()
+        for machine in self.machines:
+            machine.free_disk()
+            machine.thaw()
+            self.restart(machine)
+
+    def stop(self) -> None:
+        for machine in self.machines:
+            machine.kill()
+
+    def named(self, name: str) -> Machine:
+        return next(machine for machine in self.machines if machine.name == name)
+
+    def coordinator(self) -> Machine:
+        return self.named(self.latest["coordinator"])
+
+    def holders(self) -> list[Machine]:
+        return [self.named(name) for name in self.latest["catalog"]["holders"]]
+
+    def troth(
+        self,
+        verb: str,
+        *words: object,
+        via: Machine | None = None,
+        seconds: float = 20,
+        checkpoint_ms: int = 0,
+    ) -> subprocess.CompletedProcess[str]:
+        """Runs a client for up to `seconds`, on the network of `via` or else where it reaches everyone."""
+        contacts = sorted(self.machines, key=lambda machine: (machine is not via, machine.keeper is None))
+        command = [*(via.enter if via else []), str(self.site.troth), verb, "--dir", str(self.client_folder)]
+        command += [f"--connect={machine.contact}" for machine in contacts] + [str(word) for word in words]
+        environment = os.environ | ({"TROTH_CHECKPOINT_MS": str(checkpoint_ms)} if checkpoint_ms else {})
+        with subprocess.Popen(
+            command,
+            cwd=self.client_folder,
+            env=environment,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            errors="replace",
+        ) as client:
+            try:
+                out, errors = client.communicate(timeout=seconds)
+            except subprocess.TimeoutExpired:
+                client.kill()
+                out, errors = client.communicate()
+        return subprocess.CompletedProcess(command, client.returncode, out, errors)
+
+    def note_report(self, report: Json, asked: float, current: bool) -> None:
+        """`current` says that no later state can have existed when the client `asked`."""
+        self.record.add(
+            "report",
+            job=" ".join(report["command"][1:]),
+            asked=asked,
+            current=current,
+            leaked=report.get("leaked_promises"),
+            copies=[copy["path"] for copy in report.get("result_copies", [])],
+            remarks=remarks(report),
+            **{key: report.get(key) for key in ("id", "state", "error", "result", "attempts", "checkpoints")},
+        )
+
+    def status(self, via: Machine | None = None, current: bool = False) -> Json:
+        """Empty if nobody answered."""
+        asked = self.record.now()
+        answer = self.troth("status", "--json", via=via)
+        if not answer.stdout.endswith("}\n"):
+            self.record.add("no status", error=answer.stderr[-300:])
+            return {}
+        status: Json = json.loads(answer.stdout)
+        self.record.add(
+            "status",
+            via=via.name if via else "",
+            machines=" ".join(f"{machine['name']}:{machine['state']}" for machine in status["machines"]),
+            **{key: status.get(key) for key in ("coordinator", "term", "catalog", "problem")},
+        )
+        for report in status["jobs"]:
+            self.note_report(report, asked, current)
+        if status["coordinator"]:
+            self.latest = status
+        return status
+
+    def unsettled(self) -> str:
+        """What keeps the cluster from being whole: machines, catalog and two equal copies of everything."""
+        status = self.status()
+        if not status.get("coordinator") or status["problem"] or status["catalog"]["problem"]:
+            return f"no working coordinator: {status.get('problem')} {status.get('catalog')}"
+        up = [machine["name"] for machine in status["machines"] if machine["state"] == "up"]
+        if len(up) != len(self.machines) or len(status["catalog"]["holders"]) < min(len(up), 3):
+            return f"only {up} are up, with the catalog on {status['catalog']['holders']}"
+        for job in status["jobs"]:
+            key = {"done": "result_copies", "queued": "input_copies", "running": "input_copies"}.get(
+                job["state"]
+            )
+            if key and not self._are_doubled(job[key], 1 if key == "input_copies" and len(up) == 1 else 2):
+                return f"job {job['id']} is {job['state']} with missing or unequal {key}: {job[key]}"
+        return ""
+
+    @staticmethod
+    def _are_doubled(copies: list[Json], wanted: int) -> bool:
+        by_name = defaultdict(list)
+        for copy in copies:
+            by_name[Path(copy["path"]).name].append(copy["path"])
+        filecmp.clear_cache()
+        with contextlib.suppress(OSError):
+            return bool(by_name) and all(
+                len(paths) >= wanted and all(filecmp.cmp(paths[0], path, shallow=False) for path in paths)
+                for paths in by_name.values()
+            )
+        return False
+
+    def settle(self, promise: str = "G7.heals") -> bool:
+        settled = eventually(lambda: not self.unsettled())
+        return self.record.expect(promise, settled, "" if settled else self.unsettled())
+
+
+def remarks(report: Json) -> str:
+    return "; ".join(
+        f"{key}: {report[key]}" for key in ("waiting", "note", "last_failure") if report.get(key)
+    )

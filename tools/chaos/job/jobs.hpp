@@ -1,0 +1,54 @@
+// The jobs that troth-chaos submits. jobs.py computes what each must give, without the runtime.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <string>
+#include <thread>
+#include <troth/troth.hpp>
+
+namespace chaos {
+
+using Word = std::uint64_t;
+
+inline Word mix(Word left, Word right) {
+  Word word = (left ^ (right * 0x9e3779b97f4a7c15U)) + 0x632be59bd9b4e019U;
+  word = (word ^ (word >> 30U)) * 0xbf58476d1ce4e5b9U;
+  word = (word ^ (word >> 27U)) * 0x94d049bb133111ebU;
+  return word ^ (word >> 31U);
+}
+
+inline void nap(Word milliseconds) { std::this_thread::sleep_for(std::chrono::milliseconds(milliseconds)); }
+
+inline troth::hints somewhere(Word choice) {
+  return {.place = troth::on_node(static_cast<int>(choice % 1024))};
+}
+
+// A payload is `first`, `first` + 1 and so on.
+troth::buffer<Word> make_payload(Word first, Word words);
+// The first word of an intact payload, and something else of a damaged one.
+Word read_payload(const troth::buffer<Word>& payload);
+
+struct Shape {
+  Word seed;
+  Word rounds;
+  Word width;
+  Word nap_ms;
+};
+
+// Rounds of cells, each made in a random way from cells of the round before. `input` may be empty.
+troth::task<troth::future<troth::report>> graph(Shape shape, std::string input);
+
+// Reads the clock each round, and lists what several readers, early and late, saw of each reading.
+troth::task<troth::report> clock_readings(Shape shape);
+// One coroutine that awaits `width` words each round.
+troth::task<troth::report> driver(Shape shape);
+
+// These must fail, after `rounds` naps.
+troth::task<troth::report> crash(Shape shape);
+troth::task<troth::report> replays_differently(Shape shape);
+troth::task<troth::report> set_twice(Shape shape);
+troth::task<troth::report> drop_promise(Shape shape);
+troth::task<troth::report> deadlock(Shape shape);
+
+}  // namespace chaos

@@ -1,0 +1,26 @@
+// Usage: chaos_job KIND SEED ROUNDS WIDTH NAP_MS [INPUT]
+#include <stdexcept>
+#include <vector>
+
+#include "jobs.hpp"
+
+namespace {
+
+troth::future<troth::report> root(const std::vector<std::string>& args) {
+  const std::string& kind = args.at(0);
+  const chaos::Shape shape{std::stoull(args.at(1)), std::stoull(args.at(2)), std::stoull(args.at(3)),
+                           std::stoull(args.at(4))};
+  if (kind == "graph") return troth::spawn<chaos::graph>(shape, args.size() > 5 ? args[5] : std::string());
+  if (kind == "clock") return troth::spawn<chaos::clock_readings>(shape);
+  if (kind == "driver") return troth::spawn<chaos::driver>(shape);
+  if (kind == "crash") return troth::spawn<chaos::crash>(shape);
+  if (kind == "diverge") return troth::spawn<chaos::replays_differently>(shape);
+  if (kind == "twice") return troth::spawn<chaos::set_twice>(shape);
+  if (kind == "drop") return troth::spawn<chaos::drop_promise>(shape);
+  if (kind == "deadlock") return troth::spawn<chaos::deadlock>(shape);
+  throw std::invalid_argument("no such kind of job: " + kind);
+}
+
+}  // namespace
+
+int main(int argc, char** argv) { return troth::run<root>(argc, argv); }

@@ -1,0 +1,236 @@
+"""One stand-in machine: its keeper and descendants, its disk and its network card.
+
+When `isolated`, the run has its own mount, process and network namespaces. Each machine then has a network
+namespace on the run's bridge, and an ext4 image that forgets unsynced writes when the power is cut. Otherwise
+it has a loopback address and a folder, and only faults of processes and files are possible.
+"""
+
+import contextlib
+import fcntl
+import os
+import shutil
+import signal
+import struct
+import subprocess
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+PORT = 7000
+EXT4_IOC_SHUTDOWN = 0x8004587D
+WITHOUT_FLUSHING = struct.pack("I", 2)
+LOOP_DEVICE_MAJOR = 7
+
+
+def shell(*words: object, text: str | None = None) -> None:
+    subprocess.run(
+        [str(word) for word in words], input=text, text=True, check=True, stdout=subprocess.DEVNULL
+    )
+
+
+@dataclass(frozen=True)
+class Site:
+    """Where a run happens. `logs` outlives the run, and `scratch` does not."""
+
+    build: Path
+    logs: Path
+    scratch: Path
+    isolated: bool
+
+    @property
+    def troth(self) -> Path:
+        return self.build / "bin/troth"
+
+    def address(self, host: int) -> str:
+        return (
+            f"10.0.0.{host}"
+            if self.isolated
+            else f"127.{1 + os.getpid() // 256 % 250}.{os.getpid() % 256}.{host}"
+        )
+
+    def make_bridge(self) -> None:
+        commands = [
+            "link set lo up",
+            "link add name hub up type bridge",
+            f"addr add {self.address(254)}/24 dev hub",
+        ]
+        shell("ip", "-batch", "-", text="\n".join(commands))
+
+
+class Machine:
+    def __init__(self, site: Site, index: int, disk_gib: int) -> None:
+        self.site = site
+        self.name = f"m{index}"
+        self.address = site.address(index + 1)
+        self.contact = f"{self.address}:{PORT}"
+        self.disk = site.scratch / self.name
+        self.folder = self.disk / "troth"
+        self.clock_skew = 0
+        self.keeper: subprocess.Popen[bytes] | None = None
+        self.enter: list[str] = []  # the words that run a command on this machine's network
+        self._image = site.scratch / f"{self.name}.image"
+        self._old_disk = site.scratch / f"{self.name}.old"
+        self._mark = f"CHAOS_MACHINE={self.disk}\0".encode()
+        self.disk.mkdir()
+        if site.isolated:
+            self._make_network_card()
+            shell("truncate", "-s", f"{disk_gib}G", self._image)
+            shell("mkfs.ext4", "-q", "-m0", "-N8192", "-Jsize=8", self._image)
+            self._mount()
+
+    def _make_network_card(self) -> None:
+        namespace = self.site.scratch / f"{self.name}.net"
+        namespace.touch()
+        shell("unshare", f"--net={namespace}", "true")
+        self.enter = ["nsenter", f"--net={namespace}"]
+        shell(
+            *f"ip link add name {self.name} up master hub type veth peer name card netns".split(), namespace
+        )
+        commands = ["link set lo up", "link set card up", f"addr add {self.address}/24 dev card"]
+        shell(*self.enter, "ip", "-batch", "-", text="\n".join(commands))
+
+    def _mount(self) -> None:
+        shell("mount", "-o", "loop,discard,noinit_itable", self._image, self.disk)
+
+    def start(self, options: list[str]) -> None:
+        self.set_link("up")
+        environment = os.environ | {
+            "CHAOS_MACHINE": str(self.disk),
+            "CHAOS_CLOCK_SKEW": str(self.clock_skew),
+            "CHAOS_SYNC_LOG": str(self.site.scratch / "syncs"),
+            "CHAOS_TRAP": str(self.site.scratch / "trap"),
+            "LD_PRELOAD": str(self.site.build / "tests/chaos_shim.so"),
+        }
+        command = [*self.enter, str(self.site.troth), "keeper", "--dir", str(self.folder), *options]
+        with (self.site.logs / f"{self.name}.log").open("ab") as log:
+            self.keeper = subprocess.Popen(
+                command,
+                env=environment,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                start_new_session=True,
+            )
+
+    def processes(self) -> dict[int, str]:
+        """The role of each live process. They are known by a variable that they inherit from the keeper."""
+        found = {}
+        for entry in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):
+                if self._mark in (entry / "environ").read_bytes():
+                    words = (entry / "cmdline").read_bytes().split(b"\0")
+                    role = (
+                        "keeper" if b"keeper" in words else "etcd" if words[0].endswith(b"etcd") else "node"
+                    )
+                    found[int(entry.name)] = role
+        return found
+
+    def pids(self, role: str = "") -> list[int]:
+        return sorted(pid for pid, its_role in self.processes().items() if role in ("", its_role))
+
+    @staticmethod
+    def send(pids: list[int], number: signal.Signals) -> None:
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+
+    def kill_keeper(self) -> None:
+        keeper, self.keeper = self.keeper, None
+        if keeper:
+            keeper.kill()
+            keeper.wait()
+
+    def kill(self) -> None:
+        self.send(self.pids(), signal.SIGKILL)
+        self.kill_keeper()
+        while pids := self.pids():
+            self.send(pids, signal.SIGKILL)
+            time.sleep(0.01)
+
+    def freeze(self) -> None:
+        self.send(self.pids(), signal.SIGSTOP)
+
+    def thaw(self) -> None:
+        self.send(self.pids(), signal.SIGCONT)
+
+    def cut_power(self) -> None:
+        """Peers hear nothing, not even a reset, and the disk keeps only what had reached it."""
+        self.set_link("down")
+        self.kill()
+        if not self.site.isolated:
+            return
+        disk = os.open(self.disk, os.O_RDONLY)
+        try:
+            if os.major(os.fstat(disk).st_dev) != LOOP_DEVICE_MAJOR or not self.disk.is_mount():
+                raise RuntimeError(f"{self.disk} is not this run's own image")
+            fcntl.ioctl(disk, EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING)
+        finally:
+            os.close(disk)
+        for _ in range(200):  # a killed process holds its files a little longer than its environment
+            if subprocess.run(["umount", self.disk], stderr=subprocess.DEVNULL).returncode == 0:
+                return self._mount()
+            time.sleep(0.1)
+        raise RuntimeError(f"{self.disk} stays busy")
+
+    def remember_disk(self) -> None:
+        shutil.rmtree(self._old_disk, ignore_errors=True)
+        self.freeze()
+        time.sleep(0.05)
+        shell("cp", "--archive", "--sparse=always", self.folder, self._old_disk)
+        self.thaw()
+
+    def replace_disk(self, old: bool) -> None:
+        self.cut_power()
+        shutil.rmtree(self.folder, ignore_errors=True)
+        if old:
+            shell("cp", "--archive", "--sparse=always", self._old_disk, self.folder)
+            shell("sync", "--file-system", self.folder)
+
+    def fill_disk(self) -> None:
+        if not self.disk.is_mount():
+            raise RuntimeError(f"{self.disk} is not this run's own image")
+        with (self.disk / "filler").open("ab") as filler:
+            for step in (1 << 26, 1 << 20, 1 << 12):
+                with contextlib.suppress(OSError):
+                    while True:
+                        os.posix_fallocate(filler.fileno(), os.fstat(filler.fileno()).st_size, step)
+
+    def free_disk(self) -> None:
+        (self.disk / "filler").unlink(missing_ok=True)
+
+    def files(self, under: str) -> list[Path]:
+        return sorted(
+            Path(folder, name) for folder, _, names in os.walk(self.folder / under) for name in names
+        )
+
+    def set_link(self, state: str) -> None:
+        if self.site.isolated:
+            shell("ip", "link", "set", self.name, state)
+
+    def filter_arrivals(self, *rules: str) -> None:
+        chain = "add table ip chaos\nadd chain ip chaos in { type filter hook input priority 0; }\n"
+        added = "".join(f"add rule ip chaos in iifname card {rule}\n" for rule in rules)
+        shell(*self.enter, "nft", "-f", "-", text=chain + added)
+
+    def throttle(self, megabits: int) -> None:
+        """Queues up to 200 ms of what this machine sends."""
+        queue = f"tbf rate {megabits}mbit burst 64k latency 200ms"
+        shell(*self.enter, *f"tc qdisc replace dev card root {queue}".split())
+
+    def mend_network(self) -> None:
+        shell(*self.enter, "sh", "-c", "nft flush ruleset; tc qdisc del dev card root 2>/dev/null; true")
+
+    def resident_bytes(self) -> int:
+        """Of its largest node."""
+        pages = [0]
+        for pid in self.pids("node"):
+            with contextlib.suppress(OSError):
+                pages.append(int(Path(f"/proc/{pid}/statm").read_text().split()[1]))
+        return max(pages) * os.sysconf("SC_PAGE_SIZE")
+
+    def stored_bytes(self, under: str) -> int:
+        total = 0
+        for path in self.files(under):
+            with contextlib.suppress(OSError):
+                total += path.stat().st_size
+        return total
