@@ -27,7 +27,7 @@ void save_before_running(Actor& actor, Task& task, Epoch keep_through) {
   const std::lock_guard hold_task(result.lock);
   if (result.task_epoch.load(std::memory_order_relaxed) > keep_through) return;
 
-  thread_local ByteWriter record;
+  ByteWriter record;
   Cut& cut = actor.domain().cut;
   if (!write_task_record(record, task)) cut.spoiled.store(true);
   {
