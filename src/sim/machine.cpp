@@ -10,6 +10,11 @@ using runtime::Worker;
 constexpr Duration task_overhead = 300ns;
 constexpr Duration pump_overhead = 1us;
 
+// Like a futex, it looks without the chance of being preempted.
+bool must_sleep(const Worker& worker) {
+  return *reinterpret_cast<const volatile std::uint32_t*>(&worker.seat().state) == Seat::asleep;
+}
+
 }  // namespace
 
 Machine::Machine(const Surroundings& around, runtime::DomainIndex index,
@@ -76,9 +81,13 @@ Task* Machine::search(Worker& worker, std::uint32_t seat) {
       continue;
     }
     if (domain_.budget.used() > domain_.budget.tight()) worker.trim();
-    if (!scheduler.fall_asleep(seat)) continue;
+    if (!scheduler.fall_asleep(seat)) {
+      // The queue that has work may be locked by a thread that has been preempted.
+      spend(task_overhead + around_.settings.preemption.longest / 16);
+      continue;
+    }
     if (scheduler.all_asleep()) wake_agent();
-    if (worker.seat().state.load() == Seat::asleep) return nullptr;
+    if (must_sleep(worker)) return nullptr;
   }
 }
 
@@ -87,7 +96,7 @@ void Machine::wake_worker(std::uint32_t seat, std::atomic<std::uint32_t>& /*stat
   awake_[seat] = true;
   around_.timeline.start_thread(process_, around_.settings.wake_time + lateness(), [this, seat] {
     // As with a futex, a late wakeup may find that the worker has gone back to sleep.
-    if (workers_[seat]->seat().state.load() != Seat::asleep) return work(seat);
+    if (!must_sleep(*workers_[seat])) return work(seat);
     awake_[seat] = false;
   });
 }

@@ -24,8 +24,8 @@ class Machine final : private runtime::Signals, private runtime::Host {
   [[nodiscard]] runtime::Domain& domain() const { return domain_; }
   [[nodiscard]] const runtime::Agent& agent() const { return *agent_; }
   [[nodiscard]] std::span<const std::unique_ptr<runtime::Worker>> workers() const { return workers_; }
-  // Whether the agent has stopped half way through something.
-  [[nodiscard]] bool pumping() const { return pumping_; }
+  // Whether a thread has stopped in the middle of the runtime's code.
+  [[nodiscard]] bool half_way() const { return pumping_ || process_.preempted != 0; }
 
   void checkpoint_settled(runtime::Epoch epoch, bool committed);
   void pause_until(Instant time) { process_.paused_until = std::max(process_.paused_until, time); }

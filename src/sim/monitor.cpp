@@ -87,7 +87,7 @@ void Monitor::check_lifetime(const Cell& cell, Shadow& shadow) {
 void Monitor::check(const Machine& machine) {
   const runtime::Domain& domain = machine.domain();
   Watch& watch = watches_[domain.index];
-  if (machine.pumping() || domain.failure_state.load() != 0) return;
+  if (machine.half_way() || domain.failure_state.load() != 0) return;
   if (watch.steps_to_skip-- > 0) return;
   const std::span<Cell> cells = domain.cells.touched();
   watch.shadows.resize(cells.size());

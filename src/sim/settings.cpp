@@ -43,6 +43,8 @@ Settings hostile_settings(std::uint64_t seed, bool with_faults) {
     settings.memory_bytes = std::size_t{dice.between(1, 12)} << 20;
     settings.may_run_out = true;
   }
+  settings.preemption = {dice.among({0U, 0U, 1U, 8U, 8U, 64U, 64U}),
+                         dice.among<Duration>({20us, 200us, 2ms})};
   if (with_faults) settings.faults = draw_faults(dice);
   if (!settings.may_run_out) settings.faults.squeezes = squeezes;
   return settings;

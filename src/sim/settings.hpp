@@ -20,6 +20,12 @@ struct NetworkModel {
   Duration longest_delay{};
 };
 
+// Threads lose their processor at atomic operations; see preemption.hpp.
+struct Preemption {
+  std::uint32_t sites_one_in = 0;  // of the places in the code; 0 means none
+  Duration longest{};
+};
+
 // In each "one in", 0 means never.
 struct Faults {
   std::uint32_t ended_attempts = 0;
@@ -42,13 +48,15 @@ struct Settings {
   NetworkModel network;
   Duration wake_time = 5us;  // of a thread that sleeps
   Duration jitter{};         // the most that any thread is late by
+  Preemption preemption;
 
   bool checkpoints = false;
   std::optional<Duration> checkpoint_interval;
   double disk_bytes_per_nanosecond = 1;
   Duration commit_time = 1ms;
   Faults faults;
-  Duration fault_window = 20ms;  // after an attempt starts
+  std::uint32_t most_commits_before_end = 9;  // of an attempt that is to end
+  Duration fault_window = 20ms;               // after an attempt starts
 };
 
 // A small cluster with a bad network, tiny checkpoint intervals and, if asked, faults.

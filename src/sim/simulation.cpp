@@ -48,7 +48,7 @@ class AttemptRun {
                  .number = number,
                  .entry = job.program.entry,
                  .checkpoints = settings_.checkpoints},
-        timeline_(job.now),
+        timeline_(job.now, settings_.preemption, dice_.any()),
         network_(timeline_, settings_.network, dice_.any(), domains(),
                  [this](net::Peer from, net::Peer to, net::Bytes head) { return tap(from, to, head); }),
         monitor_(domains(), job.probes) {
@@ -113,7 +113,7 @@ class AttemptRun {
     if (job_.probes[Probe::attempts_ended] >= faults.ended_attempts) return;
     // Most attempts end just after a commit, since only a restore shows whether a cut was right.
     if (!dice_.one_in(3)) {
-      commits_left_ = 1 + static_cast<std::int64_t>(dice_.scaled(8));
+      commits_left_ = 1 + static_cast<std::int64_t>(dice_.scaled(settings_.most_commits_before_end - 1));
     } else {
       end_after(dice_.below(dice_.one_in(2) ? 60 * domains() : 10 * job_.program.tasks));
     }
@@ -168,6 +168,8 @@ class AttemptRun {
   void check_memory() {
     while (!timeline_.idle()) step();
     for (const auto& machine : machines_) {
+      std::uint64_t& peak = job_.probes[Probe::peak_heap_bytes];
+      peak = std::max(peak, machine->domain().heap.peak_bytes());
       const std::size_t allowed =
           kept_bytes * machine->workers().size() + kept_bytes_for_each_task * job_.program.tasks;
       if (const std::size_t left = machine->shut_down(); left > allowed) {
@@ -201,9 +203,10 @@ void check_ending(Job& job, const Keeper::Ending& ending) {
   const Program& program = job.program;
   if (ending.failed) {
     const bool ran_out = job.settings.may_run_out && ending.text.starts_with("out of memory");
-    if (ran_out) ++job.probes[Probe::out_of_memory];
-    if (ran_out || (!program.error.empty() && ending.text.find(program.error) != std::string::npos)) return;
-    violation("the job failed: " + ending.text);
+    const bool foreseen = !program.error.empty() && ending.text.find(program.error) != std::string::npos;
+    if (!ran_out && !foreseen) violation("the job failed: " + ending.text);
+    ++job.probes[foreseen ? Probe::expected_errors : Probe::out_of_memory];
+    return;
   }
   const runtime::Totals& totals = ending.totals;
   if (ending.text != program.result) {

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "runtime/core/worker.hpp"
+#include "sim/preemption.hpp"
 #include "sim/verdict.hpp"
 
 namespace troth::sim {
@@ -64,13 +65,20 @@ struct Timeline::Fiber {
   ucontext_t caller{};
   stack_t stack{};
   stack_t caller_stack{};
+  Process* process = nullptr;
   Action body;  // empty once it has returned
   Duration sleeps_for{};
   runtime::Worker* worker = nullptr;
   Exceptions exceptions;
 };
 
-Timeline::Timeline(Instant start) : now_(start) { current_ = this; }
+Timeline::Timeline(Instant start, const Preemption& preemption, std::uint64_t seed)
+    : now_(start), preemption_(preemption), dice_(seed) {
+  current_ = this;
+  for (Instant& rest : site_rests_until_) {
+    if (!dice_.one_in(preemption.sites_one_in)) rest = Instant::max();
+  }
+}
 
 Timeline::~Timeline() { current_ = nullptr; }
 
@@ -94,6 +102,34 @@ void Timeline::fiber_main() {
 void Timeline::sleep(Duration time) const {
   running_->sleeps_for = time;
   running_->suspend();
+}
+
+void preemption_point() noexcept {
+  Timeline* const timeline = Timeline::current_;
+  if (timeline == nullptr || timeline->running_ == nullptr || timeline->preemption_.sites_one_in == 0) return;
+  // An offset, since the executable's own address differs from run to run.
+  timeline->maybe_preempt(reinterpret_cast<std::uintptr_t>(__builtin_return_address(0)) -
+                          reinterpret_cast<std::uintptr_t>(&preemption_point));
+}
+
+void Timeline::maybe_preempt(std::uintptr_t site) {
+  Instant& rests_until = site_rests_until_[runtime::child_name(site, 0) % site_rests_until_.size()];
+  if (rests_until > now_ || !dice_.one_in(4)) return;
+  rests_until = now_ + preemption_.longest * 64 / preemption_.sites_one_in;
+  preempt();
+}
+
+void Timeline::preempt() {
+  const Duration time = dice_.up_to(preemption_.longest);
+  Process& process = *running_->process;
+  ++process.preempted;
+  sleep(time / (1 << dice_.below(6)));
+  --process.preempted;
+}
+
+extern "C" int sched_yield() noexcept {
+  Timeline::current().preempt();
+  return 0;
 }
 
 bool Timeline::later(const Event& left, const Event& right) {
@@ -138,6 +174,7 @@ Process* Timeline::step() {
   }
   Fiber& fiber = event.fiber != nullptr ? *event.fiber : free_fiber();
   if (event.fiber == nullptr) fiber.body = std::move(event.action);
+  fiber.process = process;
   running_ = &fiber;
   fiber.resume();
   running_ = nullptr;

@@ -4,11 +4,12 @@
 // unwinds none of its fibers, like a process that is killed.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <memory>
 #include <vector>
 
-#include "base/clock.hpp"
+#include "sim/settings.hpp"
 
 namespace troth::sim {
 
@@ -16,13 +17,14 @@ namespace troth::sim {
 struct Process {
   std::uint32_t index = 0;
   Instant paused_until;
+  std::uint32_t preempted = 0;  // threads that stopped at an atomic operation, and so may be half way
 };
 
 class Timeline final : public Clock {
  public:
   using Action = std::function<void()>;
 
-  explicit Timeline(Instant start);
+  Timeline(Instant start, const Preemption& preemption, std::uint64_t seed);
   ~Timeline() override;
   Timeline(const Timeline&) = delete;
   Timeline& operator=(const Timeline&) = delete;
@@ -34,6 +36,9 @@ class Timeline final : public Clock {
   // Requires: the caller is a simulated thread.
   void sleep(Duration time) const override;
 
+  // The calling thread, which is half way through something, gives up its processor for a while.
+  void preempt();
+
   // `action` must not sleep.
   void at(Instant time, Action action);
   void start_thread(Process& process, Duration delay, Action body);
@@ -42,6 +47,8 @@ class Timeline final : public Clock {
   Process* step();
 
  private:
+  friend void preemption_point() noexcept;
+
   struct Fiber;
   struct Event {
     Instant time;
@@ -55,6 +62,7 @@ class Timeline final : public Clock {
   static bool later(const Event& left, const Event& right);
   void schedule(Event event);
   Fiber& free_fiber();
+  void maybe_preempt(std::uintptr_t site);
 
   static inline Timeline* current_ = nullptr;
 
@@ -64,6 +72,11 @@ class Timeline final : public Clock {
   std::vector<std::unique_ptr<Fiber>> fibers_;
   std::vector<Fiber*> free_fibers_;
   Fiber* running_ = nullptr;
+
+  const Preemption preemption_;
+  Dice dice_;
+  // By a hash of the place in the code. Each rests after a preemption, so busy places do not get them all.
+  std::array<Instant, 4096> site_rests_until_{};
 };
 
 // For a simulated program: the running task computes for this long.

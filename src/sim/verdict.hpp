@@ -1,6 +1,7 @@
 // What a simulated run reports: a broken rule, or counts of what happened.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <string_view>
@@ -39,6 +40,8 @@ enum class Probe : std::uint8_t {
   relayed_values,
   pipelined_waits,
   out_of_memory,
+  expected_errors,
+  peak_heap_bytes,  // of any one domain, so a sweep takes the greatest
   count,
 };
 
@@ -46,16 +49,18 @@ class Probes {
  public:
   static constexpr std::size_t size = static_cast<std::size_t>(Probe::count);
   static constexpr std::array<std::string_view, size> names{
-      "runs",           "steps",           "simulated_us",  "tasks",          "restored_tasks",
-      "stolen_tasks",   "packets",         "network_bytes", "attempts_ended", "ended_in_restore",
-      "restores",       "commits",         "abandons",      "failed_saves",   "refused_files",
-      "pauses",         "partitions",      "evictions",     "redirects",      "rechecks",
-      "relayed_values", "pipelined_waits", "out_of_memory"};
+      "runs",           "steps",           "simulated_us",  "tasks",           "restored_tasks",
+      "stolen_tasks",   "packets",         "network_bytes", "attempts_ended",  "ended_in_restore",
+      "restores",       "commits",         "abandons",      "failed_saves",    "refused_files",
+      "pauses",         "partitions",      "evictions",     "redirects",       "rechecks",
+      "relayed_values", "pipelined_waits", "out_of_memory", "expected_errors", "peak_heap_bytes"};
 
   std::uint64_t& operator[](Probe probe) { return counts_[static_cast<std::size_t>(probe)]; }
   std::uint64_t operator[](Probe probe) const { return counts_[static_cast<std::size_t>(probe)]; }
   void add(const Probes& more) {
+    const std::uint64_t peak = std::max((*this)[Probe::peak_heap_bytes], more[Probe::peak_heap_bytes]);
     for (std::size_t i = 0; i < size; ++i) counts_[i] += more.counts_[i];
+    (*this)[Probe::peak_heap_bytes] = peak;
   }
 
  private:

@@ -1,2 +1,6 @@
-add_test(NAME sim_random COMMAND troth-sim random --seeds 1000 --jobs 2)
-add_test(NAME sim_random_without_faults COMMAND troth-sim random --no-faults --seed 1001 --seeds 300 --jobs 2)
+# Sanitizers see every domain's heap here. ThreadSanitizer has nothing to see in one thread.
+if(TROTH_SANITIZE MATCHES thread)
+  return()
+endif()
+
+troth_test(sim_test SOURCES checkpoint_test.cpp promise_test.cpp simulator_test.cpp LIBRARIES troth_sim)

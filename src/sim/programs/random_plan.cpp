@@ -7,6 +7,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr std::size_t pulled_words = std::size_t{1} << 17;  // larger values are fetched piece by piece
+
 class Planner {
  public:
   Planner(std::uint64_t seed, std::uint32_t domains) : dice_(mix(seed, 5)), domains_(domains) {
@@ -59,6 +61,7 @@ class Planner {
       case Way::dropped:
         return step.depth;
       case Way::carried:
+      case Way::kept:
         return 2;
       default:
         return 1;
@@ -66,7 +69,6 @@ class Planner {
   }
 
   std::size_t draw_words() {
-    constexpr std::size_t pulled_words = std::size_t{1} << 17;  // larger values are fetched piece by piece
     if (huge_values_ > 0 && dice_.one_in(12)) {
       --huge_values_;
       return pulled_words + dice_.below(domains_ > 6 ? 1000 : 3 * pulled_words);
@@ -107,6 +109,7 @@ class Planner {
       if (hot_values_ == 0 || !dice_.one_in(count / 2 + 1)) continue;
       --hot_values_;
       const StepId hot = known.back();
+      if (huge_values_ > 0) plan_.steps[hot].words = pulled_words + dice_.below(pulled_words / 2);
       for (std::uint32_t readers = dice_.between(domains_, 2 * domains_); readers > 0; --readers) {
         known.push_back(draw_step({hot}, 0));
       }

@@ -18,6 +18,7 @@ enum class Way : std::uint8_t {
   forwarded,  // the same, but each spawns something else afterwards
   echo,       // a task returns the future of its first input
   handed_on,  // a promise passes through `depth` tasks before one sets it
+  kept,       // a coroutine makes a promise, and holds it while it awaits
   boxed,      // its inputs travel inside futures nested `depth` deep
   carried,    // its value travels as an argument
   ready,      // it is set when it is made, and reads nothing

@@ -146,11 +146,35 @@ void fulfil(StepId id, const std::vector<Value>& inputs, promise<Value> duty) {
   spend(plan.steps[id].takes);
 }
 
+// It goes on after the set, so a replay has to pass over one.
+task<> fulfil_in_turn(StepId id, Futures inputs, promise<Value> duty) {
+  Reading reading(id);
+  for (const future<Value>& input : inputs) reading.add(co_await input);
+  duty.set_value(reading.result());
+  spend(plan.steps[id].takes);
+  const Value own = co_await duty.get_future();
+  expect(own.head.at(0) == plan.steps[id].digest, "G1: a setter read back another value");
+}
+
+task<future<Value>> keep(StepId id, Futures inputs) {
+  promise<Value> duty({.place = on_machine(this_node() + machines() / 2)});
+  const Futures own(1, duty.get_future());
+  const future<Value> result = spawn<echo>(hints_of(id, 1), id, own);
+  Reading reading(id);
+  for (const future<Value>& input : inputs) reading.add(co_await input);
+  duty.set_value(reading.result());
+  co_return result;
+}
+
 void hand_on(StepId id, const Futures& inputs, std::uint32_t depth, promise<Value> duty) {
   spend(plan.steps[id].takes / 4);
   if (depth > 1) {
     spawn<hand_on>(hints_of(id, depth), id, inputs, depth - 1, std::move(duty));
-  } else if (plan.steps[id].way != Way::dropped) {
+  } else if (plan.steps[id].way == Way::dropped) {
+    return;
+  } else if (id % 3 == 0) {
+    spawn<fulfil_in_turn>(hints_of(id, depth), id, inputs, std::move(duty));
+  } else {
     spawn<fulfil>(hints_of(id, depth), id, inputs, std::move(duty));
   }
 }
@@ -204,6 +228,8 @@ future<Value> start_step(StepId id, const Futures& inputs) {
     }
     case Way::boxed:
       return spawn<unpack>(hints_of(id, 9), id, spawn<pack>(wishes, id, inputs, step.depth), 0U);
+    case Way::kept:
+      return spawn<keep>(wishes, id, inputs);
     case Way::carried:
       return spawn<carry>(wishes, id, inputs);
     case Way::ready:

@@ -1,0 +1,153 @@
+// Cuts at awkward moments. Each job is restored many times, and must give the right result and task count.
+#include <set>
+
+#include "scenario.hpp"
+
+namespace troth::sim {
+namespace {
+
+using Count = std::uint64_t;
+constexpr Count links = 100;
+
+Settings often_restored(std::uint32_t domains) {
+  Settings settings = unruly(domains);
+  settings.checkpoints = true;
+  settings.checkpoint_interval = 100us;
+  settings.commit_time = 20us;
+  settings.faults.ended_attempts = 8;
+  return settings;
+}
+
+void expect_restores(const Settings& settings, const Program& program) {
+  const Probes probes = run_seeds(60, settings, program);
+  EXPECT_GT(probes[Probe::restores], probes[Probe::runs]);
+  EXPECT_GT(probes[Probe::restored_tasks], 0U);
+}
+
+Count next(Count count) {
+  spend(40us);
+  return count + 1;
+}
+
+// Each link frees the one before it.
+future<Count> chain(const Arguments& /*unused*/) {
+  future<Count> count = ready<Count>(0);
+  for (Count i = 0; i < links; ++i) count = spawn<next>(pinned_to(i), count);
+  return count;
+}
+
+TEST(CheckpointTrap, ATaskOfTheOldEpochIsSentAValueOfTheNew) {
+  expect_restores(often_restored(3), delaying(program_of<chain>(links, links + 1), Topic::question, 300us));
+}
+
+TEST(CheckpointTrap, ATaskOfTheNewEpochFreesAnInputBeforeItIsSaved) {
+  expect_restores(often_restored(1), program_of<chain>(links, links + 1));
+}
+
+// By the time that these two look at `count`, a task that began after them has set it.
+task<Count> await_late(Count previous) {
+  const future<Count> count = spawn<next>(spawn<next>(previous));
+  spend(400us);
+  co_return co_await count;
+}
+
+future<Count> look_late(future<Count> count) {
+  spend(400us);
+  return count;
+}
+
+future<Count> look_late_at_two_more(Count previous) {
+  const future<Count> count = spawn<next>(spawn<next>(previous));
+  return spawn<look_late>(count);
+}
+
+template <auto Link>
+future<Count> chain_of(const Arguments& /*unused*/) {
+  future<Count> count = ready<Count>(0);
+  for (Count i = 0; i < links; ++i) count = spawn<Link>(count);
+  return count;
+}
+
+TEST(CheckpointTrap, ATaskOfTheOldEpochLoadsAValueOfTheNewFromSharedMemory) {
+  expect_restores(often_restored(1), program_of<chain_of<look_late_at_two_more>>(2 * links, 4 * links + 1));
+}
+
+TEST(CheckpointTrap, ATaskOfTheOldEpochAwaitsAValueOfTheNewWithoutSuspending) {
+  expect_restores(often_restored(1), program_of<chain_of<await_late>>(2 * links, 3 * links + 1));
+}
+
+void set_next(Count count, promise<Count> duty) { duty.set_value(next(count)); }
+
+future<Count> chain_of_remote_sets(const Arguments& /*unused*/) {
+  future<Count> count = ready<Count>(0);
+  for (Count i = 0; i < links; ++i) {
+    promise<Count> duty({.place = on_machine(i)});
+    const future<Count> before = std::exchange(count, duty.get_future());
+    spawn<set_next>(pinned_to(i + 1), before, std::move(duty));
+  }
+  return count;
+}
+
+TEST(CheckpointTrap, TheCountsBalanceWhileASetIsStillQueued) {
+  expect_restores(often_restored(3),
+                  delaying(program_of<chain_of_remote_sets>(links, links + 1), Topic::set, 2ms));
+}
+
+Count read_the_clock() { return Timeline::current().now().time_since_epoch().count(); }
+
+Count copy_slowly(Count time, Count turn) {
+  spend(turn * 100us);
+  return time;
+}
+
+Count count_kinds(const std::vector<Count>& times) { return std::set(times.begin(), times.end()).size(); }
+
+future<Count> compare_readings(const Arguments& /*unused*/) {
+  const future<Count> time = spawn<read_the_clock>(pinned_to(1));
+  std::vector<future<Count>> copies;
+  for (Count i = 0; i < links; ++i) copies.push_back(spawn<copy_slowly>(pinned_to(i), time, i));
+  return spawn<count_kinds>(copies);
+}
+
+TEST(Checkpoint, ATaskThatReadsTheClockLeavesNoMixtureOfTwoRuns) {
+  expect_restores(often_restored(3), program_of<compare_readings>(1, links + 3));
+}
+
+task<Count> depend_on_the_clock(Arguments /*unused*/) {
+  for (Count i = 0; i < links; ++i) co_await spawn<next>(read_the_clock());
+  co_return 0;
+}
+
+TEST(Checkpoint, ACoroutineThatReplaysDifferentlyIsNamed) {
+  Program program = program_of<depend_on_the_clock>(0, links + 1);
+  program.error = "depend_on_the_clock";
+  const Probes probes = run_seeds(20, often_restored(2), program);
+  EXPECT_GT(probes[Probe::expected_errors], 10U);
+}
+
+constexpr Count rounds = 700;
+
+Count next_slowly(Count count) {
+  spend(1ms);
+  return count + 1;
+}
+
+// Each checkpoint adds a file with one live value, until the saver has to write the survivors anew.
+future<Count> keep_every_round(const Arguments& /*unused*/) {
+  std::vector<future<Count>> counts(1, ready<Count>(0));
+  for (Count i = 0; i < rounds; ++i) counts.push_back(spawn<next_slowly>(counts.back()));
+  return spawn<add_up>(counts);
+}
+
+TEST(Checkpoint, ValuesSurviveTheRetirementOfTheirFiles) {
+  Settings settings = often_restored(1);
+  settings.preemption = {};
+  settings.faults = {.ended_attempts = 60, .abandon_one_in = 10, .full_disk_one_in = 50};
+  settings.most_commits_before_end = 400;
+  const Probes probes =
+      run_seeds(4, settings, program_of<keep_every_round>(rounds * (rounds + 1) / 2, rounds + 2));
+  EXPECT_GT(probes[Probe::commits], 4 * 300U);
+}
+
+}  // namespace
+}  // namespace troth::sim

@@ -1,0 +1,175 @@
+// Promises between domains, with messages in the worst order.
+#include "scenario.hpp"
+#include "sim/programs/hot.hpp"
+
+namespace troth::sim {
+namespace {
+
+using Order = HotValue::Order;
+using Word = std::uint64_t;
+
+// Longer than a domain keeps the weight of a dropped handle, and than a release waits for company.
+constexpr Duration very_late = 100ms;
+constexpr std::size_t pulled_bytes = std::size_t{3} << 20;
+
+// Readers come in waves, so that a relay's own have left when a child of it attaches.
+Word read_after(const Block& block, Word /*gate*/) { return word_of(block); }
+
+future<Word> read_later(future<Block> block, Word turn) {
+  spend(turn % 4 * 15ms);
+  return spawn<read_after>({.pinned = true}, block, 0U);
+}
+
+Block make_later() {
+  spend(20ms);
+  return filled(8192, 1);
+}
+
+constexpr Word relay_domains = 90;
+
+future<Word> read_in_waves(const Arguments& /*unused*/) {
+  const future<Block> block = spawn<make_later>(pinned_to(7));
+  std::vector<future<Word>> words;
+  for (Word i = 0; i < relay_domains; i += 1 + i % 3 / 2)
+    words.push_back(spawn<read_later>(pinned_to(i), block, i));
+  return spawn<add_up>(words);
+}
+
+TEST(PromiseTrap, ARelayIsFreedOrEvictedWithAChildBeneathItOrOnItsWay) {
+  Settings settings = unruly(relay_domains);
+  settings.network.longest_delay = very_late;
+  settings.faults.squeezes = 3 * relay_domains;
+  const Probes probes = run_seeds(12, settings, program_of<read_in_waves>(61, 2 * 61 + 3));
+  EXPECT_GT(probes[Probe::relayed_values], 0U);
+  EXPECT_GT(probes[Probe::evictions], 0U);
+}
+
+constexpr Word batch = 200;
+
+task<Word> open(future<Block> block) {
+  spend(1ms);
+  co_return word_of(co_await block);
+}
+
+// Each task has the only handle to its value.
+future<Word> queue_a_batch(const Arguments& /*unused*/) {
+  std::vector<future<Word>> words;
+  for (Word i = 0; i < batch; ++i) words.push_back(spawn<open>(ready(filled(64, i))));
+  return spawn<add_up>(words);
+}
+
+TEST(PromiseTrap, AStolenBatchHoldsTheOnlyHandles) {
+  const Program program = program_of<queue_a_batch>(batch * (batch - 1) / 2, batch + 2);
+  EXPECT_GT(run_seeds(20, unruly(3), delaying(program, Topic::task, very_late))[Probe::stolen_tasks],
+            20 * 10U);
+}
+
+void set_and_leave(promise<Block> duty, std::size_t bytes) { duty.set_value(filled(bytes, 1)); }
+void drop(future<Block> /*block*/) {}
+
+// Nobody reads the first promise, so only its set keeps it alive.
+template <std::size_t Bytes>
+future<Word> set_from_afar(const Arguments& /*unused*/) {
+  promise<Block> unread({.place = on_machine(0)});
+  spawn<drop>(pinned_to(2), unread.get_future());
+  spawn<set_and_leave>(pinned_to(1), std::move(unread), Bytes);
+  promise<Block> read({.place = on_machine(0)});
+  const future<Block> block = read.get_future();
+  spawn<set_and_leave>(pinned_to(1), std::move(read), Bytes);
+  return spawn<word_of>(pinned_to(2), block);
+}
+
+TEST(PromiseTrap, AReleaseOvertakesItsOwnSet) {
+  const Probes probes =
+      run_seeds(40, unruly(3), delaying(program_of<set_from_afar<64>>(1, 5), Topic::set, very_late));
+  EXPECT_GT(probes[Probe::simulated_us], 40U * (very_late / 1us));
+}
+
+TEST(PromiseTrap, AReleaseOvertakesAGet) {
+  Settings settings = unruly(3);
+  settings.network.bytes_per_nanosecond = 0.02;
+  const Probes probes = run_seeds(10, settings, program_of<set_from_afar<pulled_bytes>>(1, 5));
+  EXPECT_GT(probes[Probe::network_bytes], 10 * 3 * pulled_bytes);
+}
+
+constexpr Word hands = 300;
+
+// The maker's proxy is freed while the handle is away, and its slot is taken by a promise of the same kind.
+task<future<Word>> come_back(future<Word> word, Word left) {
+  if (left == 0) co_return word;
+  spend(very_late / 4);
+  const future<Word> fresh = spawn<add_up>(pinned_to(left + 1), std::vector<Word>{left});
+  const future<Word> rest = spawn<come_back>(pinned_to(left + 1), word, left - 1);
+  word = {};
+  expect(co_await fresh == left, "G1: a read gave a wrong value");
+  co_return rest;
+}
+
+future<Word> pass_a_handle_round(const Arguments& /*unused*/) {
+  const future<Word> word = spawn<add_up>(pinned_to(2), std::vector<Word>{1000});
+  return spawn<come_back>(pinned_to(1), word, hands);
+}
+
+TEST(Promise, AHandleComesBackToADomainThatHasReusedItsSlot) {
+  EXPECT_EQ(run_seeds(10, unruly(5), program_of<pass_a_handle_round>(1000, 2 * hands + 3))[Probe::runs], 10U);
+}
+
+constexpr Word many_handles = 50'000;
+
+Word count_handles(const std::vector<future<Word>>& words, const Block& block) {
+  return words.size() + word_of(block);
+}
+
+future<Word> send_many_handles(const Arguments& /*unused*/) {
+  const std::vector<future<Word>> words(many_handles, ready<Word>(1));
+  const Block block = filled(4096, 1);
+  return spawn<count_handles>(pinned_to(1), words, block);
+}
+
+TEST(Promise, ATaskWithMegabytesOfHandlesTravels) {
+  Settings settings = unruly(2);
+  settings.preemption = {};
+  const Probes probes = run_seeds(3, settings, program_of<send_many_handles>(many_handles + 1, 2));
+  EXPECT_GT(probes[Probe::network_bytes], std::uint64_t{3} << 20);
+}
+
+void set_from(Word word, promise<Word> duty) { duty.set_value(word); }
+
+future<Word> wait_in_a_circle(const Arguments& /*unused*/) {
+  promise<Word> first({.label = "first"});
+  promise<Word> second({.label = "second"});
+  future<Word> result = first.get_future();
+  spawn<set_from>(pinned_to(1), second.get_future(), std::move(first));
+  spawn<set_from>(pinned_to(2), result, std::move(second));
+  return result;
+}
+
+TEST(Promise, ADeadlockAcrossDomainsIsNamedWhileCheckpointsGoOn) {
+  Settings settings = unruly(3);
+  settings.checkpoints = true;
+  settings.checkpoint_interval = 1ms;
+  settings.faults.ended_attempts = 2;
+  const Program program{.entry = &detail::enter<wait_in_a_circle>, .tasks = 3, .error = "promise 'first'"};
+  EXPECT_EQ(run_seeds(20, settings, program)[Probe::expected_errors], 20U);
+}
+
+class HotValueTest : public testing::TestWithParam<Order> {};
+
+TEST_P(HotValueTest, NoDomainSendsOrServesMuch) {
+  const Probes probes = run_seeds(1, 1, [](std::uint64_t seed) {
+    const Probes run =
+        simulate({.seed = seed, .domains = 1500}, hot_program({.order = GetParam(), .bytes = 4096}));
+    const HotCounts most = hot_counts();
+    expect(most.copies_sent <= 16, "a domain sent more than 16 copies");
+    expect(most.copies_received == 1, "a domain received more than one copy");
+    expect(most.messages_served <= 128, "a domain served more than 128 messages");
+    return run;
+  });
+  EXPECT_GT(probes[Probe::relayed_values], 1400U);
+}
+
+INSTANTIATE_TEST_SUITE_P(, HotValueTest,
+                         testing::Values(Order::before, Order::after, Order::mixed, Order::nested));
+
+}  // namespace
+}  // namespace troth::sim

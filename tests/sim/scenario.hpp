@@ -1,0 +1,78 @@
+// What the tests on the simulator share.
+#pragma once
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "sim/simulation.hpp"
+#include "sim/sweep.hpp"
+#include "sim/timeline.hpp"
+#include "troth/troth.hpp"
+
+namespace troth::sim {
+
+using Arguments = std::vector<std::string>;
+using runtime::Topic;
+
+// Fails the test unless every seed passes.
+inline Probes run_seeds(std::uint64_t first, std::uint64_t count,
+                        const std::function<Probes(std::uint64_t)>& run) {
+  const testing::TestInfo& test = *testing::UnitTest::GetInstance()->current_test_info();
+  const auto replay = [&](std::uint64_t) {
+    return fmt::format("sim_test --gtest_filter={}.{}", test.test_suite_name(), test.name());
+  };
+  const Findings findings =
+      sweep({.first_seed = first, .seeds = count, .jobs = 2, .most_failures = 1, .replay = replay}, run);
+  EXPECT_EQ(findings.failed_seeds, std::vector<std::uint64_t>());
+  return findings.probes;
+}
+
+inline Probes run_seeds(std::uint64_t count, Settings settings, const Program& program) {
+  return run_seeds(1, count, [&](std::uint64_t seed) {
+    settings.seed = seed;
+    return simulate(settings, program);
+  });
+}
+
+// `tasks` counts the root.
+template <auto Root>
+Program program_of(std::uint64_t result, std::uint64_t tasks) {
+  return {&detail::enter<Root>, std::to_string(result), tasks};
+}
+
+inline Program delaying(Program program, Topic topic, Duration delay) {
+  program.watch = [=](const Sighting& seen) { return seen.topic == topic ? delay : 0ns; };
+  return program;
+}
+
+// Threads are late and chains pass each other, but nothing fails.
+inline Settings unruly(std::uint32_t domains) {
+  return {.domains = domains,
+          .shape = {1, 2},
+          .network = {.delayed_one_in = 4, .longest_delay = 200us},
+          .jitter = 10us,
+          .preemption = {16, 100us}};
+}
+
+inline hints pinned_to(std::uint64_t machine) { return {.place = on_machine(machine), .pinned = true}; }
+
+inline std::uint64_t add_up(const std::vector<std::uint64_t>& terms) {
+  std::uint64_t sum = 0;
+  for (const std::uint64_t term : terms) sum += term;
+  return sum;
+}
+
+using Block = buffer<std::uint64_t>;
+
+inline Block filled(std::size_t bytes, std::uint64_t word) {
+  Block block(bytes / sizeof word);
+  std::fill_n(block.mutable_data(), block.size(), word);
+  return block;
+}
+
+inline std::uint64_t word_of(const Block& block) {
+  expect(std::ranges::count(block, block[0]) == std::ssize(block), "G1: a block is damaged");
+  return block[0];
+}
+
+}  // namespace troth::sim
