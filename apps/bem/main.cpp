@@ -1,4 +1,5 @@
 // troth-bem: from a surface and its right-hand sides to a checked solution, one system for each frequency.
+#include <bit>
 #include <cmath>
 #include <numbers>
 
@@ -70,6 +71,20 @@ void limit_size(const Options& options, std::size_t unknowns, std::size_t right_
                   right_hand_sides, options.frequencies.size(), max_solution_values));
 }
 
+// A system's turn among the others. Consecutive turns share a machine, and higher frequencies cost more.
+// Sorting by reversed bits gives each run of turns an even sample of the list.
+std::vector<std::uint32_t> deal_turns(std::uint32_t systems) {
+  std::vector<std::uint32_t> turns(systems);
+  const auto bits = static_cast<int>(std::bit_width(systems - 1));
+  std::uint32_t turn = 0;
+  for (std::uint32_t code = 0; code < 1U << bits; ++code) {
+    std::uint32_t index = 0;
+    for (int bit = 0; bit < bits; ++bit) index = index << 1 | (code >> bit & 1);
+    if (index < systems) turns[index] = turn++;
+  }
+  return turns;
+}
+
 troth::future<troth::report> start_systems(const Options& options, const hmatrix::Tree& tree,
                                            const troth::future<Geometry>& geometry, const Columns& loads,
                                            const troth::future<Drawing>& drawing) {
@@ -80,8 +95,9 @@ troth::future<troth::report> start_systems(const Options& options, const hmatrix
   const auto shared = troth::spawn<make_problem>(options, geometry, loads);
   std::vector<troth::future<Solution>> solutions;
   troth::future<Census> census;
+  const std::vector<std::uint32_t> turns = deal_turns(systems);
   for (std::uint32_t index = 0; index < systems; ++index) {
-    const auto [hints, team] = hmatrix::hints_for_system(true, index, systems, tree.unknowns);
+    const auto [hints, team] = hmatrix::hints_for_system(true, turns[index], systems, tree.unknowns);
     const SystemPlan plan{
         {.tree = tree, .eta = options.eta, .low_rank_terms = static_cast<std::uint8_t>(options.terms)},
         {options.tolerance, options.max_rank},

@@ -77,7 +77,7 @@ void add_tuning_options(CLI::App& app, Options& options) {
   add("--panel-size", options.panel_size, "The most rows of a low-rank factor in one task", 256, 2048);
   add("--terms", options.terms, "The most terms in one truncated sum", 3, 16);
   add("--eta", options.eta, "Clusters are far apart if the smaller's diameter is within eta times their gap",
-      0.5, 10);
+      0.5, 50);
 }
 
 }  // namespace

@@ -22,7 +22,7 @@ struct Options {
   std::uint32_t leaf_size = 64;
   std::uint32_t panel_size = 512;
   std::uint32_t terms = 4;
-  double eta = 2;
+  double eta = 4;
 };
 
 // Prints help or a message and returns an exit code, unless the arguments describe a job.
