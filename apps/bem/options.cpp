@@ -25,6 +25,7 @@ void add_frequencies(const std::string& text, std::vector<double>& frequencies) 
   std::vector<std::string_view> fields;
   split(text, ':', fields);
   std::vector<double> numbers;
+  numbers.reserve(fields.size());
   for (const std::string_view field : fields) numbers.push_back(parse_number(field).value_or(0));
   if (numbers.size() == 1) numbers = {numbers[0], numbers[0], 1};
   if (numbers.size() != 3 ||

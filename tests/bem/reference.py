@@ -4,6 +4,10 @@ import meshio
 import numpy as np
 
 
+def loose_triangles(points: np.ndarray) -> meshio.Mesh:
+    return meshio.Mesh(points, [("triangle", np.arange(len(points)).reshape(-1, 3))])
+
+
 def sphere(refinements: int, radius: float = 1) -> meshio.Mesh:
     """An octahedron whose triangles are cut in four again and again. Neighbours do not share points."""
     axes = np.eye(3)
@@ -13,7 +17,7 @@ def sphere(refinements: int, radius: float = 1) -> meshio.Mesh:
         middles /= np.linalg.norm(middles, axis=2, keepdims=True)
         tips = [np.stack([corners[:, i], middles[:, i], middles[:, i - 1]], axis=1) for i in range(3)]
         corners = np.concatenate([middles, *tips])
-    return meshio.Mesh(radius * corners.reshape(-1, 3), [("triangle", np.arange(3 * len(corners)).reshape(-1, 3))])
+    return loose_triangles(radius * corners.reshape(-1, 3))
 
 
 def corners_of(mesh: meshio.Mesh) -> np.ndarray:

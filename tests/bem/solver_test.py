@@ -12,7 +12,7 @@ from xml.etree import ElementTree
 import meshio
 import numpy as np
 
-from reference import corners_of, dense_matrix, sphere
+from reference import corners_of, dense_matrix, loose_triangles, sphere
 
 PROGRAMS = Path(sys.argv.pop(1)).resolve()
 SOLVER = PROGRAMS / "troth-bem"
@@ -29,8 +29,8 @@ class SolverCase(unittest.TestCase):
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
 
     def run_program(self, *command: object, **environment: str) -> subprocess.CompletedProcess[str]:
-        return subprocess.run(list(map(str, command)), cwd=self.folder, capture_output=True, text=True, timeout=300,
-                              env={**os.environ, "TROTH_WORKERS": "2", **environment})
+        return subprocess.run(list(map(str, command)), cwd=self.folder, capture_output=True, text=True,
+                              timeout=300, env={**os.environ, "TROTH_WORKERS": "2", **environment})
 
     def succeed(self, *command: object, **environment: str) -> str:
         done = self.run_program(*command, **environment)
@@ -67,16 +67,18 @@ class Accuracy(SolverCase):
         corners = corners_of(meshio.read(self.folder / "solution.vtu"))
         loads = np.c_[np.ones(len(corners)), np.sin(corners[:, 0, 1] / 5), random.normal(size=len(corners))]
         np.save(self.folder / "loads.npy", loads)
+        settings = ((1e-4, ""), (1e-5, "--leaf-size 16 --terms 3"), (1e-9, "--leaf-size 32"))
         for wavenumber in (0, 0.4):
             matrix = dense_matrix(corners, wavenumber)
             exact = np.linalg.solve(matrix, loads)
             wave = f"{AS_WAVENUMBERS} {wavenumber}" if wavenumber else ""
-            for tolerance, tuning in ((1e-4, ""), (1e-5, "--leaf-size 16 --terms 3"), (1e-9, "--leaf-size 32")):
+            for tolerance, tuning in settings:
                 with self.subTest(wavenumber=wavenumber, tolerance=tolerance):
                     result = self.solve(f"bay.xyz --rhs loads.npy --tolerance {tolerance} {wave} {tuning}")
                     found = np.load(self.folder / "solution.npy")
                     self.assert_close(found, exact, 10 * tolerance)
-                    residual = max(np.linalg.norm(matrix @ found - loads, axis=0) / np.linalg.norm(loads, axis=0))
+                    errors = np.linalg.norm(matrix @ found - loads, axis=0)
+                    residual = max(errors / np.linalg.norm(loads, axis=0))
                     self.assertLess(residual, tolerance)
                     self.assertLess(abs(np.log2(float(result["residual"]) / residual)), 1)
 
@@ -91,7 +93,7 @@ class Accuracy(SolverCase):
             np.save(self.folder / "harmonics.npy", np.c_[np.ones_like(cosine), cosine])
             static = self.densities("surface.msh --rhs harmonics.npy")
             wave = self.densities(f"surface.msh --rhs harmonics.npy {AS_WAVENUMBERS} {wavenumber}")
-            # Spherical harmonics are eigenfunctions, with eigenvalues R / (2n + 1) and i k R^2 j_n(kR) h_n(kR).
+            # The eigenvalues of the spherical harmonics are R / (2n + 1) and i k R^2 j_n(kR) h_n(kR).
             hankel = np.exp(1j * turn) * np.array([-1j / turn, -(turn + 1j) / turn**2])
             exact_static = np.c_[np.ones_like(cosine), 3 * cosine] / radius
             exact_wave = np.c_[np.ones_like(cosine), cosine] / (1j * turn * radius * hankel.real * hankel)
@@ -123,7 +125,7 @@ class Refusals(SolverCase):
         mesh = sphere(3)
         for gap in (1e-14, 1e-8):
             points = np.r_[mesh.points, mesh.points[:3] * (1 + gap)]
-            self.save(meshio.Mesh(points, [("triangle", np.arange(len(points)).reshape(-1, 3))]))
+            self.save(loose_triangles(points))
             np.save(self.folder / "loads.npy", np.random.default_rng(1).normal(size=len(points) // 3))
             self.assert_refused("surface.msh --rhs loads.npy", "singular")
 
@@ -167,7 +169,7 @@ class Files(SolverCase):
         troth, cluster = PROGRAMS / "troth", ("--dir", self.folder / "cluster")
         self.succeed(troth, "up", *cluster, "--nodes", 2, "--workers", 1)
         self.addCleanup(self.succeed, troth, "down", *cluster)
-        job = self.succeed(troth, "submit", *cluster, "--", SOLVER, "surface.msh", "--rhs", "loads.npy",
+        job = self.succeed(troth, "submit", *cluster, "--", SOLVER, "surface.msh", "--rhs=loads.npy",
                            "--frequencies", "100,200,300").strip()
         self.succeed(troth, "wait", *cluster, job)
         self.succeed(troth, "result", *cluster, job)
@@ -176,19 +178,21 @@ class Files(SolverCase):
         drawn = meshio.read(self.folder / "solution.vtu")
         np.testing.assert_array_equal(corners_of(drawn), corners_of(mesh))
         self.assertEqual(len(drawn.cell_data), 12)
-        np.testing.assert_array_equal(drawn.cell_data["density_f3_300Hz_rhs2_imag"][0], densities[2, :, 1].imag)
+        (field,) = drawn.cell_data["density_f3_300Hz_rhs2_imag"]
+        np.testing.assert_array_equal(field, densities[2, :, 1].imag)
 
 
 class Reproducibility(SolverCase):
-    JOBS = ("--seafloor 6000 --max-rank 7 --panel-size 256", "--seafloor 1500 --frequencies 2000,5000 --tolerance 1e-6")
+    JOBS = ("--seafloor 6000 --max-rank 7 --panel-size 256",
+            "--seafloor 1500 --frequencies 2000,5000 --tolerance 1e-6")
 
     def test_the_result_is_the_same_on_every_cluster(self) -> None:
         for job in self.JOBS:
             alone = self.solve(job, TROTH_WORKERS="1")
             for shape in ("--nodes 3", "--nodes 2 --transport tcp", "--machines 3 --nodes 1"):
                 with self.subTest(job=job, shape=shape):
-                    report = self.succeed(PROGRAMS / "troth", "run", *shape.split(), "--workers", 1, "--json", "--",
-                                          SOLVER, *job.split())
+                    report = self.succeed(PROGRAMS / "troth", "run", *shape.split(), "--workers", 1, "--json",
+                                          "--", SOLVER, *job.split())
                     self.assertEqual(fields(json.loads(report)["result"]), alone)
 
     def test_the_result_is_the_same_on_an_emulated_avx2_processor(self) -> None:
