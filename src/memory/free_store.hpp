@@ -8,21 +8,18 @@
 //    those granules hold the range's size.
 // 3. A range is listed in the bin of the largest class within its size. occupied_ marks the bins in use.
 //
-// Not thread-safe.
+// Every range starts and ends on a granule. Not thread-safe.
 #pragma once
 
 #include <array>
 #include <cstddef>
 #include <cstdint>
-#include <span>
 
 #include "memory/poison.hpp"
+#include "memory/range.hpp"
 #include "memory/size_class.hpp"
 
 namespace troth::memory {
-
-// Starts and ends on a granule. Empty means that there was none.
-using Range = std::span<std::byte>;
 
 class FreeStore {
  public:

@@ -12,7 +12,6 @@
 namespace troth::memory {
 namespace {
 
-constexpr std::size_t page_bytes = 4096;
 // The small store borrows this much at a time, plus a granule that it never uses. That keeps ranges of
 // different chunks apart, so a free range of this size is a whole chunk, and goes back to the main store.
 constexpr std::size_t chunk_bytes = 32 << 10;
@@ -20,14 +19,6 @@ constexpr std::size_t chunk_bytes = 32 << 10;
 constexpr std::size_t stash_share = 256;
 constexpr std::size_t medium_stash_depth = 32;  // batches
 constexpr std::size_t most_dissolved = 512;     // batches of one class, in one go
-
-// The part of `range` that starts and ends on a multiple of `alignment`.
-Range aligned_part(Range range, std::size_t alignment) {
-  void* start = range.data();
-  std::size_t bytes = range.size();
-  if (std::align(alignment, alignment, start, bytes) == nullptr) return {};
-  return {static_cast<std::byte*>(start), bytes / alignment * alignment};
-}
 
 // Poison is kept by each process, so it would go stale in memory that another can allocate.
 // Only private memory accepts MADV_FREE, which leaves a zeroed page as it is.

@@ -12,6 +12,22 @@ namespace {
 // Huge pages fault faster and spare the TLB, but would make each of thousands of idle heaps cost 2 MiB.
 constexpr std::size_t small_page_bytes = 4 << 20;
 
+// Lets the next owner of these addresses start clean. unpoison() would write a byte for every eight, used or
+// not, so the sanitizer's own pages are dropped instead, and only the two ends are written.
+void forget_poison([[maybe_unused]] Range range) {
+#ifdef TROTH_ADDRESS_SANITIZER
+  std::size_t scale = 0;
+  std::size_t offset = 0;
+  __asan_get_shadow_mapping(&scale, &offset);
+  const Range inner = aligned_part(range, page_bytes << scale);
+  if (inner.empty()) return unpoison(range.data(), range.size());
+  const std::uintptr_t shadow = (reinterpret_cast<std::uintptr_t>(inner.data()) >> scale) + offset;
+  madvise(reinterpret_cast<void*>(shadow), inner.size() >> scale, MADV_DONTNEED);
+  unpoison(range.data(), inner.data() - range.data());
+  unpoison(std::to_address(inner.end()), std::to_address(range.end()) - std::to_address(inner.end()));
+#endif
+}
+
 }  // namespace
 
 Mapping::Mapping(std::size_t bytes, bool shared) {
@@ -30,7 +46,7 @@ Mapping::Mapping(std::size_t bytes, bool shared) {
 }
 
 Mapping::~Mapping() {
-  unpoison(bytes_.data(), bytes_.size());  // the next owner of these addresses starts clean
+  forget_poison(bytes_);
   munmap(bytes_.data(), bytes_.size());
 }
 

@@ -31,7 +31,8 @@ MISUSES = {
 
 
 def errors_in(source: str) -> list[str]:
-    command = [os.environ.get("CXX", "g++"), "-std=c++20", "-fsyntax-only", f"-I{ROOT}/include", "-xc++", "-"]
+    includes = [f"-I{ROOT}/include", "-I/usr/include/eigen3"]
+    command = [os.environ.get("CXX", "g++"), "-std=c++20", "-fsyntax-only", *includes, "-xc++", "-"]
     environment = {**os.environ, "LC_ALL": "C"}
     ended = subprocess.run(command, input=source, capture_output=True, text=True, env=environment)
     return [line for line in ended.stderr.splitlines() if "error:" in line]

@@ -250,6 +250,18 @@ TEST(Heap, FreeBlocksArePoisonedOnlyInPrivateMemory) {
     }
   }
 }
+
+TEST(Mapping, LeavesNoPoisonBehindWhateverItsSize) {
+  for (const std::size_t bytes : {8 * kib, 512 * gib + 4 * kib}) {
+    std::vector<std::byte*> spots;
+    {
+      const Mapping mapping(bytes, false);
+      spots = {&mapping.bytes()[0], &mapping.bytes()[bytes / 2], &mapping.bytes()[bytes - granule]};
+      for (std::byte* const spot : spots) poison(spot, granule);
+    }
+    for (std::byte* const spot : spots) EXPECT_EQ(__asan_address_is_poisoned(spot), 0);
+  }
+}
 #endif
 
 }  // namespace
