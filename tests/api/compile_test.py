@@ -31,7 +31,7 @@ MISUSES = {
 
 
 def errors_in(source: str) -> list[str]:
-    includes = [f"-I{ROOT}/include", "-I/usr/include/eigen3"]
+    includes = [f"-I{ROOT}/include", *os.environ.get("CXXFLAGS", "").split()]
     command = [os.environ.get("CXX", "g++"), "-std=c++20", "-fsyntax-only", *includes, "-xc++", "-"]
     environment = {**os.environ, "LC_ALL": "C"}
     ended = subprocess.run(command, input=source, capture_output=True, text=True, env=environment)
@@ -49,7 +49,7 @@ class Compiler(unittest.TestCase):
             (page.name, block)
             for page in [*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md")]
             for block in re.findall(r"^```cpp\n(.*?)^```", page.read_text(), re.DOTALL | re.MULTILINE)
-            if "#include <troth/troth.hpp>" in block
+            if "#include <troth/troth.hpp>" in block and page.name != "tutorial.md"  # tests/bem runs that one
         ]
         self.assertTrue(examples)
         for page, example in examples:
