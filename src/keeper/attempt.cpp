@@ -83,21 +83,26 @@ void Attempt::on_prepared(std::shared_ptr<Prepared> prepared) {
 void Attempt::follow(const Layout& layout) {
   if (!awaits_layout() || layout.attempt != order_.attempt) return;
   layout_ = layout;
-  const std::vector<Seat> seats = seats_in(layout, machine_, order_.submission.id);
-  for (const Seat& seat : seats) domains_.push_back({.seat = seat});
-  machine_.spawner.post([&machine = machine_, order = order_, layout, prepared = prepared_, seats,
-                         over = over_, this,
-                         fail = lifetime_.bind([this](const Verdict& verdict) { complain(verdict); })] {
+  for (const Seat& seat : seats_in(layout, machine_, order_.submission.id))
+    domains_.push_back({.seat = seat});
+  const auto launcher = std::make_shared<Launcher>(machine_, order_, layout, prepared_);
+  for (std::size_t local = 0; local < domains_.size(); ++local) start_domain(launcher, local);
+}
+
+void Attempt::start_domain(const std::shared_ptr<Launcher>& launcher, std::size_t local) {
+  const auto hand_over = [this, &machine = machine_, over = over_,
+                          local](const std::shared_ptr<Started>& started) {
+    if (!*over) return adopt(local, std::move(*started));
+    const DomainProcess unwanted(machine.loop, machine.groups, std::move(*started), {});
+  };
+  Worker& spawner = machine_.spawners.at(local % machine_.spawners.size());
+  spawner.post([&loop = machine_.loop, launcher, local, seat = domains_[local].seat, over = over_, hand_over,
+                fail = lifetime_.bind([this](const Verdict& verdict) { complain(verdict); })] {
+    if (*over) return;
     try {
-      Launcher launcher(machine, order, layout, prepared);
-      for (std::size_t local = 0; local < seats.size() && !*over; ++local) {
-        const auto started = std::make_shared<Launcher::Started>(launcher.start(local, seats[local]));
-        machine.loop.post([&machine, over, this, local, started] {
-          if (!*over) return adopt(local, started->pid, std::move(started->control));
-          const DomainProcess unwanted(machine.loop, machine.groups, started->pid,
-                                       std::move(started->control), {});
-        });
-      }
+      loop.post([hand_over, started = std::make_shared<Started>(launcher->start(local, seat))] {
+        hand_over(started);
+      });
     } catch (const std::system_error& error) {
       const bool programs_fault = error.code() == std::errc::executable_format_error ||
                                   error.code() == std::errc::no_such_file_or_directory;
@@ -106,7 +111,7 @@ void Attempt::follow(const Layout& layout) {
   });
 }
 
-void Attempt::adopt(std::size_t local, int pid, Descriptor control) {
+void Attempt::adopt(std::size_t local, Started started) {
   Domain& domain = domains_[local];
   DomainProcess::Events events{
       .on_message =
@@ -119,8 +124,8 @@ void Attempt::adopt(std::size_t local, int pid, Descriptor control) {
             }
           },
       .on_exit = [this, &domain](int status) { on_exit(domain, status); }};
-  domain.process = std::make_unique<DomainProcess>(machine_.loop, machine_.groups, pid, std::move(control),
-                                                   std::move(events));
+  domain.process =
+      std::make_unique<DomainProcess>(machine_.loop, machine_.groups, std::move(started), std::move(events));
   if (signal_.finishing) domain.process.reset();
 }
 

@@ -52,7 +52,8 @@ class Attempt {
   };
 
   void on_prepared(std::shared_ptr<Prepared> prepared);
-  void adopt(std::size_t local, int pid, Descriptor control);
+  void start_domain(const std::shared_ptr<Launcher>& launcher, std::size_t local);
+  void adopt(std::size_t local, Started started);
   void on_message(Domain& domain, const Json& message);
   void on_started(Domain& domain, const Json& message);
   void on_checkpoint(const Domain& domain, const Json& message);

@@ -6,7 +6,6 @@
 #include <csignal>
 
 #include "keeper/connection.hpp"
-#include "keeper/process.hpp"
 
 namespace troth::keeper {
 
@@ -74,16 +73,16 @@ struct DomainProcess::State {
   }
 };
 
-DomainProcess::DomainProcess(Loop& loop, ProcessGroups& groups, int pid, Descriptor control, Events events)
-    : groups_(groups), pid_(pid), state_(std::make_shared<State>(State{std::move(events), control.get()})) {
-  loop.watch(std::move(control), [state = state_](int) {
+DomainProcess::DomainProcess(Loop& loop, ProcessGroups& groups, Started started, Events events)
+    : groups_(groups),
+      pid_(started.pid),
+      state_(std::make_shared<State>(State{std::move(events), started.control.get()})) {
+  loop.watch(std::move(started.control), [state = state_](int) {
     if (state->drain()) return true;
     state->control = -1;
     return false;
   });
-  Descriptor exit = watch_exit(pid);
-  if (exit.get() < 0) throw_errno("cannot watch a node");
-  loop.watch(std::move(exit), [state = state_, &groups, pid](int) {
+  loop.watch(std::move(started.exit), [state = state_, &groups, pid = pid_](int) {
     const int status = groups.reap(pid);
     state->drain();
     if (!state->dismissed) state->events.on_exit(status);

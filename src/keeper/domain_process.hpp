@@ -11,7 +11,7 @@ namespace troth::keeper {
 class ProcessGroups {
  public:
   void add(int leader);
-  // Kills what is left of a group whose leader has exited, and returns the leader's status.
+  // Kills what is left of a group, waits for its leader, and returns the leader's status.
   int reap(int leader);
   // Does nothing if the group has been reaped, since its id may belong to another by then.
   void kill(int leader);
@@ -23,6 +23,12 @@ class ProcessGroups {
   Worker reaper_;
 };
 
+struct Started {
+  int pid = 0;
+  Descriptor control;
+  Descriptor exit;  // readable once it has exited
+};
+
 class DomainProcess {
  public:
   struct Events {
@@ -30,7 +36,7 @@ class DomainProcess {
     std::function<void(int status)> on_exit;  // after its last message
   };
 
-  DomainProcess(Loop& loop, ProcessGroups& groups, int pid, Descriptor control, Events events);
+  DomainProcess(Loop& loop, ProcessGroups& groups, Started started, Events events);
   // Kills the domain. No event follows.
   ~DomainProcess();
   DomainProcess(const DomainProcess&) = delete;

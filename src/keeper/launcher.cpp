@@ -82,7 +82,7 @@ Launcher::Launcher(Machine& machine, const Order& order, const Layout& layout,
   common_ = to_text(common).substr(1);
 }
 
-Launcher::Started Launcher::start(std::size_t local, const Seat& seat) {
+Started Launcher::start(std::size_t local, const Seat& seat) {
   const fs::path launch_file = prepared_->folder / fmt::format("launch-{}.json", seat.domain);
   replace_file(launch_file, fmt::format(R"({{"domain":{},{})", seat.domain, common_));
 
@@ -104,7 +104,13 @@ Launcher::Started Launcher::start(std::size_t local, const Seat& seat) {
   if (submission_.trace) request.environment["TROTH_TRACE"] = fs::path(seat.log).replace_extension(".trace");
   const int pid = spawn(request);
   machine_.groups.add(pid);
-  return {pid, std::move(control)};
+  Descriptor exit = watch_exit(pid);
+  if (exit.get() < 0) {
+    const int cause = errno;
+    machine_.groups.reap(pid);
+    throw std::system_error(cause, std::generic_category(), "cannot watch a node");
+  }
+  return {pid, std::move(control), std::move(exit)};
 }
 
 }  // namespace troth::keeper

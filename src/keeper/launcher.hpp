@@ -30,14 +30,9 @@ struct Seat {
 
 class Launcher {
  public:
-  struct Started {
-    int pid = 0;
-    Descriptor control;
-  };
-
   Launcher(Machine& machine, const Order& order, const Layout& layout, std::shared_ptr<Prepared> prepared);
 
-  // Starts the machine's domain number `local`. Throws std::system_error.
+  // Starts the machine's domain number `local`, which any thread may do once. Throws std::system_error.
   [[nodiscard]] Started start(std::size_t local, const Seat& seat);
 
  private:

@@ -19,8 +19,8 @@ struct Machine {
   CheckpointStore checkpoints;
   Loop loop;
   ProcessGroups groups;
-  Worker spawner;  // nodes die with the thread that started them, so all start from this one
-  Worker janitor;  // deletes files
+  std::array<Worker, 8> spawners;  // a node dies with the thread that started it, so these last
+  Worker janitor;                  // deletes files
 
   [[nodiscard]] fs::path dir() const { return self.dir; }
   [[nodiscard]] fs::path logs_of(const std::string& job) const { return dir() / "logs" / plain_name(job); }

@@ -32,7 +32,14 @@ Names environment_with(const std::map<std::string, std::string>& overrides) {
   return variables;
 }
 
-// Runs between fork and exec in a copy of a threaded process, so it makes only system calls.
+// fork() would copy the page tables, and make every thread fault on its pages, for each of 2,000 nodes.
+[[gnu::noinline]] pid_t start_child(const std::function<void()>& never_returns) {
+  const pid_t child = ::vfork();
+  if (child == 0) never_returns();
+  return child;
+}
+
+// Runs in the parent's memory while its other threads go on, so it makes only system calls.
 void become(const Spawn& request, pid_t parent, std::span<int> sources, char* const* argv,
             char* const* envp) {
   if (request.outlives_parent) {
@@ -65,13 +72,12 @@ pid_t spawn(const Spawn& request) {
   const Descriptor reader(ends[0]);
   Descriptor writer(::fcntl(Descriptor(ends[1]).get(), F_DUPFD_CLOEXEC, sources.size()));
   const pid_t parent = ::getpid();
-  const pid_t child = ::fork();
-  if (child < 0) throw_errno("cannot start a process");
-  if (child == 0) {
+  const pid_t child = start_child([&] {
     become(request, parent, sources, argv.data(), envp.data());
     const int error = errno;
     ::_exit(::write(writer.get(), &error, sizeof error) > 0 ? 127 : 126);
-  }
+  });
+  if (child < 0) throw_errno("cannot start a process");
   writer = Descriptor();
   int error = 0;
   if (TEMP_FAILURE_RETRY(::read(reader.get(), &error, sizeof error)) <= 0) return child;

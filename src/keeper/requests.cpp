@@ -21,11 +21,16 @@ void Requests::accept_from(const Descriptor& listener) {
       std::this_thread::sleep_for(10ms);  // callers wait in the kernel's queue until there is room
       continue;
     }
-    ++connections_;
-    in_background([this, socket] {
-      serve(Descriptor(socket));
+    try {
+      ++connections_;
+      in_background([this, socket] {
+        serve(Descriptor(socket));
+        --connections_;
+      });
+    } catch (const std::system_error&) {
+      const Descriptor no_thread_for_it(socket);
       --connections_;
-    });
+    }
   }
 }
 
