@@ -61,6 +61,11 @@ void Client::refresh_addresses() {
   }
 }
 
+Connection& Client::connection() {
+  if (!connection_) throw NetworkError(NetworkError::Cause::closed, "no coordinator answers");
+  return *connection_;
+}
+
 void Client::try_another() {
   connection_.reset();
   if (!addresses_.empty()) std::ranges::rotate(addresses_, addresses_.begin() + 1);

@@ -37,8 +37,8 @@ class Client {
   // The same, but throws in place of returning "again".
   Json call(const std::string& type, const Json& request, Duration patience = std::chrono::seconds(30));
 
-  // The connection that gave the last answer.
-  [[nodiscard]] keeper::Connection& connection() { return *connection_; }
+  // The connection that gave the last answer. Throws NetworkError if it has been given up.
+  [[nodiscard]] keeper::Connection& connection();
   void try_another();
   [[nodiscard]] bool has_answered() const { return has_answered_; }
 

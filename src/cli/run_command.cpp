@@ -34,6 +34,20 @@ int report(const Options& options, Client& client, const Json& job) {
   return print_outcome(job, options.json);
 }
 
+// A folder that the user named stays, and would otherwise resume the job when it is next used.
+Json await_or_cancel(Client& client, const std::string& id) {
+  try {
+    return await_job(client, id, std::nullopt);
+  } catch (const Interrupted&) {
+    try {
+      client.connection().call("cancel", {{"job", id}});
+    } catch (const std::exception& error) {
+      fmt::print(stderr, "troth: the job was not cancelled: {}\n", error.what());
+    }
+    throw;
+  }
+}
+
 int run(Options& options) {
   const bool remote = is_remote(options.cluster);
   const bool may_use_slurm = !options.no_slurm && !remote && options.cluster.machines == 0;
@@ -56,7 +70,7 @@ int run(Options& options) {
   }
   Client client(lease.dir());
   submit(client, parcel, std::chrono::minutes(1));
-  const Json job = await_job(client, parcel.submission.id, std::nullopt);
+  const Json job = await_or_cancel(client, parcel.submission.id);
   lease.spare(result_paths(job));
   if (hosts) hosts->spare(result_paths(job));
   return report(options, client, job);

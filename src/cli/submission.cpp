@@ -62,7 +62,9 @@ Json poll(Client& client, const std::string& type, const Json& request) {
   }
 }
 
-void upload(keeper::Connection& receiver, const fs::path& file, const keeper::Blob& blob) { receiver.set_timeout(keeper::bulk_timeout); receiver.call("put", {{"blob", blob}});
+void upload(keeper::Connection& receiver, const fs::path& file, const keeper::Blob& blob) {
+  receiver.set_timeout(keeper::bulk_timeout);
+  receiver.call("put", {{"blob", blob}});
   std::uint64_t left = blob.bytes;
   keeper::read_chunks(file, [&](std::string_view bytes) {
     check_interrupt();
@@ -71,7 +73,9 @@ void upload(keeper::Connection& receiver, const fs::path& file, const keeper::Bl
     left -= bytes.size();
   });
   if (left > 0) throw std::runtime_error(file.string() + " changed while it was being sent");
-  (void)receiver.reply(); receiver.set_timeout(2s); }
+  (void)receiver.reply();
+  receiver.set_timeout(2s);
+}
 
 // For when the coordinator has no room. Returns the machine that took the files.
 std::string upload_elsewhere(Client& client, const Parcel& parcel, const std::string& refusal) {
@@ -160,17 +164,21 @@ void submit(Client& client, const Parcel& parcel, Duration patience) {
   const keeper::Submission& submission = parcel.submission;
   ProgressLine progress;
   Json request{{"submission", submission}};
-  for (Instant deadline = now() + patience;;) { const Json answer = poll(client, "submit", request);
+  for (Instant deadline = now() + patience;;) {
+    const Json answer = poll(client, "submit", request);
     if (answer.contains("missing")) {
       const Instant began = now();
       try {
         for (const std::string& hash : answer["missing"].get<std::set<std::string>>()) {
           upload(client.connection(), parcel.files.at(hash), {hash, fs::file_size(parcel.files.at(hash))});
         }
-        deadline += now() - began; } catch (const keeper::NetworkError&) { client.try_another(); } catch (const keeper::Refusal& refusal) {
-  client.try_another();
-  request["uploaded_to"] = upload_elsewhere(client, parcel, refusal.what());
-}
+        deadline += now() - began;
+      } catch (const keeper::NetworkError&) {
+        client.try_another();
+      } catch (const keeper::Refusal& refusal) {
+        client.try_another();
+        request["uploaded_to"] = upload_elsewhere(client, parcel, refusal.what());
+      }
     } else if (answer.value("state", "submitting") != "submitting") {
       return;
     }
@@ -207,7 +215,7 @@ Json await_job(Client& client, const std::string& job, std::optional<Duration> p
 keeper::Unpacked fetch_result(Client& client, const std::string& job, const std::optional<fs::path>& folder) {
   // A copy that has just been lost is soon made again, elsewhere.
   for (const Instant deadline = now() + 10s;; std::this_thread::sleep_for(200ms)) {
-    const Json summary = client.call("wait", {{"job", job}, {"at_once", true}});
+    const Json summary = client.call("wait", {{"job", job}, {"at_once", true}, {"current", true}});
     if (summary.at("state") != "done") {
       const std::string error = summary.at("error");
       throw std::runtime_error(fmt::format("job {} has no result: its state is {}{}", job,

@@ -26,10 +26,13 @@ constexpr std::size_t max_partners = 3;
 constexpr std::size_t max_verdict_bytes = 16384;
 constexpr std::size_t max_inline_text_bytes = 1024;
 
-Names partners_of(const Order& order, std::size_t position, const Attempt::Addresses& address_of) {
+// The chosen partner, and then a few to fall back on.
+Names partners_of(const Order& order, std::size_t position, std::size_t chosen,
+                  const Attempt::Addresses& address_of) {
   Names partners;
-  for (std::size_t step = 1; step < order.machines.size() && step <= max_partners; ++step) {
-    partners.push_back(address_of(order.machines[(position + step) % order.machines.size()]));
+  for (std::size_t step = 0; step < order.machines.size() && partners.size() < max_partners; ++step) {
+    const std::size_t other = (chosen + step) % order.machines.size();
+    if (other != position) partners.push_back(address_of(order.machines[other]));
   }
   return partners;
 }
@@ -41,9 +44,10 @@ Attempt::Attempt(Machine& machine, Order order, std::size_t position, const Addr
     : machine_(machine),
       order_(std::move(order)),
       position_(position),
+      address_of_(address_of),
       events_(std::move(events)),
       lifetime_(machine.loop),
-      copier_(machine, order_.submission.id, order_.attempt, partners_of(order_, position, address_of)),
+
       sampler_(lifetime_.bind([this](const Verdict& verdict) { complain(verdict); })),
       share_{.token = order_.token},
       checkpoint_{.attempt = order_.attempt} {
@@ -83,6 +87,8 @@ void Attempt::on_prepared(std::shared_ptr<Prepared> prepared) {
 void Attempt::follow(const Layout& layout) {
   if (!awaits_layout() || layout.attempt != order_.attempt) return;
   layout_ = layout;
+  copier_.emplace(machine_, order_.submission.id, order_.attempt,
+                  partners_of(order_, position_, layout.partners.at(position_), address_of_));
   for (const Seat& seat : seats_in(layout, machine_, order_.submission.id))
     domains_.push_back({.seat = seat});
   const auto launcher = std::make_shared<Launcher>(machine_, order_, layout, prepared_);
@@ -208,7 +214,7 @@ void Attempt::on_started(Domain& domain, const Json& message) {
   share_.started = true;
   events_.on_share();
   // Some of these lost their other copy with the machine whose loss began this attempt.
-  if (!loaded.empty()) copier_.secure(std::move(loaded), [](const std::string&) {});
+  if (!loaded.empty()) copier_->secure(std::move(loaded), [](const std::string&) {});
 }
 
 std::vector<SavedPart> Attempt::parts_to_load(const Domain& domain) const {
@@ -236,11 +242,12 @@ void Attempt::copy_parts() {
   if (copying_ || uncopied_.empty()) return;
   copying_ = true;
   const auto batch = uncopied_.extract(uncopied_.begin());
-  copier_.secure(batch.mapped(), lifetime_.bind([this, epoch = batch.key(),
-                                                 count = batch.mapped().size()](const std::string& error) {
+  copier_->secure(batch.mapped(), lifetime_.bind([this, epoch = batch.key(),
+                                                  count = batch.mapped().size()](const std::string& error) {
     copying_ = false;
     copied_.erase(copied_.begin(), copied_.lower_bound(epoch));
-    if (!error.empty() || (copied_[epoch] += count) == domains_.size()) on_checkpoint_end(epoch, error);
+    if (error.empty()) copied_[epoch] += count;
+    if (!error.empty() || copied_[epoch] == domains_.size()) on_checkpoint_end(epoch, error);
     copy_parts();
   }));
 }

@@ -71,10 +71,11 @@ class Attempt {
   Machine& machine_;
   const Order order_;
   const std::size_t position_;
+  const Addresses address_of_;
   const Events events_;
   Lifetime lifetime_;
   std::shared_ptr<std::atomic<bool>> over_ = std::make_shared<std::atomic<bool>>(false);
-  Copier copier_;
+  std::optional<Copier> copier_;
   Sampler sampler_;
 
   std::shared_ptr<Prepared> prepared_;

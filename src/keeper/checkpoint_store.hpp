@@ -33,6 +33,7 @@ class CheckpointStore {
   explicit CheckpointStore(fs::path root) : root_(std::move(root)) {}
 
   [[nodiscard]] fs::path files_of(const std::string& job) const { return root_ / job / "files"; }
+  [[nodiscard]] const fs::path& root() const { return root_; }
   [[nodiscard]] Names jobs() const;
 
   // Deletes all but `restore`, refuses earlier attempts from now on, and returns the parts that are whole.

@@ -195,6 +195,12 @@ void Coordinator::handle(const Json& request, const Reply& reply) {
   }
   if (type == "delete") return remove(id, reply);
   if (type == "cancel") found->second->cancel();
+  if (request.value("current", false) && !found->second->ended()) {
+    // A newer coordinator may have finished it.
+    if (ledger_.stalled_for() < ailing_after)
+      ledger_.confirm([reply, summary = summary_of(*found->second)] { reply(summary); });
+    return;
+  }
   if (request.value("at_once", false)) return reply(summary_of(*found->second));
   waiters_.push_back({id, true, now(), reply});
   advancer_.request();

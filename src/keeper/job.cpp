@@ -73,6 +73,10 @@ void Job::publish(std::string_view prefix, Json value) {
 
 void Job::advance(const Tally& tally) {
   if (!has_ended(record_.state)) guard_inputs();
+  if (up_when_missed_ && office_.roster.up(true).size() > *up_when_missed_) {
+    up_when_missed_.reset();
+    not_before_ = now() + 500ms;  // others that were cut off with it are close behind
+  }
   if (!current_ || has_ended(record_.state)) return;
   if (tally.attempt == record_.attempts) current_->tally = tally;
   if (current_->signal.finishing) return finish();

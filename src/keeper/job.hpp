@@ -49,6 +49,7 @@ class Job {
   bool handle_trouble();
   void handle(const Run::Finding& finding);
   void lay_out();
+  bool awaits_checkpoint();
   bool check_identities();
   void settle_checkpoint();
   void finish();
@@ -65,6 +66,7 @@ class Job {
     std::uint32_t domains = 0;  // 0 until it is laid out
     std::string identity;       // "" until every machine has shown the same one
     Duration start_up{};
+    double restored_seconds = 0;
     std::int64_t settled_epoch = -1;
     std::optional<Instant> complained_at;
     Instant finishing_at;
@@ -86,6 +88,8 @@ class Job {
   std::size_t previous_working_ = 0;
   std::set<std::string> refused_;  // machines whose nodes have another identity
   bool wants_benched_ = false;
+  std::optional<Instant> root_at_;             // when to stop waiting for the rest of the checkpoint
+  std::optional<std::size_t> up_when_missed_;  // how many machines were up when it was found wanting
   unsigned failed_starts_ = 0;
   unsigned false_starts_ = 0;  // attempts in a row that a machine was unfit for
   Instant not_before_;

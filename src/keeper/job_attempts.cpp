@@ -17,6 +17,7 @@ constexpr std::uint32_t max_failed_starts = 3;
 constexpr std::uint32_t max_exits_without_progress = 20;
 constexpr std::size_t max_crashed_tasks = 100;
 constexpr Duration complaint_window = 300ms;
+constexpr Duration longest_wait_for_checkpoint = 10min;
 
 }  // namespace
 
@@ -60,6 +61,7 @@ void Job::start(const Names& usable, const Names& all) {
   for (const Copy& copy : record_.copies) {
     if (office_.roster.is_up(copy.machine)) order.holders.push_back(copy.machine);
   }
+  up_when_missed_.reset();
   order.attempt = ++record_.attempts;
   order.token = security::random_hex(8);
   order.restore = record_.checkpoint;
@@ -173,16 +175,42 @@ void Job::lay_out() {
   }
   const Layout layout = run.lay_out(security::random_hex(32));
   if (layout.restore.empty() && run.order().restore.attempt > 0) {
-    if (!wants_benched_ && office_.roster.up(true) != office_.roster.up(false)) {
-      wants_benched_ = true;
-      return stop("a machine that sits out may have the rest of the checkpoint");
-    }
+    if (awaits_checkpoint()) return;
     log_line(fmt::format("job {}: a part of the checkpoint has no copy, so it starts from its root",
                          record_.submission.id));
   }
   wants_benched_ = false;
+  if (!layout.restore.empty()) {
+    current_->restored_seconds = record_.checkpoint_seconds;
+    root_at_.reset();
+  }
   current_->domains = static_cast<std::uint32_t>(layout.domains.size());
   publish(layout_prefix, layout);
+}
+
+// A part is missing. Its holders may be only cut off, so wait for them for as long as starting over would
+// cost. That takes at most twice as long as knowing whether they will return.
+bool Job::awaits_checkpoint() {
+  const Roster& roster = office_.roster;
+  const std::size_t up = roster.up(true).size();
+  if (!root_at_) {
+    const std::chrono::duration<double> at_stake(record_.checkpoint_seconds);
+    root_at_ = now() + std::min(std::chrono::duration_cast<Duration>(at_stake), longest_wait_for_checkpoint);
+  }
+  const bool asked_benched = std::exchange(wants_benched_, true);
+  const bool some_left_out = record_.submission.machines == 0 && current_->run.order().working < up;
+  if (some_left_out && (!asked_benched || now() < *root_at_)) {
+    if (asked_benched) not_before_ = now() + 1s;
+    stop("a machine that was left out may have the rest of the checkpoint");
+  } else if (up < roster.entries().size() && now() < *root_at_) {
+    not_before_ = *root_at_;
+    up_when_missed_ = up;
+    stop(
+        fmt::format("machines that are down may have the rest of the checkpoint; unless they return within "
+                    "{} s, the job starts from its root",
+                    std::chrono::ceil<std::chrono::seconds>(*root_at_ - now()).count()));
+  }
+  return !current_;
 }
 
 bool Job::check_identities() {
@@ -226,6 +254,9 @@ void Job::settle_checkpoint() {
   if (tally.epoch <= current_->settled_epoch || !all_safe(tally, order.working)) return;
   current_->settled_epoch = tally.epoch;
   record_.checkpoint = {order.attempt, tally.epoch, current_->domains, order.token};
+  record_.checkpoint_seconds =
+      current_->restored_seconds + std::chrono::duration<double>(now() - current_->began).count();
+  root_at_.reset();
   record_.identity = current_->identity;
   record_.exits_since_checkpoint = 0;
   false_starts_ = 0;
@@ -250,8 +281,11 @@ void Job::stop(const std::string& reason) {
   last_failure_ = waiting_ = reason;
   record_.earlier_tasks += current_->tally.tasks;
   record_.earlier_cpu_seconds += current_->tally.cpu_seconds;
-  previous_ = current_->run.order().machines;
-  previous_working_ = current_->run.order().working;
+  // The order that matters is the one in which the checkpoint was made.
+  if (current_->domains > 0 || previous_.empty()) {
+    previous_ = current_->run.order().machines;
+    previous_working_ = current_->run.order().working;
+  }
   current_.reset();
   result_.reset();
   publish(order_prefix, idle_order());

@@ -102,7 +102,7 @@ class Keeper {
         seeker_(machine, tree_, catalog_,
                 [this](const auto& leadership, const auto& records) { reign(leadership, records); }) {}
 
-  [[noreturn]] void run(const Descriptor& listener) {
+  [[noreturn]] void run(const Descriptor& listener, bool leased) {
     in_background([&] { requests_.accept_from(listener); });
     in_background([&] {
       try {
@@ -122,7 +122,13 @@ class Keeper {
     machine_.loop.run();
     machine_.groups.end_all();
     catalog_.stop();
+    std::promise<void> swept;
+    machine_.janitor.post([&] { swept.set_value(); });
+    swept.get_future().wait();
     discard(machine_.work_dir());
+    // Nobody will come back for what a leased cluster left outside its folder.
+    if (!machine_.config.checkpoint_dir.empty() && (leased || machine_.checkpoints.jobs().empty()))
+      discard(machine_.checkpoints.root());
     log_line("stopped");
     if (!refusal_.empty()) fmt::print(stderr, "troth: {}\n", refusal_);
     ::_exit(refusal_.empty() ? 0 : 1);
@@ -236,7 +242,7 @@ void run_keeper(const fs::path& dir, Config config, bool until_stdin_closes) {
       machine.loop.stop();
     });
   }
-  keeper.run(station.listener.socket);
+  keeper.run(station.listener.socket, until_stdin_closes);
 }
 
 }  // namespace troth::keeper

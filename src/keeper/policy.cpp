@@ -107,6 +107,26 @@ std::optional<std::vector<launch::Part>> assign_parts(
   return assigned;
 }
 
+std::vector<std::uint32_t> choose_partners(const std::vector<std::optional<std::uint32_t>>& previous) {
+  const auto count = static_cast<std::uint32_t>(previous.size());
+  std::vector<std::uint32_t> load(count);
+  for (const std::optional<std::uint32_t>& partner : previous) {
+    if (partner) ++load[*partner];
+  }
+  std::vector<std::uint32_t> partners;
+  for (std::uint32_t machine = 0; machine < count; ++machine) {
+    const std::uint32_t opposite = (machine + count / 2) % count;
+    std::uint32_t best = previous[machine].value_or(opposite);
+    for (std::uint32_t step = 1; !previous[machine] && step < count && load[best] > 0; ++step) {
+      const std::uint32_t other = (opposite + step) % count;
+      if (other != machine && load[other] < load[best]) best = other;
+    }
+    if (!previous[machine]) ++load[best];
+    partners.push_back(best);
+  }
+  return partners;
+}
+
 std::string blame(const std::vector<Complaint>& complaints) {
   std::map<std::string, std::pair<int, int>> scores;
   for (const Complaint& complaint : complaints) {

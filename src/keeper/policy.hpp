@@ -56,6 +56,12 @@ struct NaturalOrder {
     std::uint32_t parts, const Names& saved_by, const std::vector<launch::Domain>& domains,
     const std::map<std::string, std::vector<launch::Part>>& held);
 
+// Picks the machine that gets each machine's checkpoint copies, by position. One that had a partner keeps it,
+// so that a failure elsewhere does not make everybody copy everything again. Others get one far away in the
+// order, because neighbours tend to share a rack and fail together.
+[[nodiscard]] std::vector<std::uint32_t> choose_partners(
+    const std::vector<std::optional<std::uint32_t>>& previous);
+
 struct Complaint {
   std::string from;
   std::string about;

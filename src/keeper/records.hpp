@@ -83,6 +83,7 @@ struct JobRecord {
   std::string error;
   std::uint32_t attempts = 0;
   Checkpoint checkpoint;
+  double checkpoint_seconds = 0;  // of running that it would take to reach again
   std::uint32_t checkpoints = 0;
   std::string identity;  // of the nodes that made the checkpoint
   std::map<std::string, std::uint32_t> crashes;
@@ -94,8 +95,8 @@ struct JobRecord {
   Json figures = Json::object();
 };
 TROTH_JSON(JobRecord, format, submission, sequence, submitted_at, state, error, attempts, checkpoint,
-           checkpoints, identity, crashes, exits_since_checkpoint, earlier_tasks, earlier_cpu_seconds, copies,
-           result, figures)
+           checkpoint_seconds, checkpoints, identity, crashes, exits_since_checkpoint, earlier_tasks,
+           earlier_cpu_seconds, copies, result, figures)
 
 inline bool has_ended(const std::string& state) { return state != "queued" && state != "running"; }
 
@@ -136,9 +137,10 @@ struct Layout {
   std::uint32_t attempt = 0;
   std::string key;
   std::vector<launch::Domain> domains;
-  std::vector<launch::Part> restore;  // indexed by the domain that saved the part
+  std::vector<launch::Part> restore;    // indexed by the domain that saved the part
+  std::vector<std::uint32_t> partners;  // by position in the order: who gets each machine's copies
 };
-TROTH_JSON(Layout, attempt, key, domains, restore)
+TROTH_JSON(Layout, attempt, key, domains, restore, partners)
 
 // The part of an attempt's state that changes often.
 struct Signal {

@@ -174,7 +174,7 @@ Json Requests::on_loop(const std::function<void(const Reply&)>& action) {
   try {
     if (future.wait_for(usual_timeout) == std::future_status::ready) return future.get();
   } catch (const std::future_error&) {
-    return {{"again", "the coordinator is changing"}};
+    return {{"again", "the coordinator is changing, or cannot reach the catalog"}};
   }
   return {{"again", "the catalog does not answer"}};
 }

@@ -59,7 +59,25 @@ Layout Run::lay_out(std::string key) const {
   }
   if (auto parts = assign_parts(order_.restore.parts, saved_by, layout.domains, held))
     layout.restore = std::move(*parts);
+  layout.partners = choose_partners(previous_partners());
   return layout;
+}
+
+std::vector<std::optional<std::uint32_t>> Run::previous_partners() const {
+  const auto count = static_cast<std::uint32_t>(order_.machines.size());
+  std::multimap<std::uint32_t, std::uint32_t> holders;
+  for (std::uint32_t position = 0; position < count; ++position) {
+    for (const launch::Part& part : share_of(position)->parts) holders.emplace(part.domain, position);
+  }
+  std::vector<std::optional<std::uint32_t>> partners(count);
+  for (std::uint32_t position = 0; position < count; ++position) {
+    const std::vector<std::uint32_t>& own = share_of(position)->own_parts;
+    if (own.empty()) continue;
+    for (auto [holder, end] = holders.equal_range(own.front()); holder != end; ++holder) {
+      if (holder->second != position) partners[position] = holder->second;
+    }
+  }
+  return partners;
 }
 
 Names Run::identities() const {

@@ -15,7 +15,7 @@ from typing import Any, Callable, TypeVar
 BIN = pathlib.Path(os.environ["TROTH_BIN"]).resolve()
 SCRIPTED_NODE = pathlib.Path(__file__).resolve().with_name("scripted_node.py")
 PATIENCE_SECONDS = 90
-HLU_OPTIONS = ("--profile", "tiny", "--seed", "1", "--systems", "3")
+
 
 Value = TypeVar("Value")
 
@@ -56,8 +56,14 @@ class ClusterTest(unittest.TestCase):
         return found
 
     def start(self, *arguments: object) -> "subprocess.Popen[str]":
-        return subprocess.Popen([BIN / "troth", *map(str, arguments)], env=self.environment, text=True,
-                                cwd=self.scratch, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+        return subprocess.Popen(
+            [BIN / "troth", *map(str, arguments)],
+            env=self.environment,
+            text=True,
+            cwd=self.scratch,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+        )
 
     def attempt(self, *arguments: object) -> tuple[int, str, str]:
         process = self.start(*arguments)
@@ -131,13 +137,15 @@ class ClusterTest(unittest.TestCase):
         lines = [line.replace("]", "").split() for line in self.troth("logs", job).splitlines()]
         return {int(words[4]): int(words[8]) for words in lines if words[5] == "began"}
 
-    def submit_hlu(self) -> str:
+    def submit_hlu(self, profile: str = "tiny", systems: int = 3) -> str:
         self.environment["TROTH_CHECKPOINT_MS"] = "200"
-        return self.troth("submit", "--", BIN / "troth-hlu", *HLU_OPTIONS).strip()
+        options = ("--profile", profile, "--seed", 1, "--systems", systems)
+        return self.troth("submit", "--", BIN / "troth-hlu", *options).strip()
 
     def assert_hlu_resumed(self, job: str) -> Any:
         report = self.wait(job)
-        checked = json.loads(subprocess.check_output([BIN / "troth-hlu-check", *HLU_OPTIONS, "--json"]))
+        check = [BIN / "troth-hlu-check", *report["command"][1:], "--json"]
+        checked = json.loads(subprocess.check_output(check))
         self.assertEqual((report["result"], report["leaked_promises"]), (checked["digest"], 0))
-        self.assertGreater(report["restored_tasks"], 0)
+        self.assertGreater(report["restored_tasks"], 0, report)
         return report

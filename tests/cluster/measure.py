@@ -21,7 +21,9 @@ class Measure(ClusterTest):
         return [cpu_seconds(machine["keeper_pid"]) for machine in machines]
 
     def logged_at(self, words: str) -> float:
-        lines = [line for log in self.dir.glob("machines/*/keeper.log") for line in log.read_text().splitlines()]
+        lines = [
+            line for log in self.dir.glob("machines/*/keeper.log") for line in log.read_text().splitlines()
+        ]
         stamps = [line.split()[0] for line in lines if words in line]
         return datetime.datetime.fromisoformat(min(stamps)).timestamp() if stamps else 0
 
@@ -31,15 +33,16 @@ class Measure(ClusterTest):
             began = time.monotonic()
             self.up(count)
             print(f"\n{count} machines: up in {time.monotonic() - began:.2f} s")
-            seconds = [self.wait(self.troth("submit", "--", BIN / "fib", 1).strip())["seconds"]
-                       for _ in range(9)]
-            print(f"  empty job: first {seconds[0] * 1e3:.0f} ms, median {statistics.median(seconds) * 1e3:.0f} ms")
+            seconds = [
+                self.wait(self.troth("submit", "--", BIN / "fib", 1).strip())["seconds"] for _ in range(9)
+            ]
+            print(f"  empty job: first {seconds[0]:.3f} s, median {statistics.median(seconds):.3f} s")
             machines = self.status()["machines"]
             time.sleep(2)
             before = self.keepers_cpu(machines)
             time.sleep(10)
             shares = [(now - then) * 10 for now, then in zip(self.keepers_cpu(machines), before)]
-            print(f"  idle keeper: median {statistics.median(shares):.1f}%, most {max(shares):.1f}% of a core")
+            print(f"  idle keeper: median {statistics.median(shares):.1f}%, most {max(shares):.1f}%")
             self.troth("down")
 
     def test_time_to_the_next_attempt(self) -> None:
@@ -49,8 +52,11 @@ class Measure(ClusterTest):
                 self.up(5)
                 self.await_checkpoint(self.submit_held())
                 status = self.status()
-                machine = [each for each in status["machines"]
-                           if (each["name"] == status["coordinator"]) == (victim == "coordinator")][-1]
+                machine = [
+                    each
+                    for each in status["machines"]
+                    if (each["name"] == status["coordinator"]) == (victim == "coordinator")
+                ][-1]
                 began = time.time()
                 os.kill(machine["node_pids"][0] if victim == "node" else machine["keeper_pid"], number)
                 took = eventually("attempt 2 begins", lambda: self.logged_at("attempt 2 on")) - began

@@ -79,6 +79,19 @@ TEST(AssignParts, OneMissingPartVoidsTheCheckpoint) {
   EXPECT_FALSE(assign_parts(2, {}, {{.machine = "a"}}, {{"a", {{0, ""}}}, {"outsider", {{1, ""}}}}));
 }
 
+TEST(ChoosePartners, AreFarApartAndEvenlyLoaded) {
+  using Previous = std::vector<std::optional<std::uint32_t>>;
+  EXPECT_EQ(choose_partners(Previous(6)), (std::vector<std::uint32_t>{3, 4, 5, 0, 1, 2}));
+  EXPECT_EQ(choose_partners(Previous(3)), (std::vector<std::uint32_t>{1, 2, 0}));
+  EXPECT_EQ(choose_partners(Previous(2)), (std::vector<std::uint32_t>{1, 0}));
+}
+
+TEST(ChoosePartners, OnlyTheBereavedGetANewOne) {
+  const std::vector<std::uint32_t> partners = choose_partners({2, 3, 0, 1, std::nullopt});
+  EXPECT_EQ(std::vector(partners.begin(), partners.end() - 1), (std::vector<std::uint32_t>{2, 3, 0, 1}));
+  EXPECT_NE(partners.back(), 4U);
+}
+
 TEST(Blame, FindsTheMachineCommonToTheBrokenLinks) {
   EXPECT_EQ(blame({{"a", "b"}}), "b");
   EXPECT_EQ(blame({{"a", "b"}, {"c", "b"}, {"b", "d"}}), "b");

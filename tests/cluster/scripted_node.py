@@ -112,17 +112,34 @@ class Domain:
     def finish(self) -> None:
         folder = pathlib.Path(self.launch["result_dir"])
         (folder / "text").write_text(self.options.say * self.options.repeat)
-        files = [{"name": "copy-of-" + os.path.basename(name), "path": path}
-                 for name, path in self.launch["inputs"].items()]
-        self.send("done", text_file=str(folder / "text"), files=files, tasks=self.round,
-                  restored_tasks=self.restored, leaked_promises=0, network_bytes=0, peak_heap_bytes=0)
+        files = [
+            {"name": "copy-of-" + os.path.basename(name), "path": path}
+            for name, path in self.launch["inputs"].items()
+        ]
+        self.send(
+            "done",
+            text_file=str(folder / "text"),
+            files=files,
+            tasks=self.round,
+            restored_tasks=self.restored,
+            leaked_promises=0,
+            network_bytes=0,
+            peak_heap_bytes=0,
+        )
         self.idle()
 
     def run(self) -> None:
         odd = self.machine == self.options.odd_machine
         self.send("started", pids=[os.getpid()], identity="odd" if odd else "usual")
         if "TROTH_TRACE" in os.environ:
-            event = {"name": "round", "ph": "X", "ts": 10, "dur": 5, "pid": self.index, "tid": 0}
+            event = {
+                "name": "round",
+                "ph": "X",
+                "ts": time.time() * 1e6,
+                "dur": 5,
+                "pid": self.index,
+                "tid": 0,
+            }
             pathlib.Path(os.environ["TROTH_TRACE"]).write_text(json.dumps(event) + "\n")
         self.restore()
         self.misbehave()

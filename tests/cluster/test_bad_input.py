@@ -87,15 +87,27 @@ class BadInputTest(ClusterTest):
 
     def test_a_port_in_use(self) -> None:
         with socket.create_server(("127.0.0.1", 0)) as taken:
-            self.assert_refused("in use", "up", "--dir", self.dir, "--listen", "127.0.0.1:%d" % taken.getsockname()[1])
+            self.assert_refused(
+                "in use", "up", "--dir", self.dir, "--listen", "127.0.0.1:%d" % taken.getsockname()[1]
+            )
         self.assertEqual(self.processes(), [])
 
     def test_a_folder_or_name_in_use(self) -> None:
         self.up()
         self.assert_refused("already running", "keeper", "--dir", self.folder("m0"))
         self.assert_refused("other options", "up", "--dir", self.dir, "--workers", 2)
-        self.assert_refused("named m0", "keeper", "--dir", "twin", "--name", "m0",
-                            "--credentials", self.dir / "credentials", "--join", self.machine("m0")["address"])
+        self.assert_refused(
+            "named m0",
+            "keeper",
+            "--dir",
+            "twin",
+            "--name",
+            "m0",
+            "--credentials",
+            self.dir / "credentials",
+            "--join",
+            self.machine("m0")["address"],
+        )
 
     def test_nodes_of_another_build_are_refused(self) -> None:
         self.up(3)
@@ -110,7 +122,10 @@ class BadInputTest(ClusterTest):
             for descriptor in pathlib.Path(f"/proc/{pid}/fd").iterdir():
                 with contextlib.suppress(OSError):
                     sockets.add(os.readlink(descriptor))
-        rows = [line.split() for table in pathlib.Path("/proc/net").glob("tcp*")
-                for line in table.read_text().splitlines()[1:]]
+        rows = [
+            line.split()
+            for table in pathlib.Path("/proc/net").glob("tcp*")
+            for line in table.read_text().splitlines()[1:]
+        ]
         hosts = {row[1].split(":")[0] for row in rows if row[3] == "0A" and f"socket:[{row[9]}]" in sockets}
         self.assertEqual(hosts, {"0100007F"})

@@ -10,8 +10,12 @@ from harness import ClusterTest, eventually
 
 class CustodyTest(ClusterTest):
     def sound_copies(self, job: str) -> set[str]:
-        paths = {copy["machine"]: pathlib.Path(copy["path"]) for copy in self.job(job).get("result_copies", [])}
-        return {name for name, path in paths.items() if path.exists() and path.read_bytes().endswith(b"hello")}
+        paths = {
+            copy["machine"]: pathlib.Path(copy["path"]) for copy in self.job(job).get("result_copies", [])
+        }
+        return {
+            name for name, path in paths.items() if path.exists() and path.read_bytes().endswith(b"hello")
+        }
 
     def test_a_damaged_or_deleted_result_is_copied_again(self) -> None:
         for machines in (1, 2):
@@ -75,7 +79,9 @@ class CustodyTest(ClusterTest):
         self.kill_machines("m0")
         self.troth("forget", "m0")
         self.assertEqual(self.troth("result", job), "hello\n")
-        self.assertEqual([copy["machine"] for copy in self.wait(self.submit())["result_copies"]], ["m1", "m1"])
+        self.assertEqual(
+            [copy["machine"] for copy in self.wait(self.submit())["result_copies"]], ["m1", "m1"]
+        )
 
 
 class JoinTest(ClusterTest):
@@ -84,9 +90,26 @@ class JoinTest(ClusterTest):
         with socket.create_server(("127.0.0.1", 0)) as probe:
             port = probe.getsockname()[1]
         for index in (3, 2, 1):
-            self.succeed("keeper", "--dir", f"disk{index}", "--credentials", "secret", "--workers", 1, "--detach",
-                         "--advertise", f"127.0.0.{index}", "--listen", f"127.0.0.{index}:{port}",
-                         "--ports", "9000-15999", "--join", f"127.0.0.1:{port}", "--machines", 3)
+            self.succeed(
+                "keeper",
+                "--dir",
+                f"disk{index}",
+                "--credentials",
+                "secret",
+                "--workers",
+                1,
+                "--detach",
+                "--advertise",
+                f"127.0.0.{index}",
+                "--listen",
+                f"127.0.0.{index}:{port}",
+                "--ports",
+                "9000-15999",
+                "--join",
+                f"127.0.0.1:{port}",
+                "--machines",
+                3,
+            )
         self.dir = self.scratch / "disk3"
         self.troth("ready", "--machines", 3)
         self.assertEqual(self.wait(self.submit("--rounds", 1))["machines"], 3)

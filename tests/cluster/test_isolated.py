@@ -15,6 +15,7 @@ from typing import Any
 from harness import BIN, ClusterTest, eventually
 
 SKIPPED = 77
+NOBODY = "02:00:00:00:00:01"
 
 
 def shell(command: str) -> None:
@@ -38,11 +39,38 @@ class IsolatedCase(ClusterTest):
             self.addCleanup(shell, f"ip link delete to-{name}")
             for step in (f"address add {self.host(name)}/24 dev wire", "link set wire up", "link set lo up"):
                 shell(f"ip -n {name} {step}")
-            subprocess.run(["nsenter", f"--net=/run/netns/{name}", BIN / "troth", "keeper", "--dir", self.folder(name),
-                            "--name", name, "--credentials", self.scratch / "secret", "--subnet", "10.0.0.0/24",
-                            "--listen", "0.0.0.0:7000", "--ports", "7001-7020", "--join", "10.0.0.1:7000",
-                            "--machines", str(count), "--nodes", "1", "--workers", "1", "--detach"],
-                           env=self.environment, stdout=subprocess.DEVNULL, check=True)
+            subprocess.run(
+                [
+                    "nsenter",
+                    f"--net=/run/netns/{name}",
+                    BIN / "troth",
+                    "keeper",
+                    "--dir",
+                    self.folder(name),
+                    "--name",
+                    name,
+                    "--credentials",
+                    self.scratch / "secret",
+                    "--subnet",
+                    "10.0.0.0/24",
+                    "--listen",
+                    "0.0.0.0:7000",
+                    "--ports",
+                    "7001-7020",
+                    "--join",
+                    "10.0.0.1:7000",
+                    "--machines",
+                    str(count),
+                    "--nodes",
+                    "1",
+                    "--workers",
+                    "1",
+                    "--detach",
+                ],
+                env=self.environment,
+                stdout=subprocess.DEVNULL,
+                check=True,
+            )
         shutil.copytree(self.scratch / "secret", self.dir / "credentials")
         self.troth("ready", "--machines", count)
 
@@ -53,7 +81,7 @@ class IsolatedCase(ClusterTest):
         """What the senders send to the receivers goes to a hardware address that nobody has."""
         for sender in senders:
             for receiver in receivers:
-                shell(f"ip -n {sender} neighbour replace {self.host(receiver)} lladdr 02:00:00:00:00:01 dev wire")
+                shell(f"ip -n {sender} neighbour replace {self.host(receiver)} lladdr {NOBODY} dev wire")
 
     def split(self, side: list[str]) -> list[str]:
         rest = [name for name in self.names if name not in side]
@@ -112,7 +140,7 @@ class PartitionTest(IsolatedCase):
 
     def test_real_nodes_get_round_one_broken_link(self) -> None:
         self.up_apart(3)
-        job = self.submit_hlu()
+        job = self.submit_hlu("small", systems=1)  # one system needs every link
         self.await_checkpoint(job)
         first, second = self.bystanders()
         self.mute([first], [second])
@@ -127,6 +155,15 @@ class PartitionTest(IsolatedCase):
         self.assertEqual(self.status()["term"], before["term"])
 
 
+class SlowLinkTest(IsolatedCase):
+    def test_saturated_links_evict_nobody(self) -> None:
+        self.up_apart(3)
+        for name in self.names:
+            shell(f"tc -n {name} qdisc add dev wire root tbf rate 20mbit burst 32kb latency 300ms")
+        report = self.wait(self.submit("--rounds", 1, "--checkpoint-bytes", 25_000_000))
+        self.assertEqual((report["attempts"], report["checkpoints"], self.status()["term"]), (1, 1, 1))
+
+
 class FullDiskTest(IsolatedCase):
     def fill(self, name: str) -> None:
         with self.assertRaises(OSError), open(self.folder(name) / "ballast", "wb", buffering=0) as ballast:
@@ -137,7 +174,9 @@ class FullDiskTest(IsolatedCase):
         self.up_apart(3)
         full = self.status()["coordinator"]
         self.fill(full)
-        self.assertNotIn(full, [copy["machine"] for copy in self.wait(self.submit("--rounds", 1))["result_copies"]])
+        self.assertNotIn(
+            full, [copy["machine"] for copy in self.wait(self.submit("--rounds", 1))["result_copies"]]
+        )
 
     def test_a_lone_machine_goes_on_once_it_has_room(self) -> None:
         self.up_apart(1)
@@ -145,7 +184,9 @@ class FullDiskTest(IsolatedCase):
         self.await_checkpoint(job)
         self.fill("m0")
         self.release()
-        eventually("status says why", lambda: re.search("disk is full|No space left", self.job(job)["waiting"]))
+        eventually(
+            "status says why", lambda: re.search("disk is full|No space left", self.job(job)["waiting"])
+        )
         self.assert_refused("full", "submit", "--dir", self.dir, "--", BIN / "troth")
         (self.folder("m0") / "ballast").unlink()
         self.assertEqual(self.wait(job)["result"], "hello")

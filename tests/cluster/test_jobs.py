@@ -13,7 +13,9 @@ class JobTest(ClusterTest):
         self.up()
         report = self.wait(self.submit("--say", "forty-two"))
         self.assertEqual(report["result"], "forty-two")
-        self.assertEqual([report[key] for key in ("attempts", "tasks_rerun", "cores", "error")], [1, 0, 1, ""])
+        self.assertEqual(
+            [report[key] for key in ("attempts", "tasks_rerun", "cores", "error")], [1, 0, 1, ""]
+        )
         for key in ("seconds", "cpu_seconds", "peak_bytes"):
             self.assertGreater(report[key], 0, key)
         self.assertLessEqual({"tasks", "network_bytes", "leaked_promises"}, set(report))
@@ -62,7 +64,9 @@ class JobTest(ClusterTest):
         self.up()
         for _ in range(2):
             self.assertEqual(self.submit(options=("--id", "nightly")), "nightly")
-        self.assert_refused("exists", "submit", "--dir", self.dir, "--id", "nightly", *self.scripted("--crash"))
+        self.assert_refused(
+            "exists", "submit", "--dir", self.dir, "--id", "nightly", *self.scripted("--crash")
+        )
         self.assertEqual(self.wait("nightly")["attempts"], 1)
         self.assertEqual(len(json.loads(self.troth("jobs", "--json"))), 1)
 
@@ -70,9 +74,10 @@ class JobTest(ClusterTest):
         self.troth("up", "--machines", 2, "--nodes", 2, "--workers", 1, "--transport", "tcp")
         job = self.submit("--rounds", 1, options=("--trace",))
         self.wait(job)
-        self.assertEqual(self.troth("logs", job).splitlines(),
-                         [f"[m{node // 2} node {node} attempt 1] began at round 0 with 4 domains"
-                          for node in range(4)])
+        self.assertEqual(
+            self.troth("logs", job).splitlines(),
+            [f"[m{node // 2} node {node} attempt 1] began at round 0 with 4 domains" for node in range(4)],
+        )
         self.troth("trace", job, "--node", "1,2", "--out", "trace.json")
         events = json.loads((self.scratch / "trace.json").read_text())["traceEvents"]
         self.assertEqual(sorted(event["pid"] for event in events), [1, 2])
@@ -115,8 +120,12 @@ class RunTest(ClusterTest):
 
     def test_nothing_is_left_when_run_is_interrupted_or_killed(self) -> None:
         for number in (signal.SIGINT, signal.SIGKILL):
-            with self.subTest(number), self.start("run", "--machines", 3, *self.scripted("--rounds", 999)) as run:
-                eventually("it runs", lambda: list(self.scratch.glob("tmp/*/machines/m2/checkpoints/*/parts/*")))
+            with self.subTest(number), self.start(
+                "run", "--machines", 3, *self.scripted("--rounds", 999)
+            ) as run:
+                eventually(
+                    "it runs", lambda: list(self.scratch.glob("tmp/*/machines/m2/checkpoints/*/parts/*"))
+                )
                 run.send_signal(number)
                 self.assertNotEqual(run.wait(), 0)
                 eventually("it is all gone", lambda: not self.processes())

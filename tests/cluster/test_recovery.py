@@ -77,7 +77,9 @@ class NodeFaultTest(RecoveryCase):
     def test_old_checkpoint_files_are_removed(self) -> None:
         job = self.begin(2)
         eventually("ten checkpoints commit", lambda: self.job(job)["checkpoints"] >= 10)
-        eventually("the first are gone", lambda: not list(self.dir.glob("machines/*/checkpoints/*/files/*-e[1-8].*")))
+        eventually(
+            "the first are gone", lambda: not list(self.dir.glob("machines/*/checkpoints/*/files/*-e[1-8].*"))
+        )
 
 
 class MachineFaultTest(RecoveryCase):
@@ -151,3 +153,22 @@ class MachineFaultTest(RecoveryCase):
         eventually("status says why", lambda: victim in self.job(job)["waiting"])
         self.succeed("keeper", "--dir", self.folder(victim), "--detach")
         self.assertEqual({copy["machine"] for copy in self.wait(job)["result_copies"]}, {"m0", "m1"})
+
+
+class DoubleFaultTest(RecoveryCase):
+    def test_a_job_waits_for_both_holders_of_a_part_to_return(self) -> None:
+        self.up(8)
+        job = self.submit_held()
+        eventually("it has much to lose", lambda: self.job(job)["seconds"] > 15)
+        self.kill_machines("m3", "m7")
+        eventually("status says why", lambda: "are down may have" in self.job(job)["waiting"])
+        self.succeed("keeper", "--dir", self.folder("m7"), "--detach")
+        self.await_checkpoint(job)
+        self.assert_resumed(job)
+
+    def test_a_job_starts_over_when_both_holders_stay_away(self) -> None:
+        job = self.begin(8)
+        self.kill_machines("m3", "m7")
+        self.await_checkpoint(job, attempt=2)
+        self.release()
+        self.assertEqual(self.first_rounds(job)[self.wait(job)["attempts"]], 0)
