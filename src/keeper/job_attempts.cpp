@@ -54,7 +54,9 @@ void Job::start(const Names& usable, const Names& all) {
   order.working = static_cast<std::uint32_t>(order.machines.size());
   if (order.working == 1 && all.size() > 1 && record_.submission.checkpoints) {
     const auto after = std::ranges::upper_bound(all, order.machines.front(), NaturalOrder());
-    order.machines.push_back(after == all.end() ? all.front() : *after);
+    const bool keeps_spare = previous_.size() == 2 && previous_.back() != order.machines.front() &&
+                             office_.roster.is_up(previous_.back());
+    order.machines.push_back(keeps_spare ? previous_.back() : after == all.end() ? all.front() : *after);
   }
   for (const std::string& name : order.machines)
     order.boots.push_back(office_.roster.find(name)->report.member.boot);
@@ -191,6 +193,12 @@ void Job::lay_out() {
 // A part is missing. Its holders may be only cut off, so wait for them for as long as starting over would
 // cost. That takes at most twice as long as knowing whether they will return.
 bool Job::awaits_checkpoint() {
+  if (const std::string spare = current_->run.spare_with_checkpoint(); !spare.empty()) {
+    stop(spare + " takes over, since it has the checkpoint");
+    previous_ = {"", spare};
+    previous_working_ = 1;
+    return true;
+  }
   const Roster& roster = office_.roster;
   const std::size_t up = roster.up(true).size();
   if (!root_at_) {

@@ -80,6 +80,13 @@ std::vector<std::optional<std::uint32_t>> Run::previous_partners() const {
   return partners;
 }
 
+std::string Run::spare_with_checkpoint() const {
+  const std::size_t last = order_.machines.size() - 1;
+  return last >= order_.working && share_of(last)->parts.size() == order_.restore.parts
+             ? order_.machines[last]
+             : "";
+}
+
 Names Run::identities() const {
   Names names;
   for (std::size_t position = 0; position < order_.working; ++position)

@@ -31,6 +31,9 @@ class Run {
   // Requires: every machine has prepared. Restores nothing if a part of the checkpoint has no copy here.
   [[nodiscard]] Layout lay_out(std::string key) const;
 
+  // Requires the same. The machine that runs no nodes, if there is one and it has every part; or else "".
+  [[nodiscard]] std::string spare_with_checkpoint() const;
+
   // Requires: every working machine has started.
   [[nodiscard]] Names identities() const;
 

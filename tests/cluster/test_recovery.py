@@ -67,6 +67,15 @@ class NodeFaultTest(RecoveryCase):
         self.corrupt_and_restart(job, "m1")
         self.assert_resumed(job)
 
+    def test_a_one_machine_job_moves_to_its_sound_copy(self) -> None:
+        job = self.begin(2, "--machines", 1)
+        node = self.machine("m0")["node_pids"][0]
+        os.kill(node, signal.SIGSTOP)
+        (self.folder("m0") / "checkpoints" / job / "files/a1-d0.values").unlink()
+        os.kill(node, signal.SIGKILL)
+        self.await_checkpoint(job, attempt=2)
+        self.assert_resumed(job)
+
     def test_two_corrupt_copies_fall_back_to_the_root(self) -> None:
         job = self.begin(2)
         os.kill(self.machine("m1")["node_pids"][0], signal.SIGSTOP)
