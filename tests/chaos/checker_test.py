@@ -44,7 +44,7 @@ def story(job, state, result=None, error=""):
 class CheckerTest(unittest.TestCase):
     def setUp(self):
         self.events = [
-            {"kind": "cluster", "machines": 3},
+            {"kind": "cluster", "at": 0, "machines": 3},
             *story(GRAPH, "done", str(jobs.digest(GRAPH))),
             {"kind": "reads", "job": " ".join(GRAPH.arguments()), "reads": [[2, 1, jobs.rows(GRAPH)[2][1]]]},
             *story(CLOCK, "done", "8 100,100 200,200"),
@@ -114,7 +114,9 @@ class CheckerTest(unittest.TestCase):
         self.assert_broken("G4.crash")
 
     def test_an_error_that_names_no_input(self):
-        self.events.append({"kind": "input destroyed", "job": " ".join(CRASH.arguments())})
+        self.events.append(
+            {"kind": "doomed", "job": " ".join(CRASH.arguments()), "promise": "G4.input", "naming": "input("}
+        )
         self.assert_broken("G4.input")
 
     def test_done_before_the_second_sync(self):

@@ -44,6 +44,11 @@ class Story:
         return [report for report in self.events["report"] if report["state"] in ENDED]
 
 
+def place(path: str, machines: int) -> PurePath:
+    """What two copies must not share: a machine's folder, or on a cluster of one a node's."""
+    return PurePath(path).parents[0 if machines == 1 else 2]
+
+
 def is_one_run(job: Job, text: str) -> bool:
     """Whether all readers of each clock reading saw the same, and the readings are in order."""
     seed, *groups = text.split() or [""]
@@ -59,16 +64,16 @@ class Checker:
         self.verdict = Verdict()
         self.require = self.verdict.require
         self.events: dict[str, list[Json]] = defaultdict(list)
-        self.stories: dict[str, Story] = {}
+        sent = [event for event in events if event["kind"] == "sent"]
+        self.stories = {event["job"]: Story(Job(**event["description"]), event) for event in sent}
         for event in events:
             self.events[event["kind"]].append(event)
-            if event["kind"] == "sent":
-                self.stories[event["job"]] = Story(Job(**event["description"]), event)
-            elif event.get("job") in self.stories:
+            if event.get("job") in self.stories:
                 self.stories[event["job"]].events[event["kind"]].append(event)
             elif "job" in event:
                 self.require("G7.one-job", False, f"nobody submitted '{event['job']}'")
-        self.machines: int = self.events["cluster"][0]["machines"] if self.events["cluster"] else 0
+        # The event is repeated when machines are added or forgotten.
+        self.sizes = [(event["at"], event["machines"]) for event in self.events["cluster"]]
 
     def judge(self) -> Verdict:
         self.require("run.complete", bool(self.events["finished"]), "the run stopped before its last check")
@@ -122,8 +127,8 @@ class Checker:
 
     def check_failure(self, story: Story, error: str) -> None:
         kind = story.job.kind
-        if story.events["input destroyed"]:
-            self.require("G4.input", f'input("{story.job.input_name()}")' in error, f"{story}: {error}")
+        if doomed := story.events["doomed"]:
+            self.require(doomed[0]["promise"], doomed[0]["naming"] in error, f"{story}: {error}")
         elif kind in jobs.MUST_NAME:
             self.require(NAMING_PROMISE[kind], jobs.MUST_NAME[kind] in error, f"{story}: {error}")
         else:
@@ -143,9 +148,9 @@ class Checker:
         places = self.synced_places(story, first["at"])
         self.require("G5.synced", len(places) >= 2, f"{story} was done when synced only in {sorted(places)}")
 
-    def place(self, path: str) -> PurePath:
-        """What two copies must not share: a machine's folder, or on a cluster of one a node's."""
-        return PurePath(path).parents[0 if self.machines == 1 else 2]
+    def fewest_machines(self, since: float, until: float) -> int:
+        before = [machines for at, machines in self.sizes if at <= since]
+        return int(min([before[-1], *(machines for at, machines in self.sizes if since < at <= until)]))
 
     def result_syncs(self, story: Story) -> list[Json]:
         names = {PurePath(path).name for end in story.ends() for path in end["copies"]}
@@ -153,8 +158,9 @@ class Checker:
 
     def synced_places(self, story: Story, until: float) -> set[str]:
         """Where the result's file and then its folder had been synced by then."""
+        machines = self.fewest_machines(story.sent["at"], until)
         return {
-            str(self.place(file["path"]))
+            str(place(file["path"], machines))
             for file in self.result_syncs(story)
             for folder in self.events["folder synced"]
             if file["when"] <= folder["when"] <= until and file["path"].startswith(folder["path"] + "/")
@@ -168,7 +174,7 @@ class Checker:
                 kept = not (inside and accepted["via"] in cut["machines"])
                 self.require("G6.stall", kept, f"{story} was accepted with no majority")
             syncs = [sync["when"] for sync in self.result_syncs(story)]
-            if len(cut["machines"]) == self.machines and syncs and min(syncs) > cut["since"]:
+            if len(cut["machines"]) == self.sizes[-1][1] and syncs and min(syncs) > cut["since"]:
                 self.require("G6.stall", story.ends()[0]["at"] > cut["at"], f"{story} ended with no majority")
 
     def check_kept(self, story: Story) -> None:
@@ -177,7 +183,7 @@ class Checker:
         for seen in last:
             self.require("G2.ends", seen["state"] in ENDED, f"{story} never ended: {seen['remarks']}")
             if seen["state"] == "done":
-                places = {self.place(path) for path in seen["copies"]}
+                places = {place(path, self.sizes[-1][1]) for path in seen["copies"]}
                 whole = all(copy == jobs.result_files(story.job) for copy in seen["copies"].values())
                 self.require("G7.two-copies", len(places) >= 2 and whole, f"{story} has {seen['copies']}")
                 self.require(

@@ -23,6 +23,7 @@ class Shape:
     nodes: int = 1
     workers: int = 2
     transport: str = "shm"
+    memory: str = "2G"
     disk_gib: int = 2
 
 
@@ -61,7 +62,7 @@ class Cluster:
         return [
             *("--credentials", str(self.client_folder / "credentials"), "--name", machine.name),
             *("--listen", machine.contact, "--ports", "7001-7999", "--transport", shape.transport),
-            *("--nodes", str(shape.nodes), "--workers", str(shape.workers), "--memory", "2G"),
+            *("--nodes", str(shape.nodes), "--workers", str(shape.workers), "--memory", shape.memory),
         ]
 
     def restart(self, machine: Machine) -> None:
@@ -72,11 +73,20 @@ class Cluster:
                 return
             self.record.expect("keeper.stays", False, f"the keeper of {machine.name} ended with {code}")
         self.record.add("restart", machine=machine.name)
-        if machine.folder.exists():
+        if (machine.folder / "keeper.json").exists():
             machine.start([])
         else:
             others = [f"--join={other.contact}" for other in self.machines if other is not machine]
             machine.start(self._options(machine) + others)
+
+    def add_machine(self) -> Machine:
+        machine = Machine(self.site, len(self.machines), self.shape.disk_gib)
+        self.machines.append(machine)
+        self.restart(machine)
+        return machine
+
+    def note_size(self) -> None:
+        self.record.add("cluster", machines=len(self.machines))
 
     def heal(self) -> None:
         self.record.add("heal")

@@ -73,17 +73,19 @@ def fork_tree(value: int, depth: int) -> int:
 def cell(seed: int, round_: int, column: int, row: list[int]) -> int:
     own = row[column]
     combined = mix(own, row[own % len(row)])
-    ways = [
+    way = mix(mix(seed, round_), column) % 8
+    if way == 6:
+        return fork_tree(own, own % 4)
+    if way == 7:
+        return functools.reduce(mix, row, column)
+    return [
         mix(own, row[0]),
         combined,
         mix(combined, own),
         mix(own, round_),
         mix(own, combined),
         mix(own, 1),
-        fork_tree(own, own % 4),
-        functools.reduce(mix, row, column),
-    ]
-    return ways[mix(mix(seed, round_), column) % 8]
+    ][way]
 
 
 @functools.cache

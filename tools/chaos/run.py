@@ -10,7 +10,8 @@ from clients import take_stock
 from cluster import Cluster
 from machine import Site, shell
 from record import Record
-from scenarios import SCENARIOS, Stage
+from scenarios import SCENARIOS
+from stage import Stage
 
 
 def keep_evidence(cluster: Cluster) -> None:
