@@ -48,13 +48,15 @@ Table newest_table(const Handover& plan, const std::vector<Inventory>& sealed, P
     peers.adopt(copy.layout);
     throw std::runtime_error("the catalog's newest copy names other holders, which must be heard first");
   }
-  const bool stale =
-      std::pair(copy.layout.era, copy.layout.revision) < std::pair(plan.old.era, plan.old.revision);
+  // An era whose layout was never seen to change may not have opened, and then the one before has everything.
+  const bool stale = plan.old.revision > 0 && std::pair(copy.layout.era, copy.layout.revision) <
+                                                  std::pair(plan.old.era, plan.old.revision);
   if ((stale || empty_handed.size() >= plan.old.quorum()) && !plan.overridden) {
     throw std::runtime_error(fmt::format(
         "too many of the catalog's disks came back old or empty, so writes may be lost; restore them, or go "
         "on from the copy on {} with `troth forget {}`",
-        newest.offer.machine, empty_handed.empty() ? newest.offer.machine : empty_handed.front()));
+        newest.offer.machine,
+        fmt::join(empty_handed.empty() ? std::vector{newest.offer.machine} : empty_handed, " ")));
   }
   return std::move(copy.table);
 }

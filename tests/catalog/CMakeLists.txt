@@ -4,10 +4,10 @@ add_executable(catalog_machine machine.cpp)
 target_link_libraries(catalog_machine PRIVATE troth_catalog)
 set_target_properties(catalog_machine PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
-foreach(suite files etcd)
-  add_test(NAME catalog_${suite}_test COMMAND ${Python3_EXECUTABLE} -B -m unittest -v test_${suite}
+foreach(suite IN ITEMS files etcd.WithAQuorum etcd.WithoutAQuorum)
+  add_test(NAME catalog_${suite} COMMAND ${Python3_EXECUTABLE} -B -m unittest -v test_${suite}
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-  set_tests_properties(catalog_${suite}_test PROPERTIES TIMEOUT 900
+  set_tests_properties(catalog_${suite} PROPERTIES TIMEOUT 900
     ENVIRONMENT CATALOG_MACHINE=$<TARGET_FILE:catalog_machine>)
-  troth_sanitize(catalog_${suite}_test catalog_machine)
+  troth_sanitize(catalog_${suite} catalog_machine)
 endforeach()

@@ -153,7 +153,7 @@ class WithoutAQuorum(ClusterTest):
     def test_random_faults(self) -> None:
         choose = random.Random(int(os.environ.get("CATALOG_SEED", "1")))
         machines = self.start_cluster(int(os.environ.get("CATALOG_MACHINES", "4")))
-        may_spoil = True  # one disk at a time
+        may_spoil = True  # one disk at a time: the catalog stops for the operator if a quorum is empty
         with History(machines) as clients:
             for _ in range(int(os.environ.get("CATALOG_ROUNDS", "5"))):
                 victims = choose.sample(machines, choose.randint(1, len(machines) - 1))
@@ -172,4 +172,5 @@ class WithoutAQuorum(ClusterTest):
                     time.sleep(choose.random() ** 3)
                 if choose.random() < 0.7:  # otherwise the next fault comes during recovery
                     clients.wait_for_writes()
-                    may_spoil = True
+                    holders = {name for machine in machines for name in machine.health()["holders"]}
+                    may_spoil = all((self.root / name / "records").exists() for name in holders)
