@@ -1,0 +1,54 @@
+"""Checks each SPIN model exhaustively, and that each fault planted in it is found."""
+
+import re
+import shutil
+import subprocess
+import tempfile
+import unittest
+from pathlib import Path
+
+RUNTIME = Path(__file__).resolve().parents[2] / "src" / "runtime"
+
+
+def search(verifier: Path, fault: str) -> str:
+    command = [str(verifier), "-n", "-m10000", "-w24"]
+    done = subprocess.run(command, cwd=verifier.parent, env={"FAULT": fault}, capture_output=True, text=True)
+    return done.stdout + done.stderr
+
+
+class Models(unittest.TestCase):
+    def check(self, name: str) -> None:
+        model = RUNTIME / name
+        with tempfile.TemporaryDirectory() as folder:
+            shutil.copy(model, folder)
+            for command in (["spin", "-a", model.name], ["cc", "-O2", "-w", "-DSAFETY", "-o", "pan", "pan.c"]):
+                subprocess.run(command, cwd=folder, check=True)
+            verifier = Path(folder, "pan")
+
+            report = search(verifier, "0")
+            self.assertIn("errors: 0", report)
+            self.assertNotRegex(report, "Search not completed|depth too small|out of memory")
+            print(f"{name}: {re.findall('([0-9.e+]+) states, stored', report)[0]} states, no error")
+
+            faults = re.findall(r"^#define FAULT_(\w+) (\d+)", model.read_text(), re.MULTILINE)
+            self.assertTrue(faults)
+            for fault, number in faults:
+                with self.subTest(fault):
+                    found = re.search(r"^pan:1: (assertion violated|invalid end state).*", search(verifier, number), re.M)
+                    assert found, "the planted fault was not found"
+                    # Running out of one of the model's own tables would prove nothing.
+                    self.assertNotRegex(found[0], r"flying<|era<|invalid array")
+                    print(f"  {fault}: {found[0].removeprefix('pan:1: ')[:90]}")
+
+    def test_a_promise_between_three_domains(self) -> None:
+        self.check("agent/models/promise.pml")
+
+    def test_a_cell_inside_a_domain(self) -> None:
+        self.check("agent/models/cell.pml")
+
+    def test_the_cut_of_a_checkpoint(self) -> None:
+        self.check("recovery/models/cut.pml")
+
+
+if __name__ == "__main__":
+    unittest.main()
