@@ -86,7 +86,7 @@ Task* Machine::search(Worker& worker, std::uint32_t seat) {
       spend(task_overhead + around_.settings.preemption.longest / 16);
       continue;
     }
-    if (scheduler.all_asleep()) wake_agent();
+    if (scheduler.sleepers() + domain_.budget.blocked_tasks() == scheduler.workers()) wake_agent();
     if (must_sleep(worker)) return nullptr;
   }
 }
@@ -145,13 +145,14 @@ void Machine::in_parallel(std::size_t count, const std::function<void(std::size_
 
 void Machine::squeeze(std::size_t room_bytes, Duration time) {
   around_.timeline.start_thread(process_, {}, [this, room_bytes, time] {
-    const std::size_t used = domain_.budget.used() + room_bytes;
-    if (ballast_bytes_ != 0 || used >= domain_.budget.copy_ceiling()) return;
-    ballast_bytes_ = domain_.budget.copy_ceiling() - used;
+    if (std::exchange(squeezed_, true)) return;
+    const std::size_t ceiling = domain_.budget.copy_ceiling();
+    const std::size_t bytes = ceiling - std::min(ceiling - 1, domain_.budget.used() + room_bytes);
     runtime::Actor actor(domain_);
-    void* const ballast = actor.allocate(ballast_bytes_);
+    void* const ballast = actor.allocate(bytes);
     spend(time);
-    actor.deallocate(ballast, std::exchange(ballast_bytes_, 0));
+    actor.deallocate(ballast, bytes);
+    squeezed_ = false;
     wake_agent();
   });
 }

@@ -29,7 +29,7 @@ class Machine final : private runtime::Signals, private runtime::Host {
 
   void checkpoint_settled(runtime::Epoch epoch, bool committed);
   void pause_until(Instant time) { process_.paused_until = std::max(process_.paused_until, time); }
-  // For a while, leaves only `room_bytes` before memory is tight.
+  // For a while, leaves only `room_bytes` before copies are evicted.
   void squeeze(std::size_t room_bytes, Duration time);
   // Ends the threads of a domain whose job is over, and returns how much of its heap nothing accounts for.
   std::size_t shut_down();
@@ -74,7 +74,7 @@ class Machine final : private runtime::Signals, private runtime::Host {
   Instant next_pump_ = Instant::max();
   bool pumping_ = false;
   std::vector<std::pair<runtime::Epoch, bool>> verdicts_;
-  std::size_t ballast_bytes_ = 0;
+  bool squeezed_ = false;
 };
 
 }  // namespace troth::sim

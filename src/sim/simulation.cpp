@@ -169,7 +169,7 @@ class AttemptRun {
     while (!timeline_.idle()) step();
     for (const auto& machine : machines_) {
       std::uint64_t& peak = job_.probes[Probe::peak_heap_bytes];
-      peak = std::max(peak, machine->domain().heap.peak_bytes());
+      if (settings_.faults.squeezes == 0) peak = std::max(peak, machine->domain().heap.peak_bytes());
       const std::size_t allowed =
           kept_bytes * machine->workers().size() + kept_bytes_for_each_task * job_.program.tasks;
       if (const std::size_t left = machine->shut_down(); left > allowed) {

@@ -3,4 +3,4 @@ if(TROTH_SANITIZE MATCHES thread)
   return()
 endif()
 
-troth_test(sim_test SOURCES checkpoint_test.cpp promise_test.cpp simulator_test.cpp LIBRARIES troth_sim)
+troth_test(sim_test SOURCES checkpoint_test.cpp memory_test.cpp promise_test.cpp simulator_test.cpp LIBRARIES troth_sim)
