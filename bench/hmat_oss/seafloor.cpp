@@ -69,8 +69,8 @@ double residual(const Cells& cells, const int* order, const std::vector<double>&
 }  // namespace
 
 int main(int argc, char** argv) {
-  if (argc != 4) {
-    fmt::print(stderr, "usage: {} UNKNOWNS LEAF_SIZE TOLERANCE\n", argv[0]);
+  if (argc != 5) {
+    fmt::print(stderr, "usage: {} UNKNOWNS LEAF_SIZE TOLERANCE ETA\n", argv[0]);
     return 2;
   }
   const int count = std::stoi(argv[1]);
@@ -93,8 +93,8 @@ int main(int argc, char** argv) {
       hmat_create_clustering_max_dof(hmat_create_clustering_median(), std::stoi(argv[2])));
   const int* const order = hmat_cluster_get_indices(tree);
   cells.arrange(order);
-  auto* const matrix =
-      solver.create_empty_hmatrix_admissibility(tree, tree, 0, hmat_create_admissibility_standard(2));
+  auto* const matrix = solver.create_empty_hmatrix_admissibility(
+      tree, tree, 0, hmat_create_admissibility_standard(std::stod(argv[4])));
   solver.set_low_rank_epsilon(matrix, tolerance);
 
   hmat_assemble_context_t assembly;
