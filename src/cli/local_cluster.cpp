@@ -104,7 +104,11 @@ void await_machines(Client& client, std::uint32_t count, Duration patience,
     const auto up = std::ranges::count_if(status.at("machines"),
                                           [](const Json& machine) { return machine.at("state") == "up"; });
     const std::string problem = status.value("problem", "");
-    if (up >= count && problem.empty()) return;
+    if (up >= count && problem.empty()) {
+      const std::string caveat = status.at("catalog").at("problem");
+      if (!caveat.empty()) fmt::print(stderr, "troth: {}\n", caveat);
+      return;
+    }
     if (now() > deadline) {
       throw std::runtime_error(
           fmt::format("{} of {} machines have joined{}", up, count, problem.empty() ? "" : "; " + problem));

@@ -85,19 +85,17 @@ std::size_t Coordinator::count_free() const {
     return entry.second->wants_machines() && entry.second->record().submission.machines > 0;
   };
   if (std::ranges::any_of(queue_, needs_few)) return 0;
-  Names free = roster_.up(false);
-  const std::set<std::string> claimed = claimed_by_others(nullptr);
-  std::erase_if(free, [&](const std::string& name) { return claimed.contains(name); });
-  return free.size();
+  return available_to(nullptr, roster_.up(false)).size();
 }
 
-std::set<std::string> Coordinator::claimed_by_others(const Job* job) const {
-  std::set<std::string> claimed;
-  for (const auto& [sequence, other] : queue_) {
-    if (other == job) continue;
-    for (std::string& name : other->claimed()) claimed.insert(std::move(name));
+Names Coordinator::available_to(const Job* job, Names usable) const {
+  std::vector<Claim> claims;
+  std::size_t index = queue_.size();
+  for (const auto& [sequence, each] : queue_) {
+    if (each == job) index = claims.size();
+    claims.push_back(each->claim());
   }
-  return claimed;
+  return unclaimed(std::move(usable), claims, index);
 }
 
 // First come, first served. A job that has run before makes do with the machines that are left.
@@ -120,8 +118,7 @@ void Coordinator::schedule() {
     if (usable.empty()) usable = all;
     const std::size_t wanted = std::min<std::size_t>(
         usable.size(), record.submission.machines > 0 ? record.submission.machines : usable.size());
-    const std::set<std::string> claimed = claimed_by_others(job);
-    std::erase_if(usable, [&](const std::string& name) { return claimed.contains(name); });
+    usable = available_to(job, usable);
     if (!all.empty() && (record.attempts > 0 || usable.size() >= wanted)) {
       job->start(usable, all);
     } else {

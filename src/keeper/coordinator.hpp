@@ -38,7 +38,7 @@ class Coordinator {
   void release_files();
   void submit(const Submission& submission, const std::string& uploaded_to, const Reply& reply);
   void remove(const std::string& id, const Reply& reply);
-  [[nodiscard]] std::set<std::string> claimed_by_others(const Job* job) const;
+  [[nodiscard]] Names available_to(const Job* job, Names usable) const;
   [[nodiscard]] std::size_t count_free() const;
   [[nodiscard]] Json summary_of(const Job& job) const;
   [[nodiscard]] Json status(bool with_jobs) const;

@@ -28,8 +28,7 @@ class Job {
   // `usable` are the machines that it may take. `all` are those that are up.
   void start(const Names& usable, const Names& all);
   void set_waiting(std::string reason) { waiting_ = std::move(reason); }
-  // The machines that it is using, or that it will want back.
-  [[nodiscard]] Names claimed() const;
+  [[nodiscard]] Claim claim() const;
   [[nodiscard]] bool wants_benched() const { return wants_benched_; }
 
   [[nodiscard]] bool accepted() const { return accepted_; }

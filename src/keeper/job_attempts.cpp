@@ -25,11 +25,14 @@ bool Job::wants_machines() const {
   return accepted_ && !current_ && !has_ended(record_.state) && now() >= not_before_;
 }
 
-Names Job::claimed() const {
-  if (!current_)
-    return {previous_.begin(),
-            previous_.begin() + static_cast<std::ptrdiff_t>(std::min(previous_working_, previous_.size()))};
-  return current_->signal.finishing && current_->run.measured() ? Names{} : current_->run.working();
+Claim Job::claim() const {
+  if (current_) {
+    const bool released = current_->signal.finishing && current_->run.measured();
+    return {released ? Names{} : current_->run.working(), true};
+  }
+  Names machines = previous_;
+  machines.resize(std::min(previous_working_, machines.size()));
+  return {machines, false};
 }
 
 Order Job::idle_order() const { return {.submission = saved_.submission, .attempt = saved_.attempts}; }
@@ -42,6 +45,7 @@ void Job::start(const Names& usable, const Names& all) {
       std::ranges::count(allowed, previous_.back()) + std::ranges::count(allowed, previous_.front()) == 0) {
     allowed.push_back(previous_.back());
   }
+  if (allowed.empty()) return set_waiting("other jobs have its machines");
   std::erase_if(allowed, [&](const std::string& name) { return refused_.contains(name); });
   if (allowed.empty())
     return set_waiting("no machine is free whose nodes match the job's in build and arithmetic");

@@ -78,7 +78,10 @@ bool should_found(const Machine& machine) {
 
 catalog::Options catalog_options(const Machine& machine) {
   const Config& config = machine.config;
-  const catalog::Start otherwise = config.join.empty() ? catalog::Start::resume : catalog::Start::join;
+  const bool names_others =
+      config.join.size() > 1 ||
+      (config.join.size() == 1 && resolve(config.join.front()).text() != machine.self.address);
+  const catalog::Start otherwise = names_others ? catalog::Start::join : catalog::Start::resume;
   return {
       .dir = machine.dir() / "catalog",
       .machine = machine.self.name,
@@ -162,10 +165,20 @@ class Keeper {
     }
     addresses.insert(addresses.end(), absent.begin(), absent.end());
     addresses.resize(std::min(addresses.size(), remembered_peers));
+    if (addresses.empty() && catalog_.health().holders == Names{machine_.self.name}) stand_alone();
     machine_.janitor.post(
         [file = machine_.dir() / peers_file, text = fmt::format("{}\n", fmt::join(addresses, "\n"))] {
           if (read_text(file) != text) replace_whole_file(file, text);
         });
+  }
+
+  // The machines that it once joined have been forgotten, so a restart must not wait for them.
+  void stand_alone() {
+    machine_.janitor.post([dir = machine_.dir()] {
+      Config config = load_versioned(dir / config_file).value();
+      config.join.clear();
+      save_config(dir, config);
+    });
   }
 
   void reign(const catalog::Record& leadership, const std::vector<catalog::Record>& records) {

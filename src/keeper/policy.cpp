@@ -42,6 +42,20 @@ void Bench::strike(Instant now, Duration least) {
   ++strikes_;
 }
 
+Names unclaimed(Names usable, const std::vector<Claim>& claims, std::size_t index) {
+  std::set<std::string> own;
+  if (index < claims.size()) own.insert(claims[index].machines.begin(), claims[index].machines.end());
+  std::set<std::string> taken;
+  for (std::size_t other = 0; other < claims.size(); ++other) {
+    const bool outranks = claims[other].running || other < index;
+    for (const std::string& name : claims[other].machines) {
+      if (other != index && (outranks || !own.contains(name))) taken.insert(name);
+    }
+  }
+  std::erase_if(usable, [&](const std::string& name) { return taken.contains(name); });
+  return usable;
+}
+
 Names choose_machines(const Names& previous, const Names& usable, std::size_t wanted) {
   const std::set<std::string> present(usable.begin(), usable.end());
   const std::set<std::string> old(previous.begin(), previous.end());

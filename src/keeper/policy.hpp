@@ -46,6 +46,16 @@ struct NaturalOrder {
   }
 };
 
+// The machines that a job is running on, or else the ones that it last ran on, which have its checkpoint.
+struct Claim {
+  Names machines;
+  bool running = false;
+};
+
+// Those of `usable` that the job at `index` may take; `claims` are oldest first. Jobs between attempts may
+// claim the same machines, and then the oldest gets them, so that they cannot wait for each other.
+[[nodiscard]] Names unclaimed(Names usable, const std::vector<Claim>& claims, std::size_t index);
+
 // Up to `wanted` of `usable`. Placement follows a machine's position, so a newcomer fills the gap that a lost
 // machine left and the survivors of `previous` keep their order.
 [[nodiscard]] Names choose_machines(const Names& previous, const Names& usable, std::size_t wanted);

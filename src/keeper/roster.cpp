@@ -15,6 +15,19 @@ Presence presence(const Roster::Entry& entry) {
   return {entry.report.member.address, entry.report.member.boot, entry.state};
 }
 
+// The network can reset a connection too, but a closed port is closed every time, and says so at once.
+bool answers(const Tls& tls, const Member& member, Timeout timeout) {
+  for (int tries_left = 3;; std::this_thread::sleep_for(5ms)) {
+    try {
+      return Connection(tls, member.address, timeout).call("ping").at("boot") == member.boot;
+    } catch (const NetworkError& error) {
+      if (--tries_left > 0 && error.cause() == NetworkError::Cause::closed) continue;
+      log_line(fmt::format("{} does not answer: {}", member.name, error.what()));
+      return false;
+    }
+  }
+}
+
 }  // namespace
 
 Roster::Roster(Machine& machine, Tree& tree, Ledger& ledger, const Json& saved, Action on_change)
@@ -68,12 +81,7 @@ void Roster::probe(const std::string& name, Timeout timeout) {
     if (const Entry* each = find(name); each != nullptr && each->doubts == doubts) set_state(name, "down");
   });
   in_background([tls = machine_.tls, member = entry.report.member, timeout, condemn] {
-    try {
-      if (Connection(tls, member.address, timeout).call("ping").at("boot") == member.boot) return;
-    } catch (const std::exception& error) {
-      log_line(fmt::format("{} does not answer: {}", member.name, error.what()));
-    }
-    condemn();
+    if (!answers(tls, member, timeout)) condemn();
   });
 }
 

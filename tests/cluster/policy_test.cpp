@@ -47,6 +47,14 @@ TEST(Bench, AFlappingMachineSitsOutLongerEachTime) {
   EXPECT_FALSE(bench.holds(time + 1h));
 }
 
+TEST(Claims, JobsThatLastRanOnTheSameMachinesDoNotWaitForEachOther) {
+  const Names all{"a", "b", "c", "d", "e"};
+  const std::vector<Claim> claims{{{"a", "b"}, false}, {{"a", "b", "c", "d"}, false}, {{"d"}, true}, {}};
+  EXPECT_EQ(unclaimed(all, claims, 0), (Names{"a", "b", "e"}));
+  EXPECT_EQ(unclaimed(all, claims, 1), (Names{"c", "e"}));
+  EXPECT_EQ(unclaimed(all, claims, 3), (Names{"e"}));
+}
+
 TEST(ChooseMachines, SurvivorsKeepTheirPlaces) {
   EXPECT_EQ(choose_machines({"c", "a", "b"}, {"b", "c", "d", "e"}, 4), (Names{"c", "d", "b", "e"}));
   EXPECT_EQ(choose_machines({"c", "a", "b"}, {"b", "c"}, 3), (Names{"c", "b"}));

@@ -8,6 +8,11 @@ import socket
 from harness import ClusterTest, eventually
 
 
+def free_port() -> int:
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        return int(probe.getsockname()[1])
+
+
 class CustodyTest(ClusterTest):
     def sound_copies(self, job: str) -> set[str]:
         paths = {
@@ -82,13 +87,15 @@ class CustodyTest(ClusterTest):
         self.assertEqual(
             [copy["machine"] for copy in self.wait(self.submit())["result_copies"]], ["m1", "m1"]
         )
+        self.kill_machines("m1")
+        self.succeed("keeper", "--dir", self.folder("m1"), "--detach")
+        self.assertEqual(self.troth("result", job), "hello\n")
 
 
 class JoinTest(ClusterTest):
     def test_the_same_command_on_every_machine_makes_a_cluster(self) -> None:
         self.succeed("credentials", "secret")
-        with socket.create_server(("127.0.0.1", 0)) as probe:
-            port = probe.getsockname()[1]
+        port = free_port()
         for index in (3, 2, 1):
             self.succeed(
                 "keeper",
@@ -115,6 +122,27 @@ class JoinTest(ClusterTest):
         self.assertEqual(self.wait(self.submit("--rounds", 1))["machines"], 3)
         self.troth("down")
         eventually("nothing is left", lambda: not self.processes())
+
+    def test_a_machine_that_joined_only_itself_restarts_alone(self) -> None:
+        self.succeed("credentials", "secret")
+        address = f"127.0.0.1:{free_port()}"
+        self.troth(
+            "keeper",
+            "--credentials",
+            "secret",
+            "--listen",
+            address,
+            "--join",
+            address,
+            "--machines",
+            1,
+            "--detach",
+        )
+        job = self.submit()
+        self.wait(job)
+        self.kill_machines(self.status()["coordinator"])
+        self.troth("keeper", "--detach")
+        self.assertEqual(self.troth("result", job), "hello\n")
 
     def test_a_cluster_deeper_than_one_level_survives_its_relay(self) -> None:
         self.up(36)
