@@ -1,0 +1,31 @@
+# Suspicion and election without a lease
+
+**Problem.** An exit should be seen in 100 ms and silence in about 2 s, yet a starved or saturated machine must not be
+evicted. One keeper with a broken link must not depose a healthy coordinator.
+
+**Machines.** A parent in the tree counts its own ticks of 300 ms, not time, so an observer that was paused suspects
+nobody. A lost link makes only a suspect. The coordinator then calls the machine itself: a closed port condemns it at
+once, silence after 0.6 s, and an answer gives it 10 s to rejoin. At first any error condemned it, and a fault that reset
+a tenth of all packets evicted healthy machines. A reset is now tried three times.
+
+**The coordinator.** The options were a lease renewed in the catalog, and asking witnesses. Only the second was built.
+A lease short enough for 2 s needs about three synced writes a second for ever, and adds its own length to the time
+for which the tree was already silent. Instead a keeper that cannot reach the coordinator asks three others. If one hears
+it, the keeper attaches there, which also routes round a broken link. If none does, it stands for election by
+compare-and-set. A needless election is harmless, since every write is conditional on the leader's record.
+
+**Nodes.** `waitpid` reports a killed process only after its memory is freed, so the keeper also reads `/proc` every 50 ms.
+That finds stopped nodes too. One `unreachable` from a node proves little while others are starting, so it takes two in a
+row, after every machine has started.
+
+**Measured** from the signal to the start of the next attempt, on five stand-in machines, in two runs at load averages of
+60 and 130 on 32 cores (`tests/cluster/measure.py`):
+
+| Victim | SIGKILL | SIGSTOP |
+|---|---|---|
+| A node | 3 ms, 5 ms | 2.06 s, 2.04 s |
+| A keeper | 9 ms, 21 ms | 2.22 s, 2.27 s |
+| The coordinator | 104 ms, 1,075 ms | 2.30 s, 2.26 s |
+
+The slow case probably included an election in etcd; that was not checked. Links limited to 20 Mbit/s with 300 ms of
+queue, and kept full for ten seconds, evict nobody (`SlowLinkTest`).
