@@ -164,8 +164,7 @@ def take_stock(cluster: Cluster) -> None:
     """Ends every fault, lets the jobs end, and records what is then left of each."""
     client, record = Client(cluster), cluster.record
     cluster.heal()
-    if not cluster.settle():
-        return
+    cluster.settle()
     eventually(lambda: cluster.status() and all(job["state"] in ENDED for job in cluster.latest["jobs"]))
     cluster.settle()
     cluster.status(current=True)
@@ -185,7 +184,8 @@ def take_stock(cluster: Cluster) -> None:
         places = [(machine.pids("node"), machine.files("checkpoints")) for machine in cluster.machines]
         return [left for pids, files in places for left in (*pids, *files)]
 
-    record.expect("cleans-up", eventually(lambda: not leftovers(), 90), leftovers()[:5])
+    if all(job["state"] in ENDED for job in cluster.latest["jobs"]):
+        record.expect("cleans-up", eventually(lambda: not leftovers()), leftovers()[:5])
     for machine in cluster.machines:
         cluster.restart(machine)
     record.expect("keeper.stays", True, "")

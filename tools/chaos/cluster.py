@@ -27,6 +27,10 @@ class Shape:
     disk_gib: int = 2
 
 
+class Stuck(Exception):
+    """The cluster did not become whole, which is in the record. Going on would only wait again."""
+
+
 def eventually(
     condition: Callable[[], object], seconds: float = PATIENCE_SECONDS, pause: float = 0.2
 ) -> bool:
@@ -51,11 +55,11 @@ class Cluster:
         self.client_folder.mkdir()
         shell(site.troth, "credentials", self.client_folder / "credentials")
 
-    def found(self) -> bool:
+    def found(self) -> None:
         for machine in self.machines:
             founding = ["--machines", str(self.shape.machines), "--join", self.machines[0].contact]
             machine.start(self._options(machine) + founding)
-        return self.settle("starts")
+        self.settle("starts")
 
     def _options(self, machine: Machine) -> list[str]:
         shape = self.shape
@@ -200,9 +204,10 @@ class Cluster:
             )
         return False
 
-    def settle(self, promise: str = "G7.heals") -> bool:
+    def settle(self, promise: str = "G7.heals") -> None:
         settled = eventually(lambda: not self.unsettled())
-        return self.record.expect(promise, settled, "" if settled else self.unsettled())
+        if not self.record.expect(promise, settled, "" if settled else self.unsettled()):
+            raise Stuck
 
 
 def remarks(report: Json) -> str:

@@ -56,8 +56,7 @@ def play_copied_again(stage: Stage) -> None:
     for fault, which in ((stage.faults.corrupt_results, 0), (stage.faults.empty_disk, 1)):
         stage.inject(fault, holders()[which])
         stage.cluster.heal()
-        if not stage.cluster.settle("G7.two-copies"):
-            return
+        stage.cluster.settle("G7.two-copies")
     gone = holders()[0]
     stage.inject(stage.faults.power_loss, gone)
     stage.expect("G7.two-copies", eventually(lambda: len(set(holders()) - {gone}) >= 2), "not copied again")
@@ -78,8 +77,7 @@ def play_silent_decay(stage: Stage) -> None:
         stage.client.fetch(report)
         stage.inject(stage.faults.kill_keeper, stage.cluster.named(copy["machine"]))
         stage.cluster.heal()
-        if not stage.cluster.settle("G7.two-copies"):
-            return
+        stage.cluster.settle("G7.two-copies")
 
 
 @scenario(2, 3, needs_root=True)

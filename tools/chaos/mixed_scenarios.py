@@ -16,8 +16,7 @@ def play_random(stage: Stage) -> None:
         time.sleep(1)
         for _ in range(4):
             if rng.random() < 0.3:
-                if not cluster.settle():
-                    return
+                cluster.settle()
                 fault, victim = rng.choice(faults.destructive()), target()
                 if fault == faults.old_disk:
                     victim.remember_disk()
@@ -94,6 +93,5 @@ def play_growth(stage: Stage) -> None:
             stage.inject(stage.rng.choice(stage.faults.harmless()), stage.target())
             time.sleep(stage.rng.uniform(0, 2))
             stage.cluster.heal()
-            if not stage.cluster.settle():
-                return
+            stage.cluster.settle()
             stage.cluster.note_size()

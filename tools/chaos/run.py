@@ -7,7 +7,7 @@ import tempfile
 from pathlib import Path
 
 from clients import take_stock
-from cluster import Cluster
+from cluster import Cluster, Stuck
 from machine import Site, shell
 from record import Record
 from scenarios import SCENARIOS
@@ -35,9 +35,11 @@ def play(site: Site, name: str, seed: int) -> None:
     scenario = SCENARIOS[name]
     cluster = Cluster(site, Record(site.logs / "record.jsonl"), scenario.shape(seed))
     try:
-        if cluster.found():
-            scenario.play(Stage(cluster, seed))
-            take_stock(cluster)
+        cluster.found()
+        scenario.play(Stage(cluster, seed))
+        take_stock(cluster)
+    except Stuck:
+        print("The cluster is stuck.")
     finally:
         cluster.stop()
         keep_evidence(cluster)
