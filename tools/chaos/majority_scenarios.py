@@ -92,7 +92,9 @@ def play_down_to_two(stage: Stage) -> None:
     left = stage.rng.sample(stage.machines, len(stage.machines))
 
     def catalog_is_safe() -> bool:
-        return bool(stage.cluster.status().get("coordinator")) and set(stage.cluster.holders()) <= set(left)
+        """Whether a majority of its holders would outlive any one loss."""
+        holders = set(stage.cluster.holders()) if stage.cluster.status().get("coordinator") else set()
+        return len(holders) >= 3 and holders <= set(left)
 
     stage.finish(stage.client.submit(stage.job(rounds=10)))
     name = stage.start(stage.job(rounds=600))
