@@ -25,7 +25,7 @@ cluster answer at all.
 
 ## Starting
 
-Five members usually started in 0.45 s, but often in 4.3 s, and three in 2.3 s. The first guess was a busy disk. etcd's
+Five members usually started in 0.45 s, but often in 4.3 s. Restarts of three had a like 2 s. The first guess was a busy disk. etcd's
 log was silent for the whole gap, which was a second for each other member. That fits a founder asking the others whether
 the cluster has begun, with a timeout of a second, while they listen but do not yet answer. Now the member with the first
 address starts alone, and the others follow when it answers. Twenty starts of five then took 0.44 to 0.91 s.
