@@ -28,7 +28,7 @@ class Shape:
 
 
 class Stuck(Exception):
-    """The cluster did not become whole, which is in the record. Going on would only wait again."""
+    """Something did not happen in time, which is in the record. Going on would only wait again."""
 
 
 def eventually(

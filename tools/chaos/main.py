@@ -72,13 +72,22 @@ class Campaign:
         verdict = check(events)
         faults = [event["name"] for event in events if event["kind"] == "fault"]
         accepted = len({event["job"] for event in events if event["kind"] == "accepted"})
+        reports = [event for event in events if event["kind"] == "report"]
+        restarted = len({report["job"] for report in reports if (report["attempts"] or 0) > 1})
         self.checks += verdict.checks
         self.faults.update(faults)
         self.broken.update({promise for promise, _ in verdict.violations})
         outcome = "FAIL" if verdict.violations else "ok  "
-        print(f"{outcome} {run}: {seconds:.0f} s, {accepted} jobs, {len(faults)} faults", flush=True)
+        counts = f"{len(faults)} faults, {accepted} jobs, {restarted} of them restarted"
+        print(f"{outcome} {run}: {seconds:.0f} s, {counts}", flush=True)
         with (self.out / "tally.jsonl").open("a") as tally:
-            line = {"run": run, "jobs": accepted, "faults": faults, "checks": verdict.checks}
+            line = {
+                "run": run,
+                "jobs": accepted,
+                "restarted": restarted,
+                "faults": faults,
+                "checks": verdict.checks,
+            }
             print(json.dumps(line | {"violations": verdict.violations}), file=tally)
         if verdict.violations:
             self.failed += 1

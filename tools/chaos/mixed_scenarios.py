@@ -95,3 +95,21 @@ def play_growth(stage: Stage) -> None:
             stage.cluster.heal()
             stage.cluster.settle()
             stage.cluster.note_size()
+
+
+@scenario(20, nodes=1, workers=1)
+def play_large(stage: Stage) -> None:
+    """Twenty machines relay hot values, and lose a tenth at once, three times, relaying keepers first."""
+    cluster, faults = stage.cluster, stage.faults
+    name = stage.start(stage.job(rounds=150, width=40, nap_ms=5))
+    for _ in range(3):
+        relays = {machine["parent"] for machine in cluster.latest["machines"]}
+        order = stage.rng.sample(stage.machines, len(stage.machines))
+        for machine in sorted(order, key=lambda machine: machine.name not in relays)[:2]:
+            stage.inject(
+                stage.rng.choice([faults.kill_machine, faults.power_loss, faults.pause_machine]), machine
+            )
+        stage.client.wait(name, stage.rng.uniform(1, 6))
+        cluster.heal()
+        cluster.settle()
+    stage.finish(name)

@@ -7,7 +7,7 @@ from typing import Callable
 
 from checker import ENDED
 from clients import Client
-from cluster import Cluster, Shape, eventually
+from cluster import Cluster, Shape, Stuck, eventually
 from faults import Faults
 from jobs import Job
 from machine import Machine
@@ -54,7 +54,8 @@ class Stage:
 
     def finish(self, name: str, promise: str = "G6.advances") -> Json:
         report = self.client.wait(name)
-        self.expect(promise, bool(report), f"{name} did not end: {'' if report else self.client.look(name)}")
+        if not self.expect(promise, bool(report), "" if report else f"no end of {self.client.look(name)}"):
+            raise Stuck
         return report
 
 
