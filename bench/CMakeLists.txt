@@ -5,6 +5,9 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
 add_executable(heap-bench heap.cpp)
 target_link_libraries(heap-bench PRIVATE troth_memory)
 
+add_executable(broadcast-bench broadcast.cpp)
+target_link_libraries(broadcast-bench PRIVATE troth_memory)
+
 if(TROTH_PEERS)
   find_package(PkgConfig REQUIRED)
   function(troth_peer name)

@@ -136,6 +136,7 @@ class ManyJobs(JobTest):
             report = json.loads(self.troth("wait", "--json", job))
             self.assertEqual(report["leaked_promises"], 0)
             nodes.append(int(report["result"].split()[1]))
+            self.troth("delete", job)  # until then the keepers hold its record and guard its result
             keepers.append(self.keepers_bytes())
         for name, sizes in ("keepers", keepers), ("nodes", nodes):
             early, late = max(sizes[:30]), min(sizes[-10:])

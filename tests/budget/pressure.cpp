@@ -2,11 +2,12 @@
 // Each checks every value that it reads, and returns how many it read and the most memory that any
 // machine's first node ever had resident.
 #include <algorithm>
-#include <fstream>
 #include <map>
 #include <numeric>
 #include <thread>
 #include <troth/troth.hpp>
+
+#include "resident.hpp"
 
 namespace {
 
@@ -184,15 +185,6 @@ future<Count> grow_list(Load load, future<List> list, Count length) {
 }
 
 future<Count> small_values(Load load) { return spawn<grow_list>(load, future<List>(), 0); }
-
-Count peak_resident_bytes() {
-  std::ifstream status("/proc/self/status");
-  for (std::string word; status >> word && word != "VmHWM:";) {
-  }
-  Count kibibytes = 0;
-  status >> kibibytes;
-  return kibibytes * 1024;
-}
 
 troth::task<std::string> summarize(Count read) {
   Count most = 0;

@@ -55,6 +55,8 @@ def main() -> None:
             print(way, dict(totals[way]), file=sys.stderr, flush=True)
     print(json.dumps(totals, indent=2))
     for way, total in totals.items():
+        if wanted[way] == 0:
+            continue
         if total["waits"] < wanted[way] or total["attach_first"] == 0 or total["set_first"] == 0:
             sys.exit(f"{way}: the run was short, or saw only one order")
         if total["most_cells"] * 10 > total["waits"]:

@@ -19,8 +19,6 @@ using troth::runtime::Seat;
 using troth::runtime::Worker;
 using Value = std::uint64_t;
 
-constexpr std::uint32_t promises_per_round = 256;
-
 struct Style {
   std::uint32_t width;  // inputs of one reading task; 0 for a coroutine that awaits each in turn
   bool home_at_reader;
@@ -63,6 +61,8 @@ struct State {
 };
 
 troth::runtime::Domain& domain() { return Worker::current()->domain(); }
+// Between machines a round starts and ends with a trip, which must not be most of it.
+std::uint32_t round_size() { return domain().alone() ? 256 : 4096; }
 std::int64_t now() { return std::chrono::steady_clock::now().time_since_epoch().count(); }
 troth::hints at_setter() { return {.place = troth::on_node(0), .pinned = true}; }
 troth::hints at_reader() { return {.place = troth::on_node(1), .pinned = true}; }
@@ -110,7 +110,7 @@ troth::task<> read_round(State state, std::vector<future<Value>> futures, promis
   std::vector<future<Value>> inputs(state.style().width);
   state.began_late = now() > state.start;
   std::int64_t lateness = 0;
-  for (std::uint32_t index = 0; index < promises_per_round; index += state.step()) {
+  for (std::uint32_t index = 0; index < round_size(); index += state.step()) {
     std::move(&futures[index], &futures[index] + inputs.size(), inputs.begin());
     lateness = spin_until(state.due(index));
     if (inputs.empty()) {
@@ -136,15 +136,16 @@ void count_and_steer(State& state) {
 
   Aim& aim = state.aim();
   const bool near = domain().alone();
-  const double excess = static_cast<double>(orders.attach_first) / promises_per_round - 0.5;
+  const double excess = static_cast<double>(orders.attach_first) / round_size() - 0.5;
   const double longest = near ? 1e5 : 1e6;
   aim.lead = std::min(aim.lead * (state.began_late ? 1.04 : 0.99), longest);
   if (!state.began_late) {
     const double shortest = near ? 50 : 1500.0 * state.step();
-    aim.period = std::max(shortest, std::min(aim.period * (state.ended_late ? 1.02 : 0.99), longest / 25));
+    aim.period =
+        std::clamp(aim.period * (state.ended_late ? 1.02 : 0.99), shortest, near ? 4000 : 2 * shortest);
   }
   aim.delay =
-      std::clamp(aim.delay - excess * ((near ? 20 : 4000) + std::abs(aim.delay) / 16), -aim.lead, longest);
+      std::clamp(aim.delay - excess * ((near ? 20 : 40'000) + std::abs(aim.delay) / 16), -aim.lead, longest);
   ++state.round;
 }
 
@@ -158,14 +159,14 @@ std::string summary(const State& state) {
 
 void set_round(State state, promise<std::string> result) {
   if (state.start != 0) count_and_steer(state);
-  if (state.checked != state.round * promises_per_round) domain().fail("a round lost or repeated a read");
+  if (state.checked != state.round * round_size()) domain().fail("a round lost or repeated a read");
   if (state.checked >= state.wanted) return result.set_value(summary(state));
 
   std::vector<promise<Value>> promises;
   std::vector<future<Value>> futures;
-  promises.reserve(promises_per_round);
-  futures.reserve(promises_per_round);
-  for (std::uint32_t index = 0; index < promises_per_round; ++index) {
+  promises.reserve(round_size());
+  futures.reserve(round_size());
+  for (std::uint32_t index = 0; index < round_size(); ++index) {
     promises.emplace_back(
         troth::promise_options{.place = troth::on_node(state.style().home_at_reader ? 1 : 0)});
     futures.push_back(promises.back().get_future());
@@ -173,7 +174,7 @@ void set_round(State state, promise<std::string> result) {
   state.start = now() + static_cast<std::int64_t>(state.aim().lead);
   troth::spawn<read_round>(at_reader(), state, futures, std::move(result));
   futures.clear();
-  for (std::uint32_t index = 0; index < promises_per_round; ++index) {
+  for (std::uint32_t index = 0; index < round_size(); ++index) {
     const Value value = value_of(state.round, index);
     constexpr Value jitter = 128;
     const std::int64_t delay =

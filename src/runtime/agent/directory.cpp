@@ -1,13 +1,13 @@
 #include "runtime/agent/directory.hpp"
 
-#include <bit>
-
 #include "base/require.hpp"
 
 namespace troth::runtime {
 namespace {
 
 constexpr std::chrono::milliseconds linger{10};
+// If a hot value's readers come and go, each release by a leaf would climb the whole tree.
+constexpr std::chrono::milliseconds long_linger{250};
 constexpr std::chrono::milliseconds release_patience{20};
 constexpr std::size_t largest_cache_bytes = std::size_t{2} << 30;
 
@@ -113,25 +113,61 @@ std::uint64_t Directory::split(Cell& cell) {
   return share;
 }
 
-void Directory::write_handle(ByteWriter& out, Cell& cell, Peer to, bool wide) {
+void Directory::write_subject(ByteWriter& out, Cell& cell) {
   out.put(cell.address);
   out.put(split(cell));
-  Link& known = *cell.link;
-  known.destinations |= std::uint64_t{1} << to % 64;
-  known.wide = known.wide || std::popcount(known.destinations) > Overlay::destinations_until_wide;
-  out.put(static_cast<std::uint8_t>(overlay_.is_large() && (wide || known.wide)));
 }
 
-Cell& Directory::read_handle(ByteReader& in) {
+void Directory::write_handle(ByteWriter& out, Cell& cell, Peer to) {
+  write_subject(out, cell);
+  Link& known = *cell.link;
+  const std::uint8_t steps = known.wide ? Spread::wide : known.spread.pass_to(to);
+  out.put(steps);
+}
+
+Cell& Directory::read_weight(ByteReader& in) {
   Cell& cell = resolve(in.get<Address>());
   cell.link->weight += in.get<std::uint64_t>();
-  if (in.get<std::uint8_t>() != 0) cell.link->wide = true;
   update_hold(cell);
   return cell;
 }
 
-void Directory::write_parcel(ByteWriter& out, Parcel& parcel, Peer to, bool wide) {
-  write_head(out, parcel, [&](Cell& cell) { write_handle(out, cell, to, wide); });
+Cell& Directory::read_subject(ByteReader& in) {
+  Cell& cell = read_weight(in);
+  count_operation(cell);
+  return cell;
+}
+
+Cell& Directory::read_handle(ByteReader& in) {
+  Cell& cell = read_weight(in);
+  const auto steps = in.get<std::uint8_t>();
+  Link& known = *cell.link;
+  // Only the first handle to come counts, so one that goes back and forth does not seem to spread.
+  if (known.spread.steps() != 0 || cell.address.creator == domain_.space) return cell;
+  known.spread.arrive(steps);
+  if (steps >= Spread::wide && overlay_.is_large() && cell.away) known.wide = true;
+  return cell;
+}
+
+void Directory::count_operation(Cell& cell) {
+  Service& own = cell.link->service;
+  ++own.operations;
+  (cell.away ? burden_.relay : burden_.home).include(own);
+}
+
+void Directory::count_copy_sent(Cell& cell) {
+  ++cell.link->service.copies_sent;
+  if (cell.away) ++burden_.relayed_copies;
+  count_operation(cell);
+}
+
+void Directory::count_copy_received(Cell& cell) {
+  ++cell.link->service.copies_received;
+  burden_.relay.include(cell.link->service);
+}
+
+void Directory::write_parcel(ByteWriter& out, Parcel& parcel, Peer to) {
+  write_head(out, parcel, [&](Cell& cell) { write_handle(out, cell, to); });
 }
 
 Parcel& Directory::read_parcel(ByteReader& in) {
@@ -143,13 +179,14 @@ void Directory::send_weight(Peer to, const Cell& cell, std::uint64_t weight, boo
   ByteWriter& out = messenger_.begin(Topic::release);
   out.put(cell.address);
   out.put(weight);
-  out.put(
-      std::array{static_cast<std::uint8_t>(to != home_of(cell)), static_cast<std::uint8_t>(leaves_relay)});
+  out.put(static_cast<std::uint8_t>(leaves_relay));
   messenger_.send(to, {.priority = net::control_priority, .patience = patience});
 }
 
 void Directory::on_release(Message& message) {
-  Cell& cell = read_handle(message.in);
+  Cell& cell = read_subject(message.in);
+  // Weight that came up the tree goes on up it.
+  if (cell.away) cell.link->wide = true;
   if (message.in.get<std::uint8_t>() != 0) count_child(cell, -1);
   actor_.release(cell);
 }
@@ -187,8 +224,10 @@ void Directory::on_dropped(Cell& cell, Instant now) {
   if (!cell.away) return destroy(known);
   known.unlink();
   known.state = Link::State::lingering;
-  known.lingers_until = now + linger;
-  lingering_.push_back(known);
+  // One with no copy would be forgotten, and with it that it had released before.
+  const bool for_long = known.wide && (known.has_released || !cell.is_set());
+  known.lingers_until = now + (for_long ? long_linger : linger);
+  (for_long ? lingering_long_ : lingering_).push_back(known);
 }
 
 // Passes on a dropped proxy's weight. A wide promise's goes up the tree, where relays add it to their own.
@@ -196,6 +235,7 @@ void Directory::retire(Link& link) {
   Cell& cell = *link.cell;
   if (link.weight != 0 || link.relay != nobody) {
     const Peer home = home_of(cell);
+    link.has_released = true;
     const bool by_tree = link.relay != nobody || (link.wide && overlay_.is_large());
     send_weight(by_tree ? overlay_.parent(home) : home, cell, std::exchange(link.weight, 0),
                 std::exchange(link.relay, nobody) != nobody, hurried_ ? Duration{} : release_patience);
@@ -244,8 +284,9 @@ void Directory::tend(Instant now) {
   const Budget& budget = domain_.budget;
   const auto short_of_room = [&] { return budget.used() > budget.tight() || budget.held_tasks() != 0; };
   const bool at_once = hurried_ || short_of_room();
-  while (!lingering_.empty() && (at_once || lingering_.front().lingers_until <= now))
-    retire(lingering_.front());
+  for (List* const list : {&lingering_, &lingering_long_}) {
+    while (!list->empty() && (at_once || list->front().lingers_until <= now)) retire(list->front());
+  }
 
   const std::size_t cache_limit = std::min(largest_cache_bytes, budget.limit() / 8);
   while (!cached_.empty() && (cached_bytes_ > cache_limit || short_of_room())) uncache(cached_.front());
@@ -274,7 +315,10 @@ void Directory::make_room(std::size_t bytes) {
 
 Instant Directory::next_deadline() const {
   // Half a linger late, so that one wakeup serves many.
-  return lingering_.empty() ? Instant::max() : lingering_.front().lingers_until + linger / 2;
+  const auto end_of = [](const List& list) {
+    return list.empty() ? Instant::max() : list.front().lingers_until + linger / 2;
+  };
+  return std::min(end_of(lingering_), end_of(lingering_long_));
 }
 
 }  // namespace troth::runtime

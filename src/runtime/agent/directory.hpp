@@ -15,6 +15,7 @@
 
 #include "runtime/agent/messenger.hpp"
 #include "runtime/agent/overlay.hpp"
+#include "runtime/agent/service.hpp"
 #include "runtime/core/names.hpp"
 
 namespace troth::runtime {
@@ -35,7 +36,6 @@ struct Link : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost
 
   Cell* cell = nullptr;
   std::uint64_t weight = 0;
-  std::uint64_t destinations = 0;  // a bit for each domain, modulo 64, that its handle was sent to
   Instant lingers_until;
   std::uint32_t stale_drops = 0;  // `dropped` commands that a new handle overtook
   std::int32_t children = 0;      // proxies that attached through this relay and have not yet released
@@ -45,7 +45,10 @@ struct Link : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost
   State state = State::used;
   bool held = false;     // by one reference on behalf of other domains
   bool waiting = false;  // the cell's agent_waiter is in use, and holds a reference
-  bool wide = false;
+  bool wide = false;     // it attaches and releases by the tree
+  bool has_released = false;
+  Spread spread;
+  Service service;
   bool evicted = false;          // at least once, so a copy is here again because it is being read
   std::uint32_t copy_bytes = 0;  // what the budget counts as evictable
   Parcel* incoming = nullptr;    // a value whose bulk is still arriving
@@ -72,8 +75,14 @@ class Directory {
   Cell& resolve(const Address& address);
   Cell& read_handle(ByteReader& in);
   Parcel& read_parcel(ByteReader& in);
-  void write_handle(ByteWriter& out, Cell& cell, Peer to, bool wide = false);
-  void write_parcel(ByteWriter& out, Parcel& parcel, Peer to, bool wide = false);
+  void write_handle(ByteWriter& out, Cell& cell, Peer to);
+  void write_parcel(ByteWriter& out, Parcel& parcel, Peer to);
+  // For a message about the promise itself, which gives no task a handle.
+  void write_subject(ByteWriter& out, Cell& cell);
+  Cell& read_subject(ByteReader& in);
+  void count_copy_sent(Cell& cell);
+  void count_copy_received(Cell& cell);
+  [[nodiscard]] const Burden& burden() const { return burden_; }
   void count_child(Cell& cell, int change);
 
   // The proxy has its value, which may be evicted from now on.
@@ -90,7 +99,7 @@ class Directory {
   void make_room(std::size_t bytes);
   // From now on weight goes home at once.
   void hurry() { hurried_ = true; }
-  [[nodiscard]] bool idle() const { return lingering_.empty(); }
+  [[nodiscard]] bool idle() const { return lingering_.empty() && lingering_long_.empty(); }
   [[nodiscard]] Instant next_deadline() const;
 
  private:
@@ -105,6 +114,8 @@ class Directory {
 
   [[nodiscard]] Cell* find(const Address& address);
   [[nodiscard]] Cell* in_own_slot(const Address& address) const;
+  Cell& read_weight(ByteReader& in);
+  void count_operation(Cell& cell);
   void revive(Cell& cell);
   void update_hold(Cell& cell);
   std::uint64_t split(Cell& cell);
@@ -122,7 +133,9 @@ class Directory {
   std::mt19937_64 random_;
   std::map<Space, DomainIndex> inherited_{{root_address.home, 0}};
   boost::unordered_flat_map<Address, Cell*, Hash> by_address_;  // all but those in their own slots
+  Burden burden_;
   List lingering_;
+  List lingering_long_;
   List cached_;  // oldest first
   List copies_;  // used proxies that have a value, the first to be evicted last
   std::size_t cached_bytes_ = 0;

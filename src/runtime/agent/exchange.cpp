@@ -19,7 +19,7 @@ void Exchange::fetch(Cell& cell, std::int64_t priority) {
     Route route = link.wide ? Route::tree : Route::direct;
     if (to != home && std::exchange(link.relay, to) == nobody) route = Route::tree_as_new_child;
     ByteWriter& out = messenger_.begin(Topic::attach);
-    directory_.write_handle(out, cell, to);
+    directory_.write_subject(out, cell);
     out.put(priority);
     out.put(route);
     messenger_.send(to, pacing_.delivery(net::control_priority));
@@ -28,14 +28,13 @@ void Exchange::fetch(Cell& cell, std::int64_t priority) {
 }
 
 void Exchange::on_attach(Message& message) {
-  Cell& cell = directory_.read_handle(message.in);
+  Cell& cell = directory_.read_subject(message.in);
   Link& link = *cell.link;
   const Link::Subscriber reader{message.from, message.in.get<std::int64_t>()};
   const auto route = message.in.get<Route>();
   if (route == Route::tree_as_new_child) directory_.count_child(cell, 1);
   if (route != Route::direct && cell.away) link.wide = true;
   if (route == Route::direct && link.direct_readers++ >= directory_.overlay().direct_readers()) {
-    link.wide = true;
     send_back(Topic::redirect, cell, reader);
   } else {
     subscribe(cell, reader);
@@ -74,28 +73,28 @@ void Exchange::publish(Cell& cell) {
 
 void Exchange::send_back(Topic topic, Cell& cell, Link::Subscriber reader) {
   ByteWriter& out = messenger_.begin(topic);
-  directory_.write_handle(out, cell, reader.peer);
+  directory_.write_subject(out, cell);
   out.put(reader.priority);
   messenger_.send(reader.peer, pacing_.delivery(net::control_priority));
 }
 
 void Exchange::on_attach_again(Message& message) {
-  Cell& cell = directory_.read_handle(message.in);
+  Cell& cell = directory_.read_subject(message.in);
   if (message.topic == Topic::redirect) cell.link->wide = true;
   cell.wanted.load() ? fetch(cell, message.in.get<std::int64_t>()) : flow_.release(cell);
 }
 
 void Exchange::send_value(Cell& cell, Parcel& value, Link::Subscriber reader) {
   ByteWriter& out = messenger_.begin(Topic::value);
-  directory_.write_handle(out, cell, reader.peer);
+  directory_.write_subject(out, cell);
   out.put(reader.priority);
-  // A future inside a hot value is likely to be hot too.
-  directory_.write_parcel(out, value, reader.peer, cell.link->wide);
+  directory_.write_parcel(out, value, reader.peer);
+  directory_.count_copy_sent(cell);
   messenger_.send(reader.peer, pacing_.delivery(reader.priority), value);
 }
 
 void Exchange::on_value(Message& message) {
-  Cell& cell = directory_.read_handle(message.in);
+  Cell& cell = directory_.read_subject(message.in);
   const auto priority = message.in.get<std::int64_t>();
   Parcel& value = directory_.read_parcel(message.in);
   // A value that tasks are not about to read stays at its home while there is no room for it.
@@ -106,6 +105,7 @@ void Exchange::on_value(Message& message) {
     flow_.release(value);
     return flow_.release(cell);
   }
+  directory_.count_copy_received(cell);
   const bool whole = messenger_.receive_bulk(message, value, priority, [this, &cell, &value] {
     if (cell.link->incoming == &value) cell.link->incoming = nullptr;
     flow_.fill(cell, value);
@@ -121,7 +121,7 @@ void Exchange::on_value(Message& message) {
 void Exchange::send_home(Cell& cell, Parcel& value, Epoch epoch, std::int64_t priority) {
   const Peer home = directory_.home_of(cell);
   ByteWriter& out = messenger_.begin(Topic::set);
-  directory_.write_handle(out, cell, home);
+  directory_.write_subject(out, cell);
   out.put(epoch);
   out.put(priority);
   directory_.write_parcel(out, value, home);
@@ -133,7 +133,7 @@ void Exchange::send_home(Cell& cell, Parcel& value, Epoch epoch, std::int64_t pr
 }
 
 void Exchange::on_set(Message& message) {
-  Cell& cell = directory_.read_handle(message.in);
+  Cell& cell = directory_.read_subject(message.in);
   const auto epoch = message.in.get<Epoch>();
   const auto priority = message.in.get<std::int64_t>();
   Parcel& value = directory_.read_parcel(message.in);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/clock.hpp"
+#include "runtime/agent/service.hpp"
 #include "runtime/core/bytes.hpp"
 #include "runtime/core/cell.hpp"
 #include "runtime/core/topology.hpp"
@@ -25,6 +26,7 @@ struct Totals {
   std::uint64_t stolen_tasks = 0;
   Duration work{};  // in tasks, during this attempt
   Duration path{};  // the longest chain of it that led to the result
+  Burden burden;
 };
 
 // The folder of a job's checkpoint files. append() and read() may throw std::exception.

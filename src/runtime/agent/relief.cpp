@@ -33,9 +33,9 @@ const Task* readiest_reader(const Cell& cell) {
 
 template <class Record>
 std::vector<Record> records_in(const Words& words) {
-  std::vector<Record> records(words.size() / std::tuple_size_v<Record>);
-  for (std::size_t i = 0; i < words.size(); ++i)
-    records.at(i / Record{}.size())[i % Record{}.size()] = words[i];
+  std::vector<Record> records;
+  for (ByteReader in(std::as_bytes(std::span(words))); !in.rest().empty();)
+    records.push_back(in.get<Record>());
   return records;
 }
 

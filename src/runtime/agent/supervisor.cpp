@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <bit>
 #include <set>
 #include <sstream>
 
@@ -15,6 +16,14 @@ constexpr std::chrono::microseconds eager_gap{200};
 constexpr std::size_t most_named = 6;
 
 enum IdleSum : std::size_t { sent, received, unfinished, held, blocked, draining };
+
+using BurdenWords = std::array<std::uint64_t, sizeof(Burden) / sizeof(std::uint64_t)>;
+
+Burden burden_of_all(const Words& each) {
+  Burden all;
+  for (ByteReader in(std::as_bytes(std::span(each))); !in.rest().empty();) all.include(in.get<Burden>());
+  return all;
+}
 
 std::string deadlock_message(const std::string& lines, std::uint64_t tasks) {
   std::set<std::string> named;
@@ -105,9 +114,11 @@ Answer Supervisor::totals() {
     return (cell.references.load() & ~linked_bit) != 0 && cell.address != root_address;
   });
   const net::Traffic traffic = parts_.messenger.traffic();
+  const auto burden = std::bit_cast<BurdenWords>(parts_.directory.burden());
   return {{static_cast<std::uint64_t>(domain.total(&Seat::finished)), static_cast<std::uint64_t>(leaked),
            traffic.bytes_sent, traffic.packets_sent, domain.heap.peak_bytes(), parts_.balancer.stolen(),
-           static_cast<std::uint64_t>(domain.total(&Seat::work_nanoseconds))}};
+           static_cast<std::uint64_t>(domain.total(&Seat::work_nanoseconds))},
+          {burden.begin(), burden.end()}};
 }
 
 void Supervisor::tend(Instant now) {
@@ -161,9 +172,10 @@ void Supervisor::on_quiet(const Answer& answer) {
   waves.ask(Inquiry::totals, {}, [this](const Answer& total) {
     const Worker::Scope scope(parts_.hand);
     const auto& sums = total.sums;
-    parts_.host.finished(detail::decode_value<report>(*result_),
-                         {sums[0] + restored_tasks_, restored_tasks_, sums[1], sums[2], sums[3], sums[4],
-                          sums[5], Duration(sums[6]), Duration(result_->path_nanoseconds)});
+    parts_.host.finished(
+        detail::decode_value<report>(*result_),
+        {sums[0] + restored_tasks_, restored_tasks_, sums[1], sums[2], sums[3], sums[4], sums[5],
+         Duration(sums[6]), Duration(result_->path_nanoseconds), burden_of_all(total.items)});
   });
 }
 

@@ -152,6 +152,12 @@ void ProcessHost::finished(const report& result, const Totals& totals) {
           {"network_packets", totals.network_packets},
           {"peak_heap_bytes", totals.peak_heap_bytes},
           {"stolen_tasks", totals.stolen_tasks},
+          {"most_home_copies_sent", totals.burden.home.copies_sent},
+          {"most_home_operations", totals.burden.home.operations},
+          {"most_relay_copies_sent", totals.burden.relay.copies_sent},
+          {"most_relay_operations", totals.burden.relay.operations},
+          {"most_copies_received", totals.burden.relay.copies_received},
+          {"relayed_copies", totals.burden.relayed_copies},
           {"work_seconds", std::chrono::duration<double>(totals.work).count()},
           {"path_seconds", std::chrono::duration<double>(totals.path).count()}});
   } catch (const std::system_error& problem) {
