@@ -99,6 +99,9 @@ void Monitor::check(const Machine& machine) {
   }
   running_ = running_ || !running.empty();
 
+  if (domain.budget.held_tasks() != 0) ++probes_[Probe::steps_with_held_tasks];
+  if (domain.budget.blocked_tasks() != 0) ++probes_[Probe::steps_with_blocked_tasks];
+
   std::size_t runnable = 0;
   for (std::size_t slot = 0; slot < cells.size(); ++slot) {
     Cell& cell = cells[slot];

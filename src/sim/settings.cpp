@@ -39,14 +39,12 @@ Settings hostile_settings(std::uint64_t seed, bool with_faults) {
   settings.commit_time = dice.among<Duration>({10us, 300us, 3ms});
   settings.fault_window = dice.among<Duration>({3ms, 20ms, 100ms});
   const std::uint32_t squeezes = dice.among({0U, 0U, 2U, 3 * settings.domains});
-  if (dice.one_in(8)) {
-    settings.memory_bytes = std::size_t{dice.between(1, 12)} << 20;
-    settings.may_run_out = true;
-  }
+  const bool cramped = dice.one_in(4);
+  if (cramped) settings.memory_bytes = (std::size_t{256} << 10) + dice.scaled(std::size_t{16} << 20);
   settings.preemption = {dice.among({0U, 0U, 1U, 8U, 8U, 64U, 64U}),
                          dice.among<Duration>({20us, 200us, 2ms})};
   if (with_faults) settings.faults = draw_faults(dice);
-  if (!settings.may_run_out) settings.faults.squeezes = squeezes;
+  if (!cramped) settings.faults.squeezes = squeezes;
   return settings;
 }
 

@@ -43,7 +43,6 @@ struct Settings {
   runtime::Topology::Shape shape;
   bool uneven = false;  // domains have up to `shape`, and each attempt has its own number of them
   std::size_t memory_bytes = std::size_t{4} << 30;
-  bool may_run_out = false;  // the program may not fit, and an error that says so is a right answer
 
   NetworkModel network;
   Duration wake_time = 5us;  // of a thread that sleeps

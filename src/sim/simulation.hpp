@@ -22,6 +22,8 @@ struct Program {
   std::uint64_t tasks = 0;  // the root and all that it spawns, with the runtime's own left out
   // If not empty, the job may instead fail with an error that contains this.
   std::string error;
+  // With a smaller budget than this, the job may also run out of memory.
+  std::size_t ample_bytes = 0;
   // Returns how much longer the message is to take. It may be empty.
   std::function<Duration(const Sighting&)> watch;
 };

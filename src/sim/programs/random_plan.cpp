@@ -122,7 +122,7 @@ class Planner {
 
   Dice dice_;
   const std::uint32_t domains_;
-  const std::size_t most_words_ = dice_.among<std::size_t>({8, 200, 4000, 20000});
+  const std::size_t most_words_ = dice_.among<std::size_t>({8, 200, 4000, 20000, 60000});
   const Duration longest_task_ = dice_.among<Duration>({10us, 300us, 3ms, 10ms});
   int huge_values_ = dice_.one_in(10) ? 2 : 0;
   std::uint32_t hot_values_ = dice_.between(domains_ > 6 ? 1 : 0, 2);

@@ -300,7 +300,13 @@ future<Word> root(const std::vector<std::string>& /*arguments*/) {
 
 Program random_program(std::uint64_t seed, std::uint32_t domains) {
   plan = draw_plan(seed, domains);
-  return {&detail::enter<root>, std::to_string(plan.steps.back().digest), plan.tasks + 2};
+  // Every value at once and twice over, with room for tasks, cells and threads' caches.
+  std::size_t ample_bytes = std::size_t{512} << 10;
+  for (const Step& step : plan.steps) ample_bytes += 2 * step.words * sizeof(Word) + 4096;
+  return {.entry = &detail::enter<root>,
+          .result = std::to_string(plan.steps.back().digest),
+          .tasks = plan.tasks + 2,
+          .ample_bytes = ample_bytes};
 }
 
 }  // namespace troth::sim
