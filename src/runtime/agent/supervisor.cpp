@@ -13,6 +13,7 @@ namespace {
 // A job that is merely waiting on the network is looked at this seldom.
 constexpr std::chrono::milliseconds patient_gap{100};
 constexpr std::chrono::microseconds eager_gap{200};
+constexpr std::chrono::milliseconds checkpoint_respite{500};
 constexpr std::size_t most_named = 6;
 
 enum IdleSum : std::size_t { sent, received, unfinished, held, blocked, draining };
@@ -152,6 +153,8 @@ void Supervisor::on_quiet(const Answer& answer) {
   Waves& waves = parts_.waves;
   const auto look_again = [this] { next_wave_ = parts_.domain.clock.now() + eager_gap; };
   if (answer.sums[draining] != 0) {
+    // Checkpoints that followed closely on each other could hide a quiet job for ever.
+    checkpoints_.put_off(parts_.domain.clock.now() + checkpoint_respite);
     if (answer.sums[blocked] == 0) return look_again();
     // The cut waits for a blocked task, which may be waiting for the memory that the cut keeps.
     return waves.ask(Inquiry::give_up, {}, [look_again](const Answer&) { look_again(); });

@@ -23,6 +23,8 @@ class Checkpoints {
   virtual void cancel() = 0;
   // Frees what is being kept for a cut that has not drained, which then fails.
   virtual void give_up() = 0;
+  // For domain 0: the next checkpoint starts no sooner than this.
+  virtual void put_off(Instant until) = 0;
 };
 
 class Supervisor {

@@ -123,7 +123,7 @@ void Checkpointer::settled(Epoch epoch, bool committed) {
 }
 
 void Checkpointer::tend(Instant now) {
-  if (now < next_) return;
+  if (now < next_deadline()) return;
   next_ = Instant::max();
   if (cancelled_.load()) return;
   wave_done_ = false;

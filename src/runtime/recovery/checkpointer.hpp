@@ -19,9 +19,10 @@ class Checkpointer final : public Checkpoints {
 
   // For domain 0.
   void start();
+  void put_off(Instant until) override { not_before_ = until; }
   void settled(Epoch epoch, bool committed);
   void tend(Instant now);
-  [[nodiscard]] Instant next_deadline() const { return next_; }
+  [[nodiscard]] Instant next_deadline() const { return std::max(next_, not_before_); }
 
  private:
   struct Outcome {
@@ -49,6 +50,7 @@ class Checkpointer final : public Checkpoints {
   // Domain 0's.
   const std::optional<Duration> fixed_interval_;
   Instant next_ = Instant::max();
+  Instant not_before_;
   Duration last_cost_{};
   bool wave_done_ = true;
   std::optional<bool> committed_ = true;
