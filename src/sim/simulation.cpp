@@ -202,7 +202,8 @@ class AttemptRun {
 void check_ending(Job& job, const Keeper::Ending& ending) {
   const Program& program = job.program;
   if (ending.failed) {
-    const bool ran_out = job.settings.memory_bytes < program.ample_bytes && ending.text.starts_with("out of memory");
+    const bool ran_out =
+        job.settings.memory_bytes < program.ample_bytes && ending.text.starts_with("out of memory");
     const bool foreseen = !program.error.empty() && ending.text.find(program.error) != std::string::npos;
     if (!ran_out && !foreseen) violation("the job failed: " + ending.text);
     ++job.probes[foreseen ? Probe::expected_errors : Probe::out_of_memory];

@@ -45,6 +45,7 @@ struct Timeline::Fiber {
     getcontext(&context);
     stack = context.uc_stack = {.ss_sp = memory.bytes().data(), .ss_size = stack_bytes};
     makecontext(&context, &Timeline::fiber_main, 0);
+    context.uc_stack = {};  // or AddressSanitizer would forget the whole stack at every switch
   }
 
   // What is local to a real thread changes hands with the processor.

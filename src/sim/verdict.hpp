@@ -50,12 +50,33 @@ enum class Probe : std::uint8_t {
 class Probes {
  public:
   static constexpr std::size_t size = static_cast<std::size_t>(Probe::count);
-  static constexpr std::array<std::string_view, size> names{
-      "runs",           "steps",           "simulated_us",  "tasks",           "restored_tasks",
-      "stolen_tasks",   "packets",         "network_bytes", "attempts_ended",  "ended_in_restore",
-      "restores",       "commits",         "abandons",      "failed_saves",    "refused_files",
-      "pauses",         "partitions",      "evictions",     "steps_with_held_tasks", "steps_with_blocked_tasks", "redirects",       "rechecks",
-      "relayed_values", "pipelined_waits", "out_of_memory", "expected_errors", "peak_heap_bytes"};
+  static constexpr std::array<std::string_view, size> names{"runs",
+                                                            "steps",
+                                                            "simulated_us",
+                                                            "tasks",
+                                                            "restored_tasks",
+                                                            "stolen_tasks",
+                                                            "packets",
+                                                            "network_bytes",
+                                                            "attempts_ended",
+                                                            "ended_in_restore",
+                                                            "restores",
+                                                            "commits",
+                                                            "abandons",
+                                                            "failed_saves",
+                                                            "refused_files",
+                                                            "pauses",
+                                                            "partitions",
+                                                            "evictions",
+                                                            "steps_with_held_tasks",
+                                                            "steps_with_blocked_tasks",
+                                                            "redirects",
+                                                            "rechecks",
+                                                            "relayed_values",
+                                                            "pipelined_waits",
+                                                            "out_of_memory",
+                                                            "expected_errors",
+                                                            "peak_heap_bytes"};
 
   std::uint64_t& operator[](Probe probe) { return counts_[static_cast<std::size_t>(probe)]; }
   std::uint64_t operator[](Probe probe) const { return counts_[static_cast<std::size_t>(probe)]; }

@@ -1,6 +1,8 @@
-# Sanitizers see every domain's heap here. ThreadSanitizer has nothing to see in one thread.
-if(TROTH_SANITIZE MATCHES thread)
-  return()
-endif()
+troth_test(sim_test UNSANITIZED LIBRARIES troth_sim
+  SOURCES checkpoint_test.cpp memory_test.cpp promise_test.cpp simulator_test.cpp)
 
-troth_test(sim_test SOURCES checkpoint_test.cpp memory_test.cpp promise_test.cpp simulator_test.cpp LIBRARIES troth_sim)
+# AddressSanitizer sees into every domain's heap here. ThreadSanitizer has nothing to see in one thread.
+if(NOT TROTH_SANITIZE MATCHES thread)
+  add_test(NAME sim_command COMMAND troth-sim random --seed 1001 --seeds 150 --jobs 2)
+  troth_sanitize(sim_command troth-sim)
+endif()

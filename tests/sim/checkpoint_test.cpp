@@ -125,6 +125,14 @@ TEST(Checkpoint, ACoroutineThatReplaysDifferentlyIsNamed) {
   EXPECT_GT(probes[Probe::expected_errors], 10U);
 }
 
+TEST(Checkpoint, TheResultIsNotEvictedWhenItsHomeHasMoved) {
+  Settings settings = often_restored(3);
+  settings.uneven = true;
+  settings.faults.squeezes = 12;
+  settings.fault_window = 1ms;
+  expect_restores(settings, program_of<chain>(links, links + 1));
+}
+
 constexpr Count rounds = 700;
 
 Count next_slowly(Count count) {

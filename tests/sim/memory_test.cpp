@@ -66,20 +66,43 @@ TEST(MemoryTrap, PushesFillTheReceiverOfManyReadyTasks) {
   expect_within_budget(7, program_of<feed_a_crowd<6>>(sum_of_blocks, 2 * blocks + 2));
 }
 
-constexpr Word inputs = 36;
+// Live data that is over the producers' ceiling, so that the job goes on only by relief.
+constexpr Word kept_blocks = budget_bytes / block_bytes * 5 / 6;
 
-Word consume_all(const std::vector<Block>& all) {
+Word sum_blocks(const std::vector<Block>& all) {
   Word sum = 0;
   for (const Block& block : all) sum += word_of(block);
   return sum;
 }
+
+future<Word> keep_nearly_too_much(const Arguments& /*unused*/) {
+  std::vector<future<Block>> all;
+  for (Word i = 0; i < kept_blocks; ++i) all.push_back(spawn<produce>(pinned_to(1), Word{1}));
+  return spawn<sum_blocks>(pinned_to(1), all);
+}
+
+TEST(Memory, CheckpointsBackToBackDoNotHideAStall) {
+  const Program program = program_of<keep_nearly_too_much>(kept_blocks, kept_blocks + 2);
+  const Probes probes = run_seeds(1, 12, [&](std::uint64_t seed) {
+    return simulate({.seed = seed,
+                     .memory_bytes = budget_bytes,
+                     .network = {.latency = seed * 50us},
+                     .checkpoints = true,
+                     .checkpoint_interval = 1us,
+                     .commit_time = 1us},
+                    program);
+  });
+  EXPECT_GT(probes[Probe::steps_with_held_tasks], 0U);
+}
+
+constexpr Word inputs = 36;
 
 future<Word> read_all_that_fits(const Arguments& /*unused*/) {
   std::vector<future<Word>> sums;
   for (Word task = 0; task < 4; ++task) {
     std::vector<future<Block>> all;
     for (Word i = 0; i < inputs; ++i) all.push_back(spawn<produce>(pinned_to(1 + i % 6), Word{1}));
-    sums.push_back(spawn<consume_all>(pinned_to(0), all));
+    sums.push_back(spawn<sum_blocks>(pinned_to(0), all));
   }
   return spawn<add_up>(sums);
 }

@@ -12,17 +12,23 @@ using Word = std::uint64_t;
 constexpr Duration very_late = 100ms;
 constexpr std::size_t pulled_bytes = std::size_t{3} << 20;
 
-// Readers come in waves, so that a relay's own have left when a child of it attaches.
+// Readers come in waves, so that a relay's own have left when a child of it attaches. Each waits
+// for a gate as well, so that its copy can be evicted.
 Word read_after(const Block& block, Word /*gate*/) { return word_of(block); }
+
+Word pass_time() {
+  spend(5ms);
+  return 0;
+}
 
 future<Word> read_later(future<Block> block, Word turn) {
   spend(turn % 4 * 15ms);
-  return spawn<read_after>({.pinned = true}, block, 0U);
+  return spawn<read_after>({.pinned = true}, block, spawn<pass_time>({.pinned = true}));
 }
 
 Block make_later() {
   spend(20ms);
-  return filled(8192, 1);
+  return filled(65536, 1);
 }
 
 constexpr Word relay_domains = 90;
@@ -39,7 +45,7 @@ TEST(PromiseTrap, ARelayIsFreedOrEvictedWithAChildBeneathItOrOnItsWay) {
   Settings settings = unruly(relay_domains);
   settings.network.longest_delay = very_late;
   settings.faults.squeezes = 3 * relay_domains;
-  const Probes probes = run_seeds(12, settings, program_of<read_in_waves>(61, 2 * 61 + 3));
+  const Probes probes = run_seeds(12, settings, program_of<read_in_waves>(61, 3 * 61 + 3));
   EXPECT_GT(probes[Probe::relayed_values], 0U);
   EXPECT_GT(probes[Probe::evictions], 0U);
 }

@@ -26,6 +26,12 @@ TEST(RandomPrograms, SurviveFaultsAndReachEveryRareState) {
   }
 }
 
+// Each once found a fault in the runtime. A change to the runtime or the simulator gives them other runs.
+TEST(RandomPrograms, PassWithSeedsThatOnceFailed) {
+  for (const std::uint64_t seed : {95, 200, 688, 841})
+    EXPECT_EQ(run_seeds(seed, 1, with_faults)[Probe::runs], 1U);
+}
+
 TEST(Simulator, ASeedReplaysExactly) {
   const Probes first = run_seeds(1, 20, with_faults);
   const Probes second = run_seeds(1, 20, with_faults);
