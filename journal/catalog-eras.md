@@ -39,6 +39,8 @@ entries that name members. Giving the copy a fresh member and cluster id is enou
 - A member was shown as a holder when it was marked for promotion, before it could vote. Killing another on the
   strength of that could lose the quorum. `status` now waits for the promotion.
 - The list of holders was saved up to 200 ms late, so a restart waited for a machine that had been removed.
+- `troth forget` waited for the very machines that it was giving up on. If they were silent, repeats of it used up the
+  threads that the handover needed. Every test had killed them, which refuses a connection at once; `troth-chaos` found it.
 - Of 60 seeds of random kills, pauses and wiped disks, 12 rounds each, on 2 to 6 machines, one stalled. The test had wiped
   two of three holders within a second. The third had everything, but nothing could prove it, so the catalog waited for
   the operator, as it should. The test now wipes a disk only when every holder has a copy, and another test covers the wait.

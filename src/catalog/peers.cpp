@@ -213,6 +213,14 @@ Answer Peers::ask(const Holder& machine, const std::string& verb, const json& qu
   return std::move(ask(std::vector{machine}, verb, question, deadline).front());
 }
 
+void Peers::tell_holders(const std::string& verb, const json& news) {
+  const std::string body = encode(envelope(news));
+  const std::scoped_lock lock(mutex_);
+  for (const Holder& holder : layout_.holders) {
+    network_.send({contact_of(holder), "/" + verb, body}, now() + greeting_limit, [](const Reply&) {});
+  }
+}
+
 std::string Peers::answer(const std::string& request, const std::function<json(const json&)>& act) {
   try {
     const json message = decode(request);

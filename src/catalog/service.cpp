@@ -92,10 +92,9 @@ class OwnCatalog {
   }
 
   void give_up_on(const std::vector<std::string>& lost) {
-    boost::asio::post(commands_, [this, lost] {
-      steward_.give_up_on(lost);
-      (void)peers_.ask(peers_.layout().holders, "give_up", lost, now() + Peers::other_silence);
-    });
+    steward_.give_up_on(lost);
+    pace_.quicken();
+    peers_.tell_holders("give_up", lost);
   }
 
   void stop() {

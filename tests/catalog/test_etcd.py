@@ -140,6 +140,20 @@ class WithoutAQuorum(ClusterTest):
         first.join(outsider)
         self.assertEqual(first.keys(), {"job 0", "job 1", "job 2"})
 
+    def test_the_operator_can_keep_giving_up_on_a_silent_majority(self) -> None:
+        *lost, survivor = self.start_cluster(3)
+        self.assertEqual(survivor.keys(), {"job 0"})
+        for machine in lost:
+            machine.send(signal.SIGSTOP)
+        self.assert_stalled(survivor, "troth forget m0 m1")
+
+        def revived() -> bool:
+            for _ in range(10):
+                survivor.process.ask({"verb": "give_up_on", "machines": ["m0", "m1"]})
+            return bool(survivor.list("job", 0.1).get("records"))
+
+        wait_until(revived, "the survivor answers alone")
+
     def test_a_damaged_log_counts_as_an_old_disk(self) -> None:
         machines = self.start_cluster(3)
         with History(machines):
