@@ -256,7 +256,7 @@ void Attempt::on_checkpoint_end(std::int64_t epoch, const std::string& error) {
   if (error.empty()) {
     mark_safe(checkpoint_, epoch, position_);
     checkpoint_.note.clear();
-  } else {
+  } else if (epoch > signal_.abandoned_epoch) {
     checkpoint_.failed_epoch = std::max(checkpoint_.failed_epoch, epoch);
     checkpoint_.note = fmt::format("{} cannot save a checkpoint: {}", machine_.self.name, error);
     log_line(checkpoint_.note);

@@ -120,7 +120,11 @@ void CheckpointStore::remove(const std::string& job) {
     const std::lock_guard lock(mutex_);
     attempts_.erase(job);
   }
-  discard(root_ / job);
+  // A dying node or a late copy may still be writing. Under another name, the folder gets no new files.
+  const fs::path doomed = root_ / ("." + security::random_hex(8));
+  std::error_code error;
+  fs::rename(root_ / job, doomed, error);
+  discard(error ? root_ / job : doomed);
 }
 
 void CheckpointStore::send(Connection& receiver, const std::string& job, std::uint32_t attempt,

@@ -22,14 +22,17 @@ struct Copier::State {
       }
     }
     machine.checkpoints.add(job, attempt, parts);
-    for (std::size_t left = partners.size(); left > 0; --left) {
+    for (auto partner = partners.begin(); partner != partners.end(); ++partner) {
       try {
-        return send(partners.front(), parts);
+        send(*partner, parts);
+        // Stay with this one, which has the files that later parts reuse.
+        std::ranges::rotate(partners, partner);
+        return;
+      } catch (const std::system_error&) {
+        throw;  // this machine's own trouble, such as a part that was abandoned and deleted meanwhile
       } catch (const std::exception& error) {
-        if (left == 1)
+        if (partner + 1 == partners.end())
           throw std::runtime_error("no second machine took a copy: " + std::string(error.what()));
-        // Stay with the next one, which will then have the files that later parts reuse.
-        std::ranges::rotate(partners, partners.begin() + 1);
       }
     }
   }

@@ -109,8 +109,12 @@ std::vector<fs::path> list_folder(const fs::path& folder) {
 }
 
 void discard(const fs::path& path) {
-  std::error_code ignored;
-  fs::remove_all(path, ignored);
+  // remove_all() gives up when an entry comes or goes beneath it.
+  std::error_code error;
+  for (int tries = 0; tries < 5; ++tries) {
+    fs::remove_all(path, error);
+    if (!error) return;
+  }
 }
 
 const std::string& plain_name(const std::string& name) {
