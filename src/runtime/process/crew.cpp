@@ -9,6 +9,7 @@
 #include <system_error>
 
 #include "runtime/process/crash.hpp"
+#include "runtime/process/forerunner.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -16,7 +17,10 @@ namespace {
 using std::chrono::microseconds;
 
 // Waking a sleeper takes about 40 µs, and much longer on a virtual machine whose core has halted.
-constexpr microseconds spin_time{500};
+constexpr microseconds long_spin{500};
+// Beside a slow network a wakeup is nothing, and the cores are better left to its packets.
+constexpr microseconds short_spin{20};
+constexpr microseconds slow_round_trip{800};
 // Short tasks leave their messages for this long, so that they go in batches.
 constexpr microseconds pump_interval{25};
 // If no worker has pumped for this long, the agent's thread watches the network itself.
@@ -107,6 +111,8 @@ Task* Crew::search(Worker& worker, std::uint32_t seat) {
   std::atomic<std::uint32_t>& state = worker.seat().state;
   const std::atomic<bool>& stopping = bells_.shared().stopping;
   scheduler.begin_search(seat);
+  const microseconds spin_time =
+      bells_.shared().slow_network.load(std::memory_order_relaxed) ? short_spin : long_spin;
   for (Instant give_up = now() + spin_time;;) {
     const Instant time = now();
     if (!domain_.alone()) help_agent(time);
@@ -136,13 +142,17 @@ Task* Crew::search(Worker& worker, std::uint32_t seat) {
 void Crew::serve() {
   Bells::Shared& shared = bells_.shared();
   const net::Transport* const transport = agent_->messenger().transport();
+  Forerunner forerunner(domain_);
   while (!shared.stopping.load()) {
+    forerunner.tend();
     Instant deadline;
     {
       const std::lock_guard hold(agent_lock_);
       pumping_.store(true, std::memory_order_relaxed);
       agent_->pump();
       deadline = agent_->next_deadline();
+      shared.slow_network.store(agent_->messenger().traffic().round_trip > slow_round_trip,
+                                std::memory_order_relaxed);
       pumping_.store(false, std::memory_order_relaxed);
     }
     const Instant time = now();

@@ -26,6 +26,7 @@ class Bells final : public Signals {
     alignas(64) std::atomic<Instant> worker_pumped_at;
     alignas(64) std::atomic<bool> agent_rung{false};
     std::atomic<bool> stopping{false};
+    std::atomic<bool> slow_network{false};
   };
   [[nodiscard]] Shared& shared() const { return *shared_; }
   [[nodiscard]] int agent_bell() const { return agent_bell_; }
@@ -62,7 +63,7 @@ class Crew {
  private:
   void work(std::uint32_t seat);
   Task* search(Worker& worker, std::uint32_t seat);
-  void help_agent(Instant now);
+  void help_agent(Instant time);
 
   Domain& domain_;
   Bells& bells_;
