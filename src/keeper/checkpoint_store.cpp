@@ -1,5 +1,7 @@
 #include "keeper/checkpoint_store.hpp"
 
+#include "launch/launch.hpp"
+
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -131,6 +133,12 @@ void CheckpointStore::send(Connection& receiver, const std::string& job, std::ui
                            const std::vector<SavedPart>& parts) const {
   const Names lacking =
       receiver.call("copy", {{"job", job}, {"attempt", attempt}, {"parts", parts}}).at("lacking");
+  // A copy sent at full speed fills the link's queue, and the job's urgent messages wait behind it.
+  constexpr std::uint64_t slowest_bytes_a_second = 24 << 20;
+  constexpr std::uint64_t longest_seconds = 2;
+  std::uint64_t bytes = 0;
+  for (const std::string& name : lacking) bytes += fs::file_size(files_of(job) / plain_name(name));
+  receiver.pace(std::max(slowest_bytes_a_second, bytes / longest_seconds));
   for (const std::string& name : lacking) {
     const fs::path file = files_of(job) / plain_name(name);
     const Blob blob = identify(file);
@@ -151,7 +159,7 @@ void CheckpointStore::receive(Connection& sender, const Json& request) {
       if (!has_file(job, name, bytes) && lacking.insert(name).second) lacking_bytes += bytes;
     }
   }
-  if (fs::space(files_of(job)).available < lacking_bytes + disk_reserve_bytes)
+  if (fs::space(files_of(job)).available < lacking_bytes + launch::spare_disk_bytes)
     throw std::runtime_error("its disk is full");
   sender.send({{"lacking", lacking}});
   for (const std::string& name : lacking) {

@@ -14,7 +14,6 @@
 namespace troth::keeper {
 
 // Copies leave this much of a disk free, for the catalog and for results.
-inline constexpr std::uint64_t disk_reserve_bytes = std::uint64_t{256} << 20;
 
 struct SavedPart {
   int format = format_version;

@@ -208,6 +208,10 @@ Connection::~Connection() = default;
 
 void Connection::set_timeout(Timeout timeout) { socket_->set_timeout(timeout); }
 
+void Connection::pace(std::uint64_t bytes_a_second) {
+  ::setsockopt(socket_->descriptor(), SOL_SOCKET, SO_MAX_PACING_RATE, &bytes_a_second, sizeof bytes_a_second);
+}
+
 void Connection::send(const Json& message) { socket_->write(*encode_frame(message)); }
 
 Json Connection::receive() {

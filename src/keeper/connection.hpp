@@ -59,6 +59,8 @@ class Connection {
   Connection& operator=(Connection&&) = delete;
 
   void set_timeout(Timeout timeout);
+  // Has the kernel spread what is sent from now on evenly, at no more than this rate.
+  void pace(std::uint64_t bytes_a_second);
   void send(const Json& message);
   [[nodiscard]] Json receive();
   [[nodiscard]] Json reply();

@@ -43,6 +43,9 @@ namespace troth::launch {
 
 inline constexpr const char* launch_variable = "TROTH_LAUNCH";
 
+// Checkpoints leave this much of a disk to the catalog and to results.
+inline constexpr std::uint64_t spare_disk_bytes = std::uint64_t{256} << 20;
+
 struct Domain {
   std::string address;  // "a.b.c.d:port" of its agent
   std::string machine;

@@ -12,7 +12,9 @@ std::shared_ptr<const Bytes> map_file(const std::filesystem::path& path);
 
 class LocalDisk final : public Disk {
  public:
-  explicit LocalDisk(std::filesystem::path folder) : folder_(std::move(folder)) {}
+  // append() fails rather than leave less than `spare_bytes` free.
+  explicit LocalDisk(std::filesystem::path folder, std::size_t spare_bytes = 0)
+      : folder_(std::move(folder)), spare_bytes_(spare_bytes) {}
 
   void append(const std::string& name, Bytes bytes) override;
   std::shared_ptr<const Bytes> read(const std::string& name) override { return map_file(folder_ / name); }
@@ -20,6 +22,7 @@ class LocalDisk final : public Disk {
 
  private:
   std::filesystem::path folder_;
+  std::size_t spare_bytes_;
 };
 
 }  // namespace troth::runtime

@@ -14,7 +14,7 @@ class ProcessHost final : public Host {
  public:
   // Without a keeper, `launch.control_fd` is negative.
   ProcessHost(const launch::Launch& launch, Domain& domain)
-      : launch_(launch), domain_(domain), disk_(launch.checkpoint_dir) {}
+      : launch_(launch), domain_(domain), disk_(launch.checkpoint_dir, launch::spare_disk_bytes) {}
   ~ProcessHost() override;
   ProcessHost(const ProcessHost&) = delete;
   ProcessHost& operator=(const ProcessHost&) = delete;
