@@ -36,7 +36,7 @@ def main() -> None:
     spent: dict[str, float] = collections.defaultdict(float)
     counts: dict[str, int] = collections.defaultdict(int)
     steps = []
-    task = max(tasks, key=lambda each: each["ts"])
+    task: Event = max(tasks, key=lambda each: float(each["ts"]))
     end = task["ts"] + task["dur"]
     while by_name.pop(task["args"]["task"], None):
         cause, how = cause_of(task, by_name)

@@ -30,7 +30,7 @@ constexpr place tile(std::uint64_t row, std::uint64_t column) {
 // A share of the parent's team.
 struct team {
   std::uint32_t index = 0;
-  std::uint32_t count = 1;
+  std::uint32_t count = 0;  // 0 keeps the whole team
 };
 
 constexpr team part(std::uint64_t index, std::uint64_t count) {

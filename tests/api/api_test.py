@@ -91,16 +91,14 @@ class Machines(OnSeveralNodes):
     shape = Shape(machines=3, nodes=2, workers=1, transport="shm")
 
 
-class KnownGaps(JobTest):
-    """The runtime does not yet do what docs/api.md says here."""
+class TwoDomains(JobTest):
+    """Cases that need a second node with its own memory."""
 
     shape = Shape(nodes=2, workers=1, transport="tcp")
 
-    @unittest.expectedFailure
     def test_the_only_part_starts_on_the_first_node(self) -> None:
         self.result_of(self.shape, [CASES, "the_only_part_starts_on_the_first_node"])
 
-    @unittest.expectedFailure
     def test_a_second_set_on_another_machine_names_the_promise(self) -> None:
         self.assert_fails(self.shape, [CASES, "fails_by_a_second_set_elsewhere"], "set twice")
 

@@ -56,6 +56,12 @@ class Compiler(unittest.TestCase):
             with self.subTest(page):
                 self.assertEqual(errors_in(example), [])
 
+    def test_a_struct_temporary_is_awaited_only_where_that_is_safe(self) -> None:
+        source = f"{PREAMBLE} troth::task<> use() {{ co_await troth::spawn<take<Fine>>(Fine{{}}); }}"
+        refused = any("miscompiles a temporary struct" in error for error in errors_in(source))
+        safe = not errors_in(f"{PREAMBLE} static_assert(!troth::detail::destroys_temporaries_twice);")
+        self.assertNotEqual(refused, safe)
+
     def test_proper_use_compiles(self) -> None:
         self.assertEqual(errors_of("troth::spawn<take<Fine>>(troth::spawn<give<Fine>>());"), [])
 

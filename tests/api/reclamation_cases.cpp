@@ -58,7 +58,8 @@ void drops(const Box<Block>& /*unread*/) {}
 
 CASE(a_future_may_be_dropped_unread_or_before_the_set) {
   for (int node = 0; node < 4; ++node) {
-    co_await spawn<drops>(on(node), box(spawn<counting>(on(node + 1), std::size_t{1000}, 0L)));
+    const auto dropped = spawn<drops>(on(node), box(spawn<counting>(on(node + 1), std::size_t{1000}, 0L)));
+    co_await dropped;
     promise<Block> later({.place = troth::on_node(node)});
     co_await spawn<drops>(on(node + 1), box(later.get_future()));
     co_await churn();

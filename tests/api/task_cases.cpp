@@ -116,7 +116,8 @@ CASE(held_futures_and_promises_are_passed_on_unread) {
   for (const auto& duty : duties.many) duties.own_results.push_back(duty.get_future());
   duties.own_results.push_back(std::get<1>(duties.paired).get_future());
   duties.own_results.push_back(duties.maybe->get_future());
-  expect_equal(co_await spawn<do_duties>(on(1), std::move(duties)), 113);
+  const auto done = spawn<do_duties>(on(1), std::move(duties));
+  expect_equal(co_await done, 113);
 }
 
 struct Box {

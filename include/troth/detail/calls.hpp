@@ -15,9 +15,12 @@ struct SourceLine {
   const char* file;
   std::uint32_t line;
 
+  // Not an aggregate, so that braces never mean one of these.
+  constexpr explicit SourceLine(const char* in, std::uint32_t at) : file(in), line(at) {}
+
   static constexpr SourceLine here(const char* file = __builtin_FILE(),
                                    std::uint32_t line = __builtin_LINE()) {
-    return {file, line};
+    return SourceLine(file, line);
   }
 };
 

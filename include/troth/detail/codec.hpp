@@ -22,7 +22,7 @@ struct Access {
   }
   template <class T>
   static Handle take(const promise<T>& from) {
-    return {std::exchange(from.cell_, nullptr), from.set_ ? Role::future : Role::promise};
+    return {std::exchange(from.cell_, nullptr), from.set_ ? Role::spent : Role::promise};
   }
   template <class Future>
   static Future adopt(Cell* cell) {

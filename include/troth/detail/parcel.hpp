@@ -31,6 +31,7 @@ enum class Role : std::uint8_t {
   future,   // passed on unread
   input,    // the task starts once it is set
   promise,  // whoever holds it must set it
+  spent,    // a promise that has been set
 };
 
 struct Handle {

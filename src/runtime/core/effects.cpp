@@ -18,7 +18,7 @@ TaskSpec Worker::child_spec(std::uint32_t kind, const hints* wishes, detail::Sou
   if (wishes != nullptr) {
     // The two extremes are the runtime's own.
     if (wishes->priority) spec.priority = std::clamp(*wishes->priority, INT64_MIN + 1, INT64_MAX - 1);
-    if (wishes->team.count > 1) {
+    if (wishes->team.count != 0) {
       spec.team = spec.team.divided(wishes->team);
       spec.place = anywhere();
       spec.flags |= TaskSpec::routed;

@@ -62,7 +62,7 @@ void write_head(ByteWriter& out, Parcel& parcel, const WriteCell& write_cell) {
     out.put(handle.cell != nullptr ? static_cast<std::uint8_t>(handle.role) : empty_handle);
     if (handle.cell == nullptr) continue;
     write_cell(*handle.cell);
-    if (handle.role == Role::promise) write_origin(out, *handle.cell->origin);
+    if (handle.role >= Role::promise) write_origin(out, *handle.cell->origin);
   }
 }
 
@@ -75,7 +75,7 @@ Parcel& read_head(Actor& actor, ByteReader& in, const ReadCell& read_cell) {
     handle = {};
     if (role == empty_handle) continue;
     handle = {&read_cell(), static_cast<Role>(role)};
-    if (handle.role == Role::promise) actor.set_origin(*handle.cell, read_origin(in));
+    if (handle.role >= Role::promise) actor.set_origin(*handle.cell, read_origin(in));
   }
   return parcel;
 }

@@ -19,7 +19,8 @@ int keeper_fd = -1;
 std::array<struct sigaction, NSIG> earlier_actions;
 
 // The heap may be what is broken, so this formats into fixed arrays.
-void write_report(const TaskSpec& task, int signal) {
+void write_report(const Worker& worker, int signal) {
+  const TaskSpec& task = worker.running()->spec;
   std::array<char, 1024> promise{};
   const std::string_view name = describe(task, promise);
   // The two characters that JSON would need escaped.
@@ -31,7 +32,7 @@ void write_report(const TaskSpec& task, int signal) {
   std::array<char, 512> trace{};
   char* end = trace.data();
   for (void* const frame : std::span(frames).first(depth)) {
-    if (const Site place = site_of({static_cast<const char*>(frame), 0}); place.file != 0) {
+    if (const Site place = site_of(detail::SourceLine(static_cast<const char*>(frame), 0)); place.file != 0) {
       end = fmt::format_to(end, "{:#x} ", place.file - 1);
     }
   }
@@ -43,9 +44,11 @@ void write_report(const TaskSpec& task, int signal) {
                            sigabbrev_np(signal), name, trace.data())
           : fmt::format_to(
                 line.data(),
-                R"({{"type":"crashed","task":"{:016x}","promise":"{}","signal":{},"backtrace":"{}"}})"
+                R"({{"type":"crashed","task":"{:016x}","promise":"{}","signal":{},"node":{},"backtrace":"{}"}})"
                 "\n",
-                task.name, name, signal, trace.data());
+                task.name, name, signal,
+                worker.domain().attempt.topology.node_number({worker.domain().index, worker.node()}),
+                trace.data());
   [[maybe_unused]] const ssize_t written =
       write(keeper_fd < 0 ? STDERR_FILENO : keeper_fd, line.data(), line_end - line.data());
 }
@@ -54,7 +57,7 @@ void on_fault(int signal, siginfo_t* info, void* /*context*/) {
   // A signal from another process is not the task's doing.
   const bool own = info->si_code > 0 || info->si_pid == getpid();
   const Worker* const worker = Worker::current();
-  if (own && worker != nullptr && worker->running() != nullptr) write_report(worker->running()->spec, signal);
+  if (own && worker != nullptr && worker->running() != nullptr) write_report(*worker, signal);
   sigaction(signal, &earlier_actions[signal], nullptr);
   // A real fault happens again on return, for a debugger or sanitizer to see.
   if (info->si_code <= 0) (void)raise(signal);

@@ -6,6 +6,8 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <fstream>
+
 namespace troth::runtime {
 namespace {
 
@@ -118,8 +120,12 @@ void ProcessHost::tell_progress() {
 }
 
 void ProcessHost::print(const report& result) {
-  LocalDisk here(".");
-  for (const file& output : result.files) write_whole(here, output.name, bytes_of(output));
+  for (const file& output : result.files) {
+    std::ofstream out(output.name, std::ios::binary);
+    if (!out.write(output.bytes.data(), static_cast<std::streamsize>(output.bytes.size())).flush()) {
+      throw std::system_error(errno, std::generic_category(), output.name);
+    }
+  }
   fmt::print("{}\n", result.text);
   (void)std::fflush(stdout);
 }
