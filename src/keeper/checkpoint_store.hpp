@@ -13,8 +13,6 @@
 
 namespace troth::keeper {
 
-// Copies leave this much of a disk free, for the catalog and for results.
-
 struct SavedPart {
   int format = format_version;
   std::uint32_t attempt = 0;
