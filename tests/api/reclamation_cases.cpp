@@ -61,7 +61,8 @@ CASE(a_future_may_be_dropped_unread_or_before_the_set) {
     const auto dropped = spawn<drops>(on(node), box(spawn<counting>(on(node + 1), std::size_t{1000}, 0L)));
     co_await dropped;
     promise<Block> later({.place = troth::on_node(node)});
-    co_await spawn<drops>(on(node + 1), box(later.get_future()));
+    const auto ignored = spawn<drops>(on(node + 1), box(later.get_future()));
+    co_await ignored;
     co_await churn();
     co_await spawn<set_to<Block>>(on(node + 2), std::move(later), counting(1000, 0));
   }
