@@ -13,4 +13,6 @@ chaos_test(chaos_quick random:1-4 named_errors replay_differs input_lost clock_r
 # Runs that once found a fault.
 #   random:21, random:53: a lone machine did not come back after a restart.
 #   random:24: jobs between attempts waited for each other's machines.
-chaos_test(chaos_found random:21 random:24 random:53)
+#   forget:1: forgetting silent machines waited for them.
+#   full_disk:5: an ended job left checkpoint files behind.
+chaos_test(chaos_found random:21 random:24 random:53 forget:1 full_disk:5)

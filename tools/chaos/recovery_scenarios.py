@@ -120,10 +120,11 @@ def play_kill_every_five_seconds(stage: Stage) -> None:
 
 @scenario(5)
 def play_with_second_copy(stage: Stage) -> None:
-    """A machine and its neighbour, which has the second copy of its checkpoint, fail together."""
-    name = stage.start(stage.job())
-    first = stage.rng.randrange(len(stage.machines))
-    for machine in (stage.machines[first - 1], stage.machines[first]):
+    """A machine fails together with the one that has the second copy of its checkpoint."""
+    name, first = stage.start(stage.job()), stage.any_machine()
+    held = {machine: {path.name for path in machine.files("checkpoints")} for machine in stage.machines}
+    others = [machine for machine in stage.machines if machine is not first]
+    for machine in (first, max(others, key=lambda other: len(held[other] & held[first]))):
         stage.inject(stage.faults.kill_machine, machine)
     stage.client.wait(name, 20)  # it may wait for them instead, if they were both holders of its program
 
