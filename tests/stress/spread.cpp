@@ -1,5 +1,6 @@
 // Ways for a value to reach many nodes of one host, beyond those of `troth-bench hot`.
-// Usage: spread CASE VALUE_BYTES [VALUES]. The result is JSON.
+// Usage: spread tree|stopped_relay BYTES, spread timed BYTES READERS ROUNDS, or spread zipf BYTES VALUES.
+// The result is JSON.
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <unistd.h>
@@ -14,6 +15,7 @@
 #include <troth/troth.hpp>
 
 #include "resident.hpp"
+#include "runtime/agent/overlay.hpp"
 
 namespace {
 
@@ -24,16 +26,23 @@ using Value = troth::buffer<std::uint64_t>;
 
 struct Request {
   std::size_t bytes;
-  std::size_t values;
+  std::size_t count;
+  std::size_t rounds;
 };
+
+constexpr std::size_t radix = troth::runtime::Overlay::radix;
 
 troth::hints on(std::size_t node) { return {.place = troth::on_node(node), .pinned = true}; }
 double now_ms() {
   return std::chrono::duration<double, std::milli>(std::chrono::steady_clock::now().time_since_epoch())
       .count();
 }
-// Attaches are still on their way when the tasks that made them have ended.
-void let_attaches_land() { std::this_thread::sleep_for(std::chrono::milliseconds(300)); }
+void let_messages_land() { std::this_thread::sleep_for(std::chrono::milliseconds(200 + troth::nodes())); }
+
+template <class T>
+std::vector<T> gather(const std::vector<T>& all) {
+  return all;
+}
 
 Value make_value(std::size_t bytes) {
   Value value(bytes / sizeof(std::uint64_t));
@@ -73,30 +82,56 @@ struct Reader {
   pid_t process;
 };
 
-Reader attach(future<Value> value) { return {spawn<read>({.pinned = true}, value), getpid()}; }
-
-// One at a time, so that the readers that the home serves directly are the first ones.
-task<std::vector<Reader>> attach_all(future<Value> value) {
-  std::vector<Reader> readers;
-  for (std::size_t node = 0; node < troth::nodes(); ++node)
-    readers.push_back(co_await spawn<attach>(on(node), value));
-  let_attaches_land();
-  co_return readers;
+Reader attach(future<Value> value, std::size_t readers) {
+  std::vector<future<double>> reads(readers);
+  for (future<double>& each : reads) each = spawn<read>({.pinned = true}, value);
+  return {spawn<latest>(reads), getpid()};
 }
 
-// When each node woke, and the most memory that it ever had resident.
-task<std::string> timed(Request request) {
+// The first go one at a time, so that which of them the home serves directly is known.
+task<std::vector<Reader>> attach_all(future<Value> value, std::size_t readers) {
+  constexpr std::size_t in_turn = 32;
+  const std::size_t nodes = troth::nodes();
+  std::vector<future<Reader>> attaching;
+  for (std::size_t node = 0; node < nodes; ++node) {
+    attaching.push_back(spawn<attach>(on(node), value, (readers + nodes - 1 - node) / nodes));
+    if (node < in_turn) co_await attaching.back();
+  }
+  const future<std::vector<Reader>> all = spawn<gather<Reader>>(attaching);
+  const std::vector<Reader>& attached = co_await all;
+  let_messages_land();
+  co_return attached;
+}
+
+// The milliseconds until the last reader of each level of the overlay woke.
+task<std::string> timed_round(Request request) {
   troth::promise<Value> value;
-  const std::vector<Reader> readers = co_await spawn<attach_all>(value.get_future());
+  const std::vector<Reader> readers =
+      co_await spawn<attach_all>(value.get_future(), std::max<std::size_t>(request.count, troth::nodes()));
   const Value made = make_value(request.bytes);
   const double start = now_ms();
   value.set_value(made);
-  std::vector<double> times;
-  for (const Reader& reader : readers) times.push_back(co_await reader.woke - start);
+  let_messages_land();  // asking every node for its time would get in the value's way
+  std::vector<future<double>> asked;
+  asked.reserve(readers.size());
+  for (const Reader& reader : readers) asked.push_back(reader.woke);
+  const std::vector<double> woke = co_await spawn<gather<double>>(asked);
+  std::vector<double> levels;
+  for (std::size_t first = 1; first < woke.size(); first = first * radix + 1) {
+    const std::size_t count = std::min(first * radix + 1, woke.size()) - first;
+    levels.push_back(std::ranges::max(std::span(woke).subspan(first, count)) - start);
+  }
+  co_return fmt::format("[{:.1f}]", fmt::join(levels, ", "));
+}
+
+// All readers attach before the set. It also reports the peak memory of the home, a relay and a leaf.
+task<std::string> timed(Request request) {
+  std::vector<std::string> rounds;
+  while (rounds.size() < request.rounds) rounds.push_back(co_await spawn<timed_round>(request));
   std::vector<std::uint64_t> sizes;
-  for (std::size_t node = 0; node < readers.size(); ++node)
+  for (const std::size_t node : std::array{0U, 1U, troth::nodes() - 1})
     sizes.push_back(co_await spawn<peak_resident_bytes>(on(node)));
-  co_return fmt::format(R"({{"ms": [{:.0f}], "resident_bytes": [{}]}})", fmt::join(times, ", "),
+  co_return fmt::format(R"({{"ms": [{}], "resident_bytes": [{}]}})", fmt::join(rounds, ", "),
                         fmt::join(sizes, ", "));
 }
 
@@ -104,7 +139,7 @@ task<std::string> timed(Request request) {
 task<std::string> stopped_relay(Request request) {
   const auto needs_relay = [](std::size_t node) { return node == 2 || (node >= 17 && node <= 24); };
   troth::promise<Value> value;
-  const std::vector<Reader> readers = co_await spawn<attach_all>(value.get_future());
+  const std::vector<Reader> readers = co_await spawn<attach_all>(value.get_future(), troth::nodes());
   kill(readers.at(2).process, SIGSTOP);
   value.set_value(make_value(request.bytes));
   for (std::size_t node = 0; node < readers.size(); ++node) {
@@ -139,8 +174,8 @@ task<std::string> zipf(Request request) {
   std::map<std::string, std::vector<double>> times;
   for (int pass = 0; pass < 2; ++pass) {
     times.clear();
-    std::mt19937_64 random(request.values);
-    for (std::size_t value = 0; value < request.values; ++value) {
+    std::mt19937_64 random(request.count);
+    for (std::size_t value = 0; value < request.count; ++value) {
       std::vector<std::size_t> nodes(reader_count(random));
       std::ranges::generate(nodes, [&] { return random() % troth::nodes(); });
       const double took = co_await spawn<set_and_read>(on(random() % troth::nodes()), request.bytes, nodes);
@@ -157,7 +192,8 @@ task<std::string> zipf(Request request) {
 }
 
 future<std::string> root(const std::vector<std::string>& arguments) {
-  const Request request{std::stoull(arguments.at(1)), arguments.size() > 2 ? std::stoull(arguments[2]) : 1};
+  const auto number = [&](std::size_t at) { return at < arguments.size() ? std::stoull(arguments[at]) : 1; };
+  const Request request{std::stoull(arguments.at(1)), number(2), number(3)};
   const std::string& name = arguments[0];
   if (name == "tree") return spawn<tree>(on(0), request);
   if (name == "timed") return spawn<timed>(on(0), request);
