@@ -4,7 +4,7 @@
 namespace troth::runtime {
 namespace {
 
-constexpr std::uint64_t get_bytes = std::uint64_t{512} << 10;
+constexpr std::uint64_t get_bytes = std::uint64_t{256} << 10;
 // For all pulls from one peer, which keeps a copy of each get until it is acknowledged.
 constexpr std::uint32_t gets_in_flight = 4;
 constexpr std::uint64_t everything = UINT64_MAX;
