@@ -159,12 +159,13 @@ TEST(Promise, ADeadlockAcrossDomainsIsNamedWhileCheckpointsGoOn) {
   EXPECT_EQ(run_seeds(20, settings, program)[Probe::expected_errors], 20U);
 }
 
-class HotValueTest : public testing::TestWithParam<Order> {};
+class HotValueTest : public testing::TestWithParam<std::tuple<Order, std::uint32_t>> {};
 
 TEST_P(HotValueTest, NoDomainSendsOrServesMuch) {
   const Probes probes = run_seeds(1, 1, [](std::uint64_t seed) {
-    const Probes run =
-        simulate({.seed = seed, .domains = 1500}, hot_program({.order = GetParam(), .bytes = 4096}));
+    const auto [order, fan_out] = GetParam();
+    const Probes run = simulate({.seed = seed, .domains = 1500},
+                                hot_program({.order = order, .bytes = 4096, .fan_out = fan_out}));
     const HotCounts most = hot_counts();
     expect(most.copies_sent <= 16, "a domain sent more than 16 copies");
     expect(most.copies_received == 1, "a domain received more than one copy");
@@ -175,7 +176,9 @@ TEST_P(HotValueTest, NoDomainSendsOrServesMuch) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, HotValueTest,
-                         testing::Values(Order::before, Order::after, Order::mixed, Order::nested));
+                         testing::Combine(testing::Values(Order::before, Order::after, Order::mixed,
+                                                          Order::nested),
+                                          testing::Values(0U, 4U)));
 
 }  // namespace
 }  // namespace troth::sim
