@@ -20,9 +20,10 @@ Actor::~Actor() {
   while (!free_cells_.empty()) domain_.cells.give(free_cells_);
 }
 
-void Actor::run_out(std::size_t bytes) {
-  domain_.fail(domain_.budget.shortage(domain_.budget.used() + bytes));
-  // The caller may hold a lock, so it cannot unwind. The process ends when the failure has been reported.
+void Actor::run_out(std::size_t needed_bytes) {
+  domain_.fail(domain_.budget.shortage(needed_bytes));
+  // An exception could be caught and turned into a value, and the caller may hold a lock. So it stays here
+  // until the process ends.
   for (;;) domain_.clock.sleep(std::chrono::hours(1));
 }
 
@@ -61,7 +62,7 @@ Parcel* Actor::new_failure(std::string_view message) {
 Cell& Actor::take_cell() {
   if (free_cells_.empty()) [[unlikely]] {
     domain_.cells.take(free_cells_);
-    if (free_cells_.empty()) run_out(sizeof(Cell));
+    if (free_cells_.empty()) run_out(domain_.budget.used() + sizeof(Cell));
   }
   Cell& cell = *free_cells_.back();
   free_cells_.pop_back();

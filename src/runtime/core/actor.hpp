@@ -22,11 +22,13 @@ class Actor {
   void* allocate(std::size_t bytes) {
     void* memory = heap_.allocate(bytes);
     if (memory == nullptr) [[unlikely]] {
-      run_out(bytes);
+      run_out(domain_.budget.used() + bytes);
     }
     return memory;
   }
   void deallocate(void* memory, std::size_t bytes) { heap_.deallocate(memory, bytes); }
+  // Ends the job for lack of memory.
+  [[noreturn]] void run_out(std::size_t needed_bytes);
   void trim() { heap_.trim(); }
 
   template <class T>
@@ -69,7 +71,6 @@ class Actor {
   void post(const Command& command);
 
  private:
-  [[noreturn]] void run_out(std::size_t bytes);
   Cell& take_cell();
   bool retain_for_checkpoint(Cell& cell);
 

@@ -129,7 +129,7 @@ void Allowance::learn(std::uint32_t kind) {
 
 void Allowance::spend(Task& task, std::size_t bytes) {
   Budget& budget = domain_.budget;
-  if (bytes > budget.limit()) refuse(bytes);
+  if (bytes > budget.limit()) actor_.run_out(bytes);
   allocated_bytes_ += bytes;
   learn(task.spec.kind);
   if (spent_bytes_ != 0) budget.give_back(std::exchange(spent_bytes_, 0));
@@ -182,13 +182,7 @@ void Allowance::await_eviction(std::size_t bytes) {
     hopeless = patience.has_run_out();
   }
   state.store(Seat::running);
-  if (hopeless) refuse(budget.used() + bytes);
-}
-
-void Allowance::refuse(std::size_t needed_bytes) {
-  const std::string message = domain_.budget.shortage(needed_bytes);
-  domain_.fail(message);
-  throw error(message);
+  if (hopeless) actor_.run_out(budget.used() + bytes);
 }
 
 }  // namespace troth::runtime

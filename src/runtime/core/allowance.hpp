@@ -30,7 +30,7 @@ class Allowance {
   void leave_with(Task& task) {
     task.reserved_bytes = static_cast<std::uint32_t>(std::exchange(unspent_bytes_, 0));
   }
-  // Returns once the running task may allocate this much. Throws, and fails the job, if it never may.
+  // Returns once the running task may allocate this much. Ends the job if it never may.
   void spend(Task& task, std::size_t bytes);
 
  private:
@@ -46,7 +46,6 @@ class Allowance {
   void learn(std::uint32_t kind);
   void block(Task& task, std::size_t bytes);
   void await_eviction(std::size_t bytes);
-  [[noreturn]] void refuse(std::size_t needed_bytes);
 
   Actor& actor_;
   Domain& domain_;
