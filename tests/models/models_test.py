@@ -34,7 +34,8 @@ class Models(unittest.TestCase):
             self.assertTrue(faults)
             for fault, number in faults:
                 with self.subTest(fault):
-                    found = re.search(r"^pan:1: (assertion violated|invalid end state).*", search(verifier, number), re.M)
+                    report = search(verifier, number)
+                    found = re.search(r"^pan:1: (assertion violated|invalid end state).*", report, re.MULTILINE)
                     assert found, "the planted fault was not found"
                     # Running out of one of the model's own tables would prove nothing.
                     self.assertNotRegex(found[0], r"flying<|era<|invalid array")

@@ -65,7 +65,7 @@ class Reading {
   }
 
   void add_failure(const error& failure) {
-    if (!next_input().fails && !std::string_view(failure.what()).starts_with("out of memory")) {
+    if (!next_input().fails) {
       violation(std::string("G1: a read gave an error where a value was set: ") + failure.what());
     }
     digest_ = mix(digest_, failed_digest);
@@ -282,8 +282,8 @@ task<future<Value>> run_driver(StepId id, Futures inputs) {
     try {
       const Value& value = co_await last;
       expect(value.head.at(0) == plan.steps[step].digest, "G1: an await gave a wrong value");
-    } catch (const error& failure) {
-      expect(plan.steps[step].fails || std::string_view(failure.what()).starts_with("out of memory"),
+    } catch (const error&) {
+      expect(plan.steps[step].fails,
              "G1: an await gave an error where a value was set");
     }
   }
