@@ -159,6 +159,22 @@ TEST(Promise, ADeadlockAcrossDomainsIsNamedWhileCheckpointsGoOn) {
   EXPECT_EQ(run_seeds(20, settings, program)[Probe::expected_errors], 20U);
 }
 
+// Each link wakes the other worker, which then has nothing to do but go back to sleep.
+future<Word> wake_and_go_on(Word left) {
+  if (left == 0) return ready<Word>(0);
+  spawn<add_up>(std::vector<Word>());
+  spend(1us);
+  return spawn<wake_and_go_on>(left - 1);
+}
+
+future<Word> keep_waking(const Arguments& /*unused*/) { return spawn<wake_and_go_on>(hands); }
+
+TEST(Promise, AWakerThatIsPreemptedDoesNotLookLikeADeadlock) {
+  const Settings settings{
+      .domains = 1, .shape = {1, 2}, .wake_time = 1us, .jitter = 5us, .preemption = {8, 2ms}};
+  EXPECT_EQ(run_seeds(300, settings, program_of<keep_waking>(0, 2 * hands + 2))[Probe::runs], 300U);
+}
+
 class HotValueTest : public testing::TestWithParam<std::tuple<Order, std::uint32_t>> {};
 
 TEST_P(HotValueTest, NoDomainSendsOrServesMuch) {

@@ -88,12 +88,7 @@ void Supervisor::start(std::uint64_t restored_tasks) {
 }
 
 bool Supervisor::is_idle() const {
-  const Scheduler& scheduler = parts_.domain.scheduler;
-  const auto all_at_rest = [&] {
-    return scheduler.sleepers() + parts_.domain.budget.blocked_tasks() == scheduler.workers();
-  };
-  // A worker counts as asleep just before its last look at the queues, hence the second test.
-  return all_at_rest() && scheduler.ready_tasks() == 0 && all_at_rest();
+  return parts_.domain.scheduler.is_at_rest(parts_.domain.budget.blocked_tasks());
 }
 
 std::optional<Answer> Supervisor::when_idle() {

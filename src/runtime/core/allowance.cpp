@@ -150,7 +150,7 @@ void Allowance::block(Task& task, std::size_t bytes) {
 
   Scheduler& scheduler = domain_.scheduler;
   std::atomic<std::uint32_t>& state = scheduler.seats()[seat_].state;
-  state.store(Seat::blocked);
+  scheduler.block(seat_);
   actor_.trim();
   for (Patience patience(domain_); task.blocked.load(std::memory_order_acquire);) {
     domain_.clock.sleep(nap);
@@ -175,7 +175,7 @@ void Allowance::await_eviction(std::size_t bytes) {
   const Budget& budget = domain_.budget;
   std::atomic<std::uint32_t>& state = domain_.scheduler.seats()[seat_].state;
   actor_.trim();
-  state.store(Seat::blocked);
+  domain_.scheduler.block(seat_);
   bool hopeless = false;
   for (Patience patience(domain_); !hopeless && budget.used() + bytes > budget.limit();) {
     domain_.clock.sleep(nap);

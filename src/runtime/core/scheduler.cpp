@@ -9,6 +9,20 @@ std::size_t Scheduler::ready_tasks() const {
   return count;
 }
 
+// The count of sleepers will not do: a worker that is woken may sleep again before its waker has counted it
+// off. And a worker is asleep just before its last look at the queues. But one that is at rest in both scans,
+// and has not come to rest anew, did nothing between them.
+bool Scheduler::is_at_rest(std::uint32_t blocked) const {
+  const auto all_rest = [&] {
+    std::array<std::uint32_t, Seat::blocked + 1> seats_in{};
+    for (const Seat& seat : worker_seats()) ++seats_in.at(seat.state.load());
+    return seats_in[Seat::blocked] == blocked && seats_in[Seat::asleep] == workers_ - blocked;
+  };
+  if (asleep_.load() + blocked < workers_) return false;
+  const std::uint32_t rests = rests_.load();
+  return all_rest() && ready_tasks() == 0 && all_rest() && rests_.load() == rests;
+}
+
 std::int64_t Scheduler::top() const {
   std::int64_t best = no_priority;
   for (const Seat& seat : worker_seats()) best = std::min(best, seat.queue.top());
@@ -94,11 +108,17 @@ void Scheduler::end_search(std::uint32_t seat) {
 bool Scheduler::fall_asleep(std::uint32_t seat) {
   // The count rises first, so a waker that claims this seat never takes it below zero.
   asleep_.fetch_add(1);
+  rests_.fetch_add(1);
   seats_[seat].state.store(Seat::asleep);
   searching_.fetch_sub(1);
   if (top() == no_priority && node_queues_[node_of(seat)].top() == no_priority) return true;
   claim_sleeper(seat);
   return false;
+}
+
+void Scheduler::block(std::uint32_t seat) {
+  rests_.fetch_add(1);
+  seats_[seat].state.store(Seat::blocked);
 }
 
 bool Scheduler::claim_sleeper(std::uint32_t seat) {

@@ -67,6 +67,8 @@ class Scheduler {
   [[nodiscard]] bool is_starved(std::uint32_t seat) const;
   [[nodiscard]] bool uses_priorities() const { return uses_priorities_.load(std::memory_order_relaxed); }
   [[nodiscard]] std::size_t ready_tasks() const;
+  // No task is ready, `blocked` workers are blocked and the others sleep. Only the agent can change that.
+  [[nodiscard]] bool is_at_rest(std::uint32_t blocked) const;
   // The most urgent priority in any worker's queue, or no_priority.
   [[nodiscard]] std::int64_t top() const;
 
@@ -82,6 +84,8 @@ class Scheduler {
   void end_search(std::uint32_t seat);
   // Returns false, and goes on searching, if there is work.
   bool fall_asleep(std::uint32_t seat);
+  // A running worker waits inside its task.
+  void block(std::uint32_t seat);
   void wake_all() { wake_among(0, workers_, workers_); }
   void wake_one() { wake_among(0, workers_, 1); }
 
@@ -97,6 +101,7 @@ class Scheduler {
   std::uint32_t per_node_;
   std::atomic<bool> uses_priorities_{false};
   alignas(64) std::atomic<std::uint32_t> asleep_{0};
+  std::atomic<std::uint32_t> rests_{0};  // how often a worker has fallen asleep or blocked
   alignas(64) std::atomic<std::uint32_t> searching_{0};
 };
 
