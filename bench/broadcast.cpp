@@ -75,6 +75,9 @@ void run(const Plan& plan, std::size_t rank, const tcp::endpoint& above) {
     if (rank == 0)
       fmt::print("{:.1f}\n", std::chrono::duration<double, std::milli>(plan.await_all() - start).count());
   }
+  // Exiting takes time from those who are still receiving, so it waits for the root's word.
+  if (rank != 0) asio::read(parent, asio::buffer(value, 1));
+  for (tcp::socket& child : children) asio::write(child, asio::buffer(value, 1));
   while (wait(nullptr) > 0) {
   }
 }

@@ -1,0 +1,51 @@
+# When a reader goes by the overlay
+
+## The problem
+
+Turning readers away keeps a home's copies at 16, but each still costs it an attach. To bound those, readers must go to
+the overlay first, and that costs an ordinary value extra hops and copies on relays that never read it.
+
+## Options
+
+1. **Always** (experiments/overlay-always.patch).
+2. **After 16 destinations**, and for every handle inside such a value. This was the first design. No sender in a spawn
+   tree sees 16, and in the simulator the home then served 1,382 attaches.
+3. **After 7 steps**, where a holder's k-th destination is k steps on. Chosen: it bounds direct attaches at 63 for any
+   way of spreading, with one byte in a handle.
+
+All runs are over TCP, with one worker a node, on a 32-core host at a load average of 120 to 360. The times say little,
+and stealing makes the counts vary by tens of percent. Each H-LU figure is one run.
+
+| | Always | 16 destinations | 7 steps |
+|---|---|---|---|
+| `medium`, 72 nodes, side by side: copies relayed | 3.83 million | | 1.15 million |
+| Network, MiB | 72,834 | | 60,914 |
+| CPU, s | 2,154 | | 2,086 |
+| Time, s | 1,229 | | 1,208 |
+| `small`, 100 nodes: copies relayed | 203,226 | 79,161 | 53,246 |
+| Network, MiB | 3,708 | 4,055 | 3,569 |
+| 8 `tiny` systems, 100 nodes: copies relayed | | 31,578 | 27,827 |
+| Zipf, 100 nodes: copies relayed | 5,442 | | 445 |
+| Network, MiB | 111 | | 67 |
+| Values with 1 to 4 readers, median ms, two runs | 0.86, 0.83 | | 0.33, 0.48 |
+
+Other thresholds on `small` relayed 84,802 copies (6 steps), 33,675 (10) and 36,781 (16). So about 35,000 come from
+values with more than eight readers, and 7 steps sends some 20,000 more through relays. Ten steps would allow 511 direct
+attaches.
+
+## What fell short
+
+- A tree of spawns on 1,500 nodes cost the home 135 and 144 operations, against 128. Attaches and copies account for 87.
+  The rest are releases, presumably repeated as readers came and went over 4 and 12 s.
+- On `medium`, one promise cost its home 807 operations and 37 copies. Its readers come for minutes, and cached copies are
+  dropped in between.
+- The last reader woke after 9 to 10 times the plain broadcast. The cause is not established. A trace of one leaf shows two
+  threads and three wakeups where the plain program has one; each value also lands in fresh pages, and a socket takes only
+  64 KiB of unsent bytes at a time. All three cost more on a crowded host.
+
+## The stress test
+
+It steers by two counters in each seat, which add one store to an attach that finds no value. Over TCP, rounds of 256
+promises slowed from 10 to about 100 µs a wait when the host was loaded, so that job was dropped uncounted at about 15
+million waits and TCP was run again with rounds of 4,096. The runs between threads and over shared memory used the runtime
+from before the budget was rewritten.

@@ -1,0 +1,45 @@
+# The memory budget
+
+## The problem
+
+The first design held back a task if its kind was known to write more than it read, resumed held tasks in order of
+spawning, and let every domain run its first one whenever the job went quiet. Reading it showed six ways to a false
+"out of memory" or an overshoot. They were reasoned and not run on that design; each is now a case in
+tests/budget/pressure.cpp.
+
+| Case | What would go wrong |
+|---|---|
+| 16 workers, 8 MiB values, 64 MiB | Nobody knows the size yet, so all start, fill memory and sleep in their allocations. No worker is left for the consumer. |
+| `backwards`, `shuffled` | Newest-first scheduling fills memory with values that are read last, and spawning order then adds more. |
+| `shared_input` | A producer that reads a large shared value passes for a consumer. |
+| `promised`, `unplaced` | The setter's copy is evictable, so it never feels pressure, and the home is flooded. |
+| `three_inputs` | Every task whose input was evicted fetches and pins it again at once. |
+| Large remote values | Each offer allocates its whole block on arrival. |
+
+## Options
+
+| For | Option | Verdict |
+|---|---|---|
+| Unknown sizes | Run one task of each kind first | Serialises long tasks that allocate at their end. Reasoned. |
+| | Unwind the task and run it later | Its promises have moved, and user code may catch. Reasoned. |
+| | Block it, and rank it with the held tasks | Chosen. Blocked workers count as idle, and one goes on if ready tasks have nobody else. |
+| A stall | Every domain runs its first | The domains that are not wanted fill up. Reasoned. |
+| | Walk back from the root, depth first | Right for any graph, but a message for each edge. Reasoned. |
+| | One task in the job, whose reader lacks the fewest inputs | Chosen. 1,280 values of 512 KiB took 1.3 s in order and 2.1 s backwards on one node, and 2.8 s and 5.1 s on four, on a loaded host. |
+| Flooded homes | The home delays taking a set | A checkpoint waits for sets to land. Reasoned. |
+| | A window of credit at the sender | Chosen. |
+
+One task for each stall would all but stop a job whose live data is 80% of the budget. So the ceiling rises by a quarter
+of what is left: at the first stall, after eight new highs, and after 64, 256, ... stalls. The `small` H-LU, which peaks
+at 327 MB when free, took 28.5 s with 4 GiB, 28.7 s with 450 MiB and 29.8 s with 300 MiB, side by side on a host with a
+load average of 340.
+
+## Wrong guesses
+
+- Tasks that had only to fetch inputs again were ranked first. In `two_stages` they are producers, and the job failed.
+  Ranking by use did not cure it: they had been classed before their kind's size was known. A reservation that turns out
+  short is now asked for again.
+- `two_stages` then had 104 MiB resident on 64. I suspected holes in the heap, but the heaps peaked at 56 to 64 MiB. It was
+  the transport's copies of gets, 4 MiB for each pull. One window of 2 MiB a peer gave 76 to 87 MiB, and 1 MiB gave 72 to 79.
+- The test over 100 jobs first kept every job, and failed: two keepers grew from 10.6 to 14.3 MB. That is the jobs'
+  records. It now deletes each job, with the same limit, and the cost of a kept job is in docs/memory.md.
