@@ -8,7 +8,7 @@ add_executable(api_report result_program.cpp)
 target_compile_definitions(api_report PRIVATE REPORT)
 
 troth_python_test(api_compile_errors compile_test.py)
-foreach(shape OneWorker ManyWorkers ManyNodes SharedMemory Tcp Machines KnownGaps SizeLimit)
+foreach(shape OneWorker ManyWorkers ManyNodes SharedMemory Tcp Machines TwoDomains SizeLimit)
   troth_python_test(api_${shape} api_test.py ${shape})
 endforeach()
 
