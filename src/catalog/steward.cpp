@@ -14,6 +14,7 @@ constexpr Duration max_handover_pause = 3s;
 
 // How long a lone machine listens, after a restart, for a holder that says its disk is old.
 constexpr Duration listening_time = 500ms;
+constexpr Duration long_listening_time = 5s;
 
 std::string names_of(const std::vector<Holder>& holders) {
   std::vector<std::string> names;
@@ -116,7 +117,9 @@ void Steward::consider_handover(const Layout& layout) {
 
   if (layout.holders.size() == 1 && others.empty()) {
     const bool expects_company = options_.start == Start::join || options_.expected_machines > 1;
-    if (!expects_company && now() - began_ >= listening_time) replica_.resume_alone();
+    // Only `troth forget` leaves one holder in a later era, and the company may be the machines forgotten.
+    if (expects_company && layout.era == 1) return;
+    if (now() - began_ >= (expects_company ? long_listening_time : listening_time)) replica_.resume_alone();
     return;
   }
   // Sealing ends an era, so be sure of the facts first.

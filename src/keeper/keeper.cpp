@@ -165,20 +165,10 @@ class Keeper {
     }
     addresses.insert(addresses.end(), absent.begin(), absent.end());
     addresses.resize(std::min(addresses.size(), remembered_peers));
-    if (addresses.empty() && catalog_.health().holders == Names{machine_.self.name}) stand_alone();
     machine_.janitor.post(
         [file = machine_.dir() / peers_file, text = fmt::format("{}\n", fmt::join(addresses, "\n"))] {
           if (read_text(file) != text) replace_whole_file(file, text);
         });
-  }
-
-  // The machines that it once joined have been forgotten, so a restart must not wait for them.
-  void stand_alone() {
-    machine_.janitor.post([dir = machine_.dir()] {
-      Config config = load_versioned(dir / config_file).value();
-      config.join.clear();
-      save_config(dir, config);
-    });
   }
 
   void reign(const catalog::Record& leadership, const std::vector<catalog::Record>& records) {
