@@ -119,6 +119,9 @@ bool Scheduler::fall_asleep(std::uint32_t seat) {
 void Scheduler::block(std::uint32_t seat) {
   rests_.fetch_add(1);
   seats_[seat].state.store(Seat::blocked);
+  // The agent stops ticking if it sees everyone asleep, which a worker can seem to be just before it finds
+  // work.
+  signals_.wake_agent();
 }
 
 bool Scheduler::claim_sleeper(std::uint32_t seat) {
