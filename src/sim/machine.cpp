@@ -10,6 +10,12 @@ using runtime::Worker;
 constexpr Duration task_overhead = 300ns;
 constexpr Duration pump_overhead = 1us;
 
+// Each squeeze takes most of a budget in one piece, which the hole left by the last may no longer hold.
+std::size_t mapping_bytes(const Settings& settings, runtime::Topology::Shape shape) {
+  return runtime::Domain::mapping_bytes(settings.memory_bytes * (settings.faults.squeezes != 0 ? 4 : 1),
+                                        shape);
+}
+
 // Like a futex, it looks without the chance of being preempted.
 bool must_sleep(const Worker& worker) {
   return *reinterpret_cast<const volatile std::uint32_t*>(&worker.seat().state) == Seat::asleep;
@@ -22,9 +28,7 @@ Machine::Machine(const Surroundings& around, runtime::DomainIndex index,
     : around_(around),
       dice_(options.seed),
       process_{.index = index},
-      mapping_(
-          runtime::Domain::mapping_bytes(around.settings.memory_bytes, around.attempt.topology.shape(index)),
-          false),
+      mapping_(mapping_bytes(around.settings, around.attempt.topology.shape(index)), false),
       domain_(runtime::Domain::create(mapping_.bytes(), around.attempt, index, around.settings.memory_bytes,
                                       around.timeline, *this)),
       awake_(domain_.scheduler.workers(), true) {

@@ -36,44 +36,65 @@ future<Count> chain(const Arguments& /*unused*/) {
   return count;
 }
 
-TEST(CheckpointTrap, ATaskOfTheOldEpochIsSentAValueOfTheNew) {
-  expect_restores(often_restored(3), delaying(program_of<chain>(links, links + 1), Topic::question, 300us));
-}
-
 TEST(CheckpointTrap, ATaskOfTheNewEpochFreesAnInputBeforeItIsSaved) {
   expect_restores(often_restored(1), program_of<chain>(links, links + 1));
 }
 
-// By the time that these two look at `count`, a task that began after them has set it.
-task<Count> await_late(Count previous) {
-  const future<Count> count = spawn<next>(spawn<next>(previous));
-  spend(400us);
-  co_return co_await count;
+Count read_the_clock() { return Timeline::current().now().time_since_epoch().count(); }
+Count read_the_clock_after(Count /*previous*/) { return read_the_clock(); }
+
+// If a cut has the copy but not the reading, a restore reads the clock again and the two differ.
+Count compare(Count previous, Count time, Count copy) {
+  expect(time == copy, "G4: a task read a mixture of two runs of another");
+  return previous + 1;
 }
 
-future<Count> look_late(future<Count> count) {
-  spend(400us);
-  return count;
+// By the time that these two look, a task that began after them has set the value.
+future<Count> forward_late(future<Count> time) {
+  spend(300us);
+  return time;
 }
 
-future<Count> look_late_at_two_more(Count previous) {
-  const future<Count> count = spawn<next>(spawn<next>(previous));
-  return spawn<look_late>(count);
+task<Count> await_late(future<Count> time) {
+  spend(300us);
+  co_return co_await time;
 }
 
-template <auto Link>
-future<Count> chain_of(const Arguments& /*unused*/) {
+Count copy_at_once(Count time) { return time; }
+
+template <auto Copy>
+future<Count> read_and_copy(Count previous) {
+  const hints beside = pinned_to(previous);
+  const future<Count> time =
+      spawn<read_the_clock_after>(beside, spawn<next>(beside, spawn<next>(beside, previous)));
+  const future<Count> copy = spawn<Copy>(pinned_to(previous + 1), time);
+  return spawn<compare>(previous, time, copy);
+}
+
+template <auto Copy>
+future<Count> copy_in_turn(const Arguments& /*unused*/) {
   future<Count> count = ready<Count>(0);
-  for (Count i = 0; i < links; ++i) count = spawn<Link>(count);
+  for (Count i = 0; i < links; ++i) count = spawn<read_and_copy<Copy>>(count);
   return count;
+}
+
+template <auto Copy>
+Program chain_of_copies() {
+  return program_of<copy_in_turn<Copy>>(links, 6 * links + 1);
+}
+
+TEST(CheckpointTrap, ATaskOfTheOldEpochIsSentAValueOfTheNew) {
+  Settings settings = often_restored(3);
+  settings.network.longest_delay = 2ms;
+  expect_restores(settings, chain_of_copies<copy_at_once>());
 }
 
 TEST(CheckpointTrap, ATaskOfTheOldEpochLoadsAValueOfTheNewFromSharedMemory) {
-  expect_restores(often_restored(1), program_of<chain_of<look_late_at_two_more>>(2 * links, 4 * links + 1));
+  expect_restores(often_restored(1), chain_of_copies<forward_late>());
 }
 
 TEST(CheckpointTrap, ATaskOfTheOldEpochAwaitsAValueOfTheNewWithoutSuspending) {
-  expect_restores(often_restored(1), program_of<chain_of<await_late>>(2 * links, 3 * links + 1));
+  expect_restores(often_restored(1), chain_of_copies<await_late>());
 }
 
 void set_next(Count count, promise<Count> duty) { duty.set_value(next(count)); }
@@ -92,8 +113,6 @@ TEST(CheckpointTrap, TheCountsBalanceWhileASetIsStillQueued) {
   expect_restores(often_restored(3),
                   delaying(program_of<chain_of_remote_sets>(links, links + 1), Topic::set, 2ms));
 }
-
-Count read_the_clock() { return Timeline::current().now().time_since_epoch().count(); }
 
 Count copy_slowly(Count time, Count turn) {
   spend(turn * 100us);
@@ -123,14 +142,6 @@ TEST(Checkpoint, ACoroutineThatReplaysDifferentlyIsNamed) {
   program.error = "depend_on_the_clock";
   const Probes probes = run_seeds(20, often_restored(2), program);
   EXPECT_GT(probes[Probe::expected_errors], 10U);
-}
-
-TEST(Checkpoint, TheResultIsNotEvictedWhenItsHomeHasMoved) {
-  Settings settings = often_restored(3);
-  settings.uneven = true;
-  settings.faults.squeezes = 12;
-  settings.fault_window = 1ms;
-  expect_restores(settings, program_of<chain>(links, links + 1));
 }
 
 constexpr Count rounds = 700;

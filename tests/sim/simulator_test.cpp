@@ -29,7 +29,7 @@ TEST(RandomPrograms, SurviveFaultsAndReachEveryRareState) {
 // Each once found a fault in the runtime. A change to the runtime or the simulator gives them other runs.
 TEST(RandomPrograms, PassWithSeedsThatOnceFailed) {
   for (const std::uint64_t seed :
-       {95, 200, 688, 841, 9739, 9950, 9961, 10787, 19539, 29714, 29995, 31311, 39461, 40277})
+       {76, 95, 200, 688, 841, 9739, 9950, 9961, 10787, 19539, 29714, 29995, 31311, 39461, 39799, 40277})
     EXPECT_EQ(run_seeds(seed, 1, with_faults)[Probe::runs], 1U);
 }
 

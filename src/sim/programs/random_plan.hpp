@@ -28,9 +28,6 @@ enum class Way : std::uint8_t {
   driver,   // a coroutine does, and awaits some as it goes
 };
 
-// Steps whose value differs in every run, like that of a task that reads the clock.
-inline constexpr std::size_t unstable_steps = 6;
-
 struct Step {
   Way way = Way::plain;
   std::uint64_t salt = 0;

@@ -11,16 +11,23 @@ namespace {
 
 // All domains are in one process, so tasks name their step and look it up.
 Plan plan;
-std::uint64_t runs_of_unstable_steps = 0;
+std::uint32_t runs_so_far = 0;
 
 using Word = std::uint64_t;
+
+// Like a task that reads the clock, each run of a plain step leaves a different mark on what follows from it.
+struct Mark {
+  StepId step;
+  std::uint32_t run;
+};
+constexpr std::size_t most_marks = 12;
 
 // Its words count up from its digest, through all three arrays.
 struct Value {
   std::vector<Word> head;
   buffer<Word> middle;
   buffer<Word> tail;
-  std::vector<std::uint32_t> runs;  // for each unstable step that it depends on: which run of it
+  std::vector<Mark> marks;
 };
 using Futures = std::vector<future<Value>>;
 
@@ -59,9 +66,7 @@ class Reading {
     expect(wrong == 0, "G1: a read gave a wrong value");
     expect(reinterpret_cast<std::uintptr_t>(value.tail.data()) % 64 == 0, "a buffer is not aligned");
     digest_ = mix(digest_, value.head[0]);
-    for (std::size_t i = 0; i < value.runs.size(); ++i) {
-      if (value.runs[i] != 0) note_run(i, value.runs[i]);
-    }
+    for (const Mark mark : value.marks) note(mark);
   }
 
   void add_failure(const error& failure) {
@@ -71,18 +76,19 @@ class Reading {
     digest_ = mix(digest_, failed_digest);
   }
 
-  void note_run(std::size_t step, std::uint32_t run) {
-    runs_.resize(std::max(runs_.size(), step + 1));
-    expect(runs_[step] == 0 || runs_[step] == run, "G4: a task read a mixture of two runs of another");
-    runs_[step] = run;
+  void note(Mark mark) {
+    const std::uint32_t first_seen = runs_.emplace(mark.step, mark.run).first->second;
+    expect(first_seen == mark.run, "G4: a task read a mixture of two runs of another");
   }
 
   [[nodiscard]] Value result() const {
     const Step& step = plan.steps[id_];
     const std::size_t head = 1 + (step.salt % 4 == 0 ? (step.salt >> 8) % step.words : 0);
     const std::size_t middle = step.salt % 3 == 0 ? (step.words - head) / 3 : 0;
-    Value value{std::vector<Word>(head), buffer<Word>(middle), buffer<Word>(step.words - head - middle),
-                runs_};
+    Value value{std::vector<Word>(head), buffer<Word>(middle), buffer<Word>(step.words - head - middle)};
+    for (auto mark = runs_.rbegin(); mark != runs_.rend() && value.marks.size() < most_marks; ++mark) {
+      value.marks.push_back({mark->first, mark->second});
+    }
     Word next = digest_;
     for (const std::span<Word> words : {std::span(value.head), std::span(value.middle.mutable_data(), middle),
                                         std::span(value.tail.mutable_data(), value.tail.size())}) {
@@ -97,7 +103,7 @@ class Reading {
   StepId id_;
   Word digest_;
   std::size_t read_ = 0;
-  std::vector<std::uint32_t> runs_;
+  std::map<StepId, std::uint32_t> runs_;
 };
 
 // Inputs are read after the time has passed, so that one freed meanwhile shows.
@@ -106,7 +112,7 @@ Value combine(StepId id, const std::vector<Value>& inputs) {
   if (plan.steps[id].way == Way::throws) throw std::runtime_error("the plan says so");
   Reading reading(id);
   for (const Value& input : inputs) reading.add(input);
-  if (id < unstable_steps) reading.note_run(id, static_cast<std::uint32_t>(++runs_of_unstable_steps));
+  reading.note({id, ++runs_so_far});
   return reading.result();
 }
 
@@ -283,8 +289,7 @@ task<future<Value>> run_driver(StepId id, Futures inputs) {
       const Value& value = co_await last;
       expect(value.head.at(0) == plan.steps[step].digest, "G1: an await gave a wrong value");
     } catch (const error&) {
-      expect(plan.steps[step].fails,
-             "G1: an await gave an error where a value was set");
+      expect(plan.steps[step].fails, "G1: an await gave an error where a value was set");
     }
   }
   co_return last;
