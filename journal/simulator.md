@@ -44,6 +44,13 @@ A seed names a run only for one executable, since any change moves the preemptio
 kept, but the real regression tests are named scenarios, with plants that undo the fixes. The
 evicted result has only its plant, and the caught error and the sleeping agent have only their seeds and the sweeps.
 
+## The long sweep
+
+`troth-sim random --seeds 100000 --jobs 7` took under seven minutes on a loaded machine: 984 million steps, 116,603
+ended attempts (20,951 in a restore), 322,503 commits and 116,882 evictions. 6,921 runs with small budgets ran out of memory.
+One seed failed, 39799, and the fault was the simulator's: repeated ballast had fragmented its heap. The sweep came
+before the wider marks below and before the last fix above, which it did not find.
+
 ## What the plants showed
 
 The first planted fault in the cut, an await that keeps its old epoch, passed the test named after it and the random
