@@ -6,7 +6,8 @@ add_library(chaos_shim MODULE shim.cpp)
 set_target_properties(chaos_job chaos_shim PROPERTIES PREFIX ""
   RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
-file(GENERATE OUTPUT ${PROJECT_BINARY_DIR}/bin/troth-chaos
-  CONTENT "#!/bin/sh\nexec '${Python3_EXECUTABLE}' -B '${CMAKE_CURRENT_SOURCE_DIR}/main.py' --build '${PROJECT_BINARY_DIR}' \"$@\"\n"
-  FILE_PERMISSIONS OWNER_READ OWNER_WRITE OWNER_EXECUTE GROUP_READ GROUP_EXECUTE WORLD_READ WORLD_EXECUTE)
-add_custom_target(chaos DEPENDS chaos_job chaos_shim troth-cli troth-hlu troth-hlu-check)
+add_executable(chaos launcher.cpp)
+set_target_properties(chaos PROPERTIES OUTPUT_NAME troth-chaos)
+target_compile_definitions(chaos PRIVATE CHAOS_PYTHON="${Python3_EXECUTABLE}"
+  CHAOS_MAIN="${CMAKE_CURRENT_SOURCE_DIR}/main.py" CHAOS_BUILD="${PROJECT_BINARY_DIR}")
+add_dependencies(chaos chaos_job chaos_shim troth-cli troth-hlu troth-hlu-check)
