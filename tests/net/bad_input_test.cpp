@@ -92,7 +92,12 @@ TEST_F(BadInput, AnotherTableOfAddresses) {
 
 class BadCaller : public BadInput {
  protected:
-  BadCaller() { caller = connect_to(network.ports[0].address); }
+  // The clock stands still. Otherwise polling, while the kernel holds back a write, could use up the time
+  // that a caller has for its greeting.
+  BadCaller() {
+    network.step = {};
+    caller = connect_to(network.ports[0].address);
+  }
 };
 
 TEST_F(BadCaller, AnotherProtocol) {
