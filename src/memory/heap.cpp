@@ -138,10 +138,15 @@ Range Heap::take_small(std::size_t bytes, std::size_t count) {
 Range Heap::take_main(std::size_t bytes, std::size_t count) {
   for (bool stashes_empty = false;; stashes_empty = !dissolve_batches()) {
     const std::scoped_lock hold(main_lock_);
-    if (const Range range = main_store_.take(bytes, count); !range.empty()) return range;
+    const std::size_t grown = grown_.load(std::memory_order_relaxed);
     // The counters move separately, so this is an estimate.
-    const std::size_t allowance = grown_.load(std::memory_order_relaxed) / stash_share;
-    if (!stashes_empty && lent_.load(std::memory_order_relaxed) > used_bytes() + allowance) continue;
+    const auto stashes_hold_much = [&] {
+      return !stashes_empty && lent_.load(std::memory_order_relaxed) > used_bytes() + grown / stash_share;
+    };
+    // Cutting round stashed blocks leaves slivers, which a heap that can hardly grow cannot afford.
+    if (grown > blocks_.size() / 16 * 15 && stashes_hold_much()) continue;
+    if (const Range range = main_store_.take(bytes, count); !range.empty()) return range;
+    if (stashes_hold_much()) continue;
     if (const Range range = grow(bytes, count); !range.empty() || stashes_empty) return range;
   }
 }

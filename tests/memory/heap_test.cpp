@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <deque>
 #include <random>
@@ -125,10 +126,12 @@ TEST(Heap, ForkedProcessesFreeEachOthersBlocks) {
   expect_intact_then_empty(fixture, slots);
 }
 
+constexpr std::array fill_sizes{64UL, 300 * kib, 1000UL, 5 * kib, 192UL, 7 * mib + 900 * kib, 64 * kib};
+
 TEST(Heap, AFullHeapGivesNullAndThenServesEveryOtherSize) {
   Fixture fixture(8 * mib);
   std::mt19937_64 random(1);
-  for (const std::size_t bytes : {64UL, 300 * kib, 1000UL, 5 * kib, 192UL, 7 * mib + 900 * kib, 64 * kib}) {
+  for (const std::size_t bytes : fill_sizes) {
     std::vector<void*> blocks = fill(fixture.cache, bytes);
     // Blocks of the last size that were still cached leave up to 1.5 MiB of scattered holes.
     EXPECT_GT(blocks.size() * bytes, 6 * mib + 400 * kib) << bytes;
@@ -138,6 +141,18 @@ TEST(Heap, AFullHeapGivesNullAndThenServesEveryOtherSize) {
   EXPECT_EQ(fixture.cache.allocate(8 * mib), nullptr);
   EXPECT_EQ(fixture.cache.allocate(SIZE_MAX), nullptr);
   EXPECT_LE(fixture.heap.peak_bytes(), 8 * mib);
+}
+
+TEST(Heap, OnceTheCacheIsTrimmedEverySizeFillsTheHeap) {
+  Fixture fixture(8 * mib);
+  std::mt19937_64 random(1);
+  for (const std::size_t bytes : fill_sizes) {
+    std::vector<void*> blocks = fill(fixture.cache, bytes);
+    EXPECT_GT(blocks.size() * bytes, 7 * mib + 700 * kib) << bytes;
+    std::ranges::shuffle(blocks, random);
+    for (void* const block : blocks) fixture.cache.deallocate(block, bytes);
+    fixture.cache.trim();
+  }
 }
 
 TEST(Heap, EmptyBlocksAreDistinct) {
@@ -185,9 +200,9 @@ TEST(Heap, PeakStaysNearLiveBytesWhenBlocksDieAtRandom) { EXPECT_LT(churn({{kib,
 TEST(Heap, MemoryIsReusedAsSizesShift) {
   const std::initializer_list<Sizes> phases = {
       {kib, 150 * kib}, {kib, 4 * kib}, {8 * kib, 30 * kib}, {60 * kib, 150 * kib}, {256, kib}};
-  EXPECT_LT(churn(phases, 0.02), 1.6);
+  EXPECT_LT(churn(phases, 0.02), 1.55);
   // Small survivors, scattered at random, leave no holes for larger blocks until most of them have died.
-  EXPECT_LT(churn(phases, 1), 1.85);
+  EXPECT_LT(churn(phases, 1), 1.8);
 }
 
 TEST(Heap, SmallBlocksMakeRoomForLargeOnesBeforeItGrows) {
