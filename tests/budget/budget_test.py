@@ -127,7 +127,8 @@ class ManyJobs(JobTest):
         statuses = [Path(f"/proc/{machine['keeper_pid']}/status").read_text() for machine in machines]
         return sum(int(status.split("RssAnon:")[1].split()[0]) * KIB for status in statuses)
 
-    def test_memory_is_flat_over_100_jobs(self) -> None:
+    def growth_over_100_jobs(self, delete: bool) -> tuple[int, int]:
+        """The keepers' and a node's: from the most in the first 30 jobs to the least in the last 10."""
         self.troth("up", "--machines=2", "--nodes=1", "--workers=2")
         self.addCleanup(self.troth, "down")
         keepers, nodes = [], []
@@ -136,12 +137,20 @@ class ManyJobs(JobTest):
             report = json.loads(self.troth("wait", "--json", job))
             self.assertEqual(report["leaked_promises"], 0)
             nodes.append(int(report["result"].split()[1]))
-            self.troth("delete", job)  # until then the keepers hold its record and guard its result
+            if delete:
+                self.troth("delete", job)
             keepers.append(self.keepers_bytes())
-        for name, sizes in ("keepers", keepers), ("nodes", nodes):
-            early, late = max(sizes[:30]), min(sizes[-10:])
-            print(f"{name}: at most {early} bytes in the first 30 jobs, at least {late} in the last 10")
-            self.assertLess(late, early + 2 * MIB, sizes)
+        growth = min(keepers[-10:]) - max(keepers[:30]), min(nodes[-10:]) - max(nodes[:30])
+        print(f"the keepers grew by {growth[0]} bytes, and a node by {growth[1]}")
+        return growth
+
+    def test_memory_is_flat_over_100_deleted_jobs(self) -> None:
+        self.assertLess(max(self.growth_over_100_jobs(delete=True)), 2 * MIB)
+
+    def test_a_kept_job_costs_the_keepers_a_bounded_amount(self) -> None:
+        keepers, nodes = self.growth_over_100_jobs(delete=False)
+        self.assertLess(keepers, 2 * MIB + 60 * 75_000)
+        self.assertLess(nodes, 2 * MIB)
 
 
 if __name__ == "__main__":

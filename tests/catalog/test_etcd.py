@@ -6,7 +6,7 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster import ClusterTest, Machine, is_running, wait_until
+from cluster import ClusterTest, Machine, Status, is_running, wait_until
 from history import History
 
 
@@ -64,6 +64,26 @@ class WithAQuorum(ClusterTest):
             first.send(signal.SIGCONT)
             self.assertEqual(first.keys(), {"job 0", "job 1"})
             wait_until(lambda: not first.etcd_pids(), "the removed member stops")
+
+    def test_a_new_machine_waits_for_the_only_one_that_it_knows(self) -> None:
+        first, second, _ = self.start_cluster(3)
+        first.send(signal.SIGSTOP)
+        patient = self.add_machine()
+        second.put("job 1")
+        self.assert_stalled(patient, "no machine with a copy has answered")
+        first.send(signal.SIGCONT)
+        self.assertEqual(patient.keys(), {"job 0", "job 1"})
+
+    def test_a_new_machine_whose_only_contact_died_can_be_given_another(self) -> None:
+        first, second, _ = self.start_cluster(3)
+        first.send(signal.SIGSTOP)
+        orphan = self.add_machine()
+        first.kill()
+        second.put("job 1")
+        self.assert_stalled(orphan, "no machine with a copy has answered")
+        orphan.kill()
+        orphan.join(second)
+        self.assertEqual(orphan.keys(), {"job 0", "job 1"})
 
     def test_a_cluster_grows_from_one_machine_and_shrinks_to_two(self) -> None:
         self.start_cluster(1)
@@ -125,6 +145,23 @@ class WithoutAQuorum(ClusterTest):
         self.assert_stalled(third, "old or empty")
         third.process.ask({"verb": "give_up_on", "machines": [first.name]})
         self.assertEqual(len(first.keys()), 300)
+
+    def test_two_disks_wiped_under_a_live_holder_lose_nothing(self) -> None:
+        *wiped, survivor = self.start_cluster(3)
+        survivor.put("job 1")
+        self.wait_for_holders("etcd", self.machines)
+        for machine in wiped:
+            machine.send(signal.SIGSTOP)
+        for machine in wiped:
+            machine.kill()
+            machine.wipe_disk()
+            machine.join(survivor)
+        self.assert_stalled(survivor, "old or empty")
+        for machine in wiped:
+            self.assertEqual(machine.list("", 1)["status"], Status.UNAVAILABLE)
+        survivor.process.ask({"verb": "give_up_on", "machines": [machine.name for machine in wiped]})
+        for machine in self.machines:
+            self.assertEqual(machine.keys(), {"job 0", "job 1"})
 
     def test_the_operator_can_give_up_on_a_majority(self) -> None:
         first, second, third = self.start_cluster(3)

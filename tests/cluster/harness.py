@@ -142,10 +142,14 @@ class ClusterTest(unittest.TestCase):
         options = ("--profile", profile, "--seed", 1, "--systems", systems)
         return self.troth("submit", "--", BIN / "troth-hlu", *options).strip()
 
-    def assert_hlu_resumed(self, job: str) -> Any:
+    def assert_hlu_right(self, job: str) -> Any:
         report = self.wait(job)
         check = [BIN / "troth-hlu-check", *report["command"][1:], "--json"]
         checked = json.loads(subprocess.check_output(check))
         self.assertEqual((report["result"], report["leaked_promises"]), (checked["digest"], 0))
+        return report
+
+    def assert_hlu_resumed(self, job: str) -> Any:
+        report = self.assert_hlu_right(job)
         self.assertGreater(report["restored_tasks"], 0, report)
         return report

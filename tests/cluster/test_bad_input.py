@@ -45,6 +45,7 @@ class BadInputTest(ClusterTest):
         job = self.submit_held()
         bodies = {
             b"\xff\x00 not json": "malformed",
+            b"[" * 100_000: "malformed",
             b'{"type":' + b"[" * 100_000 + b"]" * 100_000 + b"}": "nested too deeply",
             b'{"type": "status", "format": 99}': "version",
             b'{"type": "dance", "format": 1}': "not a request",

@@ -146,6 +146,17 @@ class PartitionTest(IsolatedCase):
         self.mute([first], [second])
         self.assertEqual(self.assert_hlu_resumed(job)["machines"], 2)
 
+    def test_separate_systems_end_whether_or_not_they_need_a_broken_link(self) -> None:
+        self.up_apart(3)
+        job = self.submit_hlu()
+        self.await_checkpoint(job)
+        first, second = self.bystanders()
+        self.mute([first], [second])
+        report = self.assert_hlu_right(job)
+        if report["attempts"] > 1:
+            self.assertEqual(report["machines"], 2)
+            self.assertGreater(report["restored_tasks"], 0)
+
     def test_a_keeper_that_cannot_reach_the_coordinator_goes_through_another(self) -> None:
         self.up_apart(3)
         before = self.status()
@@ -187,9 +198,16 @@ class FullDiskTest(IsolatedCase):
         eventually(
             "status says why", lambda: re.search("disk is full|No space left", self.job(job)["waiting"])
         )
+        # The end of the first attempt may have freed room for a small job's record.
+        small = self.start("submit", "--dir", self.dir, *self.scripted("--rounds", 1))
         self.assert_refused("full", "submit", "--dir", self.dir, "--", BIN / "troth")
         (self.folder("m0") / "ballast").unlink()
         self.assertEqual(self.wait(job)["result"], "hello")
+        accepted, complaint = small.communicate()
+        if small.returncode == 0:
+            self.assertEqual(self.wait(accepted.strip())["result"], "hello")
+        else:
+            self.assertRegex(complaint, "is full|No space left")
 
 
 if __name__ == "__main__":

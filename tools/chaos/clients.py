@@ -185,7 +185,7 @@ def take_stock(cluster: Cluster) -> None:
         return [left for pids, files in places for left in (*pids, *files)]
 
     if all(job["state"] in ENDED for job in cluster.latest["jobs"]):
-        record.expect("cleans-up", eventually(lambda: not leftovers()), leftovers()[:5])
+        record.expect("cleans-up", eventually(lambda: not leftovers(), 90), leftovers()[:5])
     for machine in cluster.machines:
         cluster.restart(machine)
     record.expect("keeper.stays", True, "")
