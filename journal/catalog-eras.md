@@ -2,7 +2,7 @@
 
 ## The problem
 
-etcd assumes that a member's disk never goes back in time. The design's draft had shown what happens if it does: a
+etcd assumes that a member's disk never goes back in time. If it does, a
 member restored from an old disk votes, and an accepted job vanishes. A keeper cannot tell that disk from a reboot.
 The catalog must also move from a file to a mirror to etcd as machines join, and come back after a power loss.
 
