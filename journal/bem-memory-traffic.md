@@ -21,3 +21,11 @@ the solver keeps `troth-hlu`'s.
 
 What is left is to apply a strip to all of its thin matrices in one task. That would cut both the bytes and the counts
 of inputs. It changes the shared recursion's tasks, and has not been built.
+
+## Scaling on a quiet machine
+
+On a second, idle 32-processor machine, 524,288 unknowns took 69.7 s on one worker, 7.3 s on 16 and 5.8 s on 32: 12
+times, against a goal of 26. CPU time rose from 75 s to 115 and 169, and the measured critical path from 1.0 s to 1.5 and
+2.4. So the tasks themselves slow down. Shared memory bandwidth, shared cores and contended reference counts are the
+suspects; no profile was taken there. On 32 workers, η = 30 took 4.8 s, sums of eight terms 6.1 s and panels of 256 rows
+6.2 s. The column order was not tried on that machine, and is worth one run there.
