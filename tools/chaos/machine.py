@@ -28,6 +28,16 @@ def shell(*words: object, text: str | None = None) -> None:
     )
 
 
+def is_moving(pid: int) -> bool:
+    try:
+        states = [
+            path.read_text().rpartition(") ")[2][0] for path in Path(f"/proc/{pid}").glob("task/*/stat")
+        ]
+    except OSError:  # a thread has just ended, so look again
+        return True
+    return any(state not in "TZ" for state in states)
+
+
 @dataclass(frozen=True)
 class Site:
     """Where a run happens. `logs` outlives the run, and `scratch` does not."""
@@ -148,7 +158,12 @@ class Machine:
             time.sleep(0.01)
 
     def freeze(self) -> None:
+        """Stops every process, including one that is being started, and gives them 2 s to come to rest."""
         self.send(self.pids(), signal.SIGSTOP)
+        deadline = time.monotonic() + 2
+        while (moving := [pid for pid in self.pids() if is_moving(pid)]) and time.monotonic() < deadline:
+            self.send(moving, signal.SIGSTOP)
+            time.sleep(0.005)
 
     def thaw(self) -> None:
         self.send(self.pids(), signal.SIGCONT)
@@ -175,7 +190,6 @@ class Machine:
     def remember_disk(self) -> None:
         shutil.rmtree(self._old_disk, ignore_errors=True)
         self.freeze()
-        time.sleep(0.05)
         shell("cp", "--archive", "--sparse=always", self.folder, self._old_disk)
         self.thaw()
 
