@@ -31,17 +31,27 @@ void Worker::follow_epoch() {
   seat().epoch.store(now, std::memory_order_release);
 }
 
-Task* Worker::find() {
+bool Worker::survey_is_due() {
+  if (!domain().scheduler.uses_priorities()) return false;
+  const Instant now = domain().clock.now();
+  if (now < next_survey_) return false;
+  next_survey_ = now + survey_interval;
+  return true;
+}
+
+Task* Worker::find_near() {
   follow_epoch();
+  return survey_is_due() ? find_anywhere() : domain().scheduler.take_near(seat_number(), node_);
+}
+
+Task* Worker::find() {
+  Task* const task = find_near();
+  return task != nullptr ? task : find_anywhere();
+}
+
+Task* Worker::find_anywhere() {
   Scheduler& scheduler = domain().scheduler;
-  bool survey = false;
-  if (scheduler.uses_priorities()) {
-    const Instant now = domain().clock.now();
-    survey = now >= next_survey_;
-    if (survey) next_survey_ = now + survey_interval;
-  }
-  Task* task = survey ? nullptr : scheduler.take_near(seat_number(), node_);
-  if (task == nullptr) task = scheduler.take_best(*this, seat_number(), next_turn());
+  Task* task = scheduler.take_best(*this, seat_number(), next_turn());
   if (task == nullptr && domain().budget.held_tasks() != 0) {
     trim();
     if (Task* const held = domain().budget.resume()) make_ready(*held);

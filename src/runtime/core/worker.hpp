@@ -33,6 +33,8 @@ class Worker : public Dataflow {
 
   // Takes a ready task, or returns null.
   Task* find();
+  // The same, from this worker's queue and its node's alone, unless a more urgent task is due to be sought.
+  Task* find_near();
   // Runs the task until it ends or waits. Requires: a Scope for this worker.
   void run(Task& task);
   // Call before resting.
@@ -61,6 +63,8 @@ class Worker : public Dataflow {
 
  private:
   void follow_epoch();
+  bool survey_is_due();
+  Task* find_anywhere();
   bool pin_all(Task& task, std::span<Waiter> waiters);
   void wait_again(Task& task);
   void claim(Task& task, bool goes_on);

@@ -21,6 +21,10 @@ constexpr microseconds long_spin{500};
 // Beside a slow network a wakeup is nothing, and the cores are better left to its packets.
 constexpr microseconds short_spin{20};
 constexpr microseconds slow_round_trip{800};
+// On a fast network a message to a sleeping domain costs two wakeups, many times the trip itself.
+constexpr microseconds watch_time{5000};
+// The count of searchers is one cache line for all, which a wait this short is better off without.
+constexpr microseconds unannounced_spin{10};
 // Short tasks leave their messages for this long, so that they go in batches.
 constexpr microseconds pump_interval{25};
 // If no worker has pumped for this long, the agent's thread watches the network itself.
@@ -92,10 +96,12 @@ void Crew::work(std::uint32_t seat) {
   const Worker::Scope scope(worker);
   const bool networked = !domain_.alone();
   Instant next_pump;
+  Restraint restraint(domain_.scheduler.workers());
   for (;;) {
-    Task* task = worker.find();
-    if (task == nullptr) task = search(worker, seat);
+    Task* task = worker.find_near();
+    if (task == nullptr) task = search(worker, seat, restraint);
     if (task == nullptr) return;
+    restraint.count_task();
     worker.run(*task);
     if (!networked) continue;
     if (const Instant time = now(); time >= next_pump) {
@@ -106,37 +112,65 @@ void Crew::work(std::uint32_t seat) {
 }
 
 // Returns null only when the node is stopping.
-Task* Crew::search(Worker& worker, std::uint32_t seat) {
+Task* Crew::search(Worker& worker, std::uint32_t seat, Restraint& restraint) {
   Scheduler& scheduler = domain_.scheduler;
-  std::atomic<std::uint32_t>& state = worker.seat().state;
-  const std::atomic<bool>& stopping = bells_.shared().stopping;
+  restraint.begin_search(now());
+  // A pusher that sees no searcher wakes a sleeper, so a search goes unannounced only while there is none.
+  const bool may_be_quiet = !crowded_ && domain_.alone() && scheduler.sleepers() == 0;
+  Task* task = may_be_quiet ? spin(worker, restraint, restraint.gap() + unannounced_spin) : nullptr;
+  if (task != nullptr) return task;
+
   scheduler.begin_search(seat);
-  const microseconds spin_time =
-      bells_.shared().slow_network.load(std::memory_order_relaxed) ? short_spin : long_spin;
-  for (Instant give_up = now() + spin_time;;) {
-    const Instant time = now();
+  do {
+    const bool slow_network = bells_.shared().slow_network.load(std::memory_order_relaxed);
+    task = spin(worker, restraint, crowded_ ? Duration{} : slow_network ? short_spin : long_spin);
+    if (task == nullptr && !crowded_ && !slow_network) task = watch_network(worker, restraint);
+  } while (task == nullptr && rest(worker, seat));
+  if (task != nullptr) scheduler.end_search(seat);
+  return task;
+}
+
+// Looks for a task until `limit` has passed. It always ends with a look at every queue.
+Task* Crew::spin(Worker& worker, Restraint& restraint, Duration limit) {
+  Instant time = now();
+  for (const Instant give_up = time + limit;; time = now()) {
     if (!domain_.alone()) help_agent(time);
-    if (Task* const task = worker.find()) {
-      scheduler.end_search(seat);
+    const bool last = time >= give_up;
+    if (Task* const task = last || restraint.may_look(time) ? worker.find() : worker.find_near()) {
+      restraint.end_search(now());
       return task;
     }
-    if (!crowded_ && time < give_up) {
-      for (int i = 0; i < 4; ++i) _mm_pause();
-      continue;
-    }
-    if (domain_.budget.used() > domain_.budget.tight()) worker.trim();
-    worker.flush_trace();
-    if (scheduler.fall_asleep(seat)) {
-      if (stopping.load()) return nullptr;
-      // The agent may be waiting for the domain to go idle, or counting on this worker to watch the network.
-      const bool was_watching = agent_ != nullptr && !domain_.alone() && !scheduler.anyone_searching();
-      if (was_watching) bells_.shared().worker_pumped_at.store({}, std::memory_order_relaxed);
-      const bool all_at_rest = scheduler.sleepers() + domain_.budget.blocked_tasks() == scheduler.workers();
-      if (all_at_rest || (was_watching && !crowded_)) bells_.wake_agent();
-      while (state.load() == Seat::asleep) futex(state, FUTEX_WAIT, Seat::asleep);
-    }
-    give_up = now() + spin_time;
+    if (last) return nullptr;
+    _mm_pause();
   }
+}
+
+// One idle worker of the first node spins on for a while, unless the agent needs rest to relieve memory.
+Task* Crew::watch_network(Worker& worker, Restraint& restraint) {
+  const Budget& budget = domain_.budget;
+  const bool short_of_memory = budget.held_tasks() != 0 || budget.used() > budget.tight();
+  if (agent_ == nullptr || domain_.alone() || short_of_memory || watching_.exchange(true)) return nullptr;
+  worker.flush_trace();
+  Task* const task = spin(worker, restraint, watch_time);
+  watching_.store(false);
+  return task;
+}
+
+// Sleeps until there may be work. Returns false if the node is stopping.
+bool Crew::rest(Worker& worker, std::uint32_t seat) {
+  Scheduler& scheduler = domain_.scheduler;
+  if (domain_.budget.used() > domain_.budget.tight()) worker.trim();
+  worker.flush_trace();
+  if (!scheduler.fall_asleep(seat)) return true;
+  if (bells_.shared().stopping.load()) return false;
+  // The agent may be waiting for the domain to go idle, or counting on this worker to watch the network.
+  const bool was_watching = agent_ != nullptr && !domain_.alone() && !scheduler.anyone_searching();
+  if (was_watching) bells_.shared().worker_pumped_at.store({}, std::memory_order_relaxed);
+  const bool all_at_rest = scheduler.sleepers() + domain_.budget.blocked_tasks() == scheduler.workers();
+  if (all_at_rest || (was_watching && !crowded_)) bells_.wake_agent();
+  std::atomic<std::uint32_t>& state = worker.seat().state;
+  while (state.load() == Seat::asleep) futex(state, FUTEX_WAIT, Seat::asleep);
+  return true;
 }
 
 void Crew::serve() {

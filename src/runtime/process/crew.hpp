@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "runtime/agent/agent.hpp"
+#include "runtime/process/restraint.hpp"
 
 namespace troth::runtime {
 
@@ -62,7 +63,10 @@ class Crew {
 
  private:
   void work(std::uint32_t seat);
-  Task* search(Worker& worker, std::uint32_t seat);
+  Task* search(Worker& worker, std::uint32_t seat, Restraint& restraint);
+  Task* spin(Worker& worker, Restraint& restraint, Duration limit);
+  Task* watch_network(Worker& worker, Restraint& restraint);
+  bool rest(Worker& worker, std::uint32_t seat);
   void help_agent(Instant time);
 
   Domain& domain_;
@@ -72,6 +76,7 @@ class Crew {
   std::vector<std::thread> workers_;
   alignas(64) std::atomic<bool> pumping_{false};  // a hint that spares passing workers the mutex
   std::mutex agent_lock_;
+  std::atomic<bool> watching_{false};  // a worker is in watch_network()
 };
 
 }  // namespace troth::runtime
