@@ -35,7 +35,7 @@ std::span<T> construct(std::span<std::byte>& rest, std::size_t count) {
 std::size_t Domain::mapping_bytes(std::size_t budget_bytes, Topology::Shape shape) {
   // The heap has slack beyond the budget, so that the budget's clear error comes before a full heap.
   const std::size_t heap_bytes = 2 * budget_bytes + (std::size_t{256} << 20);
-  return heap_bytes + cell_count(budget_bytes) * sizeof(Cell) + 2 * seat_count(shape) * sizeof(Seat);
+  return heap_bytes + cell_count(budget_bytes) * sizeof(Cell) + seat_count(shape) * sizeof(Seat);
 }
 
 Domain& Domain::create(std::span<std::byte> zeroed, const Attempt& attempt, DomainIndex index,
@@ -44,7 +44,6 @@ Domain& Domain::create(std::span<std::byte> zeroed, const Attempt& attempt, Doma
   std::span<std::byte> rest = zeroed;
   Domain* const domain = carve<Domain>(rest, 1).data();
   const auto seats = construct<Seat>(rest, seat_count(shape));
-  const auto node_queues = construct<RunQueue>(rest, shape.nodes);
   const auto kinds = construct<KindRecord>(rest, task_kinds().size());
   const auto cells = carve<Cell>(rest, cell_count(budget_bytes));
   memory::Heap& heap = memory::Heap::create(rest);
@@ -57,7 +56,7 @@ Domain& Domain::create(std::span<std::byte> zeroed, const Attempt& attempt, Doma
                               .heap = heap,
                               .kinds = kinds,
                               .cells = CellTable(cells),
-                              .scheduler = Scheduler(seats, node_queues, signals),
+                              .scheduler = Scheduler(seats, shape.nodes, signals),
                               .budget = Budget(budget_bytes, *domain)};
 }
 

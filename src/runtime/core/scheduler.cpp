@@ -4,8 +4,7 @@ namespace troth::runtime {
 
 std::size_t Scheduler::ready_tasks() const {
   std::size_t count = 0;
-  for (const Seat& seat : worker_seats()) count += seat.queue.size();
-  for (const RunQueue& queue : node_queues_) count += queue.size();
+  for (const Seat& seat : worker_seats()) count += seat.queue.size() + seat.tied.size();
   return count;
 }
 
@@ -29,19 +28,33 @@ std::int64_t Scheduler::top() const {
   return best;
 }
 
+bool Scheduler::has_tied_task(std::uint32_t node) const {
+  return std::ranges::any_of(seats_of(node), [](const Seat& seat) { return seat.tied.top() != no_priority; });
+}
+
+RunQueue& Scheduler::best_tied(std::uint32_t seat, std::uint32_t node) {
+  RunQueue* best = &seats_[seat].tied;
+  if (per_node_ == workers_ || (best->top() != no_priority && !uses_priorities())) return *best;
+  for (Seat& other : seats_of(node)) {
+    if (other.tied.top() < best->top()) best = &other.tied;
+  }
+  return *best;
+}
+
 bool Scheduler::is_starved(std::uint32_t seat) const {
   const auto blocked = [](const Seat& other) { return other.state.load() == Seat::blocked; };
   const std::uint32_t node = node_of(seat);
-  if (!std::ranges::all_of(seats_.subspan(std::size_t{node} * per_node_, per_node_), blocked)) return false;
-  return node_queues_[node].top() != no_priority ||
-         (top() != no_priority && std::ranges::all_of(worker_seats(), blocked));
+  if (!std::ranges::all_of(seats_of(node), blocked)) return false;
+  return has_tied_task(node) || (top() != no_priority && std::ranges::all_of(worker_seats(), blocked));
 }
 
 void Scheduler::push(Actor& actor, std::uint32_t from, std::uint32_t turn, Task& task) {
   if (task.spec.priority != 0 && !uses_priorities()) uses_priorities_.store(true, std::memory_order_relaxed);
-  const std::uint32_t node = node_queues_.size() == 1 ? any_node : task.node;
+  const std::uint32_t node = per_node_ == workers_ ? any_node : task.node;
   if (node != any_node && task.tied_to_node()) {
-    node_queues_[node].push(actor, task);
+    // By name, so that a coroutine returns to the core that has its frame in cache.
+    const bool from_node = from != workers_ && node == node_of(from);
+    (from_node ? seats_[from] : seats_of(node)[task.spec.name % per_node_]).tied.push(actor, task);
     wake_in_node(node);
     return;
   }
@@ -58,14 +71,15 @@ void Scheduler::push(Actor& actor, std::uint32_t from, std::uint32_t turn, Task&
 Task* Scheduler::take_near(std::uint32_t seat, std::uint32_t node) {
   RunQueue& own = seats_[seat].queue;
   const std::int64_t own_top = own.top();
-  const std::int64_t node_top = node_queues_[node].top();
-  if (node_top != no_priority && node_top <= own_top) return node_queues_[node].pop();
+  RunQueue& tied = best_tied(seat, node);
+  const std::int64_t tied_top = tied.top();
+  if (tied_top != no_priority && tied_top <= own_top) return tied.pop();
   return own_top != no_priority ? own.pop() : nullptr;
 }
 
 Task* Scheduler::take_best(Actor& actor, std::uint32_t seat, std::uint32_t turn) {
   const std::uint32_t node = node_of(seat);
-  std::int64_t best = std::min(seats_[seat].queue.top(), node_queues_[node].top());
+  std::int64_t best = std::min(seats_[seat].queue.top(), best_tied(seat, node).top());
   RunQueue* victim = nullptr;
   const bool any_will_do = !uses_priorities();
   const auto look = [&](std::uint32_t first, std::uint32_t count) {
@@ -102,7 +116,7 @@ void Scheduler::end_search(std::uint32_t seat) {
   const bool was_last = searching_.fetch_sub(1) == 1;
   if (asleep_.load() == 0) return;
   if (was_last && top() != no_priority) wake_among(seat, workers_, ready_tasks() > 1 ? 2 : 1);
-  if (node_queues_[node_of(seat)].top() != no_priority) wake_in_node(node_of(seat));
+  if (has_tied_task(node_of(seat))) wake_in_node(node_of(seat));
 }
 
 bool Scheduler::fall_asleep(std::uint32_t seat) {
@@ -111,7 +125,7 @@ bool Scheduler::fall_asleep(std::uint32_t seat) {
   rests_.fetch_add(1);
   seats_[seat].state.store(Seat::asleep);
   searching_.fetch_sub(1);
-  if (top() == no_priority && node_queues_[node_of(seat)].top() == no_priority) return true;
+  if (top() == no_priority && !has_tied_task(node_of(seat))) return true;
   claim_sleeper(seat);
   return false;
 }
@@ -144,7 +158,7 @@ void Scheduler::wake_among(std::uint32_t first, std::uint32_t count, std::uint32
 
 void Scheduler::wake_in_node(std::uint32_t node) {
   if (asleep_.load() == 0) return;
-  for (const Seat& seat : seats_.subspan(std::size_t{node} * per_node_, per_node_)) {
+  for (const Seat& seat : seats_of(node)) {
     if (seat.state.load() == Seat::searching) return;
   }
   wake_among(node * per_node_, per_node_, 1);

@@ -32,6 +32,7 @@ struct Seat {
   enum State : std::uint32_t { running, searching, asleep, blocked };  // blocked: its task waits for memory
 
   RunQueue queue;
+  RunQueue tied;  // for tasks that may not leave the node
   alignas(64) std::atomic<std::uint32_t> state{running};
   alignas(64) std::atomic<Task*> last_spawn{nullptr};  // kept back in case it is a tail call
   std::atomic<Epoch> epoch{1};                         // nothing that it runs from now on is older
@@ -46,12 +47,11 @@ struct Seat {
 class Scheduler {
  public:
   // `seats` has one more than there are workers: the agent's, whose queue stays empty.
-  Scheduler(std::span<Seat> seats, std::span<RunQueue> node_queues, Signals& signals)
+  Scheduler(std::span<Seat> seats, std::uint32_t nodes, Signals& signals)
       : seats_(seats),
-        node_queues_(node_queues),
         signals_(signals),
         workers_(static_cast<std::uint32_t>(seats.size() - 1)),
-        per_node_(static_cast<std::uint32_t>(workers_ / node_queues.size())) {}
+        per_node_(workers_ / nodes) {}
 
   [[nodiscard]] std::uint32_t workers() const { return workers_; }
   [[nodiscard]] std::span<Seat> seats() const { return seats_; }
@@ -90,12 +90,17 @@ class Scheduler {
   void wake_one() { wake_among(0, workers_, 1); }
 
  private:
+  [[nodiscard]] std::span<Seat> seats_of(std::uint32_t node) const {
+    return seats_.subspan(std::size_t{node} * per_node_, per_node_);
+  }
+  [[nodiscard]] bool has_tied_task(std::uint32_t node) const;
+  // Where the seat should take a tied task from.
+  RunQueue& best_tied(std::uint32_t seat, std::uint32_t node);
   bool claim_sleeper(std::uint32_t seat);
   void wake_among(std::uint32_t first, std::uint32_t count, std::uint32_t wanted);
   void wake_in_node(std::uint32_t node);
 
   std::span<Seat> seats_;
-  std::span<RunQueue> node_queues_;  // for tasks that may not leave a node
   Signals& signals_;
   std::uint32_t workers_;
   std::uint32_t per_node_;
