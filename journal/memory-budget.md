@@ -43,4 +43,6 @@ load average of 340.
   the transport's copies of gets, 4 MiB for each pull. One window of 2 MiB a peer gave 76 to 87 MiB, and 1 MiB gave 72 to 79.
 - The test over 100 jobs first kept every job, and failed: two keepers grew from 10.6 to 14.3 MB. It now deletes each
   job, with the same limit. That is a weaker test, and the growth is not fixed: a second run without the deletes gave 10.8
-  to 15.0 MB. The jobs' records are the suspect, but 70 kB a job is far more than one record, and it has not been profiled.
+  to 15.0 MB. The jobs' records are the suspect, but 70 kB a job is far more than one record. Most was the allocator: with one malloc arena and a fixed
+  threshold for mapping, the same 60 jobs add 1.5 MB rather than 4.2 (the arena alone 1.8, the threshold alone 2.8). The test that keeps
+  its jobs is back, with its first limit.

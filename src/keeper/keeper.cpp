@@ -1,6 +1,7 @@
 #include "keeper/keeper.hpp"
 
 #include <fmt/format.h>
+#include <malloc.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -204,6 +205,10 @@ void set_up_process() {
 }  // namespace
 
 void run_keeper(const fs::path& dir, Config config, bool until_stdin_closes) {
+  // Short-lived threads copy the whole catalog. With an arena each, and a threshold that follows the largest
+  // copy, the keeper would keep every one of their peaks.
+  mallopt(M_ARENA_MAX, 1);              // NOLINT(concurrency-mt-unsafe): no other thread runs yet
+  mallopt(M_MMAP_THRESHOLD, 32 << 10);  // NOLINT(concurrency-mt-unsafe)
   set_up_process();
   const Descriptor lock = lock_folder(dir);
   const auto credentials = security::Credentials::load(dir / credentials_folder);

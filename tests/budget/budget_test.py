@@ -147,10 +147,8 @@ class ManyJobs(JobTest):
     def test_memory_is_flat_over_100_deleted_jobs(self) -> None:
         self.assertLess(max(self.growth_over_100_jobs(delete=True)), 2 * MIB)
 
-    def test_a_kept_job_costs_the_keepers_a_bounded_amount(self) -> None:
-        keepers, nodes = self.growth_over_100_jobs(delete=False)
-        self.assertLess(keepers, 2 * MIB + 60 * 75_000)
-        self.assertLess(nodes, 2 * MIB)
+    def test_memory_is_flat_over_100_jobs(self) -> None:
+        self.assertLess(max(self.growth_over_100_jobs(delete=False)), 2 * MIB)
 
 
 if __name__ == "__main__":
