@@ -9,7 +9,6 @@ constexpr std::chrono::milliseconds linger{10};
 // If a hot value's readers come and go, each release by a leaf would climb the whole tree.
 constexpr std::chrono::milliseconds long_linger{250};
 constexpr std::chrono::milliseconds release_patience{20};
-constexpr std::size_t largest_cache_bytes = std::size_t{2} << 30;
 
 // Even a tiny copy is charged a page, which bounds the size of the table.
 std::size_t cache_charge(const Cell& cell) {
@@ -23,7 +22,8 @@ Directory::Directory(Actor& actor, Messenger& messenger, std::uint64_t seed)
       domain_(actor.domain()),
       messenger_(messenger),
       overlay_(domain_.attempt.topology.domains(), domain_.index),
-      random_(seed) {}
+      random_(seed),
+      cache_size_(domain_.budget.limit()) {}
 
 Directory::~Directory() {
   for (Cell& cell : domain_.cells.touched()) delete std::exchange(cell.link, nullptr);
@@ -250,6 +250,7 @@ void Directory::retire(Link& link) {
 }
 
 void Directory::uncache(Link& link) {
+  cache_size_.note_dropped(Hash{}(link.cell->address));
   cached_bytes_ -= cache_charge(*link.cell);
   destroy(link);
 }
@@ -288,8 +289,8 @@ void Directory::tend(Instant now) {
     while (!list->empty() && (at_once || list->front().lingers_until <= now)) retire(list->front());
   }
 
-  const std::size_t cache_limit = std::min(largest_cache_bytes, budget.limit() / 8);
-  while (!cached_.empty() && (cached_bytes_ > cache_limit || short_of_room())) uncache(cached_.front());
+  while (!cached_.empty() && (cached_bytes_ > cache_size_.bytes() || short_of_room()))
+    uncache(cached_.front());
   make_room(0);
 }
 

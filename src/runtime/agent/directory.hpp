@@ -13,6 +13,7 @@
 #include <boost/intrusive/list.hpp>
 #include <random>
 
+#include "runtime/agent/cache_size.hpp"
 #include "runtime/agent/messenger.hpp"
 #include "runtime/agent/overlay.hpp"
 #include "runtime/agent/service.hpp"
@@ -87,6 +88,9 @@ class Directory {
 
   // The proxy has its value, which may be evicted from now on.
   void note_copy(Cell& cell);
+  void note_fetched(const Cell& cell, const Parcel& value) {
+    cache_size_.note_fetched(Hash{}(cell.address), value.total_bytes);
+  }
   void on_dropped(Cell& cell, Instant now);
   void on_release(Message& message);
   // After a restore: gives each home the weight that stands for this domain's handles.
@@ -131,6 +135,7 @@ class Directory {
   Messenger& messenger_;
   Overlay overlay_;
   std::mt19937_64 random_;
+  CacheSize cache_size_;
   std::map<Space, DomainIndex> inherited_{{root_address.home, 0}};
   boost::unordered_flat_map<Address, Cell*, Hash> by_address_;  // all but those in their own slots
   Burden burden_;

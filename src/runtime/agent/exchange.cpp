@@ -106,6 +106,7 @@ void Exchange::on_value(Message& message) {
     return flow_.release(cell);
   }
   directory_.count_copy_received(cell);
+  directory_.note_fetched(cell, value);
   const bool whole = messenger_.receive_bulk(message, value, priority, [this, &cell, &value] {
     if (cell.link->incoming == &value) cell.link->incoming = nullptr;
     flow_.fill(cell, value);

@@ -12,7 +12,7 @@ constexpr milliseconds shortest_interval{2000};
 constexpr milliseconds shortest_interval_after_failure{700};
 constexpr milliseconds longest_interval{20000};
 // Saving may take one part in this many of the workers' time.
-constexpr std::int64_t cost_share = 100;
+constexpr std::int64_t cost_share = 30;
 
 enum DrainSum : std::size_t { sent, landed, unsavable };
 enum SaveSum : std::size_t { nanoseconds, workers };
