@@ -49,3 +49,23 @@ Kept: the thread that touches memory ahead, and a short spin when round trips ex
 A trip now costs about 2 ms against 1.4 for bare UDP under the same load, so at most a third remains in the runtime. The rest is
 the number of trips: about 0.6 a pivot, some of them round trips. Two ideas are not built: unfolding a block's products before
 its rank test, and letting a spawner attach on behalf of the machine that will run the task.
+
+## The same fault, twice more
+
+**Hot values.** On a quiet host, 256 KiB reached 1,500 nodes in 154 ms against 15 ms for a plain broadcast, but 4 KiB took 14.5 ms. So
+the tree was fine, and each node was touching fresh memory for its copy. Keeping 1 MiB touched ahead even in a small heap gave 25 ms.
+
+**The cache of copies.** It kept every unreferenced copy up to 2 GiB a machine, and most are never read again. It now starts at 16 MiB
+and grows when something that it dropped is fetched again. `medium` on 8 stand-in machines, one run each: peak 16.6 GB to 7.4, bytes
+moved 21.1 GB to 22.1, 36.9 s to 35.3. `tiled-lu` over TCP, the case that prompted it, did not change beyond its noise (31 to 39%
+before, 32 to 43% after).
+
+## Checkpoints
+
+`tidewell` on 32 machines took 208 s with checkpoints, where the short runs without them suggest about 155. Copies went out at full
+speed from every machine at once, so they are now paced over two seconds. That is reasoned from the link being one queue; the pair of
+runs that would show its effect has not been made.
+
+On 8 real machines of 4 cores `medium` took 49.6 s with no checkpoints, 51.3 s with 4 and 51.7 s with 9. Most of the cost is copying
+each factor once, whatever the interval, while a lost machine cost 12 s of repeated work. So the interval went from a hundred times a
+checkpoint's cost to thirty.

@@ -6,17 +6,19 @@ namespace troth::runtime {
 namespace {
 
 constexpr std::size_t page_bytes = 4096;
-constexpr std::size_t step_bytes = std::size_t{2} << 20;
+constexpr std::size_t step_bytes = std::size_t{256} << 10;
+constexpr std::size_t small_heap_bytes = std::size_t{2} << 20;
+constexpr std::size_t shortest_lead_bytes = std::size_t{1} << 20;
 constexpr std::size_t longest_lead_bytes = std::size_t{64} << 20;
 
 }  // namespace
 
 Forerunner::Forerunner(const Domain& domain) : domain_(domain) {}
 
-// A heap that has stayed small is left small.
+// A heap that has stayed small is left small, apart from room for the next value that arrives.
 std::size_t Forerunner::wanted_bytes() const {
   const std::size_t in_use = domain_.heap.peak_bytes();
-  if (in_use < step_bytes) return 0;
+  if (in_use < small_heap_bytes) return domain_.alone() ? 0 : in_use + shortest_lead_bytes;
   const std::size_t lead = std::min({4 * in_use, longest_lead_bytes, domain_.budget.limit() / 64});
   return std::min(in_use + lead, domain_.budget.tight());
 }
