@@ -44,7 +44,8 @@ machine, 16 cores, three runs each. Figures are median (worst). That machine was
 | `hot`, ms: worse | 8 × 2, TCP | 2.3 (3.1) | 3.7 (5.5) |
 
 The causes of the four worse rows were not looked for. `medium` on one node of 32 workers did not move: 24.6, 24.3 and
-24.2 s before, and 24.5, 24.2 and 24.3 s after.
+24.2 s before, and 24.5, 24.2 and 24.3 s after. `spawn-loop` over TCP was not in that comparison and may be worse too: 778 ns at
+the baseline, and 1,810 ns later on a slower machine.
 
 ## What is left, and what to try
 
