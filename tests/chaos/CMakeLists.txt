@@ -15,4 +15,5 @@ chaos_test(chaos_quick random:1-4 named_errors replay_differs input_lost clock_r
 #   random:24: jobs between attempts waited for each other's machines.
 #   forget:1: forgetting silent machines waited for them.
 #   full_disk:5: an ended job left checkpoint files behind.
-chaos_test(chaos_found random:21 random:24 random:53 forget:1 full_disk:5)
+#   random:4, random:9: the harness left etcd running on a paused machine.
+chaos_test(chaos_found random:21 random:24 random:53 forget:1 full_disk:5 random:4 random:9)

@@ -123,16 +123,15 @@ class Machine:
             )
 
     def processes(self) -> dict[int, str]:
-        """The role of each live process. They are known by a variable that they inherit from the keeper."""
+        """The role of each live process. Most inherit a variable from the keeper; etcd names the disk."""
         found = {}
         for entry in Path("/proc").glob("[0-9]*"):
             with contextlib.suppress(OSError):
-                if self._mark in (entry / "environ").read_bytes():
-                    words = (entry / "cmdline").read_bytes().split(b"\0")
-                    role = (
-                        "keeper" if b"keeper" in words else "etcd" if words[0].endswith(b"etcd") else "node"
-                    )
-                    found[int(entry.name)] = role
+                words = (entry / "cmdline").read_bytes().split(b"\0")
+                if words[0].endswith(b"etcd") and any(bytes(self.disk) + b"/" in word for word in words):
+                    found[int(entry.name)] = "etcd"
+                elif self._mark in (entry / "environ").read_bytes():
+                    found[int(entry.name)] = "keeper" if b"keeper" in words else "node"
         return found
 
     def pids(self, role: str = "") -> list[int]:

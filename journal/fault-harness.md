@@ -1,0 +1,12 @@
+# The fault harness could not see etcd
+
+`troth-chaos` found a machine's processes by an environment variable. The keeper gives etcd an almost empty environment, so
+killing etcd did nothing, and etcd ran on while its machine was paused. More than a thousand passing runs hid this, because a
+fault that does nothing breaks no promise.
+
+It showed only when `random:4` and `random:9` broke off under load: a file of etcd's vanished while the harness copied the
+disk of a machine that it believed frozen. The first guess, that freezing had timed out, was wrong. Counting the live etcd
+processes that had the variable (0 of 33) settled it.
+
+The harness now finds etcd by the folder on its command line. With that, 265 fresh runs with 42 kills of etcd broke no promise,
+and both seeds are tests. Earlier runs say nothing about etcd being killed or paused; `tests/catalog` covered that on its own.
