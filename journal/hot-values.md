@@ -39,7 +39,8 @@ attaches.
   The rest are releases, presumably repeated as readers came and went over 4 and 12 s.
 - On `medium`, one promise cost its home 807 operations and 37 copies. Its readers come for minutes, and cached copies are
   dropped in between.
-- The last reader woke after about 10 times the plain broadcast, with or without checkpoints. The cause is not established.
+- The last reader woke after about 10 times the plain broadcast, with or without checkpoints. Most of that was
+  [touching fresh memory](latency-across-machines.md).
   Fresh pages are a small part: given them, the plain program took 50 ms and not 35. A trace of one leaf shows two threads
   waking several times where the plain program has one, and a socket takes only 64 KiB of unsent bytes at a time.
 
