@@ -52,7 +52,7 @@ set(CPACK_PACKAGE_CONTACT "The Troth project")
 set(CPACK_PACKAGE_DESCRIPTION "The troth command, the C++ library and its headers, and the sample solvers.")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION libdevel)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "libc6 (>= 2.36), libboost1.81-dev, libssl-dev")
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "libc6 (>= 2.36), clang-16, libboost1.81-dev, libssl-dev")
 # Only clusters of three machines or more need etcd, and Debian starts it as a service when it is installed.
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS etcd-server)
 include(CPack)

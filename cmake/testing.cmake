@@ -38,3 +38,9 @@ function(troth_cluster_test name)
   set_tests_properties(${name} PROPERTIES TIMEOUT 900 SKIP_RETURN_CODE 77 SKIP_REGULAR_EXPRESSION "OK \\(skipped="
     ENVIRONMENT "TROTH_BIN=${PROJECT_BINARY_DIR}/bin;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/cluster")
 endfunction()
+
+# troth_run_alone(TEST...): for tests that start so many machines that any other load would get some evicted.
+function(troth_run_alone)
+  set_tests_properties(${ARGN} PROPERTIES RUN_SERIAL ON)
+  set_property(TEST ${ARGN} APPEND PROPERTY LABELS alone)
+endfunction()

@@ -58,9 +58,12 @@ job_count() {
 
 # configure FOLDER [CMAKE_OPTION...]
 configure() {
-  local launcher
+  local launcher fresh=()
   launcher=$(command -v ccache || true)
-  cmake -G Ninja -S . -B "$1" --log-level=WARNING -DCMAKE_CXX_COMPILER_LAUNCHER="$launcher" "${@:2}"
+  export CXX=${CXX:-clang++-16}
+  # CMake keeps the compiler that a folder was first given.
+  grep -qsF "set(CMAKE_CXX_COMPILER \"$(command -v "$CXX")\")" "$1"/CMakeFiles/*/CMakeCXXCompiler.cmake || fresh=(--fresh)
+  cmake -G Ninja -S . -B "$1" "${fresh[@]}" --log-level=WARNING -DCMAKE_CXX_COMPILER_LAUNCHER="$launcher" "${@:2}"
 }
 
 # run_tests FOLDER [CTEST_OPTION...]. Most tests start several threads, so each is given four cores.

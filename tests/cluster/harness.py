@@ -34,6 +34,18 @@ def cpu_seconds(pid: int) -> float:
 
 
 class ClusterTest(unittest.TestCase):
+    def run(self, result: Any = None) -> Any:
+        """Deletes the scratch folder, unless the test failed and its logs are wanted."""
+        result = result or self.defaultTestResult()
+        before = len(result.failures + result.errors)
+        super().run(result)
+        if hasattr(self, "scratch"):
+            if len(result.failures + result.errors) > before or "KEEP_SCRATCH" in os.environ:
+                print(f"The logs of {self.id()} are kept in {self.scratch}", flush=True)
+            else:
+                shutil.rmtree(self.scratch, ignore_errors=True)
+        return result
+
     def setUp(self) -> None:
         self.scratch = pathlib.Path(tempfile.mkdtemp(prefix="troth-test-")).resolve()
         self.dir = self.scratch / "cluster"
@@ -47,8 +59,6 @@ class ClusterTest(unittest.TestCase):
         for pid in self.processes():
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)
-        if "KEEP_SCRATCH" not in os.environ:
-            shutil.rmtree(self.scratch, ignore_errors=True)
 
     def processes(self) -> list[int]:
         mark = f"TMPDIR={self.environment['TMPDIR']}\0".encode()
