@@ -1,9 +1,9 @@
 // A command's way to a cluster. It finds the coordinator through any keeper, and again after a failure.
 #pragma once
 
+#include "control/connection.hpp"
+#include "control/loop.hpp"
 #include "keeper/config.hpp"
-#include "keeper/connection.hpp"
-#include "keeper/loop.hpp"
 
 namespace troth::cli {
 

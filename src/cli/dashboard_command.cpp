@@ -9,9 +9,9 @@
 #include <boost/asio/ip/host_name.hpp>
 
 #include "cli/options.hpp"
+#include "control/acceptor.hpp"
 #include "dashboard/site.hpp"
-#include "keeper/acceptor.hpp"
-#include "keeper/lookout.hpp"
+#include "keeper/monitor/metrics_collector.hpp"
 
 namespace troth::cli {
 

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "cli/client.hpp"
-#include "keeper/findings.hpp"
+#include "keeper/monitor/findings.hpp"
 
 namespace troth::cli {
 

@@ -10,7 +10,7 @@
 #include <future>
 #include <span>
 
-#include "keeper/process.hpp"
+#include "control/process.hpp"
 
 namespace troth::cli {
 

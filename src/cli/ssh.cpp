@@ -12,7 +12,7 @@
 #include <iostream>
 
 #include "catalog/child_process.hpp"
-#include "keeper/process.hpp"
+#include "control/process.hpp"
 
 namespace troth::cli {
 

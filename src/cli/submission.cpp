@@ -7,7 +7,7 @@
 #include <sstream>
 
 #include "cli/output.hpp"
-#include "keeper/blob_store.hpp"
+#include "keeper/store/blob_store.hpp"
 
 namespace troth::cli {
 

@@ -4,7 +4,7 @@
 
 #include <span>
 
-#include "keeper/files.hpp"
+#include "control/files.hpp"
 #include "launch/trace.hpp"
 
 namespace troth::cli {

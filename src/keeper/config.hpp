@@ -1,7 +1,7 @@
 // A keeper's settings and its folder. The settings are saved there, so the folder alone restarts it.
 #pragma once
 
-#include "keeper/addresses.hpp"
+#include "control/addresses.hpp"
 
 namespace troth::keeper {
 

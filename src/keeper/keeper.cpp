@@ -9,8 +9,8 @@
 #include <boost/asio/ip/host_name.hpp>
 #include <csignal>
 
+#include "keeper/membership/election.hpp"
 #include "keeper/requests.hpp"
-#include "keeper/seeker.hpp"
 
 namespace troth::keeper {
 
@@ -102,11 +102,11 @@ class Keeper {
         catalog_(credentials, catalog_options(machine)),
         tree_(machine, [this](const Names& keys) { on_board(keys); }),
         supervisor_(machine, tree_),
-        lookout_(machine.loop, tree_, supervisor_),
-        inquest_(machine, tree_, supervisor_),
-        requests_(machine, tree_, inquest_, lookout_, catalog_, coordinator_),
-        seeker_(machine, tree_, catalog_,
-                [this](const auto& leadership, const auto& records) { reign(leadership, records); }) {
+        metrics_(machine.loop, tree_, supervisor_),
+        why_query_(machine, tree_, supervisor_),
+        requests_(machine, tree_, why_query_, metrics_, catalog_, coordinator_),
+        election_(machine, tree_, catalog_,
+                  [this](const auto& leadership, const auto& records) { reign(leadership, records); }) {
     machine.etcd_ports = catalog_.etcd_ports();
   }
 
@@ -114,7 +114,7 @@ class Keeper {
     in_background([&] { requests_.accept_from(listener); });
     in_background([&] {
       try {
-        seeker_.greet();
+        election_.greet();
       } catch (const Refusal& refusal) {
         return machine_.loop.post([this, why = std::string(refusal.what())] {
           refusal_ = why;
@@ -123,7 +123,7 @@ class Keeper {
       }
       machine_.janitor.post(
           [this] { replace_file(machine_.dir() / address_file, machine_.self.address + "\n"); });
-      seeker_.run();
+      election_.run();
     });
     log_line(fmt::format("{} listens on {}", machine_.self.name, machine_.self.address));
     tick();
@@ -147,14 +147,14 @@ class Keeper {
     supervisor_.tick();
     if (coordinator_) coordinator_->tick();
     tree_.tick();
-    lookout_.tick();
+    metrics_.tick();
     if (std::exchange(members_changed_, false)) remember_peers();
     machine_.loop.after(tick_period, [this] { tick(); });
   }
 
   void on_board(const Names& keys) {
     supervisor_.on_board(keys);
-    lookout_.on_board(keys);
+    metrics_.on_board(keys);
     for (const std::string& key : keys) members_changed_ = members_changed_ || key.starts_with(member_prefix);
   }
 
@@ -192,11 +192,11 @@ class Keeper {
   catalog::Service catalog_;
   Tree tree_;
   Supervisor supervisor_;
-  Lookout lookout_;
-  Inquest inquest_;
+  MetricsCollector metrics_;
+  WhyQuery why_query_;
   std::unique_ptr<Coordinator> coordinator_;
   Requests requests_;
-  Seeker seeker_;
+  Election election_;
   bool members_changed_ = false;
   std::string refusal_;  // why the cluster would not have this keeper
 };
@@ -243,7 +243,7 @@ void run_keeper(const fs::path& dir, Config config, bool until_stdin_closes) {
       .listen_host = station.listen_host,
       .advertised_host = station.advertised_host,
       .tls = tls,
-      .doorbell = Doorbell(credentials),
+      .join_probe = JoinProbe(credentials),
       .blobs = BlobStore(dir, tls),
       .checkpoints = CheckpointStore(checkpoints)};
   discard(machine.work_dir());

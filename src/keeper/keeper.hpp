@@ -1,15 +1,15 @@
 // A keeper: the one small process of each machine, which starts and watches nodes, owns the disk, and answers
 // clients. It never runs a user's code itself.
 //
-// This folder, by who uses it. Read records.hpp first, for the board, orders, reports and tallies.
-//   every keeper      Requests answers callers, Seeker finds the coordinator, and Tree is the link to it.
-//                     Supervisor obeys the board, with an Attempt for each job that runs here.
-//   an Attempt        Launcher starts each DomainProcess, Sampler watches it, and Copier copies its parts.
-//   the coordinator   Coordinator schedules each Job, which has a Run for its attempt and a Custody for its
-//                     files. They share an Office: the Roster of machines and the Ledger of catalog writes.
-//                     Their decisions are plain functions, in policy.hpp.
-//   the disk          BlobStore, CheckpointStore, Config and result_file.hpp.
-//   the dashboard     Lookout, with its Chronicle and Activity.
+// Read control/records.hpp first, for the board, orders, reports and tallies. Then, by folder:
+//   (here)        Requests answers callers. policy.hpp has the decisions, as plain functions.
+//   store/        The disk: BlobStore, CheckpointStore, result files and logs.
+//   membership/   Election finds the coordinator or becomes it, and Tree is the link to it.
+//   node/         Supervisor obeys the board, with an Attempt for each job that runs here. Launcher starts
+//                 each DomainProcess, Sampler watches it, and CheckpointCopier copies its parts.
+//   coordinator/  Coordinator schedules each Job, which has a Run for its attempt and a BlobReplicator for
+//                 its files. They share a Leadership: the Roster of machines and the Ledger.
+//   monitor/      What the dashboard and `troth why` ask for.
 #pragma once
 
 #include "keeper/config.hpp"

@@ -1,12 +1,12 @@
 // What every part of a keeper shares. It lives as long as the keeper.
 #pragma once
 
-#include "keeper/blob_store.hpp"
-#include "keeper/checkpoint_store.hpp"
 #include "keeper/config.hpp"
-#include "keeper/domain_process.hpp"
-#include "keeper/doorbell.hpp"
-#include "keeper/summons.hpp"
+#include "keeper/membership/join_probe.hpp"
+#include "keeper/membership/leader_hint.hpp"
+#include "keeper/node/domain_process.hpp"
+#include "keeper/store/blob_store.hpp"
+#include "keeper/store/checkpoint_store.hpp"
 
 namespace troth::keeper {
 
@@ -17,15 +17,15 @@ struct Machine {
   std::string listen_host;
   std::string advertised_host;
   Tls tls;
-  Doorbell doorbell;
+  JoinProbe join_probe;
   BlobStore blobs;
   CheckpointStore checkpoints;
-  Summons summons;
+  LeaderHint leader_hint;
   Loop loop;
   ProcessGroups groups;
-  std::array<Worker, 8> spawners;      // a node dies with the thread that started it, so these last
-  Worker janitor;                      // deletes files
-  std::set<std::uint16_t> etcd_ports;  // set once, before any job; no node may listen there
+  std::array<SerialQueue, 8> spawners;  // a node dies with the thread that started it, so these last
+  SerialQueue janitor;                  // deletes files
+  std::set<std::uint16_t> etcd_ports;   // set once, before any job; no node may listen there
 
   [[nodiscard]] fs::path dir() const { return self.dir; }
   [[nodiscard]] fs::path logs_of(const std::string& job) const { return dir() / "logs" / plain_name(job); }

@@ -6,7 +6,7 @@
 #include <set>
 
 #include "base/clock.hpp"
-#include "keeper/records.hpp"
+#include "control/records.hpp"
 
 namespace troth::keeper {
 

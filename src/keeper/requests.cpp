@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "control/acceptor.hpp"
 #include "dashboard/site.hpp"
-#include "keeper/acceptor.hpp"
-#include "keeper/log_folder.hpp"
+#include "keeper/store/log_folder.hpp"
 
 namespace troth::keeper {
 
@@ -23,7 +23,7 @@ void Requests::accept_from(const Descriptor& listener) {
 
 void Requests::serve(Descriptor socket) {
   try {
-    if (machine_.doorbell.answer(socket, [this](const std::string& address) { return guide_for(address); }))
+    if (machine_.join_probe.answer(socket, [this](const std::string& address) { return guide_for(address); }))
       return;
     const auto connection = std::make_shared<Connection>(machine_.tls, std::move(socket));
     connection->set_timeout(bulk_timeout);
@@ -57,7 +57,7 @@ void Requests::serve_dashboard(Connection& caller) {
 Json Requests::overview() {
   Json status = coordinate({{"type", "status"}, {"most_jobs", shown_jobs}});
   if (!status.contains("machines")) return status;
-  return overview_of(status, on_loop([&](const Reply& reply) { lookout_.look(reply); }));
+  return overview_of(status, on_loop([&](const Reply& reply) { metrics_.look(reply); }));
 }
 
 bool Requests::answer(const std::shared_ptr<Connection>& connection, const Json& request) {
@@ -94,7 +94,7 @@ bool Requests::answer(const std::shared_ptr<Connection>& connection, const Json&
 Json Requests::compute(const Json& request) {
   const std::string type = request.at("type");
   if (type == "ping") {
-    if (request.contains("summons")) machine_.summons.deliver(request["summons"]);
+    if (request.contains("leader_hint")) machine_.leader_hint.deliver(request["leader_hint"]);
     return {{"name", machine_.self.name},
             {"boot", machine_.self.boot},
             {"term", machine_.loop.ask([&] { return tree_.version().term; })},
@@ -109,7 +109,8 @@ Json Requests::compute(const Json& request) {
       machine_.blobs.release_all_but(request.at("wanted"), request.at("stamp"));
     return Json::object();
   }
-  if (type == "inquire_here") return on_loop([&](const Reply& reply) { inquest_.ask_here(request, reply); });
+  if (type == "inquire_here")
+    return on_loop([&](const Reply& reply) { why_query_.ask_here(request, reply); });
   if (type == "drop_logs") {
     for (const std::string& job : request.at("jobs").get<Names>()) discard(machine_.logs_of(job));
     return Json::object();
@@ -130,7 +131,7 @@ Json Requests::compute(const Json& request) {
 
 // A keeper may call itself by another name.
 std::string Requests::guide_for(const std::string& address) {
-  return address == machine_.self.address ? "" : usher_.guide_for(address, now());
+  return address == machine_.self.address ? "" : join_redirect_.guide_for(address, now());
 }
 
 Json Requests::hello(const Json& request) {
@@ -205,7 +206,7 @@ Json Requests::coordinate(const Json& request) {
     if (!missing.empty()) return {{"missing", missing}};
   }
   Json answer = on_loop([&](const Reply& reply) {
-    if (coordinator_ && request.at("type") == "inquire") return inquest_.ask_all(request, reply);
+    if (coordinator_ && request.at("type") == "inquire") return why_query_.ask_all(request, reply);
     if (coordinator_) return coordinator_->handle(request, reply);
     if (!tree_.rooted()) return reply(without_coordinator());
     reply({{"redirect", tree_.presence_of(tree_.last_coordinator()).address}});

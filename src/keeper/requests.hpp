@@ -1,22 +1,22 @@
 // Answers what clients and other keepers ask of a keeper. Each connection has a thread of its own.
 #pragma once
 
-#include "keeper/coordinator.hpp"
-#include "keeper/inquest.hpp"
-#include "keeper/lookout.hpp"
-#include "keeper/usher.hpp"
+#include "keeper/coordinator/coordinator.hpp"
+#include "keeper/membership/join_redirect.hpp"
+#include "keeper/monitor/metrics_collector.hpp"
+#include "keeper/monitor/why_query.hpp"
 
 namespace troth::keeper {
 
 class Requests {
  public:
   // `coordinator` is empty unless this keeper is it, and belongs to the loop.
-  Requests(Machine& machine, Tree& tree, Inquest& inquest, Lookout& lookout, catalog::Service& catalog,
-           std::unique_ptr<Coordinator>& coordinator)
+  Requests(Machine& machine, Tree& tree, WhyQuery& why_query, MetricsCollector& metrics,
+           catalog::Service& catalog, std::unique_ptr<Coordinator>& coordinator)
       : machine_(machine),
         tree_(tree),
-        inquest_(inquest),
-        lookout_(lookout),
+        why_query_(why_query),
+        metrics_(metrics),
         catalog_(catalog),
         coordinator_(coordinator) {}
 
@@ -39,11 +39,11 @@ class Requests {
 
   Machine& machine_;
   Tree& tree_;
-  Inquest& inquest_;
-  Lookout& lookout_;
+  WhyQuery& why_query_;
+  MetricsCollector& metrics_;
   catalog::Service& catalog_;
   std::unique_ptr<Coordinator>& coordinator_;
-  Usher usher_{Tree::fan_out};
+  JoinRedirect join_redirect_{Tree::fan_out};
 };
 
 }  // namespace troth::keeper

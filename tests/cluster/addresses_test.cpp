@@ -1,4 +1,4 @@
-#include "keeper/addresses.hpp"
+#include "control/addresses.hpp"
 
 #include <gtest/gtest.h>
 

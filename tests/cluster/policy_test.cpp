@@ -5,9 +5,9 @@
 #include <random>
 
 #include "keeper/config.hpp"
-#include "keeper/history.hpp"
-#include "keeper/packed_layout.hpp"
-#include "keeper/usher.hpp"
+#include "keeper/coordinator/history.hpp"
+#include "keeper/membership/join_redirect.hpp"
+#include "keeper/node/packed_layout.hpp"
 
 namespace troth::keeper {
 namespace {
@@ -44,13 +44,14 @@ TEST(Allowance, IsNothingForASmallClusterAndBoundedForAnyOther) {
   EXPECT_LT(allowance_for(1'000'000), 5s);
 }
 
-TEST(Usher, SharesACrowdAmongItsFirstFewAndForgetsThemAfterALull) {
-  Usher usher(2);
+TEST(JoinRedirect, SharesACrowdAmongItsFirstFewAndForgetsThemAfterALull) {
+  JoinRedirect redirect(2);
   const Instant time = Instant() + 1h;
   Names guides;
-  for (const char* address : {"a", "b", "c", "a", "d", "e"}) guides.push_back(usher.guide_for(address, time));
+  for (const char* address : {"a", "b", "c", "a", "d", "e"})
+    guides.push_back(redirect.guide_for(address, time));
   EXPECT_EQ(guides, (Names{"", "", "a", "", "b", "a"}));
-  EXPECT_EQ(usher.guide_for("f", time + 1min), "");
+  EXPECT_EQ(redirect.guide_for("f", time + 1min), "");
 }
 
 TEST(Bench, AFlappingMachineSitsOutLongerEachTime) {

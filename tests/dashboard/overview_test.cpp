@@ -1,73 +1,73 @@
 #include <gtest/gtest.h>
 
 #include "dashboard/metrics.hpp"
-#include "keeper/lookout.hpp"
+#include "keeper/monitor/metrics_collector.hpp"
 
 namespace troth::keeper {
 namespace {
 
 using namespace std::chrono_literals;
 
-void note_member(Chronicle& chronicle, const std::string& name, const char* boot, const char* state,
+void note_member(EventLog& event_log, const std::string& name, const char* boot, const char* state,
                  double at) {
   const Json presence = Presence{"", boot, state};
-  chronicle.note_entry(board_key(member_prefix, name), &presence, at);
+  event_log.note_entry(board_key(member_prefix, name), &presence, at);
 }
 
-TEST(Chronicle, TellsOnlyWhatChanged) {
-  Chronicle chronicle;
-  note_member(chronicle, "m0", "a", "up", 1);
-  note_member(chronicle, "m1", "a", "up", 1);
-  chronicle.note_coordinator("m0", 1, 2);
-  EXPECT_TRUE(chronicle.to_json()["events"].empty());
+TEST(EventLog, TellsOnlyWhatChanged) {
+  EventLog event_log;
+  note_member(event_log, "m0", "a", "up", 1);
+  note_member(event_log, "m1", "a", "up", 1);
+  event_log.note_coordinator("m0", 1, 2);
+  EXPECT_TRUE(event_log.to_json()["events"].empty());
 
-  note_member(chronicle, "m1", "a", "suspect", 10);
-  note_member(chronicle, "m1", "a", "up", 11);
-  note_member(chronicle, "m0", "a", "down", 12);
-  chronicle.note_coordinator("m1", 2, 13);
-  note_member(chronicle, "m0", "b", "up", 20);
-  note_member(chronicle, "m0", "c", "up", 30);
+  note_member(event_log, "m1", "a", "suspect", 10);
+  note_member(event_log, "m1", "a", "up", 11);
+  note_member(event_log, "m0", "a", "down", 12);
+  event_log.note_coordinator("m1", 2, 13);
+  note_member(event_log, "m0", "b", "up", 20);
+  note_member(event_log, "m0", "c", "up", 30);
   Names told;
-  for (const Chronicle::Event& event : chronicle.to_json()["events"].get<std::vector<Chronicle::Event>>())
+  for (const EventLog::Event& event : event_log.to_json()["events"].get<std::vector<EventLog::Event>>())
     told.push_back(event.subjects.at(0) + " " + event.text);
   EXPECT_EQ(told, (Names{"m0 went down", "m1 became the coordinator", "m0 came back", "m0 restarted"}));
 }
 
-TEST(Chronicle, AnAttemptThatStopsToGrowHasNotFailed) {
-  Chronicle chronicle;
-  chronicle.note_coordinator("m0", 1, 1);
+TEST(EventLog, AnAttemptThatStopsToGrowHasNotFailed) {
+  EventLog event_log;
+  event_log.note_coordinator("m0", 1, 1);
   for (const Json order : {Order{.token = "a"}, Order{.stopped_because = stopped_to_grow},
                            Order{.token = "b"}, Order{.stopped_because = "m1 was lost"}})
-    chronicle.note_entry("order/j", &order, 2);
-  const Json events = chronicle.to_json()["events"];
+    event_log.note_entry("order/j", &order, 2);
+  const Json events = event_log.to_json()["events"];
   EXPECT_EQ(events.at(1)["kind"], "attempt");
   EXPECT_EQ(events.at(3)["kind"], "stop");
 }
 
-TEST(Chronicle, MachinesThatFailTogetherMakeOneSmallEvent) {
-  Chronicle chronicle;
-  chronicle.note_coordinator("m0", 1, 1);
+TEST(EventLog, MachinesThatFailTogetherMakeOneSmallEvent) {
+  EventLog event_log;
+  event_log.note_coordinator("m0", 1, 1);
   for (int machine = 1; machine <= 1000; ++machine)
-    note_member(chronicle, "m" + std::to_string(machine), "a", "down", 5 + machine * 1e-3);
-  const Json events = chronicle.to_json()["events"];
+    note_member(event_log, "m" + std::to_string(machine), "a", "down", 5 + machine * 1e-3);
+  const Json events = event_log.to_json()["events"];
   ASSERT_EQ(events.size(), 1U);
   EXPECT_EQ(events[0]["count"], 1000);
   EXPECT_LT(events.dump().size(), 200U);
 }
 
-TEST(Chronicle, ADayFitsWithNothingLostAndTheLastMinuteInDetail) {
-  Chronicle chronicle;
-  chronicle.note_coordinator("m0", 1, 1);
+TEST(EventLog, ADayFitsWithNothingLostAndTheLastMinuteInDetail) {
+  EventLog event_log;
+  event_log.note_coordinator("m0", 1, 1);
   const Json order = Order{.attempt = 1, .token = "t"};
-  chronicle.note_entry("order/j", &order, 1);
+  event_log.note_entry("order/j", &order, 1);
   constexpr int ticks = 86400 * 2;
   for (int tick = 0; tick <= ticks; ++tick) {
     const Json signal = Signal{.attempt = 1, .committed = {1, tick / 100}};
-    if (tick % 50 == 0) chronicle.note_entry("signal/j", &signal, 0);
-    chronicle.note_load(1000, tick == 777 ? 99 : 1, 1 + tick * 0.5);
+    if (tick % 50 == 0) event_log.note_entry("signal/j", &signal, 0);
+    event_log.note_load(1000, tick == 777 ? 99 : 1, 1 + tick * 0.5);
   }
-  const Json spans = chronicle.to_json()["spans"];
-  EXPECT_LE(spans.size(), Chronicle::max_spans);
+  const Json spans = event_log.to_json()["spans"];
+  EXPECT_LE(spans.size(), EventLog::max_spans);
   double covered = 1;
   int checkpoints = 0;
   int peaks = 0;
@@ -110,7 +110,7 @@ Json overview_with(const Activity& activity) {
                     {"machines", Json::array()},
                     {"jobs", Json::array()}};
   return Json::parse(
-      overview_text(overview_of(status, {{"activity", activity}, {"history", Chronicle().to_json()}})));
+      overview_text(overview_of(status, {{"activity", activity}, {"history", EventLog().to_json()}})));
 }
 
 TEST(Metrics, LabelsAreEscapedAndNoSeriesIsRepeated) {

@@ -4,7 +4,7 @@
 #include <random>
 
 #include "cli/trace_store.hpp"
-#include "keeper/efficiency.hpp"
+#include "keeper/coordinator/efficiency.hpp"
 
 namespace troth {
 namespace {

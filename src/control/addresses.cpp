@@ -1,0 +1,124 @@
+#include "control/addresses.hpp"
+
+#include <fmt/format.h>
+#include <ifaddrs.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/network_v4.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <charconv>
+
+#include "control/connection.hpp"
+
+namespace troth::keeper {
+
+namespace ip = boost::asio::ip;
+
+namespace {
+
+std::uint16_t parse_port(std::string_view text) {
+  std::uint16_t port = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), port);
+  if (error != std::errc() || end != text.end()) {
+    throw std::invalid_argument(fmt::format("'{}' is not a port number", text));
+  }
+  return port;
+}
+
+[[noreturn]] void cannot_listen(const std::string& host, Ports ports, int cause) {
+  throw std::system_error(cause, std::generic_category(),
+                          ports.first == ports.last
+                              ? fmt::format("cannot listen on {}:{}", host, ports.first)
+                              : fmt::format("cannot listen on {}:{}-{}", host, ports.first, ports.last));
+}
+
+// Gives nothing if the port is in use. A socket that is only bound, or lingers, counts unless
+// `despite_bound`.
+std::optional<Listener> try_listen(const std::string& host, Ports range, unsigned port, bool despite_bound) {
+  Descriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  if (socket.get() < 0) throw_errno("cannot make a socket");
+  const auto share = [&](int on) {
+    return ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  };
+  ip::tcp::endpoint endpoint(ip::make_address_v4(host), static_cast<std::uint16_t>(port));
+  auto size = static_cast<socklen_t>(endpoint.size());
+  share(despite_bound ? 1 : 0);
+  // It is shared in any case, so that the port can be had again while its connections linger.
+  if (::bind(socket.get(), endpoint.data(), size) == 0 && share(1) == 0 &&
+      ::listen(socket.get(), SOMAXCONN) == 0 && ::getsockname(socket.get(), endpoint.data(), &size) == 0) {
+    return Listener{std::move(socket), endpoint.port()};
+  }
+  if (errno != EADDRINUSE) cannot_listen(host, range, errno);
+  return std::nullopt;
+}
+
+}  // namespace
+
+Endpoint parse_endpoint(const std::string& text) {
+  const std::size_t colon = text.find(':');
+  if (colon == std::string::npos) return {text, 0};
+  return {text.substr(0, colon), parse_port(text.substr(colon + 1))};
+}
+
+Ports parse_ports(const std::string& text) {
+  const std::size_t dash = text.find('-');
+  if (dash != std::string::npos) {
+    const Ports ports{parse_port(text.substr(0, dash)), parse_port(text.substr(dash + 1))};
+    if (ports.first > 0 && ports.first <= ports.last) return ports;
+  }
+  throw std::invalid_argument(fmt::format("'{}' is not a range of ports, such as 7000-7999", text));
+}
+
+std::string address_in_subnet(const std::string& subnet) {
+  boost::system::error_code error;
+  const ip::network_v4 network = ip::make_network_v4(subnet, error);
+  if (error) throw std::invalid_argument(fmt::format("'{}' is not a subnet, such as 10.1.0.0/16", subnet));
+  ifaddrs* first = nullptr;
+  if (::getifaddrs(&first) != 0) throw_errno("cannot list the network interfaces");
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first, ::freeifaddrs);
+  for (const ifaddrs* each = first; each != nullptr; each = each->ifa_next) {
+    if (each->ifa_addr == nullptr || each->ifa_addr->sa_family != AF_INET) continue;
+    ip::tcp::endpoint endpoint;
+    *endpoint.data() = *each->ifa_addr;
+    const ip::address_v4 address = endpoint.address().to_v4();
+    if (ip::network_v4(address, network.prefix_length()).canonical() == network.canonical()) {
+      return address.to_string();
+    }
+  }
+  throw std::invalid_argument("this machine has no address in " + subnet);
+}
+
+Endpoint resolve(const std::string& text) {
+  Endpoint endpoint = parse_endpoint(text);
+  boost::system::error_code error;
+  ip::make_address_v4(endpoint.host, error);
+  if (!error) return endpoint;
+  boost::asio::io_context io;
+  const auto found = ip::tcp::resolver(io).resolve(ip::tcp::v4(), endpoint.host, "0", error);
+  if (error)
+    throw NetworkError(NetworkError::Cause::silent, fmt::format("{}: {}", endpoint.host, error.message()));
+  endpoint.host = found.begin()->endpoint().address().to_string();
+  return endpoint;
+}
+
+Listener listen_on(const std::string& host, Ports ports) {
+  return std::move(listen_on_several(host, ports, 1, {}).front());
+}
+
+std::vector<Listener> listen_on_several(const std::string& host, Ports ports, std::size_t count,
+                                        const std::set<std::uint16_t>& reserved) {
+  std::vector<Listener> listeners;
+  const auto take = [&](unsigned port, bool despite_bound) {
+    if (listeners.size() == count || reserved.contains(static_cast<std::uint16_t>(port))) return;
+    if (auto listener = try_listen(host, ports, port, despite_bound))
+      listeners.push_back(std::move(*listener));
+  };
+  for (std::size_t index = 0; ports.first == 0 && index < count; ++index) take(0, false);
+  for (int port = ports.first; port <= ports.last; ++port) take(port, false);
+  // Downwards, since etcd's ports were among the first to be taken.
+  for (int port = ports.last; port >= ports.first; --port) take(port, true);
+  if (listeners.size() < count) cannot_listen(host, ports, EADDRINUSE);
+  return listeners;
+}
+
+}  // namespace troth::keeper

@@ -1,0 +1,310 @@
+#include "control/connection.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/sendfile.h>
+
+#include <boost/asio.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/endian/buffers.hpp>
+#include <deque>
+#include <future>
+
+#include "control/addresses.hpp"
+#include "security/tls.hpp"
+
+namespace troth::keeper {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+using boost::system::error_code;
+using Cause = NetworkError::Cause;
+using Header = boost::endian::big_uint32_buf_t;
+
+namespace {
+
+constexpr std::size_t chunk_bytes = std::size_t{256} << 10;
+
+// Parsing takes any depth, but copying and printing recurse.
+bool is_shallow(const Json& value, int levels) {
+  return !value.is_structured() ||
+         (levels > 0 && std::all_of(value.begin(), value.end(),
+                                    [&](const Json& each) { return is_shallow(each, levels - 1); }));
+}
+
+Json decode(const std::string& body) {
+  constexpr int max_depth = 32;
+  Json message = Json::parse(body, nullptr, false);
+  if (!message.is_object()) throw std::invalid_argument("malformed frame: it is not a JSON object");
+  if (!is_shallow(message, max_depth))
+    throw std::invalid_argument("malformed frame: it is nested too deeply");
+  return message;
+}
+
+std::size_t checked_size(std::size_t bytes) {
+  if (bytes > max_frame_bytes) {
+    throw std::invalid_argument(
+        fmt::format("a frame of {} bytes is over the limit of {}", bytes, max_frame_bytes));
+  }
+  return bytes;
+}
+
+}  // namespace
+
+struct Tls::Context {
+  asio::ssl::context context;
+};
+
+Tls::Tls(const security::Credentials& credentials)
+    : context_(std::make_shared<Context>(Context{security::make_tls_context(credentials)})) {}
+
+class Connection::Socket {
+ public:
+  using Done = std::function<void(error_code, std::size_t)>;
+
+  Socket(const Tls& tls, std::string peer, Timeout timeout)
+      : tls_(io_, tls.context_->context), peer_(std::move(peer)), timeout_(timeout) {}
+
+  void dial() {
+    const Endpoint endpoint = resolve(peer_);
+    await([&](const Done& done) {
+      tls_.next_layer().async_connect({asio::ip::make_address_v4(endpoint.host), endpoint.port},
+                                      [done](error_code error) { done(error, 0); });
+    });
+    handshake(asio::ssl::stream_base::client);
+  }
+
+  void adopt(Descriptor accepted) {
+    tls_.next_layer().assign(tcp::v4(), accepted.release());
+    handshake(asio::ssl::stream_base::server);
+  }
+
+  void set_timeout(Timeout timeout) { timeout_ = timeout; }
+  int descriptor() { return tls_.next_layer().native_handle(); }
+
+  void write(std::string_view bytes) {
+    while (!bytes.empty()) {
+      bytes.remove_prefix(await([&](const Done& done) { tls_.async_write_some(asio::buffer(bytes), done); }));
+    }
+  }
+
+  // The next `count` bytes or more, which stay to be read.
+  std::string& peek(std::size_t count) {
+    while (peeked_.size() < count) {
+      await([&](const Done& done) {
+        asio::async_read(tls_, asio::dynamic_buffer(peeked_), asio::transfer_at_least(1), done);
+      });
+    }
+    return peeked_;
+  }
+
+  void read(asio::mutable_buffer into) {
+    const std::size_t early = asio::buffer_copy(into, asio::buffer(peeked_));
+    peeked_.erase(0, early);
+    into += early;
+    while (into.size() > 0) into += await([&](const Done& done) { tls_.async_read_some(into, done); });
+  }
+
+  // Repeats a system call that moves bytes until it has moved some.
+  std::size_t move_plain(short event, const std::function<ssize_t()>& move) {
+    for (;;) {
+      const ssize_t count = move();
+      if (count > 0) return static_cast<std::size_t>(count);
+      if (count == 0) fail(asio::error::eof);
+      if (errno != EAGAIN && errno != EINTR) fail({errno, boost::system::system_category()});
+      pollfd wanted{descriptor(), event, 0};
+      if (::poll(&wanted, 1, static_cast<int>(timeout_.count())) == 0) fail(asio::error::timed_out);
+    }
+  }
+
+  void stream(const std::function<void(Json)>& on_message) {
+    streaming_ = true;
+    read_next(on_message);
+    write_next();
+    io_.restart();
+    io_.run();
+  }
+
+  void post(std::shared_ptr<const std::string> frame) {
+    asio::post(io_, [this, frame = std::move(frame)] {
+      outgoing_.push_back(frame);
+      if (streaming_ && outgoing_.size() == 1) write_next();
+    });
+  }
+
+ private:
+  void handshake(asio::ssl::stream_base::handshake_type role) {
+    error_code ignored;
+    tls_.next_layer().set_option(tcp::no_delay(true), ignored);
+    tls_.next_layer().native_non_blocking(true, ignored);
+    await(
+        [&](const Done& done) { tls_.async_handshake(role, [done](error_code error) { done(error, 0); }); });
+  }
+
+  std::size_t await(const std::function<void(const Done&)>& start) {
+    std::optional<error_code> outcome;
+    std::size_t moved = 0;
+    start([&](error_code error, std::size_t count) {
+      outcome = error;
+      moved = count;
+    });
+    io_.restart();
+    io_.run_for(timeout_);
+    if (!outcome) io_.poll();  // it may be this process that was held up
+    if (!outcome) {
+      ::shutdown(descriptor(), SHUT_RDWR);
+      tls_.next_layer().cancel();
+      io_.restart();
+      io_.run();
+      fail(asio::error::timed_out);
+    }
+    if (*outcome) fail(*outcome);
+    return moved;
+  }
+
+  [[noreturn]] void fail(error_code error) const {
+    if (error.category() == asio::error::get_ssl_category()) {
+      throw NetworkError(Cause::stranger,
+                         fmt::format("{} does not accept these credentials ({})", peer_, error.message()));
+    }
+    const bool silent = error == asio::error::timed_out || error == asio::error::host_unreachable ||
+                        error == asio::error::network_unreachable;
+    throw NetworkError(silent ? Cause::silent : Cause::closed, fmt::format("{}: {}", peer_, error.message()));
+  }
+
+  void read_next(const std::function<void(Json)>& on_message) {
+    const Done on_body = [this, &on_message](error_code error, std::size_t) {
+      if (error) return io_.stop();
+      on_message(decode(body_));
+      read_next(on_message);
+    };
+    const Done on_header = [this, on_body](error_code error, std::size_t) {
+      if (error) return io_.stop();
+      body_.resize(checked_size(header_.value()));
+      asio::async_read(tls_, asio::buffer(body_), on_body);
+    };
+    asio::async_read(tls_, asio::buffer(&header_, sizeof header_), on_header);
+  }
+
+  void write_next() {
+    if (outgoing_.empty()) return;
+    const Done on_written = [this](error_code error, std::size_t) {
+      if (error) return io_.stop();
+      outgoing_.pop_front();
+      write_next();
+    };
+    asio::async_write(tls_, asio::buffer(*outgoing_.front()), on_written);
+  }
+
+  asio::io_context io_{1};
+  asio::ssl::stream<tcp::socket> tls_;
+  std::string peer_;
+  Timeout timeout_;
+  std::string peeked_;
+  bool streaming_ = false;
+  Header header_{0};
+  std::string body_;
+  std::deque<std::shared_ptr<const std::string>> outgoing_;
+};
+
+Connection::Connection(const Tls& tls, const std::string& address, Timeout timeout)
+    : socket_(std::make_unique<Socket>(tls, address, timeout)) {
+  socket_->dial();
+}
+
+Connection::Connection(const Tls& tls, Descriptor accepted)
+    : socket_(std::make_unique<Socket>(tls, "the caller", 2 * usual_timeout)) {
+  socket_->adopt(std::move(accepted));
+}
+
+Connection::~Connection() = default;
+
+void Connection::set_timeout(Timeout timeout) { socket_->set_timeout(timeout); }
+
+void Connection::pace(std::uint64_t bytes_a_second) {
+  ::setsockopt(socket_->descriptor(), SOL_SOCKET, SO_MAX_PACING_RATE, &bytes_a_second, sizeof bytes_a_second);
+}
+
+void Connection::send(const Json& message) { socket_->write(*encode_frame(message)); }
+
+Json Connection::receive() {
+  Header header{0};
+  socket_->read(asio::buffer(&header, sizeof header));
+  std::string body(checked_size(header.value()), '\0');
+  socket_->read(asio::buffer(body));
+  return decode(body);
+}
+
+Json Connection::reply() {
+  for (;;) {
+    Json message = receive();
+    if (message.contains("refused")) throw Refusal(message["refused"].get<std::string>());
+    if (!message.contains("working")) return message;
+  }
+}
+
+Json Connection::call(const std::string& type, Json request) {
+  request["type"] = type;
+  request["format"] = format_version;
+  send(request);
+  return reply();
+}
+
+Json Connection::keep_alive(const std::function<Json()>& work) {
+  std::future<Json> result = std::async(std::launch::async, work);
+  while (result.wait_for(Timeout(400)) != std::future_status::ready) send({{"working", true}});
+  return result.get();
+}
+
+// A method's first letter would make a frame's length a gigabyte.
+bool Connection::is_http() { return std::isupper(static_cast<unsigned char>(socket_->peek(1).front())) != 0; }
+
+std::string Connection::receive_some() { return std::exchange(socket_->peek(1), ""); }
+
+void Connection::send_bytes(std::string_view bytes) { socket_->write(bytes); }
+
+void Connection::receive_bytes(std::uint64_t count, const Sink& sink) {
+  std::string chunk;
+  for (; count > 0; count -= chunk.size()) {
+    chunk.resize(std::min<std::uint64_t>(count, chunk_bytes));
+    socket_->read(asio::buffer(chunk));
+    sink(chunk);
+  }
+}
+
+void Connection::send_plain(const fs::path& file, std::uint64_t count) {
+  const Descriptor source(file, O_RDONLY);
+  while (count > 0) {
+    count -= socket_->move_plain(
+        POLLOUT, [&] { return ::sendfile(socket_->descriptor(), source.get(), nullptr, count); });
+  }
+}
+
+void Connection::receive_plain(std::uint64_t count, const Sink& sink) {
+  std::string chunk;
+  for (; count > 0; count -= chunk.size()) {
+    chunk.resize(std::min<std::uint64_t>(count, chunk_bytes));
+    for (std::span<char> room(chunk); !room.empty();) {
+      room = room.subspan(socket_->move_plain(
+          POLLIN, [&] { return ::recv(socket_->descriptor(), room.data(), room.size(), 0); }));
+    }
+    sink(chunk);
+  }
+}
+
+void Connection::stream(const std::function<void(Json)>& on_message) { socket_->stream(on_message); }
+
+void Connection::post(std::shared_ptr<const std::string> frame) { socket_->post(std::move(frame)); }
+
+void Connection::interrupt() { ::shutdown(socket_->descriptor(), SHUT_RDWR); }
+
+std::shared_ptr<const std::string> encode_frame(const Json& message) {
+  const std::string body = to_text(message);
+  const Header header(static_cast<std::uint32_t>(checked_size(body.size())));
+  auto frame = std::make_shared<std::string>(header.data(), header.data() + sizeof header);
+  *frame += body;
+  return frame;
+}
+
+}  // namespace troth::keeper

@@ -1,0 +1,98 @@
+// An authenticated connection between two keepers, or a client and a keeper.
+//
+// A frame is a four-byte big-endian length and that much JSON, inside TLS. A request is an object with
+// "type" and "format". Its reply may follow any number of {"working": true}, which show that the other side
+// is alive, so that one short timeout serves requests of any length.
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <memory>
+#include <stdexcept>
+
+#include "control/files.hpp"
+#include "security/credentials.hpp"
+
+namespace troth::keeper {
+
+using Timeout = std::chrono::milliseconds;
+inline constexpr Timeout usual_timeout{5000};
+inline constexpr Timeout bulk_timeout{30000};  // a busy disk can hold up one write for this long
+inline constexpr std::size_t max_frame_bytes = std::size_t{64} << 20;
+
+class NetworkError : public std::runtime_error {
+ public:
+  enum class Cause { silent, closed, stranger };
+  NetworkError(Cause cause, const std::string& what) : std::runtime_error(what), cause_(cause) {}
+  [[nodiscard]] Cause cause() const { return cause_; }
+
+ private:
+  Cause cause_;
+};
+
+// The other side understood a request and answered {"refused": why}.
+class Refusal : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// Copies share one context, and may be used from any thread.
+class Tls {
+ public:
+  explicit Tls(const security::Credentials& credentials);
+
+ private:
+  friend class Connection;
+  struct Context;
+  std::shared_ptr<Context> context_;
+};
+
+// Each call blocks, and throws NetworkError once the other side has made no progress for `timeout`.
+class Connection {
+ public:
+  Connection(const Tls& tls, const std::string& address, Timeout timeout = usual_timeout);
+  Connection(const Tls& tls, Descriptor accepted);
+  ~Connection();
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
+  Connection(Connection&&) = delete;
+  Connection& operator=(Connection&&) = delete;
+
+  void set_timeout(Timeout timeout);
+  // Has the kernel spread what is sent from now on evenly, at no more than this rate.
+  void pace(std::uint64_t bytes_a_second);
+  void send(const Json& message);
+  [[nodiscard]] Json receive();
+  [[nodiscard]] Json reply();
+  Json call(const std::string& type, Json request = Json::object());
+
+  // Runs `work` on another thread, and meanwhile tells the other side that it is being done.
+  [[nodiscard]] Json keep_alive(const std::function<Json()>& work);
+
+  // Waits for the caller's first bytes, and says whether they begin an HTTP request in place of a frame.
+  [[nodiscard]] bool is_http();
+  // Returns at least one byte.
+  [[nodiscard]] std::string receive_some();
+
+  void send_bytes(std::string_view bytes);
+  void receive_bytes(std::uint64_t count, const Sink& sink);
+
+  // These bypass TLS, to spare its copies. The receiver must have asked for the bytes, so that TLS is not
+  // reading ahead, and must check them against a checksum that came inside TLS.
+  void send_plain(const fs::path& file, std::uint64_t count);
+  void receive_plain(std::uint64_t count, const Sink& sink);
+
+  // Turns the connection into a two-way stream of messages, until either side closes it.
+  void stream(const std::function<void(Json)>& on_message);
+  // These two may be called from any thread. `frame` is from encode_frame().
+  void post(std::shared_ptr<const std::string> frame);
+  void interrupt();
+
+ private:
+  class Socket;
+  std::unique_ptr<Socket> socket_;
+};
+
+[[nodiscard]] std::shared_ptr<const std::string> encode_frame(const Json& message);
+
+}  // namespace troth::keeper

@@ -1,0 +1,99 @@
+// Descriptors, checksums and durable writes. Failures throw std::system_error, which names the path.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <utility>
+
+#include "base/whole_file.hpp"
+#include "control/records.hpp"
+
+namespace troth::keeper {
+
+namespace fs = std::filesystem;
+
+[[noreturn]] void throw_errno(const std::string& what);
+
+class Descriptor {
+ public:
+  Descriptor() = default;
+  explicit Descriptor(int number) : number_(number) {}
+  Descriptor(const fs::path& path, int flags);
+  ~Descriptor();
+  Descriptor(Descriptor&& other) noexcept : number_(other.release()) {}
+  Descriptor& operator=(Descriptor&& other) noexcept {
+    std::swap(number_, other.number_);
+    return *this;
+  }
+  Descriptor(const Descriptor&) = delete;
+  Descriptor& operator=(const Descriptor&) = delete;
+
+  [[nodiscard]] int get() const { return number_; }
+  int release() { return std::exchange(number_, -1); }
+
+ private:
+  int number_ = -1;
+};
+
+using Sink = std::function<void(std::string_view)>;
+
+// XXH3, 128 bits. It guards against accidents; whoever may send a file is trusted already.
+class Checksum {
+ public:
+  Checksum();
+  ~Checksum();
+  Checksum(const Checksum&) = delete;
+  Checksum& operator=(const Checksum&) = delete;
+  Checksum(Checksum&&) = delete;
+  Checksum& operator=(Checksum&&) = delete;
+
+  void add(std::string_view bytes);
+  [[nodiscard]] Blob blob() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+// A file under a temporary name, which is removed unless it is published.
+class Draft {
+ public:
+  explicit Draft(const fs::path& folder);
+  ~Draft();
+  Draft(const Draft&) = delete;
+  Draft& operator=(const Draft&) = delete;
+  Draft(Draft&&) = delete;
+  Draft& operator=(Draft&&) = delete;
+
+  void append(std::string_view bytes);
+  [[nodiscard]] Blob blob() const { return checksum_.blob(); }
+  [[nodiscard]] const fs::path& path() const { return path_; }
+  void publish(const fs::path& target);
+
+ private:
+  fs::path path_;
+  Descriptor file_;
+  Checksum checksum_;
+};
+
+void read_chunks(const fs::path& path, const Sink& sink);
+[[nodiscard]] Blob identify(const fs::path& path);
+[[nodiscard]] std::optional<std::string> read_text(const fs::path& path);
+
+// Readers see the old content or the new. Unlike replace_whole_file(), it syncs nothing.
+void replace_file(const fs::path& path, std::string_view content);
+
+// The entries of a folder, or none if it is missing.
+[[nodiscard]] std::vector<fs::path> list_folder(const fs::path& folder);
+
+// Removes a file or a tree, as far as it can.
+void discard(const fs::path& path);
+
+// Returns `name`, or throws std::invalid_argument if it could name anything outside its folder.
+const std::string& plain_name(const std::string& name);
+
+}  // namespace troth::keeper

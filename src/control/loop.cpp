@@ -1,0 +1,119 @@
+#include "control/loop.hpp"
+
+#include <fmt/chrono.h>
+
+#include <boost/asio.hpp>
+
+namespace troth::keeper {
+
+namespace asio = boost::asio;
+using boost::system::error_code;
+
+namespace {
+
+void run_logged(const Action& work) {
+  try {
+    work();
+  } catch (const std::exception& error) {
+    log_line(error.what());
+  }
+}
+
+struct Watch {
+  asio::posix::stream_descriptor descriptor;
+  std::function<bool(int)> on_ready;
+};
+
+void await_ready(const std::shared_ptr<Watch>& watch) {
+  const std::function<void(error_code)> on_ready = [watch](error_code error) {
+    if (!error && watch->on_ready(watch->descriptor.native_handle())) await_ready(watch);
+  };
+  watch->descriptor.async_wait(asio::posix::descriptor_base::wait_read, on_ready);
+}
+
+}  // namespace
+
+double unix_seconds() {
+  return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+void log_line(const std::string& text) {
+  const auto milliseconds = static_cast<std::time_t>(unix_seconds() * 1000);
+  const std::string line =
+      fmt::format("{:%FT%T}.{:03}Z {}\n", fmt::gmtime(milliseconds / 1000), milliseconds % 1000, text);
+  (void)std::fputs(line.c_str(), stderr);  // a full disk must not stop the keeper
+}
+
+void in_background(Action work) {
+  std::thread([work = std::move(work)] { run_logged(work); }).detach();
+}
+
+struct Loop::State {
+  asio::io_context io{1};
+  asio::signal_set signals{io, SIGTERM, SIGINT};
+};
+
+Loop::Loop() : state_(std::make_unique<State>()) {}
+Loop::~Loop() = default;
+
+void Loop::run() {
+  state_->signals.async_wait([this](error_code, int) { stop(); });
+  state_->io.run();
+}
+
+void Loop::stop() { state_->io.stop(); }
+
+void Loop::post(Action action) { asio::post(state_->io, std::move(action)); }
+
+void Loop::after(Duration delay, Action action) {
+  auto timer = std::make_shared<asio::steady_timer>(state_->io, delay);
+  timer->async_wait([timer, action = std::move(action)](error_code) { action(); });
+}
+
+void Loop::watch(Descriptor descriptor, std::function<bool(int)> on_ready) {
+  await_ready(std::make_shared<Watch>(Watch{{state_->io, descriptor.release()}, std::move(on_ready)}));
+}
+
+void Deferred::request(Duration delay) {
+  if (std::exchange(state_->pending, true)) return;
+  const Action run = [weak = std::weak_ptr(state_)] {
+    if (const auto state = weak.lock()) {
+      state->pending = false;
+      state->action();
+    }
+  };
+  if (delay == Duration()) return loop_.post(run);
+  loop_.after(delay, run);
+}
+
+SerialQueue::SerialQueue() : queue_(std::make_shared<Queue>()) {}
+
+void SerialQueue::start() {
+  in_background([queue = queue_] {
+    for (;;) {
+      std::unique_lock lock(queue->mutex);
+      queue->changed.wait(lock, [&] { return queue->closed || !queue->actions.empty(); });
+      if (queue->closed) return;
+      const Action action = std::move(queue->actions.front());
+      queue->actions.pop_front();
+      lock.unlock();
+      run_logged(action);
+    }
+  });
+}
+
+SerialQueue::~SerialQueue() {
+  const std::lock_guard lock(queue_->mutex);
+  queue_->closed = true;
+  queue_->changed.notify_one();
+}
+
+void SerialQueue::post(Action action) {
+  const std::lock_guard lock(queue_->mutex);
+  if (!started_) start();
+  started_ = true;
+  queue_->actions.push_back(std::move(action));
+  queue_->changed.notify_one();
+}
+
+}  // namespace troth::keeper

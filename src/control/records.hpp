@@ -1,0 +1,277 @@
+// What keepers tell each other and write in the catalog.
+//
+// Control is level-triggered. The coordinator publishes what should be true on the *board*, which every
+// keeper mirrors. Each keeper sends up what is true, as a Report and a Tally. A lost or repeated message
+// therefore does no harm: whoever reconnects sends the whole state again.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+#include "launch/launch.hpp"
+
+#define TROTH_JSON NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT
+
+namespace troth::keeper {
+
+using Json = nlohmann::json;
+using Names = std::vector<std::string>;
+
+// The version of every message, catalog record and file that a keeper writes.
+inline constexpr int format_version = 1;
+
+// A file known by its content.
+struct Blob {
+  std::string hash;
+  std::uint64_t bytes = 0;
+};
+TROTH_JSON(Blob, hash, bytes)
+
+struct Member {
+  std::string name;
+  std::string address;
+  std::string boot;  // new each time that its keeper starts
+  std::string dir;
+  int pid = 0;
+  std::uint32_t nodes = 1;
+  std::uint32_t workers = 1;
+  std::uint32_t cores = 1;  // that the host lets it use
+  std::string host;         // the same for machines that share those cores
+};
+TROTH_JSON(Member, name, address, boot, dir, pid, nodes, workers, cores, host)
+
+struct Submission {
+  std::string id;  // chosen by the client, so that a retry is the same job
+  Names command;   // the program's name, then its arguments
+  Blob program;
+  std::map<std::string, Blob> inputs;
+  std::map<std::string, std::string> environment;
+  std::uint32_t machines = 0;  // 0 takes all
+  bool checkpoints = true;
+  bool trace = false;
+};
+TROTH_JSON(Submission, id, command, program, inputs, environment, machines, checkpoints, trace)
+
+struct Checkpoint {
+  std::uint32_t attempt = 0;  // 0 means that there is none
+  std::int64_t epoch = 0;
+  std::uint32_t parts = 0;
+  std::string token;  // of that attempt
+  auto operator<=>(const Checkpoint&) const = default;
+};
+TROTH_JSON(Checkpoint, attempt, epoch, parts, token)
+
+struct Copy {
+  std::string machine;
+  std::uint32_t node = 0;
+  std::string path;
+  bool operator==(const Copy&) const = default;
+};
+TROTH_JSON(Copy, machine, node, path)
+
+// The catalog's record of a job. Its size does not depend on the cluster's.
+struct JobRecord {
+  int format = format_version;
+  Submission submission;
+  std::uint64_t sequence = 0;
+  double submitted_at = 0;       // seconds of the Unix clock
+  std::string state = "queued";  // or running, done, failed, cancelled
+  std::string error;
+  std::uint32_t attempts = 0;
+  Checkpoint checkpoint;
+  double checkpoint_seconds = 0;  // of running that it would take to reach again
+  double checkpoint_at = 0;
+  std::uint32_t checkpoints = 0;
+  std::string identity;  // of the nodes that made the checkpoint
+  std::map<std::string, std::uint32_t> crashes;
+  std::uint32_t exits_since_checkpoint = 0;
+  std::uint64_t earlier_tasks = 0;  // run by attempts that have ended
+  double earlier_cpu_seconds = 0;
+  std::vector<Copy> copies;  // of the program and inputs until the job is done, and then of its result
+  Blob result;
+  Json figures = Json::object();
+  Json history = Json::array();  // see History
+};
+TROTH_JSON(JobRecord, format, submission, sequence, submitted_at, state, error, attempts, checkpoint,
+           checkpoint_seconds, checkpoint_at, checkpoints, identity, crashes, exits_since_checkpoint,
+           earlier_tasks, earlier_cpu_seconds, copies, result, figures, history)
+
+inline bool has_ended(const std::string& state) { return state != "queued" && state != "running"; }
+
+// The board's keys are these, followed by a machine's name or a job's id.
+inline constexpr std::string_view member_prefix = "member/";
+inline constexpr std::string_view order_prefix = "order/";
+inline constexpr std::string_view layout_prefix = "layout/";
+inline constexpr std::string_view signal_prefix = "signal/";
+// One more key says where the catalog is.
+inline constexpr const char* catalog_key = "catalog";
+
+inline std::string board_key(std::string_view prefix, const std::string& name) {
+  return std::string(prefix) + name;
+}
+
+struct Presence {
+  std::string address;
+  std::string boot;
+  std::string state;  // up, suspect or down
+};
+TROTH_JSON(Presence, address, boot, state)
+
+// Tells `machines` to prepare an attempt. A job's checkpoints are kept for as long as it has an order.
+struct Order {
+  Submission submission;
+  double submitted_at = 0;  // tells the job's logs from those of a deleted job with its id
+  std::uint32_t attempt = 0;
+  // Random, and "" between attempts. A number alone could recur, if a job's id is used again after it was
+  // deleted or the catalog was rebuilt without its latest writes.
+  std::string token;
+  Names machines;             // empty between attempts
+  Names boots;                // of those machines, so that a restarted keeper does not run an attempt twice
+  std::uint32_t working = 0;  // how many of them run nodes; a last one may only hold checkpoint copies
+  Names holders;              // of the program and inputs
+  Checkpoint restore;
+  std::string stopped_because;  // between attempts, for each keeper's EventLog
+};
+TROTH_JSON(Order, submission, submitted_at, attempt, token, machines, boots, working, holders, restore,
+           stopped_because)
+
+// The one reason for stopping an attempt that is no failure.
+inline constexpr const char* stopped_to_grow = "more machines can join";
+
+// Tells the prepared machines to start their nodes. The board has it in the form of packed_layout.hpp.
+struct Layout {
+  std::uint32_t attempt = 0;
+  std::string key;
+  std::vector<launch::Domain> domains;
+  std::vector<launch::Part> restore;                 // indexed by the domain that saved the part
+  std::vector<std::vector<std::uint32_t>> partners;  // by position in the order: who gets each one's copies
+};
+
+// The part of an attempt's state that changes often.
+struct Signal {
+  std::uint32_t attempt = 0;
+  Checkpoint committed;
+  std::int64_t abandoned_epoch = -1;
+  bool started = false;    // on every machine
+  bool finishing = false;  // measure the nodes and end them
+};
+TROTH_JSON(Signal, attempt, committed, abandoned_epoch, started, finishing)
+
+// Why an attempt cannot go on, as one machine sees it. Of several, the earliest here is likeliest the cause.
+enum class Trouble {
+  none,
+  failed,       // another attempt would only repeat it
+  crashed,      // `subject` is the task
+  no_start,     // the program ended without ever acting as a node
+  no_input,     // the program or an input could not be fetched
+  bad_part,     // a checkpoint file was damaged, and has been deleted
+  unfit,        // this machine cannot run the job now, as when its disk is full
+  exited,       // a node died
+  stalled,      // a node is stopped or silent
+  unreachable,  // `subject` is the machine that does not answer
+};
+
+struct Verdict {
+  Trouble trouble = Trouble::none;
+  std::string text;
+  std::string subject;
+};
+TROTH_JSON(Verdict, trouble, text, subject)
+
+// Shared pages lie between the most that one node touched and the sum of what all did.
+struct Usage {
+  double cpu_seconds = 0;
+  std::uint64_t private_bytes = 0;
+  std::uint64_t least_shared_bytes = 0;
+  std::uint64_t most_shared_bytes = 0;
+
+  Usage& operator+=(const Usage& other) {
+    cpu_seconds += other.cpu_seconds;
+    private_bytes += other.private_bytes;
+    least_shared_bytes += other.least_shared_bytes;
+    most_shared_bytes += other.most_shared_bytes;
+    return *this;
+  }
+};
+TROTH_JSON(Usage, cpu_seconds, private_bytes, least_shared_bytes, most_shared_bytes)
+
+// One machine's share of an attempt. It changes a fixed number of times.
+struct Share {
+  std::string token;
+  bool prepared = false;
+  std::vector<launch::Domain> domains;
+  std::vector<launch::Part> parts;       // of Order::restore that are here; `domain` is the one that saved it
+  std::vector<std::uint32_t> own_parts;  // those of them that this machine saved
+  bool started = false;
+  std::string identity;
+  std::vector<int> pids;
+  std::int64_t restored_tasks = -1;  // from the root's machine, once every domain has resumed
+  Verdict verdict;
+  Blob result;
+  Json figures;  // from `done`
+  bool measured = false;
+  Usage usage;
+};
+TROTH_JSON(Share, token, prepared, domains, parts, own_parts, started, identity, pids, restored_tasks,
+           verdict, result, figures, measured, usage)
+
+struct Report {
+  Member member;
+  std::string parent;        // in the tree, which fills it in
+  std::uint64_t serial = 0;  // grows within one boot
+  std::uint64_t damage = 0;  // how many kept files it has found missing or corrupt
+  bool keeps_files = false;
+  std::map<std::string, Share> shares;
+};
+TROTH_JSON(Report, member, parent, serial, damage, keeps_files, shares)
+
+// What changes all through an attempt. Relays merge tallies, so the coordinator reads one for each child.
+struct Tally {
+  std::uint32_t attempt = 0;
+  std::uint64_t tasks = 0;
+  double task_rate = 0;  // a second
+  std::uint64_t waiting = 0;
+  std::uint64_t ready = 0;
+  std::uint64_t memory_bytes = 0;
+  std::uint64_t network_bytes = 0;
+  double cpu_seconds = 0;
+  std::string note;
+  std::int64_t epoch = -1;
+  // One bit for each machine whose parts of `epoch` all have two copies. A count would be wrong while a
+  // machine that changed relays is heard through both.
+  std::vector<std::uint64_t> safe;
+  std::int64_t failed_epoch = -1;
+};
+TROTH_JSON(Tally, attempt, tasks, task_rate, waiting, ready, memory_bytes, network_bytes, cpu_seconds, note,
+           epoch, safe, failed_epoch)
+
+using Tallies = std::map<std::string, Tally>;
+
+// Orders the requests that keep and release files, across coordinators.
+struct Stamp {
+  std::uint64_t term = 0;
+  std::uint64_t serial = 0;
+  auto operator<=>(const Stamp&) const = default;
+};
+TROTH_JSON(Stamp, term, serial)
+
+// The catalog's record of who coordinates. Every write to the catalog is conditional on it.
+struct Leader {
+  int format = format_version;
+  std::uint64_t term = 0;
+  std::string machine;
+  std::string boot;
+  std::string address;
+};
+TROTH_JSON(Leader, format, term, machine, boot, address)
+
+// Text that is not UTF-8, such as part of a backtrace, is replaced rather than refused.
+inline std::string to_text(const Json& value) {
+  return value.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+}  // namespace troth::keeper

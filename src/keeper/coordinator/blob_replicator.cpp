@@ -1,0 +1,162 @@
+#include "keeper/coordinator/blob_replicator.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace troth::keeper {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+constexpr std::size_t max_candidates = 8;
+
+}  // namespace
+
+BlobReplicator::BlobReplicator(Leadership& leadership, Charge charge)
+    : leadership_(leadership), charge_(std::move(charge)), lifetime_(leadership.machine.loop) {}
+
+// It changes whenever the machine's files may have: at a restart, which may be on any disk, or at damage.
+std::string BlobReplicator::condition_of(const std::string& machine) const {
+  const Roster::Entry* entry = leadership_.roster.find(machine);
+  if (entry == nullptr || entry->state == "down") return "";
+  return fmt::format("{}:{}", entry->report.member.boot, entry->report.damage);
+}
+
+bool BlobReplicator::secure() const {
+  const auto unchanged = [&](const auto& holder) { return condition_of(holder.first) == holder.second; };
+  return !conditions_.empty() && std::ranges::all_of(conditions_, unchanged) &&
+         (conditions_.size() > 1 || !leadership_.several_machines());
+}
+
+void BlobReplicator::hint(const std::string& machine) {
+  if (std::ranges::count(charge_.hints, machine) > 0) return;
+  charge_.hints.insert(charge_.hints.begin(), machine);
+  retry_at_ = {};
+}
+
+void BlobReplicator::doubt(Names hints) {
+  conditions_.clear();
+  charge_.hints = std::move(hints);
+  retry_at_ = {};
+}
+
+std::vector<BlobReplicator::Candidate> BlobReplicator::candidates(const Names& having) const {
+  Names names = leadership_.roster.up(true);
+  // Spread the copies of different jobs over the cluster.
+  if (!names.empty())
+    std::ranges::rotate(names, names.begin() + static_cast<std::ptrdiff_t>(
+                                                   std::hash<std::string>()(charge_.job) % names.size()));
+  std::erase_if(names, [&](const std::string& name) { return std::ranges::count(having, name) > 0; });
+  names.insert(names.begin(), having.begin(), having.end());
+  names.resize(std::min(names.size(), max_candidates));
+
+  std::vector<Candidate> result;
+  for (const std::string& name : names) {
+    Candidate candidate{leadership_.roster.find(name)->report.member, condition_of(name)};
+    for (const auto& [other, entry] : leadership_.roster.entries()) {
+      if (other == name) break;
+      candidate.first_node += entry.report.member.nodes;
+    }
+    result.push_back(std::move(candidate));
+  }
+  return result;
+}
+
+void BlobReplicator::advance() {
+  if (busy_ || secure() || (now() < retry_at_ && tried_version_ == leadership_.roster.version())) return;
+  Names known;
+  for (const Copy& copy : charge_.copies) known.push_back(copy.machine);
+  // A holder that is only slow to report would otherwise be replaced.
+  if (std::ranges::any_of(known, [&](const std::string& name) {
+        return !condition_of(name).empty() && !leadership_.roster.is_up(name);
+      }))
+    return;
+  known.insert(known.end(), charge_.hints.begin(), charge_.hints.end());
+  Names having;
+  Names sources;
+  for (const std::string& name : known) {
+    if (!leadership_.roster.is_up(name) || std::ranges::count(having, name) > 0 ||
+        having.size() == max_candidates)
+      continue;
+    having.push_back(name);
+    sources.push_back(leadership_.roster.find(name)->report.member.address);
+  }
+  const std::size_t wanted = machines_wanted();
+  const Json request{{"job", charge_.job},
+                     {"blobs", charge_.blobs},
+                     {"sources", sources},
+                     {"stamp", leadership_.next_stamp()},
+                     {"is_result", charge_.is_result},
+                     {"copies", charge_.is_result && wanted == 1 ? 2 : 1}};
+  busy_ = true;
+  tried_version_ = leadership_.roster.version();
+  in_background([tls = leadership_.machine.tls, candidates = candidates(having), request, wanted,
+                 then = lifetime_.bind([this, wanted](const Outcome& outcome) {
+                   on_outcome(outcome, wanted);
+                 })] { then(place(tls, candidates, request, wanted)); });
+}
+
+BlobReplicator::Outcome BlobReplicator::place(const Tls& tls, const std::vector<Candidate>& candidates,
+                                              const Json& request, std::size_t wanted) {
+  Outcome outcome{.problem = "no second machine is up"};
+  std::vector<std::unique_ptr<Connection>> holders;
+  std::string lost_hash;
+  bool all_answered = true;
+  for (const Candidate& candidate : candidates) {
+    try {
+      auto holder = std::make_unique<Connection>(tls, candidate.member.address, 3s);
+      const Json answer = holder->call("keep", request);
+      lost_hash = answer.value("no_copy", lost_hash);
+      if (answer.contains("no_copy")) continue;
+      for (std::uint32_t node = candidate.first_node; const Json& path : answer.at("paths")) {
+        outcome.copies.push_back({candidate.member.name, node++, path});
+      }
+      outcome.conditions[candidate.member.name] = candidate.condition;
+      holders.push_back(std::move(holder));
+      if (holders.size() == wanted) break;
+    } catch (const std::exception& error) {
+      outcome.problem = fmt::format("{}: {}", candidate.member.name, error.what());
+      all_answered = false;
+    }
+  }
+  try {
+    // The first may have died while the second was syncing.
+    if (holders.size() > 1) holders.front()->call("ping");
+  } catch (const std::exception& error) {
+    outcome.problem = error.what();
+    outcome.conditions.erase(outcome.copies.front().machine);
+  }
+  if (holders.empty() && !lost_hash.empty()) outcome.problem = "no machine that is up has a copy";
+  if (holders.empty() && all_answered) outcome.lost_hash = lost_hash;
+  return outcome;
+}
+
+void BlobReplicator::on_outcome(const Outcome& outcome, std::size_t wanted) {
+  busy_ = false;
+  out_of_reach_ = outcome.copies.empty();
+  const bool may_return = std::ranges::any_of(charge_.copies, [&](const Copy& copy) {
+    return leadership_.roster.find(copy.machine) != nullptr && !leadership_.roster.is_up(copy.machine);
+  });
+  lost_hash_ = may_return || tried_version_ != leadership_.roster.version() ? "" : outcome.lost_hash;
+  if (outcome.conditions.size() == wanted) {
+    charge_.copies = outcome.copies;
+    conditions_ = outcome.conditions;
+    problem_.clear();
+    retry_at_ = {};
+  } else {
+    for (const Copy& copy : outcome.copies) hint(copy.machine);
+    conditions_.clear();
+    problem_ = outcome.problem;
+    retry_at_ = now() + (lost_hash_.empty() ? 1s : 30s);
+  }
+  leadership_.wake();
+}
+
+void BlobReplicator::list_kept(const std::string& machine, Names& names) const {
+  if (!busy_ && secure() && !conditions_.contains(machine)) return;
+  for (const Blob& blob : charge_.blobs) names.push_back(kept_name(charge_.job, blob));
+}
+
+}  // namespace troth::keeper

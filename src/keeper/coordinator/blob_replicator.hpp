@@ -1,0 +1,71 @@
+// Keeps a job's inputs, or its result, on two machines, and copies them again when a copy is in doubt.
+#pragma once
+
+#include "keeper/coordinator/leadership.hpp"
+
+namespace troth::keeper {
+
+class BlobReplicator {
+ public:
+  struct Charge {
+    std::string job;
+    std::vector<Blob> blobs;
+    bool is_result = false;  // on a cluster of one machine, only a result is kept twice
+    std::vector<Copy> copies;
+    Names hints;  // other machines that may have the blobs
+  };
+
+  BlobReplicator(Leadership& leadership, Charge charge);
+
+  // Starts to check and copy, if that is needed and due. Wakes the coordinator when it has.
+  void advance();
+  // `machine` may have the blobs.
+  void hint(const std::string& machine);
+  // Some machine could not find the blobs, so check them again, and also look in `hints`.
+  void doubt(Names hints);
+
+  // Every copy has been synced and then confirmed, and nothing has happened to its machine since.
+  [[nodiscard]] bool secure() const;
+  [[nodiscard]] bool busy() const { return busy_; }
+  // The last try found not even one copy.
+  [[nodiscard]] bool out_of_reach() const { return out_of_reach_; }
+  // The blob that every machine which should have it has lost, if there is one.
+  [[nodiscard]] const std::string& lost_hash() const { return lost_hash_; }
+  [[nodiscard]] const std::vector<Copy>& copies() const { return charge_.copies; }
+  [[nodiscard]] const std::string& problem() const { return problem_; }
+  // Adds the names of the kept files that `machine` must not release.
+  void list_kept(const std::string& machine, Names& names) const;
+
+ private:
+  struct Candidate {
+    Member member;
+    std::string condition;
+    std::uint32_t first_node = 0;
+  };
+  struct Outcome {
+    std::vector<Copy> copies;
+    std::map<std::string, std::string> conditions;
+    std::string problem;
+    std::string lost_hash;
+  };
+
+  static Outcome place(const Tls& tls, const std::vector<Candidate>& candidates, const Json& request,
+                       std::size_t wanted);
+  [[nodiscard]] std::string condition_of(const std::string& machine) const;
+  [[nodiscard]] std::vector<Candidate> candidates(const Names& having) const;
+  [[nodiscard]] std::size_t machines_wanted() const { return leadership_.several_machines() ? 2 : 1; }
+  void on_outcome(const Outcome& outcome, std::size_t wanted);
+
+  Leadership& leadership_;
+  Charge charge_;
+  Lifetime lifetime_;
+  std::map<std::string, std::string> conditions_;  // of each holder, when its copy was confirmed
+  bool busy_ = false;
+  bool out_of_reach_ = false;
+  std::string lost_hash_;
+  std::string problem_;
+  std::uint64_t tried_version_ = 0;
+  Instant retry_at_;
+};
+
+}  // namespace troth::keeper

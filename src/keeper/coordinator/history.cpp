@@ -1,0 +1,62 @@
+#include "keeper/coordinator/history.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace troth::keeper {
+
+namespace {
+
+constexpr std::size_t max_names = 4;
+constexpr std::size_t max_reason_bytes = 300;
+
+Json moment(double at) { return at > 0 ? Json(std::round(at * 1000) / 1000) : Json(); }
+
+}  // namespace
+
+void History::begin(std::uint32_t attempt, std::uint32_t machines, double at) {
+  if (entries_.size() == max_attempts) entries_.erase(1);
+  Json entry{{"attempt", attempt}, {"machines", machines}, {"began_at", moment(at)}};
+  for (const char* key :
+       {"checkpoint", "checkpoint_at", "restored_tasks", "running_at", "ended_at", "ended_because", "lost"}) {
+    entry[key] = nullptr;
+  }
+  entries_.push_back(std::move(entry));
+}
+
+void History::note_origin(std::uint32_t number, double committed_at) {
+  if (lacks("checkpoint"))
+    entries_.back().update({{"checkpoint", number}, {"checkpoint_at", moment(committed_at)}});
+}
+
+void History::note_running(std::uint64_t restored_tasks, double at) {
+  if (lacks("running_at"))
+    entries_.back().update({{"restored_tasks", restored_tasks}, {"running_at", moment(at)}});
+}
+
+void History::end(const std::string& reason, double at) {
+  if (!lacks("ended_at")) return;
+  entries_.back().update(
+      {{"ended_at", moment(at)},
+       {"ended_because", reason.substr(0, std::min(reason.find('\n'), max_reason_bytes))}});
+}
+
+void History::note_casualties(std::vector<Casualty> casualties) {
+  if (entries_.empty()) return;
+  const double began_at = entries_.back().at("began_at");
+  std::erase_if(casualties, [&](const Casualty& each) { return each.given_up_at < began_at; });
+  if (casualties.empty()) return;
+  std::ranges::stable_sort(casualties, {}, &Casualty::heard_at);
+  Names names;
+  for (const Casualty& each : casualties) {
+    if (names.size() < max_names) names.push_back(each.machine);
+  }
+  entries_.back()["lost"] = {
+      {"count", casualties.size()},
+      {"names", names},
+      {"first_silent_at", moment(casualties.front().heard_at)},
+      {"last_heard_at", moment(casualties.back().heard_at)},
+      {"given_up_at", moment(std::ranges::max(casualties, {}, &Casualty::given_up_at).given_up_at)}};
+}
+
+}  // namespace troth::keeper

@@ -1,0 +1,39 @@
+// The list of a job's attempts that its record keeps, as docs/operations.md describes it. Nothing here
+// touches a clock; times are seconds of the Unix clock.
+#pragma once
+
+#include "control/records.hpp"
+
+namespace troth::keeper {
+
+// Writes to the latest attempt of `entries`, if there is one.
+class History {
+ public:
+  static constexpr std::size_t max_attempts = 32;  // the first, and the latest
+
+  struct Casualty {
+    std::string machine;
+    double heard_at = 0;  // 0 if this coordinator never heard of it
+    double given_up_at = 0;
+  };
+
+  explicit History(Json& entries) : entries_(entries) {}
+
+  void begin(std::uint32_t attempt, std::uint32_t machines, double at);
+  // `number` counts the job's checkpoints, and 0 is its root.
+  void note_origin(std::uint32_t number, double committed_at);
+  // These two keep what they were first told.
+  void note_running(std::uint64_t restored_tasks, double at);
+  void end(const std::string& reason, double at);
+  // Those that were given up before the attempt began are left out.
+  void note_casualties(std::vector<Casualty> casualties);
+
+ private:
+  [[nodiscard]] bool lacks(const char* key) const {
+    return !entries_.empty() && entries_.back().at(key).is_null();
+  }
+
+  Json& entries_;
+};
+
+}  // namespace troth::keeper

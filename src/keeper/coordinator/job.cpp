@@ -1,0 +1,228 @@
+// A job's record: acceptance, copies, its end, and what clients are told. job_attempts.cpp has the rest.
+#include "keeper/coordinator/job.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "keeper/coordinator/efficiency.hpp"
+
+namespace troth::keeper {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+std::vector<Blob> blobs_of(const Submission& submission) {
+  std::vector<Blob> blobs{submission.program};
+  for (const auto& [name, blob] : submission.inputs) blobs.push_back(blob);
+  return blobs;
+}
+
+std::string describe_blob(const Submission& submission, const std::string& hash) {
+  for (const auto& [name, blob] : submission.inputs) {
+    if (blob.hash == hash)
+      return fmt::format("the promise input(\"{}\") cannot be set: every copy of that file is gone", name);
+  }
+  return fmt::format("the root's promise cannot be set: every copy of the program {} is gone",
+                     submission.command.front());
+}
+
+}  // namespace
+
+Job::Job(Leadership& leadership, JobRecord record, bool accepted)
+    : leadership_(leadership),
+      record_(std::move(record)),
+      saved_(record_),
+      accepted_(accepted),
+      submitted_at_(now() - std::chrono::duration_cast<Duration>(std::chrono::duration<double>(
+                                std::max(0.0, unix_seconds() - record_.submitted_at)))),
+      lifetime_(leadership.machine.loop) {
+  const std::string& id = record_.submission.id;
+  if (record_.state == "done")
+    result_.emplace(leadership, BlobReplicator::Charge{id, {record_.result}, true, record_.copies});
+  if (ended()) return;
+  inputs_.emplace(leadership,
+                  BlobReplicator::Charge{id, blobs_of(record_.submission), false, record_.copies});
+  std::string stopped_because;
+  // An attempt that the last coordinator ran is over, but its machines have the checkpoint.
+  if (const Json* entry = leadership.tree.find(board_key(order_prefix, id))) {
+    const Order order = *entry;
+    latest_ = previous_ = order.machines;
+    stopped_because = order.stopped_because;
+    previous_working_ = order.working;
+    if (!previous_.empty()) last_failure_ = "the coordinator changed";
+    if (const Tally tally = leadership.tree.last_total(id);
+        tally.attempt == record_.attempts && !previous_.empty()) {
+      record_.earlier_tasks += tally.tasks;
+      record_.earlier_cpu_seconds += tally.cpu_seconds;
+    }
+  }
+  history().end(stopped_because.empty() ? "the coordinator changed" : stopped_because, unix_seconds());
+}
+
+void Job::save(Action then) {
+  ++writes_;
+  leadership_.ledger.write(board_key(job_prefix, record_.submission.id), to_text(record_),
+                           lifetime_.bind([this, written = record_, then = std::move(then)] {
+                             --writes_;
+                             saved_ = written;
+                             accepted_ = true;
+                             if (then) then();
+                             leadership_.wake();
+                           }));
+}
+
+void Job::publish(std::string_view prefix, Json value) {
+  leadership_.tree.publish(board_key(prefix, record_.submission.id), std::move(value));
+}
+
+void Job::advance(const Tally& tally) {
+  if (!has_ended(record_.state)) guard_inputs();
+  if (const std::size_t up = up_when_missed_ ? leadership_.roster.up(true).size() : 0;
+      up > up_when_missed_.value_or(0)) {
+    up_when_missed_ = up;
+    // Others that were cut off with it are close behind.
+    not_before_ = up == leadership_.roster.entries().size() ? now() : now() + 1s;
+  }
+  if (!current_ || has_ended(record_.state)) return;
+  if (tally.attempt == record_.attempts) current_->tally = tally;
+  if (current_->signal.finishing) return finish();
+  drive();
+}
+
+void Job::guard_inputs() {
+  inputs_->advance();
+  if (inputs_->secure() && inputs_->copies() != record_.copies) {
+    record_.copies = inputs_->copies();
+    save();
+  }
+  // Running nodes have their own copies, and may yet finish.
+  if (accepted_ && !current_ && !inputs_->lost_hash().empty()) {
+    end("failed", describe_blob(record_.submission, inputs_->lost_hash()));
+  }
+}
+
+void Job::repair() {
+  if (!result_) return;
+  result_->advance();
+  if (result_->secure() && result_->copies() != record_.copies) {
+    record_.copies = result_->copies();
+    save();
+  }
+}
+
+void Job::finish() {
+  result_->advance();
+  if (result_->out_of_reach()) return stop("the result was lost before it had been copied");
+  // A silent machine's figures are not worth waiting long for.
+  const bool measured = current_->run.measured() || now() > current_->finishing_at + 2s;
+  if (!result_->secure() || !measured) return;
+
+  Json& figures = record_.figures = current_->figures;
+  const Usage usage = current_->run.usage();
+  const auto restored = figures.value("restored_tasks", std::uint64_t{0});
+  figures["tasks_rerun"] = record_.earlier_tasks - std::min(record_.earlier_tasks, restored);
+  figures["cpu_seconds"] = record_.earlier_cpu_seconds + usage.cpu_seconds;
+  figures["peak_bytes"] = usage.private_bytes + std::clamp(figures.value("peak_heap_bytes", std::uint64_t{0}),
+                                                           usage.least_shared_bytes, usage.most_shared_bytes);
+  if (start_seconds_) figures["start_seconds"] = *start_seconds_;
+  judge_efficiency(figures);
+  figures["cores"] = current_->run.cores();
+  figures["machines"] = current_->run.order().working;
+  record_.copies = result_->copies();
+  end("done", "");
+}
+
+void Job::cancel() {
+  if (!has_ended(record_.state)) end("cancelled", "the job was cancelled");
+}
+
+void Job::end(const std::string& state, const std::string& error) {
+  log_line(fmt::format("job {} is {}{}{}", record_.submission.id, state, error.empty() ? "" : ": ", error));
+  history().end("the job is " + state, unix_seconds());
+  note_casualties();
+  latest_ = Names();
+  if (state != "done") {
+    if (current_) stop("");
+    record_.figures = {{"tasks", record_.earlier_tasks}, {"cpu_seconds", record_.earlier_cpu_seconds}};
+    record_.copies.clear();
+    record_.result = {};
+  }
+  record_.state = state;
+  record_.error = error;
+  record_.figures["seconds"] = seconds();
+  record_.crashes.clear();
+  current_.reset();
+  previous_.clear();
+  save([this] {
+    inputs_.reset();
+    for (const std::string_view prefix : {order_prefix, layout_prefix, signal_prefix})
+      publish(prefix, nullptr);
+  });
+}
+
+double Job::seconds() const { return std::chrono::duration<double>(now() - submitted_at_).count(); }
+
+void Job::list_kept(const std::string& machine, Names& names) const {
+  if (inputs_) inputs_->list_kept(machine, names);
+  if (result_) result_->list_kept(machine, names);
+  // The catalog must never name a copy that has been released.
+  if (std::ranges::count(saved_.copies, machine, &Copy::machine) == 0) return;
+  for (const Blob& blob : ended() ? std::vector{saved_.result} : blobs_of(saved_.submission)) {
+    names.push_back(kept_name(saved_.submission.id, blob));
+  }
+}
+
+Json Job::summary() const {
+  Json summary{{"id", saved_.submission.id},
+               {"command", saved_.submission.command},
+               {"state", saved_.state},
+               {"error", saved_.error},
+               {"attempts", saved_.attempts},
+               {"checkpoints", saved_.checkpoints},
+               {"submitted_at", saved_.submitted_at},
+               {"seconds", seconds()},
+               {"result", nullptr},
+               {"result_copies", Json::array()},
+               {"history", saved_.history},
+               {"waiting", ""},
+               {"note", ""}};
+  for (const char* key :
+       {"tasks", "tasks_rerun", "cores", "cpu_seconds", "peak_bytes", "network_bytes", "leaked_promises"}) {
+    summary[key] = 0;
+  }
+  summary.update(saved_.figures);
+  if (saved_.state == "done") {
+    summary["result_copies"] = saved_.copies;
+    summary["result_blob"] = saved_.result;
+    if (!result_->problem().empty()) summary["note"] = "the result lacks a copy: " + result_->problem();
+  }
+  if (ended()) return summary;
+
+  summary["input_copies"] = saved_.copies;
+  summary["last_failure"] = last_failure_;
+  if (record_.attempts == saved_.attempts) summary["history"] = record_.history;
+  summary["waiting"] = waiting_;
+  if (!inputs_->problem().empty()) {
+    summary[current_ || (accepted_ && !inputs_->out_of_reach()) ? "note" : "waiting"] =
+        "the program and inputs need two copies: " + inputs_->problem();
+  }
+  if (!current_) return summary;
+  const Tally& tally = current_->tally;
+  summary.update({{"tasks", tally.tasks},
+                  {"tasks_waiting", tally.waiting},
+                  {"tasks_ready", tally.ready},
+                  {"memory_bytes", tally.memory_bytes},
+                  {"network_bytes", tally.network_bytes},
+                  {"cpu_seconds", record_.earlier_cpu_seconds + tally.cpu_seconds},
+                  {"cores", current_->run.cores()},
+                  {"machines", current_->run.order().working}});
+  if (!tally.note.empty()) summary["note"] = tally.note;
+  if (current_->signal.finishing && !result_->problem().empty()) {
+    summary["waiting"] = "the result needs two copies: " + result_->problem();
+  }
+  return summary;
+}
+
+}  // namespace troth::keeper

@@ -1,0 +1,105 @@
+// The coordinator's handling of one job, from its submission until it is deleted.
+//
+// Invariants:
+// 1. Clients and keepers are told only what the catalog already has: that the job is accepted, that an
+//    attempt has begun, that a checkpoint is committed, that the job has ended. Only stopping an attempt
+//    comes sooner.
+// 2. A job is accepted once its program and inputs are secure, and done once its result is.
+#pragma once
+
+#include "keeper/coordinator/blob_replicator.hpp"
+#include "keeper/coordinator/history.hpp"
+#include "keeper/coordinator/run.hpp"
+
+namespace troth::keeper {
+
+class Job {
+ public:
+  // `accepted` says whether the record came from the catalog.
+  Job(Leadership& leadership, JobRecord record, bool accepted);
+
+  // Does whatever the reports, `tally` and the time now call for.
+  void advance(const Tally& tally);
+  void repair();
+  void cancel();
+  void look_for_files_on(const std::string& machine) { inputs_->hint(machine); }
+
+  [[nodiscard]] bool wants_machines() const;
+  // `usable` are the machines that it may take. `all` are those that are up.
+  void start(const Names& usable, const Names& all);
+  void set_waiting(std::string reason) { waiting_ = std::move(reason); }
+  [[nodiscard]] Claim claim() const;
+  [[nodiscard]] bool wants_benched() const { return wants_benched_; }
+
+  [[nodiscard]] bool accepted() const { return accepted_; }
+  [[nodiscard]] bool ended() const { return has_ended(saved_.state); }
+  [[nodiscard]] bool may_be_dropped() const { return !accepted_ && writes_ == 0; }
+  [[nodiscard]] bool may_be_deleted() const { return ended() && writes_ == 0; }
+  [[nodiscard]] bool repairing() const { return result_ && result_->busy(); }
+  [[nodiscard]] const JobRecord& record() const { return saved_; }
+  [[nodiscard]] Order idle_order() const;
+  [[nodiscard]] Json summary() const;
+  void list_kept(const std::string& machine, Names& names) const;
+
+ private:
+  void save(Action then = {});
+  void guard_inputs();
+  void drive();
+  bool handle_trouble();
+  void handle(const Run::Finding& finding);
+  void lay_out();
+  bool awaits_checkpoint();
+  bool check_identities();
+  void settle_checkpoint();
+  void finish();
+  void note_running();
+  void note_casualties();
+  void stop(const std::string& reason);
+  void end(const std::string& state, const std::string& error);
+  void publish(std::string_view prefix, Json value);
+  [[nodiscard]] double seconds() const;
+  [[nodiscard]] History history() { return History(record_.history); }
+
+  // The state of the current attempt.
+  struct Current {
+    Run run;
+    Instant began;
+    Signal signal;
+    std::uint32_t domains = 0;  // 0 until it is laid out
+    std::string identity;       // "" until every machine has shown the same one
+    Duration start_up{};
+    bool restores = false;
+    double restored_seconds = 0;
+    std::int64_t settled_epoch = -1;
+    std::optional<Instant> complained_at;
+    Instant finishing_at;
+    Json figures;
+    Tally tally;
+  };
+
+  Leadership& leadership_;
+  JobRecord record_;
+  JobRecord saved_;
+  bool accepted_;
+  unsigned writes_ = 0;
+  Instant submitted_at_;
+  Lifetime lifetime_;
+  std::optional<BlobReplicator> inputs_;
+  std::optional<BlobReplicator> result_;
+  std::optional<Current> current_;
+  Names latest_;    // the machines of the latest attempt
+  Names previous_;  // those of the last one that was laid out, in order
+  std::size_t previous_working_ = 0;
+  std::set<std::string> refused_;  // machines whose nodes have another identity
+  bool wants_benched_ = false;
+  std::optional<Instant> root_at_;             // when to stop waiting for the rest of the checkpoint
+  std::optional<std::size_t> up_when_missed_;  // how many machines were up when it was found wanting
+  unsigned failed_starts_ = 0;
+  unsigned false_starts_ = 0;  // attempts in a row that a machine was unfit for
+  Instant not_before_;
+  std::optional<double> start_seconds_;  // from submission until the first attempt ran on every machine
+  std::string waiting_;
+  std::string last_failure_;
+};
+
+}  // namespace troth::keeper

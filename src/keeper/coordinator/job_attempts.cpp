@@ -1,0 +1,347 @@
+// A job's attempts: when one starts, commits a checkpoint, and stops.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "keeper/coordinator/job.hpp"
+#include "keeper/node/packed_layout.hpp"
+
+namespace troth::keeper {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+constexpr std::uint32_t max_attempts = 65535;
+constexpr std::uint32_t max_crashes = 3;
+constexpr std::uint32_t max_failed_starts = 3;
+constexpr std::uint32_t max_exits_without_progress = 20;
+constexpr std::size_t max_crashed_tasks = 100;
+constexpr Duration complaint_window = 300ms;
+constexpr Duration longest_wait_for_checkpoint = 10min;
+constexpr Duration partition_patience = 2min;
+
+}  // namespace
+
+bool Job::wants_machines() const {
+  return accepted_ && !current_ && !has_ended(record_.state) && now() >= not_before_;
+}
+
+Claim Job::claim() const {
+  if (current_) {
+    const bool released = current_->signal.finishing && current_->run.measured();
+    return {released ? Names{} : current_->run.working(), true};
+  }
+  Names machines = previous_;
+  machines.resize(std::min(previous_working_, machines.size()));
+  return {machines, false};
+}
+
+Order Job::idle_order() const {
+  return {.submission = saved_.submission,
+          .submitted_at = saved_.submitted_at,
+          .attempt = saved_.attempts,
+          .restore = record_.checkpoint};
+}
+
+void Job::start(const Names& usable, const Names& all) {
+  if (inputs_->out_of_reach() || (false_starts_ > 0 && inputs_->busy())) return;
+  Names allowed = usable;
+  // The machine that holds a lone machine's second copy must take over from it, even if it is busy.
+  if (previous_.size() > previous_working_ && leadership_.roster.is_up(previous_.back()) &&
+      std::ranges::count(allowed, previous_.back()) + std::ranges::count(allowed, previous_.front()) == 0) {
+    allowed.push_back(previous_.back());
+  }
+  if (allowed.empty()) return set_waiting("other jobs have its machines");
+  std::erase_if(allowed, [&](const std::string& name) { return refused_.contains(name); });
+  if (allowed.empty())
+    return set_waiting("no machine is free whose nodes match the job's in build and arithmetic");
+  if (record_.attempts == max_attempts)
+    return end("failed", "the root's promise is still unset after 65,535 attempts");
+
+  const std::uint32_t wanted = record_.submission.machines;
+  Order order = idle_order();
+  order.machines = choose_machines(previous_, allowed, wanted == 0 ? allowed.size() : wanted);
+  order.working = static_cast<std::uint32_t>(order.machines.size());
+  if (order.working == 1 && all.size() > 1 && record_.submission.checkpoints) {
+    const auto after = std::ranges::upper_bound(all, order.machines.front(), NaturalOrder());
+    const bool keeps_spare = previous_.size() == 2 && previous_.back() != order.machines.front() &&
+                             leadership_.roster.is_up(previous_.back());
+    order.machines.push_back(keeps_spare ? previous_.back() : after == all.end() ? all.front() : *after);
+  }
+  for (const std::string& name : order.machines)
+    order.boots.push_back(leadership_.roster.find(name)->report.member.boot);
+  for (const Copy& copy : record_.copies) {
+    if (leadership_.roster.is_up(copy.machine)) order.holders.push_back(copy.machine);
+  }
+  up_when_missed_.reset();
+  order.attempt = ++record_.attempts;
+  note_casualties();  // some may have been given up since the last attempt stopped
+  latest_ = order.machines;
+  history().begin(order.attempt, order.working, unix_seconds());
+  order.token = security::random_hex(8);
+  record_.state = "running";
+  current_.emplace(
+      Current{Run(leadership_.roster, order), now(), {.attempt = order.attempt, .committed = order.restore}});
+  waiting_ = "starting an attempt";
+  log_line(
+      fmt::format("job {}: attempt {} on {} machines", record_.submission.id, order.attempt, order.working));
+  save([this, attempt = order.attempt] {
+    if (!current_ || current_->run.order().attempt != attempt) return;
+    publish(order_prefix, current_->run.order());
+    publish(signal_prefix, current_->signal);
+  });
+}
+
+void Job::drive() {
+  const Run& run = current_->run;
+  if (handle_trouble()) return;
+  if (current_->domains == 0) return lay_out();
+  if (current_->identity.empty() && !check_identities()) return;
+  note_running();
+  const std::string suspect = leadership_.roster.any_suspect();
+  waiting_ = std::ranges::count(run.order().machines, suspect) > 0
+                 ? "checking whether " + suspect + " is alive"
+                 : "";
+
+  const Share& root = *run.share_of(0);
+  if (root.result.hash.empty()) return settle_checkpoint();
+  current_->signal.finishing = true;
+  current_->finishing_at = now();
+  current_->figures = root.figures;
+  publish(signal_prefix, current_->signal);
+  record_.result = root.result;
+  result_.emplace(
+      leadership_,
+      BlobReplicator::Charge{record_.submission.id, {root.result}, true, {}, {run.order().machines.front()}});
+  finish();
+}
+
+bool Job::handle_trouble() {
+  const Run& run = current_->run;
+  // A result that has been computed stands, whatever has happened to the other nodes since.
+  const Share* root = run.share_of(0);
+  if (root != nullptr && !root->result.hash.empty() && !current_->identity.empty()) return false;
+
+  const std::vector<Run::Finding> findings = run.findings();
+  const std::string lost = run.lost_machine();
+  if (!findings.empty() &&
+      findings.front().verdict.trouble <= (lost.empty() ? Trouble::stalled : Trouble::crashed)) {
+    handle(findings.front());
+  } else if (!lost.empty()) {
+    stop(lost + " was lost");
+  } else if (!findings.empty()) {
+    // Hear every side first, and let a machine that is simply dead be found so.
+    if (!current_->complained_at) current_->complained_at = now();
+    if (now() < *current_->complained_at + complaint_window || !leadership_.roster.any_suspect().empty())
+      return true;
+    std::vector<Complaint> complaints;
+    for (const Run::Finding& finding : findings)
+      complaints.push_back({finding.machine, finding.verdict.subject});
+    const std::string culprit = blame(complaints);
+    leadership_.roster.sit_out(culprit, 10s);
+    stop(fmt::format("{} cannot reach {}, so {} sits out", complaints[0].from, complaints[0].about, culprit));
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void Job::handle(const Run::Finding& finding) {
+  const Verdict& verdict = finding.verdict;
+  const std::string reason = fmt::format("on {}, {}", finding.machine, verdict.text);
+  switch (verdict.trouble) {
+    case Trouble::failed:
+      return end("failed", verdict.text);
+    case Trouble::crashed:
+      if (++record_.crashes[verdict.subject] >= max_crashes || record_.crashes.size() > max_crashed_tasks) {
+        return end("failed",
+                   fmt::format("after {} crashes, {}", record_.crashes[verdict.subject], verdict.text));
+      }
+      break;
+    case Trouble::no_start:
+      if (++failed_starts_ >= max_failed_starts) return end("failed", reason);
+      break;
+    case Trouble::no_input:
+    case Trouble::unfit:
+      inputs_->doubt(current_->run.working());
+      if (verdict.trouble == Trouble::unfit) leadership_.roster.sit_out(finding.machine, 5s);
+      // With nowhere else to go, do not spin.
+      not_before_ = now() + 100ms * ((1U << std::min(false_starts_++, 7U)) - 1);
+      break;
+    case Trouble::exited:
+    case Trouble::stalled:
+      if (++record_.exits_since_checkpoint >= max_exits_without_progress) {
+        return end("failed", fmt::format("the root's promise cannot be set: nodes died in {} attempts with "
+                                         "no checkpoint between; last {}",
+                                         max_exits_without_progress, reason));
+      }
+      break;
+    default:
+      break;
+  }
+  stop(reason);
+}
+
+void Job::lay_out() {
+  const Run& run = current_->run;
+  if (const std::string late = run.first_without(&Share::prepared, run.order().machines.size());
+      !late.empty()) {
+    return set_waiting("sending the program and inputs to " + late);
+  }
+  const Layout layout = run.lay_out(security::random_hex(32));
+  if (layout.restore.empty() && run.order().restore.attempt > 0) {
+    if (awaits_checkpoint()) return;
+    log_line(fmt::format("job {}: a part of the checkpoint has no copy, so it starts from its root",
+                         record_.submission.id));
+  }
+  wants_benched_ = false;
+  current_->restores = !layout.restore.empty();
+  if (current_->restores) {
+    current_->restored_seconds = record_.checkpoint_seconds;
+    root_at_.reset();
+    history().note_origin(record_.checkpoints, record_.checkpoint_at);
+  } else {
+    history().note_origin(0, 0);
+  }
+  current_->domains = static_cast<std::uint32_t>(layout.domains.size());
+  publish(layout_prefix, pack_layout(layout));
+}
+
+// A part is missing. Its holders may be only cut off, so wait for them for as long as starting over would
+// cost. That takes at most twice as long as knowing whether they will return.
+bool Job::awaits_checkpoint() {
+  if (const std::string spare = current_->run.spare_with_checkpoint(); !spare.empty()) {
+    stop(spare + " takes over, since it has the checkpoint");
+    previous_ = {"", spare};
+    previous_working_ = 1;
+    return true;
+  }
+  const Roster& roster = leadership_.roster;
+  const std::size_t up = roster.up(true).size();
+  if (!root_at_) {
+    const std::chrono::duration<double> at_stake(record_.checkpoint_seconds);
+    // Three holders far apart seldom die together, so a partition is the likelier cause, and those heal.
+    const Duration least = partners_wanted(roster.entries().size()) > 1 ? partition_patience : 0s;
+    root_at_ = now() +
+               std::clamp(std::chrono::duration_cast<Duration>(at_stake), least, longest_wait_for_checkpoint);
+  }
+  const bool asked_benched = std::exchange(wants_benched_, true);
+  const bool some_left_out = record_.submission.machines == 0 && current_->run.order().working < up;
+  if (some_left_out && (!asked_benched || now() < *root_at_)) {
+    if (asked_benched) not_before_ = now() + 1s;
+    stop("a machine that was left out may have the rest of the checkpoint");
+  } else if (up < roster.entries().size() && now() < *root_at_) {
+    not_before_ = *root_at_;
+    up_when_missed_ = up;
+    stop(
+        fmt::format("machines that are down may have the rest of the checkpoint; unless they return within "
+                    "{} s, the job starts from its root",
+                    std::chrono::ceil<std::chrono::seconds>(*root_at_ - now()).count()));
+  }
+  return !current_;
+}
+
+bool Job::check_identities() {
+  const Run& run = current_->run;
+  if (const std::string late = run.first_without(&Share::started, run.order().working); !late.empty()) {
+    waiting_ = "starting the nodes of " + late;
+    return false;
+  }
+  const Names identities = run.identities();
+  const std::string identity = record_.identity.empty() ? prevailing_identity(identities) : record_.identity;
+  std::string stranger;
+  for (std::size_t position = 0; position < identities.size(); ++position) {
+    if (identities[position] == identity) continue;
+    refused_.insert(run.order().machines[position]);
+    stranger = fmt::format("{} is refused: its nodes are {} and the job's are {}",
+                           run.order().machines[position], identities[position], identity);
+  }
+  if (!stranger.empty()) {
+    if (std::ranges::count(identities, identity) == 0) {
+      end("failed", "the root's promise cannot be set: " + stranger);
+    } else {
+      stop(stranger);
+    }
+    return false;
+  }
+  current_->identity = identity;
+  current_->start_up = now() - current_->began;
+  if (record_.attempts == 1) start_seconds_ = seconds();
+  failed_starts_ = 0;
+  current_->signal.started = true;
+  publish(signal_prefix, current_->signal);
+  return true;
+}
+
+void Job::settle_checkpoint() {
+  const Tally& tally = current_->tally;
+  const Order& order = current_->run.order();
+  if (tally.failed_epoch > current_->settled_epoch) {
+    current_->signal.abandoned_epoch = current_->settled_epoch = tally.failed_epoch;
+    publish(signal_prefix, current_->signal);
+  }
+  if (tally.epoch <= current_->settled_epoch || !all_safe(tally, order.working)) return;
+  current_->settled_epoch = tally.epoch;
+  record_.checkpoint = {order.attempt, tally.epoch, current_->domains, order.token};
+  record_.checkpoint_seconds =
+      current_->restored_seconds + std::chrono::duration<double>(now() - current_->began).count();
+  record_.checkpoint_at = unix_seconds();
+  root_at_.reset();
+  record_.identity = current_->identity;
+  record_.exits_since_checkpoint = 0;
+  false_starts_ = 0;
+  ++record_.checkpoints;
+
+  const std::size_t free = leadership_.count_free();
+  std::size_t added = free - std::min(free, refused_.size());
+  if (record_.submission.machines > 0)
+    added = std::min<std::size_t>(added, record_.submission.machines - order.working);
+  const bool grow = worth_growing(order.working, added, now() - current_->began, current_->start_up);
+  save([this, checkpoint = record_.checkpoint, grow] {
+    if (!current_ || current_->signal.attempt != checkpoint.attempt) return;
+    if (grow && !current_->signal.finishing) return stop(stopped_to_grow);
+    current_->signal.committed = checkpoint;
+    publish(signal_prefix, current_->signal);
+  });
+}
+
+// Requires: every machine has started its nodes.
+void Job::note_running() {
+  const std::int64_t restored = current_->restores ? current_->run.share_of(0)->restored_tasks : 0;
+  if (restored >= 0) history().note_running(static_cast<std::uint64_t>(restored), unix_seconds());
+}
+
+void Job::note_casualties() {
+  std::vector<History::Casualty> casualties;
+  for (const std::string& name : latest_) {
+    if (const Roster::Entry* entry = leadership_.roster.find(name);
+        entry != nullptr && entry->given_up_at > 0)
+      casualties.push_back({name, entry->heard_at, entry->given_up_at});
+  }
+  history().note_casualties(std::move(casualties));
+}
+
+void Job::stop(const std::string& reason) {
+  history().end(reason, unix_seconds());
+  note_casualties();
+  if (!reason.empty())
+    log_line(fmt::format("job {}: attempt {} stops: {}", record_.submission.id, record_.attempts, reason));
+  last_failure_ = waiting_ = reason;
+  record_.earlier_tasks += current_->tally.tasks;
+  record_.earlier_cpu_seconds += current_->tally.cpu_seconds;
+  // The order that matters is the one in which the checkpoint was made.
+  if (current_->domains > 0 || previous_.empty()) {
+    previous_ = current_->run.order().machines;
+    previous_working_ = current_->run.order().working;
+  }
+  current_.reset();
+  result_.reset();
+  Order idle = idle_order();
+  idle.stopped_because = reason.substr(0, reason.find('\n'));
+  publish(order_prefix, idle);
+  publish(layout_prefix, nullptr);
+  leadership_.wake();
+}
+
+}  // namespace troth::keeper

@@ -1,0 +1,184 @@
+#include "keeper/coordinator/roster.hpp"
+
+#include <fmt/format.h>
+
+#include "keeper/membership/probe.hpp"
+
+namespace troth::keeper {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+constexpr Duration rejoin_patience = 10s;
+constexpr Duration cold_start_patience = 5s;
+// A coordinator that has lost everyone needs its CPU to find out that it is deposed.
+constexpr std::size_t max_probes = 128;
+
+Presence presence(const Roster::Entry& entry) {
+  return {entry.report.member.address, entry.report.member.boot, entry.state};
+}
+
+}  // namespace
+
+Roster::Roster(Machine& machine, Tree& tree, Ledger& ledger, const Json& saved, Action on_change)
+    : machine_(machine),
+      tree_(tree),
+      ledger_(ledger),
+      on_change_(std::move(on_change)),
+      lifetime_(machine.loop) {
+  Json addresses = saved.is_null() ? Json::object() : saved.at("addresses");
+  const Timeout allowance = allowance_for(addresses.size());
+  for (const auto& [name, address] : addresses.items()) {
+    // The old board says who was alive a moment ago, and lacks those who had only just joined. Without one,
+    // everybody may be starting.
+    const Presence last = tree.presence_of(name);
+    const bool starting = last.boot.empty() && (tree.members() == 0 || !last.state.empty());
+    Entry& entry = entries_[name];
+    entry.saved = true;
+    entry.report.member = {.name = name,
+                           .address = last.boot.empty() ? address.get<std::string>() : last.address,
+                           .boot = last.boot};
+    entry.deadline = now() + (starting ? cold_start_patience : rejoin_patience) + 4 * allowance;
+    if (last.state == "down") entry.state = "down";
+    if (starting || last.state == "down") continue;
+    entry.heard_at = tree.rooted_at();
+    // Most will have reported by then. The last coordinator has been suspected already.
+    const bool deposed = name == tree.last_coordinator();
+    probe(name, deposed ? 0ms : 300ms + 2 * allowance, (deposed ? 200ms : 1500ms) + allowance);
+  }
+}
+
+void Roster::on_report(const Report& report) {
+  const std::string& name = report.member.name;
+  Entry& entry = entries_[name];
+  const Report before = std::exchange(entry.report, report);
+  if (before.member.address != report.member.address) save();
+  if (before.damage != report.damage) ++version_;
+  const bool restarted = before.member.boot != report.member.boot;
+  if (restarted && entry.state == "up") {
+    entry.bench.strike(now(), 0s);
+    entry.heard_at = unix_seconds();
+  }
+  if (restarted && entry.state != "down" && !before.member.boot.empty()) entry.given_up_at = unix_seconds();
+  if (restarted || entry.state != "up") set_state(name, "up");
+  on_change_();
+}
+
+void Roster::on_gone(const std::string& name, Absence absence) {
+  if (!is_up(name)) return;
+  const Loss loss = absence.loss;
+  entries_[name].heard_at = unix_seconds() - absence.quiet_seconds;
+  set_state(name, "suspect");
+  entries_[name].deadline = now() + rejoin_patience + 4 * allowance();
+  // Those who have only lost their relay are many, and will be back before long.
+  probe(name, loss == Loss::indirect ? allowance() / 2 : 0ms,
+        (loss == Loss::silent ? 600ms : 2000ms) + allowance());
+}
+
+void Roster::probe(const std::string& name, Duration delay, Timeout timeout) {
+  const auto still_suspect = [this, name, doubts = entries_[name].doubts] {
+    const Entry* entry = find(name);
+    return entry != nullptr && entry->doubts == doubts;
+  };
+  const auto conclude = lifetime_.bind([this, name, still_suspect](bool answered) {
+    --probes_;
+    if (!still_suspect()) return;
+    if (!answered) return set_state(name, "down");
+    // Its way back may lead past relays that have gone too, and each of those costs it a timeout.
+    if (entries_.size() > Tree::fan_out) entries_[name].deadline += rejoin_patience;
+  });
+  machine_.loop.after(delay, lifetime_.bind([=, this] {
+    if (!still_suspect()) return;
+    if (probes_ == max_probes) return probe(name, tick_period, timeout);
+    ++probes_;
+    const Leader self{.term = tree_.version().term, .address = machine_.self.address};
+    keeper::probe(machine_.tls, find(name)->report.member, {{"leader_hint", self}}, timeout, conclude);
+  }));
+}
+
+void Roster::set_state(const std::string& name, const std::string& state) {
+  Entry& entry = entries_[name];
+  if (state == "down" && !entry.report.member.boot.empty()) entry.bench.strike(now(), 0s);
+  if (state == "down" && entry.state != state) entry.given_up_at = unix_seconds();
+  if (entry.state != state && (entry.doubts > 0 || state != "up"))
+    log_line(fmt::format("{} is {}", name, state));
+  entry.state = state;
+  ++entry.doubts;
+  ++version_;
+  tree_.publish(board_key(member_prefix, name), presence(entry));
+  on_change_();
+}
+
+void Roster::tick() {
+  for (const auto& [name, entry] : entries_) {
+    if (entry.state == "suspect" && now() > entry.deadline) set_state(name, "down");
+  }
+}
+
+void Roster::sit_out(const std::string& name, Duration least) {
+  if (entries_.contains(name)) entries_[name].bench.strike(now(), least);
+}
+
+bool Roster::forget(const std::string& name) {
+  if (const Entry* entry = find(name); entry != nullptr && entry->state == "up") return false;
+  entries_.erase(name);
+  ++version_;
+  tree_.publish(board_key(member_prefix, name), nullptr);
+  save();
+  on_change_();
+  return true;
+}
+
+// One write at a time, so that a thousand machines that join together cost a few.
+void Roster::save() {
+  unsaved_ = saving_;
+  if (std::exchange(saving_, true)) return;
+  Json addresses = Json::object();
+  for (const auto& [name, entry] : entries_) addresses[name] = entry.report.member.address;
+  ledger_.write(members_key, to_text({{"format", format_version}, {"addresses", addresses}}),
+                [this, addresses] {
+                  for (auto& [name, entry] : entries_) entry.saved = entry.saved || addresses.contains(name);
+                  saving_ = false;
+                  if (unsaved_) save();
+                });
+}
+
+const Roster::Entry* Roster::find(const std::string& name) const {
+  const auto entry = entries_.find(name);
+  return entry == entries_.end() ? nullptr : &entry->second;
+}
+
+bool Roster::is_up(const std::string& name) const {
+  const Entry* entry = find(name);
+  return entry != nullptr && entry->state == "up";
+}
+
+Names Roster::up(bool including_benched) const {
+  Names names;
+  const Instant present = now();
+  for (const auto& [name, entry] : entries_) {
+    if (entry.state == "up" && (including_benched || !entry.bench.holds(present))) names.push_back(name);
+  }
+  return names;
+}
+
+std::size_t Roster::count_settled() const {
+  return static_cast<std::size_t>(std::ranges::count_if(
+      entries_, [](const auto& each) { return each.second.state == "up" && each.second.saved; }));
+}
+
+std::string Roster::any_suspect() const {
+  for (const auto& [name, entry] : entries_) {
+    if (entry.state == "suspect") return name;
+  }
+  return "";
+}
+
+Json Roster::board() const {
+  Json board = Json::object();
+  for (const auto& [name, entry] : entries_) board[board_key(member_prefix, name)] = presence(entry);
+  return board;
+}
+
+}  // namespace troth::keeper

@@ -1,0 +1,67 @@
+// The coordinator's view of the machines.
+//
+// A machine is up while its reports arrive. When its link is lost it is a suspect, and the coordinator calls
+// it directly, as a second observer. It is down if that fails too, or if it does not rejoin the tree soon.
+#pragma once
+
+#include "keeper/membership/ledger.hpp"
+#include "keeper/membership/tree.hpp"
+
+namespace troth::keeper {
+
+class Roster {
+ public:
+  struct Entry {
+    Report report;
+    std::string state = "suspect";
+    Instant deadline;  // of a suspect
+    Bench bench;
+    std::uint64_t doubts = 0;
+    bool saved = false;  // in the catalog
+    // Of the last time that it was lost, by the Unix clock.
+    double heard_at = 0;
+    double given_up_at = 0;
+  };
+  using Entries = std::map<std::string, Entry, NaturalOrder>;
+
+  // `saved` is the catalog's record of the members, or null.
+  Roster(Machine& machine, Tree& tree, Ledger& ledger, const Json& saved, Action on_change);
+
+  void on_report(const Report& report);
+  void on_gone(const std::string& name, Absence absence);
+  void tick();
+  void sit_out(const std::string& name, Duration least);
+  // Returns false if the machine is not down.
+  bool forget(const std::string& name);
+
+  [[nodiscard]] const Entries& entries() const { return entries_; }
+  [[nodiscard]] const Entry* find(const std::string& name) const;
+  [[nodiscard]] bool is_up(const std::string& name) const;
+  [[nodiscard]] Names up(bool including_benched) const;
+  // Those that are up, and that the next coordinator would wait for.
+  [[nodiscard]] std::size_t count_settled() const;
+  [[nodiscard]] std::string any_suspect() const;
+  [[nodiscard]] Json board() const;
+  // Grows when a machine comes, goes, or loses a file.
+  [[nodiscard]] std::uint64_t version() const { return version_; }
+
+ private:
+  // Calls a suspect after `delay`, unless it has been heard from by then.
+  void probe(const std::string& name, Duration delay, Timeout timeout);
+  void set_state(const std::string& name, const std::string& state);
+  void save();
+  [[nodiscard]] Timeout allowance() const { return allowance_for(entries_.size()); }
+
+  Machine& machine_;
+  Tree& tree_;
+  Ledger& ledger_;
+  Action on_change_;
+  Lifetime lifetime_;
+  Entries entries_;
+  std::uint64_t version_ = 1;
+  std::size_t probes_ = 0;  // under way
+  bool saving_ = false;
+  bool unsaved_ = false;
+};
+
+}  // namespace troth::keeper

@@ -1,0 +1,332 @@
+#include "keeper/membership/election.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "keeper/membership/ledger.hpp"
+
+namespace troth::keeper {
+
+using namespace std::chrono_literals;
+using catalog::Status;
+
+namespace {
+
+constexpr Timeout hasty_timeout = 500ms;
+constexpr Timeout first_hello_timeout = 2 * usual_timeout;
+// A member that spends long on one silent peer is given up by a coordinator that is elected meanwhile.
+constexpr Timeout later_hello_timeout = 2s;
+constexpr std::size_t witnesses = 3;
+constexpr unsigned max_relay_hops = 4;
+// Keepers that hold no part of the catalog stand only after this many tries, to spare it a crowd.
+constexpr unsigned outsiders_failures = 10;
+constexpr Duration outsiders_delay = 3s;  // or this long, if the catalog answers them
+constexpr std::size_t crowd_size = 12;
+constexpr Duration guide_patience = 10s;
+constexpr Duration hint_patience = 6s;  // longer than one try through a relay that has gone
+constexpr unsigned max_yields = 2;      // times that a newcomer leaves a link of the coordinator's to a guide
+constexpr const char* guide_file = "guide";  // the address of the relay that this keeper was last under
+
+}  // namespace
+
+Election::Election(Machine& machine, Tree& tree, catalog::Service& catalog, Reign reign)
+    : machine_(machine), tree_(tree), catalog_(catalog), reign_(std::move(reign)) {
+  for (const std::string& address : read_addresses(machine.dir() / guide_file)) {
+    remote_ = true;
+    set_guide(address, guide_patience);
+  }
+}
+
+Duration Election::share_of(Duration whole) {
+  return Duration(std::uniform_int_distribution<Duration::rep>(0, whole.count())(random_));
+}
+
+// The patience varies, so that a crowd does not run out of it together.
+void Election::set_guide(std::string address, Duration patience) {
+  guide_ = std::move(address);
+  guided_until_ = now() + patience + share_of(2 * patience);
+  catalog_.set_aloof(true);
+}
+
+void Election::try_guide() {
+  if (attach(guide_, usual_timeout + allowance_, "") == Answer::followed) return;
+  if (now() < guided_until_) return std::this_thread::sleep_for(Timeout(50 + random_() % 400));
+  guide_.clear();
+  machine_.leader_hint.await(share_of(allowance_));
+}
+
+bool Election::greet() {
+  const Names addresses = known_addresses();
+  const bool is_new = catalog_.health().backend.empty();
+  // Machines that are started together arrive about as fast as one core can answer, so that the first of them
+  // found the catalog while the rest are still coming.
+  if (is_new && !addresses.empty())
+    std::this_thread::sleep_for(share_of(allowance_for(machine_.config.founding_machines) / 2));
+  greeted_at_ = now();
+  std::size_t strangers = 0;
+  const auto answers = [&](const std::string& address) {
+    try {
+      return (is_new && greet_guide_from(address)) || say_hello(address, false);
+    } catch (const NetworkError& error) {
+      if (error.cause() == NetworkError::Cause::stranger) ++strangers;
+      return false;
+    }
+  };
+  greeted_ = addresses.empty() || std::ranges::any_of(addresses, answers);
+  if (strangers > 0 && strangers == addresses.size()) {
+    throw Refusal(addresses.front() + " does not accept these credentials: it belongs to another cluster");
+  }
+  return greeted_;
+}
+
+bool Election::greet_guide_from(const std::string& address) {
+  const std::string guide = machine_.join_probe.ring(address, machine_.self.address);
+  try {
+    return !guide.empty() && say_hello(guide, true);
+  } catch (const NetworkError&) {
+    return false;
+  }
+}
+
+bool Election::say_hello(const std::string& address, bool referred) {
+  const Timeout timeout = members_ == 0 ? first_hello_timeout : later_hello_timeout + 2 * allowance_;
+  auto other = std::make_shared<Connection>(machine_.tls, address, timeout);
+  const Json answer = other->call("hello", {{"name", machine_.self.name},
+                                            {"boot", machine_.self.boot},
+                                            {"address", machine_.self.address},
+                                            {"contact", catalog_.contact()},
+                                            {"referred", referred}});
+  if (answer.at("boot") == machine_.self.boot) {
+    own_addresses_.push_back(address);
+    return false;
+  }
+  if (answer.value("hears_coordinator", false)) guided_until_ = now();
+  if (const std::string guide = answer.value("guide", ""); !guide.empty()) {
+    set_guide(guide, answer.at("hears_coordinator") ? 1s : guide_patience);
+    yields_left_ = max_yields;
+    other->set_timeout(first_hello_timeout);
+    if (guide == address) guide_connection_ = std::move(other);
+  }
+  catalog_.hear(answer.value("catalog", ""));
+  catalog_.introduce(answer.at("contact"));
+  return true;
+}
+
+Names Election::known_addresses() {
+  Names addresses = read_addresses(machine_.dir() / peers_file);
+  addresses.insert(addresses.end(), machine_.config.join.begin(), machine_.config.join.end());
+  for (const std::string& own : own_addresses_) std::erase(addresses, own);
+  std::ranges::shuffle(addresses, random_);
+  return addresses;
+}
+
+void Election::run() {
+  for (;;) {
+    try {
+      // Both sides need each other's contact, whether or not this one can reach the catalog without.
+      if (!greeted_) greet();
+      follow_leader_hint();
+      if (!guide_.empty()) {
+        try_guide();
+        continue;
+      }
+      if (!give_way()) continue;
+      const bool current = read_leader();
+      if (!current) catalog_.set_aloof(false);
+      current || leader_.term > 0 ? seek(current) : spare_founders();
+      // A keeper that restarted with an empty disk has forgotten this one.
+      if (!current && now() > greeted_at_ + 5s) greeted_ = false;
+    } catch (const std::exception& error) {
+      log_line(error.what());
+      std::this_thread::sleep_for(1s);
+    }
+  }
+}
+
+// The longer that a new catalog takes to open, the less often those who hold no part of it ask.
+void Election::spare_founders() {
+  if (holds_catalog()) {
+    opening_since_ = now();
+  } else {
+    std::this_thread::sleep_for(share_of(std::min<Duration>((now() - opening_since_) / 2, 4s)));
+  }
+}
+
+// Each search costs several handshakes, and a crowd's can starve the very election that they are waiting for.
+bool Election::give_way() {
+  if (members_ < crowd_size || overthrow_ || holds_catalog()) return true;
+  return !machine_.leader_hint.await(share_of(std::min<Duration>(300ms + 2 * (now() - lost_at_), 8s)));
+}
+
+// Holders ask the catalog instead, since they must be ready to stand.
+void Election::follow_leader_hint() {
+  const std::optional<Leader> leader = machine_.leader_hint.take();
+  if (!leader || leader->term < leader_.term || members_ < crowd_size || overthrow_ || holds_catalog())
+    return;
+  set_guide(leader->address, hint_patience);
+  guide_connection_.reset();
+}
+
+bool Election::holds_catalog() const {
+  const Names holders = catalog_.health().holders;
+  return holders.empty() || std::ranges::count(holders, machine_.self.name) > 0;
+}
+
+bool Election::read_leader() {
+  const catalog::Lookup lookup = catalog_.store().get(leader_key, 500ms + allowance_);
+  if (lookup.status != Status::ok) return false;
+  const Leader leader =
+      lookup.record.version == catalog::absent ? Leader{} : Json::parse(lookup.record.value).get<Leader>();
+  if (leader.format != format_version)
+    throw std::runtime_error("the catalog was written by another version of Troth");
+  if (leader.term != leader_.term) {
+    failures_ = 0;
+    overthrow_ = false;
+  }
+  leader_ = leader;
+  leader_version_ = lookup.record.version;
+  return true;
+}
+
+void Election::seek(bool current) {
+  Answer answer = Answer::gone;
+  bool asked_witnesses = true;
+  if (leader_.term > 0 && leader_.boot != machine_.self.boot && !overthrow_) {
+    // Silence was already judged by a link that knows the load. Without that, be patient.
+    const Timeout timeout = (silent_term_ == leader_.term ? hasty_timeout : usual_timeout) + allowance_;
+    answer = attach(leader_.address, timeout, leader_.boot);
+    if (answer == Answer::followed) return;
+    // Of a crowd, most need only wait for the election. Witnesses are for when none seems to be coming.
+    const bool overdue = current && now() > lost_at_ + outsiders_delay;
+    asked_witnesses = members_ < crowd_size || holds_catalog() || overdue || failures_ % 4 == 3;
+    if (answer != Answer::busy && asked_witnesses && attach_elsewhere(timeout)) return;
+  }
+  ++failures_;
+  const bool eligible =
+      holds_catalog() || leader_.boot == machine_.self.boot ||
+      (asked_witnesses && (members_ < crowd_size ? failures_ > outsiders_failures : current));
+  if (answer != Answer::busy && eligible) return stand();
+  std::this_thread::sleep_for(Timeout(5 + random_() % (20U << std::min(failures_, 5U))));
+}
+
+Election::Answer Election::attach(std::string address, Timeout timeout, const std::string& expected_boot) {
+  Json request{{"name", machine_.self.name},
+               {"address", machine_.self.address},
+               {"boot", machine_.self.boot},
+               {"term", leader_.term},
+               {"version", machine_.loop.ask([&] { return tree_.version(); })},
+               {"insists", failures_ > 2},
+               {"waits", !guide_.empty()},
+               {"yields", !guide_.empty() && yields_left_ > 0}};
+  for (unsigned hop = 0; hop < max_relay_hops; ++hop) {
+    try {
+      std::shared_ptr<Connection> parent = std::exchange(guide_connection_, nullptr);
+      if (!parent) parent = std::make_shared<Connection>(machine_.tls, address, timeout);
+      const Json answer = parent->call("attach", request);
+      if (hop == 0 && !expected_boot.empty() && answer.at("boot") != expected_boot) return Answer::gone;
+      if (answer.contains("attached")) {
+        follow(parent, address);
+        return Answer::followed;
+      }
+      if (answer.contains("reserved")) --yields_left_;
+      if (!answer.contains("relay")) break;
+      address = answer["relay"];
+      timeout = usual_timeout + allowance_;
+    } catch (const NetworkError& error) {
+      if (hop > 0) break;
+      return error.cause() == NetworkError::Cause::silent ? Answer::silent : Answer::gone;
+    }
+  }
+  return Answer::busy;
+}
+
+bool Election::attach_elsewhere(Timeout timeout) {
+  Names addresses = known_addresses();
+  std::erase(addresses, leader_.address);
+  addresses.resize(std::min(addresses.size(), witnesses));
+  // Ask all at once whether they hear the coordinator, since some may be cut off as well.
+  std::vector<std::future<bool>> hearing;
+  for (const std::string& address : addresses) {
+    // One that was down may be back, but must not hold up every election if it is not.
+    const bool was_down = machine_.loop.ask([&] { return tree_.is_down(address); });
+    hearing.push_back(std::async(std::launch::async, [&, limit = was_down ? hasty_timeout : timeout] {
+      try {
+        return Connection(machine_.tls, address, limit).call("ping").value("hears_coordinator", false);
+      } catch (const NetworkError&) {
+        return false;
+      }
+    }));
+  }
+  for (std::size_t index = 0; index < addresses.size(); ++index) {
+    if (hearing[index].get() && attach(addresses[index], timeout, "") == Answer::followed) return true;
+  }
+  return false;
+}
+
+void Election::keep_up(const std::string& parent) {
+  const bool was_remote = remote_;
+  const std::string old_news = news_;
+  machine_.loop.ask([&] {
+    if (tree_.rooted()) remote_ = tree_.is_remote();
+    if (tree_.hears_coordinator()) machine_.leader_hint.take();
+    allowance_ = tree_.allowance();
+    members_ = tree_.members();
+    if (const Json* news = tree_.find(catalog_key)) news_ = *news;
+  });
+  if (news_ != old_news) catalog_.hear(news_);
+  catalog_.set_aloof(remote_);
+  catalog_.set_allowance(2 * allowance_);
+  if (std::exchange(noted_parent_, parent) == parent && remote_ == was_remote) return;
+  machine_.janitor.post([file = machine_.dir() / guide_file, remote = remote_, parent] {
+    remote ? replace_file(file, parent + "\n") : discard(file);
+  });
+}
+
+void Election::follow(const std::shared_ptr<Connection>& parent, const std::string& address) {
+  failures_ = yields_left_ = 0;
+  guide_.clear();
+  std::future<Loss> link = std::async(std::launch::async, [&] { return tree_.follow_parent(parent); });
+  // A coordinator that is cut off from the catalog can do nothing. Replace it if the catalog answers here.
+  for (unsigned ailing = 0; link.wait_for(1s) != std::future_status::ready;) {
+    keep_up(address);
+    ailing = !remote_ && machine_.loop.ask([&] { return tree_.ailing(); }) && read_leader() ? ailing + 1 : 0;
+    if (ailing < 3) continue;
+    overthrow_ = machine_.loop.ask([&] {
+      tree_.leave_parent();
+      return tree_.version().term == leader_.term;
+    });
+  }
+  const Leader last = machine_.loop.ask([&] {
+    const Presence presence = tree_.presence_of(tree_.last_coordinator());
+    return Leader{.term = tree_.version().term, .boot = presence.boot, .address = presence.address};
+  });
+  keep_up(address);
+  lost_at_ = now();
+  if (last.term > leader_.term) leader_ = last;
+  silent_term_ = link.get() == Loss::silent && !remote_ ? leader_.term : 0;
+  if (remote_ && !last.address.empty()) set_guide(last.address, 0s);
+}
+
+void Election::stand() {
+  remote_ = false;
+  catalog_.set_aloof(false);
+  overthrow_ = false;
+  const std::uint64_t term =
+      std::max(leader_.term, machine_.loop.ask([&] { return tree_.version().term; })) + 1;
+  const Member& self = machine_.self;
+  catalog::Record record{
+      leader_key,
+      to_text(Leader{.term = term, .machine = self.name, .boot = self.boot, .address = self.address})};
+  const catalog::Outcome outcome = catalog_.store().put(leader_key, record.value, leader_version_, 2s);
+  if (outcome.status != Status::ok) return;
+  record.version = outcome.version;
+  const catalog::Listing listing = catalog_.store().list("", 20s);
+  if (listing.status != Status::ok) return;
+  log_line(fmt::format("coordinating, in term {}", term));
+  reign_(record, listing.records);
+  lost_at_ = now();
+  log_line("no longer coordinating");
+}
+
+}  // namespace troth::keeper

@@ -1,0 +1,84 @@
+// Finds the coordinator and joins its tree, or takes its place. It runs on a thread of its own.
+//
+// There is no lease, and so no clock to trust and no write while all is well. A keeper stands for election
+// when the coordinator's process is gone, or when neither it nor the keepers that it asks can hear it. One
+// compare-and-set picks the winner, and the Ledger makes a needless election harmless.
+//
+// In a large cluster, only the coordinator's own children look to the catalog first. Any other keeper stays
+// aloof from it and goes to a *guide*: the one that it was given on joining, its parent before a restart, or
+// the coordinator when its relay is lost or it gets a leader hint. It turns to the catalog only when that has
+// failed for a while.
+#pragma once
+
+#include <random>
+
+#include "catalog/service.hpp"
+#include "keeper/membership/tree.hpp"
+
+namespace troth::keeper {
+
+class Election {
+ public:
+  // Coordinates until deposed. It is given the leader's record, and every record of the catalog.
+  using Reign = std::function<void(const catalog::Record&, const std::vector<catalog::Record>&)>;
+
+  Election(Machine& machine, Tree& tree, catalog::Service& catalog, Reign reign);
+
+  // Exchanges catalog contacts with another keeper. Returns false if it knows some and none answered, and
+  // throws Refusal if this keeper may not join.
+  bool greet();
+
+  [[noreturn]] void run();
+
+ private:
+  enum class Answer { followed, busy, gone, silent };
+
+  // `current` says whether the catalog has just named the leader.
+  void seek(bool current);
+  // Each returns whether another keeper answered. `referred` says that it is to be this one's guide.
+  bool greet_guide_from(const std::string& address);
+  bool say_hello(const std::string& address, bool referred);
+  void follow_leader_hint();
+  // Returns false if a leader hint cut that short.
+  [[nodiscard]] bool give_way();
+  [[nodiscard]] bool holds_catalog() const;
+  void spare_founders();
+  void try_guide();
+  void set_guide(std::string address, Duration patience);
+  Answer attach(std::string address, Timeout timeout, const std::string& expected_boot);
+  void follow(const std::shared_ptr<Connection>& parent, const std::string& address);
+  // Takes in what the tree now says of the catalog, and of this keeper's place.
+  void keep_up(const std::string& parent);
+  bool attach_elsewhere(Timeout timeout);
+  bool read_leader();
+  void stand();
+  [[nodiscard]] Duration share_of(Duration whole);  // a random one
+  [[nodiscard]] Names known_addresses();
+
+  Machine& machine_;
+  Tree& tree_;
+  catalog::Service& catalog_;
+  Reign reign_;
+  std::minstd_rand random_{std::random_device()()};
+  Leader leader_;
+  catalog::Version leader_version_ = catalog::absent;
+  std::uint64_t silent_term_ = 0;  // whose tree fell silent
+  unsigned failures_ = 0;          // in this term
+  bool overthrow_ = false;
+  bool greeted_ = false;
+  Instant opening_since_ = now();  // about when the catalog's first holders became known
+  Instant greeted_at_;
+  std::string guide_;
+  std::shared_ptr<Connection> guide_connection_;  // from the hello, for the attach that follows it
+  Instant guided_until_;
+  unsigned yields_left_ = 0;
+  Names own_addresses_{machine_.self.address};
+  bool remote_ = false;  // as Tree::is_remote() last said
+  Timeout allowance_{};
+  std::size_t members_ = 0;
+  Instant lost_at_ = now();  // when it last had a place in the tree
+  std::string news_;
+  std::string noted_parent_;
+};
+
+}  // namespace troth::keeper

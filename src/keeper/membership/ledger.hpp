@@ -1,0 +1,41 @@
+// A coordinator's writes to the catalog.
+//
+// Invariants:
+// 1. Writes take effect in the order in which they were made, and are retried until they do.
+// 2. Each is conditional on the version of the leader's record, and raises it. So nothing that a deposed
+//    coordinator wrote can land, and neither can a late copy of one of its own retries.
+#pragma once
+
+#include "catalog/store.hpp"
+#include "control/loop.hpp"
+
+namespace troth::keeper {
+
+inline constexpr const char* leader_key = "coordinator";
+inline constexpr const char* members_key = "members";
+inline constexpr std::string_view job_prefix = "job/";
+
+class Ledger {
+ public:
+  // `leadership` is the leader's record as this keeper wrote it. `on_deposed` runs on the loop.
+  Ledger(Loop& loop, catalog::Store& store, catalog::Record leadership, Action on_deposed);
+  ~Ledger();
+  Ledger(const Ledger&) = delete;
+  Ledger& operator=(const Ledger&) = delete;
+  Ledger(Ledger&&) = delete;
+  Ledger& operator=(Ledger&&) = delete;
+
+  // `then` runs on the loop once the write is durable, unless the ledger is gone. No value erases the key.
+  void write(std::string key, std::optional<std::string> value, Action then);
+  // Runs `then` once this keeper is known to have been the coordinator after the call.
+  void confirm(Action then);
+  // For how long the catalog has not answered.
+  [[nodiscard]] Duration stalled_for() const;
+
+ private:
+  struct State;
+  Lifetime lifetime_;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace troth::keeper

@@ -1,0 +1,370 @@
+#include "keeper/membership/tree.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace troth::keeper {
+
+namespace {
+
+// A relay that has lost the coordinator keeps its children this long, so that they move with it.
+constexpr unsigned cut_off_patience_ticks = 10;
+constexpr unsigned fresh_ticks = 3;
+constexpr std::chrono::milliseconds relay_batch_time{10};
+constexpr std::chrono::milliseconds waiting_room_period{50};
+constexpr unsigned notable_gap_ticks = 4;
+
+void stream_to(Loop& loop, Connection& connection, const std::function<void(const Json&)>& hear) {
+  try {
+    connection.stream([&](Json message) {
+      loop.post([&connection, hear, message = std::move(message)] {
+        try {
+          hear(message);
+        } catch (const Json::exception& error) {
+          log_line(std::string("malformed message from a keeper: ") + error.what());
+          connection.interrupt();
+        }
+      });
+    });
+  } catch (const std::exception& error) {
+    log_line(error.what());
+  }
+}
+
+}  // namespace
+
+Tree::Tree(Machine& machine, std::function<void(const Names&)> on_board)
+    : machine_(machine),
+      on_board_(std::move(on_board)),
+      upward_(machine.loop, [this] { send_up(); }),
+      downward_(machine.loop, [this] { send_down(); }) {}
+
+void Tree::serve_child(const std::shared_ptr<Connection>& connection, const Json& request) {
+  const auto child =
+      std::make_shared<Link>(Link{connection, request.at("address"), request.at("boot"), request.at("name")});
+  const Instant limit = now() + (request.value("waits", false) ? usual_timeout / 2 : Timeout());
+  while (now() < limit &&
+         machine_.loop.ask([&] { return !hears_coordinator() || keeps_place_from(request); }))
+    std::this_thread::sleep_for(waiting_room_period);
+  const Json answer = machine_.loop.ask([&] { return admit(child, request); });
+  if (!answer.contains("attached")) return connection->send(answer);
+  stream_to(machine_.loop, *connection, [this, child](const Json& message) { hear_child(child, message); });
+  machine_.loop.post([this, child] { drop_child(child); });
+}
+
+// A guide may become the coordinator. If those who wait for it took its links, the other guides would have to
+// go under them, and the tree would be a level deeper.
+bool Tree::keeps_place_from(const Json& request) const {
+  return root_ && children_.size() < fan_out && request.value("yields", false);
+}
+
+Json Tree::admit(const LinkPointer& child, const Json& request) {
+  Json answer{{"boot", machine_.self.boot}};
+  if (keeps_place_from(request)) {
+    answer["reserved"] = true;
+    return answer;
+  }
+  const bool behind =
+      version_.term < request.at("term") || (!root_ && version_ < request.at("version").get<Stamp>());
+  if (!hears_coordinator() || behind ||
+      std::ranges::count(pulse_.path, request.at("name").get<std::string>()) > 0) {
+    return answer;
+  }
+  if (children_.size() >= (request.value("insists", false) ? 2 * fan_out : fan_out)) {
+    // The caller may be here because one of these has just fallen silent.
+    const auto next = [&] { return children_[next_relay_++ % children_.size()]; };
+    LinkPointer relay = next();
+    for (std::size_t left = children_.size(); left > 0 && relay->silence.quiet_ticks() >= fresh_ticks; --left)
+      relay = next();
+    answer["relay"] = relay->address;
+    return answer;
+  }
+  answer["attached"] = true;
+  children_.push_back(child);
+  child->connection->post(encode_frame(answer));
+  child->connection->post(encode_frame({{"whole", board_}, {"version", version_}, {"pulse", pulse_}}));
+  return answer;
+}
+
+void Tree::hear_child(const LinkPointer& child, const Json& message) {
+  if (std::ranges::count(children_, child) == 0) return;
+  if (const unsigned gap = child->silence.quiet_ticks(); gap >= notable_gap_ticks)
+    log_line(
+        fmt::format("the keeper at {} was quiet for {} ms", child->address, (gap * tick_period).count()));
+  child->silence.heard();
+  child->heard_at = now();
+  if (message.contains("aside")) return hear_aside(message["aside"], child->name);
+  child->loss = message.contains("leaving") ? Loss::indirect : Loss::closed;
+  if (message.contains("leaving")) return drop_child(child);
+  child->tallies = message.at("tallies");
+  for (const Json& report : message.at("reports")) note_report(report, child.get());
+  for (const auto& [machine, absence] : message.at("gone").items()) note_gone(machine, child.get(), absence);
+  if (message.at("urgent")) set_tallies(own_tallies_, true);
+}
+
+void Tree::drop_child(const LinkPointer& child) {
+  if (std::erase(children_, child) == 0) return;
+  child->connection->interrupt();
+  std::map<std::string, Loss> lost;
+  for (const auto& [machine, entry] : entries_) {
+    if (entry.via == child.get())
+      lost[machine] = entry.report.member.boot == child->boot ? child->loss : Loss::indirect;
+  }
+  const std::chrono::duration<double> quiet = now() - child->heard_at;
+  for (const auto& [machine, loss] : lost) note_gone(machine, child.get(), {loss, quiet.count()});
+}
+
+void Tree::note_report(Report report, const Link* via) {
+  const std::string name = report.member.name;
+  if (via != nullptr && name == machine_.self.name) return;
+  if (via != nullptr && via->boot == report.member.boot) report.parent = machine_.self.name;
+  Entry& entry = entries_[name];
+  if (entry.report.member.boot == report.member.boot && entry.report.serial > report.serial) return;
+  entry = {std::move(report), via};
+  unsent_reports_.insert(name);
+  unsent_losses_.erase(name);
+  request_up();
+}
+
+void Tree::note_gone(const std::string& machine, const Link* via, Absence absence) {
+  const auto entry = entries_.find(machine);
+  if (entry == entries_.end() || entry->second.via != via) return;
+  entries_.erase(entry);
+  unsent_reports_.erase(machine);
+  unsent_losses_[machine] = absence;
+  upward_.request();
+}
+
+void Tree::set_report(const Report& report) { note_report(report, nullptr); }
+
+void Tree::set_tallies(Tallies tallies, bool urgent) {
+  own_tallies_ = std::move(tallies);
+  urgent_ = urgent_ || urgent;
+  if (urgent) request_up();
+}
+
+Tallies Tree::tallies() const {
+  Tallies total = own_tallies_;
+  for (const LinkPointer& child : children_) {
+    for (const auto& [job, tally] : child->tallies) merge(total[job], tally);
+  }
+  return total;
+}
+
+// A relay waits a moment for its other children, so that the coordinator gets few messages.
+void Tree::request_up() { upward_.request(root_ || children_.empty() ? Duration() : relay_batch_time); }
+
+void Tree::send_up() {
+  const std::set<std::string> reported = std::exchange(unsent_reports_, {});
+  const std::map<std::string, Absence> gone = std::exchange(unsent_losses_, {});
+  const bool urgent = std::exchange(urgent_, false);
+  if (root_) {
+    for (const std::string& machine : reported) root_->on_report(entries_.at(machine).report);
+    for (const auto& [machine, absence] : gone) root_->on_gone(machine, absence);
+    root_->on_tallies();
+  } else if (parent_) {
+    Json reports = Json::array();
+    for (const std::string& machine : reported) reports.push_back(entries_.at(machine).report);
+    parent_->connection->post(
+        encode_frame({{"reports", reports}, {"gone", gone}, {"tallies", tallies()}, {"urgent", urgent}}));
+  }
+}
+
+Loss Tree::follow_parent(const std::shared_ptr<Connection>& connection) {
+  const auto parent = std::make_shared<Link>(Link{connection});
+  machine_.loop.post([this, parent] {
+    parent_ = parent;
+    cut_off_ticks_ = 0;
+    for (const auto& [machine, entry] : entries_) unsent_reports_.insert(machine);
+    unsent_losses_.clear();
+    upward_.request();
+  });
+  stream_to(machine_.loop, *connection, [this, parent](const Json& message) {
+    if (parent_ == parent) hear_parent(message);
+  });
+  return machine_.loop.ask([&] {
+    parent_.reset();
+    pulse_ = {};
+    send_pulse();
+    return parent->loss;
+  });
+}
+
+void Tree::hear_parent(const Json& message) {
+  parent_->silence.heard();
+  if (message.contains("aside")) return hear_aside(message["aside"], "");
+  if (message.contains("version")) {
+    version_ = message["version"];
+    if (message.contains("whole")) replace_board(message["whole"]);
+    for (const auto& [key, value] :
+         message.value("changes", Json::object()).get<std::map<std::string, Json>>())
+      publish(key, value);
+    send_down();
+  }
+  if (!message.contains("pulse")) return;
+  const bool was_rooted = rooted();
+  pulse_ = message["pulse"];
+  if (std::ranges::count(pulse_.path, machine_.self.name) > 0) {
+    pulse_ = {};
+    leave_parent();  // two keepers chose each other at the same moment
+  }
+  if (rooted()) {
+    last_rooted_pulse_ = pulse_;
+    rooted_at_ = unix_seconds() - std::chrono::duration<double>(pulse_.age * tick_period).count();
+    pulse_.path.push_back(machine_.self.name);
+  }
+  if (rooted() != was_rooted) send_pulse();
+}
+
+void Tree::leave_parent() {
+  if (!parent_) return;
+  // The word saves the parent from taking this for a death, if it gets there before the link closes.
+  parent_->connection->post(encode_frame({{"leaving", true}}));
+  machine_.loop.after(std::chrono::milliseconds(10),
+                      [connection = parent_->connection] { connection->interrupt(); });
+  parent_.reset();
+}
+
+void Tree::lead(std::uint64_t term, const Json& board, Root root) {
+  root_ = std::move(root);
+  version_ = {term, 0};
+  last_rooted_pulse_ = {};
+  pulse_ = {.path = {machine_.self.name}};
+  replace_board(board);
+  send_down();
+  send_pulse();
+  for (const auto& [machine, entry] : entries_) unsent_reports_.insert(machine);
+  upward_.request();
+}
+
+void Tree::resign() {
+  root_.reset();
+  pulse_ = {};
+  send_pulse();
+}
+
+void Tree::replace_board(const Json& board) {
+  Names stale;
+  for (const auto& [key, value] : board_.items()) {
+    if (!board.contains(key)) stale.push_back(key);
+  }
+  for (const std::string& key : stale) publish(key, nullptr);
+  for (const auto& [key, value] : board.items()) publish(key, value);
+}
+
+void Tree::publish(const std::string& key, Json value) {
+  const Json* old = find(key);
+  if (old != nullptr ? *old == value : value.is_null()) return;
+  if (key.starts_with(member_prefix))
+    members_ = members_ + (old == nullptr ? 1 : 0) - (value.is_null() ? 1 : 0);
+  if (value.is_null()) {
+    board_.erase(key);
+  } else {
+    board_[key] = value;
+  }
+  unsent_board_[key] = std::move(value);
+  if (!root_) return;
+  ++version_.serial;
+  // News of members can wait for the tick, which turns a thousand joins into a few messages.
+  if (!key.starts_with(member_prefix)) downward_.request();
+}
+
+void Tree::send_down() {
+  const Json changes = std::exchange(unsent_board_, Json::object());
+  broadcast({{"changes", changes}, {"version", version_}});
+  Names keys;
+  for (const auto& [key, value] : changes.items()) keys.push_back(key);
+  on_board_(keys);
+}
+
+void Tree::send_pulse() {
+  if (root_) {
+    pulse_ = {.path = pulse_.path, .ailing = pulse_.ailing};
+    for (const auto& [job, tally] : tallies()) {
+      pulse_.totals[job] = {tally.attempt, tally.tasks, tally.cpu_seconds};
+      pulse_.task_rate += tally.task_rate;
+      pulse_.memory_bytes += tally.memory_bytes;
+    }
+  }
+  Pulse pulse = pulse_;
+  // One quiet tick is the usual gap between two pulses.
+  if (parent_) pulse.age += std::max(parent_->silence.quiet_ticks(), 1U) - 1;
+  broadcast({{"pulse", pulse}});
+}
+
+void Tree::broadcast(const Json& message) {
+  if (children_.empty()) return;
+  const auto frame = encode_frame(message);
+  for (const LinkPointer& child : children_) child->connection->post(frame);
+}
+
+void Tree::hear_aside(const Json& aside, const std::string& child) const {
+  for (const Hearer& hear : hearers_) hear(aside, child);
+}
+
+std::set<std::string> Tree::tell_children(const Json& aside) {
+  broadcast({{"aside", aside}});
+  std::set<std::string> names;
+  for (const LinkPointer& child : children_) names.insert(child->name);
+  return names;
+}
+
+Names Tree::machines_through(const std::string& child) const {
+  Names names;
+  for (const auto& [machine, entry] : entries_) {
+    if (entry.via != nullptr && entry.via->name == child) names.push_back(machine);
+  }
+  return names;
+}
+
+void Tree::tell_parent(const Json& aside) {
+  if (parent_) parent_->connection->post(encode_frame({{"aside", aside}}));
+}
+
+void Tree::tick() {
+  for (const LinkPointer& child : std::vector(children_)) {
+    if (!child->silence.tick(allowance())) continue;
+    log_line("no word from the keeper at " + child->address);
+    child->loss = Loss::silent;
+    drop_child(child);
+  }
+  cut_off_ticks_ = rooted() ? 0 : cut_off_ticks_ + 1;
+  if (parent_ && parent_->silence.tick(allowance())) parent_->loss = Loss::silent;
+  const bool cut_off = cut_off_ticks_ > cut_off_patience_ticks + 3 * allowance() / tick_period;
+  if (parent_ && (parent_->loss == Loss::silent || cut_off)) leave_parent();
+  if (root_ && !unsent_board_.empty()) send_down();
+  send_up();
+  send_pulse();
+}
+
+Tally Tree::last_total(const std::string& job) const {
+  Tally tally;
+  if (const auto total = last_rooted_pulse_.totals.find(job); total != last_rooted_pulse_.totals.end()) {
+    std::tie(tally.attempt, tally.tasks, tally.cpu_seconds) = total->second;
+  }
+  return tally;
+}
+
+bool Tree::hears_coordinator() const {
+  return root_ || (rooted() && parent_ && parent_->silence.quiet_ticks() + pulse_.age <= fresh_ticks);
+}
+
+const Json* Tree::find(const std::string& key) const {
+  const auto entry = board_.find(key);
+  return entry == board_.end() ? nullptr : &*entry;
+}
+
+bool Tree::is_down(const std::string& address) const {
+  return std::ranges::any_of(board_.get_ref<const Json::object_t&>(), [&](const auto& entry) {
+    return entry.first.starts_with(member_prefix) && entry.second.at("address") == address &&
+           entry.second.at("state") == "down";
+  });
+}
+
+Presence Tree::presence_of(const std::string& machine) const {
+  const Json* entry = find(board_key(member_prefix, machine));
+  return entry != nullptr ? entry->get<Presence>() : Presence{};
+}
+
+}  // namespace troth::keeper

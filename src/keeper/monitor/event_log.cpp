@@ -1,0 +1,139 @@
+#include "keeper/monitor/event_log.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace troth::keeper {
+
+namespace {
+
+constexpr double span_seconds = 0.8;
+constexpr double longest_tick_seconds = 1;  // a longer gap between two loads is time in which nothing ran
+constexpr double crowd_seconds = 2;         // machines that do the same within this make one event
+constexpr std::size_t max_subjects = 4;
+constexpr std::size_t max_text_bytes = 300;
+
+double to_milliseconds(double seconds) { return std::round(seconds * 1000) / 1000; }
+
+}  // namespace
+
+void EventLog::note_entry(const std::string& key, const Json* value, double at) {
+  const std::string name = key.substr(key.find('/') + 1);
+  if (key.starts_with(member_prefix)) note_member(name, value, at);
+  if (key.starts_with(order_prefix)) note_order(name, value, at);
+  if (key.starts_with(signal_prefix) && value != nullptr) note_signal(name, *value);
+}
+
+void EventLog::note_member(const std::string& name, const Json* value, double at) {
+  if (value == nullptr) {
+    members_.erase(name);
+    return;
+  }
+  const Presence after = *value;
+  if (after.state == "suspect") return;  // a new coordinator suspects everybody for a moment
+  const Presence before = std::exchange(members_[name], after);
+  if (after.state == "down") {
+    if (before.state != "down") add({at, "down", {name}, 1, "went down"});
+  } else if (before.state != "up") {
+    add({at, "up", {name}, 1, before.state.empty() ? "joined" : "came back"});
+  } else if (before.boot != after.boot) {
+    add({at, "down", {name}, 1, "restarted"});
+  }
+}
+
+void EventLog::note_order(const std::string& id, const Json* value, double at) {
+  if (value == nullptr) {
+    jobs_.erase(id);
+    return;
+  }
+  // An order names every machine, so it is not copied whole.
+  const std::string token = value->at("token");
+  if (std::exchange(jobs_[id].token, token) == token) return;
+  const std::uint32_t attempt = value->at("attempt");
+  const std::uint32_t machines = value->at("working");
+  if (!token.empty()) {
+    add({at,
+         "attempt",
+         {id},
+         1,
+         fmt::format("attempt {} began on {} machine{}{}", attempt, machines, machines == 1 ? "" : "s",
+                     value->at("restore").at("attempt") > 0 ? ", from a checkpoint" : "")});
+  } else if (const std::string reason = value->value("stopped_because", ""); !reason.empty()) {
+    add({at,
+         reason == stopped_to_grow ? "attempt" : "stop",
+         {id},
+         1,
+         fmt::format("attempt {} stopped: {}", attempt, reason).substr(0, max_text_bytes)});
+  }
+}
+
+void EventLog::note_signal(const std::string& id, const Signal& signal) {
+  const auto job = jobs_.find(id);
+  if (job == jobs_.end() || signal.committed.attempt != signal.attempt) return;
+  const bool is_new = std::exchange(job->second.committed, signal.committed) != signal.committed;
+  if (is_new && has_begun()) ++unplaced_checkpoints_;
+}
+
+void EventLog::note_coordinator(const std::string& name, std::uint64_t term, double at) {
+  if (std::exchange(term_, term) != term) add({at, "coordinator", {name}, 1, "became the coordinator"});
+  if (!has_begun()) since_ = at;
+}
+
+void EventLog::add(Event event) {
+  if (!has_begun()) return;
+  const bool of_machine = event.kind == "down" || event.kind == "up";
+  for (auto earlier = events_.rbegin();
+       of_machine && earlier != events_.rend() && earlier->at > event.at - crowd_seconds; ++earlier) {
+    if (earlier->text != event.text) continue;
+    if (earlier->count++ < max_subjects) earlier->subjects.push_back(event.subjects.front());
+    return;
+  }
+  events_.push_back(std::move(event));
+  if (events_.size() > max_events) events_.pop_front();
+}
+
+void EventLog::note_load(double task_rate, std::uint64_t memory_bytes, double at) {
+  // The clock may have been set back.
+  while (!spans_.empty() && spans_.back().to > at) spans_.pop_back();
+  if (spans_.empty() || at > spans_.back().to + longest_tick_seconds) {
+    spans_.push_back({at, at});
+  } else if (spans_.back().to > spans_.back().from + span_seconds) {
+    spans_.push_back({spans_.back().to, spans_.back().to});
+  }
+  Span& span = spans_.back();
+  span.tasks += task_rate * (at - std::exchange(span.to, at));
+  span.memory_bytes = std::max(span.memory_bytes, memory_bytes);
+  span.checkpoints += std::exchange(unplaced_checkpoints_, 0);
+  if (spans_.size() > max_spans) merge_two_spans();
+}
+
+// The pair that is shortest for its age, so that a chart of any last stretch has about as many points.
+void EventLog::merge_two_spans() {
+  const auto coarseness = [&](std::size_t first) {
+    return (spans_[first + 1].to - spans_[first].from) / (spans_.back().to - spans_[first + 1].to + 1);
+  };
+  std::size_t best = 0;
+  for (std::size_t first = 1; first + 2 < spans_.size(); ++first) {
+    if (coarseness(first) < coarseness(best)) best = first;
+  }
+  Span& span = spans_[best];
+  const Span& next = spans_[best + 1];
+  span = {span.from, next.to, span.tasks + next.tasks, std::max(span.memory_bytes, next.memory_bytes),
+          span.checkpoints + next.checkpoints};
+  spans_.erase(spans_.begin() + static_cast<std::ptrdiff_t>(best) + 1);
+}
+
+Json EventLog::to_json() const {
+  Json spans = Json::array();
+  for (const Span& span : spans_) {
+    const double rate = span.to > span.from ? span.tasks / (span.to - span.from) : 0;
+    spans.push_back({to_milliseconds(span.from), to_milliseconds(span.to), std::llround(rate),
+                     span.memory_bytes, span.checkpoints});
+  }
+  return {{"since", since_}, {"events", events_}, {"spans", spans}};
+}
+
+}  // namespace troth::keeper

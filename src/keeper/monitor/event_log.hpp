@@ -1,0 +1,69 @@
+// The cluster's recent history, for the dashboard.
+//
+// Every keeper writes its own, from the board and the pulse that it is sent anyway. So history costs no
+// traffic and no write, and a new coordinator has it already. Its size is bounded: old events are dropped,
+// and old spans are merged. Nothing here touches a clock; times are seconds of the Unix clock.
+#pragma once
+
+#include <deque>
+
+#include "control/records.hpp"
+
+namespace troth::keeper {
+
+class EventLog {
+ public:
+  static constexpr std::size_t max_events = 200;
+  static constexpr std::size_t max_spans = 600;
+
+  // A stretch of time in which jobs ran.
+  struct Span {
+    double from = 0;
+    double to = 0;
+    double tasks = 0;
+    std::uint64_t memory_bytes = 0;  // the most
+    std::uint32_t checkpoints = 0;
+  };
+
+  struct Event {
+    double at = 0;
+    std::string kind;  // down, up, coordinator, attempt, or stop for an attempt's failure
+    Names subjects;    // a job, or the first few of `count` machines
+    std::size_t count = 1;
+    std::string text;
+  };
+
+  // `value` is what the board now has under `key`, or null.
+  void note_entry(const std::string& key, const Json* value, double at);
+  // Call it often while there is a coordinator. What was noted before the first call is not news.
+  void note_coordinator(const std::string& name, std::uint64_t term, double at);
+  // Call it at each tick while jobs run.
+  void note_load(double task_rate, std::uint64_t memory_bytes, double at);
+
+  [[nodiscard]] bool has_begun() const { return since_ > 0; }
+  // {since, events, spans: [[from, to, tasks a second, memory_bytes, checkpoints]]}
+  [[nodiscard]] Json to_json() const;
+
+ private:
+  struct Job {
+    std::string token;
+    Checkpoint committed;
+  };
+
+  void note_member(const std::string& name, const Json* value, double at);
+  void note_order(const std::string& id, const Json* value, double at);
+  void note_signal(const std::string& id, const Signal& signal);
+  void add(Event event);
+  void merge_two_spans();
+
+  double since_ = 0;
+  std::uint64_t term_ = 0;
+  std::map<std::string, Presence> members_;
+  std::map<std::string, Job> jobs_;
+  std::uint32_t unplaced_checkpoints_ = 0;
+  std::deque<Event> events_;
+  std::vector<Span> spans_;
+};
+TROTH_JSON(EventLog::Event, at, kind, subjects, count, text)
+
+}  // namespace troth::keeper

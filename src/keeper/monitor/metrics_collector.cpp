@@ -1,0 +1,104 @@
+#include "keeper/monitor/metrics_collector.hpp"
+
+#include <fmt/format.h>
+
+namespace troth::keeper {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+constexpr Timeout survey_patience = 800ms;
+constexpr Duration sight_lifetime = 500ms;
+// Relays pass on more than is shown, since a promise can be hot everywhere and hottest nowhere.
+constexpr std::size_t relayed_promises = 32;
+constexpr std::size_t shown_promises = 8;
+constexpr std::size_t max_text_bytes = 400;
+
+std::string clipped(const std::string& text) {
+  return text.size() <= max_text_bytes ? text : text.substr(0, max_text_bytes) + "...";
+}
+
+Json only(const Json& object, std::initializer_list<const char*> keys) {
+  Json kept = Json::object();
+  for (const char* key : keys) {
+    if (object.contains(key)) kept[key] = object[key];
+  }
+  return kept;
+}
+
+Json job_in_brief(const Json& job) {
+  Json brief = only(job, {"id", "state", "attempts", "checkpoints", "submitted_at", "seconds", "tasks",
+                          "tasks_waiting", "tasks_ready", "memory_bytes", "peak_bytes", "network_bytes",
+                          "cpu_seconds", "cores", "machines"});
+  const Names command = job.at("command");
+  brief["program"] = command.front();
+  brief["arguments"] = clipped(fmt::format("{}", fmt::join(command.begin() + 1, command.end(), " ")));
+  for (const char* key : {"error", "waiting", "note", "advice"}) brief[key] = clipped(job.value(key, ""));
+  return brief;
+}
+
+}  // namespace
+
+MetricsCollector::MetricsCollector(Loop& loop, Tree& tree, const Supervisor& supervisor)
+    : tree_(tree),
+      query_(loop, tree, "activity",
+             {.answer = [&](const Json&, Timeout, const auto& then) { then(supervisor.activity()); },
+              .close = [](Activity& sum, const auto&) { sum.keep_hottest(relayed_promises); }}) {}
+
+void MetricsCollector::on_board(const Names& changed_keys) {
+  const double at = unix_seconds();
+  if (event_log_.has_begun()) note_coordinator(at);  // an election comes before what it causes
+  for (const std::string& key : changed_keys) event_log_.note_entry(key, tree_.find(key), at);
+}
+
+void MetricsCollector::tick() {
+  const double at = unix_seconds();
+  note_coordinator(at);
+  const Tree::Pulse& pulse = tree_.pulse();
+  if (tree_.hears_coordinator() && !pulse.totals.empty())
+    event_log_.note_load(pulse.task_rate, pulse.memory_bytes, at);
+}
+
+void MetricsCollector::note_coordinator(double at) {
+  if (tree_.hears_coordinator())
+    event_log_.note_coordinator(tree_.pulse().path.front(), tree_.version().term, at);
+}
+
+void MetricsCollector::look(std::function<void(Json)> then) {
+  if (now() < seen_at_ + sight_lifetime) return then(sight());
+  lookers_.push_back(std::move(then));
+  if (lookers_.size() > 1) return;
+  query_.ask(nullptr, survey_patience, {}, [this](const Activity& activity) {
+    seen_ = activity;
+    seen_.keep_hottest(shown_promises);
+    seen_at_ = now();
+    for (const auto& looker : std::exchange(lookers_, {})) looker(sight());
+  });
+}
+
+Json MetricsCollector::sight() const {
+  return {{"now", unix_seconds()}, {"activity", seen_}, {"history", event_log_.to_json()}};
+}
+
+Json overview_of(const Json& status, Json sight) {
+  Json overview = std::move(sight);
+  overview.update(only(status, {"coordinator", "term", "problem", "again"}));
+  overview["machines"] = Json::array();
+  for (const Json& machine : status.at("machines"))
+    overview["machines"].push_back(only(machine, {"name", "state", "nodes", "workers", "sitting_out"}));
+
+  overview["jobs"] = Json::array();
+  for (const Json& job : status.at("jobs")) overview["jobs"].push_back(job_in_brief(job));
+  // Without a coordinator, only the jobs that were running are known.
+  overview["job_counts"] = status.value("job_counts", Json{{"running", overview["jobs"].size()}});
+  return overview;
+}
+
+std::string overview_text(const Json& answer) {
+  if (!answer.contains("history"))
+    throw std::runtime_error(answer.value("again", "the coordinator is changing"));
+  return to_text(answer);
+}
+
+}  // namespace troth::keeper

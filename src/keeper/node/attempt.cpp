@@ -1,0 +1,386 @@
+#include "keeper/node/attempt.hpp"
+
+#include <fmt/format.h>
+
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstring>
+
+#include "control/process.hpp"
+#include "keeper/membership/probe.hpp"
+#include "keeper/node/packed_layout.hpp"
+#include "keeper/policy.hpp"
+#include "keeper/store/result_file.hpp"
+#include "launch/backtrace.hpp"
+
+namespace troth::keeper {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+// A stopped or killed node is seen far sooner. This catches an agent that hangs, and a program that is no
+// node.
+constexpr Duration node_patience = 60s;
+constexpr Duration unreachable_repeat_gap = 5s;
+constexpr Duration slow_node_patience = 30s;
+constexpr std::size_t relay_fan_out = 4;
+constexpr std::uint64_t full_disk_bytes = 1 << 20;
+constexpr std::size_t spare_partners = 2;
+constexpr std::size_t max_verdict_bytes = 16384;
+constexpr std::size_t max_inline_text_bytes = 1024;
+
+// The chosen partners, and then a few to fall back on.
+Names partners_of(const Order& order, std::size_t position, std::vector<std::uint32_t> chosen,
+                  const Attempt::Addresses& address_of) {
+  const std::size_t count = order.machines.size();
+  const std::size_t most = std::min(chosen.size() + spare_partners, count - 1);
+  for (std::size_t step = 1; chosen.size() < most; ++step) {
+    const auto other = static_cast<std::uint32_t>((chosen.front() + step) % count);
+    if (other != position && std::ranges::count(chosen, other) == 0) chosen.push_back(other);
+  }
+  Names partners;
+  for (const std::uint32_t other : chosen) partners.push_back(address_of(order.machines[other]));
+  return partners;
+}
+
+}  // namespace
+
+Attempt::Attempt(Machine& machine, Order order, std::size_t position, const Addresses& address_of,
+                 Events events)
+    : machine_(machine),
+      order_(std::move(order)),
+      position_(position),
+      address_of_(address_of),
+      events_(std::move(events)),
+      lifetime_(machine.loop),
+
+      sampler_(lifetime_.bind([this](const Verdict& verdict) { complain(verdict); })),
+      share_{.token = order_.token},
+      checkpoint_{.attempt = order_.attempt} {
+  const std::string relay = position == 0 ? "" : address_of(order_.machines[(position - 1) / relay_fan_out]);
+  Names sources;
+  for (const std::string& holder : order_.holders) sources.push_back(address_of(holder));
+  in_background([&machine, order = order_, working = position < order_.working, relay, sources,
+                 then = lifetime_.bind([this](auto prepared) { on_prepared(std::move(prepared)); })] {
+    // Whoever lets go of the folder last deletes it.
+    const auto release = [&machine](Prepared* prepared) {
+      machine.janitor.post([folder = std::unique_ptr<Prepared>(prepared)->folder] { discard(folder); });
+    };
+    then(std::shared_ptr<Prepared>(new Prepared(prepare(machine, order, working, relay, sources)), release));
+  });
+}
+
+Attempt::~Attempt() {
+  *over_ = true;
+  while (!questions_.empty()) close_question(questions_.begin()->first);
+}
+
+void Attempt::on_prepared(std::shared_ptr<Prepared> prepared) {
+  prepared_ = std::move(prepared);
+  if (prepared_->verdict.trouble != Trouble::none) return complain(prepared_->verdict);
+  for (const Listener& listener : prepared_->listeners) {
+    share_.domains.push_back({Endpoint{machine_.advertised_host, listener.port}.text(), machine_.self.name,
+                              machine_.shape.nodes / machine_.shape.domains, machine_.shape.workers});
+  }
+  for (const SavedPart& part : prepared_->parts) {
+    share_.parts.push_back({part.domain, part.manifest});
+    if (part.machine == machine_.self.name) share_.own_parts.push_back(part.domain);
+  }
+  share_.prepared = true;
+  events_.on_share();
+}
+
+void Attempt::follow_layout(const Json& packed) {
+  if (!share_.prepared || layout_.attempt != 0 || packed.at("attempt") != order_.attempt) return;
+  layout_ = unpack_layout(packed, order_, prepared_->parts);
+  const Layout& layout = layout_;
+  copier_.emplace(machine_, order_.submission.id, order_.attempt,
+                  partners_of(order_, position_, layout.partners.at(position_), address_of_),
+                  layout.partners.at(position_).size());
+  for (const DomainSlot& slot : slots_in(layout, machine_, order_.submission.id))
+    domains_.push_back({.slot = slot});
+  const auto launcher = std::make_shared<Launcher>(machine_, order_, layout, prepared_);
+  for (std::size_t local = 0; local < domains_.size(); ++local) start_domain(launcher, local);
+}
+
+void Attempt::start_domain(const std::shared_ptr<Launcher>& launcher, std::size_t local) {
+  const auto hand_over = [this, &machine = machine_, over = over_,
+                          local](const std::shared_ptr<Started>& started) {
+    if (!*over) return adopt(local, std::move(*started));
+    const DomainProcess unwanted(machine.loop, machine.groups, std::move(*started), {});
+  };
+  SerialQueue& spawner = machine_.spawners.at(local % machine_.spawners.size());
+  spawner.post([&loop = machine_.loop, launcher, local, slot = domains_[local].slot, over = over_, hand_over,
+                fail = lifetime_.bind([this](const Verdict& verdict) { complain(verdict); })] {
+    if (*over) return;
+    try {
+      loop.post([hand_over, started = std::make_shared<Started>(launcher->start(local, slot))] {
+        hand_over(started);
+      });
+    } catch (const std::system_error& error) {
+      const bool programs_fault = error.code() == std::errc::executable_format_error ||
+                                  error.code() == std::errc::no_such_file_or_directory;
+      fail(Verdict{programs_fault ? Trouble::no_start : Trouble::unfit, error.what()});
+    }
+  });
+}
+
+void Attempt::adopt(std::size_t local, Started started) {
+  Domain& domain = domains_[local];
+  DomainProcess::Events events{
+      .on_message =
+          [this, &domain](const Json& message) {
+            try {
+              on_message(domain, message);
+            } catch (const std::exception& error) {
+              complain({Trouble::exited, fmt::format("node {} sent a malformed message: {}",
+                                                     domain.slot.first_node, error.what())});
+            }
+          },
+      .on_exit = [this, &domain](int status) { on_exit(domain, status); }};
+  domain.process =
+      std::make_unique<DomainProcess>(machine_.loop, machine_.groups, std::move(started), std::move(events));
+  if (signal_.finishing) domain.process.reset();
+}
+
+void Attempt::follow(const Signal& signal) {
+  if (signal.attempt != order_.attempt) return;
+  const Signal before = std::exchange(signal_, signal);
+  if (signal.committed != before.committed) committed_at_ = now();
+  if (!domains_.empty() && domains_.front().slot.domain == 0 && domains_.front().process) {
+    const DomainProcess& root = *domains_.front().process;
+    if (signal.committed != before.committed && signal.committed.attempt == order_.attempt) {
+      root.send({{"type", "committed"}, {"epoch", signal.committed.epoch}});
+    }
+    if (signal.abandoned_epoch != before.abandoned_epoch) {
+      root.send({{"type", "abandoned"}, {"epoch", signal.abandoned_epoch}});
+    }
+  }
+  if (signal.finishing && !before.finishing) {
+    sampler_.finish(lifetime_.bind([this](const Usage& usage) {
+      share_.usage = usage;
+      share_.measured = true;
+      share_.pids.clear();
+      for (Domain& domain : domains_) domain.process.reset();
+      events_.on_share();
+    }));
+  }
+}
+
+void Attempt::on_message(Domain& domain, const Json& message) {
+  domain.quiet_ticks = 0;
+  const std::string type = message.at("type");
+  if (salvage_) {
+    if (type == "salvaged") on_salvaged(domain, message);
+  } else if (type == "started") {
+    on_started(domain, message);
+  } else if (type == "progress") {
+    domain.progress = message;
+    domain.progress.attempt = order_.attempt;
+    domain.activity.note(message, now());
+    domain.progress.task_rate = domain.activity.task_rate();
+  } else if (type == "checkpoint") {
+    on_checkpoint(domain, message);
+  } else if (type == "checkpoint_failed") {
+    on_checkpoint_end(message.at("epoch"), message.at("error"));
+  } else if (type == "restored") {
+    share_.restored_tasks = message.at("tasks");
+    events_.on_share();
+  } else if (type == "restore_failed") {
+    on_restore_failed(domain, message);
+  } else if (type == "unreachable") {
+    on_unreachable(domain, message.at("domain"));
+  } else if (type == "crashed") {
+    on_crashed(domain, message);
+  } else if (type == "failed") {
+    complain({Trouble::failed, message.at("error")});
+  } else if (type == "done") {
+    on_done(message);
+  } else if (type == "answer") {
+    on_answer(domain, message);
+  }
+}
+
+void Attempt::on_crashed(const Domain& domain, const Json& message) {
+  const std::uint32_t node = message.value("node", domain.slot.first_node);
+  const int signal = message.at("signal");
+  const char* const name = sigabbrev_np(signal);
+  // A failed assertion says why just before it aborts.
+  const std::string output =
+      signal == SIGABRT ? last_line(domain.slot.log.parent_path() / launch::log_name(order_.attempt, node))
+                        : "";
+  complain(
+      {Trouble::crashed,
+       fmt::format("{} cannot be set: its task died of signal {} (SIG{}) on node {} of {}{}\nbacktrace:{}",
+                   message.value("promise", ""), signal, name != nullptr ? name : "?", node,
+                   machine_.self.name, output.empty() ? "" : "\nits node's last output: " + output,
+                   launch::readable_backtrace(message.value("backtrace", ""))),
+       message.value("task", "")});
+}
+
+void Attempt::on_started(Domain& domain, const Json& message) {
+  domain.started = true;
+  domain.pids = message.at("pids").get<std::vector<int>>();
+  sampler_.add_domain(domain.pids, domain.slot.first_node);
+  const std::string identity = to_text(message.at("identity"));
+  if (share_.identity.empty()) share_.identity = identity;
+  if (identity != share_.identity) {
+    return complain({Trouble::failed, fmt::format("the nodes of {} differ in build or arithmetic: {} and {}",
+                                                  machine_.self.name, share_.identity, identity)});
+  }
+  if (!std::ranges::all_of(domains_, &Domain::started)) return;
+  std::vector<SavedPart> loaded;
+  for (const Domain& each : domains_) {
+    share_.pids.insert(share_.pids.end(), each.pids.begin(), each.pids.end());
+    std::ranges::copy(parts_to_load(each), std::back_inserter(loaded));
+  }
+  share_.started = true;
+  events_.on_share();
+  // Some of these lost their other copy with the machine whose loss began this attempt.
+  if (!loaded.empty()) copier_->secure(std::move(loaded), [](const std::string&) {});
+}
+
+// A node repeats this every few seconds. Once proves little: the other may be starting, or short of a core.
+void Attempt::on_unreachable(Domain& domain, std::uint32_t other) {
+  if (!signal_.started) return;
+  const std::string machine = layout_.domains.at(other).machine;
+  auto& [first, last] = domain.unanswered[other];
+  if (now() > last + unreachable_repeat_gap) first = now();
+  last = now();
+  if (machine != machine_.self.name && last > first) {
+    accuse(machine, last - first);
+  } else if (last > first + node_patience) {
+    complain({Trouble::stalled, "its nodes do not answer each other"});
+  }
+}
+
+// Among many machines, some node is often held up for seconds. Its keeper tells that from a broken link.
+void Attempt::accuse(const std::string& other, Duration silence) {
+  const Verdict verdict{Trouble::unreachable, "its nodes cannot reach " + other, other};
+  const Timeout allowance = allowance_for(order_.machines.size());
+  if (allowance == 0s || silence > slow_node_patience) return complain(verdict);
+  if (std::exchange(probing_, true)) return;
+  const auto position = std::ranges::find(order_.machines, other) - order_.machines.begin();
+  const Member member{
+      .name = other, .address = address_of_(other), .boot = *(order_.boots.begin() + position)};
+  const auto conclude = lifetime_.bind([this, verdict](bool answered) {
+    probing_ = false;
+    if (!answered) complain(verdict);
+  });
+  probe(machine_.tls, member, Json::object(), 2s + allowance, conclude);
+}
+
+void Attempt::on_done(const Json& message) {
+  done_ = true;
+  const auto then = lifetime_.bind([this](const Blob& result, const Json& figures, const std::string& error) {
+    if (!error.empty()) {
+      done_ = false;
+      return complain({Trouble::unfit, "cannot store the result: " + error});
+    }
+    share_.result = result;
+    share_.figures = figures;
+    events_.on_share();
+  });
+  in_background([&machine = machine_, job = order_.submission.id, prepared = prepared_, message, then] {
+    try {
+      const fs::path folder = prepared->folder / "result";
+      const Blob result =
+          machine.blobs.add([&](const Sink& sink) { pack_result(job, message, folder, sink); });
+      Json figures = message;
+      for (const char* key : {"type", "text_file", "files"}) figures.erase(key);
+      const fs::path text = folder / message.at("text_file").get<std::string>();
+      if (fs::file_size(text) <= max_inline_text_bytes) figures["result"] = read_text(text).value();
+      figures["result_files"] = message.value("files", Json::array()).size();
+      then(result, figures, "");
+    } catch (const std::exception& error) {
+      then(Blob{}, Json(), std::string(error.what()));
+    }
+  });
+}
+
+void Attempt::on_exit(Domain& domain, int status) {
+  domain.exited = true;
+  if (salvage_) return on_salvaged(domain, {{"files", Json::array()}});
+  const std::string output = last_line(domain.slot.log);
+  const std::string ending = describe_exit(status) + (output.empty() ? "" : "; its last output: " + output);
+  std::error_code ignored;
+  if (fs::space(machine_.dir(), ignored).available < full_disk_bytes) {
+    complain(
+        {Trouble::unfit, fmt::format("the disk is full, and node {} {}", domain.slot.first_node, ending)});
+  } else if (domain.started || (WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL)) {
+    complain({Trouble::exited, fmt::format("node {} {}", domain.slot.first_node, ending)});
+  } else {
+    complain({Trouble::no_start, fmt::format("{} did not start as a Troth program, and {}",
+                                             order_.submission.command.front(), ending)});
+  }
+}
+
+void Attempt::complain(Verdict verdict) {
+  const bool outranks = share_.verdict.trouble == Trouble::none || verdict.trouble < share_.verdict.trouble;
+  if (done_ || signal_.finishing || !outranks) return;
+  verdict.text.resize(std::min(verdict.text.size(), max_verdict_bytes));
+  share_.verdict = std::move(verdict);
+  events_.on_share();
+}
+
+void Attempt::tick() {
+  for (Domain& domain : domains_) {
+    if (!domain.process || ++domain.quiet_ticks < node_patience / tick_period) continue;
+    if (domain.started)
+      return complain({Trouble::stalled, fmt::format("node {} is silent", domain.slot.first_node)});
+    return complain({Trouble::failed, order_.submission.command.front() +
+                                          " did not start as a Troth program within a minute"});
+  }
+}
+
+Tally Attempt::tally() const {
+  Tally total = checkpoint_;
+  for (const Domain& domain : domains_) merge(total, domain.progress);
+  total.cpu_seconds = sampler_.usage().cpu_seconds;
+  return total;
+}
+
+void Attempt::add_to(Activity& activity) const {
+  if (domains_.empty() || signal_.finishing) return;
+  activity.machines.push_back({machine_.self.name, order_.submission.id, domains_.front().slot.first_node});
+  for (const Domain& domain : domains_) {
+    domain.activity.add_to(activity, layout_.domains[domain.slot.domain].nodes,
+                           machine_.shape.domain_memory_bytes);
+  }
+}
+
+void Attempt::ask(const Json& question, Timeout patience, std::function<void(Json)> then) {
+  const std::uint64_t id = next_question_++;
+  Question& asked = questions_[id];
+  asked.then = std::move(then);
+  for (const Domain& domain : domains_) {
+    if (!domain.process || (question.contains("domain") && question["domain"] != domain.slot.domain))
+      continue;
+    domain.process->send({{"type", "ask"}, {"id", id}, {"what", question}});
+    asked.awaited[domain.slot.domain] = domain.slot.first_node;
+  }
+  machine_.loop.after(asked.awaited.empty() ? 0ms : patience,
+                      lifetime_.bind([this, id] { close_question(id); }));
+}
+
+void Attempt::on_answer(const Domain& domain, Json answer) {
+  const auto question = questions_.find(answer.at("id"));
+  if (question == questions_.end() || question->second.awaited.erase(domain.slot.domain) == 0) return;
+  answer.update({{"domain", domain.slot.domain}, {"node", domain.slot.first_node}});
+  question->second.answers.push_back(std::move(answer));
+  if (question->second.awaited.empty()) close_question(question->first);
+}
+
+void Attempt::close_question(std::uint64_t id) {
+  auto entry = questions_.extract(id);
+  if (!entry) return;
+  Question& question = entry.mapped();
+  for (const auto& [domain, node] : question.awaited)
+    question.answers.push_back({{"domain", domain}, {"node", node}, {"silent", true}});
+  question.then(question.answers);
+}
+
+}  // namespace troth::keeper

@@ -1,0 +1,120 @@
+// One machine's share of one attempt: it prepares, starts its domains, and turns what they say into a Share
+// and a Tally. Destroying it kills them. For the loop's thread only.
+// attempt_checkpoints.cpp has the functions about checkpoint parts.
+#pragma once
+
+#include "keeper/monitor/activity.hpp"
+#include "keeper/node/checkpoint_copier.hpp"
+#include "keeper/node/launcher.hpp"
+#include "keeper/node/sampler.hpp"
+
+namespace troth::keeper {
+
+class Attempt {
+ public:
+  struct Events {
+    Action on_share;
+    Action on_checkpoint;  // the tally has news that should not wait for the next tick
+  };
+  using Addresses = std::function<std::string(const std::string& machine)>;
+
+  // `position` is this machine's in order.machines.
+  Attempt(Machine& machine, Order order, std::size_t position, const Addresses& address_of, Events events);
+  ~Attempt();
+  Attempt(const Attempt&) = delete;
+  Attempt& operator=(const Attempt&) = delete;
+  Attempt(Attempt&&) = delete;
+  Attempt& operator=(Attempt&&) = delete;
+
+  // Repeats are harmless.
+  void follow_layout(const Json& packed);
+  void follow(const Signal& signal);
+  void tick();
+  // For an attempt that is over: lets the domains save what they have done since `restore`. Returns false if
+  // none could. Otherwise `then` follows, and may destroy this.
+  bool salvage(const Checkpoint& restore, const Action& then);
+
+  // Puts a question to every domain. `then` gets the answers, each with its "domain" and first "node". One
+  // that did not come in time is marked "silent".
+  void ask(const Json& question, Timeout patience, std::function<void(Json)> then);
+  [[nodiscard]] const std::string& machine_of(std::uint32_t domain) const {
+    return layout_.domains.at(domain).machine;
+  }
+
+  [[nodiscard]] const Share& share() const { return share_; }
+  [[nodiscard]] Tally tally() const;
+  void add_to(Activity& activity) const;
+
+ private:
+  struct Domain {
+    DomainSlot slot;
+    std::unique_ptr<DomainProcess> process;
+    bool started = false;
+    bool exited = false;
+    unsigned quiet_ticks = 0;
+    std::vector<int> pids;
+    Tally progress;
+    DomainActivity activity;
+    std::map<std::uint32_t, std::pair<Instant, Instant>> unanswered;  // first and last report of each domain
+  };
+  struct Question {
+    Json answers = Json::array();
+    std::map<std::uint32_t, std::uint32_t> awaited;  // domains, with their first nodes
+    std::function<void(Json)> then;
+  };
+  struct Salvage {
+    std::set<std::uint32_t> awaited;  // domains
+    std::vector<SavedPart> parts;
+    Action then;
+  };
+
+  void on_prepared(std::shared_ptr<Prepared> prepared);
+  void start_domain(const std::shared_ptr<Launcher>& launcher, std::size_t local);
+  void adopt(std::size_t local, Started started);
+  void on_message(Domain& domain, const Json& message);
+  void on_crashed(const Domain& domain, const Json& message);
+  void on_started(Domain& domain, const Json& message);
+  void on_checkpoint(const Domain& domain, const Json& message);
+  void copy_parts();
+  void on_salvaged(const Domain& domain, const Json& message);
+  void keep_salvage();
+  void on_checkpoint_end(std::int64_t epoch, const std::string& error);
+  void on_restore_failed(const Domain& domain, const Json& message);
+  void on_unreachable(Domain& domain, std::uint32_t other);
+  void accuse(const std::string& other, Duration silence);
+  void on_done(const Json& message);
+  void on_answer(const Domain& domain, Json answer);
+  void on_exit(Domain& domain, int status);
+  void close_question(std::uint64_t id);
+  void complain(Verdict verdict);
+  [[nodiscard]] SavedPart part_of(const Domain& domain, const Json& message) const;
+  [[nodiscard]] std::vector<SavedPart> parts_to_load(const Domain& domain) const;
+
+  Machine& machine_;
+  const Order order_;
+  const std::size_t position_;
+  const Addresses address_of_;
+  const Events events_;
+  Lifetime lifetime_;
+  std::shared_ptr<std::atomic<bool>> over_ = std::make_shared<std::atomic<bool>>(false);
+  std::optional<CheckpointCopier> copier_;
+  Sampler sampler_;
+
+  std::shared_ptr<Prepared> prepared_;
+  Layout layout_;
+  Signal signal_;
+  std::vector<Domain> domains_;
+  Share share_;
+  Tally checkpoint_;                                         // the fields about checkpoints
+  std::map<std::int64_t, std::vector<SavedPart>> uncopied_;  // by epoch
+  std::map<std::int64_t, std::size_t> copied_;
+  Instant committed_at_;
+  std::optional<Salvage> salvage_;
+  bool copying_ = false;
+  bool probing_ = false;
+  bool done_ = false;
+  std::uint64_t next_question_ = 1;
+  std::map<std::uint64_t, Question> questions_;
+};
+
+}  // namespace troth::keeper

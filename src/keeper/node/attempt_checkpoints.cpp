@@ -1,0 +1,121 @@
+// An attempt's checkpoint parts on one machine: those that its domains load, and those that they save.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "keeper/node/attempt.hpp"
+#include "keeper/policy.hpp"
+
+namespace troth::keeper {
+
+// A salvage holds up the next attempt, for no longer than this or half of the time that it could save.
+constexpr std::chrono::seconds longest_salvage{3};
+
+std::vector<SavedPart> Attempt::parts_to_load(const Domain& domain) const {
+  std::vector<SavedPart> parts;
+  std::ranges::copy_if(prepared_->parts, std::back_inserter(parts), [&](const SavedPart& part) {
+    return part.domain < layout_.restore.size() && layout_.restore[part.domain].domain == domain.slot.domain;
+  });
+  return parts;
+}
+
+SavedPart Attempt::part_of(const Domain& domain, const Json& message) const {
+  SavedPart part{.attempt = order_.attempt,
+                 .epoch = message.at("epoch"),
+                 .domain = domain.slot.domain,
+                 .token = order_.token,
+                 .machine = machine_.self.name,
+                 .manifest = message.at("manifest")};
+  for (const Json& name : message.at("files")) part.files[name] = 0;
+  return part;
+}
+
+void Attempt::on_checkpoint(const Domain& domain, const Json& message) {
+  SavedPart part = part_of(domain, message);
+  uncopied_[part.epoch].push_back(std::move(part));
+  copy_parts();
+}
+
+// Parts that come during one copy go together in the next.
+void Attempt::copy_parts() {
+  if (copying_ || uncopied_.empty()) return;
+  copying_ = true;
+  const auto batch = uncopied_.extract(uncopied_.begin());
+  copier_->secure(batch.mapped(), lifetime_.bind([this, epoch = batch.key(),
+                                                  count = batch.mapped().size()](const std::string& error) {
+    copying_ = false;
+    copied_.erase(copied_.begin(), copied_.lower_bound(epoch));
+    if (error.empty()) copied_[epoch] += count;
+    if (!error.empty() || copied_[epoch] == domains_.size()) on_checkpoint_end(epoch, error);
+    copy_parts();
+  }));
+}
+
+void Attempt::on_checkpoint_end(std::int64_t epoch, const std::string& error) {
+  if (error.empty()) {
+    mark_safe(checkpoint_, epoch, position_);
+    checkpoint_.note.clear();
+  } else if (epoch > signal_.abandoned_epoch) {
+    checkpoint_.failed_epoch = std::max(checkpoint_.failed_epoch, epoch);
+    checkpoint_.note = fmt::format("{} cannot save a checkpoint: {}", machine_.self.name, error);
+    log_line(checkpoint_.note);
+  }
+  events_.on_checkpoint();
+}
+
+bool Attempt::salvage(const Checkpoint& restore, const Action& then) {
+  if (restore.token != order_.token || restore != signal_.committed || signal_.finishing) return false;
+  salvage_ = {.then = lifetime_.bind(then)};
+  for (const Domain& domain : domains_) {
+    if (!domain.process || domain.exited) continue;
+    domain.process->send({{"type", "salvage"}, {"epoch", restore.epoch}});
+    salvage_->awaited.insert(domain.slot.domain);
+  }
+  machine_.loop.after(std::min<Duration>((now() - committed_at_) / 2, longest_salvage),
+                      lifetime_.bind([this] { keep_salvage(); }));
+  return !salvage_->awaited.empty();
+}
+
+void Attempt::on_salvaged(const Domain& domain, const Json& message) {
+  if (salvage_->awaited.erase(domain.slot.domain) == 0) return;
+  if (!message.at("files").empty()) {
+    salvage_->parts.push_back(part_of(domain, message));
+    salvage_->parts.back().base_epoch = signal_.committed.epoch;
+  }
+  if (salvage_->awaited.empty()) keep_salvage();
+}
+
+void Attempt::keep_salvage() {
+  if (!salvage_->then) return;
+  in_background([&store = machine_.checkpoints, job = order_.submission.id, attempt = order_.attempt,
+                 salvage = std::exchange(*salvage_, {})]() mutable {
+    try {
+      for (SavedPart& part : salvage.parts) store.measure(job, part);
+      if (!salvage.parts.empty()) store.add(job, attempt, salvage.parts);
+    } catch (const std::exception& error) {
+      log_line(fmt::format("job {}: the work since its checkpoint was not kept: {}", job, error.what()));
+    }
+    salvage.then();
+  });
+}
+
+void Attempt::on_restore_failed(const Domain& domain, const Json& message) {
+  done_ = true;  // the node's exit must not end the attempt before the bad copy is gone
+  const std::string file = fs::path(message.at("file").get<std::string>()).filename();
+  std::vector<SavedPart> parts = parts_to_load(domain);
+  std::ranges::copy(prepared_->salvaged, std::back_inserter(parts));
+  const auto lacks_file = [&](const SavedPart& part) { return !part.files.contains(file); };
+  if (!std::ranges::all_of(parts, lacks_file)) std::erase_if(parts, lacks_file);
+  const Verdict verdict{Trouble::bad_part,
+                        fmt::format("checkpoint file {}: {}", file, message.value("error", ""))};
+  in_background(
+      [&machine = machine_, job = order_.submission.id, parts, file, then = lifetime_.bind([this, verdict] {
+        done_ = false;
+        complain(verdict);
+      })] {
+        for (const SavedPart& part : parts) machine.checkpoints.condemn(job, part, file);
+        then();
+      });
+}
+
+}  // namespace troth::keeper

@@ -1,0 +1,72 @@
+#include "keeper/node/checkpoint_copier.hpp"
+
+#include <algorithm>
+
+namespace troth::keeper {
+
+struct CheckpointCopier::State {
+  Machine& machine;
+  std::string job;
+  std::uint32_t attempt;
+  Names partners;
+  std::size_t wanted;
+
+  std::mutex mutex;
+  std::weak_ptr<Connection> current;
+  bool cancelled = false;
+
+  void secure(std::vector<SavedPart> parts) {
+    for (SavedPart& part : parts) {
+      if (part.attempt == attempt) machine.checkpoints.measure(job, part);
+    }
+    machine.checkpoints.add(job, attempt, parts);
+    std::size_t made = 0;
+    std::string refusal;
+    for (std::size_t next = 0; next < partners.size() && made < wanted; ++next) {
+      try {
+        send(partners[next], parts);
+        // Stay with this one, which has the files that later parts reuse.
+        std::swap(partners[made++], partners[next]);
+      } catch (const std::system_error&) {
+        throw;  // this machine's own trouble, such as a part that was abandoned and deleted meanwhile
+      } catch (const std::exception& error) {
+        refusal = error.what();
+      }
+    }
+    if (made == 0 && wanted != 0) throw std::runtime_error("no second machine took a copy: " + refusal);
+  }
+
+  void send(const std::string& address, const std::vector<SavedPart>& parts) {
+    const auto partner = std::make_shared<Connection>(machine.tls, address);
+    partner->set_timeout(bulk_timeout);
+    {
+      const std::lock_guard lock(mutex);
+      if (cancelled) return;
+      current = partner;
+    }
+    machine.checkpoints.send(*partner, job, attempt, parts, wanted);
+  }
+};
+
+CheckpointCopier::CheckpointCopier(Machine& machine, std::string job, std::uint32_t attempt, Names partners,
+                                   std::size_t wanted)
+    : state_(new State{machine, std::move(job), attempt, std::move(partners), wanted}) {}
+
+CheckpointCopier::~CheckpointCopier() {
+  const std::lock_guard lock(state_->mutex);
+  state_->cancelled = true;
+  if (const auto connection = state_->current.lock()) connection->interrupt();
+}
+
+void CheckpointCopier::secure(std::vector<SavedPart> parts, std::function<void(std::string)> then) {
+  queue_.post([state = state_, parts = std::move(parts), then = std::move(then)] {
+    try {
+      state->secure(parts);
+      then("");
+    } catch (const std::exception& error) {
+      then(error.what());
+    }
+  });
+}
+
+}  // namespace troth::keeper

@@ -1,0 +1,30 @@
+// Gives one attempt's checkpoint parts their other copies, in order, on a thread of its own.
+#pragma once
+
+#include "keeper/machine.hpp"
+
+namespace troth::keeper {
+
+class CheckpointCopier {
+ public:
+  // `partners` are the addresses to try, best first. `wanted` of them get a copy, or at least one if others
+  // refuse. With none wanted, this machine's is enough.
+  CheckpointCopier(Machine& machine, std::string job, std::uint32_t attempt, Names partners,
+                   std::size_t wanted);
+  // Breaks off a copy that is under way.
+  ~CheckpointCopier();
+  CheckpointCopier(const CheckpointCopier&) = delete;
+  CheckpointCopier& operator=(const CheckpointCopier&) = delete;
+  CheckpointCopier(CheckpointCopier&&) = delete;
+  CheckpointCopier& operator=(CheckpointCopier&&) = delete;
+
+  // Records the parts here and on the partners. Calls `then` from its thread, with "" or what went wrong.
+  void secure(std::vector<SavedPart> parts, std::function<void(std::string)> then);
+
+ private:
+  struct State;
+  std::shared_ptr<State> state_;
+  SerialQueue queue_;
+};
+
+}  // namespace troth::keeper

@@ -1,0 +1,104 @@
+#include "keeper/node/domain_process.hpp"
+
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "control/connection.hpp"
+
+namespace troth::keeper {
+
+namespace {
+
+void wait_for_group(int leader) {
+  while (::waitpid(-leader, nullptr, 0) > 0 || errno == EINTR) {
+  }
+}
+
+}  // namespace
+
+void ProcessGroups::add(int leader) {
+  const std::lock_guard lock(mutex_);
+  leaders_.insert(leader);
+}
+
+void ProcessGroups::kill(int leader) {
+  const std::lock_guard lock(mutex_);
+  if (leaders_.contains(leader)) ::kill(-leader, SIGKILL);
+}
+
+int ProcessGroups::reap(int leader) {
+  kill(leader);
+  int status = 0;
+  ::waitpid(leader, &status, 0);
+  // The keeper is a subreaper, so the leader's children are now its own.
+  reaper_.post([this, leader] {
+    wait_for_group(leader);
+    const std::lock_guard lock(mutex_);
+    leaders_.erase(leader);
+  });
+  return status;
+}
+
+void ProcessGroups::end_all() {
+  const std::lock_guard lock(mutex_);
+  for (const int leader : leaders_) ::kill(-leader, SIGKILL);
+  for (const int leader : std::exchange(leaders_, {})) wait_for_group(leader);
+}
+
+struct DomainProcess::State {
+  Events events;
+  int control = -1;  // while the loop has it open
+  std::string unread;
+  bool dismissed = false;
+
+  // Returns false at the end of the stream.
+  bool drain() {
+    std::array<char, 16384> chunk{};
+    while (control >= 0 && !dismissed) {
+      const ssize_t count = ::recv(control, chunk.data(), chunk.size(), MSG_DONTWAIT);
+      if (count < 0 && (errno == EAGAIN || errno == EINTR)) return true;
+      if (count <= 0 || unread.size() > max_frame_bytes) break;
+      std::size_t searched = unread.size();
+      unread.append(chunk.data(), static_cast<std::size_t>(count));
+      for (std::size_t end = 0; !dismissed && (end = unread.find('\n', searched)) != std::string::npos;
+           searched = 0) {
+        const Json message = Json::parse(unread.substr(0, end), nullptr, false);
+        unread.erase(0, end + 1);
+        events.on_message(message);
+      }
+    }
+    return false;
+  }
+};
+
+DomainProcess::DomainProcess(Loop& loop, ProcessGroups& groups, Started started, Events events)
+    : groups_(groups),
+      pid_(started.pid),
+      state_(std::make_shared<State>(State{std::move(events), started.control.get()})) {
+  loop.watch(std::move(started.control), [state = state_](int) {
+    if (state->drain()) return true;
+    state->control = -1;
+    return false;
+  });
+  loop.watch(std::move(started.exit), [state = state_, &groups, pid = pid_](int) {
+    const int status = groups.reap(pid);
+    state->drain();
+    if (!state->dismissed) state->events.on_exit(status);
+    return false;
+  });
+}
+
+DomainProcess::~DomainProcess() {
+  state_->dismissed = true;
+  groups_.kill(pid_);
+}
+
+void DomainProcess::send(const Json& message) const {
+  // The few short lines that go this way cannot fill the socket unless the node has hung, which is noticed.
+  const std::string line = to_text(message) + "\n";
+  if (state_->control >= 0) ::send(state_->control, line.data(), line.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+}
+
+}  // namespace troth::keeper

@@ -1,0 +1,56 @@
+// The process that leads one domain, and the keeper's end of its control socket. For the loop's thread only.
+#pragma once
+
+#include <set>
+
+#include "control/loop.hpp"
+
+namespace troth::keeper {
+
+// Every process group that the keeper has started and not yet reaped.
+class ProcessGroups {
+ public:
+  void add(int leader);
+  // Kills what is left of a group, waits for its leader, and returns the leader's status.
+  int reap(int leader);
+  // Does nothing if the group has been reaped, since its id may belong to another by then.
+  void kill(int leader);
+  void end_all();
+
+ private:
+  std::mutex mutex_;
+  std::set<int> leaders_;
+  SerialQueue reaper_;
+};
+
+struct Started {
+  int pid = 0;
+  Descriptor control;
+  Descriptor exit;  // readable once it has exited
+};
+
+class DomainProcess {
+ public:
+  struct Events {
+    std::function<void(const Json&)> on_message;
+    std::function<void(int status)> on_exit;  // after its last message
+  };
+
+  DomainProcess(Loop& loop, ProcessGroups& groups, Started started, Events events);
+  // Kills the domain. No event follows.
+  ~DomainProcess();
+  DomainProcess(const DomainProcess&) = delete;
+  DomainProcess& operator=(const DomainProcess&) = delete;
+  DomainProcess(DomainProcess&&) = delete;
+  DomainProcess& operator=(DomainProcess&&) = delete;
+
+  void send(const Json& message) const;
+
+ private:
+  struct State;
+  ProcessGroups& groups_;
+  int pid_;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace troth::keeper

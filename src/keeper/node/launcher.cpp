@@ -1,0 +1,128 @@
+#include "keeper/node/launcher.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/socket.h>
+
+#include "control/process.hpp"
+#include "keeper/store/log_folder.hpp"
+
+namespace troth::keeper {
+
+namespace {
+
+void fetch_files(Machine& machine, const Submission& submission, const std::string& relay,
+                 const Names& sources, Prepared& prepared) {
+  // Run through a link, the nodes have the program's name in ps.
+  fs::create_directories(prepared.folder / "bin");
+  prepared.program = prepared.folder / "bin" / plain_name(submission.command.at(0));
+  fs::create_symlink(machine.blobs.obtain(submission.program, relay, sources), prepared.program);
+  for (const auto& [name, blob] : submission.inputs)
+    prepared.inputs[name] = machine.blobs.obtain(blob, relay, sources);
+}
+
+std::vector<launch::Part> parts_for(const Layout& layout, const Machine& machine, const Prepared& prepared) {
+  std::vector<launch::Part> all = layout.restore;
+  for (const SavedPart& newer : prepared.salvaged) {
+    if (newer.domain < all.size()) all[newer.domain].manifest = newer.manifest;
+  }
+  for (const SavedPart& held : prepared.parts) {
+    if (held.domain < all.size()) all[held.domain].own = held.machine == machine.self.name;
+  }
+  std::vector<launch::Part> parts;
+  for (const launch::Part& part : all) {
+    if (parts.empty() || layout.domains.at(part.domain).machine == machine.self.name) parts.push_back(part);
+  }
+  return parts;
+}
+
+}  // namespace
+
+Prepared prepare(Machine& machine, const Order& order, bool working, const std::string& relay,
+                 const Names& sources) {
+  const std::string& job = order.submission.id;
+  Prepared prepared{.folder = machine.work_dir() / fmt::format("{}.{}", job, order.attempt)};
+  try {
+    if (working) {
+      fetch_files(machine, order.submission, relay, sources, prepared);
+      for (const char* name : {"result", "scratch"}) fs::create_directories(prepared.folder / name);
+      claim_log_folder(machine.logs_of(job), order.submitted_at);
+      prepared.listeners = listen_on_several(machine.listen_host, machine.config.ports, machine.shape.domains,
+                                             machine.etcd_ports);
+    }
+    for (SavedPart& part : machine.checkpoints.begin_attempt(job, order.attempt, order.restore))
+      (part.base_epoch == 0 ? prepared.parts : prepared.salvaged).push_back(std::move(part));
+  } catch (const NoCopy&) {
+    prepared.verdict = {Trouble::no_input, "no machine had the program and inputs"};
+  } catch (const std::exception& error) {
+    prepared.verdict = {Trouble::unfit, error.what()};
+  }
+  return prepared;
+}
+
+std::vector<DomainSlot> slots_in(const Layout& layout, const Machine& machine, const std::string& job) {
+  std::vector<DomainSlot> slots;
+  std::uint32_t node = 0;
+  for (std::uint32_t index = 0; index < layout.domains.size(); ++index) {
+    const launch::Domain& domain = layout.domains[index];
+    if (domain.machine == machine.self.name) {
+      slots.push_back({index, node, machine.logs_of(job) / launch::log_name(layout.attempt, node)});
+    }
+    node += domain.nodes;
+  }
+  return slots;
+}
+
+Launcher::Launcher(Machine& machine, const Order& order, const Layout& layout,
+                   std::shared_ptr<Prepared> prepared)
+    : machine_(machine), submission_(order.submission), prepared_(std::move(prepared)) {
+  Json common = launch::Launch{
+      .job = submission_.id,
+      .attempt = layout.attempt,
+      .key = layout.key,
+      .domains = layout.domains,
+      .control_fd = 3,
+      .listener_fd = 4,
+      .memory_bytes = machine.shape.domain_memory_bytes,
+      .crowded = machine.shape.crowded,
+      .inputs = prepared_->inputs,
+      .result_dir = prepared_->folder / "result",
+      .log_dir = machine.logs_of(submission_.id),
+      .checkpoint_dir = submission_.checkpoints ? machine.checkpoints.files_of(submission_.id) : "",
+      .restore = parts_for(layout, machine, *prepared_)};
+  common.erase("domain");
+  common_ = to_text(common).substr(1);
+}
+
+Started Launcher::start(std::size_t local, const DomainSlot& slot) {
+  const fs::path launch_file = prepared_->folder / fmt::format("launch-{}.json", slot.domain);
+  replace_file(launch_file, fmt::format(R"({{"domain":{},{})", slot.domain, common_));
+
+  std::array<int, 2> ends{};
+  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0)
+    throw_errno("cannot make a socket");
+  Descriptor control(ends[0]);
+  const Descriptor nodes_end(ends[1]);
+  const Descriptor listener = std::move(prepared_->listeners.at(local).socket);
+  const Descriptor nothing("/dev/null", O_RDONLY);
+  const Descriptor log(slot.log, O_WRONLY | O_CREAT | O_APPEND);
+
+  Spawn request{.program = prepared_->program,
+                .arguments = submission_.command,
+                .environment = submission_.environment,
+                .directory = prepared_->folder / "scratch",
+                .descriptors = {nothing.get(), log.get(), log.get(), nodes_end.get(), listener.get()}};
+  request.environment[launch::launch_variable] = launch_file;
+  if (submission_.trace) request.environment["TROTH_TRACE"] = fs::path(slot.log).replace_extension(".trace");
+  const int pid = spawn(request);
+  machine_.groups.add(pid);
+  Descriptor exit = watch_exit(pid);
+  if (exit.get() < 0) {
+    const int cause = errno;
+    machine_.groups.reap(pid);
+    throw std::system_error(cause, std::generic_category(), "cannot watch a node");
+  }
+  return {pid, std::move(control), std::move(exit)};
+}
+
+}  // namespace troth::keeper

@@ -1,0 +1,46 @@
+// The slow steps of starting an attempt on one machine. They run off the loop.
+#pragma once
+
+#include "keeper/machine.hpp"
+
+namespace troth::keeper {
+
+struct Prepared {
+  fs::path folder;  // scratch space for the attempt
+  fs::path program;
+  std::map<std::string, std::string> inputs;
+  std::vector<Listener> listeners;  // one for each domain
+  std::vector<SavedPart> parts;     // of the checkpoint to restore, held here
+  std::vector<SavedPart> salvaged;  // newer versions of some of them
+  Verdict verdict;
+};
+
+// Fetches the program and inputs, from `relay` if it can, and takes stock of the checkpoint.
+[[nodiscard]] Prepared prepare(Machine& machine, const Order& order, bool working, const std::string& relay,
+                               const Names& sources);
+
+// One of this machine's domains.
+struct DomainSlot {
+  std::uint32_t domain = 0;
+  std::uint32_t first_node = 0;
+  fs::path log;
+};
+
+[[nodiscard]] std::vector<DomainSlot> slots_in(const Layout& layout, const Machine& machine,
+                                               const std::string& job);
+
+class Launcher {
+ public:
+  Launcher(Machine& machine, const Order& order, const Layout& layout, std::shared_ptr<Prepared> prepared);
+
+  // Starts the machine's domain number `local`, which any thread may do once. Throws std::system_error.
+  [[nodiscard]] Started start(std::size_t local, const DomainSlot& slot);
+
+ private:
+  Machine& machine_;
+  Submission submission_;
+  std::shared_ptr<Prepared> prepared_;
+  std::string common_;  // the Launch without its domain, written out once for up to 2,000 of them
+};
+
+}  // namespace troth::keeper

@@ -1,0 +1,62 @@
+#include "keeper/node/packed_layout.hpp"
+
+#include <algorithm>
+
+namespace troth::keeper {
+
+namespace {
+
+// Consecutive machines of the order that are alike.
+struct Stretch {
+  std::array<std::uint32_t, 3> shape{};  // domains, and the nodes and workers of each
+  std::uint32_t machines = 0;
+};
+TROTH_JSON(Stretch, shape, machines)
+
+}  // namespace
+
+Json pack_layout(const Layout& layout) {
+  std::vector<Stretch> stretches;
+  for (auto first = layout.domains.begin(); first != layout.domains.end();) {
+    const auto end = std::find_if(first, layout.domains.end(),
+                                  [&](const launch::Domain& each) { return each.machine != first->machine; });
+    const std::array shape{static_cast<std::uint32_t>(end - first), first->nodes, first->workers};
+    if (stretches.empty() || stretches.back().shape != shape) stretches.push_back({shape});
+    ++stretches.back().machines;
+    first = end;
+  }
+  Names addresses;
+  std::ranges::transform(layout.domains, std::back_inserter(addresses), &launch::Domain::address);
+  std::vector<std::uint32_t> loaders;
+  std::ranges::transform(layout.restore, std::back_inserter(loaders), &launch::Part::domain);
+  return {{"attempt", layout.attempt},
+          {"key", layout.key},
+          {"stretches", stretches},
+          {"addresses", addresses},
+          {"loaders", loaders},
+          {"first_manifest", layout.restore.empty() ? "" : layout.restore.front().manifest},
+          {"partners", layout.partners}};
+}
+
+Layout unpack_layout(const Json& packed, const Order& order, const std::vector<SavedPart>& held) {
+  Layout layout{.attempt = packed.at("attempt"), .key = packed.at("key")};
+  packed.at("partners").get_to(layout.partners);
+  const Json& addresses = packed.at("addresses");
+  std::size_t position = 0;
+  for (const Stretch& stretch : packed.at("stretches").get<std::vector<Stretch>>()) {
+    const auto [domains, nodes, workers] = stretch.shape;
+    for (const std::size_t end = position + stretch.machines; position < end; ++position) {
+      for (std::uint32_t local = 0; local < domains; ++local)
+        layout.domains.push_back(
+            {addresses.at(layout.domains.size()), order.machines.at(position), nodes, workers});
+    }
+  }
+  for (const Json& loader : packed.at("loaders")) layout.restore.push_back({.domain = loader});
+  if (!layout.restore.empty()) layout.restore.front().manifest = packed.at("first_manifest");
+  for (const SavedPart& part : held) {
+    if (part.domain < layout.restore.size()) layout.restore[part.domain].manifest = part.manifest;
+  }
+  return layout;
+}
+
+}  // namespace troth::keeper

@@ -1,0 +1,145 @@
+#include "keeper/node/supervisor.hpp"
+
+#include <algorithm>
+
+#include "keeper/store/log_folder.hpp"
+
+namespace troth::keeper {
+
+namespace {
+
+constexpr unsigned scrub_ticks = 4;
+
+}  // namespace
+
+Supervisor::Supervisor(Machine& machine, Tree& tree)
+    : machine_(machine),
+      tree_(tree),
+      report_{.member = machine.self},
+      reporter_(machine.loop, [this] { send_report(); }),
+      left_over_(machine.checkpoints.jobs()) {
+  send_report();
+}
+
+void Supervisor::on_board(const Names& changed_keys) {
+  const Names left_over = std::exchange(left_over_, {});
+  std::set<std::string> ids(left_over.begin(), left_over.end());
+  for (const std::string& key : changed_keys) {
+    if (!key.starts_with(member_prefix) && key != catalog_key) ids.insert(key.substr(key.find('/') + 1));
+  }
+  for (const std::string& id : ids) follow(id);
+}
+
+void Supervisor::follow(const std::string& id) {
+  const Json* order = tree_.find(board_key(order_prefix, id));
+  if (order == nullptr) {
+    jobs_.erase(id);
+    reporter_.request();
+    machine_.janitor.post([&machine = machine_, id] {
+      machine.checkpoints.remove(id);
+      drop_empty_logs(machine.logs_of(id));
+    });
+    return;
+  }
+  Job& job = jobs_[id];
+  if (order->at("token") != job.token) {
+    if (job.share) retire(id, order->at("restore"));
+    if (job.salvaging) return;
+    begin(job, *order);
+  }
+
+  const Json* layout = tree_.find(board_key(layout_prefix, id));
+  if (job.share && layout != nullptr) job.share->follow_layout(*layout);
+  if (const Json* entry = tree_.find(board_key(signal_prefix, id))) {
+    const Signal signal = *entry;
+    if (job.share) job.share->follow(signal);
+    machine_.janitor.post([&machine = machine_, id, signal] { machine.checkpoints.collect(id, signal); });
+  }
+}
+
+void Supervisor::retire(const std::string& id, const Checkpoint& restore) {
+  Job& job = jobs_.at(id);
+  job.salvaging = std::move(job.share);
+  reporter_.request();
+  const auto go_on = [this, id] {
+    jobs_.at(id).salvaging.reset();
+    follow(id);
+  };
+  if (!job.salvaging->salvage(restore, go_on)) job.salvaging.reset();
+}
+
+void Supervisor::begin(Job& job, Order order) {
+  job.token = order.token;
+  job.blobs = {order.submission.program.hash};
+  for (const auto& [name, blob] : order.submission.inputs) job.blobs.insert(blob.hash);
+  const auto slot = std::ranges::find(order.boots, machine_.self.boot);
+  if (slot == order.boots.end()) return;
+  const auto position = static_cast<std::size_t>(slot - order.boots.begin());
+  const auto address_of = [this](const std::string& name) { return tree_.presence_of(name).address; };
+  job.share = std::make_unique<Attempt>(machine_, std::move(order), position, address_of,
+                                        Attempt::Events{.on_share = [this] { reporter_.request(); },
+                                                        .on_checkpoint = [this] { send_tallies(true); }});
+}
+
+void Supervisor::send_report() {
+  ++report_.serial;
+  report_.damage = machine_.blobs.damage();
+  report_.keeps_files = machine_.blobs.keeps_files();
+  report_.shares.clear();
+  for (const auto& [id, job] : jobs_) {
+    if (job.share) report_.shares[id] = job.share->share();
+  }
+  send_tallies(false);
+  tree_.set_report(report_);
+}
+
+void Supervisor::send_tallies(bool urgent) {
+  Tallies tallies;
+  for (const auto& [id, job] : jobs_) {
+    if (job.share) tallies[id] = job.share->tally();
+  }
+  tree_.set_tallies(std::move(tallies), urgent);
+}
+
+void Supervisor::tick() {
+  for (auto& [id, job] : jobs_) {
+    if (job.share) job.share->tick();
+  }
+  send_tallies(false);
+  // Whatever made the coordinator doubt this machine, a fresh report sets it right.
+  const Presence seen = tree_.presence_of(machine_.self.name);
+  const bool doubted = tree_.rooted() && (seen.boot != machine_.self.boot || seen.state != "up");
+  const bool outdated =
+      report_.damage != machine_.blobs.damage() || report_.keeps_files != machine_.blobs.keeps_files();
+  if (doubted || outdated) reporter_.request();
+  if (++ticks_ % scrub_ticks == 0 && !scrubbing_) scrub();
+}
+
+void Supervisor::scrub() {
+  std::set<std::string> in_use;
+  for (const auto& [id, job] : jobs_) in_use.insert(job.blobs.begin(), job.blobs.end());
+  scrubbing_ = true;
+  scrubber_.post([this, in_use] {
+    try {
+      machine_.blobs.scrub(in_use);
+    } catch (const std::exception& error) {
+      log_line(error.what());
+    }
+    machine_.loop.post([this] { scrubbing_ = false; });
+  });
+}
+
+Activity Supervisor::activity() const {
+  Activity activity;
+  for (const auto& [id, job] : jobs_) {
+    if (job.share) job.share->add_to(activity);
+  }
+  return activity;
+}
+
+Attempt* Supervisor::attempt_of(const std::string& job) {
+  const auto found = jobs_.find(job);
+  return found == jobs_.end() ? nullptr : found->second.share.get();
+}
+
+}  // namespace troth::keeper

@@ -1,0 +1,45 @@
+// Makes this machine do what the board says, and reports how that stands. For the loop's thread only.
+#pragma once
+
+#include "keeper/membership/tree.hpp"
+#include "keeper/node/attempt.hpp"
+
+namespace troth::keeper {
+
+class Supervisor {
+ public:
+  Supervisor(Machine& machine, Tree& tree);
+
+  void on_board(const Names& changed_keys);
+  void tick();
+  // Null if this machine has no share in it.
+  [[nodiscard]] Attempt* attempt_of(const std::string& job);
+  [[nodiscard]] Activity activity() const;
+
+ private:
+  struct Job {
+    std::string token;
+    std::set<std::string> blobs;
+    std::unique_ptr<Attempt> share;
+    std::unique_ptr<Attempt> salvaging;  // the last share, which the next must wait for
+  };
+
+  void follow(const std::string& id);
+  void retire(const std::string& id, const Checkpoint& restore);
+  void begin(Job& job, Order order);
+  void send_report();
+  void send_tallies(bool urgent);
+  void scrub();
+
+  Machine& machine_;
+  Tree& tree_;
+  std::map<std::string, Job> jobs_;
+  Report report_;
+  Deferred reporter_;
+  Names left_over_;  // jobs whose checkpoints were on the disk at the start
+  SerialQueue scrubber_;
+  bool scrubbing_ = false;
+  unsigned ticks_ = 0;
+};
+
+}  // namespace troth::keeper

@@ -1,0 +1,179 @@
+#include "keeper/store/checkpoint_store.hpp"
+
+#include "launch/launch.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+namespace troth::keeper {
+
+namespace {
+
+std::set<std::string> names_in(const std::vector<SavedPart>& parts) {
+  std::set<std::string> names;
+  for (const SavedPart& part : parts) {
+    for (const auto& [name, bytes] : part.files) names.insert(name);
+  }
+  return names;
+}
+
+}  // namespace
+
+Names CheckpointStore::jobs() const {
+  Names names;
+  for (const fs::path& folder : list_folder(root_)) names.push_back(folder.filename());
+  return names;
+}
+
+fs::path CheckpointStore::index_of(const std::string& job, const SavedPart& part) const {
+  return root_ / job / "parts" / fmt::format("{}-{}-{}", part.attempt, part.epoch, part.domain);
+}
+
+bool CheckpointStore::has_file(const std::string& job, const std::string& name, std::uint64_t bytes) const {
+  std::error_code error;
+  return fs::file_size(files_of(job) / plain_name(name), error) == bytes && !error;
+}
+
+bool CheckpointStore::is_whole(const std::string& job, const SavedPart& part) const {
+  return std::ranges::all_of(part.files,
+                             [&](const auto& file) { return has_file(job, file.first, file.second); });
+}
+
+std::vector<SavedPart> CheckpointStore::load(const std::string& job) const {
+  std::vector<SavedPart> parts;
+  for (const fs::path& index : list_folder(root_ / job / "parts")) {
+    try {
+      const SavedPart part = Json::parse(read_text(index).value_or(""));
+      if (part.format != format_version || index != index_of(job, part))
+        throw std::invalid_argument("misplaced");
+      for (const auto& [name, bytes] : part.files) plain_name(name);
+      parts.push_back(part);
+    } catch (const std::exception&) {
+      discard(index);  // torn by a power loss
+    }
+  }
+  return parts;
+}
+
+std::vector<SavedPart> CheckpointStore::begin_attempt(const std::string& job, std::uint32_t attempt,
+                                                      const Checkpoint& restore) {
+  const std::lock_guard lock(mutex_);
+  if (attempt < attempts_[job]) throw std::runtime_error("the attempt is over");
+  attempts_[job] = attempt;
+  fs::create_directories(files_of(job));
+  fs::create_directories(root_ / job / "parts");
+  std::vector<SavedPart> whole;
+  for (SavedPart& part : load(job)) {
+    const std::int64_t epoch = part.base_epoch != 0 ? part.base_epoch : part.epoch;
+    if (part.token == restore.token && epoch == restore.epoch && is_whole(job, part)) {
+      whole.push_back(std::move(part));
+    } else {
+      discard(index_of(job, part));
+    }
+  }
+  const std::set<std::string> needed = names_in(whole);
+  for (const fs::path& file : list_folder(files_of(job))) {
+    if (!needed.contains(file.filename())) discard(file);
+  }
+  return whole;
+}
+
+void CheckpointStore::measure(const std::string& job, SavedPart& part) const {
+  for (auto& [name, bytes] : part.files) bytes = fs::file_size(files_of(job) / plain_name(name));
+}
+
+void CheckpointStore::add(const std::string& job, std::uint32_t attempt,
+                          const std::vector<SavedPart>& parts) {
+  const std::lock_guard lock(mutex_);
+  if (const auto current = attempts_.find(job); current == attempts_.end() || current->second != attempt) {
+    throw std::runtime_error("the attempt is over");
+  }
+  for (const SavedPart& part : parts) {
+    if (!is_whole(job, part)) throw std::runtime_error("a file of the checkpoint is missing");
+    replace_file(index_of(job, part), to_text(part));
+  }
+}
+
+void CheckpointStore::collect(const std::string& job, const Signal& signal) {
+  std::unique_lock lock(mutex_);
+  std::vector<SavedPart> old;
+  std::vector<SavedPart> current;
+  const std::pair committed(signal.committed.attempt, signal.committed.epoch);
+  for (const SavedPart& part : load(job)) {
+    const std::pair age(part.attempt, part.epoch);
+
+    const bool abandoned = part.attempt == signal.attempt && part.epoch <= signal.abandoned_epoch &&
+                           age != committed && part.base_epoch == 0;
+    (age < committed || abandoned ? old : current).push_back(part);
+  }
+  for (const SavedPart& part : old) discard(index_of(job, part));
+  lock.unlock();
+  const std::set<std::string> needed = names_in(current);
+  for (const std::string& name : names_in(old)) {
+    if (!needed.contains(name)) discard(files_of(job) / name);
+  }
+}
+
+void CheckpointStore::condemn(const std::string& job, const SavedPart& part, const std::string& file) {
+  const std::lock_guard lock(mutex_);
+  discard(index_of(job, part));
+  if (part.files.contains(file)) discard(files_of(job) / file);
+}
+
+void CheckpointStore::remove(const std::string& job) {
+  {
+    const std::lock_guard lock(mutex_);
+    attempts_.erase(job);
+  }
+  // A dying node or a late copy may still be writing. Under another name, the folder gets no new files.
+  const fs::path doomed = root_ / ("." + security::random_hex(8));
+  std::error_code error;
+  fs::rename(root_ / job, doomed, error);
+  discard(error ? root_ / job : doomed);
+}
+
+void CheckpointStore::send(Connection& receiver, const std::string& job, std::uint32_t attempt,
+                           const std::vector<SavedPart>& parts, std::size_t receivers) const {
+  const Names lacking =
+      receiver.call("copy", {{"job", job}, {"attempt", attempt}, {"parts", parts}}).at("lacking");
+  std::uint64_t bytes = 0;
+  for (const std::string& name : lacking) bytes += fs::file_size(files_of(job) / plain_name(name));
+  receiver.pace(launch::copy_pace(bytes * receivers));
+  for (const std::string& name : lacking) {
+    const fs::path file = files_of(job) / plain_name(name);
+    const Blob blob = identify(file);
+    receiver.send(blob);
+    (void)receiver.reply();
+    receiver.send_plain(file, blob.bytes);
+  }
+  (void)receiver.reply();
+}
+
+void CheckpointStore::receive(Connection& sender, const Json& request) {
+  const std::string job = plain_name(request.at("job"));
+  const std::vector<SavedPart> parts = request.at("parts");
+  std::set<std::string> lacking;
+  std::uint64_t lacking_bytes = 0;
+  for (const SavedPart& part : parts) {
+    for (const auto& [name, bytes] : part.files) {
+      if (!has_file(job, name, bytes) && lacking.insert(name).second) lacking_bytes += bytes;
+    }
+  }
+  if (fs::space(files_of(job)).available < lacking_bytes + launch::spare_disk_bytes)
+    throw std::runtime_error("its disk is full");
+  sender.send({{"lacking", lacking}});
+  for (const std::string& name : lacking) {
+    const Blob expected = sender.receive();
+    Draft draft(files_of(job));
+    sender.send(Json::object());
+    sender.receive_plain(expected.bytes, [&](std::string_view bytes) { draft.append(bytes); });
+    if (draft.blob().hash != expected.hash) throw std::runtime_error(name + " was damaged on its way");
+    draft.publish(files_of(job) / name);
+  }
+  add(job, request.at("attempt"), parts);
+  sender.send(Json::object());
+}
+
+}  // namespace troth::keeper

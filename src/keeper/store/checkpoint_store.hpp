@@ -1,0 +1,73 @@
+// A machine's checkpoint files: its own domains' parts, and copies of another machine's.
+//
+//   JOB/files/NAME                  written by nodes, or received
+//   JOB/parts/ATTEMPT-EPOCH-DOMAIN  which files one part needs; written only once they are all here
+//
+// Nothing is synced. A checkpoint only saves time, and nodes check each file that they load.
+// Every method may block, and may be called from any thread.
+#pragma once
+
+#include <mutex>
+
+#include "control/connection.hpp"
+
+namespace troth::keeper {
+
+struct SavedPart {
+  int format = format_version;
+  std::uint32_t attempt = 0;
+  std::int64_t epoch = 0;
+  std::uint32_t domain = 0;
+  std::string token;
+  std::string machine;
+  std::string manifest;
+  std::map<std::string, std::uint64_t> files;  // name to size
+  // Not 0 in a salvaged part, which may stand in for the domain's part of that checkpoint. It is never
+  // copied.
+  std::int64_t base_epoch = 0;
+};
+TROTH_JSON(SavedPart, format, attempt, epoch, domain, token, machine, manifest, files, base_epoch)
+
+class CheckpointStore {
+ public:
+  explicit CheckpointStore(fs::path root) : root_(std::move(root)) {}
+
+  [[nodiscard]] fs::path files_of(const std::string& job) const { return root_ / job / "files"; }
+  [[nodiscard]] const fs::path& root() const { return root_; }
+  [[nodiscard]] Names jobs() const;
+
+  // Deletes all but `restore` and what was salvaged since, refuses earlier attempts from now on, and returns
+  // the parts that are whole.
+  std::vector<SavedPart> begin_attempt(const std::string& job, std::uint32_t attempt,
+                                       const Checkpoint& restore);
+
+  // Fills in the sizes of the files of a part that a node here wrote.
+  void measure(const std::string& job, SavedPart& part) const;
+  // Records parts whose files are here. Throws if one is not, or if `attempt` is over.
+  void add(const std::string& job, std::uint32_t attempt, const std::vector<SavedPart>& parts);
+
+  // Deletes the parts that can no longer be restored, and the files that only they need.
+  void collect(const std::string& job, const Signal& signal);
+
+  // Forgets a part that a node could not load, and deletes `file` if the part has it.
+  void condemn(const std::string& job, const SavedPart& part, const std::string& file);
+  void remove(const std::string& job);
+
+  // Gives the other machine the parts, sending only the files that it lacks. It is one of `receivers` in
+  // turn.
+  void send(Connection& receiver, const std::string& job, std::uint32_t attempt,
+            const std::vector<SavedPart>& parts, std::size_t receivers) const;
+  void receive(Connection& sender, const Json& request);
+
+ private:
+  [[nodiscard]] fs::path index_of(const std::string& job, const SavedPart& part) const;
+  [[nodiscard]] bool has_file(const std::string& job, const std::string& name, std::uint64_t bytes) const;
+  [[nodiscard]] bool is_whole(const std::string& job, const SavedPart& part) const;
+  [[nodiscard]] std::vector<SavedPart> load(const std::string& job) const;
+
+  const fs::path root_;
+  std::mutex mutex_;  // held while the set of parts changes
+  std::map<std::string, std::uint32_t> attempts_;
+};
+
+}  // namespace troth::keeper

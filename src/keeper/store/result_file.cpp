@@ -1,0 +1,59 @@
+#include "keeper/store/result_file.hpp"
+
+#include <fstream>
+
+namespace troth::keeper {
+
+namespace {
+
+void copy_bytes(std::istream& from, std::uint64_t count, const Sink& sink) {
+  std::string chunk;
+  for (; count > 0; count -= chunk.size()) {
+    chunk.resize(std::min<std::uint64_t>(count, 1 << 20));
+    if (!from.read(chunk.data(), std::ssize(chunk))) throw std::runtime_error("the result is cut short");
+    sink(chunk);
+  }
+}
+
+}  // namespace
+
+void pack_result(const std::string& job, const Json& done, const fs::path& folder, const Sink& sink) {
+  std::vector<fs::path> pieces{folder / done.at("text_file").get<std::string>()};
+  Json header{{"format", format_version},
+              {"job", job},
+              {"text_bytes", fs::file_size(pieces[0])},
+              {"files", Json::array()}};
+  for (const Json& file : done.value("files", Json::array())) {
+    pieces.push_back(folder / file.at("path").get<std::string>());
+    header["files"].push_back({{"name", file.at("name")}, {"bytes", fs::file_size(pieces.back())}});
+  }
+  sink(to_text(header) + "\n");
+  for (const fs::path& piece : pieces) read_chunks(piece, sink);
+}
+
+Unpacked unpack_result(const fs::path& file, const std::optional<fs::path>& folder) {
+  std::ifstream stream(file, std::ios::binary);
+  std::string line;
+  std::getline(stream, line);
+  const Json header = Json::parse(line);
+  if (header.at("format") != format_version) {
+    throw std::runtime_error("the result was written by another version of Troth");
+  }
+  Unpacked result;
+  copy_bytes(stream, header.at("text_bytes"), [&](std::string_view bytes) { result.text += bytes; });
+  if (!folder) return result;
+  for (const Json& entry : header.at("files")) {
+    fs::path target = *folder;
+    for (const fs::path& step : fs::path(entry.at("name").get<std::string>()).lexically_normal()) {
+      target /= plain_name(step);
+    }
+    fs::create_directories(target.parent_path());
+    Draft draft(target.parent_path());
+    copy_bytes(stream, entry.at("bytes"), [&](std::string_view bytes) { draft.append(bytes); });
+    draft.publish(target);
+    result.files.push_back(target);
+  }
+  return result;
+}
+
+}  // namespace troth::keeper
