@@ -11,7 +11,7 @@
 #include <thread>
 
 #include "memory/heap.hpp"
-#include "runtime/agent/overlay.hpp"
+#include "runtime/promise/overlay.hpp"
 
 namespace {
 

@@ -6,10 +6,11 @@ target_link_libraries(troth PUBLIC troth_flags PRIVATE troth_net troth_memory ba
 # libbacktrace comes with GCC, among whose own headers Clang does not look.
 file(GLOB gcc_headers /usr/lib/gcc/*/*/include)
 find_path(TROTH_BACKTRACE_HEADERS backtrace.h PATHS ${gcc_headers} REQUIRED)
-set_source_files_properties(process/crash.cpp PROPERTIES COMPILE_OPTIONS -idirafter${TROTH_BACKTRACE_HEADERS})
+set_source_files_properties(node/crash.cpp PROPERTIES COMPILE_OPTIONS -idirafter${TROTH_BACKTRACE_HEADERS})
 # A task's path through these is compiled as one piece, so that it can be inlined.
-set(task_path actor calls dataflow effects image names run_queue scheduler worker)
-list(TRANSFORM task_path REPLACE ".+" "core/\\0.cpp")
+set(task_path promise/dataflow promise/image promise/names promise/thread_context task/calls task/effects
+              task/run_queue task/scheduler task/worker)
+list(TRANSFORM task_path APPEND .cpp)
 set_source_files_properties(${task_path} PROPERTIES UNITY_GROUP task_path)
 if(NOT DEFINED CMAKE_UNITY_BUILD)
   set_target_properties(troth PROPERTIES UNITY_BUILD ON)

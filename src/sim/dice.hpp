@@ -6,7 +6,7 @@
 #include <initializer_list>
 
 #include "base/clock.hpp"
-#include "runtime/core/names.hpp"
+#include "runtime/promise/names.hpp"
 
 namespace troth::sim {
 

@@ -1,7 +1,7 @@
 // Stands in for all the keepers of a job: commits or abandons checkpoints, and says what an attempt restores.
 #pragma once
 
-#include "runtime/agent/agent.hpp"
+#include "runtime/node/agent.hpp"
 #include "sim/members.hpp"
 #include "sim/storage.hpp"
 #include "sim/verdict.hpp"

@@ -5,9 +5,9 @@
 namespace troth::sim {
 namespace {
 
-using runtime::Seat;
 using runtime::Task;
 using runtime::Worker;
+using runtime::WorkerState;
 
 constexpr Duration pump_overhead = 1us;
 
@@ -26,7 +26,7 @@ double slowness_of(const Settings& settings, std::uint32_t number) {
 
 // Like a futex, it looks without the chance of being preempted.
 bool must_sleep(const Worker& worker) {
-  return *reinterpret_cast<const volatile std::uint32_t*>(&worker.seat().state) == Seat::asleep;
+  return *reinterpret_cast<const volatile std::uint32_t*>(&worker.thread().state) == WorkerState::asleep;
 }
 
 }  // namespace
@@ -47,11 +47,11 @@ Machine::Machine(const Surroundings& around, runtime::DomainIndex index, std::ui
   agent_ = std::make_unique<runtime::Agent>(domain_, host, make_transport, options);
   // Processes do not all start at once.
   pause_until(around_.timeline.now() + 20 * lateness());
-  for (std::uint32_t seat = 0; seat < domain_.scheduler.workers(); ++seat) {
-    workers_.push_back(std::make_unique<Worker>(domain_, seat));
-    around_.timeline.start_thread(process_, lateness(), [this, seat] {
-      domain_.scheduler.begin_search(seat);
-      work(seat);
+  for (std::uint32_t thread = 0; thread < domain_.scheduler.workers(); ++thread) {
+    workers_.push_back(std::make_unique<Worker>(domain_, thread));
+    around_.timeline.start_thread(process_, lateness(), [this, thread] {
+      domain_.scheduler.begin_search(thread);
+      work(thread);
     });
   }
   wake_agent();
@@ -64,10 +64,10 @@ Machine::~Machine() {
 }
 
 // The thread of a worker, from when it starts searching until it sleeps.
-void Machine::work(std::uint32_t seat) {
-  Worker& worker = *workers_[seat];
+void Machine::work(std::uint32_t thread) {
+  Worker& worker = *workers_[thread];
   const Worker::Scope scope(worker);
-  while (Task* task = search(worker, seat)) {
+  while (Task* task = search(worker, thread)) {
     for (; task != nullptr; task = worker.find()) {
       worker.run(*task);
       // A real worker helps the agent only now and then. Otherwise its messages wait for the next tick.
@@ -75,9 +75,9 @@ void Machine::work(std::uint32_t seat) {
       if (helps && domain_.outbox.filled.load()) wake_agent();
       spend(around_.settings.task_overhead + lateness() / 4 + network_cpu());
     }
-    domain_.scheduler.begin_search(seat);
+    domain_.scheduler.begin_search(thread);
   }
-  awake_[seat] = false;
+  awake_[thread] = false;
 }
 
 // The network uses idle cores if there are any, and otherwise takes its time from the workers.
@@ -86,13 +86,13 @@ Duration Machine::network_cpu() {
   return owed != 0ns && domain_.scheduler.idle_workers() == 0 ? owed : 0ns;
 }
 
-Task* Machine::search(Worker& worker, std::uint32_t seat) {
+Task* Machine::search(Worker& worker, std::uint32_t thread) {
   runtime::Scheduler& scheduler = domain_.scheduler;
   around_.network.take_cpu_time(domain_.index);
   for (;;) {
     if (domain_.outbox.filled.load()) wake_agent();
     if (Task* const task = worker.find()) {
-      scheduler.end_search(seat);
+      scheduler.end_search(thread);
       return task;
     }
     if (around_.settings.jitter != 0ns && dice_.one_in(3)) {
@@ -100,7 +100,7 @@ Task* Machine::search(Worker& worker, std::uint32_t seat) {
       continue;
     }
     if (domain_.budget.used() > domain_.budget.tight()) worker.trim();
-    if (!scheduler.fall_asleep(seat)) {
+    if (!scheduler.fall_asleep(thread)) {
       // The queue that has work may be locked by a thread that has been preempted.
       spend(around_.settings.task_overhead + around_.settings.preemption.longest / 16);
       continue;
@@ -110,13 +110,13 @@ Task* Machine::search(Worker& worker, std::uint32_t seat) {
   }
 }
 
-void Machine::wake_worker(std::uint32_t seat, std::atomic<std::uint32_t>& /*state*/) {
-  if (awake_[seat]) return;
-  awake_[seat] = true;
-  around_.timeline.start_thread(process_, around_.settings.wake_time + lateness(), [this, seat] {
+void Machine::wake_worker(std::uint32_t thread, std::atomic<std::uint32_t>& /*state*/) {
+  if (awake_[thread]) return;
+  awake_[thread] = true;
+  around_.timeline.start_thread(process_, around_.settings.wake_time + lateness(), [this, thread] {
     // As with a futex, a late wakeup may find that the worker has gone back to sleep.
-    if (!must_sleep(*workers_[seat])) return work(seat);
-    awake_[seat] = false;
+    if (!must_sleep(*workers_[thread])) return work(thread);
+    awake_[thread] = false;
   });
 }
 
@@ -173,10 +173,10 @@ void Machine::squeeze(std::size_t room_bytes, Duration time) {
     if (std::exchange(squeezed_, true)) return;
     const std::size_t ceiling = domain_.budget.copy_ceiling();
     const std::size_t bytes = ceiling - std::min(ceiling - 1, domain_.budget.used() + room_bytes);
-    runtime::Actor actor(domain_);
-    void* const ballast = actor.allocate(bytes);
+    runtime::ThreadContext context(domain_);
+    void* const ballast = context.allocate(bytes);
     spend(time);
-    actor.deallocate(ballast, bytes);
+    context.deallocate(ballast, bytes);
     squeezed_ = false;
     wake_agent();
   });
@@ -188,12 +188,12 @@ std::size_t Machine::shut_down() {
   agent_.reset();
   {
     // What may be left is the job's result and cached copies.
-    runtime::Actor actor(domain_);
+    runtime::ThreadContext context(domain_);
     for (runtime::Cell& cell : domain_.cells.touched()) {
-      if (cell.value != nullptr) actor.release(*std::exchange(cell.value, nullptr));
+      if (cell.value != nullptr) context.release(*std::exchange(cell.value, nullptr));
     }
-    domain_.cut.overtaken.free(actor);
-    domain_.outbox.commands.free(actor);
+    domain_.cut.overtaken.free(context);
+    domain_.outbox.commands.free(context);
   }
   return domain_.heap.used_bytes();
 }

@@ -1,7 +1,7 @@
-// One simulated domain: the real Domain, Workers and Agent, driven as process/crew.cpp drives them.
+// One simulated domain: the real Domain, Workers and Agent, driven as node/worker_pool.cpp drives them.
 #pragma once
 
-#include "runtime/agent/agent.hpp"
+#include "runtime/node/agent.hpp"
 #include "sim/keeper.hpp"
 #include "sim/network.hpp"
 
@@ -37,14 +37,14 @@ class Machine final : private runtime::Signals, private runtime::Host {
   std::size_t shut_down();
 
  private:
-  void work(std::uint32_t seat);
-  runtime::Task* search(runtime::Worker& worker, std::uint32_t seat);
+  void work(std::uint32_t thread);
+  runtime::Task* search(runtime::Worker& worker, std::uint32_t thread);
   Duration network_cpu();
   void pump_at(Instant time);
   void pump();
   Duration lateness() { return dice_.up_to(around_.settings.jitter); }
 
-  void wake_worker(std::uint32_t seat, std::atomic<std::uint32_t>& state) override;
+  void wake_worker(std::uint32_t thread, std::atomic<std::uint32_t>& state) override;
   void wake_agent() override;
 
   void finished(const report& result, const runtime::Totals& totals) override {
@@ -75,7 +75,7 @@ class Machine final : private runtime::Signals, private runtime::Host {
   memory::Mapping mapping_;
   runtime::Domain& domain_;
   std::vector<std::unique_ptr<runtime::Worker>> workers_;
-  std::vector<bool> awake_;  // by seat: it has a thread
+  std::vector<bool> awake_;  // by thread: it has a thread
   std::unique_ptr<runtime::Agent> agent_;
   Instant next_pump_ = Instant::max();
   bool pumping_ = false;

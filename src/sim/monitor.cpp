@@ -98,7 +98,8 @@ void Monitor::check(const Machine& machine) {
     if (worker->running() != nullptr) running.push_back(worker->running());
     if (worker->successor() == nullptr) continue;
     running.push_back(worker->successor());
-    expect(worker->seat().state.load() == runtime::Seat::running, "G2: an idle worker has kept a ready task");
+    expect(worker->thread().state.load() == runtime::WorkerState::running,
+           "G2: an idle worker has kept a ready task");
   }
   running_ = running_ || !running.empty();
 

@@ -6,7 +6,7 @@
 #include <string_view>
 
 #include "launch/trace.hpp"
-#include "runtime/core/topology.hpp"
+#include "runtime/promise/topology.hpp"
 #include "sim/dice.hpp"
 
 namespace troth::sim {

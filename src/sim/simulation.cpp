@@ -106,8 +106,8 @@ class AttemptRun {
 
   void count_work() {
     for (const auto& machine : machines_) {
-      job_.probes[Probe::tasks_rerun] += machine->domain().total(&runtime::Seat::finished);
-      job_.probes[Probe::work_us] += machine->domain().total(&runtime::Seat::work_nanoseconds) / 1000;
+      job_.probes[Probe::tasks_rerun] += machine->domain().total(&runtime::WorkerState::finished);
+      job_.probes[Probe::work_us] += machine->domain().total(&runtime::WorkerState::work_nanoseconds) / 1000;
     }
   }
 
@@ -174,7 +174,7 @@ class AttemptRun {
     std::int64_t finished = 0;
     std::uint64_t workers = 0;
     for (const auto& machine : machines_) {
-      finished += machine->domain().total(&runtime::Seat::finished);
+      finished += machine->domain().total(&runtime::WorkerState::finished);
       workers += machine->workers().size();
     }
     if (finished != progress_.finished) progress_ = {finished, timeline_.now(), steps_};

@@ -1,7 +1,7 @@
 // Runs one job from a seed, through as many attempts as its faults force, and checks how it ends.
 #pragma once
 
-#include "runtime/agent/messenger.hpp"
+#include "runtime/promise/messenger.hpp"
 #include "sim/settings.hpp"
 #include "sim/verdict.hpp"
 #include "troth/job.hpp"

@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "runtime/agent/host.hpp"
+#include "runtime/job/host.hpp"
 #include "sim/settings.hpp"
 
 namespace troth::sim {

@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <optional>
 
-#include "runtime/core/worker.hpp"
+#include "runtime/task/worker.hpp"
 #include "sim/preemption.hpp"
 #include "sim/verdict.hpp"
 

@@ -1,2 +1,2 @@
-troth_test(berths_test SOURCES berths_test.cpp LIBRARIES troth::troth)
+troth_test(logical_machines_test SOURCES logical_machines_test.cpp LIBRARIES troth::troth)
 troth_test(queues_test SOURCES queues_test.cpp LIBRARIES troth::troth troth_memory)

@@ -6,13 +6,13 @@
 #include <set>
 #include <thread>
 
-#include "runtime/core/actor.hpp"
+#include "runtime/promise/thread_context.hpp"
 
 namespace troth::runtime {
 namespace {
 
 class Silence final : public Signals {
-  void wake_worker(std::uint32_t /*seat*/, std::atomic<std::uint32_t>& /*state*/) override {}
+  void wake_worker(std::uint32_t /*thread*/, std::atomic<std::uint32_t>& /*state*/) override {}
   void wake_agent() override {}
 };
 
@@ -30,7 +30,7 @@ class Queues : public testing::Test {
   const memory::Mapping mapping_{Domain::mapping_bytes(budget_bytes, {}), false};
   const SteadyClock clock_;
   Silence signals_;
-  Actor actor_{Domain::create(mapping_.bytes(), attempt_, 0, budget_bytes, clock_, signals_)};
+  ThreadContext context_{Domain::create(mapping_.bytes(), attempt_, 0, budget_bytes, clock_, signals_)};
   std::deque<Task> tasks_;
   std::mt19937 random_{1};
   RunQueue queue_;
@@ -43,7 +43,7 @@ TEST_F(Queues, OwnersTakeTheNewestAndThievesTheOldest) {
     const bool growing = step / 1000 % 2 == 0;
     const auto choice = random_() % 100;
     if (choice < (growing ? 85U : 30U)) {
-      queue_.push(actor_, *model.emplace_back(&new_task(0)));
+      queue_.push(context_, *model.emplace_back(&new_task(0)));
     } else if (choice < 97) {
       ASSERT_EQ(queue_.pop(), model.empty() ? nullptr : model.back());
       if (!model.empty()) model.pop_back();
@@ -75,7 +75,7 @@ TEST_F(Queues, TheMostUrgentComesFirstAndTheNewestAmongEquals) {
   for (int step = 0; step < 100'000; ++step) {
     if (model.empty() || random_() % 100 < (step < 50'000 ? 60U : 40U)) {
       Task& task = new_task(static_cast<std::int64_t>(random_() % 41) - 20);
-      queue_.push(actor_, task);
+      queue_.push(context_, task);
       model[{task.spec.priority, -step}] = &task;
     } else {
       ASSERT_EQ(queue_.top(), model.begin()->first.first);

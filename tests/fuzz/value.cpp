@@ -4,7 +4,7 @@
 #include <set>
 
 #include "base/require.hpp"
-#include "runtime/core/worker.hpp"
+#include "runtime/task/worker.hpp"
 #include "troth/troth.hpp"
 
 namespace troth::runtime {

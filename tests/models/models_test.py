@@ -42,13 +42,13 @@ class Models(unittest.TestCase):
                     print(f"  {fault}: {found[0].removeprefix('pan:1: ')[:90]}")
 
     def test_a_promise_between_three_domains(self) -> None:
-        self.check("agent/models/promise.pml")
+        self.check("promise/models/promise.pml")
 
     def test_a_cell_inside_a_domain(self) -> None:
-        self.check("agent/models/cell.pml")
+        self.check("promise/models/cell.pml")
 
     def test_the_cut_of_a_checkpoint(self) -> None:
-        self.check("recovery/models/cut.pml")
+        self.check("job/models/cut.pml")
 
 
 if __name__ == "__main__":

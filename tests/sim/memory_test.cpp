@@ -66,7 +66,7 @@ TEST(MemoryTrap, PushesFillTheReceiverOfManyReadyTasks) {
   expect_within_budget(7, program_of<feed_a_crowd<6>>(sum_of_blocks, 2 * blocks + 2));
 }
 
-// Live data that is over the producers' ceiling, so that the job goes on only by relief.
+// Live data that is over the producers' ceiling, so that the job goes on only by the stall breaker.
 constexpr Word kept_blocks = budget_bytes / block_bytes * 5 / 6;
 
 Word sum_blocks(const std::vector<Block>& all) {

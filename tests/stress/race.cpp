@@ -8,8 +8,8 @@
 
 #include <troth/troth.hpp>
 
-#include "runtime/core/names.hpp"
-#include "runtime/core/worker.hpp"
+#include "runtime/promise/names.hpp"
+#include "runtime/task/worker.hpp"
 
 namespace {
 

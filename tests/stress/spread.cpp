@@ -15,7 +15,7 @@
 #include <troth/troth.hpp>
 
 #include "resident.hpp"
-#include "runtime/agent/overlay.hpp"
+#include "runtime/promise/overlay.hpp"
 
 namespace {
 

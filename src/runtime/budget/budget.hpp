@@ -1,0 +1,90 @@
+// Keeps a domain within its memory budget.
+//
+// Memory in use is either *firm* or a copy that the agent can evict. A task that needs a notable amount
+// reserves it first. If there is no room the task is *held*: before it starts if its need can be foreseen,
+// and otherwise *blocked* inside its allocation. Producers stop at a ceiling, which leaves the rest of the
+// budget to the consumers that will free memory. Held tasks resume as room appears, in order of priority and
+// then of spawning. If none appears, budget/stall_breaker.hpp chooses one to run regardless.
+#pragma once
+
+#include <array>
+#include <string>
+
+#include "runtime/task/run_queue.hpp"
+
+namespace troth::runtime {
+
+struct Domain;
+
+struct Need {
+  enum class Use : std::uint8_t {
+    consume,  // the task frees about as much when it ends
+    produce,
+    ship,  // it produces for a home in another domain; see budget/credit.hpp
+  };
+  Use use = Use::produce;
+  std::size_t bytes = 0;
+};
+
+class Budget {
+ public:
+  // Smaller allocations and outputs are not worth a look at the shared counters.
+  static constexpr std::size_t notable_bytes = 4096;
+
+  Budget(std::size_t limit_bytes, Domain& domain) : limit_(limit_bytes), domain_(domain), ceiling_(tight()) {}
+
+  [[nodiscard]] std::size_t limit() const { return limit_; }
+  [[nodiscard]] std::size_t used() const;
+  [[nodiscard]] std::size_t firm() const;
+  // The producers' usual ceiling. Beyond it, caches of every kind shrink.
+  [[nodiscard]] std::size_t tight() const { return limit_ / 4 * 3; }
+  // Beyond this, copies are evicted.
+  [[nodiscard]] std::size_t copy_ceiling() const { return (ceiling() + limit_) / 2; }
+  [[nodiscard]] std::size_t reserved() const { return reserved_.load(std::memory_order_relaxed); }
+  // Every worker could take this much at once, so none need reserve it.
+  [[nodiscard]] bool is_plentiful(Need need) const;
+  [[nodiscard]] bool fits(Need need) const;
+  [[nodiscard]] bool has_room_for_copy(std::size_t bytes) const;
+  // Blocked tasks count as held too.
+  [[nodiscard]] std::size_t held_tasks() const { return held_count_.load(std::memory_order_relaxed); }
+  [[nodiscard]] std::uint32_t blocked_tasks() const { return blocked_count_.load(); }
+  [[nodiscard]] std::string shortage(std::size_t needed_bytes) const;
+
+  // Returns false, having kept the task, if there is no room. Either way, by the time that the task runs its
+  // `reserved_bytes` are what it must give back.
+  bool request(ThreadContext& context, Task& task, Need need);
+  void give_back(std::size_t bytes) { reserved_.fetch_sub(bytes, std::memory_order_relaxed); }
+  // These two return a task for the caller to queue, or null. A blocked task goes on by itself.
+  // The first held task that has room.
+  Task* resume();
+  // `choose` sees each held task, and the last that it accepts is let go, with or without room.
+  Task* force(const std::function<bool(Task&, Need::Use)>& choose);
+
+  // For the agent.
+  void count_copies(std::int64_t bytes) { copies_.fetch_add(bytes, std::memory_order_relaxed); }
+  [[nodiscard]] bool ceiling_is_raised() const { return ceiling() != tight(); }
+  void raise_ceiling();
+  void restore_ceiling() { ceiling_.store(tight(), std::memory_order_relaxed); }
+
+  // Bytes set for other domains, that those have not yet found room for.
+  void count_shipped(std::int64_t bytes) { shipped_.fetch_add(bytes, std::memory_order_relaxed); }
+  [[nodiscard]] std::size_t shipping_window() const;
+
+ private:
+  [[nodiscard]] std::size_t ceiling() const { return ceiling_.load(std::memory_order_relaxed); }
+  [[nodiscard]] std::size_t shipped() const { return shipped_.load(std::memory_order_relaxed); }
+  Task* let_go(TaskHeap& held, std::size_t index);
+
+  const std::size_t limit_;
+  Domain& domain_;
+  std::atomic<std::size_t> ceiling_;
+  alignas(64) std::atomic<std::size_t> held_count_{0};
+  std::atomic<std::uint32_t> blocked_count_{0};
+  alignas(64) std::atomic<std::size_t> reserved_{0};
+  alignas(64) std::atomic<std::size_t> copies_{0};
+  alignas(64) std::atomic<std::size_t> shipped_{0};
+  alignas(64) SpinLock lock_;
+  std::array<TaskHeap, 3> held_;  // by Need::Use
+};
+
+}  // namespace troth::runtime

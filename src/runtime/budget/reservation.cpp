@@ -1,0 +1,188 @@
+#include "runtime/budget/reservation.hpp"
+
+namespace troth::runtime {
+namespace {
+
+using Use = Need::Use;
+
+// How long an allocation that cannot fit waits while nothing else in the domain runs.
+constexpr std::chrono::seconds longest_standstill{1};
+constexpr std::chrono::microseconds nap{200};
+
+bool ships(Task& task) {
+  const auto is_foreign_promise = [](const Handle& handle) {
+    return handle.role == Role::promise && handle.cell != nullptr && handle.cell->away;
+  };
+  return task.result->away ||
+         (task.arguments != nullptr && std::ranges::any_of(task.arguments->handles(), is_foreign_promise));
+}
+
+// What the task's end will free: its arguments, and the inputs that nothing else refers to.
+std::size_t freed_bytes(Task& task) {
+  if (task.arguments == nullptr) return 0;
+  std::size_t bytes = 0;
+  for (const Slice& slice : task.arguments->buffers()) {
+    // One reference is the parcel's, and a running task has decoded another.
+    if (slice.owner != nullptr && slice.owner->references.load(std::memory_order_relaxed) <= 2)
+      bytes += slice.size;
+  }
+  for (const Waiter& waiter : task.waiters()) {
+    const Cell& cell = *waiter.cell;
+    if (!cell.away && (cell.references.load(std::memory_order_relaxed) & ~linked_bit) == 1) {
+      bytes += cell.value_bytes.load(std::memory_order_relaxed);
+    }
+  }
+  return bytes + task.arguments->body_bytes;
+}
+
+Use use_of(Task& task, std::size_t output_bytes) {
+  if (output_bytes < Budget::notable_bytes) return Use::consume;
+  if (ships(task)) return Use::ship;
+  return output_bytes <= freed_bytes(task) ? Use::consume : Use::produce;
+}
+
+// Gives up when memory has neither been freed nor had a chance to be for too long.
+class Patience {
+ public:
+  explicit Patience(const Domain& domain) : domain_(domain), since_(domain.clock.now()) {}
+
+  void renew() { since_ = domain_.clock.now(); }
+  bool has_run_out() {
+    const std::size_t used = domain_.budget.used();
+    const Instant now = domain_.clock.now();
+    const auto runs = [](const WorkerState& thread) { return thread.state.load() == WorkerState::running; };
+    if (used < std::exchange(used_, used) || std::ranges::any_of(domain_.scheduler.worker_threads(), runs)) {
+      since_ = now;
+    }
+    return now - since_ > longest_standstill;
+  }
+
+ private:
+  const Domain& domain_;
+  Instant since_;
+  std::size_t used_ = 0;
+};
+
+}  // namespace
+
+std::size_t foreign_input_bytes(Task& task) {
+  std::size_t bytes = 0;
+  for (const Waiter& waiter : task.awaited()) {
+    if (waiter.cell->away) bytes += waiter.cell->value_bytes.load(std::memory_order_relaxed);
+  }
+  return bytes;
+}
+
+bool Reservation::request(Task& task, Need need) {
+  if (!domain_.budget.request(context_, task, need)) return false;
+  unspent_bytes_ = std::exchange(task.reserved_bytes, 0);
+  return true;
+}
+
+bool Reservation::admit(Task& task) {
+  if (task.reserved_bytes != 0) {
+    unspent_bytes_ = std::exchange(task.reserved_bytes, 0);
+    return true;
+  }
+  const std::size_t expected = expected_bytes(task);
+  if (expected < Budget::notable_bytes || domain_.budget.is_plentiful({Use::ship, expected})) return true;
+  return request(task, {use_of(task, expected), expected});
+}
+
+bool Reservation::admit_again(Task& task) {
+  give_back();
+  const std::size_t expected = expected_bytes(task);
+  return request(task, {use_of(task, expected), foreign_input_bytes(task) + expected});
+}
+
+bool Reservation::falls_short(Task& task) const {
+  return unspent_bytes_ < std::min<std::size_t>(foreign_input_bytes(task) + expected_bytes(task), UINT32_MAX);
+}
+
+void Reservation::spend_on_inputs(Task& task) {
+  const std::size_t bytes = std::min(foreign_input_bytes(task), unspent_bytes_);
+  unspent_bytes_ -= bytes;
+  spent_bytes_ += bytes;
+}
+
+void Reservation::give_back() {
+  const std::size_t bytes = std::exchange(unspent_bytes_, 0) + std::exchange(spent_bytes_, 0);
+  if (bytes != 0) domain_.budget.give_back(bytes);
+}
+
+void Reservation::settle(std::uint32_t kind) {
+  give_back();
+  if (allocated_bytes_ == 0) learn(kind);
+}
+
+// The record is shared by all workers, so it changes only when it is well off.
+void Reservation::learn(std::uint32_t kind) {
+  std::atomic<std::uint32_t>& seen = domain_.kinds[kind].output_bytes;
+  const std::size_t before = seen.load(std::memory_order_relaxed);
+  if (allocated_bytes_ > before) {
+    seen.store(static_cast<std::uint32_t>(std::min<std::size_t>(allocated_bytes_, UINT32_MAX)),
+               std::memory_order_relaxed);
+  } else if (allocated_bytes_ < before / 8) {
+    seen.store(static_cast<std::uint32_t>(before - before / 8), std::memory_order_relaxed);
+  }
+}
+
+void Reservation::spend(Task& task, std::size_t bytes) {
+  Budget& budget = domain_.budget;
+  if (bytes > budget.limit()) context_.run_out(bytes);
+  allocated_bytes_ += bytes;
+  learn(task.spec.kind);
+  if (spent_bytes_ != 0) budget.give_back(std::exchange(spent_bytes_, 0));
+  if (bytes > unspent_bytes_ && budget.is_plentiful({Use::ship, bytes})) return;
+
+  if (bytes > unspent_bytes_ || budget.firm() + bytes > budget.limit()) block(task, bytes);
+  spent_bytes_ = std::min(bytes, unspent_bytes_);
+  unspent_bytes_ -= spent_bytes_;
+  if (budget.used() + bytes > budget.limit()) await_eviction(bytes);
+}
+
+void Reservation::block(Task& task, std::size_t bytes) {
+  Budget& budget = domain_.budget;
+  give_back();
+  task.blocked.store(true, std::memory_order_relaxed);
+  if (request(task, {use_of(task, allocated_bytes_), bytes}))
+    return task.blocked.store(false, std::memory_order_relaxed);
+
+  Scheduler& scheduler = domain_.scheduler;
+  std::atomic<std::uint32_t>& state = scheduler.threads()[thread_].state;
+  scheduler.block(thread_);
+  context_.trim();
+  for (Patience patience(domain_); task.blocked.load(std::memory_order_acquire);) {
+    domain_.clock.sleep(nap);
+    if (!scheduler.is_starved(thread_)) {
+      patience.renew();
+      continue;
+    }
+    // The ready tasks may be the consumers, so a worker must get to them. The lock lets only one go.
+    const bool hopeless = patience.has_run_out();
+    budget.force([&](const Task& held, Use) {
+      const bool goes = &held == &task && scheduler.is_starved(thread_) &&
+                        (hopeless || budget.firm() + budget.reserved() + bytes <= budget.limit());
+      if (goes) state.store(WorkerState::running);
+      return goes;
+    });
+  }
+  state.store(WorkerState::running);
+  unspent_bytes_ = std::exchange(task.reserved_bytes, 0);
+}
+
+void Reservation::await_eviction(std::size_t bytes) {
+  const Budget& budget = domain_.budget;
+  std::atomic<std::uint32_t>& state = domain_.scheduler.threads()[thread_].state;
+  context_.trim();
+  domain_.scheduler.block(thread_);
+  bool hopeless = false;
+  for (Patience patience(domain_); !hopeless && budget.used() + bytes > budget.limit();) {
+    domain_.clock.sleep(nap);
+    hopeless = patience.has_run_out();
+  }
+  state.store(WorkerState::running);
+  if (hopeless) context_.run_out(budget.used() + bytes);
+}
+
+}  // namespace troth::runtime

@@ -1,0 +1,59 @@
+// A worker's dealings with the budget: what its task is expected to need, and what it has reserved.
+#pragma once
+
+#include "runtime/promise/thread_context.hpp"
+
+namespace troth::runtime {
+
+// The size of the inputs that a task is about to read and that have their homes in other domains.
+std::size_t foreign_input_bytes(Task& task);
+
+class Reservation {
+ public:
+  Reservation(ThreadContext& context, std::uint32_t thread)
+      : context_(context), domain_(context.domain()), thread_(thread) {}
+
+  // Call before a task starts or resumes. Returns false if the budget has kept it.
+  bool begin(Task& task) {
+    allocated_bytes_ = 0;
+    return (task.reserved_bytes == 0 && expected_bytes(task) == 0) || admit(task);
+  }
+  void end(std::uint32_t kind) {
+    if (unspent_bytes_ + spent_bytes_ != 0) settle(kind);
+  }
+
+  // Reserves room for the task's evicted inputs, in place of begin()'s. Returns false as that does.
+  bool admit_again(Task& task);
+  // Whether its kind has since turned out to write more than that allowed for.
+  [[nodiscard]] bool falls_short(Task& task) const;
+  void spend_on_inputs(Task& task);
+  // The task goes back to waiting, and takes its reservation along.
+  void leave_with(Task& task) {
+    task.reserved_bytes = static_cast<std::uint32_t>(std::exchange(unspent_bytes_, 0));
+  }
+  // Returns once the running task may allocate this much. Ends the job if it never may.
+  void spend(Task& task, std::size_t bytes);
+
+ private:
+  [[nodiscard]] std::size_t expected_bytes(const Task& task) const {
+    return task.coroutine != nullptr
+               ? 0
+               : domain_.kinds[task.spec.kind].output_bytes.load(std::memory_order_relaxed);
+  }
+  bool admit(Task& task);
+  bool request(Task& task, Need need);
+  void give_back();
+  void settle(std::uint32_t kind);
+  void learn(std::uint32_t kind);
+  void block(Task& task, std::size_t bytes);
+  void await_eviction(std::size_t bytes);
+
+  ThreadContext& context_;
+  Domain& domain_;
+  const std::uint32_t thread_;
+  std::size_t allocated_bytes_ = 0;  // by the running segment
+  std::size_t unspent_bytes_ = 0;
+  std::size_t spent_bytes_ = 0;  // still reserved, since the heap counts them only a moment later
+};
+
+}  // namespace troth::runtime

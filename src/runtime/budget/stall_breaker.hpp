@@ -1,0 +1,43 @@
+// Gets a job going that has gone quiet with tasks held back for memory.
+//
+// Running the wrong task uses up the last room, so only one task of the whole job is let go: the one whose
+// reader lacks the fewest other inputs. Domain 0 finds it with three waves. `demand` gathers what tasks are
+// waiting for, `offer` has each domain name its best, and `force` runs the winner. That is slow, so if the
+// job's live data keeps growing, or it keeps stalling, the producers' ceiling rises too.
+#pragma once
+
+#include "runtime/node/parts.hpp"
+
+namespace troth::runtime {
+
+class StallBreaker {
+ public:
+  // `is_idle` says that no worker of this domain can run before the agent next acts.
+  StallBreaker(Parts& parts, std::function<bool()> is_idle);
+
+  // For domain 0. Requires: the job is quiet.
+  void start(const std::function<void()>& done);
+
+ private:
+  // Smaller is better.
+  using Rank = std::array<std::uint64_t, 4>;
+
+  [[nodiscard]] Answer demand() const;
+  [[nodiscard]] Rank rank(Task& task, Need::Use use) const;
+  Answer offer();
+  void force(bool chosen, bool raise);
+  bool should_raise(std::uint64_t firm_bytes);
+
+  Parts& parts_;
+  std::function<bool()> is_idle_;
+  std::map<std::array<std::uint64_t, 2>, std::uint64_t> demanded_;  // by address: what its reader lacks
+  const Task* offered_ = nullptr;
+
+  // Domain 0's, since the ceilings last rose.
+  std::uint64_t highest_bytes_ = 0;
+  std::uint32_t new_highs_ = 0;
+  std::uint64_t stalls_ = 0;
+  std::uint64_t stalls_until_raise_ = 64;
+};
+
+}  // namespace troth::runtime

@@ -1,0 +1,228 @@
+#include "runtime/job/checkpointer.hpp"
+
+#include "launch/copies.hpp"
+#include "runtime/job/saver.hpp"
+
+namespace troth::runtime {
+namespace {
+
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+
+// From one commit to the next cut. A failure repeats half of this, and the time that the commit took.
+constexpr milliseconds shortest_interval{700};
+constexpr milliseconds longest_interval{20000};
+// A job that ends this soon pays for no checkpoint.
+constexpr milliseconds first_interval{2000};
+// What a longer interval would save may take one part in this many of the cores' time. That is the scan,
+// and the bytes that soon die: those that last are written once, whatever the interval.
+constexpr std::int64_t cost_share = 30;
+constexpr std::int64_t lone_cost_share = 120;  // one machine fails less often than one of many does
+constexpr double least_busy_share = 0.25;
+
+enum DrainSum : std::size_t { sent, landed, unsavable };
+enum SaveSum : std::size_t { costs, squared_costs };  // in microseconds of each core
+
+}  // namespace
+
+Checkpointer::Checkpointer(Parts& parts, std::optional<Duration> fixed_interval)
+    : parts_(parts), fixed_interval_(fixed_interval) {
+  // Domain 0 still hears its own questions during a salvage.
+  const auto unless_salvaging = [this](auto step) {
+    return [this, step](const auto&... question) {
+      return salvage_ == Salvage::unasked ? step(question...) : decltype(step(question...))();
+    };
+  };
+  parts.waves.on(Inquiry::arm, {.begin = unless_salvaging([this](const Words& question) {
+                                  arm(static_cast<Epoch>(question.at(0)), question.at(1) != 0);
+                                })});
+  parts.waves.on(Inquiry::drain, {unless_salvaging([this](const Words&) { advance(); }),
+                                  unless_salvaging([this] { return when_drained(); })});
+  parts.waves.on(Inquiry::save,
+                 {unless_salvaging([this](const Words& question) { save(question.at(0) != 0); }),
+                  unless_salvaging([this] { return when_saved(); })});
+}
+
+void Checkpointer::arm(Epoch epoch, bool last_committed) {
+  // The keeper deletes the files of a checkpoint that did not commit.
+  if (!last_committed)
+    archive_.files.erase(archive_.files.upper_bound(archive_.last_committed_file), archive_.files.end());
+  archive_.last_committed_file = archive_.last_file;
+  epoch_ = epoch;
+  workers_drained_ = false;
+  if (std::exchange(dealings_at_arm_, dealings()) != dealings()) quiet_since_ = epoch;
+  Cut& cut = parts_.domain.cut;
+  const std::lock_guard hold(cut.lock);
+  cut.overtaken.free(parts_.context);
+  cut.spoiled.store(false);
+  cut.keep_through.store(epoch);
+}
+
+Checkpoints::Stage Checkpointer::stage() const {
+  if (saving_.load()) return Stage::saving;
+  return parts_.domain.cut.keep_through.load() != 0 ? Stage::draining : Stage::none;
+}
+
+void Checkpointer::give_up() {
+  if (stage() == Stage::draining) Saver(parts_.domain, archive_, epoch_).disarm();
+}
+
+std::optional<Answer> Checkpointer::when_drained() {
+  Domain& domain = parts_.domain;
+  for (const WorkerState& thread : domain.scheduler.worker_threads()) {
+    if (thread.epoch.load(std::memory_order_acquire) > epoch_) continue;
+    if (thread.state.load() == WorkerState::asleep) domain.scheduler.wake_all();
+    return std::nullopt;
+  }
+  // Whatever the old epoch left in the outbox is counted only once the agent has taken it.
+  if (!std::exchange(workers_drained_, true)) outbox_mark_ = parts_.outbox_rounds;
+  if (domain.outbox.filled.load() && parts_.outbox_rounds == outbox_mark_) return std::nullopt;
+  workers_drained_ = false;
+  return Answer{{parts_.transit.sent[epoch_ % 2], parts_.transit.landed[epoch_ % 2],
+                 static_cast<std::uint64_t>(domain.cut.unsavable.load())}};
+}
+
+// At each end, a copy costs about as much as the writing did, and the network's share besides.
+Duration Checkpointer::cost_of_keeping(std::uint64_t bytes, Duration writing) const {
+  const Domain& domain = parts_.domain;
+  const auto copies = static_cast<std::int64_t>(launch::partners_wanted(domain.attempt.topology.domains()));
+  return writing + 2 * copies * (writing + Duration(domain.peer_loads.nanoseconds_to_move(bytes)));
+}
+
+void Checkpointer::save(bool wanted) {
+  saving_.store(true);
+  const Manifest manifest{.spaces = parts_.directory.own_spaces(),
+                          .wide = parts_.directory.wide_proxies(),
+                          .logical_machines = parts_.domain.logical_machines.held_by(parts_.domain.index)};
+  parts_.host.in_background([this, wanted, manifest] {
+    const Instant began = parts_.domain.clock.now();
+    outcome_ = {};
+    {
+      Saver saver(parts_.domain, archive_, epoch_);
+      const bool given_up = parts_.domain.cut.keep_through.load() == 0;
+      if (wanted && given_up) outcome_.error = "there was no memory to spare for it";
+      const bool scanned = wanted && !given_up && !cancelled_.load();
+      const bool savable = scanned && saver.scan();
+      saver.disarm();
+      const Instant scanned_at = parts_.domain.clock.now();
+      const double fleeting = saver.fleeting_share();
+      try {
+        if (savable) outcome_.files = saver.write(parts_.host.disk(), manifest, cancelled_);
+        if (scanned && !savable) outcome_.error = "a coroutine's history has outgrown its budget";
+      } catch (const std::exception& problem) {
+        outcome_.error = problem.what();
+      }
+      const Duration keeping = cost_of_keeping(saver.new_bytes(), parts_.domain.clock.now() - scanned_at);
+      outcome_.cost = scanned_at - began + std::chrono::duration_cast<Duration>(keeping * fleeting);
+    }
+    if (outcome_.files.empty()) {
+      for (auto file = archive_.files.upper_bound(archive_.last_committed_file); file != archive_.files.end();
+           ++file) {
+        parts_.host.disk().remove(file->second.name);
+      }
+    }
+    saving_.store(false);
+  });
+}
+
+// Idle cores do a checkpoint's work for nothing, although its copies still share the network.
+double Checkpointer::busy_share() const {
+  const Domain& domain = parts_.domain;
+  if (domain.alone()) return 1;
+  const double busy_workers =
+      1.0 * domain.scheduler.workers() * domain.peer_loads.standing(domain.index).busy / Standing::whole;
+  return std::clamp(busy_workers / domain.cores(), least_busy_share, 1.0);
+}
+
+std::optional<Answer> Checkpointer::when_saved() {
+  if (saving_.load()) return std::nullopt;
+  if (!outcome_.error.empty()) parts_.host.save_failed(epoch_, outcome_.error);
+  if (!outcome_.files.empty()) parts_.host.saved(epoch_, outcome_.files.back(), outcome_.files);
+  const auto each_core =
+      std::chrono::duration_cast<Duration>(outcome_.cost * busy_share() / parts_.domain.cores());
+  const auto cost =
+      static_cast<std::uint64_t>(std::min<Duration>(each_core, longest_interval) / microseconds(1));
+  return Answer{{cost, cost * cost}};
+}
+
+void Checkpointer::start() {
+  if (parts_.domain.attempt.checkpoints && parts_.domain.index == 0) schedule();
+}
+
+void Checkpointer::schedule() {
+  if (!wave_done_ || !committed_) return;
+  const Duration shortest =
+      parts_.domain.attempt.number == 1 && epoch_ == 0 ? first_interval : shortest_interval;
+  const std::int64_t share = parts_.domain.alone() ? lone_cost_share : cost_share;
+  next_ = parts_.domain.clock.now() +
+          fixed_interval_.value_or(std::clamp<Duration>(last_cost_ * share, shortest, longest_interval));
+}
+
+void Checkpointer::settled(Epoch epoch, bool committed) {
+  if (epoch != epoch_ || committed_) return;
+  committed_ = committed;
+  schedule();
+}
+
+Instant Checkpointer::next_deadline() const {
+  return salvage_ == Salvage::unasked ? std::max(next_, not_before_) : Instant::max();
+}
+
+void Checkpointer::tend(Instant now) {
+  if (salvage_ != Salvage::unasked) return tend_salvage();
+  if (now < next_deadline()) return;
+  next_ = Instant::max();
+  if (cancelled_.load()) return;
+  wave_done_ = false;
+  const bool last_committed = *std::exchange(committed_, std::nullopt);
+  parts_.waves.ask(Inquiry::arm, {parts_.domain.cut.epoch.load(), last_committed ? 1U : 0U},
+                   [this](const Answer&) { drain(); });
+}
+
+void Checkpointer::drain() {
+  parts_.waves.ask(Inquiry::drain, {}, [this](const Answer& drained) {
+    if (drained.sums[sent] != drained.sums[landed]) return drain();
+    const bool wanted = drained.sums[unsavable] == 0;
+    if (!wanted) committed_ = false;
+    parts_.waves.ask(Inquiry::save, {wanted ? 1U : 0U}, [this](const Answer& saved) {
+      // The mean is weighted by cost, so that idle machines do not make the busy ones save often.
+      last_cost_ = microseconds(saved.sums[squared_costs] / std::max<std::uint64_t>(saved.sums[costs], 1));
+      wave_done_ = true;
+      schedule();
+    });
+  });
+}
+
+std::uint64_t Checkpointer::dealings() const { return parts_.messenger.sent() + parts_.messenger.received(); }
+
+void Checkpointer::salvage(Epoch base) {
+  parts_.messenger.seal();
+  salvage_ = Salvage::waiting;
+  salvage_base_ = base;
+  if (base < quiet_since_ || base > epoch_ || dealings() != dealings_at_arm_) end_salvage({});
+}
+
+void Checkpointer::tend_salvage() {
+  if (salvage_ == Salvage::over || saving_.load()) return;
+  if (salvage_ == Salvage::saving) return end_salvage(outcome_.files);
+  if (salvage_ == Salvage::waiting) {
+    // Arming forgets the messages before it, so they are looked at first.
+    if (dealings() != dealings_at_arm_) return end_salvage({});
+    // Workers may be recording tasks for a cut that is under way, so it is finished rather than replaced.
+    if (stage() != Stage::draining) arm(parts_.domain.cut.epoch.load(), epoch_ == salvage_base_);
+    if (parts_.domain.cut.epoch.load() == epoch_) advance();
+    salvage_ = Salvage::draining;
+  }
+  const std::optional<Answer> drained = when_drained();
+  if (!drained) return;
+  if (drained->sums[unsavable] != 0 || dealings() != dealings_at_arm_) return end_salvage({});
+  salvage_ = Salvage::saving;
+  save(true);
+}
+
+void Checkpointer::end_salvage(const std::vector<std::string>& files) {
+  salvage_ = Salvage::over;
+  parts_.host.salvaged(epoch_, files);
+}
+
+}  // namespace troth::runtime

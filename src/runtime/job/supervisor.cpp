@@ -1,0 +1,189 @@
+#include "runtime/job/supervisor.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <bit>
+#include <set>
+#include <sstream>
+
+namespace troth::runtime {
+namespace {
+
+// A job that is merely waiting on the network is looked at this seldom.
+constexpr std::chrono::milliseconds patient_gap{100};
+constexpr std::chrono::microseconds eager_gap{200};
+constexpr std::chrono::milliseconds checkpoint_respite{500};
+constexpr std::size_t most_named = 6;
+
+enum IdleSum : std::size_t { sent, received, unfinished, held, blocked, draining };
+
+using BurdenWords = std::array<std::uint64_t, sizeof(Burden) / sizeof(std::uint64_t)>;
+
+Burden burden_of_all(const Words& each) {
+  Burden all;
+  for (ByteReader in(std::as_bytes(std::span(each))); !in.rest().empty();) all.include(in.get<Burden>());
+  return all;
+}
+
+std::string deadlock_message(const std::string& lines, std::uint64_t tasks) {
+  std::set<std::string> named;
+  std::istringstream in(lines);
+  for (std::string line; std::getline(in, line) && named.size() < most_named;) named.insert(line);
+  return fmt::format("deadlock: {} task{} can never run; waiting for {}", tasks, tasks == 1 ? "" : "s",
+                     fmt::join(named, ", and for "));
+}
+
+}  // namespace
+
+std::string unset_promises(const Domain& domain) {
+  // The program's own promises are where a cycle closes, so they come before the results of tasks.
+  std::vector<std::string> promises;
+  std::vector<std::string> results;
+  for (const Cell& cell : domain.cells.touched()) {
+    if ((cell.references.load() & ~linked_bit) == 0 || cell.is_set()) continue;
+    if (cell.origin != nullptr && promises.size() < most_named) promises.push_back(describe(*cell.origin));
+    if (cell.producer != nullptr && results.size() < 2) results.push_back(describe(cell.producer->spec));
+  }
+  std::string lines;
+  for (const std::string& line : promises.empty() ? results : promises) lines += line + '\n';
+  return lines;
+}
+
+Supervisor::Supervisor(Parts& parts, Checkpoints& checkpoints)
+    : parts_(parts), checkpoints_(checkpoints), stall_breaker_(parts, [this] { return is_idle(); }) {
+  parts.waves.on(Inquiry::idle, {.answer = [this] { return when_idle(); }});
+  parts.waves.on(Inquiry::give_up, {.begin = [this](const Words&) { checkpoints_.give_up(); }});
+  parts.waves.on(Inquiry::totals, {.answer = [this] { return totals(); }});
+  parts.waves.on(Inquiry::finishing, {.begin = [this](const Words&) {
+                   parts_.directory.hurry();
+                   if (auto* const transport = parts_.messenger.transport()) transport->flush(true);
+                   checkpoints_.cancel();
+                 }});
+  // First only the domains that hold one of the program's own promises answer, and then all.
+  const auto only_promises = std::make_shared<bool>();
+  parts.waves.on(Inquiry::deadlock, {[=](const Words& question) { *only_promises = question.at(0) != 0; },
+                                     [this, only_promises] {
+                                       const std::string lines = unset_promises(parts_.domain);
+                                       const bool results = lines.find("(made by") == std::string::npos;
+                                       return Answer{.lines = *only_promises && results ? "" : lines};
+                                     }});
+}
+
+Supervisor::~Supervisor() {
+  if (result_ != nullptr) parts_.context.unpin(*root_, *result_);
+}
+
+void Supervisor::hold_root() { root_ = &parts_.directory.resolve(root_address); }
+
+void Supervisor::spawn_root() {
+  Task& entry = parts_.context.new_task({.name = 1, .kind = entry_kind, .flags = TaskSpec::pinned},
+                                        *parts_.context.new_parcel({}));
+  ThreadContext::retain(*root_);
+  entry.result = root_;
+  entry.node = 0;
+  parts_.context.admit(entry, parts_.domain.cut.epoch.load());
+}
+
+void Supervisor::start(std::uint64_t restored_tasks) {
+  restored_tasks_ = restored_tasks;
+  started_ = true;
+  started_at_ = parts_.domain.clock.now();
+  next_wave_ = {};
+}
+
+bool Supervisor::is_idle() const {
+  return parts_.domain.scheduler.is_at_rest(parts_.domain.budget.blocked_tasks());
+}
+
+std::optional<Answer> Supervisor::when_idle() {
+  const Domain& domain = parts_.domain;
+  const Checkpoints::Stage stage = checkpoints_.stage();
+  const bool room_is_coming = domain.budget.held_tasks() != 0 && parts_.messenger.lending();
+  const bool idle = is_idle() && stage != Checkpoints::Stage::saving && !domain.outbox.filled.load() &&
+                    parts_.directory.idle() && !parts_.messenger.fetching() && !room_is_coming &&
+                    domain.failure_state.load() == 0;
+  if (!idle) return std::nullopt;
+  return Answer{{parts_.messenger.sent(), parts_.messenger.received(),
+                 static_cast<std::uint64_t>(domain.total(&WorkerState::unfinished)),
+                 domain.budget.held_tasks(), domain.budget.blocked_tasks(),
+                 stage == Checkpoints::Stage::draining ? 1U : 0U}};
+}
+
+Answer Supervisor::totals() {
+  const Domain& domain = parts_.domain;
+  const auto leaked = std::ranges::count_if(domain.cells.touched(), [](const Cell& cell) {
+    return (cell.references.load() & ~linked_bit) != 0 && cell.address != root_address;
+  });
+  const net::Traffic traffic = parts_.messenger.traffic();
+  const auto burden = std::bit_cast<BurdenWords>(parts_.directory.burden());
+  return {
+      {static_cast<std::uint64_t>(domain.total(&WorkerState::finished)), static_cast<std::uint64_t>(leaked),
+       traffic.bytes_sent, traffic.packets_sent, domain.heap.peak_bytes(), parts_.balancer.stolen(),
+       static_cast<std::uint64_t>(domain.total(&WorkerState::work_nanoseconds)),
+       static_cast<std::uint64_t>(domain.total(&WorkerState::network_nanoseconds))},
+      {burden.begin(), burden.end()}};
+}
+
+void Supervisor::tend(Instant now) {
+  if (!started_) return;
+  if (result_ == nullptr) {
+    result_ = ThreadContext::pin(*root_);
+    if (result_ == nullptr && root_->away) parts_.context.want(*root_, 0);
+    if (result_ != nullptr) {
+      if (result_->failed) return parts_.domain.fail(message_of(*result_));
+      parts_.waves.ask(Inquiry::finishing, {}, [](const Answer&) {});
+      if (next_wave_ != Instant::max()) next_wave_ = now;
+    }
+  }
+  if (now < next_wave_) return;
+  next_wave_ = Instant::max();
+  parts_.waves.ask(Inquiry::idle, {}, [this](const Answer& answer) { on_idle(answer); });
+}
+
+void Supervisor::on_idle(const Answer& answer) {
+  const bool balanced = answer.sums[sent] == answer.sums[received];
+  const bool quiet = balanced && balanced_at_ == answer.sums[sent];
+  const bool first_sign = balanced && !balanced_at_;
+  balanced_at_ = balanced && !quiet ? std::optional(answer.sums[sent]) : std::nullopt;
+  if (quiet) return on_quiet(answer);
+  const bool eager = finishing() || answer.sums[held] != 0;
+  next_wave_ = parts_.domain.clock.now();
+  if (!first_sign) next_wave_ += eager ? Duration(eager_gap) : Duration(patient_gap);
+}
+
+void Supervisor::on_quiet(const Answer& answer) {
+  Waves& waves = parts_.waves;
+  const auto look_again = [this] { next_wave_ = parts_.domain.clock.now() + eager_gap; };
+  if (answer.sums[draining] != 0) {
+    // Checkpoints that followed closely on each other could hide a quiet job for ever.
+    checkpoints_.put_off(parts_.domain.clock.now() + checkpoint_respite);
+    if (answer.sums[blocked] == 0) return look_again();
+    // The cut waits for a blocked task, which may be waiting for the memory that the cut keeps.
+    return waves.ask(Inquiry::give_up, {}, [look_again](const Answer&) { look_again(); });
+  }
+  if (answer.sums[held] != 0) return stall_breaker_.start([this] { next_wave_ = {}; });
+  if (const std::uint64_t stuck = answer.sums[unfinished]; stuck != 0 || !root_->is_set()) {
+    const auto fail = [this, stuck](const Answer& found) {
+      parts_.domain.fail(deadlock_message(found.lines, stuck));
+    };
+    return waves.ask(Inquiry::deadlock, {1}, [&waves, fail](const Answer& found) {
+      found.lines.empty() ? waves.ask(Inquiry::deadlock, {0}, fail) : fail(found);
+    });
+  }
+  if (result_ == nullptr) {
+    next_wave_ = {};
+    return;
+  }
+  waves.ask(Inquiry::totals, {}, [this](const Answer& total) {
+    const Worker::Scope scope(parts_.context);
+    const auto& sums = total.sums;
+    parts_.host.finished(
+        detail::decode_value<report>(*result_),
+        {sums[0] + restored_tasks_, restored_tasks_, sums[1], sums[2], sums[3], sums[4], sums[5],
+         Duration(sums[6]), Duration(result_->path_nanoseconds), burden_of_all(total.items),
+         Duration(sums[7]), parts_.domain.clock.now() - started_at_});
+  });
+}
+
+}  // namespace troth::runtime

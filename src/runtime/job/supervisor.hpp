@@ -1,0 +1,65 @@
+// Starts the job and finds its end. Domain 0 decides; the others only answer.
+//
+// The job is *quiet* when two waves in a row find every domain idle and the same number of messages sent and
+// received: nothing runs, and nothing can start. A quiet job has either ended, stalled for memory or
+// deadlocked.
+#pragma once
+
+#include "runtime/budget/stall_breaker.hpp"
+
+namespace troth::runtime {
+
+// Describes, a line each, the promises that this domain's tasks wait for. Requires: no worker is running.
+std::string unset_promises(const Domain& domain);
+
+// What the supervisor needs of a domain's checkpoints.
+class Checkpoints {
+ public:
+  enum class Stage : std::uint8_t { none, draining, saving };
+
+  virtual ~Checkpoints() = default;
+  [[nodiscard]] virtual Stage stage() const = 0;
+  // The job has its result, so a checkpoint is no longer worth finishing.
+  virtual void cancel() = 0;
+  // Frees what is being kept for a cut that has not drained, which then fails.
+  virtual void give_up() = 0;
+  // For domain 0: the next checkpoint starts no sooner than this.
+  virtual void put_off(Instant until) = 0;
+};
+
+class Supervisor {
+ public:
+  Supervisor(Parts& parts, Checkpoints& checkpoints);
+  ~Supervisor();
+  Supervisor(const Supervisor&) = delete;
+  Supervisor& operator=(const Supervisor&) = delete;
+
+  // For domain 0: holds on to the result, which makes it part of every checkpoint.
+  void hold_root();
+  void spawn_root();
+  void start(std::uint64_t restored_tasks);
+
+  void tend(Instant now);
+  [[nodiscard]] Instant next_deadline() const { return next_wave_; }
+  [[nodiscard]] bool finishing() const { return result_ != nullptr; }
+
+ private:
+  [[nodiscard]] bool is_idle() const;
+  std::optional<Answer> when_idle();
+  Answer totals();
+  void on_idle(const Answer& answer);
+  void on_quiet(const Answer& answer);
+
+  Parts& parts_;
+  Checkpoints& checkpoints_;
+  StallBreaker stall_breaker_;
+  Cell* root_ = nullptr;
+  Parcel* result_ = nullptr;
+  std::uint64_t restored_tasks_ = 0;
+  bool started_ = false;
+  Instant started_at_;
+  Instant next_wave_ = Instant::max();
+  std::optional<std::uint64_t> balanced_at_;  // the count of messages, if the last wave found none in flight
+};
+
+}  // namespace troth::runtime

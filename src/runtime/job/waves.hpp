@@ -1,0 +1,78 @@
+// Asks every domain a question and adds up the answers, over a tree whose root is domain 0.
+#pragma once
+
+#include "runtime/promise/messenger.hpp"
+
+namespace troth::runtime {
+
+// One wave of each kind may be under way at a time.
+enum class Inquiry : std::uint8_t {
+  // The end of a job: job/supervisor.hpp.
+  idle,
+  finishing,
+  totals,
+  deadlock,
+  give_up,
+  // A stall for memory: budget/stall_breaker.hpp.
+  demand,
+  offer,
+  force,
+  // A checkpoint: job/checkpointer.hpp.
+  arm,
+  drain,
+  save,
+  // A restore: job/restorer.hpp.
+  spaces,
+  claim,
+  claimed,
+  begin,
+  count,
+};
+
+using Words = std::vector<std::uint64_t>;
+
+struct Answer {
+  std::array<std::uint64_t, 8> sums{};
+  Words items;        // joined
+  std::string lines;  // joined, up to a limit
+};
+
+class Waves {
+ public:
+  struct Handler {
+    // Runs as the question passes down. It may be empty.
+    std::function<void(const Words&)> begin;
+    // Polled once the subtree has answered, until it gives an answer. It may be empty.
+    std::function<std::optional<Answer>()> answer;
+  };
+
+  Waves(const Domain& domain, Messenger& messenger);
+
+  void on(Inquiry inquiry, Handler handler) { lane(inquiry).handler = std::move(handler); }
+  // For domain 0.
+  void ask(Inquiry inquiry, const Words& question, std::function<void(const Answer&)> done);
+  void on_message(Message& message);
+  // Returns true if a wave moved on.
+  bool tend();
+  // Whether a wave has become due here since tend() last looked.
+  [[nodiscard]] bool has_news() const { return (due_ & ~polled_) != 0; }
+
+ private:
+  struct Lane {
+    Handler handler;
+    std::function<void(const Answer&)> done;
+    Answer gathered;
+    std::uint32_t awaited = 0;
+  };
+
+  Lane& lane(Inquiry inquiry) { return lanes_.at(static_cast<std::size_t>(inquiry)); }
+  void pass_down(Inquiry inquiry, const Words& question);
+
+  const Domain& domain_;
+  Messenger& messenger_;
+  std::array<Lane, static_cast<std::size_t>(Inquiry::count)> lanes_;
+  std::uint32_t due_ = 0;  // a bit for each lane that waits only for this domain's own answer
+  std::uint32_t polled_ = 0;
+};
+
+}  // namespace troth::runtime

@@ -1,0 +1,35 @@
+#include "runtime/node/local_disk.hpp"
+
+#include <sys/mman.h>
+
+#include "base/whole_file.hpp"
+
+namespace troth::runtime {
+
+std::shared_ptr<const Bytes> map_file(const std::filesystem::path& path) {
+  const OpenFile file(path, O_RDONLY);
+  const std::size_t size = std::filesystem::file_size(path);
+  if (size == 0) return std::make_shared<Bytes>();
+  void* const start = mmap(nullptr, size, PROT_READ, MAP_PRIVATE | MAP_POPULATE, file.descriptor(), 0);
+  if (start == MAP_FAILED)
+    throw std::system_error(errno, std::generic_category(), "cannot map " + path.string());
+  return {new Bytes(static_cast<const std::byte*>(start), size), [start, size](const Bytes* view) {
+            munmap(start, size);
+            delete view;
+          }};
+}
+
+void LocalDisk::append(const std::string& name, Bytes bytes) {
+  if (spare_bytes_ != 0 && std::filesystem::space(folder_).available < spare_bytes_ + bytes.size()) {
+    throw std::system_error(ENOSPC, std::generic_category(), "cannot write " + (folder_ / name).string());
+  }
+  OpenFile(folder_ / name, O_WRONLY | O_CREAT | O_APPEND)
+      .write_all({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+}
+
+void LocalDisk::remove(const std::string& name) {
+  std::error_code already_gone;
+  std::filesystem::remove(folder_ / name, already_gone);
+}
+
+}  // namespace troth::runtime

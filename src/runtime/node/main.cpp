@@ -1,0 +1,154 @@
+// What troth::run does: makes this process a domain, alone or as its keeper directs.
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sched.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <charconv>
+#include <csignal>
+#include <fstream>
+#include <random>
+
+#include "net/tcp.hpp"
+#include "runtime/node/crash.hpp"
+#include "runtime/node/identity.hpp"
+#include "runtime/node/output_files.hpp"
+#include "runtime/node/process_host.hpp"
+
+namespace troth::runtime {
+namespace {
+
+std::uint32_t usable_cores() {
+  cpu_set_t allowed;
+  sched_getaffinity(0, sizeof allowed, &allowed);
+  return static_cast<std::uint32_t>(CPU_COUNT(&allowed));
+}
+
+// NOLINTBEGIN(concurrency-mt-unsafe): the environment is read before any thread starts
+std::optional<std::uint32_t> setting(const char* name, std::uint32_t most) {
+  const char* const text = std::getenv(name);
+  if (text == nullptr) return std::nullopt;
+  const char* const end = text + std::strlen(text);
+  std::uint32_t value = 0;
+  if (std::from_chars(text, end, value).ptr != end || value == 0 || value > most) {
+    throw error(fmt::format("{} must be a number from 1 to {}, not '{}'", name, most, text));
+  }
+  return value;
+}
+
+launch::Launch read_launch() {
+  if (const char* const path = std::getenv(launch::launch_variable)) {
+    auto launch = nlohmann::json::parse(std::ifstream(path)).get<launch::Launch>();
+    // A program that a task starts is no part of this job.
+    unsetenv(launch::launch_variable);
+    for (const int fd : {launch.control_fd, launch.listener_fd}) fcntl(fd, F_SETFD, FD_CLOEXEC);
+    return launch;
+  }
+  const std::uint32_t cores = usable_cores();
+  constexpr std::uint32_t most_threads = 4096;
+  launch::Domain shape{.nodes = setting("TROTH_NODES", most_threads).value_or(1)};
+  shape.workers = setting("TROTH_WORKERS", most_threads).value_or(std::max(1U, cores / shape.nodes));
+  return {
+      .domains = {shape},
+      .memory_bytes = static_cast<std::uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) / 10 * 8),
+      .crowded = shape.nodes * shape.workers > cores};
+}
+// NOLINTEND(concurrency-mt-unsafe)
+
+Attempt attempt_of(const launch::Launch& launch, std::vector<std::string> arguments, detail::Entry entry) {
+  std::vector<Topology::Shape> shapes;
+  shapes.reserve(launch.domains.size());
+  for (const launch::Domain& domain : launch.domains) shapes.push_back({domain.nodes, domain.workers});
+  Attempt attempt{Topology(std::move(shapes)),    launch.attempt, entry, std::move(arguments),
+                  !launch.checkpoint_dir.empty(), std::nullopt};
+  if (launch.control_fd >= 0) attempt.inputs = launch.inputs;
+  attempt.write_trace = open_trace(launch, attempt.topology);
+  attempt.host_cores = usable_cores();
+  return attempt;
+}
+
+Agent::Options agent_options(const launch::Launch& launch) {
+  std::random_device entropy;
+  Agent::Options options{.seed = std::uint64_t{entropy()} << 32 | entropy(),
+                         .restores = !launch.restore.empty()};
+  for (const launch::Part& part : launch.restore) {
+    if (part.domain == launch.domain) options.load(part.manifest, part.own);
+  }
+  if (const auto interval = setting("TROTH_CHECKPOINT_MS", UINT32_MAX)) {
+    options.checkpoint_interval = std::chrono::milliseconds(*interval);
+  }
+  return options;
+}
+
+// Returns the process of every node, this one first.
+std::vector<pid_t> fork_nodes(const launch::Launch& launch, Domain& domain, Wakeups& wakeups) {
+  std::vector<pid_t> nodes{getpid()};
+  (void)std::fflush(nullptr);
+  for (std::uint32_t node = 1; node < launch.domains.at(launch.domain).nodes; ++node) {
+    const pid_t pid = fork();
+    if (pid < 0) throw std::system_error(errno, std::generic_category(), "cannot start a node");
+    if (pid != 0) {
+      nodes.push_back(pid);
+      continue;
+    }
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    if (getppid() != nodes.front()) std::_Exit(1);
+    close(launch.listener_fd);
+    write_to_own_log(launch, domain.attempt.topology.node_number({domain.index, node}));
+    WorkerPool pool(domain, wakeups, nullptr, launch.crowded);
+    pool.start_workers(node);
+    pool.join_workers();
+    (void)std::fflush(nullptr);
+    std::_Exit(0);
+  }
+  return nodes;
+}
+
+void run_domain(const launch::Launch& launch, const Attempt& attempt) {
+  if (launch.control_fd >= 0) (void)std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  Agent::Options options = agent_options(launch);
+  options.compares_clocks = static_cast<bool>(attempt.write_trace);
+  const Topology::Shape shape = attempt.topology.shape(launch.domain);
+  const SteadyClock clock;
+  Wakeups wakeups;
+  const memory::Mapping mapping(Domain::mapping_bytes(launch.memory_bytes, shape), shape.nodes > 1);
+  Domain& domain =
+      Domain::create(mapping.bytes(), attempt, launch.domain, launch.memory_bytes, clock, wakeups);
+  report_crashes(launch.control_fd);
+  const std::vector<pid_t> nodes = fork_nodes(launch, domain, wakeups);
+
+  const std::string own_identity = launch.control_fd >= 0 ? identity() : "";
+  const MakeTransport make_transport = [&](net::ReceiveBuffers& buffers) {
+    net::TcpOptions tcp{.self = launch.domain,
+                        .listener = launch.listener_fd,
+                        .key = launch.key,
+                        .identity = own_identity,
+                        .region = domain.region};
+    for (const launch::Domain& peer : launch.domains) tcp.addresses.push_back(peer.address);
+    return net::make_tcp_transport(std::move(tcp), buffers, clock);
+  };
+  ProcessHost host(launch, domain);
+  Agent agent(domain, host, make_transport, options);
+  WorkerPool pool(domain, wakeups, &agent, launch.crowded);
+  host.watch(pool, nodes, own_identity);
+  pool.start_workers(0);
+  pool.serve();
+  pool.join_workers();
+  for (const pid_t node : std::span(nodes).subspan(1)) waitpid(node, nullptr, 0);
+}
+
+}  // namespace
+}  // namespace troth::runtime
+
+int troth::detail::run_job(int argc, char** argv, Entry entry) {
+  try {
+    const launch::Launch launch = runtime::read_launch();
+    runtime::run_domain(launch, runtime::attempt_of(launch, {argv + 1, argv + argc}, entry));
+    return 0;
+  } catch (const std::exception& problem) {
+    runtime::complain(problem.what());
+    return 1;
+  }
+}

@@ -1,0 +1,45 @@
+#include "runtime/node/output_files.hpp"
+
+#include "base/clock.hpp"
+#include "base/whole_file.hpp"
+#include "runtime/promise/names.hpp"
+#include "runtime/promise/overlay.hpp"
+
+namespace troth::runtime {
+
+launch::TraceSink open_trace(const launch::Launch& launch, const Topology& topology) {
+  const char* const path = std::getenv("TROTH_TRACE");  // NOLINT(concurrency-mt-unsafe)
+  if (path == nullptr) return {};
+  launch::TraceHeader header{
+      .version = launch::trace_version,
+      .domain = launch.domain,
+      .parent = launch.domain == 0 ? 0 : Overlay(topology.domains(), launch.domain).parent(0),
+      .first_node = topology.node_number({launch.domain, 0}),
+      .nodes = topology.shape(launch.domain).nodes,
+      .workers = topology.shape(launch.domain).workers,
+      .wall_clock_lead = Duration(std::chrono::system_clock::now().time_since_epoch() -
+                                  std::chrono::steady_clock::now().time_since_epoch())
+                             .count()};
+  for (const detail::TaskKind& kind : task_kinds()) header.kinds.emplace_back(kind.name);
+
+  const auto file = std::make_shared<OpenFile>(path, O_WRONLY | O_CREAT | O_TRUNC | O_APPEND);
+  file->write_all(nlohmann::json(header).dump(-1, ' ', true, nlohmann::json::error_handler_t::replace) +
+                  '\n');
+  return [file](std::uint32_t /*domain*/, std::span<const launch::TraceRecord> records) {
+    // A trace that meets a full disk ends there, and the job goes on.
+    [[maybe_unused]] const ssize_t written = write(file->descriptor(), records.data(), records.size_bytes());
+  };
+}
+
+void complain(std::string_view text) noexcept {
+  (void)std::fprintf(stderr, "troth: %.*s\n", static_cast<int>(text.size()), text.data());
+}
+
+void write_to_own_log(const launch::Launch& launch, std::uint32_t node) {
+  if (launch.log_dir.empty()) return;
+  const OpenFile log(std::filesystem::path(launch.log_dir) / launch::log_name(launch.attempt, node),
+                     O_WRONLY | O_CREAT | O_APPEND);
+  for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) dup2(log.descriptor(), stream);
+}
+
+}  // namespace troth::runtime

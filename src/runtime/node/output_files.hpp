@@ -1,0 +1,19 @@
+// The files in which a real node leaves its tasks' output and their trace.
+#pragma once
+
+#include "launch/launch.hpp"
+#include "launch/trace.hpp"
+#include "runtime/promise/topology.hpp"
+
+namespace troth::runtime {
+
+// Empty unless TROTH_TRACE names a file. Requires: no other thread runs yet.
+launch::TraceSink open_trace(const launch::Launch& launch, const Topology& topology);
+
+// Prints a line on stderr, or nothing if its disk is full.
+void complain(std::string_view text) noexcept;
+
+// Points stdout and stderr of a forked node at its own log.
+void write_to_own_log(const launch::Launch& launch, std::uint32_t node);
+
+}  // namespace troth::runtime

@@ -1,0 +1,41 @@
+// Prepares the fresh memory of the heap and of the cells a little ahead of their users.
+//
+// The first touch of a huge page can take 10 ms on a virtual machine. Met by the agent, that stops all of the
+// domain's traffic; met by a task on the critical path, it stops the job.
+//
+// Memory that nodes share gets small pages unless huge ones are asked for range by range. Each node would
+// then take a fault of its own for every 4 KiB that it touched.
+#pragma once
+
+#include <array>
+#include <thread>
+
+#include "runtime/promise/domain.hpp"
+
+namespace troth::runtime {
+
+class Prefaulter {
+ public:
+  explicit Prefaulter(const Domain& domain);
+
+  // Call now and then, from one thread. It is cheap.
+  void tend();
+
+ private:
+  enum Area : std::size_t { heap, cells };
+
+  // These are offsets in the domain's region.
+  [[nodiscard]] std::size_t start(Area area) const;
+  [[nodiscard]] std::size_t used(Area area) const;
+  [[nodiscard]] std::size_t wanted(Area area) const;
+  [[nodiscard]] bool is_due(Area area) const;
+  bool advance(Area area);
+
+  const Domain& domain_;
+  const bool shared_;
+  std::array<std::size_t, 2> prepared_{};  // the thread's alone while it runs
+  std::atomic<bool> running_{false};
+  std::jthread thread_;
+};
+
+}  // namespace troth::runtime

@@ -1,0 +1,242 @@
+#include "runtime/node/process_host.hpp"
+
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "runtime/node/output_files.hpp"
+
+namespace troth::runtime {
+namespace {
+
+constexpr std::chrono::milliseconds progress_interval{500};
+
+// Tasks may still be running, so nothing is unwound.
+[[noreturn]] void leave(std::string_view complaint) {
+  (void)std::fflush(stdout);
+  if (!complaint.empty()) complain(complaint);
+  std::_Exit(1);
+}
+
+Bytes bytes_of(const file& output) { return std::as_bytes(output.bytes.span()); }
+
+std::string name_problem(const report& result) {
+  for (const file& output : result.files) {
+    const std::string& name = output.name;
+    if (name.empty() || name == "." || name == ".." ||
+        name.find_first_of(std::string_view("/\0", 2)) != std::string::npos) {
+      return fmt::format("the result's file '{}' needs a plain name, with no folder", name);
+    }
+  }
+  return "";
+}
+
+void write_whole(Disk& folder, const std::string& name, Bytes bytes) {
+  folder.remove(name);
+  folder.append(name, bytes);
+}
+
+}  // namespace
+
+ProcessHost::ProcessHost(const launch::Launch& launch, Domain& domain)
+    : launch_(launch),
+      domain_(domain),
+      disk_(launch.checkpoint_dir, launch::spare_disk_bytes),
+      inspector_(domain, [this](const Address& address) {
+        const Cell* cell = nullptr;
+        pool_->with_agent([&](Agent& agent) { cell = agent.find_linked(address); });
+        return cell;
+      }) {}
+
+ProcessHost::~ProcessHost() {
+  if (background_.joinable()) background_.join();
+  if (listener_.joinable()) listener_.join();
+}
+
+void ProcessHost::tell(const nlohmann::json& message) {
+  const std::string line = message.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + '\n';
+  const std::lock_guard hold(telling_);
+  for (std::string_view rest = line; !rest.empty();) {
+    const ssize_t sent = send(launch_.control_fd, rest.data(), rest.size(), MSG_NOSIGNAL);
+    if (sent < 0 && errno != EINTR && errno != EAGAIN) leave("");
+    if (sent > 0) rest.remove_prefix(static_cast<std::size_t>(sent));
+  }
+}
+
+void ProcessHost::watch(WorkerPool& pool, const std::vector<pid_t>& nodes, const std::string& identity) {
+  pool_ = &pool;
+  if (has_keeper()) tell({{"type", "started"}, {"pids", nodes}, {"identity", identity}});
+  if (has_keeper() || nodes.size() > 1) listener_ = std::thread([this, nodes] { listen(nodes); });
+}
+
+void ProcessHost::listen(const std::vector<pid_t>& nodes) {
+  std::vector<pollfd> watched{{launch_.control_fd, POLLIN, 0}};
+  for (const pid_t pid : std::span(nodes).subspan(1)) {
+    watched.push_back({static_cast<int>(syscall(SYS_pidfd_open, pid, 0)), POLLIN, 0});
+  }
+  std::string unread;
+  for (Instant next_progress;;) {
+    poll(watched.data(), watched.size(), progress_interval.count());
+    if (ended_.load()) return;
+    for (std::size_t node = 1; node < watched.size(); ++node) {
+      if (watched[node].revents != 0) leave(fmt::format("node {} (process {}) has died", node, nodes[node]));
+    }
+    if (!has_keeper()) continue;
+    if (watched[0].revents != 0) {
+      std::array<char, 4096> chunk{};
+      const ssize_t size = read(launch_.control_fd, chunk.data(), chunk.size());
+      if (size == 0 || (size < 0 && errno != EINTR && errno != EAGAIN)) leave("");
+      unread.append(chunk.data(), std::max<ssize_t>(size, 0));
+      for (std::size_t end = 0; (end = unread.find('\n')) != std::string::npos; unread.erase(0, end + 1)) {
+        obey(nlohmann::json::parse(unread.substr(0, end)));
+      }
+    }
+    if (const Instant now = domain_.clock.now(); now >= next_progress) {
+      next_progress = now + progress_interval * 9 / 10;
+      tell_progress();
+    }
+  }
+}
+
+void ProcessHost::obey(const nlohmann::json& order) {
+  const std::string type = order.at("type");
+  if (type == "committed" || type == "abandoned") {
+    pool_->with_agent(
+        [&](Agent& agent) { agent.checkpoint_settled(order.at("epoch"), type == "committed"); });
+  } else if (type == "salvage") {
+    pool_->with_agent([&](Agent& agent) { agent.salvage(order.at("epoch")); });
+  } else if (type == "ask") {
+    nlohmann::json answer = inspector_.answer(order.at("what"));
+    answer.update({{"type", "answer"}, {"id", order.at("id")}});
+    tell(answer);
+  }
+}
+
+void ProcessHost::tell_progress() {
+  std::string note;
+  if (const int count = domain_.cut.unsavable.load(); count != 0) {
+    note = fmt::format("checkpoints wait for {} coroutine(s) whose history outgrew its budget to end", count);
+  } else if (const std::size_t held = domain_.budget.held_tasks(); held != 0) {
+    note = fmt::format("{} tasks are held back until memory is free", held);
+  }
+  const auto ready = static_cast<std::int64_t>(domain_.scheduler.ready_tasks());
+  tell({{"type", "progress"},
+        {"tasks", domain_.total(&WorkerState::finished)},
+        {"waiting", std::max<std::int64_t>(0, domain_.total(&WorkerState::unfinished) - ready)},
+        {"ready", ready},
+        {"memory_bytes", domain_.budget.used()},
+        {"network_bytes", domain_.network_bytes.get()},
+        {"note", note},
+        {"nodes", inspector_.observe_nodes()},
+        {"hot", inspector_.hot_promises()}});
+}
+
+void ProcessHost::print(const report& result) {
+  for (const file& output : result.files) {
+    std::ofstream out(output.name, std::ios::binary);
+    if (!out.write(output.bytes.data(), static_cast<std::streamsize>(output.bytes.size())).flush()) {
+      throw std::system_error(errno, std::generic_category(), output.name);
+    }
+  }
+  fmt::print("{}\n", result.text);
+  (void)std::fflush(stdout);
+}
+
+void ProcessHost::finished(const report& result, const Totals& totals) {
+  if (const std::string problem = name_problem(result); !problem.empty()) return failed(problem);
+  try {
+    if (!has_keeper()) {
+      if (totals.leaked_promises != 0) complain(fmt::format("{} promises leaked", totals.leaked_promises));
+      print(result);
+      ended_.store(true);
+      return pool_->stop();
+    }
+    LocalDisk folder(launch_.result_dir);
+    write_whole(folder, "text", std::as_bytes(std::span(result.text)));
+    nlohmann::json files = nlohmann::json::array();
+    for (const file& output : result.files) {
+      files.push_back({{"name", output.name}, {"path", fmt::format("file-{}", files.size())}});
+      write_whole(folder, files.back()["path"], bytes_of(output));
+    }
+    (void)std::fflush(stdout);
+    std::uint64_t workers = 0;
+    for (const launch::Domain& each : launch_.domains) workers += std::uint64_t{each.nodes} * each.workers;
+    const auto seconds = [](Duration time) { return std::chrono::duration<double>(time).count(); };
+    tell({{"type", "done"},
+          {"text_file", "text"},
+          {"files", files},
+          {"tasks", totals.tasks},
+          {"restored_tasks", totals.restored_tasks},
+          {"leaked_promises", totals.leaked_promises},
+          {"network_bytes", totals.network_bytes},
+          {"network_packets", totals.network_packets},
+          {"peak_heap_bytes", totals.peak_heap_bytes},
+          {"stolen_tasks", totals.stolen_tasks},
+          {"most_home_copies_sent", totals.burden.home.copies_sent},
+          {"most_home_operations", totals.burden.home.operations},
+          {"most_relay_copies_sent", totals.burden.relay.copies_sent},
+          {"most_relay_operations", totals.burden.relay.operations},
+          {"most_copies_received", totals.burden.relay.copies_received},
+          {"relayed_copies", totals.burden.relayed_copies},
+          {"workers", workers},
+          {"run_seconds", seconds(totals.run)},
+          {"work_seconds", seconds(totals.work)},
+          {"path_seconds", seconds(totals.path)},
+          {"network_seconds", seconds(totals.network)}});
+  } catch (const std::system_error& problem) {
+    // The fault is this machine's and not the job's, so the attempt ends as if the node were lost.
+    leave(fmt::format("cannot write the result: {}", problem.what()));
+  }
+}
+
+void ProcessHost::failed(std::string_view error) {
+  if (!has_keeper()) leave(error);
+  tell({{"type", "failed"}, {"error", error}});
+}
+
+void ProcessHost::saved(Epoch epoch, const std::string& manifest, const std::vector<std::string>& files) {
+  tell({{"type", "checkpoint"}, {"epoch", epoch}, {"manifest", manifest}, {"files", files}});
+}
+
+void ProcessHost::save_failed(Epoch epoch, std::string_view error) {
+  tell({{"type", "checkpoint_failed"}, {"epoch", epoch}, {"error", error}});
+}
+
+void ProcessHost::salvaged(Epoch epoch, const std::vector<std::string>& files) {
+  tell({{"type", "salvaged"},
+        {"epoch", epoch},
+        {"manifest", files.empty() ? "" : files.back()},
+        {"files", files}});
+}
+
+void ProcessHost::restored(std::uint64_t tasks) {
+  if (has_keeper()) tell({{"type", "restored"}, {"tasks", tasks}});
+}
+
+void ProcessHost::restore_failed(const std::string& file, std::string_view error) {
+  tell({{"type", "restore_failed"}, {"file", file}, {"error", error}});
+}
+
+void ProcessHost::in_background(std::function<void()> work) {
+  if (background_.joinable()) background_.join();
+  background_ = std::thread([this, work = std::move(work)] {
+    work();
+    domain_.signals.wake_agent();
+  });
+}
+
+void ProcessHost::in_parallel(std::size_t count, const std::function<void(std::size_t)>& work) {
+  std::atomic<std::size_t> next{0};
+  std::vector<std::jthread> threads(std::min<std::size_t>(count, domain_.scheduler.workers()));
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      for (std::size_t index = next++; index < count; index = next++) work(index);
+    });
+  }
+}
+
+}  // namespace troth::runtime

@@ -1,0 +1,56 @@
+// The surroundings of an agent in a real process: a keeper on the other end of a socket, or a terminal.
+#pragma once
+
+#include <mutex>
+#include <thread>
+
+#include "launch/launch.hpp"
+#include "runtime/node/inspector.hpp"
+#include "runtime/node/local_disk.hpp"
+#include "runtime/node/worker_pool.hpp"
+
+namespace troth::runtime {
+
+class ProcessHost final : public Host {
+ public:
+  // Without a keeper, `launch.control_fd` is negative.
+  ProcessHost(const launch::Launch& launch, Domain& domain);
+  ~ProcessHost() override;
+  ProcessHost(const ProcessHost&) = delete;
+  ProcessHost& operator=(const ProcessHost&) = delete;
+
+  // Starts the thread that talks to the keeper, and that ends the process if one of the other nodes dies.
+  void watch(WorkerPool& pool, const std::vector<pid_t>& nodes, const std::string& identity);
+
+  void finished(const report& result, const Totals& totals) override;
+  void failed(std::string_view error) override;
+  void unreachable(DomainIndex peer) override { tell({{"type", "unreachable"}, {"domain", peer}}); }
+  void saved(Epoch epoch, const std::string& manifest, const std::vector<std::string>& files) override;
+  void salvaged(Epoch epoch, const std::vector<std::string>& files) override;
+  void save_failed(Epoch epoch, std::string_view error) override;
+  void restored(std::uint64_t tasks) override;
+  void restore_failed(const std::string& file, std::string_view error) override;
+  Disk& disk() override { return disk_; }
+  void in_background(std::function<void()> work) override;
+  void in_parallel(std::size_t count, const std::function<void(std::size_t)>& work) override;
+
+ private:
+  [[nodiscard]] bool has_keeper() const { return launch_.control_fd >= 0; }
+  void tell(const nlohmann::json& message);
+  void listen(const std::vector<pid_t>& nodes);
+  void obey(const nlohmann::json& order);
+  void tell_progress();
+  void print(const report& result);
+
+  const launch::Launch& launch_;
+  Domain& domain_;
+  LocalDisk disk_;
+  WorkerPool* pool_ = nullptr;
+  Inspector inspector_;  // the listener's
+  std::mutex telling_;
+  std::thread background_;
+  std::thread listener_;
+  std::atomic<bool> ended_{false};
+};
+
+}  // namespace troth::runtime

@@ -1,0 +1,211 @@
+#include "runtime/promise/dataflow.hpp"
+
+#include "base/require.hpp"
+
+namespace troth::runtime {
+namespace {
+
+// Counts `arrived` values off. Returns true for the last.
+bool count_down(Task& task, std::uint32_t arrived) {
+  return task.missing.load(std::memory_order_acquire) == arrived ||
+         task.missing.fetch_sub(arrived, std::memory_order_acq_rel) == arrived;
+}
+
+void note_size(Cell& cell, const Parcel& value) {
+  cell.value_bytes.store(static_cast<std::uint32_t>(value.total_bytes), std::memory_order_relaxed);
+}
+
+}  // namespace
+
+Task& Dataflow::new_task(const TaskSpec& spec, Parcel& arguments) {
+  Task& task = allocate_task(spec, arguments);
+  take_handles(task);
+  return task;
+}
+
+Task& Dataflow::allocate_task(const TaskSpec& spec, Parcel& arguments) {
+  std::uint32_t inputs = 0;
+  for (const Handle& handle : arguments.handles()) inputs += handle.role == Role::input ? 1 : 0;
+  Task& task = *new (allocate(Task::bytes_for(inputs))) Task;
+  task.spec = spec;
+  task.arguments = &arguments;
+  task.input_count = inputs;
+  task.argument_bytes = sizeof(Parcel) + arguments.handle_count * sizeof(Handle) + arguments.body_bytes;
+  return task;
+}
+
+void Dataflow::take_handles(Task& task) {
+  std::size_t next = 0;
+  for (const Handle& handle : task.arguments->handles()) {
+    if (handle.role != Role::input) {
+      if (handle.role == Role::promise && handle.cell != nullptr) task.hold(*handle.cell->origin);
+      continue;
+    }
+    task.waiters()[next] = {nullptr, &task, handle.cell};
+    task.inputs()[next++] = nullptr;
+  }
+}
+
+void Dataflow::free_task(Task& task) {
+  if (task.arguments != nullptr) {
+    for (Waiter& waiter : task.waiters()) {
+      if (Parcel* const value = task.inputs()[&waiter - task.waiters().data()]) unpin(*waiter.cell, *value);
+    }
+    release(*task.arguments);
+  }
+  if (task.result != nullptr) release(*task.result);
+  deallocate(&task, Task::bytes_for(task.input_count));
+}
+
+void Dataflow::route(Task& task) const {
+  Location start{domain().index, any_node};
+  if (domain().alone() && domain().scheduler.is_one_node()) {
+    start.node = 0;
+  } else if ((task.spec.flags & TaskSpec::routed) != 0) {
+    start = domain().logical_machines.locate(task.spec.team, task.spec.place);
+    // These name a machine. Within it, the core that makes a task ready has more of its inputs in cache.
+    const bool any_will_do =
+        task.spec.place.by == place::rule::tile || task.spec.place.by == place::rule::machine;
+    if (any_will_do && (task.spec.flags & TaskSpec::pinned) == 0) start.node = any_node;
+  } else if ((task.spec.flags & TaskSpec::pinned) != 0) {
+    start.node = domain().scheduler.node_of(thread_number_);
+  }
+  task.start_domain = static_cast<std::uint16_t>(start.domain);
+  task.node = start.node;
+}
+
+void Dataflow::submit(Task& task, Epoch epoch) {
+  if (task.start_domain == domain().index) return admit(task, epoch);
+  post({.kind = Command::Kind::send_task, .epoch = epoch, .task = &task});
+}
+
+void Dataflow::admit(Task& task, Epoch epoch) {
+  thread_.unfinished.add(1);
+  task.result->producer = &task;
+  // Release publishes the task to a checkpoint's scan.
+  task.result->task_epoch.store(epoch, std::memory_order_release);
+  task.input_count == 0 ? make_ready(task) : wait(task, task.waiters());
+}
+
+void Dataflow::wait(Task& task, std::span<Waiter> waiters) {
+  // The task, and so its cells, may go once its last waiter is attached. An extra count puts that off if the
+  // last cell is still needed then.
+  const bool guarded = waiters.back().cell->away;
+  std::uint32_t present = guarded ? 1 : 0;
+  task.missing.store(static_cast<std::uint32_t>(waiters.size()) + present, std::memory_order_relaxed);
+  for (Waiter& waiter : waiters) {
+    Cell& cell = *waiter.cell;
+    detail::prefetch_cell_ahead(waiters, &waiter - waiters.data());
+    const bool away = cell.away;
+    if (cell.is_set() || (task.pins_on_wake && task.value_for(waiter) != nullptr)) {
+      if (!away) waiter.expect(cell.value, cell.value_bytes.load(std::memory_order_relaxed));
+      ++present;
+      continue;
+    }
+    if (present != 0 && !guarded && &waiter == &waiters.back()) count_down(task, std::exchange(present, 0));
+    if (!attach(cell, waiter)) {
+      ++present;
+    } else if (away) {
+      want(cell, task.spec.priority);
+    }
+  }
+  if (present == 0 || !count_down(task, present)) return;
+  task.missing.store(0, std::memory_order_relaxed);
+  make_ready(task);
+}
+
+void Dataflow::make_ready(Task& task) {
+  task.ready_at = domain().microseconds.load(std::memory_order_relaxed);
+  Task* queued = &task;
+  if (keeps_successor_ && (successor_ == nullptr || task.spec.priority <= successor_->spec.priority)) {
+    std::swap(queued, successor_);
+  }
+  if (queued != nullptr) enqueue(*queued);
+}
+
+void Dataflow::want(Cell& cell, std::int64_t priority) {
+  if (cell.wanted.load() || cell.wanted.exchange(true)) return;
+  retain(cell);
+  post({.kind = Command::Kind::fetch, .priority = priority, .cell = &cell});
+}
+
+void Dataflow::set(Cell& cell, Parcel& value, Epoch epoch, std::int64_t priority) {
+  if (cell.away) {
+    if (value.total_bytes >= Budget::notable_bytes)
+      domain().budget.count_shipped(static_cast<std::int64_t>(value.total_bytes));
+    retain(cell);
+    post({.kind = Command::Kind::send_home,
+          .epoch = epoch,
+          .priority = priority,
+          .cell = &cell,
+          .value = retain(value)});
+    return fill(cell, value);
+  }
+  require(cell.value == nullptr, "a promise was set twice at its home");
+  cell.value = &value;
+  note_size(cell, value);
+  cell.value_epoch.store(epoch, std::memory_order_release);
+  wake(cell, cell.state.exchange(set_state, std::memory_order_acq_rel), &value);
+}
+
+void Dataflow::fill(Cell& cell, Parcel& value) {
+  std::uintptr_t waiters = 0;
+  {
+    const std::lock_guard hold(cell.lock);
+    if (cell.value == nullptr) {
+      cell.value = retain(value);
+      note_size(cell, value);
+      waiters = cell.state.exchange(set_state, std::memory_order_acq_rel);
+    }
+  }
+  wake(cell, waiters, &value);
+  release(value);
+}
+
+bool Dataflow::announce(Cell& cell, std::size_t value_bytes) {
+  std::uintptr_t waiters = 0;
+  {
+    // The lock keeps a local setter from waking the list.
+    const std::lock_guard hold(cell.lock);
+    if (cell.value != nullptr) return true;
+    cell.value_bytes.store(static_cast<std::uint32_t>(value_bytes), std::memory_order_relaxed);
+    // First, so that whoever waits after the list is taken asks again.
+    cell.wanted.store(false);
+    waiters = cell.state.load();
+    do {
+      for (const Waiter* waiter = Cell::waiters_in(waiters); waiter != nullptr; waiter = waiter->next) {
+        if (waiter->task != nullptr && !waiter->task->pins_on_wake) continue;
+        cell.wanted.store(true);
+        return false;
+      }
+    } while (!cell.state.compare_exchange_weak(waiters, 0));
+  }
+  wake(cell, waiters, nullptr);
+  return true;
+}
+
+void Dataflow::wake(Cell& cell, std::uintptr_t waiters, Parcel* value) {
+  Waiter* waiter = Cell::waiters_in(waiters);
+  if (waiter != nullptr) prefetch_to_write(waiter);
+  while (waiter != nullptr) {
+    // Once counted off, the waiter may be freed by whoever runs its task.
+    Waiter* const next = waiter->next;
+    if (next != nullptr) prefetch_to_write(next);
+    if (Task* const task = waiter->task) {
+      prefetch(task);
+      prefetch_to_write(&task->missing);
+      waiter->expect(value, value != nullptr ? value->total_bytes : 0);
+      if (task->pins_on_wake) task->value_for(*waiter) = cell.away ? retain(*value) : value;
+      if (count_down(*task, 1)) {
+        const auto position = task->coroutine != nullptr ? 1 : waiter - task->waiters().data() + 1;
+        task->missing.store(static_cast<std::uint32_t>(position), std::memory_order_relaxed);
+        make_ready(*task);
+      }
+    } else {
+      post({.kind = Command::Kind::publish, .cell = &cell});
+    }
+    waiter = next;
+  }
+}
+
+}  // namespace troth::runtime

@@ -1,0 +1,73 @@
+// Joins tasks to promises inside a domain: waiting, setting and waking. Workers and the agent each have one.
+#pragma once
+
+#include "runtime/promise/thread_context.hpp"
+
+namespace troth::runtime {
+
+class Dataflow : public ThreadContext {
+ public:
+  Dataflow(Domain& domain, std::uint32_t thread)
+      : ThreadContext(domain),
+        thread_number_(thread),
+        thread_(domain.scheduler.threads()[thread]),
+        turn_(thread) {}
+
+  [[nodiscard]] WorkerState& thread() const { return thread_; }
+  [[nodiscard]] const Task* successor() const { return successor_; }
+
+  // Takes `arguments`. The caller gives the task its result.
+  Task& new_task(const TaskSpec& spec, Parcel& arguments);
+  // Frees a task that has not started, or has ended, with whatever references it still has.
+  void free_task(Task& task);
+  // Chooses where the task starts, from its hints.
+  void route(Task& task) const;
+  // Sends a routed task on its way. `epoch` is the one in which it was spawned.
+  void submit(Task& task, Epoch epoch);
+  // Makes the task this domain's, and queues it once its inputs are set.
+  void admit(Task& task, Epoch epoch);
+  // Queues the task once all of `waiters` have their values, leaving out those that it has pinned.
+  void wait(Task& task, std::span<Waiter> waiters);
+  // Returns false if the value is already there.
+  bool attach(Cell& cell, Waiter& waiter) {
+    if (cell.is_set()) return false;
+    const bool parked = cell.add_waiter(waiter);
+    (parked ? thread_.parked : thread_.overtaken).add(1);
+    return parked;
+  }
+  void make_ready(Task& task);
+  // Asks the agent for the value of a proxy, unless someone has.
+  [[gnu::noinline]] void want(Cell& cell, std::int64_t priority);
+
+  // Sets a promise, wherever its home is. Takes `value`.
+  void set(Cell& cell, Parcel& value, Epoch epoch, std::int64_t priority);
+  // Gives a proxy a copy of its value, unless it has one. Takes `value`.
+  [[gnu::noinline]] void fill(Cell& cell, Parcel& value);
+  // Tells a proxy's tasks that its value exists, as if a copy had come and been evicted. Returns false,
+  // having done nothing, if any waiter needs the copy itself.
+  bool announce(Cell& cell, std::size_t value_bytes);
+
+ protected:
+  // The two halves of new_task(), between which the spec may be changed.
+  Task& allocate_task(const TaskSpec& spec, Parcel& arguments);
+  static void take_handles(Task& task);
+  [[nodiscard]] std::uint32_t thread_number() const { return thread_number_; }
+  std::uint32_t next_turn() { return ++turn_; }
+  // While this is on, the most urgent of the tasks that become ready is kept from the queues, as the
+  // *successor*. Only a worker that is about to look for its next task may do that.
+  void keep_successor(bool keeps) { keeps_successor_ = keeps; }
+  Task* take_successor() { return std::exchange(successor_, nullptr); }
+  void enqueue(Task& task) { domain().scheduler.push(*this, thread_number_, next_turn(), task); }
+
+ private:
+  // `value` is null only if no waiter pins it.
+  void wake(Cell& cell, std::uintptr_t waiters, Parcel* value);
+
+  const std::uint32_t thread_number_;
+  WorkerState& thread_;
+  std::uint32_t turn_;
+  bool keeps_successor_ = false;
+  Task* successor_ = nullptr;
+};
+
+}  // namespace troth::runtime

@@ -1,0 +1,119 @@
+// Everything that the nodes of one domain share. It lies at the start of their common mapping, which was made
+// before they forked, so pointers into it, and to what existed by then, hold in every one of them.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/clock.hpp"
+#include "launch/trace.hpp"
+#include "memory/heap.hpp"
+#include "runtime/budget/budget.hpp"
+#include "runtime/promise/cell_table.hpp"
+#include "runtime/task/logical_machines.hpp"
+#include "runtime/task/peer_loads.hpp"
+#include "runtime/task/scheduler.hpp"
+#include "troth/job.hpp"
+
+namespace troth::runtime {
+
+// What all domains of an attempt agree on.
+struct Attempt {
+  Topology topology;
+  std::uint32_t number = 1;
+  detail::Entry entry = nullptr;
+  std::vector<std::string> arguments;
+  bool checkpoints = false;
+  // Submitted name to local path. Without the table, names are paths.
+  std::optional<std::map<std::string, std::string>> inputs;
+  // If set, it is given the trace in pieces, by any thread at any time.
+  launch::TraceSink write_trace;
+  std::uint32_t host_cores = UINT32_MAX;  // of this domain's host, which may have fewer than it has workers
+
+  [[nodiscard]] Space space_of(DomainIndex domain) const { return number << 16 | domain; }
+};
+
+// Work that a worker leaves for the agent. All but `dropped` hold a reference to their cell.
+struct Command {
+  enum class Kind : std::uint8_t {
+    send_task,  // `task` starts in another domain
+    fetch,      // a task waits on this proxy
+    publish,    // the cell was set while other domains waited on it
+    send_home,  // this proxy was set here, to `value`
+    dropped,    // the last reference to this linked cell went
+  };
+  Kind kind = Kind::dropped;
+  Epoch epoch = 0;
+  std::int64_t priority = 0;
+  Cell* cell = nullptr;
+  union {
+    Task* task = nullptr;
+    Parcel* value;
+  };
+};
+
+struct Outbox {
+  SpinLock lock;
+  std::atomic<bool> filled{false};
+  SharedVector<Command> commands;
+};
+
+// The state of the checkpoint being cut; see job/cut.hpp.
+struct Cut {
+  alignas(64) std::atomic<Epoch> epoch{1};
+  std::atomic<Epoch> keep_through{0};  // while not 0, what existed by the end of this epoch is not yet saved
+  alignas(64) SpinLock lock;
+  Cell* retained = nullptr;           // values that died in the meantime
+  SharedVector<std::byte> overtaken;  // records of tasks that ran in the meantime
+  std::atomic<bool> spoiled{false};   // one of those had no history
+  std::atomic<std::int64_t> history_bytes{0};
+  std::atomic<std::int32_t> unsavable{0};  // live coroutines whose history was dropped
+};
+
+// What has been seen of one kind of task. Races between writers only lose a sample.
+struct KindRecord {
+  static constexpr std::size_t depths = 64;
+
+  std::atomic<std::uint32_t> nanoseconds{0};
+  std::atomic<std::uint32_t> output_bytes{0};
+  std::atomic<std::uint32_t> input_bytes{0};  // of one input; this and the rest are the Placer's
+  std::atomic<bool> spawns{false};
+  alignas(64) std::array<std::atomic<std::uint32_t>, depths> family_nanoseconds{};
+};
+
+struct Domain {
+  // How much address space a domain needs for a budget.
+  static std::size_t mapping_bytes(std::size_t budget_bytes, Topology::Shape shape);
+  static Domain& create(std::span<std::byte> zeroed, const Attempt& attempt, DomainIndex index,
+                        std::size_t budget_bytes, const Clock& clock, Signals& signals);
+
+  // Ends the job with an error. It allocates nothing, and the first message wins.
+  void fail(std::string_view message);
+  [[nodiscard]] bool has_failed() const { return failure_state.load(std::memory_order_acquire) == 2; }
+  [[nodiscard]] bool alone() const { return attempt.topology.domains() == 1; }
+  [[nodiscard]] std::uint32_t cores() const { return std::min(scheduler.workers(), attempt.host_cores); }
+  [[nodiscard]] std::int64_t total(Tally WorkerState::*tally) const;
+
+  const Attempt& attempt;
+  const DomainIndex index;
+  const Space space;
+  const Clock& clock;
+  Signals& signals;
+  const std::span<std::byte> region;
+  memory::Heap& heap;
+  const std::span<KindRecord> kinds;
+  LogicalMachines logical_machines;
+  CellTable cells;
+  Scheduler scheduler;
+  Budget budget;
+  Cut cut;
+  PeerLoads peer_loads;
+  alignas(64) Outbox outbox;
+  alignas(64) std::atomic<std::uint32_t> microseconds{0};  // a coarse clock, which the agent advances
+  Tally network_bytes;
+  std::atomic<int> failure_state{0};
+  std::array<char, 4096> failure{};
+};
+
+}  // namespace troth::runtime

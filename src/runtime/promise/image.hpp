@@ -1,0 +1,94 @@
+// A parcel as bytes, in the one form that messages, histories and checkpoints share.
+//
+// The *head* has the tables and a small body. The *bulk* has a large body and the buffers, each at a multiple
+// of 64 bytes, so it can be sent from where it lies and read where it lands.
+#pragma once
+
+#include <functional>
+
+#include "runtime/promise/bytes.hpp"
+#include "runtime/promise/thread_context.hpp"
+
+namespace troth::runtime {
+
+inline constexpr std::size_t bulk_alignment = 64;
+
+// Finds or makes the cell of a saved address, and returns it with a reference.
+using Resolver = std::function<Cell&(const Address&)>;
+
+// Calls visit(offset in the bulk, slice) for each part of the bulk, and returns the bulk's size.
+template <class Visit>
+std::size_t visit_bulk(Parcel& parcel, const Visit& visit) {
+  std::size_t end = 0;
+  const auto next = [&](Slice& slice) {
+    if (slice.size == 0) return;
+    const std::size_t offset = round_up(end, bulk_alignment);
+    end = offset + slice.size;
+    visit(offset, slice);
+  };
+  if (parcel.body_bytes > inline_body_bytes) {
+    Slice body{parcel.backing, parcel.body, parcel.body_bytes};
+    next(body);
+  }
+  for (Slice& slice : parcel.buffers()) next(slice);
+  return end;
+}
+
+inline std::size_t bulk_bytes(Parcel& parcel) {
+  return visit_bulk(parcel, [](std::size_t, const Slice&) {});
+}
+
+// Points a parcel from read_head() at its bulk, which lies at `start` within `block`.
+void bind_bulk(Parcel& parcel, Block& block, std::byte* start);
+// Gives a parcel from read_head() its bulk, which ends `rest`. It is copied unless it lies aligned in
+// `block`.
+void take_bulk(ThreadContext& context, Parcel& parcel, Bytes rest, Block* block);
+// Pads `out` and appends a copy of the bulk.
+void append_bulk(ByteWriter& out, Parcel& parcel);
+
+// The parts of a head before its handles, and of a handle other than its cell.
+std::size_t shape_bytes(const Parcel& parcel);
+void store_shape(std::byte* room, Parcel& parcel);
+inline void write_shape(ByteWriter& out, Parcel& parcel) {
+  store_shape(out.extend(shape_bytes(parcel)), parcel);
+}
+Parcel& read_shape(ThreadContext& context, ByteReader& in);
+void write_origin(ByteWriter& out, const Origin& origin);
+void read_origin(ThreadContext& context, ByteReader& in, Cell& cell);
+
+inline constexpr std::uint8_t empty_handle = 0xff;
+
+// `write_cell(cell)` appends whatever names a cell to `out`.
+template <class WriteCell>
+void write_head(ByteWriter& out, Parcel& parcel, const WriteCell& write_cell) {
+  write_shape(out, parcel);
+  for (const Handle& handle : parcel.handles()) {
+    out.put(handle.cell != nullptr ? static_cast<std::uint8_t>(handle.role) : empty_handle);
+    if (handle.cell == nullptr) continue;
+    write_cell(*handle.cell);
+    if (handle.role >= Role::promise) write_origin(out, *handle.cell->origin);
+  }
+}
+
+// `read_cell()` reads that back, and returns the cell with a reference.
+template <class ReadCell>
+Parcel& read_head(ThreadContext& context, ByteReader& in, const ReadCell& read_cell) {
+  Parcel& parcel = read_shape(context, in);
+  for (Handle& handle : parcel.handles()) {
+    const auto role = in.get<std::uint8_t>();
+    handle = {};
+    if (role == empty_handle) continue;
+    handle = {&read_cell(), static_cast<Role>(role)};
+    if (handle.role >= Role::promise) read_origin(context, in, *handle.cell);
+  }
+  return parcel;
+}
+
+// A saved head names cells by address alone.
+inline void write_saved_head(ByteWriter& out, Parcel& parcel) {
+  write_head(out, parcel, [&](const Cell& cell) { out.put(cell.address); });
+}
+// Reads a saved head and the bulk that ends `in`.
+Parcel& read_saved(ThreadContext& context, ByteReader& in, Block* block, const Resolver& resolve);
+
+}  // namespace troth::runtime

@@ -1,0 +1,86 @@
+// One thread's access to its domain: memory, cells and reference counts.
+#pragma once
+
+#include "runtime/promise/domain.hpp"
+
+namespace troth::runtime {
+
+// Smaller bodies lie inside their parcel and are copied into messages. Larger ones have a block, sent as it
+// is.
+inline constexpr std::size_t inline_body_bytes = 512;
+
+class ThreadContext {
+ public:
+  explicit ThreadContext(Domain& domain) : domain_(domain), heap_(domain.heap) {}
+  ~ThreadContext();
+  ThreadContext(const ThreadContext&) = delete;
+  ThreadContext& operator=(const ThreadContext&) = delete;
+
+  [[nodiscard]] Domain& domain() const { return domain_; }
+
+  // A full heap ends the job.
+  void* allocate(std::size_t bytes) {
+    void* memory = heap_.allocate(bytes);
+    if (memory == nullptr) [[unlikely]] {
+      run_out(domain_.budget.used() + bytes);
+    }
+    return memory;
+  }
+  void deallocate(void* memory, std::size_t bytes) { heap_.deallocate(memory, bytes); }
+  // Ends the job for lack of memory.
+  [[noreturn, gnu::noinline]] void run_out(std::size_t needed_bytes);
+  void trim() { heap_.trim(); }
+
+  template <class T>
+  T* create() {
+    return new (allocate(sizeof(T))) T();
+  }
+
+  Block* new_block(std::size_t bytes);
+  // Its tables are left for the caller to fill. So is a large body, which gets no block here.
+  Parcel* new_bare_parcel(const detail::ParcelShape& shape);
+  Parcel* new_parcel(const detail::ParcelShape& shape);
+  [[gnu::noinline]] Parcel* new_failure(std::string_view message);
+  // An unset cell with a new address, whose home is in domain `home`.
+  Cell& new_cell(DomainIndex home, std::uint32_t references);
+  // An unset cell, with one reference, for an address that was issued elsewhere.
+  Cell& new_cell(const Address& address, bool away);
+  void set_origin(Cell& cell, std::uint64_t name, std::uint32_t maker, Site site, std::string_view label);
+
+  static void retain(Cell& cell) { cell.references.fetch_add(1, std::memory_order_relaxed); }
+  static Parcel* retain(Parcel& parcel) {
+    parcel.references.fetch_add(1, std::memory_order_relaxed);
+    return &parcel;
+  }
+  static Block* retain(Block& block) {
+    block.references.fetch_add(1, std::memory_order_relaxed);
+    return &block;
+  }
+  void release(Cell& cell);
+  void release(Parcel& parcel);
+  void release(Block& block);
+  // Requires: nothing refers to the cell, the agent included.
+  void recycle(Cell& cell);
+
+  // The cell's value, or null. The caller holds the cell until it calls unpin().
+  static Parcel* pin(Cell& cell);
+  void unpin(const Cell& cell, Parcel& value) {
+    if (cell.away) release(value);
+  }
+
+  [[gnu::noinline]] void post(const Command& command);
+
+ private:
+  Cell& take_cell();
+  [[gnu::noinline]] void refill_cells();
+  [[gnu::noinline]] void free_with_tables(Parcel& parcel);
+  bool retain_for_checkpoint(Cell& cell);
+
+  Domain& domain_;
+  memory::HeapCache heap_;
+  std::vector<Cell*> free_cells_;
+  std::vector<Parcel*> dying_;  // a long chain of values is freed by a loop, not a recursion
+  bool freeing_ = false;
+};
+
+}  // namespace troth::runtime

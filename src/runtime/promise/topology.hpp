@@ -1,0 +1,45 @@
+// The shape of an attempt's cluster.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+namespace troth::runtime {
+
+using DomainIndex = std::uint32_t;
+
+struct Location {
+  DomainIndex domain = 0;
+  std::uint32_t node = 0;  // within the domain
+};
+
+class Topology {
+ public:
+  struct Shape {
+    std::uint32_t nodes = 1;
+    std::uint32_t workers = 1;  // for each node
+  };
+  struct Grid {
+    std::uint32_t rows = 1;
+    std::uint32_t columns = 1;
+  };
+
+  explicit Topology(std::vector<Shape> domains);
+
+  [[nodiscard]] std::uint32_t domains() const { return static_cast<std::uint32_t>(shapes_.size()); }
+  // At most a quarter of the logical machines are vacant; see logical machines.hpp.
+  [[nodiscard]] std::uint32_t most_logical_machines() const { return domains() + domains() / 3; }
+  [[nodiscard]] const Shape& shape(DomainIndex domain) const { return shapes_[domain]; }
+  [[nodiscard]] std::uint32_t node_number(Location where) const {
+    return first_node_[where.domain] + where.node;
+  }
+  // Over which tiles are dealt.
+  [[nodiscard]] Grid grid(std::uint32_t logical_machines) const { return grids_[logical_machines]; }
+
+ private:
+  std::vector<Shape> shapes_;
+  std::vector<std::uint32_t> first_node_;  // by domain
+  std::vector<Grid> grids_;                // by number of logical machines
+};
+
+}  // namespace troth::runtime

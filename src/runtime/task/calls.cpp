@@ -1,0 +1,154 @@
+// The calls that the API's templates make, each passed to the worker of the calling thread.
+#include <fmt/format.h>
+#include <sys/mman.h>
+
+#include <filesystem>
+#include <fstream>
+
+#include "runtime/promise/names.hpp"
+#include "runtime/task/worker.hpp"
+
+namespace troth {
+namespace {
+
+using runtime::Worker;
+
+[[noreturn, gnu::noinline]] void refuse(const char* why) { throw error(why); }
+
+Worker& worker() {
+  Worker* const current = Worker::current();
+  if (current == nullptr) refuse("Troth was called from outside a task; start the program with troth::run");
+  return *current;
+}
+
+// A handle that dies on another thread, or after the job, stays counted until the job's memory goes.
+template <class Counted>
+void release_if_possible(Counted* counted) {
+  if (Worker* const current = Worker::current()) current->release(*counted);
+}
+
+[[gnu::noinline]] void check_size(std::size_t bytes) {
+  if (bytes <= detail::max_value_bytes) return;
+  throw error(fmt::format("a value of {} bytes is over the limit of {} bytes (2 GiB); split it into several",
+                          bytes, detail::max_value_bytes));
+}
+
+buffer<char> read_input(const std::string& name) {
+  const auto& inputs = worker().domain().attempt.inputs;
+  if (inputs && !inputs->contains(name)) {
+    throw error(
+        fmt::format("input '{}' was not found when the job was submitted; give it with --input", name));
+  }
+  const std::string& path = inputs ? inputs->at(name) : name;
+  std::error_code problem;
+  const std::uintmax_t size = std::filesystem::file_size(path, problem);
+  if (problem) throw error(fmt::format("cannot read input '{}': {}", name, problem.message()));
+  buffer<char> bytes(size);
+  if (!std::ifstream(path, std::ios::binary).read(bytes.mutable_data(), static_cast<std::streamsize>(size))) {
+    throw error(fmt::format("cannot read input '{}'", name));
+  }
+  return bytes;
+}
+
+}  // namespace
+
+std::uint32_t machines() {
+  Worker& current = worker();
+  return current.observe(current.domain().logical_machines.machines_in(current.running()->spec.team));
+}
+
+std::uint32_t nodes() {
+  Worker& current = worker();
+  return current.observe(current.domain().logical_machines.nodes_in(current.running()->spec.team));
+}
+
+std::uint32_t this_node() {
+  Worker& current = worker();
+  return current.observe(
+      current.domain().logical_machines.node_number({current.domain().index, current.node()}));
+}
+
+std::uint32_t cores() {
+  Worker& current = worker();
+  return current.observe(current.domain().cores());
+}
+
+future<buffer<char>> input(const std::string& name) { return spawn<read_input>(name); }
+
+namespace detail {
+
+[[gnu::flatten]] void* allocate(std::size_t bytes) { return worker().allocate(bytes); }
+
+[[gnu::flatten]] void deallocate(void* memory, std::size_t bytes) noexcept {
+  if (Worker* const current = Worker::current()) current->deallocate(memory, bytes);
+}
+
+Block* new_block(std::size_t bytes) {
+  if (bytes >= runtime::Budget::notable_bytes) {
+    check_size(bytes);
+    worker().note_allocation(bytes);
+  }
+  return worker().new_block(bytes);
+}
+
+[[gnu::flatten]] Parcel* new_parcel(const ParcelShape& shape) {
+  if (shape.body_bytes + shape.buffer_bytes >= runtime::Budget::notable_bytes) {
+    check_size(shape.body_bytes + shape.buffer_bytes);
+    if (shape.body_bytes >= runtime::Budget::notable_bytes) worker().note_allocation(shape.body_bytes);
+  }
+  return worker().new_parcel(shape);
+}
+
+void retain(Cell* cell) noexcept { Worker::retain(*cell); }
+[[gnu::flatten]] void release(Cell* cell) noexcept { release_if_possible(cell); }
+[[gnu::flatten]] void release(Block* block) noexcept { release_if_possible(block); }
+void release(Parcel* parcel) noexcept { release_if_possible(parcel); }
+
+[[gnu::flatten]] Cell* spawn(std::uint32_t kind, Parcel* arguments, const hints* wishes, SourceLine where) {
+  return worker().spawn(kind, *arguments, wishes, where);
+}
+
+[[gnu::flatten]] Cell* new_ready(Parcel* value) { return worker().new_ready(*value); }
+
+[[gnu::flatten]] Cell* new_promise(std::string_view label, place home, SourceLine where) {
+  return worker().new_promise(label, home, where);
+}
+
+[[gnu::flatten]] void set_promise(Cell* cell, Parcel* value) { worker().set_promise(*cell, *value); }
+
+void refuse_second_set(Cell* cell) {
+  const std::string message = (cell->origin != nullptr ? runtime::describe(*cell->origin) : "a promise") +
+                              " was set a second time, by the task of " +
+                              runtime::describe(worker().running()->spec);
+  worker().domain().fail(message);
+  throw runtime::PassedError(message);
+}
+
+void abandon_promise(Cell* cell) noexcept {
+  if (Worker* const current = Worker::current()) current->abandon_promise(*cell);
+}
+
+void refuse_mismatch() { refuse("a value does not match the type that reads it"); }
+
+void expect_large_copy(void* memory, std::size_t bytes) noexcept {
+  const memory::Range pages =
+      memory::aligned_part({static_cast<std::byte*>(memory), bytes}, memory::huge_page_bytes);
+  madvise(pages.data(), pages.size(), MADV_HUGEPAGE);
+}
+
+void rethrow(Parcel& failure) { throw runtime::PassedError(std::string(runtime::message_of(failure))); }
+
+[[gnu::flatten]] void return_value(Parcel* value) { worker().return_value(*value); }
+[[gnu::flatten]] void return_future(Cell* cell) { worker().return_future(cell); }
+void return_exception(const std::exception_ptr& thrown) { worker().return_exception(thrown); }
+void begin_coroutine(std::coroutine_handle<> frame) { worker().begin_coroutine(frame.address()); }
+
+void suspend_on(Cell* cell) {
+  if (cell == nullptr) refuse("an empty future was awaited");
+  worker().suspend_on(*cell);
+}
+
+Parcel& awaited() { return worker().awaited(); }
+
+}  // namespace detail
+}  // namespace troth

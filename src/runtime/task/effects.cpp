@@ -1,0 +1,137 @@
+// What a running task does through its worker: spawn, make and set promises, and return.
+#include "runtime/promise/names.hpp"
+#include "runtime/task/worker.hpp"
+
+namespace troth::runtime {
+
+void Worker::note_allocation(std::size_t bytes) {
+  if (task_ != nullptr && !recorder_.replaying()) reservation_.spend(*task_, bytes);
+}
+
+// Turns a copy of the running task's spec into its next child's.
+void Worker::derive(TaskSpec& spec, std::uint32_t kind, const hints* wishes, detail::SourceLine where) {
+  spec.ordinal = children_++;
+  spec.name = child_name(spec.name, spec.ordinal);
+  spec.kind = kind;
+  spec.site = site_of(where);
+  spec.flags = 0;
+  if (wishes != nullptr) {
+    // The two extremes are the runtime's own.
+    if (wishes->priority) spec.priority = std::clamp(*wishes->priority, INT64_MIN + 1, INT64_MAX - 1);
+    if (wishes->team.count != 0) {
+      spec.team = spec.team.divided(wishes->team);
+      spec.place = anywhere();
+      spec.flags |= TaskSpec::routed;
+    }
+    if (wishes->place.by != place::rule::inherit) spec.place = wishes->place;
+    if (wishes->pinned) spec.flags |= TaskSpec::pinned;
+  }
+  if (spec.place.by != place::rule::anywhere) spec.flags |= TaskSpec::routed;
+}
+
+// Notes a new promise in a coroutine's history. In a replay, swaps it for the one that the first run made.
+Cell& Worker::made(Cell& fresh) { return recorder_.active() ? recorder_.made(fresh) : fresh; }
+
+void Worker::refuse_empty_input(std::uint32_t kind, Parcel& arguments) {
+  for (Handle& handle : arguments.handles()) {
+    if (handle.role == Role::promise && handle.cell != nullptr)
+      abandon_promise(*std::exchange(handle.cell, nullptr));
+  }
+  release(arguments);
+  throw error("task " + std::string(kinds_[kind].name) + " cannot wait for an empty future");
+}
+
+Cell* Worker::spawn(std::uint32_t kind, Parcel& arguments, const hints* wishes, detail::SourceLine where) {
+  for (const Handle& handle : arguments.handles()) {
+    if (handle.role == Role::input && handle.cell == nullptr) refuse_empty_input(kind, arguments);
+  }
+  meter_.stamp_spawn(arguments, children_);
+  if (recorder_.active()) recorder_.effect(kind, arguments);
+  Task& child = allocate_task(task_->spec, arguments);
+  derive(child.spec, kind, wishes, where);
+  take_handles(child);
+  if (recorder_.replaying()) {
+    free_task(child);
+    return &made(new_cell(domain().index, 1));
+  }
+  route(child);
+  placer_.place(*task_, child, wishes);
+  Cell& result = made(new_cell(child.start_domain, 2));
+  child.result = &result;
+  child.spawned_in = epoch_;
+  if (most_kept_ == 0) {
+    submit(child, epoch_);
+  } else {
+    if (thread().kept.size() == most_kept_) submit_kept();
+    thread().kept.add(child);
+  }
+  return &result;
+}
+
+Cell* Worker::new_ready(Parcel& value) {
+  ++children_;
+  meter_.stamp(value);
+  if (recorder_.active()) recorder_.effect(0, value);
+  Cell& cell = made(new_cell(domain().index, 1));
+  if (recorder_.replaying()) {
+    release(value);
+    return &cell;
+  }
+  // Nobody can be waiting yet, so plain stores do.
+  cell.value = &value;
+  cell.value_bytes.store(static_cast<std::uint32_t>(value.total_bytes), std::memory_order_relaxed);
+  cell.state.store(set_state, std::memory_order_relaxed);
+  cell.value_epoch.store(epoch_, std::memory_order_release);
+  return &cell;
+}
+
+Cell* Worker::new_promise(std::string_view label, place home, detail::SourceLine where) {
+  const bool placed =
+      !domain().alone() && home.by != place::rule::inherit && home.by != place::rule::anywhere;
+  Cell& cell = made(new_cell(placed ? placer_.home_of(task_->spec.team, home) : domain().index, 1));
+  set_origin(cell, child_name(task_->spec.name, children_++), task_->spec.kind, site_of(where), label);
+  task_->hold(*cell.origin);
+  return &cell;
+}
+
+void Worker::set_promise(Cell& cell, Parcel& value) {
+  prefetch_to_write(&cell);
+  meter_.stamp(value);
+  if (recorder_.active()) {
+    recorder_.effect(cell.address);
+    recorder_.effect(0, value);
+  }
+  recorder_.replaying() ? release(value) : set(cell, value, epoch_, task_->spec.priority);
+}
+
+// A destructor may throw, and a coroutine's may do so after its co_return.
+void Worker::discard_outcome() {
+  if (returned_value_ != nullptr) release(*std::exchange(returned_value_, nullptr));
+  if (returned_future_ != nullptr) release(*std::exchange(returned_future_, nullptr));
+}
+
+void Worker::return_value(Parcel& value) {
+  meter_.stamp(value);
+  returned_value_ = &value;
+}
+
+void Worker::return_future(Cell* cell) {
+  if (cell == nullptr) throw error("a task returned an empty future as its result");
+  returned_future_ = cell;
+}
+
+void Worker::return_exception(const std::exception_ptr& thrown) {
+  discard_outcome();
+  try {
+    std::rethrow_exception(thrown);
+  } catch (const PassedError& passed) {
+    returned_value_ = new_failure(passed.what());
+  } catch (const std::exception& own) {
+    returned_value_ = new_failure(std::string(own.what()) + "; thrown for " + describe(task_->spec));
+  } catch (...) {
+    returned_value_ =
+        new_failure("an exception that is no std::exception; thrown for " + describe(task_->spec));
+  }
+}
+
+}  // namespace troth::runtime

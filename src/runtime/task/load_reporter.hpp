@@ -1,0 +1,48 @@
+// Keeps a domain's PeerLoads up to date, and tells other domains how this one stands.
+//
+// A standing rides on every task that is sent. It also goes now and then to the domains that have sent tasks
+// here, and to a few neighbours, but only while there is work. A domain that is both slower and busier than
+// those it hears from declines a share of its places, in proportion to its speed.
+#pragma once
+
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "runtime/promise/messenger.hpp"
+
+namespace troth::runtime {
+
+class LoadReporter {
+ public:
+  LoadReporter(Domain& domain, Messenger& messenger);
+
+  void write_standing(ByteWriter& out) const { out.put(own_); }
+  void read_standing(Message& message);
+  // `peer` places tasks here.
+  void keep_informed(Peer peer) { listeners_.insert(peer); }
+  void tend(Instant now);
+
+ private:
+  void measure_network(Instant now);
+  void report(Instant now);
+  void choose_declined();
+
+  Domain& domain_;
+  PeerLoads& peer_loads_;
+  Messenger& messenger_;
+  const Instant started_;
+  Instant next_look_;
+  Instant last_report_;
+  Standing own_;
+  Standing reported_;
+  std::int64_t moves_earned_;
+  std::int64_t reported_work_ = 0;
+  std::int64_t reported_tasks_ = 0;
+  // Sums that fade.
+  double work_ = 0;
+  double tasks_ = 0;
+  double time_ = 0;
+  boost::unordered_flat_set<Peer> listeners_;
+  boost::unordered_flat_set<Peer> heard_;
+};
+
+}  // namespace troth::runtime

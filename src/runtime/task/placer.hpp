@@ -1,0 +1,71 @@
+// Gives a place and a priority to tasks that were spawned without them, when a job has several domains.
+//
+// A task's *family* is the task and all that descend from it. Its work is learnt, for each kind of task at
+// each depth of spawning, as the task's own time plus what is expected of its children's families. Then:
+//
+// 1. A family that is worth several trips goes to a machine drawn from its name, and smaller families stay
+//    with their parent. So most values are read where they were made. A parent keeps its first large child.
+// 2. A task whose input bytes mostly lie on one other machine goes there.
+// 3. Families run, and their values travel, in the order of a sequential program.
+// 4. A place that a slow machine declines is taken by another.
+//
+// A task's machine is chosen before its result exists, so that has its home where the task runs. Nothing here
+// can change a result, and races between workers only lose a sample.
+#pragma once
+
+#include "runtime/promise/domain.hpp"
+
+namespace troth::runtime {
+
+class Placer {
+ public:
+  explicit Placer(Domain& domain) : domain_(domain), active_(!domain.alone()) {}
+
+  [[nodiscard]] bool gives_ranks() const {
+    return active_ && !domain_.peer_loads.has_priorities.load(std::memory_order_relaxed);
+  }
+  void begin_segment() { segment_ = {}; }
+  // Requires: the child is routed, and has no result yet.
+  void place(Task& parent, Task& child, const hints* wishes) {
+    if (active_) choose(parent, child, wishes != nullptr && wishes->priority);
+  }
+  // The domain of a promise that has a place.
+  [[nodiscard]] DomainIndex home_of(Team team, troth::place where) const {
+    return taker_of(team, where, domain_.logical_machines.locate(team, where).domain);
+  }
+  // Requires: the task still has its inputs.
+  void learn(Task& task) {
+    if (active_) sample(task);
+  }
+
+ private:
+  struct Segment {
+    std::uint64_t spawned_nanoseconds = 0;
+    std::uint32_t ranked = 0;
+    bool kept_large = false;
+  };
+
+  struct Sampling {
+    std::uint16_t samples = 0;
+    std::uint16_t skips = 0;  // before the next
+  };
+
+  void choose(Task& parent, Task& child, bool has_priority);
+  std::uint64_t expect(Task& parent, TaskSpec& child);
+  void sample(Task& task);
+  void rank(const TaskSpec& parent, TaskSpec& child, bool slight);
+  [[nodiscard]] DomainIndex taker_of(Team team, troth::place where, DomainIndex named) const;
+  [[nodiscard]] bool is_cheap_to_move(Task& child, std::uint64_t family) const;
+  bool spend_move();
+  DomainIndex scatter(const TaskSpec& child) const;
+  DomainIndex nearest_inputs(Task& child);
+
+  Domain& domain_;
+  const bool active_;
+  Segment segment_;
+  std::array<Sampling, 1024> samplings_{};  // by a hash of kind and depth
+  // The inputs that a task has lately been sent after. Their other readers stay, or all would crowd there.
+  std::array<Address, 64> followed_{};
+};
+
+}  // namespace troth::runtime

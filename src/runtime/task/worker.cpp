@@ -1,0 +1,398 @@
+// A task's life on a worker, from the queue to its result. What it does in between is in effects.cpp.
+#include "runtime/task/worker.hpp"
+
+#include "runtime/job/cut.hpp"
+#include "runtime/promise/names.hpp"
+
+namespace troth::runtime {
+namespace {
+
+// A look at other queues costs about a microsecond, so short tasks go without for a while. The more workers
+// there are to look, the longer each can wait.
+constexpr std::chrono::microseconds shortest_survey_interval{30};
+constexpr std::chrono::microseconds survey_interval_each_worker{8};
+constexpr std::uint32_t long_task_nanoseconds = 1000;
+constexpr std::size_t most_prefetched = 32;  // inputs or handles
+constexpr std::size_t prefetched_lines = 8;  // of a buffer, after which the processor sees the stream
+
+}  // namespace
+
+Worker::Worker(Domain& domain, std::uint32_t thread)
+    : Dataflow(domain, thread),
+      node_(domain.scheduler.node_of(thread)),
+      kinds_(task_kinds()),
+      meter_(domain, thread),
+      reservation_(*this, thread),
+      recorder_(*this) {}
+
+void Worker::follow_epoch() {
+  const Epoch now = domain().cut.epoch.load(std::memory_order_acquire);
+  if (now == epoch_) [[likely]] {
+    return;
+  }
+  epoch_ = now;
+  thread().finished_before_cut.set(thread().finished.get());
+  // Release: whoever sees the new epoch here sees every effect of the old one.
+  thread().epoch.store(now, std::memory_order_release);
+}
+
+bool Worker::survey_is_due() {
+  if (!domain().scheduler.uses_priorities()) return false;
+  // Ranks do not order brief tasks, which a look at the clock would slow.
+  if (meter_.usual_nanoseconds() < long_task_nanoseconds && placer_.gives_ranks()) return false;
+  const Instant now = domain().clock.now();
+  if (now < next_survey_) return false;
+  next_survey_ =
+      now + std::max(shortest_survey_interval, survey_interval_each_worker * domain().scheduler.workers());
+  return true;
+}
+
+[[gnu::flatten]] Task* Worker::find_near() {
+  follow_epoch();
+  Scheduler& scheduler = domain().scheduler;
+  const bool surveys = survey_is_due();
+  if (Task* const successor = take_successor()) {
+    if (!surveys && scheduler.comes_first(thread_number(), node_, *successor)) return successor;
+    enqueue(*successor);
+  }
+  return surveys ? find_anywhere() : scheduler.take_near(thread_number(), node_);
+}
+
+Task* Worker::find() {
+  Task* const task = find_near();
+  return task != nullptr ? task : find_anywhere();
+}
+
+Task* Worker::find_anywhere() {
+  Scheduler& scheduler = domain().scheduler;
+  Task* task = scheduler.take_best(*this, thread_number(), next_turn());
+  if (task == nullptr && domain().budget.held_tasks() != 0) {
+    trim();
+    if (Task* const held = domain().budget.resume()) make_ready(*held);
+    task = scheduler.take_near(thread_number(), node_);
+  }
+  return task;
+}
+
+bool Worker::pin_all(Task& task, std::span<Waiter> waiters) {
+  bool complete = true;
+  for (Waiter& waiter : waiters) {
+    Parcel*& value = task.value_for(waiter);
+    if (value == nullptr) value = pin(*waiter.cell);
+    complete = complete && value != nullptr;
+  }
+  if (task.pins_on_wake && reservation_.falls_short(task)) complete = task.pins_on_wake = false;
+  if (complete) {
+    if (std::exchange(task.pins_on_wake, false)) reservation_.spend_on_inputs(task);
+  } else {
+    wait_again(task);
+  }
+  return complete;
+}
+
+// A coroutine's value is not yet set, or else a copy has been evicted.
+void Worker::wait_again(Task& task) {
+  if (!task.pins_on_wake && foreign_input_bytes(task) != 0) {
+    // It pins nothing until there is room for everything, or many such tasks would fill memory between them.
+    for (Waiter& waiter : task.awaited()) {
+      if (Parcel* const value = std::exchange(task.value_for(waiter), nullptr)) unpin(*waiter.cell, *value);
+    }
+    task.pins_on_wake = true;
+    if (!reservation_.admit_again(task)) return;
+    reservation_.leave_with(task);
+    return make_ready(task);
+  }
+  if (task.pins_on_wake) reservation_.leave_with(task);
+  wait(task, task.awaited());
+}
+
+// Begins a segment. The epoch is read after the inputs, so it is at least as new as each of them.
+void Worker::claim(Task& task, bool goes_on) {
+  follow_epoch();
+  save_if_overtaken(*this, task, epoch_);
+  task.saved = {};
+  task.result->task_epoch.store(goes_on ? epoch_ : 0, std::memory_order_relaxed);
+}
+
+void Worker::enter(Task& task) {
+  task_ = &task;
+  placer_.begin_segment();
+  children_ = task.coroutine != nullptr ? task.coroutine->children : 0;
+  // The last spawn of a task that returns a future may be a tail call. Such a task that is also brief keeps a
+  // few, which costs fewer atomic updates than queueing each and delays them by almost nothing.
+  const bool brief = meter_.usual_nanoseconds() - 1 < long_task_nanoseconds;
+  most_kept_ = !kinds_[task.spec.kind].forwards ? 0 : brief ? KeptSpawns::capacity : 1;
+}
+
+// What a task touches was mostly written by other cores, and each miss takes hundreds of nanoseconds. These
+// can all be named from its record, so they need not wait for one another.
+void Worker::prefetch_needs(Task& task) {
+  prefetch_to_write(task.result);
+  if (task.coroutine == nullptr) {
+    detail::prefetch_bytes_to_write(task.arguments, task.argument_bytes);
+  } else {
+    prefetch_to_write<2>(task.coroutine);
+  }
+  const std::span<Waiter> waiters = task.awaited();
+  for (const Waiter& waiter : waiters.first(std::min(waiters.size(), most_prefetched))) {
+    prefetch_to_write(waiter.cell);
+    waiter.prefetch_value();
+  }
+}
+
+// These arrive while a long task runs: the start of each input's data, and the readers of what it will set.
+void Worker::prefetch_further(Task& task) {
+  const auto first_of = [](auto items) { return items.first(std::min(items.size(), most_prefetched)); };
+  const auto prefetch_reader = [](const Cell& cell) {
+    prefetch_to_write(Cell::waiters_in(cell.state.load(std::memory_order_relaxed)));
+  };
+  const std::span<Handle> handles = first_of(task.arguments->handles());
+  for (const Handle& handle : handles) {
+    if (handle.role != Role::input) prefetch_to_write(handle.cell);
+  }
+  for (Parcel* const input : first_of(task.inputs())) {
+    if (input->buffer_count != 0) prefetch<prefetched_lines>(input->buffers().front().data);
+  }
+  prefetch_reader(*task.result);
+  for (const Handle& handle : handles) {
+    if (handle.role == Role::promise && handle.cell != nullptr) prefetch_reader(*handle.cell);
+  }
+}
+
+[[gnu::flatten]] void Worker::run(Task& task) {
+  prefetch_needs(task);
+  const std::uint32_t kind = task.spec.kind;
+  if (!reservation_.begin(task)) return;
+  meter_.begin(task);
+  enter(task);
+  if (task.coroutine != nullptr) {
+    meter_.depend_on(task.coroutine->path_nanoseconds);
+    if (continue_coroutine(task)) finish(task);
+  } else if (pin_all(task, task.waiters())) {
+    start(task);
+  }
+  task_ = nullptr;
+  recorder_.stop();
+
+  meter_.end();
+  reservation_.end(kind);
+}
+
+void Worker::start(Task& task) {
+  const bool is_coroutine = kinds_[task.spec.kind].coroutine;
+  claim(task, is_coroutine);
+  meter_.depend_on(task.arguments->path_nanoseconds);
+  if (meter_.usual_nanoseconds() >= long_task_nanoseconds) prefetch_further(task);
+  Parcel* failure = nullptr;
+  for (Parcel* const input : task.inputs()) {
+    meter_.depend_on(input->path_nanoseconds);
+    if (input->failed && failure == nullptr) failure = input;
+  }
+  const std::uint32_t last = task.missing.load(std::memory_order_relaxed);
+  meter_.note_causes(task.arguments->maker, last != 0 ? task.inputs()[last - 1]->maker : 0);
+  if (failure != nullptr) {
+    returned_value_ = retain(*failure);
+  } else if (task.spec.kind == forward_kind) {
+    returned_value_ = retain(*task.inputs()[0]);
+  } else if (!is_coroutine) {
+    invoke(task);
+  } else {
+    task.coroutine = new (allocate(sizeof(Coroutine))) Coroutine;
+    task.node = node_;
+    if (domain().attempt.checkpoints) recorder_.begin(task);
+    invoke(task);
+    drop_arguments(task);
+    if (task.coroutine->frame != nullptr) {
+      step_coroutine(*task.coroutine);
+      if (!continue_coroutine(task)) return;
+    }
+  }
+  finish(task);
+}
+
+void Worker::invoke(Task& task) {
+  try {
+    if (task.spec.kind == entry_kind) {
+      future<report> result = domain().attempt.entry(domain().attempt.arguments);
+      detail::finish_with(result);
+    } else {
+      kinds_[task.spec.kind].invoke({task.arguments, task.inputs().data()});
+    }
+  } catch (...) {
+    return_exception(std::current_exception());
+  }
+}
+
+void Worker::drop_arguments(Task& task) {
+  if (task.arguments == nullptr) return;
+  for (std::size_t i = 0; i < task.input_count; ++i) unpin(*task.waiters()[i].cell, *task.inputs()[i]);
+  // Promises are still here only if the function was never called.
+  for (Handle& handle : task.arguments->handles()) {
+    if (handle.role == Role::promise && handle.cell != nullptr)
+      abandon_promise(*std::exchange(handle.cell, nullptr));
+  }
+  release(*std::exchange(task.arguments, nullptr));
+}
+
+// Runs one segment. If the coroutine is not done after it, `waiter` has what it awaits.
+void Worker::step_coroutine(Coroutine& coroutine) {
+  const auto frame = std::coroutine_handle<>::from_address(coroutine.frame);
+  frame.resume();
+  if (frame.done()) {
+    frame.destroy();
+    coroutine.frame = nullptr;
+    return;
+  }
+  if (recorder_.active()) recorder_.effect(coroutine.waiter.cell->address);
+  coroutine.children = children_;
+  coroutine.path_nanoseconds = meter_.path();
+  end_segment();
+}
+
+// Returns true when the coroutine has ended, and false when it waits.
+[[gnu::flatten]] bool Worker::continue_coroutine(Task& task) {
+  Coroutine& coroutine = *task.coroutine;
+  while (coroutine.frame != nullptr) {
+    if (!task.pins_on_wake && !coroutine.waiter.cell->away && !coroutine.waiter.cell->is_set()) {
+      wait(task, {&coroutine.waiter, 1});
+      return false;
+    }
+    if (!pin_all(task, {&coroutine.waiter, 1})) return false;
+    claim(task, true);
+    // The segment may drop the future, and a home's value with it, but only after it has decoded the value.
+    Parcel& value = *coroutine.awaited;
+    const bool pinned = coroutine.waiter.cell->away;
+    meter_.depend_on(value.path_nanoseconds);
+    if (task.missing.load(std::memory_order_relaxed) != 0) meter_.note_causes(0, value.maker);
+    task.missing.store(0, std::memory_order_relaxed);
+    if (domain().attempt.checkpoints) recorder_.resume(coroutine.history, value);
+    step_coroutine(coroutine);
+    coroutine.awaited = nullptr;
+    if (pinned) release(value);
+  }
+  return true;
+}
+
+void Worker::submit_kept() {
+  KeptSpawns::Room room;
+  for (Task* const child : take_kept(room)) submit(*child, epoch_);
+}
+
+void Worker::end_segment() {
+  if (most_kept_ != 0) submit_kept();
+  if (!abandoned_.empty()) fail_abandoned();
+}
+
+void Worker::fail_abandoned() {
+  for (Cell* const cell : abandoned_) {
+    if (!recorder_.replaying()) {
+      const bool threw = returned_value_ != nullptr && returned_value_->failed;
+      Parcel* const why =
+          threw ? retain(*returned_value_)
+                : new_failure(describe(*cell->origin) + " was dropped without being set, by task " +
+                              std::string(kinds_[task_->spec.kind].name));
+      set(*cell, *why, epoch_, task_->spec.priority);
+    }
+    release(*cell);
+  }
+  abandoned_.clear();
+}
+
+void Worker::finish(Task& task) {
+  placer_.learn(task);
+  drop_arguments(task);
+  if (task.coroutine != nullptr) {
+    recorder_.discard(task.coroutine->history);
+    deallocate(std::exchange(task.coroutine, nullptr), sizeof(Coroutine));
+  }
+  Cell& result = *task.result;
+  result.task_epoch.store(0, std::memory_order_relaxed);
+  result.producer = nullptr;
+  keep_successor(true);
+  if (returned_future_ != nullptr) {
+    forward(task, *std::exchange(returned_future_, nullptr));
+    end_segment();
+  } else {
+    end_segment();
+    set(result, *std::exchange(returned_value_, nullptr), epoch_, task.spec.priority);
+  }
+  keep_successor(false);
+  if (task.spec.kind != forward_kind) thread().finished.add(1);
+  thread().unfinished.add(-1);
+  free_task(task);
+}
+
+// Makes the task's result follow `source`, and takes `source`.
+void Worker::forward(Task& task, Cell& source) {
+  KeptSpawns::Room room;
+  const std::span<Task*> children = take_kept(room);
+  // A tail call: nobody else has seen the child's promise, so the child sets ours instead.
+  const bool tail_call = !children.empty() && children.back()->result == &source &&
+                         source.references.load(std::memory_order_acquire) == 2;
+  if (tail_call) {
+    recycle(source);
+    children.back()->result = std::exchange(task.result, nullptr);
+  }
+  for (Task* const child : children) submit(*child, epoch_);
+  if (!tail_call && !pass_value_on(task, source)) forward_later(task, source);
+}
+
+// Returns false, and does not take `source`, if it has no value yet.
+bool Worker::pass_value_on(Task& task, Cell& source) {
+  Parcel* const value = pin(source);
+  if (value == nullptr) return false;
+  // No checkpoint holds a value that is set and dies within one epoch, so the last reader may move it.
+  if (source.value_epoch.load(std::memory_order_relaxed) == epoch_ && !source.away &&
+      source.references.load(std::memory_order_acquire) == 1) {
+    source.value_epoch.store(0, std::memory_order_relaxed);
+    source.value = nullptr;
+    recycle(source);
+    set(*task.result, *value, epoch_, task.spec.priority);
+    return true;
+  }
+  // A value of a newer epoch must not become the effect of an older segment.
+  const bool usable = domain().cut.epoch.load(std::memory_order_acquire) == epoch_;
+  if (usable) set(*task.result, *retain(*value), epoch_, task.spec.priority);
+  unpin(source, *value);
+  if (usable) release(source);
+  return usable;
+}
+
+void Worker::forward_later(Task& task, Cell& source) {
+  Parcel* const arguments = new_parcel({.handles = 1});
+  arguments->handles()[0] = {&source, Role::input};
+  TaskSpec spec = task.spec;
+  spec.kind = forward_kind;
+  spec.flags = 0;
+  Task& pending = new_task(spec, *arguments);
+  pending.result = std::exchange(task.result, nullptr);
+  admit(pending, epoch_);
+}
+
+bool Worker::replay(Task& task, const Resolver& resolve) {
+  Coroutine& coroutine = *task.coroutine;
+  enter(task);
+  recorder_.begin_replay(task, resolve);
+  invoke(task);
+  for (Parcel* const input : task.inputs()) release(*input);
+  release(*std::exchange(task.arguments, nullptr));
+  if (coroutine.frame != nullptr) step_coroutine(coroutine);
+  while (coroutine.frame != nullptr) {
+    coroutine.awaited = recorder_.next_value();
+    if (coroutine.awaited == nullptr) break;
+    step_coroutine(coroutine);
+    release(*std::exchange(coroutine.awaited, nullptr));
+  }
+  task_ = nullptr;
+  return recorder_.end_replay() && coroutine.frame != nullptr;
+}
+
+void Worker::resume_replayed(Task& task) {
+  thread().unfinished.add(1);
+  task.node = node_;
+  task.result->producer = &task;
+  task.result->task_epoch.store(epoch_, std::memory_order_release);
+  wait(task, {&task.coroutine->waiter, 1});
+}
+
+}  // namespace troth::runtime

@@ -1,0 +1,132 @@
+// Runs tasks, and carries out what they ask of the runtime. It owns no thread: its caller decides when it
+// works.
+//
+// A *segment* is a plain task, or a coroutine from one await to the next. All of a segment's effects carry
+// the epoch in which it began.
+#pragma once
+
+#include "runtime/budget/reservation.hpp"
+#include "runtime/promise/dataflow.hpp"
+#include "runtime/task/meter.hpp"
+#include "runtime/task/placer.hpp"
+#include "runtime/task/recorder.hpp"
+
+namespace troth::runtime {
+
+class Worker : public Dataflow {
+ public:
+  // Makes a worker the one that this thread's calls to the API reach.
+  class Scope {
+   public:
+    explicit Scope(Worker& worker) : before_(std::exchange(current_, &worker)) {}
+    ~Scope() { current_ = before_; }
+    Scope(const Scope&) = delete;
+    Scope& operator=(const Scope&) = delete;
+
+   private:
+    Worker* before_;
+  };
+
+  Worker(Domain& domain, std::uint32_t thread);
+
+  static Worker* current() { return current_; }
+  [[nodiscard]] const Task* running() const { return task_; }
+
+  // Takes a ready task, or returns null.
+  Task* find();
+  // The same, from this worker's queue and its node's alone, unless a more urgent task is due to be sought.
+  Task* find_near();
+  // Runs the task until it ends or waits. Requires: a Scope for this worker.
+  void run(Task& task);
+  // Call after run(), before doing anything but look for the next task.
+  void share_successor() {
+    if (Task* const task = take_successor()) enqueue(*task);
+  }
+  // Call before resting.
+  void flush_trace() { meter_.flush(); }
+  // Rebuilds the frame of a saved coroutine from its history. Returns false if it behaves differently.
+  // The task is then ready for resume_replayed(). Requires: a Scope for this worker.
+  bool replay(Task& task, const Resolver& resolve);
+  void resume_replayed(Task& task);
+
+  // The API, for the running task; see troth/detail/calls.hpp.
+  [[gnu::noinline]] void note_allocation(std::size_t bytes);
+  Cell* spawn(std::uint32_t kind, Parcel& arguments, const hints* wishes, detail::SourceLine where);
+  Cell* new_ready(Parcel& value);
+  Cell* new_promise(std::string_view label, place home, detail::SourceLine where);
+  void set_promise(Cell& cell, Parcel& value);
+  void abandon_promise(Cell& cell) { abandoned_.push_back(&cell); }
+  void return_value(Parcel& value);
+  void return_future(Cell* cell);
+  [[gnu::noinline]] void return_exception(const std::exception_ptr& thrown);
+  void begin_coroutine(void* frame) { task_->coroutine->frame = frame; }
+  void suspend_on(Cell& cell) {
+    prefetch_to_write(&cell);
+    task_->coroutine->waiter = {nullptr, task_, &cell};
+  }
+  [[nodiscard]] Parcel& awaited() const { return *task_->coroutine->awaited; }
+  // A fact about the cluster, which a replay must see unchanged.
+  std::uint32_t observe(std::uint32_t fact) { return recorder_.active() ? recorder_.number(fact) : fact; }
+  [[nodiscard]] std::uint32_t node() const { return node_; }
+
+ private:
+  void follow_epoch();
+  bool survey_is_due();
+  [[gnu::noinline]] Task* find_anywhere();
+  void prefetch_needs(Task& task);
+  void prefetch_further(Task& task);
+  bool pin_all(Task& task, std::span<Waiter> waiters);
+  [[gnu::noinline]] void wait_again(Task& task);
+  void claim(Task& task, bool goes_on);
+  void enter(Task& task);
+  void start(Task& task);
+  void invoke(Task& task);
+  void drop_arguments(Task& task);
+  [[gnu::noinline]] bool continue_coroutine(Task& task);
+  void step_coroutine(Coroutine& coroutine);
+  void end_segment();
+  void finish(Task& task);
+  void forward(Task& task, Cell& source);
+  std::span<Task*> take_kept(KeptSpawns::Room& room) {
+    return thread().kept.take(thread().kept.added(), room);
+  }
+  void submit_kept();
+  bool pass_value_on(Task& task, Cell& source);
+  [[gnu::noinline]] void fail_abandoned();
+  [[gnu::noinline]] void forward_later(Task& task, Cell& source);
+  [[noreturn, gnu::noinline]] void refuse_empty_input(std::uint32_t kind, Parcel& arguments);
+  void discard_outcome();
+  Cell& made(Cell& fresh);
+  void derive(TaskSpec& spec, std::uint32_t kind, const hints* wishes, detail::SourceLine where);
+
+  static inline thread_local Worker* current_ = nullptr;
+
+  const std::uint32_t node_;
+  const std::span<const detail::TaskKind> kinds_;
+  Epoch epoch_ = 1;
+  Instant next_survey_;
+  Meter meter_;
+  Reservation reservation_;
+  Placer placer_{domain()};
+
+  // The running segment.
+  Task* task_ = nullptr;
+  std::uint32_t children_ = 0;
+  std::size_t most_kept_ = 0;  // spawns
+  Parcel* returned_value_ = nullptr;
+  Cell* returned_future_ = nullptr;
+  std::vector<Cell*> abandoned_;
+  Recorder recorder_;
+};
+
+// A failure in flight through user code. If it is not caught, it passes on with its message unchanged.
+class PassedError : public error {
+ public:
+  using error::error;
+};
+
+inline std::string_view message_of(const Parcel& failure) {
+  return {reinterpret_cast<const char*>(failure.body), failure.body_bytes};
+}
+
+}  // namespace troth::runtime
