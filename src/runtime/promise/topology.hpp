@@ -27,7 +27,7 @@ class Topology {
   explicit Topology(std::vector<Shape> domains);
 
   [[nodiscard]] std::uint32_t domains() const { return static_cast<std::uint32_t>(shapes_.size()); }
-  // At most a quarter of the logical machines are vacant; see logical machines.hpp.
+  // At most a quarter of the logical machines are vacant; see logical_machines.hpp.
   [[nodiscard]] std::uint32_t most_logical_machines() const { return domains() + domains() / 3; }
   [[nodiscard]] const Shape& shape(DomainIndex domain) const { return shapes_[domain]; }
   [[nodiscard]] std::uint32_t node_number(Location where) const {
