@@ -15,8 +15,8 @@ namespace {
 
 using troth::future;
 using troth::promise;
-using troth::runtime::Seat;
 using troth::runtime::Worker;
+using troth::runtime::WorkerState;
 using Value = std::uint64_t;
 
 struct Style {
@@ -77,11 +77,11 @@ std::int64_t spin_until(std::int64_t instant) {
   return time - instant;
 }
 
-Orders orders_at(std::span<Seat> seats, const Orders& before = {}) {
+Orders orders_at(std::span<WorkerState> threads, const Orders& before = {}) {
   Orders orders{-before.attach_first, -before.collided};
-  for (const Seat& seat : seats) {
-    orders.attach_first += seat.parked.get();
-    orders.collided += seat.overtaken.get();
+  for (const WorkerState& thread : threads) {
+    orders.attach_first += thread.parked.get();
+    orders.collided += thread.overtaken.get();
   }
   return orders;
 }
@@ -104,7 +104,7 @@ void conclude(State state, const std::vector<std::uint32_t>& checked, promise<st
 }
 
 troth::task<> read_round(State state, std::vector<future<Value>> futures, promise<std::string> result) {
-  const std::span<Seat> workers = domain().scheduler.worker_seats();
+  const std::span<WorkerState> workers = domain().scheduler.worker_threads();
   const Orders before = orders_at(workers);
   std::vector<future<std::uint32_t>> checked;
   std::vector<future<Value>> inputs(state.style().width);
@@ -127,7 +127,7 @@ troth::task<> read_round(State state, std::vector<future<Value>> futures, promis
 
 // The order is decided at the promise's home: by the reader's worker, or by the agent that attaches for it.
 void count_and_steer(State& state) {
-  const std::span<Seat> agent = domain().scheduler.seats().last(1);
+  const std::span<WorkerState> agent = domain().scheduler.threads().last(1);
   const bool by_agent = !domain().alone() && !state.style().home_at_reader;
   const Orders orders = by_agent ? orders_at(agent, state.at_agent) : state.at_reader;
   state.at_agent = orders_at(agent);

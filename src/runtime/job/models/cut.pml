@@ -137,7 +137,7 @@ end:
   :: d_step { state[F] == RUNNING -> state[F] = WAITING; task_epoch[F] = running_in[F] }
   :: d_step { state[F] == WAITING && v_set -> claim(F); finish(F); v_holders-- }
 
-  /* Actor::recycle */
+  /* ThreadContext::recycle */
   :: d_step {
        v_holders == 0 && value_epoch[V] != 0 &&
        (!armed[1] || value_epoch[V] == NEW || fault == FAULT_FREE_BEFORE_SAVE) -> value_epoch[V] = 0

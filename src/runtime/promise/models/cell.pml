@@ -21,7 +21,7 @@ bit woken[2], pins_on_wake[2], pinned[2], has_handle[2];
 
 inline lock() { atomic { !locked -> locked = 1 } }
 
-/* Actor::release */
+/* ThreadContext::release */
 inline release() {
   atomic { assert(!freed && references > 0); references--; last = (references == 0) };
   atomic { drops = drops + last; last = 0 }
