@@ -30,24 +30,12 @@ using Entry = future<report> (*)(std::vector<std::string> arguments);
 
 int run_job(int argc, char** argv, Entry entry);
 
-// The stack keeps a long chain of futures from becoming a deep recursion.
+// The text of `first`, with every gap filled.
+future<report> join_fragments(Fragment first);
+
 template <class T>
-task<report> report_of(future<T> result) {
-  std::vector<Fragment> stack(1);
-  render(stack, result);
-  std::swap(stack.front(), stack.back());
-  result = {};
-  report made;
-  while (!stack.empty()) {
-    const Fragment next = std::move(stack.back());
-    stack.pop_back();
-    made.text += next.text;
-    if (!next.pending.valid()) continue;
-    const FragmentAwaiter awaiter{{Access::cell(next.pending)}, next.render};
-    std::vector<Fragment> inner = co_await awaiter;
-    stack.insert(stack.end(), std::make_move_iterator(inner.rbegin()), std::make_move_iterator(inner.rend()));
-  }
-  co_return made;
+future<report> report_of(const T& result) {
+  return join_fragments(fragment_of(result, {}));
 }
 
 // Where main() called run, which errors give as the place where the root was spawned.
@@ -60,7 +48,7 @@ future<report> enter(std::vector<std::string> arguments) {
   if constexpr (std::is_same_v<Value, report>) {
     return result;
   } else {
-    return troth::spawn<report_of<Value>>(std::move(result));
+    return troth::spawn<report_of<Readable<Value>>>(Access::recast<Readable<Value>>(result));
   }
 }
 

@@ -42,7 +42,12 @@ class OnEveryShape(JobTest):
 
     def test_the_result_is_text_with_futures_replaced_by_their_values(self) -> None:
         result = self.result_of(self.shape, [RESULT, "two words", "", "--é"])
-        self.assertEqual(result, "{[two words, , --é], [3, 4], {0.1, true}}")
+        self.assertEqual(result, "{[two words, , --é], [3, 4, 4], {0.1, true}, , none}")
+
+    def test_a_result_may_hold_a_long_chain_of_futures_but_no_cycle(self) -> None:
+        result = self.result_of(self.shape, [RESULT, "chain", 5000])
+        self.assertTrue(result.endswith(", " + "{" * 5000 + "none" + "}" * 5001))
+        self.assert_fails(self.shape, [RESULT, "ring", 37], "cycle of futures")
 
     def test_inputs_are_read_and_a_missing_one_is_named(self) -> None:
         contents = {"empty": b"", "binary": bytes(range(256)) * 5000}

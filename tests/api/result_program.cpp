@@ -15,15 +15,29 @@ task<troth::report> root(Arguments arguments) {
   co_return made;
 }
 #else
+struct Link {
+  future<Link> next;
+};
+
 struct Outcome {
   Arguments arguments;
   std::vector<future<long>> sums;
   future<std::pair<future<double>, bool>> nested;
+  future<void> nothing;
+  future<Link> chain;
 };
 
 Outcome root(const Arguments& arguments) {
   const std::pair inner(spawn<same<double>>(on(2), 0.1), true);
-  return {arguments, {spawn<add>(on(1), 1L, 2L), ready(4L)}, ready(inner)};
+  const future<long> four = ready(4L);
+  Outcome made{arguments, {spawn<add>(on(1), 1L, 2L), four, four}, ready(inner), ready()};
+  if (arguments.at(0) == "chain" || arguments.at(0) == "ring") {
+    promise<Link> last;
+    made.chain = last.get_future();
+    for (long left = std::stol(arguments.at(1)); left > 1; --left) made.chain = ready(Link{made.chain});
+    last.set_value({arguments[0] == "ring" ? made.chain : future<Link>()});
+  }
+  return made;
 }
 #endif
 

@@ -41,6 +41,12 @@ struct Access {
     if (borrowed) made.decoded_ = &borrowed_mark;
     return made;
   }
+  // Another handle on the same promise. Requires: `from` is valid.
+  template <class To, class From>
+  static future<To> recast(const future<From>& from) {
+    retain(from.cell_);
+    return adopt<future<To>>(from.cell_);
+  }
   template <class Promise>
   static Promise adopt(Handle handle) {
     return Promise(handle.cell, handle.role != Role::promise);

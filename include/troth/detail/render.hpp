@@ -1,82 +1,88 @@
-// Writes a job's result as text, waiting for each future that it reaches.
+// Writes a job's result as text. Each future that it reaches is written by a task of its own.
 #pragma once
 
+#include <bit>
 #include <charconv>
-#include <iterator>
 
-#include "troth/future.hpp"
+#include "troth/spawn.hpp"
 
 namespace troth::detail {
 
-// Text, then perhaps a future whose value follows it.
+// One value's text, with gaps for the values of its futures.
 struct Fragment {
   std::string text;
-  future<void> pending;
-  void (*render)(std::vector<Fragment>&, Parcel&) = nullptr;
+  std::vector<std::uint64_t> gaps;  // offsets into the text
+  std::vector<future<Fragment>> fillings;
 };
 
-template <class T>
-void render(std::vector<Fragment>& out, const T& value);
+// The way from the result down to one of its futures. It finds cycles by Brent's method.
+struct Descent {
+  std::uint64_t depth = 0;
+  future<void> landmark;  // the last future passed at a depth that was a power of two
 
-template <class T>
-void render_parcel([[maybe_unused]] std::vector<Fragment>& out, Parcel& value) {
-  if constexpr (std::is_void_v<T>) {
-    decode_value<void>(value);
-  } else {
-    render(out, decode_value<T>(value));
+  template <class T>
+  [[nodiscard]] Descent into(const future<T>& next) const {
+    if (Access::cell(next) == Access::cell(landmark)) {
+      throw error("the job's result holds a cycle of futures, so it cannot be written as text");
+    }
+    return {depth + 1, std::has_single_bit(depth + 1) ? Access::recast<void>(next) : landmark};
   }
-}
+};
 
-// Requires: `out` is not empty, and its last fragment has no future.
+// A task cannot have a void parameter, so it waits for a future<void> as a future of this.
+struct NoValue {};
 template <class T>
-void render(std::vector<Fragment>& out, const T& value) {
+using Readable = std::conditional_t<std::is_void_v<T>, NoValue, T>;
+
+template <class T>
+Fragment fragment_of(const T& value, const Descent& descent);
+
+template <class T>
+void render(Fragment& out, const T& value, [[maybe_unused]] const Descent& descent) {
   [[maybe_unused]] const char* separator = "";
   [[maybe_unused]] const auto item = [&](const auto& each) {
-    out.back().text += std::exchange(separator, ", ");
-    render(out, each);
+    out.text += std::exchange(separator, ", ");
+    render(out, each, descent);
   };
-  if constexpr (std::is_same_v<T, bool>) {
-    out.back().text += value ? "true" : "false";
+  if constexpr (std::is_same_v<T, NoValue>) {
+    return;
+  } else if constexpr (std::is_same_v<T, bool>) {
+    out.text += value ? "true" : "false";
   } else if constexpr (std::is_same_v<T, std::string> || std::is_same_v<T, char>) {
-    out.back().text += value;
+    out.text += value;
   } else if constexpr (std::is_enum_v<T>) {
-    render(out, +static_cast<std::underlying_type_t<T>>(value));
+    item(+static_cast<std::underlying_type_t<T>>(value));
   } else if constexpr (std::is_arithmetic_v<T>) {
     std::array<char, 64> digits{};
-    out.back().text.append(digits.data(),
-                           std::to_chars(digits.data(), digits.data() + digits.size(), +value).ptr);
+    out.text.append(digits.data(), std::to_chars(digits.data(), digits.data() + digits.size(), +value).ptr);
   } else if constexpr (is_a<T, std::complex>) {
-    render(out, std::pair(value.real(), value.imag()));
+    item(std::pair(value.real(), value.imag()));
   } else if constexpr (is_a<T, future>) {
-    if (!value.valid()) return render(out, std::string("none"));
-    retain(Access::cell(value));
-    out.back().pending = Access::adopt<future<void>>(Access::cell(value));
-    out.back().render = &render_parcel<typename T::value_type>;
-    out.emplace_back();
+    if (!value.valid()) return item(std::string("none"));
+    using Inner = Readable<typename T::value_type>;
+    out.gaps.push_back(out.text.size());
+    out.fillings.push_back(
+        troth::spawn<fragment_of<Inner>>(Access::recast<Inner>(value), descent.into(value)));
   } else if constexpr (is_a<T, std::optional>) {
-    value ? render(out, *value) : render(out, std::string("none"));
+    value ? item(*value) : item(std::string("none"));
   } else if constexpr (is_a<T, std::variant>) {
-    std::visit([&](const auto& held) { render(out, held); }, value);
+    std::visit(item, value);
   } else if constexpr (Tuple<T> || Struct<T>) {
-    out.back().text += '{';
+    out.text += '{';
     with_members(value, [&](auto /*types*/, const auto&... member) { (item(member), ...); });
-    out.back().text += '}';
+    out.text += '}';
   } else {
-    out.back().text += '[';
+    out.text += '[';
     for (const typename T::value_type& element : value) item(element);
-    out.back().text += ']';
+    out.text += ']';
   }
 }
 
-// Renders the value of a fragment's future.
-struct FragmentAwaiter : ValueAwaiter<void> {
-  void (*render)(std::vector<Fragment>&, Parcel&);
-
-  [[nodiscard]] std::vector<Fragment> await_resume() const {
-    std::vector<Fragment> out(1);
-    render(out, awaited());
-    return out;
-  }
-};
+template <class T>
+Fragment fragment_of(const T& value, const Descent& descent) {
+  Fragment made;
+  render(made, value, descent);
+  return made;
+}
 
 }  // namespace troth::detail
