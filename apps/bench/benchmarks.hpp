@@ -15,6 +15,9 @@ struct Settings {
   std::size_t bytes = hot_bytes;
   std::size_t readers = hot_readers;
   Attach mode = Attach::before;
+  double seconds = 2;        // of work for each core, in the tree search
+  double work_seconds = 60;  // of work in all, in the irregular programs
+  Word seed = 1;
   int workers = 0;  // in the whole cluster
 
   [[nodiscard]] int scaled(int count) const { return quick ? std::max(1, count / 100) : count; }
@@ -38,10 +41,16 @@ Figure wake_p99(const Settings& settings);
 
 Figure metg(const Settings& settings);
 Figure tiled_lu(const Settings& settings);
+Figure tree_search(const Settings& settings);
 
 Figure hot(const Settings& settings);
 Figure pass_buffer(const Settings& settings);
 Figure pass_vector(const Settings& settings);
 Figure pass_string(const Settings& settings);
+
+Figure pagerank(const Settings& settings);
+Figure skewed_sort(const Settings& settings);
+Figure galaxy(const Settings& settings);
+Figure islands(const Settings& settings);
 
 }  // namespace bench

@@ -13,6 +13,7 @@ struct Benchmark {
   Figure (*run)(const Settings&);
   const char* meaning;
   std::uint32_t least_nodes = 1;
+  bool part_of_all = true;
 };
 
 const std::vector<Benchmark> benchmarks = {
@@ -30,10 +31,15 @@ const std::vector<Benchmark> benchmarks = {
     {"wake-p99", wake_p99, "us from a set on one node to the wake on the next, 99th percentile", 2},
     {"metg", metg, "kernel us at which a stencil keeps 50% efficiency"},
     {"tiled-lu", tiled_lu, "percent efficiency, for 48 x 48 tiles and 50 us kernels"},
+    {"tree-search", tree_search, "percent efficiency, for a lopsided tree of 1 to 50 us nodes"},
     {"hot", hot, "ms from the set of a value to the last of its reads, spread over the nodes"},
     {"pass-buffer", pass_buffer, "us to fill a buffer and read it on the next node"},
     {"pass-vector", pass_vector, "us to fill a vector and read it on the next node"},
     {"pass-string", pass_string, "us to fill a string and read it on the next node"},
+    {"pagerank", pagerank, "seconds, for rounds over a power-law graph", 1, false},
+    {"skewed-sort", skewed_sort, "seconds, for a sample sort of uneven shards", 1, false},
+    {"galaxy", galaxy, "seconds, for walks over a tree of futures", 1, false},
+    {"islands", islands, "seconds, for coroutines that follow each other's streams", 1, false},
 };
 
 struct Request {
@@ -45,7 +51,7 @@ struct Request {
 Request parse(std::vector<std::string> arguments) {
   Request request;
   std::vector<std::string> names = {"all"};
-  std::string list = "Benchmarks (`all` prints a table of those that fit the cluster):";
+  std::string list = "Benchmarks (`all` prints a table of the short ones that fit the cluster):";
   for (const Benchmark& benchmark : benchmarks) {
     names.emplace_back(benchmark.name);
     list += fmt::format("\n  {:13}{}", benchmark.name, benchmark.meaning);
@@ -72,6 +78,15 @@ Request parse(std::vector<std::string> arguments) {
   app.add_option("--mode", mode, "When the readers of hot attach")
       ->check(CLI::IsMember(modes))
       ->capture_default_str();
+  app.add_option("--seconds", request.settings.seconds, "The work for each core, for tree-search")
+      ->check(CLI::Range(0.001, 3600.0))
+      ->capture_default_str();
+  app.add_option("--work", request.settings.work_seconds,
+                 "About the CPU seconds in all, for pagerank, skewed-sort, galaxy and islands")
+      ->check(CLI::Range(0.001, 3600.0))
+      ->capture_default_str();
+  app.add_option("--seed", request.settings.seed, "The shape of tree-search and of those four")
+      ->capture_default_str();
   app.add_flag("--quick", request.settings.quick,
                "Do too little work for a true figure, to test the benchmark");
   try {
@@ -93,7 +108,7 @@ troth::task<std::string> root(std::vector<std::string> arguments) {
     const bool fits = troth::nodes() >= benchmark.least_nodes;
     const bool named = request.name == benchmark.name;
     if (named && !fits) throw std::runtime_error(request.name + " needs at least two nodes");
-    if (!named && !(fits && request.name == "all")) continue;
+    if (!named && !(fits && benchmark.part_of_all && request.name == "all")) continue;
     const double figure = co_await benchmark.run(request.settings);
     if (named) co_return fmt::format("{:.3f}", figure);
     table += fmt::format("{}{:13}{:12.3f}  {}", table.empty() ? "" : "\n", benchmark.name, figure,

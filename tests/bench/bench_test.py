@@ -14,10 +14,15 @@ class Benchmarks(JobTest):
         for shape in (Shape(nodes=2, workers=1), TCP):
             rows = [line.split() for line in self.result_of(shape, [BENCH, "all", "--quick"]).splitlines()]
             figures = {row[0]: float(row[1]) for row in rows}
-            self.assertLessEqual(
-                {"empty", "wait-local", "wait-remote", "hop", "metg", "tiled-lu", "hot"}, set(figures)
-            )
+            promised = {"empty", "wait-local", "wait-remote", "hop", "metg", "tiled-lu", "hot", "tree-search"}
+            self.assertLessEqual(promised, set(figures))
             self.assertGreater(min(figures.values()), 0, figures)
+
+    def test_the_irregular_programs_agree_with_their_sequential_versions(self) -> None:
+        for name in ("pagerank", "skewed-sort", "galaxy", "islands"):
+            for seed, shape in enumerate((ONE_NODE, TCP)):
+                with self.subTest(name=name, shape=shape):
+                    self.assertGreater(float(self.result_of(shape, [BENCH, name, "--quick", "--seed", seed])), 0)
 
     def test_hot_readers_may_attach_at_any_time(self) -> None:
         for mode in ("after", "mixed", "nested"):
@@ -27,6 +32,7 @@ class Benchmarks(JobTest):
     def test_bad_requests_are_explained(self) -> None:
         self.assert_fails(ONE_NODE, [BENCH, "warp"], "warp", "tiled-lu")
         self.assert_fails(ONE_NODE, [BENCH, "hot", "--bytes", 0], "--bytes")
+        self.assert_fails(ONE_NODE, [BENCH, "tree-search", "--seconds", 0], "--seconds")
         self.assert_fails(ONE_NODE, [BENCH, "wait-remote"], "two nodes")
         self.assertIn("wake-p99", self.result_of(ONE_NODE, [BENCH, "--help"]))
 
