@@ -10,4 +10,10 @@ class error : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// An error for the program's user, such as a bad input. It reaches them as written, without the task's name.
+class user_error : public error {
+ public:
+  using error::error;
+};
+
 }  // namespace troth

@@ -1,7 +1,7 @@
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 link_libraries(troth::troth)
 
-add_executable(api_cases main.cpp blocked_cases.cpp error_cases.cpp hint_cases.cpp random_cases.cpp
+add_executable(api_cases main.cpp await_cases.cpp blocked_cases.cpp error_cases.cpp hint_cases.cpp random_cases.cpp
                          reclamation_cases.cpp task_cases.cpp value_cases.cpp)
 add_executable(api_result result_program.cpp)
 add_executable(api_report result_program.cpp)

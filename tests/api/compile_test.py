@@ -18,6 +18,15 @@ struct Hidden { int size; std::vector<double*> rows; };
 struct Derived : Fine { int more; };
 struct Point { double coordinates[3]; };
 struct Refers { const Fine& fine; };
+struct Own : std::suspend_always {
+  struct promise_type {
+    Own get_return_object();
+    std::suspend_never initial_suspend();
+    std::suspend_never final_suspend() noexcept;
+    void return_void();
+    void unhandled_exception();
+  };
+};
 troth::task<int> echo(int n) { co_return n; }
 template <class T> void take(T) {}
 template <class T> T give() { return {}; }
@@ -41,7 +50,10 @@ MISUSES = {
     "troth::promise<int>().set_value(troth::ready(1));": "set_value takes a value",
     "[]() -> troth::future<int> { co_return 1; }();": "must return troth::task<T>",
     "(void)[]() -> troth::task<int> { co_return troth::ready(1); }();": "troth::task<troth::future<T>>",
-    "(void)[]() -> troth::task<> { co_await echo(1); }();": "runs only as a task",
+    "(void)[]() -> troth::task<> { co_await std::suspend_always(); }();": "can await only a troth::future",
+    "(void)[]() -> troth::task<> { Own own; co_await own; }();": "can await only a troth::future",
+    "(void)[]() -> Own { co_await troth::ready(1); }();": "returns troth::task<T> can await a future",
+    "(void)[]() -> Own { co_await echo(1); }();": "returns troth::task<T> can await a task",
     "troth::run<give<int>>(0, nullptr);": "the root task must take",
     "troth::buffer<int*> rows(3);": "troth::buffer holds plain data",
     "troth::spawn<give<std::vector<troth::promise<int>>>>();": "a value cannot hold a promise",

@@ -1,7 +1,6 @@
 // Every call from the API's templates into the runtime. "Takes" means that a reference changes hands.
 #pragma once
 
-#include <coroutine>
 #include <exception>
 #include <string_view>
 
@@ -9,6 +8,9 @@
 #include "troth/hints.hpp"
 
 namespace troth::detail {
+
+struct Decoded;
+struct Frame;
 
 // The line of the user's program that made a promise.
 struct SourceLine {
@@ -48,6 +50,8 @@ void retain(Cell* cell) noexcept;
 void release(Cell* cell) noexcept;
 void release(Block* block) noexcept;
 void release(Parcel* parcel) noexcept;
+// Destroys it. What it holds of the same kind is destroyed by a loop, so a long list does not use stack.
+void drop(Decoded* object) noexcept;
 
 // Takes `arguments`. `wishes` may be null.
 Cell* spawn(std::uint32_t kind, Parcel* arguments, const hints* wishes, SourceLine where);
@@ -72,9 +76,8 @@ void return_value(Parcel* value);
 void return_future(Cell* cell);
 void return_exception(const std::exception_ptr& thrown);
 
-void begin_coroutine(std::coroutine_handle<> frame);
-// The running coroutine is suspending on `cell`. When it resumes, awaited() lends it the value.
+void begin_coroutine(Frame& root);
+// The running coroutine is suspending on `cell`. Its next step is given the value.
 void suspend_on(Cell* cell);
-Parcel& awaited();
 
 }  // namespace troth::detail

@@ -6,24 +6,21 @@
 
 #include "troth/buffer.hpp"
 #include "troth/detail/calls.hpp"
+#include "troth/detail/decoded.hpp"
 #include "troth/detail/prefetch.hpp"
 #include "troth/detail/traits.hpp"
 
 namespace troth::detail {
-
-// A decoded object in the task's memory. It erases the type, so that a struct may hold futures of itself.
-struct Decoded {
-  void (*destroy)(Decoded*);
-};
-
-// Stands for the decoded value of a future that has no reference of its own, and so is never awaited.
-inline Decoded borrowed_mark{};
 
 // The codec's way into the handle classes.
 struct Access {
   template <class T>
   static Cell* cell(const future<T>& from) {
     return from.cell_;
+  }
+  template <class T>
+  static Decoded*& decoded(const future<T>& from) {
+    return from.decoded_;
   }
   template <class T>
   static Cell* take(future<T>& from) {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "troth/detail/argument.hpp"
+#include "troth/detail/frame.hpp"
 
 namespace troth::detail {
 
@@ -31,7 +32,6 @@ template <class Future>
 struct NamedBeforeAwait : Future {
   NamedBeforeAwait(Future future = {}) : Future(std::move(future)) {}  // NOLINT(*-explicit-constructor)
 
-  auto operator co_await() const& { return Future::operator co_await(); }
   ValueAwaiter<typename Future::value_type> operator co_await() const&& {
     static_assert(sizeof(Future) == 0,
                   "troth: this GCC miscompiles a temporary struct inside co_await; write "

@@ -29,11 +29,6 @@ struct Descent {
   }
 };
 
-// A task cannot have a void parameter, so it waits for a future<void> as a future of this.
-struct NoValue {};
-template <class T>
-using Readable = std::conditional_t<std::is_void_v<T>, NoValue, T>;
-
 template <class T>
 Fragment fragment_of(const T& value, const Descent& descent);
 

@@ -34,6 +34,11 @@ inline constexpr bool is_a<Template<Parts...>, Template> = true;
 template <class...>
 inline constexpr bool misused = false;
 
+// Stands for void where an object is needed. It is encoded as nothing, like the result of a void task.
+struct NoValue {};
+template <class T>
+using Readable = std::conditional_t<std::is_void_v<T>, NoValue, T>;
+
 template <class T>
 inline constexpr bool is_array = false;
 template <class T, std::size_t N>

@@ -143,6 +143,7 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt) {
 }  // namespace troth::runtime
 
 int troth::detail::run_job(int argc, char** argv, Entry entry) {
+  runtime::FloatMode::of_job = runtime::FloatMode::of_thread().without_flags();
   try {
     const launch::Launch launch = runtime::read_launch();
     runtime::run_domain(launch, runtime::attempt_of(launch, {argv + 1, argv + argc}, entry));

@@ -104,6 +104,11 @@ void retain(Cell* cell) noexcept { Worker::retain(*cell); }
 [[gnu::flatten]] void release(Block* block) noexcept { release_if_possible(block); }
 void release(Parcel* parcel) noexcept { release_if_possible(parcel); }
 
+void drop(Decoded* object) noexcept {
+  Worker* const current = Worker::current();
+  current != nullptr ? current->drop(*object) : object->destroy(object);
+}
+
 [[gnu::flatten]] Cell* spawn(std::uint32_t kind, Parcel* arguments, const hints* wishes, SourceLine where) {
   return worker().spawn(kind, *arguments, wishes, where);
 }
@@ -141,14 +146,12 @@ void rethrow(Parcel& failure) { throw runtime::PassedError(std::string(runtime::
 [[gnu::flatten]] void return_value(Parcel* value) { worker().return_value(*value); }
 [[gnu::flatten]] void return_future(Cell* cell) { worker().return_future(cell); }
 void return_exception(const std::exception_ptr& thrown) { worker().return_exception(thrown); }
-void begin_coroutine(std::coroutine_handle<> frame) { worker().begin_coroutine(frame.address()); }
+void begin_coroutine(Frame& root) { worker().begin_coroutine(root); }
 
 void suspend_on(Cell* cell) {
   if (cell == nullptr) refuse("an empty future was awaited");
   worker().suspend_on(*cell);
 }
-
-Parcel& awaited() { return worker().awaited(); }
 
 }  // namespace detail
 }  // namespace troth

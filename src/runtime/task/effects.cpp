@@ -104,6 +104,16 @@ void Worker::set_promise(Cell& cell, Parcel& value) {
   recorder_.replaying() ? release(value) : set(cell, value, epoch_, task_->spec.priority);
 }
 
+void Worker::drop(detail::Decoded& object) {
+  object.next_dropped = std::exchange(dropped_, &object);
+  if (std::exchange(dropping_, true)) return;
+  while (detail::Decoded* const next = dropped_) {
+    dropped_ = next->next_dropped;
+    next->destroy(next);
+  }
+  dropping_ = false;
+}
+
 // A destructor may throw, and a coroutine's may do so after its co_return.
 void Worker::discard_outcome() {
   if (returned_value_ != nullptr) release(*std::exchange(returned_value_, nullptr));
@@ -126,6 +136,8 @@ void Worker::return_exception(const std::exception_ptr& thrown) {
     std::rethrow_exception(thrown);
   } catch (const PassedError& passed) {
     returned_value_ = new_failure(passed.what());
+  } catch (const user_error& for_user) {
+    returned_value_ = new_failure(for_user.what());
   } catch (const std::exception& own) {
     returned_value_ = new_failure(std::string(own.what()) + "; thrown for " + describe(task_->spec));
   } catch (...) {

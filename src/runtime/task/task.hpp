@@ -4,8 +4,10 @@
 #include <span>
 
 #include "runtime/promise/cell.hpp"
+#include "runtime/task/float_mode.hpp"
 #include "runtime/task/history.hpp"
 #include "runtime/task/logical_machines.hpp"
+#include "troth/detail/calls.hpp"
 
 namespace troth::runtime {
 
@@ -33,8 +35,9 @@ static_assert(std::has_unique_object_representations_v<TaskSpec>);
 
 // The state of a coroutine that has started, and so belongs to one node.
 struct Coroutine {
-  void* frame = nullptr;
-  Waiter waiter;  // for what it awaits
+  detail::Frame* frame = nullptr;
+  FloatMode float_mode;  // as it left it
+  Waiter waiter;         // for what it awaits
   Parcel* awaited = nullptr;
   std::uint32_t children = 0;
   std::uint64_t path_nanoseconds = 0;

@@ -211,6 +211,7 @@ void Worker::start(Task& task) {
 }
 
 void Worker::invoke(Task& task) {
+  float_mode_.apply();
   try {
     if (task.spec.kind == entry_kind) {
       future<report> result = domain().attempt.entry(domain().attempt.arguments);
@@ -236,13 +237,12 @@ void Worker::drop_arguments(Task& task) {
 
 // Runs one segment. If the coroutine is not done after it, `waiter` has what it awaits.
 void Worker::step_coroutine(Coroutine& coroutine) {
-  const auto frame = std::coroutine_handle<>::from_address(coroutine.frame);
-  frame.resume();
-  if (frame.done()) {
-    frame.destroy();
+  coroutine.float_mode.apply();
+  if (coroutine.frame->step(coroutine.awaited)) {
     coroutine.frame = nullptr;
     return;
   }
+  coroutine.float_mode = FloatMode::of_thread();
   if (recorder_.active()) recorder_.effect(coroutine.waiter.cell->address);
   coroutine.children = children_;
   coroutine.path_nanoseconds = meter_.path();

@@ -59,12 +59,15 @@ class Worker : public Dataflow {
   void return_value(Parcel& value);
   void return_future(Cell* cell);
   [[gnu::noinline]] void return_exception(const std::exception_ptr& thrown);
-  void begin_coroutine(void* frame) { task_->coroutine->frame = frame; }
+  void drop(detail::Decoded& object);
+  void begin_coroutine(detail::Frame& root) {
+    task_->coroutine->frame = &root;
+    task_->coroutine->float_mode = float_mode_;
+  }
   void suspend_on(Cell& cell) {
     prefetch_to_write(&cell);
     task_->coroutine->waiter = {nullptr, task_, &cell};
   }
-  [[nodiscard]] Parcel& awaited() const { return *task_->coroutine->awaited; }
   // A fact about the cluster, which a replay must see unchanged.
   std::uint32_t observe(std::uint32_t fact) { return recorder_.active() ? recorder_.number(fact) : fact; }
   [[nodiscard]] std::uint32_t node() const { return node_; }
@@ -103,6 +106,7 @@ class Worker : public Dataflow {
 
   const std::uint32_t node_;
   const std::span<const detail::TaskKind> kinds_;
+  const FloatMode float_mode_ = FloatMode::of_job;
   Epoch epoch_ = 1;
   Instant next_survey_;
   Meter meter_;
@@ -116,6 +120,8 @@ class Worker : public Dataflow {
   Parcel* returned_value_ = nullptr;
   Cell* returned_future_ = nullptr;
   std::vector<Cell*> abandoned_;
+  detail::Decoded* dropped_ = nullptr;
+  bool dropping_ = false;
   Recorder recorder_;
 };
 

@@ -1,0 +1,57 @@
+// A thread's floating-point state: rounding, flush-to-zero, precision, traps and the flags that have been
+// raised. Every task starts in the job's, and a coroutine keeps its own across an await, so no schedule can
+// change it.
+#pragma once
+
+#include <cstdint>
+
+namespace troth::runtime {
+
+class FloatMode {
+ public:
+  // That of main() when it started the job, which -ffast-math changes. Set before any worker is made.
+  static FloatMode of_job;
+
+  static FloatMode of_thread() {
+    FloatMode mode;
+    asm volatile("stmxcsr %0; fnstcw %1" : "=m"(mode.sse_), "=m"(mode.x87_));
+    // The C library reports the flags of both units together, so one can stand for the other.
+    mode.sse_ |= inexact | x87_flags();
+    return mode;
+  }
+
+  [[nodiscard]] FloatMode without_flags() const {
+    FloatMode mode = *this;
+    mode.sse_ = (sse_ & ~flags) | inexact;
+    return mode;
+  }
+
+  // Reading the state is cheaper than writing it, and few tasks change it.
+  void apply() const {
+    std::uint32_t sse = 0;
+    std::uint16_t x87 = 0;
+    asm volatile("stmxcsr %0; fnstcw %1" : "=m"(sse), "=m"(x87));
+    if (sse == sse_ && x87 == x87_ && x87_flags() == 0) [[likely]] {
+      return;
+    }
+    asm volatile("fnclex; ldmxcsr %0; fldcw %1" : : "m"(sse_), "m"(x87_) : "memory");
+  }
+
+ private:
+  static constexpr std::uint32_t flags = 0x3f;
+  // Nearly all arithmetic raises this flag. It starts raised, or it would have to be cleared for every task.
+  static constexpr std::uint32_t inexact = 0x20;
+
+  static std::uint32_t x87_flags() {
+    std::uint16_t status = 0;
+    asm volatile("fnstsw %0" : "=a"(status));
+    return status & flags;
+  }
+
+  std::uint32_t sse_ = 0x1f80 | inexact;  // the processor's defaults
+  std::uint16_t x87_ = 0x37f;
+};
+
+inline constinit FloatMode FloatMode::of_job{};
+
+}  // namespace troth::runtime
