@@ -1,6 +1,6 @@
 cmake_minimum_required(VERSION 3.25)
 
-# Debian 12's default compiler miscompiles coroutines, so take its Clang unless the user has named a compiler.
+# GCC miscompiles coroutines, so take Clang unless the user has named a compiler.
 if(NOT DEFINED CMAKE_CXX_COMPILER AND NOT DEFINED ENV{CXX} AND NOT CMAKE_TOOLCHAIN_FILE)
   find_program(sound_compiler clang++-16 NO_CACHE)
   if(sound_compiler)
@@ -12,16 +12,32 @@ project(troth VERSION 0.2.0 LANGUAGES CXX DESCRIPTION "A cluster runtime for tin
 
 include(cmake/settings.cmake)
 
+set(extras "")
+set(tests "")
 file(GLOB parts CONFIGURE_DEPENDS src/*/CMakeLists.txt)
+list(FILTER parts EXCLUDE REGEX /src/sim/CMakeLists.txt$)
+if(PROJECT_IS_TOP_LEVEL AND TROTH_HAS_COROUTINES)
+  file(GLOB extras CONFIGURE_DEPENDS apps/*/CMakeLists.txt bench/CMakeLists.txt examples/CMakeLists.txt)
+  list(PREPEND extras src/sim/CMakeLists.txt)
+  file(GLOB tests CONFIGURE_DEPENDS tests/*/CMakeLists.txt)
+elseif(PROJECT_IS_TOP_LEVEL)
+  message(WARNING "This compiler miscompiles coroutines, so only the library, the command, troth-hlu and some examples "
+                  "are built. The rest need Clang 16 or later.")
+  set(extras apps/hmatrix/CMakeLists.txt apps/hlu/CMakeLists.txt examples/CMakeLists.txt)
+  set(tests tests/await/CMakeLists.txt)
+endif()
 if(PROJECT_IS_TOP_LEVEL)
   include(cmake/testing.cmake)
-  file(GLOB extras CONFIGURE_DEPENDS apps/*/CMakeLists.txt bench/CMakeLists.txt examples/CMakeLists.txt tests/*/CMakeLists.txt)
+  if(NOT BUILD_TESTING)
+    set(tests "")
+  endif()
 endif()
-foreach(part IN LISTS parts extras)
+foreach(part IN LISTS parts extras tests)
   cmake_path(GET part PARENT_PATH folder)
   add_subdirectory(${folder})
 endforeach()
 
+include(cmake/library.cmake)
 if(PROJECT_IS_TOP_LEVEL)
   include(cmake/install.cmake)
 endif()

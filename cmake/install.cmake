@@ -2,21 +2,7 @@
 include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 
-# Appends `target` and those of Troth's targets that it links to the list `found`, each before what it needs.
-function(troth_collect_libraries target)
-  list(REMOVE_ITEM found ${target})
-  list(APPEND found ${target})
-  get_target_property(needs ${target} INTERFACE_LINK_LIBRARIES)
-  string(REGEX MATCHALL "troth_[a-z_]+" needs "${needs}")
-  foreach(need IN LISTS needs)
-    troth_collect_libraries(${need})
-  endforeach()
-  set(found ${found} PARENT_SCOPE)
-endfunction()
-
-set(found "")
-troth_collect_libraries(troth)
-install(TARGETS ${found} EXPORT troth INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
+install(TARGETS ${troth_libraries} EXPORT troth INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 get_directory_property(folders SUBDIRECTORIES)
 foreach(folder IN LISTS folders)
   get_directory_property(programs DIRECTORY ${folder} BUILDSYSTEM_TARGETS)
@@ -32,18 +18,26 @@ install(DIRECTORY docs examples TYPE DOC)
 set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/troth)
 install(EXPORT troth NAMESPACE troth:: FILE troth-targets.cmake DESTINATION ${package_folder})
 write_basic_package_version_file(troth-config-version.cmake COMPATIBILITY SameMajorVersion)
-install(FILES cmake/troth-config.cmake ${PROJECT_BINARY_DIR}/troth-config-version.cmake DESTINATION ${package_folder})
+install(FILES cmake/troth-config.cmake cmake/openssl.cmake ${PROJECT_BINARY_DIR}/troth-config-version.cmake
+        DESTINATION ${package_folder})
 
 # The pkg-config file finds the prefix from its own place, so an installation can be moved.
-list(REMOVE_ITEM found troth_flags)
-list(TRANSFORM found PREPEND -l OUTPUT_VARIABLE pc_libraries)
+list(TRANSFORM troth_archives PREPEND -l OUTPUT_VARIABLE pc_libraries)
+if(TROTH_BACKTRACES)
+  list(APPEND pc_libraries ${TROTH_BACKTRACE_LIBRARY})
+endif()
+list(APPEND pc_libraries ${OPENSSL_SSL_LIBRARY} ${OPENSSL_CRYPTO_LIBRARY})
+if(NOT OPENSSL_CRYPTO_LIBRARY MATCHES "\\.a$")
+  cmake_path(GET OPENSSL_CRYPTO_LIBRARY PARENT_PATH folder)
+  list(APPEND pc_libraries -Wl,-rpath,${folder})
+endif()
 list(JOIN pc_libraries " " pc_libraries)
 file(RELATIVE_PATH pc_includes ${CMAKE_INSTALL_FULL_LIBDIR}/pkgconfig ${CMAKE_INSTALL_FULL_INCLUDEDIR})
 file(GENERATE OUTPUT troth.pc CONTENT "Name: troth
 Description: ${PROJECT_DESCRIPTION}
 Version: ${PROJECT_VERSION}
-Cflags: -I\${pcfiledir}/${pc_includes} -std=c++20 -pthread $<JOIN:$<TARGET_PROPERTY:troth_flags,INTERFACE_COMPILE_OPTIONS>, >
-Libs: -L\${pcfiledir}/.. ${pc_libraries} -lbacktrace -l:libcrypto.a -pthread $<JOIN:$<TARGET_PROPERTY:troth_flags,INTERFACE_LINK_OPTIONS>, >
+Cflags: -I\${pcfiledir}/${pc_includes} -I${Boost_INCLUDE_DIR} -std=c++20 -pthread $<JOIN:$<TARGET_PROPERTY:troth_flags,INTERFACE_COMPILE_OPTIONS>, >
+Libs: -L\${pcfiledir}/.. ${pc_libraries} -pthread -ldl -lrt $<JOIN:$<TARGET_PROPERTY:troth_flags,INTERFACE_LINK_OPTIONS>, >
 ")
 install(FILES ${PROJECT_BINARY_DIR}/troth.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 

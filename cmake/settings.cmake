@@ -5,22 +5,23 @@ set(TROTH_SANITIZE "" CACHE STRING "Sanitizers to build with: address,undefined 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_CXX_SCAN_FOR_MODULES OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_INSTALL_RPATH_USE_LINK_PATH ON) # for a shared OpenSSL outside the system's folders
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 if(PROJECT_IS_TOP_LEVEL AND NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release CACHE STRING "" FORCE)
 endif()
 
-# Programs are shipped to machines that have only the C library.
-set(OPENSSL_USE_STATIC_LIBS TRUE)
-find_package(Threads REQUIRED)
+include(${CMAKE_CURRENT_LIST_DIR}/dependencies.cmake)
 
 add_library(troth_flags INTERFACE)
 target_compile_features(troth_flags INTERFACE cxx_std_20)
 # A fused multiply-add rounds differently, so whether the compiler makes one must not decide a result.
 target_compile_options(troth_flags INTERFACE -ffp-contract=off)
+# Programs are shipped to machines that have only the C library, which was in several files before glibc 2.34.
 target_link_options(troth_flags INTERFACE -static-libstdc++ -static-libgcc)
-target_link_libraries(troth_flags INTERFACE Threads::Threads)
+target_link_libraries(troth_flags INTERFACE Threads::Threads dl rt)
 if(TROTH_SANITIZE)
   target_compile_options(troth_flags INTERFACE -fsanitize=${TROTH_SANITIZE} -fno-sanitize-recover=all
                                                -fno-omit-frame-pointer)

@@ -1,7 +1,14 @@
 # Helper functions for tests/*/CMakeLists.txt.
+option(BUILD_TESTING "Build the tests, if GoogleTest and Python are found" ON)
+if(BUILD_TESTING)
+  find_package(GTest QUIET)
+  find_package(Python3 QUIET COMPONENTS Interpreter)
+  if(NOT TARGET GTest::gmock OR NOT Python3_FOUND)
+    message(STATUS "GoogleTest, GoogleMock or Python was not found, so the tests will not be built")
+    set(BUILD_TESTING OFF)
+  endif()
+endif()
 enable_testing()
-find_package(GTest REQUIRED)
-find_package(Python3 REQUIRED COMPONENTS Interpreter)
 
 add_custom_target(sanitized_tests)
 

@@ -1,12 +1,8 @@
 # What find_package(troth) reads. It defines troth::troth.
 include(CMakeFindDependencyMacro)
 find_dependency(Threads)
-
-# Programs are shipped to machines that have only the C library. The function keeps the setting from the caller.
-function(troth_find_openssl)
-  set(OPENSSL_USE_STATIC_LIBS TRUE)
-  find_package(OpenSSL 3 REQUIRED COMPONENTS Crypto)
-endfunction()
-troth_find_openssl()
-
+include(${CMAKE_CURRENT_LIST_DIR}/openssl.cmake)
 include(${CMAKE_CURRENT_LIST_DIR}/troth-targets.cmake)
+
+find_path(Boost_INCLUDE_DIR boost/preprocessor/repetition/enum.hpp REQUIRED)
+set_property(TARGET troth::troth APPEND PROPERTY INTERFACE_INCLUDE_DIRECTORIES ${Boost_INCLUDE_DIR})

@@ -3,6 +3,32 @@
 
 # Where packages are unpacked for a user who cannot install them.
 local_root=$PWD/.cache/root
+conda_root=$PWD/.cache/conda
+package_source=${TROTH_PACKAGES:-$(command -v apt-get >/dev/null && echo apt || echo conda)}
+# Where the scripts build. CI uses other folders for its other toolchains.
+# shellcheck disable=SC2034
+build_folder=${TROTH_BUILD_FOLDER:-build}
+
+# Makes the packages of scripts/conda-packages.txt usable in this shell. It needs no privileges.
+use_conda() {
+  if [[ $* != build ]]; then
+    echo "Only scripts/build and scripts/demo work with conda-forge's packages. This needs Debian's." >&2
+    exit 1
+  fi
+  if ! cmp -s scripts/conda-packages.txt "$conda_root/packages.txt"; then
+    local installer
+    if ! installer=$(command -v micromamba || command -v mamba || command -v conda); then
+      echo "Without apt, Troth gets its compiler and libraries from conda-forge. Put micromamba on PATH." >&2
+      exit 1
+    fi
+    echo "Installing scripts/conda-packages.txt in $conda_root"
+    rm -rf "$conda_root"
+    "$installer" create --quiet --yes --prefix "$conda_root" --override-channels --channel conda-forge \
+      --file scripts/conda-packages.txt
+    cp scripts/conda-packages.txt "$conda_root/packages.txt"
+  fi
+  export PATH=$conda_root/bin:$PATH CMAKE_PREFIX_PATH=$conda_root CXX=${CXX:-x86_64-conda-linux-gnu-clang++}
+}
 
 # Prints the packages of the given groups that are neither installed nor unpacked.
 missing_packages() {
@@ -17,8 +43,8 @@ missing_packages() {
 
 # Makes the packages of the given groups usable in this shell.
 need_packages() {
-  if ! command -v dpkg-query >/dev/null; then
-    echo "This is not Debian, so install the equivalents of scripts/packages.txt yourself." >&2
+  if [[ $package_source == conda ]]; then
+    use_conda "$@"
     return
   fi
   local missing
@@ -58,12 +84,14 @@ job_count() {
 
 # configure FOLDER [CMAKE_OPTION...]
 configure() {
-  local launcher fresh=()
+  local launcher options=()
   launcher=$(command -v ccache || true)
   export CXX=${CXX:-clang++-16}
   # CMake keeps the compiler that a folder was first given.
-  grep -qsF "set(CMAKE_CXX_COMPILER \"$(command -v "$CXX")\")" "$1"/CMakeFiles/*/CMakeCXXCompiler.cmake || fresh=(--fresh)
-  cmake -G Ninja -S . -B "$1" "${fresh[@]}" --log-level=WARNING -DCMAKE_CXX_COMPILER_LAUNCHER="$launcher" "${@:2}"
+  grep -qsF "set(CMAKE_CXX_COMPILER \"$(command -v "$CXX")\")" "$1"/CMakeFiles/*/CMakeCXXCompiler.cmake || options+=(--fresh)
+  # The system's libraries may need a newer C library than conda-forge's compilers link with.
+  [[ $package_source == conda ]] && options+=(-DCMAKE_IGNORE_PREFIX_PATH='/;/usr;/usr/local')
+  cmake -G Ninja -S . -B "$1" "${options[@]}" --log-level=WARNING -DCMAKE_CXX_COMPILER_LAUNCHER="$launcher" "${@:2}"
 }
 
 # run_tests FOLDER [CTEST_OPTION...]. Most tests start several threads, so each is given four cores.

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "troth/detail/argument.hpp"
-#include "troth/detail/old_gcc.hpp"
 #include "troth/promise.hpp"
 #include "troth/task.hpp"
 
@@ -67,24 +66,12 @@ class Spawner {
  public:
   using Future = typename FutureOf<Result>::Type;
 
-  Future operator()(SafeArgument<std::remove_cvref_t<Parameters>>... arguments,
+  Future operator()(Argument<std::remove_cvref_t<Parameters>>... arguments,
                     SourceLine where = SourceLine::here()) const {
     return start(nullptr, where, arguments...);
   }
-  Future operator()(const hints& wishes, SafeArgument<std::remove_cvref_t<Parameters>>... arguments,
+  Future operator()(const hints& wishes, Argument<std::remove_cvref_t<Parameters>>... arguments,
                     SourceLine where = SourceLine::here()) const {
-    return start(&wishes, where, arguments...);
-  }
-
-  // Being templates, these two are chosen only when an argument is not safe; see old_gcc.hpp.
-  template <class Guarded = NamedBeforeAwait<Future>>
-  Guarded operator()(Argument<std::remove_cvref_t<Parameters>>... arguments,
-                     SourceLine where = SourceLine::here()) const {
-    return start(nullptr, where, arguments...);
-  }
-  template <class Guarded = NamedBeforeAwait<Future>>
-  Guarded operator()(const hints& wishes, Argument<std::remove_cvref_t<Parameters>>... arguments,
-                     SourceLine where = SourceLine::here()) const {
     return start(&wishes, where, arguments...);
   }
 

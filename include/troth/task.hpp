@@ -2,6 +2,7 @@
 
 #include <coroutine>
 
+#include "troth/detail/compiler.hpp"
 #include "troth/detail/frame.hpp"
 #include "troth/future.hpp"
 
@@ -87,7 +88,7 @@ class [[nodiscard("a coroutine runs only when it is spawned or awaited")]] task 
  public:
   using value_type = T;
 
-  struct promise_type : detail::Frame, detail::Returns<T> {
+  struct promise_type : detail::NeedsSoundCompiler<T>, detail::Frame, detail::Returns<T> {
     promise_type() = default;
     promise_type(const promise_type&) = delete;
     promise_type& operator=(const promise_type&) = delete;

@@ -1,5 +1,2 @@
-set(OPENSSL_USE_STATIC_LIBS TRUE)
-find_package(OpenSSL 3 REQUIRED)
-
 add_library(troth_security STATIC certificate.cpp credentials.cpp tls.cpp)
 target_link_libraries(troth_security PUBLIC OpenSSL::SSL OpenSSL::Crypto Threads::Threads)

@@ -61,9 +61,9 @@ MISUSES = {
 }
 
 
-def errors_in(source: str) -> list[str]:
+def errors_in(source: str, compiler: str = os.environ.get("CXX", "clang++-16")) -> list[str]:
     includes = [f"-I{ROOT}/include", *os.environ.get("CXXFLAGS", "").split()]
-    command = [os.environ.get("CXX", "g++"), "-std=c++20", "-fsyntax-only", *includes, "-xc++", "-"]
+    command = [compiler, "-std=c++20", "-fsyntax-only", *includes, "-xc++", "-"]
     environment = {**os.environ, "LC_ALL": "C"}
     ended = subprocess.run(command, input=source, capture_output=True, text=True, env=environment)
     return [line for line in ended.stderr.splitlines() if "error:" in line]
@@ -87,11 +87,11 @@ class Compiler(unittest.TestCase):
             with self.subTest(page):
                 self.assertEqual(errors_in(example), [])
 
-    def test_a_struct_temporary_is_awaited_only_where_that_is_safe(self) -> None:
-        source = f"{PREAMBLE} troth::task<> use() {{ co_await troth::spawn<take<Fine>>(Fine{{}}); }}"
-        refused = any("miscompiles a temporary struct" in error for error in errors_in(source))
-        safe = not errors_in(f"{PREAMBLE} static_assert(!troth::detail::destroys_temporaries_twice);")
-        self.assertNotEqual(refused, safe)
+    def test_gcc_compiles_plain_tasks_and_is_refused_coroutines(self) -> None:
+        self.assertEqual(errors_in((ROOT / "examples/fib.cpp").read_text(), "g++"), [])
+        for coroutine in ("troth::task<> f() { co_return; }", "troth::task<int> f() { co_return 1; }"):
+            errors = errors_in(f"#include <troth/troth.hpp>\n{coroutine}", "g++")
+            self.assertRegex(errors[0], r"troth: this compiler, GCC \d+\.\d.* Clang 16")
 
     def test_proper_use_compiles(self) -> None:
         self.assertEqual(errors_of("troth::spawn<take<Fine>>(troth::spawn<give<Fine>>());"), [])
