@@ -61,7 +61,7 @@ class TraceFile {
 
   void add(uint32_t node, const troth::launch::TraceRecord& record) {
     const std::string name = fmt::format(R"("{}")", troth::runtime::task_kinds().at(record.kind).name);
-    troth::launch::write_event(std::ostreambuf_iterator(file_ << ",\n"), record, name, {node, record.thread});
+    troth::launch::write_event(std::ostreambuf_iterator(file_ << ",\n"), record, name, {node, record.seat});
   }
 
  private:
@@ -103,7 +103,7 @@ int run(int argc, char** argv) {
     trace.emplace(trace_path);
     settings.write_trace = [&](uint32_t domain, std::span<const troth::launch::TraceRecord> records) {
       for (const auto& record : records)
-        trace->add(domain * settings.shape.nodes + record.thread / settings.shape.workers, record);
+        trace->add(domain * settings.shape.nodes + record.seat / settings.shape.workers, record);
     };
   }
   const sim::Probes probes = sim::simulate(settings, program_for(options.job, std::move(arguments)));
