@@ -6,6 +6,7 @@
 #include <fstream>
 #include <set>
 #include <thread>
+#include "base/linux.hpp"
 
 namespace bench {
 namespace {
@@ -18,7 +19,7 @@ double node_cpu_us() {
 
 int nap() {
   std::this_thread::sleep_for(std::chrono::milliseconds(4));
-  return gettid();
+  return troth::thread_id();
 }
 
 // The API does not say how many workers a node has, so this offers naps until no new thread takes one.

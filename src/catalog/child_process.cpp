@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "base/c_strings.hpp"
+#include "base/linux.hpp"
 #include "base/whole_file.hpp"
 
 namespace troth::catalog {
@@ -47,7 +48,7 @@ ChildProcess::ChildProcess(std::vector<std::string> command, std::vector<std::st
     ::dup2(input.descriptor(), STDIN_FILENO);
     ::dup2(output.descriptor(), STDOUT_FILENO);
     ::dup2(output.descriptor(), STDERR_FILENO);
-    ::closefrom(STDERR_FILENO + 1);
+    close_from(STDERR_FILENO + 1);
     ::execve(arguments.front(), arguments.data(), variables.data());
   }
   ::_exit(EXIT_FAILURE);

@@ -1,6 +1,7 @@
 #include "catalog/steward.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 namespace troth::catalog {
 namespace {

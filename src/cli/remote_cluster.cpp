@@ -1,6 +1,7 @@
 #include "cli/remote_cluster.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <sstream>
 

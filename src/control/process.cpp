@@ -12,6 +12,7 @@
 #include <fstream>
 
 #include "base/c_strings.hpp"
+#include "base/linux.hpp"
 
 namespace troth::keeper {
 
@@ -48,7 +49,7 @@ void become(const Spawn& request, pid_t parent, std::span<int> sources, char* co
   for (int target = 0; const int source : sources) {
     if (::dup2(source, target++) < 0) return;
   }
-  ::close_range(static_cast<unsigned>(count), ~0U, CLOSE_RANGE_CLOEXEC);
+  close_from(count, Close::on_exec);
   if (::chdir(request.directory.c_str()) == 0) ::execve(request.program.c_str(), argv, envp);
 }
 
@@ -80,7 +81,7 @@ pid_t spawn(const Spawn& request) {
   throw std::system_error(error, std::generic_category(), "cannot run " + request.arguments.front());
 }
 
-Descriptor watch_exit(pid_t pid) { return Descriptor(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0))); }
+Descriptor watch_exit(pid_t pid) { return Descriptor(open_exit_watch(pid)); }
 
 std::string describe_exit(int status) {
   if (WIFEXITED(status)) return fmt::format("exited with status {}", WEXITSTATUS(status));

@@ -1,6 +1,7 @@
 #include "dashboard/metrics.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <map>
 #include <numeric>

@@ -1,6 +1,7 @@
 #include "keeper/monitor/metrics_collector.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 namespace troth::keeper {
 
