@@ -33,7 +33,10 @@ struct Copy {
   // In an era of files, the records. In an era of etcd, what the era began with, or a table of version 0 if
   // this member joined later; etcd's own folder has the rest.
   Table table;
+  std::vector<Record>
+      damaged;               // only in one that was read back from etcd: what `table` lacks, as it was stored
+  bool checksummed = false;  // the values in etcd are, as they were not up to 0.2.0
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Copy, layout, seat, table)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Copy, layout, seat, table, damaged, checksummed)
 
 }  // namespace troth::catalog

@@ -113,14 +113,24 @@ Copy EtcdLauncher::recover(const Copy& copy, Network& network) const {
   copy_with_whole_log(data_dir(copy.seat), data_dir(reader.seat));
   const auto process = run(reader, {"--initial-cluster=reader=https://" + reader.peer, "--force-new-cluster",
                                     "--heartbeat-interval=10", "--election-timeout=100"});
-  EtcdStore::Place place = whole_era(copy.layout, reader.seat, [&](bool) {
-    return process->running() ? std::vector{reader.client} : std::vector<std::string>{};
-  });
+  Copy recovered{.seat = copy.seat};
+  const std::string era = copy.layout.token + "/";
+  // Every key is read, since damage may have moved one out of the era's.
+  const EtcdStore::Place place{
+      .endpoints =
+          [&](bool) { return process->running() ? std::vector{reader.client} : std::vector<std::string>{}; },
+      .may_be_bare = !copy.checksummed,
+      .set_aside =
+          [&](Record record) {
+            record.version += copy.layout.version_base();
+            if (!record.key.starts_with(era + "receipts/")) recovered.damaged.push_back(std::move(record));
+          }};
   const Listing everything = EtcdStore(network, place).list("", recovery_limit);
   if (everything.status != Status::ok) throw std::runtime_error("etcd cannot read its log: " + last_words());
 
-  Copy recovered{.seat = copy.seat};
   for (Record record : everything.records) {
+    if (!record.key.starts_with(era)) continue;
+    record.key.erase(0, era.size());
     if (record.key == layout_key) recovered.layout = layout_in(record);
     if (!record.key.starts_with(records_folder)) continue;
     record.key.erase(0, std::string_view(records_folder).size());
@@ -128,6 +138,8 @@ Copy EtcdLauncher::recover(const Copy& copy, Network& network) const {
     recovered.table.records[record.key] = record;
   }
   recovered.table.version = copy.layout.version_base();
+  if (recovered.layout.era == 0 && !recovered.damaged.empty())
+    throw std::runtime_error("etcd's database is damaged");
   return recovered.layout.era == 0 ? copy : recovered;  // without a layout, the era never opened
 }
 

@@ -42,7 +42,8 @@ class EtcdLauncher {
   // The last thing that etcd printed.
   [[nodiscard]] std::string last_words() const;
 
-  // The layout and the records at the end of a stopped member's log, which stays as it is. Throws on failure.
+  // The layout and the records at the end of a stopped member's log, which stays as it is. Throws on failure,
+  // but damaged records are only listed.
   [[nodiscard]] Copy recover(const Copy& copy, Network& network) const;
 
   // Deletes the folders of every other seat.

@@ -3,8 +3,10 @@
 #include <openssl/evp.h>
 
 #include <condition_variable>
+#include <map>
 #include <queue>
 
+#include "catalog/checked_value.hpp"
 #include "security/credentials.hpp"
 
 namespace troth::catalog {
@@ -15,6 +17,8 @@ constexpr Duration min_patience = 200ms;
 constexpr Duration max_patience = 2s;
 constexpr Duration try_limit = 5s;
 constexpr Duration retry_pause = 20ms;
+// A long listing comes in pages, so that no try takes long enough to be sent again.
+constexpr int page_records = 256;
 
 // The replies to one call's tries, each with the number of its endpoint.
 class Mailbox {
@@ -74,17 +78,22 @@ json has_revision(const std::string& key, std::int64_t revision, const char* rel
 }
 
 json put_request(const std::string& key, const std::string& value) {
-  return {{"request_put", {{"key", to_base64(key)}, {"value", to_base64(value)}}}};
+  return {{"request_put", {{"key", to_base64(key)}, {"value", to_base64(add_checksum(key, value))}}}};
 }
 
-json range_request(const std::string& key, bool as_prefix) {
-  json range{{"key", to_base64(key)}};
-  if (as_prefix) {
-    // Every key here begins with a byte below 0xff.
-    std::string end = key.substr(0, key.find_last_not_of('\xff') + 1);
-    end.back() = static_cast<char>(static_cast<unsigned char>(end.back()) + 1);
-    range["range_end"] = to_base64(end);
-  }
+// The first key after all that begin with `prefix`. To etcd, a zero byte is the end of every key.
+std::string end_of(const std::string& prefix) {
+  std::string end = prefix.substr(0, prefix.find_last_not_of('\xff') + 1);
+  if (end.empty()) return {'\0'};
+  end.back() = static_cast<char>(static_cast<unsigned char>(end.back()) + 1);
+  return end;
+}
+
+// With no `end`, for the one key. A `revision` of 0 is the latest.
+json range_request(const std::string& key, const std::string& end = "", std::int64_t revision = 0) {
+  json range{{"key", to_base64(key.empty() ? std::string{'\0'} : key)}};
+  if (!end.empty()) range.update({{"range_end", to_base64(end)}, {"limit", std::to_string(page_records)}});
+  if (revision != 0) range["revision"] = std::to_string(revision);
   return {{"request_range", range}};
 }
 
@@ -100,8 +109,7 @@ std::optional<json> call_etcd(Network& network, const std::string& endpoint, con
   return reply.ok ? std::optional(json::parse(reply.body)) : std::nullopt;
 }
 
-bool EtcdStore::persist(const std::function<json()>& compose, const std::function<bool(const json&)>& accept,
-                        Instant deadline) {
+bool EtcdStore::persist(const std::function<json()>& compose, const Accept& accept, Instant deadline) {
   const auto mailbox = std::make_shared<Mailbox>();
   const Instant began = now();
   // When every answer is slow, more tries only make them slower.
@@ -110,13 +118,15 @@ bool EtcdStore::persist(const std::function<json()>& compose, const std::functio
   std::size_t choice = favourite_;
   std::size_t unanswered = 0;
   bool first = true;
+  std::map<std::size_t, std::string> asked;  // by choice
   while ((first || now() < deadline) && !network_.stopped()) {
     if (now() >= next_try) {
       const std::vector<std::string> endpoints = place_.endpoints(!first);
       if (endpoints.empty()) break;
       first = false;
       ++unanswered;
-      network_.send({endpoints[choice % endpoints.size()], "/v3/kv/txn", compose().dump(), true},
+      asked[choice] = endpoints[choice % endpoints.size()];
+      network_.send({asked[choice], "/v3/kv/txn", compose().dump(), true},
                     std::min(deadline, now() + try_limit),
                     [mailbox, choice](Reply reply) { mailbox->put(choice, std::move(reply)); });
       ++choice;
@@ -127,7 +137,7 @@ bool EtcdStore::persist(const std::function<json()>& compose, const std::functio
     auto& [chosen, reply] = *arrival;
     bool accepted = false;
     try {
-      accepted = reply.ok && accept(json::parse(reply.body));
+      accepted = reply.ok && accept(json::parse(reply.body), asked.at(chosen));
     } catch (const std::exception& malformed) {
       reply = {.body = malformed.what()};
     }
@@ -148,23 +158,77 @@ json EtcdStore::guards() const {
   return place_.guard.empty() ? json::array() : json::array({has_revision(place_.guard, 0, "GREATER")});
 }
 
-Listing EtcdStore::read(const std::string& key, bool as_prefix, Instant deadline) {
-  Listing listing;
+std::optional<std::string> EtcdStore::value_of(const json& pair) const {
+  return strip_checksum(bytes_field(pair, "key"), bytes_field(pair, "value"), place_.may_be_bare);
+}
+
+std::optional<EtcdStore::Page> EtcdStore::read_page(const std::string& from, const std::string& end,
+                                                    std::int64_t& revision, Instant deadline) {
+  Page page;
+  bool whole = false;
+  bool pinned = revision != 0;
   const auto compose = [&] {
-    return json{{"compare", guards()},
-                {"success", json::array({range_request(place_.records + key, as_prefix)})}};
+    return json{{"compare", guards()}, {"success", json::array({range_request(from, end, revision)})}};
   };
-  const auto accept = [&](const json& answer) {
+  const auto accept = [&](const json& answer, const std::string& endpoint) {
     if (!answer.value("succeeded", false)) return false;
-    std::vector<Record> records;
-    for (const json& pair : pairs_in(answer)) {
-      records.push_back({bytes_field(pair, "key").substr(place_.records.size()), bytes_field(pair, "value"),
-                         place_.version_base + static_cast<Version>(number_field(pair, "mod_revision"))});
+    const json& range = answer.at("responses").at(0).at("response_range");
+    const json pairs = pairs_in(answer);
+    const auto version_of = [&](const json& pair) {
+      return place_.version_base + static_cast<Version>(number_field(pair, "mod_revision"));
+    };
+    if (!pinned) revision = number_field(range.at("header"), "revision");
+    if (!page.records.empty() && pairs.size() != page.records.size()) return false;
+    page.records.resize(pairs.size());
+    for (std::size_t index = 0; const json& pair : pairs) {
+      std::optional<Record>& record = page.records[index++];
+      if (record) continue;
+      const std::string key = bytes_field(pair, "key");
+      if (std::optional<std::string> value = value_of(pair)) {
+        record = {key.substr(place_.records.size()), std::move(*value), version_of(pair)};
+      } else if (place_.set_aside) {
+        place_.set_aside({key, bytes_field(pair, "value"), version_of(pair)});
+      } else {
+        page.damaged[index - 1] = endpoint;
+      }
     }
-    listing = {Status::ok, std::move(records)};
-    return true;
+    if (!place_.set_aside && std::ranges::count(page.records, false, &std::optional<Record>::has_value) > 0) {
+      if (pinned) throw std::runtime_error("a record is damaged in the etcd at " + endpoint);
+      return true;  // other tries that are under way read other revisions, so their records cannot fill in
+    }
+    if (range.value("more", false)) {
+      const std::optional<Record>& last = page.records.back();
+      page.next = (last ? place_.records + last->key : bytes_field(pairs.back(), "key")) + '\0';
+    }
+    return whole = true;
   };
   persist(compose, accept, deadline);
+  if (!whole && !std::exchange(pinned, true) && !page.damaged.empty()) persist(compose, accept, deadline);
+  return whole ? std::optional(std::move(page)) : std::nullopt;
+}
+
+void EtcdStore::mend(const Record& sound, const std::string& endpoint, Instant deadline) {
+  const Outcome outcome = write({{{sound.key, sound.version}}, {{sound.key, sound.value}}}, deadline);
+  if (outcome.status == Status::ok && place_.log)
+    place_.log("the record " + sound.key + " was damaged in the etcd at " + endpoint +
+               ", and has been written again");
+}
+
+Listing EtcdStore::read(const std::string& key, bool as_prefix, Instant deadline) {
+  Listing listing{Status::ok};
+  const std::string end = as_prefix ? end_of(place_.records + key) : "";
+  std::int64_t revision = 0;
+  std::string from = place_.records + key;
+  do {
+    std::optional<Page> page = read_page(from, end, revision, deadline);
+    if (!page) return {};
+    for (const auto& [index, endpoint] : page->damaged)
+      mend(page->records[index].value(), endpoint, deadline);
+    for (std::optional<Record>& record : page->records) {
+      if (record) listing.records.push_back(std::move(*record));
+    }
+    from = page->next;
+  } while (!from.empty());
   return listing;
 }
 
@@ -185,7 +249,7 @@ json EtcdStore::compose_commit(const Transaction& transaction, const Receipt& re
   }
   json compare = guards();
   compare.push_back(has_revision(receipt.key, receipt.revision));
-  const json read_receipt = range_request(receipt.key, false);
+  const json read_receipt = range_request(receipt.key);
   return {{"compare", compare},
           {"success", json::array({{{"request_txn", inner}}})},
           {"failure", json::array({read_receipt})}};
@@ -195,7 +259,7 @@ Outcome EtcdStore::write(const Transaction& transaction, Instant deadline) {
   Receipt receipt = borrow_receipt();
   const std::string nonce = security::random_hex(8);
   Outcome outcome;
-  const auto accept = [&](const json& answer) {
+  const auto accept = [&](const json& answer, const std::string&) {
     bool written = false;
     if (answer.value("succeeded", false)) {
       receipt.revision = number_field(answer.at("header"), "revision");
@@ -203,9 +267,10 @@ Outcome EtcdStore::write(const Transaction& transaction, Instant deadline) {
     } else {
       const json pairs = pairs_in(answer);
       const json found = pairs.empty() ? json::object() : pairs.at(0);
+      const std::string value = pairs.empty() ? "" : value_of(found).value();  // or ask another member
       receipt.revision = std::max(receipt.revision, number_field(found, "mod_revision"));
-      if (!bytes_field(found, "value").starts_with(nonce)) return false;
-      written = bytes_field(found, "value").ends_with('+');
+      if (!value.starts_with(nonce)) return false;
+      written = value.ends_with('+');
     }
     outcome = written ? Outcome{Status::ok, place_.version_base + static_cast<Version>(receipt.revision)}
                       : Outcome{Status::conflict};

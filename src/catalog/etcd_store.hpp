@@ -4,6 +4,9 @@
 // requests are sent again sooner, to another member. To make that safe, a commit also replaces a *receipt*, a
 // key that only its thread writes, and is conditional on the receipt before: one of its tries takes effect at
 // most, and a later try finds that one's outcome there.
+//
+// Every value has a checksum. A read takes a record that is damaged on one member from another, at the same
+// revision, and then writes it again, which mends every member.
 #pragma once
 
 #include <atomic>
@@ -31,6 +34,11 @@ class EtcdStore final : public Backend {
     std::string guard;     // "", or a key that must exist before anything is read or written
     Version version_base = 0;
     Endpoints endpoints;
+    bool may_be_bare = false;  // it may hold values that 0.2.0 wrote, with no checksum
+    // Optional, for a lone member. It is given each damaged record as it is stored, and the read leaves it
+    // out.
+    std::function<void(Record)> set_aside;
+    std::function<void(const std::string&)> log;  // optional
   };
 
   EtcdStore(Network& network, Place place) : network_(network), place_(std::move(place)) {}
@@ -47,9 +55,23 @@ class EtcdStore final : public Backend {
     std::int64_t revision = 0;  // as last seen
   };
 
+  // Whether an answer, from that endpoint, settles the call.
+  using Accept = std::function<bool(const json& answer, const std::string& endpoint)>;
+
   // Sends compose() until accept(answer) or the deadline. Returns whether a try went unanswered.
-  bool persist(const std::function<json()>& compose, const std::function<bool(const json&)>& accept,
-               Instant deadline);
+  bool persist(const std::function<json()>& compose, const Accept& accept, Instant deadline);
+  // The records from `from`, as far as one answer goes.
+  struct Page {
+    std::vector<std::optional<Record>> records;  // none where every member so far had damage
+    std::map<std::size_t, std::string> damaged;  // by position, the endpoint that had it
+    std::string next;                            // where the next page begins, or ""
+  };
+  // `revision` is 0 for the latest, and is set to the one that was read.
+  [[nodiscard]] std::optional<Page> read_page(const std::string& from, const std::string& end,
+                                              std::int64_t& revision, Instant deadline);
+  void mend(const Record& sound, const std::string& endpoint, Instant deadline);
+  // Of one of etcd's pairs. None if it is damaged.
+  [[nodiscard]] std::optional<std::string> value_of(const json& pair) const;
   [[nodiscard]] json guards() const;
   [[nodiscard]] json compose_commit(const Transaction& transaction, const Receipt& receipt,
                                     const std::string& nonce) const;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "catalog/checked_value.hpp"
 #include "catalog/replica.hpp"
 
 namespace troth::catalog {
@@ -37,23 +38,62 @@ struct Fetched {
   Inventory source;
 };
 
+// Takes from `other` the very writes that are damaged in `copy`, whether in their keys or in their values.
+void fill_in(Copy& copy, const Copy& other) {
+  if (other.layout.token != copy.layout.token) return;
+  std::erase_if(copy.damaged, [&](const Record& stored) {
+    return std::ranges::any_of(other.table.records, [&](const auto& entry) {
+      const Record& sound = entry.second;
+      if (sound.version != stored.version) return false;
+      const std::string key = copy.layout.token + "/" + records_folder + sound.key;
+      if (key != stored.key && add_checksum(key, sound.value) != stored.value) return false;
+      copy.table.records[sound.key] = sound;
+      return true;
+    });
+  });
+}
+
 // Goes on to an older copy only when every newer one was doubted and has failed again.
-Fetched fetch_newest(std::vector<Inventory> sealed, Peers& peers) {
+Fetched fetch_newest(std::vector<Inventory> sealed, Peers& peers, bool overridden) {
+  std::erase_if(sealed, [](const Inventory& each) { return each.era == 0; });
   std::ranges::stable_sort(sealed, std::greater(),
                            [](const Inventory& each) { return std::pair(each.progress(), !each.doubted); });
+  std::map<std::string, Answer> answers;  // by machine
+  const auto fetch = [&](const Inventory& each) -> const Answer& {
+    const auto [entry, is_new] = answers.try_emplace(each.offer.machine);
+    if (is_new)
+      entry->second = peers.ask(each.offer, "fetch", {{"offer", each.offer.seat}}, now() + fetch_limit);
+    return entry->second;
+  };
   std::optional<std::pair<Inventory, Answer>> awaited;
+  std::optional<Fetched> incomplete;
   for (const Inventory& each : sealed) {
-    if (each.era == 0 || (awaited && each.progress() < awaited->first.progress())) break;
-    Answer answer = peers.ask(each.offer, "fetch", {{"offer", each.offer.seat}}, now() + fetch_limit);
-    if (answer.value) return {answer.value->get<Copy>(), each};
+    if (awaited && each.progress() < awaited->first.progress()) break;
+    Answer answer = fetch(each);
+    if (answer.value) {
+      auto copy = answer.value->get<Copy>();
+      for (const Inventory& other : sealed) {
+        if (copy.damaged.empty()) break;
+        if (const std::optional<json>& theirs = fetch(other).value) fill_in(copy, theirs->get<Copy>());
+      }
+      if (copy.damaged.empty()) return {std::move(copy), each};
+      if (!incomplete) incomplete = {std::move(copy), each};
+      answer = {.error = "a record in etcd's database is damaged"};
+    }
     if (!each.doubted) awaited.emplace(each, std::move(answer));
   }
   if (awaited) demand(std::move(awaited->second), awaited->first.offer);
+  if (incomplete && overridden) return std::move(*incomplete);
+  if (incomplete) {
+    throw std::runtime_error(
+        fmt::format("a record is damaged in every copy of the catalog; `troth forget {}` goes on without it",
+                    incomplete->source.offer.machine));
+  }
   throw std::runtime_error("every copy of the catalog is lost or damaged, or is of a newer etcd");
 }
 
 Table newest_table(const Handover& plan, const std::vector<Inventory>& sealed, Peers& peers) {
-  auto [copy, newest] = fetch_newest(sealed, peers);
+  auto [copy, newest] = fetch_newest(sealed, peers, plan.overridden);
   std::vector<std::string> empty_handed;
   for (const Inventory& each : sealed) {
     if (each.era == 0 || each.cut_short || each.progress() > newest.progress())

@@ -14,8 +14,13 @@ constexpr std::size_t few_contacts = 6;
 
 }  // namespace
 
-Peers::Peers(Network& network, Pace& pace, std::function<View()> own_view)
-    : network_(network), pace_(pace), own_view_(std::move(own_view)), process_(security::random_hex(8)) {}
+Peers::Peers(Network& network, Pace& pace, std::function<View()> own_view,
+             std::function<std::string()> cluster)
+    : network_(network),
+      pace_(pace),
+      own_view_(std::move(own_view)),
+      cluster_(std::move(cluster)),
+      process_(security::random_hex(8)) {}
 
 Layout Peers::layout() const {
   const std::scoped_lock lock(mutex_);
@@ -162,8 +167,9 @@ void Peers::greet() {
 json Peers::envelope(const json& payload) {
   // Under the lock, so that a later number always has a later view.
   const std::scoped_lock lock(mutex_);
-  json message{{"process", process_}, {"sequence", ++sequence_},   {"view", own_view_()},
-               {"layout", layout_},   {"contacts", json::array()}, {"payload", payload}};
+  json message{{"process", process_},  {"sequence", ++sequence_},   {"view", own_view_()},
+               {"layout", layout_},    {"contacts", json::array()}, {"payload", payload},
+               {"cluster", cluster_()}};
   if (payload.is_null() && !machines_.empty()) {
     auto next = std::next(machines_.begin(), static_cast<std::ptrdiff_t>(sequence_ % machines_.size()));
     for (std::size_t count = 0; count < std::min(contacts_shared, machines_.size()); ++count) {
@@ -175,6 +181,8 @@ json Peers::envelope(const json& payload) {
 }
 
 void Peers::absorb(const json& envelope) {
+  if (const std::string own = cluster_(); own.empty() || envelope.value("cluster", "") != own)
+    throw std::runtime_error("it belongs to another cluster");
   adopt(envelope.at("layout").get<Layout>());
   Acquaintance sender{envelope.at("view").get<View>(), envelope.at("process"), envelope.at("sequence"),
                       now()};
@@ -203,8 +211,8 @@ Answer Peers::open(const std::string& contact, Instant sent, const Reply& reply)
     absorb(message);
     if (message.contains("error")) return {std::nullopt, true, message.at("error")};
     return {std::move(message.at("payload")), true, ""};
-  } catch (const json::exception& malformed) {
-    return {std::nullopt, true, malformed.what()};
+  } catch (const std::exception& unusable) {
+    return {std::nullopt, true, unusable.what()};
   }
 }
 

@@ -33,8 +33,8 @@ class Peers {
   static constexpr Duration holder_silence = 1500ms;
   static constexpr Duration other_silence = 5s;
 
-  // Any news quickens `pace`. `own_view` must not block, or call this object.
-  Peers(Network& network, Pace& pace, std::function<View()> own_view);
+  // Any news quickens `pace`. `own_view` and `cluster` must not block, or call this object.
+  Peers(Network& network, Pace& pace, std::function<View()> own_view, std::function<std::string()> cluster);
 
   [[nodiscard]] Layout layout() const;
   void adopt(const Layout& layout);  // if it is newer
@@ -88,7 +88,7 @@ class Peers {
   };
 
   [[nodiscard]] json envelope(const json& payload);
-  void absorb(const json& envelope);
+  void absorb(const json& envelope);  // throws if it is from another cluster
   [[nodiscard]] Answer open(const std::string& contact, Instant sent, const Reply& reply);
   [[nodiscard]] std::vector<std::string> due_greetings();
 
@@ -99,6 +99,7 @@ class Peers {
   Network& network_;
   Pace& pace_;
   const std::function<View()> own_view_;
+  const std::function<std::string()> cluster_;
   const std::string process_;
 
   std::atomic<Duration> allowance_{};

@@ -111,7 +111,7 @@ Copy Replica::fetch(const std::string& offer) {
   try {
     Copy recovered = launcher_.recover(*copy, network_);
     if (recovered.table.version == 0) throw std::runtime_error("etcd's log has no records");
-    failed_recoveries_ = 0;
+    failed_recoveries_ = recovered.damaged.empty() ? 0 : failed_recoveries_ + 1;
     return recovered;
   } catch (const std::exception& failure) {
     // A full disk says nothing against the copy, which may have writes that no other has.
@@ -140,7 +140,7 @@ void Replica::take_seat(const Layout& layout, Table table, bool founder) {
   const Holder* const own = layout.find(options_.machine);
   if (own == nullptr || own->seat != view().offer.seat) throw std::runtime_error("the offer has lapsed");
   vacate();
-  Copy copy{layout, own->seat, std::move(table)};
+  Copy copy{layout, own->seat, std::move(table), {}, true};
   std::shared_ptr<FileSeat> files;
   try {
     file_.save(copy);

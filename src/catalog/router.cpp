@@ -84,6 +84,18 @@ Outcome Router::serve_write(const json& question) {
   }
 }
 
+void Router::scrub(Instant deadline) {
+  const Layout layout = peers_.layout();
+  if (!layout.etcd || replica_.view().seat.empty()) return;
+  EtcdStore::Place place =
+      whole_era(layout, "scrubber/" + machine_, [&](bool) { return endpoints(layout.token, false); });
+  place.log = log_;
+  // A new store asks the first endpoint first, which is this machine's.
+  EtcdStore store(network_, std::move(place));
+  (void)store.read(layout_key, false, deadline);
+  (void)store.read(records_folder, true, deadline);
+}
+
 std::shared_ptr<EtcdStore> Router::etcd_for(const Layout& layout) {
   const std::scoped_lock lock(mutex_);
   // One store an era for as long as a call may use it, since two would share their receipts.
@@ -97,7 +109,7 @@ std::shared_ptr<EtcdStore> Router::etcd_for(const Layout& layout) {
   place.guard = place.records + layout_key;
   place.records += records_folder;
   place.version_base = layout.version_base();
-
+  place.log = log_;
   store = std::make_shared<EtcdStore>(network_, std::move(place));
   return store;
 }

@@ -8,8 +8,8 @@ namespace troth::catalog {
 // Thread-safe.
 class Router final : public Backend {
  public:
-  Router(std::string machine, Network& network, Peers& peers, Replica& replica)
-      : machine_(std::move(machine)), network_(network), peers_(peers), replica_(replica) {}
+  Router(const Options& options, Network& network, Peers& peers, Replica& replica)
+      : machine_(options.machine), log_(options.log), network_(network), peers_(peers), replica_(replica) {}
 
   Listing read(const std::string& key, bool as_prefix, Instant deadline) override;
   Outcome write(const Transaction& transaction, Instant deadline) override;
@@ -18,11 +18,15 @@ class Router final : public Backend {
   [[nodiscard]] Listing serve_read(const json& question);
   [[nodiscard]] Outcome serve_write(const json& question);
 
+  // Reads every record from this machine's etcd, so that damage is mended before it can spread or pile up.
+  void scrub(Instant deadline);
+
  private:
   [[nodiscard]] std::shared_ptr<EtcdStore> etcd_for(const Layout& layout);
   [[nodiscard]] std::vector<std::string> endpoints(const std::string& token, bool repeat);
 
   const std::string machine_;
+  const std::function<void(const std::string&)> log_;
   Network& network_;
   Peers& peers_;
   Replica& replica_;

@@ -19,11 +19,13 @@ namespace {
 
 constexpr Duration holder_tick = 500ms;
 constexpr Duration other_tick = 1s;
+constexpr Duration scrub_period = 30s;  // or longer, so that it takes a hundredth of the time
 constexpr std::size_t command_threads = 2;
 constexpr std::size_t call_threads = 2;
 
 Options completed(Options options) {
   if (!options.log) options.log = [](const std::string&) {};
+  if (!options.cluster) options.cluster = [] { return "any"; };
   options.dir = std::filesystem::absolute(options.dir);
   return options;
 }
@@ -51,9 +53,10 @@ class OwnCatalog {
         lock_(lock_folder(options.dir)),
         notebook_({options.dir / "peers", credentials.cluster_id()}),
         port_(options.address, options.ports, notebook_.page().port),
-        peers_(network, pace_, [this] { return replica_.view(); }),
+        peers_(
+            network, pace_, [this] { return replica_.view(); }, options.cluster),
         replica_(credentials, options, port_.endpoint(), network, peers_),
-        router_(options.machine, network, peers_, replica_),
+        router_(options, network, peers_, replica_),
         steward_(options, network, peers_, replica_) {
     if (const std::optional<Copy> copy = replica_.load()) peers_.adopt(copy->layout);
     const Notebook::Page remembered = notebook_.page();
@@ -65,6 +68,7 @@ class OwnCatalog {
     repeat([this] { peers_.greet(); });
     repeat([this] { steward_.step(); });
     repeat([this] { remember(); });
+    repeat([this] { scrub(); });
   }
 
   ~OwnCatalog() { stop(); }
@@ -126,6 +130,13 @@ class OwnCatalog {
     }
   }
 
+  void scrub() {
+    const Instant began = now();
+    if (began < next_scrub_) return;
+    router_.scrub(began + scrub_period);
+    next_scrub_ = now() + std::clamp(100 * (now() - began), scrub_period, 20 * scrub_period);
+  }
+
   // Greetings are answered at once, and commands never wait behind calls that wait for a mirror.
   void dispatch(Request request, Network::Respond respond) {
     const std::string verb = request.path.substr(1);
@@ -171,6 +182,7 @@ class OwnCatalog {
   Replica replica_;
   Router router_;
   Steward steward_;
+  Instant next_scrub_ = now() + scrub_period;
   std::atomic<bool> stopped_ = false;
   boost::asio::thread_pool commands_{command_threads};
   boost::asio::thread_pool calls_{call_threads};
@@ -191,7 +203,9 @@ EtcdStore::Place site_place(const security::Credentials& credentials, const Opti
   const std::string root = "/troth/" + credentials.cluster_id();
   return {.records = root + "/records/",
           .receipts = fmt::format("{}/receipts/{}/", root, options.machine),
-          .endpoints = [endpoints](bool) { return endpoints; }};
+          .endpoints = [endpoints](bool) { return endpoints; },
+          .may_be_bare = true,
+          .log = options.log};
 }
 
 }  // namespace

@@ -54,6 +54,8 @@ struct Options {
 
   std::string etcd_program = "etcd";  // a path, or a name to find on PATH
   SiteEtcd site_etcd;
+  // Optional. The id of this machine's cluster, or "" while it has none. Services deal only with their own.
+  std::function<std::string()> cluster;
   std::function<void(const std::string&)> log;  // optional; one line for each event; called from any thread
 };
 

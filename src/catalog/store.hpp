@@ -4,8 +4,8 @@
 // 1. Every call that returns `ok` or `conflict` took effect at one instant between its start and its end.
 // 2. A commit that returned `ok` is synced on two machines whenever the cluster has more than one.
 // 3. A key never has the same version twice, even after it is erased and written again. A version may be
-//    raised without a write, when the catalog moves: a `conflict` means "read again", not "the value
-//    differs".
+//    raised without a write, when the catalog moves or is mended: a `conflict` means "read again", not "the
+//    value differs".
 //
 // Every call blocks for at most about `timeout`, retrying by itself meanwhile, and may come from any thread.
 #pragma once
