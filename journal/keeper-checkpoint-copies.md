@@ -42,7 +42,8 @@ started from the root:
 **When a part has no copy** and some machine is down, the job waits for as long as it took to reach the checkpoint, and
 then starts from its root. A partition that heals loses nothing, and a loss for good costs at most twice the minimum.
 
-**The copy** is sent with `sendfile`, outside TLS, and checked against a checksum sent inside it. Nodes' values already
+**The copy** was first sent with `sendfile`, outside TLS, and checked against a checksum sent inside it. Nodes' values already
 cross the network unencrypted. The two keepers together spent 1.75 and 2.8 CPU seconds on a gigabyte over loopback, in two
 runs on an overloaded virtual machine. A profile put 4% of that in the checksum and the rest of its top entries in the
 kernel: copies, fresh pages and ext4. Copying inside TLS was not built, so what this saves is not measured.
+It now goes inside TLS, since values no longer cross in the clear. That also drops the sender's pass for the checksum, and a round trip for each file.

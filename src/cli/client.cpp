@@ -30,6 +30,20 @@ security::Credentials credentials_of(const fs::path& dir) {
   return security::Credentials::load(dir / keeper::credentials_folder);
 }
 
+// The cluster that most of the first few keepers in `dir` belong to, or "", which any will answer.
+std::string cluster_of(const fs::path& dir) {
+  std::vector<fs::path> folders = keeper_folders(dir);
+  folders.resize(std::min<std::size_t>(folders.size(), 5));
+  std::multiset<std::string> ids;
+  for (const fs::path& folder : folders) {
+    const Json config =
+        Json::parse(keeper::read_text(folder / keeper::config_file).value_or(""), nullptr, false);
+    if (config.is_object()) ids.insert(config.value("cluster", ""));
+  }
+  ids.erase(keeper::not_yet_joined);
+  return ids.empty() ? "" : std::ranges::max(ids, {}, [&](const std::string& id) { return ids.count(id); });
+}
+
 }  // namespace
 
 void catch_interrupts() {
@@ -48,7 +62,9 @@ std::vector<fs::path> keeper_folders(const fs::path& dir) {
 }
 
 Client::Client(fs::path dir, Names addresses)
-    : dir_(std::move(dir)), tls_(credentials_of(dir_)), addresses_(std::move(addresses)) {}
+    : dir_(std::move(dir)), tls_(credentials_of(dir_)), addresses_(std::move(addresses)) {
+  tls_.set_cluster(cluster_of(dir_));
+}
 
 void Client::refresh_addresses() {
   std::vector<fs::path> folders = keeper_folders(dir_);
@@ -96,7 +112,8 @@ std::optional<Json> Client::ask(std::string address, const std::string& type, co
   } catch (const NetworkError& error) {
     round.any_listening = round.any_listening || error.cause() == NetworkError::Cause::silent;
     if (!round.any_stranger) round.failure = error.what();
-    round.any_stranger = round.any_stranger || error.cause() == NetworkError::Cause::stranger;
+    round.any_stranger = round.any_stranger || error.cause() == NetworkError::Cause::stranger ||
+                         error.cause() == NetworkError::Cause::foreign;
   }
   try_another();
   return std::nullopt;

@@ -199,13 +199,16 @@ void add_forget(CLI::App& app) {
   struct Options {
     ClusterAddress where;
     Names machines;
+    bool force = false;
   };
   const auto options = std::make_shared<Options>();
   CLI::App& command = *app.add_subcommand("forget", "Give up on machines whose disks will never return");
   add_address_options(command, options->where);
   command.add_option("machines", options->machines, "Their names")->required();
+  command.add_flag("--force", options->force, "Even if they have the last copies of results or inputs");
   command.callback([options] {
-    options->where.connect().call("forget", {{"machines", options->machines}}, 60s);
+    options->where.connect().call("forget", {{"machines", options->machines}, {"force", options->force}},
+                                  60s);
   });
 }
 

@@ -1,15 +1,13 @@
 #include "control/connection.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <poll.h>
-#include <sys/sendfile.h>
 
 #include <boost/asio.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/endian/buffers.hpp>
 #include <deque>
 #include <future>
+#include <mutex>
 
 #include "control/addresses.hpp"
 #include "security/tls.hpp"
@@ -50,14 +48,42 @@ std::size_t checked_size(std::size_t bytes) {
   return bytes;
 }
 
+// Any other failure of TLS means that bytes were changed on their way, and is worth another try.
+bool is_about_certificates(error_code error) {
+  if (error.category() != asio::error::get_ssl_category()) return false;
+  switch (ERR_GET_REASON(static_cast<unsigned>(error.value()))) {
+    case SSL_R_CERTIFICATE_VERIFY_FAILED:
+    case SSL_R_PEER_DID_NOT_RETURN_A_CERTIFICATE:
+    case SSL_R_SSLV3_ALERT_BAD_CERTIFICATE:
+    case SSL_R_TLSV13_ALERT_CERTIFICATE_REQUIRED:
+    case SSL_R_TLSV1_ALERT_DECRYPT_ERROR:
+    case SSL_R_TLSV1_ALERT_UNKNOWN_CA:
+      return true;
+    default:
+      return false;
+  }
+}
+
 }  // namespace
 
 struct Tls::Context {
   asio::ssl::context context;
+  std::mutex mutex;
+  std::string cluster;  // guarded by mutex
 };
 
 Tls::Tls(const security::Credentials& credentials)
-    : context_(std::make_shared<Context>(Context{security::make_tls_context(credentials)})) {}
+    : context_(new Context{security::make_tls_context(credentials)}) {}
+
+void Tls::set_cluster(const std::string& id) const {
+  const std::lock_guard lock(context_->mutex);
+  context_->cluster = id;
+}
+
+std::string Tls::cluster() const {
+  const std::lock_guard lock(context_->mutex);
+  return context_->cluster;
+}
 
 class Connection::Socket {
  public:
@@ -81,6 +107,7 @@ class Connection::Socket {
   }
 
   void set_timeout(Timeout timeout) { timeout_ = timeout; }
+  [[nodiscard]] const std::string& peer() const { return peer_; }
   int descriptor() { return tls_.next_layer().native_handle(); }
 
   void write(std::string_view bytes) {
@@ -104,18 +131,6 @@ class Connection::Socket {
     peeked_.erase(0, early);
     into += early;
     while (into.size() > 0) into += await([&](const Done& done) { tls_.async_read_some(into, done); });
-  }
-
-  // Repeats a system call that moves bytes until it has moved some.
-  std::size_t move_plain(short event, const std::function<ssize_t()>& move) {
-    for (;;) {
-      const ssize_t count = move();
-      if (count > 0) return static_cast<std::size_t>(count);
-      if (count == 0) fail(asio::error::eof);
-      if (errno != EAGAIN && errno != EINTR) fail({errno, boost::system::system_category()});
-      pollfd wanted{descriptor(), event, 0};
-      if (::poll(&wanted, 1, static_cast<int>(timeout_.count())) == 0) fail(asio::error::timed_out);
-    }
   }
 
   void stream(const std::function<void(Json)>& on_message) {
@@ -164,7 +179,7 @@ class Connection::Socket {
   }
 
   [[noreturn]] void fail(error_code error) const {
-    if (error.category() == asio::error::get_ssl_category()) {
+    if (is_about_certificates(error)) {
       throw NetworkError(Cause::stranger,
                          fmt::format("{} does not accept these credentials ({})", peer_, error.message()));
     }
@@ -209,12 +224,12 @@ class Connection::Socket {
 };
 
 Connection::Connection(const Tls& tls, const std::string& address, Timeout timeout)
-    : socket_(std::make_unique<Socket>(tls, address, timeout)) {
+    : tls_(tls), socket_(std::make_unique<Socket>(tls, address, timeout)) {
   socket_->dial();
 }
 
 Connection::Connection(const Tls& tls, Descriptor accepted)
-    : socket_(std::make_unique<Socket>(tls, "the caller", 2 * usual_timeout)) {
+    : tls_(tls), socket_(std::make_unique<Socket>(tls, "the caller", 2 * usual_timeout)) {
   socket_->adopt(std::move(accepted));
 }
 
@@ -240,6 +255,9 @@ Json Connection::reply() {
   for (;;) {
     Json message = receive();
     if (message.contains("refused")) throw Refusal(message["refused"].get<std::string>());
+    if (message.contains("foreign"))
+      throw NetworkError(Cause::foreign,
+                         socket_->peer() + " has these credentials, but belongs to another cluster");
     if (!message.contains("working")) return message;
   }
 }
@@ -247,6 +265,7 @@ Json Connection::reply() {
 Json Connection::call(const std::string& type, Json request) {
   request["type"] = type;
   request["format"] = format_version;
+  request["cluster"] = tls_.cluster();
   send(request);
   return reply();
 }
@@ -269,26 +288,6 @@ void Connection::receive_bytes(std::uint64_t count, const Sink& sink) {
   for (; count > 0; count -= chunk.size()) {
     chunk.resize(std::min<std::uint64_t>(count, chunk_bytes));
     socket_->read(asio::buffer(chunk));
-    sink(chunk);
-  }
-}
-
-void Connection::send_plain(const fs::path& file, std::uint64_t count) {
-  const Descriptor source(file, O_RDONLY);
-  while (count > 0) {
-    count -= socket_->move_plain(
-        POLLOUT, [&] { return ::sendfile(socket_->descriptor(), source.get(), nullptr, count); });
-  }
-}
-
-void Connection::receive_plain(std::uint64_t count, const Sink& sink) {
-  std::string chunk;
-  for (; count > 0; count -= chunk.size()) {
-    chunk.resize(std::min<std::uint64_t>(count, chunk_bytes));
-    for (std::span<char> room(chunk); !room.empty();) {
-      room = room.subspan(socket_->move_plain(
-          POLLIN, [&] { return ::recv(socket_->descriptor(), room.data(), room.size(), 0); }));
-    }
     sink(chunk);
   }
 }

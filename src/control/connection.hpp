@@ -1,8 +1,8 @@
 // An authenticated connection between two keepers, or a client and a keeper.
 //
 // A frame is a four-byte big-endian length and that much JSON, inside TLS. A request is an object with
-// "type" and "format". Its reply may follow any number of {"working": true}, which show that the other side
-// is alive, so that one short timeout serves requests of any length.
+// "type", "format" and "cluster". Its reply may follow any number of {"working": true}, which show that the
+// other side is alive, so that one short timeout serves requests of any length.
 #pragma once
 
 #include <chrono>
@@ -22,7 +22,12 @@ inline constexpr std::size_t max_frame_bytes = std::size_t{64} << 20;
 
 class NetworkError : public std::runtime_error {
  public:
-  enum class Cause { silent, closed, stranger };
+  enum class Cause {
+    silent,
+    closed,    // or bytes were changed on their way
+    stranger,  // it has other credentials
+    foreign,   // it has these credentials, but is of another cluster
+  };
   NetworkError(Cause cause, const std::string& what) : std::runtime_error(what), cause_(cause) {}
   [[nodiscard]] Cause cause() const { return cause_; }
 
@@ -40,6 +45,11 @@ class Refusal : public std::runtime_error {
 class Tls {
  public:
   explicit Tls(const security::Credentials& credentials);
+
+  // Clusters may share credentials, so each has an id too. From now on every request names it, and a keeper
+  // of another cluster turns the request away.
+  void set_cluster(const std::string& id) const;
+  [[nodiscard]] std::string cluster() const;  // "" until then
 
  private:
   friend class Connection;
@@ -77,11 +87,6 @@ class Connection {
   void send_bytes(std::string_view bytes);
   void receive_bytes(std::uint64_t count, const Sink& sink);
 
-  // These bypass TLS, to spare its copies. The receiver must have asked for the bytes, so that TLS is not
-  // reading ahead, and must check them against a checksum that came inside TLS.
-  void send_plain(const fs::path& file, std::uint64_t count);
-  void receive_plain(std::uint64_t count, const Sink& sink);
-
   // Turns the connection into a two-way stream of messages, until either side closes it.
   void stream(const std::function<void(Json)>& on_message);
   // These two may be called from any thread. `frame` is from encode_frame().
@@ -90,6 +95,7 @@ class Connection {
 
  private:
   class Socket;
+  Tls tls_;
   std::unique_ptr<Socket> socket_;
 };
 

@@ -164,6 +164,7 @@ TROTH_JSON(Signal, attempt, committed, abandoned_epoch, started, finishing)
 // Why an attempt cannot go on, as one machine sees it. Of several, the earliest here is likeliest the cause.
 enum class Trouble {
   none,
+  damaged,      // this machine's copy of the program or an input is, so nothing that it did counts
   failed,       // another attempt would only repeat it
   crashed,      // `subject` is the task
   no_start,     // the program ended without ever acting as a node

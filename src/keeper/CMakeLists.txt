@@ -3,7 +3,8 @@ add_library(troth_keeper STATIC
   coordinator/blob_replicator.cpp coordinator/coordinator.cpp coordinator/efficiency.cpp
   coordinator/history.cpp coordinator/job.cpp coordinator/job_attempts.cpp coordinator/roster.cpp
   coordinator/run.cpp
-  membership/election.cpp membership/join_probe.cpp membership/ledger.cpp membership/probe.cpp
+  membership/election.cpp membership/identity.cpp
+  membership/join_probe.cpp membership/ledger.cpp membership/probe.cpp
   membership/tree.cpp
   monitor/activity.cpp monitor/event_log.cpp monitor/findings.cpp monitor/metrics_collector.cpp
   monitor/why_query.cpp

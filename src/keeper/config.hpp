@@ -11,6 +11,7 @@ struct Config {
   int format = format_version;
   std::string name;  // "" takes the advertised name, or else the host's
   Names join;
+  std::string cluster;                  // see ClusterIdentity
   std::uint32_t founding_machines = 0;  // above 0 only until this keeper has founded a cluster of that many
 
   std::string listen;  // HOST[:PORT]
@@ -18,6 +19,7 @@ struct Config {
   std::string subnet;
   Ports ports;
   std::uint16_t last_port = 0;
+  std::string last_address;  // where this folder's keeper last listened
 
   std::uint32_t nodes = 0;  // 0 fills the machine, here and in the next two
   std::uint32_t workers = 0;
@@ -32,9 +34,14 @@ struct Config {
   std::string etcd_certificate;
   std::string etcd_key;
 };
-TROTH_JSON(Config, format, name, join, founding_machines, listen, advertise, subnet, ports, last_port, nodes,
-           workers, memory_bytes, tcp, machines_on_host, checkpoint_dir, etcd_program, etcd_endpoints,
-           etcd_authority, etcd_certificate, etcd_key)
+TROTH_JSON(Config, format, name, join, cluster, founding_machines, listen, advertise, subnet, ports,
+           last_port, last_address, nodes, workers, memory_bytes, tcp, machines_on_host, checkpoint_dir,
+           etcd_program, etcd_endpoints, etcd_authority, etcd_certificate, etcd_key)
+
+// Values of Config::cluster. The second is the id of every cluster that 0.1.0 or 0.2.0 founded, and of one in
+// a site's etcd, where the credentials alone say which catalog is meant.
+inline constexpr const char* not_yet_joined = "none";
+inline constexpr const char* unnamed_cluster = "unnamed";
 
 // The files of a keeper's folder that clients also use.
 inline constexpr const char* config_file = "keeper.json";

@@ -77,29 +77,38 @@ bool should_found(const Machine& machine) {
   });
 }
 
-catalog::Options catalog_options(const Machine& machine) {
+// A copy of a keeper's folder has its name, and would answer for files and votes that it does not have.
+void refuse_clone(const Machine& machine) {
+  const std::string& original = machine.config.last_address;
+  if (original.empty() || original == machine.self.address ||
+      !has_namesake_at(machine.tls, original, machine.self.name, machine.self.boot))
+    return;
+  throw Expelled(fmt::format(
+      "{} is a copy of the folder of {}, which is running at {}; give a new machine an empty folder",
+      machine.self.dir, machine.self.name, original));
+}
+
+catalog::Options catalog_options(Machine& machine, bool founder) {
   const Config& config = machine.config;
-  const bool names_others =
-      config.join.size() > 1 ||
-      (config.join.size() == 1 && resolve(config.join.front()).text() != machine.self.address);
-  const catalog::Start otherwise = names_others ? catalog::Start::join : catalog::Start::resume;
+  const catalog::Start otherwise = machine.joins_others() ? catalog::Start::join : catalog::Start::resume;
   return {
       .dir = machine.dir() / "catalog",
       .machine = machine.self.name,
       .address = machine.advertised_host,
       .ports = {config.ports.first, config.ports.last},
-      .start = should_found(machine) ? catalog::Start::create : otherwise,
+      .start = founder ? catalog::Start::create : otherwise,
       .expected_machines = std::max(config.founding_machines, 1U),
       .etcd_program = config.etcd_program,
       .site_etcd = {config.etcd_endpoints, config.etcd_authority, {config.etcd_certificate, config.etcd_key}},
+      .cluster = [&machine] { return machine.identity.id(); },
       .log = [](const std::string& line) { log_line("catalog: " + line); }};
 }
 
 class Keeper {
  public:
-  Keeper(Machine& machine, const security::Credentials& credentials)
+  Keeper(Machine& machine, const security::Credentials& credentials, bool founder)
       : machine_(machine),
-        catalog_(credentials, catalog_options(machine)),
+        catalog_(credentials, catalog_options(machine, founder)),
         tree_(machine, [this](const Names& keys) { on_board(keys); }),
         supervisor_(machine, tree_),
         metrics_(machine.loop, tree_, supervisor_),
@@ -115,15 +124,15 @@ class Keeper {
     in_background([&] {
       try {
         election_.greet();
-      } catch (const Refusal& refusal) {
-        return machine_.loop.post([this, why = std::string(refusal.what())] {
+        machine_.janitor.post(
+            [this] { replace_file(machine_.dir() / address_file, machine_.self.address + "\n"); });
+        election_.run();
+      } catch (const std::exception& refusal) {
+        machine_.loop.post([this, why = std::string(refusal.what())] {
           refusal_ = why;
           machine_.loop.stop();
         });
       }
-      machine_.janitor.post(
-          [this] { replace_file(machine_.dir() / address_file, machine_.self.address + "\n"); });
-      election_.run();
     });
     log_line(fmt::format("{} listens on {}", machine_.self.name, machine_.self.address));
     tick();
@@ -221,6 +230,9 @@ void run_keeper(const fs::path& dir, Config config, bool until_stdin_closes) {
   const Descriptor lock = lock_folder(dir);
   const auto credentials = security::Credentials::load(dir / credentials_folder);
   const Station station = open_station(config);
+  if (config.cluster.empty())
+    config.cluster =
+        config.last_port != 0 || !config.etcd_endpoints.empty() ? unnamed_cluster : not_yet_joined;
   config.last_port = station.listener.port;
   if (config.name.empty())
     config.name = config.advertise.empty() ? boost::asio::ip::host_name() : config.advertise;
@@ -235,23 +247,26 @@ void run_keeper(const fs::path& dir, Config config, bool until_stdin_closes) {
                                    : fs::path(config.checkpoint_dir) /
                                          fmt::format("troth-{}-{}", credentials.cluster_id(), config.name);
   make_private_folder(checkpoints);
-  Machine machine{
-      .self = {plain_name(config.name), Endpoint{station.advertised_host, station.listener.port}.text(), boot,
-               dir, ::getpid(), shape.nodes, shape.workers, shape.cores, host},
-      .config = config,
-      .shape = shape,
-      .listen_host = station.listen_host,
-      .advertised_host = station.advertised_host,
-      .tls = tls,
-      .join_probe = JoinProbe(credentials),
-      .blobs = BlobStore(dir, tls),
-      .checkpoints = CheckpointStore(checkpoints)};
+  Config saved = config;
+  saved.last_address = Endpoint{station.advertised_host, station.listener.port}.text();
+  Machine machine{.self = {plain_name(config.name), saved.last_address, boot, dir, ::getpid(), shape.nodes,
+                           shape.workers, shape.cores, host},
+                  .config = config,
+                  .shape = shape,
+                  .listen_host = station.listen_host,
+                  .advertised_host = station.advertised_host,
+                  .tls = tls,
+                  .identity = ClusterIdentity(dir, saved, tls),
+                  .join_probe = JoinProbe(credentials),
+                  .blobs = BlobStore(dir, tls),
+                  .checkpoints = CheckpointStore(checkpoints)};
+  refuse_clone(machine);
   discard(machine.work_dir());
   for (const fs::path& folder : {machine.work_dir(), dir / "logs"}) make_private_folder(folder);
-  Keeper keeper(machine, credentials);
-
-  config.founding_machines = 0;
-  save_config(dir, config);
+  const bool founder = should_found(machine);
+  if (founder) machine.identity.adopt(security::random_hex(8));
+  Keeper keeper(machine, credentials, founder);
+  machine.identity.note_started();
   if (until_stdin_closes) {
     in_background([&] {
       for (char ignored = 0; TEMP_FAILURE_RETRY(::read(STDIN_FILENO, &ignored, 1)) > 0;) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "keeper/config.hpp"
+#include "keeper/membership/identity.hpp"
 #include "keeper/membership/join_probe.hpp"
 #include "keeper/membership/leader_hint.hpp"
 #include "keeper/node/domain_process.hpp"
@@ -17,6 +18,7 @@ struct Machine {
   std::string listen_host;
   std::string advertised_host;
   Tls tls;
+  ClusterIdentity identity;
   JoinProbe join_probe;
   BlobStore blobs;
   CheckpointStore checkpoints;
@@ -27,6 +29,10 @@ struct Machine {
   SerialQueue janitor;                  // deletes files
   std::set<std::uint16_t> etcd_ports;   // set once, before any job; no node may listen there
 
+  [[nodiscard]] bool joins_others() const {
+    return config.join.size() > 1 ||
+           (config.join.size() == 1 && resolve(config.join.front()).text() != self.address);
+  }
   [[nodiscard]] fs::path dir() const { return self.dir; }
   [[nodiscard]] fs::path logs_of(const std::string& job) const { return dir() / "logs" / plain_name(job); }
   [[nodiscard]] fs::path work_dir() const { return dir() / "work"; }

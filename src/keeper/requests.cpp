@@ -64,6 +64,19 @@ bool Requests::answer(const std::shared_ptr<Connection>& connection, const Json&
   if (request.value("format", 0) != format_version)
     throw Refusal("this keeper is of another version of Troth");
   const std::string type = request.at("type");
+  const std::string cluster = request.value("cluster", "");
+  // With nobody to ask, a keeper whose disk is new can only wait for its cluster to call.
+  if (type == "hello" && !machine_.joins_others()) machine_.identity.adopt(cluster);
+  if (const std::string own = machine_.identity.id();
+      !cluster.empty() && cluster != own && (!own.empty() || type == "release")) {
+    connection->send({{"foreign", true}});
+    return false;
+  }
+  if (const std::string clash = type == "attach" || type == "hello" ? name_clash(request) : "";
+      !clash.empty()) {
+    connection->send({{"expelled", clash}});
+    return false;
+  }
   if (type == "attach") {
     tree_.serve_child(connection, request);
     return false;
@@ -72,8 +85,7 @@ bool Requests::answer(const std::shared_ptr<Connection>& connection, const Json&
     machine_.blobs.serve(*connection, request);
   } else if (type == "put") {
     const Blob blob = request.at("blob");
-    if (fs::space(machine_.dir()).available < blob.bytes)
-      throw Refusal("the disk of " + machine_.self.name + " is full");
+    machine_.blobs.require_room(blob.bytes);
     connection->send(Json::object());
     machine_.blobs.add([&](const Sink& sink) { connection->receive_bytes(blob.bytes, sink); }, blob);
     connection->send(Json::object());
@@ -134,27 +146,31 @@ std::string Requests::guide_for(const std::string& address) {
   return address == machine_.self.address ? "" : join_redirect_.guide_for(address, now());
 }
 
-Json Requests::hello(const Json& request) {
+std::string Requests::name_clash(const Json& request) {
   const std::string name = request.at("name");
+  const std::string boot = request.at("boot");
   const Presence namesake = name == machine_.self.name
-                                ? Presence{machine_.self.address}
+                                ? Presence{machine_.self.address, machine_.self.boot}
                                 : machine_.loop.ask([&] { return tree_.presence_of(name); });
-  try {
-    if (!namesake.address.empty() && namesake.state != "down") {
-      const Json other = Connection(machine_.tls, namesake.address, 1s).call("ping");
-      if (other.at("name") == name && other.at("boot") != request.at("boot")) {
-        throw Refusal(fmt::format(
-            "the cluster already has a machine named {}, at {}; give this one another with --name", name,
-            namesake.address));
-      }
-    }
-  } catch (const NetworkError&) {
-    log_line(name + " has returned");
-  }
+  if (namesake.address.empty() || namesake.state == "down" || namesake.boot == boot ||
+      namesake.address == request.value("address", "") ||
+      !has_namesake_at(machine_.tls, namesake.address, name, boot))
+    return "";
+  return fmt::format(
+      "the cluster already has a machine named {}, at {}; give this one another with --name, and an empty "
+      "folder",
+      name, namesake.address);
+}
+
+Json Requests::hello(const Json& request) {
+  // A guide is new itself, and is about to learn the id.
+  const std::string cluster = machine_.identity.await(request.value("referred", false) ? 2s : 0s);
+  if (cluster.empty()) return {{"boot", machine_.self.boot}};
   const std::string guide =
       request.value("referred", false) ? machine_.self.address : guide_for(request.value("address", ""));
   if (guide.empty()) catalog_.introduce(request.at("contact"));
   return {{"boot", machine_.self.boot},
+          {"cluster", cluster},
           {"contact", catalog_.contact()},
           {"catalog", catalog_.news()},
           {"guide", guide},

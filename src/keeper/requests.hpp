@@ -29,6 +29,8 @@ class Requests {
   bool answer(const std::shared_ptr<Connection>& connection, const Json& request);
   [[nodiscard]] Json compute(const Json& request);
   [[nodiscard]] std::string guide_for(const std::string& address);
+  // Why the keeper that sent `request` may not have its name, or "".
+  [[nodiscard]] std::string name_clash(const Json& request);
   [[nodiscard]] Json hello(const Json& request);
   [[nodiscard]] Json overview();
   [[nodiscard]] Json keep(const Json& request);

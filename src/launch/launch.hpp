@@ -62,6 +62,7 @@
 #include <vector>
 
 #include "launch/copies.hpp"
+#include "launch/input_checksums.hpp"
 
 namespace troth::launch {
 
@@ -86,6 +87,8 @@ struct Part {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Part, domain, manifest, own)
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(InputChecksums, bytes, chunks)
+
 struct Launch {
   std::string job;
   std::uint32_t attempt = 1;  // from 1 to 65,535, and never used twice in a job
@@ -96,15 +99,16 @@ struct Launch {
   int listener_fd = -1;            // bound to this domain's address and listening
   std::uint64_t memory_bytes = 0;  // this domain's budget
   bool crowded = false;            // the host has more workers than cores, so idle ones must not spin
-  std::map<std::string, std::string> inputs;  // name at submission to local path
+  std::map<std::string, std::string> inputs;              // name at submission to local path
+  std::map<std::string, InputChecksums> input_checksums;  // by local path
   std::string result_dir;
   std::string log_dir;  // a domain's first node has its log as stdout and stderr, and the others open theirs
   std::string checkpoint_dir;  // one for the job on this machine; "" turns checkpoints off
   std::vector<Part> restore;   // the first part and this machine's; empty starts from the root task
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Launch, job, attempt, key, domain, domains, control_fd,
-                                                listener_fd, memory_bytes, crowded, inputs, result_dir,
-                                                log_dir, checkpoint_dir, restore)
+                                                listener_fd, memory_bytes, crowded, inputs, input_checksums,
+                                                result_dir, log_dir, checkpoint_dir, restore)
 
 // Version 1 had no header, and one event of Chrome's format on each line.
 inline constexpr int trace_version = 2;

@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::size_t max_submission_bytes = std::size_t{256} << 10;
 constexpr std::size_t max_repairs = 8;
+constexpr std::size_t named_jobs = 5;  // in one message
 constexpr Duration ailing_after = 3s;
 
 Json saved_members(const std::vector<catalog::Record>& records) {
@@ -183,12 +184,7 @@ void Coordinator::handle(const Json& request, const Reply& reply) {
   if (type == "submit")
     return submit(request.at("submission"), request.value("uploaded_to", leadership_.machine.self.name),
                   reply);
-  if (type == "forget") {
-    for (const std::string& name : request.at("machines").get<Names>()) {
-      if (!roster_.forget(name)) return reply(refusal(name + " is up; stop its keeper first"));
-    }
-    return ledger_.confirm([reply] { reply(Json::object()); });
-  }
+  if (type == "forget") return forget(request.at("machines"), request.value("force", false), reply);
   const std::string id = request.at("job");
   const auto found = jobs_.find(id);
   if (found == jobs_.end() || !found->second->accepted())
@@ -200,6 +196,30 @@ void Coordinator::handle(const Json& request, const Reply& reply) {
   if (request.value("at_once", false)) return reply(summary_of(*found->second));
   waiters_.push_back({id, true, now(), reply});
   advancer_.request();
+}
+
+void Coordinator::forget(const Names& machines, bool force, const Reply& reply) {
+  for (const std::string& name : machines) {
+    if (roster_.is_up(name)) return reply(refusal(name + " is up; stop its keeper first"));
+  }
+  const auto goes = [&](const Copy& copy) { return std::ranges::count(machines, copy.machine) > 0; };
+  const auto stays = [&](const Copy& copy) { return !goes(copy) && roster_.find(copy.machine) != nullptr; };
+  Names stranded;
+  for (const auto& [id, job] : jobs_) {
+    const std::vector<Copy>& copies = job->record().copies;
+    if (std::ranges::any_of(copies, goes) && std::ranges::none_of(copies, stays)) stranded.push_back(id);
+  }
+  if (!stranded.empty() && !force) {
+    const std::size_t count = stranded.size();
+    stranded.resize(std::min(count, named_jobs));
+    return reply(refusal(fmt::format(
+        "the last copies of the results or inputs of {} {} ({}{}) are on {}; start a keeper there until they "
+        "are copied, or give --force to lose them",
+        count, count == 1 ? "job" : "jobs", fmt::join(stranded, ", "), count > named_jobs ? ", ..." : "",
+        fmt::join(machines, ", "))));
+  }
+  for (const std::string& name : machines) roster_.forget(name);
+  ledger_.confirm([reply] { reply(Json::object()); });
 }
 
 // A newer coordinator may know better. A client that gets no reply asks elsewhere.

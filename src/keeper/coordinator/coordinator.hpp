@@ -37,6 +37,7 @@ class Coordinator {
   void answer_waiters();
   void release_files();
   void submit(const Submission& submission, const std::string& uploaded_to, const Reply& reply);
+  void forget(const Names& machines, bool force, const Reply& reply);
   void reply_if_current(const Json& answer, const Reply& reply);
   void remove(const std::string& id, const Reply& reply);
   [[nodiscard]] Names available_to(const Job* job, Names usable) const;

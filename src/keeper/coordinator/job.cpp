@@ -113,6 +113,9 @@ void Job::repair() {
 }
 
 void Job::finish() {
+  if (const auto findings = current_->run.findings();
+      !findings.empty() && findings.front().verdict.trouble == Trouble::damaged)
+    return handle(findings.front());
   result_->advance();
   if (result_->out_of_reach()) return stop("the result was lost before it had been copied");
   // A silent machine's figures are not worth waiting long for.

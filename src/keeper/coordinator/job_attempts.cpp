@@ -162,6 +162,7 @@ void Job::handle(const Run::Finding& finding) {
     case Trouble::no_start:
       if (++failed_starts_ >= max_failed_starts) return end("failed", reason);
       break;
+    case Trouble::damaged:
     case Trouble::no_input:
     case Trouble::unfit:
       inputs_->doubt(current_->run.working());

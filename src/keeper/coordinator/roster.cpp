@@ -120,14 +120,12 @@ void Roster::sit_out(const std::string& name, Duration least) {
   if (entries_.contains(name)) entries_[name].bench.strike(now(), least);
 }
 
-bool Roster::forget(const std::string& name) {
-  if (const Entry* entry = find(name); entry != nullptr && entry->state == "up") return false;
+void Roster::forget(const std::string& name) {
   entries_.erase(name);
   ++version_;
   tree_.publish(board_key(member_prefix, name), nullptr);
   save();
   on_change_();
-  return true;
 }
 
 // One write at a time, so that a thousand machines that join together cost a few.

@@ -31,8 +31,8 @@ class Roster {
   void on_gone(const std::string& name, Absence absence);
   void tick();
   void sit_out(const std::string& name, Duration least);
-  // Returns false if the machine is not down.
-  bool forget(const std::string& name);
+  // Requires: the machine is not up.
+  void forget(const std::string& name);
 
   [[nodiscard]] const Entries& entries() const { return entries_; }
   [[nodiscard]] const Entry* find(const std::string& name) const;

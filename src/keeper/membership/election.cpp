@@ -28,6 +28,10 @@ constexpr Duration hint_patience = 6s;  // longer than one try through a relay t
 constexpr unsigned max_yields = 2;      // times that a newcomer leaves a link of the coordinator's to a guide
 constexpr const char* guide_file = "guide";  // the address of the relay that this keeper was last under
 
+void throw_if_expelled(const Json& answer) {
+  if (answer.contains("expelled")) throw Expelled(answer["expelled"].get<std::string>());
+}
+
 }  // namespace
 
 Election::Election(Machine& machine, Tree& tree, catalog::Service& catalog, Reign reign)
@@ -70,12 +74,14 @@ bool Election::greet() {
       return (is_new && greet_guide_from(address)) || say_hello(address, false);
     } catch (const NetworkError& error) {
       if (error.cause() == NetworkError::Cause::stranger) ++strangers;
+      if (error.cause() == NetworkError::Cause::foreign && foreigners_.insert(address).second)
+        log_line(error.what());
       return false;
     }
   };
   greeted_ = addresses.empty() || std::ranges::any_of(addresses, answers);
   if (strangers > 0 && strangers == addresses.size()) {
-    throw Refusal(addresses.front() + " does not accept these credentials: it belongs to another cluster");
+    throw Expelled(addresses.front() + " does not accept these credentials: it belongs to another cluster");
   }
   return greeted_;
 }
@@ -97,10 +103,12 @@ bool Election::say_hello(const std::string& address, bool referred) {
                                             {"address", machine_.self.address},
                                             {"contact", catalog_.contact()},
                                             {"referred", referred}});
+  throw_if_expelled(answer);
   if (answer.at("boot") == machine_.self.boot) {
     own_addresses_.push_back(address);
     return false;
   }
+  if (!machine_.identity.adopt(answer.value("cluster", ""))) return false;
   if (answer.value("hears_coordinator", false)) guided_until_ = now();
   if (const std::string guide = answer.value("guide", ""); !guide.empty()) {
     set_guide(guide, answer.at("hears_coordinator") ? 1s : guide_patience);
@@ -126,6 +134,13 @@ void Election::run() {
     try {
       // Both sides need each other's contact, whether or not this one can reach the catalog without.
       if (!greeted_) greet();
+      if (machine_.identity
+              .await(Timeout(50) +
+                     std::chrono::ceil<Timeout>(share_of(std::min<Duration>((now() - lost_at_) / 2, 4s))))
+              .empty()) {
+        greeted_ = false;
+        continue;
+      }
       follow_leader_hint();
       if (!guide_.empty()) {
         try_guide();
@@ -137,6 +152,8 @@ void Election::run() {
       current || leader_.term > 0 ? seek(current) : spare_founders();
       // A keeper that restarted with an empty disk has forgotten this one.
       if (!current && now() > greeted_at_ + 5s) greeted_ = false;
+    } catch (const Expelled&) {
+      throw;
     } catch (const std::exception& error) {
       log_line(error.what());
       std::this_thread::sleep_for(1s);
@@ -224,6 +241,7 @@ Election::Answer Election::attach(std::string address, Timeout timeout, const st
       std::shared_ptr<Connection> parent = std::exchange(guide_connection_, nullptr);
       if (!parent) parent = std::make_shared<Connection>(machine_.tls, address, timeout);
       const Json answer = parent->call("attach", request);
+      throw_if_expelled(answer);
       if (hop == 0 && !expected_boot.empty() && answer.at("boot") != expected_boot) return Answer::gone;
       if (answer.contains("attached")) {
         follow(parent, address);

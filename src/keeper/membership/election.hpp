@@ -25,9 +25,10 @@ class Election {
   Election(Machine& machine, Tree& tree, catalog::Service& catalog, Reign reign);
 
   // Exchanges catalog contacts with another keeper. Returns false if it knows some and none answered, and
-  // throws Refusal if this keeper may not join.
+  // throws Expelled if this keeper may not join.
   bool greet();
 
+  // Ends only by throwing Expelled.
   [[noreturn]] void run();
 
  private:
@@ -73,7 +74,8 @@ class Election {
   Instant guided_until_;
   unsigned yields_left_ = 0;
   Names own_addresses_{machine_.self.address};
-  bool remote_ = false;  // as Tree::is_remote() last said
+  std::set<std::string> foreigners_;  // addresses at which another cluster has answered
+  bool remote_ = false;               // as Tree::is_remote() last said
   Timeout allowance_{};
   std::size_t members_ = 0;
   Instant lost_at_ = now();  // when it last had a place in the tree

@@ -46,6 +46,11 @@ Names partners_of(const Order& order, std::size_t position, std::vector<std::uin
   return partners;
 }
 
+bool outranks(const Verdict& verdict, const Verdict& other) {
+  return verdict.trouble != Trouble::none &&
+         (other.trouble == Trouble::none || verdict.trouble < other.trouble);
+}
+
 }  // namespace
 
 Attempt::Attempt(Machine& machine, Order order, std::size_t position, const Addresses& address_of,
@@ -159,15 +164,20 @@ void Attempt::follow(const Signal& signal) {
       root.send({{"type", "abandoned"}, {"epoch", signal.abandoned_epoch}});
     }
   }
-  if (signal.finishing && !before.finishing) {
-    sampler_.finish(lifetime_.bind([this](const Usage& usage) {
-      share_.usage = usage;
+  if (signal.finishing && !before.finishing) finish();
+}
+
+// The kernel reads a program's pages from the disk as it runs, so the program is checked again at the end.
+void Attempt::finish() {
+  sampler_.finish(lifetime_.bind([this](const Usage& usage) {
+    share_.usage = usage;
+    share_.pids.clear();
+    for (Domain& domain : domains_) domain.process.reset();
+    audit(false, [this] {
       share_.measured = true;
-      share_.pids.clear();
-      for (Domain& domain : domains_) domain.process.reset();
       events_.on_share();
-    }));
-  }
+    });
+  }));
 }
 
 void Attempt::on_message(Domain& domain, const Json& message) {
@@ -319,11 +329,30 @@ void Attempt::on_exit(Domain& domain, int status) {
 }
 
 void Attempt::complain(Verdict verdict) {
-  const bool outranks = share_.verdict.trouble == Trouble::none || verdict.trouble < share_.verdict.trouble;
-  if (done_ || signal_.finishing || !outranks) return;
+  if (done_ || signal_.finishing) return;
+  if (audits_ == 0 && verdict.trouble > Trouble::no_start) return report(std::move(verdict));
+  if (!outranks(verdict, held_)) return;
+  held_ = std::move(verdict);
+  audit(true, [] {});
+}
+
+void Attempt::report(Verdict verdict) {
+  if (!outranks(verdict, share_.verdict)) return;
   verdict.text.resize(std::min(verdict.text.size(), max_verdict_bytes));
   share_.verdict = std::move(verdict);
   events_.on_share();
+}
+
+// `then` runs whatever is found, and after that has been reported.
+void Attempt::audit(bool inputs_too, const Action& then) {
+  if (position_ >= order_.working) return then();
+  ++audits_;
+  in_background([&machine = machine_, submission = order_.submission, inputs_too,
+                 conclude = lifetime_.bind([this, then](const Verdict& verdict) {
+                   report(verdict);
+                   if (--audits_ == 0) report(held_);
+                   then();
+                 })] { conclude(audit_files(machine, submission, inputs_too)); });
 }
 
 void Attempt::tick() {

@@ -86,7 +86,11 @@ class Attempt {
   void on_answer(const Domain& domain, Json answer);
   void on_exit(Domain& domain, int status);
   void close_question(std::uint64_t id);
+  void finish();
+  // A verdict against the job stands only if this machine's files are sound, which takes a while to find out.
   void complain(Verdict verdict);
+  void report(Verdict verdict);
+  void audit(bool inputs_too, const Action& then);
   [[nodiscard]] SavedPart part_of(const Domain& domain, const Json& message) const;
   [[nodiscard]] std::vector<SavedPart> parts_to_load(const Domain& domain) const;
 
@@ -112,6 +116,8 @@ class Attempt {
   std::optional<Salvage> salvage_;
   bool copying_ = false;
   bool probing_ = false;
+  unsigned audits_ = 0;  // under way
+  Verdict held_;         // until they are over
   bool done_ = false;
   std::uint64_t next_question_ = 1;
   std::map<std::uint64_t, Question> questions_;

@@ -46,7 +46,14 @@ void Attempt::copy_parts() {
     copying_ = false;
     copied_.erase(copied_.begin(), copied_.lower_bound(epoch));
     if (error.empty()) copied_[epoch] += count;
-    if (!error.empty() || copied_[epoch] == domains_.size()) on_checkpoint_end(epoch, error);
+    if (!error.empty()) {
+      on_checkpoint_end(epoch, error);
+    } else if (copied_[epoch] == domains_.size()) {
+      audit(false, [this, epoch] {
+        if (share_.verdict.trouble != Trouble::damaged && epoch > checkpoint_.epoch)
+          on_checkpoint_end(epoch, "");
+      });
+    }
     copy_parts();
   }));
 }
@@ -64,7 +71,9 @@ void Attempt::on_checkpoint_end(std::int64_t epoch, const std::string& error) {
 }
 
 bool Attempt::salvage(const Checkpoint& restore, const Action& then) {
-  if (restore.token != order_.token || restore != signal_.committed || signal_.finishing) return false;
+  if (restore.token != order_.token || restore != signal_.committed || signal_.finishing ||
+      share_.verdict.trouble == Trouble::damaged)
+    return false;
   salvage_ = {.then = lifetime_.bind(then)};
   for (const Domain& domain : domains_) {
     if (!domain.process || domain.exited) continue;

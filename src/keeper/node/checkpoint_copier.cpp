@@ -36,7 +36,18 @@ struct CheckpointCopier::State {
     if (made == 0 && wanted != 0) throw std::runtime_error("no second machine took a copy: " + refusal);
   }
 
+  // Damage on the way breaks the connection. The next one carries only the files that have not arrived.
   void send(const std::string& address, const std::vector<SavedPart>& parts) {
+    for (int tries_left = 4;;) {
+      try {
+        return send_once(address, parts);
+      } catch (const NetworkError& error) {
+        if (--tries_left == 0 || error.cause() != NetworkError::Cause::closed) throw;
+      }
+    }
+  }
+
+  void send_once(const std::string& address, const std::vector<SavedPart>& parts) {
     const auto partner = std::make_shared<Connection>(machine.tls, address);
     partner->set_timeout(bulk_timeout);
     {

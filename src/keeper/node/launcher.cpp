@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <sys/socket.h>
 
+#include <fstream>
+
 #include "control/process.hpp"
 #include "keeper/store/log_folder.hpp"
 
@@ -11,14 +13,33 @@ namespace troth::keeper {
 
 namespace {
 
+launch::InputChecksums checksums_of(const fs::path& path, const Blob& blob) {
+  launch::InputChecksums checksums{.bytes = blob.bytes};
+  Checksum whole;
+  std::ifstream file(path, std::ios::binary);
+  std::string chunk;
+  for (std::uint64_t left = blob.bytes; left > 0; left -= chunk.size()) {
+    chunk.resize(std::min(left, launch::InputChecksums::chunk_bytes));
+    file.read(chunk.data(), std::ssize(chunk));
+    whole.add(chunk);
+    checksums.chunks.push_back(launch::InputChecksums::of(chunk));
+  }
+  if (whole.blob().hash != blob.hash)
+    throw std::runtime_error(path.string() + " reads differently each time");
+  return checksums;
+}
+
 void fetch_files(Machine& machine, const Submission& submission, const std::string& relay,
                  const Names& sources, Prepared& prepared) {
   // Run through a link, the nodes have the program's name in ps.
   fs::create_directories(prepared.folder / "bin");
   prepared.program = prepared.folder / "bin" / plain_name(submission.command.at(0));
   fs::create_symlink(machine.blobs.obtain(submission.program, relay, sources), prepared.program);
-  for (const auto& [name, blob] : submission.inputs)
-    prepared.inputs[name] = machine.blobs.obtain(blob, relay, sources);
+  for (const auto& [name, blob] : submission.inputs) {
+    const fs::path path = machine.blobs.obtain(blob, relay, sources);
+    prepared.inputs[name] = path;
+    prepared.input_checksums[path] = checksums_of(path, blob);
+  }
 }
 
 std::vector<launch::Part> parts_for(const Layout& layout, const Machine& machine, const Prepared& prepared) {
@@ -60,6 +81,21 @@ Prepared prepare(Machine& machine, const Order& order, bool working, const std::
   return prepared;
 }
 
+Verdict audit_files(Machine& machine, const Submission& submission, bool inputs_too) {
+  const auto damaged = [](const std::string& name) {
+    return Verdict{Trouble::damaged, fmt::format("its copy of {} was damaged or deleted", name)};
+  };
+  try {
+    if (!machine.blobs.is_intact(submission.program)) return damaged(submission.command.front());
+    for (const auto& [name, blob] : submission.inputs) {
+      if (inputs_too && !machine.blobs.is_intact(blob)) return damaged(name);
+    }
+  } catch (const std::system_error& error) {
+    log_line(error.what());  // such as a lack of descriptors, which says nothing against the files
+  }
+  return {};
+}
+
 std::vector<DomainSlot> slots_in(const Layout& layout, const Machine& machine, const std::string& job) {
   std::vector<DomainSlot> slots;
   std::uint32_t node = 0;
@@ -86,6 +122,7 @@ Launcher::Launcher(Machine& machine, const Order& order, const Layout& layout,
       .memory_bytes = machine.shape.domain_memory_bytes,
       .crowded = machine.shape.crowded,
       .inputs = prepared_->inputs,
+      .input_checksums = prepared_->input_checksums,
       .result_dir = prepared_->folder / "result",
       .log_dir = machine.logs_of(submission_.id),
       .checkpoint_dir = submission_.checkpoints ? machine.checkpoints.files_of(submission_.id) : "",

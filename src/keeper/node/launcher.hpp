@@ -9,6 +9,7 @@ struct Prepared {
   fs::path folder;  // scratch space for the attempt
   fs::path program;
   std::map<std::string, std::string> inputs;
+  std::map<std::string, launch::InputChecksums> input_checksums;
   std::vector<Listener> listeners;  // one for each domain
   std::vector<SavedPart> parts;     // of the checkpoint to restore, held here
   std::vector<SavedPart> salvaged;  // newer versions of some of them
@@ -18,6 +19,9 @@ struct Prepared {
 // Fetches the program and inputs, from `relay` if it can, and takes stock of the checkpoint.
 [[nodiscard]] Prepared prepare(Machine& machine, const Order& order, bool working, const std::string& relay,
                                const Names& sources);
+
+// Reads the program again, and perhaps the inputs. Gives Trouble::damaged if one is not what was submitted.
+[[nodiscard]] Verdict audit_files(Machine& machine, const Submission& submission, bool inputs_too);
 
 // One of this machine's domains.
 struct DomainSlot {

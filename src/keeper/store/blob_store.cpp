@@ -16,6 +16,8 @@ using namespace std::chrono_literals;
 namespace {
 
 constexpr std::uint64_t cache_budget_bytes = std::uint64_t{1} << 30;
+constexpr std::uint64_t catalog_room_bytes = std::uint64_t{32} << 20;
+constexpr Duration recheck_period = 6h;
 constexpr std::size_t passed_chunk_bytes = std::size_t{256} << 10;
 
 std::optional<std::array<std::int64_t, 4>> fingerprint(const fs::path& path) {
@@ -59,49 +61,88 @@ BlobStore::BlobStore(const fs::path& dir, Tls tls)
 bool BlobStore::is_sound(const fs::path& path, const std::string& hash) {
   const auto seen = fingerprint(path);
   if (!seen) return false;
-  {
-    const std::lock_guard lock(mutex_);
-    if (const auto known = verified_.find(path); known != verified_.end() && known->second == *seen)
-      return true;
-  }
+  std::unique_lock lock(mutex_);
+  const auto known = verified_.find(*seen);
+  const bool matches = known != verified_.end() && known->second.hash == hash;
+  if (matches && now() < known->second.at + recheck_period) return true;
+  lock.unlock();
+  // Decay is on the disk, and the page cache would hide it.
+  if (matches)
+    ::posix_fadvise(Descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC)).get(), 0, 0, POSIX_FADV_DONTNEED);
+  return verify(path, hash);
+}
+
+bool BlobStore::verify(const fs::path& path, const std::string& hash) {
+  const auto seen = fingerprint(path);
+  if (!seen) return false;
+  bool sound = false;
   try {
-    if (identify(path).hash != hash) return false;
+    sound = identify(path).hash == hash;
   } catch (const std::system_error& error) {
     // Running out of descriptors says nothing about the file.
     if (error.code() != std::errc::io_error && error.code() != std::errc::no_such_file_or_directory) throw;
-    return false;
   }
   const std::lock_guard lock(mutex_);
-  verified_[path] = *seen;
-  return true;
+  if (sound) {
+    verified_[*seen] = {hash, now()};
+  } else {
+    verified_.erase(*seen);
+  }
+  return sound;
 }
 
-void BlobStore::remember(const fs::path& path) {
+bool BlobStore::is_intact(const Blob& blob) { return verify(cache_ / plain_name(blob.hash), blob.hash); }
+
+bool BlobStore::is_synced(const fs::path& path) {
+  const std::lock_guard lock(mutex_);
+  const auto kept = stamps_.find(path);
+  return kept != stamps_.end() && kept->second != Stamp{};
+}
+
+void BlobStore::require_room(std::uint64_t bytes) const {
+  if (fs::space(cache_.parent_path()).available < bytes + catalog_room_bytes)
+    throw Refusal("the disk is full");
+}
+
+void BlobStore::remember(const fs::path& path, const std::string& hash) {
   const auto seen = fingerprint(path);
   const std::lock_guard lock(mutex_);
-  if (seen) verified_[path] = *seen;
+  if (seen) verified_[*seen] = {hash, now()};
   arrived_.notify_all();
 }
 
+void BlobStore::distrust(const fs::path& path) {
+  const auto seen = fingerprint(path);
+  const std::lock_guard lock(mutex_);
+  if (seen) verified_.erase(*seen);
+}
+
 void BlobStore::condemn(const fs::path& path) {
+  if (std::error_code ignored; fs::hard_link_count(path, ignored) == 1) distrust(path);
   discard(path);
   const std::lock_guard lock(mutex_);
-  verified_.erase(path);
   stamps_.erase(path);
   keeps_files_ = !stamps_.empty();
 }
 
+std::vector<fs::path> BlobStore::copies_of(const Blob& blob) {
+  std::vector<fs::path> paths{cache_ / plain_name(blob.hash)};
+  const std::lock_guard lock(mutex_);
+  for (const auto& [path, stamp] : stamps_) {
+    if (path.native().ends_with(blob.hash)) paths.push_back(path);
+  }
+  return paths;
+}
+
 std::optional<fs::path> BlobStore::find(const Blob& blob) {
-  std::vector<fs::path> candidates{cache_ / plain_name(blob.hash)};
-  {
+  if (fs::path cached = cache_ / plain_name(blob.hash); is_sound(cached, blob.hash)) {
     const std::lock_guard lock(mutex_);
     last_used_[blob.hash] = now();
-    for (const auto& [path, stamp] : stamps_) {
-      if (path.native().ends_with(blob.hash)) candidates.push_back(path);
-    }
+    return cached;
   }
-  for (const fs::path& path : candidates) {
-    if (is_sound(path, blob.hash)) return path;
+  std::set<std::optional<Fingerprint>> tried;
+  for (const fs::path& path : copies_of(blob)) {
+    if (tried.insert(fingerprint(path)).second && is_sound(path, blob.hash)) return path;
   }
   return std::nullopt;
 }
@@ -123,7 +164,7 @@ Blob BlobStore::admit(Draft& draft) {
     last_used_[blob.hash] = now();
   }
   draft.publish(cache_ / blob.hash);
-  remember(cache_ / blob.hash);
+  remember(cache_ / blob.hash, blob.hash);
   return blob;
 }
 
@@ -151,16 +192,20 @@ bool BlobStore::fetch_from(const std::string& address, const Blob& blob, bool ex
 }
 
 void BlobStore::fetch(const Blob& blob, const std::string& relay, const Names& sources) {
+  require_room(blob.bytes);
   Names addresses = sources;
   if (!relay.empty()) addresses.insert(addresses.begin(), relay);
   std::string unanswered;
-  for (const std::string& address : addresses) {
+  // Damage on the way breaks a connection, so each source gets a second try.
+  for (std::size_t next = 0, sources_count = addresses.size(); next < addresses.size(); ++next) {
+    const std::string address = addresses[next];
     try {
       if (fetch_from(address, blob, address == relay)) return;
     } catch (const Refusal&) {
       continue;
     } catch (const NetworkError& error) {
       unanswered = error.what();
+      if (next < sources_count && error.cause() == NetworkError::Cause::closed) addresses.push_back(address);
     }
   }
   if (unanswered.empty()) throw NoCopy(blob.hash);
@@ -178,11 +223,12 @@ fs::path BlobStore::obtain(const Blob& blob, const std::string& relay, const Nam
     arrived_.notify_all();
   });
   fs::path cached = cache_ / blob.hash;
-  if (const std::optional<fs::path> found = find(blob); !found) {
-    fetch(blob, relay, sources);
-  } else if (*found != cached) {
-    add([&](const Sink& sink) { read_chunks(*found, sink); }, blob);
+  while (const std::optional<fs::path> found = find(blob)) {
+    if (!verify(*found, blob.hash)) continue;
+    if (*found != cached) add([&](const Sink& sink) { read_chunks(*found, sink); }, blob);
+    return cached;
   }
+  fetch(blob, relay, sources);
   return cached;
 }
 
@@ -210,10 +256,7 @@ void BlobStore::serve(Connection& client, const Json& request) {
     checksum.add(bytes);
     client.send_bytes(bytes);
   });
-  if (checksum.blob().hash != blob.hash) {
-    const std::lock_guard lock(mutex_);
-    verified_.clear();  // it decayed in place, under each of its names
-  }
+  if (checksum.blob().hash != blob.hash) distrust(*path);
 }
 
 // The bytes are unchecked as yet, but the asker checks them too.
@@ -236,7 +279,8 @@ fs::path BlobStore::keep(const std::string& job, const Blob& blob, unsigned node
   const fs::path folder = kept_ / ("node" + std::to_string(node));
   fs::path path = folder / plain_name(kept_name(job, blob));
   std::unique_lock keeping(keeping_);
-  if (!is_sound(path, blob.hash)) {
+  const bool present = is_sound(path, blob.hash);
+  if (!present) {
     keeping.unlock();
     const fs::path cached = obtain(blob, "", sources);
     keeping.lock();
@@ -249,12 +293,15 @@ fs::path BlobStore::keep(const std::string& job, const Blob& blob, unsigned node
       read_chunks(cached, [&](std::string_view bytes) { draft.append(bytes); });
       if (draft.blob().hash != blob.hash) throw std::runtime_error(cached.string() + " is damaged");
       draft.publish(path);
-      remember(path);
+      remember(path, blob.hash);
     }
   }
+  const bool synced = present && is_synced(path);
   try {
-    OpenFile(path, O_RDONLY).sync();
-    sync_name(path);
+    if (!synced) {
+      OpenFile(path, O_RDONLY).sync();
+      sync_name(path);
+    }
   } catch (const std::system_error&) {
     // After a failed sync Linux marks the pages clean, so a second one would succeed and prove nothing.
     condemn(path);
@@ -263,12 +310,9 @@ fs::path BlobStore::keep(const std::string& job, const Blob& blob, unsigned node
   }
   // The cached file may be old, and Linux forgets a failed write once it has evicted the file. So read it
   // again.
-  if (!is_sound(path, blob.hash)) {
+  if (!present && !verify(path, blob.hash)) {
     condemn(path);
     drop_cached(blob);
-    std::unique_lock lock(mutex_);
-    verified_.clear();  // it is damaged under each of its names
-    lock.unlock();
     keeping.unlock();
     return keep(job, blob, node, stamp, sources);
   }

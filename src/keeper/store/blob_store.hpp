@@ -4,7 +4,9 @@
 //   kept/nodeN/JOB.HASH   one of the two copies that the catalog counts; synced, with its folder
 //
 // Invariants:
-// 1. A file is checksummed before its first use since the keeper started, and again whenever it has changed.
+// 1. A file is checksummed whenever it is used: obtained for an attempt, made a kept copy, or fetched.
+// Between
+//    uses, a kept file is checksummed at the keeper's start, when it has changed, and every few hours.
 // 2. A kept file is released only by a request with a later stamp than the one that kept it.
 //
 // Every method may block, and may be called from any thread.
@@ -43,6 +45,10 @@ class BlobStore {
   Blob add(const std::function<void(const Sink&)>& fill, const std::optional<Blob>& expected = {});
   // Returns the blob's path in the cache, having fetched it from `relay` (which may be "") or `sources`.
   fs::path obtain(const Blob& blob, const std::string& relay, const Names& sources);
+  // Reads the cached copy again. If it is damaged or gone, the next obtain() replaces it.
+  [[nodiscard]] bool is_intact(const Blob& blob);
+  // Throws Refusal if a file of this size would take the room that the catalog needs.
+  void require_room(std::uint64_t bytes) const;
   // The other end of download(). An `expected` blob is passed on while it is still arriving.
   void serve(Connection& client, const Json& request);
 
@@ -60,6 +66,11 @@ class BlobStore {
   // Inode, size, and time of the last write.
   using Fingerprint = std::array<std::int64_t, 4>;
 
+  struct Verified {
+    std::string hash;
+    Instant at;
+  };
+
   // A blob that is being fetched. Guarded by mutex_, except for `file`.
   struct Arrival {
     Descriptor file;
@@ -68,9 +79,14 @@ class BlobStore {
   };
 
   void pass_on(Connection& client, const Blob& blob, const Arrival& arrival);
+  // Trusts a recent checksum of a file that has not changed since. verify() reads the file regardless.
   [[nodiscard]] bool is_sound(const fs::path& path, const std::string& hash);
+  [[nodiscard]] bool verify(const fs::path& path, const std::string& hash);
+  [[nodiscard]] bool is_synced(const fs::path& path);
+  [[nodiscard]] std::vector<fs::path> copies_of(const Blob& blob);
   void condemn(const fs::path& path);
-  void remember(const fs::path& path);
+  void remember(const fs::path& path, const std::string& hash);
+  void distrust(const fs::path& path);
   void fetch(const Blob& blob, const std::string& relay, const Names& sources);
   [[nodiscard]] bool fetch_from(const std::string& address, const Blob& blob, bool expected);
   Blob admit(Draft& draft);
@@ -85,8 +101,8 @@ class BlobStore {
   std::mutex keeping_;  // held while kept files are made or removed; taken before mutex_
   std::mutex mutex_;
   std::condition_variable arrived_;
-  std::map<fs::path, Stamp> stamps_;  // every kept file
-  std::map<fs::path, Fingerprint> verified_;
+  std::map<fs::path, Stamp> stamps_;          // every kept file; zero until this process has synced it
+  std::map<Fingerprint, Verified> verified_;  // so the hard links of many jobs share one entry
   std::map<std::string, Instant> last_used_;
   std::set<std::string> fetching_;
   std::map<std::string, std::shared_ptr<Arrival>> arrivals_;

@@ -19,6 +19,26 @@ std::set<std::string> names_in(const std::vector<SavedPart>& parts) {
   return names;
 }
 
+// One changed digit could name another checkpoint's manifest, which would pass its own check.
+std::string checksum_of(const Json& part) {
+  Checksum checksum;
+  checksum.add(to_text(part));
+  return checksum.blob().hash;
+}
+
+std::string encode_index(Json part) {
+  part["checksum"] = checksum_of(part);
+  return to_text(part);
+}
+
+SavedPart decode_index(const std::string& text) {
+  Json part = Json::parse(text);
+  const std::string stated = part.value("checksum", "");  // 0.2.0 wrote none
+  part.erase("checksum");
+  if (!stated.empty() && stated != checksum_of(part)) throw std::invalid_argument("damaged");
+  return part;
+}
+
 }  // namespace
 
 Names CheckpointStore::jobs() const {
@@ -45,13 +65,13 @@ std::vector<SavedPart> CheckpointStore::load(const std::string& job) const {
   std::vector<SavedPart> parts;
   for (const fs::path& index : list_folder(root_ / job / "parts")) {
     try {
-      const SavedPart part = Json::parse(read_text(index).value_or(""));
+      const SavedPart part = decode_index(read_text(index).value_or(""));
       if (part.format != format_version || index != index_of(job, part))
         throw std::invalid_argument("misplaced");
       for (const auto& [name, bytes] : part.files) plain_name(name);
       parts.push_back(part);
     } catch (const std::exception&) {
-      discard(index);  // torn by a power loss
+      discard(index);  // damaged, or torn by a power loss
     }
   }
   return parts;
@@ -92,7 +112,7 @@ void CheckpointStore::add(const std::string& job, std::uint32_t attempt,
   }
   for (const SavedPart& part : parts) {
     if (!is_whole(job, part)) throw std::runtime_error("a file of the checkpoint is missing");
-    replace_file(index_of(job, part), to_text(part));
+    replace_file(index_of(job, part), encode_index(part));
   }
 }
 
@@ -143,10 +163,8 @@ void CheckpointStore::send(Connection& receiver, const std::string& job, std::ui
   receiver.pace(launch::copy_pace(bytes * receivers));
   for (const std::string& name : lacking) {
     const fs::path file = files_of(job) / plain_name(name);
-    const Blob blob = identify(file);
-    receiver.send(blob);
-    (void)receiver.reply();
-    receiver.send_plain(file, blob.bytes);
+    receiver.send({{"bytes", fs::file_size(file)}});
+    read_chunks(file, [&](std::string_view chunk) { receiver.send_bytes(chunk); });
   }
   (void)receiver.reply();
 }
@@ -165,11 +183,9 @@ void CheckpointStore::receive(Connection& sender, const Json& request) {
     throw std::runtime_error("its disk is full");
   sender.send({{"lacking", lacking}});
   for (const std::string& name : lacking) {
-    const Blob expected = sender.receive();
+    const std::uint64_t bytes = sender.receive().at("bytes");
     Draft draft(files_of(job));
-    sender.send(Json::object());
-    sender.receive_plain(expected.bytes, [&](std::string_view bytes) { draft.append(bytes); });
-    if (draft.blob().hash != expected.hash) throw std::runtime_error(name + " was damaged on its way");
+    sender.receive_bytes(bytes, [&](std::string_view chunk) { draft.append(chunk); });
     draft.publish(files_of(job) / name);
   }
   add(job, request.at("attempt"), parts);

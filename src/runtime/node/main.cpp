@@ -64,6 +64,7 @@ Attempt attempt_of(const launch::Launch& launch, std::vector<std::string> argume
   Attempt attempt{Topology(std::move(shapes)),    launch.attempt, entry, std::move(arguments),
                   !launch.checkpoint_dir.empty(), std::nullopt};
   if (launch.control_fd >= 0) attempt.inputs = launch.inputs;
+  attempt.input_checksums = launch.input_checksums;
   attempt.write_trace = open_trace(launch, attempt.topology);
   attempt.host_cores = usable_cores();
   return attempt;

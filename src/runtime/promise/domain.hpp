@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/clock.hpp"
+#include "launch/input_checksums.hpp"
 #include "launch/trace.hpp"
 #include "memory/heap.hpp"
 #include "runtime/budget/budget.hpp"
@@ -27,6 +28,7 @@ struct Attempt {
   bool checkpoints = false;
   // Submitted name to local path. Without the table, names are paths.
   std::optional<std::map<std::string, std::string>> inputs;
+  std::map<std::string, launch::InputChecksums> input_checksums;  // by path
   // If set, it is given the trace in pieces, by any thread at any time.
   launch::TraceSink write_trace;
   std::uint32_t host_cores = UINT32_MAX;  // of this domain's host, which may have fewer than it has workers

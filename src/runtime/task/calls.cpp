@@ -2,10 +2,8 @@
 #include <fmt/format.h>
 #include <sys/mman.h>
 
-#include <filesystem>
-#include <fstream>
-
 #include "runtime/promise/names.hpp"
+#include "runtime/task/input_file.hpp"
 #include "runtime/task/worker.hpp"
 
 namespace troth {
@@ -34,19 +32,9 @@ void release_if_possible(Counted* counted) {
 }
 
 buffer<char> read_input(const std::string& name) {
-  const auto& inputs = worker().domain().attempt.inputs;
-  if (inputs && !inputs->contains(name)) {
-    throw error(
-        fmt::format("input '{}' was not found when the job was submitted; give it with --input", name));
-  }
-  const std::string& path = inputs ? inputs->at(name) : name;
-  std::error_code problem;
-  const std::uintmax_t size = std::filesystem::file_size(path, problem);
-  if (problem) throw error(fmt::format("cannot read input '{}': {}", name, problem.message()));
-  buffer<char> bytes(size);
-  if (!std::ifstream(path, std::ios::binary).read(bytes.mutable_data(), static_cast<std::streamsize>(size))) {
-    throw error(fmt::format("cannot read input '{}'", name));
-  }
+  const runtime::InputFile file(worker().domain().attempt, name);
+  buffer<char> bytes(file.size());
+  file.read(0, {bytes.mutable_data(), bytes.size()});
   return bytes;
 }
 

@@ -1,0 +1,47 @@
+#include "keeper/membership/identity.hpp"
+
+namespace troth::keeper {
+
+ClusterIdentity::ClusterIdentity(fs::path dir, Config config, Tls tls)
+    : dir_(std::move(dir)), tls_(std::move(tls)), config_(std::move(config)) {
+  if (config_.cluster != not_yet_joined) tls_.set_cluster(config_.cluster);
+}
+
+std::string ClusterIdentity::await(Timeout patience) {
+  if (!id().empty()) return id();
+  std::unique_lock lock(mutex_);
+  adopted_.wait_for(lock, patience, [this] { return !id().empty(); });
+  return id();
+}
+
+bool ClusterIdentity::adopt(const std::string& id) {
+  if (id.empty()) return false;
+  const std::lock_guard lock(mutex_);
+  if (config_.cluster == not_yet_joined) {
+    Config joined = config_;
+    joined.cluster = id;
+    save_config(dir_, joined);
+    config_ = joined;
+    tls_.set_cluster(id);
+    adopted_.notify_all();
+  }
+  return config_.cluster == id;
+}
+
+void ClusterIdentity::note_started() {
+  const std::lock_guard lock(mutex_);
+  config_.founding_machines = 0;
+  save_config(dir_, config_);
+}
+
+bool has_namesake_at(const Tls& tls, const std::string& address, const std::string& name,
+                     const std::string& boot) {
+  try {
+    const Json other = Connection(tls, address, std::chrono::seconds(1)).call("ping");
+    return other.at("name") == name && other.at("boot") != boot;
+  } catch (const NetworkError&) {
+    return false;
+  }
+}
+
+}  // namespace troth::keeper

@@ -1,0 +1,53 @@
+// Which cluster a keeper belongs to.
+//
+// Credentials say who may connect, but a site may use one set for many clusters, one after another on the
+// same hosts. A keeper that took another's coordinator for its own would delete every file that the other's
+// catalog does not list. So a founder draws an id, and a new machine takes that of the first keeper that
+// answers its hello.
+//
+// Invariant: the id is on the disk before the keeper takes part in anything, and then never changes.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+
+#include "control/connection.hpp"
+#include "keeper/config.hpp"
+
+namespace troth::keeper {
+
+// The cluster will not have this keeper, which must stop.
+class Expelled : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// Thread-safe.
+class ClusterIdentity {
+ public:
+  // `config` is what keeper.json is to hold.
+  ClusterIdentity(fs::path dir, Config config, Tls tls);
+
+  // "" until this keeper has founded a cluster or joined one.
+  [[nodiscard]] std::string id() const { return tls_.cluster(); }
+  // The same, but waits up to `patience` for there to be one.
+  [[nodiscard]] std::string await(Timeout patience);
+
+  // Takes `id` if this keeper has none, and returns whether it is now of that cluster.
+  bool adopt(const std::string& id);
+  // Saves the settings, as those of a keeper that must never found a cluster again.
+  void note_started();
+
+ private:
+  const fs::path dir_;
+  const Tls tls_;
+  std::mutex mutex_;
+  std::condition_variable adopted_;
+  Config config_;  // guarded by mutex_
+};
+
+// Whether a keeper of this cluster answers at `address` to `name`, with another boot than `boot`.
+[[nodiscard]] bool has_namesake_at(const Tls& tls, const std::string& address, const std::string& name,
+                                   const std::string& boot);
+
+}  // namespace troth::keeper

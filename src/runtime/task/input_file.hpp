@@ -1,0 +1,29 @@
+// Reading one of a job's inputs from this machine's disk.
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "runtime/promise/domain.hpp"
+
+namespace troth::runtime {
+
+// In a cluster, every byte is checked. A copy that is damaged or gone is this machine's fault and not the
+// job's, so no task hears of it: the process ends, and the keeper fetches a sound copy for the next attempt.
+// Otherwise these throw troth::error.
+class InputFile {
+ public:
+  InputFile(const Attempt& attempt, std::string name);
+
+  [[nodiscard]] std::uint64_t size() const { return size_; }
+  // Requires: the range lies within size().
+  void read(std::uint64_t offset, std::span<char> into) const;
+
+ private:
+  std::string name_;
+  std::string path_;
+  const launch::InputChecksums* checksums_ = nullptr;  // null in a direct run
+  std::uint64_t size_ = 0;
+};
+
+}  // namespace troth::runtime
