@@ -46,3 +46,24 @@ load average of 340.
   to 15.0 MB. The jobs' records are the suspect, but 70 kB a job is far more than one record. Most was the allocator: with one malloc arena and a fixed
   threshold for mapping, the same 60 jobs add 1.5 MB rather than 4.2 (the arena alone 1.8, the threshold alone 2.8). The test that keeps
   its jobs is back, with its first limit.
+
+## Resident memory, freed promises and arguments
+
+The budget counted blocks in use and every cell ever touched. That was wrong both ways: values of shifting sizes left twice the
+budget resident, and a value of 300 MiB was refused under 512 MiB after 1.9 million promises had been freed.
+
+| For | Option | Verdict |
+|---|---|---|
+| Holes in the heap | Return each large range as it is freed | Every reuse then pays a first touch, 3 to 5 ns a byte, in jobs that have room. Reasoned. |
+| | Charge the budget for all that is resident | Fails jobs whose live data fits. Reasoned. |
+| | Return free pages, largest ranges first, only while over the budget | Chosen. It costs a job with room one comparison for each trip to the main store. |
+| Freed cells | Stop charging them | They stay resident, so the bound is lost. Reasoned. |
+| | Count each page's live cells | An atomic update on every task's path. Reasoned. |
+| | Search the free list for whole pages when memory is short | Chosen. Each page keeps its highest generation. |
+| Arguments | The sets' credit | Chosen. A kind that has sent large arguments is held before it starts, and a loop waits inside `spawn`. |
+
+With 64 MiB, `pressure shifting 41943040 5` peaks at 75.9 MiB resident and `after_promises 58720256 1` at 72.5 MiB. A job that
+holds 4 KiB peaks at 19.5 MiB, most of it the program's own pages.
+
+A placed recursion failed because tasks that hop between machines unfold breadth first. My first fix started the spawning tasks
+locally but left their place in the spec. The sums that they spawned inherited it, and the job still failed at 140 MiB.

@@ -8,6 +8,7 @@
 #include <cstring>
 #include <regex>
 
+#include "base/limits.hpp"
 #include "catalog/child_process.hpp"
 
 namespace troth::cli {
@@ -59,7 +60,7 @@ void check_limits(std::vector<Finding>& findings, const keeper::Shape& shape, st
 }
 
 void check_memory(std::vector<Finding>& findings, const keeper::Shape& shape) {
-  const std::uint64_t usable = keeper::usable_memory_bytes();
+  const std::uint64_t usable = usable_memory_bytes();
   const std::uint64_t budget = shape.domain_memory_bytes * shape.domains;
   findings.push_back(judge(budget <= usable, Grade::problem, "memory",
                            fmt::format("{} for a job, of {}", size_text(budget), size_text(usable)),
@@ -146,7 +147,7 @@ Finding check_etcd(const keeper::Config& config, std::size_t machines) {
 
 std::vector<Finding> check_host(const fs::path& disk, const Json& settings, std::size_t machines) {
   const auto config = settings.get<keeper::Config>();
-  const keeper::Shape shape = keeper::shape_of(config, keeper::usable_cores(), keeper::usable_memory_bytes());
+  const keeper::Shape shape = keeper::shape_of(config, usable_cores(), usable_memory_bytes());
   std::vector<Finding> findings;
   check_limits(findings, shape, machines);
   check_memory(findings, shape);

@@ -2,11 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sched.h>
 #include <unistd.h>
 
 #include <fstream>
 #include <iterator>
+
+#include "base/limits.hpp"
 
 namespace troth::keeper {
 
@@ -68,33 +69,10 @@ Shape shape_of(const Config& config, std::uint32_t cores, std::uint64_t memory_b
   if (shape.nodes == 0) shape.nodes = shape.workers == 0 ? 1 : std::max(1U, own_cores / shape.workers);
   if (shape.workers == 0) shape.workers = std::max(1U, own_cores / shape.nodes);
   shape.domains = config.tcp ? shape.nodes : 1;
-  // The rest is for the kernel, the keeper, and the pages of checkpoints on their way to disk.
-  const std::uint64_t own_memory = memory_bytes / 10 * 8 / config.machines_on_host;
+  const std::uint64_t own_memory = default_budget(memory_bytes) / config.machines_on_host;
   shape.domain_memory_bytes = (config.memory_bytes > 0 ? config.memory_bytes : own_memory) / shape.domains;
   shape.crowded = std::uint64_t{shape.nodes} * shape.workers * config.machines_on_host > cores;
   return shape;
-}
-
-std::uint32_t usable_cores() {
-  cpu_set_t allowed;
-  if (::sched_getaffinity(0, sizeof allowed, &allowed) != 0) throw_errno("cannot read the affinity mask");
-  return static_cast<std::uint32_t>(CPU_COUNT(&allowed));
-}
-
-std::uint64_t usable_memory_bytes() {
-  auto bytes = static_cast<std::uint64_t>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
-  std::ifstream groups("/proc/self/cgroup");
-  for (std::string line; std::getline(groups, line);) {
-    const bool unified = line.starts_with("0::");
-    if (!unified && line.find(":memory:") == std::string::npos) continue;
-    const fs::path root = unified ? "/sys/fs/cgroup" : "/sys/fs/cgroup/memory";
-    for (fs::path group = line.substr(line.find('/'));; group = group.parent_path()) {
-      std::ifstream file(root / group.relative_path() / (unified ? "memory.max" : "memory.limit_in_bytes"));
-      if (std::uint64_t limit = 0; file >> limit) bytes = std::min(bytes, limit);
-      if (!group.has_relative_path()) break;
-    }
-  }
-  return bytes;
 }
 
 }  // namespace troth::keeper

@@ -75,7 +75,5 @@ struct Shape {
 };
 
 [[nodiscard]] Shape shape_of(const Config& config, std::uint32_t cores, std::uint64_t memory_bytes);
-[[nodiscard]] std::uint32_t usable_cores();
-[[nodiscard]] std::uint64_t usable_memory_bytes();
 
 }  // namespace troth::keeper

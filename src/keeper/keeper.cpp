@@ -9,6 +9,7 @@
 #include <boost/asio/ip/host_name.hpp>
 #include <csignal>
 
+#include "base/limits.hpp"
 #include "keeper/membership/election.hpp"
 #include "keeper/requests.hpp"
 

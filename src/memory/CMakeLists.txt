@@ -1,1 +1,1 @@
-add_library(troth_memory STATIC free_store.cpp heap.cpp heap_cache.cpp mapping.cpp)
+add_library(troth_memory STATIC free_store.cpp heap.cpp heap_cache.cpp mapping.cpp returned_pages.cpp)

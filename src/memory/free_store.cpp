@@ -42,6 +42,14 @@ Range FreeStore::give(Range range, std::size_t spill_bytes) {
   return {};
 }
 
+void FreeStore::visit_largest_first(std::size_t least_bytes, const std::function<bool(Range)>& visit) const {
+  for (std::size_t bin = bin_count; bin-- > class_holding(least_bytes + 2 * granule);) {
+    for (Tag* tag = bins_[bin]; tag != nullptr; tag = tag->next.get()) {
+      if (!visit({reinterpret_cast<std::byte*>(tag) + granule, tag->bytes.get() - 2 * granule})) return;
+    }
+  }
+}
+
 FreeStore::Tag* FreeStore::find(std::size_t bytes) const {
   const std::size_t own_bin = class_within(bytes);
   Tag* tag = bins_[own_bin];

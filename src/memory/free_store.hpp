@@ -14,6 +14,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 
 #include "memory/poison.hpp"
 #include "memory/range.hpp"
@@ -43,6 +44,9 @@ class FreeStore {
   Range take_ending_at(std::byte* end);
   // Adds `range`, joined with its neighbours. If that makes `spill_bytes` or more, it is returned instead.
   Range give(Range range, std::size_t spill_bytes = SIZE_MAX);
+  // Shows `visit` the part of each range of about `least_bytes` or more that holds no tag, while it returns
+  // true.
+  void visit_largest_first(std::size_t least_bytes, const std::function<bool(Range)>& visit) const;
 
  private:
   struct Tag {

@@ -19,6 +19,8 @@ constexpr std::size_t chunk_bytes = 32 << 10;
 constexpr std::size_t stash_share = 256;
 constexpr std::size_t medium_stash_depth = 32;  // batches
 constexpr std::size_t most_dissolved = 512;     // batches of one class, in one go
+// Pages go back this much at a time, or a 32nd of the limit if that is less.
+constexpr std::size_t largest_return_bytes = 64 << 20;
 
 // Poison is kept by each process, so it would go stale in memory that another can allocate.
 // Only private memory accepts MADV_FREE, which leaves a zeroed page as it is.
@@ -42,22 +44,25 @@ std::span<Range> join_neighbours(std::span<Range> ranges) {
 
 }  // namespace
 
-// The layout is the Heap, its blocks, and the two stores' maps of edges.
+// The layout is the Heap, its blocks, the two stores' maps of edges, and the map of returned pages.
 Heap& Heap::create(std::span<std::byte> zeroed) {
   require(zeroed.size() >= 2 * chunk_bytes, "a heap needs at least 64 KiB");
   const Range all = aligned_part(zeroed, granule);
-  const Range maps =
-      aligned_part(all.last(2 * FreeStore::edge_map_bytes(all.size()) + 2 * page_bytes), page_bytes);
+  const std::size_t page_map_bytes = ReturnedPages::map_bytes(all.size());
+  const Range maps = aligned_part(
+      all.last(2 * FreeStore::edge_map_bytes(all.size()) + page_map_bytes + 2 * page_bytes), page_bytes);
   madvise(maps.data(), maps.size(), MADV_NOHUGEPAGE);  // a small heap uses one page of each
   const bool poisons = address_sanitizer && is_private(all);
-  return *new (all.data()) Heap(Range(all.data() + sizeof(Heap), maps.data()), maps, poisons);
+  return *new (all.data()) Heap(Range(all.data() + sizeof(Heap), maps.data()), maps.subspan(page_map_bytes),
+                                maps.first(page_map_bytes), poisons);
 }
 
-Heap::Heap(Range blocks, Range edge_maps, bool poisons)
+Heap::Heap(Range blocks, Range edge_maps, Range page_map, bool poisons)
     : blocks_(blocks),
       poisons_(poisons),
       small_store_(blocks.data(), edge_maps.data()),
-      main_store_(blocks.data(), edge_maps.data() + edge_maps.size() / 2) {}
+      main_store_(blocks.data(), edge_maps.data() + edge_maps.size() / 2),
+      returned_(blocks.data(), page_map.data()) {}
 
 std::size_t Heap::peak_bytes() const {
   const std::size_t grown = grown_.load(std::memory_order_relaxed);
@@ -147,9 +152,9 @@ Range Heap::take_main(std::size_t bytes, std::size_t count) {
     };
     // Cutting round stashed blocks leaves slivers, which a heap that can hardly grow cannot afford.
     if (grown > blocks_.size() / 16 * 15 && stashes_hold_much()) continue;
-    if (const Range range = main_store_.take(bytes, count); !range.empty()) return range;
+    if (const Range range = main_store_.take(bytes, count); !range.empty()) return occupy(range);
     if (stashes_hold_much()) continue;
-    if (const Range range = grow(bytes, count); !range.empty() || stashes_empty) return range;
+    if (const Range range = grow(bytes, count); !range.empty() || stashes_empty) return occupy(range);
   }
 }
 
@@ -165,6 +170,36 @@ Range Heap::grow(std::size_t bytes, std::size_t count) {
     grown_.store(grown + taken.size() - tail.size(), std::memory_order_relaxed);
   }
   return taken.empty() ? Range() : taken;
+}
+
+// Requires: main_lock_.
+Range Heap::occupy(Range taken) {
+  // The store has written a tag behind it.
+  if (!taken.empty() && returned_.bytes() != 0) returned_.reuse({taken.data(), taken.size() + granule});
+  if (resident_bytes() > futile_below_) return_pages_over_limit();
+  return taken;
+}
+
+void Heap::return_free_pages() {
+  if (resident_bytes() <= resident_limit_.load(std::memory_order_relaxed)) return;
+  dissolve_batches();
+  const std::scoped_lock hold(main_lock_);
+  return_pages_over_limit();
+}
+
+// Requires: main_lock_.
+void Heap::return_pages_over_limit() {
+  const std::size_t limit = resident_limit_.load(std::memory_order_relaxed);
+  if (resident_bytes() <= limit) return;
+  const std::size_t step = std::min(limit / 32, largest_return_bytes);
+  // The kernel would otherwise fill the holes again, to make huge pages of them.
+  const Range grown = aligned_part(blocks_.first(grown_.load(std::memory_order_relaxed)), page_bytes);
+  madvise(grown.data(), grown.size(), MADV_NOHUGEPAGE);
+  main_store_.visit_largest_first(page_bytes, [&](Range unused) {
+    returned_.give_back(unused, resident_bytes() - (limit - step));
+    return resident_bytes() > limit - step;
+  });
+  futile_below_ = resident_bytes() > limit ? resident_bytes() + step : 0;
 }
 
 // Breaks up stashed batches, so that their memory can serve other sizes. Doing many at once lets them join

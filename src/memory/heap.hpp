@@ -6,7 +6,8 @@
 // 2. a stash of batches of one class, which carries them between threads in one step;
 // 3. the small store, which joins small blocks of all classes and keeps them from among the large ones;
 // 4. the main store, which joins everything, and serves any size.
-// The heap grows only when the main store has no fit and the stashes are small. It never shrinks.
+// The heap grows only when the main store has no fit and the stashes are small. When it has more pages than
+// its resident limit, free ones of the main store go back to the system.
 //
 // No thread holds two of the locks at once.
 #pragma once
@@ -22,6 +23,7 @@
 #include "base/spin_lock.hpp"
 #include "memory/free_store.hpp"
 #include "memory/poison.hpp"
+#include "memory/returned_pages.hpp"
 #include "memory/size_class.hpp"
 #include "troth/detail/prefetch.hpp"
 
@@ -49,6 +51,11 @@ class Heap {
   [[nodiscard]] std::size_t used_bytes() const { return used_.load(std::memory_order_relaxed); }
   // The most memory that the heap has touched.
   [[nodiscard]] std::size_t peak_bytes() const;
+  // Of that, what it has not given back.
+  [[nodiscard]] std::size_t resident_bytes() const { return peak_bytes() - returned_.bytes(); }
+  void set_resident_limit(std::size_t bytes) { resident_limit_.store(bytes, std::memory_order_relaxed); }
+  // Gives free pages back while it is over that limit. An allocation that takes it over does so too.
+  void return_free_pages();
 
  private:
   friend class HeapCache;
@@ -86,7 +93,7 @@ class Heap {
     return std::max<std::size_t>(1, batch_bytes / class_bytes(size_class));
   }
 
-  Heap(Range blocks, Range edge_maps, bool poisons);
+  Heap(Range blocks, Range edge_maps, Range page_map, bool poisons);
 
   // Each of these counts in used_bytes(). A take gives up to `count` blocks or a stashed batch, and
   // nothing when the heap is full.
@@ -100,6 +107,8 @@ class Heap {
   Range take_small(std::size_t bytes, std::size_t count);
   Range take_main(std::size_t bytes, std::size_t count);
   Range grow(std::size_t bytes, std::size_t count);
+  Range occupy(Range taken);
+  void return_pages_over_limit();
   bool dissolve_batches();
   void store(std::span<Range> ranges, bool small);
 
@@ -113,6 +122,9 @@ class Heap {
   alignas(granule) SpinLock main_lock_;
   alignas(granule) FreeStore main_store_;  // guarded by main_lock_
   std::atomic<std::size_t> grown_{0};  // how much of blocks_ has been handed out; written under main_lock_
+  ReturnedPages returned_;             // guarded by main_lock_
+  std::size_t futile_below_ = 0;       // resident bytes; the last search for free pages found too few
+  std::atomic<std::size_t> resident_limit_{SIZE_MAX};
 };
 
 // One thread's way into a heap. It holds at most 1.5 MiB.

@@ -37,6 +37,12 @@ class BudgetTest(JobTest):
             self.assertGreater(resident, value_bytes)
             self.assertLess(resident, BUDGET + PROCESS_BYTES + PEER_BYTES * (self.shape.domains - 1))
 
+    def assert_nearly_fits(self, case: str, value_bytes: int, values: int) -> None:
+        """Free pages go back to the system only once the heap has more than the budget resident."""
+        reads, resident = map(int, self.result_of(self.shape, [PRESSURE, case, value_bytes, values]).split())
+        self.assertEqual(reads, values)
+        self.assertLess(resident, 1.25 * BUDGET)
+
     def assert_tenfold_fits(self, cases: list[str], value_bytes: int) -> None:
         for case in cases:
             self.assert_fits(case, value_bytes, 10 * BUDGET // value_bytes)
@@ -68,6 +74,16 @@ class OneWorker(BudgetTest):
 
     def test_small_values_that_cannot_fit(self) -> None:
         self.needed_by("small_values", KIB, 10**9)
+
+    def test_freed_promises_make_room_for_a_value(self) -> None:
+        self.assert_nearly_fits("after_promises", 56 * MIB, 1)
+
+    def test_holes_between_values_go_back_to_the_system(self) -> None:
+        self.assert_nearly_fits("shifting", 40 * MIB, 5)
+
+    def test_the_error_names_what_holds_the_memory(self) -> None:
+        outcome = self.run_job(self.shape, [PRESSURE, "cycles", MIB, 1])
+        self.assertRegex(outcome.text, r"out of memory.*promise 'ring'.*cycle")
 
 
 class ManyWorkers(BudgetTest):
@@ -109,6 +125,13 @@ class Machines(BudgetTest):
 
     def test_ten_times_the_budget_passes_through(self) -> None:
         self.assert_tenfold_fits(["in_order", "promised"], 2 * MIB)
+
+    def test_arguments_wait_for_room_where_they_go(self) -> None:
+        self.assert_tenfold_fits(["arguments", "arguments_in_a_loop"], 1000 * KIB)
+
+    def test_places_do_not_make_a_recursion_unfold_all_at_once(self) -> None:
+        leaves = 1 << 20
+        self.assertEqual(self.result_of(self.shape, [PRESSURE, "placed_recursion", 1, leaves]).split()[0], str(leaves))
 
     def test_a_cache_that_barely_holds_one_tasks_inputs(self) -> None:
         self.assert_fits("three_inputs", 20 * MIB, 6, reads_each=3)

@@ -186,6 +186,73 @@ future<Count> grow_list(Load load, future<List> list, Count length) {
 
 future<Count> small_values(Load load) { return spawn<grow_list>(load, future<List>(), 0); }
 
+future<Count> pass_one(std::size_t bytes, Count index) {
+  return spawn<consume>(on(0), 0, produce(bytes, index), index);
+}
+
+// The values travel as arguments, each from a task of its own.
+future<Count> as_arguments(Load load) {
+  std::vector<future<Count>> reads;
+  for (Count index = 0; index < load.values; ++index)
+    reads.push_back(spawn<pass_one>(elsewhere(index), load.bytes, index));
+  return spawn<add>(reads);
+}
+
+future<Count> pass_all(Load load) {
+  std::vector<future<Count>> reads;
+  for (Count index = 0; index < load.values; ++index) reads.push_back(pass_one(load.bytes, index));
+  return spawn<add>(reads);
+}
+
+future<Count> arguments_in_a_loop(Load load) { return spawn<pass_all>(elsewhere(0), load); }
+
+// Most of the budget is used for promises, which are freed, and then for one value.
+future<Count> after_promises(Load load) {
+  constexpr auto fill = [](std::size_t bytes) {
+    std::vector<future<void>> promises;
+    while (promises.size() < bytes / 200) promises.push_back(troth::ready());
+    return Count{0};
+  };
+  return spawn<consume>(0, spawn<produce>(load.bytes, spawn<fill>(load.bytes)), 0);
+}
+
+// Each round fills `bytes` with larger values, and keeps every fourth, so that no later one fits between.
+Count shift_sizes(Load load) {
+  std::vector<Value> kept;
+  std::size_t kept_bytes = 0;
+  for (std::size_t round = 0, size = 8 << 10; round < load.values; ++round, size *= 4) {
+    std::vector<Value> made((load.bytes - kept_bytes) / size);
+    for (Value& value : made) value = produce(size, size);
+    for (std::size_t index = 0; index < made.size(); index += 4, kept_bytes += size)
+      kept.push_back(made[index]);
+  }
+  for (const Value& value : kept) check(value, value.size() * sizeof(Count));
+  return load.values;
+}
+
+future<Count> shifting(Load load) { return spawn<shift_sizes>(load); }
+
+// A binary recursion with `values` leaves, whose every call names a machine.
+future<Count> placed_recursion(Load load) {
+  if (load.values == 1) return troth::ready<Count>(1);
+  const auto half = [&](Count machine) {
+    return spawn<placed_recursion>({.place = troth::on_machine(machine)},
+                                   Load{load.bytes * 3 + machine, load.values / 2});
+  };
+  return spawn<add>(std::vector{half(load.bytes % 7), half(load.bytes % 7 + 1)});
+}
+
+struct Ring {
+  Value value;
+  future<Ring> next;
+};
+
+future<Count> cycles(Load load) {
+  troth::promise<Ring> ring({.label = "ring"});
+  ring.set_value({produce(load.bytes, 0), ring.get_future()});
+  return spawn<cycles>(load);
+}
+
 troth::task<std::string> summarize(Count read) {
   Count most = 0;
   for (Count machine = 0; machine < troth::machines(); ++machine)
@@ -194,14 +261,25 @@ troth::task<std::string> summarize(Count read) {
 }
 
 future<std::string> root(const std::vector<std::string>& arguments) {
-  const std::map<std::string, future<Count> (*)(Load)> cases{
-      {"in_order", in_order},         {"backwards", backwards},
-      {"shuffled", shuffled},         {"unplaced", unplaced},
-      {"promised", promised},         {"shared_input", shared_input},
-      {"two_stages", two_stages},     {"many_consumers", many_consumers},
-      {"awaited", awaited},           {"one_loop", one_loop},
-      {"three_inputs", three_inputs}, {"all_live", all_live},
-      {"small_values", small_values}};
+  const std::map<std::string, future<Count> (*)(Load)> cases{{"in_order", in_order},
+                                                             {"backwards", backwards},
+                                                             {"shuffled", shuffled},
+                                                             {"unplaced", unplaced},
+                                                             {"promised", promised},
+                                                             {"shared_input", shared_input},
+                                                             {"two_stages", two_stages},
+                                                             {"many_consumers", many_consumers},
+                                                             {"awaited", awaited},
+                                                             {"one_loop", one_loop},
+                                                             {"three_inputs", three_inputs},
+                                                             {"all_live", all_live},
+                                                             {"small_values", small_values},
+                                                             {"arguments", as_arguments},
+                                                             {"arguments_in_a_loop", arguments_in_a_loop},
+                                                             {"after_promises", after_promises},
+                                                             {"shifting", shifting},
+                                                             {"placed_recursion", placed_recursion},
+                                                             {"cycles", cycles}};
   return spawn<summarize>(
       cases.at(arguments.at(0))({std::stoull(arguments.at(1)), std::stoull(arguments.at(2))}));
 }

@@ -110,5 +110,28 @@ TEST_F(Queues, EachKeptSpawnIsTakenOnceByItsWorkerOrTheAgent) {
   EXPECT_EQ(distinct.size(), count);
 }
 
+TEST_F(Queues, ACellThatWentBackToTheSystemNeverReissuesAnAddress) {
+  std::set<std::pair<std::uint32_t, std::uint32_t>> issued;
+  Domain& domain = context_.domain();
+  std::vector<Cell*> kept;
+  for (int round = 0; round < 3; ++round) {
+    {
+      ThreadContext context(domain);
+      std::vector<Cell*> cells(20'000);
+      for (Cell*& cell : cells) {
+        cell = &context.new_cell(0, 1);
+        ASSERT_TRUE(issued.emplace(cell->address.slot, cell->address.generation).second);
+      }
+      for (std::size_t i = 0; i < cells.size(); ++i)
+        i % 999 == 0 ? kept.push_back(cells[i]) : context.release(*cells[i]);
+    }
+    domain.cells.return_free_pages();
+    EXPECT_LE(domain.cells.resident_bytes(), (kept.size() + 1) * memory::page_bytes);
+    std::size_t live = 0;
+    domain.cells.each([&](const Cell& cell) { live += cell.references.load(); });
+    EXPECT_EQ(live, kept.size());
+  }
+}
+
 }  // namespace
 }  // namespace troth::runtime

@@ -260,6 +260,30 @@ TEST(Heap, AnIdleHeapTouchesLittleWhateverItsSize) {
   }
 }
 
+TEST(Heap, FreePagesGoBackToKeepItWithinItsResidentLimit) {
+  for (const bool shared : {false, true}) {
+    Fixture fixture(gib, shared);
+    fixture.heap.set_resident_limit(32 * mib);
+    std::mt19937_64 random(shared ? 1 : 2);
+    std::vector<void*> blocks;
+    for (std::size_t bytes = 16 * kib; bytes <= 4 * mib; bytes *= 2) {
+      while (fixture.heap.used_bytes() < 22 * mib)
+        blocks.push_back(allocate_stamped(fixture.cache, bytes + random() % 999));
+      std::erase_if(blocks, [&](void* block) {
+        const bool dies = random() % 2 == 0;
+        EXPECT_TRUE(!dies || free_stamped(fixture.cache, block));
+        return dies;
+      });
+      std::vector<unsigned char> resident(gib / page_bytes);
+      ASSERT_EQ(mincore(fixture.mapping.bytes().data(), gib, resident.data()), 0);
+      // The last page may be a huge one.
+      EXPECT_LT(std::ranges::count(resident, 1) * page_bytes, 32 * mib + 2 * huge_page_bytes);
+    }
+    EXPECT_GT(fixture.heap.peak_bytes(), 36 * mib);
+    for (void* const block : blocks) EXPECT_TRUE(free_stamped(fixture.cache, block));
+  }
+}
+
 #ifdef TROTH_ADDRESS_SANITIZER
 TEST(Heap, FreeBlocksArePoisonedOnlyInPrivateMemory) {
   for (const bool shared : {false, true}) {

@@ -11,23 +11,59 @@ using Use = Need::Use;
 
 // A producer leaves room for this many values of its own size: a consumer's two inputs and its output.
 constexpr std::size_t spare_values = 3;
+// Its record, its arguments and the cells of its result and of an input.
+constexpr std::size_t small_task_bytes = 512;
+// Free memory that may stay resident beside a full budget, however small that is.
+constexpr std::size_t least_slack_bytes = std::size_t{2} << 20;
 
 }  // namespace
 
-std::size_t Budget::used() const { return domain_.heap.used_bytes() + domain_.cells.touched().size_bytes(); }
+std::size_t Budget::used() const {
+  return domain_.heap.used_bytes() + domain_.cells.resident_bytes() +
+         stranded_.load(std::memory_order_relaxed);
+}
+
+std::size_t Budget::resident_limit() const { return limit_ + std::max(limit_ / 32, least_slack_bytes); }
+
+bool Budget::has_excess_pages() const {
+  return stranded_.load(std::memory_order_relaxed) != 0 ||
+         domain_.heap.resident_bytes() + domain_.cells.resident_bytes() > resident_limit();
+}
+
+void Budget::limit_resident_heap() {
+  domain_.heap.set_resident_limit(resident_limit() - std::min(domain_.cells.resident_bytes(), limit_));
+}
+
+void Budget::reclaim() {
+  memory::Heap& heap = domain_.heap;
+  domain_.cells.return_free_pages();
+  limit_resident_heap();
+  heap.return_free_pages();
+  const std::size_t resident = heap.resident_bytes();
+  // Holes of less than a page cannot go back. If they are many, they are charged like live data.
+  const std::size_t tolerated = heap.used_bytes() + std::max(limit_ / 8, 2 * least_slack_bytes);
+  const bool over = resident + domain_.cells.resident_bytes() > resident_limit();
+  stranded_.store(over ? resident - std::min(resident, tolerated) : 0, std::memory_order_relaxed);
+}
 
 std::size_t Budget::firm() const {
   const std::size_t all = used();
   return all - std::min(all, copies_.load(std::memory_order_relaxed));
 }
 
-std::string Budget::shortage(std::size_t needed_bytes) const {
+void Budget::count_unfinished(std::int64_t tasks) {
+  const bool swamped = tasks > static_cast<std::int64_t>(limit_ / 8 / small_task_bytes);
+  if (swamped != is_swamped()) swamped_.store(swamped, std::memory_order_relaxed);
+}
+
+void Budget::fail(std::size_t needed_bytes) {
+  failed_.store(domain_.failure_state.load() == 0 || has_failed());
   constexpr double mebibyte = 1 << 20;
-  return fmt::format(
+  domain_.fail(fmt::format(
       "out of memory: live data needs {} bytes ({:.1f} MiB), and the budget is {} bytes ({:.1f} MiB); "
       "raise --memory or add machines",
       needed_bytes, static_cast<double>(needed_bytes) / mebibyte, limit_,
-      static_cast<double>(limit_) / mebibyte);
+      static_cast<double>(limit_) / mebibyte));
 }
 
 // The windows of up to eight senders fit between a home's ceiling and its limit, with half to spare.
@@ -46,6 +82,7 @@ bool Budget::is_plentiful(Need need) const {
 }
 
 bool Budget::fits(Need need) const {
+  if (need.use == Use::send) return shipped() <= shipping_window();
   const std::size_t promised = reserved();
   const std::size_t after = firm() + promised + need.bytes;
   const bool fits_alone = promised == 0 && after <= limit_;
@@ -89,7 +126,7 @@ Task* Budget::let_go(TaskHeap& held, std::size_t index) {
 Task* Budget::resume() {
   if (!lock_.try_lock()) return nullptr;
   const std::lock_guard hold(lock_, std::adopt_lock);
-  for (const Use use : {Use::consume, Use::ship, Use::produce}) {
+  for (const Use use : {Use::consume, Use::send, Use::ship, Use::produce}) {
     TaskHeap& held = held_.at(static_cast<std::size_t>(use));
     if (held.size() != 0 && fits({use, held.at(0).reserved_bytes})) return let_go(held, 0);
   }

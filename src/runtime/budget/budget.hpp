@@ -21,6 +21,7 @@ struct Need {
     consume,  // the task frees about as much when it ends
     produce,
     ship,  // it produces for a home in another domain; see budget/credit.hpp
+    send,  // it has made the arguments of a task for another domain, and needs only credit
   };
   Use use = Use::produce;
   std::size_t bytes = 0;
@@ -48,7 +49,17 @@ class Budget {
   // Blocked tasks count as held too.
   [[nodiscard]] std::size_t held_tasks() const { return held_count_.load(std::memory_order_relaxed); }
   [[nodiscard]] std::uint32_t blocked_tasks() const { return blocked_count_.load(); }
-  [[nodiscard]] std::string shortage(std::size_t needed_bytes) const;
+  // Unfinished tasks take so much of the budget that a recursion should go depth first, whatever its hints.
+  [[nodiscard]] bool is_swamped() const { return swamped_.load(std::memory_order_relaxed); }
+  // Ends the job.
+  void fail(std::size_t needed_bytes);
+  [[nodiscard]] bool has_failed() const { return failed_.load(); }
+
+  // Tells the heap how much it may keep resident, which shrinks as the table of cells grows.
+  void limit_resident_heap();
+  [[nodiscard]] bool has_excess_pages() const;
+  // Gives free pages back to the system. It may take milliseconds.
+  void reclaim();
 
   // Returns false, having kept the task, if there is no room. Either way, by the time that the task runs its
   // `reserved_bytes` are what it must give back.
@@ -61,30 +72,38 @@ class Budget {
   Task* force(const std::function<bool(Task&, Need::Use)>& choose);
 
   // For the agent.
+  void count_unfinished(std::int64_t tasks);
   void count_copies(std::int64_t bytes) { copies_.fetch_add(bytes, std::memory_order_relaxed); }
   [[nodiscard]] bool ceiling_is_raised() const { return ceiling() != tight(); }
   void raise_ceiling();
   void restore_ceiling() { ceiling_.store(tight(), std::memory_order_relaxed); }
 
-  // Bytes set for other domains, that those have not yet found room for.
-  void count_shipped(std::int64_t bytes) { shipped_.fetch_add(bytes, std::memory_order_relaxed); }
+  // Bytes set or spawned for other domains, that those have not yet found room for.
+  void note_shipped(std::size_t bytes) {
+    if (bytes >= notable_bytes) shipped_.fetch_add(bytes, std::memory_order_relaxed);
+  }
+  void note_granted(std::size_t bytes) { shipped_.fetch_sub(bytes, std::memory_order_relaxed); }
   [[nodiscard]] std::size_t shipping_window() const;
 
  private:
   [[nodiscard]] std::size_t ceiling() const { return ceiling_.load(std::memory_order_relaxed); }
   [[nodiscard]] std::size_t shipped() const { return shipped_.load(std::memory_order_relaxed); }
+  [[nodiscard]] std::size_t resident_limit() const;
   Task* let_go(TaskHeap& held, std::size_t index);
 
   const std::size_t limit_;
   Domain& domain_;
   std::atomic<std::size_t> ceiling_;
+  std::atomic<bool> swamped_{false};
+  std::atomic<bool> failed_{false};
+  std::atomic<std::size_t> stranded_{0};  // free, but scattered over pages that are in use
   alignas(64) std::atomic<std::size_t> held_count_{0};
   std::atomic<std::uint32_t> blocked_count_{0};
   alignas(64) std::atomic<std::size_t> reserved_{0};
   alignas(64) std::atomic<std::size_t> copies_{0};
   alignas(64) std::atomic<std::size_t> shipped_{0};
   alignas(64) SpinLock lock_;
-  std::array<TaskHeap, 3> held_;  // by Need::Use
+  std::array<TaskHeap, 4> held_;  // by Need::Use
 };
 
 }  // namespace troth::runtime

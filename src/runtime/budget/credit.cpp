@@ -2,7 +2,7 @@
 
 namespace troth::runtime {
 
-void Credit::note_set(Peer home, const Parcel& value) {
+void Credit::note_sent(Peer home, const Parcel& value) {
   if (value.total_bytes < Budget::notable_bytes) return;
   unclaimed_[home] += value.total_bytes;
   unclaimed_bytes_ += value.total_bytes;
@@ -10,7 +10,7 @@ void Credit::note_set(Peer home, const Parcel& value) {
 
 void Credit::on_message(Message& message) {
   const auto bytes = message.in.get<std::uint64_t>();
-  if (message.topic == Topic::grant) return budget_.count_shipped(-static_cast<std::int64_t>(bytes));
+  if (message.topic == Topic::grant) return budget_.note_granted(bytes);
   ungranted_.emplace_back(message.from, bytes);
 }
 

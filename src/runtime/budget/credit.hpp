@@ -1,7 +1,7 @@
-// Keeps other domains from flooding a home with the values that they set.
+// Keeps other domains from flooding this one with the values that they set and the arguments of their spawns.
 //
-// A set cannot be turned away, so its sender is held back instead. Notable sets count against the sender's
-// window. It then *claims* them, and the home *grants* the claim once it has room for as much again.
+// Neither can be turned away, so the sender is held back instead. Notable ones count against its window. It
+// then *claims* them, and the receiver *grants* the claim once it has room for as much again.
 #pragma once
 
 #include "runtime/promise/messenger.hpp"
@@ -12,7 +12,7 @@ class Credit {
  public:
   Credit(Budget& budget, Messenger& messenger) : budget_(budget), messenger_(messenger) {}
 
-  void note_set(Peer home, const Parcel& value);
+  void note_sent(Peer home, const Parcel& value);
   // For `claim` and `grant`.
   void on_message(Message& message);
   void tend();

@@ -35,9 +35,10 @@ std::size_t freed_bytes(Task& task) {
   return bytes + task.arguments->body_bytes;
 }
 
-Use use_of(Task& task, std::size_t output_bytes) {
+Use use_of(const Domain& domain, Task& task, std::size_t output_bytes) {
   if (output_bytes < Budget::notable_bytes) return Use::consume;
-  if (ships(task)) return Use::ship;
+  if (ships(task) || domain.kinds[task.spec.kind].ships_arguments.load(std::memory_order_relaxed))
+    return Use::ship;
   return output_bytes <= freed_bytes(task) ? Use::consume : Use::produce;
 }
 
@@ -86,13 +87,13 @@ bool Reservation::admit(Task& task) {
   }
   const std::size_t expected = expected_bytes(task);
   if (expected < Budget::notable_bytes || domain_.budget.is_plentiful({Use::ship, expected})) return true;
-  return request(task, {use_of(task, expected), expected});
+  return request(task, {use_of(domain_, task, expected), expected});
 }
 
 bool Reservation::admit_again(Task& task) {
   give_back();
   const std::size_t expected = expected_bytes(task);
-  return request(task, {use_of(task, expected), foreign_input_bytes(task) + expected});
+  return request(task, {use_of(domain_, task, expected), foreign_input_bytes(task) + expected});
 }
 
 bool Reservation::falls_short(Task& task) const {
@@ -135,18 +136,28 @@ void Reservation::spend(Task& task, std::size_t bytes) {
   if (spent_bytes_ != 0) budget.give_back(std::exchange(spent_bytes_, 0));
   if (bytes > unspent_bytes_ && budget.is_plentiful({Use::ship, bytes})) return;
 
-  if (bytes > unspent_bytes_ || budget.firm() + bytes > budget.limit()) block(task, bytes);
+  if (bytes > unspent_bytes_ || budget.firm() + bytes > budget.limit()) {
+    domain_.cells.return_free_pages();
+    budget.limit_resident_heap();
+    block(task, {use_of(domain_, task, allocated_bytes_), bytes});
+  }
   spent_bytes_ = std::min(bytes, unspent_bytes_);
   unspent_bytes_ -= spent_bytes_;
   if (budget.used() + bytes > budget.limit()) await_eviction(bytes);
 }
 
-void Reservation::block(Task& task, std::size_t bytes) {
+void Reservation::await_credit(Task& task) {
+  std::atomic<bool>& ships = domain_.kinds[task.spec.kind].ships_arguments;
+  if (!ships.load(std::memory_order_relaxed)) ships.store(true, std::memory_order_relaxed);
+  const Need need{Use::send, 1};
+  if (!out_of_patience_ && !domain_.budget.fits(need)) block(task, need);
+}
+
+void Reservation::block(Task& task, Need need) {
   Budget& budget = domain_.budget;
   give_back();
   task.blocked.store(true, std::memory_order_relaxed);
-  if (request(task, {use_of(task, allocated_bytes_), bytes}))
-    return task.blocked.store(false, std::memory_order_relaxed);
+  if (request(task, need)) return task.blocked.store(false, std::memory_order_relaxed);
 
   Scheduler& scheduler = domain_.scheduler;
   std::atomic<std::uint32_t>& state = scheduler.threads()[thread_].state;
@@ -160,9 +171,11 @@ void Reservation::block(Task& task, std::size_t bytes) {
     }
     // The ready tasks may be the consumers, so a worker must get to them. The lock lets only one go.
     const bool hopeless = patience.has_run_out();
+    out_of_patience_ = hopeless;
     budget.force([&](const Task& held, Use) {
-      const bool goes = &held == &task && scheduler.is_starved(thread_) &&
-                        (hopeless || budget.firm() + budget.reserved() + bytes <= budget.limit());
+      const bool has_room =
+          need.use != Use::send && budget.firm() + budget.reserved() + need.bytes <= budget.limit();
+      const bool goes = &held == &task && scheduler.is_starved(thread_) && (hopeless || has_room);
       if (goes) state.store(WorkerState::running);
       return goes;
     });

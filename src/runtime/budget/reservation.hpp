@@ -16,6 +16,7 @@ class Reservation {
   // Call before a task starts or resumes. Returns false if the budget has kept it.
   bool begin(Task& task) {
     allocated_bytes_ = 0;
+    out_of_patience_ = false;
     return (task.reserved_bytes == 0 && expected_bytes(task) == 0) || admit(task);
   }
   void end(std::uint32_t kind) {
@@ -33,6 +34,8 @@ class Reservation {
   }
   // Returns once the running task may allocate this much. Ends the job if it never may.
   void spend(Task& task, std::size_t bytes);
+  // Returns once the running task may send notable arguments to another domain; see credit.hpp.
+  void await_credit(Task& task);
 
  private:
   [[nodiscard]] std::size_t expected_bytes(const Task& task) const {
@@ -45,13 +48,14 @@ class Reservation {
   void give_back();
   void settle(std::uint32_t kind);
   void learn(std::uint32_t kind);
-  void block(Task& task, std::size_t bytes);
+  void block(Task& task, Need need);
   void await_eviction(std::size_t bytes);
 
   ThreadContext& context_;
   Domain& domain_;
   const std::uint32_t thread_;
   std::size_t allocated_bytes_ = 0;  // by the running segment
+  bool out_of_patience_ = false;     // it has waited in vain, while ready tasks had no worker
   std::size_t unspent_bytes_ = 0;
   std::size_t spent_bytes_ = 0;  // still reserved, since the heap counts them only a moment later
 };

@@ -90,12 +90,12 @@ void StallBreaker::start(const std::function<void()>& done) {
 Answer StallBreaker::demand() const {
   if (parts_.domain.alone() || !is_idle_()) return {};
   std::vector<Demand> demands;
-  for (const Cell& cell : parts_.domain.cells.touched()) {
+  parts_.domain.cells.each([&](const Cell& cell) {
     const Task* const reader = cell.producer == nullptr ? readiest_reader(cell) : nullptr;
-    if (reader == nullptr) continue;
+    if (reader == nullptr) return;
     const auto [first, second] = words_of(cell.address);
     demands.push_back({reader->missing.load(), urgency_of(*reader), reader->spec.ordinal, first, second});
-  }
+  });
   return {.items = best_of(std::move(demands))};
 }
 
@@ -120,6 +120,7 @@ StallBreaker::Rank StallBreaker::rank(Task& task, Need::Use use) const {
 
 Answer StallBreaker::offer() {
   Budget& budget = parts_.domain.budget;
+  if (budget.held_tasks() != 0) budget.reclaim();
   Answer answer{{budget.firm()}};
   offered_ = nullptr;
   if (!is_idle_()) return answer;
@@ -137,12 +138,15 @@ Answer StallBreaker::offer() {
 
 void StallBreaker::force(bool chosen, bool raise) {
   Budget& budget = parts_.domain.budget;
-  if (budget.held_tasks() != 0 && (raise || !budget.ceiling_is_raised())) budget.raise_ceiling();
+  // The tasks that a full domain holds back may be those of its senders.
+  const bool holds = budget.held_tasks() != 0 || budget.firm() > budget.limit() / 2;
+  if (holds && (raise || !budget.ceiling_is_raised())) budget.raise_ceiling();
   if (!chosen) return;
-  Task* const task = budget.force([&](Task& held, Need::Use) {
+  Task* const task = budget.force([&](Task& held, Need::Use use) {
     if (&held != offered_) return false;
+    if (use == Need::Use::send) return true;
     const std::size_t needed = budget.firm() + certain_bytes(held);
-    if (needed > budget.limit()) parts_.domain.fail(budget.shortage(needed));
+    if (needed > budget.limit()) budget.fail(needed);
     return needed <= budget.limit();
   });
   if (task != nullptr) parts_.context.make_ready(*task);

@@ -81,13 +81,13 @@ bool Saver::scan() {
   for (auto& [id, file] : archive_.files) std::ranges::fill(file.live, 0);
   Domain& domain = context_.domain();
   bool savable = true;
-  for (Cell& cell : domain.cells.touched()) {
+  domain.cells.each([&](Cell& cell) {
     // Neither stamp can newly fall within the cut, and a value that is in it cannot be freed.
     const Epoch set_in = cell.value_epoch.load(std::memory_order_acquire);
     if (set_in != 0 && set_in <= epoch_) scan_value(cell);
     const Epoch stamp = cell.task_epoch.load(std::memory_order_acquire);
     if (stamp != 0 && stamp <= epoch_) savable = scan_task(cell) && savable;
-  }
+  });
   const std::lock_guard hold(domain.cut.lock);
   for (ByteReader in(domain.cut.overtaken.items()); !in.rest().empty();) {
     add(open_tasks_, in.take(in.get<std::uint64_t>()), nullptr);

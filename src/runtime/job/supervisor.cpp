@@ -40,11 +40,11 @@ std::string unset_promises(const Domain& domain) {
   // The program's own promises are where a cycle closes, so they come before the results of tasks.
   std::vector<std::string> promises;
   std::vector<std::string> results;
-  for (const Cell& cell : domain.cells.touched()) {
-    if ((cell.references.load() & ~linked_bit) == 0 || cell.is_set()) continue;
+  domain.cells.each([&](const Cell& cell) {
+    if ((cell.references.load() & ~linked_bit) == 0 || cell.is_set()) return;
     if (cell.origin != nullptr && promises.size() < most_named) promises.push_back(describe(*cell.origin));
     if (cell.producer != nullptr && results.size() < 2) results.push_back(describe(cell.producer->spec));
-  }
+  });
   std::string lines;
   for (const std::string& line : promises.empty() ? results : promises) lines += line + '\n';
   return lines;
@@ -112,17 +112,17 @@ std::optional<Answer> Supervisor::when_idle() {
 
 Answer Supervisor::totals() {
   const Domain& domain = parts_.domain;
-  const auto leaked = std::ranges::count_if(domain.cells.touched(), [](const Cell& cell) {
-    return (cell.references.load() & ~linked_bit) != 0 && cell.address != root_address;
+  std::uint64_t leaked = 0;
+  domain.cells.each([&](const Cell& cell) {
+    if ((cell.references.load() & ~linked_bit) != 0 && cell.address != root_address) ++leaked;
   });
   const net::Traffic traffic = parts_.messenger.traffic();
   const auto burden = std::bit_cast<BurdenWords>(parts_.directory.burden());
-  return {
-      {static_cast<std::uint64_t>(domain.total(&WorkerState::finished)), static_cast<std::uint64_t>(leaked),
-       traffic.bytes_sent, traffic.packets_sent, domain.heap.peak_bytes(), parts_.balancer.stolen(),
-       static_cast<std::uint64_t>(domain.total(&WorkerState::work_nanoseconds)),
-       static_cast<std::uint64_t>(domain.total(&WorkerState::network_nanoseconds))},
-      {burden.begin(), burden.end()}};
+  return {{static_cast<std::uint64_t>(domain.total(&WorkerState::finished)), leaked, traffic.bytes_sent,
+           traffic.packets_sent, domain.heap.peak_bytes(), parts_.balancer.stolen(),
+           static_cast<std::uint64_t>(domain.total(&WorkerState::work_nanoseconds)),
+           static_cast<std::uint64_t>(domain.total(&WorkerState::network_nanoseconds))},
+          {burden.begin(), burden.end()}};
 }
 
 void Supervisor::tend(Instant now) {

@@ -7,9 +7,6 @@
 namespace troth::runtime {
 namespace {
 
-// Small allocations do not ask the budget, so they may overdraw it for a while.
-constexpr std::chrono::seconds longest_overdraft{3};
-constexpr std::size_t small_overdraft_bytes = std::size_t{128} << 20;
 constexpr std::uint32_t coarse_clock_step = 64;  // microseconds
 constexpr std::size_t slice_commands = 256;
 constexpr std::size_t kept_chores = std::size_t{1} << 16;
@@ -28,6 +25,7 @@ Agent::Agent(Domain& domain, Host& host, const MakeTransport& make_transport, co
       checkpointer_(parts_, options.checkpoint_interval),
       supervisor_(parts_, checkpointer_),
       restorer_(parts_, checkpointer_.archive(), supervisor_),
+      budget_watch_(parts_.context),
       network_wait_(domain, parts_.messenger),
       clocks_(domain, parts_.messenger, options.compares_clocks),
       last_spawns_(domain.scheduler.workers()) {
@@ -65,7 +63,7 @@ void Agent::step() {
   if (now >= next_tick_) {
     next_tick_ = now + tick;
     release_last_spawns();
-    watch_budget(now);
+    budget_watch_.tend(now);
     domain.network_bytes.set(static_cast<std::int64_t>(parts_.messenger.traffic().bytes_sent));
   }
   // A bounded number of rounds, so that busy workers cannot keep the network waiting.
@@ -155,13 +153,14 @@ void Agent::take_commands(Instant now) {
 void Agent::obey(const Command& command, Instant now) {
   switch (command.kind) {
     case Command::Kind::send_task:
+      parts_.credit.note_sent(command.task->start_domain, *command.task->arguments);
       return parts_.balancer.send(*command.task, command.task->start_domain, command.epoch);
     case Command::Kind::fetch:
       return parts_.exchange.fetch(*command.cell, command.priority);
     case Command::Kind::publish:
       return parts_.exchange.publish(*command.cell);
     case Command::Kind::send_home:
-      parts_.credit.note_set(parts_.directory.home_of(*command.cell), *command.value);
+      parts_.credit.note_sent(parts_.directory.home_of(*command.cell), *command.value);
       return parts_.exchange.send_home(*command.cell, *command.value, command.epoch, command.priority);
     case Command::Kind::dropped:
       return parts_.directory.on_dropped(*command.cell, now);
@@ -215,21 +214,6 @@ void Agent::resume_held() {
   if (budget.held_tasks() == 0) return;
   parts_.context.trim();
   if (Task* const held = budget.resume()) parts_.context.make_ready(*held);
-}
-
-void Agent::watch_budget(Instant now) {
-  Budget& budget = parts_.domain.budget;
-  const std::size_t used = budget.used();
-  if (used > budget.tight()) parts_.context.trim();
-  if (used < budget.limit() / 2 && budget.ceiling_is_raised() && budget.held_tasks() == 0)
-    budget.restore_ceiling();
-  if (used <= budget.limit()) {
-    over_budget_since_ = Instant::max();
-    return;
-  }
-  over_budget_since_ = std::min(over_budget_since_, now);
-  const bool too_far = used - budget.limit() > std::max(budget.limit() / 8, small_overdraft_bytes);
-  if (too_far || now - over_budget_since_ > longest_overdraft) parts_.domain.fail(budget.shortage(used));
 }
 
 }  // namespace troth::runtime

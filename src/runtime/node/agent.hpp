@@ -3,6 +3,7 @@
 // time.
 #pragma once
 
+#include "runtime/budget/budget_watch.hpp"
 #include "runtime/job/checkpointer.hpp"
 #include "runtime/job/restorer.hpp"
 #include "runtime/job/supervisor.hpp"
@@ -54,19 +55,18 @@ class Agent : private Messenger::Listener {
   void obey(const Command& command, Instant now);
   void release_last_spawns();
   void resume_held();
-  void watch_budget(Instant now);
 
   Parts parts_;
   Checkpointer checkpointer_;
   Supervisor supervisor_;
   Restorer restorer_;
+  BudgetWatch budget_watch_;
   NetworkWait network_wait_;
   ClockComparison clocks_;
   SharedVector<Command> commands_;
   std::vector<std::uint64_t> last_spawns_;  // how many each worker had kept back by the last tick
   std::vector<Command> chores_;  // taken from the outbox, which counts as filled while any are left
   Instant next_tick_;
-  Instant over_budget_since_ = Instant::max();
   bool reported_failure_ = false;
 };
 

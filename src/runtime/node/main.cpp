@@ -1,7 +1,6 @@
 // What troth::run does: makes this process a domain, alone or as its keeper directs.
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -11,6 +10,7 @@
 #include <fstream>
 #include <random>
 
+#include "base/limits.hpp"
 #include "net/tcp.hpp"
 #include "runtime/node/crash.hpp"
 #include "runtime/node/identity.hpp"
@@ -19,12 +19,6 @@
 
 namespace troth::runtime {
 namespace {
-
-std::uint32_t usable_cores() {
-  cpu_set_t allowed;
-  sched_getaffinity(0, sizeof allowed, &allowed);
-  return static_cast<std::uint32_t>(CPU_COUNT(&allowed));
-}
 
 // NOLINTBEGIN(concurrency-mt-unsafe): the environment is read before any thread starts
 std::optional<std::uint32_t> setting(const char* name, std::uint32_t most) {
@@ -50,10 +44,9 @@ launch::Launch read_launch() {
   constexpr std::uint32_t most_threads = 4096;
   launch::Domain shape{.nodes = setting("TROTH_NODES", most_threads).value_or(1)};
   shape.workers = setting("TROTH_WORKERS", most_threads).value_or(std::max(1U, cores / shape.nodes));
-  return {
-      .domains = {shape},
-      .memory_bytes = static_cast<std::uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) / 10 * 8),
-      .crowded = shape.nodes * shape.workers > cores};
+  return {.domains = {shape},
+          .memory_bytes = default_budget(usable_memory_bytes()),
+          .crowded = shape.nodes * shape.workers > cores};
 }
 // NOLINTEND(concurrency-mt-unsafe)
 

@@ -97,6 +97,13 @@ std::optional<std::uint32_t> Peek::maker_kind(const CellSight& promise) const {
   return still && kind != forward_kind && kind < task_kinds().size() ? std::optional(kind) : std::nullopt;
 }
 
+std::optional<Peek::Size> Peek::size(const CellSight& promise) const {
+  const Parcel* const value = glance(promise.at->value);
+  if (!promise.set || glance(promise.at->away) || !in_mapping(value)) return std::nullopt;
+  return Size{sizeof(Cell) + sizeof(Parcel) + glance(promise.at->value_bytes),
+              glance(value->handle_count) != 0};
+}
+
 std::span<const Waiter> Peek::awaited(const TaskSight& task) const {
   const Coroutine* const coroutine = glance(task.at->coroutine);
   if (in_mapping(coroutine)) return {&coroutine->waiter, 1};

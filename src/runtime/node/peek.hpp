@@ -42,6 +42,12 @@ class Peek {
   [[nodiscard]] std::optional<TaskSight> setter(const CellSight& promise) const;
   // The kind of the task that set it.
   [[nodiscard]] std::optional<std::uint32_t> maker_kind(const CellSight& promise) const;
+  struct Size {
+    std::size_t bytes = 0;
+    bool holds_futures = false;
+  };
+  // Of a value whose home is here.
+  [[nodiscard]] std::optional<Size> size(const CellSight& promise) const;
   [[nodiscard]] std::optional<CellSight> first_unset_input(const TaskSight& task) const;
 
   struct Waiters {

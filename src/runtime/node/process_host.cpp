@@ -8,6 +8,7 @@
 
 #include <fstream>
 
+#include "runtime/node/memory_census.hpp"
 #include "runtime/node/output_files.hpp"
 
 namespace troth::runtime {
@@ -193,7 +194,8 @@ void ProcessHost::finished(const report& result, const Totals& totals) {
   }
 }
 
-void ProcessHost::failed(std::string_view error) {
+void ProcessHost::failed(std::string_view cause) {
+  const std::string error = std::string(cause) + (domain_.budget.has_failed() ? memory_census(domain_) : "");
   if (!has_keeper()) leave(error);
   tell({{"type", "failed"}, {"error", error}});
 }

@@ -23,7 +23,7 @@ class ProcessHost final : public Host {
   void watch(WorkerPool& pool, const std::vector<pid_t>& nodes, const std::string& identity);
 
   void finished(const report& result, const Totals& totals) override;
-  void failed(std::string_view error) override;
+  void failed(std::string_view cause) override;
   void unreachable(DomainIndex peer) override { tell({{"type", "unreachable"}, {"domain", peer}}); }
   void saved(Epoch epoch, const std::string& manifest, const std::vector<std::string>& files) override;
   void salvaged(Epoch epoch, const std::vector<std::string>& files) override;

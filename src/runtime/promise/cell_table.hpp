@@ -1,10 +1,14 @@
 // A domain's cells, in one array so that a checkpoint or a diagnosis can scan them.
+//
+// A page whose cells are all free can go back to the system. It is then *blank*, and its cells start again
+// from the highest generation that any of them had, so that no address is issued twice.
 #pragma once
 
 #include <mutex>
 #include <span>
 #include <vector>
 
+#include "memory/range.hpp"
 #include "runtime/promise/cell.hpp"
 
 namespace troth::runtime {
@@ -13,7 +17,32 @@ class CellTable {
  public:
   static constexpr std::size_t batch = 32;
 
-  explicit CellTable(std::span<Cell> zeroed) : cells_(zeroed) {}
+  static_assert(batch * sizeof(Cell) == memory::page_bytes);
+
+  struct Page {
+    std::atomic<bool> blank;
+    std::uint32_t generation;
+    Page* next_blank;
+  };
+
+  // Both are zeroed, and there is a page for each batch of cells.
+  CellTable(std::span<Cell> cells, std::span<Page> pages) : cells_(cells), pages_(pages) {}
+
+  [[nodiscard]] std::size_t resident_bytes() const {
+    const std::size_t blank = blank_cells_.load(std::memory_order_acquire);
+    return touched().size_bytes() - blank * sizeof(Cell);
+  }
+  // Visits every cell that may be in use. Reading a blank page would bring it back.
+  template <class Visit>
+  void each(const Visit& visit) const {
+    const std::span<Cell> all = touched();
+    for (std::size_t page = 0; page < all.size() / batch; ++page) {
+      if (pages_[page].blank.load(std::memory_order_relaxed)) continue;
+      for (Cell& cell : all.subspan(page * batch, batch)) visit(cell);
+    }
+  }
+  // Does nothing unless enough cells have been freed since it last looked.
+  void return_free_pages();
 
   // Every cell that has ever been handed out.
   [[nodiscard]] std::span<Cell> touched() const {
@@ -24,64 +53,25 @@ class CellTable {
   }
 
   // Appends a batch of free cells, or none if the table is full.
-  [[gnu::noinline]] void take(std::vector<Cell*>& into) {
-    Cell* reused = nullptr;
-    std::size_t first = 0;
-    {
-      const std::lock_guard hold(lock_);
-      reused = batches_;
-      first = touched_.load(std::memory_order_relaxed);
-      if (reused != nullptr) {
-        batches_ = reused->agent_waiter.cell;
-      } else if (first + batch <= cells_.size()) {
-        touched_.store(first + batch, std::memory_order_release);
-      } else {
-        return;
-      }
-    }
-    const auto add = [&](Cell* cell) {
-      if (cell == nullptr) return;
-      prefetch_to_write<2>(cell);
-      into.push_back(cell);
-    };
-    if (reused == nullptr) {
-      for (std::size_t i = batch; i-- > 0;) add(&cells_[first + i]);
-      return;
-    }
-    std::size_t visited = into.size();
-    for (add(reused); visited < into.size(); ++visited) {
-      const Cell& parent = *into[visited];
-      add(parent.next);
-      add(second_child(parent));
-    }
-  }
-
-  // Takes back up to a batch from the end of `from`, which is not empty. They are linked as a binary tree,
-  // whose cache misses overlap where those of a list would not.
-  [[gnu::noinline]] void give(std::vector<Cell*>& from) {
-    const std::span<Cell*> given = std::span(from).last(std::min(batch, from.size()));
-    const auto child = [&](std::size_t index) { return index < given.size() ? given[index] : nullptr; };
-    for (std::size_t i = 0; i < given.size(); ++i) {
-      given[i]->next = child(2 * i + 1);
-      given[i]->agent_waiter.likely_value = reinterpret_cast<std::uintptr_t>(child(2 * i + 2));
-    }
-    Cell* const head = given.front();
-    from.resize(from.size() - given.size());
-    const std::lock_guard hold(lock_);
-    head->agent_waiter.cell = batches_;
-    batches_ = head;
-  }
+  void take(std::vector<Cell*>& into);
+  // Takes back up to a batch from the end of `from`, which is not empty.
+  void give(std::vector<Cell*>& from);
 
  private:
-  // A free cell's waiter is idle, and holds the links that `next` has no room for.
-  static Cell* second_child(const Cell& cell) {
-    return reinterpret_cast<Cell*>(cell.agent_waiter.likely_value);
-  }
+  // These two require lock_.
+  void push_batch(Cell& head);
+  Cell& pop_batch();
+  void return_pages(std::size_t first, std::size_t end);
 
   std::span<Cell> cells_;
+  std::span<Page> pages_;
   std::atomic<std::size_t> touched_{0};
+  std::atomic<std::size_t> blank_cells_{0};
   alignas(64) SpinLock lock_;
-  Cell* batches_ = nullptr;  // chained through the waiter of each batch's first cell
+  Cell* batches_ = nullptr;  // chained through the first cell of each
+  std::size_t batch_count_ = 0;
+  std::size_t scattered_batches_ = 0;  // of those, how many the last search for free pages left
+  Page* blank_pages_ = nullptr;
 };
 
 }  // namespace troth::runtime

@@ -11,6 +11,12 @@ bool count_down(Task& task, std::uint32_t arrived) {
          task.missing.fetch_sub(arrived, std::memory_order_acq_rel) == arrived;
 }
 
+// A recursion that hops between domains unfolds breadth first, and so needs memory for most of its tasks.
+bool stays_to_save_memory(const Domain& domain, const TaskSpec& spec) {
+  return domain.budget.is_swamped() && (spec.flags & TaskSpec::pinned) == 0 &&
+         domain.kinds[spec.kind].spawns.load(std::memory_order_relaxed);
+}
+
 void note_size(Cell& cell, const Parcel& value) {
   cell.value_bytes.store(static_cast<std::uint32_t>(value.total_bytes), std::memory_order_relaxed);
 }
@@ -61,6 +67,10 @@ void Dataflow::route(Task& task) const {
   Location start{domain().index, any_node};
   if (domain().alone() && domain().scheduler.is_one_node()) {
     start.node = 0;
+  } else if ((task.spec.flags & TaskSpec::routed) != 0 && stays_to_save_memory(domain(), task.spec)) {
+    // Its children would inherit these.
+    task.spec.place = anywhere();
+    task.spec.flags = 0;
   } else if ((task.spec.flags & TaskSpec::routed) != 0) {
     start = domain().logical_machines.locate(task.spec.team, task.spec.place);
     // These name a machine. Within it, the core that makes a task ready has more of its inputs in cache.
@@ -76,6 +86,7 @@ void Dataflow::route(Task& task) const {
 
 void Dataflow::submit(Task& task, Epoch epoch) {
   if (task.start_domain == domain().index) return admit(task, epoch);
+  domain().budget.note_shipped(task.arguments->total_bytes);
   post({.kind = Command::Kind::send_task, .epoch = epoch, .task = &task});
 }
 
@@ -131,8 +142,7 @@ void Dataflow::want(Cell& cell, std::int64_t priority) {
 
 void Dataflow::set(Cell& cell, Parcel& value, Epoch epoch, std::int64_t priority) {
   if (cell.away) {
-    if (value.total_bytes >= Budget::notable_bytes)
-      domain().budget.count_shipped(static_cast<std::int64_t>(value.total_bytes));
+    domain().budget.note_shipped(value.total_bytes);
     retain(cell);
     post({.kind = Command::Kind::send_home,
           .epoch = epoch,

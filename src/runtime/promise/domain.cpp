@@ -49,6 +49,7 @@ Domain& Domain::create(std::span<std::byte> zeroed, const Attempt& attempt, Doma
       carve<LogicalMachines::LogicalMachine>(rest, attempt.topology.most_logical_machines() + 1);
   const auto logical_of_domain = carve<std::uint32_t>(rest, attempt.topology.domains());
   const auto cells = carve<Cell>(rest, cell_count(budget_bytes));
+  const auto cell_pages = carve<CellTable::Page>(rest, cells.size() / CellTable::batch);
   memory::Heap& heap = memory::Heap::create(rest);
   return *new (domain)
       Domain{.attempt = attempt,
@@ -60,7 +61,7 @@ Domain& Domain::create(std::span<std::byte> zeroed, const Attempt& attempt, Doma
              .heap = heap,
              .kinds = kinds,
              .logical_machines = LogicalMachines(attempt.topology, logical_machines, logical_of_domain),
-             .cells = CellTable(cells),
+             .cells = CellTable(cells, cell_pages),
              .scheduler = Scheduler(threads, shape.nodes, signals),
              .budget = Budget(budget_bytes, *domain)};
 }

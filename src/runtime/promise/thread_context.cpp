@@ -21,7 +21,7 @@ ThreadContext::~ThreadContext() {
 }
 
 void ThreadContext::run_out(std::size_t needed_bytes) {
-  domain_.fail(domain_.budget.shortage(needed_bytes));
+  domain_.budget.fail(needed_bytes);
   // An exception could be caught and turned into a value, and the caller may hold a lock. So it stays here
   // until the process ends.
   for (;;) domain_.clock.sleep(std::chrono::hours(1));

@@ -1,0 +1,88 @@
+// How much of its machine this process may use.
+#pragma once
+
+#include <sched.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdint>
+#include <filesystem>
+#include <fstream>
+#include <string>
+#include <system_error>
+#include <vector>
+
+namespace troth {
+
+// The limits of a process's control groups, of either version, and of every group above them.
+class ControlGroups {
+ public:
+  explicit ControlGroups(std::filesystem::path membership = "/proc/self/cgroup",
+                         std::filesystem::path mount = "/sys/fs/cgroup")
+      : membership_(std::move(membership)), mount_(std::move(mount)) {}
+
+  [[nodiscard]] std::uint64_t memory_bytes() const {
+    std::uint64_t least = UINT64_MAX;
+    for (const std::filesystem::path& group : folders("memory")) {
+      for (const char* const name : {"memory.max", "memory.limit_in_bytes"}) {
+        if (std::uint64_t bytes = 0; std::ifstream(group / name) >> bytes) least = std::min(least, bytes);
+      }
+    }
+    return least;
+  }
+
+  // The CPU quota, rounded up.
+  [[nodiscard]] std::uint32_t cores() const {
+    std::int64_t least = UINT32_MAX;
+    for (const std::filesystem::path& group : folders("cpu")) {
+      std::int64_t quota = 0;
+      std::int64_t period = 0;
+      if (!(std::ifstream(group / "cpu.max") >> quota >> period)) {
+        std::ifstream(group / "cpu.cfs_quota_us") >> quota;
+        std::ifstream(group / "cpu.cfs_period_us") >> period;
+      }
+      if (quota > 0 && period > 0) least = std::min(least, (quota + period - 1) / period);
+    }
+    return static_cast<std::uint32_t>(least);
+  }
+
+ private:
+  // Each line of the membership is "number:controllers:path", and version 2 names no controllers.
+  [[nodiscard]] std::vector<std::filesystem::path> folders(const std::string& controller) const {
+    std::vector<std::filesystem::path> found;
+    std::ifstream lines(membership_);
+    for (std::string number, controllers, path;
+         std::getline(std::getline(std::getline(lines, number, ':'), controllers, ':'), path);) {
+      if (!controllers.empty() && (',' + controllers + ',').find(',' + controller + ',') == std::string::npos)
+        continue;
+      for (std::filesystem::path group = path;; group = group.parent_path()) {
+        found.push_back(mount_ / controllers / group.relative_path());
+        if (!group.has_relative_path()) break;
+      }
+    }
+    return found;
+  }
+
+  std::filesystem::path membership_;
+  std::filesystem::path mount_;
+};
+
+[[nodiscard]] inline std::uint32_t usable_cores() {
+  cpu_set_t allowed;
+  if (::sched_getaffinity(0, sizeof allowed, &allowed) != 0)
+    throw std::system_error(errno, std::generic_category(), "cannot read the affinity mask");
+  return std::min(static_cast<std::uint32_t>(CPU_COUNT(&allowed)), ControlGroups().cores());
+}
+
+[[nodiscard]] inline std::uint64_t usable_memory_bytes() {
+  return std::min(static_cast<std::uint64_t>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE)),
+                  ControlGroups().memory_bytes());
+}
+
+// The rest is for the kernel, the keeper, and the pages of checkpoints on their way to disk.
+[[nodiscard]] inline std::uint64_t default_budget(std::uint64_t memory_bytes) {
+  return memory_bytes / 10 * 8;
+}
+
+}  // namespace troth

@@ -1,0 +1,37 @@
+#include "runtime/budget/budget_watch.hpp"
+
+namespace troth::runtime {
+namespace {
+
+// Small allocations may overdraw the budget for a while, and by an eighth or this much.
+constexpr std::chrono::seconds longest_overdraft{3};
+constexpr std::size_t small_overdraft_bytes = std::size_t{128} << 20;
+constexpr std::chrono::milliseconds reclaim_interval{20};
+// Reclaiming may take one part in this many of the time.
+constexpr int reclaim_share = 20;
+
+}  // namespace
+
+void BudgetWatch::tend(Instant now) {
+  Budget& budget = domain_.budget;
+  budget.limit_resident_heap();
+  if (!domain_.alone()) budget.count_unfinished(domain_.total(&WorkerState::unfinished));
+  const bool is_short = budget.used() > budget.tight();
+  if (is_short) context_.trim();
+  if (now >= next_reclaim_ && (is_short || budget.held_tasks() != 0 || budget.has_excess_pages())) {
+    budget.reclaim();
+    next_reclaim_ = now + std::max<Duration>(reclaim_interval, reclaim_share * (domain_.clock.now() - now));
+  }
+  const std::size_t used = budget.used();
+  if (used < budget.limit() / 2 && budget.ceiling_is_raised() && budget.held_tasks() == 0)
+    budget.restore_ceiling();
+  if (used <= budget.limit()) {
+    over_budget_since_ = Instant::max();
+    return;
+  }
+  over_budget_since_ = std::min(over_budget_since_, now);
+  const bool too_far = used - budget.limit() > std::max(budget.limit() / 8, small_overdraft_bytes);
+  if (too_far || now - over_budget_since_ > longest_overdraft) budget.fail(used);
+}
+
+}  // namespace troth::runtime

@@ -1,0 +1,24 @@
+// Looks at a domain's memory at every tick, on behalf of the small allocations, which do not ask the budget.
+#pragma once
+
+#include "runtime/promise/thread_context.hpp"
+
+namespace troth::runtime {
+
+class BudgetWatch {
+ public:
+  explicit BudgetWatch(ThreadContext& context) : context_(context), domain_(context.domain()) {
+    domain_.budget.limit_resident_heap();
+  }
+
+  // Gives free pages back while memory is short, and ends a job that stays over its budget.
+  void tend(Instant now);
+
+ private:
+  ThreadContext& context_;
+  Domain& domain_;
+  Instant next_reclaim_;
+  Instant over_budget_since_ = Instant::max();
+};
+
+}  // namespace troth::runtime
