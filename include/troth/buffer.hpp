@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "troth/detail/calls.hpp"
+#include "troth/detail/traits.hpp"
 
 namespace troth {
 
@@ -12,11 +13,17 @@ namespace detail {
 struct Access;
 }
 
-// An array that is built in place and never copied inside a machine. Copies share its memory.
+// An array that is built in place. Once it has been moved into a value or an argument, it is never copied
+// inside a machine.
+//
+// Invariant: memory that the program may still have a pointer to write through belongs to one buffer alone.
+// Whoever else asks for it gets a snapshot, which is taken again only if the contents have changed.
 template <class T>
 class buffer {
-  static_assert(std::is_trivially_copyable_v<T> && !std::is_pointer_v<T> && alignof(T) <= 64,
-                "troth::buffer holds plain data, which can cross the network as bytes");
+  static_assert(
+      detail::is_plain<T>() && alignof(T) <= detail::most_alignment,
+      "troth: a buffer holds plain data: numbers, and arrays and plain structs of them, with no pointer. "
+      "For a class that is as plain, write template <> struct troth::value_traits<T> : troth::as_bytes {};");
 
  public:
   using value_type = T;
@@ -28,20 +35,24 @@ class buffer {
     const std::size_t bytes = count > SIZE_MAX / sizeof(T) ? SIZE_MAX : count * sizeof(T);
     detail::Block* block = detail::new_block(bytes);
     slice_ = {block, block->data(), bytes};
-    writable_.store(true, std::memory_order_relaxed);
+    set(State::fresh);
   }
-  buffer(const buffer& other) : slice_(other.share()) {}
+  buffer(const buffer& other) : slice_(other.share(false)) {}
   buffer(buffer&& other) noexcept { swap(other); }
   buffer& operator=(buffer other) noexcept {
     swap(other);
     return *this;
   }
   ~buffer() {
-    if (slice_.owner != nullptr && !borrowed_) detail::release(slice_.owner);
+    if (slice_.owner == nullptr || state() == State::borrowed) return;
+    detail::release(slice_.owner);
+    if (snapshot_ != nullptr) detail::release(snapshot_);
   }
 
   [[nodiscard]] T* mutable_data() {
-    if (!writable_.load(std::memory_order_relaxed) && !empty()) {
+    if (state() == State::fresh) {
+      set(State::exposed);
+    } else if (state() != State::exposed && !empty()) {
       throw error("a buffer cannot be written once it has been copied, set or sent");
     }
     return reinterpret_cast<T*>(slice_.data);
@@ -57,23 +68,39 @@ class buffer {
  private:
   friend detail::Access;
 
-  detail::Slice share() const {
-    writable_.store(false, std::memory_order_relaxed);
+  enum class State : std::uint8_t {
+    frozen,
+    borrowed,     // frozen, and with no reference of its own; see Reader
+    fresh,        // it may be written
+    exposed,      // mutable_data() has been called
+    snapshotted,  // and it has since been copied
+  };
+
+  [[nodiscard]] State state() const { return state_.load(std::memory_order_relaxed); }
+  void set(State state) const { state_.store(state, std::memory_order_relaxed); }
+
+  // Returns a new reference to the contents. If the buffer is `given_up`, so are the pointers into it.
+  detail::Slice share(bool given_up) const {
+    if (state() >= State::exposed && !given_up) {
+      set(State::snapshotted);
+      return detail::share_snapshot(slice_, snapshot_);
+    }
+    if (state() >= State::fresh) set(State::frozen);
     if (slice_.owner != nullptr) slice_.owner->references.fetch_add(1, std::memory_order_relaxed);
     return slice_;
   }
 
   void swap(buffer& other) noexcept {
     std::swap(slice_, other.slice_);
-    std::swap(borrowed_, other.borrowed_);
-    const bool was_writable = writable_.load(std::memory_order_relaxed);
-    writable_.store(other.writable_.load(std::memory_order_relaxed), std::memory_order_relaxed);
-    other.writable_.store(was_writable, std::memory_order_relaxed);
+    std::swap(snapshot_, other.snapshot_);
+    const State mine = state();
+    set(other.state());
+    other.set(mine);
   }
 
   detail::Slice slice_;
-  mutable std::atomic<bool> writable_{false};
-  bool borrowed_ = false;  // it has no reference of its own; see Reader
+  mutable detail::Block* snapshot_ = nullptr;
+  mutable std::atomic<State> state_{State::frozen};
 };
 
 }  // namespace troth

@@ -61,7 +61,12 @@ class future {
 // A future that is already set.
 template <class T>
 [[nodiscard]] future<T> ready(const T& value) {
-  return detail::Access::adopt<future<T>>(detail::new_ready(detail::encode_value(value)));
+  return detail::Access::adopt<future<T>>(detail::new_ready(detail::encode_value(value, false)));
+}
+template <class T>
+  requires std::is_same_v<T, std::remove_cvref_t<T>>
+[[nodiscard]] future<T> ready(T&& value) {
+  return detail::Access::adopt<future<T>>(detail::new_ready(detail::encode_value(value, true)));
 }
 
 [[nodiscard]] inline future<void> ready() {

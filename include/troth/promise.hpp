@@ -39,7 +39,11 @@ class promise {
 
   template <class Same = T>
   void set_value(const std::type_identity_t<Same>& value) {
-    set([&] { return detail::encode_value<T>(value); });
+    set([&] { return detail::encode_value<T>(value, false); });
+  }
+  template <class Same = T>
+  void set_value(std::type_identity_t<Same>&& value) {
+    set([&] { return detail::encode_value<T>(value, true); });
   }
   template <class Future>
     requires(std::is_base_of_v<future<T>, Future> && !std::is_convertible_v<Future, T>)

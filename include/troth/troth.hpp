@@ -9,3 +9,4 @@
 #include "troth/promise.hpp"
 #include "troth/spawn.hpp"
 #include "troth/task.hpp"
+#include "troth/value_traits.hpp"

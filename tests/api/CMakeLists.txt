@@ -3,11 +3,18 @@ link_libraries(troth::troth)
 
 add_executable(api_cases main.cpp await_cases.cpp blocked_cases.cpp error_cases.cpp hint_cases.cpp random_cases.cpp
                          reclamation_cases.cpp task_cases.cpp value_cases.cpp)
+set(TROTH_TYPES_SEED 1 CACHE STRING "The seed of the types that api_types sends")
+add_custom_command(OUTPUT type_cases.cpp DEPENDS generate_types.py
+  COMMAND ${Python3_EXECUTABLE} ${CMAKE_CURRENT_SOURCE_DIR}/generate_types.py ${TROTH_TYPES_SEED} 32 type_cases.cpp)
+add_executable(api_types main.cpp type_cases.cpp)
+target_include_directories(api_types PRIVATE .)
+target_compile_options(api_types PRIVATE -O1 -w)
 add_executable(api_result result_program.cpp)
 add_executable(api_report result_program.cpp)
 target_compile_definitions(api_report PRIVATE REPORT)
 
 troth_python_test(api_compile_errors compile_test.py)
+troth_python_test(api_compile_flawed_types flawed_types_test.py)
 foreach(shape OneWorker ManyWorkers ManyNodes SharedMemory Tcp Machines TwoDomains SizeLimit)
   troth_python_test(api_${shape} api_test.py ${shape})
 endforeach()

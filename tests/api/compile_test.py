@@ -55,7 +55,7 @@ MISUSES = {
     "(void)[]() -> Own { co_await troth::ready(1); }();": "returns troth::task<T> can await a future",
     "(void)[]() -> Own { co_await echo(1); }();": "returns troth::task<T> can await a task",
     "troth::run<give<int>>(0, nullptr);": "the root task must take",
-    "troth::buffer<int*> rows(3);": "troth::buffer holds plain data",
+    "troth::buffer<int*> rows(3);": "a buffer holds plain data",
     "troth::spawn<give<std::vector<troth::promise<int>>>>();": "a value cannot hold a promise",
     "troth::promise<int> p; troth::spawn<take<troth::promise<int>>>(p);": "with std::move",
 }

@@ -1,4 +1,5 @@
 // What may be a value, and buffers.
+#include <algorithm>
 #include <bit>
 #include <limits>
 #include <map>
@@ -177,12 +178,101 @@ CASE(a_buffer_reads_like_a_container) {
   expect(none.empty() && none.begin() == none.end() && buffer<long>(0).empty());
 }
 
-CASE(a_buffer_is_never_copied_inside_a_machine) {
-  const buffer<long> made = counting(5000, 0);
-  expect_equal(address_of(buffer<long>(made)), address_of(made));
+CASE(a_buffer_that_is_moved_is_never_copied_inside_a_machine) {
+  buffer<long> made = counting(5000, 0);
+  const std::uintptr_t built_at = address_of(made);
+  const future<buffer<long>> value = ready(std::move(made));
+  const buffer<long>& read = co_await value;
+  expect_equal(address_of(read), built_at);
+  expect_equal(address_of(buffer<long>(read)), built_at);
   const std::uint32_t neighbour = troth::machines() == 1 ? troth::nodes() - 1 : troth::this_node();
-  expect_equal(co_await spawn<address_of<long>>(on(neighbour), made), address_of(made));
-  expect_equal(co_await spawn<address_of<long>>(on(neighbour), ready(made)), address_of(made));
+  expect_equal(co_await spawn<address_of<long>>(on(neighbour), read), built_at);
+  expect_equal(co_await spawn<address_of<long>>(on(neighbour), value), built_at);
+
+  std::vector<buffer<long>> nested(1);
+  nested[0] = counting(5000, 0);
+  const std::uintptr_t nested_at = address_of(nested[0]);
+  const auto back = co_await spawn<same<std::vector<buffer<long>>>>(on(neighbour), std::move(nested));
+  expect_equal(address_of(back[0]), nested_at);
+}
+
+CASE(a_buffer_that_is_sent_often_unchanged_is_copied_once) {
+  const buffer<long> made = counting(5000, 0);
+  const std::uintptr_t first = address_of(buffer<long>(made));
+  expect_equal(co_await spawn<address_of<long>>(on(troth::this_node()), made), first);
+  expect_equal(address_of(co_await ready(made)), first);
+}
+
+long last_of(const buffer<long>& elements) { return elements[elements.size() - 1]; }
+long last_inside(const std::optional<buffer<long>>& held) { return last_of(*held); }
+
+CASE(a_reader_sees_a_buffer_as_it_was_sent) {
+  std::optional<buffer<long>> scratch(std::in_place, 1000);
+  const std::span out(scratch->mutable_data(), scratch->size());
+  std::vector<future<long>> seen;
+  std::vector<long> wanted;
+  const auto refill = [&] { std::ranges::fill(out, wanted.emplace_back(wanted.size() % 3)); };
+  for (long i = 0; i < 50; ++i) {
+    refill();
+    seen.push_back(spawn<last_of>(on(i), *scratch));
+    refill();
+    seen.push_back(spawn<last_inside>(on(i), scratch));
+    refill();
+    seen.push_back(spawn<last_of>(on(i), ready(*scratch)));
+    refill();
+    promise<buffer<long>> later;
+    later.set_value(*scratch);
+    seen.push_back(spawn<last_of>(on(i), later.get_future()));
+    refill();
+    seen.push_back(spawn<last_of>(on(i), buffer<long>(*scratch)));
+  }
+  expect(co_await spawn<same<std::vector<long>>>(seen) == wanted);
+}
+
+// Its destructor is a loop, so that only the runtime's recursion is tested.
+class Nest {
+ public:
+  explicit Nest(std::vector<Nest> inner = {}) : inner_(std::move(inner)) {}
+  Nest(Nest&&) = default;
+  Nest& operator=(Nest&&) = default;
+  ~Nest() {
+    while (!inner_.empty()) inner_ = std::vector(std::move(inner_[0].inner_));
+  }
+  [[nodiscard]] const std::vector<Nest>& inner() const { return inner_; }
+
+ private:
+  std::vector<Nest> inner_;
+};
+
+}  // namespace
+
+template <>
+struct troth::value_traits<Nest> {
+  static const std::vector<Nest>& save(const Nest& nest) { return nest.inner(); }
+  static Nest load(std::vector<Nest> inner) { return Nest(std::move(inner)); }
+};
+
+namespace {
+
+Nest nested(long depth) {
+  Nest nest;
+  for (; depth > 0; --depth) {
+    std::vector<Nest> inner;
+    inner.push_back(std::move(nest));
+    nest = Nest(std::move(inner));
+  }
+  return nest;
+}
+
+long depth_of(const Nest& nest) {
+  long depth = 0;
+  for (const Nest* at = &nest; !at->inner().empty(); at = at->inner().data()) ++depth;
+  return depth;
+}
+
+// Sanitizers cannot follow a change of stack.
+SPECIAL_CASE(a_value_may_nest_deeper_than_any_stack) {
+  expect_equal(co_await spawn<depth_of>(on(1), spawn<nested>(on(0), 3'000'000L)), 3'000'000);
 }
 
 CASE(a_buffer_is_frozen_once_copied_set_or_sent) {

@@ -27,7 +27,7 @@ class Argument {
  public:
   // NOLINTBEGIN(*-explicit-constructor): these are the conversions that spawn accepts
   Argument(const T& value) : value_(&value) {
-    static_assert(!holds_promise<T>(), "troth: pass a promise, or what holds one, with std::move");
+    static_assert(!holds<Any<promise>, T>, "troth: pass a promise, or what holds one, with std::move");
   }
   Argument(T&& value) : value_(&value), movable_(&value) {}
   Argument(const future<T>& input) : input_(&input), passing_(Passing::future) {}
@@ -58,6 +58,7 @@ class Argument {
     if constexpr (is_a<T, future>) {
       if (movable_ != nullptr) return sink.moved(*movable_, Role::future);
     }
+    sink.given_up = movable_ != nullptr || converted_;
     encode(sink, converted_ ? *converted_ : *value_);
   }
 

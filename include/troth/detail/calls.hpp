@@ -45,6 +45,8 @@ std::uint32_t register_kind(const TaskKind& kind);
 void* allocate(std::size_t bytes);
 void deallocate(void* memory, std::size_t bytes) noexcept;
 Block* new_block(std::size_t bytes);
+// Returns a new reference to a copy of `original`. That is `latest`, which is first replaced if it differs.
+Slice share_snapshot(const Slice& original, Block*& latest);
 Parcel* new_parcel(const ParcelShape& shape);
 void retain(Cell* cell) noexcept;
 void release(Cell* cell) noexcept;

@@ -1,6 +1,7 @@
 // Turns values into parcels and back. Fields are written one by one, so padding never leaves a struct.
 #pragma once
 
+#include <bit>
 #include <cstring>
 #include <utility>
 
@@ -8,6 +9,7 @@
 #include "troth/detail/calls.hpp"
 #include "troth/detail/decoded.hpp"
 #include "troth/detail/prefetch.hpp"
+#include "troth/detail/stack.hpp"
 #include "troth/detail/traits.hpp"
 
 namespace troth::detail {
@@ -49,20 +51,25 @@ struct Access {
     return Promise(handle.cell, handle.role != Role::promise);
   }
   template <class T>
-  static Slice share(const buffer<T>& from) {
-    return from.share();
+  static Slice share(const buffer<T>& from, bool given_up) {
+    return from.share(given_up);
   }
   template <class Buffer>
   static Buffer adopt(Slice slice, bool borrowed) {
     Buffer made;
     made.slice_ = slice;
-    made.borrowed_ = borrowed;
+    if (borrowed) made.set(Buffer::State::borrowed);
     return made;
   }
 };
 
+struct Pass {
+  bool given_up = false;  // what is being written is an rvalue
+  GrowingStack stack;
+};
+
 // The first pass over a value.
-struct Measurer {
+struct Measurer : Pass {
   ParcelShape shape;
 
   void bytes(const void* /*from*/, std::size_t size) { shape.body_bytes += size; }
@@ -78,15 +85,15 @@ struct Measurer {
   void moved(const promise<T>& /*from*/) {
     ++shape.handles;
   }
-  template <class T>
-  void array(const buffer<T>& from) {
+  template <class Elements>
+  void array(const Elements& from) {
     ++shape.buffers;
-    shape.buffer_bytes += from.size() * sizeof(T);
+    shape.buffer_bytes += from.size() * sizeof(typename Elements::value_type);
   }
 };
 
 // The second pass, into a parcel of the measured shape.
-class Writer {
+class Writer : public Pass {
  public:
   explicit Writer(Parcel& into)
       : body_(into.body), handle_(into.handles().data()), slice_(into.buffers().data()) {}
@@ -109,7 +116,14 @@ class Writer {
   }
   template <class T>
   void array(const buffer<T>& from) {
-    *slice_++ = Access::share(from);
+    *slice_++ = Access::share(from, given_up);
+  }
+  // As a buffer, so that its reader finds it aligned.
+  template <class T, std::size_t Extent>
+  void array(std::span<T, Extent> from) {
+    buffer<std::remove_const_t<T>> copy(from.size());
+    if (!from.empty()) std::memcpy(static_cast<void*>(copy.mutable_data()), from.data(), from.size_bytes());
+    *slice_++ = Access::share(copy, true);
   }
 
  private:
@@ -120,11 +134,26 @@ class Writer {
 
 template <class Sink, class T>
 void encode(Sink& sink, const T& value) {
+  static_assert(
+      alignof(T) <= most_alignment,
+      "troth: a value cannot be aligned to over 64 bytes; lower its alignas, or put it in a std::vector");
+  if constexpr (Recursive<T>) {
+    if (sink.stack.is_low()) return sink.stack.grow_for([&] { encode(sink, value); });
+  }
   if constexpr (is_flat<T>()) {
-    sink.bytes(&value, sizeof value);
+    sink.bytes(std::addressof(value), sizeof value);
+  } else if constexpr (Saved<T>) {
+    const auto write = [&]<class Part>(const Part& part) {
+      if constexpr (is_span<Part>) {
+        sink.array(part);
+      } else {
+        encode(sink, part);
+      }
+    };
+    with_saved(value, [&](const auto&... part) { (write(part), ...); });
   } else if constexpr (std::is_same_v<T, long double>) {
     sink.bytes(&value, long_double_bytes);
-  } else if constexpr (is_a<T, std::complex>) {
+  } else if constexpr (Scalar<T>) {
     encode(sink, std::array{value.real(), value.imag()});
   } else if constexpr (is_a<T, future>) {
     sink.shared(Access::cell(value), Role::future);
@@ -168,11 +197,14 @@ Parcel* build_parcel(const Write& write) {
 }
 
 template <class T>
-Parcel* encode_value(const T& value) {
-  static_assert(!holds_promise<T>(),
+Parcel* encode_value(const T& value, bool given_up) {
+  static_assert(!holds<Any<promise>, T>,
                 "troth: a value cannot hold a promise, because many may read it and only one may set it; "
                 "pass the promise as an argument");
-  return build_parcel([&](auto& sink) { encode(sink, value); });
+  return build_parcel([&](auto& sink) {
+    sink.given_up = given_up;
+    encode(sink, value);
+  });
 }
 
 // Reads a parcel from its start, and never past its end.
@@ -189,7 +221,9 @@ class Reader {
         consumes_(consumes),
         borrows_(borrows) {}
 
-  void set_borrowing(bool borrows) { borrows_ = borrows; }
+  // Returns how it was.
+  bool set_borrowing(bool borrows) { return std::exchange(borrows_, borrows); }
+  GrowingStack& stack() { return stack_; }
 
   std::span<const std::byte> take(std::size_t size) {
     expect(size <= body_.size());
@@ -224,8 +258,15 @@ class Reader {
     if (slot.owner != nullptr && !borrows_) slot.owner->references.fetch_add(1, std::memory_order_relaxed);
     return Access::adopt<Buffer>(slot, borrows_);
   }
-  static void expect(bool holds) {
-    if (!holds) refuse_mismatch();
+  // It lasts as long as the parcel.
+  template <class Span>
+  Span span() {
+    using Element = typename Span::value_type;
+    const Slice& slot = next(slices_);
+    return Span(reinterpret_cast<const Element*>(slot.data), slot.size / sizeof(Element));
+  }
+  static void expect(bool condition) {
+    if (!condition) refuse_mismatch();
   }
 
  private:
@@ -242,10 +283,58 @@ class Reader {
   std::span<Slice> slices_;
   bool consumes_;
   bool borrows_;
+  GrowingStack stack_;
 };
 
 template <class T>
 T decode(Reader& reader);
+
+template <class T>
+T from_bytes(const std::byte* bytes) {
+  std::array<std::byte, sizeof(T)> aligned;
+  std::memcpy(aligned.data(), bytes, sizeof(T));
+  return std::bit_cast<T>(aligned);
+}
+
+// What T's hook saved, as a tuple. A hook may keep what it is given, so nothing in it is borrowed but spans.
+template <Saved T>
+auto decode_saved(Reader& reader) {
+  const auto read = [&]<class Part>(TypeList<Part>) {
+    if constexpr (is_span<Part>) {
+      return reader.span<std::span<const typename Part::value_type, Part::extent>>();
+    } else {
+      return decode<Part>(reader);
+    }
+  };
+  const bool borrowed = reader.set_borrowing(false);
+  auto parts = [&]<class... Parts>(TypeList<Parts...>) {
+    return std::tuple<decltype(read(TypeList<Parts>{}))...>{read(TypeList<Parts>{})...};
+  }(parts_of<T>());
+  reader.set_borrowing(borrowed);
+  return parts;
+}
+
+template <Saved T, class... Parts>
+T load(std::tuple<Parts...>&& parts) {
+  constexpr bool loads = requires {
+    { value_traits<T>::load(std::declval<Parts>()...) } -> std::convertible_to<T>;
+  };
+  static_assert(loads,
+                "troth: value_traits<T> needs a static T load(...) that takes what its save returns, one "
+                "parameter for each element of a tuple");
+  if constexpr (loads) {
+    return std::apply([](Parts&... part) -> T { return value_traits<T>::load(std::move(part)...); }, parts);
+  } else {
+    __builtin_unreachable();
+  }
+}
+
+template <class T>
+[[gnu::noinline]] T decode_on_new_stack(Reader& reader) {
+  std::optional<T> decoded;
+  reader.stack().grow_for([&] { decoded.emplace(decode<T>(reader)); });
+  return std::move(*decoded);
+}
 
 template <class T>
 T decode_sequence(Reader& reader) {
@@ -266,9 +355,14 @@ T decode_sequence(Reader& reader) {
         sequence.assign(first, first + count);
       }
     }
-    if (sequence.size() != count) {
-      sequence.resize(count);
-      std::memcpy(static_cast<void*>(sequence.data()), bytes.data(), bytes.size());
+    if constexpr (std::default_initializable<Element>) {
+      if (sequence.size() != count) {
+        sequence.resize(count);
+        std::memcpy(static_cast<void*>(sequence.data()), bytes.data(), bytes.size());
+      }
+    } else {
+      for (std::size_t i = sequence.size(); i < count; ++i)
+        sequence.push_back(from_bytes<Element>(bytes.data() + i * sizeof(Element)));
     }
   } else {
     reader.expect_elements(count, 0);
@@ -300,15 +394,18 @@ T decode_alternative(Reader& reader, std::size_t wanted) {
 // Braces decode members from left to right. Nothing is default-constructed, which would make a promise.
 template <class T>
 T decode(Reader& reader) {
+  if constexpr (Recursive<T>) {
+    if (reader.stack().is_low()) return decode_on_new_stack<T>(reader);
+  }
   if constexpr (is_flat<T>()) {
-    T value;
-    std::memcpy(static_cast<void*>(&value), reader.take(sizeof value).data(), sizeof value);
-    return value;
+    return from_bytes<T>(reader.take(sizeof(T)).data());
+  } else if constexpr (Saved<T>) {
+    return load<T>(decode_saved<T>(reader));
   } else if constexpr (std::is_same_v<T, long double>) {
     T value = 0;
     std::memcpy(&value, reader.take(long_double_bytes).data(), long_double_bytes);
     return value;
-  } else if constexpr (is_a<T, std::complex>) {
+  } else if constexpr (Scalar<T>) {
     const auto [real, imaginary] = decode<std::array<typename T::value_type, 2>>(reader);
     return {real, imaginary};
   } else if constexpr (is_a<T, future>) {

@@ -33,11 +33,14 @@ template <class T>
 Fragment fragment_of(const T& value, const Descent& descent);
 
 template <class T>
-void render(Fragment& out, const T& value, [[maybe_unused]] const Descent& descent) {
+void render(Fragment& out, const T& value, [[maybe_unused]] const Descent& descent, GrowingStack& stack) {
+  if constexpr (Recursive<T>) {
+    if (stack.is_low()) return stack.grow_for([&] { render(out, value, descent, stack); });
+  }
   [[maybe_unused]] const char* separator = "";
   [[maybe_unused]] const auto item = [&](const auto& each) {
     out.text += std::exchange(separator, ", ");
-    render(out, each, descent);
+    render(out, each, descent, stack);
   };
   if constexpr (std::is_same_v<T, NoValue>) {
     return;
@@ -62,6 +65,11 @@ void render(Fragment& out, const T& value, [[maybe_unused]] const Descent& desce
     value ? item(*value) : item(std::string("none"));
   } else if constexpr (is_a<T, std::variant>) {
     std::visit(item, value);
+  } else if constexpr (AsBytes<T>) {
+    static_assert(misused<T>,
+                  "troth: a type declared as_bytes has no text, so it cannot be in the job's result");
+  } else if constexpr (Saved<T>) {
+    with_saved(value, [&](const auto&... part) { item(std::tie(part...)); });
   } else if constexpr (Tuple<T> || Struct<T>) {
     out.text += '{';
     with_members(value, [&](auto /*types*/, const auto&... member) { (item(member), ...); });
@@ -76,7 +84,8 @@ void render(Fragment& out, const T& value, [[maybe_unused]] const Descent& desce
 template <class T>
 Fragment fragment_of(const T& value, const Descent& descent) {
   Fragment made;
-  render(made, value, descent);
+  GrowingStack stack;
+  render(made, value, descent, stack);
   return made;
 }
 

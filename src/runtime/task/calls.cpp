@@ -79,6 +79,20 @@ Block* new_block(std::size_t bytes) {
   return worker().new_block(bytes);
 }
 
+Slice share_snapshot(const Slice& original, Block*& latest) {
+  // Threads may copy one const buffer at once. Each takes the snapshot out while it works on it.
+  const std::atomic_ref slot(latest);
+  Block* snapshot = slot.exchange(nullptr);
+  if (snapshot != nullptr && std::memcmp(snapshot->data(), original.data, original.size) != 0)
+    release(std::exchange(snapshot, nullptr));
+  if (snapshot == nullptr) {
+    snapshot = new_block(original.size);
+    std::memcpy(snapshot->data(), original.data, original.size);
+  }
+  if (Block* const other = slot.exchange(Worker::retain(*snapshot))) release(other);
+  return {snapshot, snapshot->data(), original.size};
+}
+
 [[gnu::flatten]] Parcel* new_parcel(const ParcelShape& shape) {
   if (shape.body_bytes + shape.buffer_bytes >= runtime::Budget::notable_bytes) {
     check_size(shape.body_bytes + shape.buffer_bytes);

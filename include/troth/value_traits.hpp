@@ -1,0 +1,31 @@
+// The hook that makes any class a value. See "Your own types" in docs/api.md.
+#pragma once
+
+#include <concepts>
+
+namespace troth {
+
+// Specialise it, before the type is first spawned with, in one of two ways:
+//
+//   template <> struct troth::value_traits<Grid> {
+//     static auto save(const Grid& grid) { return std::tuple(grid.width(), grid.cells()); }
+//     static Grid load(int width, std::span<const double> cells);
+//   };
+//   template <> struct troth::value_traits<Vec3> : troth::as_bytes {};
+template <class T>
+struct value_traits {};
+
+// Says that a trivially copyable type holds no address, so that its bytes mean the same on every node.
+struct as_bytes {};
+
+namespace detail {
+
+template <class T>
+concept AsBytes = std::derived_from<value_traits<T>, as_bytes>;
+template <class T>
+concept Saved = requires(const T& value) { value_traits<T>::save(value); };
+template <class T>
+concept Declared = AsBytes<T> || Saved<T>;
+
+}  // namespace detail
+}  // namespace troth
