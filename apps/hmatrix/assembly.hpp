@@ -72,9 +72,9 @@ class Assembler {
   }
 
   static void assemble_low_rank(const Problem& problem, Block block, SumPromises<K> result) {
-    const LowRank<Matrix> factors = K::assemble_low_rank(problem, block);
-    result.left[0].set_value(factors.left);
-    result.right[0].set_value(factors.right);
+    LowRank<Matrix> factors = K::assemble_low_rank(problem, block);
+    result.left[0].set_value(std::move(factors.left));
+    result.right[0].set_value(std::move(factors.right));
   }
 
   static Skeleton choose_skeleton(const Problem& problem, Block block) {

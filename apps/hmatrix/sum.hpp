@@ -155,10 +155,10 @@ class Summer {
   static void add_low_rank(const typename K::Settings& settings, Block block,
                            const std::vector<TermShape>& shapes, const std::vector<Matrix>& matrices,
                            SumPromises<K> result) {
-    const LowRank<Matrix> total = K::add_low_rank(settings, block, shapes, matrices);
+    LowRank<Matrix> total = K::add_low_rank(settings, block, shapes, matrices);
     for (auto& test : result.too_large) test.set_value(total.too_large);
-    result.left[0].set_value(total.left);
-    result.right[0].set_value(total.right);
+    result.left[0].set_value(std::move(total.left));
+    result.right[0].set_value(std::move(total.right));
   }
 
   static Gram gram(const typename K::Settings& settings, TermMask present,
