@@ -86,7 +86,7 @@ troth::task<double> time_hot(Settings settings) {
       std::chrono::milliseconds(settings.scaled(200)));  // attaches are still on their way
 
   const Stamp set = Stamp::now();
-  hot.set_value(value);
+  hot.set_value(std::move(value));
   envelope.set_value({hot.get_future()});
   for (std::size_t node = 0; node < nodes; ++node) {
     if (!is_early(node)) groups[node] = attach(node);
