@@ -2,7 +2,7 @@ file(GLOB sources CONFIGURE_DEPENDS */*.cpp)
 add_library(troth STATIC ${sources})
 add_library(troth::troth ALIAS troth)
 target_include_directories(troth PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
-target_link_libraries(troth PUBLIC troth_flags PRIVATE troth_net troth_memory)
+target_link_libraries(troth PUBLIC troth_flags PRIVATE troth_rma troth_memory)
 if(TROTH_BACKTRACES)
   target_link_libraries(troth PRIVATE ${TROTH_BACKTRACE_LIBRARY})
   set_source_files_properties(node/crash.cpp PROPERTIES COMPILE_OPTIONS -idirafter${TROTH_BACKTRACE_HEADERS}

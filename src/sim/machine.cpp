@@ -40,8 +40,8 @@ Machine::Machine(const Surroundings& around, runtime::DomainIndex index, std::ui
       domain_(runtime::Domain::create(mapping_.bytes(), around.attempt, index, around.settings.memory_bytes,
                                       around.timeline, *this)),
       awake_(domain_.scheduler.workers(), true) {
-  const runtime::MakeTransport make_transport = [&](net::ReceiveBuffers& buffers) {
-    return around_.network.connect(index, domain_.region, buffers, [this] { wake_agent(); });
+  const runtime::MakeTransport make_transport = [&](const rma::Endpoint& endpoint) {
+    return around_.network.connect(endpoint, [this] { wake_agent(); });
   };
   runtime::Host& host = *this;
   agent_ = std::make_unique<runtime::Agent>(domain_, host, make_transport, options);

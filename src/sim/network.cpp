@@ -1,108 +1,110 @@
 #include "sim/network.hpp"
 
 #include <algorithm>
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <boost/smart_ptr/intrusive_ref_counter.hpp>
 #include <cmath>
-#include <cstring>
-#include <deque>
 #include <unordered_map>
 #include <utility>
 
-#include "net/region.hpp"
+#include "rma/agent.hpp"
 #include "sim/verdict.hpp"
 
 namespace troth::sim {
 namespace {
 
-using net::Bytes;
-using net::Event;
-using net::Peer;
-using net::Verb;
+using rma::Bytes;
+using rma::Completion;
+using rma::Peer;
+using rma::Post;
 
 // As in the TCP transport.
 constexpr std::size_t packet_bytes = std::size_t{128} << 10;
-constexpr std::size_t frame_bytes = 16;
 constexpr Duration lone_ack = 40ms;
 constexpr Duration unreachable_after = 3s;
 
-struct Step {
-  net::Operation operation;  // its `gather` is in `pieces`
-  std::vector<std::byte> copied;
-  std::vector<Bytes> pieces;
-  std::vector<std::byte> result;
-};
+// A chain on its way. Its count is not atomic, since a thread could be preempted there.
+struct Flight : boost::intrusive_ref_counter<Flight, boost::thread_unsafe_counter> {
+  Flight(Peer from, const Post& post)
+      : from(from), record(post.record().begin(), post.record().end()), unsent_bytes(post.wire_bytes()) {}
+  [[nodiscard]] const Post& post() const { return *reinterpret_cast<const Post*>(record.data()); }
 
-// It travels to its target, and back if anyone waits for it.
-struct Chain {
-  Peer from = 0;
-  Peer to = 0;
-  net::Delivery delivery;
-  std::deque<Step> steps;
-  std::size_t unsent_bytes = 0;
+  Peer from;
+  std::vector<std::byte> record;
+  std::size_t unsent_bytes;
   Duration extra_delay{};
-  bool applied = false;
-  net::Status status = net::Status::ok;
 };
-using ChainPointer = std::shared_ptr<Chain>;
+using FlightPointer = boost::intrusive_ptr<Flight>;
 
 Duration time_for(std::size_t bytes, double bytes_per_nanosecond) {
   return Duration(static_cast<std::int64_t>(static_cast<double>(bytes) / bytes_per_nanosecond));
 }
 
-void take_sources(Step& step) {
-  const std::span<const Bytes> gather = std::exchange(step.operation.gather, {});
-  const std::size_t size = net::total_size(gather);
-  expect(std::max(size, step.operation.into.size()) <= net::max_transfer_bytes, "an operation is too large");
-  if (gather.empty()) return;
-  const std::size_t copies = size <= net::inline_bytes               ? gather.size()
-                             : gather[0].size() <= net::inline_bytes ? 1
-                                                                     : 0;
-  for (const Bytes piece : gather.first(copies))
-    step.copied.insert(step.copied.end(), piece.begin(), piece.end());
-  step.pieces.assign(1, step.copied);
-  for (const Bytes piece : gather.subspan(copies)) step.pieces.push_back(piece);
+void apply(const Flight& flight, rma::Agent& agent) {
+  const Post& post = flight.post();
+  const rma::ParsedFrame parsed = rma::parse_frame(post.frame());
+  if (post.large_bytes == 0)
+    return expect(agent.apply_whole(flight.from, parsed).empty(), "a chain is malformed");
+  rma::Room room;
+  expect(agent.begin(flight.from, parsed, room).empty(), "a chain is malformed");
+  std::span<std::byte> rest = room.bytes;
+  const auto land = [&](Bytes piece) {
+    piece = piece.first(std::min(piece.size(), rest.size()));
+    std::ranges::copy(piece, rest.begin());
+    rest = rest.subspan(piece.size());
+  };
+  land(post.copied());
+  std::ranges::for_each(post.pieces(), land);
+  agent.apply_rest(flight.from, parsed.frame, parsed.code, room);
 }
 
 }  // namespace
 
-class Network::Endpoint final : public net::Transport {
+// One domain's end of the network. Only poll() and seal() have places where a thread can be preempted.
+class Network::Card final : public rma::Transport {
  public:
-  Endpoint(Network& network, Peer self, std::span<std::byte> region, net::ReceiveBuffers& buffers,
-           std::function<void()> readable)
-      : network_(network),
+  Card(Network& network, const rma::Endpoint& endpoint, std::function<void()> readable)
+      : exposure(endpoint),
+        network_(network),
         timeline_(network.timeline_),
         model_(network.model_),
-        self_(self),
-        region_(region),
-        buffers_(buffers),
+        self_(endpoint.self),
         readable_(std::move(readable)) {}
 
-  void post(Peer to, std::span<const net::Operation> operations, const net::Delivery& delivery) override {
-    expect(to != self_ && to < network_.endpoints_.size(), "a chain was posted to a domain that is no peer");
-    const auto chain = std::make_shared<Chain>(Chain{self_, to, delivery});
-    for (const net::Operation& operation : operations) {
-      Step& step = chain->steps.emplace_back(Step{operation});
-      take_sources(step);
-      chain->unsent_bytes += frame_bytes + net::total_size(step.pieces);
-      if (operation.verb == Verb::send) chain->extra_delay += network_.tap_(self_, to, operation.gather[0]);
-    }
-    enqueue(to, chain, delivery.patience);
+  std::unique_ptr<rma::Driver> make_driver(rma::Port& port, rma::Allocator& allocator) override;
+
+  void send(const Post& post) {
+    expect(post.to < network_.cards_.size(), "a chain was posted to a domain that is no peer");
+    const FlightPointer flight(new Flight(self_, post));
+    flight->extra_delay = show_to_tap(post);
+    Queue& queue = queues_[post.to];
+    queue.chains.emplace(post.priority, flight);
+    const Duration patience = flight->unsent_bytes < packet_bytes ? post.patience : 0ns;
+    queue.due = std::min(queue.due, timeline_.now() + patience);
+    traffic_.queued_bytes += flight->unsent_bytes;
+    traffic_.held_bytes += post.record_bytes;
   }
 
-  void flush(bool all) override {
+  // With `all`, nothing waits out its patience.
+  void release(bool all) {
     for (auto& [peer, queue] : queues_)
       queue.released = queue.released || all || queue.due <= timeline_.now();
     transmit();
   }
 
-  void poll(std::vector<Event>& events) override {
-    for (std::vector<std::byte>& view : lent_) std::ranges::fill(view, std::byte{0xdd});
-    lent_.clear();
-    for (const Peer peer : std::exchange(silent_, {}))
-      events.push_back({.kind = Event::Kind::unreachable, .peer = peer});
-    for (const ChainPointer& chain : std::exchange(arrived_, {})) {
-      chain->applied ? complete(*chain, events) : serve(chain, events);
+  void poll(rma::Agent& agent) {
+    for (const Completion& completion : std::exchange(completions_, {})) agent.raise(completion);
+    ++appliers_;
+    for (const FlightPointer& flight : std::exchange(arrived_, {})) {
+      apply(*flight, agent);
+      if (flight->post().receipt != 0) acknowledge(*flight);
     }
-    flush(false);
+    --appliers_;
+  }
+
+  void seal() override {
+    exposure.sealed.store(true);
+    while (appliers_ != 0) timeline_.sleep(1us);
   }
 
   [[nodiscard]] Instant next_deadline() const override {
@@ -113,11 +115,13 @@ class Network::Endpoint final : public net::Transport {
     return next;
   }
   [[nodiscard]] int descriptor() const override { return -1; }
-  [[nodiscard]] net::Traffic traffic() const override { return traffic_; }
+  [[nodiscard]] rma::Traffic traffic() const override { return traffic_; }
+
+  rma::Exposure exposure;
 
  private:
   struct Queue {
-    std::multimap<std::int64_t, ChainPointer> chains;  // by priority
+    std::multimap<std::int64_t, FlightPointer> chains;  // by priority
     Instant due = Instant::max();
     bool released = false;
   };
@@ -127,11 +131,15 @@ class Network::Endpoint final : public net::Transport {
     Instant last_arrival;
   };
 
-  void enqueue(Peer to, const ChainPointer& chain, Duration patience) {
-    Queue& queue = queues_[to];
-    queue.chains.emplace(chain->delivery.priority, chain);
-    queue.due = std::min(queue.due, timeline_.now() + (chain->unsent_bytes < packet_bytes ? patience : 0ns));
-    traffic_.queued_bytes += chain->unsent_bytes;
+  Duration show_to_tap(const Post& post) {
+    const rma::ParsedFrame parsed = rma::parse_frame(post.frame());
+    network_.program_.read(parsed.code);
+    rma::Notice notice;
+    for (const rma::Step& step : network_.program_.steps()) {
+      if (step.verb >= rma::Verb::notify) notice = step.notice;
+    }
+    const Bytes large = post.copied_bytes != 0 || post.piece_count == 0 ? post.copied() : post.pieces()[0];
+    return network_.tap_(self_, post.to, notice, post.large_bytes == 0 ? parsed.payload : large);
   }
 
   [[nodiscard]] Duration cost_of(std::size_t bytes) const {
@@ -178,15 +186,16 @@ class Network::Endpoint final : public net::Transport {
     if (ready_at(*next) > now) return transmit_at(ready_at(*next));
     const Peer to = next->first;
     auto& chains = next->second.chains;
-    std::vector<ChainPointer> ended;
+    std::vector<FlightPointer> ended;
     std::size_t bytes = 0;
     while (!chains.empty() && bytes < packet_bytes) {
-      Chain& chain = *chains.begin()->second;
+      Flight& chain = *chains.begin()->second;
       const std::size_t part = std::min(chain.unsent_bytes, packet_bytes - bytes);
       bytes += part;
       chain.unsent_bytes -= part;
-      // A copy would be an atomic update, at which a timer could enter this function too.
-      if (chain.unsent_bytes == 0) ended.push_back(std::move(chains.extract(chains.begin()).mapped()));
+      if (chain.unsent_bytes != 0) break;
+      traffic_.held_bytes -= chain.record.size();
+      ended.push_back(chains.extract(chains.begin()).mapped());
     }
     if (chains.empty()) queues_.erase(next);
     traffic_.queued_bytes -= bytes;
@@ -199,10 +208,9 @@ class Network::Endpoint final : public net::Transport {
     sending_until_ = now + cost_of(bytes);
     transmit_at(sending_until_);
     const Instant arrival = reach(to) + model_.packet_cost;
-    timeline_.at(model_.pipes ? through_pipe(to, bytes, arrival) : arrival,
-                 [target = network_.endpoints_[to], bytes, ended = std::move(ended)] {
-                   target->receive(bytes, ended);
-                 });
+    timeline_.at(
+        model_.pipes ? through_pipe(to, bytes, arrival) : arrival,
+        [target = network_.cards_[to], bytes, ended = std::move(ended)] { target->receive(bytes, ended); });
   }
 
   // Delays a packet that would have arrived at `arrival`. A pipe keeps its packets in order.
@@ -218,90 +226,88 @@ class Network::Endpoint final : public net::Transport {
   Instant reach(Peer peer) {
     const Instant open = network_.open_at(self_, peer);
     if (open - timeline_.now() > unreachable_after) {
-      timeline_.at(timeline_.now() + unreachable_after, [this, peer] {
-        silent_.push_back(peer);
-        readable_();
-      });
+      timeline_.at(timeline_.now() + unreachable_after,
+                   [this, peer] { complete({.kind = Completion::Kind::unreachable, .peer = peer}); });
     }
     return open + model_.latency;
   }
 
-  void receive(std::size_t bytes, const std::vector<ChainPointer>& chains) {
+  void receive(std::size_t bytes, const std::vector<FlightPointer>& chains) {
     use_cpu(bytes);
     receiving_until_ = std::max(receiving_until_, timeline_.now()) + cost_of(bytes);
-    for (const ChainPointer& chain : chains) {
+    for (const FlightPointer& chain : chains) {
       deliver(receiving_until_ + std::exchange(chain->extra_delay, {}) + network_.mishap(), chain);
     }
   }
 
-  void deliver(Instant time, const ChainPointer& chain) {
+  void deliver(Instant time, const FlightPointer& chain) {
     timeline_.at(time, [this, chain] {
       arrived_.push_back(chain);
       readable_();
     });
   }
 
-  Event land_send(Peer from, const Step& step) {
-    const std::size_t size = net::total_size(step.pieces);
-    const bool owned = size > net::inline_bytes;
-    // A view has no alignment.
-    std::byte* const start = owned ? buffers_.take(size) : lent_.emplace_back(size + 1).data() + 1;
-    std::byte* next = start;
-    for (const Bytes piece : step.pieces) next = std::ranges::copy(piece, next).out;
-    return {.kind = Event::Kind::received, .owned = owned, .peer = from, .bytes = {start, size}};
-  }
-
-  void serve(const ChainPointer& chain, std::vector<Event>& events) {
-    for (Step& step : chain->steps) {
-      net::Operation operation = step.operation;
-      if (operation.verb == Verb::send) {
-        events.push_back(land_send(chain->from, step));
-        continue;
-      }
-      step.result.resize(operation.into.size());
-      operation.gather = step.pieces;
-      operation.into = step.result;
-      chain->unsent_bytes += step.result.size();
-      chain->status = net::apply(region_, operation);
-      if (chain->status != net::Status::ok) break;
-      if (operation.verb != Verb::put_notice) continue;
-      events.push_back({.kind = Event::Kind::notice,
-                        .peer = chain->from,
-                        .bytes = region_.subspan(operation.offset, net::total_size(step.pieces))});
-    }
-    chain->applied = true;
-    if (chain->unsent_bytes != 0) return enqueue(chain->from, chain, {});
-    if (chain->delivery.cookie == 0) return;
+  void acknowledge(const Flight& flight) {
     const Duration lazily(network_.dice_.scaled(lone_ack.count()));
-    network_.endpoints_[chain->from]->deliver(reach(chain->from) + lazily, chain);
+    const Completion receipt{.kind = Completion::Kind::sent, .peer = self_, .tag = flight.post().receipt};
+    timeline_.at(reach(flight.from) + lazily,
+                 [sender = network_.cards_[flight.from], receipt] { sender->complete(receipt); });
   }
 
-  static void complete(const Chain& chain, std::vector<Event>& events) {
-    for (const Step& step : chain.steps) std::ranges::copy(step.result, step.operation.into.begin());
-    if (chain.delivery.cookie == 0) return;
-    events.push_back({.kind = Event::Kind::completed,
-                      .status = chain.status,
-                      .peer = chain.to,
-                      .cookie = chain.delivery.cookie});
+  void complete(const Completion& completion) {
+    completions_.push_back(completion);
+    readable_();
   }
 
   Network& network_;
   Timeline& timeline_;
   const NetworkModel& model_;
   const Peer self_;
-  const std::span<std::byte> region_;
-  net::ReceiveBuffers& buffers_;
   const std::function<void()> readable_;
   std::map<Peer, Queue> queues_;  // none is empty
   std::unordered_map<Peer, Pipe> pipes_;
   Instant next_transmit_ = Instant::max();
   Instant sending_until_;
   Instant receiving_until_;
-  std::vector<ChainPointer> arrived_;
-  std::vector<Peer> silent_;
-  std::vector<std::vector<std::byte>> lent_;
-  net::Traffic traffic_;
+  std::vector<FlightPointer> arrived_;
+  std::vector<Completion> completions_;
+  std::uint32_t appliers_ = 0;
+  rma::Traffic traffic_;
 };
+
+class Network::Driver final : public rma::Driver {
+ public:
+  Driver(Card& card, rma::Port& port, rma::Allocator& allocator)
+      : card_(card), agent_(card.exposure, port, allocator) {}
+
+  void flush() override { flush({&agent_.port(), 1}, false); }
+  void flush_all() override { flush(card_.exposure.endpoint.ports, false); }
+  void flush_without_patience() override { flush(card_.exposure.endpoint.ports, true); }
+
+  std::span<const Completion> poll() override {
+    card_.poll(agent_);
+    flush();
+    return agent_.completions();
+  }
+
+  void finish() override {
+    agent_.finish();
+    if (agent_.port().has_posts()) flush();
+  }
+
+ private:
+  void flush(std::span<rma::Port> ports, bool all) {
+    for (rma::Port& port : ports) agent_.drain(port, [&](const Post& post) { card_.send(post); });
+    card_.release(all);
+  }
+
+  Card& card_;
+  rma::Agent agent_;
+};
+
+std::unique_ptr<rma::Driver> Network::Card::make_driver(rma::Port& port, rma::Allocator& allocator) {
+  return std::make_unique<Driver>(*this, port, allocator);
+}
 
 Network::Network(Timeline& timeline, const NetworkModel& model, std::uint64_t seed, std::uint32_t domains,
                  Tap tap)
@@ -309,15 +315,14 @@ Network::Network(Timeline& timeline, const NetworkModel& model, std::uint64_t se
       model_(model),
       dice_(seed),
       tap_(std::move(tap)),
-      endpoints_(domains),
+      cards_(domains),
       cpu_times_(domains) {}
 
-std::unique_ptr<net::Transport> Network::connect(Peer self, std::span<std::byte> region,
-                                                 net::ReceiveBuffers& buffers,
+std::unique_ptr<rma::Transport> Network::connect(const rma::Endpoint& endpoint,
                                                  std::function<void()> readable) {
-  auto endpoint = std::make_unique<Endpoint>(*this, self, region, buffers, std::move(readable));
-  endpoints_[self] = endpoint.get();
-  return endpoint;
+  auto card = std::make_unique<Card>(*this, endpoint, std::move(readable));
+  cards_[endpoint.self] = card.get();
+  return card;
 }
 
 void Network::partition(std::vector<bool> side, bool one_way, Instant until) {

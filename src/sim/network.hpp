@@ -1,13 +1,13 @@
-// A network that takes every liberty that net/transport.hpp allows, at the speeds of a NetworkModel.
+// A network that takes every liberty that rma/transport.hpp allows, at the speeds of a NetworkModel.
 //
-// Chains pass each other, completions come late, a source is read at the last moment, and a lent view is
-// overwritten by the next poll.
+// Chains pass each other, receipts come late, and a payload is read at the last moment.
 #pragma once
 
 #include <map>
 #include <utility>
 
-#include "net/transport.hpp"
+#include "rma/code.hpp"
+#include "rma/transport.hpp"
 #include "sim/settings.hpp"
 #include "sim/timeline.hpp"
 
@@ -15,37 +15,40 @@ namespace troth::sim {
 
 class Network {
  public:
-  // Sees each send as it is posted, by its first piece, and returns how much longer it is to take.
-  using Tap = std::function<Duration(net::Peer from, net::Peer to, net::Bytes head)>;
+  // Sees each chain and each answer as it is flushed, by its last notice, which is empty if it has none, and
+  // the front of its payload. Returns how much longer it is to take.
+  using Tap =
+      std::function<Duration(rma::Peer from, rma::Peer to, const rma::Notice& notice, rma::Bytes head)>;
 
   Network(Timeline& timeline, const NetworkModel& model, std::uint64_t seed, std::uint32_t domains, Tap tap);
 
   // `readable` is called whenever poll() has something new. The transport must last as long as events run.
-  std::unique_ptr<net::Transport> connect(net::Peer self, std::span<std::byte> region,
-                                          net::ReceiveBuffers& buffers, std::function<void()> readable);
+  std::unique_ptr<rma::Transport> connect(const rma::Endpoint& endpoint, std::function<void()> readable);
   // Nothing sent from a domain of `side` reaches the others before `until`; nor back, unless `one_way`.
   void partition(std::vector<bool> side, bool one_way, Instant until);
   // Returns the CPU time that a domain's traffic has needed since the last call.
-  Duration take_cpu_time(net::Peer domain) { return std::exchange(cpu_times_[domain], {}); }
+  Duration take_cpu_time(rma::Peer domain) { return std::exchange(cpu_times_[domain], {}); }
 
  private:
-  class Endpoint;
+  class Card;
+  class Driver;
   struct Partition {
     std::vector<bool> side;
     bool one_way = false;
     Instant until;
   };
 
-  [[nodiscard]] Instant open_at(net::Peer from, net::Peer to) const;
+  [[nodiscard]] Instant open_at(rma::Peer from, rma::Peer to) const;
   Duration mishap();
   Duration jitter();
-  [[nodiscard]] bool are_far(net::Peer first, net::Peer second) const;
+  [[nodiscard]] bool are_far(rma::Peer first, rma::Peer second) const;
 
   Timeline& timeline_;
   const NetworkModel model_;
   Dice dice_;
   Tap tap_;
-  std::vector<Endpoint*> endpoints_;
+  rma::Program program_;  // for the tap
+  std::vector<Card*> cards_;
   std::vector<Duration> cpu_times_;
   std::vector<Partition> partitions_;
 };

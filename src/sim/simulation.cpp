@@ -47,7 +47,9 @@ class AttemptRun {
                  .write_trace = settings_.write_trace},
         timeline_(job.now, settings_.preemption, dice_.any()),
         network_(timeline_, settings_.network, dice_.any(), domains(),
-                 [this](net::Peer from, net::Peer to, net::Bytes head) { return tap(from, to, head); }),
+                 [this](rma::Peer from, rma::Peer to, const rma::Notice& notice, rma::Bytes head) {
+                   return notice.tag == 0 && !head.empty() ? tap(from, to, head) : Duration{};
+                 }),
         monitor_(domains(), job.probes) {
     const auto options = job.keeper.begin_attempt(job.members, [this](runtime::Epoch epoch, bool committed) {
       if (committed && --commits_left_ == 0) end_after(dice_.scaled(200));
@@ -147,7 +149,7 @@ class AttemptRun {
     }
   }
 
-  Duration tap(net::Peer from, net::Peer to, net::Bytes head) {
+  Duration tap(rma::Peer from, rma::Peer to, rma::Bytes head) {
     runtime::ByteReader in(head);
     Sighting seen{from, to, in.get<Topic>()};
     in.get<runtime::Epoch>();

@@ -10,8 +10,8 @@ namespace troth::sim {
 
 // A message between agents, as it is posted.
 struct Sighting {
-  net::Peer from = 0;
-  net::Peer to = 0;
+  rma::Peer from = 0;
+  rma::Peer to = 0;
   runtime::Topic topic{};
   std::optional<runtime::Address> about;
 };

@@ -243,7 +243,7 @@ future<Count> read_everywhere(const Arguments& /*unused*/) {
 
 TEST(Checkpoint, ARestoreDoesNotSendEveryReaderToTheHome) {
   Program program = program_of<read_everywhere>((links + 1) * wide_domains, links + 4 * wide_domains - 1);
-  std::map<net::Peer, std::set<net::Peer>> callers;
+  std::map<rma::Peer, std::set<rma::Peer>> callers;
   program.watch = [&](const Sighting& seen) {
     if (seen.about && seen.about == wide_address) callers[seen.to].insert(seen.from);
     expect(callers[seen.to].size() <= 64 + 8, "a domain hears from too many others about one promise");

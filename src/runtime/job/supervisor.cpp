@@ -57,7 +57,7 @@ Supervisor::Supervisor(Parts& parts, Checkpoints& checkpoints)
   parts.waves.on(Inquiry::totals, {.answer = [this] { return totals(); }});
   parts.waves.on(Inquiry::finishing, {.begin = [this](const Words&) {
                    parts_.directory.hurry();
-                   if (auto* const transport = parts_.messenger.transport()) transport->flush(true);
+                   parts_.messenger.flush_without_patience();
                    checkpoints_.cancel();
                  }});
   // First only the domains that hold one of the program's own promises answer, and then all.
@@ -116,7 +116,7 @@ Answer Supervisor::totals() {
   domain.cells.each([&](const Cell& cell) {
     if ((cell.references.load() & ~linked_bit) != 0 && cell.address != root_address) ++leaked;
   });
-  const net::Traffic traffic = parts_.messenger.traffic();
+  const rma::Traffic traffic = parts_.messenger.traffic();
   const auto burden = std::bit_cast<BurdenWords>(parts_.directory.burden());
   return {{static_cast<std::uint64_t>(domain.total(&WorkerState::finished)), leaked, traffic.bytes_sent,
            traffic.packets_sent, domain.heap.peak_bytes(), parts_.balancer.stolen(),

@@ -87,7 +87,7 @@ void Agent::step() {
 Instant Agent::next_deadline() const {
   if (reported_failure_) return Instant::max();
   if (parts_.domain.outbox.filled.load() || parts_.waves.has_news()) return {};
-  const net::Transport* const transport = parts_.messenger.transport();
+  const rma::Transport* const transport = parts_.messenger.transport();
   return std::min({transport != nullptr ? transport->next_deadline() : Instant::max(),
                    parts_.directory.next_deadline(), supervisor_.next_deadline(),
                    checkpointer_.next_deadline(), parts_.balancer.next_deadline()});

@@ -11,7 +11,7 @@
 #include <random>
 
 #include "base/limits.hpp"
-#include "net/tcp.hpp"
+#include "rma/tcp/tcp.hpp"
 #include "runtime/node/crash.hpp"
 #include "runtime/node/identity.hpp"
 #include "runtime/node/output_files.hpp"
@@ -114,14 +114,13 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt) {
   const std::vector<pid_t> nodes = fork_nodes(launch, domain, wakeups);
 
   const std::string own_identity = launch.control_fd >= 0 ? identity() : "";
-  const MakeTransport make_transport = [&](net::ReceiveBuffers& buffers) {
-    net::TcpOptions tcp{.self = launch.domain,
-                        .listener = launch.listener_fd,
+  const MakeTransport make_transport = [&](const rma::Endpoint& endpoint) {
+    rma::TcpOptions tcp{.listener = launch.listener_fd,
                         .key = launch.key,
                         .identity = own_identity,
-                        .region = domain.region};
+                        .threads = shape.workers};
     for (const launch::Domain& peer : launch.domains) tcp.addresses.push_back(peer.address);
-    return net::make_tcp_transport(std::move(tcp), buffers, clock);
+    return rma::make_tcp_transport(endpoint, tcp, clock);
   };
   ProcessHost host(launch, domain);
   Agent agent(domain, host, make_transport, options);

@@ -210,7 +210,7 @@ bool WorkerPool::rest(Worker& worker, std::uint32_t thread) {
 
 void WorkerPool::serve() {
   Wakeups::Shared& shared = wakeups_.shared();
-  const net::Transport* const transport = agent_->messenger().transport();
+  const rma::Transport* const transport = agent_->messenger().transport();
   Prefaulter prefaulter(domain_);
   Duration gap = Agent::tick;
   while (!shared.stopping.load()) {
@@ -221,7 +221,7 @@ void WorkerPool::serve() {
       pumping_.store(true, std::memory_order_relaxed);
       agent_->pump();
       deadline = agent_->next_deadline();
-      shared.slow_network.store(agent_->messenger().traffic().least_round_trip > net::long_round_trip,
+      shared.slow_network.store(agent_->messenger().traffic().least_round_trip > rma::long_round_trip,
                                 std::memory_order_relaxed);
       pumping_.store(false, std::memory_order_relaxed);
     }

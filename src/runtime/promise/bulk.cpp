@@ -1,11 +1,13 @@
 // The messenger's large transfers: offers on the sending side, and pulls on the receiving side.
+#include "base/require.hpp"
+#include "rma/source.hpp"
 #include "runtime/promise/messenger.hpp"
 
 namespace troth::runtime {
 namespace {
 
 constexpr std::uint64_t get_bytes = std::uint64_t{256} << 10;
-// For all pulls from one peer, which keeps a copy of each get until it is acknowledged.
+// For all pulls from one peer.
 constexpr std::uint32_t gets_in_flight = 4;
 constexpr std::uint64_t everything = UINT64_MAX;
 
@@ -14,17 +16,25 @@ constexpr std::uint64_t everything = UINT64_MAX;
 void Messenger::write_offer(std::span<const Slice> slices) {
   const std::uint64_t id = ++last_id_;
   Offer& offer = offers_[id];
-  std::vector<Piece> pieces;
+  offer.layout.resize(1 + slices.size() * sizeof(rma::Piece) / sizeof(std::uint64_t));
+  auto* const layout = new (offer.layout.data()) rma::Source{0, static_cast<std::uint32_t>(slices.size())};
+  auto* piece = reinterpret_cast<rma::Piece*>(layout + 1);
   for (const Slice& slice : slices) {
     offer.held.push_back(ThreadContext::retain(*slice.owner));
-    pieces.push_back({static_cast<std::uint64_t>(slice.data - context_.domain().region.data()), slice.size});
+    new (piece++) rma::Piece{slice.owner, slice.data, slice.size};
   }
+  if (free_slots_.empty()) free_slots_.push_back(static_cast<std::uint32_t>(offers_.size() - 1));
+  offer.slot = free_slots_.back();
+  free_slots_.pop_back();
+  require(offer.slot < offer_words_.bytes().size() / sizeof(std::uint64_t), "too many values are on offer");
+  reinterpret_cast<const rma::Source**>(offer_words_.bytes().data())[offer.slot] = layout;
   const auto source = std::ranges::find_if(
       pulls_, [&](const auto& entry) { return entry.second.into == slices.front().owner; });
   if (source != pulls_.end()) offer.source = source->first;
   head_.put(id);
   head_.put(source != pulls_.end() ? source->second.landed : everything);
-  head_.put_all(pieces);
+  head_.put(offer.slot);
+  head_.put(rma::size_of(*layout));
 }
 
 Block& Messenger::pull(Message& message, std::int64_t priority, std::function<void()> done) {
@@ -35,10 +45,8 @@ Block& Messenger::pull(Message& message, std::int64_t priority, std::function<vo
   pull.done = std::move(done);
   pull.offer = message.in.get<std::uint64_t>();
   pull.available = message.in.get<std::uint64_t>();
-  pull.pieces = message.in.get_all<std::vector<Piece>>();
-  std::size_t size = 0;
-  for (const Piece& piece : pull.pieces) size = round_up(size, bulk_alignment) + piece.size;
-  pull.into = &room_for(size);
+  pull.slot = message.in.get<std::uint32_t>();
+  pull.into = &room_for(message.in.get<std::size_t>());
   request(id, pull);
   return *pull.into;
 }
@@ -51,26 +59,22 @@ void Messenger::decline(Message& message) {
 
 void Messenger::request(std::uint64_t id, Pull& pull) {
   std::uint32_t& in_flight = gets_from_[pull.from];
-  while (pull.next_piece < pull.pieces.size() && in_flight < gets_in_flight) {
+  while (pull.requested < pull.into->size && in_flight < gets_in_flight) {
     if (pull.requested >= pull.available) {
       if (std::exchange(pull.awaiting_more, true)) return;
       begin(Topic::await_bulk).put(std::array{pull.offer, pull.requested});
       return send_control(pull.from);
     }
-    Piece& piece = pull.pieces[pull.next_piece];
-    const std::uint64_t size = std::min({piece.size, get_bytes, pull.available - pull.requested});
-    const net::Operation get{
-        .verb = net::Verb::get, .offset = piece.offset, .into = {pull.into->data() + pull.requested, size}};
-    piece = {piece.offset + size, piece.size - size};
+    const std::uint64_t size =
+        std::min({pull.into->size - pull.requested, get_bytes, pull.available - pull.requested});
+    rma::Chain chain;
+    chain.fetch(chain.get({.slot = pull.slot}), {++last_id_}, {pull.requested, size},
+                {pull.into->data() + pull.requested, size});
     pull.requested += size;
-    if (piece.size == 0) {
-      ++pull.next_piece;
-      pull.requested = round_up(pull.requested, bulk_alignment);
-    }
     pull.gets[pull.requested] = false;
     ++in_flight;
-    flights_[++last_id_] = {.pull = id, .end = pull.requested};
-    transport_->post(pull.from, {&get, 1}, {.priority = pull.priority, .cookie = last_id_});
+    flights_[last_id_] = {.pull = id, .end = pull.requested};
+    port_->post(*this, pull.from, chain, {.priority = pull.priority});
     needs_flush_ = true;
   }
 }
@@ -120,6 +124,7 @@ void Messenger::on_bulk_message(Message& message) {
   const auto offer = message.in.get<std::uint64_t>();
   if (message.topic == Topic::bulk_taken) {
     for (Block* const block : offers_.at(offer).held) context_.release(*block);
+    free_slots_.push_back(offers_.at(offer).slot);
     offers_.erase(offer);
     return;
   }

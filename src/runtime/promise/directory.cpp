@@ -197,7 +197,7 @@ void Directory::send_weight(Peer to, const Cell& cell, std::uint64_t weight, boo
   out.put(cell.address);
   out.put(weight);
   out.put(static_cast<std::uint8_t>(leaves_relay));
-  messenger_.send(to, {.priority = net::control_priority, .patience = patience});
+  messenger_.send(to, {.priority = rma::control_priority, .patience = patience});
 }
 
 void Directory::on_release(Message& message) {
@@ -287,7 +287,7 @@ void Directory::on_dropped(Cell& cell, Instant now) {
 // A slow network's packets cost the most, and the more peers there are, the longer until one can be shared.
 Duration Directory::release_patience() const {
   if (hurried_) return {};
-  if (messenger_.traffic().least_round_trip <= net::long_round_trip) return least_release_patience;
+  if (messenger_.traffic().least_round_trip <= rma::long_round_trip) return least_release_patience;
   return std::clamp(release_patience_each_peer * domain_.attempt.topology.domains(), least_release_patience,
                     most_release_patience);
 }

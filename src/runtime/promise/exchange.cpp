@@ -22,7 +22,7 @@ void Exchange::fetch(Cell& cell, std::int64_t priority) {
     directory_.write_subject(out, cell);
     out.put(priority);
     out.put(route);
-    messenger_.send(to, pacing_.delivery(net::control_priority));
+    messenger_.send(to, pacing_.delivery(rma::control_priority));
   }
   flow_.release(cell);
 }
@@ -75,7 +75,7 @@ void Exchange::send_back(Topic topic, Cell& cell, Link::Subscriber reader) {
   ByteWriter& out = messenger_.begin(topic);
   directory_.write_subject(out, cell);
   out.put(reader.priority);
-  messenger_.send(reader.peer, pacing_.delivery(net::control_priority));
+  messenger_.send(reader.peer, pacing_.delivery(rma::control_priority));
 }
 
 void Exchange::on_attach_again(Message& message) {

@@ -9,6 +9,7 @@ namespace {
 constexpr std::size_t pushed_bulk_bytes = std::size_t{1} << 20;
 constexpr std::size_t pushed_head_bytes = std::size_t{1} << 20;
 constexpr std::array<std::byte, bulk_alignment> padding{};
+constexpr std::uint32_t most_offers = 1U << 20;
 constexpr std::size_t look_ahead_events = 32;
 
 bool is_counted(Topic topic) { return topic < Topic::hungry; }
@@ -17,9 +18,14 @@ bool begins_with_subject(Topic topic) { return topic >= Topic::set && is_counted
 }  // namespace
 
 Messenger::Messenger(ThreadContext& context, const MakeTransport& make_transport, Listener& listener)
-    : context_(context),
-      listener_(listener),
-      transport_(context.domain().alone() ? nullptr : make_transport(*this)) {}
+    : context_(context), listener_(listener), offer_words_(most_offers * sizeof(std::uint64_t), false) {
+  if (context.domain().alone()) return;
+  port_ = std::make_unique_for_overwrite<rma::Port>();
+  const rma::Table offers{
+      offer_words_.bytes().data(), sizeof(std::uint64_t), most_offers, {rma::allow::get | rma::allow::fetch}};
+  transport_ = make_transport({context.domain().index, {offers}, {port_.get(), 1}});
+  driver_ = transport_->make_driver(*port_, *this);
+}
 
 ByteWriter& Messenger::begin(Topic topic) {
   if (is_counted(topic)) ++sent_;
@@ -30,12 +36,12 @@ ByteWriter& Messenger::begin(Topic topic) {
   return head_;
 }
 
-void Messenger::send(Peer to, net::Delivery delivery) {
+void Messenger::send(Peer to, rma::Delivery delivery) {
   gather_.assign(1, {});
   post(to, delivery, {});
 }
 
-void Messenger::send(Peer to, net::Delivery delivery, Parcel& parcel) {
+void Messenger::send(Peer to, rma::Delivery delivery, Parcel& parcel) {
   slices_.clear();
   const std::size_t size =
       visit_bulk(parcel, [&](std::size_t, const Slice& slice) { slices_.push_back(slice); });
@@ -52,16 +58,16 @@ void Messenger::send(Peer to, net::Delivery delivery, Parcel& parcel) {
     if (gap != 0) gather_.emplace_back(padding.data(), gap);
     gather_.emplace_back(slice.data, slice.size);
     gap = round_up(slice.size, bulk_alignment) - slice.size;
-    if (head_.size() + size > net::inline_bytes) held.push_back(ThreadContext::retain(*slice.owner));
+    if (head_.size() + size > rma::inline_bytes) held.push_back(ThreadContext::retain(*slice.owner));
   }
   post(to, delivery, std::move(held));
 }
 
 // Posts `gather_`, whose first piece is to be the head.
-void Messenger::post(Peer to, net::Delivery delivery, Blocks held) {
+void Messenger::post(Peer to, rma::Delivery delivery, Blocks held) {
   if (sealed_) return;
   gather_[0] = head_.bytes();
-  if (head_.size() > net::inline_bytes) {
+  if (head_.size() > rma::inline_bytes) {
     Block& copy = *context_.new_block(head_.size());
     std::ranges::copy(head_.bytes(), copy.data());
     gather_[0] = {copy.data(), copy.size};
@@ -74,45 +80,45 @@ void Messenger::post(Peer to, net::Delivery delivery, Blocks held) {
     held.push_back(&copy);
   }
   if (!held.empty()) {
-    delivery.cookie = ++last_id_;
-    flights_[delivery.cookie].held = std::move(held);
+    delivery.receipt = ++last_id_;
+    flights_[delivery.receipt].held = std::move(held);
   }
-  const net::Operation operation{.verb = net::Verb::send, .gather = gather_};
-  transport_->post(to, {&operation, 1}, delivery);
+  rma::Chain chain;
+  chain.deliver({}, gather_);
+  port_->post(*this, to, chain, delivery);
   needs_flush_ = true;
 }
 
 void Messenger::flush() {
-  if (std::exchange(needs_flush_, false)) transport_->flush(false);
+  if (std::exchange(needs_flush_, false)) driver_->flush();
 }
 
 void Messenger::poll() {
   if (!transport_) return;
-  events_.clear();
-  transport_->poll(events_);
-  needs_flush_ = !events_.empty();
-  for (std::size_t index = 0; index < events_.size(); ++index) {
-    if (index % look_ahead_events == 0 && index + 2 < events_.size())
-      look_ahead(std::span(events_).subspan(index));
-    const net::Event& event = events_[index];
-    if (event.kind == net::Event::Kind::received) {
+  const std::span<const rma::Completion> events = driver_->poll();
+  for (std::size_t index = 0; index < events.size(); ++index) {
+    if (index % look_ahead_events == 0 && index + 2 < events.size()) look_ahead(events.subspan(index));
+    const rma::Completion& event = events[index];
+    if (event.kind == rma::Completion::Kind::notice && event.tag == 0) {
       Block* const block = event.owned ? reinterpret_cast<Block*>(event.bytes.data()) - 1 : nullptr;
       dispatch(event.peer, event.bytes, block);
       if (block != nullptr) context_.release(*block);
-    } else if (event.kind == net::Event::Kind::completed) {
-      complete(event);
-    } else if (event.kind == net::Event::Kind::unreachable) {
+    } else if (event.kind == rma::Completion::Kind::unreachable) {
       listener_.on_unreachable(event.peer);
+    } else {
+      complete(event);
     }
   }
+  driver_->finish();
 }
 
-void Messenger::look_ahead(std::span<const net::Event> events) {
+void Messenger::look_ahead(std::span<const rma::Completion> events) {
   constexpr std::size_t subject_offset = sizeof(Topic) + sizeof(Epoch);
   std::array<Address, look_ahead_events> subjects;
   std::size_t count = 0;
-  for (const net::Event& event : events.first(std::min(events.size(), subjects.size()))) {
-    if (event.bytes.size() >= subject_offset + sizeof(Address) && begins_with_subject(Topic(event.bytes[0])))
+  for (const rma::Completion& event : events.first(std::min(events.size(), subjects.size()))) {
+    if (event.tag == 0 && event.bytes.size() >= subject_offset + sizeof(Address) &&
+        begins_with_subject(Topic(event.bytes[0])))
       subjects.at(count++) = ByteReader(event.bytes.subspan(subject_offset)).get<Address>();
   }
   listener_.expect(std::span(subjects).first(count));
@@ -131,9 +137,9 @@ void Messenger::dispatch(Peer from, Bytes bytes, Block* block) {
   topic >= Topic::oversize ? on_bulk_message(message) : listener_.on_message(message);
 }
 
-void Messenger::complete(const net::Event& event) {
-  if (event.status != net::Status::ok) throw Malformed("a peer refused an address that it had offered");
-  const auto found = flights_.find(event.cookie);
+void Messenger::complete(const rma::Completion& event) {
+  if (event.status != rma::Status::ok) throw Malformed("a peer refused an address that it had offered");
+  const auto found = flights_.find(event.tag);
   require(found != flights_.end(), "an operation completed twice");
   const Flight flight = std::move(found->second);
   flights_.erase(found);

@@ -8,12 +8,12 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
-#include "net/transport.hpp"
+#include "rma/transport.hpp"
 #include "runtime/promise/image.hpp"
 
 namespace troth::runtime {
 
-using net::Peer;
+using rma::Peer;
 
 enum class Topic : std::uint8_t {
   // These can give an idle domain work, so they are counted.
@@ -47,9 +47,9 @@ struct Message {
   Block* block;  // holds the bytes, or null if they are only lent
 };
 
-using MakeTransport = std::function<std::unique_ptr<net::Transport>(net::ReceiveBuffers&)>;
+using MakeTransport = std::function<std::unique_ptr<rma::Transport>(const rma::Endpoint&)>;
 
-class Messenger : private net::ReceiveBuffers {
+class Messenger : private rma::Allocator {
  public:
   struct Listener {
     virtual ~Listener() = default;
@@ -64,8 +64,8 @@ class Messenger : private net::ReceiveBuffers {
   Messenger(ThreadContext& context, const MakeTransport& make_transport, Listener& listener);
 
   // Null in a domain that is alone.
-  [[nodiscard]] net::Transport* transport() const { return transport_.get(); }
-  [[nodiscard]] net::Traffic traffic() const { return transport_ ? transport_->traffic() : net::Traffic{}; }
+  [[nodiscard]] rma::Transport* transport() const { return transport_.get(); }
+  [[nodiscard]] rma::Traffic traffic() const { return transport_ ? transport_->traffic() : rma::Traffic{}; }
   [[nodiscard]] std::uint64_t sent() const { return sent_; }
   [[nodiscard]] std::uint64_t received() const { return received_; }
   [[nodiscard]] bool fetching() const { return !pulls_.empty(); }
@@ -74,10 +74,10 @@ class Messenger : private net::ReceiveBuffers {
 
   // Starts the message that the next send() posts.
   ByteWriter& begin(Topic topic);
-  void send(Peer to, net::Delivery delivery);
+  void send(Peer to, rma::Delivery delivery);
   // Requires: the message ends with the parcel's head.
-  void send(Peer to, net::Delivery delivery, Parcel& parcel);
-  void send_control(Peer to) { send(to, {.priority = net::control_priority}); }
+  void send(Peer to, rma::Delivery delivery, Parcel& parcel);
+  void send_control(Peer to) { send(to, {.priority = rma::control_priority}); }
 
   // Completes a parcel whose head has just been read. `done` runs once its bulk is here, and the result says
   // whether that was at once.
@@ -105,17 +105,18 @@ class Messenger : private net::ReceiveBuffers {
 
   void poll();
   void flush();
+  void flush_without_patience() {
+    if (driver_) driver_->flush_without_patience();
+  }
 
  private:
   using Blocks = std::vector<Block*>;
 
-  struct Piece {
-    std::uint64_t offset;  // in the sender's region
-    std::uint64_t size;
-  };
   struct Offer {
     Blocks held;
-    std::uint64_t source = 0;  // the pull that is still filling it, if any
+    std::uint32_t slot = 0;             // of the word that names `layout`
+    std::vector<std::uint64_t> layout;  // an rma::Source
+    std::uint64_t source = 0;           // the pull that is still filling it, if any
   };
   struct Follower {
     Peer peer;
@@ -126,8 +127,7 @@ class Messenger : private net::ReceiveBuffers {
     std::uint64_t offer = 0;
     std::int64_t priority = 0;
     Block* into = nullptr;
-    std::vector<Piece> pieces;
-    std::size_t next_piece = 0;
+    std::uint32_t slot = 0;
     std::uint64_t requested = 0;  // this and the next two are offsets in the bulk
     std::uint64_t landed = 0;
     std::uint64_t available = 0;
@@ -143,17 +143,21 @@ class Messenger : private net::ReceiveBuffers {
     std::uint64_t end = 0;
   };
 
-  std::byte* take(std::size_t size) override { return room_for(size).data(); }
-  void give_back(std::byte* buffer) override { context_.release(*(reinterpret_cast<Block*>(buffer) - 1)); }
+  void* allocate(std::size_t size) override { return context_.allocate(size); }
+  void deallocate(void* memory, std::size_t size) override { context_.deallocate(memory, size); }
+  std::byte* take_buffer(std::size_t size, Need /*need*/) override { return room_for(size).data(); }
+  void give_back_buffer(std::byte* buffer) override {
+    context_.release(*(reinterpret_cast<Block*>(buffer) - 1));
+  }
 
   Block& room_for(std::size_t size) {
     listener_.make_room(size);
     return *context_.new_block(size);
   }
-  void post(Peer to, net::Delivery delivery, Blocks held);
-  void look_ahead(std::span<const net::Event> events);
+  void post(Peer to, rma::Delivery delivery, Blocks held);
+  void look_ahead(std::span<const rma::Completion> events);
   void dispatch(Peer from, Bytes bytes, Block* block);
-  void complete(const net::Event& event);
+  void complete(const rma::Completion& event);
 
   // In bulk.cpp.
   void write_offer(std::span<const Slice> slices);
@@ -167,9 +171,8 @@ class Messenger : private net::ReceiveBuffers {
   ThreadContext& context_;
   Listener& listener_;
   ByteWriter head_;
-  std::vector<net::Bytes> gather_;
+  std::vector<rma::Bytes> gather_;
   std::vector<Slice> slices_;
-  std::vector<net::Event> events_;
   bool sealed_ = false;
   std::uint64_t sent_ = 0;
   std::uint64_t received_ = 0;
@@ -179,7 +182,11 @@ class Messenger : private net::ReceiveBuffers {
   std::map<std::uint64_t, Offer> offers_;
   std::map<std::uint64_t, Pull> pulls_;
   std::map<Peer, std::uint32_t> gets_from_;  // in flight
-  std::unique_ptr<net::Transport> transport_;
+  memory::Mapping offer_words_;
+  std::vector<std::uint32_t> free_slots_;
+  std::unique_ptr<rma::Port> port_;
+  std::unique_ptr<rma::Transport> transport_;
+  std::unique_ptr<rma::Driver> driver_;
 };
 
 }  // namespace troth::runtime

@@ -14,7 +14,7 @@ class Pacing {
   // The domain's load may have changed.
   void forget() { patience_.reset(); }
 
-  net::Delivery delivery(std::int64_t priority) {
+  rma::Delivery delivery(std::int64_t priority) {
     if (!patience_) {
       const bool short_of_work =
           scheduler_.idle_workers() != 0 || scheduler_.ready_tasks() < scheduler_.workers();

@@ -241,7 +241,7 @@ void Balancer::tend(Instant now) {
       if (lifeline.state != Lifeline::unaware) continue;
       lifeline.state = Lifeline::registered;
       messenger_.begin(Topic::hungry);
-      messenger_.send(lifeline.peer, {.priority = net::control_priority, .patience = look_interval});
+      messenger_.send(lifeline.peer, {.priority = rma::control_priority, .patience = look_interval});
     }
   }
   if (hungry_.empty() || now < next_look_) return;

@@ -83,7 +83,7 @@ void LoadReporter::report(Instant now) {
   listeners_.insert((domain_.index + 1) % domain_.attempt.topology.domains());
   for (const Peer peer : listeners_) {
     write_standing(messenger_.begin(Topic::standing));
-    messenger_.send(peer, {.priority = net::control_priority, .patience = report_interval / 10});
+    messenger_.send(peer, {.priority = rma::control_priority, .patience = report_interval / 10});
   }
   // They will send nothing more until they hear that there is room.
   if (own_.short_of_memory == 0) listeners_.clear();

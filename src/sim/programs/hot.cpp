@@ -19,7 +19,7 @@ constexpr Duration settling_time = 2s;
 struct Record {
   HotValue value;
   std::optional<runtime::Address> address;
-  std::map<net::Peer, HotCounts> by_domain;
+  std::map<rma::Peer, HotCounts> by_domain;
   Instant began;
   Instant last_wake;
 } record;

@@ -1,0 +1,51 @@
+// The bytes that a reader of a Source gets.
+#pragma once
+
+#include <algorithm>
+
+#include "rma/memory.hpp"
+
+namespace troth::rma {
+
+constexpr std::size_t padding_after(std::size_t size) { return -size % piece_alignment; }
+
+// What follows `size` bytes, up to the next piece.
+inline Bytes zeros_after(std::size_t size) {
+  static constexpr std::array<std::byte, piece_alignment> zeros{};
+  return Bytes(zeros).first(padding_after(size));
+}
+
+inline Bytes inline_bytes_of(const Source& source) {
+  return {reinterpret_cast<const std::byte*>(&source + 1), source.inline_bytes};
+}
+
+inline std::span<const Piece> pieces_of(const Source& source) {
+  const std::size_t skipped = (source.inline_bytes + sizeof(Source) - 1) / sizeof(Source);
+  return {reinterpret_cast<const Piece*>(&source + 1 + skipped), source.piece_count};
+}
+
+inline std::size_t size_of(const Source& source) {
+  std::size_t size = source.inline_bytes;
+  for (const Piece& piece : pieces_of(source)) size += padding_after(size) + piece.size;
+  return size;
+}
+
+// Calls `take` with each run of the bytes from `begin` to `end`, in order.
+template <class Take>
+void for_each_run(const Source& source, std::size_t begin, std::size_t end, Take take) {
+  std::size_t at = 0;
+  const auto offer = [&](Bytes run) {
+    const std::size_t from = std::max(at, begin);
+    const std::size_t to = std::min(at + run.size(), end);
+    if (from < to) take(run.subspan(from - at, to - from));
+    at += run.size();
+  };
+  offer(inline_bytes_of(source));
+  for (const Piece& piece : pieces_of(source)) {
+    if (at >= end) return;
+    offer(zeros_after(at));
+    offer({piece.data, piece.size});
+  }
+}
+
+}  // namespace troth::rma

@@ -1,0 +1,40 @@
+// The few socket calls that the TCP transport makes. Every socket is non-blocking and closed on exec.
+#pragma once
+
+#include <netinet/in.h>
+
+#include <string>
+#include <utility>
+
+namespace troth::rma {
+
+class Descriptor {
+ public:
+  Descriptor() = default;
+  explicit Descriptor(int number) : number_(number) {}
+  Descriptor(Descriptor&& other) noexcept : number_(std::exchange(other.number_, -1)) {}
+  Descriptor& operator=(Descriptor&& other) noexcept {
+    std::swap(number_, other.number_);
+    return *this;
+  }
+  ~Descriptor();
+
+  [[nodiscard]] int get() const { return number_; }
+  explicit operator bool() const { return number_ >= 0; }
+
+ private:
+  int number_ = -1;
+};
+
+// Throws std::invalid_argument unless `text` is "a.b.c.d:port".
+sockaddr_in parse_address(const std::string& text);
+std::string host_of(const sockaddr_in& address);
+
+// Each gives an empty Descriptor and sets errno if it fails. A dial has only begun.
+Descriptor dial(const sockaddr_in& address);
+Descriptor accept_from(int listener, sockaddr_in& address);
+
+// Whether errno says that a non-blocking call should simply be tried again.
+bool would_block();
+
+}  // namespace troth::rma

@@ -1,0 +1,172 @@
+#include "rma/tcp/tls.hpp"
+
+#include <openssl/err.h>
+#include <openssl/sha.h>
+#include <openssl/ssl.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/require.hpp"
+
+namespace troth::rma {
+
+// Joins OpenSSL to a stream's two buffers.
+struct TlsBio {
+  static TlsStream& stream_of(BIO* bio) { return *static_cast<TlsStream*>(BIO_get_data(bio)); }
+
+  static int write(BIO* bio, const char* data, int size) {
+    const auto* const bytes = reinterpret_cast<const std::byte*>(data);
+    // While reading there is nowhere to put an alert, and the connection is about to close.
+    if (TlsStream::Output* const output = stream_of(bio).output_)
+      output->insert(output->end(), bytes, bytes + size);
+    return size;
+  }
+
+  static int read(BIO* bio, char* data, int room) {
+    TlsStream& stream = stream_of(bio);
+    Bytes& input = *stream.input_;
+    BIO_clear_retry_flags(bio);
+    if (input.empty()) {
+      stream.starved_ = true;
+      BIO_set_retry_read(bio);
+      return -1;
+    }
+    const std::size_t size = std::min(input.size(), static_cast<std::size_t>(room));
+    std::memcpy(data, input.data(), size);
+    input = input.subspan(size);
+    stream.mid_record_ = true;
+    return static_cast<int>(size);
+  }
+
+  static BIO* make(TlsStream& stream) {
+    static const BIO_METHOD* const method = [] {
+      BIO_METHOD* const made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "troth");
+      BIO_meth_set_write(made, write);
+      BIO_meth_set_read(made, read);
+      // NOLINTNEXTLINE(google-runtime-int): OpenSSL's signature
+      BIO_meth_set_ctrl(
+          made, [](BIO*, int command, long, void*) -> long { return command == BIO_CTRL_FLUSH ? 1 : 0; });
+      return made;
+    }();
+    BIO* const bio = BIO_new(method);
+    require(bio != nullptr, "BIO_new failed");
+    BIO_set_data(bio, &stream);
+    BIO_set_init(bio, 1);
+    return bio;
+  }
+};
+
+namespace {
+
+// RFC 8446 allows AES-GCM about 24 million full records under one key.
+constexpr std::size_t records_for_key = std::size_t{1} << 22;
+constexpr std::array<unsigned char, 2> aes_128_gcm{0x13, 0x01};
+constexpr std::array<unsigned char, 5> key_name{'t', 'r', 'o', 't', 'h'};
+
+SSL_SESSION* shared_session(SSL* ssl) {
+  const auto* const secret = static_cast<const unsigned char*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(ssl)));
+  SSL_SESSION* const session = SSL_SESSION_new();
+  require(session != nullptr && SSL_SESSION_set1_master_key(session, secret, SHA256_DIGEST_LENGTH) == 1 &&
+              SSL_SESSION_set_cipher(session, SSL_CIPHER_find(ssl, aes_128_gcm.data())) == 1 &&
+              SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION) == 1,
+          "cannot make a TLS session");
+  return session;
+}
+
+int offer_key(SSL* ssl, const EVP_MD* /*hash*/, const unsigned char** name, std::size_t* size,
+              SSL_SESSION** session) {
+  *name = key_name.data();
+  *size = key_name.size();
+  *session = shared_session(ssl);
+  return 1;
+}
+
+int find_key(SSL* ssl, const unsigned char* /*name*/, std::size_t /*size*/, SSL_SESSION** session) {
+  *session = shared_session(ssl);
+  return 1;
+}
+
+}  // namespace
+
+Digest digest_of(std::string_view text) {
+  Digest digest{};
+  SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data());
+  return digest;
+}
+
+TlsContext::TlsContext(std::string_view key)
+    : secret_(digest_of(key)), context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
+  SSL_CTX* const context = context_.get();
+  require(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
+              SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
+              SSL_CTX_set1_groups_list(context, "X25519") == 1 && SSL_CTX_set_num_tickets(context, 0) == 1,
+          "cannot set up TLS");
+  SSL_CTX_set_app_data(context, secret_.data());
+  SSL_CTX_set_psk_use_session_callback(context, offer_key);
+  SSL_CTX_set_psk_find_session_callback(context, find_key);
+  SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+}
+
+TlsStream::TlsStream(const TlsContext& context, bool dialled)
+    : ssl_(SSL_new(context.context_.get()), SSL_free) {
+  require(ssl_ != nullptr, "SSL_new failed");
+  BIO* const bio = TlsBio::make(*this);
+  SSL_set_bio(ssl_.get(), bio, bio);
+  if (!dialled) {
+    SSL_set_accept_state(ssl_.get());
+    return;
+  }
+  SSL_set_connect_state(ssl_.get());
+  // No certificate is trusted, so a listener that offers one instead of the key is refused.
+  SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, nullptr);
+}
+
+TlsStream::Handshake TlsStream::shake(Bytes& input, Output& output) {
+  input_ = &input;
+  output_ = &output;
+  starved_ = false;
+  if (SSL_do_handshake(ssl_.get()) == 1)
+    return SSL_session_reused(ssl_.get()) == 1 ? Handshake::done : Handshake::wrong_key;
+  if (starved_) return Handshake::unfinished;
+  const int reason = ERR_GET_REASON(ERR_peek_error());
+  ERR_clear_error();
+  // The listener finds a wrong key, and the dialler hears its alert.
+  const bool is_alert = reason >= SSL_AD_REASON_OFFSET && reason < SSL_AD_REASON_OFFSET + 256;
+  const bool is_unproved =
+      reason == SSL_R_BINDER_DOES_NOT_VERIFY || reason == SSL_R_DECRYPTION_FAILED_OR_BAD_RECORD_MAC;
+  return is_unproved || is_alert ? Handshake::wrong_key : Handshake::wrong_protocol;
+}
+
+void TlsStream::seal(Bytes plain, Output& output) {
+  output_ = &output;
+  sealed_records_ += 1 + plain.size() / record_bytes;
+  if (sealed_records_ > records_for_key) {
+    require(SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1, "SSL_key_update failed");
+    sealed_records_ = 0;
+  }
+  std::size_t written = 0;
+  require(SSL_write_ex(ssl_.get(), plain.data(), plain.size(), &written) == 1, "SSL_write failed");
+}
+
+std::optional<std::size_t> TlsStream::open(Bytes& input, std::span<std::byte> plain) {
+  if (input.empty() && SSL_pending(ssl_.get()) == 0) return 0;
+  input_ = &input;
+  output_ = nullptr;
+  starved_ = false;
+  std::size_t size = 0;
+  if (SSL_read_ex(ssl_.get(), plain.data(), plain.size(), &size) == 1) {
+    mid_record_ = false;
+    return size;
+  }
+  if (starved_) return 0;
+  ERR_clear_error();
+  return std::nullopt;
+}
+
+void TlsStream::shrink() {
+  if (!mid_record_) SSL_free_buffers(ssl_.get());
+}
+
+}  // namespace troth::rma

@@ -1,0 +1,160 @@
+// The second connection that a burst gets on a long path.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "proxy.hpp"
+#include "rma/tcp/lanes.hpp"
+
+namespace troth::rma::test {
+namespace {
+
+// How many bytes of a burst of equal chains each lane is given at once.
+using Shares = std::array<std::size_t, 2>;
+Shares shares_of(std::size_t count, std::size_t bytes) {
+  Lanes lanes(1, 1);
+  lanes.note_round_trip(2ms);
+  for (const std::uint32_t index : {0, 1}) lanes.at(index).connected = true;
+  while (count-- != 0) lanes.choose_for_large(bytes, 0, Instant(1h)).backlog += bytes;
+  return {lanes.at(0).backlog, lanes.at(1).backlog};
+}
+
+TEST(Lanes, ShareABurstButKeepTheMainOneShort) {
+  EXPECT_EQ(shares_of(10, 2000), (Shares{20'000, 0}));
+  EXPECT_EQ(shares_of(1, 100'000), (Shares{100'000, 0}));
+  EXPECT_EQ(shares_of(8, 32'000), (Shares{128'000, 128'000}));
+  EXPECT_EQ(shares_of(100, 32'000), (Shares{192'000, 3'008'000}));
+  EXPECT_EQ(shares_of(1, 1'000'000), (Shares{0, 1'000'000}));
+}
+
+TEST(Lanes, AChainThatAsksToGoLastTakesTheLongestQueue) {
+  Lanes lanes(1, 3);
+  for (const std::uint32_t index : {0, 1, 2}) lanes.at(index).connected = true;
+  lanes.at(1).backlog = 1 << 20;
+  EXPECT_EQ(&lanes.choose_for_large(10, last_priority, {}), &lanes.at(1));
+}
+
+// As if the thread lost its core just after reading the clock.
+class InterruptedClock final : public Clock {
+ public:
+  explicit InterruptedClock(const Clock& clock) : clock_(clock) {}
+  [[nodiscard]] Instant now() const override { return clock_.now() - std::exchange(pause_, {}); }
+  void pause_after_next_reading(Duration pause) { pause_ = pause; }
+
+ private:
+  const Clock& clock_;
+  mutable Duration pause_{};
+};
+
+TEST(Lanes, APauseBeforeAReadDoesNotMakeAPathSeemShort) {
+  Network network(2);
+  InterruptedClock clock(network.clock);
+  TcpOptions options = network.options();
+  options.listener = network.ports[0].share();
+  Node sender(0, options, clock);
+  network.start(1);
+  network.step = 1ms;
+  network.also = [&] {
+    clock.pause_after_next_reading(900us);
+    sender.poll();
+  };
+  // The clock moves on a step between each request and its answer.
+  for (std::uint64_t cookie = 1; cookie <= 100; ++cookie) {
+    sender.add(1, 0, cookie);
+    sender.driver->flush_without_patience();
+    ASSERT_TRUE(network.run_until([&] { return sender.completed.contains(cookie); }));
+  }
+  EXPECT_GE(sender.transport->traffic().least_round_trip, 1ms);
+}
+
+// Node 0 reaches node 1 through a proxy that limits each connection, as a long path does.
+class LongPath : public testing::Test {
+ protected:
+  void connect(Duration step, std::size_t max_connections = 0, std::uint32_t threads = 1) {
+    TcpOptions options = network.options();
+    options.addresses[1] = proxy.address();
+    options.max_connections = max_connections;
+    options.threads = threads;
+    sender = &network.start(0, options);
+    target = &network.start(1);
+    network.also = [this] { proxy.step(); };
+    network.step = step;
+    sender->add(1, 0, 1);
+    ASSERT_TRUE(network.run_until([&] { return sender->completed.contains(1); }));
+    ASSERT_TRUE(burst_arrives());
+  }
+  void post_burst() {
+    target->received.clear();
+    for (std::size_t count = 0; count < burst; ++count) sender->send(1, bulk, {.priority = 9});
+  }
+  bool burst_arrives() {
+    post_burst();
+    return network.run_until([&] { return target->received.size() == burst; });
+  }
+
+  static constexpr std::size_t burst = 100;
+  const Payload bulk = pattern(30'000, 1);
+  Network network{2};
+  Proxy proxy{network.ports[1].address, 1};
+  Node* sender = nullptr;
+  Node* target = nullptr;
+};
+
+TEST_F(LongPath, ABurstOpensASecondConnectionAndBothCarryIt) {
+  connect(1ms);
+  EXPECT_EQ(proxy.accepted, 2);
+  ASSERT_TRUE(burst_arrives());
+  EXPECT_EQ(std::ranges::count(target->received, bulk), burst);
+  EXPECT_EQ(sender->transport->traffic().queued_bytes, 0);
+  EXPECT_TRUE(network.run_until([&] { return sender->transport->next_deadline() == Instant::max(); }));
+}
+
+TEST_F(LongPath, AShortOneGetsNoSecondConnection) {
+  connect(1us);
+  EXPECT_EQ(proxy.accepted, 1);
+}
+
+TEST_F(LongPath, UnlessItHasABacklogAndThreadsToDriveMore) {
+  connect(1us, 0, 3);
+  for (int round = 0; round < 3; ++round) ASSERT_TRUE(burst_arrives());
+  EXPECT_EQ(proxy.accepted, 3);
+}
+
+TEST_F(LongPath, ANodeThatIsShortOfDescriptorsGetsNone) {
+  connect(1ms, 2);
+  EXPECT_EQ(proxy.accepted, 1);
+}
+
+TEST_F(LongPath, UrgentSendsPassBulkThatIsAlreadyInTheNetwork) {
+  connect(1ms);
+  network.run_for(100ms);
+  // With the clock stopped, the main lane takes no more than its first share.
+  network.step = {};
+  proxy.step_bytes = 2000;
+  post_burst();
+  for (int round = 0; round < 10; ++round) sender->poll();
+  const Payload small = pattern(100, 2);
+  const Payload large = pattern(30'000, 3);
+  sender->send(1, small, {.priority = 1});
+  sender->send(1, large, {.priority = 1});
+  ASSERT_TRUE(network.run_until([&] { return target->received.size() == burst + 2; }));
+  for (const Payload& urgent : {small, large})
+    EXPECT_LE(std::ranges::find(target->received, urgent) - target->received.begin(), 20);
+}
+
+TEST_F(LongPath, ALargeChainWaitsOutItsPatience) {
+  connect(1ms);
+  network.run_for(1s);
+  network.step = {};
+  target->received.clear();
+  const auto before = sender->transport->traffic().packets_sent;
+  sender->send(1, bulk, {.patience = 1ms});
+  sender->poll();
+  EXPECT_EQ(sender->transport->traffic().packets_sent, before);
+  EXPECT_EQ(sender->transport->next_deadline(), network.clock.now() + 1ms);
+  network.clock.advance(1ms);
+  EXPECT_TRUE(network.run_until([&] { return target->received.size() == 1; }));
+}
+
+}  // namespace
+}  // namespace troth::rma::test
