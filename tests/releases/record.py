@@ -1,7 +1,10 @@
 """Records what a release leaves on the disk, for test_releases.py. Usage, with that release's programs:
 
-    TROTH_BIN=RELEASE/build/bin PYTHONPATH=tests/cluster python3 -B tests/releases/record.py tests/releases/VERSION
+    export TROTH_BIN=RELEASE/build/bin PYTHONPATH=tests/cluster
+    python3 -B tests/releases/record.py PROGRAM tests/releases/VERSION
 
+PROGRAM is program.cpp, compiled against that release with `-Os -s -Wl,--gc-sections`. To keep the archives small,
+link it with the shared libcrypto and libstdc++.
 Each archive is a stopped cluster without its credentials, and what that release said about its jobs.
 """
 
@@ -27,22 +30,24 @@ class ReleaseCase(ClusterTest):
         self.dir = HOME / "cluster"
         self.release_file = HOME / "release"
 
-    def scripted(self, *arguments: object) -> list[object]:
-        return [HOME if each == self.scratch else each for each in super().scripted(*arguments)]
-
 
 class Recorder(ReleaseCase):
-    def record(self, machines: int, archive: pathlib.Path) -> None:
+    def submit_as(self, job: str, *arguments: object) -> str:
+        return self.troth("submit", "--id", job, "--", self.program, *arguments).strip()
+
+    def record(self, program: pathlib.Path, machines: int, archive: pathlib.Path) -> None:
         self.settle_at_home()
+        self.program = shutil.copy(program, HOME / "program")
         del self.environment["TROTH_BIN"]  # a job would keep it
+        self.environment["TROTH_CHECKPOINT_MS"] = "200"
         (self.scratch / "attachment").write_bytes(ATTACHMENT)
         self.up(machines, "--memory", "1G")
-        self.wait(self.submit("--say", TEXTS["short"], options=("--id", "short")))
-        self.wait(self.submit("--say", TEXTS["long"], "attachment", options=("--id", "long")))
-        self.wait(self.submit("--fail", "no pivot", options=("--id", "failed")), "failed")
-        self.troth("cancel", self.submit_held(options=("--id", "cancelled")))
-        self.await_checkpoint(self.submit_held("--checkpoint-bytes", 10, options=("--id", "running")))
-        self.submit("attachment", options=("--id", "queued"))
+        self.wait(self.submit_as("short", "say", TEXTS["short"]))
+        self.wait(self.submit_as("long", "say", TEXTS["long"], "attachment"))
+        self.wait(self.submit_as("failed", "fail", "no pivot"), "failed")
+        self.troth("cancel", self.submit_as("cancelled", "hold", self.release_file))
+        self.await_checkpoint(self.submit_as("running", "hold", self.release_file))
+        self.submit_as("queued", "say", "hello", "attachment")
         said = {"jobs": self.status()["jobs"], "logs": self.troth("logs", "short")}
         self.troth("down")
 
@@ -58,5 +63,6 @@ if __name__ == "__main__":
     for count in MACHINES:
         recorder = Recorder()
         recorder.setUp()
-        recorder.record(count, pathlib.Path(sys.argv[1]) / f"{count}.tar.xz")
+        recorder.record(pathlib.Path(sys.argv[1]), count, pathlib.Path(sys.argv[2]) / f"{count}.tar.xz")
         recorder.doCleanups()
+        shutil.rmtree(recorder.scratch)

@@ -13,6 +13,7 @@ from isolation import isolate
 from record import ATTACHMENT, HOME, TEXTS, ReleaseCase
 
 HERE = pathlib.Path(__file__).resolve().parent
+HELD_SUM = str(3 * sum(range(1200)))  # what program.cpp gives
 
 
 def checksum(data: bytes) -> bytes:
@@ -34,7 +35,7 @@ class ReleasesTest(ReleaseCase):
                 covered = heading[:-16] + new_id + b"\n" + rest
                 file.write_bytes(checksum(covered) + covered)
 
-    def assert_opens(self, archive: pathlib.Path) -> None:
+    def assert_opens(self, archive: pathlib.Path, resumed_result: str = "hello") -> None:
         self.settle_at_home()
         with tarfile.open(archive) as packed:
             packed.extractall(HOME)
@@ -54,7 +55,9 @@ class ReleasesTest(ReleaseCase):
         self.assertEqual(self.troth("logs", "short"), said["logs"])
 
         self.release()
-        self.assertGreater(self.wait("running")["restored_tasks"], 0)
+        resumed = self.wait("running")
+        self.assertGreater(resumed["restored_tasks"], 0)
+        self.assertEqual(resumed["result"], resumed_result)
         self.wait("queued")
         for job, text in {**TEXTS, "queued": "hello"}.items():
             self.assertEqual(self.troth("result", job, "--out", job), text + "\n")
@@ -73,6 +76,15 @@ class ReleasesTest(ReleaseCase):
 
     def test_0_1_0_with_its_catalog_in_etcd(self) -> None:
         self.assert_opens(HERE / "0.1.0/3.tar.xz")
+
+    def test_0_2_0_with_its_catalog_in_a_file(self) -> None:
+        self.assert_opens(HERE / "0.2.0/1.tar.xz", HELD_SUM)
+
+    def test_0_2_0_with_a_mirrored_catalog(self) -> None:
+        self.assert_opens(HERE / "0.2.0/2.tar.xz", HELD_SUM)
+
+    def test_0_2_0_with_its_catalog_in_etcd(self) -> None:
+        self.assert_opens(HERE / "0.2.0/3.tar.xz", HELD_SUM)
 
 
 if __name__ == "__main__":
