@@ -19,13 +19,14 @@ Tuning = dict[str, str]
 CHOICES = {
     "threads": ["shared", "dedicated", "extra"],
     "window": ["16000", "1000", "4000", "64000"],
-    "order": ["diagonal", "sequential", "path"],
+    "order": ["path", "diagonal", "sequential"],
     "scheduler": ["prio", "lws", "eager", "modular-prio"],
-    "mapping": ["mixed 1024", "mixed 2048", "strips 256", "strips 512", "tiles 256", "tiles 512", "tiles 1024"],
-    "priority": ["path", "diagonal", "sequential"],
+    "narrow": ["0", "256", "512"],
+    "latency": ["20", "0", "200"],
+    "priority": ["path", "troth", "diagonal", "sequential"],
     "sends": ["100", "10", "1000"],
 }
-TUNED = {name: values[0] for name, values in CHOICES.items()}
+TUNED = {"mapping": "troth"} | {name: values[0] for name, values in CHOICES.items()}
 
 
 @dataclass
@@ -63,11 +64,10 @@ def starpu_settings(tuning: Tuning, cores: int) -> list[str]:
 
 
 def run_starpu(setup: Setup, tuning: Tuning) -> Run:
-    mapping, width = tuning["mapping"].split()
-    program = ["starpu_hlu", setup.graph, f"--mapping={mapping}", f"--width={width}"]
-    program += [f"--order={tuning['order']}", f"--priority={tuning['priority']}"]
+    program = ["starpu_hlu", setup.graph]
+    program += [f"--{name}={tuning[name]}" for name in ("mapping", "narrow", "latency", "order", "priority")]
     settings = starpu_settings(tuning, setup.cores_each)
-    seconds, sent_bytes, digest = mpi_output(program, setup.cores_each, setup.transport, settings).split()
+    seconds, digest, sent_bytes = mpi_output(program, setup.cores_each, setup.transport, settings).split()
     return Run(float(seconds), int(sent_bytes), digest)
 
 
@@ -108,6 +108,7 @@ def compare(setup: Setup, tuning: Tuning, turns: int, bound: float) -> list[list
         "Troth": lambda: run_troth(setup),
         "Troth, no hints": lambda: run_troth(setup, "--no-hints"),
         "StarPU-MPI": lambda: run_starpu(setup, tuning),
+        "StarPU-MPI, placed as 0.2.0": lambda: run_starpu(setup, tuning | {"mapping": "fixed"}),
     }
     if setup.transport == "shm":
         del contenders["Troth, no hints"]  # Places mean little when all the memory is shared.
@@ -143,7 +144,7 @@ def main() -> None:
 
     rows = [["Runtime", "Transport", "Seconds", "Median × bound", "GB sent"]]
     with tempfile.NamedTemporaryFile() as graph:
-        checker = [f"{BUILD}/bin/troth-hlu-check", f"--profile={options.profile}", f"--graph={graph.name}"]
+        checker = [f"{BUILD}/bin/troth-hlu-check", f"--profile={options.profile}", f"--binary-graph={graph.name}"]
         shape = json.loads(output_of([*checker, "--json"]))
         bound = max(shape["work_seconds"] / cores, shape["path_seconds"])
         for transport in options.transport or ["tcp", "shm"]:

@@ -83,6 +83,7 @@ class CheckerTest(unittest.TestCase):
             (["--profile", "tiny", "--seed", "-1"], "--seed"),
             (["--profile", "tiny", "--systems", "0"], "--systems"),
             (["--profile", "tiny", "--graph", "/no/such/folder/graph"], "/no/such/folder/graph"),
+            (["--profile", "tiny", "--systems", "2", "--binary-graph", "graph"], "one system"),
         ]:
             ended = check(*arguments)
             self.assertNotEqual(ended.returncode, 0, arguments)
