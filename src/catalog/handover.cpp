@@ -1,6 +1,7 @@
 #include "catalog/handover.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "catalog/checked_value.hpp"
 #include "catalog/replica.hpp"
