@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstdint>
+#include <cstdlib>
 #include <filesystem>
 #include <fstream>
 #include <string>
@@ -68,16 +69,41 @@ class ControlGroups {
   std::filesystem::path mount_;
 };
 
+// What Slurm has allotted on this node, which a site without control groups does not enforce.
+struct SlurmAllotment {
+  static std::uint64_t cores() {
+    return std::min(number("SLURM_CPUS_PER_TASK"), number("SLURM_CPUS_ON_NODE"));
+  }
+
+  static std::uint64_t memory_bytes() {
+    const std::uint64_t mebibytes = number("SLURM_MEM_PER_NODE") != none
+                                        ? number("SLURM_MEM_PER_NODE")
+                                        : std::min(none, number("SLURM_MEM_PER_CPU") * cores());
+    return mebibytes << 20;
+  }
+
+ private:
+  static constexpr std::uint64_t none = UINT32_MAX;
+
+  // 0, as in --mem=0, also means no limit.
+  static std::uint64_t number(const char* name) {
+    const char* const text = ::secure_getenv("SLURMD_NODENAME") != nullptr ? ::secure_getenv(name) : nullptr;
+    const std::uint64_t value = text != nullptr ? std::strtoull(text, nullptr, 10) : 0;
+    return value != 0 ? std::min(value, none) : none;
+  }
+};
+
 [[nodiscard]] inline std::uint32_t usable_cores() {
   cpu_set_t allowed;
   if (::sched_getaffinity(0, sizeof allowed, &allowed) != 0)
     throw std::system_error(errno, std::generic_category(), "cannot read the affinity mask");
-  return std::min(static_cast<std::uint32_t>(CPU_COUNT(&allowed)), ControlGroups().cores());
+  return std::min({static_cast<std::uint32_t>(CPU_COUNT(&allowed)), ControlGroups().cores(),
+                   static_cast<std::uint32_t>(SlurmAllotment::cores())});
 }
 
 [[nodiscard]] inline std::uint64_t usable_memory_bytes() {
-  return std::min(static_cast<std::uint64_t>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE)),
-                  ControlGroups().memory_bytes());
+  return std::min({static_cast<std::uint64_t>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE)),
+                   ControlGroups().memory_bytes(), SlurmAllotment::memory_bytes()});
 }
 
 // The rest is for the kernel, the keeper, and the pages of checkpoints on their way to disk.

@@ -62,7 +62,9 @@ std::unique_ptr<ChildProcess> EtcdLauncher::run(const Holder& own, std::vector<s
                {"--name=" + own.seat, "--data-dir=" + data_dir(own.seat).string(),
                 "--listen-client-urls=https://" + own.client, "--advertise-client-urls=https://" + own.client,
                 "--listen-peer-urls=https://" + own.peer, "--initial-advertise-peer-urls=https://" + own.peer,
-                "--logger=zap", "--log-outputs=stderr", "--log-level=error"});
+                "--logger=zap", "--log-outputs=stderr", "--log-level=error",
+                // With any quota but its default of 2 GiB, etcd maps that much, and not 10 GiB.
+                "--quota-backend-bytes=2147483647"});
   // A catalog needs little, and a Go program otherwise spreads over every core that the job wants.
   return std::make_unique<ChildProcess>(std::move(flags), std::vector<std::string>{"GOMAXPROCS=1"},
                                         dir_ / "etcd.log");

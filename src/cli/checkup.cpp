@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <linux/magic.h>
 #include <sys/resource.h>
+#include <sys/statvfs.h>
 #include <sys/vfs.h>
 
 #include <cstring>
@@ -20,6 +21,8 @@ namespace {
 
 constexpr double gibibyte = 1 << 30;
 constexpr Duration slow_sync = 100ms;
+constexpr rlim_t least_space = rlim_t{2} << 30;
+constexpr rlim_t least_space_for_etcd = rlim_t{6} << 30;
 
 Finding judge(bool fine, Grade otherwise, std::string subject, std::string fact, std::string remedy) {
   return {fine ? Grade::ok : otherwise, std::move(subject), std::move(fact), fine ? "" : std::move(remedy)};
@@ -37,6 +40,49 @@ rlimit limit_on(int resource) {
 
 std::string limit_text(rlim_t limit) {
   return limit == RLIM_INFINITY ? "no limit" : fmt::format("at most {}", limit);
+}
+
+fs::path nearest_existing(const fs::path& path) {
+  fs::path folder = fs::absolute(path);
+  while (!fs::exists(folder)) folder = folder.parent_path();
+  return folder;
+}
+
+struct statfs file_system_of(const fs::path& folder) {
+  struct statfs system {};
+  if (::statfs(nearest_existing(folder).c_str(), &system) != 0)
+    keeper::throw_errno("cannot examine " + folder.string());
+  return system;
+}
+
+// What would stop every job.
+std::vector<Finding> find_obstacles(const fs::path& disk, const keeper::Config& config,
+                                    std::size_t machines) {
+  std::vector<Finding> obstacles;
+  if ((file_system_of(disk).f_flags & ST_NOEXEC) != 0) {
+    obstacles.push_back({Grade::problem, "disk",
+                         nearest_existing(disk).string() + " is mounted noexec, so no program can run there",
+                         "name another folder with --disk, --dir or TMPDIR"});
+  }
+  // A keeper has a socket to each of its domains and watches its process, and a domain watches its nodes.
+  const keeper::Shape shape = keeper::shape_of(config, usable_cores(), usable_memory_bytes());
+  const rlim_t files = limit_on(RLIMIT_NOFILE).rlim_max;
+  if (const rlim_t least = 64 + shape.nodes + 2 * shape.domains; files < least) {
+    obstacles.push_back(
+        {Grade::problem, "open files",
+         fmt::format("the limit of {} open files is too few for {} node(s)", files, shape.nodes),
+         fmt::format("raise it (ulimit -Hn) to {} or more, or give fewer --nodes", least)});
+  }
+  const bool runs_etcd =
+      machines >= 3 && config.etcd_endpoints.empty() && catalog::find_program(config.etcd_program);
+  const rlim_t space = limit_on(RLIMIT_AS).rlim_cur;
+  if (const rlim_t least = runs_etcd ? least_space_for_etcd : least_space; space < least) {
+    obstacles.push_back({Grade::problem, "address space",
+                         fmt::format("ulimit -v allows {} of address space, and {} needs {}",
+                                     size_text(space), runs_etcd ? "etcd" : "a keeper", size_text(least)),
+                         "run ulimit -v unlimited"});
+  }
+  return obstacles;
 }
 
 void check_limits(std::vector<Finding>& findings, const keeper::Shape& shape, std::size_t machines) {
@@ -84,9 +130,8 @@ void check_memory(std::vector<Finding>& findings, const keeper::Shape& shape) {
                            fmt::format("as root, run: echo advise > {}", huge_setting)));
 }
 
-void check_disk(std::vector<Finding>& findings, fs::path folder, const keeper::Shape& shape) {
+void check_disk(std::vector<Finding>& findings, const fs::path& folder, const keeper::Shape& shape) {
   constexpr const char* remedy = "use a folder on a local disk, with --dir or --disk";
-  while (!fs::exists(folder)) folder = folder.parent_path();
   try {
     const Instant began = now();
     keeper::Draft probe(folder);
@@ -99,11 +144,9 @@ void check_disk(std::vector<Finding>& findings, fs::path folder, const keeper::S
   } catch (const std::system_error& error) {
     return findings.push_back({Grade::problem, "disk", error.what(), remedy});
   }
-  struct statfs system {};
-  if (::statfs(folder.c_str(), &system) != 0) keeper::throw_errno("cannot examine " + folder.string());
-  if (system.f_type == TMPFS_MAGIC || system.f_type == RAMFS_MAGIC) {
+  if (is_in_memory(folder)) {
     findings.push_back({Grade::warning, "disk", "it is memory, so a power loss loses results", remedy});
-  } else if (system.f_type == NFS_SUPER_MAGIC) {
+  } else if (file_system_of(folder).f_type == NFS_SUPER_MAGIC) {
     findings.push_back(
         {Grade::warning, "disk", "it is NFS, so both copies of a result are on one server", remedy});
   }
@@ -148,12 +191,22 @@ Finding check_etcd(const keeper::Config& config, std::size_t machines) {
 std::vector<Finding> check_host(const fs::path& disk, const Json& settings, std::size_t machines) {
   const auto config = settings.get<keeper::Config>();
   const keeper::Shape shape = keeper::shape_of(config, usable_cores(), usable_memory_bytes());
-  std::vector<Finding> findings;
+  std::vector<Finding> findings = find_obstacles(disk, config, machines);
   check_limits(findings, shape, machines);
   check_memory(findings, shape);
-  check_disk(findings, fs::absolute(disk), shape);
+  check_disk(findings, nearest_existing(disk), shape);
   findings.push_back(check_etcd(config, machines));
   return findings;
+}
+
+void require_fit(const fs::path& disk, const keeper::Config& config, std::size_t machines) {
+  const std::vector<Finding> obstacles = find_obstacles(disk, config, machines);
+  if (!obstacles.empty()) throw std::runtime_error(obstacles.front().fact + "; " + obstacles.front().remedy);
+}
+
+bool is_in_memory(const fs::path& folder) {
+  const auto type = file_system_of(folder).f_type;
+  return type == TMPFS_MAGIC || type == RAMFS_MAGIC;
 }
 
 }  // namespace troth::cli

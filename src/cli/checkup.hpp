@@ -19,4 +19,10 @@ TROTH_JSON(Finding, grade, subject, fact, remedy)
 [[nodiscard]] std::vector<Finding> check_host(const fs::path& disk, const Json& settings,
                                               std::size_t machines);
 
+// Throws if no job could run on this host, however often it was tried.
+void require_fit(const fs::path& disk, const keeper::Config& config, std::size_t machines);
+
+// Whether the folder, or the nearest one above it that exists, is on tmpfs or the like.
+[[nodiscard]] bool is_in_memory(const fs::path& folder);
+
 }  // namespace troth::cli

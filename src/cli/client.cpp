@@ -46,9 +46,15 @@ std::string cluster_of(const fs::path& dir) {
 
 }  // namespace
 
+void link_or_copy(const fs::path& file, const fs::path& target) {
+  if (::link(file.c_str(), target.c_str()) != 0) fs::copy_file(file, target);
+}
+
 void catch_interrupts() {
   for (const int number : {SIGINT, SIGTERM}) (void)std::signal(number, [](int) { interrupted = true; });
 }
+
+void forget_interrupt() { interrupted = false; }
 
 void check_interrupt() {
   if (interrupted) throw Interrupted();

@@ -1,8 +1,10 @@
 // A command's way to a cluster. It finds the coordinator through any keeper, and again after a failure.
 #pragma once
 
+#include <fmt/format.h>
 #include "control/connection.hpp"
 #include "control/loop.hpp"
+
 #include "keeper/config.hpp"
 
 namespace troth::cli {
@@ -11,9 +13,21 @@ using keeper::Json;
 using keeper::Names;
 namespace fs = std::filesystem;
 
+// Prints on stderr. If nobody can read that any more, the command still has its work to finish.
+template <class... Arguments>
+void remark(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  const std::string text = fmt::format(format, std::forward<Arguments>(arguments)...);
+  (void)std::fwrite(text.data(), 1, text.size(), stderr);
+}
+
+// Gives a file a second name, or makes a copy where that cannot be done.
+void link_or_copy(const fs::path& file, const fs::path& target);
+
 // From now on SIGINT and SIGTERM make check_interrupt() throw, so that a command can clean up.
 void catch_interrupts();
 void check_interrupt();
+// Lets a command that was interrupted make its last calls.
+void forget_interrupt();
 
 struct Interrupted : std::runtime_error {
   Interrupted() : std::runtime_error("interrupted") {}

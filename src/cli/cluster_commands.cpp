@@ -3,6 +3,7 @@
 
 #include <csignal>
 
+#include "cli/checkup.hpp"
 #include "cli/options.hpp"
 #include "cli/output.hpp"
 #include "cli/remote_cluster.hpp"
@@ -45,8 +46,17 @@ void stop_remote_keepers(const ClusterAddress& where) {
       if (error.cause() != keeper::NetworkError::Cause::closed) throw;
     }
   });
-  for (const auto& [machine, failure] : failures)
-    fmt::print(stderr, "troth: {} was not reached: {}\n", machine, failure);
+  for (const auto& [machine, failure] : failures) remark("troth: {} was not reached: {}\n", machine, failure);
+}
+
+// A keeper that listens on another host's loopback cannot be reached, but its lock shows on a shared folder.
+void require_stopped(const std::vector<fs::path>& folders) {
+  for (const fs::path& folder : folders) {
+    if (!keeper::is_locked(folder)) continue;
+    throw std::runtime_error(fmt::format(
+        "the keeper of {} is still running, on another host; run troth down on the host that started it",
+        folder.string()));
+  }
 }
 
 void add_down(CLI::App& app) {
@@ -62,11 +72,12 @@ void add_down(CLI::App& app) {
     try {
       stop_remote_keepers(*where);
     } catch (const NoAnswer& error) {
-      if (folders.empty()) fmt::print(stderr, "troth: {}\n", error.what());
+      if (folders.empty()) remark("troth: {}\n", error.what());
     } catch (const std::exception&) {
       if (folders.empty()) throw;  // the keepers on this host can be stopped without credentials
     }
     stop_keepers(folders);
+    require_stopped(folders);
   });
 }
 
@@ -153,6 +164,7 @@ keeper::Config configure(const fs::path& dir, const KeeperOptions& options) {
     throw std::runtime_error(
         "joining needs the cluster's credentials; name a copy of their folder with --credentials");
   }
+  require_fit(dir, config, options.machines > 0 ? options.machines : config.join.empty() ? 1 : 3);
   keeper::make_private_folder(dir);
   if (!options.credentials.empty()) {
     security::Credentials::unpack(security::Credentials::load(options.credentials).pack(), secrets);

@@ -1,11 +1,13 @@
 #include "cli/host.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/host_name.hpp>
 #include <boost/asio/ip/udp.hpp>
 
+#include "cli/checkup.hpp"
 #include "cli/local_cluster.hpp"
 
 namespace troth::cli {
@@ -37,6 +39,7 @@ std::string choose_address(const Json& settings, const std::string& hint, const 
 }
 
 std::string start_host(const fs::path& folder, HostOrder order, const std::string& hint, int leash) {
+  require_fit(folder, order.settings, order.hints.size());
   order.settings["advertise"] = choose_address(order.settings, hint, order.hints);
   keeper::Config config = prepare_keeper(folder, order.credentials, order.settings, order.founding_machines);
   config.name = order.name;

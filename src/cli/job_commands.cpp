@@ -4,6 +4,7 @@
 #include "cli/logs.hpp"
 #include "cli/options.hpp"
 #include "cli/output.hpp"
+#include "cli/stored_results.hpp"
 #include "cli/trace.hpp"
 #include "cli/why.hpp"
 
@@ -44,11 +45,23 @@ void run_wait(const Options& options) {
   throw Exit{print_outcome(await_job(client, options.job, patience), options.json)};
 }
 
+// From the cluster, or if that has stopped or gone, from the folders that its keepers left.
+keeper::Unpacked obtain_result(const Options& options, const fs::path& out) {
+  std::optional<Client> client;
+  try {
+    client.emplace(options.where.connect());
+    return fetch_result(*client, options.job, out);
+  } catch (const std::runtime_error&) {
+    if (client && client->has_answered()) throw;
+    if (auto stored = read_stored_result(options.where.dir, options.job, out)) return std::move(*stored);
+    throw;
+  }
+}
+
 void run_result(const Options& options) {
-  Client client = options.where.connect();
-  const keeper::Unpacked result = fetch_result(client, options.job, options.out.empty() ? "." : options.out);
+  const keeper::Unpacked result = obtain_result(options, options.out.empty() ? "." : options.out);
   print_text(result.text);
-  for (const fs::path& file : result.files) fmt::print(stderr, "wrote {}\n", file.string());
+  for (const fs::path& file : result.files) remark("wrote {}\n", file.string());
 }
 
 void run_logs(const Options& options) {
@@ -66,7 +79,7 @@ void run_cancel(const Options& options) {
     if (keeper::now() > deadline)
       throw std::runtime_error("the job is not yet cancelled: " + describe_progress(job));
   }
-  if (state != "cancelled") fmt::print(stderr, "troth: job {} had already ended as {}\n", options.job, state);
+  if (state != "cancelled") remark("troth: job {} had already ended as {}\n", options.job, state);
 }
 
 void run_why(const Options& options) {
@@ -100,8 +113,7 @@ void run_delete(const Options& options) {
       client.for_each_machine(machines, [&](const std::string&, keeper::Connection& keeper) {
         keeper.call("drop_logs", {{"jobs", jobs}});
       });
-  for (const auto& [machine, failure] : failures)
-    fmt::print(stderr, "troth: logs remain on {}: {}\n", machine, failure);
+  for (const auto& [machine, failure] : failures) remark("troth: logs remain on {}: {}\n", machine, failure);
 }
 
 }  // namespace

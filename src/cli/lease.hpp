@@ -8,7 +8,8 @@
 namespace troth::cli {
 
 // However this process ends, even by kill -9, its end of a pipe closes. The keepers then stop, and a process
-// that waits for nothing else removes a temporary folder.
+// that waits for nothing else removes a temporary folder, but for the results in it. If that process is
+// killed too, the next lease on this host does so.
 class Lease {
  public:
   // With an empty `dir` it makes a temporary one, in `parent` or else where the system keeps them.
@@ -24,15 +25,19 @@ class Lease {
 
   // These files stay when a temporary folder is removed.
   void spare(const Names& files) { spared_.insert(files.begin(), files.end()); }
+  // So do all results, for a command that ends before the user has them.
+  void spare_results() { spares_results_ = true; }
 
  private:
-  [[noreturn]] void sweep();
+  void start_sweeper();
 
   fs::path dir_;
   keeper::Descriptor leash_;
   keeper::Descriptor hold_;
-  int sweeper_ = -1;
+  keeper::Descriptor mark_;
+  keeper::Descriptor sweeper_;  // a socket to it
   std::set<fs::path> spared_;
+  bool spares_results_ = false;
 };
 
 // Where an ended job's result is, on the machines that hold it.

@@ -10,6 +10,7 @@
 #include <future>
 #include <span>
 
+#include "cli/checkup.hpp"
 #include "control/process.hpp"
 
 namespace troth::cli {
@@ -42,6 +43,7 @@ std::pair<std::uint32_t, Json> settle_shape(const fs::path& dir, const ClusterOp
     throw std::runtime_error(fmt::format(
         "the cluster of {} is running with other options; stop it first with 'troth down'", dir.string()));
   }
+  require_fit(dir, shape["settings"], shape["machines"]);
   replace_whole_file(dir / cluster_file, shape.dump(2) + "\n");
   return {shape["machines"], shape["settings"]};
 }
@@ -108,7 +110,7 @@ void await_machines(Client& client, std::uint32_t count, Duration patience,
     const std::string problem = status.value("problem", "");
     if (up >= count && problem.empty()) {
       const std::string caveat = status.at("catalog").at("problem");
-      if (!caveat.empty()) fmt::print(stderr, "troth: {}\n", caveat);
+      if (!caveat.empty()) remark("troth: {}\n", caveat);
       return;
     }
     if (now() > deadline) {

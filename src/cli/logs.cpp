@@ -7,8 +7,6 @@
 
 namespace troth::cli {
 
-namespace {
-
 LogFile writer_of(const std::string& machine, const std::string& stem) {
   LogFile file{.machine = machine};
   char dash = 0;
@@ -16,7 +14,16 @@ LogFile writer_of(const std::string& machine, const std::string& stem) {
   return file;
 }
 
-}  // namespace
+std::string mark_lines(const LogFile& file, std::string text) {
+  const std::string writer = file.first_node == file.last_node
+                                 ? fmt::format("node {}", file.first_node)
+                                 : fmt::format("nodes {}-{}", file.first_node, file.last_node);
+  std::string marked;
+  std::istringstream lines(std::move(text));
+  for (std::string line; std::getline(lines, line);)
+    marked += fmt::format("[{} {} attempt {}] {}\n", file.machine, writer, file.attempt, line);
+  return marked;
+}
 
 void gather_files(Client& client, const std::string& job, const std::string& extension,
                   const std::function<void(const LogFile&, std::string_view)>& take) {
@@ -42,8 +49,7 @@ void gather_files(Client& client, const std::string& job, const std::string& ext
         }
       });
   if (own_failure) std::rethrow_exception(own_failure);
-  for (const auto& [machine, failure] : failures)
-    fmt::print(stderr, "troth: nothing from {}: {}\n", machine, failure);
+  for (const auto& [machine, failure] : failures) remark("troth: nothing from {}: {}\n", machine, failure);
 }
 
 void print_logs(Client& client, const std::string& job, std::FILE* output,
@@ -54,12 +60,8 @@ void print_logs(Client& client, const std::string& job, std::FILE* output,
     if (nodes.empty() || std::ranges::any_of(nodes, wrote)) logs[file] += bytes;
   });
   for (auto& [file, text] : logs) {
-    const std::string writer = file.first_node == file.last_node
-                                   ? fmt::format("node {}", file.first_node)
-                                   : fmt::format("nodes {}-{}", file.first_node, file.last_node);
-    std::istringstream lines(std::move(text));
-    for (std::string line; std::getline(lines, line);)
-      fmt::print(output, "[{} {} attempt {}] {}\n", file.machine, writer, file.attempt, line);
+    const std::string lines = mark_lines(file, std::move(text));
+    (void)std::fwrite(lines.data(), 1, lines.size(), output);  // main() checks stdout
   }
 }
 

@@ -16,6 +16,12 @@ struct LogFile {
   auto operator<=>(const LogFile&) const = default;
 };
 
+// `stem` is the file's name without its extension.
+[[nodiscard]] LogFile writer_of(const std::string& machine, const std::string& stem);
+
+// Puts the machine, node and attempt before each line.
+[[nodiscard]] std::string mark_lines(const LogFile& file, std::string text);
+
 // Calls `take` from one thread at a time, with the pieces of each file in order.
 void gather_files(Client& client, const std::string& job, const std::string& extension,
                   const std::function<void(const LogFile&, std::string_view)>& take);

@@ -3,6 +3,7 @@
 
 #include <csignal>
 
+#include "base/standard_streams.hpp"
 #include "cli/options.hpp"
 
 int main(int argc, char** argv) {
@@ -10,6 +11,7 @@ int main(int argc, char** argv) {
   constexpr int usage_status = 2;
   constexpr int interrupted_status = 128 + SIGINT;
   (void)std::signal(SIGPIPE, SIG_IGN);
+  troth::reserve_standard_streams();
 
   CLI::App app("Runs Troth programs on a cluster.", "troth");
   app.set_version_flag("--version", "troth " TROTH_VERSION);
@@ -29,10 +31,10 @@ int main(int argc, char** argv) {
   } catch (const Interrupted&) {
     status = interrupted_status;
   } catch (const std::exception& error) {
-    fmt::print(stderr, "troth: {}\n", error.what());
+    remark("troth: {}\n", error.what());
     status = 1;
   }
-  if (std::fflush(stdout) == 0) return status;
-  std::perror("troth: cannot write the output");
+  if (status != 0 || (std::fflush(stdout) == 0 && std::ferror(stdout) == 0)) return status;
+  remark("troth: cannot write the output\n");
   return 1;
 }

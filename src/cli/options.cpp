@@ -89,6 +89,11 @@ void add_cluster_options(CLI::App& command, ClusterOptions& options) {
 void add_job_options(CLI::App& command, JobOptions& options) {
   command.add_option("--input", options.inputs, "A file that tasks read with troth::input")
       ->allow_extra_args(false);
+  command
+      .add_option("--env", options.environment, "NAME=VALUE for the program, or NAME to pass on this one's")
+      ->allow_extra_args(false);
+  command.add_flag("--stdin", options.reads_standard_input,
+                   "Read the standard input to its end for the program, even if it is not a file");
   command.add_flag("--no-checkpoints", options.no_checkpoints, "Restart from the root after a failure");
   command.add_flag("--trace", options.trace, "Record a trace for 'troth trace'");
   command.add_option("program", options.command, "After --, the program and its arguments")->required();

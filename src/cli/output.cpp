@@ -1,6 +1,7 @@
 #include "cli/output.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
 
@@ -40,16 +41,16 @@ std::string one_line(std::string text) {
 
 void ProgressLine::show(const std::string& text) {
   if (winsize window{}; ::ioctl(STDERR_FILENO, TIOCGWINSZ, &window) == 0 && window.ws_col > 1) {
-    fmt::print(stderr, "\r{}\033[K", one_line(text).substr(0, window.ws_col - 1U));
+    remark("\r{}\033[K", one_line(text).substr(0, window.ws_col - 1U));
     drawn_ = true;
   } else if (keeper::now() >= next_) {
-    fmt::print(stderr, "{}\n", one_line(text));
+    remark("{}\n", one_line(text));
     next_ = keeper::now() + 3s;
   }
 }
 
 void ProgressLine::interject(const std::string& text) {
-  fmt::print(stderr, "{}{}\n", std::exchange(drawn_, false) ? "\r\033[K" : "", one_line(text));
+  remark("{}{}\n", std::exchange(drawn_, false) ? "\r\033[K" : "", one_line(text));
 }
 
 ProgressLine::~ProgressLine() {
@@ -92,9 +93,7 @@ std::string describe_efficiency(const Json& job) {
       percent("network_seconds"), percent("idle_seconds"), text_of(job, "advice"));
 }
 
-void print_json(const Json& value) { fmt::print("{}\n", keeper::to_text(value)); }
-
-void print_text(const std::string& text) { fmt::print("{}{}", text, text.ends_with('\n') ? "" : "\n"); }
+void print_json(const Json& value) { print_text(keeper::to_text(value)); }
 
 void print_jobs(const Json& jobs) {
   constexpr std::size_t max_cell = 60;
@@ -136,19 +135,19 @@ int print_outcome(const Json& job, bool as_json) {
   const bool done = job.at("state") == "done";
   if (as_json) print_json(job);
   if (!done) {
-    fmt::print(stderr, "troth: job {} {}: {}\n", text_of(job, "id"), text_of(job, "state"),
-               job.at("error").get<std::string>());
+    remark("troth: job {} {}: {}\n", text_of(job, "id"), text_of(job, "state"),
+           job.at("error").get<std::string>());
   } else if (!as_json) {
-    print_text(job.at("result"));
-    (void)std::fflush(stdout);
-    fmt::print(stderr, "done in {:.3f} s: {} tasks on {} cores, in {} attempt(s)\n",
-               job.at("seconds").get<double>(), text_of(job, "tasks"), text_of(job, "cores"),
-               text_of(job, "attempts"));
-    if (job.contains("advice")) fmt::print(stderr, "{}\n", describe_efficiency(job));
+    print_text(job.at("result").get_ref<const std::string&>());
+    remark("done in {:.3f} s: {} tasks on {} cores, in {} attempt(s)\n", job.at("seconds").get<double>(),
+           text_of(job, "tasks"), text_of(job, "cores"), text_of(job, "attempts"));
+    if (job.contains("advice")) remark("{}\n", describe_efficiency(job));
     for (const Json& copy : job.at("result_copies")) {
-      fmt::print(stderr, "copy on {}, node {}: {}\n", text_of(copy, "machine"), text_of(copy, "node"),
-                 text_of(copy, "path"));
+      remark("copy on {}, node {}: {}\n", text_of(copy, "machine"), text_of(copy, "node"),
+             text_of(copy, "path"));
     }
+    if (job.value("copies_share_file_system", false))
+      remark("these copies are on one file system, and would be lost together\n");
   }
   return done ? 0 : 1;
 }

@@ -1,6 +1,7 @@
 // What the commands print.
 #pragma once
 
+#include "base/standard_streams.hpp"
 #include "cli/client.hpp"
 
 namespace troth::cli {
@@ -44,7 +45,6 @@ class StallWatch {
 // Requires: the job has "advice".
 [[nodiscard]] std::string describe_efficiency(const Json& job);
 void print_json(const Json& value);
-void print_text(const std::string& text);
 void print_jobs(const Json& jobs);
 void print_status(const Json& status);
 

@@ -1,11 +1,14 @@
 // run: a cluster that lasts for one job.
 #include <fmt/format.h>
 
+#include "cli/checkup.hpp"
+#include "cli/job_folder.hpp"
 #include "cli/lease.hpp"
 #include "cli/logs.hpp"
 #include "cli/options.hpp"
 #include "cli/output.hpp"
 #include "cli/remote_cluster.hpp"
+#include "cli/resume.hpp"
 #include "cli/slurm.hpp"
 #include "cli/trace.hpp"
 
@@ -18,65 +21,124 @@ struct Options {
   JobOptions job;
   bool json = false;
   bool no_slurm = false;
-  fs::path out = ".";
+  fs::path out;
 };
 
-int report(const Options& options, Client& client, const Json& job) {
-  const std::string id = job.at("id");
-  print_logs(client, id, stderr);
-  if (job.value("result_files", 0) > 0) {
-    for (const fs::path& file : fetch_result(client, id, options.out).files)
-      fmt::print(stderr, "wrote {}\n", file.string());
-  }
+// Returns false if it failed. One step's failure must not cost the user what the others give.
+bool try_to(const std::function<void()>& step) {
   try {
-    if (options.job.trace)
-      fmt::print(stderr, "{}\n", write_trace(client, job, {}, options.out / (id + ".trace.json")));
-  } catch (const std::runtime_error& error) {
-    fmt::print(stderr, "troth: {}\n", error.what());
+    step();
+    return true;
+  } catch (const std::exception& error) {
+    remark("troth: {}\n", error.what());
+    return false;
   }
-  return print_outcome(job, options.json);
+}
+
+// `job_folder` is empty except under Slurm, where the tasks' output has been printed already.
+int report(const Options& options, Client& client, const Json& job, const fs::path& job_folder) {
+  const std::string id = job.at("id");
+  const fs::path out = options.out.empty() ? "." : options.out;
+  if (job_folder.empty()) try_to([&] { print_logs(client, id, stderr); });
+  const bool written = try_to([&] {
+    if (!job_folder.empty()) {
+      for (const fs::path& file : keep_outcome(job_folder, client, job)) offer_file(file, out);
+      remark("the job's report and output are in {}\n", job_folder.string());
+    } else if (job.value("result_files", 0) > 0) {
+      for (const fs::path& file : fetch_result(client, id, out).files) remark("wrote {}\n", file.string());
+    }
+  });
+  if (options.job.trace)
+    try_to([&] { remark("{}\n", write_trace(client, job, {}, out / (id + ".trace.json"))); });
+  int status = 1;
+  if (try_to([&] { status = print_outcome(job, options.json); }) && written) return status;
+  for (const Json& copy : job.at("result_copies")) {
+    const fs::path keeper = fs::path(copy.at("path")).parent_path().parent_path().parent_path();
+    remark("troth: to get the result, run on {}: troth result --dir {} {}\n",
+           copy.at("machine").get<std::string>(), keeper.string(), id);
+  }
+  return 1;
 }
 
 // A folder that the user named stays, and would otherwise resume the job when it is next used.
-Json await_or_cancel(Client& client, const std::string& id) {
-  try {
-    return await_job(client, id, std::nullopt);
-  } catch (const Interrupted&) {
-    try {
-      client.connection().call("cancel", {{"job", id}});
-    } catch (const std::exception& error) {
-      fmt::print(stderr, "troth: the job was not cancelled: {}\n", error.what());
-    }
-    throw;
-  }
+void give_up(Client& client, const std::string& id) {
+  try_to([&] { client.connection().call("cancel", {{"job", id}}); });
 }
 
+// A cluster of this host or of --hosts.
+class OwnCluster {
+ public:
+  OwnCluster(const Options& options, const keeper::Submission& submission, bool in_slurm)
+      : lease_(options.cluster.dir, is_remote(options.cluster) ? "" : options.cluster.disk) {
+    ClusterOptions cluster = options.cluster;
+    const bool temporary = cluster.dir.empty();
+    cluster.dir = lease_.dir();
+    const fs::path root = cluster.settings.value("checkpoint_dir", "");
+    if (in_slurm && temporary && !root.empty() && !is_in_memory(root))
+      cluster.settings.update(
+          checkpoints_.emplace(LastingCheckpoints::folder_for(root, submission)).settings());
+    if (is_remote(cluster)) {
+      hosts_.emplace(cluster, temporary ? RemoteCluster::Life::temporary : RemoteCluster::Life::leased);
+    } else {
+      start_cluster(cluster, lease_.leash());
+    }
+  }
+
+  [[nodiscard]] const fs::path& dir() const { return lease_.dir(); }
+
+  // Returns the ended job.
+  Json run(Client& client, Parcel& parcel, const fs::path& job_folder) {
+    const std::string id = parcel.submission.id;
+    std::optional<OutputFollower> output;
+    if (!job_folder.empty()) output.emplace(dir(), id, job_folder);
+    if (checkpoints_) checkpoints_->adopt(parcel);
+    submit(client, parcel, std::chrono::minutes(1));
+    try {
+      Json job = await_job(client, id, std::nullopt);
+      if (checkpoints_) checkpoints_->note_ended();
+      lease_.spare(result_paths(job));
+      if (hosts_) hosts_->spare(result_paths(job));
+      return job;
+    } catch (const Interrupted&) {
+      forget_interrupt();
+      if (!checkpoints_) give_up(client, id);
+      if (!output) try_to([&] { print_logs(client, id, stderr); });
+      throw;
+    } catch (const std::exception&) {
+      lease_.spare_results();
+      throw;
+    }
+  }
+
+ private:
+  std::optional<LastingCheckpoints> checkpoints_;  // before the lease, so that it outlives the keepers
+  Lease lease_;
+  std::optional<RemoteCluster> hosts_;
+};
+
 int run(Options& options) {
-  const bool remote = is_remote(options.cluster);
-  const bool may_use_slurm = !options.no_slurm && !remote && options.cluster.machines == 0;
-  if (const std::optional<SlurmStep> step = may_use_slurm ? current_slurm_step() : std::nullopt) {
-    catch_interrupts();
-    return run_under_slurm(*step, options.cluster, options.job,
-                           [&](Client& client, const Json& job) { return report(options, client, job); });
-  }
-  const Parcel parcel = wrap(options.job);
+  const bool in_slurm = in_slurm_job() && !options.no_slurm && !is_remote(options.cluster);
+  const bool may_be_step = in_slurm && options.cluster.machines == 0;
   catch_interrupts();
-  using Life = RemoteCluster::Life;
-  const Life life = options.cluster.dir.empty() ? Life::temporary : Life::leased;
-  Lease lease(options.cluster.dir, remote ? "" : options.cluster.disk);
-  options.cluster.dir = lease.dir();
-  std::optional<RemoteCluster> hosts;
-  if (remote) {
-    hosts.emplace(options.cluster, life);
-  } else {
-    start_cluster(options.cluster, lease.leash());
+  if (const std::optional<SlurmStep> step = may_be_step ? current_slurm_step() : std::nullopt) {
+    return run_under_slurm(*step, options.cluster, options.job, options.out,
+                           std::bind_front(report, std::cref(options)));
   }
-  Client client(lease.dir());
-  submit(client, parcel, std::chrono::minutes(1));
-  const Json job = await_or_cancel(client, parcel.submission.id);
-  lease.spare(result_paths(job));
-  if (hosts) hosts->spare(result_paths(job));
-  return report(options, client, job);
+  Parcel parcel = wrap(options.job);
+  if (!options.out.empty()) require_writable(options.out);
+  OwnCluster cluster(options, parcel.submission, in_slurm);
+  const fs::path job_folder = in_slurm ? make_slurm_job_folder(options.out, options.cluster.dir) : "";
+  Client client(cluster.dir());
+  Json job = cluster.run(client, parcel, job_folder);
+  // As in a direct run, a pipe or terminal is read only for a program that wants it.
+  if (lacked_standard_input(job)) {
+    if (::isatty(STDIN_FILENO) != 0)
+      remark("troth: the program reads its standard input; end it with Ctrl-D\n");
+    options.job.reads_standard_input = true;
+    parcel = wrap(options.job);
+    job = cluster.run(client, parcel, job_folder);
+  }
+  return report(options, client, job, job_folder);
 }
 
 }  // namespace

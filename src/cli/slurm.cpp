@@ -1,10 +1,17 @@
 #include "cli/slurm.hpp"
 
-#include <fmt/format.h>
-#include <sys/stat.h>
+#include <sys/wait.h>
 
+#include "catalog/child_process.hpp"
+#include "cli/checkup.hpp"
 #include "cli/host.hpp"
+#include "cli/job_folder.hpp"
 #include "cli/lease.hpp"
+#include "cli/repeater.hpp"
+#include "cli/resume.hpp"
+#include "cli/slurm_meeting.hpp"
+#include "cli/standard_input.hpp"
+#include "control/process.hpp"
 
 namespace troth::cli {
 
@@ -14,8 +21,7 @@ using keeper::now;
 namespace {
 
 constexpr Duration meeting_limit = 120s;
-constexpr Duration parting_limit = 5s;
-constexpr Duration poll_interval = 50ms;
+constexpr Duration stall_check_interval = 5s;
 constexpr std::string_view interactive_step = "4294967290";
 
 std::string variable(const char* name, const char* otherwise = "") {
@@ -29,106 +35,51 @@ std::uint32_t number(const char* name) { return static_cast<std::uint32_t>(std::
 void warn_of_unused_cores() {
   const std::uint32_t allocated = number("SLURM_JOB_CPUS_PER_NODE");  // the first node's, as in "64(x32)"
   if (number("SLURM_CPUS_ON_NODE") != 1 || allocated < 2 || number("SLURM_CPUS_PER_TASK") != 0) return;
-  fmt::print(stderr,
-             "troth: this step has 1 of the job's {0} cores on a node; give srun --cpus-per-task={0}\n",
-             allocated);
+  remark("troth: this step has 1 of the job's {0} cores on a node; give srun --cpus-per-task={0}\n",
+         allocated);
 }
 
-// Another task has ended the run.
-struct Finished {};
+// The words that one of Slurm's commands prints, or none if it fails.
+Names ask_slurm(Names command) {
+  const std::optional<fs::path> program = catalog::find_program(command.front());
+  if (!program) return {};
+  const keeper::Draft output(fs::temp_directory_path());
+  const keeper::Descriptor nothing("/dev/null", O_RDWR);
+  const keeper::Descriptor sink(output.path(), O_WRONLY);
+  const pid_t child = keeper::spawn({.program = *program,
+                                     .arguments = std::move(command),
+                                     .directory = "/",
+                                     .descriptors = {nothing.get(), sink.get(), nothing.get()}});
+  int status = 0;
+  if (::waitpid(child, &status, 0) != child || status != 0) return {};
+  return keeper::read_addresses(output.path());
+}
 
-// The shared folder. It holds notes, each written once, and it is also a cluster's folder for `troth status`.
-class Meeting {
- public:
-  Meeting(fs::path folder, const SlurmStep& step)
-      : folder_(std::move(folder)), own_(fmt::format("task-{}", step.task)) {
-    make_durable_folder(folder_.parent_path());
-    struct stat state {};
-    if ((::mkdir(folder_.c_str(), S_IRWXU) != 0 && errno != EEXIST) ||
-        ::lstat(folder_.c_str(), &state) != 0) {
-      keeper::throw_errno(fmt::format("cannot make {}; name a shared folder with --dir", folder_.string()));
-    }
-    if (!S_ISDIR(state.st_mode) || state.st_uid != ::geteuid() ||
-        (state.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
-      throw std::runtime_error(folder_.string() + " is not private to this user");
-    }
-  }
+// The nodes that the allocation still has, or none if Slurm does not say.
+Names allocated_nodes() {
+  const Names list = ask_slurm({"squeue", "--noheader", "--jobs", variable("SLURM_JOB_ID"), "--format=%N"});
+  Names nodes;
+  for (const std::string& ranges : list)
+    std::ranges::copy(ask_slurm({"scontrol", "show", "hostnames", ranges}), std::back_inserter(nodes));
+  return nodes;
+}
 
-  // The last to leave removes the folder, and the task that ended the run does so for any that died.
-  ~Meeting() {
-    keeper::discard(folder_ / own_);
-    for (const Instant deadline = now() + parting_limit;
-         ended_here_ && !tasks().empty() && now() < deadline;) {
-      std::this_thread::sleep_for(poll_interval);
-    }
-    if (ended_here_ || tasks().empty()) keeper::discard(folder_);
-  }
-  Meeting(const Meeting&) = delete;
-  Meeting& operator=(const Meeting&) = delete;
-
-  [[nodiscard]] const fs::path& folder() const { return folder_; }
-  void arrive(const Json& details) const { post(own_, details); }
-  void post(const std::string& name, const Json& note) const {
-    keeper::replace_file(folder_ / name, note.dump());
-  }
-
-  // Listing the folder first makes NFS forget that the note was missing.
-  [[nodiscard]] std::optional<Json> read(const std::string& name) const {
-    (void)fs::directory_iterator(folder_, ignored_);
-    const std::optional<std::string> text = keeper::read_text(folder_ / name);
-    return text ? std::optional(Json::parse(*text)) : std::nullopt;
-  }
-
-  [[nodiscard]] std::vector<fs::path> tasks() const {
-    std::vector<fs::path> notes = keeper::list_folder(folder_);
-    std::erase_if(notes, [](const fs::path& note) {
-      return !note.filename().string().starts_with("task-") || note.has_extension();
-    });
-    return notes;
-  }
-
-  // Throws Finished or Interrupted.
-  void pause() const {
-    std::this_thread::sleep_for(poll_interval);
-    check_interrupt();
-    if (is_finished()) throw Finished();
-  }
-
-  [[nodiscard]] Json await(const std::string& name, Instant deadline) const {
-    for (;; pause()) {
-      if (std::optional<Json> note = read(name)) return *note;
-      if (now() > deadline) {
-        throw std::runtime_error(fmt::format(
-            "the step's other tasks did not come to {}; name a folder that every node shares with --dir, or "
-            "run on this node alone with --no-slurm",
-            folder_.string()));
-      }
-    }
-  }
-
-  // True for one task only.
-  [[nodiscard]] bool claim_report() const { return fs::create_directory(folder_ / "reporting", ignored_); }
-
-  void finish(const Names& spared) {
-    ended_here_ = true;
-    if (!is_finished()) post("finished", spared);
-  }
-
-  [[nodiscard]] bool is_finished() const { return read("finished") || !fs::exists(folder_ / own_); }
-
- private:
-  fs::path folder_;
-  std::string own_;
-  bool ended_here_ = false;
-  mutable std::error_code ignored_;
+// What the first task has decided.
+struct Plan {
+  std::string job;
+  std::string job_folder;
+  std::string checkpoints;  // "" unless they outlive the allocation
+  HostOrder order;
 };
+TROTH_JSON(Plan, job, job_folder, checkpoints, order)
 
 class Task {
  public:
-  Task(const SlurmStep& step, const ClusterOptions& cluster)
+  Task(const SlurmStep& step, const ClusterOptions& cluster, fs::path out)
       : step_(step),
         cluster_(cluster),
-        meeting_(fs::absolute(cluster.dir / ("troth-slurm-" + step.id)), step),
+        out_(std::move(out)),
+        meeting_(fs::absolute(cluster.dir / ("troth-slurm-" + step.id)), step.task),
         lease_("", cluster.disk) {}
 
   int run(const JobOptions& job, const Reporter& report) {
@@ -141,11 +92,14 @@ class Task {
     } catch (const std::exception&) {
       if (!meeting_.is_finished()) {
         // Once the job is in, the others can do without this task.
-        if (job_.empty()) meeting_.finish({});
+        if (!submitted_) meeting_.finish(Json::object());
+        lease_.spare_results();
         throw;
       }
     }
-    lease_.spare(meeting_.read("finished").value_or(Json::array()).get<Names>());
+    const Json outcome = meeting_.read("finished").value_or(Json::object());
+    if (checkpoints_ && outcome.value("ended", false)) checkpoints_->note_ended();
+    lease_.spare(outcome.value("copies", Names{}));
     return status;
   }
 
@@ -153,35 +107,88 @@ class Task {
   void start(const JobOptions& job) {
     const Instant deadline = now() + meeting_limit;
     const std::string hint = address_towards(step_.launcher);
-    meeting_.arrive({{"node", step_.node}, {"hint", hint}});
-    const fs::path disk = lease_.dir() / "machines" / step_.node;
-    if (step_.task > 0) {
-      auto order = meeting_.await("order", deadline).get<HostOrder>();
-      order.name = step_.node;
-      (void)start_host(disk, order, hint, lease_.leash());
-      job_ = meeting_.await("job", Instant::max());
-      return;
+    // Whether the first task sees this file tells whether the nodes share that folder.
+    std::optional<keeper::Draft> probe;
+    if (const fs::path root = checkpoint_root(); !root.empty()) {
+      keeper::make_private_folder(root);
+      probe.emplace(root);
     }
-    HostOrder order{.name = step_.node, .settings = cluster_.settings, .founding_machines = step_.tasks};
+    meeting_.arrive({{"node", step_.node}, {"hint", hint}, {"probe", probe ? probe->path() : ""}});
+    if (step_.task == 0) return found_cluster(job, hint, deadline);
+    plan_ = meeting_.await("plan", deadline);
+    (void)start_machine(hint);
+    (void)meeting_.await("job", Instant::max());
+    submitted_ = true;
+  }
+
+  void found_cluster(JobOptions job, const std::string& hint, Instant deadline) {
+    plan_.order = {.settings = cluster_.settings, .founding_machines = step_.tasks};
+    bool shared = true;
     for (std::uint32_t task = 1; task < step_.tasks; ++task) {
-      order.hints.push_back(meeting_.await(fmt::format("task-{}", task), deadline).at("hint"));
+      const Json note = meeting_.await(Meeting::note_of(task), deadline);
+      plan_.order.hints.push_back(note.at("hint"));
+      shared = shared && fs::exists(note.at("probe").get<std::string>());
     }
-    order.hints.push_back(hint);
+    plan_.order.hints.push_back(hint);
     require_settings_for_many(cluster_.settings);
-    const Parcel parcel = wrap(job);
-    order.credentials = credentials_in(meeting_.folder()).pack();
-    order.join = {start_host(disk, order, hint, lease_.leash())};
-    order.founding_machines = 0;
-    write_peers(meeting_.folder(), order.join);
-    meeting_.post("order", order);
-    Client client(disk);
+    // srun has already taken these bytes from whoever else might have read them.
+    if (standard_input_kind() == InputKind::waiting) job.reads_standard_input = true;
+    Parcel parcel = wrap(job);
+    plan_.job = parcel.submission.id;
+    if (shared && parcel.submission.checkpoints)
+      plan_.checkpoints = LastingCheckpoints::folder_for(checkpoint_root(), parcel.submission);
+    plan_.order.credentials = credentials_in(meeting_.folder()).pack();
+    require_fit(lease_.dir(), cluster_.settings, step_.tasks);
+    plan_.job_folder = make_slurm_job_folder(out_, cluster_.dir);
+    plan_.order.join = {start_machine(hint)};
+    plan_.order.founding_machines = 0;
+    write_peers(meeting_.folder(), plan_.order.join);
+    meeting_.post("plan", plan_);
+    Client client(keeper_folder());
     await_machines(client, step_.tasks, meeting_limit, [&] {
       if (meeting_.is_finished()) throw Finished();
     });
     write_peers(meeting_.folder(), keeper_addresses(client));
+    if (checkpoints_) checkpoints_->adopt(parcel);
     submit(client, parcel, 60s);
-    job_ = parcel.submission.id;
-    meeting_.post("job", job_);
+    submitted_ = true;
+    meeting_.post("job", plan_.job);
+  }
+
+  // Returns the keeper's address.
+  std::string start_machine(const std::string& hint) {
+    HostOrder order = plan_.order;
+    order.name = step_.node;
+    if (!plan_.checkpoints.empty()) order.settings.update(checkpoints_.emplace(plan_.checkpoints).settings());
+    std::string address = start_host(keeper_folder(), order, hint, lease_.leash());
+    output_.emplace(lease_.dir(), plan_.job, plan_.job_folder);
+    return address;
+  }
+
+  [[nodiscard]] fs::path keeper_folder() const { return lease_.dir() / "machines" / step_.node; }
+  [[nodiscard]] fs::path checkpoint_root() const {
+    return cluster_.settings.value("checkpoint_dir", cluster_.disk);
+  }
+
+  // A catalog without a majority, as of two machines or without etcd, waits for its holders. Slurm never
+  // gives back a node that it has taken from a job, so that wait would not end.
+  void forget_removed_nodes() {
+    try {
+      Client client(keeper_folder());
+      if (client.try_call("status", {{"jobs", false}}, 0s).value("problem", "").empty()) return;
+      const Names allocated = allocated_nodes();
+      if (std::ranges::count(allocated, step_.node) == 0) return;
+      Names removed;
+      for (std::uint32_t task = 0; task < step_.tasks; ++task) {
+        const std::optional<Json> note = meeting_.read(Meeting::note_of(task));
+        if (note && std::ranges::count(allocated, note->at("node").get<std::string>()) == 0)
+          removed.push_back(note->at("node"));
+      }
+      if (removed.empty()) return;
+      (void)client.try_call("forget", {{"machines", removed}, {"force", true}}, 0s);
+    } catch (const std::runtime_error&) {
+      return;  // the next look tries again
+    }
   }
 
   static Json machines_of(Client& client) {
@@ -198,7 +205,7 @@ class Task {
   void await_turn(Client& client) {
     std::set<std::string> earlier;
     for (std::uint32_t task = 0; task < step_.task; ++task) {
-      if (const auto note = meeting_.read(fmt::format("task-{}", task))) earlier.insert(note->at("node"));
+      if (const auto note = meeting_.read(Meeting::note_of(task))) earlier.insert(note->at("node"));
     }
     const auto goes_first = [&](const Json& machine) {
       return machine.at("state") == "up" && earlier.contains(machine.at("name"));
@@ -210,29 +217,32 @@ class Task {
   }
 
   int see_through(const Reporter& report) {
+    // A few tasks are enough to watch, and a thousand would be a load on Slurm.
+    constexpr std::uint32_t watchers = 3;
+    std::optional<Repeater> watch;
+    if (step_.task < watchers) watch.emplace(stall_check_interval, [this] { forget_removed_nodes(); });
     Client client(meeting_.folder());
     await_turn(client);
-    const Json job = await_job(client, job_, std::nullopt);
+    const Json job = await_job(client, plan_.job, std::nullopt);
     // This keeper may hold a copy that the reporter is fetching. If that task dies, report after all.
     if (!meeting_.claim_report()) {
       for (const Instant deadline = now() + meeting_limit; now() < deadline;) meeting_.pause();
     }
-    try {
-      const int status = report(client, job);
-      meeting_.finish(result_paths(job));
-      return status;
-    } catch (const std::exception& error) {
-      meeting_.finish(result_paths(job));
-      fmt::print(stderr, "troth: {}\n", error.what());
-      return 1;
-    }
+    output_.reset();
+    const int status = report(client, job, plan_.job_folder);
+    meeting_.finish({{"ended", true}, {"copies", result_paths(job)}});
+    return status;
   }
 
   const SlurmStep& step_;
   const ClusterOptions& cluster_;
+  const fs::path out_;
   Meeting meeting_;
+  std::optional<LastingCheckpoints> checkpoints_;  // before the lease, so that it outlives the keeper
   Lease lease_;
-  std::string job_;
+  std::optional<OutputFollower> output_;
+  Plan plan_;
+  bool submitted_ = false;
 };
 
 }  // namespace
@@ -251,10 +261,22 @@ std::optional<SlurmStep> current_slurm_step() {
       variable("SLURM_LAUNCH_NODE_IPADDR")};
 }
 
+bool in_slurm_job() { return !variable("SLURM_JOB_ID").empty(); }
+
+fs::path make_slurm_job_folder(const fs::path& out, const fs::path& dir) {
+  const std::string array = variable("SLURM_ARRAY_JOB_ID");
+  const std::string job =
+      array.empty() ? variable("SLURM_JOB_ID") : array + "_" + variable("SLURM_ARRAY_TASK_ID");
+  const std::string step = variable("SLURM_STEP_ID");
+  const std::string name = "troth-" + job + (step.empty() || step == interactive_step ? "" : "." + step);
+  const fs::path parent = !out.empty() ? out : dir.empty() || ::access(".", W_OK) == 0 ? "." : dir;
+  return make_job_folder(parent, keeper::plain_name(name));
+}
+
 int run_under_slurm(const SlurmStep& step, const ClusterOptions& cluster, const JobOptions& job,
-                    const Reporter& report) {
+                    const fs::path& out, const Reporter& report) {
   if (step.task == 0) warn_of_unused_cores();
-  return Task(step, cluster).run(job, report);
+  return Task(step, cluster, out).run(job, report);
 }
 
 }  // namespace troth::cli

@@ -21,10 +21,15 @@ struct SlurmStep {
 // None unless this process is one of several tasks of a step. Throws if two of them share a node.
 [[nodiscard]] std::optional<SlurmStep> current_slurm_step();
 
-// Prints an ended job and returns the exit status.
-using Reporter = std::function<int(Client& client, const Json& job)>;
+[[nodiscard]] bool in_slurm_job();
+
+// Makes the folder of job_folder.hpp: in `out`, or if that is empty here, or if that cannot be in `dir`.
+[[nodiscard]] fs::path make_slurm_job_folder(const fs::path& out, const fs::path& dir);
+
+// Hands an ended job to the user, and returns the exit status. It does not throw.
+using Reporter = std::function<int(Client& client, const Json& job, const fs::path& job_folder)>;
 
 [[nodiscard]] int run_under_slurm(const SlurmStep& step, const ClusterOptions& cluster, const JobOptions& job,
-                                  const Reporter& report);
+                                  const fs::path& out, const Reporter& report);
 
 }  // namespace troth::cli

@@ -1,13 +1,17 @@
 #include "cli/submission.hpp"
 
 #include <fmt/format.h>
+#include <openssl/evp.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <regex>
 #include <sstream>
 
 #include "cli/output.hpp"
+#include "cli/standard_input.hpp"
 #include "keeper/store/blob_store.hpp"
+#include "launch/file_names.hpp"
 
 namespace troth::cli {
 
@@ -47,6 +51,55 @@ Names inputs_among(const Names& command) {
     if (fs::is_regular_file(value, ignored)) inputs.push_back(value);
   }
   return inputs;
+}
+
+std::map<std::string, std::string> environment_of(const Names& wishes) {
+  std::map<std::string, std::string> own;
+  std::map<std::string, std::string> chosen;
+  for (char** each = environ; *each != nullptr; ++each) {
+    const std::string variable = *each;
+    const std::string name = variable.substr(0, variable.find('='));
+    own[name] = variable.substr(variable.find('=') + 1);
+    if (name.starts_with("TROTH_")) chosen[name] = own[name];
+  }
+  for (const std::string& wish : wishes) {
+    const std::string name = wish.substr(0, wish.find('='));
+    if (name.empty()) throw std::runtime_error(fmt::format("--env needs NAME=VALUE or NAME, not '{}'", wish));
+    if (name == wish && !own.contains(name))
+      throw std::runtime_error(fmt::format("--env {0}: {0} is not set here; write --env {0}=VALUE", name));
+    chosen[name] = name == wish ? own[name] : wish.substr(name.size() + 1);
+  }
+  return chosen;
+}
+
+// The catalog has a short result's text, but only as JSON can hold it.
+void complete_result(Client& client, Json& job) {
+  constexpr const char* replacement_character = "\xef\xbf\xbd";
+  Json& result = job["result"];
+  if (!result.is_null() && result.get<std::string>().find(replacement_character) == std::string::npos) return;
+  result = fetch_result(client, job.at("id"), {}).text;
+  const auto& text = result.get_ref<const std::string&>();
+  if (launch::is_utf8(text)) return;
+  std::string encoded((text.size() + 2) / 3 * 4 + 1, '\0');
+  encoded.resize(EVP_EncodeBlock(reinterpret_cast<unsigned char*>(encoded.data()),
+                                 reinterpret_cast<const unsigned char*>(text.data()),
+                                 static_cast<int>(text.size())));
+  job["result_base64"] = std::move(encoded);
+}
+
+// Whether this host sees every machine's copy, as files of its own on one device.
+bool copies_share_file_system(const Json& copies) {
+  std::set<std::string> machines;
+  std::set<dev_t> devices;
+  std::set<ino_t> files;
+  for (const Json& copy : copies) {
+    struct stat state {};
+    if (::stat(copy.at("path").get<std::string>().c_str(), &state) != 0) return false;
+    machines.insert(copy.at("machine").get<std::string>());
+    devices.insert(state.st_dev);
+    files.insert(state.st_ino);
+  }
+  return machines.size() == 1 || (devices.size() == 1 && files.size() == copies.size());
 }
 
 // A job outlives a restart of every keeper, so a command that has reached the cluster once does not give up
@@ -148,14 +201,15 @@ Parcel wrap(const JobOptions& options) {
       throw std::runtime_error(fmt::format("the input '{}' is over the limit of 2 GiB", input));
     submission.inputs[input] = add(input);
   }
-  for (char** each = environ; *each != nullptr; ++each) {
-    const std::string variable = *each;
-    const std::size_t equals = variable.find('=');
-    if (variable.starts_with("TROTH_"))
-      submission.environment[variable.substr(0, equals)] = variable.substr(equals + 1);
-  }
+  submission.environment = environment_of(options.environment);
   if (Json::parse(keeper::to_text(submission)) != Json(submission)) {
-    throw std::runtime_error("a job's arguments and file names must be UTF-8");
+    throw std::runtime_error("a job's arguments, variables and file names must be UTF-8");
+  }
+  if (const InputKind kind = standard_input_kind(); kind == InputKind::file || options.reads_standard_input) {
+    parcel.standard_input = copy_standard_input(max_input_bytes);
+    submission.inputs[launch::standard_input] = add(parcel.standard_input->path());
+  } else {
+    submission.lacks_standard_input = kind != InputKind::empty;
   }
   return parcel;
 }
@@ -164,6 +218,7 @@ void submit(Client& client, const Parcel& parcel, Duration patience) {
   const keeper::Submission& submission = parcel.submission;
   ProgressLine progress;
   Json request{{"submission", submission}};
+  if (parcel.resumption) request["resumption"] = *parcel.resumption;
   for (Instant deadline = now() + patience;;) {
     const Json answer = poll(client, "submit", request);
     if (answer.contains("missing")) {
@@ -193,6 +248,8 @@ void submit(Client& client, const Parcel& parcel, Duration patience) {
   }
 }
 
+bool lacked_standard_input(const Json& job) { return job.at("error") == keeper::unsent_input_error; }
+
 Json await_job(Client& client, const std::string& job, std::optional<Duration> patience) {
   const Instant began = now();
   ProgressLine progress;
@@ -202,8 +259,9 @@ Json await_job(Client& client, const std::string& job, std::optional<Duration> p
     if (!answer.contains("unheard")) heard = now();
     if (now() > heard + 60s) throw NoAnswer(answer["again"].get<std::string>());
     if (!answer.contains("again") && keeper::has_ended(answer.at("state"))) {
-      if (answer["state"] == "done" && answer["result"].is_null())
-        answer["result"] = fetch_result(client, job, {}).text;
+      if (answer["state"] != "done") return answer;
+      complete_result(client, answer);
+      answer["copies_share_file_system"] = copies_share_file_system(answer.at("result_copies"));
       return answer;
     }
     if (const std::string hint = stall.hint_for(answer); !hint.empty()) progress.interject(hint);

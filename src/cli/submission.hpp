@@ -9,15 +9,19 @@ namespace troth::cli {
 struct JobOptions {
   Names command;
   Names inputs;
+  Names environment;  // NAME=VALUE or NAME
   std::string id;
   std::uint32_t machines = 0;
   bool no_checkpoints = false;
   bool trace = false;
+  bool reads_standard_input = false;
 };
 
 struct Parcel {
   keeper::Submission submission;
   std::map<std::string, fs::path> files;  // by hash
+  std::shared_ptr<keeper::Draft> standard_input;
+  std::optional<keeper::Resumption> resumption;
 };
 
 // Finds and checksums the program and inputs. Needs no cluster.
@@ -25,6 +29,9 @@ struct Parcel {
 
 // Returns once the job is durable.
 void submit(Client& client, const Parcel& parcel, Duration patience);
+
+// Whether a job failed because its program read a standard input that had not been sent with it.
+[[nodiscard]] bool lacked_standard_input(const Json& job);
 
 // Returns the job's summary once it has ended, with the whole text of its result. Progress goes to stderr.
 [[nodiscard]] Json await_job(Client& client, const std::string& job, std::optional<Duration> patience);

@@ -259,9 +259,9 @@ void say_last_failure(const Json& job) {
 
 void explain_job(Client& client, const std::string& id) {
   const Json job = report_on(client, id, 3s);
-  if (job.contains("again")) return print_text(job["again"]);
+  if (job.contains("again")) return print_text(job["again"].get<std::string>());
   print_text(describe_progress(job));
-  if (!job.value("error", "").empty()) print_text(job["error"]);
+  if (!job.value("error", "").empty()) print_text(job["error"].get<std::string>());
   say_last_failure(job);
   if (job.contains("advice")) print_text(describe_efficiency(job));
   if (keeper::has_ended(job.at("state"))) return;

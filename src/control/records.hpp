@@ -53,8 +53,14 @@ struct Submission {
   std::uint32_t machines = 0;  // 0 takes all
   bool checkpoints = true;
   bool trace = false;
+  bool lacks_standard_input = false;  // the submitter had one, such as a terminal, that it did not send
 };
-TROTH_JSON(Submission, id, command, program, inputs, environment, machines, checkpoints, trace)
+TROTH_JSON(Submission, id, command, program, inputs, environment, machines, checkpoints, trace,
+           lacks_standard_input)
+
+inline constexpr const char* unsent_input_error =
+    "the program read its standard input, which was not sent with the job; redirect it from a file, or give "
+    "--stdin";
 
 struct Checkpoint {
   std::uint32_t attempt = 0;  // 0 means that there is none
@@ -64,6 +70,13 @@ struct Checkpoint {
   auto operator<=>(const Checkpoint&) const = default;
 };
 TROTH_JSON(Checkpoint, attempt, epoch, parts, token)
+
+// A committed checkpoint, as another cluster needs it in order to go on with the job.
+struct Resumption {
+  Checkpoint checkpoint;
+  std::string identity;  // of the nodes that made it
+};
+TROTH_JSON(Resumption, checkpoint, identity)
 
 struct Copy {
   std::string machine;

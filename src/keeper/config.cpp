@@ -17,6 +17,13 @@ constexpr const char* lock_file = "keeper.lock";
 
 flock whole_file() { return {.l_type = F_WRLCK, .l_whence = SEEK_SET}; }
 
+std::optional<flock> lock_on(const fs::path& dir) {
+  const Descriptor file(::open((dir / lock_file).c_str(), O_RDONLY | O_CLOEXEC));
+  flock lock = whole_file();
+  if (::fcntl(file.get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return std::nullopt;
+  return lock;
+}
+
 }  // namespace
 
 std::optional<Json> load_versioned(const fs::path& file) {
@@ -55,12 +62,11 @@ Descriptor lock_folder(const fs::path& dir) {
   return file;
 }
 
+bool is_locked(const fs::path& dir) { return lock_on(dir).has_value(); }
+
 std::optional<int> running_keeper(const fs::path& dir) {
-  const Descriptor file(::open((dir / lock_file).c_str(), O_RDONLY | O_CLOEXEC));
-  flock lock = whole_file();
-  if (::fcntl(file.get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK || lock.l_pid <= 0)
-    return std::nullopt;
-  return lock.l_pid;
+  const std::optional<flock> lock = lock_on(dir);
+  return lock && lock->l_pid > 0 ? std::optional(lock->l_pid) : std::nullopt;
 }
 
 Shape shape_of(const Config& config, std::uint32_t cores, std::uint64_t memory_bytes) {

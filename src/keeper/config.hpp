@@ -27,6 +27,7 @@ struct Config {
   bool tcp = false;
   std::uint32_t machines_on_host = 1;
   std::string checkpoint_dir;
+  bool leaves_checkpoints = false;  // there, even when its cluster ends for good
 
   std::string etcd_program = "etcd";
   Names etcd_endpoints;
@@ -36,7 +37,7 @@ struct Config {
 };
 TROTH_JSON(Config, format, name, join, cluster, founding_machines, listen, advertise, subnet, ports,
            last_port, last_address, nodes, workers, memory_bytes, tcp, machines_on_host, checkpoint_dir,
-           etcd_program, etcd_endpoints, etcd_authority, etcd_certificate, etcd_key)
+           leaves_checkpoints, etcd_program, etcd_endpoints, etcd_authority, etcd_certificate, etcd_key)
 
 // Values of Config::cluster. The second is the id of every cluster that 0.1.0 or 0.2.0 founded, and of one in
 // a site's etcd, where the credentials alone say which catalog is meant.
@@ -61,6 +62,8 @@ void make_private_folder(const fs::path& dir);
 
 // Held by the folder's keeper until it exits. Throws if another has it.
 [[nodiscard]] Descriptor lock_folder(const fs::path& dir);
+// Whether a keeper has the folder, on this host or on another that shares it.
+[[nodiscard]] bool is_locked(const fs::path& dir);
 // The process id of the folder's keeper, if it is running.
 [[nodiscard]] std::optional<int> running_keeper(const fs::path& dir);
 

@@ -145,7 +145,8 @@ class Keeper {
     swept.get_future().wait();
     discard(machine_.work_dir());
     // Nobody will come back for what a leased cluster left outside its folder.
-    if (!machine_.config.checkpoint_dir.empty() && (leased || machine_.checkpoints.jobs().empty()))
+    const bool abandoned = leased && !machine_.config.leaves_checkpoints;
+    if (!machine_.config.checkpoint_dir.empty() && (abandoned || machine_.checkpoints.jobs().empty()))
       discard(machine_.checkpoints.root());
     log_line("stopped");
     if (!refusal_.empty()) fmt::print(stderr, "troth: {}\n", refusal_);

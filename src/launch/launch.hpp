@@ -24,13 +24,15 @@
 //   restored     {tasks}  from domain 0: every domain has resumed, and the checkpoint had finished `tasks`
 //   restore_failed {file, error}      a file is missing or corrupt: use its other copy, or else the root
 //   unreachable  {domain}             that domain has not answered this one for too long
-//   crashed      {task, promise, signal, node, backtrace}  a task died of a fault signal; `promise` describes
-//                its result. `task` is the same in every attempt. See backtrace.hpp.
+//   crashed      {task, promise, signal, status, remark, node, backtrace}  a task died of a fault signal, or
+//                with `signal` 0 it called exit(status). `promise` describes its result, and `remark` the
+//                thread if that was no worker. `task` is the same in every attempt. See backtrace.hpp.
 //   failed       {error}              the job's own error, which another attempt would only repeat
 //   done         {text_file, files: [{name, path}], tasks, restored_tasks, leaked_promises, network_bytes,
 //                 network_packets, peak_heap_bytes, workers, run_seconds, work_seconds, path_seconds,
 //                 network_seconds}  from domain 0, with totals over the attempt.
-//                The files are in result_dir and are not synced. `tasks` counts the finished run,
+//                The files are in result_dir and are not synced; file_names.hpp has the form of a name.
+//                `tasks` counts the finished run,
 //                of which `restored_tasks` had been run before the checkpoint that this attempt began from.
 //   answer       {id, ...}            the reply to an `ask`
 // Keeper to node:
@@ -55,6 +57,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <map>
 #include <nlohmann/json.hpp>
@@ -67,6 +70,13 @@
 namespace troth::launch {
 
 inline constexpr const char* launch_variable = "TROTH_LAUNCH";
+
+// The input of this name, which no file can have, is every domain's standard input.
+inline constexpr const char* standard_input = "/dev/stdin/";
+
+// Each is 1 unless the job sets it. The workers fill the cores, and a sum's bits depend on its threads.
+inline constexpr std::array thread_count_variables{"OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS",
+                                                   "MKL_NUM_THREADS", "BLIS_NUM_THREADS"};
 
 // Checkpoints leave this much of a disk to the catalog and to results.
 inline constexpr std::uint64_t spare_disk_bytes = std::uint64_t{256} << 20;

@@ -1,186 +1,191 @@
-"""srun troth run, against a real Slurm of three nodes, in a network namespace that has only loopback."""
+"""srun troth run, against the real Slurm of slurm-lab."""
 
-import contextlib
-import ctypes
 import json
 import os
 import pathlib
 import shutil
-import signal
-import socket
 import subprocess
+import tempfile
 import unittest
 from typing import Any
 
-from harness import BIN, PATIENCE_SECONDS, ClusterTest, eventually
+from harness import BIN, PATIENCE_SECONDS, eventually
 
-CLONE_NEWNET = 0x40000000
-NODES = ("n0", "n1", "n2")
+LAB = pathlib.Path(__file__).resolve().with_name("slurm-lab")
+SRUN = "srun --ntasks-per-node=1 --no-kill --kill-on-bad-exit=0 --wait=0"
+HOLD = "-- guest hold /home/ada/release"
 
 
 def setUpModule() -> None:
     if not shutil.which("slurmd", path="/usr/sbin") or not shutil.which("munged", path="/usr/sbin"):
         raise unittest.SkipTest("needs slurm-wlm and munge")
-    if ctypes.CDLL(None).unshare(CLONE_NEWNET) != 0:
-        raise unittest.SkipTest("needs root, for a network namespace")
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    # Slurm looks names up in a way that finds nothing while 127.0.0.1 is the only address.
-    subprocess.run(["ip", "address", "add", "127.0.0.2/8", "dev", "lo"], check=True)
+    if subprocess.run(["unshare", "-pfmnui", "true"], capture_output=True, check=False).returncode != 0:
+        raise unittest.SkipTest("needs root, for namespaces")
 
 
-class SlurmTest(ClusterTest):
+class SlurmTest(unittest.TestCase):
     def setUp(self) -> None:
-        super().setUp()
-        self.scratch.chmod(0o755)
-        self.state = self.scratch / "slurm"
-        self.work = self.scratch / "work"
-        self.work.mkdir()
-        self.state.mkdir()
-        self.environment["SLURM_CONF"] = str(self.state / "slurm.conf")
-        (self.state / "slurm.conf").write_text(
-            f"ClusterName=test\nSlurmctldHost={socket.gethostname().partition('.')[0]}(127.0.0.1)\n"
-            f"AuthInfo=socket={self.state}/munge\nProctrackType=proctrack/linuxproc\nMpiDefault=none\n"
-            f"StateSaveLocation={self.state}\nSlurmdSpoolDir={self.state}/%n\nMailProg=/bin/true\n"
-            f"SlurmctldPidFile={self.state}/control.pid\nSlurmdPidFile={self.state}/%n.pid\n"
-            f"SlurmctldLogFile={self.state}/control.log\nSlurmdLogFile={self.state}/%n.log\n"
-            "SelectType=select/cons_tres\nSelectTypeParameters=CR_CPU\n"
-            "SlurmdParameters=config_overrides\nReturnToService=2\nPartitionName=all Nodes=ALL Default=YES\n"
-            + "".join(
-                f"NodeName={name} NodeHostname={name} NodeAddr=127.0.0.1 Port={7000 + index} CPUs=2\n"
-                for index, name in enumerate(NODES)
-            )
-        )
-        (self.state / "key").write_bytes(os.urandom(64))
-        (self.state / "key").chmod(0o600)
-        self.servers: list[int] = []
-        self.serve(
-            "munged",
-            "--foreground",
-            *(
-                f"--{option}={self.state / name}"
-                for option, name in (
-                    ("socket", "munge"),
-                    ("key-file", "key"),
-                    ("pid-file", "munge.pid"),
-                    ("seed-file", "seed"),
-                )
-            ),
-        )
-        eventually("munge listens", (self.state / "munge").exists)
-        self.serve("slurmctld", "-D")
-        eventually("the controller listens", lambda: self.slurm("scontrol", "ping").returncode == 0)
-        for name in NODES:
-            self.serve("slurmd", "-D", "-N", name)
-        eventually(
-            "the nodes are idle", lambda: self.slurm("sinfo", "-hN", "-o%t").stdout.split() == ["idle"] * 3
-        )
+        self.root = pathlib.Path(tempfile.mkdtemp(prefix="troth-slurm-lab-"))
+        self.home = self.root / "home" / "ada"
+        self.addCleanup(shutil.rmtree, self.root, ignore_errors=True)
+        self.addCleanup(self.lab, "down")
+        started = self.lab("up", BIN.parent, 3)
+        self.assertEqual(started.returncode, 0, started.stderr)
 
-    def serve(self, program: str, *arguments: str) -> None:
-        with (self.state / "servers.log").open("a") as log:
-            server = subprocess.Popen(
-                [f"/usr/sbin/{program}", *arguments], env=self.environment, stdout=log, stderr=log
-            )
-        self.servers.append(server.pid)
-        self.addCleanup(server.wait)
-        self.addCleanup(server.kill)
-
-    def slurm(self, *command: object) -> "subprocess.CompletedProcess[str]":
+    def lab(self, *arguments: object) -> "subprocess.CompletedProcess[str]":
         return subprocess.run(
-            list(map(str, command)),
-            env=self.environment,
-            cwd=self.work,
+            [LAB, *map(str, arguments)],
+            env={**os.environ, "LAB": str(self.root)},
             text=True,
             capture_output=True,
             stdin=subprocess.DEVNULL,
-            timeout=PATIENCE_SECONDS,
+            timeout=2 * PATIENCE_SECONDS,
             check=False,
         )
 
-    def srun(self, *job: object, layout: str = "--ntasks-per-node=1") -> list[object]:
-        return [
-            "srun",
-            "--nodes=3",
-            layout,
-            "--no-kill",
-            "--kill-on-bad-exit=0",
-            "--wait=0",
-            BIN / "troth",
-            "run",
-            "--workers",
-            1,
-            "--nodes",
-            1,
-            "--json",
-            *job,
-        ]
+    def ada(self, script: str) -> "subprocess.CompletedProcess[str]":
+        return self.lab("sh", "ada", "login", script)
 
-    def start_held_job(self) -> "subprocess.Popen[str]":
-        command = self.srun(*self.scripted("--until", self.release_file))
-        step = subprocess.Popen(
-            list(map(str, command)),
-            env=self.environment,
-            cwd=self.work,
-            text=True,
-            stdin=subprocess.DEVNULL,
-            stdout=subprocess.PIPE,
-        )
-        note = eventually("the job is submitted", lambda: next(self.work.glob("troth-slurm-*/job"), None))
-        self.dir = note.parent
-        self.await_checkpoint(json.loads(note.read_text()))
-        return step
+    def step(self, job: str, options: str = "--nodes=3") -> "subprocess.CompletedProcess[str]":
+        return self.ada(f"{SRUN} {options} troth run --json {job}")
 
-    def assert_only_results_are_left(self, report: Any) -> None:
-        eventually("only Slurm runs", lambda: set(self.processes()) <= set(self.servers))
-        left = {str(path) for path in (self.scratch / "tmp").rglob("*") if path.is_file()}
-        self.assertEqual(left, {copy["path"] for copy in report["result_copies"]})
-        self.assertEqual(list(self.work.iterdir()), [])
+    def batch(self, job: str, options: str = "--nodes=3") -> str:
+        """Submits the script of docs/launching.md, and returns Slurm's id for it."""
+        script = f"#!/bin/sh\nexport TROTH_CHECKPOINT_MS=200\n{SRUN} troth run --json {job}\n"
+        (self.home / "job.sh").write_text(script)
+        flags = "--parsable --exclusive --mem=0 --no-kill --open-mode=append --output=out"
+        return self.ada(f"sbatch {flags} {options} job.sh").stdout.strip()
 
-    def test_the_tasks_run_one_job(self) -> None:
-        step = self.slurm(*self.srun(*self.scripted("--say", "under Slurm")))
+    def await_checkpoint(self, count: int = 2) -> None:
+        """The second is committed only after the keepers have heard of the first."""
+
+        def checkpoints() -> int:
+            status = self.ada("troth status --json --dir troth-slurm-*").stdout
+            return int(sum(job.get("checkpoints", 0) for job in json.loads(status or "{}").get("jobs", [])))
+
+        eventually("checkpoints commit", lambda: checkpoints() >= count)
+
+    def await_end(self) -> None:
+        eventually("the queue is empty", lambda: not self.ada("squeue --noheader").stdout)
+
+    def release(self) -> None:
+        (self.home / "release").mkdir()  # a file would become an input
+
+    def report(self, folder: str) -> Any:
+        path = self.home / folder / "report.json"
+        eventually(f"{folder} has a report", path.exists)
+        return json.loads(path.read_text())
+
+    def assert_only_results_are_left(self, copies: int) -> None:
+        def left() -> list[str]:
+            return [path.parent.parent.name for path in self.root.glob("node/n*/tmp/**/*") if path.is_file()]
+
+        eventually(f"only {copies} files are left", lambda: left() == ["kept"] * copies)
+        for node in ("n1", "n2", "n3"):
+            eventually("only Slurm runs", lambda: not self.lab("sh", "root", node, "pgrep -u ada").stdout)
+
+
+class StepsTest(SlurmTest):
+    def test_the_tasks_run_one_job_and_leave_it_in_the_users_folder(self) -> None:
+        step = self.step("-- guest files a")
         self.assertEqual(step.returncode, 0, step.stderr)
         report = json.loads(step.stdout)
-        self.assertEqual(report["result"], "under Slurm")
-        self.assertIn("with 3 domains", step.stderr)
-        self.assert_only_results_are_left(report)
+        self.assertEqual((report["machines"], report["copies_share_file_system"]), (3, False))
+        self.assertEqual(self.report("troth-1.0"), report)
+        files = {str(p.relative_to(self.home)): p.read_text() for p in self.home.rglob("*") if p.is_file()}
+        del files["troth-1.0/report.json"]
+        self.assertEqual(files, {"a": "a", "troth-1.0/files/a": "a", "troth-1.0/result.txt": "files\n"})
+        self.assert_only_results_are_left(2)
+
+        shared = json.loads(self.step("--disk disk -- guest sum <<<'20 22'").stdout)
+        self.assertEqual((shared["result"], shared["copies_share_file_system"]), ("42", True))
+        self.assertEqual(self.ada(f"troth result --dir disk {shared['id']}").stdout, "42\n")
+
+    def test_array_jobs_keep_their_files(self) -> None:
+        self.batch("-- guest files a", "--nodes=1 --array=1-3")
+        self.await_end()
+        self.assertEqual(len(list(self.home.glob("troth-1_[123].0/files/a"))), 3)
 
     def test_a_step_that_leaves_cores_unused_says_so(self) -> None:
-        srun, *rest = self.srun(*self.scripted())
         for start, cramped in (
-            ([srun, "--exclusive"], True),
-            ([srun, "--exclusive", "--cpus-per-task=2"], False),
-            (["salloc", "--nodes=3", "--exclusive", "--no-kill", srun], False),
+            (f"{SRUN} --nodes=3 --exclusive", True),
+            (f"{SRUN} --nodes=3 --exclusive --cpus-per-task=2", False),
+            (f"salloc --nodes=3 --exclusive --no-kill {SRUN}", False),
         ):
-            step = self.slurm(*start, *rest)
+            step = self.ada(f"{start} troth run --workers 1 --nodes 1 -- guest sum")
             self.assertEqual(step.returncode, 0, step.stderr)
             self.assertEqual("--cpus-per-task=2" in step.stderr, cramped, step.stderr)
 
-    def test_the_job_outlives_its_first_node(self) -> None:
-        step = self.start_held_job()
-        for pid in self.processes():
-            with contextlib.suppress(OSError):
-                if b"SLURMD_NODENAME=n0\0" in pathlib.Path(f"/proc/{pid}/environ").read_bytes():
-                    os.kill(pid, signal.SIGKILL)
-        self.slurm("scontrol", "update", "nodename=n0", "state=down", "reason=test").check_returncode()
-        eventually("n0 is missed", lambda: self.machine("n0")["state"] == "down")
-        self.release()
-        report = json.loads(step.communicate(timeout=PATIENCE_SECONDS)[0])
-        self.assertEqual(
-            (report["result"], {copy["machine"] for copy in report["result_copies"]}), ("hello", {"n1", "n2"})
-        )
-
-    def test_cancelling_leaves_nothing(self) -> None:
-        step = self.start_held_job()
-        self.slurm("scancel", "1").check_returncode()
-        step.communicate(timeout=PATIENCE_SECONDS)
-        self.assert_only_results_are_left({"result_copies": []})
+    def test_the_allotment_holds_without_cgroups(self) -> None:
+        self.assertEqual(json.loads(self.step("-- guest sum", "--nodes=3 -c2").stdout)["workers"], 6)
+        for options in ("--mem=1280", "--mem-per-cpu=640 -c2"):
+            self.assertIn("1.0 GiB for a job", self.ada(f"srun {options} troth doctor").stdout)
 
     def test_a_failure_ends_every_task(self) -> None:
-        for command, words in (
-            (self.srun(*self.scripted("--fail", "no pivot")), "no pivot"),
-            (self.srun("--", "./missing"), "missing"),
-            (self.srun(*self.scripted(), layout="--ntasks-per-node=2"), "one task on each node"),
+        self.ada("mkdir -m 555 closed")
+        for job, options, words in (
+            ("-- guest pivot", "--nodes=3", "no such case: pivot"),
+            ("-- ./missing", "--nodes=3", "missing"),
+            ("--out closed -- guest sum", "--nodes=3", "cannot write to /home/ada/closed"),
+            ("-- guest sum", "--nodes=3 --ntasks-per-node=2", "one task on each node"),
         ):
-            step = self.slurm(*command)
+            step = self.step(job, options)
             self.assertEqual(step.returncode, 1, step.stderr)
             self.assertIn(words, step.stdout + step.stderr)
-            self.assert_only_results_are_left({"result_copies": []})
+            self.assert_only_results_are_left(0)
+            self.assertEqual(list(self.home.glob("troth-slurm-*")), [])
+        self.lab("sh", "root", "n2", "mount -o remount,bind,noexec /tmp").check_returncode()
+        for command in ("run -- guest sum", "doctor"):
+            step = self.ada(f"{SRUN} --nodes=3 troth {command}")
+            self.assertEqual(step.returncode, 1, step.stderr)
+            self.assertIn("noexec", step.stdout + step.stderr)
+
+
+class LossesTest(SlurmTest):
+    def test_the_job_outlives_its_first_node(self) -> None:
+        self.batch(HOLD)
+        self.await_checkpoint()
+        self.lab("kill", "n1").check_returncode()
+        self.release()
+        report = self.report("troth-1.0")
+        self.assertEqual(
+            (report["result"], {copy["machine"] for copy in report["result_copies"]}), ("42", {"n2", "n3"})
+        )
+
+    def test_a_node_that_slurm_removed_is_not_waited_for(self) -> None:
+        self.batch(HOLD, "--nodes=2")
+        self.await_checkpoint()
+        self.lab("kill", "n2").check_returncode()
+        self.lab("sh", "root", "login", "scontrol update nodename=n2 state=down reason=test")
+        self.release()
+        self.assertEqual(self.report("troth-1.0")["result"], "42")
+
+    def test_cancelling_leaves_the_output_and_nothing_on_the_nodes(self) -> None:
+        for target in ("{}", "--signal=KILL {}.0"):
+            self.assertEqual(list(self.home.glob("troth-slurm-*")), [])
+            job = self.batch(HOLD)
+            self.await_checkpoint()
+            self.ada("scancel " + target.format(job)).check_returncode()
+            self.await_end()
+            self.assert_only_results_are_left(0)
+            logs = "".join(log.read_text() for log in self.home.glob(f"troth-{job}.0/output/*.log"))
+            self.assertIn("holding on", logs)
+        self.assertIn("holding on", (self.home / "out").read_text())
+
+    def test_the_next_allocation_resumes_on_other_nodes(self) -> None:
+        def commits() -> set[str]:
+            return set(self.ada("cat saved/*/*/*/*/committed | grep -o 'token[^}]*'").stdout.split())
+
+        for nodes, target in (("--nodes=3", "{}"), ("--nodelist=n3", "--signal=KILL {}.0")):
+            before = commits()
+            job = self.batch(f"--checkpoint-dir saved {HOLD}", nodes)
+            eventually("it commits", lambda: commits() - before)
+            self.ada("scancel " + target.format(job)).check_returncode()
+            self.await_end()
+        self.release()
+        report = self.report(f"troth-{self.batch(f'--checkpoint-dir saved {HOLD}', '--nodelist=n1,n2')}.0")
+        self.assertEqual((report["result"], report["machines"]), ("42", 2))
+        self.assertGreater(report["restored_tasks"], 0, (self.home / "out").read_text())
+        self.assertEqual((self.home / "out").read_text().count("holding on"), 1)
+        self.await_end()
+        self.assertEqual(list((self.home / "saved").iterdir()), [])

@@ -182,8 +182,8 @@ void Coordinator::handle(const Json& request, const Reply& reply) {
   if (type == "status" && request.value("current", false)) return reply_if_current(status(request), reply);
   if (type == "status") return reply(status(request));
   if (type == "submit")
-    return submit(request.at("submission"), request.value("uploaded_to", leadership_.machine.self.name),
-                  reply);
+    return submit(request.at("submission"), request.value("resumption", Resumption{}),
+                  request.value("uploaded_to", leadership_.machine.self.name), reply);
   if (type == "forget") return forget(request.at("machines"), request.value("force", false), reply);
   const std::string id = request.at("job");
   const auto found = jobs_.find(id);
@@ -227,7 +227,8 @@ void Coordinator::reply_if_current(const Json& answer, const Reply& reply) {
   if (ledger_.stalled_for() < ailing_after) ledger_.confirm([reply, answer] { reply(answer); });
 }
 
-void Coordinator::submit(const Submission& submission, const std::string& uploaded_to, const Reply& reply) {
+void Coordinator::submit(const Submission& submission, const Resumption& resumption,
+                         const std::string& uploaded_to, const Reply& reply) {
   if (submission.command.empty() || to_text(submission).size() > max_submission_bytes) {
     return reply(refusal("a job's arguments and input names may take up to 256 KiB"));
   }
@@ -235,13 +236,20 @@ void Coordinator::submit(const Submission& submission, const std::string& upload
   if (deleting_.contains(plain_name(submission.id))) return;
   std::unique_ptr<Job>& job = jobs_[submission.id];
   if (!job) {
-    job = std::make_unique<Job>(
-        leadership_,
-        JobRecord{.submission = submission, .sequence = ++last_sequence_, .submitted_at = unix_seconds()},
-        false);
+    job = std::make_unique<Job>(leadership_,
+                                JobRecord{.submission = submission,
+                                          .sequence = ++last_sequence_,
+                                          .submitted_at = unix_seconds(),
+                                          .attempts = resumption.checkpoint.attempt,
+                                          .checkpoint = resumption.checkpoint,
+                                          .identity = resumption.identity},
+                                false);
     queue_[last_sequence_] = job.get();
   }
-  if (Json(job->record().submission) != Json(submission)) {
+  Submission same = submission;
+  same.lacks_standard_input =
+      job->record().submission.lacks_standard_input;  // it may come from another shell
+  if (Json(job->record().submission) != Json(same)) {
     return reply(
         refusal(fmt::format("job {} exists, with another program, arguments or inputs", submission.id)));
   }

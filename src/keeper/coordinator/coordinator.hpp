@@ -36,7 +36,8 @@ class Coordinator {
   void repair();
   void answer_waiters();
   void release_files();
-  void submit(const Submission& submission, const std::string& uploaded_to, const Reply& reply);
+  void submit(const Submission& submission, const Resumption& resumption, const std::string& uploaded_to,
+              const Reply& reply);
   void forget(const Names& machines, bool force, const Reply& reply);
   void reply_if_current(const Json& answer, const Reply& reply);
   void remove(const std::string& id, const Reply& reply);

@@ -1,7 +1,10 @@
 // A job's attempts: when one starts, commits a checkpoint, and stops.
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
+#include <iterator>
+#include <sstream>
 
 #include "keeper/coordinator/job.hpp"
 #include "keeper/node/packed_layout.hpp"
@@ -20,6 +23,18 @@ constexpr std::size_t max_crashed_tasks = 100;
 constexpr Duration complaint_window = 300ms;
 constexpr Duration longest_wait_for_checkpoint = 10min;
 constexpr Duration partition_patience = 2min;
+
+// An identity is words with spaces between, in quotes.
+std::string words_only_in(const std::string& identity, const std::string& other) {
+  const auto words_of = [](std::string text) {
+    std::erase(text, '"');
+    std::istringstream words(text);
+    return std::set<std::string>(std::istream_iterator<std::string>(words), {});
+  };
+  Names own;
+  std::ranges::set_difference(words_of(identity), words_of(other), std::back_inserter(own));
+  return own.empty() ? "fewer libraries" : fmt::format("{}", fmt::join(own, ", "));
+}
 
 }  // namespace
 
@@ -255,11 +270,18 @@ bool Job::check_identities() {
   for (std::size_t position = 0; position < identities.size(); ++position) {
     if (identities[position] == identity) continue;
     refused_.insert(run.order().machines[position]);
-    stranger = fmt::format("{} is refused: its nodes are {} and the job's are {}",
-                           run.order().machines[position], identities[position], identity);
+    stranger = fmt::format("{} is refused: its nodes have {} and the job's have {}",
+                           run.order().machines[position], words_only_in(identities[position], identity),
+                           words_only_in(identity, identities[position]));
   }
   if (!stranger.empty()) {
-    if (std::ranges::count(identities, identity) == 0) {
+    if (std::ranges::count(identities, identity) == 0 && record_.checkpoints == 0) {
+      // The checkpoint came from an earlier cluster, whose machines were of another kind.
+      record_.checkpoint = {};
+      record_.identity.clear();
+      refused_.clear();
+      stop("the job starts from its root, since " + stranger);
+    } else if (std::ranges::count(identities, identity) == 0) {
       end("failed", "the root's promise cannot be set: " + stranger);
     } else {
       stop(stranger);

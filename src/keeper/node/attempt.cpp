@@ -8,6 +8,7 @@
 #include <csignal>
 #include <cstring>
 
+#include "base/linux.hpp"
 #include "control/process.hpp"
 #include "keeper/membership/probe.hpp"
 #include "keeper/node/packed_layout.hpp"
@@ -185,6 +186,8 @@ void Attempt::on_message(Domain& domain, const Json& message) {
   const std::string type = message.at("type");
   if (salvage_) {
     if (type == "salvaged") on_salvaged(domain, message);
+  } else if (prepared_->unsent_input_was_read()) {
+    complain({Trouble::failed, unsent_input_error});
   } else if (type == "started") {
     on_started(domain, message);
   } else if (type == "progress") {
@@ -217,16 +220,19 @@ void Attempt::on_message(Domain& domain, const Json& message) {
 void Attempt::on_crashed(const Domain& domain, const Json& message) {
   const std::uint32_t node = message.value("node", domain.slot.first_node);
   const int signal = message.at("signal");
-  const char* const name = sigabbrev_np(signal);
-  // A failed assertion says why just before it aborts.
+  const std::string fate = signal == 0
+                               ? fmt::format("called exit({})", message.value("status", 0))
+                               : fmt::format("died of signal {} (SIG{})", signal, signal_name(signal));
+  // A failed assertion says why just before it aborts, and a library before it exits.
   const std::string output =
-      signal == SIGABRT ? last_line(domain.slot.log.parent_path() / launch::log_name(order_.attempt, node))
-                        : "";
+      signal == SIGABRT || signal == 0
+          ? last_line(domain.slot.log.parent_path() / launch::log_name(order_.attempt, node))
+          : "";
   complain(
       {Trouble::crashed,
-       fmt::format("{} cannot be set: its task died of signal {} (SIG{}) on node {} of {}{}\nbacktrace:{}",
-                   message.value("promise", ""), signal, name != nullptr ? name : "?", node,
-                   machine_.self.name, output.empty() ? "" : "\nits node's last output: " + output,
+       fmt::format("{} cannot be set: its task {} on node {} of {}{}{}\nbacktrace:{}",
+                   message.value("promise", ""), fate, node, machine_.self.name, message.value("remark", ""),
+                   output.empty() ? "" : "\nits node's last output: " + output,
                    launch::readable_backtrace(message.value("backtrace", ""))),
        message.value("task", "")});
 }
@@ -314,6 +320,7 @@ void Attempt::on_done(const Json& message) {
 void Attempt::on_exit(Domain& domain, int status) {
   domain.exited = true;
   if (salvage_) return on_salvaged(domain, {{"files", Json::array()}});
+  if (prepared_->unsent_input_was_read()) return complain({Trouble::failed, unsent_input_error});
   const std::string output = last_line(domain.slot.log);
   const std::string ending = describe_exit(status) + (output.empty() ? "" : "; its last output: " + output);
   std::error_code ignored;
@@ -323,8 +330,11 @@ void Attempt::on_exit(Domain& domain, int status) {
   } else if (domain.started || (WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL)) {
     complain({Trouble::exited, fmt::format("node {} {}", domain.slot.first_node, ending)});
   } else {
-    complain({Trouble::no_start, fmt::format("{} did not start as a Troth program, and {}",
-                                             order_.submission.command.front(), ending)});
+    const std::string& program = order_.submission.command.front();
+    complain({Trouble::no_start,
+              output.empty() ? fmt::format("{} did not start as a Troth program, and {}", program, ending)
+                             : fmt::format("{} said \"{}\" and {} before its first task", program, output,
+                                           describe_exit(status))});
   }
 }
 

@@ -67,6 +67,10 @@ Prepared prepare(Machine& machine, const Order& order, bool working, const std::
     if (working) {
       fetch_files(machine, order.submission, relay, sources, prepared);
       for (const char* name : {"result", "scratch"}) fs::create_directories(prepared.folder / name);
+      if (order.submission.lacks_standard_input) {
+        replace_file(prepared.folder / "stdin", "\n");
+        prepared.stand_in_input = Descriptor(prepared.folder / "stdin", O_RDONLY);
+      }
       claim_log_folder(machine.logs_of(job), order.submitted_at);
       prepared.listeners = listen_on_several(machine.listen_host, machine.config.ports, machine.shape.domains,
                                              machine.etcd_ports);
@@ -141,14 +145,17 @@ Started Launcher::start(std::size_t local, const DomainSlot& slot) {
   Descriptor control(ends[0]);
   const Descriptor nodes_end(ends[1]);
   const Descriptor listener = std::move(prepared_->listeners.at(local).socket);
-  const Descriptor nothing("/dev/null", O_RDONLY);
+  const auto sent = prepared_->inputs.find(launch::standard_input);
+  const Descriptor own_input(sent != prepared_->inputs.end() ? sent->second : "/dev/null", O_RDONLY);
+  const Descriptor& input = submission_.lacks_standard_input ? prepared_->stand_in_input : own_input;
   const Descriptor log(slot.log, O_WRONLY | O_CREAT | O_APPEND);
 
   Spawn request{.program = prepared_->program,
                 .arguments = submission_.command,
                 .environment = submission_.environment,
                 .directory = prepared_->folder / "scratch",
-                .descriptors = {nothing.get(), log.get(), log.get(), nodes_end.get(), listener.get()}};
+                .descriptors = {input.get(), log.get(), log.get(), nodes_end.get(), listener.get()}};
+  for (const char* name : launch::thread_count_variables) request.environment.try_emplace(name, "1");
   request.environment[launch::launch_variable] = launch_file;
   if (submission_.trace) request.environment["TROTH_TRACE"] = fs::path(slot.log).replace_extension(".trace");
   const int pid = spawn(request);

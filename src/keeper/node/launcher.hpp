@@ -10,10 +10,14 @@ struct Prepared {
   fs::path program;
   std::map<std::string, std::string> inputs;
   std::map<std::string, launch::InputChecksums> input_checksums;
+  // The standard input of a job that was sent without its own. All domains share its position.
+  Descriptor stand_in_input;
   std::vector<Listener> listeners;  // one for each domain
   std::vector<SavedPart> parts;     // of the checkpoint to restore, held here
   std::vector<SavedPart> salvaged;  // newer versions of some of them
   Verdict verdict;
+
+  [[nodiscard]] bool unsent_input_was_read() const { return ::lseek(stand_in_input.get(), 0, SEEK_CUR) > 0; }
 };
 
 // Fetches the program and inputs, from `relay` if it can, and takes stock of the checkpoint.

@@ -53,6 +53,13 @@ void Supervisor::follow(const std::string& id) {
   if (const Json* entry = tree_.find(board_key(signal_prefix, id))) {
     const Signal signal = *entry;
     if (job.share) job.share->follow(signal);
+    if (machine_.config.leaves_checkpoints && job.share && job.share->share().started && signal.started &&
+        signal.attempt == signal.committed.attempt) {
+      machine_.janitor.post([&store = machine_.checkpoints, id,
+                             noted = Resumption{signal.committed, job.share->share().identity}] {
+        store.note_committed(id, noted);
+      });
+    }
     machine_.janitor.post([&machine = machine_, id, signal] { machine.checkpoints.collect(id, signal); });
   }
 }

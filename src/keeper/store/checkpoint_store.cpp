@@ -136,6 +136,34 @@ void CheckpointStore::collect(const std::string& job, const Signal& signal) {
   }
 }
 
+void CheckpointStore::note_committed(const std::string& job, const Resumption& resumption) {
+  const std::lock_guard lock(mutex_);
+  if (fs::exists(root_ / job)) replace_file(root_ / job / "committed", to_text(resumption));
+}
+
+std::optional<Resumption> CheckpointStore::committed(const std::string& job) const {
+  try {
+    return Json::parse(read_text(root_ / job / "committed").value_or("")).get<Resumption>();
+  } catch (const Json::exception&) {
+    return std::nullopt;
+  }
+}
+
+std::vector<SavedPart> CheckpointStore::parts_of(const std::string& job, const Checkpoint& checkpoint) const {
+  std::vector<SavedPart> parts = load(job);
+  std::erase_if(parts, [&](const SavedPart& part) {
+    return part.token != checkpoint.token || part.epoch != checkpoint.epoch || part.base_epoch != 0 ||
+           !is_whole(job, part);
+  });
+  return parts;
+}
+
+void CheckpointStore::adopt(const std::string& job, const SavedPart& part, const Resumption& resumption) {
+  fs::create_directories(index_of(job, part).parent_path());
+  replace_file(index_of(job, part), to_text(part));
+  note_committed(job, resumption);
+}
+
 void CheckpointStore::condemn(const std::string& job, const SavedPart& part, const std::string& file) {
   const std::lock_guard lock(mutex_);
   discard(index_of(job, part));

@@ -2,6 +2,7 @@
 //
 //   JOB/files/NAME                  written by nodes, or received
 //   JOB/parts/ATTEMPT-EPOCH-DOMAIN  which files one part needs; written only once they are all here
+//   JOB/committed                   the latest checkpoint that this machine knows to be committed
 //
 // Nothing is synced. A checkpoint only saves time, and nodes check each file that they load.
 // Every method may block, and may be called from any thread.
@@ -48,6 +49,12 @@ class CheckpointStore {
 
   // Deletes the parts that can no longer be restored, and the files that only they need.
   void collect(const std::string& job, const Signal& signal);
+
+  // These four let a later cluster resume the job. `adopt` records a part whose files are here.
+  void note_committed(const std::string& job, const Resumption& resumption);
+  [[nodiscard]] std::optional<Resumption> committed(const std::string& job) const;
+  [[nodiscard]] std::vector<SavedPart> parts_of(const std::string& job, const Checkpoint& checkpoint) const;
+  void adopt(const std::string& job, const SavedPart& part, const Resumption& resumption);
 
   // Forgets a part that a node could not load, and deletes `file` if the part has it.
   void condemn(const std::string& job, const SavedPart& part, const std::string& file);

@@ -1,6 +1,12 @@
 #include "keeper/store/result_file.hpp"
 
+#include <fmt/format.h>
+
+#include <climits>
 #include <fstream>
+#include <set>
+
+#include "launch/file_names.hpp"
 
 namespace troth::keeper {
 
@@ -12,6 +18,15 @@ void copy_bytes(std::istream& from, std::uint64_t count, const Sink& sink) {
     chunk.resize(std::min<std::uint64_t>(count, 1 << 20));
     if (!from.read(chunk.data(), std::ssize(chunk))) throw std::runtime_error("the result is cut short");
     sink(chunk);
+  }
+}
+
+// A program built with 0.2.0 or earlier could return two files of one name, or a name that is too long.
+fs::path distinct_name(const fs::path& wanted, std::set<fs::path>& taken) {
+  for (std::size_t number = 1;; ++number) {
+    const std::string suffix = number == 1 ? "" : fmt::format(".{}", number);
+    const std::string name = wanted.filename().string().substr(0, NAME_MAX - suffix.size()) + suffix;
+    if (const auto [path, is_new] = taken.insert(wanted.parent_path() / name); is_new) return *path;
   }
 }
 
@@ -42,11 +57,13 @@ Unpacked unpack_result(const fs::path& file, const std::optional<fs::path>& fold
   Unpacked result;
   copy_bytes(stream, header.at("text_bytes"), [&](std::string_view bytes) { result.text += bytes; });
   if (!folder) return result;
+  std::set<fs::path> taken;
   for (const Json& entry : header.at("files")) {
     fs::path target = *folder;
-    for (const fs::path& step : fs::path(entry.at("name").get<std::string>()).lexically_normal()) {
+    for (const fs::path& step : fs::path(launch::decode_name(entry.at("name"))).lexically_normal()) {
       target /= plain_name(step);
     }
+    target = distinct_name(target, taken);
     fs::create_directories(target.parent_path());
     Draft draft(target.parent_path());
     copy_bytes(stream, entry.at("bytes"), [&](std::string_view bytes) { draft.append(bytes); });

@@ -1,6 +1,8 @@
 // A job's result as one file: a line of JSON, then the text, then each of its files.
 //
 //   {"format": 1, "job": ID, "text_bytes": N, "files": [{"name": NAME, "bytes": N}, ...]}
+//
+// launch/file_names.hpp has the form of NAME.
 #pragma once
 
 #include "control/files.hpp"

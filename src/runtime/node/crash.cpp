@@ -2,12 +2,16 @@
 
 #include <backtrace.h>
 #include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
 #include <ucontext.h>
 #include <unistd.h>
 
+#include <charconv>
 #include <csignal>
 #include <cstring>
 
+#include "base/linux.hpp"
 #include "launch/backtrace.hpp"
 #include "runtime/promise/names.hpp"
 #include "runtime/task/worker.hpp"
@@ -18,6 +22,12 @@ namespace {
 constexpr std::array fault_signals{SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT};
 constexpr unsigned demangling_seconds = 10;
 
+// A thread inherits its name, so a worker's name with its slot in `workers` marks all that it starts.
+constexpr std::string_view thread_prefix = "troth-";
+std::array<std::atomic<const Worker*>, 4096> workers;
+std::atomic<std::size_t> workers_begun = 0;
+
+pid_t node_process = 0;
 int keeper_fd = -1;
 std::array<struct sigaction, NSIG> earlier_actions;
 backtrace_state* symbols = nullptr;
@@ -69,7 +79,7 @@ class Backtrace {
   // Returns false at the end.
   bool add_frame(std::uintptr_t address) {
     // The first frames are the handler's own.
-    if (last_ == 0 && address != fault_) return true;
+    if (last_ == 0 && fault_ != 0 && address != fault_) return true;
     if (std::exchange(last_, address) == address) {
       if (!std::exchange(repeating_, true)) text_.add("(repeated)\n");
       return ++repeats_ < longest_search;
@@ -125,15 +135,57 @@ class Backtrace {
   FixedText<6000> text_;
 };
 
-void write_report(const Worker& worker, int signal, const Backtrace& backtrace) {
-  const TaskSpec& task = worker.running()->spec;
-  const std::uint32_t node =
-      worker.domain().attempt.topology.node_number({worker.domain().index, worker.node()});
+// The task that is to answer for what this thread does.
+struct Suspect {
+  const Worker* worker = nullptr;
+  const Task* task = nullptr;
+  const char* remark = "";  // not "" if the thread is no worker
+};
+
+Suspect suspect_at(const Worker* worker, const char* remark) {
+  const Task* const task = worker != nullptr ? worker->running() : nullptr;
+  return task != nullptr ? Suspect{worker, task, remark} : Suspect{};
+}
+
+Suspect find_suspect() {
+  if (getpid() != node_process) return {};
+  if (const Worker* const own = Worker::current()) return suspect_at(own, "");
+  if (thread_id() == node_process) return {};  // the agent's thread
+  std::array<char, 16> name{};
+  prctl(PR_GET_NAME, name.data());
+  std::size_t slot = workers.size();
+  if (std::string_view(name.data()).starts_with(thread_prefix))
+    std::from_chars(&name[thread_prefix.size()], &name.back(), slot);
+  if (slot < workers.size()) {
+    if (const Suspect starter = suspect_at(workers[slot], ", in a thread that its worker started");
+        starter.task)
+      return starter;
+  }
+  for (const Worker* const worker : workers) {
+    if (const Suspect any =
+            suspect_at(worker, ", or another that was running, in a thread of the program's own");
+        any.task) {
+      return any;
+    }
+  }
+  return {};
+}
+
+// A `signal` of 0 means a call of exit().
+void write_report(const Suspect& suspect, int signal, int status, const Backtrace& backtrace) {
+  if (ftrylockfile(stdout) == 0) {
+    (void)fflush_unlocked(stdout);
+    funlockfile(stdout);
+  }
+  const TaskSpec& task = suspect.task->spec;
+  const Domain& domain = suspect.worker->domain();
+  const std::uint32_t node = domain.attempt.topology.node_number({domain.index, suspect.worker->node()});
   std::array<char, 1024> room{};
   const std::string_view promise = describe(task, room);
   FixedText<14000> report;
   if (keeper_fd < 0) {
-    report.add("troth: SIG{} on node {}, in the task of {}\n", sigabbrev_np(signal), node, promise);
+    signal != 0 ? report.add("troth: SIG{}", signal_name(signal)) : report.add("troth: exit({})", status);
+    report.add(" on node {}, in the task of {}{}\n", node, promise, suspect.remark);
     report.write_to(STDERR_FILENO);
     // There is no keeper to do this, and it needs the heap, whose lock this thread may hold.
     alarm(demangling_seconds);
@@ -143,8 +195,10 @@ void write_report(const Worker& worker, int signal, const Backtrace& backtrace) 
     alarm(0);
     return;
   }
-  report.add(R"({{"type":"crashed","task":"{:016x}","signal":{},"node":{},"promise":")", task.name, signal,
-             node);
+  // The suspect for a pool's thread may be another in each attempt, so all such crashes count together.
+  report.add(
+      R"({{"type":"crashed","task":"{:016x}","signal":{},"status":{},"node":{},"remark":"{}","promise":")",
+      *suspect.remark == 0 ? task.name : 0, signal, status, node, suspect.remark);
   report.add_escaped(promise);
   report.add(R"(","backtrace":")");
   report.add_escaped(backtrace.text());
@@ -152,7 +206,7 @@ void write_report(const Worker& worker, int signal, const Backtrace& backtrace) 
   report.write_to(keeper_fd);
 }
 
-void report(const Worker& worker, const siginfo_t& info, mcontext_t& machine) {
+void report_fault(const Suspect& suspect, const siginfo_t& info, mcontext_t& machine) {
   greg_t& instruction = machine.gregs[REG_RIP];
   greg_t& stack = machine.gregs[REG_RSP];
   const std::pair before{instruction, stack};
@@ -161,36 +215,55 @@ void report(const Worker& worker, const siginfo_t& info, mcontext_t& machine) {
     instruction = *reinterpret_cast<const greg_t*>(stack) - 1;
     stack += sizeof(greg_t);
   }
-  if (ftrylockfile(stdout) == 0) {
-    (void)fflush_unlocked(stdout);
-    funlockfile(stdout);
-  }
-  write_report(worker, info.si_signo, Backtrace(instruction));
+  write_report(suspect, info.si_signo, 0, Backtrace(instruction));
   std::tie(instruction, stack) = before;
 }
 
 void on_fault(int signal, siginfo_t* info, void* context) {
   // A signal from another process is not the task's doing.
   const bool own = info->si_code > 0 || info->si_pid == getpid();
-  const Worker* const worker = Worker::current();
-  if (own && worker != nullptr && worker->running() != nullptr)
-    report(*worker, *info, static_cast<ucontext_t*>(context)->uc_mcontext);
+  if (const Suspect suspect = find_suspect(); own && suspect.task != nullptr)
+    report_fault(suspect, *info, static_cast<ucontext_t*>(context)->uc_mcontext);
   sigaction(signal, &earlier_actions[signal], nullptr);
   // A real fault happens again on return, for a debugger or sanitizer to see.
   if (info->si_code <= 0) (void)raise(signal);
+}
+
+[[noreturn]] void end_process(int status) {
+  for (;;) syscall(SYS_exit_group, status);
+}
+
+// A task that ends its process, as Fortran's STOP does, leaves the job without a result.
+void on_exit_call(int status, void* /*unused*/) {
+  const Suspect suspect = find_suspect();
+  if (suspect.task == nullptr) return;
+  write_report(suspect, 0, status, Backtrace(0));
+  end_process(status % 256 != 0 ? status : 1);
 }
 
 }  // namespace
 
 void report_crashes(int control_fd) {
   keeper_fd = control_fd;
+  note_node_process();
   // It reads nothing until it is used, and takes its memory from the kernel.
   symbols = backtrace_create_state(nullptr, 1, ignore_error, nullptr);
   struct sigaction action {};
   action.sa_sigaction = on_fault;
   action.sa_flags = SA_SIGINFO | SA_ONSTACK;
   for (const int signal : fault_signals) sigaction(signal, &action, &earlier_actions[signal]);
+  on_exit(on_exit_call, nullptr);
+  (void)std::at_quick_exit([] { on_exit_call(0, nullptr); });
 }
+
+void note_node_process() { node_process = getpid(); }
+
+WorkerMark::WorkerMark(const Worker& worker) : slot_(workers_begun++ % workers.size()) {
+  workers.at(slot_) = &worker;
+  prctl(PR_SET_NAME, fmt::format("{}{}", thread_prefix, slot_).c_str());
+}
+
+WorkerMark::~WorkerMark() { workers.at(slot_) = nullptr; }
 
 CrashStack::CrashStack() {
   stack_t stack{};
@@ -207,3 +280,14 @@ CrashStack::~CrashStack() {
 }
 
 }  // namespace troth::runtime
+
+// These two run no handlers, so a task's call can be seen only here. The runtime's own calls are made by no
+// task, or with a status that tells of a failure already.
+// NOLINTBEGIN(bugprone-reserved-identifier,cert-dcl37-c,cert-dcl51-cpp,readability-inconsistent-declaration-parameter-name)
+extern "C" [[gnu::weak]] void _exit(int status) {
+  if (status == 0) troth::runtime::on_exit_call(status, nullptr);
+  troth::runtime::end_process(status);
+}
+
+extern "C" [[gnu::weak]] void _Exit(int status) noexcept { _exit(status); }
+// NOLINTEND(bugprone-reserved-identifier,cert-dcl37-c,cert-dcl51-cpp,readability-inconsistent-declaration-parameter-name)

@@ -1,4 +1,4 @@
-// Reports which task was running when a worker died of a fault signal.
+// Reports which task was running when a node died of a fault signal, or was made to exit.
 #pragma once
 
 #include <array>
@@ -7,9 +7,26 @@
 
 namespace troth::runtime {
 
+class Worker;
+
 // The report goes to the keeper's descriptor, or to stderr if that is negative. The process then dies as
 // usual.
 void report_crashes(int control_fd);
+
+// For a forked node. A process that a task has forked does not call it, and its death is not reported.
+void note_node_process();
+
+// Lets a crash in any thread that this worker's tasks start be traced to the worker.
+class WorkerMark {
+ public:
+  explicit WorkerMark(const Worker& worker);
+  ~WorkerMark();
+  WorkerMark(const WorkerMark&) = delete;
+  WorkerMark& operator=(const WorkerMark&) = delete;
+
+ private:
+  std::size_t slot_;
+};
 
 // Gives its thread a stack for the handler, so that a task that overflows its own is reported too.
 class CrashStack {

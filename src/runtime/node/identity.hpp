@@ -4,8 +4,8 @@
 
 namespace troth::runtime {
 
-// A hash of this executable and of how this machine's maths library rounds. Nodes that differ in either could
-// give different results, so they may not join one job.
+// Words of the form NAME=VALUE, for this executable and for how this machine's libraries round. Nodes that
+// differ in one could give different results, so they may not join one job.
 std::string identity();
 
 }  // namespace troth::runtime

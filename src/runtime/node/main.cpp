@@ -11,11 +11,13 @@
 #include <random>
 
 #include "base/limits.hpp"
+#include "base/standard_streams.hpp"
 #include "rma/tcp/tcp.hpp"
 #include "runtime/node/crash.hpp"
 #include "runtime/node/identity.hpp"
 #include "runtime/node/output_files.hpp"
 #include "runtime/node/process_host.hpp"
+#include "runtime/node/process_limits.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -90,6 +92,7 @@ std::vector<pid_t> fork_nodes(const launch::Launch& launch, Domain& domain, Wake
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     if (getppid() != nodes.front()) std::_Exit(1);
     close(launch.listener_fd);
+    note_node_process();
     write_to_own_log(launch, domain.attempt.topology.node_number({domain.index, node}));
     WorkerPool pool(domain, wakeups, nullptr, launch.crowded);
     pool.start_workers(node);
@@ -111,7 +114,9 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt) {
   Domain& domain =
       Domain::create(mapping.bytes(), attempt, launch.domain, launch.memory_bytes, clock, wakeups);
   report_crashes(launch.control_fd);
-  const std::vector<pid_t> nodes = fork_nodes(launch, domain, wakeups);
+  // A forked node would lack the threads that main() has started, so then this process is every node.
+  const bool forks = !has_other_threads();
+  const std::vector<pid_t> nodes = forks ? fork_nodes(launch, domain, wakeups) : std::vector{getpid()};
 
   const std::string own_identity = launch.control_fd >= 0 ? identity() : "";
   const MakeTransport make_transport = [&](const rma::Endpoint& endpoint) {
@@ -126,7 +131,7 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt) {
   Agent agent(domain, host, make_transport, options);
   WorkerPool pool(domain, wakeups, &agent, launch.crowded);
   host.watch(pool, nodes, own_identity);
-  pool.start_workers(0);
+  for (std::uint32_t node = 0; node < (forks ? 1 : shape.nodes); ++node) pool.start_workers(node);
   pool.serve();
   pool.join_workers();
   for (const pid_t node : std::span(nodes).subspan(1)) waitpid(node, nullptr, 0);
@@ -138,7 +143,9 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt) {
 int troth::detail::run_job(int argc, char** argv, Entry entry) {
   runtime::FloatMode::of_job = runtime::FloatMode::of_thread().without_flags();
   try {
-    const launch::Launch launch = runtime::read_launch();
+    reserve_standard_streams();
+    launch::Launch launch = runtime::read_launch();
+    runtime::fit_process_limits(launch);
     runtime::run_domain(launch, runtime::attempt_of(launch, {argv + 1, argv + argc}, entry));
     return 0;
   } catch (const std::exception& problem) {

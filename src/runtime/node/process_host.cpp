@@ -6,8 +6,12 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <climits>
 #include <fstream>
+#include <set>
 
+#include "base/standard_streams.hpp"
+#include "launch/file_names.hpp"
 #include "runtime/node/memory_census.hpp"
 #include "runtime/node/output_files.hpp"
 
@@ -26,12 +30,16 @@ constexpr std::chrono::milliseconds progress_interval{500};
 Bytes bytes_of(const file& output) { return std::as_bytes(output.bytes.span()); }
 
 std::string name_problem(const report& result) {
+  std::set<std::string_view> names;
   for (const file& output : result.files) {
     const std::string& name = output.name;
     if (name.empty() || name == "." || name == ".." ||
         name.find_first_of(std::string_view("/\0", 2)) != std::string::npos) {
       return fmt::format("the result's file '{}' needs a plain name, with no folder", name);
     }
+    if (name.size() > NAME_MAX)
+      return fmt::format("the name of the result's file '{}' is over the limit of {} bytes", name, NAME_MAX);
+    if (!names.insert(name).second) return fmt::format("the result has two files named '{}'", name);
   }
   return "";
 }
@@ -139,12 +147,11 @@ void ProcessHost::tell_progress() {
 void ProcessHost::print(const report& result) {
   for (const file& output : result.files) {
     std::ofstream out(output.name, std::ios::binary);
-    if (!out.write(output.bytes.data(), static_cast<std::streamsize>(output.bytes.size())).flush()) {
-      throw std::system_error(errno, std::generic_category(), output.name);
-    }
+    out.write(output.bytes.data(), static_cast<std::streamsize>(output.bytes.size()));
+    out.close();
+    if (!out) throw std::system_error(errno, std::generic_category(), output.name);
   }
-  fmt::print("{}\n", result.text);
-  (void)std::fflush(stdout);
+  print_text(result.text);
 }
 
 void ProcessHost::finished(const report& result, const Totals& totals) {
@@ -160,7 +167,8 @@ void ProcessHost::finished(const report& result, const Totals& totals) {
     write_whole(folder, "text", std::as_bytes(std::span(result.text)));
     nlohmann::json files = nlohmann::json::array();
     for (const file& output : result.files) {
-      files.push_back({{"name", output.name}, {"path", fmt::format("file-{}", files.size())}});
+      files.push_back(
+          {{"name", launch::encode_name(output.name)}, {"path", fmt::format("file-{}", files.size())}});
       write_whole(folder, files.back()["path"], bytes_of(output));
     }
     (void)std::fflush(stdout);

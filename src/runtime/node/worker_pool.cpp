@@ -9,6 +9,7 @@
 #include <system_error>
 
 #include "runtime/node/crash.hpp"
+#include "runtime/node/libraries.hpp"
 #include "runtime/node/prefaulter.hpp"
 
 namespace troth::runtime {
@@ -109,6 +110,8 @@ void WorkerPool::work(std::uint32_t thread) {
   const CrashStack crash_stack;
   Worker worker(domain_, thread);
   const Worker::Scope scope(worker);
+  const WorkerMark mark(worker);
+  limit_openmp_threads();
   const bool networked = !domain_.alone();
   Instant next_pump;
   std::int64_t clocked_work = 0;

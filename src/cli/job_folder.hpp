@@ -1,0 +1,51 @@
+// What a job under Slurm leaves in the user's folder. Nodes' disks are wiped after an allocation, and the
+// standard output dies with the node that runs srun.
+//
+//   troth-JOB.STEP/output/NODE.log    what tasks print, as they print it
+//   troth-JOB.STEP/report.json        once the job has ended
+//   troth-JOB.STEP/result.txt, files/ if it is done
+#pragma once
+
+#include "cli/client.hpp"
+#include "cli/repeater.hpp"
+
+namespace troth::cli {
+
+// Makes the folder if need be. Throws if no file can be written there.
+void require_writable(const fs::path& folder);
+
+// Makes a new folder in `parent`, named `name` if that is free, and returns its absolute path.
+[[nodiscard]] fs::path make_job_folder(const fs::path& parent, const std::string& name);
+
+// Syncs an ended job's result and report into its folder, and returns the result's files.
+std::vector<fs::path> keep_outcome(const fs::path& folder, Client& client, const Json& job);
+
+// Makes a file of a job's folder appear in `out` too, and says so.
+void offer_file(const fs::path& file, const fs::path& out);
+
+// Until it is destroyed, copies what a job's nodes print on this host to the job's folder and to stderr.
+class OutputFollower {
+ public:
+  // `cluster` holds this host's keepers' folders.
+  OutputFollower(fs::path cluster, std::string job, fs::path job_folder);
+  ~OutputFollower();
+  OutputFollower(const OutputFollower&) = delete;
+  OutputFollower& operator=(const OutputFollower&) = delete;
+
+ private:
+  struct Log {
+    std::streamoff read = 0;
+    std::string unfinished;  // its last line
+  };
+
+  void look(bool last);
+  void copy_news(const fs::path& file, const std::string& machine, bool last);
+
+  const fs::path cluster_;
+  const std::string job_;
+  const fs::path job_folder_;
+  std::map<fs::path, Log> logs_;
+  std::optional<Repeater> repeater_;
+};
+
+}  // namespace troth::cli

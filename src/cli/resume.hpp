@@ -1,0 +1,40 @@
+// Checkpoints that outlive a cluster, so that a job whose allocation ends goes on in the next one.
+//
+//   ROOT/troth-FINGERPRINT/RUN/    the --checkpoint-dir of one cluster's keepers
+//
+// The fingerprint covers the program, its arguments, inputs and environment. The commands that run a cluster
+// hold a lock on its RUN, so a RUN without one has been abandoned.
+#pragma once
+
+#include "cli/submission.hpp"
+
+namespace troth::cli {
+
+class LastingCheckpoints {
+ public:
+  // The RUN for this job.
+  [[nodiscard]] static fs::path folder_for(const fs::path& root, const keeper::Submission& submission);
+
+  // Makes the folder if need be, and holds it.
+  explicit LastingCheckpoints(fs::path folder);
+  // Unless the job has ended, the folder stays.
+  ~LastingCheckpoints();
+  LastingCheckpoints(const LastingCheckpoints&) = delete;
+  LastingCheckpoints& operator=(const LastingCheckpoints&) = delete;
+
+  // The fields of keeper::Config that make a keeper use the folder.
+  [[nodiscard]] Json settings() const;
+
+  // Gives the running keepers the newest whole checkpoint of an abandoned run of the same job, if there is
+  // one, and notes it in the parcel. Then removes those runs.
+  void adopt(Parcel& parcel) const;
+
+  void note_ended() { ended_ = true; }
+
+ private:
+  fs::path folder_;
+  keeper::Descriptor lock_;
+  bool ended_ = false;
+};
+
+}  // namespace troth::cli

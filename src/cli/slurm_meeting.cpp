@@ -1,0 +1,81 @@
+#include "cli/slurm_meeting.hpp"
+
+#include <sys/stat.h>
+
+namespace troth::cli {
+
+using namespace std::chrono_literals;
+using keeper::now;
+
+namespace {
+
+constexpr Duration parting_limit = 5s;
+constexpr Duration poll_interval = 50ms;
+
+}  // namespace
+
+Meeting::Meeting(fs::path folder, std::uint32_t task) : folder_(std::move(folder)), own_(note_of(task)) {
+  make_durable_folder(folder_.parent_path());
+  struct stat state {};
+  if ((::mkdir(folder_.c_str(), S_IRWXU) != 0 && errno != EEXIST) || ::lstat(folder_.c_str(), &state) != 0)
+    keeper::throw_errno(fmt::format("cannot make {}; name a shared folder with --dir", folder_.string()));
+  if (!S_ISDIR(state.st_mode) || state.st_uid != ::geteuid() || (state.st_mode & (S_IRWXG | S_IRWXO)) != 0)
+    throw std::runtime_error(folder_.string() + " is not private to this user");
+}
+
+Meeting::~Meeting() {
+  keeper::discard(folder_ / own_);
+  for (const Instant deadline = now() + parting_limit; ended_here_ && anyone_left() && now() < deadline;)
+    std::this_thread::sleep_for(poll_interval);
+  if (ended_here_ || !anyone_left()) keeper::discard(folder_);
+}
+
+void Meeting::post(const std::string& name, const Json& note) const {
+  keeper::replace_file(folder_ / name, note.dump());
+}
+
+std::optional<Json> Meeting::read(const std::string& name) const {
+  // Listing the folder first makes NFS forget that the note was missing.
+  std::error_code ignored;
+  (void)fs::directory_iterator(folder_, ignored);
+  const std::optional<std::string> text = keeper::read_text(folder_ / name);
+  return text ? std::optional(Json::parse(*text)) : std::nullopt;
+}
+
+Json Meeting::await(const std::string& name, Instant deadline) const {
+  for (;; pause()) {
+    if (std::optional<Json> note = read(name)) return *note;
+    if (now() > deadline) {
+      throw std::runtime_error(fmt::format(
+          "the step's other tasks did not come to {}; name a folder that every node shares with --dir, or "
+          "run on this node alone with --no-slurm",
+          folder_.string()));
+    }
+  }
+}
+
+void Meeting::pause() const {
+  std::this_thread::sleep_for(poll_interval);
+  check_interrupt();
+  if (is_finished()) throw Finished();
+}
+
+bool Meeting::claim_report() const {
+  std::error_code ignored;
+  return fs::create_directory(folder_ / "reporting", ignored);
+}
+
+void Meeting::finish(const Json& outcome) {
+  ended_here_ = true;
+  if (!is_finished()) post("finished", outcome);
+}
+
+bool Meeting::is_finished() const { return read("finished") || !fs::exists(folder_ / own_); }
+
+bool Meeting::anyone_left() const {
+  return std::ranges::any_of(keeper::list_folder(folder_), [](const fs::path& note) {
+    return note.filename().string().starts_with("task-") && !note.has_extension();
+  });
+}
+
+}  // namespace troth::cli

@@ -1,0 +1,45 @@
+// The folder in which the tasks of a step meet. It holds notes, each written once, and it is also a cluster's
+// folder for `troth status`.
+#pragma once
+
+#include "cli/client.hpp"
+
+namespace troth::cli {
+
+// Another task has ended the run.
+struct Finished {};
+
+class Meeting {
+ public:
+  Meeting(fs::path folder, std::uint32_t task);
+  // The last to leave removes the folder, and the task that ended the run does so for any that died.
+  ~Meeting();
+  Meeting(const Meeting&) = delete;
+  Meeting& operator=(const Meeting&) = delete;
+
+  [[nodiscard]] static std::string note_of(std::uint32_t task) { return fmt::format("task-{}", task); }
+  [[nodiscard]] const fs::path& folder() const { return folder_; }
+
+  void arrive(const Json& details) const { post(own_, details); }
+  void post(const std::string& name, const Json& note) const;
+  [[nodiscard]] std::optional<Json> read(const std::string& name) const;
+  [[nodiscard]] Json await(const std::string& name, Instant deadline) const;
+
+  // Throws Finished or Interrupted.
+  void pause() const;
+
+  // True for one task only.
+  [[nodiscard]] bool claim_report() const;
+  // `outcome` is for the other tasks, as the note "finished".
+  void finish(const Json& outcome);
+  [[nodiscard]] bool is_finished() const;
+
+ private:
+  [[nodiscard]] bool anyone_left() const;
+
+  fs::path folder_;
+  std::string own_;
+  bool ended_here_ = false;
+};
+
+}  // namespace troth::cli

@@ -1,0 +1,20 @@
+// What a job gets of this command's standard input.
+#pragma once
+
+#include "cli/client.hpp"
+
+namespace troth::cli {
+
+enum class InputKind {
+  empty,
+  file,     // it can be copied without consuming it
+  waiting,  // a pipe with bytes in it
+  open,     // a terminal, or a pipe that may never end
+};
+
+[[nodiscard]] InputKind standard_input_kind();
+
+// The rest of the standard input, in a temporary file. Throws if it has over `most_bytes`.
+[[nodiscard]] std::shared_ptr<keeper::Draft> copy_standard_input(std::uint64_t most_bytes);
+
+}  // namespace troth::cli

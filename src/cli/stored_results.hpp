@@ -1,0 +1,17 @@
+// The results that lie in keepers' folders, which can be read with no cluster running.
+#pragma once
+
+#include "cli/client.hpp"
+#include "keeper/store/result_file.hpp"
+
+namespace troth::cli {
+
+// Every copy of a result in `dir` or below it. The checksums are not checked.
+[[nodiscard]] std::vector<fs::path> stored_results(const fs::path& dir);
+
+// Reads a sound copy of the job's result from below `dir`, and writes its files to `out`. None if there is no
+// copy. Throws if all are damaged, or if two jobs have had that id.
+[[nodiscard]] std::optional<keeper::Unpacked> read_stored_result(const fs::path& dir, const std::string& job,
+                                                                 const fs::path& out);
+
+}  // namespace troth::cli

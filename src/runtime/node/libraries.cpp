@@ -1,0 +1,156 @@
+#include "runtime/node/libraries.hpp"
+
+#include <fmt/format.h>
+#include <gnu/libc-version.h>
+#include <link.h>
+#include <xxhash.h>
+
+#include <cmath>
+#include <filesystem>
+#include <map>
+#include <span>
+
+#include "launch/launch.hpp"
+
+// Each is null unless the program has that library.
+// NOLINTBEGIN(readability-identifier-naming)
+extern "C" {
+[[gnu::weak]] void openblas_set_num_threads(int count);
+[[gnu::weak]] void MKL_Set_Num_Threads(int count);
+[[gnu::weak]] void bli_thread_set_num_threads(std::int64_t count);
+[[gnu::weak]] void omp_set_num_threads(int count);
+[[gnu::weak]] const char* openblas_get_corename();
+// A library with integers of 32 bits reads the low half of each of these.
+[[gnu::weak]] void dgemm_(const char*, const char*, const std::int64_t*, const std::int64_t*,
+                          const std::int64_t*, const double*, const double*, const std::int64_t*,
+                          const double*, const std::int64_t*, const double*, double*, const std::int64_t*,
+                          std::size_t, std::size_t);
+}
+// NOLINTEND(readability-identifier-naming)
+
+namespace troth::runtime {
+namespace {
+
+bool openmp_is_limited = false;
+
+// Shared libraries have read the environment by now, so they are told directly. The variables are for those
+// that are loaded later, and for the programs that tasks start.
+// NOLINTBEGIN(concurrency-mt-unsafe): this runs before main()
+[[gnu::constructor(101)]] void limit_library_threads() {
+  const auto unset = [](const char* name) { return std::getenv(name) == nullptr; };
+  if (unset("OPENBLAS_NUM_THREADS") && openblas_set_num_threads != nullptr) openblas_set_num_threads(1);
+  if (unset("MKL_NUM_THREADS") && MKL_Set_Num_Threads != nullptr) MKL_Set_Num_Threads(1);
+  if (unset("BLIS_NUM_THREADS") && bli_thread_set_num_threads != nullptr) bli_thread_set_num_threads(1);
+  openmp_is_limited = unset("OMP_NUM_THREADS");
+  limit_openmp_threads();
+  for (const char* name : launch::thread_count_variables) setenv(name, "1", 0);
+}
+// NOLINTEND(concurrency-mt-unsafe)
+
+std::string hash_of(const std::vector<double>& numbers) {
+  return fmt::format("{:016x}", XXH3_64bits(numbers.data(), numbers.size() * sizeof(double)));
+}
+
+// The C library picks among variants by processor, and they differ in under one result in a thousand.
+std::string sample_maths() {
+  constexpr int samples = 4000;
+  std::vector<double> results;
+  for (int i = 1; i <= samples; ++i) {
+    const double x = i * 0.0123456789;
+    const auto single = static_cast<float>(x);
+    results.insert(results.end(), {std::sin(x), std::cos(x), std::tan(x), std::exp(x), std::log(x),
+                                   std::pow(x, 1.7), std::atan(x), std::sin(single), std::exp(single)});
+  }
+  return hash_of(results);
+}
+
+// The sums are long enough to be cut into blocks, whose size some libraries take from the caches.
+std::string sample_blas() {
+  constexpr std::int64_t side = 40;
+  constexpr std::int64_t depth = 1100;
+  std::vector<double> factor(side * depth);
+  for (std::size_t i = 0; i < factor.size(); ++i) factor[i] = 1.0 / static_cast<double>(i % 997 + 1) - 0.01;
+  std::vector<double> product(side * side);
+  const double one = 1;
+  dgemm_("N", "N", &side, &side, &depth, &one, factor.data(), &side, factor.data(), &depth, &one,
+         product.data(), &side, 1, 1);
+  return hash_of(product);
+}
+
+bool is_one_of(std::string_view name, std::initializer_list<std::string_view> prefixes) {
+  return std::ranges::any_of(prefixes, [&](std::string_view prefix) { return name.starts_with(prefix); });
+}
+
+// These are updated often, and compute nothing that rounds, apart from what sample_maths() covers.
+bool is_plumbing(std::string_view name) {
+  return is_one_of(
+      name, {"linux-vdso", "ld-",        "libc.",   "libm.",      "libdl.",       "librt.",     "libpthread.",
+             "libgcc_s.",  "libstdc++.", "libc++",  "libatomic.", "libssl.",      "libcrypto.", "libz.",
+             "libfmt.",    "libxxhash.", "libnss_", "libresolv.", "libjemalloc.", "libtcmalloc"});
+}
+
+// A build id if the linker left one, since hashing a BLAS would read tens of megabytes.
+std::uint64_t hash_of(const dl_phdr_info& library) {
+  const std::span segments(library.dlpi_phdr, library.dlpi_phnum);
+  const auto bytes_of = [&](const auto& segment) {
+    return std::string_view(reinterpret_cast<const char*>(library.dlpi_addr + segment.p_vaddr),
+                            segment.p_filesz);
+  };
+  constexpr std::string_view build_id_mark("\3\0\0\0GNU\0", 8);
+  for (const auto& segment : segments) {
+    if (segment.p_type == PT_NOTE && bytes_of(segment).find(build_id_mark) != std::string_view::npos)
+      return XXH3_64bits(bytes_of(segment).data(), segment.p_filesz);
+  }
+  std::uint64_t hash = 0;
+  for (const auto& segment : segments) {
+    if (segment.p_type == PT_LOAD && (segment.p_flags & (PF_R | PF_W)) == PF_R)
+      hash = XXH3_64bits_withSeed(bytes_of(segment).data(), segment.p_filesz, hash);
+  }
+  return hash;
+}
+
+using Libraries = std::map<std::string, std::uint64_t>;
+
+Libraries loaded_libraries() {
+  Libraries libraries;
+  dl_iterate_phdr(
+      [](dl_phdr_info* library, std::size_t, void* found) {
+        const std::string name = std::filesystem::path(library->dlpi_name).filename();
+        if (!name.empty() && !is_plumbing(name)) (*static_cast<Libraries*>(found))[name] = hash_of(*library);
+        return 0;
+      },
+      &libraries);
+  return libraries;
+}
+
+const char* instruction_set() {
+  if (__builtin_cpu_supports("avx512f")) return "avx512";
+  if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma")) return "avx2";
+  return __builtin_cpu_supports("avx") ? "avx" : "sse";
+}
+
+}  // namespace
+
+void limit_openmp_threads() {
+  if (openmp_is_limited && omp_set_num_threads != nullptr) omp_set_num_threads(1);
+}
+
+std::string library_fingerprint() {
+  std::string words = fmt::format("glibc={} libm={}", gnu_get_libc_version(), sample_maths());
+  const bool openblas = openblas_get_corename != nullptr;
+  if (openblas) words += fmt::format(" OPENBLAS_CORETYPE={}", openblas_get_corename());
+  if (dgemm_ != nullptr) words += " dgemm=" + sample_blas();
+  bool may_dispatch = false;
+  for (const auto& [name, hash] : loaded_libraries()) {
+    words += fmt::format(" {}={:016x}", name, hash);
+    // OpenBLAS names its kernels, and a user can pin them. What another library chooses cannot be seen.
+    const bool part_of_openblas = openblas && is_one_of(name, {"libopenblas", "libblas", "libcblas",
+                                                               "liblapack", "libtmglib", "libgfortran"});
+    may_dispatch =
+        may_dispatch || !(part_of_openblas || is_one_of(name, {"libgomp", "libomp", "libquadmath"}));
+  }
+  if (may_dispatch) words += fmt::format(" instructions={}", instruction_set());
+  return words;
+}
+
+}  // namespace troth::runtime

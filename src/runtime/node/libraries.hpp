@@ -1,0 +1,16 @@
+// The numerical libraries that a program brings. Their results depend on how many threads they use, and on
+// which kernels they choose for the processor.
+#pragma once
+
+#include <string>
+
+namespace troth::runtime {
+
+// OpenMP counts threads for each caller, so every thread that runs tasks calls this first. The other
+// libraries are limited before main().
+void limit_openmp_threads();
+
+// Words of the form NAME=VALUE, which are the same on two machines if the libraries there round alike.
+[[nodiscard]] std::string library_fingerprint();
+
+}  // namespace troth::runtime
