@@ -31,6 +31,7 @@ class OnEveryShape(JobTest):
     def test_a_failed_job_says_why(self) -> None:
         for case, mentions in {
             "fails_by_throwing": ["the pivot is zero", "thrower"],
+            "fails_with_a_long_message": ["it beginsé", "é [", "bytes left out] é", "éit ends", "throws_text"],
             "fails_by_a_second_set": ["set twice"],
             "fails_by_a_second_set_elsewhere": ["a second time"],
             "fails_by_a_cycle": ["deadlock", "the hen", "the egg"],
@@ -39,6 +40,18 @@ class OnEveryShape(JobTest):
         }.items():
             with self.subTest(case):
                 self.assert_fails(self.shape, [CASES, case], *mentions)
+
+    def test_errors_that_nobody_read_are_reported(self) -> None:
+        outcome = self.run_job(self.shape, [CASES, "leaves_errors_unread", 20000])
+        self.assertTrue(outcome.done, outcome.text)
+        if self.shape.transport:
+            unread = outcome.report["unread_errors"]
+            self.assertEqual((unread["count"], len(unread["first"])), (20001, 3))
+            self.assertTrue(all(text.startswith("ignored; thrown for") for text in unread["first"]), unread)
+        else:
+            self.assertIn("no task read this error: ignored", outcome.stderr)
+            self.assertIn("20001 errors", outcome.stderr)
+        self.assertNotIn("caught;", outcome.stderr)
 
     def test_the_result_is_text_with_futures_replaced_by_their_values(self) -> None:
         result = self.result_of(self.shape, [RESULT, "two words", "", "--é"])

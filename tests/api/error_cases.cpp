@@ -134,4 +134,23 @@ SPECIAL_CASE(fails_by_waiting_for_itself) {
   co_await own.get_future();
 }
 
+long throws_text(const std::string& text) { throw std::runtime_error(text); }
+
+// Passing an error on is not reading it.
+SPECIAL_CASE(leaves_errors_unread) {
+  const future<long> caught = spawn<throws_text>(on(1), "caught");
+  spawn<does_not_catch>(on(2), caught);
+  co_await spawn<error_of<long>>(on(0), caught);
+  spawn<does_not_catch>(on(0), spawn<same<long>>(on(2), spawn<throws_text>(on(1), "ignored")));
+  for (long more = std::stol(arguments.at(0)); more > 0; --more) spawn<throws_text>(on(more), "ignored");
+}
+
+SPECIAL_CASE(fails_with_a_long_message) {
+  std::string text = "it begins";
+  while (text.size() < 100'000) text += "é";
+  const future<long> failed = spawn<throws_text>(on(1), text + "it ends");
+  expect_mentions(co_await error_of(spawn<does_not_catch>(on(2), failed)), {text});
+  co_await failed;
+}
+
 }  // namespace

@@ -7,7 +7,7 @@ import tempfile
 import unittest
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Sequence
+from typing import Any, Sequence
 
 BUILD = Path(os.environ.get("TROTH_BUILD", "build")).resolve()
 TROTH = BUILD / "bin/troth"
@@ -41,6 +41,8 @@ class Shape:
 class Outcome:
     done: bool
     text: str  # the result, or else the error
+    stderr: str = ""
+    report: Any = None  # of a job on a cluster
 
 
 class JobTest(unittest.TestCase):
@@ -71,14 +73,14 @@ class JobTest(unittest.TestCase):
         done = ended.returncode == 0
         self.assertIn(ended.returncode, (0, 1), ended.stderr)
         if not shape.transport:
-            return Outcome(done, ended.stdout.removesuffix("\n") if done else ended.stderr)
+            return Outcome(done, ended.stdout.removesuffix("\n") if done else ended.stderr, ended.stderr)
         self.assertTrue(ended.stdout, ended.stderr)
         report = json.loads(ended.stdout)
         self.assertEqual(report["state"], "done" if done else "failed", report)
         self.assertEqual(report["attempts"], 1, (report, ended.stderr))
         if done:
             self.assertEqual(report["leaked_promises"], 0, report)
-        return Outcome(done, report["result" if done else "error"])
+        return Outcome(done, report["result" if done else "error"], ended.stderr, report)
 
     def result_of(self, shape: Shape, command: Sequence[object], inputs: Sequence[str] = ()) -> str:
         outcome = self.run_job(shape, command, inputs)

@@ -195,6 +195,7 @@ Json Job::summary() const {
        {"tasks", "tasks_rerun", "cores", "cpu_seconds", "peak_bytes", "network_bytes", "leaked_promises"}) {
     summary[key] = 0;
   }
+  summary["unread_errors"] = {{"count", 0}, {"first", Json::array()}};
   summary.update(saved_.figures);
   if (saved_.state == "done") {
     summary["result_copies"] = saved_.copies;

@@ -16,6 +16,12 @@
 
 namespace troth::runtime {
 
+// Exceptions that no task caught, in a job that succeeded all the same.
+struct UnreadErrors {
+  std::uint64_t count = 0;
+  std::vector<std::string> first;
+};
+
 struct Totals {
   std::uint64_t tasks = 0;
   std::uint64_t restored_tasks = 0;
@@ -29,6 +35,7 @@ struct Totals {
   Burden burden;
   Duration network{};  // of workers: moving data between tasks, or idle while it was on its way to them
   Duration run{};      // from when this attempt could run tasks
+  UnreadErrors unread_errors;
 };
 
 // The folder of a job's checkpoint files. append() and read() may throw std::exception.

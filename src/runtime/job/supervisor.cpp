@@ -7,6 +7,8 @@
 #include <set>
 #include <sstream>
 
+#include "runtime/job/unread_errors.hpp"
+
 namespace troth::runtime {
 namespace {
 
@@ -16,7 +18,7 @@ constexpr std::chrono::microseconds eager_gap{200};
 constexpr std::chrono::milliseconds checkpoint_respite{500};
 constexpr std::size_t most_named = 6;
 
-enum IdleSum : std::size_t { sent, received, unfinished, held, blocked, draining };
+enum IdleSum : std::size_t { sent, received, unfinished, held, blocked, draining, threw };
 
 using BurdenWords = std::array<std::uint64_t, sizeof(Burden) / sizeof(std::uint64_t)>;
 
@@ -53,6 +55,7 @@ std::string unset_promises(const Domain& domain) {
 Supervisor::Supervisor(Parts& parts, Checkpoints& checkpoints)
     : parts_(parts), checkpoints_(checkpoints), stall_breaker_(parts, [this] { return is_idle(); }) {
   parts.waves.on(Inquiry::idle, {.answer = [this] { return when_idle(); }});
+  answer_for_errors(parts.waves, parts.domain);
   parts.waves.on(Inquiry::give_up, {.begin = [this](const Words&) { checkpoints_.give_up(); }});
   parts.waves.on(Inquiry::totals, {.answer = [this] { return totals(); }});
   parts.waves.on(Inquiry::finishing, {.begin = [this](const Words&) {
@@ -71,6 +74,7 @@ Supervisor::Supervisor(Parts& parts, Checkpoints& checkpoints)
 }
 
 Supervisor::~Supervisor() {
+  parts_.domain.errors.free(parts_.context);
   if (result_ != nullptr) parts_.context.unpin(*root_, *result_);
 }
 
@@ -107,7 +111,7 @@ std::optional<Answer> Supervisor::when_idle() {
   return Answer{{parts_.messenger.sent(), parts_.messenger.received(),
                  static_cast<std::uint64_t>(domain.total(&WorkerState::unfinished)),
                  domain.budget.held_tasks(), domain.budget.blocked_tasks(),
-                 stage == Checkpoints::Stage::draining ? 1U : 0U}};
+                 stage == Checkpoints::Stage::draining ? 1U : 0U, domain.errors.any_thrown() ? 1U : 0U}};
 }
 
 Answer Supervisor::totals() {
@@ -131,7 +135,8 @@ void Supervisor::tend(Instant now) {
     result_ = ThreadContext::pin(*root_);
     if (result_ == nullptr && root_->away) parts_.context.want(*root_, 0);
     if (result_ != nullptr) {
-      if (result_->failed) return parts_.domain.fail(message_of(*result_));
+      if (result_->failed)
+        return parts_.domain.fail(abridged(message_of(*result_), parts_.domain.failure.size() - 1));
       parts_.waves.ask(Inquiry::finishing, {}, [](const Answer&) {});
       if (next_wave_ != Instant::max()) next_wave_ = now;
     }
@@ -175,14 +180,19 @@ void Supervisor::on_quiet(const Answer& answer) {
     next_wave_ = {};
     return;
   }
-  waves.ask(Inquiry::totals, {}, [this](const Answer& total) {
+  if (answer.sums[threw] == 0) return finish({});
+  find_unread_errors(waves, [this](const UnreadErrors& unread) { finish(unread); });
+}
+
+void Supervisor::finish(const UnreadErrors& unread) {
+  parts_.waves.ask(Inquiry::totals, {}, [this, unread](const Answer& total) {
     const Worker::Scope scope(parts_.context);
     const auto& sums = total.sums;
     parts_.host.finished(
         detail::decode_value<report>(*result_),
         {sums[0] + restored_tasks_, restored_tasks_, sums[1], sums[2], sums[3], sums[4], sums[5],
          Duration(sums[6]), Duration(result_->path_nanoseconds), burden_of_all(total.items),
-         Duration(sums[7]), parts_.domain.clock.now() - started_at_});
+         Duration(sums[7]), parts_.domain.clock.now() - started_at_, unread});
   });
 }
 

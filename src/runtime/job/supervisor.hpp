@@ -49,6 +49,7 @@ class Supervisor {
   Answer totals();
   void on_idle(const Answer& answer);
   void on_quiet(const Answer& answer);
+  void finish(const UnreadErrors& unread);
 
   Parts& parts_;
   Checkpoints& checkpoints_;

@@ -11,6 +11,7 @@ enum class Inquiry : std::uint8_t {
   idle,
   finishing,
   totals,
+  errors,
   deadlock,
   give_up,
   // A stall for memory: budget/stall_breaker.hpp.

@@ -127,7 +127,9 @@ void ProcessHost::obey(const nlohmann::json& order) {
 
 void ProcessHost::tell_progress() {
   std::string note;
-  if (const int count = domain_.cut.unsavable.load(); count != 0) {
+  if (const std::string error = domain_.errors.first_uncaught(); !error.empty()) {
+    note = "a task threw, and the job fails unless the error is caught or unused: " + error;
+  } else if (const int count = domain_.cut.unsavable.load(); count != 0) {
     note = fmt::format("checkpoints wait for {} coroutine(s) whose history outgrew its budget to end", count);
   } else if (const std::size_t held = domain_.budget.held_tasks(); held != 0) {
     note = fmt::format("{} tasks are held back until memory is free", held);
@@ -155,9 +157,13 @@ void ProcessHost::print(const report& result) {
 }
 
 void ProcessHost::finished(const report& result, const Totals& totals) {
+  const UnreadErrors& unread = totals.unread_errors;
   if (const std::string problem = name_problem(result); !problem.empty()) return failed(problem);
   try {
     if (!has_keeper()) {
+      for (const std::string& error : unread.first) complain("no task read this error: " + error);
+      if (unread.count > unread.first.size())
+        complain(fmt::format("{} errors in all were not read", unread.count));
       if (totals.leaked_promises != 0) complain(fmt::format("{} promises leaked", totals.leaked_promises));
       print(result);
       ended_.store(true);
@@ -181,6 +187,7 @@ void ProcessHost::finished(const report& result, const Totals& totals) {
           {"tasks", totals.tasks},
           {"restored_tasks", totals.restored_tasks},
           {"leaked_promises", totals.leaked_promises},
+          {"unread_errors", {{"count", unread.count}, {"first", unread.first}}},
           {"network_bytes", totals.network_bytes},
           {"network_packets", totals.network_packets},
           {"peak_heap_bytes", totals.peak_heap_bytes},

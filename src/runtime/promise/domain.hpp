@@ -12,6 +12,7 @@
 #include "memory/heap.hpp"
 #include "runtime/budget/budget.hpp"
 #include "runtime/promise/cell_table.hpp"
+#include "runtime/task/error_ledger.hpp"
 #include "runtime/task/logical_machines.hpp"
 #include "runtime/task/peer_loads.hpp"
 #include "runtime/task/scheduler.hpp"
@@ -115,6 +116,7 @@ struct Domain {
   alignas(64) Outbox outbox;
   alignas(64) std::atomic<std::uint32_t> microseconds{0};  // a coarse clock, which the agent advances
   Tally network_bytes;
+  ErrorLedger errors;
   std::atomic<int> failure_state{0};
   std::array<char, 4096> failure{};
 };

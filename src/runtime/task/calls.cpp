@@ -128,7 +128,7 @@ void refuse_second_set(Cell* cell) {
                               " was set a second time, by the task of " +
                               runtime::describe(worker().running()->spec);
   worker().domain().fail(message);
-  throw runtime::PassedError(message);
+  throw error(message);
 }
 
 void abandon_promise(Cell* cell) noexcept {
@@ -143,7 +143,10 @@ void expect_large_copy(void* memory, std::size_t bytes) noexcept {
   madvise(pages.data(), pages.size(), MADV_HUGEPAGE);
 }
 
-void rethrow(Parcel& failure) { throw runtime::PassedError(std::string(runtime::message_of(failure))); }
+void rethrow(Parcel& failure) {
+  worker().domain().errors.note_caught(worker(), runtime::message_of(failure), 1);
+  throw runtime::PassedError(failure);
+}
 
 [[gnu::flatten]] void return_value(Parcel* value) { worker().return_value(*value); }
 [[gnu::flatten]] void return_future(Cell* cell) { worker().return_future(cell); }

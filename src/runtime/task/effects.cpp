@@ -135,18 +135,21 @@ void Worker::return_future(Cell* cell) {
 
 void Worker::return_exception(const std::exception_ptr& thrown) {
   discard_outcome();
+  std::string message;
   try {
     std::rethrow_exception(thrown);
   } catch (const PassedError& passed) {
-    returned_value_ = new_failure(passed.what());
+    returned_value_ = retain(passed.failure());
+    return domain().errors.note_caught(*this, message_of(*returned_value_), -1);
   } catch (const user_error& for_user) {
-    returned_value_ = new_failure(for_user.what());
+    message = for_user.what();
   } catch (const std::exception& own) {
-    returned_value_ = new_failure(std::string(own.what()) + "; thrown for " + describe(task_->spec));
+    message = std::string(own.what()) + "; thrown for " + describe(task_->spec);
   } catch (...) {
-    returned_value_ =
-        new_failure("an exception that is no std::exception; thrown for " + describe(task_->spec));
+    message = "an exception that is no std::exception; thrown for " + describe(task_->spec);
   }
+  returned_value_ = new_failure(message);
+  domain().errors.note_thrown(*this, message);
 }
 
 }  // namespace troth::runtime

@@ -5,6 +5,8 @@
 // the epoch in which it began.
 #pragma once
 
+#include <memory>
+
 #include "runtime/budget/reservation.hpp"
 #include "runtime/promise/dataflow.hpp"
 #include "runtime/task/meter.hpp"
@@ -125,14 +127,21 @@ class Worker : public Dataflow {
   Recorder recorder_;
 };
 
-// A failure in flight through user code. If it is not caught, it passes on with its message unchanged.
-class PassedError : public error {
- public:
-  using error::error;
-};
-
 inline std::string_view message_of(const Parcel& failure) {
   return {reinterpret_cast<const char*>(failure.body), failure.body_bytes};
 }
+
+// A failure in flight through user code. If it is not caught, the same parcel passes on.
+class PassedError : public error {
+ public:
+  explicit PassedError(Parcel& failure)
+      : error(std::string(message_of(failure))),
+        failure_(ThreadContext::retain(failure), [](Parcel* parcel) { detail::release(parcel); }) {}
+
+  [[nodiscard]] Parcel& failure() const { return *failure_; }
+
+ private:
+  std::shared_ptr<Parcel> failure_;
+};
 
 }  // namespace troth::runtime

@@ -1,0 +1,90 @@
+#include "runtime/task/error_ledger.hpp"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include <mutex>
+
+#include "runtime/task/worker.hpp"
+
+namespace troth::runtime {
+namespace {
+
+constexpr std::size_t most_entries = 4096;
+constexpr std::size_t kept_bytes = 440;
+
+std::uint64_t id_of(std::string_view message) { return XXH3_64bits(message.data(), message.size()) | 1; }
+
+bool continues_a_character(char byte) { return (static_cast<unsigned char>(byte) & 0xc0) == 0x80; }
+
+}  // namespace
+
+std::string abridged(std::string_view message, std::size_t bytes) {
+  constexpr std::size_t mark_bytes = 40;
+  if (message.size() <= bytes) return std::string(message);
+  std::size_t from = (bytes - mark_bytes) / 2;
+  std::size_t to = message.size() - from;
+  while (from > 0 && continues_a_character(message[from])) --from;
+  while (to < message.size() && continues_a_character(message[to])) ++to;
+  return fmt::format("{} [{} bytes left out] {}", message.substr(0, from), to - from, message.substr(to));
+}
+
+ErrorLedger::Entry& ErrorLedger::entry_of(ThreadContext& context, std::uint64_t id) {
+  const std::span<Entry> entries = entries_.items();
+  if (const auto found = std::ranges::find(entries, id, &Entry::id); found != entries.end()) return *found;
+  if (entries.size() < most_entries || id == overflow) return *entries_.extend(context) = {{id}};
+  const auto settled = std::ranges::find_if(
+      entries, [](const Entry& entry) { return entry.text != nullptr && entry.caught > 0; });
+  if (settled == entries.end()) return entry_of(context, overflow);
+  context.release(*settled->text);
+  return *settled = {{id}};
+}
+
+void ErrorLedger::note_thrown(ThreadContext& context, std::string_view message) {
+  const std::uint64_t id = id_of(message);
+  Parcel* text = context.new_failure(abridged(message, kept_bytes));
+  {
+    const std::lock_guard hold(lock_);
+    Entry& entry = entry_of(context, id);
+    ++entry.thrown;
+    if (entry.id != overflow) std::swap(entry.text, text);
+  }
+  any_thrown_.store(true);
+  if (text != nullptr) context.release(*text);
+}
+
+void ErrorLedger::note_caught(ThreadContext& context, std::string_view message, int change) {
+  const std::uint64_t id = id_of(message);
+  const std::lock_guard hold(lock_);
+  entry_of(context, id).caught += change;
+}
+
+std::vector<ErrorLedger::Counts> ErrorLedger::counts() const {
+  const std::lock_guard hold(lock_);
+  return {entries_.items().begin(), entries_.items().end()};
+}
+
+std::string ErrorLedger::text_of(std::uint64_t id) const {
+  const std::lock_guard hold(lock_);
+  for (const Entry& entry : entries_.items()) {
+    if (entry.id == id && entry.text != nullptr) return std::string(message_of(*entry.text));
+  }
+  return "";
+}
+
+std::string ErrorLedger::first_uncaught() const {
+  for (const Counts& error : counts()) {
+    if (error.thrown != 0 && error.caught <= 0) return text_of(error.id);
+  }
+  return "";
+}
+
+void ErrorLedger::free(ThreadContext& context) {
+  const std::lock_guard hold(lock_);
+  for (const Entry& entry : entries_.items()) {
+    if (entry.text != nullptr) context.release(*entry.text);
+  }
+  entries_.free(context);
+}
+
+}  // namespace troth::runtime
