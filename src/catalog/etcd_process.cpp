@@ -1,6 +1,7 @@
 #include "catalog/etcd_process.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "base/whole_file.hpp"
 #include "catalog/etcd_log.hpp"

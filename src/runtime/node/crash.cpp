@@ -1,6 +1,5 @@
 #include "runtime/node/crash.hpp"
 
-#include <backtrace.h>
 #include <fmt/format.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
@@ -10,6 +9,10 @@
 #include <charconv>
 #include <csignal>
 #include <cstring>
+
+#ifdef TROTH_BACKTRACES
+#include <backtrace.h>
+#endif
 
 #include "base/linux.hpp"
 #include "launch/backtrace.hpp"
@@ -30,9 +33,6 @@ std::atomic<std::size_t> workers_begun = 0;
 pid_t node_process = 0;
 int keeper_fd = -1;
 std::array<struct sigaction, NSIG> earlier_actions;
-backtrace_state* symbols = nullptr;
-
-void ignore_error(void* /*data*/, const char* /*message*/, int /*number*/) {}
 
 // The heap may be what is broken, so text goes into a fixed array, and is cut short if that is full.
 template <std::size_t Capacity>
@@ -61,9 +61,17 @@ class FixedText {
   std::size_t size_ = 0;
 };
 
+#ifdef TROTH_BACKTRACES
+backtrace_state* symbols = nullptr;
+
+void ignore_error(void* /*data*/, const char* /*message*/, int /*number*/) {}
+
 // The frames from the fault out to the runtime's call of the task, in the form of launch/backtrace.hpp.
 class Backtrace {
  public:
+  // It reads nothing until it is used, and takes its memory from the kernel.
+  static void prepare() { symbols = backtrace_create_state(nullptr, 1, ignore_error, nullptr); }
+
   explicit Backtrace(std::uintptr_t fault) : fault_(fault) {
     const auto on_frame = [](void* self, std::uintptr_t address) {
       return static_cast<Backtrace*>(self)->add_frame(address) ? 0 : 1;
@@ -134,6 +142,13 @@ class Backtrace {
   const char* symbol_ = nullptr;
   FixedText<6000> text_;
 };
+#else
+struct Backtrace {
+  static void prepare() {}
+  explicit Backtrace(std::uintptr_t /*fault*/) {}
+  static std::string_view text() { return "(none, since Troth was built without libbacktrace)\n"; }
+};
+#endif
 
 // The task that is to answer for what this thread does.
 struct Suspect {
@@ -246,8 +261,7 @@ void on_exit_call(int status, void* /*unused*/) {
 void report_crashes(int control_fd) {
   keeper_fd = control_fd;
   note_node_process();
-  // It reads nothing until it is used, and takes its memory from the kernel.
-  symbols = backtrace_create_state(nullptr, 1, ignore_error, nullptr);
+  Backtrace::prepare();
   struct sigaction action {};
   action.sa_sigaction = on_fault;
   action.sa_flags = SA_SIGINFO | SA_ONSTACK;
