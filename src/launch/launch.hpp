@@ -15,12 +15,14 @@
 //                nodes: [{node, workers, tasks, ready, busy}], where `busy` is the share, from 0 to 1, of its
 //                workers' time in tasks since the last report. hot: [PROMISE and {readers}], a sample of
 //                those with the most readers here.
-//   checkpoint   {epoch, manifest, files: [names]}  this domain's part of a checkpoint is written in
-//                checkpoint_dir. `files` has all that the part needs, the manifest included. Files never
+//   checkpoint   {epoch, manifest, files: [names], memory_bytes}  this domain's part of a checkpoint is
+//   written
+//                in checkpoint_dir, and takes about that much of the budget of whoever loads it.
+//                `files` has all that the part needs, the manifest included. Files never
 //                change, and a name is never used twice in a job. The keeper copies new ones to a second
 //                machine, and deletes those that no committed or pending part lists.
 //   checkpoint_failed {epoch, error}  such as a full disk
-//   salvaged     {epoch, manifest, files}  the reply to `salvage`, with no files if that failed
+//   salvaged     the same, as the reply to `salvage`, with no files if that failed
 //   restored     {tasks}  from domain 0: every domain has resumed, and the checkpoint had finished `tasks`
 //   restore_failed {file, error}      a file is missing or corrupt: use its other copy, or else the root
 //   unreachable  {domain}             that domain has not answered this one for too long
@@ -94,8 +96,11 @@ struct Part {
   std::uint32_t domain = 0;  // the domain of the new attempt that loads it, from its own checkpoint_dir
   std::string manifest;
   bool own = false;  // the machine that loads it also saved it
+  // A part may go to up to 64 domains, each with all of its files and a `share` of its own below `shares`.
+  std::uint32_t share = 0;
+  std::uint32_t shares = 1;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Part, domain, manifest, own)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Part, domain, manifest, own, share, shares)
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(InputChecksums, bytes, chunks)
 

@@ -39,7 +39,13 @@ std::vector<runtime::Agent::Options> Keeper::begin_attempt(const Members& member
       loaded[part] = newer->second;
       ++probes_[Probe::salvaged_parts];
     }
-    options[loader].load(loaded[part].back(), members_[loader].number == committed_by_[part].number);
+    const bool own = members_[loader].number == committed_by_[part].number;
+    const bool spread = settings_.uneven && !own && dice_.one_in(2);
+    const auto shares =
+        static_cast<std::uint32_t>(spread ? 1 + dice_.below(std::min<std::size_t>(members.size(), 5)) : 1);
+    if (shares > 1) ++probes_[Probe::spread_parts];
+    for (std::uint32_t share = 0; share < shares; ++share)
+      options[(loader + share) % members.size()].load({loaded[part].back(), share, shares}, own);
   }
   if (dice_.one_in(settings_.faults.damage_one_in)) {
     const Part& part = loaded[dice_.below(loaded.size())];
@@ -120,16 +126,17 @@ void Keeper::settle_later(Epoch epoch, bool commit) {
                 // Other domains may still be writing an abandoned checkpoint, so only its reported files can
                 // go.
                 remove_unlisted([&](const std::string& name) {
-                  return commit || std::ranges::any_of(parts, [&](const Part& part) {
-                           return std::ranges::count(part, name) != 0;
-                         });
+                  return (commit && !name.ends_with(".spill")) ||
+                         std::ranges::any_of(
+                             parts, [&](const Part& part) { return std::ranges::count(part, name) != 0; });
                 });
                 settled_(epoch, commit);
               });
 }
 
 void Keeper::restore_failed(const std::string& file, std::string_view error) {
-  if (!storage_.is_damaged(file)) violation(fmt::format("G4: sound file {} was refused: {}", file, error));
+  if (!storage_.is_damaged(file) && !settings_.faults.refuses_replays)
+    violation(fmt::format("G4: sound file {} was refused: {}", file, error));
   ++probes_[Probe::refused_files];
   wants_new_attempt_ = true;
   // Its other copy is mostly sound. If not, the job starts again from its root.

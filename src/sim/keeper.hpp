@@ -27,7 +27,7 @@ class Keeper {
   // Decides nothing more in this attempt. Returns the epoch of its last commit, if it had one.
   std::optional<runtime::Epoch> stop_attempt();
   [[nodiscard]] std::size_t salvage_answers() const { return salvage_answers_; }
-  Storage& storage() { return storage_; }
+  std::shared_ptr<Storage> storage() { return {std::shared_ptr<void>(), &storage_}; }
 
   // What domains report; see runtime::Host.
   void ended(Ending ending);

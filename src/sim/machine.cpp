@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "runtime/job/cut.hpp"
+
 namespace troth::sim {
 namespace {
 
@@ -192,7 +194,7 @@ std::size_t Machine::shut_down() {
     for (runtime::Cell& cell : domain_.cells.touched()) {
       if (cell.value != nullptr) context.release(*std::exchange(cell.value, nullptr));
     }
-    domain_.cut.overtaken.free(context);
+    runtime::disarm(context);
     domain_.outbox.commands.free(context);
   }
   return domain_.heap.used_bytes();

@@ -52,20 +52,18 @@ class Machine final : private runtime::Signals, private runtime::Host {
   }
   void failed(std::string_view error) override { around_.keeper.ended({true, std::string(error)}); }
   void unreachable(runtime::DomainIndex /*peer*/) override { around_.keeper.unreachable(); }
-  void saved(runtime::Epoch epoch, const std::string& /*manifest*/,
-             const std::vector<std::string>& files) override {
-    around_.keeper.saved(domain_.index, epoch, files);
+  void saved(runtime::Epoch epoch, const runtime::SavedPart& part) override {
+    around_.keeper.saved(domain_.index, epoch, part.files);
   }
   void save_failed(runtime::Epoch epoch, std::string_view /*error*/) override {
     around_.keeper.save_failed(epoch);
   }
-  void salvaged(runtime::Epoch /*epoch*/, const std::vector<std::string>& files) override {
-    around_.keeper.salvaged(domain_.index, files);
+  void salvaged(runtime::Epoch /*epoch*/, const runtime::SavedPart& part) override {
+    around_.keeper.salvaged(domain_.index, part.files);
   }
   void restore_failed(const std::string& file, std::string_view error) override {
     around_.keeper.restore_failed(file, error);
   }
-  runtime::Disk& disk() override { return around_.keeper.storage(); }
   void in_background(std::function<void()> work) override;
   void in_parallel(std::size_t count, const std::function<void(std::size_t)>& work) override;
 

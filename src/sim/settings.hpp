@@ -51,6 +51,8 @@ struct Faults {
   std::uint32_t abandon_one_in = 0;
   std::uint32_t full_disk_one_in = 0;
   std::uint32_t damage_one_in = 0;
+  bool refuses_replays = false;  // the program may fill its buffers differently each time
+  bool refuses_spills = false;   // the disk has no room for histories
 };
 
 // Machines die for good, and the next attempt starts at once. Requires: domains are even.

@@ -44,7 +44,8 @@ class AttemptRun {
                  .entry = job.program.entry,
                  .arguments = job.program.arguments,
                  .checkpoints = settings_.checkpoints,
-                 .write_trace = settings_.write_trace},
+                 .write_trace = settings_.write_trace,
+                 .disk = job.keeper.storage()},
         timeline_(job.now, settings_.preemption, dice_.any()),
         network_(timeline_, settings_.network, dice_.any(), domains(),
                  [this](rma::Peer from, rma::Peer to, const rma::Notice& notice, rma::Bytes head) {

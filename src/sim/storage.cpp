@@ -15,29 +15,32 @@ void Storage::take_time(std::size_t bytes) const {
 void Storage::append(const std::string& name, Bytes bytes) {
   take_time(bytes.size());
   expect(!sealed_.contains(name), "a checkpoint file was written after the keeper had been told of it");
-  const bool full = dice_.one_in(settings_.faults.full_disk_one_in);
+  const bool full = dice_.one_in(settings_.faults.full_disk_one_in) ||
+                    (settings_.faults.refuses_spills && name.ends_with(".spill"));
   if (full) bytes = bytes.first(dice_.below(bytes.size()));
   std::vector<std::byte>& file = files_[name];
   file.insert(file.end(), bytes.begin(), bytes.end());
   if (full) throw std::runtime_error("No space left on device");
 }
 
-std::shared_ptr<const Bytes> Storage::read(const std::string& name) {
+std::size_t Storage::read(const std::string& name, std::uint64_t offset, std::span<std::byte> into) {
   const auto found = files_.find(name);
   if (found == files_.end() || (is_damaged(name) && dice_.one_in(5)))
     throw std::runtime_error("No such file");
-  struct Copy {
-    std::vector<std::byte> bytes;
-    Bytes view;
-  };
-  const auto copy = std::make_shared<Copy>(Copy{found->second});
-  if (is_damaged(name)) {
-    const std::size_t at = dice_.below(copy->bytes.size());
-    dice_.one_in(3) ? copy->bytes.resize(at) : void(copy->bytes[at] ^= std::byte{1} << dice_.below(8));
+  const Bytes rest = Bytes(found->second).subspan(std::min(offset, found->second.size()));
+  std::size_t size = std::min(rest.size(), into.size());
+  std::ranges::copy(rest.first(size), into.begin());
+  if (is_damaged(name) && size != 0) {
+    const std::size_t at = dice_.below(size);
+    dice_.one_in(3) ? void(size = at) : void(into[at] ^= std::byte{1} << dice_.below(8));
   }
-  copy->view = copy->bytes;
-  take_time(copy->bytes.size());
-  return {copy, &copy->view};
+  take_time(size);
+  return size;
+}
+
+void Storage::link(const std::string& name, const std::string& new_name) {
+  expect(files_.contains(name), "G4: a history's file was removed while it was needed");
+  files_[new_name] = files_[name];
 }
 
 void Storage::remove(const std::string& name) { files_.erase(name); }

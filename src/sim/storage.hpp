@@ -1,10 +1,11 @@
 // The checkpoint files of a simulated job, on all of its machines together.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
-#include "runtime/job/host.hpp"
+#include "runtime/promise/disk.hpp"
 #include "sim/settings.hpp"
 
 namespace troth::sim {
@@ -15,7 +16,8 @@ class Storage final : public runtime::Disk {
 
   // These two take simulated time.
   void append(const std::string& name, runtime::Bytes bytes) override;
-  std::shared_ptr<const runtime::Bytes> read(const std::string& name) override;
+  std::size_t read(const std::string& name, std::uint64_t offset, std::span<std::byte> into) override;
+  void link(const std::string& name, const std::string& new_name) override;
   void remove(const std::string& name) override;
 
   // The keeper has been told of the file, so it must exist and never change. Returns its size, the first

@@ -25,7 +25,7 @@ function(troth_fuzzer name runs library)
   troth_sanitize(fuzz_${name} fuzz_${name})
 endfunction()
 
-troth_fuzzer(checkpoint 100000 troth::troth src/runtime/job/archive.cpp)
+troth_fuzzer(checkpoint 100000 troth::troth src/runtime/job/archive.cpp src/runtime/promise/record_file.cpp)
 troth_fuzzer(etcd_log 2000 troth_catalog src/catalog/etcd_log.cpp)
 troth_fuzzer(frames 30000 troth_rma src/rma/*.cpp src/rma/tcp/inbox.cpp src/rma/tcp/outbox.cpp)
 troth_fuzzer(mesh 10000 bem_settings apps/bem/input/*.cpp apps/bem/output/formats.cpp)

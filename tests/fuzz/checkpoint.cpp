@@ -39,35 +39,63 @@ void read_any_manifest(Bytes body) {
   require(false, "a damaged manifest was accepted");
 }
 
+struct OneFile final : Disk {
+  void append(const std::string& /*name*/, Bytes bytes) override {
+    contents.insert(contents.end(), bytes.begin(), bytes.end());
+  }
+  std::size_t read(const std::string& /*name*/, std::uint64_t offset, std::span<std::byte> into) override {
+    const Bytes rest = Bytes(contents).subspan(std::min(offset, contents.size()));
+    return std::ranges::copy(rest.first(std::min(rest.size(), into.size())), into.begin()).out - into.begin();
+  }
+  void link(const std::string& /*name*/, const std::string& /*new_name*/) override {}
+  void remove(const std::string& /*name*/) override {}
+
+  Contents contents;
+};
+
 Records records_in(const Contents& contents, const DataFile& file) {
+  OneFile disk;
+  disk.contents = contents;
+  RecordReader in(disk, file);
   Records records;
-  read_records(contents, file, [&](std::uint32_t index, Bytes bytes) { records[index] = copy_of(bytes); });
+  for (std::uint32_t index = 0; index < file.records; ++index) {
+    Contents record(in.begin());
+    if (!file.is_live(index)) {
+      in.skip();
+      continue;
+    }
+    in.read(record);
+    in.end();
+    records[index] = record;
+  }
   return records;
 }
 
 void read_any_data(ByteReader in) {
-  DataFile file{.records = in.get<std::uint8_t>()};
+  DataFile file{{.bytes = in.rest().size(), .records = in.get<std::uint8_t>()}};
   file.live.resize(file.records / 8 + 1, in.get<std::uint8_t>());
   records_in(copy_of(in.rest()), file);
 }
 
 void damage_sound_data(ByteReader in) {
-  DataFile file{.records = in.get<std::uint8_t>() % 8U, .live = {in.get<std::uint8_t>()}};
-  ByteWriter sound;
-  sound.append(std::as_bytes(std::span(data_tag)));
+  const std::uint32_t count = in.get<std::uint8_t>() % 8U;
+  DataFile file{{}, {in.get<std::uint8_t>()}};
+  OneFile sound;
+  RecordWriter out(sound, RecordFile::named("sound"));
   Records written;
-  for (std::uint32_t index = 0; index < file.records; ++index) {
+  for (std::uint32_t index = 0; index < count; ++index) {
     const Bytes record = in.take(in.get<std::uint8_t>());
-    sound.put_all(record);
-    sound.put(XXH3_64bits_withSeed(record.data(), record.size(), index));
+    out.add(record.first(record.size() / 2), record.subspan(record.size() / 2));
     if (file.is_live(index)) written[index] = copy_of(record);
   }
+  out.flush();
+  static_cast<RecordFile&>(file) = out.file();
   try {
-    require(records_in(copy_of(sound.bytes()), file) == written, "a sound file was misread");
+    require(records_in(sound.contents, file) == written, "a sound file was misread");
   } catch (const Malformed&) {
     require(false, "a sound file was refused");
   }
-  Contents contents = copy_of(sound.bytes());
+  Contents contents = sound.contents;
   while (!contents.empty()) {
     contents = damaged(contents, in);
     require(records_in(contents, file) == written, "damage changed a record");

@@ -1,4 +1,4 @@
-// A value, from the bytes that messages and checkpoints hold to a C++ object. Any bytes give an object or an
+// A value, from the bytes that messages hold to a C++ object. Any bytes give an object or an
 // error, and an object survives another trip.
 #include <map>
 #include <set>
@@ -40,15 +40,20 @@ struct Sandbox {
 
 Parcel& read(Worker& worker, Bytes bytes) {
   ByteReader in(bytes);
-  return read_saved(worker, in, nullptr,
-                    [&](const Address& address) -> Cell& { return worker.new_cell(address, false); });
+  Parcel& parcel =
+      read_head(worker, in, [&]() -> Cell& { return worker.new_cell(in.get<Address>(), false); });
+  take_bulk(worker, parcel, in.rest(), nullptr);
+  return parcel;
 }
 
 ByteWriter image_of(Worker& worker, const Value& value) {
   Parcel& parcel = *detail::build_parcel([&](auto& sink) { detail::encode(sink, value); });
   ByteWriter out;
-  write_saved_head(out, parcel);
-  append_bulk(out, parcel);
+  write_head(out, parcel, [&](const Cell& cell) { out.put(cell.address); });
+  visit_bulk(parcel, [&](std::size_t /*offset*/, const Slice& slice) {
+    out.pad_to(bulk_alignment);
+    out.append({slice.data, slice.size});
+  });
   worker.release(parcel);
   return out;
 }

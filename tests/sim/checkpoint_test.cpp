@@ -119,7 +119,8 @@ TEST(CheckpointTrap, TheCountsBalanceWhileASetIsStillQueued) {
 constexpr std::size_t small_budget_bytes = std::size_t{16} << 20;
 constexpr Count spoilers = 12;
 
-// Its history outgrows its budget, so the cuts that it lives through are dropped without a scan.
+// Its history outgrows its budget and the disk refuses it, so the cuts that it lives through are dropped
+// without a scan.
 task<Count> spoil_cuts(Count count, future<Block> large) {
   co_await large;
   co_return co_await spawn<next>(count);
@@ -145,6 +146,7 @@ TEST(CheckpointTrap, ATaskIsRecordedForADroppedCutAfterTheNextIsArmed) {
   settings.checkpoint_interval = 10us;
   settings.preemption = {16, 500us};
   settings.faults.ended_attempts = 30;
+  settings.faults.refuses_spills = true;
   settings.most_commits_before_end = 2;
   const Probes probes =
       run_seeds(300, settings,
@@ -216,6 +218,142 @@ TEST(Checkpoint, AReplayIgnoresTheBitsBesideABitField) { expect_replays<Flagged>
 TEST(Checkpoint, AReplayIgnoresTheEndOfALongDouble) {
   expect_replays<long double>();
   expect_replays<std::complex<long double>>();
+}
+
+struct Entry {
+  int column;
+  double weight;
+};
+
+// As above, in a buffer. `Element` is what the program says that it holds.
+template <class Element>
+task<Count> pass_on_stray_padding(Arguments /*unused*/) {
+  Count total = 0;
+  for (Count i = 0; i < links; ++i) {
+    buffer<Element> row(sizeof(Entry) / sizeof(Element));
+    const Count stray = read_the_clock() << 32;
+    std::memcpy(static_cast<void*>(row.mutable_data()), &stray, sizeof stray);
+    total += co_await spawn<next>(spawn<ignore<buffer<Element>>>(std::move(row)));
+  }
+  co_return total;
+}
+
+TEST(Checkpoint, AReplayIgnoresThePaddingInABuffer) {
+  expect_restores(often_restored(2), program_of<pass_on_stray_padding<Entry>>(2 * links, 2 * links + 1));
+}
+
+TEST(Checkpoint, AReplayThatFillsABufferDifferentlyStartsTheJobAgain) {
+  Settings settings = often_restored(2);
+  settings.faults.refuses_replays = true;
+  const Probes probes =
+      run_seeds(20, settings, program_of<pass_on_stray_padding<char>>(2 * links, 2 * links + 1));
+  EXPECT_GT(probes[Probe::refused_files], 10U);
+}
+
+Count first_word(const Block& block) { return block[0]; }
+
+// The rest of each buffer holds whatever its memory was last used for.
+task<Count> pass_on_unwritten_words(Arguments /*unused*/) {
+  Count total = 0;
+  for (Count i = 0; i < links; ++i) {
+    Block block(200);
+    block.mutable_data()[0] = 1;
+    const future<Count> word = spawn<first_word>(std::move(block));
+    total += co_await spawn<next>(word) + (co_await spawn<filled>(1600, i)).size() - 200;
+  }
+  co_return total;
+}
+
+TEST(Checkpoint, AReplayIgnoresWhatWasNeverWritten) {
+  expect_restores(often_restored(2), program_of<pass_on_unwritten_words>(2 * links, 3 * links + 1));
+}
+
+struct View {
+  Block mesh;
+  Block own;
+};
+constexpr std::size_t mesh_bytes = small_budget_bytes / 16;
+
+View view_of(const Block& mesh, Count index) { return {mesh, filled(8 + index * 8, index)}; }
+Count read_view(const View& view, const Block& mesh, Count gate) {
+  spend(20us);
+  return word_of(view.mesh) + word_of(mesh) + word_of(view.own) - view.own.size() + gate - links;
+}
+
+// Together, the values and arguments that share the mesh would need twelve times the budget.
+future<Count> share_a_mesh(const Arguments& /*unused*/) {
+  const Block mesh = filled(mesh_bytes, 1);
+  const future<Count> gate = chain({});
+  std::vector<future<Count>> reads;
+  for (Count i = 0; i < links; ++i) reads.push_back(spawn<read_view>(spawn<view_of>(mesh, i), mesh, gate));
+  return spawn<add_up>(reads);
+}
+
+TEST(Checkpoint, ASharedBufferIsSavedAndRestoredOnce) {
+  Settings settings = often_restored(1);
+  settings.memory_bytes = small_budget_bytes;
+  const Probes probes = run_seeds(10, settings, program_of<share_a_mesh>(links, 3 * links + 2));
+  EXPECT_GT(probes[Probe::restores], probes[Probe::runs]);
+  EXPECT_LT(probes[Probe::saved_bytes], probes[Probe::runs] * 10 * mesh_bytes);
+}
+
+constexpr std::size_t frame_bytes = small_budget_bytes / 32;
+
+Block render(Count frame) {
+  spend(200us);
+  return filled(frame_bytes, frame);
+}
+
+// It awaits three times the budget, and keeps the first frame to the end.
+task<Count> watch_film(future<Block> title) {
+  const Block first = co_await title;
+  Count total = 0;
+  for (Count frame = 0; frame < links; ++frame)
+    total += word_of(co_await spawn<render>(pinned_to(frame), frame));
+  co_return total + word_of(first);
+}
+
+future<Count> watch_two_films(const Arguments& /*unused*/) {
+  const future<Block> title = spawn<render>(Count{7});
+  return spawn<add_up>(std::vector{spawn<watch_film>(title), spawn<watch_film>(title)});
+}
+
+TEST(Checkpoint, AHistoryMayBeLargerThanTheBudget) {
+  Settings settings = often_restored(2);
+  settings.memory_bytes = small_budget_bytes;
+  settings.checkpoint_interval = 2ms;
+  settings.uneven = true;
+  settings.most_commits_before_end = 8;
+  settings.faults = {.ended_attempts = 6, .abandon_one_in = 4, .damage_one_in = 8};
+  const Probes probes =
+      run_seeds(8, settings, program_of<watch_two_films>(links * (links - 1) + 14, 2 * links + 5));
+  EXPECT_GT(probes[Probe::restored_tasks], probes[Probe::runs] * links / 2);
+}
+
+constexpr Count many_awaits = 40'000;
+
+task<Count> await_very_often(Arguments /*unused*/) {
+  Count total = 0;
+  for (Count i = 0; i < many_awaits; ++i)
+    total += i % 400 == 0 ? co_await spawn<next>(Count{0}) : co_await ready(Count{1});
+  co_return total;
+}
+
+TEST(Checkpoint, ALongListOfEventsIsReplayedFromTheDisk) {
+  Settings settings = often_restored(1);
+  settings.memory_bytes = std::size_t{4} << 20;
+  settings.preemption = {};
+  settings.most_commits_before_end = 8;
+  const Probes probes =
+      run_seeds(8, settings, program_of<await_very_often>(many_awaits, many_awaits / 400 + 1));
+  EXPECT_GT(probes[Probe::restored_tasks], probes[Probe::runs] * 20);
+}
+
+TEST(Checkpoint, ALostPartMayBeSpreadAgainAndAgain) {
+  Settings settings = often_restored(5);
+  settings.uneven = true;
+  const Probes probes = run_seeds(60, settings, program_of<chain_of_remote_sets>(links, links + 1));
+  EXPECT_GT(probes[Probe::spread_parts], probes[Probe::runs]);
 }
 
 constexpr Count wide_domains = 400;

@@ -96,9 +96,14 @@ struct Measurer : Pass {
 class Writer : public Pass {
  public:
   explicit Writer(Parcel& into)
-      : body_(into.body), handle_(into.handles().data()), slice_(into.buffers().data()) {}
+      : padding_(into.padding),
+        body_(into.body),
+        handle_(into.handles().data()),
+        slice_(into.buffers().data()) {}
 
-  void bytes(const void* from, std::size_t size) {
+  template <class T>
+  void bytes(const T* from, std::size_t size) {
+    if constexpr (holds<AnyAsBytes, T>) padding_ |= Parcel::in_body;
     if (size != 0) std::memcpy(body_, from, size);
     body_ += size;
   }
@@ -116,6 +121,7 @@ class Writer : public Pass {
   }
   template <class T>
   void array(const buffer<T>& from) {
+    if constexpr (!is_dense<T>()) padding_ |= Parcel::in_buffers;
     *slice_++ = Access::share(from, given_up);
   }
   // As a buffer, so that its reader finds it aligned.
@@ -123,10 +129,12 @@ class Writer : public Pass {
   void array(std::span<T, Extent> from) {
     buffer<std::remove_const_t<T>> copy(from.size());
     if (!from.empty()) std::memcpy(static_cast<void*>(copy.mutable_data()), from.data(), from.size_bytes());
+    if constexpr (!is_dense<std::remove_const_t<T>>()) padding_ |= Parcel::in_buffers;
     *slice_++ = Access::share(copy, true);
   }
 
  private:
+  std::uint8_t& padding_;
   std::byte* body_;
   Handle* handle_;
   Slice* slice_;

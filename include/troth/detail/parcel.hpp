@@ -14,12 +14,29 @@ inline constexpr std::size_t max_value_bytes = std::size_t{2} << 30;
 
 struct Cell;
 
+// Where a checkpoint holds a block, task or value. File 0 is nowhere.
+struct SavedAt {
+  std::uint32_t file = 0;
+  std::uint32_t record = 0;
+};
+
 // Counted memory, whose bytes follow the header.
 struct alignas(64) Block {
   std::atomic<std::uint32_t> references{1};
+  std::uint32_t space = 0;  // of its name; 0 unless an earlier attempt gave it
   std::size_t size = 0;
+  std::atomic<std::uint64_t> serial{0};  // of its name, which it gets when it is first saved or sent
+  SavedAt saved;
+  std::atomic<std::uint32_t> spilled_in{0};
 
   std::byte* data() { return reinterpret_cast<std::byte*>(this + 1); }
+  // Its only holder is about to change its bytes, so no copy on a disk stands for it any longer.
+  void renew() {
+    space = 0;
+    serial.store(0, std::memory_order_relaxed);
+    saved = {};
+    spilled_in.store(0, std::memory_order_relaxed);
+  }
 };
 
 // A buffer's bytes. Those that arrived over the network share a block with the rest of their value.
@@ -59,14 +76,17 @@ struct ParcelShape {
 // Handles and buffers lie in tables beside the body, so the runtime counts them without knowing any type.
 // A parcel holds one reference to each, and a value's parcel never changes once written.
 struct Parcel {
+  enum Padding : std::uint8_t { in_body = 1, in_buffers = 2 };
+
   std::atomic<std::uint32_t> references{1};
   std::uint32_t handle_count = 0;
   std::uint32_t buffer_count = 0;
   std::uint32_t body_bytes = 0;
-  std::uint32_t total_bytes = 0;       // body and buffers
-  bool failed = false;                 // the body is an error message
-  std::uint16_t maker_kind = 0;        // for those who watch the job
-  std::uint64_t maker = 0;             // the name of the task that wrote it
+  std::uint32_t total_bytes = 0;  // body and buffers
+  bool failed = false;            // the body is an error message
+  std::uint8_t padding = 0;       // where its bytes may differ between equal values; known only to its writer
+  std::uint16_t maker_kind = 0;   // for those who watch the job
+  std::uint64_t maker = 0;        // the name of the task that wrote it
   std::uint64_t path_nanoseconds = 0;  // the longest chain of work that led to it
   std::byte* body = nullptr;
   Block* backing = nullptr;  // holds the body, unless that follows the tables

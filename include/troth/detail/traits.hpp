@@ -164,6 +164,18 @@ consteval bool is_flat() {
   }
 }
 
+struct AnyAsBytes {
+  template <class T>
+  static constexpr bool passes = AsBytes<T>;
+};
+
+// Whether every byte of the type belongs to its value.
+template <class T>
+consteval bool is_dense() {
+  if constexpr (is_flat<T>()) return !holds<AnyAsBytes, T>;
+  return false;
+}
+
 template <class T>
 consteval bool is_plain();
 

@@ -1,50 +1,49 @@
-// A domain's checkpoint files, and their format.
+// A domain's checkpoint files.
 //
-// A data file is a version tag, then records, each as its size, its bytes and their checksum. It never
-// changes. A manifest lists the data files of one checkpoint's part, with a bit for each record that is still
-// live. So a value or task is written once, however many checkpoints it lives through.
+// A data file holds records of blocks, values and tasks, and never changes. A manifest lists the data files
+// of one checkpoint's part, with a bit for each record that is still live. So a block, value or task is
+// written once, however many checkpoints it lives through and however many others share it.
 #pragma once
 
 #include <map>
 #include <string>
 
 #include "runtime/job/host.hpp"
+#include "runtime/promise/homes.hpp"
+#include "runtime/promise/record_file.hpp"
 #include "runtime/task/logical_machines.hpp"
 
 namespace troth::runtime {
 
-inline constexpr std::string_view data_tag = "troth-data-v1\n";
-
-struct DataFile {
-  std::string name;
-  std::uint64_t bytes = 0;
-  std::uint32_t records = 0;
+struct DataFile : RecordFile {
   std::vector<std::uint8_t> live;  // a bit for each record
+  BlockName spill;                 // if it is one; its blocks are then read only as a replay needs them
 
+  [[nodiscard]] bool is_spill() const { return spill.serial != 0; }
   [[nodiscard]] bool is_live(std::uint32_t record) const {
-    return (live.at(record / 8) >> record % 8 & 1) != 0;
+    return is_spill() || (live.at(record / 8) >> record % 8 & 1) != 0;
   }
-  void mark(std::uint32_t record) {
+  // Returns false if it was live already.
+  bool mark(std::uint32_t record) {
     if (record / 8 >= live.size()) live.resize(record / 8 + 1);
+    const bool was_live = is_live(record);
     live[record / 8] |= static_cast<std::uint8_t>(1U << record % 8);
+    return !was_live;
   }
 };
 
 struct Manifest {
   std::uint64_t finished_tasks = 0;
-  std::vector<Space> spaces;  // whose promises have their home in this part
+  std::vector<Shards> homes;  // whose promises have their home in this part
   std::vector<DataFile> files;
   std::vector<Address> wide;  // promises that this part reached by the tree
   std::vector<Holding> logical_machines;
 
   [[nodiscard]] ByteWriter encode() const;
-  // Throws Malformed.
+  // These throw Malformed.
   static Manifest decode(Bytes bytes);
+  static Manifest read(Disk& disk, const std::string& name);
 };
-
-// Calls visit(index, bytes) for each live record. Throws Malformed if one is damaged.
-void read_records(Bytes contents, const DataFile& file,
-                  const std::function<void(std::uint32_t, Bytes)>& visit);
 
 // The files that this domain's saved tasks and values may point into.
 struct Archive {

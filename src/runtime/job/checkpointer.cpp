@@ -1,6 +1,7 @@
 #include "runtime/job/checkpointer.hpp"
 
 #include "launch/copies.hpp"
+#include "runtime/job/cut.hpp"
 #include "runtime/job/saver.hpp"
 
 namespace troth::runtime {
@@ -53,7 +54,6 @@ void Checkpointer::arm(Epoch epoch, bool last_committed) {
   if (std::exchange(dealings_at_arm_, dealings()) != dealings()) quiet_since_ = epoch;
   Cut& cut = parts_.domain.cut;
   const std::lock_guard hold(cut.lock);
-  cut.overtaken.free(parts_.context);
   cut.spoiled.store(false);
   cut.keep_through.store(epoch);
 }
@@ -64,7 +64,7 @@ Checkpoints::Stage Checkpointer::stage() const {
 }
 
 void Checkpointer::give_up() {
-  if (stage() == Stage::draining) Saver(parts_.domain, archive_, epoch_).disarm();
+  if (stage() == Stage::draining) disarm(parts_.context);
 }
 
 std::optional<Answer> Checkpointer::when_drained() {
@@ -89,36 +89,48 @@ Duration Checkpointer::cost_of_keeping(std::uint64_t bytes, Duration writing) co
   return writing + 2 * copies * (writing + Duration(domain.peer_loads.nanoseconds_to_move(bytes)));
 }
 
+Checkpointer::Outcome Checkpointer::write_part(bool wanted, const Manifest& manifest) {
+  Domain& domain = parts_.domain;
+  const Instant began = domain.clock.now();
+  Outcome outcome;
+  Saver saver(domain, archive_, epoch_);
+  const auto noting_errors = [&](const auto& step) {
+    try {
+      step();
+    } catch (const std::exception& problem) {
+      outcome.error = problem.what();
+    }
+  };
+  const bool given_up = domain.cut.keep_through.load() == 0;
+  if (wanted && given_up) outcome.error = "there was no memory to spare for it";
+  const bool scans = wanted && !given_up && !cancelled_.load();
+  noting_errors([&] {
+    if (scans && !saver.scan()) outcome.error = "the disk had no room for a coroutine's history";
+  });
+  {
+    ThreadContext context(domain);
+    disarm(context);
+  }
+  const Instant scanned_at = domain.clock.now();
+  const double fleeting = saver.fleeting_share();
+  if (scans && outcome.error.empty())
+    noting_errors([&] { outcome.part = saver.write(manifest, cancelled_); });
+  const Duration keeping = cost_of_keeping(saver.new_bytes(), domain.clock.now() - scanned_at);
+  outcome.cost = scanned_at - began + std::chrono::duration_cast<Duration>(keeping * fleeting);
+  return outcome;
+}
+
 void Checkpointer::save(bool wanted) {
   saving_.store(true);
-  const Manifest manifest{.spaces = parts_.directory.own_spaces(),
+  const Manifest manifest{.homes = parts_.directory.own_spaces(),
                           .wide = parts_.directory.wide_proxies(),
                           .logical_machines = parts_.domain.logical_machines.held_by(parts_.domain.index)};
   parts_.host.in_background([this, wanted, manifest] {
-    const Instant began = parts_.domain.clock.now();
-    outcome_ = {};
-    {
-      Saver saver(parts_.domain, archive_, epoch_);
-      const bool given_up = parts_.domain.cut.keep_through.load() == 0;
-      if (wanted && given_up) outcome_.error = "there was no memory to spare for it";
-      const bool scanned = wanted && !given_up && !cancelled_.load();
-      const bool savable = scanned && saver.scan();
-      saver.disarm();
-      const Instant scanned_at = parts_.domain.clock.now();
-      const double fleeting = saver.fleeting_share();
-      try {
-        if (savable) outcome_.files = saver.write(parts_.host.disk(), manifest, cancelled_);
-        if (scanned && !savable) outcome_.error = "a coroutine's history has outgrown its budget";
-      } catch (const std::exception& problem) {
-        outcome_.error = problem.what();
-      }
-      const Duration keeping = cost_of_keeping(saver.new_bytes(), parts_.domain.clock.now() - scanned_at);
-      outcome_.cost = scanned_at - began + std::chrono::duration_cast<Duration>(keeping * fleeting);
-    }
-    if (outcome_.files.empty()) {
+    outcome_ = write_part(wanted, manifest);
+    if (outcome_.part.files.empty()) {
       for (auto file = archive_.files.upper_bound(archive_.last_committed_file); file != archive_.files.end();
            ++file) {
-        parts_.host.disk().remove(file->second.name);
+        parts_.domain.attempt.disk->remove(file->second.name);
       }
     }
     saving_.store(false);
@@ -137,7 +149,7 @@ double Checkpointer::busy_share() const {
 std::optional<Answer> Checkpointer::when_saved() {
   if (saving_.load()) return std::nullopt;
   if (!outcome_.error.empty()) parts_.host.save_failed(epoch_, outcome_.error);
-  if (!outcome_.files.empty()) parts_.host.saved(epoch_, outcome_.files.back(), outcome_.files);
+  if (!outcome_.part.files.empty()) parts_.host.saved(epoch_, outcome_.part);
   const auto each_core =
       std::chrono::duration_cast<Duration>(outcome_.cost * busy_share() / parts_.domain.cores());
   const auto cost =
@@ -204,7 +216,7 @@ void Checkpointer::salvage(Epoch base) {
 
 void Checkpointer::tend_salvage() {
   if (salvage_ == Salvage::over || saving_.load()) return;
-  if (salvage_ == Salvage::saving) return end_salvage(outcome_.files);
+  if (salvage_ == Salvage::saving) return end_salvage(outcome_.part);
   if (salvage_ == Salvage::waiting) {
     // Arming forgets the messages before it, so they are looked at first.
     if (dealings() != dealings_at_arm_) return end_salvage({});
@@ -220,9 +232,9 @@ void Checkpointer::tend_salvage() {
   save(true);
 }
 
-void Checkpointer::end_salvage(const std::vector<std::string>& files) {
+void Checkpointer::end_salvage(const SavedPart& part) {
   salvage_ = Salvage::over;
-  parts_.host.salvaged(epoch_, files);
+  parts_.host.salvaged(epoch_, part);
 }
 
 }  // namespace troth::runtime

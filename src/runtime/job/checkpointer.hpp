@@ -32,7 +32,7 @@ class Checkpointer final : public Checkpoints {
 
  private:
   struct Outcome {
-    std::vector<std::string> files;
+    SavedPart part;
     std::string error;
     Duration cost{};  // that a longer interval would have saved
   };
@@ -41,11 +41,12 @@ class Checkpointer final : public Checkpoints {
 
   [[nodiscard]] std::uint64_t dealings() const;
   void tend_salvage();
-  void end_salvage(const std::vector<std::string>& files);
+  void end_salvage(const SavedPart& part);
   void arm(Epoch epoch, bool last_committed);
   void advance() { parts_.domain.cut.epoch.store(epoch_ + 1); }
   std::optional<Answer> when_drained();
   void save(bool wanted);
+  Outcome write_part(bool wanted, const Manifest& manifest);
   [[nodiscard]] Duration cost_of_keeping(std::uint64_t bytes, Duration writing) const;
   [[nodiscard]] double busy_share() const;
   std::optional<Answer> when_saved();

@@ -1,23 +1,62 @@
 #include "runtime/job/cut.hpp"
 
-#include "runtime/task/recorder.hpp"
+#include "runtime/task/spill.hpp"
 
 namespace troth::runtime {
+namespace {
 
-bool write_task_record(ByteWriter& out, Task& task) {
+template <class Holder>
+void begin_record(ThreadContext& context, ByteWriter& out, RecordKind kind, const Address& address,
+                  Holder& holder) {
   out.clear();
-  out.put(task.coroutine != nullptr ? RecordKind::coroutine : RecordKind::task);
-  out.put(task.result->address);
+  out.put(kind);
+  out.put(address);
+  std::uint64_t blocks = 0;
+  visit_named_blocks(holder, [&](Block& /*block*/) { ++blocks; });
+  out.put(blocks);
+  visit_named_blocks(holder, [&](Block& block) { out.put(context.name_of(block)); });
+}
+
+}  // namespace
+
+void write_value_record(ThreadContext& context, ByteWriter& out, const Cell& cell) {
+  begin_record(context, out, RecordKind::value, cell.address, *cell.value);
+  write_saved(context, out, *cell.value);
+}
+
+bool write_task_record(ThreadContext& context, ByteWriter& out, Task& task) {
+  begin_record(context, out, task.coroutine != nullptr ? RecordKind::coroutine : RecordKind::task,
+               task.result->address, task);
   out.put(task.spec);
   if (task.coroutine == nullptr) {
-    write_saved_head(out, *task.arguments);
-    append_bulk(out, *task.arguments);
+    write_saved(context, out, *task.arguments);
     return true;
   }
   const History& history = task.coroutine->history;
   out.put(history.effects);
-  write_history(out, history);
+  out.put(history.buffers);
+  out.put_all(history.chunks());
+  out.put(std::uint64_t{history.spills().size()});
+  for (const Spill* const spill : history.spills()) out.put(spill->name);
+  out.append(history.events.items());
   return !history.dropped;
+}
+
+void disarm(ThreadContext& context) {
+  Cut& cut = context.domain().cut;
+  std::unique_lock hold(cut.lock);
+  cut.keep_through.store(0, std::memory_order_release);
+  Cell* retained = std::exchange(cut.retained, nullptr);
+  SharedVector<std::byte> records = std::exchange(cut.overtaken, {});
+  SharedVector<Block*> blocks = std::exchange(cut.overtaken_blocks, {});
+  SharedVector<Spill*> spills = std::exchange(cut.overtaken_spills, {});
+  hold.unlock();
+  while (retained != nullptr) context.recycle(*std::exchange(retained, retained->next));
+  for (Block* const block : blocks.items()) context.release(*block);
+  for (Spill* const spill : spills.items()) Spills(context).release(*spill);
+  records.free(context);
+  blocks.free(context);
+  spills.free(context);
 }
 
 void save_before_running(ThreadContext& context, Task& task, Epoch keep_through) {
@@ -29,7 +68,7 @@ void save_before_running(ThreadContext& context, Task& task, Epoch keep_through)
 
   ByteWriter record;
   Cut& cut = context.domain().cut;
-  const bool savable = write_task_record(record, task);
+  const bool savable = write_task_record(context, record, task);
   {
     const std::uint64_t size = record.size();
     const std::lock_guard hold_list(cut.lock);
@@ -40,6 +79,12 @@ void save_before_running(ThreadContext& context, Task& task, Epoch keep_through)
     std::byte* const room = cut.overtaken.extend(context, sizeof size + size);
     std::memcpy(room, &size, sizeof size);
     std::ranges::copy(record.bytes(), room + sizeof size);
+    visit_named_blocks(task, [&](Block& block) {
+      if (!cut.overtaken_blocks.empty() && cut.overtaken_blocks.items().back() == &block) return;
+      *cut.overtaken_blocks.extend(context) = ThreadContext::retain(block);
+    });
+    for (Spill* const spill : spills_of(task))
+      *cut.overtaken_spills.extend(context) = &Spills(context).retain(*spill);
   }
   // The record is listed first, so a scan that sees the new stamp finds it.
   result.task_epoch.store(keep_through + 1, std::memory_order_release);

@@ -7,20 +7,28 @@
 // has drained everywhere, so what it finds, with those records, is exactly the cut.
 #pragma once
 
-#include "runtime/promise/image.hpp"
+#include "runtime/promise/saved_image.hpp"
 
 namespace troth::runtime {
 
-// A record is one of these, the address of its promise, and then what the comment says.
-enum class RecordKind : std::uint8_t {
-  value,      // a saved image
-  task,       // a TaskSpec and the saved image of its arguments
-  coroutine,  // a TaskSpec, the hash of its effects, and its history
-};
+// Calls visit(block) for each block that the task's record names, apart from those in spills.
+template <class Visit>
+void visit_named_blocks(Task& task, const Visit& visit) {
+  if (task.coroutine == nullptr) return visit_named_blocks(*task.arguments, visit);
+  for (Block* const block : task.coroutine->history.blocks()) visit(*block);
+}
 
-// Replaces `out` with the task's record. Returns false for a coroutine that has lost its history.
-// Requires: the task cannot start or resume meanwhile.
-bool write_task_record(ByteWriter& out, Task& task);
+inline std::span<Spill*> spills_of(const Task& task) {
+  return task.coroutine != nullptr ? task.coroutine->history.spills() : std::span<Spill*>();
+}
+
+// These replace `out` with a record. The second returns false for a coroutine that has lost its history, and
+// requires that the task cannot start or resume meanwhile.
+void write_value_record(ThreadContext& context, ByteWriter& out, const Cell& cell);
+bool write_task_record(ThreadContext& context, ByteWriter& out, Task& task);
+
+// Ends the keeping of a cut, and frees what was kept for it.
+void disarm(ThreadContext& context);
 
 void save_before_running(ThreadContext& context, Task& task, Epoch keep_through);
 

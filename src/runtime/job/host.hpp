@@ -38,34 +38,35 @@ struct Totals {
   UnreadErrors unread_errors;
 };
 
-// The folder of a job's checkpoint files. append() and read() may throw std::exception.
-class Disk {
- public:
-  virtual ~Disk() = default;
-  virtual void append(const std::string& name, Bytes bytes) = 0;
-  // The bytes last as long as the pointer.
-  virtual std::shared_ptr<const Bytes> read(const std::string& name) = 0;
-  virtual void remove(const std::string& name) = 0;
+struct SavedPart {
+  std::vector<std::string> files;  // the manifest is last
+  std::uint64_t memory_bytes = 0;  // about what it takes of the budget of whoever loads it
+};
+
+// A part may be shared out among several domains, each of which loads some of its shards.
+struct PartToLoad {
+  std::string manifest;
+  std::uint32_t share = 0;
+  std::uint32_t shares = 1;
 };
 
 class Host {
  public:
   virtual ~Host() = default;
 
-  // The job's end. `finished` is called in domain 0 only.
+  // The job's end. `finished` is called in domain 0 only, and in the background.
   virtual void finished(const report& result, const Totals& totals) = 0;
   virtual void failed(std::string_view error) = 0;
   virtual void unreachable(DomainIndex peer) = 0;
 
-  virtual void saved(Epoch epoch, const std::string& manifest, const std::vector<std::string>& files) = 0;
+  virtual void saved(Epoch epoch, const SavedPart& part) = 0;
   virtual void save_failed(Epoch epoch, std::string_view error) = 0;
-  // The answer to Agent::salvage(). The manifest is the last file, and there are none if it failed.
-  virtual void salvaged(Epoch epoch, const std::vector<std::string>& files) = 0;
+  // The answer to Agent::salvage(). The part has no files if it failed.
+  virtual void salvaged(Epoch epoch, const SavedPart& part) = 0;
   // In domain 0, once every domain has resumed from a checkpoint that had finished this many tasks.
   virtual void restored(std::uint64_t /*tasks*/) {}
   virtual void restore_failed(const std::string& file, std::string_view error) = 0;
 
-  virtual Disk& disk() = 0;
   // Runs `work` off the agent's thread, and then wakes the agent. The agent starts one at a time.
   virtual void in_background(std::function<void()> work) = 0;
   // Calls `work` with every index below `count`, on as many threads as the domain has workers.

@@ -1,13 +1,11 @@
 #include "runtime/job/restorer.hpp"
 
-#include "runtime/job/cut.hpp"
-
 namespace troth::runtime {
 namespace {
 
 // A row of the table is a space or a logical machine, and ends in the domain that has it. Only a logical
-// machine has nodes.
-std::uint64_t row_of(Space space, DomainIndex domain) { return std::uint64_t{space} << 32 | domain; }
+// machine has nodes. A space's row is followed by a word of its shards.
+std::uint64_t row_of(const Shards& shards, DomainIndex domain) { return shards.space << 32 | domain; }
 std::uint64_t row_of(const Holding& held, DomainIndex domain) {
   return std::uint64_t{held.vacant} << 48 | std::uint64_t{held.logical} << 32 |
          std::uint64_t{held.nodes} << 16 | domain;
@@ -19,7 +17,7 @@ Holding holding_in(std::uint64_t row) {
 
 }  // namespace
 
-void Restorer::start(std::vector<std::string> manifests, std::function<void()> then) {
+void Restorer::start(std::vector<PartToLoad> parts, std::function<void()> then) {
   then_ = std::move(then);
   restoring_ = true;
   Waves& waves = parts_.waves;
@@ -33,10 +31,10 @@ void Restorer::start(std::vector<std::string> manifests, std::function<void()> t
                               }});
   waves.on(Inquiry::begin, {.begin = [this](const Words&) { begin(); }});
 
-  reading_.store(true);
-  parts_.host.in_background([this, manifests = std::move(manifests)] {
-    read(manifests);
-    reading_.store(false);
+  parts_.directory.forget_spaces();
+  parts_.host.in_background([this, parts = std::move(parts)] {
+    load(parts);
+    stage_.store(Stage::loaded);
   });
   if (parts_.domain.index != 0) return;
   waves.ask(Inquiry::spaces, {}, [this](const Answer& found) {
@@ -46,122 +44,53 @@ void Restorer::start(std::vector<std::string> manifests, std::function<void()> t
   });
 }
 
-void Restorer::read(const std::vector<std::string>& manifests) {
-  for (const std::string& name : manifests) {
-    try {
-      Manifest manifest = Manifest::decode(*parts_.host.disk().read(name));
-      archive_.inherited_tasks += manifest.finished_tasks;
-      spaces_.insert(spaces_.end(), manifest.spaces.begin(), manifest.spaces.end());
-      wide_.insert(wide_.end(), manifest.wide.begin(), manifest.wide.end());
-      // The domain keeps the logical machine that it had, rather than take that of a machine whose part it
-      // adopts.
-      if (name != manifests.front()) {
-        for (Holding& held : manifest.logical_machines) held.vacant = 1;
-      }
-      logical_machines_.insert(logical_machines_.end(), manifest.logical_machines.begin(),
-                               manifest.logical_machines.end());
-      for (DataFile& file : manifest.files) files_.push_back({std::move(file), {}, {}});
-    } catch (const std::exception& problem) {
-      files_ = {{{.name = name}, {}, problem.what()}};
-      return;
-    }
-  }
-  parts_.host.in_parallel(files_.size(), [this](std::size_t index) { read_file(files_[index]); });
-}
-
-void Restorer::read_file(File& file) {
-  ThreadContext context(parts_.domain);
+void Restorer::load(const std::vector<PartToLoad>& parts) {
   try {
-    read_records(*parts_.host.disk().read(file.description.name), file.description,
-                 [&](std::uint32_t index, Bytes bytes) {
-                   Block* const copy = context.new_block(bytes.size());
-                   std::ranges::copy(bytes, copy->data());
-                   file.records.push_back({index, copy});
-                 });
-  } catch (const std::exception& problem) {
-    file.error = problem.what();
+    loader_.read(parts);
+    {
+      const std::lock_guard hold(directory_lock_);
+      for (const Shards& shards : loader_.loaded().homes)
+        parts_.directory.assign(shards, parts_.domain.index);
+    }
+    loader_.rebuild([this](ThreadContext& /*context*/, const Address& address) -> Cell& {
+      const std::lock_guard hold(directory_lock_);
+      return parts_.directory.resolve(address);
+    });
+  } catch (const DamagedFile& damage) {
+    damage_ = damage;
   }
 }
 
 void Restorer::tend() {
-  if (!restoring_ || rebuilt_ || broken_ || reading_.load()) return;
-  for (const File& file : files_) {
-    if (file.error.empty()) continue;
-    broken_ = true;
-    return parts_.host.restore_failed(file.description.name, file.error);
-  }
-  parts_.directory.forget_spaces();
-  for (const Space space : spaces_) parts_.directory.assign(space, parts_.domain.index);
+  if (!restoring_ || stage_.load() != Stage::loaded || parts_.domain.has_failed()) return;
+  stage_.store(Stage::reported);
+  if (damage_) return parts_.host.restore_failed(damage_->file(), damage_->what());
   if (parts_.domain.index == 0) supervisor_.hold_root();
-
-  const Worker::Scope scope(parts_.context);
-  for (File& file : std::exchange(files_, {})) {
-    archive_.files[++archive_.last_file] = std::move(file.description);
-    for (const Loaded& loaded : file.records) {
-      if (parts_.domain.has_failed()) return;
-      rebuild(*loaded.bytes, {archive_.last_file, loaded.record});
-      parts_.context.release(*loaded.bytes);
-    }
-  }
-  for (const Address& address : std::exchange(wide_, {})) parts_.directory.widen(address);
-  archive_.last_committed_file = archive_.last_file;
-  rebuilt_ = true;
+  for (const Address& address : std::exchange(loader_.loaded().wide, {})) parts_.directory.widen(address);
 }
 
 std::optional<Answer> Restorer::when_loaded() {
-  if (!rebuilt_) return std::nullopt;
+  if (stage_.load() != Stage::reported || damage_) return std::nullopt;
   Answer answer{{archive_.inherited_tasks}};
-  for (const Space space : spaces_) answer.items.push_back(row_of(space, parts_.domain.index));
-  for (const Holding& held : logical_machines_) answer.items.push_back(row_of(held, parts_.domain.index));
+  const DomainIndex own = parts_.domain.index;
+  for (const Shards& shards : loader_.loaded().homes)
+    answer.items.insert(answer.items.end(), {row_of(shards, own), shards.bits});
+  for (const Holding& held : loader_.loaded().logical_machines) answer.items.push_back(row_of(held, own));
   return answer;
 }
 
 void Restorer::learn(const Words& table) {
   std::vector<Holding> holdings;
-  for (const std::uint64_t row : table) {
+  for (ByteReader in(std::as_bytes(std::span(table))); !in.rest().empty();) {
+    const auto row = in.get<std::uint64_t>();
     if (const Holding held = holding_in(row); held.nodes != 0) {
       holdings.push_back(held);
     } else {
-      parts_.directory.assign(static_cast<Space>(row >> 32), static_cast<DomainIndex>(row));
+      parts_.directory.assign({row >> 32, in.get<std::uint64_t>()}, static_cast<DomainIndex>(row));
     }
   }
   parts_.domain.logical_machines.inherit(std::move(holdings));
   parts_.directory.begin_claims();
-}
-
-void Restorer::rebuild(Block& record, SavedAt saved) {
-  Worker& context = parts_.context;
-  const Resolver resolve = [this](const Address& address) -> Cell& {
-    return parts_.directory.resolve(address);
-  };
-  ByteReader in({record.data(), record.size});
-  const auto kind = in.get<RecordKind>();
-  Cell& cell = resolve(in.get<Address>());
-  if (kind == RecordKind::value) {
-    context.set(cell, read_saved(context, in, &record, resolve), parts_.domain.cut.epoch.load(), 0);
-    cell.saved = saved;
-    cell.has_extras = true;
-    return values_.push_back(&cell);
-  }
-
-  const auto spec = in.get<TaskSpec>();
-  const auto effects = kind == RecordKind::coroutine ? in.get<std::uint64_t>() : 0;
-  Task& task = context.new_task(spec, kind == RecordKind::task
-                                          ? read_saved(context, in, &record, resolve)
-                                          : Recorder::read_arguments(context, in.rest(), resolve));
-  task.result = &cell;
-  task.saved = saved;
-  tasks_.push_back(&task);
-  if (kind == RecordKind::task) return;
-  task.coroutine = context.create<Coroutine>();
-  task.coroutine->history.effects = effects;
-  std::ranges::copy(in.rest(), task.coroutine->history.events.extend(context, in.rest().size()));
-  if (!context.replay(task, resolve)) {
-    parts_.domain.fail(
-        describe(spec) +
-        " cannot be recovered: its coroutine behaved differently when it was replayed; a task must "
-        "depend only on its arguments and on what it awaits");
-  }
 }
 
 // A claim can cause another, so the counts must balance twice at the same number.
@@ -180,12 +109,12 @@ void Restorer::wait_for_claims(bool first, std::optional<std::uint64_t> balanced
 void Restorer::begin() {
   Worker& context = parts_.context;
   parts_.directory.end_claims();
-  for (Cell* const cell : std::exchange(values_, {})) context.release(*cell);
-  for (Task* const task : std::exchange(tasks_, {})) {
+  for (Cell* const cell : std::exchange(loader_.loaded().values, {})) context.release(*cell);
+  for (Task* const task : std::exchange(loader_.loaded().tasks, {})) {
     if (task->coroutine != nullptr) {
       context.resume_replayed(*task);
     } else {
-      // The replay of its parent may have taken the credit.
+      // Replaying its parent has made that the promise's holder, which diagnoses would then name.
       for (const Handle& handle : task->arguments->handles()) {
         if (handle.role == Role::promise && handle.cell != nullptr) task->hold(*handle.cell->origin);
       }

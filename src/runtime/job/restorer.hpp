@@ -4,7 +4,7 @@
 // then does `begin` let anything run or be freed.
 #pragma once
 
-#include "runtime/job/archive.hpp"
+#include "runtime/job/loader.hpp"
 #include "runtime/job/supervisor.hpp"
 
 namespace troth::runtime {
@@ -12,30 +12,26 @@ namespace troth::runtime {
 class Restorer {
  public:
   Restorer(Parts& parts, Archive& archive, Supervisor& supervisor)
-      : parts_(parts), archive_(archive), supervisor_(supervisor) {}
+      : parts_(parts),
+        archive_(archive),
+        supervisor_(supervisor),
+        loader_(parts.domain, parts.host, archive) {}
 
   // `then` runs in domain 0 when the job is under way.
-  void start(std::vector<std::string> manifests, std::function<void()> then);
-  // Rebuilds the domain's cells and tasks, once its files have been read.
+  void start(std::vector<PartToLoad> parts, std::function<void()> then);
   void tend();
+  // The loader's threads use the directory, so the agent holds this while it works.
+  std::unique_lock<SpinLock> hold_directory() {
+    return restoring_ ? std::unique_lock(directory_lock_) : std::unique_lock<SpinLock>();
+  }
   [[nodiscard]] bool done() const { return !restoring_; }
 
  private:
-  struct Loaded {
-    std::uint32_t record;
-    Block* bytes;
-  };
-  struct File {
-    DataFile description;
-    std::vector<Loaded> records;
-    std::string error;
-  };
+  enum class Stage : std::uint8_t { loading, loaded, reported };
 
-  void read(const std::vector<std::string>& manifests);
-  void read_file(File& file);
+  void load(const std::vector<PartToLoad>& parts);
   std::optional<Answer> when_loaded();
   void learn(const Words& table);
-  void rebuild(Block& record, SavedAt saved);
   void wait_for_claims(bool first, std::optional<std::uint64_t> balanced_at);
   void begin();
 
@@ -44,15 +40,10 @@ class Restorer {
   Supervisor& supervisor_;
   std::function<void()> then_;
   bool restoring_ = false;
-  std::atomic<bool> reading_{false};
-  bool rebuilt_ = false;
-  bool broken_ = false;
-  std::vector<Space> spaces_;
-  std::vector<Address> wide_;
-  std::vector<Holding> logical_machines_;
-  std::vector<File> files_;
-  std::vector<Cell*> values_;  // held until the weights are rebuilt
-  std::vector<Task*> tasks_;
+  Loader loader_;
+  SpinLock directory_lock_;
+  std::atomic<Stage> stage_{Stage::loading};
+  std::optional<DamagedFile> damage_;
   std::uint64_t restored_tasks_ = 0;
 };
 

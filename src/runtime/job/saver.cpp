@@ -1,7 +1,6 @@
 #include "runtime/job/saver.hpp"
 
 #include <fmt/format.h>
-#include <xxhash.h>
 
 #include "runtime/job/cut.hpp"
 
@@ -9,57 +8,93 @@ namespace troth::runtime {
 namespace {
 
 constexpr std::uint64_t file_bytes = std::uint64_t{32} << 20;
-constexpr std::size_t staging_bytes = std::size_t{512} << 10;
 constexpr std::size_t typical_head_bytes = 160;
+// What a restored value or task takes beyond its record.
+constexpr std::size_t typical_overhead_bytes = 192;
+// Copies of records lie outside the heap, so beyond this share of the budget they are written during the
+// scan.
+constexpr std::size_t copies_share = 32;
+constexpr std::size_t values_at_once = 32;
 // Bytes that die within this time of being saved would often be missed by a longer interval.
 constexpr std::chrono::seconds youth{8};
-constexpr std::array<std::byte, bulk_alignment> padding{};
+
+// About the size of the record that holds the parcel's image.
+std::size_t record_bytes(const Parcel& parcel) {
+  return typical_head_bytes + (parcel.handle_count + parcel.buffer_count) * 2 * sizeof(Address) +
+         (parcel.body_bytes <= inline_body_bytes ? parcel.body_bytes : 0);
+}
 
 }  // namespace
 
 Saver::~Saver() {
   for (const NewFile& file : new_files_) {
-    for (const Record& record : file.records) {
-      if (record.value != nullptr) context_.release(*record.value);
+    for (const Record& record : file.unwritten) {
+      if (record.block != nullptr) context_.release(*record.block);
     }
   }
+  for (Spill* const spill : new_spills_) Spills(context_).release(*spill);
 }
 
-// Returns true if an earlier checkpoint's record will do.
+std::string Saver::next_file_name() {
+  return fmt::format("{:08x}-{}-{}.data", context_.domain().space, epoch_, ++archive_.last_file);
+}
+
+// Returns true if a record that has been written or added will do.
 bool Saver::keep(SavedAt saved, std::size_t bytes) {
   const auto file = archive_.files.find(saved.file);
   if (file == archive_.files.end()) return false;
-  file->second.mark(saved.record);
-  live_bytes_[saved.file] += bytes + typical_head_bytes;
+  if (file->second.mark(saved.record)) {
+    live_bytes_[saved.file] += bytes;
+    memory_bytes_ += bytes + typical_overhead_bytes;
+  }
   return true;
 }
 
-SavedAt Saver::add(NewFile*& open, Bytes head, Parcel* value) {
+SavedAt Saver::add(NewFile*& open, Bytes record, Block* block) {
   if (open == nullptr || archive_.files.at(open->id).bytes >= file_bytes) {
-    open = &new_files_.emplace_back(NewFile{++archive_.last_file, {}, {}});
-    archive_.files[open->id].name =
-        fmt::format("{:08x}-{}-{}.data", context_.domain().space, epoch_, open->id);
+    const RecordFile empty = RecordFile::named(next_file_name());
+    archive_.files[archive_.last_file] = {empty, {}, {}};
+    open = &new_files_.emplace_back(
+        NewFile{archive_.last_file, {*context_.domain().attempt.disk, empty}, {}, {}});
   }
-  open->heads.append(head);
-  open->records.push_back({head.size(), value});
+  open->copies.append(record);
+  open->unwritten.push_back({record.size(), block});
+  unwritten_bytes_ += record.size() + sizeof(Record);
   DataFile& file = archive_.files.at(open->id);
-  const std::size_t bytes = head.size() + (value != nullptr ? bulk_bytes(*value) : 0);
+  const SavedAt saved{open->id, file.records++};
+  const std::size_t bytes = block != nullptr ? block->size : record.size();
   file.bytes += bytes;
-  live_bytes_[open->id] += bytes;
-  file.mark(file.records);
-  return {open->id, file.records++};
+  keep(saved, bytes);
+  return saved;
 }
 
-void Saver::scan_value(Cell& cell) {
-  if (keep(cell.saved, cell.value_bytes.load(std::memory_order_relaxed))) return;
-  scratch_.clear();
-  scratch_.put(RecordKind::value);
-  scratch_.put(cell.address);
-  write_saved_head(scratch_, *cell.value);
-  const bool has_bulk = bulk_bytes(*cell.value) != 0;
-  if (has_bulk) scratch_.pad_to(bulk_alignment);
-  cell.saved = add(open_values_, scratch_.bytes(), has_bulk ? ThreadContext::retain(*cell.value) : nullptr);
-  cell.has_extras = true;
+void Saver::save_block(NewFile*& open, Block& block) {
+  if (!keep(block.saved, block.size)) block.saved = add(open, {}, ThreadContext::retain(block));
+}
+
+void Saver::save_spill(Spill& spill) {
+  if (!archive_.files.contains(spill.saved_file)) {
+    const RecordFile file{next_file_name(), spill.seed, spill.bytes, spill.records};
+    spill.saved_file = archive_.last_file;
+    archive_.files[spill.saved_file] = {file, {}, spill.name};
+    new_spills_.push_back(&Spills(context_).retain(spill));
+  }
+  live_bytes_[spill.saved_file] = spill.bytes;
+}
+
+// Each loop's cache misses overlap.
+void Saver::scan_values() {
+  for (const Cell* const cell : found_values_) prefetch<2>(cell->value);
+  for (const Cell* const cell : found_values_)
+    visit_named_blocks(*cell->value, [](Block& block) { prefetch(&block); });
+  for (Cell* const cell : found_values_) {
+    visit_named_blocks(*cell->value, [&](Block& block) { save_block(open_values_, block); });
+    if (keep(cell->saved, record_bytes(*cell->value))) continue;
+    write_value_record(context_, scratch_, *cell);
+    cell->saved = add(open_values_, scratch_.bytes(), nullptr);
+    cell->has_extras = true;
+  }
+  found_values_.clear();
 }
 
 bool Saver::scan_task(Cell& cell) {
@@ -67,14 +102,28 @@ bool Saver::scan_task(Cell& cell) {
   const Epoch stamp = cell.task_epoch.load(std::memory_order_acquire);
   if (stamp == 0 || stamp > epoch_) return true;
   Task& task = *cell.producer;
+  // A history's blocks outlive the records of its task.
+  visit_named_blocks(
+      task, [&](Block& block) { save_block(task.coroutine != nullptr ? open_values_ : open_tasks_, block); });
+  for (Spill* const spill : spills_of(task)) save_spill(*spill);
   bool savable = true;
-  if (!keep(task.saved, task.coroutine != nullptr ? task.coroutine->history.events.size()
-                                                  : task.arguments->total_bytes)) {
-    savable = write_task_record(scratch_, task);
+  if (!keep(task.saved, task.coroutine != nullptr ? typical_head_bytes + task.coroutine->history.events.size()
+                                                  : record_bytes(*task.arguments))) {
+    savable = write_task_record(context_, scratch_, task);
     task.saved = add(open_tasks_, scratch_.bytes(), nullptr);
   }
   cell.task_epoch.store(epoch_ + 1, std::memory_order_release);
   return savable;
+}
+
+void Saver::scan_overtaken() {
+  Cut& cut = context_.domain().cut;
+  const std::lock_guard hold(cut.lock);
+  for (Block* const block : cut.overtaken_blocks.items()) save_block(open_tasks_, *block);
+  for (Spill* const spill : cut.overtaken_spills.items()) save_spill(*spill);
+  for (ByteReader in(cut.overtaken.items()); !in.rest().empty();) {
+    add(open_tasks_, in.take(in.get<std::uint64_t>()), nullptr);
+  }
 }
 
 bool Saver::scan() {
@@ -84,14 +133,16 @@ bool Saver::scan() {
   domain.cells.each([&](Cell& cell) {
     // Neither stamp can newly fall within the cut, and a value that is in it cannot be freed.
     const Epoch set_in = cell.value_epoch.load(std::memory_order_acquire);
-    if (set_in != 0 && set_in <= epoch_) scan_value(cell);
+    if (set_in != 0 && set_in <= epoch_) found_values_.push_back(&cell);
+    if (found_values_.size() == values_at_once) scan_values();
     const Epoch stamp = cell.task_epoch.load(std::memory_order_acquire);
     if (stamp != 0 && stamp <= epoch_) savable = scan_task(cell) && savable;
+    if (unwritten_bytes_ <= domain.budget.limit() / copies_share) return;
+    for (NewFile& file : new_files_) write_records(file);
+    unwritten_bytes_ = 0;
   });
-  const std::lock_guard hold(domain.cut.lock);
-  for (ByteReader in(domain.cut.overtaken.items()); !in.rest().empty();) {
-    add(open_tasks_, in.take(in.get<std::uint64_t>()), nullptr);
-  }
+  scan_values();
+  scan_overtaken();
   return savable && !domain.cut.spoiled.load();
 }
 
@@ -120,55 +171,19 @@ void Saver::note_young_files() {
   for (auto& [file, young] : archive_.young) young.live_bytes = live_bytes_.at(file);
 }
 
-void Saver::disarm() {
-  Cut& cut = context_.domain().cut;
-  Cell* retained = nullptr;
-  {
-    const std::lock_guard hold(cut.lock);
-    cut.keep_through.store(0, std::memory_order_release);
-    retained = std::exchange(cut.retained, nullptr);
-  }
-  while (retained != nullptr) context_.recycle(*std::exchange(retained, retained->next));
-}
-
-void Saver::write_file(Disk& disk, NewFile& file) {
-  const std::string& name = archive_.files.at(file.id).name;
-  ByteWriter& staged = scratch_;
-  const auto flush = [&] {
-    disk.append(name, staged.bytes());
-    staged.clear();
-  };
-  XXH3_state_t hash;
-  XXH3_INITSTATE(&hash);
-  const auto emit = [&](Bytes bytes) {
-    while (!bytes.empty()) {
-      const Bytes some = bytes.first(std::min(bytes.size(), staging_bytes));
-      bytes = bytes.subspan(some.size());
-      XXH3_64bits_update(&hash, some.data(), some.size());
-      staged.append(some);
-      if (staged.size() >= staging_bytes) flush();
+void Saver::write_records(NewFile& file) {
+  ByteReader copies(file.copies.bytes());
+  for (Record& record : file.unwritten) {
+    if (record.block == nullptr) {
+      file.out.add(copies.take(record.bytes));
+      continue;
     }
-  };
-
-  staged.clear();
-  staged.append(std::as_bytes(std::span(data_tag)));
-  ByteReader heads(file.heads.bytes());
-  std::uint32_t index = 0;
-  for (Record& record : file.records) {
-    staged.put(std::uint64_t{record.head_bytes + (record.value != nullptr ? bulk_bytes(*record.value) : 0)});
-    XXH3_64bits_reset_withSeed(&hash, index++);
-    emit(heads.take(record.head_bytes));
-    if (record.value != nullptr) {
-      std::size_t end = 0;
-      visit_bulk(*record.value, [&](std::size_t offset, const Slice& slice) {
-        emit(Bytes(padding).first(offset - std::exchange(end, offset + slice.size)));
-        emit({slice.data, slice.size});
-      });
-      context_.release(*std::exchange(record.value, nullptr));
-    }
-    staged.put(std::uint64_t{XXH3_64bits_digest(&hash)});
+    write_block_record(file.out, context_.name_of(*record.block), {record.block->data(), record.block->size});
+    context_.release(*std::exchange(record.block, nullptr));
   }
-  flush();
+  file.out.flush();
+  file.copies = {};
+  file.unwritten = {};
 }
 
 // Once most of the bytes on disk are dead, the next checkpoint writes the survivors of the emptiest files
@@ -176,24 +191,32 @@ void Saver::write_file(Disk& disk, NewFile& file) {
 void Saver::retire_sparse_files() {
   std::uint64_t total = 0;
   std::uint64_t live = 0;
+  std::size_t count = 0;
   for (const auto& [id, file] : archive_.files) {
+    if (file.is_spill()) continue;
+    ++count;
     total += file.bytes;
     live += live_bytes_[id];
   }
-  const bool crowded = archive_.files.size() > 256 + 4 * total / file_bytes;
+  const bool crowded = count > 256 + 4 * total / file_bytes;
   if (total < 2 * live + 4 * file_bytes && !crowded) return;
   std::erase_if(archive_.files, [&](const auto& entry) {
     const std::uint64_t alive = live_bytes_[entry.first];
-    return alive < entry.second.bytes / 3 || (crowded && alive < file_bytes / 16);
+    return !entry.second.is_spill() &&
+           (alive < entry.second.bytes / 3 || (crowded && alive < file_bytes / 16));
   });
 }
 
-std::vector<std::string> Saver::write(Disk& disk, Manifest manifest, const std::atomic<bool>& cancelled) {
+SavedPart Saver::write(Manifest manifest, const std::atomic<bool>& cancelled) {
+  const Domain& domain = context_.domain();
+  Disk& disk = *domain.attempt.disk;
   for (NewFile& file : new_files_) {
     if (cancelled.load()) return {};
-    write_file(disk, file);
+    write_records(file);
+    archive_.files.at(file.id).bytes = file.out.file().bytes;
   }
-  const Domain& domain = context_.domain();
+  for (const Spill* const spill : new_spills_)
+    disk.link(Spills(context_).file_name(spill->number), archive_.files.at(spill->saved_file).name);
   manifest.finished_tasks = archive_.inherited_tasks + domain.total(&WorkerState::finished_before_cut);
   std::erase_if(archive_.files, [&](const auto& entry) { return !live_bytes_.contains(entry.first); });
   std::vector<std::string> names;
@@ -205,7 +228,7 @@ std::vector<std::string> Saver::write(Disk& disk, Manifest manifest, const std::
   disk.append(names.back(), manifest.encode().bytes());
   note_young_files();
   retire_sparse_files();
-  return names;
+  return {names, memory_bytes_};
 }
 
 }  // namespace troth::runtime

@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "runtime/job/archive.hpp"
-#include "runtime/promise/thread_context.hpp"
+#include "runtime/task/spill.hpp"
 
 namespace troth::runtime {
 
@@ -17,35 +17,39 @@ class Saver {
   Saver(const Saver&) = delete;
   Saver& operator=(const Saver&) = delete;
 
-  // Finds the cut. Returns false if a coroutine in it cannot be saved.
+  // Finds the cut. Returns false if a coroutine in it cannot be saved. It may write, and so throw.
   bool scan();
-  // Lets the domain free what it had kept for the cut. Call it once, whether or not there was a scan.
-  void disarm();
   // These follow the scan. The share is of the new bytes that will soon die, going by how many young ones
   // have.
   [[nodiscard]] std::uint64_t new_bytes() const;
   [[nodiscard]] double fleeting_share() const;
-  // Writes what is new, and `manifest` with its files and tasks filled in. Returns every file of the part,
-  // the manifest last; or none, if `cancelled` came true. Throws if the disk does.
-  std::vector<std::string> write(Disk& disk, Manifest manifest, const std::atomic<bool>& cancelled);
+  // Writes what is new, and `manifest` with its files and tasks filled in. The part has no files if
+  // `cancelled` came true. Throws if the disk does.
+  SavedPart write(Manifest manifest, const std::atomic<bool>& cancelled);
 
  private:
-  // A record's head is copied at the scan. A value's bulk is only held, and is written from where it lies.
+  // A value's or task's record is copied at the scan. A block is only held, and is written from where it
+  // lies.
   struct Record {
-    std::size_t head_bytes;
-    Parcel* value;
+    std::size_t bytes;
+    Block* block;
   };
   struct NewFile {
     std::uint32_t id;
-    ByteWriter heads;
-    std::vector<Record> records;
+    RecordWriter out;
+    ByteWriter copies;
+    std::vector<Record> unwritten;
   };
 
+  std::string next_file_name();
   bool keep(SavedAt saved, std::size_t bytes);
-  SavedAt add(NewFile*& open, Bytes head, Parcel* value);
-  void scan_value(Cell& cell);
+  SavedAt add(NewFile*& open, Bytes record, Block* block);
+  void save_block(NewFile*& open, Block& block);
+  void save_spill(Spill& spill);
+  void scan_values();
   bool scan_task(Cell& cell);
-  void write_file(Disk& disk, NewFile& file);
+  void scan_overtaken();
+  void write_records(NewFile& file);
   void note_young_files();
   void retire_sparse_files();
 
@@ -53,7 +57,11 @@ class Saver {
   Archive& archive_;
   const Epoch epoch_;
   ByteWriter scratch_;
+  std::vector<Cell*> found_values_;  // and not yet looked into
   std::deque<NewFile> new_files_;
+  std::vector<Spill*> new_spills_;   // each with a reference
+  std::size_t unwritten_bytes_ = 0;  // of copies
+  std::uint64_t memory_bytes_ = 0;
   // Tasks die sooner than values, so they go in files of their own.
   NewFile* open_values_ = nullptr;
   NewFile* open_tasks_ = nullptr;

@@ -186,13 +186,26 @@ void Supervisor::on_quiet(const Answer& answer) {
 
 void Supervisor::finish(const UnreadErrors& unread) {
   parts_.waves.ask(Inquiry::totals, {}, [this, unread](const Answer& total) {
-    const Worker::Scope scope(parts_.context);
     const auto& sums = total.sums;
-    parts_.host.finished(
-        detail::decode_value<report>(*result_),
-        {sums[0] + restored_tasks_, restored_tasks_, sums[1], sums[2], sums[3], sums[4], sums[5],
-         Duration(sums[6]), Duration(result_->path_nanoseconds), burden_of_all(total.items),
-         Duration(sums[7]), parts_.domain.clock.now() - started_at_, unread});
+    const Totals totals{sums[0] + restored_tasks_,
+                        restored_tasks_,
+                        sums[1],
+                        sums[2],
+                        sums[3],
+                        sums[4],
+                        sums[5],
+                        Duration(sums[6]),
+                        Duration(result_->path_nanoseconds),
+                        burden_of_all(total.items),
+                        Duration(sums[7]),
+                        parts_.domain.clock.now() - started_at_,
+                        unread};
+    // Writing a large result takes seconds, for which peers would give the agent up.
+    parts_.host.in_background([this, totals] {
+      Worker reader(parts_.domain, parts_.domain.scheduler.workers());
+      const Worker::Scope scope(reader);
+      parts_.host.finished(detail::decode_value<report>(*result_), totals);
+    });
   });
 }
 

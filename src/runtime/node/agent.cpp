@@ -31,7 +31,7 @@ Agent::Agent(Domain& domain, Host& host, const MakeTransport& make_transport, co
       last_spawns_(domain.scheduler.workers()) {
   advance_coarse_clock(domain, domain.clock.now());  // workers may queue tasks before the first step
   if (options.restores) {
-    restorer_.start(options.manifests, [this] { checkpointer_.start(); });
+    restorer_.start(options.parts, [this] { checkpointer_.start(); });
   } else if (domain.index == 0) {
     supervisor_.hold_root();
     supervisor_.spawn_root();
@@ -43,6 +43,7 @@ Agent::Agent(Domain& domain, Host& host, const MakeTransport& make_transport, co
 void Agent::pump() {
   Domain& domain = parts_.domain;
   try {
+    const auto hold = restorer_.hold_directory();
     if (!domain.has_failed()) step();
   } catch (const Malformed& problem) {
     domain.fail(std::string("internal error: ") + problem.what());

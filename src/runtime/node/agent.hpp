@@ -19,13 +19,11 @@ class Agent : private Messenger::Listener {
   struct Options {
     std::uint64_t seed = 0;                       // for weights; it must differ between domains
     bool restores = false;                        // the attempt starts from a checkpoint
-    std::vector<std::string> manifests;           // the parts of it that this domain loads, its own first
+    std::vector<PartToLoad> parts;                // the parts of it that this domain loads, its own first
     std::optional<Duration> checkpoint_interval;  // by default it follows the cost
     bool compares_clocks = false;                 // for the trace
 
-    void load(const std::string& manifest, bool own) {
-      manifests.insert(own ? manifests.begin() : manifests.end(), manifest);
-    }
+    void load(const PartToLoad& part, bool own) { parts.insert(own ? parts.begin() : parts.end(), part); }
   };
 
   Agent(Domain& domain, Host& host, const MakeTransport& make_transport, const Options& options);
@@ -38,7 +36,10 @@ class Agent : private Messenger::Listener {
   [[nodiscard]] const Messenger& messenger() const { return parts_.messenger; }
   // Says what this domain is doing, or waiting for.
   [[nodiscard]] std::string explain() const;
-  [[nodiscard]] const Cell* find_linked(const Address& address) { return parts_.directory.find(address); }
+  [[nodiscard]] const Cell* find_linked(const Address& address) {
+    const auto hold = restorer_.hold_directory();
+    return parts_.directory.find(address);
+  }
   // For domain 0: the keeper's word on the checkpoint that it was last offered.
   void checkpoint_settled(Epoch epoch, bool committed) { checkpointer_.settled(epoch, committed); }
   // The attempt is over, and the next will start from checkpoint `base` of this one. Call it at most once.

@@ -27,6 +27,28 @@ void LocalDisk::append(const std::string& name, Bytes bytes) {
       .write_all({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
 }
 
+std::size_t LocalDisk::read(const std::string& name, std::uint64_t offset, std::span<std::byte> into) {
+  const OpenFile file(folder_ / name, O_RDONLY);
+  std::size_t size = 0;
+  while (size < into.size()) {
+    const ssize_t count =
+        pread(file.descriptor(), &into[size], into.size() - size, static_cast<off_t>(offset + size));
+    if (count == 0) break;
+    const int cause = errno;
+    if (count < 0 && cause != EINTR)
+      throw std::system_error(cause, std::generic_category(), "cannot read " + (folder_ / name).string());
+    size += static_cast<std::size_t>(std::max<ssize_t>(count, 0));
+  }
+  return size;
+}
+
+// Not every file system has hard links.
+void LocalDisk::link(const std::string& name, const std::string& new_name) {
+  std::error_code refused;
+  std::filesystem::create_hard_link(folder_ / name, folder_ / new_name, refused);
+  if (refused) std::filesystem::copy_file(folder_ / name, folder_ / new_name);
+}
+
 void LocalDisk::remove(const std::string& name) {
   std::error_code already_gone;
   std::filesystem::remove(folder_ / name, already_gone);

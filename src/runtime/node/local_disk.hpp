@@ -2,8 +2,9 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 
-#include "runtime/job/host.hpp"
+#include "runtime/promise/disk.hpp"
 
 namespace troth::runtime {
 
@@ -17,7 +18,8 @@ class LocalDisk final : public Disk {
       : folder_(std::move(folder)), spare_bytes_(spare_bytes) {}
 
   void append(const std::string& name, Bytes bytes) override;
-  std::shared_ptr<const Bytes> read(const std::string& name) override { return map_file(folder_ / name); }
+  std::size_t read(const std::string& name, std::uint64_t offset, std::span<std::byte> into) override;
+  void link(const std::string& name, const std::string& new_name) override;
   void remove(const std::string& name) override;
 
  private:

@@ -61,6 +61,7 @@ Attempt attempt_of(const launch::Launch& launch, std::vector<std::string> argume
   if (launch.control_fd >= 0) attempt.inputs = launch.inputs;
   attempt.input_checksums = launch.input_checksums;
   attempt.write_trace = open_trace(launch, attempt.topology);
+  attempt.disk = std::make_shared<LocalDisk>(launch.checkpoint_dir, launch::spare_disk_bytes);
   attempt.host_cores = usable_cores();
   return attempt;
 }
@@ -70,7 +71,7 @@ Agent::Options agent_options(const launch::Launch& launch) {
   Agent::Options options{.seed = std::uint64_t{entropy()} << 32 | entropy(),
                          .restores = !launch.restore.empty()};
   for (const launch::Part& part : launch.restore) {
-    if (part.domain == launch.domain) options.load(part.manifest, part.own);
+    if (part.domain == launch.domain) options.load({part.manifest, part.share, part.shares}, part.own);
   }
   if (const auto interval = setting("TROTH_CHECKPOINT_MS", UINT32_MAX)) {
     options.checkpoint_interval = std::chrono::milliseconds(*interval);

@@ -12,6 +12,8 @@
 
 #include "base/standard_streams.hpp"
 #include "launch/file_names.hpp"
+#include "runtime/node/crash.hpp"
+#include "runtime/node/libraries.hpp"
 #include "runtime/node/memory_census.hpp"
 #include "runtime/node/output_files.hpp"
 
@@ -52,10 +54,7 @@ void write_whole(Disk& folder, const std::string& name, Bytes bytes) {
 }  // namespace
 
 ProcessHost::ProcessHost(const launch::Launch& launch, Domain& domain)
-    : launch_(launch),
-      domain_(domain),
-      disk_(launch.checkpoint_dir, launch::spare_disk_bytes),
-      inspector_(domain, [this](const Address& address) {
+    : launch_(launch), domain_(domain), inspector_(domain, [this](const Address& address) {
         const Cell* cell = nullptr;
         pool_->with_agent([&](Agent& agent) { cell = agent.find_linked(address); });
         return cell;
@@ -130,7 +129,8 @@ void ProcessHost::tell_progress() {
   if (const std::string error = domain_.errors.first_uncaught(); !error.empty()) {
     note = "a task threw, and the job fails unless the error is caught or unused: " + error;
   } else if (const int count = domain_.cut.unsavable.load(); count != 0) {
-    note = fmt::format("checkpoints wait for {} coroutine(s) whose history outgrew its budget to end", count);
+    note = fmt::format("checkpoints wait for {} coroutine(s) to end, whose history the disk had no room for",
+                       count);
   } else if (const std::size_t held = domain_.budget.held_tasks(); held != 0) {
     note = fmt::format("{} tasks are held back until memory is free", held);
   }
@@ -215,20 +215,21 @@ void ProcessHost::failed(std::string_view cause) {
   tell({{"type", "failed"}, {"error", error}});
 }
 
-void ProcessHost::saved(Epoch epoch, const std::string& manifest, const std::vector<std::string>& files) {
-  tell({{"type", "checkpoint"}, {"epoch", epoch}, {"manifest", manifest}, {"files", files}});
+void ProcessHost::tell_part(const char* type, Epoch epoch, const SavedPart& part) {
+  tell({{"type", type},
+        {"epoch", epoch},
+        {"manifest", part.files.empty() ? "" : part.files.back()},
+        {"files", part.files},
+        {"memory_bytes", part.memory_bytes}});
 }
+
+void ProcessHost::saved(Epoch epoch, const SavedPart& part) { tell_part("checkpoint", epoch, part); }
 
 void ProcessHost::save_failed(Epoch epoch, std::string_view error) {
   tell({{"type", "checkpoint_failed"}, {"epoch", epoch}, {"error", error}});
 }
 
-void ProcessHost::salvaged(Epoch epoch, const std::vector<std::string>& files) {
-  tell({{"type", "salvaged"},
-        {"epoch", epoch},
-        {"manifest", files.empty() ? "" : files.back()},
-        {"files", files}});
-}
+void ProcessHost::salvaged(Epoch epoch, const SavedPart& part) { tell_part("salvaged", epoch, part); }
 
 void ProcessHost::restored(std::uint64_t tasks) {
   if (has_keeper()) tell({{"type", "restored"}, {"tasks", tasks}});
@@ -239,8 +240,8 @@ void ProcessHost::restore_failed(const std::string& file, std::string_view error
 }
 
 void ProcessHost::in_background(std::function<void()> work) {
-  if (background_.joinable()) background_.join();
-  background_ = std::thread([this, work = std::move(work)] {
+  background_ = std::thread([this, work = std::move(work), before = std::move(background_)]() mutable {
+    if (before.joinable()) before.join();
     work();
     domain_.signals.wake_agent();
   });
@@ -251,6 +252,8 @@ void ProcessHost::in_parallel(std::size_t count, const std::function<void(std::s
   std::vector<std::jthread> threads(std::min<std::size_t>(count, domain_.scheduler.workers()));
   for (std::jthread& thread : threads) {
     thread = std::jthread([&] {
+      const CrashStack crash_stack;  // this and the next are for replays
+      limit_openmp_threads();
       for (std::size_t index = next++; index < count; index = next++) work(index);
     });
   }

@@ -25,12 +25,11 @@ class ProcessHost final : public Host {
   void finished(const report& result, const Totals& totals) override;
   void failed(std::string_view cause) override;
   void unreachable(DomainIndex peer) override { tell({{"type", "unreachable"}, {"domain", peer}}); }
-  void saved(Epoch epoch, const std::string& manifest, const std::vector<std::string>& files) override;
-  void salvaged(Epoch epoch, const std::vector<std::string>& files) override;
+  void saved(Epoch epoch, const SavedPart& part) override;
+  void salvaged(Epoch epoch, const SavedPart& part) override;
   void save_failed(Epoch epoch, std::string_view error) override;
   void restored(std::uint64_t tasks) override;
   void restore_failed(const std::string& file, std::string_view error) override;
-  Disk& disk() override { return disk_; }
   void in_background(std::function<void()> work) override;
   void in_parallel(std::size_t count, const std::function<void(std::size_t)>& work) override;
 
@@ -39,12 +38,12 @@ class ProcessHost final : public Host {
   void tell(const nlohmann::json& message);
   void listen(const std::vector<pid_t>& nodes);
   void obey(const nlohmann::json& order);
+  void tell_part(const char* type, Epoch epoch, const SavedPart& part);
   void tell_progress();
   void print(const report& result);
 
   const launch::Launch& launch_;
   Domain& domain_;
-  LocalDisk disk_;
   WorkerPool* pool_ = nullptr;
   Inspector inspector_;  // the listener's
   std::mutex telling_;

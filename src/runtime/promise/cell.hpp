@@ -10,6 +10,7 @@
 
 #include <array>
 #include <atomic>
+#include <compare>
 #include <cstdint>
 
 #include "base/spin_lock.hpp"
@@ -25,6 +26,7 @@ using detail::Parcel;
 using detail::prefetch;
 using detail::prefetch_to_write;
 using detail::Role;
+using detail::SavedAt;
 using detail::Slice;
 
 struct Link;
@@ -86,10 +88,14 @@ struct Waiter {
   }
 };
 
-// Where a checkpoint holds a task or value. File 0 is nowhere.
-struct SavedAt {
-  std::uint32_t file = 0;
-  std::uint32_t record = 0;
+// The identity of a block, by which it is saved once however many values and tasks share it. No two different
+// blocks of a job have one name, and a serial of 0 is no name.
+struct BlockName {
+  std::uint64_t serial = 0;
+  std::uint64_t space = 0;
+
+  friend auto operator<=>(const BlockName&, const BlockName&) = default;
+  friend std::size_t hash_value(const BlockName& name) { return name.serial ^ name.space << 40; }
 };
 
 inline constexpr std::uintptr_t set_state = 1;

@@ -34,14 +34,12 @@ Directory::~Directory() {
 
 Peer Directory::home_of(const Cell& cell) const {
   const Space home = cell.address.home;
-  return home >> 16 == domain_.attempt.number ? home & 0xffff : inherited_.at(home);
+  return home >> 16 == domain_.attempt.number ? home & 0xffff : inherited_.heir_of(cell.address).value();
 }
 
-std::vector<Space> Directory::own_spaces() const {
-  std::vector<Space> spaces{domain_.space};
-  for (const auto& [space, domain] : inherited_) {
-    if (domain == domain_.index) spaces.push_back(space);
-  }
+std::vector<Shards> Directory::own_spaces() const {
+  std::vector<Shards> spaces = inherited_.inherited_by(domain_.index);
+  spaces.push_back({domain_.space});
   return spaces;
 }
 
@@ -103,9 +101,7 @@ Cell& Directory::resolve(const Address& address) {
   if (address.home == domain_.space && address.creator == domain_.space) {
     throw Malformed("a message names a promise that has been freed");
   }
-  const auto heir = inherited_.find(address.home);
-  const bool here =
-      address.home == domain_.space || (heir != inherited_.end() && heir->second == domain_.index);
+  const bool here = address.home == domain_.space || inherited_.heir_of(address) == domain_.index;
   Cell& cell = context_.new_cell(address, !here);
   link(cell);
   return cell;
@@ -245,9 +241,7 @@ void Directory::end_claims() {
   for (const auto& [address, cell] : by_address_) {
     if (!cell->away) in_use.insert(address.home);
   }
-  std::erase_if(inherited_, [&](const auto& entry) {
-    return entry.second == domain_.index && !in_use.contains(entry.first);
-  });
+  inherited_.forget(domain_.index, [&](Space space) { return !in_use.contains(space); });
   for (Cell* const cell : *claimed_) context_.release(*cell);
   claimed_.reset();
 }

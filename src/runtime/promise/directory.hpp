@@ -15,6 +15,7 @@
 #include <set>
 
 #include "runtime/promise/cache_size.hpp"
+#include "runtime/promise/homes.hpp"
 #include "runtime/promise/messenger.hpp"
 #include "runtime/promise/names.hpp"
 #include "runtime/promise/overlay.hpp"
@@ -67,9 +68,9 @@ class Directory {
   [[nodiscard]] const Overlay& overlay() const { return overlay_; }
   [[nodiscard]] Peer home_of(const Cell& cell) const;
   // Says which domain of this attempt has taken over a space of an earlier one.
-  void assign(Space space, DomainIndex domain) { inherited_[space] = domain; }
+  void assign(Shards shards, DomainIndex domain) { inherited_.assign(shards, domain); }
   void forget_spaces() { inherited_.clear(); }
-  [[nodiscard]] std::vector<Space> own_spaces() const;
+  [[nodiscard]] std::vector<Shards> own_spaces() const;
 
   // Null unless other domains know the cell. It comes without a reference.
   [[nodiscard]] Cell* find(const Address& address);
@@ -150,7 +151,7 @@ class Directory {
   Overlay overlay_;
   std::mt19937_64 random_;
   CacheSize cache_size_;
-  std::map<Space, DomainIndex> inherited_{{root_address.home, 0}};
+  Homes inherited_;
   boost::unordered_flat_map<Address, Cell*, Hash> by_address_;  // all but those in their own slots
   std::optional<std::set<Cell*>> claimed_;                      // by the tree, each with a reference
   Burden burden_;

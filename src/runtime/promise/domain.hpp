@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -12,6 +13,7 @@
 #include "memory/heap.hpp"
 #include "runtime/budget/budget.hpp"
 #include "runtime/promise/cell_table.hpp"
+#include "runtime/promise/disk.hpp"
 #include "runtime/task/error_ledger.hpp"
 #include "runtime/task/logical_machines.hpp"
 #include "runtime/task/peer_loads.hpp"
@@ -33,6 +35,7 @@ struct Attempt {
   // If set, it is given the trace in pieces, by any thread at any time.
   launch::TraceSink write_trace;
   std::uint32_t host_cores = UINT32_MAX;  // of this domain's host, which may have fewer than it has workers
+  std::shared_ptr<Disk> disk;             // for checkpoints
 
   [[nodiscard]] Space space_of(DomainIndex domain) const { return number << 16 | domain; }
 };
@@ -67,11 +70,21 @@ struct Cut {
   alignas(64) std::atomic<Epoch> epoch{1};
   std::atomic<Epoch> keep_through{0};  // while not 0, what existed by the end of this epoch is not yet saved
   alignas(64) SpinLock lock;
-  Cell* retained = nullptr;           // values that died in the meantime
-  SharedVector<std::byte> overtaken;  // records of tasks that ran in the meantime
-  std::atomic<bool> spoiled{false};   // one of those had no history
-  std::atomic<std::int64_t> history_bytes{0};
+  Cell* retained = nullptr;                // values that died in the meantime
+  SharedVector<std::byte> overtaken;       // records of tasks that ran in the meantime
+  SharedVector<Block*> overtaken_blocks;   // that those name, each with a reference
+  SharedVector<Spill*> overtaken_spills;   // likewise
+  std::atomic<bool> spoiled{false};        // one of those had no history
   std::atomic<std::int32_t> unsavable{0};  // live coroutines whose history was dropped
+};
+
+// What the histories of all coroutines share; see task/history.hpp.
+struct Histories {
+  std::atomic<std::size_t> bytes{0};  // in memory
+  std::atomic<int> charged{0};        // how many have a part in that
+  std::atomic<std::uint32_t> last_spill{0};
+  SpinLock lock;
+  Spill* newest_spill = nullptr;
 };
 
 // What has been seen of one kind of task. Races between writers only lose a sample.
@@ -112,6 +125,8 @@ struct Domain {
   Scheduler scheduler;
   Budget budget;
   Cut cut;
+  alignas(64) Histories histories;
+  std::atomic<std::uint64_t> block_serials{1};
   PeerLoads peer_loads;
   alignas(64) Outbox outbox;
   alignas(64) std::atomic<std::uint32_t> microseconds{0};  // a coarse clock, which the agent advances

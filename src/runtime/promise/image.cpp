@@ -40,13 +40,6 @@ void take_bulk(ThreadContext& context, Parcel& parcel, Bytes rest, Block* block)
   context.release(copy);
 }
 
-void append_bulk(ByteWriter& out, Parcel& parcel) {
-  visit_bulk(parcel, [&](std::size_t /*offset*/, const Slice& slice) {
-    out.pad_to(bulk_alignment);
-    out.append({slice.data, slice.size});
-  });
-}
-
 std::size_t shape_bytes(const Parcel& parcel) {
   return sizeof(Shape) + parcel.buffer_count * sizeof(std::uint32_t) +
          (parcel.body_bytes <= inline_body_bytes ? parcel.body_bytes : 0);
@@ -105,12 +98,6 @@ void read_origin(ThreadContext& context, ByteReader& in, Cell& cell) {
   if (label_size > Origin::longest_label) throw Malformed("a promise's label is too long");
   context.set_origin(cell, name, maker, site,
                      {reinterpret_cast<const char*>(in.take(label_size).data()), label_size});
-}
-
-Parcel& read_saved(ThreadContext& context, ByteReader& in, Block* block, const Resolver& resolve) {
-  Parcel& parcel = read_head(context, in, [&]() -> Cell& { return resolve(in.get<Address>()); });
-  take_bulk(context, parcel, in.rest(), block);
-  return parcel;
 }
 
 }  // namespace troth::runtime

@@ -13,9 +13,6 @@ namespace troth::runtime {
 
 inline constexpr std::size_t bulk_alignment = 64;
 
-// Finds or makes the cell of a saved address, and returns it with a reference.
-using Resolver = std::function<Cell&(const Address&)>;
-
 // Calls visit(offset in the bulk, slice) for each part of the bulk, and returns the bulk's size.
 template <class Visit>
 std::size_t visit_bulk(Parcel& parcel, const Visit& visit) {
@@ -38,13 +35,24 @@ inline std::size_t bulk_bytes(Parcel& parcel) {
   return visit_bulk(parcel, [](std::size_t, const Slice&) {});
 }
 
+// For a parcel from read_head(): `bind(slice)` gives each part of the bulk its bytes, and a reference to
+// their owner.
+template <class Bind>
+void bind_slices(Parcel& parcel, const Bind& bind) {
+  bool is_body = parcel.body_bytes > inline_body_bytes;
+  visit_bulk(parcel, [&](std::size_t /*offset*/, Slice& slice) {
+    bind(slice);
+    if (!std::exchange(is_body, false)) return;
+    parcel.backing = slice.owner;
+    parcel.body = slice.data;
+  });
+}
+
 // Points a parcel from read_head() at its bulk, which lies at `start` within `block`.
 void bind_bulk(Parcel& parcel, Block& block, std::byte* start);
 // Gives a parcel from read_head() its bulk, which ends `rest`. It is copied unless it lies aligned in
 // `block`.
 void take_bulk(ThreadContext& context, Parcel& parcel, Bytes rest, Block* block);
-// Pads `out` and appends a copy of the bulk.
-void append_bulk(ByteWriter& out, Parcel& parcel);
 
 // The parts of a head before its handles, and of a handle other than its cell.
 std::size_t shape_bytes(const Parcel& parcel);
@@ -83,12 +91,5 @@ Parcel& read_head(ThreadContext& context, ByteReader& in, const ReadCell& read_c
   }
   return parcel;
 }
-
-// A saved head names cells by address alone.
-inline void write_saved_head(ByteWriter& out, Parcel& parcel) {
-  write_head(out, parcel, [&](const Cell& cell) { out.put(cell.address); });
-}
-// Reads a saved head and the bulk that ends `in`.
-Parcel& read_saved(ThreadContext& context, ByteReader& in, Block* block, const Resolver& resolve);
 
 }  // namespace troth::runtime

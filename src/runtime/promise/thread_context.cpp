@@ -33,6 +33,24 @@ Block* ThreadContext::new_block(std::size_t bytes) {
   return block;
 }
 
+BlockName ThreadContext::new_name() {
+  constexpr std::uint64_t batch = 1024;
+  if (next_serial_ == end_of_serials_) {
+    next_serial_ = domain_.block_serials.fetch_add(batch, std::memory_order_relaxed);
+    end_of_serials_ = next_serial_ + batch;
+  }
+  return {next_serial_++, domain_.space};
+}
+
+BlockName ThreadContext::name_of(Block& block) {
+  std::uint64_t serial = block.serial.load(std::memory_order_relaxed);
+  if (serial == 0) {
+    const std::uint64_t fresh = new_name().serial;
+    if (block.serial.compare_exchange_strong(serial, fresh, std::memory_order_relaxed)) serial = fresh;
+  }
+  return {serial, block.space != 0 ? block.space : domain_.space};
+}
+
 Parcel* ThreadContext::new_bare_parcel(const detail::ParcelShape& shape) {
   auto* parcel = new (allocate(parcel_bytes(shape.handles, shape.buffers, shape.body_bytes))) Parcel;
   parcel->handle_count = static_cast<std::uint32_t>(shape.handles);

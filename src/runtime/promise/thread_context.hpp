@@ -37,6 +37,9 @@ class ThreadContext {
   }
 
   Block* new_block(std::size_t bytes);
+  BlockName new_name();
+  // Gives the block a name, unless it has one.
+  BlockName name_of(Block& block);
   // Its tables are left for the caller to fill. So is a large body, which gets no block here.
   Parcel* new_bare_parcel(const detail::ParcelShape& shape);
   Parcel* new_parcel(const detail::ParcelShape& shape);
@@ -81,6 +84,8 @@ class ThreadContext {
   std::vector<Cell*> free_cells_;
   std::vector<Parcel*> dying_;  // a long chain of values is freed by a loop, not a recursion
   bool freeing_ = false;
+  std::uint64_t next_serial_ = 0;
+  std::uint64_t end_of_serials_ = 0;
 };
 
 }  // namespace troth::runtime

@@ -76,7 +76,10 @@ Block* new_block(std::size_t bytes) {
     check_size(bytes);
     worker().note_allocation(bytes);
   }
-  return worker().new_block(bytes);
+  Block* const block = worker().new_block(bytes);
+  // A replay compares what a coroutine passes on, even the bytes that it never wrote.
+  if (worker().is_recording()) std::memset(block->data(), 0, bytes);
+  return block;
 }
 
 Slice share_snapshot(const Slice& original, Block*& latest) {

@@ -11,48 +11,22 @@ namespace {
 
 using Event = History::Event;
 
-// Larger values are held rather than copied.
-constexpr std::size_t copied_value_bytes = 512;
-// Histories take from the domain's reservation in steps of this, so short ones never touch the shared count.
+// Histories take from the domain's allowance in steps of this, so short ones never touch the shared count.
 constexpr std::size_t charge_bytes = std::size_t{64} << 10;
-constexpr std::size_t longest_history_bytes = std::size_t{64} << 20;
 constexpr std::size_t share_of_budget = 16;
+// Every checkpoint writes the events that are in memory anew, whereas it writes a block only once.
+constexpr std::size_t most_event_bytes = std::size_t{8} << 20;
 
 template <class T>
 Bytes bytes_of(const T& record) {
   return std::as_bytes(std::span(&record, 1));
 }
 
-template <class Visit>
-void visit_events(const History& history, const Visit& visit) {
-  for (ByteReader in(history.events.items()); !in.rest().empty();) {
-    const auto header = in.get<History::Header>();
-    visit(header.event, in.take(header.size));
-  }
-}
-
-Parcel& held_parcel(Bytes payload) { return *ByteReader(payload).get<Parcel*>(); }
-
-void write_value(ByteWriter& out, Parcel& value) {
-  out.clear();
-  write_saved_head(out, value);
-  append_bulk(out, value);
+std::size_t bytes_in_memory(const History& history) {
+  return history.events.size() + (history.store != nullptr ? history.store->block_bytes : 0);
 }
 
 }  // namespace
-
-void write_history(ByteWriter& out, const History& history) {
-  ByteWriter image;
-  visit_events(history, [&](Event event, Bytes payload) {
-    if (event == Event::held) {
-      write_value(image, held_parcel(payload));
-      event = Event::value;
-      payload = image.bytes();
-    }
-    out.put(History::Header{event, static_cast<std::uint32_t>(payload.size())});
-    out.append(payload);
-  });
-}
 
 void Recorder::begin(Task& task) {
   history_ = &task.coroutine->history;
@@ -65,17 +39,30 @@ void Recorder::resume(History& history, Parcel& value) {
   record_value(value);
 }
 
+History::Store& Recorder::store() {
+  if (history_->store == nullptr) history_->store = context_.create<History::Store>();
+  return *history_->store;
+}
+
+void Recorder::set_charge(History::Store& store, std::size_t bytes) {
+  Histories& all = context_.domain().histories;
+  const std::size_t before = std::exchange(store.charged_bytes, bytes);
+  if (bytes != before) all.bytes.fetch_add(bytes - before);  // which wraps if it falls
+  if ((bytes == 0) != (before == 0)) all.charged.fetch_add(bytes == 0 ? -1 : 1);
+}
+
 void Recorder::free_events(History& history) {
-  if (history.held_bytes != 0) {
-    visit_events(history, [&](Event event, Bytes payload) {
-      if (event == Event::held) context_.release(held_parcel(payload));
-    });
-  }
-  if (history.charged_bytes != 0) {
-    context_.domain().cut.history_bytes.fetch_sub(static_cast<std::int64_t>(history.charged_bytes));
+  if (History::Store* const store = std::exchange(history.store, nullptr)) {
+    for (Block* const block : store->blocks.items()) context_.release(*block);
+    // The newest are the quickest to find.
+    for (std::size_t i = store->spills.size(); i-- > 0;) Spills(context_).release(*store->spills.items()[i]);
+    set_charge(*store, 0);
+    store->blocks.free(context_);
+    store->spills.free(context_);
+    store->chunks.free(context_);
+    context_.deallocate(store, sizeof *store);
   }
   history.events.free(context_);
-  history.held_bytes = history.charged_bytes = 0;
   history_ = nullptr;
 }
 
@@ -85,19 +72,66 @@ void Recorder::discard(History& history) {
 }
 
 // Returns false if the history has been dropped, now or before.
-bool Recorder::make_room(std::size_t bytes) {
+inline bool Recorder::make_room() {
   if (history_ == nullptr) return false;
+  const std::size_t charged = history_->store != nullptr ? history_->store->charged_bytes : 0;
+  if (bytes_in_memory(*history_) >= charged + charge_bytes) charge_or_spill();
+  return history_ != nullptr;
+}
+
+void Recorder::charge_or_spill() {
   History& history = *history_;
-  const std::size_t size = history.events.size() + history.held_bytes + bytes;
-  if (size < history.charged_bytes + charge_bytes) return true;
   Domain& domain = context_.domain();
-  const auto more = static_cast<std::int64_t>(size - std::exchange(history.charged_bytes, size));
-  const auto in_domain = static_cast<std::size_t>(domain.cut.history_bytes.fetch_add(more) + more);
-  if (size <= longest_history_bytes && in_domain <= domain.budget.limit() / share_of_budget) return true;
-  free_events(history);
-  history.dropped = true;
-  domain.cut.unsavable.fetch_add(1);
-  return false;
+  const std::size_t size = bytes_in_memory(history);
+  set_charge(store(), size);
+  const std::size_t allowance = domain.budget.limit() / share_of_budget;
+  // One that has less than its share would only make many small files.
+  const bool too_much =
+      domain.histories.bytes.load() > allowance && 2 * size * domain.histories.charged.load() >= allowance;
+  if (!too_much && history.events.size() < most_event_bytes) return;
+  try {
+    spill();
+    set_charge(store(), 0);
+  } catch (const std::exception&) {
+    free_events(history);
+    history.dropped = true;
+    domain.cut.unsavable.fetch_add(1);
+  }
+}
+
+// Leaves under `charge_bytes` in memory.
+void Recorder::spill() {
+  History::Store& own = store();
+  SharedVector<std::byte>& events = history_->events;
+  if (events.size() >= charge_bytes) {
+    Block& chunk = *context_.new_block(events.size());
+    std::ranges::copy(events.items(), chunk.data());
+    events.free(context_);
+    *own.blocks.extend(context_) = &chunk;
+    *own.chunks.extend(context_) = context_.name_of(chunk);
+  }
+  Spills spills(context_);
+  // By name and not by address, so that the file is the same in every run of a seed.
+  std::map<BlockName, Block*> by_name;
+  for (Block* const block : own.blocks.items()) by_name.emplace(context_.name_of(*block), block);
+  std::vector<Block*> unwritten;
+  for (const auto& [name, block] : by_name) {
+    Spill* const found = spills.holding(*block);
+    if (found == nullptr) {
+      unwritten.push_back(block);
+    } else if (std::ranges::count(own.spills.items(), found) != 0) {
+      spills.release(*found);
+    } else {
+      *own.spills.extend(context_) = found;
+    }
+  }
+  if (!unwritten.empty()) {
+    Spill& written = spills.write(unwritten);
+    *own.spills.extend(context_) = &written;
+  }
+  for (Block* const block : own.blocks.items()) context_.release(*block);
+  own.blocks.truncate(0);
+  own.block_bytes = 0;
 }
 
 // Returns room for the event's payload.
@@ -113,18 +147,21 @@ inline void Recorder::record(Event event, Bytes payload) {
 }
 
 void Recorder::record_value(Parcel& value) {
-  if (!make_room(value.total_bytes + value.handle_count * sizeof(Address))) return;
-  if (value.handle_count == 0 && value.total_bytes > copied_value_bytes) {
-    history_->held_bytes += value.total_bytes;
-    const auto pointer = reinterpret_cast<std::uintptr_t>(ThreadContext::retain(value));
-    return record(Event::held, bytes_of(pointer));
-  }
-  if (value.handle_count + value.buffer_count == 0) {
-    static_assert(copied_value_bytes <= inline_body_bytes, "its shape is then all of its image");
+  if (!make_room()) return;
+  if (value.handle_count + value.buffer_count == 0 && value.body_bytes <= inline_body_bytes) {
+    // Its shape is all of its image.
     return store_shape(begin_event(Event::value, shape_bytes(value)), value);
   }
-  write_value(scratch_, value);
+  scratch_.clear();
+  write_saved(context_, scratch_, value);
   record(Event::value, scratch_.bytes());
+  visit_named_blocks(value, [&](Block& block) {
+    History::Store& own = store();
+    if (!own.blocks.empty() && own.blocks.items().back() == &block) return;
+    *own.blocks.extend(context_) = ThreadContext::retain(block);
+    own.block_bytes += block.size;
+  });
+  make_room();
 }
 
 void Recorder::effect(const Address& address) {
@@ -133,15 +170,38 @@ void Recorder::effect(const Address& address) {
 }
 
 void Recorder::effect(std::uint32_t kind, Parcel& parcel) {
-  std::uint64_t& hash = history_->effects;
-  hash = XXH3_64bits_withSeed(parcel.body, parcel.body_bytes, hash + kind);
-  for (const Slice& slice : parcel.buffers()) hash = XXH3_64bits_withSeed(slice.data, slice.size, hash);
+  const bool body_is_exact = (parcel.padding & Parcel::in_body) == 0;
+  history_->effects =
+      XXH3_64bits_withSeed(parcel.body, body_is_exact ? parcel.body_bytes : 0,
+                           history_->effects + kind + (std::uint64_t{parcel.total_bytes} << 32));
+  if ((parcel.padding & Parcel::in_buffers) == 0) {
+    for (const Slice& slice : parcel.buffers())
+      history_->buffers = XXH3_64bits_withSeed(slice.data, slice.size, history_->buffers);
+  }
   for (const Handle& handle : parcel.handles())
     effect(handle.cell != nullptr ? handle.cell->address : Address{});
 }
 
+bool Recorder::has_unplayed() {
+  const std::span<const BlockName> chunks = history_->chunks();
+  while (unplayed_.rest().empty() && next_chunk_ <= chunks.size()) {
+    if (chunk_ != nullptr) context_.release(*std::exchange(chunk_, nullptr));
+    try {
+      if (next_chunk_ < chunks.size()) chunk_ = &resolver_->block(chunks[next_chunk_]);
+    } catch (const std::exception&) {
+      unreadable_ = std::current_exception();
+      diverged_ = true;
+      return false;
+    }
+    unplayed_ =
+        ByteReader(chunk_ != nullptr ? Bytes(chunk_->data(), chunk_->size) : history_->events.items());
+    ++next_chunk_;
+  }
+  return !unplayed_.rest().empty();
+}
+
 std::optional<Bytes> Recorder::next_event(Event expected) {
-  if (!diverged_ && !unplayed_.rest().empty()) {
+  if (!diverged_ && has_unplayed()) {
     const auto header = unplayed_.get<History::Header>();
     if (header.event == expected) return unplayed_.take(header.size);
   }
@@ -151,56 +211,55 @@ std::optional<Bytes> Recorder::next_event(Event expected) {
 
 Cell& Recorder::made(Cell& fresh) {
   if (!replaying()) {
-    if (make_room(sizeof(Address))) record(Event::made, bytes_of(fresh.address));
+    if (make_room()) record(Event::made, bytes_of(fresh.address));
     return fresh;
   }
   const std::optional<Bytes> address = next_event(Event::made);
   if (!address) return fresh;
   context_.release(fresh);
-  return (*resolve_)(ByteReader(*address).get<Address>());
+  return resolver_->cell(ByteReader(*address).get<Address>());
 }
 
 std::uint32_t Recorder::number(std::uint32_t fact) {
   if (!replaying()) {
-    if (make_room(sizeof fact)) record(Event::number, bytes_of(fact));
+    if (make_room()) record(Event::number, bytes_of(fact));
     return fact;
   }
   const std::optional<Bytes> saved = next_event(Event::number);
   return saved ? ByteReader(*saved).get<std::uint32_t>() : fact;
 }
 
-Parcel& Recorder::read_arguments(ThreadContext& context, Bytes events, const Resolver& resolve) {
-  ByteReader in(events);
-  ByteReader image(in.take(in.get<History::Header>().size));
-  return read_saved(context, image, nullptr, resolve);
-}
-
-void Recorder::begin_replay(Task& task, const Resolver& resolve) {
-  history_ = &task.coroutine->history;
-  resolve_ = &resolve;
-  unplayed_ = ByteReader(history_->events.items());
-  saved_effects_ = std::exchange(history_->effects, 0);
+Parcel& Recorder::begin_replay(History& history, Resolver& resolver) {
+  history_ = &history;
+  resolver_ = &resolver;
+  unplayed_ = ByteReader({});
+  next_chunk_ = 0;
+  saved_effects_ = std::exchange(history.effects, 0);
+  saved_buffers_ = std::exchange(history.buffers, 0);
   diverged_ = false;
-  next_event(Event::value);
-  for (Parcel*& input : task.inputs()) {
-    input = next_value();
-    if (input == nullptr) throw Malformed("a coroutine's history lacks its inputs");
-  }
+  Parcel* const arguments = next_value();
+  if (unreadable_) std::rethrow_exception(unreadable_);
+  if (arguments == nullptr) throw Malformed("a coroutine's history lacks its arguments");
+  return *arguments;
 }
 
 Parcel* Recorder::next_value() {
-  if (unplayed_.rest().empty()) return nullptr;
+  if (diverged_ || !has_unplayed()) return nullptr;
   const std::optional<Bytes> saved = next_event(Event::value);
   if (!saved) return nullptr;
   ByteReader image(*saved);
-  return &read_saved(context_, image, nullptr, *resolve_);
+  return &read_saved(context_, image, *resolver_);
 }
 
-bool Recorder::end_replay() {
-  const bool same = !diverged_ && unplayed_.rest().empty() && history_->effects == saved_effects_;
+Replayed Recorder::end_replay() {
+  const bool same = !diverged_ && !has_unplayed() && history_->effects == saved_effects_;
+  if (unreadable_) std::rethrow_exception(unreadable_);
+  if (chunk_ != nullptr) context_.release(*std::exchange(chunk_, nullptr));
+  if (history_->store != nullptr) set_charge(*history_->store, bytes_in_memory(*history_));
+  const bool same_buffers = history_->buffers == saved_buffers_;
   history_ = nullptr;
-  resolve_ = nullptr;
-  return same;
+  resolver_ = nullptr;
+  return !same ? Replayed::different : same_buffers ? Replayed::same : Replayed::other_buffers;
 }
 
 }  // namespace troth::runtime

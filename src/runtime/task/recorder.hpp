@@ -1,19 +1,22 @@
 // Writes the history of the coroutine that a worker is running, or plays a saved one back to it.
 #pragma once
 
-#include "runtime/promise/image.hpp"
+#include "runtime/task/spill.hpp"
 
 namespace troth::runtime {
 
-// Appends a history's events with every held value written out.
-void write_history(ByteWriter& out, const History& history);
+enum class Replayed : std::uint8_t {
+  same,
+  other_buffers,  // only the contents of buffers differ, which may be bytes that the program never reads
+  different,
+};
 
 class Recorder {
  public:
   explicit Recorder(ThreadContext& context) : context_(context) {}
 
   [[nodiscard]] bool active() const { return history_ != nullptr; }
-  [[nodiscard]] bool replaying() const { return resolve_ != nullptr; }
+  [[nodiscard]] bool replaying() const { return resolver_ != nullptr; }
 
   // Starts a history with the task's arguments and inputs.
   void begin(Task& task);
@@ -28,31 +31,38 @@ class Recorder {
   Cell& made(Cell& fresh);
   std::uint32_t number(std::uint32_t fact);
 
-  // Makes a task, with its arguments, from a saved history. Give it to begin_replay() next.
-  static Parcel& read_arguments(ThreadContext& context, Bytes events, const Resolver& resolve);
-  // Fills in the task's inputs, each with a reference.
-  void begin_replay(Task& task, const Resolver& resolve);
-  // The next awaited value, with a reference; or null where the history ends.
+  // Starts to play a restored history, and returns the task's arguments. Its inputs are the first values.
+  Parcel& begin_replay(History& history, Resolver& resolver);
+  // The next value, with a reference; or null where the history ends.
   Parcel* next_value();
-  // Returns true if the replay used the whole history and had the same effects.
-  bool end_replay();
+  // Says whether the replay used the whole history and had the same effects.
+  Replayed end_replay();
 
  private:
   std::byte* begin_event(History::Event event, std::size_t bytes);
   void record(History::Event event, Bytes payload);
   void record_value(Parcel& value);
-  bool make_room(std::size_t bytes);
+  History::Store& store();
+  bool make_room();
+  [[gnu::noinline]] void charge_or_spill();
+  void spill();
+  void set_charge(History::Store& store, std::size_t bytes);
   void free_events(History& history);
+  bool has_unplayed();
   std::optional<Bytes> next_event(History::Event expected);
 
   ThreadContext& context_;
   History* history_ = nullptr;
   ByteWriter scratch_;
 
-  const Resolver* resolve_ = nullptr;
+  Resolver* resolver_ = nullptr;
   ByteReader unplayed_{{}};
+  std::size_t next_chunk_ = 0;  // the events in memory count as the last
+  Block* chunk_ = nullptr;      // that is being played
   std::uint64_t saved_effects_ = 0;
+  std::uint64_t saved_buffers_ = 0;
   bool diverged_ = false;
+  std::exception_ptr unreadable_;  // kept from the coroutine, which could catch it
 };
 
 }  // namespace troth::runtime

@@ -369,10 +369,16 @@ void Worker::forward_later(Task& task, Cell& source) {
   admit(pending, epoch_);
 }
 
-bool Worker::replay(Task& task, const Resolver& resolve) {
-  Coroutine& coroutine = *task.coroutine;
+std::pair<Task*, Replayed> Worker::replay(const TaskSpec& spec, Cell& result, Coroutine& coroutine,
+                                          Resolver& resolver) {
+  Task& task = new_task(spec, recorder_.begin_replay(coroutine.history, resolver));
+  task.result = &result;
+  task.coroutine = &coroutine;
+  for (Parcel*& input : task.inputs()) {
+    input = recorder_.next_value();
+    if (input == nullptr) throw Malformed("a coroutine's history lacks its inputs");
+  }
   enter(task);
-  recorder_.begin_replay(task, resolve);
   invoke(task);
   for (Parcel* const input : task.inputs()) release(*input);
   release(*std::exchange(task.arguments, nullptr));
@@ -384,7 +390,8 @@ bool Worker::replay(Task& task, const Resolver& resolve) {
     release(*std::exchange(coroutine.awaited, nullptr));
   }
   task_ = nullptr;
-  return recorder_.end_replay() && coroutine.frame != nullptr;
+  const Replayed outcome = recorder_.end_replay();
+  return {&task, coroutine.frame != nullptr ? outcome : Replayed::different};
 }
 
 void Worker::resume_replayed(Task& task) {

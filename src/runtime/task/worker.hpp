@@ -32,6 +32,7 @@ class Worker : public Dataflow {
   Worker(Domain& domain, std::uint32_t thread);
 
   static Worker* current() { return current_; }
+  [[nodiscard]] bool is_recording() const { return recorder_.active(); }
   [[nodiscard]] const Task* running() const { return task_; }
 
   // Takes a ready task, or returns null.
@@ -46,9 +47,11 @@ class Worker : public Dataflow {
   }
   // Call before resting.
   void flush_trace() { meter_.flush(); }
-  // Rebuilds the frame of a saved coroutine from its history. Returns false if it behaves differently.
-  // The task is then ready for resume_replayed(). Requires: a Scope for this worker.
-  bool replay(Task& task, const Resolver& resolve);
+  // Makes the task of a saved coroutine, and rebuilds its frame from its history. It takes `result`, and is
+  // then ready for resume_replayed(). Throws if the history cannot be read. Requires: a Scope for this
+  // worker.
+  std::pair<Task*, Replayed> replay(const TaskSpec& spec, Cell& result, Coroutine& coroutine,
+                                    Resolver& resolver);
   void resume_replayed(Task& task);
 
   // The API, for the running task; see troth/detail/calls.hpp.

@@ -1,0 +1,218 @@
+#include "runtime/job/loader.hpp"
+
+namespace troth::runtime {
+namespace {
+
+class ThreadResolver final : public Resolver {
+ public:
+  ThreadResolver(ThreadContext& context, const Loader::FindCell& find_cell, SavedBlocks& blocks)
+      : context_(context), find_cell_(find_cell), blocks_(blocks) {}
+
+  Cell& cell(const Address& address) override { return find_cell_(context_, address); }
+  Block& block(const BlockName& name) override { return blocks_.find(context_, name); }
+
+ private:
+  ThreadContext& context_;
+  const Loader::FindCell& find_cell_;
+  SavedBlocks& blocks_;
+};
+
+}  // namespace
+
+// A task may run anywhere, but a value must be at its home.
+bool Loader::Part::takes(RecordKind kind, const Address& address) const {
+  if (kind != RecordKind::value) return shard_of(address) % source.shares == source.share;
+  return source.shares == 1 ||
+         std::ranges::any_of(homes, [&](const Shards& own) { return own.has(address); });
+}
+
+void Loader::read_manifest(Part& part, bool first) {
+  const auto& [name, share, shares] = part.source;
+  Manifest manifest =
+      blaming(name, [&] { return Manifest::read(*domain_.attempt.disk, part.source.manifest); });
+  for (const Shards& whole : manifest.homes) {
+    if (const Shards own = whole.share(share, shares); own.bits != 0) part.homes.push_back(own);
+  }
+  loaded_.homes.insert(loaded_.homes.end(), part.homes.begin(), part.homes.end());
+  loaded_.wide.insert(loaded_.wide.end(), manifest.wide.begin(), manifest.wide.end());
+  for (DataFile& file : manifest.files) {
+    archive_.files[++archive_.last_file] = std::move(file);
+    files_.push_back({archive_.last_file, &part, {}, {}});
+  }
+  if (share != 0) return;
+  archive_.inherited_tasks += manifest.finished_tasks;
+  for (Holding held : manifest.logical_machines) {
+    // The domain keeps the logical machine that it had, rather than take that of a part which it adopts.
+    if (!first) held.vacant = 1;
+    loaded_.logical_machines.push_back(held);
+  }
+}
+
+// Throws the first exception, once every thread has stopped.
+void Loader::in_parallel(std::size_t count, const std::function<void(std::size_t)>& work) {
+  std::atomic<bool> stopped{false};
+  std::exception_ptr problem;
+  host_.in_parallel(count, [&](std::size_t index) {
+    try {
+      if (!stopped.load()) work(index);
+    } catch (...) {
+      if (!stopped.exchange(true)) problem = std::current_exception();
+    }
+  });
+  if (problem) std::rethrow_exception(problem);
+}
+
+void Loader::read(const std::vector<PartToLoad>& parts) {
+  for (const PartToLoad& source : parts) parts_.push_back({source, {}});
+  for (Part& part : parts_) read_manifest(part, &part == &parts_.front());
+  archive_.last_committed_file = archive_.last_file;
+
+  // Of a part that is shared out, the records must first say which blocks they need.
+  const auto is_whole = [](const File& file) { return file.part->source.shares == 1; };
+  in_parallel(files_.size(), [&](std::size_t index) {
+    File& file = files_[index];
+    read_file(file, true, [&](const BlockName&) { return is_whole(file); });
+  });
+  boost::unordered_flat_set<BlockName> needed;
+  for (File& file : files_) {
+    for (const BlockName& name : std::exchange(file.needed, {})) needed.insert(name);
+  }
+  if (needed.empty()) return;
+  in_parallel(files_.size(), [&](std::size_t index) {
+    File& file = files_[index];
+    if (is_whole(file) || archive_.files.at(file.id).is_spill()) return;
+    read_file(file, false, [&](const BlockName& name) { return needed.contains(name); });
+  });
+}
+
+void Loader::read_file(File& file, bool reads_records,
+                       const std::function<bool(const BlockName&)>& wants_block) {
+  const DataFile& data = archive_.files.at(file.id);
+  ThreadContext context(domain_);
+  ByteWriter record;
+  blaming(data.name, [&] {
+    RecordReader in(*domain_.attempt.disk, data);
+    for (std::uint32_t index = 0; index < data.records; ++index) {
+      const RecordPlace place = in.place();
+      in.begin();
+      if (!data.is_live(index)) {
+        in.skip();
+        continue;
+      }
+      const auto kind = in.get<RecordKind>();
+      if (kind == RecordKind::block) {
+        const auto name = in.get<BlockName>();
+        if (!data.is_spill() && wants_block(name)) {
+          Block& block = read_block_contents(context, in, name);
+          block.saved = {file.id, index};
+          blocks_.add(context, name, block);
+          continue;
+        }
+        in.end();
+        if (data.is_spill()) blocks_.add_spilled(name, file.id, data, place);
+        continue;
+      }
+      record.clear();
+      record.put(kind);
+      const std::size_t size = in.left();
+      in.read({record.extend(size), size});
+      in.end();
+      ByteReader head(record.bytes().subspan(sizeof kind));
+      if (!reads_records || !file.part->takes(kind, head.get<Address>())) continue;
+      file.records.put(index);
+      file.records.put_all(record.bytes());
+      if (file.part->source.shares == 1) continue;
+      for (const BlockName& name : head.get_all<std::vector<BlockName>>()) file.needed.push_back(name);
+    }
+  });
+}
+
+void Loader::rebuild(const FindCell& find_cell) {
+  // None of this touches the state of the thread that a worker is made for.
+  const std::uint32_t thread = domain_.scheduler.workers();
+  Worker worker(domain_, thread);
+  ThreadResolver resolver(worker, find_cell, blocks_);
+  for (File& file : files_) {
+    const ByteWriter records = std::exchange(file.records, {});
+    blaming(archive_.files.at(file.id).name, [&] {
+      for (ByteReader in(records.bytes()); !in.rest().empty() && !domain_.has_failed();) {
+        const SavedAt saved{file.id, in.get<std::uint32_t>()};
+        rebuild_record(worker, resolver, in.take(in.get<std::uint64_t>()), saved, *file.part);
+      }
+    });
+  }
+
+  const std::size_t first = loaded_.tasks.size();
+  loaded_.tasks.resize(first + suspended_.size());
+  std::atomic<std::size_t> next{0};
+  in_parallel(std::min<std::size_t>(suspended_.size(), thread), [&](std::size_t /*index*/) {
+    Worker replayer(domain_, thread);
+    const Worker::Scope scope(replayer);
+    ThreadResolver own(replayer, find_cell, blocks_);
+    for (std::size_t index = next++; index < suspended_.size() && !domain_.has_failed(); index = next++)
+      loaded_.tasks[first + index] = replay(replayer, own, suspended_[index]);
+  });
+  blocks_.clear(worker);
+}
+
+void Loader::rebuild_record(Worker& worker, Resolver& resolver, Bytes record, SavedAt saved,
+                            const Part& part) {
+  ByteReader in(record);
+  const auto kind = in.get<RecordKind>();
+  Cell& cell = resolver.cell(in.get<Address>());
+  if (kind == RecordKind::coroutine) {
+    const auto blocks = in.get_all<std::vector<BlockName>>();
+    suspended_.push_back({in.get<TaskSpec>(), &cell, worker.create<Coroutine>(), saved, &part});
+    return restore_history(worker, in, blocks, suspended_.back().coroutine->history);
+  }
+  in.take(in.get<std::uint64_t>() * sizeof(BlockName));
+  if (kind == RecordKind::value) {
+    worker.set(cell, read_saved(worker, in, resolver), domain_.cut.epoch.load(), 0);
+    cell.saved = saved;
+    cell.has_extras = true;
+    return loaded_.values.push_back(&cell);
+  }
+  const auto spec = in.get<TaskSpec>();
+  Task& task = worker.new_task(spec, read_saved(worker, in, resolver));
+  task.result = &cell;
+  task.saved = saved;
+  loaded_.tasks.push_back(&task);
+}
+
+void Loader::restore_history(ThreadContext& context, ByteReader& in, const std::vector<BlockName>& blocks,
+                             History& history) {
+  history.effects = in.get<std::uint64_t>();
+  history.buffers = in.get<std::uint64_t>();
+  const auto chunks = in.get_all<std::vector<BlockName>>();
+  const auto spills = in.get_all<std::vector<BlockName>>();
+  if (!in.rest().empty()) std::ranges::copy(in.rest(), history.events.extend(context, in.rest().size()));
+  if (blocks.empty() && spills.empty()) return;
+  History::Store& store = *(history.store = context.create<History::Store>());
+  for (const BlockName& name : chunks) *store.chunks.extend(context) = name;
+  for (const BlockName& name : spills) *store.spills.extend(context) = &blocks_.spill(context, name);
+  for (const BlockName& name : blocks) {
+    Block& block = blocks_.find(context, name);
+    *store.blocks.extend(context) = &block;
+    store.block_bytes += block.size;
+  }
+}
+
+Task* Loader::replay(Worker& worker, Resolver& resolver, const Suspended& coroutine) {
+  const std::string& manifest = coroutine.part->source.manifest;
+  const auto [task, outcome] = blaming(manifest, [&] {
+    return worker.replay(coroutine.spec, *coroutine.result, *coroutine.coroutine, resolver);
+  });
+  task->saved = coroutine.saved;
+  if (outcome == Replayed::different) {
+    domain_.fail(describe(coroutine.spec) +
+                 " cannot be recovered: its coroutine behaved differently when it was replayed; a task must "
+                 "depend only on its arguments and on what it awaits");
+  } else if (outcome == Replayed::other_buffers) {
+    // The program may well be right, so the job goes back to its root rather than fail.
+    throw DamagedFile(manifest,
+                      describe(coroutine.spec) + " filled a buffer differently when it was replayed");
+  }
+  return task;
+}
+
+}  // namespace troth::runtime

@@ -1,0 +1,47 @@
+// A parcel as histories and checkpoints keep it: a head that names cells by address alone, and then for each
+// slice of the bulk either its few bytes, or the name of its block and where it lies in that. Whoever keeps
+// the image keeps those blocks too, each once.
+#pragma once
+
+#include "runtime/promise/image.hpp"
+#include "runtime/promise/record_file.hpp"
+
+namespace troth::runtime {
+
+// A slice up to this size costs less to copy than to name.
+inline constexpr std::size_t copied_slice_bytes = 256;
+
+// The first byte of a record in a checkpoint or a spilled history. A block's goes on with its name and bytes.
+// The others go on with the address of their promise, the names of their blocks, and what the comment says.
+enum class RecordKind : std::uint8_t {
+  block,
+  value,      // a saved image
+  task,       // a TaskSpec and the saved image of its arguments
+  coroutine,  // a TaskSpec and a history
+};
+
+// Finds or makes what an image names, and returns it with a reference. Both may throw Malformed.
+class Resolver {
+ public:
+  virtual ~Resolver() = default;
+  virtual Cell& cell(const Address& address) = 0;
+  virtual Block& block(const BlockName& name) = 0;
+};
+
+// Calls visit(block) for each slice that the parcel's image only names.
+template <class Visit>
+void visit_named_blocks(Parcel& parcel, const Visit& visit) {
+  if (parcel.total_bytes <= copied_slice_bytes) return;
+  visit_bulk(parcel, [&](std::size_t /*offset*/, const Slice& slice) {
+    if (slice.size > copied_slice_bytes) visit(*slice.owner);
+  });
+}
+
+void write_saved(ThreadContext& context, ByteWriter& out, Parcel& parcel);
+Parcel& read_saved(ThreadContext& context, ByteReader& in, Resolver& resolver);
+
+void write_block_record(RecordWriter& out, const BlockName& name, Bytes contents);
+// Requires: `in` has been read as far as the block's name, which is `name`. It ends the record.
+Block& read_block_contents(ThreadContext& context, RecordReader& in, const BlockName& name);
+
+}  // namespace troth::runtime
