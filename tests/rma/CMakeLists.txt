@@ -8,3 +8,5 @@ troth_test(rma_test
 
 add_executable(net-bench bench.cpp slow_link.cpp)
 target_link_libraries(net-bench PRIVATE rma_test_support)
+add_executable(net-rallies rallies.cpp)
+target_link_libraries(net-rallies PRIVATE rma_test_support)
