@@ -128,8 +128,8 @@ class End final : public Allocator {
   }
 
   // Returns whether a ping came.
-  bool poll() {
-    if (!spins_ && transport->next_deadline() > steady.now()) {
+  bool poll(bool may_sleep = true) {
+    if (may_sleep && !spins_ && transport->next_deadline() > steady.now()) {
       pollfd wait{.fd = transport->descriptor(), .events = POLLIN};
       ::poll(&wait, 1, 1);
     }
@@ -179,6 +179,7 @@ class Pair {
       for (std::size_t count = std::min<std::size_t>(150, (256 << 10) / bulk_size_); count != 0; --count)
         near_.send(bulk_size_, 1);
       near_.driver->flush();
+      return near_.poll(false);
     }
     return near_.poll();
   }
