@@ -6,6 +6,7 @@
 #include "base/require.hpp"
 #include "rma/source.hpp"
 #include "rma/words.hpp"
+#include "troth/detail/prefetch.hpp"
 
 namespace troth::rma {
 namespace {
@@ -32,6 +33,15 @@ std::span<std::byte> Agent::take_view(std::size_t size) {
   if (start / view_block_bytes == view_blocks_.size())
     view_blocks_.push_back(std::make_unique_for_overwrite<ViewBlock>());
   return std::span(*view_blocks_[start / view_block_bytes]).subspan(start % view_block_bytes, size);
+}
+
+void Agent::prefetch(Bytes code) const {
+  const auto word = first_word(code);
+  if (!word) return;
+  const Table& table = exposure_.endpoint.tables[word->table];
+  if (word->slot >= table.slots) return;
+  const std::size_t offset = std::min<std::size_t>(word->index * sizeof(std::uint64_t), table.record_bytes);
+  detail::prefetch_to_write(table.base + std::size_t{word->slot} * table.record_bytes + offset);
 }
 
 std::string_view Agent::begin(Peer from, const ParsedFrame& parsed, Room& room) {

@@ -39,6 +39,9 @@ class Agent {
   std::string_view begin(Peer from, const ParsedFrame& parsed, Room& room);
   void apply_rest(Peer from, const Frame& frame, Bytes code, const Room& room);
 
+  // For a chain that will be applied soon.
+  void prefetch(Bytes code) const;
+
   // Calls `send` with each Post of `port`.
   template <class Send>
   void drain(Port& port, Send send) {

@@ -23,8 +23,11 @@ class Reader {
     return front;
   }
   std::uint8_t byte() {
-    const Bytes front = bytes(1);
-    return front.empty() ? 0 : std::to_integer<std::uint8_t>(front[0]);
+    if (rest_.empty()) [[unlikely]] {
+      failed_ = true;
+      return 0;
+    }
+    return std::to_integer<std::uint8_t>(std::exchange(rest_, rest_.subspan(1)).front());
   }
   std::uint64_t fixed() {
     std::uint64_t value = 0;
@@ -32,7 +35,7 @@ class Reader {
       std::memcpy(&value, front.data(), sizeof value);
     return value;
   }
-  std::uint64_t number() {
+  [[gnu::always_inline]] std::uint64_t number() {
     std::uint64_t value = 0;
     for (unsigned shift = 0; shift < 64; shift += 7) {
       const std::uint8_t part = byte();
@@ -58,11 +61,10 @@ class Reader {
   bool failed_ = false;
 };
 
-void read_word(Reader& in, Step& step, bool has_generation) {
+Word read_word(Reader& in) {
   const std::uint8_t place = in.byte();
-  step.word = {static_cast<std::uint8_t>(place >> table_shift),
-               static_cast<std::uint8_t>(place % Table::max_words), in.short_number()};
-  step.generation = has_generation ? Generation(in.short_number()) : std::nullopt;
+  return {static_cast<std::uint8_t>(place >> table_shift),
+          static_cast<std::uint8_t>(place % Table::max_words), in.short_number()};
 }
 
 void read_notice(Reader& in, Notice& notice, std::size_t index) {
@@ -114,6 +116,12 @@ void read_arguments(Reader& in, Step& step, std::size_t index) {
 
 }  // namespace
 
+std::optional<Word> first_word(Bytes code) {
+  Reader in(code);
+  if (!has_word(static_cast<Verb>(in.byte() & ~checks_generation))) return {};
+  return read_word(in);
+}
+
 std::string_view Program::read(Bytes code) {
   Reader in(code);
   delivers_ = false;
@@ -122,7 +130,10 @@ std::string_view Program::read(Bytes code) {
     Step& step = steps_[count_];
     const std::uint8_t first = in.byte();
     step.verb = static_cast<Verb>(first & ~checks_generation);
-    if (has_word(step.verb)) read_word(in, step, (first & checks_generation) != 0);
+    if (has_word(step.verb)) {
+      step.word = read_word(in);
+      step.generation = (first & checks_generation) != 0 ? Generation(in.short_number()) : std::nullopt;
+    }
     read_arguments(in, step, count_);
     if (step.verb == Verb::deliver) in.check(!std::exchange(delivers_, true));
   }

@@ -40,6 +40,9 @@ struct Step {
   Extent extent;
 };
 
+// The word of the first step, if it has one. The code need not be well formed.
+std::optional<Word> first_word(Bytes code);
+
 class Program {
  public:
   // Returns what is wrong with `code`, if anything. The steps point into it.

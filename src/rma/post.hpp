@@ -8,6 +8,8 @@
 namespace troth::rma {
 
 struct Post {
+  static const Post& at(Bytes records) { return *reinterpret_cast<const Post*>(records.data()); }
+
   [[nodiscard]] Bytes record() const { return {reinterpret_cast<const std::byte*>(this), record_bytes}; }
   // With a small payload, if it has one.
   [[nodiscard]] Bytes frame() const { return record().subspan(frame_offset(), frame_bytes); }

@@ -66,7 +66,7 @@ void fuzz(Bytes stream, std::size_t piece_bytes) {
   Outbox outbox(1);
   Inbox inbox(1, outbox);
   const auto write = [&] {
-    agent.drain(port, [&](const Post& post) { outbox.add(post); });
+    agent.drain(port, [&](const Post& post) { outbox.add(post.record()); });
     outbox.fill(inbox.take_ack({}), 1 << 20);
   };
 

@@ -51,6 +51,17 @@ TEST(Connections, CrossedDialsLeaveOneConnection) {
   }
 }
 
+TEST(Connections, ThoseDialledAheadAreThereBeforeAnyChain) {
+  Network network(4);
+  TcpOptions options = network.options();
+  options.dials_ahead = true;
+  for (Peer self = 0; self < 4; ++self) network.start(self, options);
+  const auto before = open_descriptors();
+  EXPECT_TRUE(network.run_until([&] {
+    return open_descriptors() == before + 12 && network.nodes[3]->transport->traffic().packets_sent >= 3;
+  }));
+}
+
 TEST(Connections, ARefusingOrLatePeerIsReportedAndThenReached) {
   Network network(3);
   network.ports[1] = Listener();

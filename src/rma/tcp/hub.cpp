@@ -56,6 +56,8 @@ Hub::Hub(const Endpoint& endpoint, const TcpOptions& options, const Clock& clock
   epoll_event event{.events = EPOLLIN, .data = {.u32 = switchboard_event}};
   if (!epoll_ || epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, switchboard_.descriptor(), &event) != 0)
     throw std::system_error(errno, std::generic_category(), "cannot listen for peers");
+  for (Peer peer = endpoint.self + 1; options.dials_ahead && peer < peers_.size(); ++peer)
+    desire(lane(channel_of(peer, main_lane)));
 }
 
 Hub::~Hub() {
@@ -116,11 +118,7 @@ void Hub::end_patience() {
 void Hub::take_mail(Lane& lane, Instant now) {
   for (Batch* next = lane.mail.take_all(); next != nullptr;) {
     const std::unique_ptr<Batch> batch(std::exchange(next, next->next));
-    for (Bytes rest = batch->records; !rest.empty();) {
-      const Post& post = *reinterpret_cast<const Post*>(rest.data());
-      lane.link.outbox.add(post);
-      rest = rest.subspan(post.record_bytes);
-    }
+    lane.link.outbox.add(batch->records);
     lane.backlog.fetch_sub(batch->wire_bytes, relaxed);
     const bool may_wait = batch->patience > 0ns && lane.link.backlog() < batch_bytes;
     lane.due =
@@ -218,6 +216,11 @@ void Hub::find_due(Instant now, std::vector<Lane*>& lanes) {
   --recounting_;
 }
 
+void Hub::desire(Lane& lane) {
+  lane.desired.store(true);
+  call_switchboard(lane);
+}
+
 void Hub::call_switchboard(Lane& lane) {
   calling_.insert(lane.channel);
   bring_forward(next_tend_, at_once);
@@ -244,13 +247,17 @@ void Hub::answer_call(Channel channel, Instant now) {
   Lane& caller = lane(channel);
   std::optional<std::string_view> fault;
   bool needed = false;
+  bool newly_needed = false;
   with_lane(caller, [&] {
     fault = caller.link.fault();
     needed = caller.link.needs_peer();
+    newly_needed = needed && caller.silent_ticks == 0 && caller.link.connection() == nullptr;
   });
   if (fault) {
     switchboard_.close(*switchboard_.connection_of(channel), now, *fault);
-  } else if (needed || (lane_of(channel) != main_lane && switchboard_.has_spare_room())) {
+  } else if ((caller.desired.exchange(false) && switchboard_.has_spare_room()) || needed) {
+    // An old dial that nothing waited for may be deep in TCP's backoff.
+    if (newly_needed && !switchboard_.awaits_room(channel)) switchboard_.hang_up(channel, now);
     switchboard_.want(channel);
   }
 }

@@ -43,8 +43,8 @@ class Hub final : public Transport, private Switchboard::Streams {
   // Requires, for these two: the lane's lock.
   void note_heard(Lane& lane, Instant now);
   void note_written(Lane& lane, std::size_t bytes, Instant now);
-  // Asks for a connection for the lane, or that its failed one be closed.
-  void call_switchboard(Lane& lane);
+  // Asks for a connection for the lane, if there is room to spare.
+  void desire(Lane& lane);
 
   // Makes all that is queued due.
   void end_patience();
@@ -69,6 +69,8 @@ class Hub final : public Transport, private Switchboard::Streams {
   void take_mail(Lane& lane, Instant now);
   void publish(Lane& lane, Instant now);
   void watch_socket(Lane& lane, int socket, std::uint32_t events);
+  // Asks for a connection for the lane, or that its failed one be closed.
+  void call_switchboard(Lane& lane);
   void answer_call(Channel channel, Instant now);
   void tick(Instant now, Agent& agent);
   bool count_silence(Lane& lane, Instant now, Agent& agent);

@@ -8,9 +8,22 @@ namespace {
 
 std::uint64_t stamp_of(Instant now) { return static_cast<std::uint64_t>(now.time_since_epoch().count()); }
 
+// Each chain's first word is likely to be a cache miss, so they are asked for together. Returns what follows.
+Bytes look_ahead(Bytes input, const Agent& agent) {
+  constexpr int frames = 16;
+  for (int count = 0; count < frames; ++count) {
+    const ParsedFrame parsed = parse_frame(input);
+    if (parsed.size == 0 || parsed.frame.kind == Frame::Kind::more) break;
+    agent.prefetch(parsed.code);
+    input = input.subspan(parsed.size);
+  }
+  return input;
+}
+
 }  // namespace
 
 std::string_view Inbox::consume(Bytes& input, Instant now, Agent& agent) {
+  Bytes unseen = input;
   while (!input.empty()) {
     std::size_t size = 0;
     if (frame_left_ != 0) {
@@ -19,6 +32,7 @@ std::string_view Inbox::consume(Bytes& input, Instant now, Agent& agent) {
       if (!room.empty()) std::ranges::copy(input.first(size), room.begin());
       landed(size, agent);
     } else {
+      if (input.size() <= unseen.size()) unseen = look_ahead(input, agent);
       const ParsedFrame parsed = parse_frame(input);
       if (parsed.size == 0) return parsed.error;
       if (const auto error = take_frame(parsed, now, agent); !error.empty()) return error;

@@ -30,6 +30,7 @@ struct alignas(64) Lane {
 
   // For threads that do not hold the lock.
   std::atomic<bool> connected{false};
+  std::atomic<bool> desired{false};  // a connection would be of use, though nothing waits for one
   std::atomic<bool> full{false};
   std::atomic<Instant> write_at{Instant::max()};  // max() while a write is not possible
   std::atomic<std::int64_t> urgency{INT64_MAX};

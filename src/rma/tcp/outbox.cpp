@@ -14,29 +14,50 @@ constexpr std::size_t max_passed_chains = max_open_chains - 1;
 
 }  // namespace
 
-void Outbox::add(const Post& post) {
-  const bool may_go_first =
-      note_bytes_ < max_note_bytes && (!has_chains() || post.priority < best_chain_priority());
-  if (post.large_bytes == 0 && (may_go_first || post.priority == control_priority)) {
-    append_frame(post);
+void Outbox::add(Bytes records) {
+  while (!records.empty()) {
+    const Post& post = Post::at(records);
+    const bool may_go_first =
+        note_bytes_ < max_note_bytes && (!has_chains() || post.priority < best_chain_priority());
+    if (post.large_bytes != 0 || (!may_go_first && post.priority != control_priority)) {
+      enqueue(records);
+      continue;
+    }
+    log_.copy(post.frame());
     await_ack(post);
     note_bytes_ += post.frame_bytes;
     best_note_priority_ = std::min(best_note_priority_, post.priority);
-    return;
+    records = records.subspan(post.record_bytes);
   }
-  auto record = std::make_unique_for_overwrite<std::byte[]>(post.record_bytes);  // NOLINT(*-avoid-c-arrays)
-  std::ranges::copy(post.record(), record.get());
-  queue_.push_back({post.priority, queued_ever_++, std::move(record)});
-  std::push_heap(queue_.begin(), queue_.end());
-  chain_bytes_ += post.wire_bytes();
-  record_bytes_ += post.record_bytes + sizeof(Queued);
 }
 
-// In parts short enough for the log to copy.
-void Outbox::append_frame(const Post& post) {
-  const Bytes frame = post.frame();
-  log_.append(frame.first(std::min(frame.size(), inline_bytes)));
-  if (frame.size() > inline_bytes) log_.append(frame.subspan(inline_bytes));
+// Takes the first Post. Small ones of its priority that follow a small one share its place, as one long
+// frame.
+void Outbox::enqueue(Bytes& records) {
+  const Post& first = Post::at(records);
+  const auto joins = [&](const Post& post) {
+    return post.large_bytes == 0 && post.receipt == 0 && post.priority == first.priority;
+  };
+  Bytes rest = records.subspan(first.record_bytes);
+  std::size_t joined_bytes = 0;
+  for (; joins(first) && !rest.empty() && joins(Post::at(rest)) && joined_bytes < min_part_bytes;
+       rest = rest.subspan(Post::at(rest).record_bytes))
+    joined_bytes += Post::at(rest).frame_bytes;
+
+  auto record = std::make_unique_for_overwrite<std::byte[]>(first.record_bytes +
+                                                            joined_bytes);  // NOLINT(*-avoid-c-arrays)
+  std::ranges::copy(first.record(), record.get());
+  Post& post = *reinterpret_cast<Post*>(record.get());
+  post.record_bytes += joined_bytes;
+  for (records = records.subspan(first.record_bytes); records.size() != rest.size();
+       records = records.subspan(Post::at(records).record_bytes)) {
+    std::ranges::copy(Post::at(records).frame(), record.get() + post.frame_offset() + post.frame_bytes);
+    post.frame_bytes += Post::at(records).frame_bytes;
+  }
+  chain_bytes_ += post.wire_bytes();
+  record_bytes_ += post.record_bytes + sizeof(Queued);
+  queue_.push_back({post.priority, queued_ever_++, std::move(record)});
+  std::push_heap(queue_.begin(), queue_.end());
 }
 
 std::int64_t Outbox::best_chain_priority() const {
@@ -60,7 +81,7 @@ void Outbox::fill(const Ack& ack, std::size_t budget) {
     if (next_passes_open()) {
       std::pop_heap(queue_.begin(), queue_.end());
       const Post& post = queue_.back().post();
-      append_frame(post);
+      log_.copy(post.frame());
       chain_bytes_ -= post.frame_bytes;
       open_.push_back({std::move(queue_.back()), post.copied(), 0, post.large_bytes});
       queue_.pop_back();

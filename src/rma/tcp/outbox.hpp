@@ -16,7 +16,8 @@ class Outbox {
  public:
   explicit Outbox(Peer peer) : peer_(peer) {}
 
-  void add(const Post& post);
+  // Takes Posts that lie end to end.
+  void add(Bytes records);
   // Appends `ack`, and then about `budget` bytes of the most urgent chains, to the log.
   void fill(const Ack& ack, std::size_t budget);
   // Raises the receipts that are due. Requires: position <= log().end().
@@ -62,7 +63,7 @@ class Outbox {
   [[nodiscard]] bool has_chains() const { return !queue_.empty() || !open_.empty(); }
   [[nodiscard]] std::int64_t best_chain_priority() const;
   [[nodiscard]] bool next_passes_open() const;
-  void append_frame(const Post& post);
+  void enqueue(Bytes& records);
   void append_part(Open& open, std::size_t budget);
   void await_ack(const Post& post);
 

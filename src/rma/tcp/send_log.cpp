@@ -5,15 +5,16 @@
 namespace troth::rma {
 
 void SendLog::append(Bytes bytes) {
-  if (bytes.size() > inline_bytes) {
-    segments_.push_back({end_, bytes.size(), bytes.data(), copies_.size()});
-  } else {
-    if (segments_.empty() || segments_.back().borrowed != nullptr) {
-      segments_.push_back({end_, 0, nullptr, copies_.size()});
-    }
-    segments_.back().size += bytes.size();
-    copies_.insert(copies_.end(), bytes.begin(), bytes.end());
-  }
+  if (bytes.size() <= inline_bytes) return copy(bytes);
+  segments_.push_back({end_, bytes.size(), bytes.data(), copies_.size()});
+  end_ += bytes.size();
+}
+
+void SendLog::copy(Bytes bytes) {
+  if (segments_.empty() || segments_.back().borrowed != nullptr)
+    segments_.push_back({end_, 0, nullptr, copies_.size()});
+  segments_.back().size += bytes.size();
+  copies_.insert(copies_.end(), bytes.begin(), bytes.end());
   end_ += bytes.size();
 }
 

@@ -12,6 +12,7 @@ class SendLog {
  public:
   // At most inline_bytes are copied. Anything longer must stay put until it is released.
   void append(Bytes bytes);
+  void copy(Bytes bytes);
   // Forgets everything before `position`. Requires: position <= end().
   void release(std::uint64_t position);
   // The bytes from `position` on that lie together. Requires: released() <= position < end().

@@ -124,7 +124,7 @@ class TcpDriver final : public Driver {
       lane->mail.push(*batch.release());
     }
     for (const auto& [peer, route] : routes_) {
-      if (Lane* const wanted = route.lanes->take_wanted()) hub_.call_switchboard(*wanted);
+      if (Lane* const wanted = route.lanes->take_wanted()) hub_.desire(*wanted);
     }
     staged_.clear();
     routes_.clear();

@@ -16,6 +16,8 @@ struct TcpOptions {
   std::string identity;                // build and numerical fingerprint; a peer with another is refused
   std::size_t max_connections = 0;     // 0 means half of the process's limit on descriptors
   std::uint32_t threads = 1;           // that can drive at once, and so how many lanes a peer may be given
+  // Connect to every later peer at once. A first contact takes three round trips and a millisecond of CPU.
+  bool dials_ahead = false;
 };
 
 // Throws if an address is malformed or the listener is unusable.

@@ -22,6 +22,9 @@
 namespace troth::runtime {
 namespace {
 
+// In a larger cluster most pairs never speak.
+constexpr std::size_t most_domains_dialled_ahead = 32;
+
 // NOLINTBEGIN(concurrency-mt-unsafe): the environment is read before any thread starts
 std::optional<std::uint32_t> setting(const char* name, std::uint32_t most) {
   const char* const text = std::getenv(name);
@@ -124,7 +127,8 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt) {
     rma::TcpOptions tcp{.listener = launch.listener_fd,
                         .key = launch.key,
                         .identity = own_identity,
-                        .threads = shape.workers};
+                        .threads = shape.workers,
+                        .dials_ahead = launch.domains.size() <= most_domains_dialled_ahead};
     for (const launch::Domain& peer : launch.domains) tcp.addresses.push_back(peer.address);
     return rma::make_tcp_transport(endpoint, tcp, clock);
   };
