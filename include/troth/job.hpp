@@ -23,6 +23,10 @@ struct report {
 // A file that was named when the job was submitted.
 [[nodiscard]] future<buffer<char>> input(const std::string& name);
 
+// Says how much of the job is done, from 0 to 1, for `troth wait`, `status` and the dashboard. Any task may
+// call it, and the largest value so far counts. It never changes a result.
+void progress(double fraction);
+
 namespace detail {
 
 // Starts a job's first task, from inside a task.

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cmath>
 
 namespace troth::cli {
 
@@ -16,6 +17,32 @@ namespace {
 std::string text_of(const Json& object, const char* key) {
   const Json value = object.value(key, Json(""));
   return one_line(value.is_string() ? value.get<std::string>() : value.dump());
+}
+
+// Such as "42%, about 3 min left", or "" if the program does not say.
+std::string share_done(const Json& job) {
+  const Json share = job.value("progress", Json());
+  const Json left = job.value("seconds_left", Json());
+  if (share.is_null()) return "";
+  const std::string percent = fmt::format("{:.0f}%", std::floor(100 * share.get<double>()));
+  if (left.is_null()) return percent;
+  const double seconds = left;
+  const std::string time = seconds < 100    ? fmt::format("{:.0f} s", std::ceil(seconds))
+                           : seconds < 6000 ? fmt::format("{:.0f} min", seconds / 60)
+                                            : fmt::format("{:.1f} h", seconds / 3600);
+  return fmt::format("{}, about {} left", percent, time);
+}
+
+// A line for the task functions that took most of the time, or "".
+std::string describe_functions(const Json& job, double work_seconds) {
+  constexpr std::size_t most = 5;
+  Names shares;
+  for (const Json& function : job.value("functions", Json::array())) {
+    const double percent = std::min(100.0, 100 * function.at("seconds").get<double>() / work_seconds);
+    if (percent >= 1 && shares.size() < most)
+      shares.push_back(fmt::format("{:.0f}% {}", percent, text_of(function, "name")));
+  }
+  return shares.empty() ? "" : fmt::format("of the time in tasks: {}\n", fmt::join(shares, ", "));
 }
 
 void print_table(const std::vector<Names>& rows) {
@@ -69,6 +96,7 @@ std::string StallWatch::hint_for(const Json& job) {
 
 std::string describe_progress(const Json& job) {
   std::string text = fmt::format("{} {:.1f} s", text_of(job, "state"), job.value("seconds", 0.0));
+  if (const std::string share = share_done(job); !share.empty()) text += ", " + share;
   if (job.contains("tasks_waiting")) {
     text +=
         fmt::format(", {} tasks run, {:.2f} GB", text_of(job, "tasks"), job.value("memory_bytes", 0.0) / 1e9);
@@ -82,15 +110,19 @@ std::string describe_progress(const Json& job) {
 
 std::string describe_efficiency(const Json& job) {
   const auto number = [&](const char* key) { return job.value(key, 0.0); };
-  const auto percent = [&](const char* key) {
-    return 100 * number(key) / (number("workers") * number("run_seconds"));
+  const auto percent = [&](double seconds) {
+    return 100 * seconds / (number("workers") * number("run_seconds"));
   };
+  const double work = number("work_seconds") - number("restored_work_seconds");
   return fmt::format(
       "work {:.3f} s, critical path {:.3f} s, parallelism {:.1f}\n"
-      "{} worker(s) for {:.3f} s{}: {:.0f}% in tasks, {:.0f}% network, {:.0f}% idle\n{}",
+      "{} worker(s) for {:.3f} s{}: {:.0f}% in tasks, {:.0f}% network, {:.0f}% idle{}\n{}{}",
       number("work_seconds"), number("path_seconds"), number("parallelism"), text_of(job, "workers"),
-      number("run_seconds"), number("attempts") > 1 ? " of the last attempt" : "", percent("work_seconds"),
-      percent("network_seconds"), percent("idle_seconds"), text_of(job, "advice"));
+      number("run_seconds"), number("attempts") > 1 ? " of the last attempt" : "", percent(work),
+      percent(number("network_seconds")), percent(number("idle_seconds")),
+      job.contains("system_seconds") ? fmt::format("; {:.2f} s of system time", number("system_seconds"))
+                                     : "",
+      describe_functions(job, work), text_of(job, "advice"));
 }
 
 void print_json(const Json& value) { print_text(keeper::to_text(value)); }
@@ -99,7 +131,7 @@ void print_jobs(const Json& jobs) {
   constexpr std::size_t max_cell = 60;
   std::vector<Names> rows{{"JOB", "STATE", "SECONDS", "ATTEMPTS", "COMMAND", "REMARK"}};
   for (const Json& job : jobs) {
-    Names remarks{text_of(job, "waiting"), text_of(job, "note"),
+    Names remarks{share_done(job), text_of(job, "waiting"), text_of(job, "note"),
                   text_of(job, "error").substr(0, 2 * max_cell)};
     std::erase(remarks, "");
     rows.push_back(
@@ -148,6 +180,10 @@ int print_outcome(const Json& job, bool as_json) {
     }
     if (job.value("copies_share_file_system", false))
       remark("these copies are on one file system, and would be lost together\n");
+  }
+  if (const auto unread = job.value("/unread_errors/count"_json_pointer, std::uint64_t{0}); unread > 0) {
+    remark("troth: {} error(s) that no task read, such as:\n", unread);
+    for (const Json& error : job["unread_errors"].at("first")) remark("  {}\n", one_line(error));
   }
   return done ? 0 : 1;
 }

@@ -126,6 +126,7 @@ int run(Options& options) {
   }
   Parcel parcel = wrap(options.job);
   if (!options.out.empty()) require_writable(options.out);
+  if (in_slurm) export_slurm_limits();
   OwnCluster cluster(options, parcel.submission, in_slurm);
   const fs::path job_folder = in_slurm ? make_slurm_job_folder(options.out, options.cluster.dir) : "";
   Client client(cluster.dir());

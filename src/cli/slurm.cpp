@@ -2,6 +2,9 @@
 
 #include <sys/wait.h>
 
+#include <cmath>
+#include <regex>
+
 #include "catalog/child_process.hpp"
 #include "cli/checkup.hpp"
 #include "cli/host.hpp"
@@ -64,14 +67,37 @@ Names allocated_nodes() {
   return nodes;
 }
 
+using Variables = std::map<std::string, std::string>;
+
+// sbatch exports what base/limits.hpp reads, but an srun that makes its own allocation does not.
+Variables missing_memory_limit() {
+  if (!variable("SLURM_MEM_PER_NODE").empty() || !variable("SLURM_MEM_PER_CPU").empty()) return {};
+  static const std::regex limit(R"(MinMemory(Node|CPU)=([0-9.]+)([MGT]))");
+  for (const std::string& word : ask_slurm({"scontrol", "show", "job", variable("SLURM_JOB_ID")})) {
+    std::smatch found;
+    if (!std::regex_match(word, found, limit)) continue;
+    const auto power = static_cast<int>(std::string_view("MGT").find(found.str(3)));
+    return {{found[1] == "Node" ? "SLURM_MEM_PER_NODE" : "SLURM_MEM_PER_CPU",
+             std::to_string(std::llround(std::ldexp(std::stod(found[2]), 10 * power)))}};
+  }
+  return {};
+}
+
+// Requires: no other thread runs yet.
+void export_all(const Variables& variables) {
+  for (const auto& [name, value] : variables)
+    ::setenv(name.c_str(), value.c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
+}
+
 // What the first task has decided.
 struct Plan {
   std::string job;
   std::string job_folder;
   std::string checkpoints;  // "" unless they outlive the allocation
+  Variables limits;
   HostOrder order;
 };
-TROTH_JSON(Plan, job, job_folder, checkpoints, order)
+TROTH_JSON(Plan, job, job_folder, checkpoints, limits, order)
 
 class Task {
  public:
@@ -137,6 +163,7 @@ class Task {
     plan_.job = parcel.submission.id;
     if (shared && parcel.submission.checkpoints)
       plan_.checkpoints = LastingCheckpoints::folder_for(checkpoint_root(), parcel.submission);
+    plan_.limits = missing_memory_limit();
     plan_.order.credentials = credentials_in(meeting_.folder()).pack();
     require_fit(lease_.dir(), cluster_.settings, step_.tasks);
     plan_.job_folder = make_slurm_job_folder(out_, cluster_.dir);
@@ -157,6 +184,7 @@ class Task {
 
   // Returns the keeper's address.
   std::string start_machine(const std::string& hint) {
+    export_all(plan_.limits);
     HostOrder order = plan_.order;
     order.name = step_.node;
     if (!plan_.checkpoints.empty()) order.settings.update(checkpoints_.emplace(plan_.checkpoints).settings());
@@ -262,6 +290,8 @@ std::optional<SlurmStep> current_slurm_step() {
 }
 
 bool in_slurm_job() { return !variable("SLURM_JOB_ID").empty(); }
+
+void export_slurm_limits() { export_all(missing_memory_limit()); }
 
 fs::path make_slurm_job_folder(const fs::path& out, const fs::path& dir) {
   const std::string array = variable("SLURM_ARRAY_JOB_ID");

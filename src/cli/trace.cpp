@@ -7,7 +7,7 @@
 #include <unordered_set>
 
 #include "cli/logs.hpp"
-#include "cli/trace_store.hpp"
+#include "cli/path_summary.hpp"
 #include "launch/trace_event.hpp"
 
 namespace troth::cli {
@@ -218,8 +218,9 @@ std::string write_tasks(TraceWriter& writer, const TraceStore& store, const Trac
   writer.write_path(drawn);
   writer.write_busy_workers(from, to);
 
-  std::string remarks = fmt::format("; the critical path has {} steps", path.size());
-  if (drawn.size() == filter.most_tasks / 4) remarks += fmt::format(", of which {} are drawn", drawn.size());
+  std::string remarks = "\n" + summarise_path(path);
+  if (drawn.size() == filter.most_tasks / 4)
+    remarks += fmt::format("\n{} of its steps are drawn", drawn.size());
   if (chosen <= filter.most_tasks) return remarks;
   return remarks +
          fmt::format(

@@ -184,13 +184,17 @@ std::vector<TraceStore::Segment> TraceStore::critical_path() const {
   std::optional<std::uint32_t> next = std::ranges::max_element(records_, {}, end_of) - records_.begin();
   std::unordered_set<std::uint32_t> seen;
   std::vector<Segment> path;
-  while (next && seen.insert(*next).second) {
+  while (next) {
+    seen.insert(*next);
     const TraceRecord& record = records_[*next];
     path.push_back(segment(*next));
+    const auto cause = [&](std::uint64_t task) {
+      const auto found = task != 0 ? names.find(task, record.start) : std::nullopt;
+      return found && !seen.contains(*found) ? found : std::nullopt;
+    };
     // A coroutine that resumes follows on from its own last segment.
-    auto parent = names.find(record.parent != 0 ? record.parent : record.task, record.start);
-    if (parent == next) parent.reset();
-    const auto maker = record.after != 0 ? names.find(record.after, record.start) : std::nullopt;
+    const auto parent = cause(record.parent != 0 ? record.parent : record.task);
+    const auto maker = cause(record.after);
     // A value that was made before the task was spawned only had to be fetched.
     next = maker && (!parent || end_of(records_[*maker]) > records_[*parent].start) ? maker : parent;
   }

@@ -78,6 +78,14 @@ struct Resumption {
 };
 TROTH_JSON(Resumption, checkpoint, identity)
 
+// What a job has done up to some point.
+struct Effort {
+  std::uint64_t tasks = 0;
+  double work_seconds = 0;
+  double fraction = -1;  // by the program's own word; negative if it gives none
+};
+TROTH_JSON(Effort, tasks, work_seconds, fraction)
+
 struct Copy {
   std::string machine;
   std::uint32_t node = 0;
@@ -98,20 +106,23 @@ struct JobRecord {
   Checkpoint checkpoint;
   double checkpoint_seconds = 0;  // of running that it would take to reach again
   double checkpoint_at = 0;
+  Effort checkpoint_effort;
   std::uint32_t checkpoints = 0;
   std::string identity;  // of the nodes that made the checkpoint
   std::map<std::string, std::uint32_t> crashes;
   std::uint32_t exits_since_checkpoint = 0;
   std::uint64_t earlier_tasks = 0;  // run by attempts that have ended
   double earlier_cpu_seconds = 0;
+  std::uint64_t earlier_network_bytes = 0;
   std::vector<Copy> copies;  // of the program and inputs until the job is done, and then of its result
   Blob result;
   Json figures = Json::object();
   Json history = Json::array();  // see History
 };
 TROTH_JSON(JobRecord, format, submission, sequence, submitted_at, state, error, attempts, checkpoint,
-           checkpoint_seconds, checkpoint_at, checkpoints, identity, crashes, exits_since_checkpoint,
-           earlier_tasks, earlier_cpu_seconds, copies, result, figures, history)
+           checkpoint_seconds, checkpoint_at, checkpoint_effort, earlier_network_bytes, checkpoints, identity,
+           crashes, exits_since_checkpoint, earlier_tasks, earlier_cpu_seconds, copies, result, figures,
+           history)
 
 inline bool has_ended(const std::string& state) { return state != "queued" && state != "running"; }
 
@@ -199,19 +210,21 @@ TROTH_JSON(Verdict, trouble, text, subject)
 // Shared pages lie between the most that one node touched and the sum of what all did.
 struct Usage {
   double cpu_seconds = 0;
+  double system_seconds = 0;  // the part of that in the kernel
   std::uint64_t private_bytes = 0;
   std::uint64_t least_shared_bytes = 0;
   std::uint64_t most_shared_bytes = 0;
 
   Usage& operator+=(const Usage& other) {
     cpu_seconds += other.cpu_seconds;
+    system_seconds += other.system_seconds;
     private_bytes += other.private_bytes;
     least_shared_bytes += other.least_shared_bytes;
     most_shared_bytes += other.most_shared_bytes;
     return *this;
   }
 };
-TROTH_JSON(Usage, cpu_seconds, private_bytes, least_shared_bytes, most_shared_bytes)
+TROTH_JSON(Usage, cpu_seconds, system_seconds, private_bytes, least_shared_bytes, most_shared_bytes)
 
 // One machine's share of an attempt. It changes a fixed number of times.
 struct Share {
@@ -253,6 +266,8 @@ struct Tally {
   std::uint64_t memory_bytes = 0;
   std::uint64_t network_bytes = 0;
   double cpu_seconds = 0;
+  double work_seconds = 0;
+  double fraction = -1;
   std::string note;
   std::int64_t epoch = -1;
   // One bit for each machine whose parts of `epoch` all have two copies. A count would be wrong while a
@@ -260,8 +275,8 @@ struct Tally {
   std::vector<std::uint64_t> safe;
   std::int64_t failed_epoch = -1;
 };
-TROTH_JSON(Tally, attempt, tasks, task_rate, waiting, ready, memory_bytes, network_bytes, cpu_seconds, note,
-           epoch, safe, failed_epoch)
+TROTH_JSON(Tally, attempt, tasks, task_rate, waiting, ready, memory_bytes, network_bytes, cpu_seconds,
+           work_seconds, fraction, note, epoch, safe, failed_epoch)
 
 using Tallies = std::map<std::string, Tally>;
 

@@ -241,6 +241,8 @@ void merge(Tally& into, const Tally& other) {
   into.memory_bytes += other.memory_bytes;
   into.network_bytes += other.network_bytes;
   into.cpu_seconds += other.cpu_seconds;
+  into.work_seconds += other.work_seconds;
+  into.fraction = std::max(into.fraction, other.fraction);
   if (into.note.empty()) into.note = other.note;
   into.failed_epoch = std::max(into.failed_epoch, other.failed_epoch);
   if (other.epoch > into.epoch) {

@@ -1,4 +1,4 @@
-// Turns the backtrace of a `crashed` message into one for people.
+// Turns the names of functions, and the backtrace of a `crashed` message, into text for people.
 #pragma once
 
 #include <cxxabi.h>
@@ -9,6 +9,18 @@
 #include <string>
 
 namespace troth::launch {
+
+// A task's function, without template arguments.
+inline std::string short_function_name(std::string_view name) {
+  std::string bare;
+  int depth = 0;
+  for (const char each : name) {
+    depth += each == '<' ? 1 : 0;
+    if (depth == 0) bare += each;
+    depth -= each == '>' && depth > 0 ? 1 : 0;
+  }
+  return bare.empty() ? std::string(name) : bare;
+}
 
 // Each line of `frames` is a function's symbol, and perhaps a space and its place.
 inline std::string readable_backtrace(const std::string& frames) {

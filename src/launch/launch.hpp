@@ -9,7 +9,8 @@
 //
 // Node to keeper, by "type":
 //   started      {pids: [one for each node], identity}  identity: build and numerical fingerprint
-//   progress     {tasks, waiting, ready, memory_bytes, network_bytes, note, nodes, hot}
+//   progress     {tasks, waiting, ready, memory_bytes, network_bytes, work_seconds, fraction, note,
+//                 nodes, hot}  `fraction` is the most given to troth::progress here, or -1. It is sent
 //                twice a second, from the agent, so it is also the sign of life. `note` is "" or
 //                something for `status` to show, such as why checkpoints are held up.
 //                nodes: [{node, workers, tasks, ready, busy}], where `busy` is the share, from 0 to 1, of its
@@ -32,7 +33,8 @@
 //   failed       {error}              the job's own error, which another attempt would only repeat
 //   done         {text_file, files: [{name, path}], tasks, restored_tasks, leaked_promises, network_bytes,
 //                 network_packets, peak_heap_bytes, workers, run_seconds, work_seconds, path_seconds,
-//                 network_seconds}  from domain 0, with totals over the attempt.
+//                 network_seconds, bytes_read, functions: [{name, seconds}]}
+//                 from domain 0, with totals over the attempt.
 //                The files are in result_dir and are not synced; file_names.hpp has the form of a name.
 //                `tasks` counts the finished run,
 //                of which `restored_tasks` had been run before the checkpoint that this attempt began from.

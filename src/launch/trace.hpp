@@ -12,6 +12,9 @@
 
 namespace troth::launch {
 
+// The name of a job's first task.
+inline constexpr std::uint64_t entry_task = 1;
+
 // One segment: a plain task, or a coroutine from where it resumed until it had to wait again.
 struct TraceRecord {
   // A record of this kind is a comparison of clocks. It began at `start` and took `duration`, and halfway
@@ -20,7 +23,7 @@ struct TraceRecord {
 
   std::uint64_t task = 0;    // its name, which all segments of a coroutine share
   std::uint64_t parent = 0;  // the task that spawned it; 0 for a coroutine that resumes
-  std::uint64_t after = 0;   // the maker of the last value that it waited for; 0 if it did not wait
+  std::uint64_t after = 0;   // the maker of the value that it got last; 0 if it has no inputs
   std::int64_t priority = 0;
   std::int64_t start = 0;
   std::int64_t duration = 0;

@@ -85,6 +85,13 @@ class Browser:
         move = {"type": "pointerMove", "x": round(box["left"] + x), "y": round(box["top"] + y)}
         self.call("/actions", {"actions": [{"type": "pointer", "id": "mouse", "actions": [move]}]})
 
+    def tap(self, selector: str, x: int, y: int) -> None:
+        box = self.run("return document.querySelector(arguments[0]).getBoundingClientRect().toJSON()", selector)
+        move = {"type": "pointerMove", "x": round(box["left"] + x), "y": round(box["top"] + y)}
+        steps = [move, {"type": "pointerDown", "button": 0}, {"type": "pointerUp", "button": 0}]
+        finger = {"type": "pointer", "id": "finger", "parameters": {"pointerType": "touch"}, "actions": steps}
+        self.call("/actions", {"actions": [finger]})
+
     def complaints(self) -> list[str]:
         """Errors of scripts, refusals by the content policy and failed fetches, since the last call."""
         return [entry["message"] for entry in self.call("/se/log", {"type": "browser"}) if entry["level"] == "SEVERE"]

@@ -46,6 +46,8 @@ TEST(EventLog, AnAttemptThatStopsToGrowHasNotFailed) {
 
 TEST(EventLog, MachinesThatFailTogetherMakeOneSmallEvent) {
   EventLog event_log;
+  for (int machine = 1; machine <= 1000; ++machine)
+    note_member(event_log, "m" + std::to_string(machine), "a", "up", 0);
   event_log.note_coordinator("m0", 1, 1);
   for (int machine = 1; machine <= 1000; ++machine)
     note_member(event_log, "m" + std::to_string(machine), "a", "down", 5 + machine * 1e-3);
@@ -53,6 +55,29 @@ TEST(EventLog, MachinesThatFailTogetherMakeOneSmallEvent) {
   ASSERT_EQ(events.size(), 1U);
   EXPECT_EQ(events[0]["count"], 1000);
   EXPECT_LT(events.dump().size(), 200U);
+}
+
+TEST(EventLog, ALossKeepsItsTimeThroughElectionsAndManyJobs) {
+  EventLog elder;
+  note_member(elder, "m1", "a", "up", 1);
+  elder.note_coordinator("m0", 1, 1);
+  note_member(elder, "m1", "a", "down", 10);
+  elder.note_entry(board_key(member_prefix, "m1"), nullptr, 20);
+  note_member(elder, "m1", "a", "down", 21);
+  for (int job = 0; job < 1000; ++job) {
+    const Json order = Order{.token = "t"};
+    elder.note_entry("order/" + std::to_string(job), &order, 30);
+  }
+  EventLog newcomer;
+  newcomer.note_coordinator("m2", 3, 40);
+  note_member(newcomer, "m1", "a", "down", 41);
+  newcomer.inherit(Json(elder.before(newcomer.since())));
+  for (const EventLog& log : {elder, newcomer}) {
+    auto events = log.to_json()["events"].get<std::vector<EventLog::Event>>();
+    std::erase_if(events, [](const EventLog::Event& event) { return event.kind != "down"; });
+    ASSERT_EQ(events.size(), 1U);
+    EXPECT_EQ(events.front().at, 10);
+  }
 }
 
 TEST(EventLog, ADayFitsWithNothingLostAndTheLastMinuteInDetail) {

@@ -6,7 +6,7 @@ import time
 import unittest
 
 from browser import INSTALLED, Browser
-from harness import eventually
+from harness import BIN, eventually
 from watching import ERROR, JOB, LABELS, PROGRAM, WatchingTest
 
 # How many pixels of a canvas have one of the style sheet's colours.
@@ -113,6 +113,28 @@ class PageTest(WatchingTest):
 
         self.troth("down")
         self.await_text("#problem", "is not running", "This is how it stood at")
+
+    def test_one_long_job_among_short_ones_on_a_small_screen(self) -> None:
+        self.up(4)
+        self.open_dashboard()
+        self.browser.open(self.link)
+        patient = BIN.parent / "tests" / "patient"
+        self.troth("submit", "--id", "long", "--machines", 1, "--", patient, "advance", 0, self.release_file)
+        self.await_text("#jobs", "%", "left")
+        self.await_text("#busy-detail", "of 4, in 4 nodes")
+        self.assertLessEqual(int(eventually("it is busy", lambda: self.browser.text("#busy").strip("–%"))), 25)
+        self.browser.tap("#heat-map", 20, 40)
+        self.await_text("#tip", "m0")
+        self.browser.tap("h1", 2, 2)
+        self.assertEqual(self.browser.text("#tip"), "")
+
+        for job in [self.submit(options=("--machines", 1)) for _ in range(21)]:
+            self.wait(job)
+        self.troth("cancel", "long")
+        self.await_text("#jobs tbody tr", "long", "cancelled")
+        self.browser.resize(1280, 600)
+        self.assertLess(self.browser.run("return jobs.tBodies[0].rows[0].getBoundingClientRect().bottom"), 600)
+        self.keep_picture("laptop")
 
     def test_the_page_asks_for_a_token_that_the_link_lacks(self) -> None:
         self.up()

@@ -5,6 +5,7 @@
 
 #include "cli/trace_store.hpp"
 #include "keeper/coordinator/efficiency.hpp"
+#include "keeper/coordinator/job_progress.hpp"
 
 namespace troth {
 namespace {
@@ -24,8 +25,8 @@ bool advises(const Json& measures, std::string_view words) {
 }
 
 TEST(Efficiency, AdviceNamesWhatLimitsTheJob) {
-  EXPECT_TRUE(
-      advises({{"work_seconds", 90}}, "would help: the workers were busy, and there is work for up to 900"));
+  EXPECT_TRUE(advises({{"work_seconds", 90}},
+                      "would probably help: the workers were busy, and there is work for up to 900"));
   EXPECT_TRUE(advises({{"work_seconds", 90}, {"path_seconds", 9}}, "would not help: the critical path"));
   EXPECT_TRUE(advises({{"work_seconds", 90}, {"path_seconds", 6}}, "would help little: the critical path"));
   EXPECT_TRUE(
@@ -33,6 +34,44 @@ TEST(Efficiency, AdviceNamesWhatLimitsTheJob) {
   EXPECT_TRUE(advises({{"work_seconds", 30}, {"network_seconds", 10}}, "idle 60% of the time"));
   EXPECT_TRUE(advises({{"work_seconds", 30}, {"tasks", 3e8}}, "at 100 ns each"));
   EXPECT_TRUE(advises({{"work_seconds", 1}, {"run_seconds", 0.1}}, "took only 0.10 s"));
+}
+
+TEST(Efficiency, BusyWorkersAreNotEnoughToAdviseMoreMachines) {
+  const auto advice_with = [](const keeper::Usage& usage) {
+    Json figures{
+        {"workers", 10}, {"run_seconds", 10}, {"work_seconds", 90}, {"tasks", 1000}, {"path_seconds", 0.1}};
+    keeper::judge_efficiency(figures, usage);
+    return figures["advice"].get<std::string>();
+  };
+  EXPECT_TRUE(
+      advice_with({.cpu_seconds = 95, .system_seconds = 5}).starts_with("More machines would probably help"));
+  EXPECT_NE(advice_with({.cpu_seconds = 95, .system_seconds = 60}).find("kernel took 60%"),
+            std::string::npos);
+  EXPECT_NE(advice_with({.cpu_seconds = 300}).find("threads of their own"), std::string::npos);
+  EXPECT_NE(advice_with({.cpu_seconds = 9}).find("only 10% of their time"), std::string::npos);
+  EXPECT_TRUE(advises({{"work_seconds", 90}, {"bytes_read", 450e9}}, "5.0 GB for each second"));
+  EXPECT_TRUE(
+      advises({{"work_seconds", 90}, {"bytes_read", 135e9}}, "second machine may slow it: if a tenth"));
+  EXPECT_TRUE(advises({{"work_seconds", 90}, {"bytes_read", 135e9}, {"machines", 2}}, "probably help"));
+  EXPECT_TRUE(
+      advises({{"work_seconds", 90}, {"tasks", 9e7}}, "second machine may slow it: tasks take 1.0 us"));
+}
+
+TEST(JobProgress, TheEndIsJudgedByThisAttemptsPace) {
+  using std::chrono::seconds;
+  keeper::JobProgress progress({.tasks = 110, .work_seconds = 11, .fraction = 0.5});
+  const auto at = [&](int second) {
+    Json summary = Json::object();
+    progress.describe(summary, Instant(seconds(second)));
+    return summary;
+  };
+  EXPECT_EQ(at(0), (Json{{"tasks", 110}, {"progress", 0.5}, {"seconds_left", nullptr}}));
+  progress.note_restored(100);
+  progress.note({.tasks = 10, .fraction = 0.625}, Instant(seconds(10)));
+  progress.note({.tasks = 20, .work_seconds = 2, .fraction = 0.75}, Instant(seconds(20)));
+  EXPECT_EQ(at(25), (Json{{"tasks", 120}, {"progress", 0.75}, {"seconds_left", 15.0}}));
+  EXPECT_TRUE(at(41)["seconds_left"].is_null());
+  EXPECT_DOUBLE_EQ(progress.total().work_seconds, 12);
 }
 
 TEST(Efficiency, ParallelismCountsTheWorkBeforeTheCheckpoint) {

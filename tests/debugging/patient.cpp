@@ -3,6 +3,7 @@
 // Usage: patient CASE NUMBER [FILE]. A case that stalls does so until FILE exists.
 #include <sys/syscall.h>
 #include <unistd.h>
+#include <cmath>
 
 #include <chrono>
 #include <cstdio>
@@ -144,6 +145,26 @@ future<int> ship(int hops) {
   return spawn<size_of>(bytes);
 }
 
+// Claims a thousandth more at each step, until the file exists.
+future<int> advance(int step, const std::string& release) {
+  if (std::filesystem::exists(release)) return troth::ready<int>(0);
+  troth::progress(std::min(step, 900) / 1000.0);
+  troth::progress(std::nan(""));
+  return spawn<advance>(on(step), spawn<nap>(on(step), step + 1, 10), release);
+}
+
+int complain() { throw std::runtime_error("the matrix is singular"); }
+int successor(int number) { return number + 1; }
+
+// Each level has a value that is set long before it is read, a coroutine that waits, and a plain task.
+troth::task<int> braid(int levels) {
+  if (levels == 0) co_return 0;
+  const future<int> early = spawn<successor>(on(levels), 0);
+  const int inner = co_await spawn<braid>(on(levels + 1), levels - 1);
+  const int sum = inner + co_await early;
+  co_return co_await spawn<nap>(on(levels + 2), sum, 1);
+}
+
 future<int> root(std::vector<std::string> arguments) {
   const std::string name = arguments.at(0);
   const int number = std::stoi(arguments.at(1));
@@ -159,6 +180,9 @@ future<int> root(std::vector<std::string> arguments) {
   if (name == "cycle") spawn<slow>(on(2), release);
   if (name == "restored") spawn<tick>(on(2), 0);
   if (name == "cycle" || name == "restored") return cycle(number);
+  if (name == "advance") return advance(number, release);
+  if (name == "braid") return spawn<braid>(number);
+  if (name == "unread") spawn<complain>();
   if (name == "ship") return ship(number);
   if (name == "crash")
     return spawn<faulty>({.place = troth::on_node(troth::nodes() - 1), .pinned = true}, number);

@@ -207,6 +207,46 @@ class ReportTest(PatientTest):
         self.assertIn("would not help: the critical path", report["advice"])
         self.assertIn(report["advice"], self.attempt("wait", "--dir", self.dir, report["id"])[2])
 
+    def test_time_is_given_by_function(self) -> None:
+        report = self.report_of("wide", 60)
+        self.assertEqual(report["functions"][0]["name"], "nap")
+        self.assertGreaterEqual(report["functions"][0]["seconds"], 0.6)
+        self.assertLessEqual(report["system_seconds"], report["cpu_seconds"])
+        self.assertRegex(self.attempt("wait", "--dir", self.dir, report["id"])[2], r"system time\n.*\d% nap")
+
+    def test_an_unread_error_is_printed(self) -> None:
+        self.assertIn("singular", self.attempt("wait", "--dir", self.dir, self.admit("unread", 1))[2])
+
+    def test_progress_and_work_outlast_an_attempt(self) -> None:
+        silent = self.admit("hog", 1)
+        eventually("it runs", lambda: self.job(silent).get("tasks"))
+        self.assertIsNone(self.job(silent)["progress"])
+        self.troth("cancel", silent)
+
+        self.environment["TROTH_CHECKPOINT_MS"] = "200"
+        job = self.admit("advance", 0)
+        eventually("an end is foreseen", lambda: self.job(job).get("seconds_left"))
+        self.assertRegex(self.troth("status"), r"running .* \d+%")
+        self.assertRegex(self.attempt("wait", "--dir", self.dir, job, "--timeout", 0.1)[2], r"running .*, \d+%")
+        self.await_checkpoint(job)
+        before = self.job(job)
+        self.await_checkpoint(job)
+        self.await_checkpoint(job)
+        self.kill_machines(next(name for name in ("m1", "m2") if name != self.status()["coordinator"]))
+
+        def has_resumed() -> bool:
+            now = self.job(job)
+            for key in ("tasks", "progress"):
+                self.assertGreaterEqual(now.get(key, before[key]), before[key], now)
+            return bool(now and now["attempts"] > 1 and now["history"][-1]["running_at"])
+
+        eventually("it has resumed", has_resumed)
+        self.release()
+        report = self.wait(job)
+        self.assertGreater(report["restored_work_seconds"], 0)
+        self.assertGreater(report["work_seconds"], report["restored_work_seconds"])
+        self.assertGreaterEqual(report["network_bytes"], before["network_bytes"])
+
     def test_tasks_on_one_machine_leave_the_others_idle(self) -> None:
         report = self.report_of("lopsided", 200)
         self.assertGreaterEqual(report["work_seconds"], 2)
@@ -243,6 +283,16 @@ class TraceTest(PatientTest):
         arrows = [(task_under(starts[event["id"]]), task_under(event)) for event in events if event["ph"] == "f"]
         for arrow in zip(naps, naps[1:]):
             self.assertIn(arrow, arrows)
+
+    def test_the_critical_path_is_whole_through_coroutines(self) -> None:
+        job = self.admit("braid", 100, "--trace")
+        self.assertEqual(self.wait(job)["result"], "200")
+        self.assertRegex(self.troth("trace", job), r"from the job's first task:(.|\n)* 100 x .* running: nap")
+        tasks = [event for event in self.events_of(job) if event["ph"] == "X"]
+        self.assertEqual([task["cat"] for task in tasks if task["name"] == "nap"], ["critical"] * 100)
+        names = {task["args"]["task"] for task in tasks}
+        orphans = [task for task in tasks if not names & {task["args"]["parent"], task["args"]["after"]}]
+        self.assertEqual([task["args"]["task"] for task in orphans], ["1"])
 
     def test_filters(self) -> None:
         job = self.admit("wide", 300, "--trace")

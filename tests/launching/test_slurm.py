@@ -119,7 +119,10 @@ class StepsTest(SlurmTest):
     def test_the_allotment_holds_without_cgroups(self) -> None:
         self.assertEqual(json.loads(self.step("-- guest sum", "--nodes=3 -c2").stdout)["workers"], 6)
         for options in ("--mem=1280", "--mem-per-cpu=640 -c2"):
-            self.assertIn("1.0 GiB for a job", self.ada(f"srun {options} troth doctor").stdout)
+            self.assertIn("1.0 GiB for a job", self.ada(f"salloc {options} srun troth doctor").stdout)
+        for nodes in (1, 2):
+            step = self.step("-- guest variable SLURM_MEM_PER_NODE", f"--nodes={nodes} --mem=2G")
+            self.assertEqual(json.loads(step.stdout)["result"], "2048")
 
     def test_a_failure_ends_every_task(self) -> None:
         self.ada("mkdir -m 555 closed")

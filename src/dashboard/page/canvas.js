@@ -31,13 +31,18 @@ export function addTip(canvas, describe) {
     tip.style.left = `${Math.max(0, Math.min(pointer.clientX + 14, innerWidth - tip.offsetWidth - 20))}px`;
     tip.style.top = `${Math.min(pointer.clientY + 14, innerHeight - tip.offsetHeight)}px`;
   };
-  canvas.addEventListener("pointermove", ({ offsetX, offsetY, clientX, clientY }) => {
+  const point = ({ offsetX, offsetY, clientX, clientY }) => {
     pointer = { offsetX, offsetY, clientX, clientY };
     refresh();
-  });
-  canvas.addEventListener("pointerleave", () => {
+  };
+  const leave = () => {
+    if (pointer) tip.hidden = true;
     pointer = null;
-    tip.hidden = true;
-  });
+  };
+  canvas.addEventListener("pointermove", point);
+  canvas.addEventListener("pointerdown", point);
+  // A finger leaves as it is lifted, so its tip stays until the next touch or scroll.
+  canvas.addEventListener("pointerleave", ({ pointerType }) => pointerType === "touch" || leave());
+  for (const type of ["pointerdown", "scroll"]) addEventListener(type, leave, { capture: true });
   return refresh;
 }

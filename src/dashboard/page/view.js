@@ -5,6 +5,7 @@ import { Timeline, periods } from "./timeline.js";
 
 const element = (id) => document.getElementById(id);
 const hasEnded = (job) => job.state !== "queued" && job.state !== "running";
+const endOf = (job) => job.submitted_at + job.seconds;
 
 // Text that has not changed is left alone, so that it can be selected and copied.
 function setText(node, text) {
@@ -27,6 +28,7 @@ function fillTable(id, rows, otherwise) {
       if (!cell.firstChild) cell.append(document.createElement("span"), document.createElement("small"));
       cell.className = style;
       cell.title = style === "name" ? text : "";
+      if (style === "bar") cell.style.setProperty("--share", text);
       setText(cell.firstChild, text);
       setText(cell.lastChild, below);
     });
@@ -60,7 +62,7 @@ function eventsOf({ history, jobs }) {
     const ofJob = kind === "attempt" || kind === "stop";
     return { at, kind, text: ofJob ? `job ${subjects[0]}: ${text}` : `${listed(subjects, total)} ${text}` };
   });
-  const ends = jobs.filter(hasEnded).map((job) => ({ at: job.submitted_at + job.seconds, kind: job.state, text: `job ${job.id}: ${job.state}` }));
+  const ends = jobs.filter(hasEnded).map((job) => ({ at: endOf(job), kind: job.state, text: `job ${job.id}: ${job.state}` }));
   return [...noted, ...ends.filter(({ at }) => at >= history.since)].sort((left, right) => left.at - right.at).reverse();
 }
 
@@ -74,10 +76,12 @@ function showFigures({ jobs, job_counts: counts }, machines) {
   };
   figure("rate", count(total((each) => sum(each.task_rate))), `${count(ofJobs("tasks_ready"))} ready, ${count(ofJobs("tasks_waiting"))} waiting`);
 
-  const workers = total((each, machine) => machine.nodes * machine.workers);
+  // Machines that run no job count as idle.
+  const present = machines.filter((machine) => machine.activity || machine.state === "up");
+  const workers = sum(present.map((machine) => machine.nodes * machine.workers));
   const known = workers > 0 && working.every(({ activity }) => activity.busy_percent[0] >= 0);
   figure("busy", known ? percent(total((each, machine) => sum(each.busy_percent) * machine.workers) / workers) : "–",
-         workers > 0 ? `of ${exact(workers)}, in ${plural(total((each, machine) => machine.nodes), "node")}` : "none at work");
+         `of ${exact(workers)}, in ${plural(sum(present.map((machine) => machine.nodes)), "node")}`);
 
   const budget = total((each) => each.budget_bytes);
   figure("memory", bytes(total((each) => each.memory_bytes)), budget > 0 ? `of ${bytes(budget)}` : "none in use");
@@ -90,13 +94,20 @@ function showFigures({ jobs, job_counts: counts }, machines) {
   figure("running", exact(counts.running), others.map((state) => `${exact(counts[state])} ${state}`).join(", ") || "no others");
 }
 
+function progressOf({ progress, seconds_left: left }) {
+  if (typeof progress !== "number") return [""];
+  return [percent(Math.floor(progress * 100)), "bar", typeof left === "number" ? `about ${duration(left)} left` : ""];
+}
+
 function showJobs({ jobs, job_counts: counts, activity }) {
   const number = (value, show) => [value === undefined ? "" : show(value), "number"];
   const rateOf = (job) => sum(activity.machines.filter((each) => each.job === job.id).map((each) => sum(each.task_rate)));
   const inState = (state) => jobs.filter((job) => job.state === state);
-  fillTable("jobs", [...inState("running"), ...inState("queued"), ...jobs.filter(hasEnded).reverse()].map((job) => [
+  const ended = jobs.filter(hasEnded).sort((left, right) => endOf(right) - endOf(left));
+  fillTable("jobs", [...inState("running"), ...inState("queued"), ...ended].map((job) => [
     [job.id, "name"],
     [job.state, job.state],
+    progressOf(job),
     [`${job.program} ${job.arguments}`, "text", job.error || job.waiting || job.note || job.advice],
     number(job.seconds, duration),
     number(job.tasks, count),

@@ -336,19 +336,20 @@ Json Coordinator::status(const Json& request) const {
   return status;
 }
 
-// In order of submission: those that run, the first `most` that are queued, and the last `most` that ended.
+// In order of submission: those that run, the first `most` that are queued, and the `most` that ended last.
 Json Coordinator::list_jobs(std::size_t most) const {
   std::map<std::uint64_t, const Job*> in_order;
-  std::size_t ended_left = 0;
+  std::multimap<double, const Job*> latest_ended;
   for (const auto& [id, job] : jobs_) {
     if (job->accepted()) in_order[job->record().sequence] = job.get();
-    if (job->ended()) ++ended_left;
+    if (!job->ended() || most >= jobs_.size()) continue;
+    latest_ended.emplace(job->record().submitted_at + job->record().figures.value("seconds", 0.0), job.get());
+    if (latest_ended.size() <= most) continue;
+    in_order.erase(latest_ended.extract(latest_ended.begin()).mapped()->record().sequence);
   }
   Json jobs = Json::array();
   for (std::size_t queued = 0; const auto& [sequence, job] : in_order) {
-    const bool left_out =
-        job->ended() ? ended_left-- > most : job->record().state == "queued" && ++queued > most;
-    if (!left_out) jobs.push_back(summary_of(*job));
+    if (job->record().state != "queued" || ++queued <= most) jobs.push_back(summary_of(*job));
   }
   return jobs;
 }

@@ -54,11 +54,19 @@ Job::Job(Leadership& leadership, JobRecord record, bool accepted)
     if (!previous_.empty()) last_failure_ = "the coordinator changed";
     if (const Tally tally = leadership.tree.last_total(id);
         tally.attempt == record_.attempts && !previous_.empty()) {
-      record_.earlier_tasks += tally.tasks;
-      record_.earlier_cpu_seconds += tally.cpu_seconds;
+      note_spent(tally);
     }
   }
   history().end(stopped_because.empty() ? "the coordinator changed" : stopped_because, unix_seconds());
+}
+
+// `tally` is the last of an attempt that is over.
+void Job::note_spent(const Tally& tally) {
+  record_.earlier_tasks += tally.tasks;
+  record_.earlier_cpu_seconds += tally.cpu_seconds;
+  record_.earlier_network_bytes += tally.network_bytes;
+  if (tally.fraction >= 0)
+    record_.checkpoint_effort.fraction = std::max(record_.checkpoint_effort.fraction, 0.0);
 }
 
 void Job::save(Action then) {
@@ -86,7 +94,10 @@ void Job::advance(const Tally& tally) {
     not_before_ = up == leadership_.roster.entries().size() ? now() : now() + 1s;
   }
   if (!current_ || has_ended(record_.state)) return;
-  if (tally.attempt == record_.attempts) current_->tally = tally;
+  if (tally.attempt == record_.attempts) {
+    current_->tally = tally;
+    current_->progress.note(tally, now());
+  }
   if (current_->signal.finishing) return finish();
   drive();
 }
@@ -130,9 +141,10 @@ void Job::finish() {
   figures["peak_bytes"] = usage.private_bytes + std::clamp(figures.value("peak_heap_bytes", std::uint64_t{0}),
                                                            usage.least_shared_bytes, usage.most_shared_bytes);
   if (start_seconds_) figures["start_seconds"] = *start_seconds_;
-  judge_efficiency(figures);
+  figures["network_bytes"] = record_.earlier_network_bytes + figures.value("network_bytes", std::uint64_t{0});
   figures["cores"] = current_->run.cores();
   figures["machines"] = current_->run.order().working;
+  judge_efficiency(figures, usage, current_->progress.at_start().work_seconds);
   record_.copies = result_->copies();
   end("done", "");
 }
@@ -212,13 +224,13 @@ Json Job::summary() const {
     summary[current_ || (accepted_ && !inputs_->out_of_reach()) ? "note" : "waiting"] =
         "the program and inputs need two copies: " + inputs_->problem();
   }
+  (current_ ? current_->progress : JobProgress(record_.checkpoint_effort)).describe(summary, now());
   if (!current_) return summary;
   const Tally& tally = current_->tally;
-  summary.update({{"tasks", tally.tasks},
-                  {"tasks_waiting", tally.waiting},
+  summary.update({{"tasks_waiting", tally.waiting},
                   {"tasks_ready", tally.ready},
                   {"memory_bytes", tally.memory_bytes},
-                  {"network_bytes", tally.network_bytes},
+                  {"network_bytes", record_.earlier_network_bytes + tally.network_bytes},
                   {"cpu_seconds", record_.earlier_cpu_seconds + tally.cpu_seconds},
                   {"cores", current_->run.cores()},
                   {"machines", current_->run.order().working}});

@@ -9,6 +9,7 @@
 
 #include "keeper/coordinator/blob_replicator.hpp"
 #include "keeper/coordinator/history.hpp"
+#include "keeper/coordinator/job_progress.hpp"
 #include "keeper/coordinator/run.hpp"
 
 namespace troth::keeper {
@@ -53,6 +54,7 @@ class Job {
   void settle_checkpoint();
   void finish();
   void note_running();
+  void note_spent(const Tally& tally);
   void note_casualties();
   void stop(const std::string& reason);
   void end(const std::string& state, const std::string& error);
@@ -65,6 +67,7 @@ class Job {
     Run run;
     Instant began;
     Signal signal;
+    JobProgress progress;
     std::uint32_t domains = 0;  // 0 until it is laid out
     std::string identity;       // "" until every machine has shown the same one
     Duration start_up{};

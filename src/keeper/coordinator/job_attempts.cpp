@@ -96,8 +96,10 @@ void Job::start(const Names& usable, const Names& all) {
   history().begin(order.attempt, order.working, unix_seconds());
   order.token = security::random_hex(8);
   record_.state = "running";
-  current_.emplace(
-      Current{Run(leadership_.roster, order), now(), {.attempt = order.attempt, .committed = order.restore}});
+  current_.emplace(Current{Run(leadership_.roster, order),
+                           now(),
+                           {.attempt = order.attempt, .committed = order.restore},
+                           JobProgress(record_.checkpoint_effort)});
   waiting_ = "starting an attempt";
   log_line(
       fmt::format("job {}: attempt {} on {} machines", record_.submission.id, order.attempt, order.working));
@@ -310,6 +312,7 @@ void Job::settle_checkpoint() {
   record_.checkpoint_seconds =
       current_->restored_seconds + std::chrono::duration<double>(now() - current_->began).count();
   record_.checkpoint_at = unix_seconds();
+  record_.checkpoint_effort = current_->progress.total();
   root_at_.reset();
   record_.identity = current_->identity;
   record_.exits_since_checkpoint = 0;
@@ -332,7 +335,9 @@ void Job::settle_checkpoint() {
 // Requires: every machine has started its nodes.
 void Job::note_running() {
   const std::int64_t restored = current_->restores ? current_->run.share_of(0)->restored_tasks : 0;
-  if (restored >= 0) history().note_running(static_cast<std::uint64_t>(restored), unix_seconds());
+  if (restored < 0) return;
+  history().note_running(static_cast<std::uint64_t>(restored), unix_seconds());
+  current_->progress.note_restored(static_cast<std::uint64_t>(restored));
 }
 
 void Job::note_casualties() {
@@ -351,8 +356,7 @@ void Job::stop(const std::string& reason) {
   if (!reason.empty())
     log_line(fmt::format("job {}: attempt {} stops: {}", record_.submission.id, record_.attempts, reason));
   last_failure_ = waiting_ = reason;
-  record_.earlier_tasks += current_->tally.tasks;
-  record_.earlier_cpu_seconds += current_->tally.cpu_seconds;
+  note_spent(current_->tally);
   // The order that matters is the one in which the checkpoint was made.
   if (current_->domains > 0 || previous_.empty()) {
     previous_ = current_->run.order().machines;

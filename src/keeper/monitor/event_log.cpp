@@ -28,15 +28,12 @@ void EventLog::note_entry(const std::string& key, const Json* value, double at) 
 }
 
 void EventLog::note_member(const std::string& name, const Json* value, double at) {
-  if (value == nullptr) {
-    members_.erase(name);
-    return;
-  }
+  if (value == nullptr) return;  // a new coordinator lists it again, and that is no news
   const Presence after = *value;
   if (after.state == "suspect") return;  // a new coordinator suspects everybody for a moment
   const Presence before = std::exchange(members_[name], after);
   if (after.state == "down") {
-    if (before.state != "down") add({at, "down", {name}, 1, "went down"});
+    if (before.state == "up") add({at, "down", {name}, 1, "went down"});
   } else if (before.state != "up") {
     add({at, "up", {name}, 1, before.state.empty() ? "joined" : "came back"});
   } else if (before.boot != after.boot) {
@@ -92,7 +89,36 @@ void EventLog::add(Event event) {
     return;
   }
   events_.push_back(std::move(event));
-  if (events_.size() > max_events) events_.pop_front();
+  if (events_.size() > max_events) drop_an_event();
+}
+
+// A stream of short jobs must not push out the failures.
+void EventLog::drop_an_event() {
+  const auto older_half = events_.begin() + max_events / 2;
+  const auto routine = std::ranges::find(events_.begin(), older_half, "attempt", &Event::kind);
+  events_.erase(routine != older_half ? routine : events_.begin());
+}
+
+EventLog::Past EventLog::before(double time) const {
+  // Keepers that started together differ by a moment, in which nothing happened.
+  if (!has_begun() || since_ > time - crowd_seconds) return {};
+  Past past{.since = since_};
+  std::ranges::copy_if(events_, std::back_inserter(past.events),
+                       [&](const Event& event) { return event.at < time; });
+  std::ranges::copy_if(spans_, std::back_inserter(past.spans),
+                       [&](const Span& span) { return span.to < time; });
+  return past;
+}
+
+void EventLog::inherit(Past past) {
+  if (past.since == 0 || past.since >= since_) return;
+  std::erase_if(past.events, [&](const Event& event) { return event.at >= since_; });
+  std::erase_if(past.spans, [&](const Span& span) { return span.to >= since_; });
+  since_ = past.since;
+  events_.insert(events_.begin(), past.events.begin(), past.events.end());
+  spans_.insert(spans_.begin(), past.spans.begin(), past.spans.end());
+  while (events_.size() > max_events) drop_an_event();
+  while (spans_.size() > max_spans) merge_two_spans();
 }
 
 void EventLog::note_load(double task_rate, std::uint64_t memory_bytes, double at) {

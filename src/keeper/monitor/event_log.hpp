@@ -33,6 +33,21 @@ class EventLog {
     std::string text;
   };
 
+  // What one keeper saw before another's log began. Of several, the longest is kept.
+  struct Past {
+    double since = 0;  // 0 if it saw nothing
+    std::vector<Event> events;
+    std::vector<Span> spans;
+
+    void include(Past other) {
+      if (other.since > 0 && (since == 0 || other.since < since)) *this = std::move(other);
+    }
+  };
+
+  [[nodiscard]] double since() const { return since_; }
+  [[nodiscard]] Past before(double time) const;
+  void inherit(Past past);
+
   // `value` is what the board now has under `key`, or null.
   void note_entry(const std::string& key, const Json* value, double at);
   // Call it often while there is a coordinator. What was noted before the first call is not news.
@@ -54,6 +69,7 @@ class EventLog {
   void note_order(const std::string& id, const Json* value, double at);
   void note_signal(const std::string& id, const Signal& signal);
   void add(Event event);
+  void drop_an_event();
   void merge_two_spans();
 
   double since_ = 0;
@@ -65,5 +81,7 @@ class EventLog {
   std::vector<Span> spans_;
 };
 TROTH_JSON(EventLog::Event, at, kind, subjects, count, text)
+TROTH_JSON(EventLog::Span, from, to, tasks, memory_bytes, checkpoints)
+TROTH_JSON(EventLog::Past, since, events, spans)
 
 }  // namespace troth::keeper

@@ -31,7 +31,7 @@ Json only(const Json& object, std::initializer_list<const char*> keys) {
 Json job_in_brief(const Json& job) {
   Json brief = only(job, {"id", "state", "attempts", "checkpoints", "submitted_at", "seconds", "tasks",
                           "tasks_waiting", "tasks_ready", "memory_bytes", "peak_bytes", "network_bytes",
-                          "cpu_seconds", "cores", "machines"});
+                          "cpu_seconds", "cores", "machines", "progress", "seconds_left"});
   const Names command = job.at("command");
   brief["program"] = command.front();
   brief["arguments"] = clipped(fmt::format("{}", fmt::join(command.begin() + 1, command.end(), " ")));
@@ -45,7 +45,12 @@ MetricsCollector::MetricsCollector(Loop& loop, Tree& tree, const Supervisor& sup
     : tree_(tree),
       query_(loop, tree, "activity",
              {.answer = [&](const Json&, Timeout, const auto& then) { then(supervisor.activity()); },
-              .close = [](Activity& sum, const auto&) { sum.keep_hottest(relayed_promises); }}) {}
+              .close = [](Activity& sum, const auto&) { sum.keep_hottest(relayed_promises); }}),
+      elders_(
+          loop, tree, "history",
+          {.answer = [this](const Json& since, Timeout, const auto& then) { then(event_log_.before(since)); },
+           .close = [](EventLog::Past&, const auto&) {},
+           .is_settled = {}}) {}
 
 void MetricsCollector::on_board(const Names& changed_keys) {
   const double at = unix_seconds();
@@ -70,6 +75,10 @@ void MetricsCollector::look(std::function<void(Json)> then) {
   if (now() < seen_at_ + sight_lifetime) return then(sight());
   lookers_.push_back(std::move(then));
   if (lookers_.size() > 1) return;
+  if (std::exchange(asked_in_term_, tree_.version().term) != tree_.version().term) {
+    elders_.ask(event_log_.since(), 4 * survey_patience, {},
+                [this](EventLog::Past past) { event_log_.inherit(std::move(past)); });
+  }
   query_.ask(nullptr, survey_patience, {}, [this](const Activity& activity) {
     seen_ = activity;
     seen_.keep_hottest(shown_promises);

@@ -27,6 +27,9 @@ class MetricsCollector {
 
   Tree& tree_;
   TreeQuery<Activity> query_;
+  // A coordinator that has run for less long than other keepers asks them, once, what it missed.
+  TreeQuery<EventLog::Past> elders_;
+  std::uint64_t asked_in_term_ = 0;
   EventLog event_log_;
   std::vector<std::function<void(Json)>> lookers_;
   Activity seen_;

@@ -19,6 +19,7 @@ struct Node {
   int pid = 0;
   std::uint32_t index = 0;
   double cpu_seconds = 0;
+  double system_seconds = 0;
   Duration stopped_for{};
 };
 using Domains = std::vector<std::vector<Node>>;
@@ -34,7 +35,9 @@ Verdict examine(Node& node, Duration interval) {
   std::istringstream after_name(stat.substr(stat.rfind(')') + 1));
   const Names fields{std::istream_iterator<std::string>(after_name), {}};
   constexpr std::size_t exit_code_field = 49;
+  constexpr std::size_t system_ticks_field = 12;
   if (fields.size() <= exit_code_field) return {};
+  node.system_seconds = std::stod(fields[system_ticks_field]) / static_cast<double>(::sysconf(_SC_CLK_TCK));
   if (fields[exit_code_field] == std::to_string(SIGKILL)) {
     return {Trouble::exited, fmt::format("node {} was killed", node.index)};
   }
@@ -58,6 +61,7 @@ Usage measure(Domains& domains) {
       const std::string status = read_text(fmt::format("/proc/{}/status", node.pid)).value_or("");
       const std::uint64_t shared = field_bytes(status, "\nRssShmem:");
       usage.cpu_seconds += node.cpu_seconds;
+      usage.system_seconds += std::min(node.system_seconds, node.cpu_seconds);
       usage.private_bytes += field_bytes(status, "\nRssAnon:");
       usage.most_shared_bytes += shared;
       most_touched = std::max(most_touched, shared);
@@ -97,6 +101,7 @@ struct Sampler::State {
       if (!last) report_trouble(domains, interval, on_trouble);
       lock.lock();
       usage = {std::max(usage.cpu_seconds, sample.cpu_seconds),
+               std::max(usage.system_seconds, sample.system_seconds),
                std::max(usage.private_bytes, sample.private_bytes),
                std::max(usage.least_shared_bytes, sample.least_shared_bytes),
                std::max(usage.most_shared_bytes, sample.most_shared_bytes)};

@@ -36,6 +36,7 @@ struct Totals {
   Duration network{};  // of workers: moving data between tasks, or idle while it was on its way to them
   Duration run{};      // from when this attempt could run tasks
   UnreadErrors unread_errors;
+  std::vector<std::uint64_t> profile;  // see task/profile.hpp
 };
 
 struct SavedPart {

@@ -81,8 +81,9 @@ Supervisor::~Supervisor() {
 void Supervisor::hold_root() { root_ = &parts_.directory.resolve(root_address); }
 
 void Supervisor::spawn_root() {
-  Task& entry = parts_.context.new_task({.name = 1, .kind = entry_kind, .flags = TaskSpec::pinned},
-                                        *parts_.context.new_parcel({}));
+  Task& entry =
+      parts_.context.new_task({.name = launch::entry_task, .kind = entry_kind, .flags = TaskSpec::pinned},
+                              *parts_.context.new_parcel({}));
   ThreadContext::retain(*root_);
   entry.result = root_;
   entry.node = 0;
@@ -126,7 +127,9 @@ Answer Supervisor::totals() {
            traffic.packets_sent, domain.heap.peak_bytes(), parts_.balancer.stolen(),
            static_cast<std::uint64_t>(domain.total(&WorkerState::work_nanoseconds)),
            static_cast<std::uint64_t>(domain.total(&WorkerState::network_nanoseconds))},
-          {burden.begin(), burden.end()}};
+          {burden.begin(), burden.end()},
+          "",
+          Profile::sum_of(domain.profiles)};
 }
 
 void Supervisor::tend(Instant now) {
@@ -199,7 +202,8 @@ void Supervisor::finish(const UnreadErrors& unread) {
                         burden_of_all(total.items),
                         Duration(sums[7]),
                         parts_.domain.clock.now() - started_at_,
-                        unread};
+                        unread,
+                        total.columns};
     // Writing a large result takes seconds, for which peers would give the agent up.
     parts_.host.in_background([this, totals] {
       Worker reader(parts_.domain, parts_.domain.scheduler.workers());

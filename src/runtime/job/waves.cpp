@@ -11,6 +11,8 @@ constexpr std::size_t longest_text = 2000;
 
 void merge(Answer& into, const Answer& more) {
   for (std::size_t i = 0; i < into.sums.size(); ++i) into.sums[i] += more.sums[i];
+  into.columns.resize(std::max(into.columns.size(), more.columns.size()));
+  for (std::size_t i = 0; i < more.columns.size(); ++i) into.columns[i] += more.columns[i];
   into.items.insert(into.items.end(), more.items.begin(), more.items.end());
   if (into.lines.size() < longest_text) into.lines += more.lines;
 }
@@ -46,7 +48,7 @@ void Waves::on_message(Message& message) {
   if (message.topic == Topic::question) return pass_down(inquiry, message.in.get_all<Words>());
   Lane& wave = lane(inquiry);
   merge(wave.gathered, {message.in.get<decltype(Answer::sums)>(), message.in.get_all<Words>(),
-                        message.in.get_all<std::string>()});
+                        message.in.get_all<std::string>(), message.in.get_all<Words>()});
   if (--wave.awaited == 0) due_ |= bit_of(inquiry);
 }
 
@@ -72,6 +74,7 @@ bool Waves::tend() {
     out.put(total.sums);
     out.put_all(total.items);
     out.put_all(total.lines);
+    out.put_all(total.columns);
     messenger_.send_control(Overlay(domain_.attempt.topology.domains(), domain_.index).parent(0));
   }
   return moved;

@@ -36,6 +36,7 @@ struct Answer {
   std::array<std::uint64_t, 8> sums{};
   Words items;        // joined
   std::string lines;  // joined, up to a limit
+  Words columns;      // added, each to its like
 };
 
 class Waves {

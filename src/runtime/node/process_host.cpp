@@ -11,6 +11,7 @@
 #include <set>
 
 #include "base/standard_streams.hpp"
+#include "launch/backtrace.hpp"
 #include "launch/file_names.hpp"
 #include "runtime/node/crash.hpp"
 #include "runtime/node/libraries.hpp"
@@ -44,6 +45,22 @@ std::string name_problem(const report& result) {
     if (!names.insert(name).second) return fmt::format("the result has two files named '{}'", name);
   }
   return "";
+}
+
+// The report is kept in the catalog, so its size is bounded.
+nlohmann::json busiest_functions(const std::vector<std::uint64_t>& profile) {
+  constexpr std::size_t most = 8;
+  constexpr std::size_t longest_name = 200;
+  std::multimap<std::uint64_t, std::string_view, std::greater<>> by_time;
+  for (std::size_t kind = 0; kind < task_kinds().size(); ++kind)
+    by_time.emplace(profile.at(Profile::first_kind + kind), task_kinds()[kind].name);
+  nlohmann::json functions = nlohmann::json::array();
+  for (const auto& [nanoseconds, name] : by_time) {
+    if (nanoseconds == 0 || functions.size() == most) break;
+    functions.push_back({{"name", launch::short_function_name(name).substr(0, longest_name)},
+                         {"seconds", static_cast<double>(nanoseconds) * 1e-9}});
+  }
+  return functions;
 }
 
 void write_whole(Disk& folder, const std::string& name, Bytes bytes) {
@@ -141,6 +158,8 @@ void ProcessHost::tell_progress() {
         {"ready", ready},
         {"memory_bytes", domain_.budget.used()},
         {"network_bytes", domain_.network_bytes.get()},
+        {"work_seconds", static_cast<double>(domain_.total(&WorkerState::work_nanoseconds)) * 1e-9},
+        {"fraction", domain_.progress.load()},
         {"note", note},
         {"nodes", inspector_.observe_nodes()},
         {"hot", inspector_.hot_promises()}});
@@ -198,6 +217,8 @@ void ProcessHost::finished(const report& result, const Totals& totals) {
           {"most_relay_operations", totals.burden.relay.operations},
           {"most_copies_received", totals.burden.relay.copies_received},
           {"relayed_copies", totals.burden.relayed_copies},
+          {"bytes_read", totals.profile.at(0)},
+          {"functions", busiest_functions(totals.profile)},
           {"workers", workers},
           {"run_seconds", seconds(totals.run)},
           {"work_seconds", seconds(totals.work)},

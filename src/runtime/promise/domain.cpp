@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "runtime/promise/names.hpp"
+#include "runtime/task/profile.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -35,7 +36,8 @@ std::span<T> construct(std::span<std::byte>& rest, std::size_t count) {
 std::size_t Domain::mapping_bytes(std::size_t budget_bytes, Topology::Shape shape) {
   // The heap has slack beyond the budget, so that the budget's clear error comes before a full heap.
   const std::size_t heap_bytes = 2 * budget_bytes + (std::size_t{256} << 20);
-  return heap_bytes + cell_count(budget_bytes) * sizeof(Cell) + thread_count(shape) * sizeof(WorkerState);
+  return heap_bytes + cell_count(budget_bytes) * sizeof(Cell) +
+         thread_count(shape) * (sizeof(WorkerState) + Profile::words() * sizeof(Tally));
 }
 
 Domain& Domain::create(std::span<std::byte> zeroed, const Attempt& attempt, DomainIndex index,
@@ -45,6 +47,7 @@ Domain& Domain::create(std::span<std::byte> zeroed, const Attempt& attempt, Doma
   Domain* const domain = carve<Domain>(rest, 1).data();
   const auto threads = construct<WorkerState>(rest, thread_count(shape));
   const auto kinds = construct<KindRecord>(rest, task_kinds().size());
+  const auto profiles = carve<Tally>(rest, thread_count(shape) * Profile::words());
   const auto logical_machines =
       carve<LogicalMachines::LogicalMachine>(rest, attempt.topology.most_logical_machines() + 1);
   const auto logical_of_domain = carve<std::uint32_t>(rest, attempt.topology.domains());
@@ -60,6 +63,7 @@ Domain& Domain::create(std::span<std::byte> zeroed, const Attempt& attempt, Doma
              .region = zeroed,
              .heap = heap,
              .kinds = kinds,
+             .profiles = profiles,
              .logical_machines = LogicalMachines(attempt.topology, logical_machines, logical_of_domain),
              .cells = CellTable(cells, cell_pages),
              .scheduler = Scheduler(threads, shape.nodes, signals),

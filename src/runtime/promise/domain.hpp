@@ -120,6 +120,7 @@ struct Domain {
   const std::span<std::byte> region;
   memory::Heap& heap;
   const std::span<KindRecord> kinds;
+  const std::span<Tally> profiles;  // one for each thread; see task/profile.hpp
   LogicalMachines logical_machines;
   CellTable cells;
   Scheduler scheduler;
@@ -132,6 +133,7 @@ struct Domain {
   alignas(64) std::atomic<std::uint32_t> microseconds{0};  // a coarse clock, which the agent advances
   Tally network_bytes;
   ErrorLedger errors;
+  std::atomic<double> progress{-1};  // the most that a task has claimed
   std::atomic<int> failure_state{0};
   std::array<char, 4096> failure{};
 };

@@ -1,4 +1,7 @@
 // The calls that the API's templates make, each passed to the worker of the calling thread.
+#include <algorithm>
+#include <cmath>
+
 #include <fmt/format.h>
 #include <sys/mman.h>
 
@@ -54,6 +57,14 @@ std::uint32_t this_node() {
   Worker& current = worker();
   return current.observe(
       current.domain().logical_machines.node_number({current.domain().index, current.node()}));
+}
+
+void progress(double fraction) {
+  std::atomic<double>& shown = worker().domain().progress;
+  if (std::isnan(fraction)) return;
+  fraction = std::clamp(fraction, 0.0, 1.0);
+  for (double seen = shown.load(); seen < fraction && !shown.compare_exchange_weak(seen, fraction);) {
+  }
 }
 
 std::uint32_t cores() {

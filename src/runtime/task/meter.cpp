@@ -13,18 +13,36 @@ Meter::Meter(Domain& domain, std::uint32_t thread)
     : domain_(domain),
       thread_(domain.scheduler.threads()[thread]),
       thread_number_(thread),
-      tracing_(static_cast<bool>(domain.attempt.write_trace)) {}
+      tracing_(static_cast<bool>(domain.attempt.write_trace)),
+      profile_(domain.profiles, thread) {}
 
 void Meter::start_clock(const Task& task) {
   priority_ = task.spec.priority;
   ready_at_ = task.ready_at;
-  causes_ = {};
+  causes_.reset();
+  bytes_read_ = 0;
   began_ = domain_.clock.now();
+}
+
+void Meter::note_inputs(Task& task) {
+  // Of the inputs that were set already, the one at the end of the longest chain came last, or nearly.
+  const Parcel* latest = nullptr;
+  bytes_read_ += task.arguments->total_bytes;
+  for (const Parcel* const input : task.inputs()) {
+    bytes_read_ += input->total_bytes;
+    if (latest == nullptr || input->path_nanoseconds > latest->path_nanoseconds) latest = input;
+  }
+  // Once a task is ready, `missing` is the position, from 1, of the input that it had to wait for last.
+  const std::uint32_t waited = task.missing.load(std::memory_order_relaxed);
+  if (waited != 0 && waited <= task.inputs().size()) latest = task.inputs()[waited - 1];
+  causes_ = {task.arguments->maker, latest != nullptr ? latest->maker : 0};
 }
 
 void Meter::stop_clock() {
   const std::uint64_t took = elapsed();
   thread_.work_nanoseconds.add(static_cast<std::int64_t>(took));
+  const std::uint64_t unsampled = usual_ - 1 < short_nanoseconds && !tracing_ ? sample_period - 1 : 0;
+  profile_.add(kind_number_, took + unsampled * usual_, (1 + unsampled) * bytes_read_);
   // All workers read the record, so it is written only now and then. One slow sample may be a lost core.
   const bool turned_long = usual_ < short_nanoseconds && took >= short_nanoseconds;
   if (usual_ == 0 || turned_long || ++samples_ % (usual_ < short_nanoseconds ? 32 : 8) == 0) {
@@ -35,13 +53,14 @@ void Meter::stop_clock() {
                                std::memory_order_relaxed);
     }
   }
-  if (!tracing_) return;
+  // With no cause, the segment only found that an input had yet to be fetched.
+  if (!tracing_ || !causes_) return;
 
   const std::int64_t start = began_.time_since_epoch().count();
   const auto queued = static_cast<std::int32_t>(static_cast<std::uint32_t>(start / 1000) - ready_at_);
   records_.push_back({.task = name_,
-                      .parent = causes_[0],
-                      .after = causes_[1],
+                      .parent = causes_->first,
+                      .after = causes_->second,
                       .priority = priority_,
                       .start = start,
                       .duration = static_cast<std::int64_t>(took),

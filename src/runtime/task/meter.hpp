@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "runtime/promise/domain.hpp"
+#include "runtime/task/profile.hpp"
 
 namespace troth::runtime {
 
@@ -28,7 +29,16 @@ class Meter {
   [[nodiscard]] std::uint32_t usual_nanoseconds() const { return usual_; }
   // The running task has read something that ends a chain of this length.
   void depend_on(std::uint64_t path_nanoseconds) { path_ = std::max(path_, path_nanoseconds); }
-  void note_causes(std::uint64_t parent, std::uint64_t last_input) { causes_ = {parent, last_input}; }
+  // What a task starts with, and what a coroutine has awaited. They are only looked at in a timed segment.
+  void note_start(Task& task) {
+    if (timed_) note_inputs(task);
+  }
+  void note_awaited(const Parcel& value) {
+    if (!timed_) return;
+    bytes_read_ += value.total_bytes;
+    // A segment that began by resuming had waited for this. Whatever it awaits later was already set.
+    if (!causes_) causes_ = {0, value.maker};
+  }
   // The length of the longest chain of work that leads to this moment of the running task.
   [[nodiscard]] std::uint64_t path() const { return path_ + (timed_ ? elapsed() : usual_); }
   void stamp(Parcel& parcel) const { stamp(parcel, path()); }
@@ -53,6 +63,7 @@ class Meter {
   [[nodiscard]] std::uint64_t elapsed() const { return (domain_.clock.now() - began_).count(); }
   [[gnu::noinline]] void start_clock(const Task& task);
   [[gnu::noinline]] void stop_clock();
+  [[gnu::noinline]] void note_inputs(Task& task);
 
   Domain& domain_;
   WorkerState& thread_;
@@ -68,9 +79,11 @@ class Meter {
   std::uint64_t path_ = 0;
   std::uint64_t spawn_path_ = 0;
   Instant began_;
+  Profile profile_;
+  std::uint64_t bytes_read_ = 0;
 
   // For the trace.
-  std::array<std::uint64_t, 2> causes_{};
+  std::optional<std::pair<std::uint64_t, std::uint64_t>> causes_;  // the parent, and the last input's maker
   std::int64_t priority_ = 0;
   std::uint32_t ready_at_ = 0;
   std::vector<launch::TraceRecord> records_;

@@ -188,8 +188,7 @@ void Worker::start(Task& task) {
     meter_.depend_on(input->path_nanoseconds);
     if (input->failed && failure == nullptr) failure = input;
   }
-  const std::uint32_t last = task.missing.load(std::memory_order_relaxed);
-  meter_.note_causes(task.arguments->maker, last != 0 ? task.inputs()[last - 1]->maker : 0);
+  meter_.note_start(task);
   if (failure != nullptr) {
     returned_value_ = retain(*failure);
   } else if (task.spec.kind == forward_kind) {
@@ -263,7 +262,7 @@ void Worker::step_coroutine(Coroutine& coroutine) {
     Parcel& value = *coroutine.awaited;
     const bool pinned = coroutine.waiter.cell->away;
     meter_.depend_on(value.path_nanoseconds);
-    if (task.missing.load(std::memory_order_relaxed) != 0) meter_.note_causes(0, value.maker);
+    meter_.note_awaited(value);
     task.missing.store(0, std::memory_order_relaxed);
     if (domain().attempt.checkpoints) recorder_.resume(coroutine.history, value);
     step_coroutine(coroutine);
