@@ -70,7 +70,8 @@ class Host {
 
   // Runs `work` off the agent's thread, and then wakes the agent. The agent starts one at a time.
   virtual void in_background(std::function<void()> work) = 0;
-  // Calls `work` with every index below `count`, on as many threads as the domain has workers.
+  // Calls `work` with every index below `count`, on as many threads as the domain has workers. They are
+  // like workers' threads, and last as long: a coroutine's frame may keep the address of a thread's `errno`.
   virtual void in_parallel(std::size_t count, const std::function<void(std::size_t)>& work) = 0;
 };
 

@@ -270,14 +270,12 @@ void ProcessHost::in_background(std::function<void()> work) {
 
 void ProcessHost::in_parallel(std::size_t count, const std::function<void(std::size_t)>& work) {
   std::atomic<std::size_t> next{0};
-  std::vector<std::jthread> threads(std::min<std::size_t>(count, domain_.scheduler.workers()));
-  for (std::jthread& thread : threads) {
-    thread = std::jthread([&] {
-      const CrashStack crash_stack;  // this and the next are for replays
-      limit_openmp_threads();
-      for (std::size_t index = next++; index < count; index = next++) work(index);
-    });
-  }
+  const std::size_t threads = std::min<std::size_t>(count, domain_.scheduler.workers());
+  helpers_.run(threads, [&] {
+    const CrashStack crash_stack;  // this and the next are for replays
+    limit_openmp_threads();
+    for (std::size_t index = next++; index < count; index = next++) work(index);
+  });
 }
 
 }  // namespace troth::runtime

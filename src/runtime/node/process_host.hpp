@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "launch/launch.hpp"
+#include "runtime/node/helper_threads.hpp"
 #include "runtime/node/inspector.hpp"
 #include "runtime/node/local_disk.hpp"
 #include "runtime/node/worker_pool.hpp"
@@ -47,6 +48,7 @@ class ProcessHost final : public Host {
   WorkerPool* pool_ = nullptr;
   Inspector inspector_;  // the listener's
   std::mutex telling_;
+  HelperThreads helpers_;  // the background's
   std::thread background_;
   std::thread listener_;
   std::atomic<bool> ended_{false};
