@@ -15,6 +15,14 @@ constexpr std::size_t kept_completions = 4096;
 
 }  // namespace
 
+std::span<std::byte> take_room(Allocator& allocator, std::size_t size, std::size_t head) {
+  using enum Allocator::Need;
+  if (std::byte* const whole = allocator.take_buffer(size, head != 0 ? optional : essential))
+    return {whole, size};
+  std::byte* const front = head != 0 ? allocator.take_buffer(head, essential) : nullptr;
+  return {front, front != nullptr ? head : 0};
+}
+
 bool Agent::prepare(Post& post) {
   if (exposure_.sealed.load(std::memory_order_relaxed)) return false;
   require(post.to != exposure_.endpoint.self, "a chain was posted to its own domain");
@@ -58,14 +66,8 @@ std::string_view Agent::begin(Peer from, const ParsedFrame& parsed, Room& room) 
   } else if (frame.is_whole()) {
     if (frame.payload_bytes != 0) room.bytes = take_view(frame.payload_bytes);
   } else {
-    using enum Allocator::Need;
-    std::size_t size = frame.payload_bytes;
-    std::byte* buffer = allocator_.take_buffer(size, frame.head_bytes != 0 ? optional : essential);
-    if (buffer == nullptr && frame.head_bytes != 0) {
-      size = frame.head_bytes;
-      buffer = allocator_.take_buffer(size, essential);
-    }
-    room = buffer != nullptr ? Room{.bytes = {buffer, size}, .owned = true} : Room{.refused = true};
+    const auto buffer = take_room(allocator_, frame.payload_bytes, frame.head_bytes);
+    room = {.bytes = buffer, .owned = !buffer.empty(), .refused = buffer.empty()};
     if (room.refused) raise({.kind = Completion::Kind::failed, .status = Status::no_memory, .peer = from});
   }
   return {};

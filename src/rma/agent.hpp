@@ -27,6 +27,9 @@ struct Room {
   bool refused = false;  // the chain is not to be applied
 };
 
+// A buffer for `size` bytes, or else for `head` if that is not 0. Empty if there is no memory for either.
+std::span<std::byte> take_room(Allocator& allocator, std::size_t size, std::size_t head);
+
 class Agent {
  public:
   Agent(Exposure& exposure, Port& port, Allocator& allocator)

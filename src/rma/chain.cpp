@@ -105,13 +105,8 @@ void Chain::deliver(const Notice& notice, const Source& source, const Extent& ex
   deliver(notice, std::span<const Bytes>());
   const Bytes gap = zeros_after(prefix.size());
   if (!prefix.empty()) payload_.assign({prefix, gap});
-  const std::size_t whole = size_of(source);
-  const std::size_t begin = std::min(extent.offset, whole);
-  std::size_t size = std::min(extent.size, whole - begin);
-  if (size > extent.limit && size > extent.head) {
-    size = extent.head;
-    frame_flags_ |= Frame::head_only;
-  }
+  const auto [begin, size, head_only] = select(source, extent);
+  if (head_only) frame_flags_ |= Frame::head_only;
   if (extent.head != 0 && size > extent.head)
     head_bytes_ = static_cast<std::uint32_t>(prefix.size() + gap.size() + extent.head);
   for_each_run(source, begin, begin + size, [&](Bytes run) { payload_.push_back(run); });

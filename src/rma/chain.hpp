@@ -130,6 +130,9 @@ class Chain {
   // `into` if it is given, and then every way through the chain must answer.
   void fetch(Result source, const Notice& notice, const Extent& extent = {}, std::span<std::byte> into = {});
 
+  // The steps as they go on the wire; see code.hpp.
+  [[nodiscard]] Bytes code() const { return Bytes(code_).first(size_); }
+
  private:
   friend class Agent;
   friend class Port;

@@ -51,7 +51,7 @@ void Port::post(Allocator& allocator, Peer to, const Chain& chain, const Deliver
     std::ranges::uninitialized_copy(
         borrowed, std::span(reinterpret_cast<Bytes*>(new (record) Post(post) + 1), borrowed.size()));
     std::byte* out = std::ranges::copy(header, record + post.frame_offset()).out;
-    out = std::copy_n(chain.code_.data(), chain.size_, out);
+    out = std::ranges::copy(chain.code(), out).out;
     for (const Bytes piece : copied) out = std::ranges::copy(piece, out).out;
   });
 }

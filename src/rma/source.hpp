@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "rma/memory.hpp"
+#include "rma/chain.hpp"
 
 namespace troth::rma {
 
@@ -19,15 +19,34 @@ inline Bytes inline_bytes_of(const Source& source) {
   return {reinterpret_cast<const std::byte*>(&source + 1), source.inline_bytes};
 }
 
+// From the Source's own address.
+inline std::size_t pieces_offset(const Source& source) {
+  return sizeof source + (std::size_t{source.inline_bytes} + 7) / 8 * 8;
+}
+
 inline std::span<const Piece> pieces_of(const Source& source) {
-  const std::size_t skipped = (source.inline_bytes + sizeof(Source) - 1) / sizeof(Source);
-  return {reinterpret_cast<const Piece*>(&source + 1 + skipped), source.piece_count};
+  return {reinterpret_cast<const Piece*>(reinterpret_cast<const std::byte*>(&source) + pieces_offset(source)),
+          source.piece_count};
 }
 
 inline std::size_t size_of(const Source& source) {
   std::size_t size = source.inline_bytes;
   for (const Piece& piece : pieces_of(source)) size += padding_after(size) + piece.size;
   return size;
+}
+
+struct Selection {
+  std::size_t begin = 0;
+  std::size_t size = 0;
+  bool head_only = false;
+};
+
+inline Selection select(const Source& source, const Extent& extent) {
+  const std::size_t whole = size_of(source);
+  const std::size_t begin = std::min(extent.offset, whole);
+  const std::size_t size = std::min(extent.size, whole - begin);
+  const bool is_cut = size > extent.limit && size > extent.head;
+  return {begin, is_cut ? extent.head : size, is_cut};
 }
 
 // Calls `take` with each run of the bytes from `begin` to `end`, in order.

@@ -64,7 +64,7 @@ class Driver {
   virtual void finish() = 0;
 };
 
-// Any thread may call these.
+// Any thread may call these. Destroying it does not give back the buffer of a delivery that is half way in.
 class Transport {
  public:
   virtual ~Transport() = default;

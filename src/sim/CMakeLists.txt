@@ -5,7 +5,7 @@ add_library(troth_preemptible STATIC ${runtime})
 target_compile_options(troth_preemptible PUBLIC -include${CMAKE_CURRENT_SOURCE_DIR}/preemption.hpp)
 set_target_properties(troth_preemptible PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
 
-add_library(troth_sim STATIC keeper.cpp machine.cpp members.cpp monitor.cpp network.cpp options.cpp settings.cpp simulation.cpp
+add_library(troth_sim STATIC keeper.cpp machine.cpp members.cpp monitor.cpp network.cpp options.cpp plain_verbs.cpp settings.cpp simulation.cpp
   storage.cpp sweep.cpp timeline.cpp programs/hot.cpp programs/random_plan.cpp programs/random_tasks.cpp)
 target_link_libraries(troth_sim PUBLIC troth_preemptible)
 

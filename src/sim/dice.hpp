@@ -2,6 +2,7 @@
 #pragma once
 
 #include <bit>
+#include <cmath>
 #include <cstdint>
 #include <initializer_list>
 
@@ -30,6 +31,11 @@ class Dice {
   template <class T>
   T among(std::initializer_list<T> choices) {
     return choices.begin()[below(choices.size())];
+  }
+  // Above 0, and at most 1.
+  double fraction() { return static_cast<double>((any() >> 11) + 1) * 0x1p-53; }
+  Duration exponential(Duration mean) {
+    return std::chrono::duration_cast<Duration>(mean * -std::log(fraction()));
   }
 
  private:

@@ -1,13 +1,10 @@
 #include "sim/network.hpp"
 
 #include <algorithm>
-#include <boost/smart_ptr/intrusive_ptr.hpp>
-#include <boost/smart_ptr/intrusive_ref_counter.hpp>
-#include <cmath>
 #include <unordered_map>
 #include <utility>
 
-#include "rma/agent.hpp"
+#include "sim/plain_verbs.hpp"
 #include "sim/verdict.hpp"
 
 namespace troth::sim {
@@ -22,19 +19,6 @@ using rma::Post;
 constexpr std::size_t packet_bytes = std::size_t{128} << 10;
 constexpr Duration lone_ack = 40ms;
 constexpr Duration unreachable_after = 3s;
-
-// A chain on its way. Its count is not atomic, since a thread could be preempted there.
-struct Flight : boost::intrusive_ref_counter<Flight, boost::thread_unsafe_counter> {
-  Flight(Peer from, const Post& post)
-      : from(from), record(post.record().begin(), post.record().end()), unsent_bytes(post.wire_bytes()) {}
-  [[nodiscard]] const Post& post() const { return *reinterpret_cast<const Post*>(record.data()); }
-
-  Peer from;
-  std::vector<std::byte> record;
-  std::size_t unsent_bytes;
-  Duration extra_delay{};
-};
-using FlightPointer = boost::intrusive_ptr<Flight>;
 
 Duration time_for(std::size_t bytes, double bytes_per_nanosecond) {
   return Duration(static_cast<std::int64_t>(static_cast<double>(bytes) / bytes_per_nanosecond));
@@ -73,16 +57,21 @@ class Network::Card final : public rma::Transport {
 
   std::unique_ptr<rma::Driver> make_driver(rma::Port& port, rma::Allocator& allocator) override;
 
-  void send(const Post& post) {
+  void send(const Post& post, Poller& sender) {
     expect(post.to < network_.cards_.size(), "a chain was posted to a domain that is no peer");
-    const FlightPointer flight(new Flight(self_, post));
+    const FlightPointer flight(new Flight(self_, post.record()));
     flight->extra_delay = show_to_tap(post);
+    model_.plain_verbs ? lower_to_plain_verbs(flight, sender) : enqueue(flight);
+  }
+
+  void enqueue(const FlightPointer& flight) {
+    const Post& post = flight->post();
     Queue& queue = queues_[post.to];
     queue.chains.emplace(post.priority, flight);
     const Duration patience = flight->unsent_bytes < packet_bytes ? post.patience : 0ns;
     queue.due = std::min(queue.due, timeline_.now() + patience);
     traffic_.queued_bytes += flight->unsent_bytes;
-    traffic_.held_bytes += post.record_bytes;
+    traffic_.held_bytes += flight->record.size();
   }
 
   // With `all`, nothing waits out its patience.
@@ -92,11 +81,15 @@ class Network::Card final : public rma::Transport {
     transmit();
   }
 
-  void poll(rma::Agent& agent) {
-    for (const Completion& completion : std::exchange(completions_, {})) agent.raise(completion);
+  void poll(Poller& poller) {
+    for (const Completion& completion : std::exchange(completions_, {})) poller.agent.raise(completion);
     ++appliers_;
     for (const FlightPointer& flight : std::exchange(arrived_, {})) {
-      apply(*flight, agent);
+      if (!flight->verb) {
+        apply(*flight, poller.agent);
+      } else if (!exposure.sealed.load()) {
+        flight->verb(poller);
+      }
       if (flight->post().receipt != 0) acknowledge(*flight);
     }
     --appliers_;
@@ -207,9 +200,10 @@ class Network::Card final : public rma::Transport {
 
     sending_until_ = now + cost_of(bytes);
     transmit_at(sending_until_);
-    const Instant arrival = reach(to) + model_.packet_cost;
+    Instant arrival = reach(to) + model_.packet_cost;
+    if (model_.pipes) arrival = through_pipe(to, bytes, arrival);
     timeline_.at(
-        model_.pipes ? through_pipe(to, bytes, arrival) : arrival,
+        network_.after_stall(to, arrival),
         [target = network_.cards_[to], bytes, ended = std::move(ended)] { target->receive(bytes, ended); });
   }
 
@@ -217,7 +211,7 @@ class Network::Card final : public rma::Transport {
   Instant through_pipe(Peer to, std::size_t bytes, Instant arrival) {
     Pipe& pipe = pipes_[to];
     pipe.free_at = std::max(pipe.free_at, timeline_.now()) + pipe_time(to, bytes);
-    arrival += pipe.free_at - timeline_.now() + network_.jitter();
+    arrival += pipe.free_at - timeline_.now() + network_.dice_.exponential(model_.mean_jitter);
     if (network_.are_far(self_, to)) arrival += model_.pipes->far_extra_latency;
     return pipe.last_arrival = std::max(pipe.last_arrival, arrival);
   }
@@ -229,7 +223,7 @@ class Network::Card final : public rma::Transport {
       timeline_.at(timeline_.now() + unreachable_after,
                    [this, peer] { complete({.kind = Completion::Kind::unreachable, .peer = peer}); });
     }
-    return open + model_.latency;
+    return network_.after_stall(self_, open) + model_.latency;
   }
 
   void receive(std::size_t bytes, const std::vector<FlightPointer>& chains) {
@@ -278,31 +272,35 @@ class Network::Card final : public rma::Transport {
 class Network::Driver final : public rma::Driver {
  public:
   Driver(Card& card, rma::Port& port, rma::Allocator& allocator)
-      : card_(card), agent_(card.exposure, port, allocator) {}
+      : card_(card), poller_{card.exposure, allocator, rma::Agent(card.exposure, port, allocator)} {}
 
-  void flush() override { flush({&agent_.port(), 1}, false); }
+  void flush() override { flush({&poller_.agent.port(), 1}, false); }
   void flush_all() override { flush(card_.exposure.endpoint.ports, false); }
   void flush_without_patience() override { flush(card_.exposure.endpoint.ports, true); }
 
   std::span<const Completion> poll() override {
-    card_.poll(agent_);
+    card_.poll(poller_);
     flush();
-    return agent_.completions();
+    return poller_.agent.completions();
   }
 
   void finish() override {
-    agent_.finish();
-    if (agent_.port().has_posts()) flush();
+    poller_.agent.finish();
+    poller_.views.clear();
+    std::swap(poller_.outgoing, poller_.held_back);
+    if (!poller_.outgoing.empty() || poller_.agent.port().has_posts()) flush();
   }
 
  private:
   void flush(std::span<rma::Port> ports, bool all) {
-    for (rma::Port& port : ports) agent_.drain(port, [&](const Post& post) { card_.send(post); });
+    for (rma::Port& port : ports)
+      poller_.agent.drain(port, [&](const Post& post) { card_.send(post, poller_); });
+    for (const FlightPointer& flight : std::exchange(poller_.outgoing, {})) card_.enqueue(flight);
     card_.release(all);
   }
 
   Card& card_;
-  rma::Agent agent_;
+  Poller poller_;
 };
 
 std::unique_ptr<rma::Driver> Network::Card::make_driver(rma::Port& port, rma::Allocator& allocator) {
@@ -313,6 +311,7 @@ Network::Network(Timeline& timeline, const NetworkModel& model, std::uint64_t se
                  Tap tap)
     : timeline_(timeline),
       model_(model),
+      seed_(seed),
       dice_(seed),
       tap_(std::move(tap)),
       cards_(domains),
@@ -340,11 +339,6 @@ Instant Network::open_at(Peer from, Peer to) const {
 bool Network::are_far(Peer first, Peer second) const {
   const std::uint32_t zones = model_.pipes->zones;
   return mix(first, 0) % zones != mix(second, 0) % zones;
-}
-
-Duration Network::jitter() {
-  const double uniform = static_cast<double>((dice_.any() >> 11) + 1) * 0x1p-53;
-  return std::chrono::duration_cast<Duration>(model_.mean_jitter * -std::log(uniform));
 }
 
 Duration Network::mishap() {

@@ -40,11 +40,14 @@ class Network {
 
   [[nodiscard]] Instant open_at(rma::Peer from, rma::Peer to) const;
   Duration mishap();
-  Duration jitter();
+  [[nodiscard]] Instant after_stall(rma::Peer machine, Instant time) const {
+    return model_.stalls.passes_at(seed_, machine, time);
+  }
   [[nodiscard]] bool are_far(rma::Peer first, rma::Peer second) const;
 
   Timeline& timeline_;
   const NetworkModel model_;
+  const std::uint64_t seed_;
   Dice dice_;
   Tap tap_;
   rma::Program program_;  // for the tap

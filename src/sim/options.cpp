@@ -12,13 +12,13 @@ void add_time(CLI::App& command, const std::string& name, Duration& time, const 
       ->check(CLI::Range(0.0, 1e9));
 }
 
-// Only the first is fitted to measurements; docs/simulator.md has them.
+// Only the first two are fitted to measurements; docs/simulator.md has them.
 void choose_kind(Settings& settings, const std::string& kind) {
   settings.task_overhead = 6us;
   settings.wake_time = 40us;
   settings.commit_time = 20ms;
   settings.copies_take_time = true;
-  if (kind == "virtual") {
+  if (kind == "virtual" || kind == "noisy") {
     settings.speed_spread = 0.4;
     settings.network = {.latency = 750us,
                         .mean_jitter = 750us,
@@ -31,6 +31,11 @@ void choose_kind(Settings& settings, const std::string& kind) {
                                    .buffer_bytes = 256 << 10}},
                         .cpu_for_packet = 50us,
                         .cpu_nanoseconds_for_byte = 4};
+    if (kind == "noisy") {
+      // Stalls take the place of some of the jitter.
+      settings.network.mean_jitter = 420us;
+      settings.network.stalls.share = 0.064;
+    }
   } else if (kind == "ethernet") {
     settings.network = {.latency = 20us,
                         .mean_jitter = 10us,
@@ -51,7 +56,7 @@ void add_cluster_options(CLI::App& command, Settings& settings) {
       .add_option_function<std::string>(
           "--cluster", [&settings](const std::string& kind) { choose_kind(settings, kind); },
           "The machines and their network; the options below change single figures")
-      ->check(CLI::IsMember({"virtual", "ethernet", "rdma"}));
+      ->check(CLI::IsMember({"virtual", "noisy", "ethernet", "rdma"}));
   command.add_option("--machines", settings.domains, "Domains")->check(CLI::Range(1, 4000));
   command.add_option("--nodes", settings.shape.nodes, "Nodes on each machine")->check(CLI::Range(1, 64));
   command.add_option("--workers", settings.shape.workers, "Workers on each node")->check(CLI::Range(1, 256));
@@ -66,6 +71,11 @@ void add_cluster_options(CLI::App& command, Settings& settings) {
       "--checkpoint-ms", [&settings](std::uint32_t ms) { settings.checkpoint_interval = ms * 1ms; },
       "Fix the interval between checkpoints");
   NetworkModel& network = settings.network;
+  command.add_flag("--plain-verbs", network.plain_verbs, "Lower every chain to the verbs of an RDMA card");
+  command
+      .add_option("--stall-share", network.stalls.share,
+                  "Of a quiet machine's time, when no packet gets in or out")
+      ->check(CLI::Range(0.0, 0.45));
   add_time(command, "--latency-us", network.latency, "One way");
   add_time(command, "--jitter-us", network.mean_jitter, "The mean of a random extra");
   add_time(command, "--packet-us", network.packet_cost, "For each packet, at each end");

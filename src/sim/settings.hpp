@@ -8,6 +8,7 @@
 #include "launch/trace.hpp"
 #include "runtime/promise/topology.hpp"
 #include "sim/dice.hpp"
+#include "sim/stalls.hpp"
 
 namespace troth::sim {
 
@@ -34,6 +35,8 @@ struct NetworkModel {
   // One chain in this many is held up for as long as `longest_delay`, while others pass it.
   std::uint32_t delayed_one_in = 0;
   Duration longest_delay{};
+  Stalls stalls;
+  bool plain_verbs = false;  // see plain_verbs.hpp
 };
 
 // Threads lose their processor at atomic operations; see preemption.hpp.

@@ -48,14 +48,21 @@ bool has_closed(const Descriptor& socket) {
   return size == 0 || (size < 0 && !would_block());
 }
 
+HeapAllocator::~HeapAllocator() {
+  while (!taken_.empty()) HeapAllocator::give_back_buffer(*taken_.begin());
+}
+
 std::byte* HeapAllocator::take_buffer(std::size_t size, Need need) {
   if (is_full || (need == Need::optional && size > optional_limit)) return nullptr;
   ++buffers;
-  return static_cast<std::byte*>(operator new(size, std::align_val_t{piece_alignment}));
+  const std::lock_guard hold(lock_);
+  return *taken_.insert(static_cast<std::byte*>(operator new(size, std::align_val_t{piece_alignment}))).first;
 }
 
 void HeapAllocator::give_back_buffer(std::byte* buffer) {
   --buffers;
+  const std::lock_guard hold(lock_);
+  require(taken_.erase(buffer) == 1, "a buffer was given back twice");
   operator delete(buffer, std::align_val_t{piece_alignment});
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <mutex>
 #include <set>
 
 #include "rma/tcp/socket.hpp"
@@ -42,9 +43,14 @@ class ManualClock final : public Clock {
   Instant now_{1h};
 };
 
-// For any thread.
+// For any thread. As with a domain's heap, buffers that were not given back go with it.
 class HeapAllocator final : public Allocator {
  public:
+  HeapAllocator() = default;
+  HeapAllocator(const HeapAllocator&) = delete;
+  HeapAllocator& operator=(const HeapAllocator&) = delete;
+  ~HeapAllocator() override;
+
   std::byte* take_buffer(std::size_t size, Need need) override;
   void give_back_buffer(std::byte* buffer) override;
   void* allocate(std::size_t size) override { return is_full ? nullptr : operator new(size); }
@@ -53,6 +59,10 @@ class HeapAllocator final : public Allocator {
   std::atomic<std::size_t> buffers{0};  // taken and not given back
   std::size_t optional_limit = SIZE_MAX;
   bool is_full = false;
+
+ private:
+  std::mutex lock_;
+  std::set<std::byte*> taken_;  // guarded by lock_
 };
 
 // Peers may do anything but fetch to the words of a region, and only fetch through one more.

@@ -40,20 +40,20 @@ struct alignas(64) Cell {
 // Every buffer is of one size, so a list of free ones will do.
 class Pool final : public Allocator {
  public:
-  std::byte* take_buffer(std::size_t size, Need need) override {
-    if (free_.empty()) return heap_.take_buffer(size, need);
+  std::byte* take_buffer(std::size_t size, Need /*need*/) override {
+    if (free_.empty()) return static_cast<std::byte*>(operator new(size, alignment));
     std::byte* const buffer = free_.back();
     free_.pop_back();
     return buffer;
   }
   void give_back_buffer(std::byte* buffer) override {
-    free_.size() < 64 ? free_.push_back(buffer) : heap_.give_back_buffer(buffer);
+    free_.size() < 64 ? free_.push_back(buffer) : operator delete(buffer, alignment);
   }
-  void* allocate(std::size_t size) override { return heap_.allocate(size); }
-  void deallocate(void* memory, std::size_t size) override { heap_.deallocate(memory, size); }
+  void* allocate(std::size_t size) override { return operator new(size); }
+  void deallocate(void* memory, std::size_t /*size*/) override { operator delete(memory); }
 
  private:
-  HeapAllocator heap_;
+  static constexpr std::align_val_t alignment{piece_alignment};
   std::vector<std::byte*> free_;
 };
 

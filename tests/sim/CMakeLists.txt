@@ -1,5 +1,5 @@
 troth_test(sim_test UNSANITIZED LIBRARIES troth_sim
-  SOURCES balance_test.cpp checkpoint_test.cpp loss_test.cpp memory_test.cpp promise_test.cpp
+  SOURCES balance_test.cpp checkpoint_test.cpp loss_test.cpp memory_test.cpp network_test.cpp promise_test.cpp
     salvage_test.cpp simulator_test.cpp)
 
 # AddressSanitizer sees into every domain's heap here. ThreadSanitizer has nothing to see in one thread.

@@ -18,6 +18,15 @@ TEST(RandomPrograms, MatchASequentialEvaluation) {
   EXPECT_EQ(probes[Probe::runs], 200U);
 }
 
+TEST(RandomPrograms, MatchItOnTheVerbsOfACardToo) {
+  const Probes probes = run_seeds(5001, 150, [](std::uint64_t seed) {
+    Settings settings = hostile_settings(seed, false);
+    settings.network.plain_verbs = true;
+    return simulate(settings, random_program(seed, settings.domains));
+  });
+  EXPECT_EQ(probes[Probe::runs], 150U);
+}
+
 TEST(RandomPrograms, SurviveFaultsAndReachEveryRareState) {
   const Probes probes = run_seeds(1, 800, with_faults);
   for (auto probe = Probe::runs; probe < Probe::out_of_memory;
