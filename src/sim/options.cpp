@@ -34,7 +34,7 @@ void choose_kind(Settings& settings, const std::string& kind) {
     if (kind == "noisy") {
       // Stalls take the place of some of the jitter.
       settings.network.mean_jitter = 420us;
-      settings.network.stalls.share = 0.064;
+      settings.network.stalls.share = 0.066;
     }
   } else if (kind == "ethernet") {
     settings.network = {.latency = 20us,

@@ -36,7 +36,7 @@ struct Stalls {
   static constexpr Duration longest = std::chrono::milliseconds(60);
 
   double share = 0;  // of a quiet machine's time
-  Duration mean = std::chrono::microseconds(3500);
+  Duration mean = std::chrono::microseconds(3750);
   std::uint32_t noisy_one_in = 8;
   double noisy_factor = 8;
   Duration spell = std::chrono::minutes(2);  // for which a machine stays noisy or quiet
