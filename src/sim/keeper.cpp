@@ -23,9 +23,7 @@ std::vector<runtime::Agent::Options> Keeper::begin_attempt(const Members& member
 
   std::vector<runtime::Agent::Options> options(members.size());
   for (runtime::Agent::Options& each : options) {
-    each = {.seed = dice_.any(),
-            .restores = !committed_.empty(),
-            .checkpoint_interval = settings_.checkpoint_interval};
+    each = {.restores = !committed_.empty(), .checkpoint_interval = settings_.checkpoint_interval};
   }
   if (committed_.empty()) return options;
   ++probes_[Probe::restores];

@@ -14,9 +14,10 @@ using runtime::WorkerState;
 constexpr Duration pump_overhead = 1us;
 
 // Each squeeze takes most of a budget in one piece, which the hole left by the last may no longer hold.
-std::size_t mapping_bytes(const Settings& settings, runtime::Topology::Shape shape) {
+std::size_t mapping_bytes(const Settings& settings, const runtime::Topology& topology,
+                          runtime::DomainIndex index) {
   return runtime::Domain::mapping_bytes(settings.memory_bytes * (settings.faults.squeezes != 0 ? 4 : 1),
-                                        shape);
+                                        topology.shape(index), topology.domains());
 }
 
 // The machines of a run get evenly spread speeds, in an order that has nothing to do with their numbers.
@@ -34,11 +35,11 @@ bool must_sleep(const Worker& worker) {
 }  // namespace
 
 Machine::Machine(const Surroundings& around, runtime::DomainIndex index, std::uint32_t number,
-                 const runtime::Agent::Options& options)
+                 std::uint64_t seed, const runtime::Agent::Options& options)
     : around_(around),
-      dice_(options.seed),
+      dice_(seed),
       process_{.index = index, .slowness = slowness_of(around.settings, number)},
-      mapping_(mapping_bytes(around.settings, around.attempt.topology.shape(index)), false),
+      mapping_(mapping_bytes(around.settings, around.attempt.topology, index), false),
       domain_(runtime::Domain::create(mapping_.bytes(), around.attempt, index, around.settings.memory_bytes,
                                       around.timeline, *this)),
       awake_(domain_.scheduler.workers(), true) {
@@ -47,21 +48,44 @@ Machine::Machine(const Surroundings& around, runtime::DomainIndex index, std::ui
   };
   runtime::Host& host = *this;
   agent_ = std::make_unique<runtime::Agent>(domain_, host, make_transport, options);
+  progress_ = std::make_unique<runtime::Dataflow>(domain_, domain_.scheduler.workers() + 1);
   // Processes do not all start at once.
   pause_until(around_.timeline.now() + 20 * lateness());
   for (std::uint32_t thread = 0; thread < domain_.scheduler.workers(); ++thread) {
     workers_.push_back(std::make_unique<Worker>(domain_, thread));
+    add_poller(*workers_.back(), domain_.scheduler.node_of(thread) == 0);
     around_.timeline.start_thread(process_, lateness(), [this, thread] {
       domain_.scheduler.begin_search(thread);
       work(thread);
     });
   }
+  add_poller(*progress_, true);
   wake_agent();
+}
+
+void Machine::add_poller(runtime::Dataflow& flow, bool has_sockets) {
+  pollers_.emplace_back(new std::optional(has_sockets ? agent_->make_poller(flow) : std::nullopt));
+}
+
+// A real worker drives the network only now and then. Otherwise its chains wait for the next tick.
+void Machine::use_network(std::uint32_t thread, bool idle) {
+  const bool unruly = around_.settings.jitter != 0ns;
+  if (unruly && !idle && dice_.one_in(4)) return;
+  std::optional<runtime::Poller>& poller = *pollers_[thread];
+  const bool has_posts = workers_[thread]->outlet().port().has_posts();
+  if (unruly && poller && dice_.one_in(2)) {
+    workers_[thread]->share_successor();
+    if (poller->drive() || has_posts) wake_agent();
+  } else if (has_posts) {
+    wake_agent();
+  }
 }
 
 // A domain that is killed may be in the middle of anything, so it gives nothing back to its heap.
 Machine::~Machine() {
   for (auto& worker : workers_) static_cast<void>(worker.release());  // NOLINT(bugprone-unused-return-value)
+  for (auto& poller : pollers_) static_cast<void>(poller.release());  // NOLINT(bugprone-unused-return-value)
+  static_cast<void>(progress_.release());                             // NOLINT(bugprone-unused-return-value)
   static_cast<void>(agent_.release());                                // NOLINT(bugprone-unused-return-value)
 }
 
@@ -72,9 +96,7 @@ void Machine::work(std::uint32_t thread) {
   while (Task* task = search(worker, thread)) {
     for (; task != nullptr; task = worker.find()) {
       worker.run(*task);
-      // A real worker helps the agent only now and then. Otherwise its messages wait for the next tick.
-      const bool helps = around_.settings.jitter == 0ns || !dice_.one_in(4);
-      if (helps && domain_.outbox.filled.load()) wake_agent();
+      use_network(thread, false);
       spend(around_.settings.task_overhead + lateness() / 4 + network_cpu());
     }
     domain_.scheduler.begin_search(thread);
@@ -92,7 +114,7 @@ Task* Machine::search(Worker& worker, std::uint32_t thread) {
   runtime::Scheduler& scheduler = domain_.scheduler;
   around_.network.take_cpu_time(domain_.index);
   for (;;) {
-    if (domain_.outbox.filled.load()) wake_agent();
+    use_network(thread, true);
     if (Task* const task = worker.find()) {
       scheduler.end_search(thread);
       return task;
@@ -138,6 +160,7 @@ void Machine::pump() {
   for (const auto& [epoch, committed] : std::exchange(verdicts_, {}))
     agent_->checkpoint_settled(epoch, committed);
   if (const auto base = std::exchange(salvage_base_, std::nullopt)) agent_->salvage(*base);
+  if (std::optional<runtime::Poller>& poller = *pollers_.back()) poller->drive();
   agent_->pump();
   Instant deadline = agent_->next_deadline();
   const bool all_asleep = domain_.scheduler.all_asleep();
@@ -186,16 +209,19 @@ void Machine::squeeze(std::size_t room_bytes, Duration time) {
 
 std::size_t Machine::shut_down() {
   for (const auto& worker : workers_) worker->flush_trace();
+  pollers_.clear();
   workers_.clear();
+  progress_.reset();
   agent_.reset();
   {
     // What may be left is the job's result and cached copies.
     runtime::ThreadContext context(domain_);
+    runtime::Directory(context).clear();
     for (runtime::Cell& cell : domain_.cells.touched()) {
       if (cell.value != nullptr) context.release(*std::exchange(cell.value, nullptr));
     }
     runtime::disarm(context);
-    domain_.outbox.commands.free(context);
+    domain_.windows.free_lists(context);
   }
   return domain_.heap.used_bytes();
 }

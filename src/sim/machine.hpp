@@ -18,7 +18,7 @@ struct Surroundings {
 
 class Machine final : private runtime::Signals, private runtime::Host {
  public:
-  Machine(const Surroundings& around, runtime::DomainIndex index, std::uint32_t number,
+  Machine(const Surroundings& around, runtime::DomainIndex index, std::uint32_t number, std::uint64_t seed,
           const runtime::Agent::Options& options);
   ~Machine() override;
 
@@ -39,6 +39,8 @@ class Machine final : private runtime::Signals, private runtime::Host {
  private:
   void work(std::uint32_t thread);
   runtime::Task* search(runtime::Worker& worker, std::uint32_t thread);
+  void add_poller(runtime::Dataflow& flow, bool has_sockets);
+  void use_network(std::uint32_t thread, bool idle);
   Duration network_cpu();
   void pump_at(Instant time);
   void pump();
@@ -75,6 +77,9 @@ class Machine final : private runtime::Signals, private runtime::Host {
   std::vector<std::unique_ptr<runtime::Worker>> workers_;
   std::vector<bool> awake_;  // by thread: it has a thread
   std::unique_ptr<runtime::Agent> agent_;
+  std::unique_ptr<runtime::Dataflow> progress_;
+  std::vector<std::unique_ptr<std::optional<runtime::Poller>>>
+      pollers_;  // each worker's, and then that thread's
   Instant next_pump_ = Instant::max();
   bool pumping_ = false;
   std::vector<std::pair<runtime::Epoch, bool>> verdicts_;

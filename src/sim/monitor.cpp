@@ -41,8 +41,13 @@ void check_waiters(const Cell& cell) {
   const bool awaited = state != 0 && state != runtime::set_state;
   expect(!awaited || !cell.away || cell.wanted.load(),
          "G2: a proxy has waiters, and nobody asked for its value");
-  expect(cell.link == nullptr || cell.link->subscribers.empty() || cell.link->waiting,
-         "G2: a domain is subscribed to a promise that the agent does not wait on");
+}
+
+void check_window(const runtime::Domain& domain, const Cell& cell) {
+  if (cell.away || cell.link == nullptr || !cell.link->offered) return;
+  const runtime::Window window = domain.windows[runtime::WindowId::at_home(cell.locator)];
+  expect(cell.is_set() == (window[runtime::Field::waiting].load() == rma::closed_list),
+         "G2: a promise is set, and its window still keeps other domains waiting");
 }
 
 bool has_all_inputs(Task& task) {
@@ -113,6 +118,7 @@ void Monitor::check(const Machine& machine) {
     check_lifetime(cell, watch.shadows[slot]);
     check_value(cell, watch.shadows[slot]);
     check_waiters(cell);
+    check_window(domain, cell);
     const bool waits = cell.producer != nullptr && std::ranges::count(running, cell.producer) == 0;
     if (waits && has_all_inputs(*cell.producer)) ++runnable;
   }

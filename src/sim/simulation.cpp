@@ -49,7 +49,7 @@ class AttemptRun {
         timeline_(job.now, settings_.preemption, dice_.any()),
         network_(timeline_, settings_.network, dice_.any(), domains(),
                  [this](rma::Peer from, rma::Peer to, const rma::Notice& notice, rma::Bytes head) {
-                   return notice.tag == 0 && !head.empty() ? tap(from, to, head) : Duration{};
+                   return tap(from, to, notice, head);
                  }),
         monitor_(domains(), job.probes) {
     const auto options = job.keeper.begin_attempt(job.members, [this](runtime::Epoch epoch, bool committed) {
@@ -60,7 +60,7 @@ class AttemptRun {
     const Surroundings around{settings_, attempt_, timeline_, network_, job.keeper};
     for (std::uint32_t index = 0; index < domains(); ++index) {
       machines_.push_back(
-          std::make_unique<Machine>(around, index, job.members[index].number, options[index]));
+          std::make_unique<Machine>(around, index, job.members[index].number, dice_.any(), options[index]));
     }
     plan_faults();
   }
@@ -150,15 +150,26 @@ class AttemptRun {
     }
   }
 
-  Duration tap(rma::Peer from, rma::Peer to, rma::Bytes head) {
-    runtime::ByteReader in(head);
-    Sighting seen{from, to, in.get<Topic>()};
-    in.get<runtime::Epoch>();
-    if (seen.topic > Topic::task && seen.topic < Topic::hungry) seen.about = in.get<runtime::Address>();
+  // An attach is known by the tag of the value that it asks for, and names its promise by the reader's proxy.
+  Sighting sight(rma::Peer from, rma::Peer to, const rma::Notice& notice, rma::Bytes head) {
+    Sighting seen{from, to, runtime::topic_in(notice.tag), runtime::subject_in(notice.tag)};
+    if (seen.topic == Topic::value) {
+      seen.is_attach = notice.words[0].is_result;
+      seen.about = machines_[seen.is_attach ? from : to]->domain().cells.touched()[seen.subject].address;
+    } else if (seen.topic == Topic::release || seen.topic == Topic::relayed_release) {
+      seen.about = std::bit_cast<runtime::Address>(std::array{notice.words[0].value, notice.words[1].value});
+    } else if (seen.topic == Topic::locate || seen.topic == Topic::located) {
+      seen.about = runtime::ByteReader(head).get<runtime::Address>();
+    }
+    return seen;
+  }
+
+  Duration tap(rma::Peer from, rma::Peer to, const rma::Notice& notice, rma::Bytes head) {
+    const Sighting seen = sight(from, to, notice, head);
     if (seen.topic == Topic::redirect) ++job_.probes[Probe::redirects];
     if (seen.topic == Topic::recheck) ++job_.probes[Probe::rechecks];
-    if (seen.topic == Topic::await_bulk) ++job_.probes[Probe::pipelined_waits];
-    if (seen.topic == Topic::value && seen.about->home >> 16 == attempt_.number &&
+    if (seen.topic == Topic::progress) ++job_.probes[Probe::pipelined_waits];
+    if (seen.is_copy() && seen.about->home >> 16 == attempt_.number &&
         seen.about->home != attempt_.space_of(from)) {
       ++job_.probes[Probe::relayed_values];
     }

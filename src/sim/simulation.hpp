@@ -8,11 +8,15 @@
 
 namespace troth::sim {
 
-// A message between agents, as it is posted.
+// A chain or an answer, as it leaves. It is known by its last notice.
 struct Sighting {
+  [[nodiscard]] bool is_copy() const { return topic == runtime::Topic::value && !is_attach; }
+
   rma::Peer from = 0;
   rma::Peer to = 0;
   runtime::Topic topic{};
+  std::uint64_t subject = 0;
+  bool is_attach = false;
   std::optional<runtime::Address> about;
 };
 

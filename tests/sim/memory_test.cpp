@@ -133,7 +133,7 @@ TEST(Memory, TheResultIsNotEvictedAfterARestoreHasMovedItsHome) {
                           .fault_window = 5ms};
   Program program{.entry = &detail::enter<dawdle_to_a_long_text>, .result = long_text(), .tasks = 23};
   program.watch = [copies = 0](const Sighting& seen) mutable {
-    if (seen.topic == Topic::value && seen.about == runtime::root_address)
+    if (seen.is_copy() && seen.about == runtime::root_address)
       expect(++copies == 1, "G2: the result was fetched twice");
     return 0ns;
   };

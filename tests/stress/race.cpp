@@ -43,7 +43,7 @@ struct State {
   std::uint64_t checked = 0;
   std::uint64_t round = 0;
   Orders total;
-  Orders at_agent;  // of the setter's domain, when last looked at
+  std::int64_t attached_early = 0;  // by the end of the last round
   std::array<Aim, styles.size()> aims;
   std::int64_t start = 0;
 
@@ -100,6 +100,10 @@ void set_round(State state, promise<std::string> result);
 
 void conclude(State state, const std::vector<std::uint32_t>& checked, promise<std::string> result) {
   for (const std::uint32_t count : checked) state.checked += count;
+  // At a home in another domain the agent decides the order, and the value that it sends says which it was.
+  const std::int64_t early = domain().total(&WorkerState::attached_early);
+  if (!domain().alone() && !state.style().home_at_reader) state.at_reader = {early - state.attached_early, 0};
+  state.attached_early = early;
   troth::spawn<set_round>(at_setter(), state, std::move(result));
 }
 
@@ -125,12 +129,8 @@ troth::task<> read_round(State state, std::vector<future<Value>> futures, promis
   troth::spawn<conclude>(at_reader(), state, checked, std::move(result));
 }
 
-// The order is decided at the promise's home: by the reader's worker, or by the agent that attaches for it.
 void count_and_steer(State& state) {
-  const std::span<WorkerState> agent = domain().scheduler.threads().last(1);
-  const bool by_agent = !domain().alone() && !state.style().home_at_reader;
-  const Orders orders = by_agent ? orders_at(agent, state.at_agent) : state.at_reader;
-  state.at_agent = orders_at(agent);
+  const Orders orders = state.at_reader;
   state.total.attach_first += orders.attach_first;
   state.total.collided += orders.collided;
 

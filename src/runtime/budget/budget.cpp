@@ -19,7 +19,7 @@ constexpr std::size_t least_slack_bytes = std::size_t{2} << 20;
 }  // namespace
 
 std::size_t Budget::used() const {
-  return domain_.heap.used_bytes() + domain_.cells.resident_bytes() +
+  return domain_.heap.used_bytes() + domain_.cells.resident_bytes() + domain_.windows.resident_bytes() +
          stranded_.load(std::memory_order_relaxed);
 }
 

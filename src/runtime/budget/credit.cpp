@@ -2,12 +2,6 @@
 
 namespace troth::runtime {
 
-void Credit::note_sent(Peer home, const Parcel& value) {
-  if (value.total_bytes < Budget::notable_bytes) return;
-  unclaimed_[home] += value.total_bytes;
-  unclaimed_bytes_ += value.total_bytes;
-}
-
 void Credit::on_message(Message& message) {
   const auto bytes = message.in.get<std::uint64_t>();
   if (message.topic == Topic::grant) return budget_.note_granted(bytes);
@@ -15,13 +9,15 @@ void Credit::on_message(Message& message) {
 }
 
 void Credit::tend() {
-  if (unclaimed_bytes_ != 0 &&
-      (unclaimed_bytes_ >= budget_.shipping_window() / 2 || budget_.held_tasks() != 0)) {
-    unclaimed_bytes_ = 0;
-    for (const auto& [home, bytes] : std::exchange(unclaimed_, {})) {
+  const std::uint64_t unclaimed = uplink_.all_unclaimed.load();
+  if (unclaimed != 0 && (unclaimed >= budget_.shipping_window() / 2 || budget_.held_tasks() != 0)) {
+    uplink_.all_unclaimed.fetch_sub(unclaimed);
+    for (Peer home = 0; home < uplink_.unclaimed.size(); ++home) {
+      if (uplink_.unclaimed[home].load() == 0) continue;
+      const std::uint64_t bytes = uplink_.unclaimed[home].exchange(0);
       messenger_.begin(Topic::claim).put(bytes);
       // It goes behind the sets that it stands for.
-      messenger_.send(home, {.priority = INT64_MAX});
+      messenger_.send(home, {.priority = rma::last_priority});
     }
   }
   std::size_t granted = 0;

@@ -10,18 +10,17 @@ namespace troth::runtime {
 
 class Credit {
  public:
-  Credit(Budget& budget, Messenger& messenger) : budget_(budget), messenger_(messenger) {}
+  Credit(Domain& domain, Messenger& messenger)
+      : budget_(domain.budget), uplink_(domain.uplink), messenger_(messenger) {}
 
-  void note_sent(Peer home, const Parcel& value);
   // For `claim` and `grant`.
   void on_message(Message& message);
   void tend();
 
  private:
   Budget& budget_;
+  Uplink& uplink_;
   Messenger& messenger_;
-  std::map<Peer, std::uint64_t> unclaimed_;
-  std::uint64_t unclaimed_bytes_ = 0;
   std::vector<std::pair<Peer, std::uint64_t>> ungranted_;
 };
 

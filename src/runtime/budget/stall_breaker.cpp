@@ -60,7 +60,7 @@ StallBreaker::StallBreaker(Parts& parts, std::function<bool()> is_idle)
     : parts_(parts), is_idle_(std::move(is_idle)) {
   // Handles that linger keep memory at their homes, which this job cannot afford.
   parts.waves.on(Inquiry::demand,
-                 {[this](const Words&) { parts_.directory.hurry(); }, [this] { return demand(); }});
+                 {[this](const Words&) { CopyCache(parts_.context).hurry(); }, [this] { return demand(); }});
   parts.waves.on(Inquiry::offer, {[this](const Words& question) {
                                     demanded_.clear();
                                     for (const Demand& each : records_in<Demand>(question)) {

@@ -50,8 +50,7 @@ void Checkpointer::arm(Epoch epoch, bool last_committed) {
     archive_.files.erase(archive_.files.upper_bound(archive_.last_committed_file), archive_.files.end());
   archive_.last_committed_file = archive_.last_file;
   epoch_ = epoch;
-  workers_drained_ = false;
-  if (std::exchange(dealings_at_arm_, dealings()) != dealings()) quiet_since_ = epoch;
+  if (const std::uint64_t now = dealings(); std::exchange(dealings_at_arm_, now) != now) quiet_since_ = epoch;
   Cut& cut = parts_.domain.cut;
   const std::lock_guard hold(cut.lock);
   cut.spoiled.store(false);
@@ -74,12 +73,13 @@ std::optional<Answer> Checkpointer::when_drained() {
     if (thread.state.load() == WorkerState::asleep) domain.scheduler.wake_all();
     return std::nullopt;
   }
-  // Whatever the old epoch left in the outbox is counted only once the agent has taken it.
-  if (!std::exchange(workers_drained_, true)) outbox_mark_ = parts_.outbox_rounds;
-  if (domain.outbox.filled.load() && parts_.outbox_rounds == outbox_mark_) return std::nullopt;
-  workers_drained_ = false;
-  return Answer{{parts_.transit.sent[epoch_ % 2], parts_.transit.landed[epoch_ % 2],
-                 static_cast<std::uint64_t>(domain.cut.unsavable.load())}};
+  std::uint64_t all_sent = 0;
+  std::uint64_t all_landed = 0;
+  for (const Transit& transit : domain.uplink.transits) {
+    all_sent += transit.sent.at(epoch_ % 2).get();
+    all_landed += transit.landed.at(epoch_ % 2).get();
+  }
+  return Answer{{all_sent, all_landed, static_cast<std::uint64_t>(domain.cut.unsavable.load())}};
 }
 
 // At each end, a copy costs about as much as the writing did, and the network's share besides.
@@ -122,8 +122,8 @@ Checkpointer::Outcome Checkpointer::write_part(bool wanted, const Manifest& mani
 
 void Checkpointer::save(bool wanted) {
   saving_.store(true);
-  const Manifest manifest{.homes = parts_.directory.own_spaces(),
-                          .wide = parts_.directory.wide_proxies(),
+  const Manifest manifest{.homes = parts_.claims.own_spaces(),
+                          .wide = parts_.claims.wide_proxies(),
                           .logical_machines = parts_.domain.logical_machines.held_by(parts_.domain.index)};
   parts_.host.in_background([this, wanted, manifest] {
     outcome_ = write_part(wanted, manifest);
@@ -207,19 +207,24 @@ void Checkpointer::drain() {
 
 std::uint64_t Checkpointer::dealings() const { return parts_.messenger.sent() + parts_.messenger.received(); }
 
+// Workers post at any time, so this is asked again once they have drained.
+bool Checkpointer::has_dealt() const {
+  return salvage_base_ < quiet_since_ || dealings() != dealings_at_arm_;
+}
+
 void Checkpointer::salvage(Epoch base) {
   parts_.messenger.seal();
   salvage_ = Salvage::waiting;
   salvage_base_ = base;
-  if (base < quiet_since_ || base > epoch_ || dealings() != dealings_at_arm_) end_salvage({});
+  if (base > epoch_ || has_dealt()) end_salvage({});
 }
 
 void Checkpointer::tend_salvage() {
   if (salvage_ == Salvage::over || saving_.load()) return;
   if (salvage_ == Salvage::saving) return end_salvage(outcome_.part);
   if (salvage_ == Salvage::waiting) {
-    // Arming forgets the messages before it, so they are looked at first.
-    if (dealings() != dealings_at_arm_) return end_salvage({});
+    if (!parts_.messenger.is_cut_off()) return;
+    if (has_dealt()) return end_salvage({});
     // Workers may be recording tasks for a cut that is under way, so it is finished rather than replaced.
     if (stage() != Stage::draining) arm(parts_.domain.cut.epoch.load(), epoch_ == salvage_base_);
     if (parts_.domain.cut.epoch.load() == epoch_) advance();
@@ -227,7 +232,7 @@ void Checkpointer::tend_salvage() {
   }
   const std::optional<Answer> drained = when_drained();
   if (!drained) return;
-  if (drained->sums[unsavable] != 0 || dealings() != dealings_at_arm_) return end_salvage({});
+  if (drained->sums[unsavable] != 0 || has_dealt()) return end_salvage({});
   salvage_ = Salvage::saving;
   save(true);
 }

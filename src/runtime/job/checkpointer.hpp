@@ -40,6 +40,7 @@ class Checkpointer final : public Checkpoints {
   enum class Salvage : std::uint8_t { unasked, waiting, draining, saving, over };
 
   [[nodiscard]] std::uint64_t dealings() const;
+  [[nodiscard]] bool has_dealt() const;
   void tend_salvage();
   void end_salvage(const SavedPart& part);
   void arm(Epoch epoch, bool last_committed);
@@ -58,8 +59,6 @@ class Checkpointer final : public Checkpoints {
   std::atomic<bool> saving_{false};
   std::atomic<bool> cancelled_{false};
   Epoch epoch_ = 0;  // that is being saved
-  bool workers_drained_ = false;
-  std::uint64_t outbox_mark_ = 0;
   Outcome outcome_;
 
   std::uint64_t dealings_at_arm_ = 0;

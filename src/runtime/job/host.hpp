@@ -22,6 +22,15 @@ struct UnreadErrors {
   std::vector<std::string> first;
 };
 
+// The steps of chains that agents applied. A message is also one of the puts.
+struct RemoteOperations {
+  std::uint64_t atomics = 0;
+  std::uint64_t puts = 0;
+  std::uint64_t gets = 0;
+  // Those handed to code that may have to answer: the Messenger's, and a relay's first attach.
+  std::uint64_t messages = 0;
+};
+
 struct Totals {
   std::uint64_t tasks = 0;
   std::uint64_t restored_tasks = 0;
@@ -37,6 +46,7 @@ struct Totals {
   Duration run{};      // from when this attempt could run tasks
   UnreadErrors unread_errors;
   std::vector<std::uint64_t> profile;  // see task/profile.hpp
+  RemoteOperations operations;
 };
 
 struct SavedPart {

@@ -20,18 +20,19 @@ Holding holding_in(std::uint64_t row) {
 void Restorer::start(std::vector<PartToLoad> parts, std::function<void()> then) {
   then_ = std::move(then);
   restoring_ = true;
+  parts_.claims.begin();
   Waves& waves = parts_.waves;
   waves.on(Inquiry::spaces, {.answer = [this] { return when_loaded(); }});
   waves.on(Inquiry::claim, {.begin = [this](const Words& table) { learn(table); }});
   waves.on(Inquiry::claimed, {[this](const Words& question) {
-                                if (question.at(0) != 0) parts_.directory.claim_all();
+                                if (question.at(0) != 0) parts_.claims.claim_all();
                               },
                               [this] {
                                 return Answer{{parts_.messenger.sent(), parts_.messenger.received()}};
                               }});
   waves.on(Inquiry::begin, {.begin = [this](const Words&) { begin(); }});
 
-  parts_.directory.forget_spaces();
+  parts_.claims.forget_spaces();
   parts_.host.in_background([this, parts = std::move(parts)] {
     load(parts);
     stage_.store(Stage::loaded);
@@ -47,14 +48,9 @@ void Restorer::start(std::vector<PartToLoad> parts, std::function<void()> then) 
 void Restorer::load(const std::vector<PartToLoad>& parts) {
   try {
     loader_.read(parts);
-    {
-      const std::lock_guard hold(directory_lock_);
-      for (const Shards& shards : loader_.loaded().homes)
-        parts_.directory.assign(shards, parts_.domain.index);
-    }
-    loader_.rebuild([this](ThreadContext& /*context*/, const Address& address) -> Cell& {
-      const std::lock_guard hold(directory_lock_);
-      return parts_.directory.resolve(address);
+    for (const Shards& shards : loader_.loaded().homes) parts_.claims.assign(shards, parts_.domain.index);
+    loader_.rebuild([this](ThreadContext& context, const Address& address) -> Cell& {
+      return parts_.claims.resolve(context, address);
     });
   } catch (const DamagedFile& damage) {
     damage_ = damage;
@@ -66,7 +62,7 @@ void Restorer::tend() {
   stage_.store(Stage::reported);
   if (damage_) return parts_.host.restore_failed(damage_->file(), damage_->what());
   if (parts_.domain.index == 0) supervisor_.hold_root();
-  for (const Address& address : std::exchange(loader_.loaded().wide, {})) parts_.directory.widen(address);
+  for (const Address& address : std::exchange(loader_.loaded().wide, {})) parts_.claims.widen(address);
 }
 
 std::optional<Answer> Restorer::when_loaded() {
@@ -86,11 +82,10 @@ void Restorer::learn(const Words& table) {
     if (const Holding held = holding_in(row); held.nodes != 0) {
       holdings.push_back(held);
     } else {
-      parts_.directory.assign({row >> 32, in.get<std::uint64_t>()}, static_cast<DomainIndex>(row));
+      parts_.claims.assign({row >> 32, in.get<std::uint64_t>()}, static_cast<DomainIndex>(row));
     }
   }
   parts_.domain.logical_machines.inherit(std::move(holdings));
-  parts_.directory.begin_claims();
 }
 
 // A claim can cause another, so the counts must balance twice at the same number.
@@ -108,7 +103,7 @@ void Restorer::wait_for_claims(bool first, std::optional<std::uint64_t> balanced
 
 void Restorer::begin() {
   Worker& context = parts_.context;
-  parts_.directory.end_claims();
+  parts_.claims.end();
   for (Cell* const cell : std::exchange(loader_.loaded().values, {})) context.release(*cell);
   for (Task* const task : std::exchange(loader_.loaded().tasks, {})) {
     if (task->coroutine != nullptr) {

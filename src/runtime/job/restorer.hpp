@@ -20,10 +20,6 @@ class Restorer {
   // `then` runs in domain 0 when the job is under way.
   void start(std::vector<PartToLoad> parts, std::function<void()> then);
   void tend();
-  // The loader's threads use the directory, so the agent holds this while it works.
-  std::unique_lock<SpinLock> hold_directory() {
-    return restoring_ ? std::unique_lock(directory_lock_) : std::unique_lock<SpinLock>();
-  }
   [[nodiscard]] bool done() const { return !restoring_; }
 
  private:
@@ -41,7 +37,6 @@ class Restorer {
   std::function<void()> then_;
   bool restoring_ = false;
   Loader loader_;
-  SpinLock directory_lock_;
   std::atomic<Stage> stage_{Stage::loading};
   std::optional<DamagedFile> damage_;
   std::uint64_t restored_tasks_ = 0;

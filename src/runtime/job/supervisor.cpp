@@ -20,11 +20,22 @@ constexpr std::size_t most_named = 6;
 
 enum IdleSum : std::size_t { sent, received, unfinished, held, blocked, draining, threw };
 
-using BurdenWords = std::array<std::uint64_t, sizeof(Burden) / sizeof(std::uint64_t)>;
+// What a domain did for its peers.
+struct Dealings {
+  Burden burden;
+  RemoteOperations operations;
+};
+using DealingsWords = std::array<std::uint64_t, sizeof(Dealings) / sizeof(std::uint64_t)>;
 
-Burden burden_of_all(const Words& each) {
-  Burden all;
-  for (ByteReader in(std::as_bytes(std::span(each))); !in.rest().empty();) all.include(in.get<Burden>());
+Dealings dealings_of_all(const Words& each) {
+  Dealings all;
+  for (ByteReader in(std::as_bytes(std::span(each))); !in.rest().empty();) {
+    const auto [burden, operations] = in.get<Dealings>();
+    all.burden.include(burden);
+    for (const auto count : {&RemoteOperations::atomics, &RemoteOperations::puts, &RemoteOperations::gets,
+                             &RemoteOperations::messages})
+      all.operations.*count += operations.*count;
+  }
   return all;
 }
 
@@ -59,7 +70,7 @@ Supervisor::Supervisor(Parts& parts, Checkpoints& checkpoints)
   parts.waves.on(Inquiry::give_up, {.begin = [this](const Words&) { checkpoints_.give_up(); }});
   parts.waves.on(Inquiry::totals, {.answer = [this] { return totals(); }});
   parts.waves.on(Inquiry::finishing, {.begin = [this](const Words&) {
-                   parts_.directory.hurry();
+                   CopyCache(parts_.context).hurry();
                    parts_.messenger.flush_without_patience();
                    checkpoints_.cancel();
                  }});
@@ -78,7 +89,7 @@ Supervisor::~Supervisor() {
   if (result_ != nullptr) parts_.context.unpin(*root_, *result_);
 }
 
-void Supervisor::hold_root() { root_ = &parts_.directory.resolve(root_address); }
+void Supervisor::hold_root() { root_ = &parts_.claims.resolve(parts_.context, root_address); }
 
 void Supervisor::spawn_root() {
   Task& entry =
@@ -105,9 +116,8 @@ std::optional<Answer> Supervisor::when_idle() {
   const Domain& domain = parts_.domain;
   const Checkpoints::Stage stage = checkpoints_.stage();
   const bool room_is_coming = domain.budget.held_tasks() != 0 && parts_.messenger.lending();
-  const bool idle = is_idle() && stage != Checkpoints::Stage::saving && !domain.outbox.filled.load() &&
-                    parts_.directory.idle() && !parts_.messenger.fetching() && !room_is_coming &&
-                    domain.failure_state.load() == 0;
+  const bool idle = is_idle() && stage != Checkpoints::Stage::saving && parts_.exchange.idle() &&
+                    !room_is_coming && domain.failure_state.load() == 0;
   if (!idle) return std::nullopt;
   return Answer{{parts_.messenger.sent(), parts_.messenger.received(),
                  static_cast<std::uint64_t>(domain.total(&WorkerState::unfinished)),
@@ -122,12 +132,16 @@ Answer Supervisor::totals() {
     if ((cell.references.load() & ~linked_bit) != 0 && cell.address != root_address) ++leaked;
   });
   const rma::Traffic traffic = parts_.messenger.traffic();
-  const auto burden = std::bit_cast<BurdenWords>(parts_.directory.burden());
+  const Uplink& uplink = domain.uplink;
+  const auto dealings = std::bit_cast<DealingsWords>(Dealings{
+      domain.links.burden.get(),
+      {uplink.total(&rma::Port::atomics), uplink.total(&rma::Port::puts), uplink.total(&rma::Port::gets),
+       parts_.messenger.messages() + parts_.exchange.relays_opened()}});
   return {{static_cast<std::uint64_t>(domain.total(&WorkerState::finished)), leaked, traffic.bytes_sent,
            traffic.packets_sent, domain.heap.peak_bytes(), parts_.balancer.stolen(),
            static_cast<std::uint64_t>(domain.total(&WorkerState::work_nanoseconds)),
            static_cast<std::uint64_t>(domain.total(&WorkerState::network_nanoseconds))},
-          {burden.begin(), burden.end()},
+          {dealings.begin(), dealings.end()},
           "",
           Profile::sum_of(domain.profiles)};
 }
@@ -190,6 +204,7 @@ void Supervisor::on_quiet(const Answer& answer) {
 void Supervisor::finish(const UnreadErrors& unread) {
   parts_.waves.ask(Inquiry::totals, {}, [this, unread](const Answer& total) {
     const auto& sums = total.sums;
+    const Dealings dealings = dealings_of_all(total.items);
     const Totals totals{sums[0] + restored_tasks_,
                         restored_tasks_,
                         sums[1],
@@ -199,11 +214,12 @@ void Supervisor::finish(const UnreadErrors& unread) {
                         sums[5],
                         Duration(sums[6]),
                         Duration(result_->path_nanoseconds),
-                        burden_of_all(total.items),
+                        dealings.burden,
                         Duration(sums[7]),
                         parts_.domain.clock.now() - started_at_,
                         unread,
-                        total.columns};
+                        total.columns,
+                        dealings.operations};
     // Writing a large result takes seconds, for which peers would give the agent up.
     parts_.host.in_background([this, totals] {
       Worker reader(parts_.domain, parts_.domain.scheduler.workers());

@@ -4,7 +4,7 @@
 
 #include <sstream>
 
-#include "runtime/promise/names.hpp"
+#include "runtime/promise/directory.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -36,10 +36,9 @@ Address address_of(const std::string& id) {
 
 }  // namespace
 
-Inspector::Inspector(const Domain& domain, FindLinked find_linked)
+Inspector::Inspector(const Domain& domain)
     : domain_(domain),
       peek_(domain),
-      find_linked_(std::move(find_linked)),
       threads_(domain.scheduler.workers(), {.unchanged_since = domain.clock.now()}),
       observed_at_(domain.clock.now()),
       moved_at_(observed_at_) {}
@@ -192,7 +191,10 @@ std::optional<CellSight> Inspector::find(const Address& address) const {
   const std::span<const Cell> cells = domain_.cells.touched();
   const bool in_own_slot = address.creator == domain_.space && address.slot < cells.size();
   auto found = in_own_slot ? peek_.cell(&cells[address.slot]) : std::nullopt;
-  if (!found || found->address != address) found = peek_.cell(find_linked_(address));
+  if (!found || found->address != address) {
+    const LockedLink link = Directory::find(domain_.links, address);
+    found = peek_.cell(link ? link->cell : nullptr);
+  }
   return found && found->address == address ? found : std::nullopt;
 }
 

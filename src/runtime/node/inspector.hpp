@@ -10,10 +10,7 @@ namespace troth::runtime {
 
 class Inspector {
  public:
-  // Gives the cell that the agent has for an address, or null.
-  using FindLinked = std::function<const Cell*(const Address&)>;
-
-  Inspector(const Domain& domain, FindLinked find_linked);
+  explicit Inspector(const Domain& domain);
 
   // For each progress report. How long a task has run is known only from these calls.
   nlohmann::json observe_nodes();
@@ -41,7 +38,6 @@ class Inspector {
 
   const Domain& domain_;
   const Peek peek_;
-  const FindLinked find_linked_;
   std::vector<ThreadRecord> threads_;
   Instant observed_at_;
   Instant moved_at_;  // when a task was last seen to have ended or suspended

@@ -8,7 +8,6 @@
 #include <charconv>
 #include <csignal>
 #include <fstream>
-#include <random>
 
 #include "base/limits.hpp"
 #include "base/standard_streams.hpp"
@@ -70,9 +69,7 @@ Attempt attempt_of(const launch::Launch& launch, std::vector<std::string> argume
 }
 
 Agent::Options agent_options(const launch::Launch& launch) {
-  std::random_device entropy;
-  Agent::Options options{.seed = std::uint64_t{entropy()} << 32 | entropy(),
-                         .restores = !launch.restore.empty()};
+  Agent::Options options{.restores = !launch.restore.empty()};
   for (const launch::Part& part : launch.restore) {
     if (part.domain == launch.domain) options.load({part.manifest, part.share, part.shares}, part.own);
   }
@@ -114,7 +111,8 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt) {
   const Topology::Shape shape = attempt.topology.shape(launch.domain);
   const SteadyClock clock;
   Wakeups wakeups;
-  const memory::Mapping mapping(Domain::mapping_bytes(launch.memory_bytes, shape), shape.nodes > 1);
+  const memory::Mapping mapping(Domain::mapping_bytes(launch.memory_bytes, shape, attempt.topology.domains()),
+                                shape.nodes > 1);
   Domain& domain =
       Domain::create(mapping.bytes(), attempt, launch.domain, launch.memory_bytes, clock, wakeups);
   report_crashes(launch.control_fd);

@@ -71,11 +71,7 @@ void write_whole(Disk& folder, const std::string& name, Bytes bytes) {
 }  // namespace
 
 ProcessHost::ProcessHost(const launch::Launch& launch, Domain& domain)
-    : launch_(launch), domain_(domain), inspector_(domain, [this](const Address& address) {
-        const Cell* cell = nullptr;
-        pool_->with_agent([&](Agent& agent) { cell = agent.find_linked(address); });
-        return cell;
-      }) {}
+    : launch_(launch), domain_(domain), inspector_(domain) {}
 
 ProcessHost::~ProcessHost() {
   if (background_.joinable()) background_.join();
@@ -219,6 +215,11 @@ void ProcessHost::finished(const report& result, const Totals& totals) {
           {"relayed_copies", totals.burden.relayed_copies},
           {"bytes_read", totals.profile.at(0)},
           {"functions", busiest_functions(totals.profile)},
+          {"remote_operations",
+           {{"atomics", totals.operations.atomics},
+            {"puts", totals.operations.puts},
+            {"gets", totals.operations.gets},
+            {"messages", totals.operations.messages}}},
           {"workers", workers},
           {"run_seconds", seconds(totals.run)},
           {"work_seconds", seconds(totals.work)},

@@ -52,7 +52,7 @@ void fit_address_space(launch::Launch& launch, std::size_t stack_bytes) {
                             (own.workers + helper_threads) * (stack_bytes + malloc_arena);
   // A quarter of the rest is for what tasks allocate themselves.
   const std::size_t room = (limit - std::min<std::size_t>(limit, taken)) / 4 * 3;
-  while (Domain::mapping_bytes(launch.memory_bytes, {own.nodes, own.workers}) > room) {
+  while (Domain::mapping_bytes(launch.memory_bytes, {own.nodes, own.workers}, launch.domains.size()) > room) {
     launch.memory_bytes = launch.memory_bytes / 8 * 7;
     if (launch.memory_bytes >= least_budget) continue;
     throw error(

@@ -19,8 +19,8 @@ using std::chrono::microseconds;
 
 // Waking a sleeper takes about 40 µs, and much longer on a virtual machine whose core has halted.
 constexpr microseconds long_spin{500};
-// Beside a slow network a wakeup matters less, and its packets need a core. So only one worker spins on, and
-// only if another sleeps.
+// Beside a slow network a wakeup matters less, and its packets need a core. So workers sleep almost
+// at once, and the progress thread waits for the sockets.
 constexpr microseconds short_spin{20};
 // A message to a sleeping domain costs two wakeups, which on a fast network is many times the trip itself.
 constexpr microseconds watch_time{5000};
@@ -28,6 +28,7 @@ constexpr microseconds watch_time{5000};
 constexpr microseconds unannounced_spin{10};
 // Short tasks leave their messages for this long, so that they go in batches.
 constexpr microseconds pump_interval{25};
+constexpr microseconds housekeeping_interval{50};
 // Reading the clock costs a quarter of an empty task. With nothing to send, it is read after this much work.
 constexpr std::int64_t unclocked_nanoseconds = 2000;
 // If no worker has pumped for this long, the agent's thread watches the network itself.
@@ -85,24 +86,32 @@ bool WorkerPool::has_free_core() const {
   return domain_.scheduler.sleepers() != 0 && !domain_.scheduler.anyone_searching();
 }
 
-void WorkerPool::help_agent(Instant time) {
+// Whoever keeps house may be slow, so nobody waits for a turn.
+void WorkerPool::keep_house(Instant time) {
+  const bool due = time - house_kept_at_.load(std::memory_order_relaxed) >= housekeeping_interval;
+  if ((!due && !agent_->messenger().has_mail()) || !agent_lock_.try_lock()) return;
+  const std::lock_guard hold(agent_lock_, std::adopt_lock);
+  house_kept_at_.store(time, std::memory_order_relaxed);
+  agent_->pump();
+}
+
+void WorkerPool::use_network(Own& own, Instant time, bool idle) {
   std::atomic<Instant>& pumped_at = wakeups_.shared().worker_pumped_at;
-  if (agent_ == nullptr) {
-    const bool needed = domain_.outbox.filled.load(std::memory_order_relaxed) &&
-                        time - pumped_at.load(std::memory_order_relaxed) > 2 * pump_interval &&
+  const Duration unwatched = time - pumped_at.load(std::memory_order_relaxed);
+  if (!own.poller) {
+    const bool needed = own.worker.outlet().port().has_posts() && unwatched > 2 * pump_interval &&
                         !wakeups_.shared().agent_rung.load(std::memory_order_relaxed);
     if (needed) wakeups_.wake_agent();
     return;
   }
-  if (pumping_.load(std::memory_order_relaxed) || !agent_lock_.try_lock()) return;
-  pumping_.store(true, std::memory_order_relaxed);
-  pumped_at.store(time, std::memory_order_relaxed);
-  agent_->pump();
+  // Busy workers take turns to look at a quiet network, and all help with a busy one.
+  if (!idle && !own.network_is_busy && unwatched < pump_interval) return own.poller->flush();
+  if (unwatched > pump_interval / 4) pumped_at.store(time, std::memory_order_relaxed);
+  own.network_is_busy = own.poller->drive();
+  keep_house(time);
   // This worker may be gone for a long task, so writing that is left over goes to a core that is free.
-  const bool hands_over = has_free_core() && agent_->messenger().transport()->next_deadline() < time + soon;
-  pumping_.store(false, std::memory_order_relaxed);
-  agent_lock_.unlock();
-  if (hands_over) wakeups_.wake_agent();
+  if (has_free_core() && agent_->messenger().transport()->next_deadline() < time + soon)
+    wakeups_.wake_agent();
 }
 
 void WorkerPool::work(std::uint32_t thread) {
@@ -112,24 +121,25 @@ void WorkerPool::work(std::uint32_t thread) {
   const Worker::Scope scope(worker);
   const WorkerMark mark(worker);
   limit_openmp_threads();
+  Own own{worker, thread, agent_ != nullptr ? agent_->make_poller(worker) : std::nullopt,
+          StealBackoff(domain_.scheduler.workers())};
+  const rma::Port& port = worker.outlet().port();
   const bool networked = !domain_.alone();
   Instant next_pump;
   std::int64_t clocked_work = 0;
-  StealBackoff backoff(domain_.scheduler.workers());
   for (;;) {
     Task* task = worker.find_near();
-    if (task == nullptr) task = search(worker, thread, backoff);
+    if (task == nullptr) task = search(own);
     if (task == nullptr) return;
-    backoff.count_task();
+    own.backoff.count_task();
     worker.run(*task);
     if (!networked) continue;
     const std::int64_t work = worker.thread().work_nanoseconds.get();
-    if (work - clocked_work < unclocked_nanoseconds && !domain_.outbox.filled.load(std::memory_order_relaxed))
-      continue;
+    if (work - clocked_work < unclocked_nanoseconds && !port.has_posts()) continue;
     clocked_work = work;
     if (const Instant time = now(); time >= next_pump) {
       worker.share_successor();
-      help_agent(time);
+      use_network(own, time, false);
       const Instant pumped = now();
       worker.thread().network_nanoseconds.add((pumped - time).count());
       next_pump = pumped + pump_interval;
@@ -138,37 +148,37 @@ void WorkerPool::work(std::uint32_t thread) {
 }
 
 // Returns null only when the node is stopping.
-Task* WorkerPool::search(Worker& worker, std::uint32_t thread, StealBackoff& backoff) {
+Task* WorkerPool::search(Own& own) {
   Scheduler& scheduler = domain_.scheduler;
-  backoff.begin_search(now());
+  own.backoff.begin_search(now());
   // A pusher that sees no searcher wakes a sleeper, so a search goes unannounced only while there is none.
   const bool may_be_quiet = !crowded_ && domain_.alone() && scheduler.sleepers() == 0;
-  Task* task = may_be_quiet ? spin(worker, backoff, backoff.gap() + unannounced_spin) : nullptr;
+  Task* task = may_be_quiet ? spin(own, own.backoff.gap() + unannounced_spin) : nullptr;
   if (task != nullptr) return task;
 
-  scheduler.begin_search(thread);
+  scheduler.begin_search(own.thread);
   do {
-    const bool slow_network = wakeups_.shared().slow_network.load(std::memory_order_relaxed);
-    task = spin(worker, backoff, crowded_ ? Duration{} : slow_network ? short_spin : long_spin);
-    const bool may_watch = !crowded_ && (!slow_network || scheduler.sleepers() != 0);
-    if (task == nullptr && may_watch) task = watch_network(worker, backoff);
-  } while (task == nullptr && rest(worker, thread));
+    const bool slow_network = domain_.uplink.slow.load(std::memory_order_relaxed);
+    task = spin(own, crowded_ ? Duration{} : slow_network ? short_spin : long_spin);
+    if (task == nullptr && !crowded_ && !slow_network) task = watch_network(own);
+  } while (task == nullptr && rest(own));
   if (task == nullptr) return nullptr;
-  scheduler.end_search(thread);
+  scheduler.end_search(own.thread);
   // The agent's thread may have left the network to this worker. On a fast one the call would cost too much.
-  if (wakeups_.shared().slow_network.load(std::memory_order_relaxed) && left_to_workers_.load() &&
-      has_free_core()) {
+  if (domain_.uplink.slow.load(std::memory_order_relaxed) && left_to_workers_.load() && has_free_core()) {
     wakeups_.wake_agent();
   }
   return task;
 }
 
 // Looks for a task until `limit` has passed. It always ends with a look at every queue.
-Task* WorkerPool::spin(Worker& worker, StealBackoff& backoff, Duration limit) {
+Task* WorkerPool::spin(Own& own, Duration limit) {
+  Worker& worker = own.worker;
+  StealBackoff& backoff = own.backoff;
   Instant time = now();
   Instant next_yield = domain_.alone() ? Instant::max() : time + yield_interval;
   for (const Instant give_up = time + limit;; time = now()) {
-    if (!domain_.alone()) help_agent(time);
+    if (!domain_.alone()) use_network(own, time, true);
     const bool last = time >= give_up;
     if (Task* const task = last || backoff.may_look(time) ? worker.find() : worker.find_near()) {
       backoff.end_search(now());
@@ -184,22 +194,23 @@ Task* WorkerPool::spin(Worker& worker, StealBackoff& backoff, Duration limit) {
 }
 
 // One idle worker of the first node spins on for a while, unless the agent needs rest to relieve memory.
-Task* WorkerPool::watch_network(Worker& worker, StealBackoff& backoff) {
+Task* WorkerPool::watch_network(Own& own) {
   const Budget& budget = domain_.budget;
   const bool short_of_memory = budget.held_tasks() != 0 || budget.used() > budget.tight();
   if (agent_ == nullptr || domain_.alone() || short_of_memory || watching_.exchange(true)) return nullptr;
-  Task* const task = spin(worker, backoff, watch_time);
+  Task* const task = spin(own, watch_time);
   watching_.store(false);
   return task;
 }
 
 // Sleeps until there may be work. Returns false if the node is stopping.
-bool WorkerPool::rest(Worker& worker, std::uint32_t thread) {
+bool WorkerPool::rest(Own& own) {
+  Worker& worker = own.worker;
   Scheduler& scheduler = domain_.scheduler;
   if (domain_.budget.used() > domain_.budget.tight()) worker.trim();
   worker.flush_trace();
   (void)std::fflush(stdout);  // an unfinished line, since the keeper ends a node without notice
-  if (!scheduler.fall_asleep(thread)) return true;
+  if (!scheduler.fall_asleep(own.thread)) return true;
   if (wakeups_.shared().stopping.load()) return false;
   // The agent may be waiting for the domain to go idle, or counting on this worker to watch the network.
   const bool was_watching = agent_ != nullptr && !domain_.alone() && !scheduler.anyone_searching();
@@ -215,18 +226,17 @@ void WorkerPool::serve() {
   Wakeups::Shared& shared = wakeups_.shared();
   const rma::Transport* const transport = agent_->messenger().transport();
   Prefaulter prefaulter(domain_);
+  Dataflow flow(domain_, domain_.scheduler.workers() + 1);
+  std::optional<Poller> poller = agent_->make_poller(flow);
   Duration gap = Agent::tick;
   while (!shared.stopping.load()) {
     prefaulter.tend();
-    Instant deadline;
-    {
-      const std::lock_guard hold(agent_lock_);
-      pumping_.store(true, std::memory_order_relaxed);
+    if (poller) poller->drive();
+    // A worker that is keeping house may have lost its core, and the network must not wait for it.
+    Instant deadline = now() + soon;
+    if (const std::unique_lock hold(agent_lock_, std::try_to_lock); hold) {
       agent_->pump();
       deadline = agent_->next_deadline();
-      shared.slow_network.store(agent_->messenger().traffic().least_round_trip > rma::long_round_trip,
-                                std::memory_order_relaxed);
-      pumping_.store(false, std::memory_order_relaxed);
     }
     const Instant time = now();
     // First, so that a worker that stops searching either sees this or is seen to have stopped.

@@ -1,7 +1,8 @@
-// The threads of a real node: its workers and, in a domain's first node, the agent's.
+// The threads of a real node: its workers and, in a domain's first node, the progress thread.
 //
-// Workers of the first node pump the agent between tasks and while they are idle, which costs no wakeup. The
-// agent's thread takes over whenever none of them has done so lately, or a core is free.
+// Workers of the first node drive the network and keep house between tasks and while they are idle, which
+// costs no wakeup. The progress thread takes over whenever none of them has done so lately, or a core is
+// free.
 #pragma once
 
 #include <mutex>
@@ -27,7 +28,6 @@ class Wakeups final : public Signals {
     alignas(64) std::atomic<Instant> worker_pumped_at;
     alignas(64) std::atomic<bool> agent_rung{false};
     std::atomic<bool> stopping{false};
-    std::atomic<bool> slow_network{false};
   };
   [[nodiscard]] Shared& shared() const { return *shared_; }
   [[nodiscard]] int agent_bell() const { return agent_bell_; }
@@ -45,7 +45,7 @@ class WorkerPool {
       : domain_(domain), wakeups_(wakeups), agent_(agent), crowded_(crowded) {}
 
   void start_workers(std::uint32_t node);
-  // Pumps the agent on the calling thread, until stop().
+  // Makes the calling thread the progress thread, until stop().
   void serve();
   // Ends serve(), and the workers of every node once they are idle.
   void stop();
@@ -62,21 +62,31 @@ class WorkerPool {
   }
 
  private:
+  // What one worker's thread has.
+  struct Own {
+    Worker& worker;
+    const std::uint32_t thread;
+    std::optional<Poller> poller;  // only in the first node of a domain that has peers
+    StealBackoff backoff;
+    bool network_is_busy = false;  // its last poll brought something
+  };
+
   void work(std::uint32_t thread);
-  Task* search(Worker& worker, std::uint32_t thread, StealBackoff& backoff);
-  Task* spin(Worker& worker, StealBackoff& backoff, Duration limit);
-  Task* watch_network(Worker& worker, StealBackoff& backoff);
-  bool rest(Worker& worker, std::uint32_t thread);
+  Task* search(Own& own);
+  Task* spin(Own& own, Duration limit);
+  Task* watch_network(Own& own);
+  bool rest(Own& own);
   [[nodiscard]] bool has_free_core() const;
-  void help_agent(Instant time);
+  void use_network(Own& own, Instant time, bool idle);
+  void keep_house(Instant time);
 
   Domain& domain_;
   Wakeups& wakeups_;
   Agent* const agent_;
   const bool crowded_;
   std::vector<std::thread> workers_;
-  alignas(64) std::atomic<bool> pumping_{false};  // a hint that spares passing workers the mutex
-  std::mutex agent_lock_;
+  alignas(64) std::atomic<Instant> house_kept_at_{};
+  std::mutex agent_lock_;                     // guards *agent_, which no task or value waits for
   std::atomic<bool> left_to_workers_{false};  // the agent's thread is not watching the network
   std::atomic<bool> watching_{false};         // a worker is in watch_network()
 };

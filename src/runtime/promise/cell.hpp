@@ -2,8 +2,8 @@
 //
 // Invariants:
 // 1. Waiting and setting each make one atomic update to `state`, so whichever comes second sees the first.
-// 2. Every local handle, waiting task and queued command holds one count in `references`.
-// 3. A home's value stays until the cell is freed. A proxy's is a copy that the agent may evict, so it is
+// 2. Every local handle, waiting task and attach holds one count in `references`.
+// 3. A home's value stays until the cell is freed. A proxy's is a copy that may be evicted, so it is
 //    read under `lock`.
 // 4. No address is issued twice: a slot's generation grows at each reuse, and each attempt has new spaces.
 #pragma once
@@ -46,6 +46,15 @@ struct Address {
   friend bool operator==(const Address&, const Address&) = default;
 };
 
+// Where a promise's window is, in this attempt; see windows.hpp. Unlike its address, it is never saved.
+struct Locator {
+  std::uint32_t slot = 0;
+  std::uint16_t domain = 0;
+  std::uint16_t generation = 0;
+
+  explicit operator bool() const { return slot != 0; }
+};
+
 // The job's result. Its space belongs to no attempt.
 inline constexpr Address root_address{};
 
@@ -73,7 +82,7 @@ struct Origin {
 
 struct Waiter {
   Waiter* next = nullptr;
-  Task* task = nullptr;  // null for the agent, which waits on behalf of other domains
+  Task* task = nullptr;  // null for a window, which waits on behalf of other domains
   Cell* cell = nullptr;
   // Only for prefetching, which then need not wait for the cell. It is odd if the parcel has a second line.
   std::uintptr_t likely_value = 0;
@@ -99,7 +108,7 @@ struct BlockName {
 };
 
 inline constexpr std::uintptr_t set_state = 1;
-// In `references`: the agent knows the cell, so only the agent may free it.
+// In `references`: the cell has a Link, so only the Directory may free it.
 inline constexpr std::uint32_t linked_bit = 1U << 31;
 
 }  // namespace troth::runtime
@@ -118,15 +127,17 @@ struct alignas(64) Cell {
   std::atomic<std::uint32_t> value_bytes;
   SpinLock lock;
   bool away;                 // the home is another domain
-  std::atomic<bool> wanted;  // the agent has been asked for the value
+  std::atomic<bool> wanted;  // it has an attach under way
   bool has_extras;           // `origin` or `saved` is in use
 
   // A promise that is never named, saved or sent does not touch this second cache line.
   runtime::Origin* origin;
   runtime::SavedAt saved;
-  Cell* next;           // in a list of free or retained cells
-  runtime::Link* link;  // the agent's alone
-  runtime::Waiter agent_waiter;
+  Cell* next;  // in a list of free or retained cells
+  runtime::Link* link;
+  runtime::Locator locator;  // a proxy's from its birth, and a home's once it is linked
+  Cell* second_child;        // these two are for the CellTable's free cells
+  Cell* next_batch;
 
   [[nodiscard]] bool is_set() const { return state.load(std::memory_order_acquire) == runtime::set_state; }
 

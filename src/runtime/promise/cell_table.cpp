@@ -11,9 +11,6 @@ namespace {
 // A search for free pages reads every free cell, so it waits until this many batches more are free.
 constexpr std::size_t least_new_batches = 64;
 
-// A free cell's waiter is idle, and holds the links that `next` has no room for.
-Cell* second_child(const Cell& cell) { return reinterpret_cast<Cell*>(cell.agent_waiter.likely_value); }
-
 // Links up to a batch from the end of `from` as a binary tree, whose cache misses overlap where those of a
 // list would not.
 Cell& link_batch(std::vector<Cell*>& from) {
@@ -21,7 +18,7 @@ Cell& link_batch(std::vector<Cell*>& from) {
   const auto child = [&](std::size_t index) { return index < given.size() ? given[index] : nullptr; };
   for (std::size_t i = 0; i < given.size(); ++i) {
     given[i]->next = child(2 * i + 1);
-    given[i]->agent_waiter.likely_value = reinterpret_cast<std::uintptr_t>(child(2 * i + 2));
+    given[i]->second_child = child(2 * i + 2);
   }
   Cell& head = *given.front();
   from.resize(from.size() - given.size());
@@ -39,20 +36,20 @@ void unlink_batch(Cell& head, std::vector<Cell*>& into) {
   for (add(&head, into); visited < into.size(); ++visited) {
     const Cell& parent = *into[visited];
     add(parent.next, into);
-    add(second_child(parent), into);
+    add(parent.second_child, into);
   }
 }
 
 }  // namespace
 
 void CellTable::push_batch(Cell& head) {
-  head.agent_waiter.cell = std::exchange(batches_, &head);
+  head.next_batch = std::exchange(batches_, &head);
   ++batch_count_;
 }
 
 Cell& CellTable::pop_batch() {
   scattered_batches_ = std::min(scattered_batches_, --batch_count_);
-  return *std::exchange(batches_, batches_->agent_waiter.cell);
+  return *std::exchange(batches_, batches_->next_batch);
 }
 
 void CellTable::take(std::vector<Cell*>& into) {

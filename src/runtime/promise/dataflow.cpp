@@ -1,6 +1,11 @@
 #include "runtime/promise/dataflow.hpp"
 
 #include "base/require.hpp"
+#include "runtime/promise/attach.hpp"
+#include "runtime/promise/copy_cache.hpp"
+#include "runtime/promise/exchange.hpp"
+#include "runtime/promise/publisher.hpp"
+#include "runtime/task/shipping.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -86,8 +91,19 @@ void Dataflow::route(Task& task) const {
 
 void Dataflow::submit(Task& task, Epoch epoch) {
   if (task.start_domain == domain().index) return admit(task, epoch);
-  domain().budget.note_shipped(task.arguments->total_bytes);
-  post({.kind = Command::Kind::send_task, .epoch = epoch, .task = &task});
+  submit_away(task, epoch);
+}
+
+void Dataflow::submit_away(Task& task, Epoch epoch) {
+  note_shipped(task.start_domain, *task.arguments);
+  send_task(*this, task, task.start_domain, epoch);
+}
+
+void Dataflow::note_shipped(Peer to, const Parcel& parcel) {
+  if (parcel.total_bytes < Budget::notable_bytes) return;
+  domain().budget.note_shipped(parcel.total_bytes);
+  domain().uplink.unclaimed[to].fetch_add(parcel.total_bytes);
+  domain().uplink.all_unclaimed.fetch_add(parcel.total_bytes);
 }
 
 void Dataflow::admit(Task& task, Epoch epoch) {
@@ -134,23 +150,19 @@ void Dataflow::make_ready(Task& task) {
   if (queued != nullptr) enqueue(*queued);
 }
 
-void Dataflow::want(Cell& cell, std::int64_t priority) {
-  if (cell.wanted.load() || cell.wanted.exchange(true)) return;
-  retain(cell);
-  post({.kind = Command::Kind::fetch, .priority = priority, .cell = &cell});
+void Dataflow::want(Cell& cell, std::int64_t priority) { attach_proxy(*this, cell, priority); }
+
+void Dataflow::publish(Cell& cell, Parcel& value) { Publisher(*this).on_set(cell, value); }
+
+void Dataflow::set_away(Cell& cell, Parcel& value, Epoch epoch, std::int64_t priority) {
+  note_shipped(cell.locator.domain, value);
+  send_set(*this, cell, value, epoch, priority);
+  fill(cell, value, false);
+  CopyCache(*this).note_copy(cell);
 }
 
 void Dataflow::set(Cell& cell, Parcel& value, Epoch epoch, std::int64_t priority) {
-  if (cell.away) {
-    domain().budget.note_shipped(value.total_bytes);
-    retain(cell);
-    post({.kind = Command::Kind::send_home,
-          .epoch = epoch,
-          .priority = priority,
-          .cell = &cell,
-          .value = retain(value)});
-    return fill(cell, value);
-  }
+  if (cell.away) return set_away(cell, value, epoch, priority);
   require(cell.value == nullptr, "a promise was set twice at its home");
   cell.value = &value;
   note_size(cell, value);
@@ -158,7 +170,7 @@ void Dataflow::set(Cell& cell, Parcel& value, Epoch epoch, std::int64_t priority
   wake(cell, cell.state.exchange(set_state, std::memory_order_acq_rel), &value);
 }
 
-void Dataflow::fill(Cell& cell, Parcel& value) {
+void Dataflow::fill(Cell& cell, Parcel& value, bool ends_attach) {
   std::uintptr_t waiters = 0;
   {
     const std::lock_guard hold(cell.lock);
@@ -167,6 +179,7 @@ void Dataflow::fill(Cell& cell, Parcel& value) {
       note_size(cell, value);
       waiters = cell.state.exchange(set_state, std::memory_order_acq_rel);
     }
+    if (ends_attach) cell.wanted.store(false);
   }
   wake(cell, waiters, &value);
   release(value);
@@ -177,10 +190,10 @@ bool Dataflow::announce(Cell& cell, std::size_t value_bytes) {
   {
     // The lock keeps a local setter from waking the list.
     const std::lock_guard hold(cell.lock);
-    if (cell.value != nullptr) return true;
-    cell.value_bytes.store(static_cast<std::uint32_t>(value_bytes), std::memory_order_relaxed);
     // First, so that whoever waits after the list is taken asks again.
     cell.wanted.store(false);
+    if (cell.value != nullptr) return true;
+    cell.value_bytes.store(static_cast<std::uint32_t>(value_bytes), std::memory_order_relaxed);
     waiters = cell.state.load();
     do {
       for (const Waiter* waiter = Cell::waiters_in(waiters); waiter != nullptr; waiter = waiter->next) {
@@ -212,7 +225,7 @@ void Dataflow::wake(Cell& cell, std::uintptr_t waiters, Parcel* value) {
         make_ready(*task);
       }
     } else {
-      post({.kind = Command::Kind::publish, .cell = &cell});
+      publish(cell, *value);
     }
     waiter = next;
   }

@@ -1,4 +1,4 @@
-// Joins tasks to promises inside a domain: waiting, setting and waking. Workers and the agent each have one.
+// Joins tasks to promises inside a domain: waiting, setting and waking. Each WorkerState's thread has one.
 #pragma once
 
 #include "runtime/promise/thread_context.hpp"
@@ -11,9 +11,14 @@ class Dataflow : public ThreadContext {
       : ThreadContext(domain),
         thread_number_(thread),
         thread_(domain.scheduler.threads()[thread]),
-        turn_(thread) {}
+        turn_(thread) {
+    if (thread < domain.scheduler.workers()) take_port();
+  }
 
+  // Several threads may stand in for one that is no worker, but only one may call this.
+  void take_port() { outlet().take_port(domain().uplink.ports[thread_number_]); }
   [[nodiscard]] WorkerState& thread() const { return thread_; }
+  [[nodiscard]] Transit& transit() const { return domain().uplink.transits[thread_number_]; }
   [[nodiscard]] const Task* successor() const { return successor_; }
 
   // Takes `arguments`. The caller gives the task its result.
@@ -36,15 +41,15 @@ class Dataflow : public ThreadContext {
     return parked;
   }
   void make_ready(Task& task);
-  // Asks the agent for the value of a proxy, unless someone has.
+  // Asks for the value of a proxy, unless someone has.
   [[gnu::noinline]] void want(Cell& cell, std::int64_t priority);
 
   // Sets a promise, wherever its home is. Takes `value`.
   void set(Cell& cell, Parcel& value, Epoch epoch, std::int64_t priority);
   // Gives a proxy a copy of its value, unless it has one. Takes `value`.
-  [[gnu::noinline]] void fill(Cell& cell, Parcel& value);
-  // Tells a proxy's tasks that its value exists, as if a copy had come and been evicted. Returns false,
-  // having done nothing, if any waiter needs the copy itself.
+  [[gnu::noinline]] void fill(Cell& cell, Parcel& value, bool ends_attach);
+  // Tells a proxy's tasks that its value exists, as if a copy had come and been evicted, and ends its attach.
+  // Returns false, having done nothing, if any waiter needs the copy itself.
   bool announce(Cell& cell, std::size_t value_bytes);
 
  protected:
@@ -60,6 +65,10 @@ class Dataflow : public ThreadContext {
   void enqueue(Task& task) { domain().scheduler.push(*this, thread_number_, next_turn(), task); }
 
  private:
+  [[gnu::noinline]] void submit_away(Task& task, Epoch epoch);
+  [[gnu::noinline]] void set_away(Cell& cell, Parcel& value, Epoch epoch, std::int64_t priority);
+  [[gnu::noinline]] void publish(Cell& cell, Parcel& value);
+  void note_shipped(Peer to, const Parcel& parcel);
   // `value` is null only if no waiter pins it.
   void wake(Cell& cell, std::uintptr_t waiters, Parcel* value);
 

@@ -11,10 +11,16 @@ namespace {
 constexpr std::size_t page = 4096;
 
 std::size_t cell_count(std::size_t budget_bytes) {
-  return std::min<std::size_t>(budget_bytes / sizeof(Cell) + (1U << 16), UINT32_MAX);
+  return std::min<std::size_t>(budget_bytes / sizeof(Cell) + (1U << 16),
+                               UINT32_MAX - 2 * Windows::most_leased);
 }
 
-std::size_t thread_count(Topology::Shape shape) { return std::size_t{shape.nodes} * shape.workers + 1; }
+std::size_t thread_count(Topology::Shape shape) {
+  return std::size_t{shape.nodes} * shape.workers + Scheduler::other_threads;
+}
+
+// Enough that two threads seldom want the same.
+std::size_t link_shards(Topology::Shape shape) { return std::bit_ceil(4 * thread_count(shape)); }
 
 // Cuts room for `count` objects off the front of `rest`, without touching it.
 template <class T>
@@ -33,11 +39,13 @@ std::span<T> construct(std::span<std::byte>& rest, std::size_t count) {
 
 }  // namespace
 
-std::size_t Domain::mapping_bytes(std::size_t budget_bytes, Topology::Shape shape) {
+std::size_t Domain::mapping_bytes(std::size_t budget_bytes, Topology::Shape shape, std::uint32_t domains) {
   // The heap has slack beyond the budget, so that the budget's clear error comes before a full heap.
   const std::size_t heap_bytes = 2 * budget_bytes + (std::size_t{256} << 20);
-  return heap_bytes + cell_count(budget_bytes) * sizeof(Cell) +
-         thread_count(shape) * (sizeof(WorkerState) + Profile::words() * sizeof(Tally));
+  const std::size_t cells = cell_count(budget_bytes);
+  return heap_bytes + cells * sizeof(Cell) +
+         thread_count(shape) * (sizeof(WorkerState) + sizeof(rma::Port) + Profile::words() * sizeof(Tally)) +
+         Windows::words_for(domains, cells) * sizeof(Window::Word);
 }
 
 Domain& Domain::create(std::span<std::byte> zeroed, const Attempt& attempt, DomainIndex index,
@@ -51,9 +59,23 @@ Domain& Domain::create(std::span<std::byte> zeroed, const Attempt& attempt, Doma
   const auto logical_machines =
       carve<LogicalMachines::LogicalMachine>(rest, attempt.topology.most_logical_machines() + 1);
   const auto logical_of_domain = carve<std::uint32_t>(rest, attempt.topology.domains());
+  const std::uint32_t peers = attempt.topology.domains() == 1 ? 0 : attempt.topology.domains();
+  const auto shards = construct<Shard>(rest, link_shards(shape));
+  const auto ports = construct<rma::Port>(rest, threads.size() + 1);
+  const auto transits = construct<Transit>(rest, threads.size());
+  const auto unclaimed = carve<std::atomic<std::uint64_t>>(rest, peers);
+  const auto leases = carve<Windows::Lease>(rest, peers);
+  const auto dropped_copies = carve<std::atomic<std::uint32_t>>(rest, peers != 0 ? CacheSize::remembered : 0);
+  const bool has_relays = Overlay(attempt.topology.domains(), index).has_relays();
+  const auto relays =
+      carve<Window::Word>(rest, has_relays ? Windows::relay_windows * Windows::relay_words : 0);
   const auto cells = carve<Cell>(rest, cell_count(budget_bytes));
   const auto cell_pages = carve<CellTable::Page>(rest, cells.size() / CellTable::batch);
-  memory::Heap& heap = memory::Heap::create(rest);
+  // The windows of homes come last, since most of them are never touched.
+  const std::size_t home_words = Windows::words_for(attempt.topology.domains(), cells.size());
+  const std::size_t heap_bytes = (rest.size() - home_words * sizeof(Window::Word)) / page * page;
+  const std::span homes(reinterpret_cast<Window::Word*>(rest.subspan(heap_bytes).data()), home_words);
+  memory::Heap& heap = memory::Heap::create(rest.first(heap_bytes));
   return *new (domain)
       Domain{.attempt = attempt,
              .index = index,
@@ -67,7 +89,10 @@ Domain& Domain::create(std::span<std::byte> zeroed, const Attempt& attempt, Doma
              .logical_machines = LogicalMachines(attempt.topology, logical_machines, logical_of_domain),
              .cells = CellTable(cells, cell_pages),
              .scheduler = Scheduler(threads, shape.nodes, signals),
-             .budget = Budget(budget_bytes, *domain)};
+             .budget = Budget(budget_bytes, *domain),
+             .windows = Windows(index, homes, relays, leases),
+             .links = {.shards = shards, .cache_size = CacheSize(budget_bytes, dropped_copies)},
+             .uplink = {.ports = ports, .transits = transits, .unclaimed = unclaimed}};
 }
 
 void Domain::fail(std::string_view message) {

@@ -14,6 +14,9 @@
 #include "runtime/budget/budget.hpp"
 #include "runtime/promise/cell_table.hpp"
 #include "runtime/promise/disk.hpp"
+#include "runtime/promise/link.hpp"
+#include "runtime/promise/outlet.hpp"
+#include "runtime/promise/windows.hpp"
 #include "runtime/task/error_ledger.hpp"
 #include "runtime/task/logical_machines.hpp"
 #include "runtime/task/peer_loads.hpp"
@@ -40,33 +43,11 @@ struct Attempt {
   [[nodiscard]] Space space_of(DomainIndex domain) const { return number << 16 | domain; }
 };
 
-// Work that a worker leaves for the agent. All but `dropped` hold a reference to their cell.
-struct Command {
-  enum class Kind : std::uint8_t {
-    send_task,  // `task` starts in another domain
-    fetch,      // a task waits on this proxy
-    publish,    // the cell was set while other domains waited on it
-    send_home,  // this proxy was set here, to `value`
-    dropped,    // the last reference to this linked cell went
-  };
-  Kind kind = Kind::dropped;
-  Epoch epoch = 0;
-  std::int64_t priority = 0;
-  Cell* cell = nullptr;
-  union {
-    Task* task = nullptr;
-    Parcel* value;
-  };
-};
-
-struct Outbox {
-  SpinLock lock;
-  std::atomic<bool> filled{false};
-  SharedVector<Command> commands;
-};
-
 // The state of the checkpoint being cut; see job/cut.hpp.
 struct Cut {
+  // Call before anything that came from another domain in that epoch can be seen here.
+  void enter(Epoch theirs) { raise_to(epoch, theirs); }
+
   alignas(64) std::atomic<Epoch> epoch{1};
   std::atomic<Epoch> keep_through{0};  // while not 0, what existed by the end of this epoch is not yet saved
   alignas(64) SpinLock lock;
@@ -101,7 +82,8 @@ struct KindRecord {
 
 struct Domain {
   // How much address space a domain needs for a budget.
-  static std::size_t mapping_bytes(std::size_t budget_bytes, Topology::Shape shape);
+  static std::size_t mapping_bytes(std::size_t budget_bytes, Topology::Shape shape,
+                                   std::uint32_t domains = 1);
   static Domain& create(std::span<std::byte> zeroed, const Attempt& attempt, DomainIndex index,
                         std::size_t budget_bytes, const Clock& clock, Signals& signals);
 
@@ -129,7 +111,9 @@ struct Domain {
   alignas(64) Histories histories;
   std::atomic<std::uint64_t> block_serials{1};
   PeerLoads peer_loads;
-  alignas(64) Outbox outbox;
+  Windows windows;
+  Links links;
+  Uplink uplink;
   alignas(64) std::atomic<std::uint32_t> microseconds{0};  // a coarse clock, which the agent advances
   Tally network_bytes;
   ErrorLedger errors;

@@ -1,149 +1,180 @@
 #include "runtime/promise/exchange.hpp"
 
+#include "runtime/promise/attach.hpp"
+#include "runtime/promise/copy_cache.hpp"
+#include "runtime/promise/publisher.hpp"
+
 namespace troth::runtime {
 namespace {
 
-enum class Route : std::uint8_t {
-  direct,
-  tree,
-  tree_as_new_child,  // the relay must stay until this proxy releases
+struct SetHeader {
+  std::uint64_t seed;
+  std::int64_t priority;
+  std::uint64_t epoch;
 };
+
+// The attach's reference has kept the proxy in its slot.
+Cell& attached_proxy(const Domain& domain, const Message& message) {
+  const std::span<Cell> cells = domain.cells.touched();
+  if (message.subject >= cells.size() || !cells[message.subject].wanted.load())
+    throw Malformed("a value came that nobody asked for");
+  return cells[message.subject];
+}
+
+void end_attach(Dataflow& flow, Cell& proxy, Parcel& value, const Link::Attach& attach) {
+  leave_source(flow, proxy, attach);
+  flow.fill(proxy, value, true);
+  CopyCache(flow).note_copy(proxy);
+  flow.release(proxy);
+}
+
+void on_redirect(Dataflow& flow, const Message& message) {
+  Cell& proxy = attached_proxy(flow.domain(), message);
+  const Peer home = proxy.locator.domain;
+  Directory(flow).lock(proxy)->wide = true;
+  const Overlay theirs(flow.domain().attempt.topology.domains(), message.from);
+  attach_again(flow, proxy, message.from == home ? nobody : theirs.parent(home));
+}
+
+// Returns false, having done nothing, if the proxy has no copy.
+bool end_attach_with_own_copy(Cell& proxy) {
+  const std::lock_guard hold(proxy.lock);
+  if (proxy.value != nullptr) proxy.wanted.store(false);
+  return proxy.value != nullptr;
+}
+
+void on_recheck(Dataflow& flow, const Message& message) {
+  Cell& proxy = attached_proxy(flow.domain(), message);
+  end_attach_with_own_copy(proxy) ? flow.release(proxy) : attach_again(flow, proxy, nobody);
+}
 
 }  // namespace
 
-void Exchange::fetch(Cell& cell, std::int64_t priority) {
-  if (!cell.is_set()) {
-    Link& link = directory_.link(cell);
-    const Peer home = directory_.home_of(cell);
-    const Peer to = link.wide ? directory_.overlay().parent(home) : home;
-    Route route = link.wide ? Route::tree : Route::direct;
-    if (to != home && std::exchange(link.relay, to) == nobody) route = Route::tree_as_new_child;
-    ByteWriter& out = messenger_.begin(Topic::attach);
-    directory_.write_subject(out, cell);
-    out.put(priority);
-    out.put(route);
-    messenger_.send(to, pacing_.delivery(rma::control_priority));
+void send_set(Dataflow& flow, Cell& proxy, Parcel& value, Epoch epoch, std::int64_t priority) {
+  Outlet& outlet = flow.outlet();
+  const Peer home = proxy.locator.domain;
+  const SetHeader header{outlet.random(), priority, epoch};
+  ByteWriter& head = outlet.begin_head();
+  head.put(header);
+  Directory directory(flow);
+  Shares shares(header.seed);
+  directory.write_handle(head, proxy, shares, home);
+  directory.write_parcel(head, value, shares, home);
+  flow.transit().sent.at(epoch % 2).add(1);
+  send_image(flow, home, Topic::set, head.bytes(), &value, outlet.paced(priority));
+  Publisher(flow).catch_up();
+}
+
+// The set's weight is added here and not by its chain, or a release could free the cell before it is set.
+void Exchange::on_set(Dataflow& flow, Message& message) {
+  const auto header = message.in.get<SetHeader>();
+  const auto epoch = static_cast<Epoch>(header.epoch);
+  flow.domain().cut.enter(epoch);
+  Directory directory(flow);
+  Shares shares(header.seed);
+  Cell& cell = directory.read_handle(message.in, shares);
+  if (cell.away) throw Malformed("a set came to a domain that is not its home");
+  Parcel& value = directory.read_parcel(message.in, shares);
+  {
+    const LockedLink link = directory.lock(cell);
+    link->setter = message.from;
+    directory.count(*link, {.operations = 1});
   }
-  flow_.release(cell);
+  pulls_.receive(flow, message, value, header.priority, [&cell, &value, epoch, header](Dataflow& lander) {
+    lander.set(cell, value, epoch, header.priority);
+    lander.transit().landed.at(epoch % 2).add(1);
+    lander.release(cell);
+  });
 }
 
-void Exchange::on_attach(Message& message) {
-  Cell& cell = directory_.read_subject(message.in);
-  Link& link = *cell.link;
-  const Link::Subscriber reader{message.from, message.in.get<std::int64_t>()};
-  const auto route = message.in.get<Route>();
-  if (route == Route::tree_as_new_child) directory_.count_child(cell, 1);
-  if (route != Route::direct && cell.away) link.wide = true;
-  if (route == Route::direct && link.direct_readers++ >= directory_.overlay().direct_readers()) {
-    send_back(Topic::redirect, cell, reader);
-  } else {
-    subscribe(cell, reader);
+void Exchange::on_value(Dataflow& flow, Message& message) {
+  Domain& domain = flow.domain();
+  Cell& proxy = attached_proxy(domain, message);
+  const auto header = message.in.get<ValueHeader>();
+  domain.cut.enter(header.epoch);
+  const auto [ordinal, progress, late, unused] = message.words;
+  if (late == 0) flow.thread().attached_early.add(1);
+
+  Directory directory(flow);
+  LockedLink link = directory.lock(proxy);
+  const Link::Attach attach = link->attach;
+  directory.count(*link, {.operations = 1, .copies_received = 1});
+  link.unlock();
+  // Every seed that was lent is taken, whether or not the value is kept.
+  Shares shares(attach.seed);
+  const auto further = static_cast<std::uint32_t>(attach.by_tree ? Spread::wide : ordinal & count_bits);
+  Parcel& value = directory.read_parcel(message.in, shares, further);
+  domain.links.cache_size.note_fetched(link->hash, value.total_bytes);
+  if (header.pulled == 0) {
+    take_bulk(flow, value, message.in.rest(), message.block);
+    return end_attach(flow, proxy, value, attach);
   }
-  flow_.release(cell);
-}
 
-void Exchange::subscribe(Cell& cell, Link::Subscriber reader) {
-  Link& link = *cell.link;
-  if (Parcel* const value = ThreadContext::pin(cell)) {
-    send_value(cell, *value, reader);
-    return flow_.unpin(cell, *value);
-  }
-  if (link.incoming != nullptr) return send_value(cell, *link.incoming, reader);
-  link.subscribers.push_back(reader);
-  if (std::exchange(link.waiting, true)) return;
-  ThreadContext::retain(cell);
-  cell.agent_waiter = {};
-  if (!flow_.attach(cell, cell.agent_waiter)) return publish(cell);
-  if (cell.away) flow_.want(cell, reader.priority);
-}
-
-void Exchange::publish(Cell& cell) {
-  // A proxy that the agent waits on is not evicted, so the value is there.
-  Link& link = *cell.link;
-  link.waiting = false;
-  for (const Link::Subscriber& reader : link.subscribers) {
-    // The setter has the value, unless it has evicted it since.
-    reader.peer == link.setter ? send_back(Topic::recheck, cell, reader)
-                               : send_value(cell, *cell.value, reader);
-  }
-  link.subscribers.clear();
-  if (cell.away) directory_.note_copy(cell);
-  flow_.release(cell);
-}
-
-void Exchange::send_back(Topic topic, Cell& cell, Link::Subscriber reader) {
-  ByteWriter& out = messenger_.begin(topic);
-  directory_.write_subject(out, cell);
-  out.put(reader.priority);
-  messenger_.send(reader.peer, pacing_.delivery(rma::control_priority));
-}
-
-void Exchange::on_attach_again(Message& message) {
-  Cell& cell = directory_.read_subject(message.in);
-  if (message.topic == Topic::redirect) cell.link->wide = true;
-  cell.wanted.load() ? fetch(cell, message.in.get<std::int64_t>()) : flow_.release(cell);
-}
-
-void Exchange::send_value(Cell& cell, Parcel& value, Link::Subscriber reader) {
-  ByteWriter& out = messenger_.begin(Topic::value);
-  directory_.write_subject(out, cell);
-  out.put(reader.priority);
-  directory_.write_parcel(out, value, reader.peer);
-  directory_.count_copy_sent(cell);
-  messenger_.send(reader.peer, pacing_.delivery(reader.priority), value);
-}
-
-void Exchange::on_value(Message& message) {
-  Cell& cell = directory_.read_subject(message.in);
-  const auto priority = message.in.get<std::int64_t>();
-  Parcel& value = directory_.read_parcel(message.in);
   // A value that tasks are not about to read stays at its home while there is no room for it.
-  if (Messenger::is_offered(message) && cell.address != root_address &&
-      !directory_.has_room_for(value.total_bytes) && flow_.announce(cell, value.total_bytes)) {
-    cell.link->evicted = true;
-    messenger_.decline(message);
-    flow_.release(value);
-    return flow_.release(cell);
+  const bool declines = proxy.address != root_address && !CopyCache(flow).has_room_for(value.total_bytes);
+  if (end_attach_with_own_copy(proxy) || (declines && flow.announce(proxy, value.total_bytes))) {
+    directory.lock(proxy)->evicted = declines;
+    leave_source(flow, proxy, attach);
+    flow.release(value);
+    return flow.release(proxy);
   }
-  directory_.count_copy_received(cell);
-  directory_.note_fetched(cell, value);
-  const bool whole = messenger_.receive_bulk(message, value, priority, [this, &cell, &value] {
-    if (cell.link->incoming == &value) cell.link->incoming = nullptr;
-    flow_.fill(cell, value);
-    directory_.note_copy(cell);
-    flow_.release(cell);
-  });
-  if (whole) return;
-  cell.link->incoming = &value;
-  for (const Link::Subscriber& reader : cell.link->subscribers) send_value(cell, value, reader);
-  cell.link->subscribers.clear();
+  const Pulls::Source source =
+      message.from == proxy.locator.domain
+          ? Pulls::Source{message.from, WindowId::at_home(proxy.locator), proxy.locator.generation}
+          : Pulls::Source{message.from, WindowId::at_relay(proxy.address, message.from), {}, progress};
+  pulls_.start(flow, source, value, &proxy, attach.priority,
+               [&proxy, &value, attach](Dataflow& lander) { end_attach(lander, proxy, value, attach); });
 }
 
-void Exchange::send_home(Cell& cell, Parcel& value, Epoch epoch, std::int64_t priority) {
-  const Peer home = directory_.home_of(cell);
-  ByteWriter& out = messenger_.begin(Topic::set);
-  directory_.write_subject(out, cell);
-  out.put(epoch);
-  out.put(priority);
-  directory_.write_parcel(out, value, home);
-  messenger_.send(home, pacing_.delivery(priority), value);
-  ++transit_.sent[epoch % 2];
-  directory_.note_copy(cell);
-  flow_.release(value);
-  flow_.release(cell);
+void Exchange::on_relay_opened(Dataflow& flow, const Message& message) {
+  relays_opened_.fetch_add(1, std::memory_order_relaxed);
+  Cell& proxy = relays_.on_opened(flow, message);
+  pulls_.feed(flow, proxy);
+  flow.release(proxy);
 }
 
-void Exchange::on_set(Message& message) {
-  Cell& cell = directory_.read_subject(message.in);
-  const auto epoch = message.in.get<Epoch>();
-  const auto priority = message.in.get<std::int64_t>();
-  Parcel& value = directory_.read_parcel(message.in);
-  cell.link->setter = message.from;
-  messenger_.receive_bulk(message, value, priority, [this, &cell, &value, epoch, priority] {
-    flow_.set(cell, value, epoch, priority);
-    ++transit_.landed[epoch % 2];
-    flow_.release(cell);
-  });
+void Exchange::on_message(Dataflow& flow, Message& message) {
+  switch (message.topic) {
+    case Topic::set:
+      return on_set(flow, message);
+    case Topic::value:
+      return on_value(flow, message);
+    case Topic::redirect:
+      return on_redirect(flow, message);
+    case Topic::recheck:
+      return on_recheck(flow, message);
+    case Topic::release:
+      return Directory(flow).on_release(message);
+    case Topic::relayed_release:
+      return Directory(flow).on_relayed_release(message);
+    case Topic::relay_opened:
+      return on_relay_opened(flow, message);
+    case Topic::relay_unused:
+      return relays_.on_unused(static_cast<std::uint32_t>(message.subject));
+    case Topic::vacated:
+      return flow.domain().windows.take_back(flow, message.from, message.in.rest());
+    case Topic::pulled:
+    case Topic::progress:
+      return pulls_.on_message(flow, message);
+    case Topic::taken:
+      return on_taken(flow, message);
+    default:
+      throw Malformed("a notice has no known topic");
+  }
+}
+
+void Exchange::tend(ThreadContext& context, Instant now) {
+  tended_at_ = now;
+  relays_.tend(context, now);
+  CopyCache(context).tend(now);
+}
+
+bool Exchange::idle() const { return relays_.idle() && domain_.links.lingering_count.load() == 0; }
+
+// One wakeup serves all that have become due since the last.
+Instant Exchange::next_deadline() const {
+  if (idle()) return Instant::max();
+  return domain_.links.hurried.load() ? tended_at_ : tended_at_ + CopyCache::linger_time;
 }
 
 }  // namespace troth::runtime

@@ -1,40 +1,37 @@
-// Moves values between domains. A proxy attaches once, at the home or at a relay, and is sent the value when
-// there is one. The agent waits on the cell as any task does, so the race with the set is the same single
-// atomic. The protocol is modelled in models/ beside this file.
+// Moves values between domains: sends a set to its home, and handles what chains bring here. Any thread that
+// polls may use it, and several at once. The protocol is modelled in models/ beside this file.
 #pragma once
 
-#include "runtime/promise/dataflow.hpp"
-#include "runtime/promise/directory.hpp"
-#include "runtime/promise/pacing.hpp"
+#include "runtime/promise/pulls.hpp"
 
 namespace troth::runtime {
 
+// A put with a notice. `epoch` is that of the segment that set the promise.
+void send_set(Dataflow& flow, Cell& proxy, Parcel& value, Epoch epoch, std::int64_t priority);
+
 class Exchange {
  public:
-  Exchange(Dataflow& flow, Messenger& messenger, Directory& directory, Pacing& pacing, Transit& transit)
-      : flow_(flow), messenger_(messenger), directory_(directory), pacing_(pacing), transit_(transit) {}
+  explicit Exchange(Domain& domain) : domain_(domain), relays_(domain), pulls_(relays_) {}
 
-  // Workers' commands. Each takes the command's references.
-  void fetch(Cell& cell, std::int64_t priority);
-  void publish(Cell& cell);
-  void send_home(Cell& cell, Parcel& value, Epoch epoch, std::int64_t priority);
-
-  void on_attach(Message& message);
-  void on_value(Message& message);
-  void on_set(Message& message);
-  // For `redirect` and `recheck`.
-  void on_attach_again(Message& message);
+  [[nodiscard]] Pulls& pulls() { return pulls_; }
+  [[nodiscard]] std::uint64_t relays_opened() const { return relays_opened_.load(); }
+  // For every topic from `set` to `taken`.
+  void on_message(Dataflow& flow, Message& message);
+  // Ends what has lingered, and evicts what there is no room for. One thread at a time.
+  void tend(ThreadContext& context, Instant now);
+  [[nodiscard]] bool idle() const;
+  [[nodiscard]] Instant next_deadline() const;
 
  private:
-  void subscribe(Cell& cell, Link::Subscriber reader);
-  void send_value(Cell& cell, Parcel& value, Link::Subscriber reader);
-  void send_back(Topic topic, Cell& cell, Link::Subscriber reader);
+  void on_set(Dataflow& flow, Message& message);
+  void on_value(Dataflow& flow, Message& message);
+  void on_relay_opened(Dataflow& flow, const Message& message);
 
-  Dataflow& flow_;
-  Messenger& messenger_;
-  Directory& directory_;
-  Pacing& pacing_;
-  Transit& transit_;
+  const Domain& domain_;
+  Relays relays_;
+  Pulls pulls_;
+  std::atomic<std::uint64_t> relays_opened_{0};
+  Instant tended_at_;
 };
 
 }  // namespace troth::runtime

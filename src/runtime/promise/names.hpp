@@ -21,6 +21,10 @@ inline std::uint64_t child_name(std::uint64_t parent, std::uint32_t ordinal) {
   return name ^ (name >> 32);
 }
 
+inline std::uint64_t hash_of(const Address& address) {
+  return child_name(child_name(std::uint64_t{address.creator} << 32 | address.slot, 0), address.generation);
+}
+
 Site site_of(detail::SourceLine where);
 std::string describe(const Origin& promise);
 // A task's result is a promise too.

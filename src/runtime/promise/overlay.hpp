@@ -20,16 +20,22 @@ class Spread {
   void arrive(std::uint8_t steps) { steps_ = steps; }
   // Returns the steps of the handle that goes to `domain`.
   std::uint8_t pass_to(DomainIndex domain) {
-    if (steps_ >= wide) return steps_;
     auto* const end = passed_to_.begin() + count_;
-    const auto index =
-        static_cast<std::uint8_t>(std::find(passed_to_.begin(), end, domain) - passed_to_.begin());
+    return pass(static_cast<std::uint8_t>(std::find(passed_to_.begin(), end, domain) - passed_to_.begin()),
+                domain);
+  }
+  // A value is written once for all its readers. It counts as a domain of its own, and its k-th reader adds k
+  // - 1.
+  std::uint8_t pass_in_value() { return pass(count_, UINT16_MAX); }
+
+ private:
+  std::uint8_t pass(std::uint8_t index, DomainIndex domain) {
+    if (steps_ >= wide) return steps_;
     if (index == count_ && count_ < passed_to_.size())
       passed_to_.at(count_++) = static_cast<std::uint16_t>(domain);
     return steps_ + index + 1;
   }
 
- private:
   std::array<std::uint16_t, wide - 1> passed_to_{};
   std::uint8_t count_ = 0;
   std::uint8_t steps_ = 0;
@@ -50,8 +56,9 @@ class Overlay {
   // How many readers a home serves itself before it sends the rest to the tree. A relay that does not read
   // the value is a wasted copy, which in a small cluster costs more than the tree saves.
   [[nodiscard]] std::uint32_t direct_readers() const {
-    return domains_ <= 2 * radix + 1 ? UINT32_MAX : is_large() ? radix : 2 * radix;
+    return !has_relays() ? UINT32_MAX : is_large() ? radix : 2 * radix;
   }
+  [[nodiscard]] bool has_relays() const { return domains_ > 2 * radix + 1; }
 
   // In a large cluster, even turning every reader away would swamp the home. So the holders of a handle that
   // has spread widely go by the tree first.

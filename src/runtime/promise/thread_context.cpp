@@ -1,5 +1,7 @@
 #include "runtime/promise/thread_context.hpp"
 
+#include "runtime/promise/directory.hpp"
+
 namespace troth::runtime {
 namespace {
 
@@ -83,9 +85,7 @@ void ThreadContext::refill_cells() {
 }
 
 Cell& ThreadContext::take_cell() {
-  if (free_cells_.empty()) [[unlikely]] {
-    refill_cells();
-  }
+  reserve_cell();
   Cell& cell = *free_cells_.back();
   free_cells_.pop_back();
   ++cell.generation;
@@ -94,6 +94,10 @@ Cell& ThreadContext::take_cell() {
 
 Cell& ThreadContext::new_cell(DomainIndex home, std::uint32_t references) {
   Cell& cell = take_cell();
+  if (home != domain_.index) {
+    cell.locator = domain_.windows.lease(home);
+    if (!cell.locator) home = domain_.index;
+  }
   cell.address = {domain_.attempt.space_of(home), domain_.space, domain_.cells.slot_of(cell),
                   cell.generation};
   cell.away = home != domain_.index;
@@ -125,15 +129,23 @@ void ThreadContext::set_origin(Cell& cell, std::uint64_t name, std::uint32_t mak
 }
 
 void ThreadContext::release(Cell& cell) {
-  // A count of exactly 1 has no linked_bit, so not even the agent can add to it.
+  // A count of exactly 1 has no linked_bit, so not even an arriving handle can add to it.
   const std::uint32_t before = cell.references.load(std::memory_order_acquire) == 1
                                    ? 1
                                    : cell.references.fetch_sub(1, std::memory_order_acq_rel);
   if (before == 1) {
     recycle(cell);
   } else if (before == (linked_bit | 1)) {
-    post({.kind = Command::Kind::dropped, .cell = &cell});
+    drop_linked(cell);
   }
+}
+
+void ThreadContext::drop_linked(Cell& cell) { Directory(*this).on_dropped(cell); }
+
+// The home never heard of the promise, as after a tail call.
+void ThreadContext::return_locator(Cell& cell) {
+  const Locator unused = std::exchange(cell.locator, {});
+  if (unused) domain_.windows.take_back(*this, unused.domain, std::as_bytes(std::span(&unused, 1)));
 }
 
 void ThreadContext::release(Block& block) {
@@ -182,6 +194,7 @@ bool ThreadContext::retain_for_checkpoint(Cell& cell) {
 
 void ThreadContext::recycle(Cell& cell) {
   if (retain_for_checkpoint(cell)) return;
+  if (cell.away) return_locator(cell);
   if (cell.has_extras) {
     if (Origin* const origin = std::exchange(cell.origin, nullptr))
       deallocate(origin, offsetof(Origin, label) + origin->label_size);
@@ -208,13 +221,6 @@ Parcel* ThreadContext::pin(Cell& cell) {
   if (!cell.away) return cell.value;
   const std::lock_guard hold(cell.lock);
   return cell.value != nullptr ? retain(*cell.value) : nullptr;
-}
-
-void ThreadContext::post(const Command& command) {
-  Outbox& outbox = domain_.outbox;
-  const std::lock_guard hold(outbox.lock);
-  *outbox.commands.extend(*this) = command;
-  outbox.filled.store(true, std::memory_order_release);
 }
 
 }  // namespace troth::runtime

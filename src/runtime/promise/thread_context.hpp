@@ -11,12 +11,13 @@ inline constexpr std::size_t inline_body_bytes = 512;
 
 class ThreadContext {
  public:
-  explicit ThreadContext(Domain& domain) : domain_(domain), heap_(domain.heap) {}
+  explicit ThreadContext(Domain& domain) : domain_(domain), heap_(domain.heap), outlet_(*this) {}
   ~ThreadContext();
   ThreadContext(const ThreadContext&) = delete;
   ThreadContext& operator=(const ThreadContext&) = delete;
 
   [[nodiscard]] Domain& domain() const { return domain_; }
+  [[nodiscard]] Outlet& outlet() { return outlet_; }
 
   // A full heap ends the job.
   void* allocate(std::size_t bytes) {
@@ -26,6 +27,7 @@ class ThreadContext {
     }
     return memory;
   }
+  void* try_allocate(std::size_t bytes) { return heap_.allocate(bytes); }
   void deallocate(void* memory, std::size_t bytes) { heap_.deallocate(memory, bytes); }
   // Ends the job for lack of memory.
   [[noreturn, gnu::noinline]] void run_out(std::size_t needed_bytes);
@@ -44,10 +46,16 @@ class ThreadContext {
   Parcel* new_bare_parcel(const detail::ParcelShape& shape);
   Parcel* new_parcel(const detail::ParcelShape& shape);
   [[gnu::noinline]] Parcel* new_failure(std::string_view message);
-  // An unset cell with a new address, whose home is in domain `home`.
+  // An unset cell with a new address. Its home is in domain `home`, unless the lease there is all in use.
   Cell& new_cell(DomainIndex home, std::uint32_t references);
   // An unset cell, with one reference, for an address that was issued elsewhere.
   Cell& new_cell(const Address& address, bool away);
+  // The next new_cell() will not fail.
+  void reserve_cell() {
+    if (free_cells_.empty()) [[unlikely]] {
+      refill_cells();
+    }
+  }
   void set_origin(Cell& cell, std::uint64_t name, std::uint32_t maker, Site site, std::string_view label);
 
   static void retain(Cell& cell) { cell.references.fetch_add(1, std::memory_order_relaxed); }
@@ -62,7 +70,7 @@ class ThreadContext {
   void release(Cell& cell);
   void release(Parcel& parcel);
   void release(Block& block);
-  // Requires: nothing refers to the cell, the agent included.
+  // Requires: nothing refers to the cell, and it has no link.
   void recycle(Cell& cell);
 
   // The cell's value, or null. The caller holds the cell until it calls unpin().
@@ -71,12 +79,12 @@ class ThreadContext {
     if (cell.away) release(value);
   }
 
-  [[gnu::noinline]] void post(const Command& command);
-
  private:
   Cell& take_cell();
   [[gnu::noinline]] void refill_cells();
   [[gnu::noinline]] void free_with_tables(Parcel& parcel);
+  [[gnu::noinline]] void drop_linked(Cell& cell);
+  [[gnu::noinline]] void return_locator(Cell& cell);
   bool retain_for_checkpoint(Cell& cell);
 
   Domain& domain_;
@@ -86,6 +94,7 @@ class ThreadContext {
   bool freeing_ = false;
   std::uint64_t next_serial_ = 0;
   std::uint64_t end_of_serials_ = 0;
+  Outlet outlet_;
 };
 
 }  // namespace troth::runtime

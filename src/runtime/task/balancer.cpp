@@ -1,6 +1,8 @@
 #include "runtime/task/balancer.hpp"
 
 #include "runtime/job/cut.hpp"
+#include "runtime/promise/names.hpp"
+#include "runtime/task/shipping.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -19,49 +21,11 @@ constexpr std::size_t message_bytes = 4096;
 
 }  // namespace
 
-Balancer::Balancer(Dataflow& flow, Messenger& messenger, Directory& directory, Pacing& pacing,
-                   Transit& transit)
-    : flow_(flow),
-      domain_(flow.domain()),
-      messenger_(messenger),
-      directory_(directory),
-      pacing_(pacing),
-      transit_(transit),
-      load_reporter_(domain_, messenger) {
+Balancer::Balancer(Dataflow& flow, Messenger& messenger)
+    : flow_(flow), domain_(flow.domain()), messenger_(messenger), load_reporter_(domain_, messenger) {
   const std::uint32_t domains = domain_.attempt.topology.domains();
   for (std::uint32_t step = 1; step < domains; step *= 2)
     lifelines_.push_back({(domain_.index + domains - step) % domains});
-}
-
-void Balancer::send(Task& task, Peer to, Epoch epoch) {
-  ByteWriter& out = messenger_.begin(Topic::task);
-  out.put(epoch);
-  out.put(task.spec);
-  load_reporter_.write_standing(out);
-  directory_.write_handle(out, *task.result, to);
-  directory_.write_parcel(out, *task.arguments, to);
-  messenger_.send(to, pacing_.delivery(task.spec.priority), *task.arguments);
-  ++transit_.sent[epoch % 2];
-  flow_.free_task(task);
-}
-
-void Balancer::on_task(Message& message) {
-  const auto epoch = message.in.get<Epoch>();
-  const auto spec = message.in.get<TaskSpec>();
-  if (spec.kind >= task_kinds().size() || spec.depth >= KindRecord::depths)
-    throw Malformed("a task is of a kind that this program does not have");
-  load_reporter_.read_standing(message);
-  load_reporter_.keep_informed(message.from);
-  if (spec.has_given_priority()) domain_.peer_loads.note_priority();
-  Cell& result = directory_.read_handle(message.in);
-  Task& task = flow_.new_task(spec, directory_.read_parcel(message.in));
-  task.result = &result;
-  flow_.route(task);
-  if (task.start_domain != domain_.index) task.node = any_node;
-  messenger_.receive_bulk(message, *task.arguments, spec.priority, [this, &task, epoch] {
-    flow_.admit(task, epoch);
-    ++transit_.landed[epoch % 2];
-  });
 }
 
 bool Balancer::is_idle() const {
@@ -164,7 +128,7 @@ void Balancer::give(Peer thief, Offer what, std::uint32_t idle_workers) {
     task->result->producer = nullptr;
     flow_.thread().unfinished.add(-1);
     if (what == Offer::team) task->spec.team = domain_.logical_machines.team_of(thief);
-    send(*task, thief, epoch);
+    send_task(flow_, *task, thief, epoch);
   }
   stolen_ += taken.size();
 }

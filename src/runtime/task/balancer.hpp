@@ -1,4 +1,4 @@
-// Moves tasks between domains: placed ones when they are spawned, and waiting ones to domains that are idle.
+// Moves waiting tasks to domains that are idle.
 //
 // An idle domain registers once with each of its lifelines and goes quiet. A lifeline with tasks worth moving
 // says so, and the thief, if it is still idle, takes a batch. The victim's workers take no part.
@@ -8,19 +8,14 @@
 #pragma once
 
 #include "runtime/promise/dataflow.hpp"
-#include "runtime/promise/directory.hpp"
-#include "runtime/promise/pacing.hpp"
 #include "runtime/task/load_reporter.hpp"
 
 namespace troth::runtime {
 
 class Balancer {
  public:
-  Balancer(Dataflow& flow, Messenger& messenger, Directory& directory, Pacing& pacing, Transit& transit);
+  Balancer(Dataflow& flow, Messenger& messenger);
 
-  // Takes the task.
-  void send(Task& task, Peer to, Epoch epoch);
-  void on_task(Message& message);
   // For `hungry`, `surplus`, `steal` and `standing`.
   void on_stealing(Message& message);
   void tend(Instant now);
@@ -53,9 +48,6 @@ class Balancer {
   Dataflow& flow_;
   Domain& domain_;
   Messenger& messenger_;
-  Directory& directory_;
-  Pacing& pacing_;
-  Transit& transit_;
   LoadReporter load_reporter_;
   std::vector<Lifeline> lifelines_;
   std::vector<Peer> hungry_;

@@ -75,6 +75,7 @@ void LoadReporter::report(Instant now) {
   own_.busy = static_cast<std::uint8_t>(std::min(Standing::whole * work_ / time_, Standing::whole - 1.0));
   own_.task_nanoseconds =
       tasks_ < fewest_tasks ? 0 : static_cast<std::uint32_t>(std::min(work_ / tasks_, 4e9));
+  note_senders();
   choose_declined();
   const Standing before = std::exchange(reported_, own_);
   if (tasks == 0 && own_.declined == before.declined && own_.short_of_memory == before.short_of_memory)
@@ -82,11 +83,22 @@ void LoadReporter::report(Instant now) {
 
   listeners_.insert((domain_.index + 1) % domain_.attempt.topology.domains());
   for (const Peer peer : listeners_) {
-    write_standing(messenger_.begin(Topic::standing));
+    messenger_.begin(Topic::standing).put(own_);
     messenger_.send(peer, {.priority = rma::control_priority, .patience = report_interval / 10});
   }
   // They will send nothing more until they hear that there is room.
   if (own_.short_of_memory == 0) listeners_.clear();
+}
+
+void LoadReporter::note_senders() {
+  const std::size_t peers =
+      std::min<std::size_t>(domain_.attempt.topology.domains(), peer_loads_.senders.size());
+  for (Peer peer = 0; peer < peers; ++peer) {
+    if (peer == domain_.index || !peer_loads_.senders.at(peer).load(relaxed)) continue;
+    peer_loads_.senders.at(peer).store(false, relaxed);
+    heard_.insert(peer);
+    listeners_.insert(peer);
+  }
 }
 
 void LoadReporter::choose_declined() {

@@ -15,15 +15,13 @@ class LoadReporter {
  public:
   LoadReporter(Domain& domain, Messenger& messenger);
 
-  void write_standing(ByteWriter& out) const { out.put(own_); }
   void read_standing(Message& message);
-  // `peer` places tasks here.
-  void keep_informed(Peer peer) { listeners_.insert(peer); }
   void tend(Instant now);
 
  private:
   void measure_network(Instant now);
   void report(Instant now);
+  void note_senders();
   void choose_declined();
 
   Domain& domain_;

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <atomic>
+#include <bit>
 #include <cstdint>
 
 #include "runtime/promise/topology.hpp"
@@ -29,6 +30,14 @@ struct PeerLoads {
   void note(DomainIndex domain, Standing standing) {
     standings[domain % standings.size()].store(standing, std::memory_order_relaxed);
   }
+  // A task has come from there.
+  void note_sender(DomainIndex domain, Standing standing) {
+    if (std::bit_cast<std::uint64_t>(this->standing(domain)) != std::bit_cast<std::uint64_t>(standing))
+      note(domain, standing);
+    if (standing.declined != 0) any_declines.store(true, std::memory_order_relaxed);
+    std::atomic<bool>& sends = senders[domain % senders.size()];
+    if (!sends.load(std::memory_order_relaxed)) sends.store(true, std::memory_order_relaxed);
+  }
   // The program gives priorities of its own, so from now on the runtime gives none.
   void note_priority() {
     if (!has_priorities.load(std::memory_order_relaxed))
@@ -43,6 +52,7 @@ struct PeerLoads {
   // How many more families may be sent. Work earns them, which bounds the cost of wrong estimates.
   alignas(64) std::atomic<std::int32_t> moves{0};
   alignas(64) std::array<std::atomic<Standing>, 4096> standings{};
+  std::array<std::atomic<bool>, 4096> senders{};  // since the last report
 };
 
 }  // namespace troth::runtime

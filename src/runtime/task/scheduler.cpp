@@ -62,15 +62,15 @@ void Scheduler::push(ThreadContext& context, std::uint32_t from, std::uint32_t t
   const std::uint32_t node = is_one_node() ? any_node : task.node;
   if (node != any_node && task.tied_to_node()) {
     // By name, so that a coroutine returns to the core that has its frame in cache.
-    const bool from_node = from != workers_ && node == node_of(from);
+    const bool from_node = from < workers_ && node == node_of(from);
     (from_node ? threads_[from] : threads_of(node)[task.spec.name % per_node_]).tied.push(context, task);
     wake_in_node(node);
     return;
   }
   std::uint32_t thread = from;
-  if (node != any_node && (from == workers_ || node != node_of(from))) {
+  if (node != any_node && (from >= workers_ || node != node_of(from))) {
     thread = node * per_node_ + turn % per_node_;
-  } else if (from == workers_) {
+  } else if (from >= workers_) {
     thread = turn % workers_;
   }
   threads_[thread].queue.push(context, task);

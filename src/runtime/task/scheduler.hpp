@@ -38,22 +38,26 @@ struct WorkerState {
   alignas(64) KeptSpawns kept;
   std::atomic<Epoch> epoch{1};             // nothing that it runs from now on is older
   std::atomic<const Task*> task{nullptr};  // the last that it took up, which may have ended
+  std::atomic<bool> polling{false};
   Tally finished;
   Tally finished_before_cut;
   Tally work_nanoseconds;
-  Tally network_nanoseconds;  // a worker's between tasks; the agent's is idle workers' while data came
+  Tally network_nanoseconds;  // a worker's between tasks; and idle workers' while data came
   Tally unfinished;           // its share of the domain's count, which may be negative
   Tally parked;               // attaches that came before their set
+  Tally attached_early;       // attaches at other domains that came before their set
   Tally overtaken;            // attaches that found no value, and then lost the race to the set
 };
 
 class Scheduler {
  public:
-  // `threads` has one more than there are workers: the agent's, whose queue stays empty.
+  // After the workers come the housekeeper and the progress thread, whose queues stay empty.
+  static constexpr std::uint32_t other_threads = 2;
+
   Scheduler(std::span<WorkerState> threads, std::uint32_t nodes, Signals& signals)
       : threads_(threads),
         signals_(signals),
-        workers_(static_cast<std::uint32_t>(threads.size() - 1)),
+        workers_(static_cast<std::uint32_t>(threads.size() - other_threads)),
         per_node_(workers_ / nodes) {}
 
   [[nodiscard]] std::uint32_t workers() const { return workers_; }

@@ -340,17 +340,18 @@ void Worker::forward(Task& task, Cell& source) {
 bool Worker::pass_value_on(Task& task, Cell& source) {
   Parcel* const value = pin(source);
   if (value == nullptr) return false;
+  const bool is_last_reader = !source.away && source.references.load(std::memory_order_acquire) == 1;
+  // A value of a newer epoch must not become the effect of an older segment. This comes after the count,
+  // since a task of a newer epoch that has dropped its handle is in the checkpoint, and needs the value.
+  const bool usable = domain().cut.epoch.load(std::memory_order_acquire) == epoch_;
   // No checkpoint holds a value that is set and dies within one epoch, so the last reader may move it.
-  if (source.value_epoch.load(std::memory_order_relaxed) == epoch_ && !source.away &&
-      source.references.load(std::memory_order_acquire) == 1) {
+  if (usable && is_last_reader && source.value_epoch.load(std::memory_order_relaxed) == epoch_) {
     source.value_epoch.store(0, std::memory_order_relaxed);
     source.value = nullptr;
     recycle(source);
     set(*task.result, *value, epoch_, task.spec.priority);
     return true;
   }
-  // A value of a newer epoch must not become the effect of an older segment.
-  const bool usable = domain().cut.epoch.load(std::memory_order_acquire) == epoch_;
   if (usable) set(*task.result, *retain(*value), epoch_, task.spec.priority);
   unpin(source, *value);
   if (usable) release(source);

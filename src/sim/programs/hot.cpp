@@ -119,11 +119,13 @@ task<std::uint64_t> root(std::vector<std::string> /*arguments*/) {
 }
 
 Duration count_message(const Sighting& seen) {
-  if (!seen.about || seen.about != record.address) return {};
-  if (seen.topic == Topic::value) {
+  const bool leaves_relay = seen.topic == Topic::relay_unused && record.address &&
+                            seen.subject == runtime::WindowId::at_relay(*record.address, seen.to).slot;
+  if (!leaves_relay && (!seen.about || seen.about != record.address)) return {};
+  if (seen.is_copy()) {
     ++record.by_domain[seen.from].copies_sent;
     ++record.by_domain[seen.to].copies_received;
-  } else if (seen.topic == Topic::attach || seen.topic == Topic::release) {
+  } else {
     ++record.by_domain[seen.to].messages_served;
   }
   return {};

@@ -1,0 +1,72 @@
+#include "runtime/node/poller.hpp"
+
+#include <fmt/format.h>
+
+#include "runtime/promise/publisher.hpp"
+#include "runtime/task/shipping.hpp"
+
+namespace troth::runtime {
+
+Poller::Poller(Dataflow& flow, Messenger& messenger, Exchange& exchange, NetworkWait& network_wait)
+    : flow_(flow),
+      domain_(flow.domain()),
+      messenger_(messenger),
+      exchange_(exchange),
+      network_wait_(network_wait),
+      is_worker_(&flow.thread() < std::to_address(domain_.scheduler.worker_threads().end())) {
+  flow.take_port();
+  driver_ = messenger.transport()->make_driver(flow.outlet().port(), flow.outlet());
+}
+
+bool Poller::drive() {
+  driver_->flush_all();
+  // A salvage waits for a moment when nobody is polling.
+  if (domain_.has_failed() || (is_worker_ && domain_.uplink.sealed.load(std::memory_order_relaxed)))
+    return false;
+  std::atomic<bool>& polling = flow_.thread().polling;
+  polling.store(true);
+  const std::span<const rma::Completion> completions = driver_->poll();
+  try {
+    for (const rma::Completion& completion : completions) handle(completion);
+  } catch (const Malformed& problem) {
+    domain_.fail(std::string("internal error: ") + problem.what());
+  }
+  const bool any = !completions.empty();
+  driver_->finish();
+  polling.store(false, std::memory_order_release);
+  if (std::exchange(work_came_, false)) network_wait_.note_arrival(flow_.thread());
+  return any;
+}
+
+void Poller::handle(const rma::Completion& completion) {
+  using enum rma::Completion::Kind;
+  if (completion.kind == sent) return on_receipt(flow_, completion.tag);
+  if (completion.kind == failed) {
+    if (completion.status == rma::Status::no_memory) return domain_.budget.fail(domain_.budget.used());
+    throw Malformed(fmt::format(
+        "a chain between domains {} and {} was refused ({}), at word {} of window {}.{}", domain_.index,
+        completion.peer, completion.status == rma::Status::not_allowed ? "not allowed" : "freed",
+        completion.words[1], completion.words[0], completion.words[2]));
+  }
+  Message message{.from = completion.peer,
+                  .topic = completion.kind == unreachable ? Topic::unreachable : topic_in(completion.tag),
+                  .in = ByteReader(completion.bytes),
+                  .block = completion.owned ? &block_of(completion.bytes.data()) : nullptr,
+                  .subject = subject_in(completion.tag),
+                  .words = completion.words};
+  handle(message);
+  if (message.block != nullptr) flow_.release(*message.block);
+}
+
+void Poller::handle(Message& message) {
+  if (message.topic >= first_queued_topic) return messenger_.queue(message);
+  work_came_ = work_came_ || message.topic <= Topic::value;
+  if (message.topic == Topic::task) {
+    on_task(flow_, exchange_.pulls(), message);
+  } else {
+    exchange_.on_message(flow_, message);
+  }
+  Publisher(flow_).catch_up();
+}
+
+}  // namespace troth::runtime

@@ -1,0 +1,34 @@
+// One thread's turn at the network: it sends what has been posted, applies peers' chains, and handles the
+// completions. Each thread of a domain's first node has its own, and none waits for another.
+#pragma once
+
+#include "runtime/node/gauges.hpp"
+#include "runtime/promise/exchange.hpp"
+
+namespace troth::runtime {
+
+class Poller {
+ public:
+  // Requires: the domain is not alone.
+  Poller(Dataflow& flow, Messenger& messenger, Exchange& exchange, NetworkWait& network_wait);
+
+  // Sends this thread's own chains.
+  void flush() { driver_->flush(); }
+  // Returns true if anything came.
+  bool drive();
+
+ private:
+  void handle(const rma::Completion& completion);
+  void handle(Message& message);
+
+  Dataflow& flow_;
+  Domain& domain_;
+  Messenger& messenger_;
+  Exchange& exchange_;
+  NetworkWait& network_wait_;
+  const bool is_worker_;
+  std::unique_ptr<rma::Driver> driver_;
+  bool work_came_ = false;
+};
+
+}  // namespace troth::runtime

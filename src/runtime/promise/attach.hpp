@@ -1,0 +1,16 @@
+// The chains by which a proxy asks for its value. One chain is both the early attach, which is not answered
+// until the value is set, and the late read, which the agent answers at once.
+#pragma once
+
+#include "runtime/promise/directory.hpp"
+
+namespace troth::runtime {
+
+// Asks for the value of a proxy, unless it is here or someone has. The attach holds a reference.
+void attach_proxy(ThreadContext& context, Cell& proxy, std::int64_t priority);
+// Posts an attach that has been turned away again. `source` is nobody to leave the choice to the link.
+void attach_again(ThreadContext& context, Cell& proxy, Peer source);
+// For an attach that has its value. A relay keeps its window open until then.
+void leave_source(ThreadContext& context, Cell& proxy, const Link::Attach& attach);
+
+}  // namespace troth::runtime

@@ -1,0 +1,78 @@
+// One thread's way out of its domain: where it posts chains, and the memory that the transport takes for it.
+#pragma once
+
+#include <vector>
+
+#include "runtime/promise/topic.hpp"
+
+namespace troth::runtime {
+
+class ThreadContext;
+
+// Tasks and sets that one thread has sent to other domains or taken from them, by the parity of their epoch.
+// A checkpoint waits until the sums for its own are equal.
+struct alignas(64) Transit {
+  std::array<rma::Count, 2> sent;
+  std::array<rma::Count, 2> landed;
+};
+
+// What all the threads of a domain have in common of the network.
+struct Uplink {
+  // One for each WorkerState, and a last for all other threads, which seldom post.
+  std::span<rma::Port> ports;
+  std::span<Transit> transits;  // one for each WorkerState
+  // By peer, and in all: notable bytes that were sent and have yet to be claimed; see budget/credit.hpp.
+  std::span<std::atomic<std::uint64_t>> unclaimed;
+  alignas(64) std::atomic<std::uint64_t> all_unclaimed{0};
+  SpinLock shared_port_lock;
+  std::atomic<std::uint64_t> outlets{0};  // how many have drawn a random number
+  // How long a chain may wait for company while no worker is idle. A lone packet can cost as much CPU as a
+  // task, so a domain with work in hand batches; one that is short of work has CPU to spare, and sends at
+  // once.
+  alignas(64) std::atomic<Duration> patience{};
+  std::atomic<bool> sealed{false};
+  std::atomic<bool> slow{false};                   // round trips are long
+  alignas(64) std::atomic<std::int64_t> loans{0};  // exports that are kept only until a peer has them
+
+  [[nodiscard]] bool has_posts() const;
+  [[nodiscard]] std::uint64_t total(rma::Count rma::Port::*count) const;
+};
+
+class Outlet final : public rma::Allocator {
+ public:
+  explicit Outlet(ThreadContext& context) : context_(context) {}
+
+  // Until it has a port of its own, it takes turns at the shared one.
+  void take_port(rma::Port& port) { port_ = &port; }
+  [[nodiscard]] rma::Port& port() const { return *port_; }
+  void post(Peer to, const rma::Chain& chain, const rma::Delivery& delivery);
+  // For what a task may be waiting for.
+  [[nodiscard]] rma::Delivery paced(std::int64_t priority) const;
+  // No two threads of an attempt draw the same sequence.
+  std::uint64_t random();
+
+  // Empty, for the one head that this thread is writing.
+  ByteWriter& begin_head() {
+    head_.clear();
+    return head_;
+  }
+
+  std::byte* take_buffer(std::size_t size, Need need) override;
+  void give_back_buffer(std::byte* buffer) override;
+  void* allocate(std::size_t size) override;
+  void deallocate(void* memory, std::size_t size) override;
+
+  // Homes that this thread has made known to peers, each with a reference, until Publisher::catch_up().
+  std::vector<Cell*> newly_shared;
+
+ private:
+  ThreadContext& context_;
+  rma::Port* port_ = nullptr;
+  std::uint64_t random_state_ = 0;
+  ByteWriter head_;
+};
+
+// The block that holds what Outlet::take_buffer() gave.
+inline Block& block_of(std::byte* buffer) { return *(reinterpret_cast<Block*>(buffer) - 1); }
+
+}  // namespace troth::runtime

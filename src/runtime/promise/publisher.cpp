@@ -1,0 +1,115 @@
+#include "runtime/promise/publisher.hpp"
+
+namespace troth::runtime {
+namespace {
+
+struct ListNode {
+  ListNode* next;
+  RemoteReader reader;
+};
+
+template <class Visit>
+void visit_readers(ThreadContext& context, std::uint64_t list, const Visit& visit) {
+  ListNode* oldest = nullptr;
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  for (auto* node = reinterpret_cast<ListNode*>(list); node != nullptr;)
+    oldest = std::exchange(node, std::exchange(node->next, oldest));
+  while (oldest != nullptr) {
+    visit(oldest->reader);
+    context.deallocate(std::exchange(oldest, oldest->next), rma::list_node_bytes);
+  }
+}
+
+}  // namespace
+
+void take_readers(ThreadContext& context, std::uint64_t list,
+                  const std::function<void(const RemoteReader&)>& visit) {
+  visit_readers(context, list, visit);
+}
+
+void Publisher::offer_all() {
+  std::vector<Cell*>& homes = context_.outlet().newly_shared;
+  while (!homes.empty()) {
+    Cell& cell = *homes.back();
+    homes.pop_back();
+    // The waiter holds no reference. Whoever sets the cell has one, and a cell that is freed unset has no
+    // waker.
+    if (!cell.add_waiter(cell.link->waiter)) publish_at_home(cell, *cell.value);
+    context_.release(cell);
+  }
+}
+
+void Publisher::on_set(Cell& cell, Parcel& value) {
+  if (cell.away) {
+    const Window window = domain_.windows[WindowId::at_relay(cell.address, domain_.index)];
+    publish_at_relay(cell, value, UINT64_MAX);
+    // Last, since the window may close from now on.
+    window[Field::awaits].store(0);
+  } else {
+    publish_at_home(cell, value);
+  }
+  catch_up();
+}
+
+void Publisher::publish_at_home(Cell& cell, Parcel& value) {
+  publish(domain_.windows[WindowId::at_home(cell.locator)], value,
+          cell.value_epoch.load(std::memory_order_relaxed), cell.link->setter, UINT64_MAX);
+}
+
+bool Publisher::publish_at_relay(Cell& proxy, Parcel& value, std::uint64_t progress) {
+  const Window window = domain_.windows[WindowId::at_relay(proxy.address, domain_.index)];
+  // The window keeps the copy, even if the proxy's is evicted.
+  std::uint64_t none = 0;
+  if (!window[Field::copy].compare_exchange_strong(none, reinterpret_cast<std::uintptr_t>(&value)))
+    return false;
+  ThreadContext::retain(value);
+  window[Field::progress].store(progress);
+  publish(window, value, domain_.cut.epoch.load(), nobody, progress);
+  return true;
+}
+
+void Publisher::publish(Window window, Parcel& value, Epoch epoch, Peer setter, std::uint64_t progress) {
+  Outlet& outlet = context_.outlet();
+  const std::size_t bulk = bulk_bytes(value);
+  const bool pulled = bulk > pushed_bulk_bytes;
+  ByteWriter& head = outlet.begin_head();
+  head.put(ValueHeader{epoch, pulled ? 1U : 0U});
+  Shares none(0);
+  Directory(context_).write_parcel(head, value, none, nobody);
+  const Export& image = Export::create(context_, head.bytes(), pulled ? nullptr : &value);
+  window.point(Field::source, &image);
+  if (pulled) window.point(Field::bulk, &Export::create(context_, {}, &value));
+
+  // A reader keeps the window until it has the value, so these bytes need no receipt.
+  std::uint64_t ordinal = 0;
+  visit_readers(context_, window[Field::waiting].exchange(rma::closed_list), [&](const RemoteReader& reader) {
+    rma::Chain chain;
+    // The setter has a copy, unless it has evicted it. If there are handles it must still take their shares.
+    if (reader.domain == setter && bulk != 0 && value.handle_count == 0) {
+      chain.notify({tag_of(Topic::recheck, reader.subject)});
+    } else {
+      chain.deliver({tag_of(Topic::value, reader.subject), {ordinal++, pulled ? progress : 0}}, image.source);
+    }
+    outlet.post(reader.domain, chain, outlet.paced(reader.priority));
+  });
+}
+
+void Publisher::withdraw(Window window, Parcel& value) {
+  // Until now the parcel has kept its promises alive, whatever their weights.
+  if (const std::uint64_t lent = value.handle_count != 0 ? window[Field::lent].load() : 0; lent != 0) {
+    Directory directory(context_);
+    Shares shares(lent);
+    for (const Handle& handle : value.handles()) {
+      if (handle.cell != nullptr) directory.add_weight(*directory.lock(*handle.cell), -shares.next());
+    }
+  }
+  free_exports(window);
+}
+
+void Publisher::free_exports(Window window) {
+  for (const Field field : {Field::source, Field::bulk}) {
+    if (auto* const image = window.pointer<Export>(field)) image->destroy(context_);
+  }
+}
+
+}  // namespace troth::runtime

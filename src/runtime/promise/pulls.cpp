@@ -1,0 +1,129 @@
+#include "runtime/promise/pulls.hpp"
+
+#include "runtime/promise/copy_cache.hpp"
+#include "runtime/promise/publisher.hpp"
+
+namespace troth::runtime {
+namespace {
+
+// Where a value may be relayed, it comes in pieces of this size.
+constexpr std::uint64_t relayed_piece_bytes = std::uint64_t{256} << 10;
+constexpr std::size_t most_in_flight = 16;
+
+}  // namespace
+
+void Pulls::borrow(Dataflow& flow, const Message& message, Parcel& parcel, std::int64_t priority, Done done) {
+  const auto lent_at = std::bit_cast<Locator>(message.words[0]);
+  const Source source{message.from, WindowId::at_home(lent_at), lent_at.generation};
+  start(flow, source, parcel, nullptr, priority, [source, lent_at, done = std::move(done)](Dataflow& lander) {
+    rma::Chain chain;
+    chain.notify({tag_of(Topic::taken), {std::bit_cast<std::uint64_t>(lent_at)}});
+    lander.outlet().post(source.peer, chain, {.priority = rma::control_priority});
+    done(lander);
+  });
+}
+
+void Pulls::start(ThreadContext& context, const Source& source, Parcel& parcel, Cell* proxy,
+                  std::int64_t priority, Done done) {
+  const std::size_t size = bulk_bytes(parcel);
+  if (size == 0) throw Malformed("a peer offers a bulk of nothing");
+  CopyCache(context).make_room(size);
+  Block& into = *context.new_block(size);
+  bind_bulk(parcel, into, into.data());
+  const bool may_be_relayed = proxy != nullptr && Directory(context).overlay().has_relays();
+
+  const std::lock_guard hold(lock_);
+  count_.fetch_add(1, std::memory_order_relaxed);
+  Pull& pull = pulls_[++last_id_] = {.source = source,
+                                     .parcel = &parcel,
+                                     .proxy = proxy,
+                                     .priority = priority,
+                                     .into = &into,
+                                     .piece_bytes = may_be_relayed ? relayed_piece_bytes : size,
+                                     .done = std::move(done)};
+  request(context, last_id_, pull);
+  if (may_be_relayed) feed(context, pull);
+}
+
+void Pulls::request(ThreadContext& context, std::uint32_t id, Pull& pull) {
+  const Source& source = pull.source;
+  while (pull.requested < pull.into->size && pull.in_flight.size() < most_in_flight) {
+    const std::uint64_t size = std::min<std::uint64_t>(pull.piece_bytes, pull.into->size - pull.requested);
+    rma::Chain chain;
+    if (pull.requested + size > source.available) {
+      if (std::exchange(pull.following, true)) return;
+      // Progress between the look and the enlisting is missed, but the next is not, and the last closes the
+      // list.
+      const RemoteReader me{pull.priority, id, context.domain().index};
+      const rma::Result progress = chain.get(source.window[Field::progress]);
+      const auto too_little = chain.skip_if(progress < pull.requested + size);
+      chain.answer({tag_of(Topic::progress, id), {progress}});
+      chain.resume(too_little);
+      chain.end_if(chain.enlist(source.window[Field::followers], me.bytes()) != rma::closed_list);
+      chain.answer({tag_of(Topic::progress, id), {UINT64_MAX}});
+      return context.outlet().post(source.peer, chain, {.priority = rma::control_priority});
+    }
+    // If the weights ever balanced by coincidence, this makes it an error rather than another promise's
+    // bytes.
+    if (source.generation) chain.get(source.window[Field::attaches], source.generation);
+    chain.fetch(chain.get(source.window[Field::bulk]), {tag_of(Topic::pulled, id), {pull.requested, size}},
+                {.offset = pull.requested, .size = size}, {pull.into->data() + pull.requested, size});
+    context.outlet().post(source.peer, chain, {.priority = pull.priority});
+    pull.in_flight.insert(pull.requested);
+    pull.requested += size;
+  }
+}
+
+void Pulls::feed(ThreadContext& context, const Cell& proxy) {
+  if (!any()) return;
+  const std::lock_guard hold(lock_);
+  for (auto& [id, pull] : pulls_) {
+    if (pull.proxy == &proxy && !pull.feeds) feed(context, pull);
+  }
+}
+
+void Pulls::feed(ThreadContext& context, Pull& pull) {
+  if (!relays_.enter(*pull.proxy)) return;
+  pull.feeds = Publisher(context).publish_at_relay(*pull.proxy, *pull.parcel, pull.landed);
+  if (!pull.feeds) relays_.leave(*pull.proxy);
+}
+
+void Pulls::report_progress(ThreadContext& context, const Pull& pull) {
+  const Domain& domain = context.domain();
+  const Window window = domain.windows[WindowId::at_relay(pull.proxy->address, domain.index)];
+  const bool whole = pull.landed == pull.into->size;
+  const std::uint64_t progress = whole ? UINT64_MAX : pull.landed;
+  window[Field::progress].store(progress);
+  take_readers(context, window[Field::followers].exchange(whole ? rma::closed_list : 0),
+               [&](const RemoteReader& follower) {
+                 rma::Chain chain;
+                 chain.notify({tag_of(Topic::progress, follower.subject), {progress}});
+                 context.outlet().post(follower.domain, chain, {.priority = rma::control_priority});
+               });
+}
+
+void Pulls::on_message(Dataflow& flow, const Message& message) {
+  std::unique_lock hold(lock_);
+  const auto found = pulls_.find(static_cast<std::uint32_t>(message.subject));
+  if (found == pulls_.end()) throw Malformed("bytes came that nobody asked for");
+  Pull& pull = found->second;
+  if (message.topic == Topic::progress) {
+    pull.source.available = message.words[0];
+    pull.following = false;
+    return request(flow, found->first, pull);
+  }
+  if (message.in.rest().size() != message.words[1]) throw Malformed("a value is cut short");
+  pull.in_flight.erase(message.words[0]);
+  pull.landed = pull.in_flight.empty() ? pull.requested : *pull.in_flight.begin();
+  if (pull.feeds) report_progress(flow, pull);
+  if (pull.landed < pull.into->size) return request(flow, found->first, pull);
+
+  const Pull ended = std::move(pulls_.extract(found).mapped());
+  count_.fetch_sub(1, std::memory_order_relaxed);
+  hold.unlock();
+  if (ended.feeds) relays_.leave(*ended.proxy);
+  ended.done(flow);
+  flow.release(*ended.into);
+}
+
+}  // namespace troth::runtime

@@ -1,0 +1,79 @@
+// Fetches the bulks that were too large to travel with their heads, straight into the memory that will hold
+// them.
+//
+// A relay publishes such a value as soon as it has the head, and counts in its window how much has landed. So
+// a hot value is pipelined down the tree, and a slow reader delays nobody else.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "runtime/promise/dataflow.hpp"
+#include "runtime/promise/image.hpp"
+#include "runtime/promise/relays.hpp"
+
+namespace troth::runtime {
+
+// For any thread that polls.
+class Pulls {
+ public:
+  using Done = std::function<void(Dataflow&)>;
+
+  struct Source {
+    Peer peer = 0;
+    WindowId window;
+    rma::Generation generation;
+    std::uint64_t available = UINT64_MAX;
+  };
+
+  explicit Pulls(Relays& relays) : relays_(relays) {}
+
+  [[nodiscard]] bool any() const { return count_.load(std::memory_order_relaxed) != 0; }
+
+  // Completes the parcel of a task or a set, whose head has just been read. `done` runs once its bulk is
+  // here.
+  template <class Then>
+  void receive(Dataflow& flow, Message& message, Parcel& parcel, std::int64_t priority, const Then& done) {
+    if (message.words[0] != 0) return borrow(flow, message, parcel, priority, done);
+    take_bulk(flow, parcel, message.in.rest(), message.block);
+    done(flow);
+  }
+  // `proxy` is null unless the parcel is its value.
+  void start(ThreadContext& context, const Source& source, Parcel& parcel, Cell* proxy, std::int64_t priority,
+             Done done);
+  // The proxy's relay window has opened.
+  void feed(ThreadContext& context, const Cell& proxy);
+
+  // For `pulled` and `progress`.
+  void on_message(Dataflow& flow, const Message& message);
+
+ private:
+  struct Pull {
+    Source source;
+    Parcel* parcel = nullptr;
+    Cell* proxy = nullptr;
+    std::int64_t priority = 0;
+    Block* into = nullptr;
+    std::uint64_t piece_bytes = 0;
+    std::uint64_t requested = 0;
+    std::uint64_t landed = 0;           // with no gap
+    std::set<std::uint64_t> in_flight;  // by offset
+    bool following = false;             // it has asked its source for progress
+    bool feeds = false;                 // it is a user of this domain's relay window, which has its parcel
+    Done done;
+  };
+
+  void borrow(Dataflow& flow, const Message& message, Parcel& parcel, std::int64_t priority, Done done);
+  // These require lock_.
+  static void request(ThreadContext& context, std::uint32_t id, Pull& pull);
+  static void report_progress(ThreadContext& context, const Pull& pull);
+  void feed(ThreadContext& context, Pull& pull);
+
+  Relays& relays_;
+  std::atomic<std::size_t> count_{0};
+  SpinLock lock_;  // guards the rest
+  std::map<std::uint32_t, Pull> pulls_;
+  std::uint32_t last_id_ = 0;
+};
+
+}  // namespace troth::runtime

@@ -1,0 +1,93 @@
+#include "runtime/promise/relays.hpp"
+
+#include "runtime/promise/attach.hpp"
+#include "runtime/promise/copy_cache.hpp"
+#include "runtime/promise/publisher.hpp"
+
+namespace troth::runtime {
+
+// The proxy needs no weight of its own. The child that waits has some, and releases through here.
+Cell& Relays::on_opened(ThreadContext& context, const Message& message) {
+  LockedLink link =
+      Directory(context).resolve(message.address(), std::bit_cast<Locator>(message.words[2]), true);
+  Cell& proxy = *link->cell;
+  link->wide = true;
+  link.unlock();
+  const Window window = domain_.windows[WindowId::at_relay(proxy.address, domain_.index)];
+  ThreadContext::retain(proxy);
+  window[Field::awaits].store(1);
+  window.point(Field::proxy, &proxy);
+  // A copy may be evicted between the two looks.
+  while (!proxy.add_waiter(link->waiter)) {
+    Parcel* const value = ThreadContext::pin(proxy);
+    if (value == nullptr) continue;
+    Publisher(context).on_set(proxy, *value);
+    context.unpin(proxy, *value);
+    return proxy;
+  }
+  attach_proxy(context, proxy, static_cast<std::int64_t>(message.words[3]));
+  return proxy;
+}
+
+void Relays::on_unused(std::uint32_t slot) {
+  unused_count_.fetch_add(1);
+  const std::lock_guard hold(lock_);
+  unused_.push_back({slot, domain_.clock.now()});
+}
+
+bool Relays::enter(const Cell& proxy) {
+  const Window window = domain_.windows[WindowId::at_relay(proxy.address, domain_.index)];
+  if (window.pointer<Cell>(Field::proxy) != &proxy) return false;
+  const bool closing = (window[Field::users].fetch_add(1) & closing_bit) != 0;
+  if (!closing && window.pointer<Cell>(Field::proxy) == &proxy) return true;
+  leave(proxy);
+  return false;
+}
+
+void Relays::leave(const Cell& proxy) {
+  const WindowId id = WindowId::at_relay(proxy.address, domain_.index);
+  if (domain_.windows[id][Field::users].fetch_sub(1) == 1) on_unused(id.slot);
+}
+
+void Relays::tend(ThreadContext& context, Instant now) {
+  const bool at_once = domain_.links.hurried.load() || domain_.budget.used() > domain_.budget.tight();
+  for (std::size_t left = unused_count_.load(); left > 0; --left) {
+    std::unique_lock hold(lock_);
+    if (unused_.empty() || (!at_once && now < unused_.front().since + CopyCache::linger_time)) return;
+    const std::uint32_t slot = unused_.front().slot;
+    unused_.pop_front();
+    hold.unlock();
+    close(context, slot);
+    unused_count_.fetch_sub(1);
+  }
+}
+
+void Relays::close(ThreadContext& context, std::uint32_t slot) {
+  const Window window = domain_.windows[{WindowId::relays, slot}];
+  // Whoever uses it now will say when it is unused again.
+  if (std::uint64_t users = 0; !window[Field::users].compare_exchange_strong(users, closing_bit)) return;
+  if (window[Field::awaits].load() != 0) {
+    // Its children have been served from a pull, or by a thread that has not quite finished.
+    on_unused(slot);
+  } else if (Cell* const proxy = window.pointer<Cell>(Field::proxy)) {
+    Parcel& copy = *window.pointer<Parcel>(Field::copy);
+    Publisher(context).withdraw(window, copy);
+    {
+      Directory directory(context);
+      const LockedLink link = directory.lock(*proxy);
+      const auto served = static_cast<std::uint32_t>(window[Field::attaches].load());
+      directory.add_children(*link, static_cast<std::int32_t>(window[Field::children].load()));
+      directory.count(*link, {.operations = 3 * served, .copies_sent = served});
+      domain_.links.burden.relayed_copies.fetch_add(served, std::memory_order_relaxed);
+    }
+    for (const Field field :
+         {Field::waiting, Field::source, Field::bulk, Field::lent, Field::attaches, Field::children,
+          Field::progress, Field::followers, Field::proxy, Field::copy, Field::key})
+      window[field].store(0);
+    context.release(copy);
+    context.release(*proxy);
+  }
+  window[Field::users].fetch_sub(closing_bit);
+}
+
+}  // namespace troth::runtime
