@@ -1,7 +1,8 @@
 add_library(troth_keeper STATIC
   config.cpp keeper.cpp policy.cpp requests.cpp
   coordinator/blob_replicator.cpp coordinator/coordinator.cpp coordinator/efficiency.cpp
-  coordinator/history.cpp coordinator/job.cpp coordinator/job_attempts.cpp coordinator/roster.cpp
+  coordinator/history.cpp coordinator/job.cpp coordinator/job_attempts.cpp coordinator/fault_record.cpp coordinator/repairer.cpp
+  coordinator/roster.cpp
   coordinator/run.cpp
   membership/election.cpp membership/identity.cpp
   membership/join_probe.cpp membership/ledger.cpp membership/probe.cpp

@@ -159,6 +159,7 @@ class Keeper {
     if (coordinator_) coordinator_->tick();
     tree_.tick();
     metrics_.tick();
+    machine_.caller.prune();
     if (std::exchange(members_changed_, false)) remember_peers();
     machine_.loop.after(tick_period, [this] { tick(); });
   }
@@ -190,9 +191,10 @@ class Keeper {
   }
 
   void reign(const catalog::Record& leadership, const std::vector<catalog::Record>& records) {
+    Coordinator::Stored stored = Coordinator::parse(records);
     std::promise<void> deposed;
     machine_.loop.ask([&] {
-      coordinator_ = std::make_unique<Coordinator>(machine_, tree_, catalog_, leadership, records,
+      coordinator_ = std::make_unique<Coordinator>(machine_, tree_, catalog_, leadership, std::move(stored),
                                                    [&] { deposed.set_value(); });
     });
     deposed.get_future().wait();

@@ -1,6 +1,7 @@
 // What every part of a keeper shares. It lives as long as the keeper.
 #pragma once
 
+#include "control/caller.hpp"
 #include "keeper/config.hpp"
 #include "keeper/membership/identity.hpp"
 #include "keeper/membership/join_probe.hpp"
@@ -18,6 +19,7 @@ struct Machine {
   std::string listen_host;
   std::string advertised_host;
   Tls tls;
+  Caller caller{tls};
   ClusterIdentity identity;
   JoinProbe join_probe;
   BlobStore blobs;

@@ -11,6 +11,7 @@ using namespace std::chrono_literals;
 namespace {
 
 constexpr std::size_t max_candidates = 8;
+constexpr Timeout call_timeout = 3s;
 
 }  // namespace
 
@@ -92,29 +93,28 @@ void BlobReplicator::advance() {
                      {"copies", charge_.is_result && wanted == 1 ? 2 : 1}};
   busy_ = true;
   tried_version_ = leadership_.roster.version();
-  in_background([tls = leadership_.machine.tls, candidates = candidates(having), request, wanted,
+  in_background([caller = leadership_.machine.caller, candidates = candidates(having), request, wanted,
                  then = lifetime_.bind([this, wanted](const Outcome& outcome) {
                    on_outcome(outcome, wanted);
-                 })] { then(place(tls, candidates, request, wanted)); });
+                 })] { then(place(caller, candidates, request, wanted)); });
 }
 
-BlobReplicator::Outcome BlobReplicator::place(const Tls& tls, const std::vector<Candidate>& candidates,
+BlobReplicator::Outcome BlobReplicator::place(const Caller& caller, const std::vector<Candidate>& candidates,
                                               const Json& request, std::size_t wanted) {
   Outcome outcome{.problem = "no second machine is up"};
-  std::vector<std::unique_ptr<Connection>> holders;
+  std::vector<Member> holders;
   std::string lost_hash;
   bool all_answered = true;
   for (const Candidate& candidate : candidates) {
     try {
-      auto holder = std::make_unique<Connection>(tls, candidate.member.address, 3s);
-      const Json answer = holder->call("keep", request);
+      const Json answer = caller.call(candidate.member.address, "keep", request, call_timeout);
       lost_hash = answer.value("no_copy", lost_hash);
       if (answer.contains("no_copy")) continue;
       for (std::uint32_t node = candidate.first_node; const Json& path : answer.at("paths")) {
         outcome.copies.push_back({candidate.member.name, node++, path});
       }
       outcome.conditions[candidate.member.name] = candidate.condition;
-      holders.push_back(std::move(holder));
+      holders.push_back(candidate.member);
       if (holders.size() == wanted) break;
     } catch (const std::exception& error) {
       outcome.problem = fmt::format("{}: {}", candidate.member.name, error.what());
@@ -123,7 +123,10 @@ BlobReplicator::Outcome BlobReplicator::place(const Tls& tls, const std::vector<
   }
   try {
     // The first may have died while the second was syncing.
-    if (holders.size() > 1) holders.front()->call("ping");
+    if (holders.size() > 1 &&
+        caller.call(holders.front().address, "ping", Json::object(), call_timeout).at("boot") !=
+            holders.front().boot)
+      throw std::runtime_error(holders.front().name + " has restarted");
   } catch (const std::exception& error) {
     outcome.problem = error.what();
     outcome.conditions.erase(outcome.copies.front().machine);

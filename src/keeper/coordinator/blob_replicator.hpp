@@ -49,7 +49,7 @@ class BlobReplicator {
     std::string lost_hash;
   };
 
-  static Outcome place(const Tls& tls, const std::vector<Candidate>& candidates, const Json& request,
+  static Outcome place(const Caller& caller, const std::vector<Candidate>& candidates, const Json& request,
                        std::size_t wanted);
   [[nodiscard]] std::string condition_of(const std::string& machine) const;
   [[nodiscard]] std::vector<Candidate> candidates(const Names& having) const;

@@ -1,6 +1,7 @@
 #include "keeper/coordinator/coordinator.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 
@@ -11,25 +12,32 @@ using namespace std::chrono_literals;
 namespace {
 
 constexpr std::size_t max_submission_bytes = std::size_t{256} << 10;
-constexpr std::size_t max_repairs = 8;
+// Every coordinator reads all of the jobs before it does anything else.
+constexpr std::size_t max_jobs = 20000;
+constexpr std::size_t max_total_submission_bytes = std::size_t{64} << 20;
+constexpr std::size_t few_jobs = 500;  // with more, a release is too dear to follow each deletion
 constexpr std::size_t named_jobs = 5;  // in one message
-constexpr Duration ailing_after = 3s;
-
-Json saved_members(const std::vector<catalog::Record>& records) {
-  const auto found = std::ranges::find(records, members_key, &catalog::Record::key);
-  return found == records.end() ? Json() : Json::parse(found->value);
-}
 
 Json refusal(const std::string& why) { return {{"refused", why}}; }
 
 }  // namespace
 
+Coordinator::Stored Coordinator::parse(const std::vector<catalog::Record>& records) {
+  Stored stored;
+  for (const catalog::Record& record : records) {
+    if (record.key == members_key) stored.members = Json::parse(record.value);
+    if (!record.key.starts_with(job_prefix)) continue;
+    stored.jobs.push_back(Json::parse(record.value));
+    stored.submission_bytes += to_text(stored.jobs.back().submission).size();
+  }
+  return stored;
+}
+
 Coordinator::Coordinator(Machine& machine, Tree& tree, catalog::Service& catalog,
-                         const catalog::Record& leadership, const std::vector<catalog::Record>& records,
-                         Action on_deposed)
+                         const catalog::Record& leadership, Stored stored, Action on_deposed)
     : advancer_(machine.loop, [this] { advance(); }),
       ledger_(machine.loop, catalog.store(), leadership, std::move(on_deposed)),
-      roster_(machine, tree, ledger_, saved_members(records), [this] { advancer_.request(); }),
+      roster_(machine, tree, ledger_, stored.members, [this] { advancer_.request(); }),
       leadership_{machine,
                   tree,
                   catalog,
@@ -38,16 +46,19 @@ Coordinator::Coordinator(Machine& machine, Tree& tree, catalog::Service& catalog
                   [this] { advancer_.request(); },
                   [this] { return count_free(); },
                   {Json::parse(leadership.value).get<Leader>().term}},
-      lifetime_(machine.loop) {
+      repairer_(leadership_, jobs_),
+      submission_bytes_(stored.submission_bytes) {
   Json board = roster_.board();
-  for (const catalog::Record& stored : records) {
-    if (!stored.key.starts_with(job_prefix)) continue;
-    const JobRecord record = Json::parse(stored.value);
-    Job& job = *(jobs_[record.submission.id] = std::make_unique<Job>(leadership_, record, true));
-    last_sequence_ = std::max(last_sequence_, record.sequence);
+  for (JobRecord& record : stored.jobs) {
+    const std::string id = record.submission.id;
+    const std::uint64_t sequence = record.sequence;
+    Job& job = *(jobs_[id] = std::make_unique<Job>(leadership_, std::move(record), true));
+    last_sequence_ = std::max(last_sequence_, sequence);
     if (job.ended()) continue;
-    queue_[record.sequence] = &job;
-    board[board_key(order_prefix, record.submission.id)] = job.idle_order();
+    queue_[sequence] = &job;
+    if (job.is_dormant()) continue;
+    active_[sequence] = &job;
+    board[board_key(order_prefix, id)] = job.idle_order();
   }
   tree.lead(leadership_.stamp.term, board,
             {.on_report = [this](const Report& report) { roster_.on_report(report); },
@@ -61,24 +72,37 @@ void Coordinator::tick() {
   roster_.tick();
   leadership_.tree.publish(catalog_key, leadership_.catalog.news());
   leadership_.catalog.set_allowance(2 * leadership_.tree.allowance());
-  leadership_.tree.set_ailing(ledger_.stalled_for() > ailing_after + 2 * leadership_.tree.allowance());
+  leadership_.tree.set_ailing(leadership_.is_ailing(2 * leadership_.tree.allowance()));
   // A client that has given up should not find its job running hours later.
   std::erase_if(asked_at_, [&](const auto& entry) {
     const Job& job = *jobs_.at(entry.first);
     if (job.accepted()) return true;
     if (!job.may_be_dropped() || now() < entry.second + 10s) return false;
-    queue_.erase(job.record().sequence);
-    jobs_.erase(entry.first);
+    erase(entry.first);
     return true;
   });
-  repair();
-  if (++ticks_ % 3 == 0) release_files();
+  std::erase_if(queue_, [](const auto& entry) { return entry.second->ended(); });
+  repairer_.tick();
+}
+
+void Coordinator::erase(const std::string& id) {
+  const JobRecord& record = jobs_.at(id)->record();
+  submission_bytes_ -= to_text(record.submission).size();
+  queue_.erase(record.sequence);
+  active_.erase(record.sequence);
+  jobs_.erase(id);
 }
 
 void Coordinator::advance() {
   Tallies tallies = leadership_.tree.tallies();
-  for (const auto& [sequence, job] : queue_) job->advance(tallies[job->record().submission.id]);
-  if (std::erase_if(queue_, [](const auto& entry) { return entry.second->ended(); }) > 0) release_due_ = true;
+  for (const auto& [sequence, job] : active_) job->advance(tallies[job->record().submission.id]);
+  std::erase_if(active_, [this](const auto& entry) {
+    if (!entry.second->ended()) return entry.second->is_dormant();
+    queue_.erase(entry.first);
+    repairer_.note_unwanted();
+    return true;
+  });
+  repairer_.advance();
   schedule();
   answer_waiters();
 }
@@ -93,8 +117,8 @@ std::size_t Coordinator::count_free() const {
 
 Names Coordinator::available_to(const Job* job, Names usable) const {
   std::vector<Claim> claims;
-  std::size_t index = queue_.size();
-  for (const auto& [sequence, each] : queue_) {
+  std::size_t index = active_.size();
+  for (const auto& [sequence, each] : active_) {
     if (each == job) index = claims.size();
     claims.push_back(each->claim());
   }
@@ -103,76 +127,40 @@ Names Coordinator::available_to(const Job* job, Names usable) const {
 
 // First come, first served. A job that has run before makes do with the machines that are left.
 void Coordinator::schedule() {
-  std::string blocker;
   const std::string suspect = roster_.any_suspect();
+  hold_up_ = {0, suspect.empty() ? "" : "checking whether " + suspect + " is alive"};
   for (const auto& [sequence, job] : queue_) {
-    if (!job->wants_machines()) continue;
-    const JobRecord& record = job->record();
-    if (!suspect.empty()) {
-      job->set_waiting("checking whether " + suspect + " is alive");
-      continue;
-    }
-    if (!blocker.empty() && record.attempts == 0) {
-      job->set_waiting("queued behind job " + blocker);
-      continue;
-    }
-    const Names all = roster_.up(true);
-    Names usable = roster_.up(job->wants_benched());
-    if (usable.empty()) usable = all;
-    const std::size_t wanted = std::min<std::size_t>(
-        usable.size(), record.submission.machines > 0 ? record.submission.machines : usable.size());
-    usable = available_to(job, usable);
-    if (!all.empty() && (record.attempts > 0 || usable.size() >= wanted)) {
-      job->start(usable, all);
+    if (!hold_up_.reason.empty()) break;
+    if (job->wants_machines() && !offer_machines(*job))
+      hold_up_ = {sequence, "queued behind job " + job->record().submission.id};
+  }
+  if (hold_up_.reason.empty()) return;
+  for (auto later = active_.upper_bound(hold_up_.after); later != active_.end(); ++later) {
+    Job& job = *later->second;
+    if (!job.wants_machines() || job.record().attempts == 0) continue;
+    if (suspect.empty()) {
+      offer_machines(job);
     } else {
-      job->set_waiting(fmt::format("queued: it needs {} machines and {} are free", wanted, usable.size()));
-      blocker = record.submission.id;
+      job.set_waiting(hold_up_.reason);
     }
   }
 }
 
-void Coordinator::repair() {
-  auto busy = static_cast<std::size_t>(
-      std::ranges::count_if(jobs_, [](const auto& entry) { return entry.second->repairing(); }));
-  for (const auto& [id, job] : jobs_) {
-    if (!job->ended() || job->repairing() || deleting_.contains(id) || busy >= max_repairs) continue;
-    job->repair();
-    if (job->repairing()) {
-      ++busy;
-      release_due_ = true;
-    }
+bool Coordinator::offer_machines(Job& job) {
+  const JobRecord& record = job.record();
+  const Names all = roster_.up(true);
+  Names usable = roster_.up(job.wants_benched());
+  if (usable.empty()) usable = all;
+  const std::size_t wanted = std::min<std::size_t>(
+      usable.size(), record.submission.machines > 0 ? record.submission.machines : usable.size());
+  usable = available_to(&job, usable);
+  if (all.empty() || (record.attempts == 0 && usable.size() < wanted)) {
+    job.set_waiting(fmt::format("queued: it needs {} machines and {} are free", wanted, usable.size()));
+    return false;
   }
-}
-
-// Tells machines which kept files are still wanted. The others belong to jobs that have ended or been
-// deleted, or have been replaced while their machine was away.
-void Coordinator::release_files() {
-  if (releasing_ || ledger_.stalled_for() > ailing_after) return;
-  if (std::exchange(release_due_, false)) released_at_boot_.clear();
-  std::vector<std::pair<std::string, Json>> requests;
-  for (const auto& [name, entry] : roster_.entries()) {
-    const Member& member = entry.report.member;
-    if (entry.state != "up" || !entry.report.keeps_files || released_at_boot_[name] == member.boot) continue;
-    if (requests.size() == Tree::fan_out) break;
-    released_at_boot_[name] = member.boot;
-    Names wanted;
-    for (const auto& [id, job] : jobs_) job->list_kept(name, wanted);
-    requests.push_back(
-        {member.address, {{"boot", member.boot}, {"wanted", wanted}, {"stamp", leadership_.next_stamp()}}});
-  }
-  if (requests.empty()) return;
-  releasing_ = true;
-  in_background(
-      [tls = leadership_.machine.tls, requests, then = lifetime_.bind([this] { releasing_ = false; })] {
-        for (const auto& [address, request] : requests) {
-          try {
-            Connection(tls, address).call("release", request);
-          } catch (const std::exception& error) {
-            log_line(std::string("cannot release old files: ") + error.what());
-          }
-        }
-        then();
-      });
+  job.start(usable, all);
+  if (!job.is_dormant()) active_[record.sequence] = &job;
+  return !job.holds_up_the_queue();
 }
 
 void Coordinator::handle(const Json& request, const Reply& reply) {
@@ -190,7 +178,10 @@ void Coordinator::handle(const Json& request, const Reply& reply) {
   if (found == jobs_.end() || !found->second->accepted())
     return reply_if_current(refusal("there is no job " + id), reply);
   if (type == "delete") return remove(id, reply);
-  if (type == "cancel") found->second->cancel();
+  if (type == "cancel" && !found->second->ended()) {
+    found->second->cancel();
+    active_[found->second->record().sequence] = found->second.get();
+  }
   if (request.value("current", false) && !found->second->ended())
     return reply_if_current(summary_of(*found->second), reply);
   if (request.value("at_once", false)) return reply(summary_of(*found->second));
@@ -224,16 +215,23 @@ void Coordinator::forget(const Names& machines, bool force, const Reply& reply) 
 
 // A newer coordinator may know better. A client that gets no reply asks elsewhere.
 void Coordinator::reply_if_current(const Json& answer, const Reply& reply) {
-  if (ledger_.stalled_for() < ailing_after) ledger_.confirm([reply, answer] { reply(answer); });
+  if (!leadership_.is_ailing()) ledger_.confirm([reply, answer] { reply(answer); });
 }
 
 void Coordinator::submit(const Submission& submission, const Resumption& resumption,
                          const std::string& uploaded_to, const Reply& reply) {
-  if (submission.command.empty() || to_text(submission).size() > max_submission_bytes) {
+  const std::size_t bytes = to_text(submission).size();
+  if (submission.command.empty() || bytes > max_submission_bytes) {
     return reply(refusal("a job's arguments and input names may take up to 256 KiB"));
   }
   plain_name(submission.command.front());
-  if (deleting_.contains(plain_name(submission.id))) return;
+  if (const auto known = jobs_.find(plain_name(submission.id)); known != jobs_.end()) {
+    if (known->second->is_being_deleted()) return;
+  } else if (jobs_.size() >= max_jobs || submission_bytes_ + bytes > max_total_submission_bytes) {
+    return reply(
+        refusal(fmt::format("a cluster holds up to {} jobs, with {} MiB of arguments in all, and this one is full; `troth delete` those that have ended",
+                            max_jobs, max_total_submission_bytes >> 20)));
+  }
   std::unique_ptr<Job>& job = jobs_[submission.id];
   if (!job) {
     job = std::make_unique<Job>(leadership_,
@@ -244,7 +242,8 @@ void Coordinator::submit(const Submission& submission, const Resumption& resumpt
                                           .checkpoint = resumption.checkpoint,
                                           .identity = resumption.identity},
                                 false);
-    queue_[last_sequence_] = job.get();
+    queue_[last_sequence_] = active_[last_sequence_] = job.get();
+    submission_bytes_ += bytes;
   }
   Submission same = submission;
   same.lacks_standard_input =
@@ -262,17 +261,15 @@ void Coordinator::submit(const Submission& submission, const Resumption& resumpt
 }
 
 void Coordinator::remove(const std::string& id, const Reply& reply) {
-  const Job& job = *jobs_.at(id);
+  Job& job = *jobs_.at(id);
   if (!job.ended())
     return reply_if_current(refusal(fmt::format("job {} has not ended; cancel it first", id)), reply);
-  if (!job.may_be_deleted() || !deleting_.insert(id).second) return;
+  if (!job.begin_deletion()) return;
   ledger_.write(board_key(job_prefix, id), std::nullopt, [this, id, reply] {
-    queue_.erase(jobs_.at(id)->record().sequence);
-    jobs_.erase(id);
+    erase(id);
     asked_at_.erase(id);
-    deleting_.erase(id);
-    release_due_ = true;
-    release_files();
+    repairer_.note_unwanted();
+    if (jobs_.size() < few_jobs) repairer_.release_files();
     reply(Json::object());
   });
 }
@@ -289,13 +286,14 @@ void Coordinator::answer_waiters() {
 }
 
 std::string Coordinator::catalog_problem() const {
-  if (ledger_.stalled_for() < ailing_after) return "";
+  if (!leadership_.is_ailing()) return "";
   const std::string problem = leadership_.catalog.health().problem;
   return "the catalog does not answer" + (problem.empty() ? "" : ": " + problem);
 }
 
 Json Coordinator::summary_of(const Job& job) const {
-  Json summary = job.summary();
+  const bool held_up = job.is_dormant() && job.record().sequence > hold_up_.after;
+  Json summary = job.summary(held_up ? hold_up_.reason : "");
   if (!job.accepted()) summary["state"] = "submitting";
   if (const std::string problem = catalog_problem(); !problem.empty() && !job.ended()) {
     summary["waiting"] = problem;

@@ -1,7 +1,7 @@
 // The keeper that currently gives jobs their machines and answers clients. For the loop's thread only.
 #pragma once
 
-#include "keeper/coordinator/job.hpp"
+#include "keeper/coordinator/repairer.hpp"
 
 namespace troth::keeper {
 
@@ -10,8 +10,16 @@ using Reply = std::function<void(Json)>;
 
 class Coordinator {
  public:
+  // What the catalog holds. Parsing it takes long enough to be done off the loop, and may throw.
+  struct Stored {
+    Json members;
+    std::vector<JobRecord> jobs;
+    std::size_t submission_bytes = 0;
+  };
+  [[nodiscard]] static Stored parse(const std::vector<catalog::Record>& records);
+
   Coordinator(Machine& machine, Tree& tree, catalog::Service& catalog, const catalog::Record& leadership,
-              const std::vector<catalog::Record>& records, Action on_deposed);
+              Stored stored, Action on_deposed);
   ~Coordinator();
   Coordinator(const Coordinator&) = delete;
   Coordinator& operator=(const Coordinator&) = delete;
@@ -31,11 +39,18 @@ class Coordinator {
     Reply reply;
   };
 
+  // Why the dormant jobs after some place in the queue cannot start, or "".
+  struct HoldUp {
+    std::uint64_t after = 0;
+    std::string reason;
+  };
+
   void advance();
   void schedule();
-  void repair();
+  // Returns whether later jobs may start.
+  bool offer_machines(Job& job);
   void answer_waiters();
-  void release_files();
+  void erase(const std::string& id);
   void submit(const Submission& submission, const Resumption& resumption, const std::string& uploaded_to,
               const Reply& reply);
   void forget(const Names& machines, bool force, const Reply& reply);
@@ -53,18 +68,17 @@ class Coordinator {
   Ledger ledger_;
   Roster roster_;
   Leadership leadership_;
-  Lifetime lifetime_;
-  std::map<std::string, std::unique_ptr<Job>> jobs_;
+  Jobs jobs_;
+  Repairer repairer_;
+  std::size_t submission_bytes_;
   std::map<std::uint64_t, Job*> queue_;  // the jobs that have not ended, oldest first
+  // Those of them that are not dormant. Only these cost anything at each report.
+  std::map<std::uint64_t, Job*> active_;
+  HoldUp hold_up_;
   std::uint64_t last_sequence_ = 0;
   std::map<std::string, Instant>
       asked_at_;  // when a client last asked after each job that is not yet accepted
   std::vector<Waiter> waiters_;
-  std::set<std::string> deleting_;
-  std::map<std::string, std::string> released_at_boot_;  // machines with nothing more to release
-  bool release_due_ = false;
-  bool releasing_ = false;
-  unsigned ticks_ = 0;
 };
 
 }  // namespace troth::keeper

@@ -115,7 +115,8 @@ void Job::guard_inputs() {
 }
 
 void Job::repair() {
-  if (!result_) return;
+  if (is_dormant()) return guard_inputs();
+  if (!result_ || !ended() || deleting_) return;
   result_->advance();
   if (result_->secure() && result_->copies() != record_.copies) {
     record_.copies = result_->copies();
@@ -146,6 +147,7 @@ void Job::finish() {
   figures["machines"] = current_->run.order().working;
   judge_efficiency(figures, usage, current_->progress.at_start().work_seconds);
   record_.copies = result_->copies();
+  bench(faults_.note_progress());
   end("done", "");
 }
 
@@ -189,7 +191,7 @@ void Job::list_kept(const std::string& machine, Names& names) const {
   }
 }
 
-Json Job::summary() const {
+Json Job::summary(const std::string& held_up) const {
   Json summary{{"id", saved_.submission.id},
                {"command", saved_.submission.command},
                {"state", saved_.state},
@@ -219,7 +221,7 @@ Json Job::summary() const {
   summary["input_copies"] = saved_.copies;
   summary["last_failure"] = last_failure_;
   if (record_.attempts == saved_.attempts) summary["history"] = record_.history;
-  summary["waiting"] = waiting_;
+  summary["waiting"] = held_up.empty() ? waiting_ : held_up;
   if (!inputs_->problem().empty()) {
     summary[current_ || (accepted_ && !inputs_->out_of_reach()) ? "note" : "waiting"] =
         "the program and inputs need two copies: " + inputs_->problem();

@@ -8,6 +8,7 @@
 #pragma once
 
 #include "keeper/coordinator/blob_replicator.hpp"
+#include "keeper/coordinator/fault_record.hpp"
 #include "keeper/coordinator/history.hpp"
 #include "keeper/coordinator/job_progress.hpp"
 #include "keeper/coordinator/run.hpp"
@@ -21,6 +22,7 @@ class Job {
 
   // Does whatever the reports, `tally` and the time now call for.
   void advance(const Tally& tally);
+  // Has its files checked and copied, if that is due. advance() does the same for a job that needs them now.
   void repair();
   void cancel();
   void look_for_files_on(const std::string& machine) { inputs_->hint(machine); }
@@ -29,17 +31,28 @@ class Job {
   // `usable` are the machines that it may take. `all` are those that are up.
   void start(const Names& usable, const Names& all);
   void set_waiting(std::string reason) { waiting_ = std::move(reason); }
+  // It waits for more machines to fit in memory, and later jobs should not take those that are free.
+  [[nodiscard]] bool holds_up_the_queue() const;
   [[nodiscard]] Claim claim() const;
   [[nodiscard]] bool wants_benched() const { return wants_benched_; }
 
   [[nodiscard]] bool accepted() const { return accepted_; }
   [[nodiscard]] bool ended() const { return has_ended(saved_.state); }
   [[nodiscard]] bool may_be_dropped() const { return !accepted_ && writes_ == 0; }
-  [[nodiscard]] bool may_be_deleted() const { return ended() && writes_ == 0; }
-  [[nodiscard]] bool repairing() const { return result_ && result_->busy(); }
+  // It is accepted and has never run, so nothing happens to it until it is started or cancelled.
+  [[nodiscard]] bool is_dormant() const {
+    return accepted_ && record_.attempts == 0 && !has_ended(record_.state);
+  }
+  // Returns false if it is too soon, or has begun already. Nothing is written to the record afterwards.
+  [[nodiscard]] bool begin_deletion() { return ended() && writes_ == 0 && !std::exchange(deleting_, true); }
+  [[nodiscard]] bool is_being_deleted() const { return deleting_; }
+  [[nodiscard]] bool repairing() const {
+    return (result_ && result_->busy()) || (inputs_ && inputs_->busy());
+  }
   [[nodiscard]] const JobRecord& record() const { return saved_; }
   [[nodiscard]] Order idle_order() const;
-  [[nodiscard]] Json summary() const;
+  // `held_up` is why it waits, unless that is "".
+  [[nodiscard]] Json summary(const std::string& held_up) const;
   void list_kept(const std::string& machine, Names& names) const;
 
  private:
@@ -48,6 +61,14 @@ class Job {
   void drive();
   bool handle_trouble();
   void handle(const Run::Finding& finding);
+  void handle_failed_start(const Run::Finding& finding);
+  void handle_no_memory(const Verdict& verdict);
+  // The machines that are up and whose nodes are not known to differ from the job's.
+  [[nodiscard]] Names candidates() const;
+  // How many machines it needs to be worth starting. Those that are away count if they may well return.
+  [[nodiscard]] std::size_t machines_needed() const;
+  [[nodiscard]] std::size_t machines_possible() const;
+  void bench(const Names& machines);
   void lay_out();
   bool awaits_checkpoint();
   bool check_identities();
@@ -94,11 +115,15 @@ class Job {
   Names previous_;  // those of the last one that was laid out, in order
   std::size_t previous_working_ = 0;
   std::set<std::string> refused_;  // machines whose nodes have another identity
+  FaultRecord faults_;
+  std::size_t least_machines_ = 1;  // it has run out of memory on fewer
+  Instant ran_out_at_;
+  bool deleting_ = false;
   bool wants_benched_ = false;
+  bool asked_benched_ = false;                 // for the checkpoint that it waits for
   std::optional<Instant> root_at_;             // when to stop waiting for the rest of the checkpoint
   std::optional<std::size_t> up_when_missed_;  // how many machines were up when it was found wanting
-  unsigned failed_starts_ = 0;
-  unsigned false_starts_ = 0;  // attempts in a row that a machine was unfit for
+  unsigned false_starts_ = 0;                  // attempts in a row that a machine was unfit for
   Instant not_before_;
   std::optional<double> start_seconds_;  // from submission until the first attempt ran on every machine
   std::string waiting_;

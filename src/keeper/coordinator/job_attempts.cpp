@@ -16,13 +16,18 @@ using namespace std::chrono_literals;
 namespace {
 
 constexpr std::uint32_t max_attempts = 65535;
-constexpr std::uint32_t max_crashes = 3;
-constexpr std::uint32_t max_failed_starts = 3;
-constexpr std::uint32_t max_exits_without_progress = 20;
 constexpr std::size_t max_crashed_tasks = 100;
 constexpr Duration complaint_window = 300ms;
 constexpr Duration longest_wait_for_checkpoint = 10min;
 constexpr Duration partition_patience = 2min;
+constexpr std::size_t named_machines = 4;  // in one message
+constexpr Duration least_bench = 5s;
+constexpr std::uint32_t prompt_retries = 3;  // after nodes die
+constexpr Duration retry_step = 50ms;
+// A job that needs a machine which is away keeps the others idle for this long, in case it is back at once.
+constexpr Duration longest_idle_claim = 1min;
+// No job waits for a machine that had been down for this long when it was submitted.
+constexpr double long_gone_seconds = 600;
 
 // An identity is words with spaces between, in quotes.
 std::string words_only_in(const std::string& identity, const std::string& other) {
@@ -47,9 +52,45 @@ Claim Job::claim() const {
     const bool released = current_->signal.finishing && current_->run.measured();
     return {released ? Names{} : current_->run.working(), true};
   }
+  if (!holds_up_the_queue() && least_machines_ > 1 && wants_machines()) return {};
   Names machines = previous_;
   machines.resize(std::min(previous_working_, machines.size()));
   return {machines, false};
+}
+
+bool Job::holds_up_the_queue() const {
+  if (least_machines_ == 1 || !wants_machines()) return false;
+  return candidates().size() >= machines_needed() || now() < ran_out_at_ + longest_idle_claim;
+}
+
+Names Job::candidates() const {
+  Names names = leadership_.roster.up(true);
+  std::erase_if(names, [&](const std::string& name) { return refused_.contains(name); });
+  return names;
+}
+
+std::size_t Job::machines_possible() const {
+  std::size_t count = 0;
+  for (const auto& [name, entry] : leadership_.roster.entries()) {
+    const bool long_gone = entry.state == "down" && entry.given_up_at > 0 &&
+                           entry.given_up_at < record_.submitted_at - long_gone_seconds;
+    if (!long_gone && !refused_.contains(name)) ++count;
+  }
+  return record_.submission.machines == 0 ? count : std::min<std::size_t>(count, record_.submission.machines);
+}
+
+std::size_t Job::machines_needed() const {
+  return least_machines_ == 1 ? 1 : std::min(least_machines_, machines_possible());
+}
+
+// One that the job has been using all the same is not at fault.
+void Job::bench(const Names& machines) {
+  for (const std::string& name : machines) {
+    if (std::ranges::count(current_->run.working(), name) > 0) continue;
+    log_line(
+        fmt::format("{} sits out, since job {} fails there and runs elsewhere", name, record_.submission.id));
+    leadership_.roster.sit_out(name, least_bench);
+  }
 }
 
 Order Job::idle_order() const {
@@ -71,6 +112,22 @@ void Job::start(const Names& usable, const Names& all) {
   std::erase_if(allowed, [&](const std::string& name) { return refused_.contains(name); });
   if (allowed.empty())
     return set_waiting("no machine is free whose nodes match the job's in build and arithmetic");
+  if (const Names trusted = faults_.without_suspects(allowed, candidates());
+      machines_needed() == 1 || trusted.size() >= machines_needed())
+    allowed = trusted;
+  if (allowed.empty()) return set_waiting("it failed on the machines that are free, and waits for another");
+  if (allowed.size() < machines_needed()) {
+    Names away;
+    for (const auto& [name, entry] : leadership_.roster.entries()) {
+      if (entry.state != "up" && away.size() < named_machines) away.push_back(name);
+    }
+    const std::string shortage =
+        fmt::format("it ran out of memory, and needs at least {} machines", machines_needed());
+    return set_waiting(candidates().size() >= machines_needed()
+                           ? shortage + " to be free"
+                           : fmt::format("{}; waiting for {} to return, or for `troth forget`", shortage,
+                                         fmt::join(away, ", ")));
+  }
   if (record_.attempts == max_attempts)
     return end("failed", "the root's promise is still unset after 65,535 attempts");
 
@@ -170,35 +227,74 @@ void Job::handle(const Run::Finding& finding) {
   switch (verdict.trouble) {
     case Trouble::failed:
       return end("failed", verdict.text);
+    case Trouble::no_memory:
+      return handle_no_memory(verdict);
     case Trouble::crashed:
-      if (++record_.crashes[verdict.subject] >= max_crashes || record_.crashes.size() > max_crashed_tasks) {
-        return end("failed",
-                   fmt::format("after {} crashes, {}", record_.crashes[verdict.subject], verdict.text));
-      }
+      if (const std::uint32_t count = ++record_.crashes[verdict.subject];
+          faults_.note_crash(verdict.subject, count, finding.machine, candidates()) ||
+          record_.crashes.size() > max_crashed_tasks)
+        return end("failed", fmt::format("after {} crashes, {}", count, verdict.text));
       break;
     case Trouble::no_start:
-      if (++failed_starts_ >= max_failed_starts) return end("failed", reason);
-      break;
+      return handle_failed_start(finding);
     case Trouble::damaged:
     case Trouble::no_input:
     case Trouble::unfit:
       inputs_->doubt(current_->run.working());
-      if (verdict.trouble == Trouble::unfit) leadership_.roster.sit_out(finding.machine, 5s);
+      if (verdict.trouble == Trouble::unfit) leadership_.roster.sit_out(finding.machine, least_bench);
+      wants_benched_ = false;
       // With nowhere else to go, do not spin.
       not_before_ = now() + 100ms * ((1U << std::min(false_starts_++, 7U)) - 1);
       break;
     case Trouble::exited:
     case Trouble::stalled:
-      if (++record_.exits_since_checkpoint >= max_exits_without_progress) {
+      if (faults_.note_death(++record_.exits_since_checkpoint, finding.machine, candidates())) {
         return end("failed", fmt::format("the root's promise cannot be set: nodes died in {} attempts with "
                                          "no checkpoint between; last {}",
-                                         max_exits_without_progress, reason));
+                                         record_.exits_since_checkpoint, reason));
       }
+      // A fault that passes in a few seconds must not use up every attempt.
+      if (record_.exits_since_checkpoint > prompt_retries)
+        not_before_ = now() + retry_step * std::min(record_.exits_since_checkpoint, 20U);
       break;
     default:
       break;
   }
   stop(reason);
+}
+
+void Job::handle_failed_start(const Run::Finding& finding) {
+  const Run& run = current_->run;
+  for (std::size_t position = 0; position < run.order().working; ++position) {
+    if (const Share* share = run.share_of(position); share != nullptr && share->started)
+      faults_.note_some_started();
+  }
+  Names machines;
+  for (const Run::Finding& each : run.findings()) {
+    if (each.verdict.trouble == Trouble::no_start) machines.push_back(each.machine);
+  }
+  const std::string reason = fmt::format("on {}, {}", finding.machine, finding.verdict.text);
+  // The other machines have had as long.
+  const bool never_starts = finding.verdict.subject == start_timed_out && !faults_.has_started();
+  if (faults_.note_failed_start(machines, candidates()) || never_starts) return end("failed", reason);
+  stop(reason);
+}
+
+// The job is at fault only if it does not fit as it would have run with no fault: on all of its machines, and
+// from its root. A checkpoint may lie unevenly, if it was made or loaded while a machine was away.
+void Job::handle_no_memory(const Verdict& verdict) {
+  const std::size_t working = current_->run.order().working;
+  ran_out_at_ = now();
+  if (working < machines_possible()) {
+    least_machines_ = working + 1;
+    if (record_.checkpoint.attempt != record_.attempts) current_->domains = 0;  // keep the checkpoint's order
+    return stop(fmt::format("on only {} of its machines, {}", working, verdict.text));
+  }
+  if (!current_->restores) return end("failed", verdict.text);
+  least_machines_ = working;
+  record_.checkpoint = {};
+  record_.checkpoint_seconds = 0;
+  stop("it starts from its root, since after a restore it ran " + verdict.text);
 }
 
 void Job::lay_out() {
@@ -238,13 +334,15 @@ bool Job::awaits_checkpoint() {
   const Roster& roster = leadership_.roster;
   const std::size_t up = roster.up(true).size();
   if (!root_at_) {
+    asked_benched_ = false;
     const std::chrono::duration<double> at_stake(record_.checkpoint_seconds);
     // Three holders far apart seldom die together, so a partition is the likelier cause, and those heal.
     const Duration least = partners_wanted(roster.entries().size()) > 1 ? partition_patience : 0s;
     root_at_ = now() +
                std::clamp(std::chrono::duration_cast<Duration>(at_stake), least, longest_wait_for_checkpoint);
   }
-  const bool asked_benched = std::exchange(wants_benched_, true);
+  const bool asked_benched = std::exchange(asked_benched_, true);
+  wants_benched_ = true;
   const bool some_left_out = record_.submission.machines == 0 && current_->run.order().working < up;
   if (some_left_out && (!asked_benched || now() < *root_at_)) {
     if (asked_benched) not_before_ = now() + 1s;
@@ -293,7 +391,7 @@ bool Job::check_identities() {
   current_->identity = identity;
   current_->start_up = now() - current_->began;
   if (record_.attempts == 1) start_seconds_ = seconds();
-  failed_starts_ = 0;
+  bench(faults_.note_start());
   current_->signal.started = true;
   publish(signal_prefix, current_->signal);
   return true;
@@ -316,6 +414,7 @@ void Job::settle_checkpoint() {
   root_at_.reset();
   record_.identity = current_->identity;
   record_.exits_since_checkpoint = 0;
+  bench(faults_.note_progress());
   false_starts_ = 0;
   ++record_.checkpoints;
 

@@ -21,6 +21,11 @@ struct Leadership {
     return stamp;
   }
 
+  // The catalog has not answered for a while, so another keeper may have taken over.
+  [[nodiscard]] bool is_ailing(Duration allowance = {}) const {
+    return ledger.stalled_for() > std::chrono::seconds(3) + allowance;
+  }
+
   // Whether a second copy must be on a second machine. That stays so while machines are down.
   [[nodiscard]] bool several_machines() const {
     return roster.entries().size() > 1 || catalog.health().holders.size() > 1;

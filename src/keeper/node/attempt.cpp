@@ -147,6 +147,7 @@ void Attempt::adopt(std::size_t local, Started started) {
             }
           },
       .on_exit = [this, &domain](int status) { on_exit(domain, status); }};
+  sampler_.add_domain({started.pid}, domain.slot.first_node);
   domain.process =
       std::make_unique<DomainProcess>(machine_.loop, machine_.groups, std::move(started), std::move(events));
   if (signal_.finishing) domain.process.reset();
@@ -209,7 +210,10 @@ void Attempt::on_message(Domain& domain, const Json& message) {
   } else if (type == "crashed") {
     on_crashed(domain, message);
   } else if (type == "failed") {
-    complain({Trouble::failed, message.at("error")});
+    const std::string error = message.at("error");
+    const Trouble own =
+        error.find("out of memory") != std::string::npos ? Trouble::no_memory : Trouble::failed;
+    complain({domain.started ? own : Trouble::no_start, error});
   } else if (type == "done") {
     on_done(message);
   } else if (type == "answer") {
@@ -244,8 +248,9 @@ void Attempt::on_started(Domain& domain, const Json& message) {
   const std::string identity = to_text(message.at("identity"));
   if (share_.identity.empty()) share_.identity = identity;
   if (identity != share_.identity) {
-    return complain({Trouble::failed, fmt::format("the nodes of {} differ in build or arithmetic: {} and {}",
-                                                  machine_.self.name, share_.identity, identity)});
+    return complain(
+        {Trouble::no_start, fmt::format("the nodes of {} differ in build or arithmetic: {} and {}",
+                                        machine_.self.name, share_.identity, identity)});
   }
   if (!std::ranges::all_of(domains_, &Domain::started)) return;
   std::vector<SavedPart> loaded;
@@ -370,8 +375,9 @@ void Attempt::tick() {
     if (!domain.process || ++domain.quiet_ticks < node_patience / tick_period) continue;
     if (domain.started)
       return complain({Trouble::stalled, fmt::format("node {} is silent", domain.slot.first_node)});
-    return complain({Trouble::failed, order_.submission.command.front() +
-                                          " did not start as a Troth program within a minute"});
+    return complain({Trouble::no_start,
+                     order_.submission.command.front() + " did not start as a Troth program within a minute",
+                     start_timed_out});
   }
 }
 

@@ -22,7 +22,7 @@ struct Node {
   double system_seconds = 0;
   Duration stopped_for{};
 };
-using Domains = std::vector<std::vector<Node>>;
+using Domains = std::map<std::uint32_t, std::vector<Node>>;  // by first node
 
 std::uint64_t field_bytes(const std::string& status, const std::string& name) {
   const std::size_t start = status.find(name);
@@ -50,7 +50,7 @@ Verdict examine(Node& node, Duration interval) {
 Usage measure(Domains& domains) {
   Usage usage;
   std::uint64_t program_bytes = 0;
-  for (std::vector<Node>& nodes : domains) {
+  for (auto& [first, nodes] : domains) {
     std::uint64_t most_touched = 0;
     for (Node& node : nodes) {
       clockid_t clock{};
@@ -78,7 +78,7 @@ Usage measure(Domains& domains) {
 struct Sampler::State {
   std::mutex mutex;
   std::condition_variable changed;
-  Domains added;
+  std::vector<std::vector<Node>> added;
   Usage usage;
   std::function<void(Usage)> then;
   bool closed = false;
@@ -91,8 +91,10 @@ struct Sampler::State {
       const Duration interval = std::max<Duration>(50ms, nodes * 1ms);
       changed.wait_for(lock, interval, [&] { return closed || then; });
       for (std::vector<Node>& domain : std::exchange(added, {})) {
-        nodes += domain.size();
-        domains.push_back(std::move(domain));
+        if (domain.empty()) continue;
+        std::vector<Node>& known = domains[domain.front().index];
+        nodes += domain.size() - known.size();
+        known = std::move(domain);
       }
       const std::function<void(Usage)> last = then;
       lock.unlock();
@@ -111,7 +113,7 @@ struct Sampler::State {
 
   static void report_trouble(Domains& domains, Duration interval,
                              const std::function<void(Verdict)>& on_trouble) {
-    for (std::vector<Node>& domain : domains) {
+    for (auto& [first, domain] : domains) {
       for (Node& node : domain) {
         if (const Verdict verdict = examine(node, interval); verdict.trouble != Trouble::none)
           return on_trouble(verdict);

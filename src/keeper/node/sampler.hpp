@@ -21,6 +21,7 @@ class Sampler {
   Sampler(Sampler&&) = delete;
   Sampler& operator=(Sampler&&) = delete;
 
+  // A domain is added as soon as it has one process, and again with all of them when main() has started it.
   void add_domain(const std::vector<int>& pids, std::uint32_t first_node);
 
   // CPU so far, and peak memory.

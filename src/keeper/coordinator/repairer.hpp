@@ -1,0 +1,39 @@
+// Looks after the kept files of every job in the background: has their copies confirmed or made again, and
+// tells machines which ones they may delete. For the loop's thread only.
+//
+// A new coordinator doubts every copy of every job. It goes round them a few at a time, so that its threads
+// and connections do not grow with their number.
+#pragma once
+
+#include "keeper/coordinator/job.hpp"
+
+namespace troth::keeper {
+
+using Jobs = std::map<std::string, std::unique_ptr<Job>>;
+
+class Repairer {
+ public:
+  Repairer(Leadership& leadership, const Jobs& jobs)
+      : leadership_(leadership), jobs_(jobs), lifetime_(leadership.machine.loop) {}
+
+  // Goes on with the round, as far as there is room.
+  void advance();
+  // Begins another round if the last is over, and releases files when that is due.
+  void tick();
+  // Some kept files are no longer wanted.
+  void note_unwanted() { release_due_ = true; }
+  void release_files();
+
+ private:
+  Leadership& leadership_;
+  const Jobs& jobs_;
+  Lifetime lifetime_;
+  std::optional<std::string> last_visited_ = "";  // none between rounds
+  std::set<std::string> busy_;
+  std::map<std::string, std::string> released_at_boot_;  // machines with nothing more to release
+  bool release_due_ = false;
+  bool releasing_ = false;
+  std::size_t ticks_since_release_ = 0;
+};
+
+}  // namespace troth::keeper
