@@ -158,6 +158,10 @@ void print_status(const Json& status) {
                     fmt::format("{}", fmt::join(machine.value("jobs", Names()), " "))});
   }
   print_table(rows);
+  for (const Json& machine : status.at("machines")) {
+    if (const std::string fault = machine.value("fault", ""); !fault.empty())
+      fmt::print("{}: {}\n", text_of(machine, "name"), fault);
+  }
   if (status.at("jobs").empty()) return;
   fmt::print("\n");
   print_jobs(status["jobs"]);

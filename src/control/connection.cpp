@@ -272,7 +272,9 @@ Json Connection::call(const std::string& type, Json request) {
 
 Json Connection::keep_alive(const std::function<Json()>& work) {
   std::future<Json> result = std::async(std::launch::async, work);
-  while (result.wait_for(Timeout(400)) != std::future_status::ready) send({{"working", true}});
+  while (result.wait_for(Timeout(400)) != std::future_status::ready) {
+    if (!is_stuck_ || !is_stuck_()) send({{"working", true}});
+  }
   return result.get();
 }
 

@@ -76,7 +76,9 @@ class Connection {
   [[nodiscard]] Json reply();
   Json call(const std::string& type, Json request = Json::object());
 
-  // Runs `work` on another thread, and meanwhile tells the other side that it is being done.
+  // Runs `work` on another thread, and meanwhile tells the other side that it is being done. That stops while
+  // the predicate says that it is stuck, so that the other side gives up.
+  void set_stuck_predicate(std::function<bool()> is_stuck) { is_stuck_ = std::move(is_stuck); }
   [[nodiscard]] Json keep_alive(const std::function<Json()>& work);
 
   // Waits for the caller's first bytes, and says whether they begin an HTTP request in place of a frame.
@@ -97,6 +99,7 @@ class Connection {
   class Socket;
   Tls tls_;
   std::unique_ptr<Socket> socket_;
+  std::function<bool()> is_stuck_;
 };
 
 [[nodiscard]] std::shared_ptr<const std::string> encode_frame(const Json& message);

@@ -11,6 +11,15 @@ using boost::system::error_code;
 
 namespace {
 
+constexpr int max_unwritten_lines = 10000;
+std::atomic<int> unwritten_lines = 0;
+
+// Never destroyed, since detached threads may log while the process exits.
+SerialQueue& log_queue() {
+  static auto* const queue = new SerialQueue;
+  return *queue;
+}
+
 void run_logged(const Action& work) {
   try {
     work();
@@ -41,7 +50,18 @@ void log_line(const std::string& text) {
   const auto milliseconds = static_cast<std::time_t>(unix_seconds() * 1000);
   const std::string line =
       fmt::format("{:%FT%T}.{:03}Z {}\n", fmt::gmtime(milliseconds / 1000), milliseconds % 1000, text);
-  (void)std::fputs(line.c_str(), stderr);  // a full disk must not stop the keeper
+  if (unwritten_lines >= max_unwritten_lines) return;
+  ++unwritten_lines;
+  log_queue().post([line] {
+    (void)TEMP_FAILURE_RETRY(
+        ::write(STDERR_FILENO, line.data(), line.size()));  // a full disk must not stop the keeper
+    --unwritten_lines;
+  });
+}
+
+void flush_log() {
+  for (const Instant limit = now() + std::chrono::seconds(2); unwritten_lines > 0 && now() < limit;)
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
 }
 
 void in_background(Action work) {

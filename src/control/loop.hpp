@@ -20,7 +20,10 @@ namespace troth::keeper {
 using Action = std::function<void()>;
 
 // Writes one line, with the time, to the keeper's log. Any thread may call it.
+// It does not wait for the disk.
 void log_line(const std::string& text);
+// Waits a moment for those lines to be written, before the process exits.
+void flush_log();
 
 [[nodiscard]] inline Instant now() { return std::chrono::steady_clock::now(); }
 [[nodiscard]] double unix_seconds();

@@ -4,6 +4,7 @@ add_library(troth_keeper STATIC
   coordinator/history.cpp coordinator/job.cpp coordinator/job_attempts.cpp coordinator/fault_record.cpp coordinator/repairer.cpp
   coordinator/roster.cpp
   coordinator/run.cpp
+  membership/coordinator_watch.cpp membership/link_check.cpp
   membership/election.cpp membership/identity.cpp
   membership/join_probe.cpp membership/ledger.cpp membership/probe.cpp
   membership/tree.cpp
@@ -11,5 +12,5 @@ add_library(troth_keeper STATIC
   monitor/why_query.cpp
   node/attempt.cpp node/attempt_checkpoints.cpp node/checkpoint_copier.cpp node/domain_process.cpp
   node/launcher.cpp node/packed_layout.cpp node/sampler.cpp node/supervisor.cpp
-  store/blob_store.cpp store/checkpoint_store.cpp store/log_folder.cpp store/result_file.cpp)
+  store/blob_store.cpp store/checkpoint_store.cpp store/disk_watch.cpp store/log_folder.cpp store/result_file.cpp)
 target_link_libraries(troth_keeper PUBLIC troth_catalog troth_control troth_dashboard)

@@ -136,8 +136,10 @@ class Keeper {
       }
     });
     log_line(fmt::format("{} listens on {}", machine_.self.name, machine_.self.address));
+    machine_.disk.start({machine_.work_dir(), machine_.checkpoints.root()});
     tick();
     machine_.loop.run();
+    flush_log();
     machine_.groups.end_all();
     catalog_.stop();
     std::promise<void> swept;
@@ -149,12 +151,14 @@ class Keeper {
     if (!machine_.config.checkpoint_dir.empty() && (abandoned || machine_.checkpoints.jobs().empty()))
       discard(machine_.checkpoints.root());
     log_line("stopped");
+    flush_log();
     if (!refusal_.empty()) fmt::print(stderr, "troth: {}\n", refusal_);
     ::_exit(refusal_.empty() ? 0 : 1);
   }
 
  private:
   void tick() {
+    machine_.disk.tick();
     supervisor_.tick();
     if (coordinator_) coordinator_->tick();
     tree_.tick();
@@ -193,9 +197,11 @@ class Keeper {
   void reign(const catalog::Record& leadership, const std::vector<catalog::Record>& records) {
     Coordinator::Stored stored = Coordinator::parse(records);
     std::promise<void> deposed;
+    std::once_flag once;
     machine_.loop.ask([&] {
-      coordinator_ = std::make_unique<Coordinator>(machine_, tree_, catalog_, leadership, std::move(stored),
-                                                   [&] { deposed.set_value(); });
+      coordinator_ =
+          std::make_unique<Coordinator>(machine_, tree_, catalog_, leadership, std::move(stored),
+                                        [&] { std::call_once(once, [&] { deposed.set_value(); }); });
     });
     deposed.get_future().wait();
     machine_.loop.ask([&] { coordinator_.reset(); });
@@ -262,7 +268,6 @@ void run_keeper(const fs::path& dir, Config config, bool until_stdin_closes) {
                   .tls = tls,
                   .identity = ClusterIdentity(dir, saved, tls),
                   .join_probe = JoinProbe(credentials),
-                  .blobs = BlobStore(dir, tls),
                   .checkpoints = CheckpointStore(checkpoints)};
   refuse_clone(machine);
   discard(machine.work_dir());

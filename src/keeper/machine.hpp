@@ -9,6 +9,7 @@
 #include "keeper/node/domain_process.hpp"
 #include "keeper/store/blob_store.hpp"
 #include "keeper/store/checkpoint_store.hpp"
+#include "keeper/store/disk_watch.hpp"
 
 namespace troth::keeper {
 
@@ -22,14 +23,16 @@ struct Machine {
   Caller caller{tls};
   ClusterIdentity identity;
   JoinProbe join_probe;
-  BlobStore blobs;
+  DiskWatch disk;
+  BlobStore blobs{self.dir, tls, disk};
   CheckpointStore checkpoints;
   LeaderHint leader_hint;
   Loop loop;
   ProcessGroups groups;
-  std::array<SerialQueue, 8> spawners;  // a node dies with the thread that started it, so these last
-  SerialQueue janitor;                  // deletes files
-  std::set<std::uint16_t> etcd_ports;   // set once, before any job; no node may listen there
+  std::array<SerialQueue, 8> spawners;   // a node dies with the thread that started it, so these last
+  SerialQueue janitor;                   // deletes files
+  std::atomic<bool> abstaining = false;  // it will not coordinate, whatever the catalog says
+  std::set<std::uint16_t> etcd_ports;    // set once, before any job; no node may listen there
 
   [[nodiscard]] bool joins_others() const {
     return config.join.size() > 1 ||

@@ -4,6 +4,7 @@
 
 #include "control/acceptor.hpp"
 #include "dashboard/site.hpp"
+#include "keeper/membership/link_check.hpp"
 #include "keeper/store/log_folder.hpp"
 
 namespace troth::keeper {
@@ -27,6 +28,7 @@ void Requests::serve(Descriptor socket) {
       return;
     const auto connection = std::make_shared<Connection>(machine_.tls, std::move(socket));
     connection->set_timeout(bulk_timeout);
+    connection->set_stuck_predicate([this] { return !machine_.disk.fault().empty(); });
     if (connection->is_http()) return serve_dashboard(*connection);
     try {
       while (answer(connection, connection->receive())) {
@@ -81,6 +83,9 @@ bool Requests::answer(const std::shared_ptr<Connection>& connection, const Json&
     tree_.serve_child(connection, request);
     return false;
   }
+  if (const std::string fault = machine_.disk.fault();
+      !fault.empty() && (type == "put" || type == "copy" || type == "keep"))
+    throw Refusal(fault);
   if (type == "fetch") {
     machine_.blobs.serve(*connection, request);
   } else if (type == "put") {
@@ -112,6 +117,7 @@ Json Requests::compute(const Json& request) {
             {"term", machine_.loop.ask([&] { return tree_.version().term; })},
             {"hears_coordinator", machine_.loop.ask([&] { return tree_.hears_coordinator(); })}};
   }
+  if (is_link_check(type)) return answer_link_check(machine_, request);
   if (type == "hello") return hello(request);
   if (type == "overview") return overview();
   if (type == "keep") return keep(request);

@@ -119,6 +119,8 @@ BlobReplicator::Outcome BlobReplicator::place(const Caller& caller, const std::v
     } catch (const std::exception& error) {
       outcome.problem = fmt::format("{}: {}", candidate.member.name, error.what());
       all_answered = false;
+      if (dynamic_cast<const NetworkError*>(&error) != nullptr)
+        outcome.silent.push_back(candidate.member.name);
     }
   }
   try {
@@ -138,6 +140,7 @@ BlobReplicator::Outcome BlobReplicator::place(const Caller& caller, const std::v
 
 void BlobReplicator::on_outcome(const Outcome& outcome, std::size_t wanted) {
   busy_ = false;
+  for (const std::string& name : outcome.silent) leadership_.roster.examine(name);
   out_of_reach_ = outcome.copies.empty();
   const bool may_return = std::ranges::any_of(charge_.copies, [&](const Copy& copy) {
     return leadership_.roster.find(copy.machine) != nullptr && !leadership_.roster.is_up(copy.machine);

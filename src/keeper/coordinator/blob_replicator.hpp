@@ -47,6 +47,7 @@ class BlobReplicator {
     std::map<std::string, std::string> conditions;
     std::string problem;
     std::string lost_hash;
+    Names silent;
   };
 
   static Outcome place(const Caller& caller, const std::vector<Candidate>& candidates, const Json& request,

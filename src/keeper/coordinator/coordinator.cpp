@@ -36,7 +36,7 @@ Coordinator::Stored Coordinator::parse(const std::vector<catalog::Record>& recor
 Coordinator::Coordinator(Machine& machine, Tree& tree, catalog::Service& catalog,
                          const catalog::Record& leadership, Stored stored, Action on_deposed)
     : advancer_(machine.loop, [this] { advance(); }),
-      ledger_(machine.loop, catalog.store(), leadership, std::move(on_deposed)),
+      ledger_(machine.loop, catalog.store(), leadership, on_deposed),
       roster_(machine, tree, ledger_, stored.members, [this] { advancer_.request(); }),
       leadership_{machine,
                   tree,
@@ -47,7 +47,8 @@ Coordinator::Coordinator(Machine& machine, Tree& tree, catalog::Service& catalog
                   [this] { return count_free(); },
                   {Json::parse(leadership.value).get<Leader>().term}},
       repairer_(leadership_, jobs_),
-      submission_bytes_(stored.submission_bytes) {
+      submission_bytes_(stored.submission_bytes),
+      on_deposed_(std::move(on_deposed)) {
   Json board = roster_.board();
   for (JobRecord& record : stored.jobs) {
     const std::string id = record.submission.id;
@@ -70,6 +71,10 @@ Coordinator::~Coordinator() { leadership_.tree.resign(); }
 
 void Coordinator::tick() {
   roster_.tick();
+  // Submissions go to the coordinator's disk.
+  if (!leadership_.machine.disk.fault().empty() && !roster_.up(true).empty() &&
+      !roster_.is_up(leadership_.machine.self.name))
+    on_deposed_();
   leadership_.tree.publish(catalog_key, leadership_.catalog.news());
   leadership_.catalog.set_allowance(2 * leadership_.tree.allowance());
   leadership_.tree.set_ailing(leadership_.is_ailing(2 * leadership_.tree.allowance()));
@@ -322,6 +327,7 @@ Json Coordinator::status(const Json& request) const {
                         {"nodes", member.nodes},
                         {"workers", member.workers},
                         {"jobs", jobs},
+                        {"fault", entry.fault()},
                         {"sitting_out", entry.bench.holds(now())}});
   }
   Json status{{"machines", machines},

@@ -71,6 +71,7 @@ class Coordinator {
   Jobs jobs_;
   Repairer repairer_;
   std::size_t submission_bytes_;
+  Action on_deposed_;                    // may be called again
   std::map<std::uint64_t, Job*> queue_;  // the jobs that have not ended, oldest first
   // Those of them that are not dormant. Only these cost anything at each report.
   std::map<std::uint64_t, Job*> active_;

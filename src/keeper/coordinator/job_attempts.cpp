@@ -214,6 +214,7 @@ bool Job::handle_trouble() {
       complaints.push_back({finding.machine, finding.verdict.subject});
     const std::string culprit = blame(complaints);
     leadership_.roster.sit_out(culprit, 10s);
+    leadership_.roster.examine(culprit);
     stop(fmt::format("{} cannot reach {}, so {} sits out", complaints[0].from, complaints[0].about, culprit));
   } else {
     return false;

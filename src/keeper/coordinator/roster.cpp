@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "keeper/membership/link_check.hpp"
 #include "keeper/membership/probe.hpp"
 
 namespace troth::keeper {
@@ -12,6 +13,8 @@ namespace {
 
 constexpr Duration rejoin_patience = 10s;
 constexpr Duration cold_start_patience = 5s;
+constexpr Timeout examination_timeout = 3s;
+constexpr Duration examination_period = 2s;
 // A coordinator that has lost everyone needs its CPU to find out that it is deposed.
 constexpr std::size_t max_probes = 128;
 
@@ -26,7 +29,8 @@ Roster::Roster(Machine& machine, Tree& tree, Ledger& ledger, const Json& saved, 
       tree_(tree),
       ledger_(ledger),
       on_change_(std::move(on_change)),
-      lifetime_(machine.loop) {
+      lifetime_(machine.loop),
+      deposed_(tree.last_coordinator()) {
   Json addresses = saved.is_null() ? Json::object() : saved.at("addresses");
   const Timeout allowance = allowance_for(addresses.size());
   for (const auto& [name, address] : addresses.items()) {
@@ -61,7 +65,15 @@ void Roster::on_report(const Report& report) {
     entry.heard_at = unix_seconds();
   }
   if (restarted && entry.state != "down" && !before.member.boot.empty()) entry.given_up_at = unix_seconds();
-  if (restarted || entry.state != "up") set_state(name, "up");
+  if (restarted) entry.takes_no_calls = false;
+  // With no other machine, there is nothing to gain by giving this one up.
+  if (!entry.fault().empty() && entries_.size() > 1) {
+    if (entry.state != "down") log_line(fmt::format("{} cannot work: {}", name, entry.fault()));
+    if (restarted || entry.state != "down") set_state(name, "down");
+  } else if (restarted || entry.state != "up") {
+    set_state(name, "up");
+  }
+  if (name == deposed_) examine(std::exchange(deposed_, ""));
   on_change_();
 }
 
@@ -95,6 +107,36 @@ void Roster::probe(const std::string& name, Duration delay, Timeout timeout) {
     const Leader self{.term = tree_.version().term, .address = machine_.self.address};
     keeper::probe(machine_.tls, find(name)->report.member, {{"leader_hint", self}}, timeout, conclude);
   }));
+}
+
+void Roster::examine(const std::string& name) {
+  const auto found = entries_.find(name);
+  if (found == entries_.end() || name == machine_.self.name || std::exchange(found->second.examining, true))
+    return;
+  in_background([&machine = machine_, address = found->second.report.member.address,
+                 timeout = examination_timeout + allowance(),
+                 then = lifetime_.bind([this, name, boot = found->second.report.member.boot](bool answered) {
+                   const Entry* entry = find(name);
+                   if (entry != nullptr)
+                     conclude_examination(name, answered || entry->report.member.boot != boot);
+                 })] {
+    bool answered = true;  // if this keeper cannot even try
+    const std::shared_ptr<void> ending(nullptr, [&](void*) { then(answered); });
+    for (int tries = 0; tries < 2; ++tries) {
+      if (can_reach(machine, address, timeout)) return;
+    }
+    answered = false;
+  });
+}
+
+void Roster::conclude_examination(const std::string& name, bool answered) {
+  Entry& entry = entries_.at(name);
+  entry.examining = false;
+  // One that does not report either is down for the usual reason, and is up again as soon as it does.
+  entry.takes_no_calls = !answered && tree_.reaches(name);
+  if (!entry.takes_no_calls) return;
+  on_report(Report(entry.report));
+  machine_.loop.after(examination_period, lifetime_.bind([this, name] { examine(name); }));
 }
 
 void Roster::set_state(const std::string& name, const std::string& state) {

@@ -2,6 +2,7 @@
 //
 // A machine is up while its reports arrive. When its link is lost it is a suspect, and the coordinator calls
 // it directly, as a second observer. It is down if that fails too, or if it does not rejoin the tree soon.
+// One that reports is down all the same while its disk has a fault, or it takes no calls.
 #pragma once
 
 #include "keeper/membership/ledger.hpp"
@@ -21,6 +22,13 @@ class Roster {
     // Of the last time that it was lost, by the Unix clock.
     double heard_at = 0;
     double given_up_at = 0;
+    bool examining = false;
+    bool takes_no_calls = false;  // by the last examination
+
+    [[nodiscard]] std::string fault() const {
+      return takes_no_calls ? "it reports, but new connections or large messages do not reach it"
+                            : report.fault;
+    }
   };
   using Entries = std::map<std::string, Entry, NaturalOrder>;
 
@@ -31,6 +39,8 @@ class Roster {
   void on_gone(const std::string& name, Absence absence);
   void tick();
   void sit_out(const std::string& name, Duration least);
+  // Calls a machine that others have failed to reach, and goes on calling until it answers.
+  void examine(const std::string& name);
   // Requires: the machine is not up.
   void forget(const std::string& name);
 
@@ -49,6 +59,7 @@ class Roster {
   // Calls a suspect after `delay`, unless it has been heard from by then.
   void probe(const std::string& name, Duration delay, Timeout timeout);
   void set_state(const std::string& name, const std::string& state);
+  void conclude_examination(const std::string& name, bool answered);
   void save();
   [[nodiscard]] Timeout allowance() const { return allowance_for(entries_.size()); }
 
@@ -60,6 +71,7 @@ class Roster {
   Entries entries_;
   std::uint64_t version_ = 1;
   std::size_t probes_ = 0;  // under way
+  std::string deposed_;     // the last coordinator, until it has been examined
   bool saving_ = false;
   bool unsaved_ = false;
 };

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "keeper/membership/coordinator_watch.hpp"
 #include "keeper/membership/ledger.hpp"
+#include "keeper/membership/link_check.hpp"
 
 namespace troth::keeper {
 
@@ -25,7 +27,8 @@ constexpr Duration outsiders_delay = 3s;  // or this long, if the catalog answer
 constexpr std::size_t crowd_size = 12;
 constexpr Duration guide_patience = 10s;
 constexpr Duration hint_patience = 6s;  // longer than one try through a relay that has gone
-constexpr unsigned max_yields = 2;      // times that a newcomer leaves a link of the coordinator's to a guide
+constexpr Duration abstention = 5s;
+constexpr unsigned max_yields = 2;  // times that a newcomer leaves a link of the coordinator's to a guide
 constexpr const char* guide_file = "guide";  // the address of the relay that this keeper was last under
 
 void throw_if_expelled(const Json& answer) {
@@ -223,7 +226,10 @@ void Election::seek(bool current) {
   const bool eligible =
       holds_catalog() || leader_.boot == machine_.self.boot ||
       (asked_witnesses && (members_ < crowd_size ? failures_ > outsiders_failures : current));
-  if (answer != Answer::busy && eligible) return stand();
+  if (answer != Answer::busy && eligible) {
+    if (may_stand(answer == Answer::silent)) return stand();
+    overthrow_ = false;
+  }
   std::this_thread::sleep_for(Timeout(5 + random_() % (20U << std::min(failures_, 5U))));
 }
 
@@ -247,6 +253,7 @@ Election::Answer Election::attach(std::string address, Timeout timeout, const st
         follow(parent, address);
         return Answer::followed;
       }
+      if (hop == 0 && answer.contains("abstains") && !answer.contains("relay")) return Answer::gone;
       if (answer.contains("reserved")) --yields_left_;
       if (!answer.contains("relay")) break;
       address = answer["relay"];
@@ -304,12 +311,20 @@ void Election::keep_up(const std::string& parent) {
 void Election::follow(const std::shared_ptr<Connection>& parent, const std::string& address) {
   failures_ = yields_left_ = 0;
   guide_.clear();
+  cut_off_since_.reset();
+  CoordinatorWatch watch(machine_);
   std::future<Loss> link = std::async(std::launch::async, [&] { return tree_.follow_parent(parent); });
   // A coordinator that is cut off from the catalog can do nothing. Replace it if the catalog answers here.
   for (unsigned ailing = 0; link.wait_for(1s) != std::future_status::ready;) {
     keep_up(address);
     ailing = !remote_ && machine_.loop.ask([&] { return tree_.ailing(); }) && read_leader() ? ailing + 1 : 0;
-    if (ailing < 3) continue;
+    const bool watches = holds_catalog() || (catalog_.health().backend == "site etcd" && !remote_);
+    const std::string coordinator = machine_.loop.ask(
+        [&] { return tree_.rooted() ? tree_.presence_of(tree_.last_coordinator()).address : ""; });
+    const bool unfit =
+        watches && watch.finds_unfit(coordinator, witness_addresses(), allowance_) && read_leader();
+    if (unfit) log_line("neither this keeper nor another can work with the coordinator at " + coordinator);
+    if (ailing < 3 && !unfit) continue;
     overthrow_ = machine_.loop.ask([&] {
       tree_.leave_parent();
       return tree_.version().term == leader_.term;
@@ -326,7 +341,48 @@ void Election::follow(const std::shared_ptr<Connection>& parent, const std::stri
   if (remote_ && !last.address.empty()) set_guide(last.address, 0s);
 }
 
+Names Election::witness_addresses() {
+  const Names holders = catalog_.health().holders;
+  const Names known = known_addresses();
+  return machine_.loop.ask([&] {
+    Names addresses;
+    const std::string coordinator = tree_.presence_of(tree_.last_coordinator()).address;
+    const auto add = [&](const std::string& address) {
+      if (address.empty() || address == machine_.self.address || address == coordinator ||
+          std::ranges::count(addresses, address) > 0)
+        return;
+      addresses.push_back(address);
+    };
+    for (const std::string& holder : holders) add(tree_.presence_of(holder).address);
+    for (const std::string& address : known) {
+      if (addresses.size() < witnesses) add(address);
+    }
+    return addresses;
+  });
+}
+
+bool Election::may_stand(bool leader_is_silent) {
+  if (now() < abstain_until_ || !machine_.disk.fault().empty()) return false;
+  if (!leader_is_silent || catalog_.health().holders.size() == 1) return true;
+  // A keeper whose own links are broken hears the same silence, and may still reach the catalog.
+  if (!is_cut_off(machine_, witness_addresses(), hasty_timeout * 4 + allowance_)) return true;
+  if (!cut_off_since_) cut_off_since_ = now();
+  if (now() < *cut_off_since_ + cut_off_patience_) return false;
+  // Those that it knows may all have gone. If not, it is soon deposed, and waits longer the next time.
+  cut_off_since_.reset();
+  cut_off_patience_ *= 2;
+  return true;
+}
+
+// The catalog names this keeper, so the others wait for it until it says that they should not.
+void Election::abstain(const std::string& reason) {
+  log_line("cannot coordinate: " + reason);
+  machine_.abstaining = true;
+  abstain_until_ = now() + abstention;
+}
+
 void Election::stand() {
+  machine_.abstaining = false;
   remote_ = false;
   catalog_.set_aloof(false);
   overthrow_ = false;
@@ -340,9 +396,13 @@ void Election::stand() {
   if (outcome.status != Status::ok) return;
   record.version = outcome.version;
   const catalog::Listing listing = catalog_.store().list("", 20s);
-  if (listing.status != Status::ok) return;
+  if (listing.status != Status::ok) return abstain("the catalog could not be read");
   log_line(fmt::format("coordinating, in term {}", term));
-  reign_(record, listing.records);
+  try {
+    reign_(record, listing.records);
+  } catch (const Json::exception& damage) {
+    return abstain(damage.what());
+  }
   lost_at_ = now();
   log_line("no longer coordinating");
 }

@@ -3,6 +3,7 @@
 // There is no lease, and so no clock to trust and no write while all is well. A keeper stands for election
 // when the coordinator's process is gone, or when neither it nor the keepers that it asks can hear it. One
 // compare-and-set picks the winner, and the Ledger makes a needless election harmless.
+// It also stands when the coordinator is heard but cannot work: see CoordinatorWatch and DiskWatch.
 //
 // In a large cluster, only the coordinator's own children look to the catalog first. Any other keeper stays
 // aloof from it and goes to a *guide*: the one that it was given on joining, its parent before a restart, or
@@ -52,7 +53,12 @@ class Election {
   void keep_up(const std::string& parent);
   bool attach_elsewhere(Timeout timeout);
   bool read_leader();
+  // Whether this keeper is well enough to coordinate. `leader_is_silent` makes it check its own links first.
+  [[nodiscard]] bool may_stand(bool leader_is_silent);
+  // The catalog's other holders, and then a few more keepers. Never the coordinator.
+  [[nodiscard]] Names witness_addresses();
   void stand();
+  void abstain(const std::string& reason);
   [[nodiscard]] Duration share_of(Duration whole);  // a random one
   [[nodiscard]] Names known_addresses();
 
@@ -66,6 +72,9 @@ class Election {
   std::uint64_t silent_term_ = 0;  // whose tree fell silent
   unsigned failures_ = 0;          // in this term
   bool overthrow_ = false;
+  Instant abstain_until_;
+  std::optional<Instant> cut_off_since_;
+  Duration cut_off_patience_ = std::chrono::seconds(30);
   bool greeted_ = false;
   Instant opening_since_ = now();  // about when the catalog's first holders became known
   Instant greeted_at_;

@@ -45,8 +45,8 @@ bool download(Connection& source, const Blob& blob, const Sink& sink, bool expec
   return true;
 }
 
-BlobStore::BlobStore(const fs::path& dir, Tls tls)
-    : cache_(dir / "cache"), kept_(dir / kept_folder), tls_(std::move(tls)) {
+BlobStore::BlobStore(const fs::path& dir, Tls tls, DiskWatch& disk)
+    : cache_(dir / "cache"), kept_(dir / kept_folder), tls_(std::move(tls)), disk_(disk) {
   make_private_folder(cache_);
   make_private_folder(kept_);
   for (const fs::path& node : list_folder(kept_)) {
@@ -299,6 +299,7 @@ fs::path BlobStore::keep(const std::string& job, const Blob& blob, unsigned node
   const bool synced = present && is_synced(path);
   try {
     if (!synced) {
+      const std::shared_ptr<void> pending = disk_.expect_sync(blob.bytes);
       OpenFile(path, O_RDONLY).sync();
       sync_name(path);
     }

@@ -19,6 +19,7 @@
 
 #include "base/clock.hpp"
 #include "control/connection.hpp"
+#include "keeper/store/disk_watch.hpp"
 
 namespace troth::keeper {
 
@@ -38,7 +39,7 @@ bool download(Connection& source, const Blob& blob, const Sink& sink, bool expec
 
 class BlobStore {
  public:
-  BlobStore(const fs::path& dir, Tls tls);
+  BlobStore(const fs::path& dir, Tls tls, DiskWatch& disk);
 
   [[nodiscard]] std::optional<fs::path> find(const Blob& blob);
   // Adds what `fill` writes. Throws if that is not `expected`.
@@ -95,6 +96,7 @@ class BlobStore {
   const fs::path cache_;
   const fs::path kept_;
   const Tls tls_;
+  DiskWatch& disk_;
   std::atomic<std::uint64_t> damage_ = 0;
   std::atomic<bool> keeps_files_ = false;
 

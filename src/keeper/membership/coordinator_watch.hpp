@@ -1,0 +1,30 @@
+// Finds out that the coordinator, although it is heard through the tree, can no longer be worked with. Only
+// the catalog's holders watch, or with a site's etcd the coordinator's children.
+#pragma once
+
+#include "keeper/machine.hpp"
+
+namespace troth::keeper {
+
+// For one thread, which it never blocks.
+class CoordinatorWatch {
+ public:
+  explicit CoordinatorWatch(const Machine& machine) : machine_(machine) {}
+
+  // Starts a check if one is due. Returns true once the link to `coordinator` has been found broken twice,
+  // and then by one of `witnesses` too. So one broken link, or a fault at this end, deposes nobody.
+  [[nodiscard]] bool finds_unfit(const std::string& coordinator, const Names& witnesses, Timeout allowance);
+
+ private:
+  struct Check {
+    std::string coordinator;
+    std::atomic<bool> unfit = false;
+    std::atomic<bool> over = false;
+  };
+
+  const Machine& machine_;
+  std::shared_ptr<Check> check_;
+  Instant next_check_;
+};
+
+}  // namespace troth::keeper
