@@ -11,6 +11,6 @@ add_library(troth_keeper STATIC
   monitor/activity.cpp monitor/event_log.cpp monitor/findings.cpp monitor/metrics_collector.cpp
   monitor/why_query.cpp
   node/attempt.cpp node/attempt_checkpoints.cpp node/checkpoint_copier.cpp node/domain_process.cpp
-  node/launcher.cpp node/packed_layout.cpp node/sampler.cpp node/supervisor.cpp
+  node/launcher.cpp node/output_capture.cpp node/packed_layout.cpp node/sampler.cpp node/supervisor.cpp
   store/blob_store.cpp store/checkpoint_store.cpp store/disk_watch.cpp store/log_folder.cpp store/result_file.cpp)
 target_link_libraries(troth_keeper PUBLIC troth_catalog troth_control troth_dashboard)
