@@ -252,6 +252,10 @@ std::string write_trace(Client& client, const Json& job, const TraceFilter& filt
   for (const auto& [first_node, source] : store.sources()) {
     if (source.damaged)
       remarks += fmt::format("\nthe trace from {} is damaged, and is cut short there", source.machine);
+    if (source.was_cut()) {
+      remarks += fmt::format("\nthe trace from {} was cut at {} kB, to leave room on its disk",
+                             source.machine, source.bytes / 1000);
+    }
     if (source.header.version < launch::trace_version) written += writer.copy_old_events(source, origin);
   }
   if (written == 0 && remarks.empty()) throw std::runtime_error("no task ran on those nodes at that time");

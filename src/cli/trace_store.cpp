@@ -100,6 +100,7 @@ void TraceStore::add(const std::string& machine, std::uint32_t first_node, std::
   Source& source = sources_[first_node];
   if (source.damaged) return;
   source.machine = machine;
+  source.bytes += bytes.size();
   source.unread += bytes;
   if (!source.has_header) {
     const std::size_t end = source.unread.find('\n');

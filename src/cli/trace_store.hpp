@@ -36,6 +36,9 @@ class TraceStore {
     std::string unread;
     bool has_header = false;
     bool damaged = false;
+    std::uint64_t bytes = 0;
+
+    [[nodiscard]] bool was_cut() const { return header.limit_bytes != 0 && bytes >= header.limit_bytes; }
   };
   struct Segment {
     const Source* source;

@@ -119,13 +119,16 @@ struct Launch {
   std::map<std::string, std::string> inputs;              // name at submission to local path
   std::map<std::string, InputChecksums> input_checksums;  // by local path
   std::string result_dir;
-  std::string log_dir;  // a domain's first node has its log as stdout and stderr, and the others open theirs
-  std::string checkpoint_dir;  // one for the job on this machine; "" turns checkpoints off
-  std::vector<Part> restore;   // the first part and this machine's; empty starts from the root task
+  // Has a pipe for each node. The first of a domain has its own as stdout and stderr, and the others open
+  // theirs.
+  std::string log_dir;
+  std::uint64_t trace_bytes = 0;  // a trace ends once it is this long; 0 is no limit
+  std::string checkpoint_dir;     // one for the job on this machine; "" turns checkpoints off
+  std::vector<Part> restore;      // the first part and this machine's; empty starts from the root task
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Launch, job, attempt, key, domain, domains, control_fd,
                                                 listener_fd, memory_bytes, crowded, inputs, input_checksums,
-                                                result_dir, log_dir, checkpoint_dir, restore)
+                                                result_dir, log_dir, trace_bytes, checkpoint_dir, restore)
 
 // Version 1 had no header, and one event of Chrome's format on each line.
 inline constexpr int trace_version = 2;
@@ -139,10 +142,11 @@ struct TraceHeader {
   std::uint32_t nodes = 1;
   std::uint32_t workers = 1;         // for each node
   std::int64_t wall_clock_lead = 0;  // over the steady clock, in nanoseconds
+  std::uint64_t limit_bytes = 0;     // a file of this length was cut, unless it is 0
   std::vector<std::string> kinds;    // the tasks' functions
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TraceHeader, version, domain, parent, first_node, nodes,
-                                                workers, wall_clock_lead, kinds)
+                                                workers, wall_clock_lead, limit_bytes, kinds)
 
 // The name of a node's log. It reads as a range of nodes, as those of older versions are.
 inline std::string log_name(std::uint32_t attempt, std::uint32_t node) {

@@ -10,6 +10,7 @@ import json
 import os
 import pathlib
 import select
+import signal
 import socket
 import sys
 import time
@@ -80,6 +81,18 @@ class Domain:
 
     def misbehave(self) -> None:
         options = self.options
+        if options.print_mib and self.index == 0:
+            for _ in range(options.print_mib << 10):
+                print("." * 1023)
+            print("the last words", flush=True)
+        if len(self.machines) < options.fits_on or (options.fits_only_from_root and self.restored):
+            self.send("failed", error="out of memory: live data needs more")
+            self.idle()
+        if self.machine in options.dies_on:
+            os.kill(os.getpid(), signal.SIGKILL)
+        if self.machine in options.crashes_on:
+            self.send("crashed", task="7", promise="the promise 'pivot'", signal=11, backtrace="factor")
+            sys.exit(1)
         if options.fail:
             self.send("failed", error=options.fail)
             self.idle()
@@ -131,6 +144,10 @@ class Domain:
         self.idle()
 
     def run(self) -> None:
+        if self.machine in self.options.no_start_on:
+            sys.exit("cannot load a library")
+        if self.machine == self.options.stops_in_main and self.launch["attempt"] == 1:
+            os.kill(os.getpid(), signal.SIGSTOP)
         odd = self.machine == self.options.odd_machine
         self.send("started", pids=[os.getpid()], identity="odd" if odd else "usual")
         if "TROTH_TRACE" in os.environ:
@@ -161,6 +178,12 @@ def main() -> None:
     parser.add_argument("--fail")
     parser.add_argument("--crash", action="store_true")
     parser.add_argument("--cut", nargs=2, help="the first machine cannot reach the second")
+    for fault in ("--no-start-on", "--dies-on", "--crashes-on"):
+        parser.add_argument(fault, action="append", default=[], metavar="MACHINE")
+    parser.add_argument("--stops-in-main", metavar="MACHINE", help="in the first attempt")
+    parser.add_argument("--fits-on", type=int, default=0, help="on fewer machines it runs out of memory")
+    parser.add_argument("--fits-only-from-root", action="store_true")
+    parser.add_argument("--print-mib", type=int, default=0)
     parser.add_argument("--odd-machine")
     parser.add_argument("--mute-machine", help="its domains answer no question")
     parser.add_argument("files", nargs="*")

@@ -3,7 +3,9 @@
 Run as a program, it first enters namespaces in which it may make those, or exits with 77 if it cannot.
 """
 
+import ctypes
 import json
+import os
 import re
 import shutil
 import subprocess
@@ -17,7 +19,7 @@ NOBODY = "02:00:00:00:00:01"
 
 
 class IsolatedCase(ClusterTest):
-    def up_apart(self, count: int) -> None:
+    def up_apart(self, count: int, disk: str = "600m") -> None:
         self.names = [f"m{index}" for index in range(count)]
         shell("ip link add switch up type bridge")
         self.addCleanup(shell, "ip link delete switch")
@@ -25,7 +27,7 @@ class IsolatedCase(ClusterTest):
         self.succeed("credentials", self.scratch / "secret")
         for name in self.names:
             self.folder(name).mkdir(parents=True)
-            shell(f"mount -t tmpfs -o size=600m disk {self.folder(name)}")
+            shell(f"mount -t tmpfs -o size={disk} disk {self.folder(name)}")
             self.addCleanup(shell, f"umount --lazy {self.folder(name)}")
             shell(f"ip netns add {name}")
             self.addCleanup(shell, f"ip netns delete {name}")
@@ -160,6 +162,63 @@ class PartitionTest(IsolatedCase):
         self.assertEqual(self.status()["term"], before["term"])
 
 
+class HalfBrokenTest(IsolatedCase):
+    def drop(self, name: str, packets: str) -> None:
+        rule = f'table ip gray {{ chain c {{ type filter hook input priority 0; iifname "wire" {packets} drop; }}; }}'
+        subprocess.run(["nsenter", f"--net=/run/netns/{name}", "nft", "-f", "-"], input=rule, text=True, check=True)
+
+    def assert_left_out(self, name: str, job: str) -> None:
+        via = next(each for each in self.names if each != name)
+
+        def is_down() -> bool:
+            status, output, _ = self.attempt("status", "--dir", self.dir, "--json", "--connect", f"{self.host(via)}:7000")
+            machines = json.loads(output)["machines"] if status == 0 else []
+            return any((each["name"], each["state"]) == (name, "down") for each in machines)
+
+        eventually(f"{name} is given up", is_down)
+        self.release()
+        for each in (job, self.submit("--rounds", 1)):
+            self.assertNotIn(name, [copy["machine"] for copy in self.wait(each)["result_copies"]])
+
+    def begin(self) -> tuple[str, str]:
+        self.up_apart(4)
+        job = self.submit_held()
+        self.await_checkpoint(job)
+        return self.status()["coordinator"], job
+
+    def test_a_coordinator_that_takes_no_new_connections_is_replaced_and_later_used_again(self) -> None:
+        coordinator, job = self.begin()
+        self.drop(coordinator, "tcp flags & (syn|ack) == syn")
+        self.assert_left_out(coordinator, job)
+        self.assertIn("new connections", self.machine(coordinator)["fault"])
+        shell(f"nsenter --net=/run/netns/{coordinator} nft flush ruleset")
+        self.await_all_up()
+
+    def test_a_coordinator_that_drops_large_packets_is_replaced(self) -> None:
+        coordinator, job = self.begin()
+        self.drop(coordinator, "meta length > 1400")
+        self.assert_left_out(coordinator, job)
+
+    def test_a_coordinator_whose_disk_hangs_resigns(self) -> None:
+        self.up_apart(4)
+        old = self.machine(self.status()["coordinator"])
+        job = self.submit_held()
+        self.await_checkpoint(job)
+        # A file system in user space that nobody serves holds every call for ever.
+        try:
+            device = os.open("/dev/fuse", os.O_RDWR)
+        except OSError:
+            self.skipTest("there is no /dev/fuse")
+        self.addCleanup(os.close, device)
+        options = f"fd={device},rootmode=40000,user_id=0,group_id=0".encode()
+        folder = bytes(self.folder(old["name"]) / "checkpoints")
+        if ctypes.CDLL(None).mount(b"hung", folder, b"fuse", 0, options) != 0:
+            self.skipTest("FUSE cannot be mounted here")
+        self.assert_left_out(old["name"], job)
+        self.assertEqual(self.machine(old["name"])["fault"], "its disk does not answer")
+        self.assertNotEqual(self.status()["coordinator"], old["name"])
+
+
 class SlowLinkTest(IsolatedCase):
     def test_saturated_links_evict_nobody(self) -> None:
         self.up_apart(3)
@@ -182,6 +241,28 @@ class FullDiskTest(IsolatedCase):
         self.assertNotIn(
             full, [copy["machine"] for copy in self.wait(self.submit("--rounds", 1))["result_copies"]]
         )
+
+    def test_a_flood_of_output_is_cut_and_keeps_its_end(self) -> None:
+        for disk, most_mib, reason in (("200m", 2, "nearly full"), ("2g", 257, "256 MiB")):
+            with self.subTest(disk):
+                self.setUp()
+                self.up_apart(1, disk)
+                job = self.submit("--print-mib", 300)
+                self.assertEqual(self.wait(job)["attempts"], 1)
+                (log,) = self.folder("m0").glob(f"logs/{job}/*.log")
+                self.assertLess(log.stat().st_size, most_mib << 20)
+                end = log.read_bytes()[-20_000:].decode()
+                self.assertRegex(end, f"the output is cut here, since .*{reason}.*\\ntroth: \\d+ bytes are left out")
+                self.assertTrue(end.endswith("the last words\n"))
+                self.doCleanups()
+
+    def test_a_trace_is_cut_before_it_fills_the_disk(self) -> None:
+        self.up_apart(1, "200m")
+        job = self.troth("submit", "--trace", "--", BIN / "fib", 27).strip()
+        self.wait(job)
+        self.assertLess(sum(each.stat().st_size for each in self.folder("m0").glob(f"logs/{job}/*")), 2 << 20)
+        _, output, errors = self.attempt("trace", "--dir", self.dir, job)
+        self.assertIn("the trace from m0 was cut", output + errors)
 
     def test_a_lone_machine_goes_on_once_it_has_room(self) -> None:
         self.up_apart(1)

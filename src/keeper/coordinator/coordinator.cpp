@@ -234,7 +234,8 @@ void Coordinator::submit(const Submission& submission, const Resumption& resumpt
     if (known->second->is_being_deleted()) return;
   } else if (jobs_.size() >= max_jobs || submission_bytes_ + bytes > max_total_submission_bytes) {
     return reply(
-        refusal(fmt::format("a cluster holds up to {} jobs, with {} MiB of arguments in all, and this one is full; `troth delete` those that have ended",
+        refusal(fmt::format("a cluster holds up to {} jobs, with {} MiB of arguments in all, and this one is "
+                            "full; `troth delete` those that have ended",
                             max_jobs, max_total_submission_bytes >> 20)));
   }
   std::unique_ptr<Job>& job = jobs_[submission.id];

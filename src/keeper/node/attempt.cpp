@@ -106,8 +106,7 @@ void Attempt::follow_layout(const Json& packed) {
   copier_.emplace(machine_, order_.submission.id, order_.attempt,
                   partners_of(order_, position_, layout.partners.at(position_), address_of_),
                   layout.partners.at(position_).size());
-  for (const DomainSlot& slot : slots_in(layout, machine_, order_.submission.id))
-    domains_.push_back({.slot = slot});
+  for (const DomainSlot& slot : slots_in(layout, machine_)) domains_.push_back({.slot = slot});
   const auto launcher = std::make_shared<Launcher>(machine_, order_, layout, prepared_);
   for (std::size_t local = 0; local < domains_.size(); ++local) start_domain(launcher, local);
 }
@@ -175,7 +174,7 @@ void Attempt::finish() {
     share_.usage = usage;
     share_.pids.clear();
     for (Domain& domain : domains_) domain.process.reset();
-    audit(false, [this] {
+    audit(Occasion::result, [this] {
       share_.measured = true;
       events_.on_share();
     });
@@ -228,10 +227,7 @@ void Attempt::on_crashed(const Domain& domain, const Json& message) {
                                ? fmt::format("called exit({})", message.value("status", 0))
                                : fmt::format("died of signal {} (SIG{})", signal, signal_name(signal));
   // A failed assertion says why just before it aborts, and a library before it exits.
-  const std::string output =
-      signal == SIGABRT || signal == 0
-          ? last_line(domain.slot.log.parent_path() / launch::log_name(order_.attempt, node))
-          : "";
+  const std::string output = signal == SIGABRT || signal == 0 ? prepared_->output->last_line(node) : "";
   complain(
       {Trouble::crashed,
        fmt::format("{} cannot be set: its task {} on node {} of {}{}{}\nbacktrace:{}",
@@ -326,7 +322,7 @@ void Attempt::on_exit(Domain& domain, int status) {
   domain.exited = true;
   if (salvage_) return on_salvaged(domain, {{"files", Json::array()}});
   if (prepared_->unsent_input_was_read()) return complain({Trouble::failed, unsent_input_error});
-  const std::string output = last_line(domain.slot.log);
+  const std::string output = prepared_->output->last_line(domain.slot.first_node);
   const std::string ending = describe_exit(status) + (output.empty() ? "" : "; its last output: " + output);
   std::error_code ignored;
   if (fs::space(machine_.dir(), ignored).available < full_disk_bytes) {
@@ -348,7 +344,7 @@ void Attempt::complain(Verdict verdict) {
   if (audits_ == 0 && verdict.trouble > Trouble::no_start) return report(std::move(verdict));
   if (!outranks(verdict, held_)) return;
   held_ = std::move(verdict);
-  audit(true, [] {});
+  audit(Occasion::failure, [] {});
 }
 
 void Attempt::report(Verdict verdict) {
@@ -359,15 +355,22 @@ void Attempt::report(Verdict verdict) {
 }
 
 // `then` runs whatever is found, and after that has been reported.
-void Attempt::audit(bool inputs_too, const Action& then) {
+void Attempt::audit(Occasion occasion, const Action& then) {
   if (position_ >= order_.working) return then();
+  // Nodes check their inputs as they read them, except for standard input, and except in older programs.
+  const bool inputs_too =
+      occasion == Occasion::failure || order_.submission.inputs.contains(launch::standard_input);
   ++audits_;
   in_background([&machine = machine_, submission = order_.submission, inputs_too,
+                 output = occasion == Occasion::checkpoint ? nullptr : prepared_->output,
                  conclude = lifetime_.bind([this, then](const Verdict& verdict) {
                    report(verdict);
                    if (--audits_ == 0) report(held_);
                    then();
-                 })] { conclude(audit_files(machine, submission, inputs_too)); });
+                 })] {
+    if (output) output->flush();
+    conclude(audit_files(machine, submission, inputs_too));
+  });
 }
 
 void Attempt::tick() {
@@ -384,6 +387,8 @@ void Attempt::tick() {
 Tally Attempt::tally() const {
   Tally total = checkpoint_;
   for (const Domain& domain : domains_) merge(total, domain.progress);
+  if (total.note.empty() && prepared_ && prepared_->output && prepared_->output->was_cut())
+    total.note = fmt::format("what its tasks print on {} has been cut", machine_.self.name);
   total.cpu_seconds = sampler_.usage().cpu_seconds;
   return total;
 }

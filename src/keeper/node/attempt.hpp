@@ -62,6 +62,7 @@ class Attempt {
     std::map<std::uint32_t, std::uint32_t> awaited;  // domains, with their first nodes
     std::function<void(Json)> then;
   };
+  enum class Occasion { checkpoint, result, failure };
   struct Salvage {
     std::set<std::uint32_t> awaited;  // domains
     std::vector<SavedPart> parts;
@@ -90,7 +91,8 @@ class Attempt {
   // A verdict against the job stands only if this machine's files are sound, which takes a while to find out.
   void complain(Verdict verdict);
   void report(Verdict verdict);
-  void audit(bool inputs_too, const Action& then);
+  // Checks the files again. Unless it is for a checkpoint, the logs are complete by `then` too.
+  void audit(Occasion occasion, const Action& then);
   [[nodiscard]] SavedPart part_of(const Domain& domain, const Json& message) const;
   [[nodiscard]] std::vector<SavedPart> parts_to_load(const Domain& domain) const;
 

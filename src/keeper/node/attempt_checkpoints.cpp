@@ -49,7 +49,7 @@ void Attempt::copy_parts() {
     if (!error.empty()) {
       on_checkpoint_end(epoch, error);
     } else if (copied_[epoch] == domains_.size()) {
-      audit(false, [this, epoch] {
+      audit(Occasion::checkpoint, [this, epoch] {
         if (share_.verdict.trouble != Trouble::damaged && epoch > checkpoint_.epoch)
           on_checkpoint_end(epoch, "");
       });

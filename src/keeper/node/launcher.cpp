@@ -66,12 +66,15 @@ Prepared prepare(Machine& machine, const Order& order, bool working, const std::
   try {
     if (working) {
       fetch_files(machine, order.submission, relay, sources, prepared);
-      for (const char* name : {"result", "scratch"}) fs::create_directories(prepared.folder / name);
+      for (const char* name : {"output", "result", "scratch"}) fs::create_directories(prepared.folder / name);
       if (order.submission.lacks_standard_input) {
         replace_file(prepared.folder / "stdin", "\n");
         prepared.stand_in_input = Descriptor(prepared.folder / "stdin", O_RDONLY);
       }
       claim_log_folder(machine.logs_of(job), order.submitted_at);
+      prepared.output =
+          std::make_shared<OutputCapture>(prepared.folder / "output", machine.logs_of(job), order.attempt);
+      prepared.trace_bytes = room_for_trace(machine.logs_of(job), machine.shape.domains);
       prepared.listeners = listen_on_several(machine.listen_host, machine.config.ports, machine.shape.domains,
                                              machine.etcd_ports);
     }
@@ -100,14 +103,12 @@ Verdict audit_files(Machine& machine, const Submission& submission, bool inputs_
   return {};
 }
 
-std::vector<DomainSlot> slots_in(const Layout& layout, const Machine& machine, const std::string& job) {
+std::vector<DomainSlot> slots_in(const Layout& layout, const Machine& machine) {
   std::vector<DomainSlot> slots;
   std::uint32_t node = 0;
   for (std::uint32_t index = 0; index < layout.domains.size(); ++index) {
     const launch::Domain& domain = layout.domains[index];
-    if (domain.machine == machine.self.name) {
-      slots.push_back({index, node, machine.logs_of(job) / launch::log_name(layout.attempt, node)});
-    }
+    if (domain.machine == machine.self.name) slots.push_back({index, node, domain.nodes});
     node += domain.nodes;
   }
   return slots;
@@ -115,7 +116,10 @@ std::vector<DomainSlot> slots_in(const Layout& layout, const Machine& machine, c
 
 Launcher::Launcher(Machine& machine, const Order& order, const Layout& layout,
                    std::shared_ptr<Prepared> prepared)
-    : machine_(machine), submission_(order.submission), prepared_(std::move(prepared)) {
+    : machine_(machine),
+      submission_(order.submission),
+      attempt_(order.attempt),
+      prepared_(std::move(prepared)) {
   Json common = launch::Launch{
       .job = submission_.id,
       .attempt = layout.attempt,
@@ -128,7 +132,8 @@ Launcher::Launcher(Machine& machine, const Order& order, const Layout& layout,
       .inputs = prepared_->inputs,
       .input_checksums = prepared_->input_checksums,
       .result_dir = prepared_->folder / "result",
-      .log_dir = machine.logs_of(submission_.id),
+      .log_dir = prepared_->folder / "output",
+      .trace_bytes = prepared_->trace_bytes,
       .checkpoint_dir = submission_.checkpoints ? machine.checkpoints.files_of(submission_.id) : "",
       .restore = parts_for(layout, machine, *prepared_)};
   common.erase("domain");
@@ -148,7 +153,8 @@ Started Launcher::start(std::size_t local, const DomainSlot& slot) {
   const auto sent = prepared_->inputs.find(launch::standard_input);
   const Descriptor own_input(sent != prepared_->inputs.end() ? sent->second : "/dev/null", O_RDONLY);
   const Descriptor& input = submission_.lacks_standard_input ? prepared_->stand_in_input : own_input;
-  const Descriptor log(slot.log, O_WRONLY | O_CREAT | O_APPEND);
+  const Descriptor log(prepared_->output->add(slot.first_node), O_WRONLY);
+  for (std::uint32_t node = 1; node < slot.nodes; ++node) prepared_->output->add(slot.first_node + node);
 
   Spawn request{.program = prepared_->program,
                 .arguments = submission_.command,
@@ -157,7 +163,10 @@ Started Launcher::start(std::size_t local, const DomainSlot& slot) {
                 .descriptors = {input.get(), log.get(), log.get(), nodes_end.get(), listener.get()}};
   for (const char* name : launch::thread_count_variables) request.environment.try_emplace(name, "1");
   request.environment[launch::launch_variable] = launch_file;
-  if (submission_.trace) request.environment["TROTH_TRACE"] = fs::path(slot.log).replace_extension(".trace");
+  if (submission_.trace)
+    request.environment["TROTH_TRACE"] =
+        (machine_.logs_of(submission_.id) / launch::log_name(attempt_, slot.first_node))
+            .replace_extension(".trace");
   const int pid = spawn(request);
   machine_.groups.add(pid);
   Descriptor exit = watch_exit(pid);

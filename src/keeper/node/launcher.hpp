@@ -2,6 +2,7 @@
 #pragma once
 
 #include "keeper/machine.hpp"
+#include "keeper/node/output_capture.hpp"
 
 namespace troth::keeper {
 
@@ -15,6 +16,8 @@ struct Prepared {
   std::vector<Listener> listeners;  // one for each domain
   std::vector<SavedPart> parts;     // of the checkpoint to restore, held here
   std::vector<SavedPart> salvaged;  // newer versions of some of them
+  std::shared_ptr<OutputCapture> output;
+  std::uint64_t trace_bytes = 0;  // for each domain
   Verdict verdict;
 
   [[nodiscard]] bool unsent_input_was_read() const { return ::lseek(stand_in_input.get(), 0, SEEK_CUR) > 0; }
@@ -31,11 +34,10 @@ struct Prepared {
 struct DomainSlot {
   std::uint32_t domain = 0;
   std::uint32_t first_node = 0;
-  fs::path log;
+  std::uint32_t nodes = 1;
 };
 
-[[nodiscard]] std::vector<DomainSlot> slots_in(const Layout& layout, const Machine& machine,
-                                               const std::string& job);
+[[nodiscard]] std::vector<DomainSlot> slots_in(const Layout& layout, const Machine& machine);
 
 class Launcher {
  public:
@@ -47,6 +49,7 @@ class Launcher {
  private:
   Machine& machine_;
   Submission submission_;
+  std::uint32_t attempt_;
   std::shared_ptr<Prepared> prepared_;
   std::string common_;  // the Launch without its domain, written out once for up to 2,000 of them
 };

@@ -19,13 +19,16 @@ launch::TraceSink open_trace(const launch::Launch& launch, const Topology& topol
       .workers = topology.shape(launch.domain).workers,
       .wall_clock_lead = Duration(std::chrono::system_clock::now().time_since_epoch() -
                                   std::chrono::steady_clock::now().time_since_epoch())
-                             .count()};
+                             .count(),
+      .limit_bytes = launch.trace_bytes};
   for (const detail::TaskKind& kind : task_kinds()) header.kinds.emplace_back(kind.name);
 
   const auto file = std::make_shared<OpenFile>(path, O_WRONLY | O_CREAT | O_TRUNC | O_APPEND);
   file->write_all(nlohmann::json(header).dump(-1, ' ', true, nlohmann::json::error_handler_t::replace) +
                   '\n');
-  return [file](std::uint32_t /*domain*/, std::span<const launch::TraceRecord> records) {
+  return [file, limit = static_cast<off_t>(launch.trace_bytes)](
+             std::uint32_t /*domain*/, std::span<const launch::TraceRecord> records) {
+    if (limit != 0 && lseek(file->descriptor(), 0, SEEK_END) >= limit) return;
     // A trace that meets a full disk ends there, and the job goes on.
     [[maybe_unused]] const ssize_t written = write(file->descriptor(), records.data(), records.size_bytes());
   };

@@ -1,0 +1,78 @@
+"""A job fails only for faults of its own. A machine's cost it time."""
+
+import os
+import signal
+
+from harness import ClusterTest, eventually
+
+
+class BadMachineTest(ClusterTest):
+    def test_machines_that_cannot_start_nodes_sit_out(self) -> None:
+        self.up(5)
+        bad = [word for name in ("m0", "m2", "m4") for word in ("--no-start-on", name)]
+        report = self.wait(self.submit(*bad))
+        self.assertEqual((report["result"], report["machines"]), ("hello", 2))
+        log = (self.folder(self.status()["coordinator"]) / "keeper.log").read_text()
+        self.assertEqual([name for name in ("m0", "m1", "m2", "m3", "m4") if f"{name} sits out" in log], bad[1::2])
+
+    def test_a_job_for_one_machine_moves_off_one_that_cannot_start_it(self) -> None:
+        self.up(2)
+        self.assertEqual(self.wait(self.submit("--no-start-on", "m0", options=("--machines", 1)))["attempts"], 2)
+
+    def test_a_program_that_starts_nowhere_fails_and_no_machine_sits_out(self) -> None:
+        self.up(3)
+        bad = [word for name in ("m0", "m1", "m2") for word in ("--no-start-on", name)]
+        self.assertIn("cannot load a library", self.wait(self.submit(*bad), "failed")["error"])
+        report = self.wait(self.submit())
+        self.assertEqual((report["attempts"], report["machines"]), (1, 3))
+
+    def test_a_machine_on_which_nodes_die_or_tasks_crash_is_left_out(self) -> None:
+        for fault, attempts in (("--dies-on", 4), ("--crashes-on", 3)):
+            self.dir = self.scratch / f"cluster{fault}"
+            self.up(3)
+            report = self.wait(self.submit(fault, "m1", "--rounds", 1))
+            self.assertEqual((report["attempts"], report["machines"]), (attempts, 2))
+
+    def test_a_node_that_is_stopped_in_main_is_replaced(self) -> None:
+        self.up(2)
+        report = self.wait(self.submit("--stops-in-main", "m1"))
+        self.assertIn("is stopped", report["history"][0]["ended_because"])
+
+
+class MemoryTest(ClusterTest):
+    def lose_a_machine(self, job: str) -> tuple[str, int]:
+        self.await_checkpoint(job)
+        status = self.status()
+        victim = next(each for each in status["machines"] if each["name"] != status["coordinator"])
+        os.kill(victim["keeper_pid"], signal.SIGSTOP)
+        eventually("it says why", lambda: f"waiting for {victim['name']}" in self.job(job)["waiting"])
+        self.assertIn("out of memory", self.job(job)["waiting"])
+        return victim["name"], victim["keeper_pid"]
+
+    def test_a_job_that_no_longer_fits_waits_for_its_machine(self) -> None:
+        self.up(3)
+        job = self.submit_held("--fits-on", 3)
+        os.kill(self.lose_a_machine(job)[1], signal.SIGCONT)
+        self.release()
+        report = self.wait(job)
+        self.assertEqual((report["attempts"], report["machines"]), (3, 3))
+        self.assertGreater(report["restored_tasks"], 0)
+
+    def test_it_fails_once_that_machine_is_forgotten(self) -> None:
+        self.up(3)
+        job = self.submit_held("--fits-on", 3)
+        self.troth("forget", self.lose_a_machine(job)[0])
+        self.assertIn("out of memory", self.wait(job, "failed")["error"])
+
+    def test_a_checkpoint_that_does_not_fit_gives_way_to_the_root(self) -> None:
+        self.up(2)
+        job = self.submit_held("--fits-only-from-root")
+        self.await_checkpoint(job)
+        os.kill(self.machine("m1")["node_pids"][0], signal.SIGKILL)
+        self.await_checkpoint(job, attempt=3)
+        self.release()
+        self.assertEqual(self.wait(job)["restored_tasks"], 0)
+
+    def test_a_job_that_never_fitted_fails_at_once(self) -> None:
+        self.up(2)
+        self.assertEqual(self.wait(self.submit("--fits-on", 3), "failed")["attempts"], 1)
