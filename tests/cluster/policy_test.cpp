@@ -5,6 +5,7 @@
 #include <random>
 
 #include "keeper/config.hpp"
+#include "keeper/coordinator/fault_record.hpp"
 #include "keeper/coordinator/history.hpp"
 #include "keeper/membership/join_redirect.hpp"
 #include "keeper/node/packed_layout.hpp"
@@ -42,6 +43,40 @@ TEST(Allowance, IsNothingForASmallClusterAndBoundedForAnyOther) {
   EXPECT_EQ(allowance_for(64), 0ms);
   EXPECT_GT(allowance_for(1000), 2s);
   EXPECT_LT(allowance_for(1'000'000), 5s);
+}
+
+Names many_machines(std::size_t count) {
+  Names names;
+  while (names.size() < count) names.push_back("m" + std::to_string(names.size()));
+  return names;
+}
+
+TEST(FaultRecord, AProgramThatHasStartedSomewhereIsNotBlamedForManyBadMachines) {
+  const Names all = many_machines(1000);
+  FaultRecord sound;
+  FaultRecord broken;
+  sound.note_some_started();
+  for (std::size_t bad = 0; bad < 50; ++bad) {
+    EXPECT_FALSE(sound.note_failed_start({all[bad]}, all));
+    EXPECT_EQ(broken.note_failed_start({all[bad]}, all), bad >= 7);
+  }
+  EXPECT_EQ(sound.without_suspects(all, all).size(), 950U);
+  EXPECT_EQ(sound.note_start().size(), 50U);
+  EXPECT_EQ(sound.without_suspects(all, all), all);
+}
+
+TEST(FaultRecord, TenMachinesThatKillNodesDoNotFailAJobButNodesThatDieEverywhereDo) {
+  const Names all = many_machines(1000);
+  FaultRecord few;
+  for (std::uint32_t death = 0; death < 30; ++death)
+    EXPECT_FALSE(few.note_death(death + 1, all[death / 3], all));
+  EXPECT_EQ(few.without_suspects(all, all).size(), 990U);
+
+  const Names three = many_machines(3);
+  FaultRecord everywhere;
+  for (std::uint32_t death = 1; death <= 20; ++death)
+    EXPECT_EQ(everywhere.note_death(death, everywhere.without_suspects(three, three).front(), three),
+              death == 20);
 }
 
 TEST(JoinRedirect, SharesACrowdAmongItsFirstFewAndForgetsThemAfterALull) {

@@ -129,7 +129,10 @@ void Job::finish() {
       !findings.empty() && findings.front().verdict.trouble == Trouble::damaged)
     return handle(findings.front());
   result_->advance();
-  if (result_->out_of_reach()) return stop("the result was lost before it had been copied");
+  const Roster::Entry* source = leadership_.roster.find(current_->run.order().machines.front());
+  const bool stranded =
+      source != nullptr && source->state == "down" && !source->fault().empty() && !result_->secure();
+  if (result_->out_of_reach() || stranded) return stop("the result was lost before it had been copied");
   // A silent machine's figures are not worth waiting long for.
   const bool measured = current_->run.measured() || now() > current_->finishing_at + 2s;
   if (!result_->secure() || !measured) return;

@@ -66,6 +66,11 @@ void Roster::on_report(const Report& report) {
   }
   if (restarted && entry.state != "down" && !before.member.boot.empty()) entry.given_up_at = unix_seconds();
   if (restarted) entry.takes_no_calls = false;
+  if (name == deposed_) {
+    // It may have been deposed for that very fault, if it missed this coordinator's first call too.
+    entry.takes_no_calls = !restarted && entry.state == "down";
+    examine(std::exchange(deposed_, ""));
+  }
   // With no other machine, there is nothing to gain by giving this one up.
   if (!entry.fault().empty() && entries_.size() > 1) {
     if (entry.state != "down") log_line(fmt::format("{} cannot work: {}", name, entry.fault()));
@@ -73,7 +78,6 @@ void Roster::on_report(const Report& report) {
   } else if (restarted || entry.state != "up") {
     set_state(name, "up");
   }
-  if (name == deposed_) examine(std::exchange(deposed_, ""));
   on_change_();
 }
 
@@ -133,10 +137,11 @@ void Roster::conclude_examination(const std::string& name, bool answered) {
   Entry& entry = entries_.at(name);
   entry.examining = false;
   // One that does not report either is down for the usual reason, and is up again as soon as it does.
-  entry.takes_no_calls = !answered && tree_.reaches(name);
-  if (!entry.takes_no_calls) return;
-  on_report(Report(entry.report));
-  machine_.loop.after(examination_period, lifetime_.bind([this, name] { examine(name); }));
+  const bool reports = tree_.reaches(name);
+  const bool changed = std::exchange(entry.takes_no_calls, !answered && reports) != (!answered && reports);
+  if (changed && reports) on_report(Report(entry.report));
+  if (entry.takes_no_calls)
+    machine_.loop.after(examination_period, lifetime_.bind([this, name] { examine(name); }));
 }
 
 void Roster::set_state(const std::string& name, const std::string& state) {
