@@ -168,10 +168,10 @@ class HalfBrokenTest(IsolatedCase):
         subprocess.run(["nsenter", f"--net=/run/netns/{name}", "nft", "-f", "-"], input=rule, text=True, check=True)
 
     def assert_left_out(self, name: str, job: str) -> None:
-        via = next(each for each in self.names if each != name)
+        address = self.host(next(each for each in self.names if each != name)) + ":7000"
 
         def is_down() -> bool:
-            status, output, _ = self.attempt("status", "--dir", self.dir, "--json", "--connect", f"{self.host(via)}:7000")
+            status, output, _ = self.attempt("status", "--dir", self.dir, "--json", "--connect", address)
             machines = json.loads(output)["machines"] if status == 0 else []
             return any((each["name"], each["state"]) == (name, "down") for each in machines)
 

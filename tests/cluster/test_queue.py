@@ -28,7 +28,8 @@ class QueueTest(ClusterTest):
 
         def submit(share: list[str]) -> Any:
             reply = {}
-            with context.wrap_socket(socket.create_connection((host, int(port)))) as link, link.makefile("rb") as stream:
+            link = context.wrap_socket(socket.create_connection((host, int(port))))
+            with link, link.makefile("rb") as stream:
                 for name in share:
                     submission = {"id": name, "command": command, "program": program, "machines": 1}
                     body = json.dumps({"type": "submit", "format": 1, "submission": submission}).encode()
@@ -56,7 +57,8 @@ class QueueTest(ClusterTest):
 
         def all_have_two_live_copies() -> bool:
             nonlocal most_threads
-            most_threads = max(most_threads, *(len(os.listdir(f"/proc/{each['keeper_pid']}/task")) for each in survivors))
+            for each in survivors:
+                most_threads = max(most_threads, len(os.listdir(f"/proc/{each['keeper_pid']}/task")))
             return all(len(list(self.folder(each["name"]).glob("kept/*/*"))) == JOBS + 1 for each in survivors)
 
         self.kill_machines(before["coordinator"])

@@ -167,7 +167,8 @@ class RelayedWhyTest(PatientTest):
 class CrashTest(PatientTest):
     def error_of(self, how: int) -> str:
         error: str = self.wait(self.admit("crash", how), "failed")["error"]
-        self.assert_mentions(error, "the result of task faulty", place_of("spawn<faulty>"), "on node 5 of m")
+        # After two crashes on the last machine, the task is tried on the last of the others.
+        self.assert_mentions(error, "the result of task faulty", place_of("spawn<faulty>"), "on node 3 of m")
         self.assertNotIn("_Z", error)
         self.assertLess(len(error.splitlines()), 15, error)
         return error
@@ -338,5 +339,5 @@ class LogTest(PatientTest):
     def test_each_line_has_its_attempt(self) -> None:
         job = self.admit("crash", 3)
         self.wait(job, "failed")
-        for attempt in (1, 2, 3):
-            self.assertIn(f"node 5 attempt {attempt}] the pivot is zero", self.troth("logs", job))
+        for attempt, node in ((1, 5), (2, 5), (3, 3)):
+            self.assertIn(f"node {node} attempt {attempt}] the pivot is zero", self.troth("logs", job))
