@@ -1,6 +1,7 @@
 #include "keeper/keeper.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <malloc.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>

@@ -10,6 +10,7 @@
 #include <fstream>
 #include <set>
 
+#include "base/linux.hpp"
 #include "base/standard_streams.hpp"
 #include "launch/backtrace.hpp"
 #include "launch/file_names.hpp"
@@ -97,7 +98,7 @@ void ProcessHost::watch(WorkerPool& pool, const std::vector<pid_t>& nodes, const
 void ProcessHost::listen(const std::vector<pid_t>& nodes) {
   std::vector<pollfd> watched{{launch_.control_fd, POLLIN, 0}};
   for (const pid_t pid : std::span(nodes).subspan(1)) {
-    watched.push_back({static_cast<int>(syscall(SYS_pidfd_open, pid, 0)), POLLIN, 0});
+    watched.push_back({open_exit_watch(pid), POLLIN, 0});
   }
   std::string unread;
   for (Instant next_progress;;) {

@@ -2,18 +2,20 @@
 
 #include <fmt/format.h>
 
-// The linker's marks around the executable's constants.
-extern "C" const char __executable_start[];  // NOLINT(*-reserved-identifier,cert-dcl*,*-naming,*-c-arrays)
-extern "C" const char _edata[];              // NOLINT(*-reserved-identifier,cert-dcl*,*-naming,*-c-arrays)
+// The linker's marks around the constants of the program, or of the shared library that Troth is in.
+#pragma GCC visibility push(hidden)
+extern "C" const char __ehdr_start[];  // NOLINT(*-reserved-identifier,cert-dcl*,*-naming,*-c-arrays)
+extern "C" const char _edata[];        // NOLINT(*-reserved-identifier,cert-dcl*,*-naming,*-c-arrays)
+#pragma GCC visibility pop
 
 namespace troth::runtime {
 namespace {
 
-std::uintptr_t image_start() { return reinterpret_cast<std::uintptr_t>(__executable_start); }
+std::uintptr_t image_start() { return reinterpret_cast<std::uintptr_t>(__ehdr_start); }
 std::uintptr_t image_bytes() { return reinterpret_cast<std::uintptr_t>(_edata) - image_start(); }
 
 const char* file_of(Site site) {
-  return site.file != 0 && site.file < image_bytes() ? &__executable_start[site.file] : "?";
+  return site.file != 0 && site.file < image_bytes() ? &__ehdr_start[site.file] : "?";
 }
 
 }  // namespace
