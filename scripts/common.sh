@@ -83,15 +83,18 @@ job_count() {
 }
 
 # configure FOLDER [CMAKE_OPTION...]
-configure() {
+configure() { configure_from . "$@"; }
+
+# configure_from SOURCE FOLDER [CMAKE_OPTION...]
+configure_from() {
   local launcher options=()
   launcher=$(command -v ccache || true)
   export CXX=${CXX:-clang++-16}
   # CMake keeps the compiler that a folder was first given.
-  grep -qsF "set(CMAKE_CXX_COMPILER \"$(command -v "$CXX")\")" "$1"/CMakeFiles/*/CMakeCXXCompiler.cmake || options+=(--fresh)
+  grep -qsF "set(CMAKE_CXX_COMPILER \"$(command -v "$CXX")\")" "$2"/CMakeFiles/*/CMakeCXXCompiler.cmake || options+=(--fresh)
   # The system's libraries may need a newer C library than conda-forge's compilers link with.
   [[ $package_source == conda ]] && options+=(-DCMAKE_IGNORE_PREFIX_PATH='/;/usr;/usr/local')
-  cmake -G Ninja -S . -B "$1" "${options[@]}" --log-level=WARNING -DCMAKE_CXX_COMPILER_LAUNCHER="$launcher" "${@:2}"
+  cmake -G Ninja -S "$1" -B "$2" "${options[@]}" --log-level=WARNING -DCMAKE_CXX_COMPILER_LAUNCHER="$launcher" "${@:3}"
 }
 
 # run_tests FOLDER [CTEST_OPTION...]. Most tests start several threads, so each is given four cores.

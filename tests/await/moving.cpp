@@ -1,0 +1,42 @@
+// A coroutine that resumes on another worker must use that worker's errno and thread-local variables.
+#include <stdexcept>
+#include <string>
+#include <thread>
+#include <troth/troth.hpp>
+
+namespace {
+
+thread_local int own = 0;
+
+// No compiler can keep what this gives from one call to the next.
+std::pair<int*, int*> (*volatile addresses_now)() = [] { return std::pair(&errno, &own); };
+
+void nap() { std::this_thread::sleep_for(std::chrono::microseconds(100)); }
+
+troth::task<int> move_about() {
+  const int* last = nullptr;
+  for (int moves = 0, round = 0; moves < 20 && round < 2000; ++round) {
+    const int* const used = &errno;  // first in the loop, from where a compiler would hoist it
+    const auto [its_errno, its_own] = addresses_now();
+    if (used != its_errno) throw std::logic_error("errno was another thread's");
+#if __clang_major__ > 16  // see journal/coroutine-compilers.md
+    if (&own != its_own) throw std::logic_error("a thread-local variable was another thread's");
+#endif
+    moves += std::exchange(last, its_own) != its_own ? 1 : 0;
+    co_await troth::spawn<nap>();
+    if (&errno != addresses_now().first) throw std::logic_error("errno was kept across an await");
+  }
+  co_return 1;
+}
+
+troth::task<int> root(std::vector<std::string> /*arguments*/) {
+  std::vector<troth::future<int>> all(8);
+  for (auto& one : all) one = troth::spawn<move_about>();
+  int finished = 0;
+  for (const auto& one : all) finished += co_await one;
+  co_return finished;
+}
+
+}  // namespace
+
+int main(int argc, char** argv) { return troth::run<root>(argc, argv); }
