@@ -1,9 +1,9 @@
 // Counts the blocks of the factors, and lists those that are large enough to draw.
 #pragma once
 
-#include "bem/kernels.hpp"
+#include "bem/geometry.hpp"
 #include "bem/output/picture.hpp"
-#include "hmatrix/lu.hpp"
+#include "hmatrix/solver/factorization.hpp"
 
 namespace bem {
 
@@ -18,14 +18,14 @@ struct Census {
 template <class T>
 class CensusTaker {
  public:
-  using K = Kernels<T>;
+  using K = hmatrix::Policy<Layer<T>>;
   using Plan = hmatrix::Plan<K>;
 
-  static troth::future<Census> start(const hmatrix::System<K>& system, const hmatrix::Factors<K>& factors) {
+  static troth::future<Census> start(const hmatrix::Factorization<Layer<T>>& lu) {
     std::vector<troth::future<Census>> sides;
     for (const auto side : {hmatrix::Side::lower, hmatrix::Side::upper}) {
-      sides.push_back(visit_later(system.plan, system.boxes, {{}, {}, side},
-                                  side == hmatrix::Side::lower ? factors.lower : factors.upper));
+      sides.push_back(visit_later(lu.plan(), lu.matrix.boxes, {{}, {}, side},
+                                  side == hmatrix::Side::lower ? lu.factors.lower : lu.factors.upper));
     }
     return troth::spawn<merge>(sides);
   }
@@ -94,8 +94,9 @@ class CensusTaker {
     for (std::size_t i = 0; i < blocks.size(); ++i) {
       const auto& [id, low_rank, from_split] = blocks[i];
       const std::uint32_t columns = panels[i].columns;
-      census.bytes +=
-          sizeof(T) * columns * (tree.range(id.rows).size() + (low_rank ? tree.range(id.columns).size() : 0));
+      const std::uint64_t entry_bytes = panels[i].holds_floats() ? sizeof(T) / 2 : sizeof(T);
+      census.bytes += entry_bytes * columns *
+                      (tree.range(id.rows).size() + (low_rank ? tree.range(id.columns).size() : 0));
       census.from_splits += from_split ? 1 : 0;
       if (low_rank) census.largest_rank = std::max(census.largest_rank, columns);
 

@@ -1,8 +1,12 @@
 // troth-bem: from a surface and its right-hand sides to a checked solution, one system for each frequency.
+#include <fmt/ranges.h>
+
 #include <bit>
 #include <cmath>
+#include <cstdio>
 #include <numbers>
 
+#include "bem/input/coordinates.hpp"
 #include "bem/input/right_hand_side.hpp"
 #include "bem/options.hpp"
 #include "bem/report.hpp"
@@ -17,59 +21,68 @@ Source source_of(const std::string& name, const troth::buffer<char>& bytes) {
   return {name, {bytes.data(), bytes.size()}};
 }
 
-Mesh read_surface(const std::string& name, const troth::buffer<char>& bytes, Units units) {
-  return read_mesh(source_of(name, bytes), units);
+Mesh read_surface(const std::string& name, const troth::buffer<char>& bytes, const Reading& reading) {
+  return read_mesh(source_of(name, bytes), reading);
 }
 Mesh seafloor_mesh(std::uint32_t cells) { return Seafloor(cells).mesh(); }
 
-Columns read_loads(const std::string& name, const troth::buffer<char>& bytes, const Mesh& mesh) {
-  return read_right_hand_sides(source_of(name, bytes), mesh);
+Columns read_loads(const Options& options, const troth::buffer<char>& bytes, const Mesh& mesh) {
+  return read_right_hand_sides(source_of(options.right_hand_side_file, bytes), mesh,
+                               options.right_hand_side_roles);
 }
 
-// What the frequencies share.
-Problem make_problem(const Options& options, const Geometry& geometry, const Columns& loads) {
-  const double cell_size = std::sqrt(geometry.largest_area);
+troth::buffer<Point> read_points(const std::string& name, const troth::buffer<char>& bytes,
+                                 const Mesh& mesh) {
+  const std::vector<Point> points = read_receivers(source_of(name, bytes), mesh);
+  troth::buffer<Point> result(points.size());
+  std::ranges::copy(points, result.mutable_data());
+  return result;
+}
+
+// Half the longest side is the root of the area for half a square, and far more for a thin triangle.
+double largest_cell(const Geometry& geometry) {
+  double largest = std::ranges::max(geometry.area);
+  for (const Corners& corners : geometry.corners) {
+    for (std::size_t from = 0; from < 3; ++from) {
+      const hmatrix::Box side{corners[from], corners[(from + 1) % 3]};
+      largest = std::max(largest, side.squared_diameter() / 4);
+    }
+  }
+  return std::sqrt(largest);
+}
+
+void check_wavelengths(const Options& options, const Geometry& geometry) {
+  if (options.frequencies.empty()) return;
+  const double cell_size = largest_cell(geometry);
   const double highest = options.sound_speed / (least_cells_per_wavelength * cell_size);
-  for (const double frequency : options.frequencies) {
-    if (frequency <= highest) continue;
-    throw InputError(
-        fmt::format("the surface is too coarse for {:g} Hz: its largest cell is {:.3g} m across, and "
-                    "{} cells to a wavelength allow {:.4g} Hz",
-                    frequency, cell_size, least_cells_per_wavelength, highest));
-  }
-  Problem problem{.geometry = geometry,
-                  .right_hand_sides = Matrix<Complex>::uninitialized(loads.rows, loads.count),
-                  .load = options.seafloor != 0 ? Load::seafloor_potential : Load::unit_potential,
-                  .tolerance = options.tolerance};
-  const View<Complex> ordered = problem.right_hand_sides.edit();
+  const double frequency = std::ranges::max(options.frequencies);
+  if (frequency <= highest) return;
+  throw InputError(fmt::format(
+      "the surface is too coarse for {:g} Hz: its largest or longest cell counts as {:.3g} m across, and "
+      "{} cells to a wavelength allow {:.4g} Hz",
+      frequency, cell_size, least_cells_per_wavelength, highest));
+}
+
+Matrix<Complex> order_loads(const hmatrix::Clusters& clusters, const Columns& loads) {
+  auto result =
+      Matrix<Complex>::uninitialized(static_cast<Index>(loads.rows), static_cast<Index>(loads.count));
+  const View<Complex> ordered = result.edit();
   for (Index j = 0; j < ordered.columns; ++j) {
-    for (Index i = 0; i < ordered.rows; ++i) ordered(i, j) = loads.values[j * loads.rows + geometry.order[i]];
+    for (Index i = 0; i < ordered.rows; ++i) ordered(i, j) = loads.values[j * loads.rows + clusters.order[i]];
   }
-  return problem;
+  return result;
 }
 
-Problem at_wavenumber(Problem problem, double wavenumber) {
-  problem.wavenumber = wavenumber;
-  if (wavenumber != 0) problem.load = Load::falling_wave;
-  return problem;
+troth::future<Solution> start_system(const Problem& problem, const SystemPlan& plan) {
+  return problem.is_complex ? solve_system<Complex>(problem, plan) : solve_system<double>(problem, plan);
 }
 
-Outcome start_system(SystemPlan plan, bool is_complex, const Problem& shared, double wavenumber) {
-  plan.hints.fit_to_team();
-  const auto problem = troth::ready(at_wavenumber(shared, wavenumber));
-  const auto boxes = troth::ready(shared.geometry.boxes);
-  return is_complex ? solve_system<Complex>(plan, problem, boxes)
-                    : solve_system<double>(plan, problem, boxes);
-}
-
-troth::future<Solution> solution_of(const Outcome& outcome) { return outcome.solution; }
-troth::future<Census> census_of(const Outcome& outcome) { return outcome.census; }
-
-void limit_size(const Options& options, std::size_t unknowns, std::size_t right_hand_sides) {
-  if (unknowns * right_hand_sides * options.frequencies.size() <= max_solution_values) return;
-  throw InputError(
-      fmt::format("{} unknowns, {} right-hand sides and {} frequencies pass the limit of {} values", unknowns,
-                  right_hand_sides, options.frequencies.size(), max_solution_values));
+void limit_size(const Options& options, std::size_t rows, std::size_t right_hand_sides) {
+  const std::size_t systems = std::max<std::size_t>(options.frequencies.size(), 1);
+  if (rows * right_hand_sides * systems <= max_solution_values) return;
+  throw InputError(fmt::format(
+      "{} unknowns and receivers, {} right-hand sides and {} frequencies pass the limit of {} values", rows,
+      right_hand_sides, systems, max_solution_values));
 }
 
 // A system's turn among the others. Consecutive turns share a machine, and higher frequencies cost more.
@@ -86,59 +99,93 @@ std::vector<std::uint32_t> deal_turns(std::uint32_t systems) {
   return turns;
 }
 
-troth::future<troth::report> start_systems(const Options& options, const hmatrix::Tree& tree,
-                                           const troth::future<Geometry>& geometry, const Columns& loads,
-                                           const troth::future<Drawing>& drawing) {
+struct Inputs {
+  Surface surface;
+  troth::future<Drawing> drawing;
+  troth::future<Columns> loads;
+  troth::future<troth::buffer<Point>> receivers;
+  std::string account;
+};
+
+troth::future<troth::report> start_systems(const Options& options, const Inputs& inputs,
+                                           const hmatrix::Clusters& clusters, const Geometry& geometry,
+                                           const Columns& loads, const troth::buffer<Point>& receivers) {
+  const auto unknowns = static_cast<std::uint32_t>(clusters.order.size());
   const auto systems = static_cast<std::uint32_t>(std::max<std::size_t>(options.frequencies.size(), 1));
   const SolutionShape shape{options.frequencies, std::max<std::size_t>(loads.count, 1),
-                            loads.is_complex || !options.frequencies.empty()};
-  limit_size(options, tree.unknowns, shape.right_hand_sides);
-  const auto shared = troth::spawn<make_problem>(options, geometry, loads);
+                            loads.is_complex || !options.frequencies.empty(), receivers.size(),
+                            inputs.account + (loads.account.empty() ? "" : loads.account + '\n')};
+  std::fputs(shape.account.c_str(), stderr);
+  limit_size(options, unknowns + receivers.size(), shape.right_hand_sides);
+  check_wavelengths(options, geometry);
+  const Load steady = options.seafloor != 0 ? Load::seafloor_potential : Load::unit_potential;
+  const Problem problem{.surface = inputs.surface,
+                        .unknowns = unknowns,
+                        .right_hand_sides = troth::ready(order_loads(clusters, loads)),
+                        .load = options.frequencies.empty() ? steady : Load::falling_wave,
+                        .receivers = inputs.receivers,
+                        .receiver_count = static_cast<std::uint32_t>(receivers.size()),
+                        .is_complex = shape.is_complex,
+                        .method = options.method,
+                        .settings = options.settings,
+                        .patch_size = options.patch_size,
+                        .max_quadrature_error = options.max_quadrature_error};
   std::vector<troth::future<Solution>> solutions;
-  troth::future<Census> census;
   const std::vector<std::uint32_t> turns = deal_turns(systems);
   for (std::uint32_t index = 0; index < systems; ++index) {
-    const auto [hints, team] = hmatrix::hints_for_system(true, turns[index], systems, tree.unknowns);
-    const SystemPlan plan{
-        {.tree = tree, .eta = options.eta, .low_rank_terms = static_cast<std::uint8_t>(options.terms)},
-        {options.tolerance, options.max_rank},
-        hints,
-        index == 0};
+    const auto [hints, team] = hmatrix::hints_for_system(true, turns[index], systems, unknowns);
     const double frequency = options.frequencies.empty() ? 0 : options.frequencies[index];
-    const auto outcome = troth::spawn<start_system>(team, plan, shape.is_complex, shared,
-                                                    2 * std::numbers::pi * frequency / options.sound_speed);
-    solutions.push_back(troth::spawn<solution_of>(team, outcome));
-    if (plan.take_census) census = troth::spawn<census_of>(team, outcome);
+    const SystemPlan plan{frequency, 2 * std::numbers::pi * frequency / options.sound_speed, hints,
+                          index == 0};
+    solutions.push_back(troth::spawn<start_system>(team, problem, plan));
   }
-  return troth::spawn<make_report>(shape, drawing, census, solutions);
+  return troth::spawn<start_report>(shape, inputs.drawing, solutions);
 }
 
-troth::task<troth::future<troth::report>> root(std::vector<std::string> arguments) {
+hmatrix::Tree tree_of(const Options& options, std::size_t cells) {
+  limit_size(options, cells, 1);
+  return options.settings.layout(static_cast<std::uint32_t>(cells)).tree;
+}
+
+Inputs read_the_rest(const Options& options, const Surface& surface, const troth::future<Mesh>& mesh,
+                     const std::string& account) {
+  const std::string& loads_file = options.right_hand_side_file;
+  const std::string& points_file = options.receivers_file;
+  return {surface, troth::spawn<draw_mesh>(mesh),
+          loads_file.empty() ? troth::ready(Columns{})
+                             : troth::spawn<read_loads>(options, troth::input(loads_file), mesh),
+          points_file.empty() ? troth::ready(troth::buffer<Point>())
+                              : troth::spawn<read_points>(points_file, troth::input(points_file), mesh),
+          account};
+}
+
+// `shared` is the future of `mesh`.
+Inputs use_mesh(const Options& options, const Mesh& mesh, const troth::future<Mesh>& shared) {
+  return read_the_rest(options, mesh_surface(tree_of(options, mesh.cells()), mesh), shared,
+                       fmt::format("{}\n", fmt::join(mesh.account, "\n  ")));
+}
+
+troth::future<Inputs> read_inputs(const Options& options) {
+  if (options.seafloor != 0) {
+    return troth::ready(read_the_rest(options, seafloor_surface(tree_of(options, options.seafloor)),
+                                      troth::spawn<seafloor_mesh>(options.seafloor), ""));
+  }
+  const auto mesh =
+      troth::spawn<read_surface>(options.surface_file, troth::input(options.surface_file), options.reading);
+  return troth::spawn<use_mesh>(options, mesh, mesh);
+}
+
+troth::future<troth::report> await_inputs(const Options& options, const Inputs& inputs) {
+  return troth::spawn<start_systems>(options, inputs, inputs.surface.clusters, inputs.surface.geometry,
+                                     inputs.loads, inputs.receivers);
+}
+
+troth::future<troth::report> root(std::vector<std::string> arguments) {
   Options options;
   if (parse_options(std::move(arguments), options)) throw InputError("troth-bem: wrong arguments");
-  const auto tree_of = [&](std::size_t cells) {
-    limit_size(options, cells, 1);
-    return hmatrix::make_tree(static_cast<std::uint32_t>(cells), options.leaf_size, options.panel_size);
-  };
-  hmatrix::Tree tree;
-  troth::future<Mesh> mesh;
-  troth::future<Geometry> geometry;
-  if (options.seafloor != 0) {
-    tree = tree_of(options.seafloor);
-    geometry = seafloor_geometry(tree);
-    mesh = troth::spawn<seafloor_mesh>(options.seafloor);
-  } else {
-    mesh =
-        troth::spawn<read_surface>(options.surface_file, troth::input(options.surface_file), options.units);
-    const Mesh& triangles = co_await mesh;
-    tree = tree_of(triangles.cells());
-    geometry = mesh_geometry(tree, triangles);
-  }
-  const std::string& loads_file = options.right_hand_side_file;
-  const auto loads = loads_file.empty()
-                         ? troth::ready(Columns{})
-                         : troth::spawn<read_loads>(loads_file, troth::input(loads_file), mesh);
-  co_return troth::spawn<start_systems>(options, tree, geometry, loads, troth::spawn<draw_mesh>(mesh));
+  // These steps are short and pass large values, so they stay on one machine.
+  return troth::spawn<await_inputs>(
+      options, troth::spawn<read_inputs>({.team = troth::part(0, troth::machines())}, options));
 }
 
 }  // namespace

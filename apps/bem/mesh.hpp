@@ -4,6 +4,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <string>
 #include <vector>
 
 namespace bem {
@@ -12,8 +13,16 @@ using Point = std::array<double, 3>;
 
 inline constexpr std::size_t max_unknowns = std::size_t{1} << 23;
 inline constexpr std::size_t max_points = max_unknowns;
+inline constexpr std::size_t max_receivers = std::size_t{1} << 20;
 // Unknowns times right-hand sides times frequencies. It keeps every output file inside one value.
 inline constexpr std::size_t max_solution_values = std::size_t{1} << 25;
+
+// How a file's numbers became metres.
+struct Frame {
+  double plan_scale = 1;           // Zero for degrees.
+  double height_scale = 1;         // Negative for depths.
+  std::array<double, 2> middle{};  // The longitude and latitude of the origin.
+};
 
 // One unknown a cell. Points keep the order of their file, so a point that no cell uses may remain, and its
 // height is NaN if it had no data.
@@ -21,6 +30,8 @@ struct Mesh {
   std::vector<Point> points;
   std::vector<std::uint32_t> corners;  // indices into `points`, `corners_per_cell` for each cell
   std::uint32_t corners_per_cell = 3;
+  Frame frame;
+  std::vector<std::string> account;  // What was read, for the user to check, a line at a time.
 
   [[nodiscard]] std::size_t cells() const { return corners.size() / corners_per_cell; }
   [[nodiscard]] const Point& corner(std::size_t cell, std::size_t which) const {

@@ -43,17 +43,57 @@ void add_frequencies(const std::string& text, std::vector<double>& frequencies) 
   }
 }
 
+void add_reading_options(CLI::App& app, Options& options) {
+  Reading& reading = options.reading;
+  auto* group = app.add_option_group(
+      "Reading", "For what a file leaves unsaid, or says in words that are not understood");
+  const auto add_unit = [&](const char* name, Unit& unit, bool degrees_too, const char* help) {
+    group->add_option_function<std::string>(
+        name,
+        [&unit, name, degrees_too](const std::string& text) {
+          const auto parsed = parse_unit(text);
+          if (!parsed || (parsed->is_degrees() && !degrees_too))
+            throw CLI::ValidationError(name,
+                                       quote(text) + " is not metres, km, cm, mm, feet, us-feet or fathoms");
+          unit = *parsed;
+        },
+        help);
+  };
+  add_unit("--units", reading.units, true,
+           "Of x and y, or of a mesh: degrees, metres, km, cm, mm, feet, us-feet or fathoms");
+  add_unit("--height-units", reading.height_units, false, "Of the heights in a grid or in soundings");
+  group
+      ->add_option_function<std::string>(
+          "--vertical",
+          [&](const std::string& name) {
+            reading.vertical = name == "depth" ? Vertical::depth : Vertical::height;
+          },
+          "Whether z is positive up or down")
+      ->transform(CLI::IsMember({"height", "depth"}, CLI::ignore_case));
+  group->add_option("--columns", reading.columns, "The columns of x, y and z, by name or number: lon,lat,3")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  group->add_option_function<std::string>(
+      "--no-data",
+      [&](const std::string& text) {
+        reading.no_data = parse_number(text == "none" ? "nan" : text);
+        if (!reading.no_data)
+          throw CLI::ValidationError("--no-data", quote(text) + " is not a number or none");
+      },
+      "The height that marks missing data, or none");
+  group
+      ->add_option("--rhs-columns", options.right_hand_side_roles, "What each column of --rhs is: skip,re,im")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->transform(CLI::IsMember({"re", "im", "skip"}, CLI::ignore_case));
+}
+
 void add_problem_options(CLI::App& app, Options& options) {
   auto* surface = app.add_option_group("Surface");
   surface->add_option("file", options.surface_file, "A Gmsh mesh, an ESRI ASCII grid or XYZ soundings");
   surface->add_option("--seafloor", options.seafloor, "The built-in seafloor, with this many unknowns")
       ->check(CLI::Range(std::size_t{1}, max_unknowns));
   surface->require_option(1);
-  app.add_option_function<std::string>(
-         "--units",
-         [&](const std::string& name) { options.units = name == "degrees" ? Units::degrees : Units::metres; },
-         "What x and y mean in a grid or in soundings")
-      ->transform(CLI::IsMember({"metres", "meters", "degrees"}, CLI::ignore_case));
   app.add_option("--rhs", options.right_hand_side_file, "Right-hand sides, one a column, as .npy or CSV");
   app.add_option_function<std::vector<std::string>>(
          "--frequencies,--frequency",
@@ -64,8 +104,19 @@ void add_problem_options(CLI::App& app, Options& options) {
       ->delimiter(',')
       ->allow_extra_args(false);
   app.add_option("--sound-speed", options.sound_speed, "In m/s")->check(between(1e-6, 1e9));
-  app.add_option("--tolerance", options.tolerance, "The relative error of each low-rank block")
+  app.add_option("--receivers", options.receivers_file,
+                 "Points at which to find the field, as rows of x, y and z");
+  app.add_option("--tolerance", options.settings.tolerance,
+                 "The relative error of the solution, against a dense solve")
       ->check(between(1e-12, 1e-2));
+  app.add_option("--max-quadrature-error", options.max_quadrature_error,
+                 "Fail if exact integrals would change the solution by more")
+      ->check(between(1e-12, 1e12));
+  app.add_option_function<std::string>(
+         "--method",
+         [&](const std::string& name) { options.method = name == "hlu" ? Method::hlu : Method::patches; },
+         "Factor the whole matrix, or patches of it and iterate, which gains more from a cluster")
+      ->transform(CLI::IsMember({"hlu", "patches"}, CLI::ignore_case));
 }
 
 void add_tuning_options(CLI::App& app, Options& options) {
@@ -74,12 +125,14 @@ void add_tuning_options(CLI::App& app, Options& options) {
         ->check(between(least, most))
         ->group("Tuning, which changes the rounding");
   };
-  add("--max-rank", options.max_rank, "A block of higher rank splits in four", 1, 1024);
-  add("--leaf-size", options.leaf_size, "The most rows of a dense block", 16, 256);
-  add("--panel-size", options.panel_size, "The most rows of a low-rank factor in one task", 256, 2048);
-  add("--terms", options.terms, "The most terms in one truncated sum", 3, 16);
-  add("--eta", options.eta, "Clusters are far apart if the smaller's diameter is within eta times their gap",
-      0.5, 50);
+  add("--max-rank", options.settings.max_rank, "A block of higher rank splits in four", 1, 1024);
+  add("--leaf-size", options.settings.leaf_size, "The most rows of a dense block", 16, 256);
+  add("--panel-size", options.settings.panel_size, "The most rows of a low-rank factor in one task", 256,
+      2048);
+  add("--patch-size", options.patch_size, "The most cells in a patch", 256, 65536);
+  add("--terms", options.settings.terms, "The most terms in one truncated sum", 3, 16);
+  add("--eta", options.settings.eta,
+      "Clusters are far apart if the smaller's diameter is within eta times their gap", 0.5, 50);
 }
 
 }  // namespace
@@ -88,7 +141,12 @@ std::optional<int> parse_options(std::vector<std::string> arguments, Options& op
   CLI::App app("Solves a single-layer boundary-element system by H-LU", "troth-bem");
   app.option_defaults()->always_capture_default();
   add_problem_options(app, options);
+  add_reading_options(app, options);
   add_tuning_options(app, options);
+  app.final_callback([&] {
+    const std::size_t columns = options.reading.columns.size();
+    if (columns != 0 && columns != 3) throw CLI::ValidationError("--columns", "give three, for x, y and z");
+  });
   return apps::parse_arguments(app, std::move(arguments));
 }
 

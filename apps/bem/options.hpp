@@ -7,22 +7,25 @@
 #include <vector>
 
 #include "bem/input/read_mesh.hpp"
+#include "hmatrix/solver/settings.hpp"
 
 namespace bem {
+
+enum class Method : std::uint8_t { hlu, patches };
 
 struct Options {
   std::string surface_file;
   std::uint32_t seafloor = 0;
-  Units units = Units::unstated;
+  Reading reading;
   std::string right_hand_side_file;
+  std::vector<std::string> right_hand_side_roles;
+  std::string receivers_file;
   std::vector<double> frequencies;  // None for Laplace's equation.
   double sound_speed = 1500;
-  double tolerance = 1e-4;
-  std::uint32_t max_rank = 96;
-  std::uint32_t leaf_size = 64;
-  std::uint32_t panel_size = 512;
-  std::uint32_t terms = 4;
-  double eta = 4;
+  double max_quadrature_error = 0.1;
+  Method method = Method::hlu;
+  hmatrix::Settings settings;
+  std::uint32_t patch_size = 8192;
 };
 
 // Prints help or a message and returns an exit code, unless the arguments describe a job.

@@ -1,4 +1,4 @@
-// The job's result: a line of text, solution.npy, solution.vtu and blocks.svg.
+// The job's result: a line of text, solution.npy, solution.vtu, and what else there is to tell.
 #pragma once
 
 #include <troth/troth.hpp>
@@ -17,10 +17,12 @@ struct SolutionShape {
   std::vector<double> frequencies;
   std::size_t right_hand_sides = 1;
   bool is_complex = false;
+  std::size_t receivers = 0;
+  std::string account;  // What was read.
 };
 
 Drawing draw_mesh(const Mesh& mesh);
-troth::report make_report(const SolutionShape& shape, const Drawing& drawing, const Census& census,
-                          const std::vector<Solution>& solutions);
+troth::future<troth::report> start_report(const SolutionShape& shape, const troth::future<Drawing>& drawing,
+                                          const std::vector<Solution>& solutions);
 
 }  // namespace bem

@@ -3,157 +3,174 @@
 
 #include <fmt/format.h>
 
-#include <cmath>
-#include <numbers>
-
-#include "hmatrix/seafloor.hpp"
+#include "bem/checks.hpp"
+#include "bem/patches.hpp"
+#include "bem/receivers.hpp"
+#include "bem/seafloor.hpp"
+#include "hmatrix/solver/krylov.hpp"
 
 namespace bem {
 namespace {
 
 using T = BEM_SCALAR;
-using K = Kernels<T>;
-using Panel = Matrix<T>;
+using Whole = hmatrix::Hierarchy<Layer<T>>;
+using Iteration = hmatrix::Krylov<Layer<T>, Patches<T>>;
 
-constexpr std::uint32_t exact_rows = 256;
-constexpr std::uint32_t panels_per_product = 8;
-// A sound factorisation leaves a residual near a tenth of the tolerance.
-constexpr double allowed_residual = 10;
+// A system on its way to a solution.
+struct Work {
+  Problem problem;
+  SystemPlan plan;
+  Whole matrix;
+  Vectors<T> b;
+};
 
-// One row from each of `exact_rows` equal stretches of the tree's order, which spreads them over the surface.
-std::vector<std::uint32_t> checked_rows(std::uint32_t unknowns) {
-  std::vector<std::uint32_t> rows(std::min(unknowns, exact_rows));
-  for (std::size_t i = 0; i < rows.size(); ++i) {
-    const std::size_t first = i * unknowns / rows.size();
-    const std::size_t end = (i + 1) * unknowns / rows.size();
-    rows[i] = static_cast<std::uint32_t>(first + hmatrix::scramble(i + 1) % (end - first));
-  }
-  return rows;
+Layer<T> layer_of(const Geometry& geometry, double wavenumber) { return {geometry, wavenumber}; }
+
+Complex default_load(Load load, const Layer<T>& layer, std::uint32_t row) {
+  if (load == Load::unit_potential) return 1;
+  if (load == Load::seafloor_potential) return Seafloor::potential(layer.geometry.centre(row));
+  // The scattered field cancels exp(-i k z) on the surface.
+  const auto [sine, cosine] = sine_cosine(layer.wavenumber * layer.geometry.z[row]);
+  return {-cosine, sine};
 }
 
-// The share of some panels of the solution, from row `first` on, in A x. Column i is checked row i.
-Panel exact_product(const Problem& problem, std::uint32_t first, const std::vector<Panel>& panels) {
-  const std::vector<std::uint32_t> rows = checked_rows(static_cast<std::uint32_t>(problem.geometry.x.size()));
-  Panel result = Panel::uninitialized(panels.front().columns, std::ssize(rows));
-  const View<T> sums = result.edit();
-  fill(sums, 0);
-  for (const Panel& panel : panels) {
-    const Scratch<T> entries(panel.rows, 1);
-    const Scratch<T> share(sums.rows, sums.columns);
-    for (Index i = 0; i < sums.columns; ++i) {
-      OperatorBlock<T>(problem.layer(), {rows[i], 1}, {first, panel.rows})
-          .evaluate(0, 0, Direction::across, entries);
-      transpose_multiply(share.column(i), panel.view(), entries);
-    }
-    copy(sums, share, Update::add);
-    first += panel.rows;
+Matrix<T> load_panel(const Layer<T>& layer, const Matrix<Complex>& given, Load load, hmatrix::Range rows) {
+  auto result = Matrix<T>::uninitialized(rows.size(), std::max<Index>(given.columns, 1));
+  const View<T> out = result.edit();
+  for (Index j = 0; j < out.columns; ++j) {
+    for (std::uint32_t row = rows.begin; row < rows.end; ++row)
+      out(row - rows.begin, j) =
+          to_scalar<T>(given.columns == 0 ? default_load(load, layer, row) : given(row, j));
   }
   return result;
 }
 
-Panel add_products(const std::vector<Panel>& parts) { return K::add(parts); }
-
-std::string name_of(const Problem& problem) {
-  return problem.wavenumber == 0 ? "the system"
-                                 : fmt::format("the system at wavenumber {:g}", problem.wavenumber);
+Work prepare(const Problem& problem, const SystemPlan& plan, const hmatrix::Settings& settings) {
+  Whole matrix{settings.layout(problem.unknowns), plan.hints,
+               troth::spawn<layer_of>(problem.surface.geometry, plan.wavenumber), problem.surface.boxes};
+  matrix.hints.fit_to_team();
+  return {problem, plan, matrix, matrix.for_each_panel([&](std::uint32_t k, const troth::hints& hints) {
+            return troth::spawn<load_panel>(hints, matrix.op, problem.right_hand_sides, problem.load,
+                                            matrix.rows_of(k));
+          })};
 }
 
-// Returns the worst relative residual, or throws if the solution cannot be trusted.
-double check(const Problem& problem, const Panel& product, const std::vector<Panel>& panels) {
-  const std::size_t unknowns = problem.geometry.x.size();
-  const std::vector<std::uint32_t> rows = checked_rows(static_cast<std::uint32_t>(unknowns));
-  struct Sums {
-    double error = 0;
-    double load = 0;
-    double own_potential = 0;
-  };
-  std::vector<Sums> columns(product.rows);
-  std::uint32_t first = 0;
-  auto checked = rows.begin();
-  for (const Panel& panel : panels) {
-    const Panel loads = K::right_hand_side(problem, {first, first + panel.rows});
-    const auto end = std::lower_bound(checked, rows.end(), first + panel.rows);
-    for (Index j = 0; j < product.rows; ++j) {
-      columns[j].load += squared_norm(loads.view().column(j));
-      for (Index i = 0; i < panel.rows; ++i) {
-        columns[j].own_potential += squared(panel.view()(i, j) * problem.geometry.diagonal[first + i]);
-      }
-      for (auto row = checked; row != end; ++row) {
-        columns[j].error += squared(loads.view()(*row - first, j) - product.view()(j, row - rows.begin()));
-      }
-    }
-    checked = end;
-    first += panel.rows;
-  }
-  double worst = 0;
-  for (const Sums& sums : columns) {
-    if (sums.load == 0 && sums.own_potential == 0) continue;
-    // The charges' potentials on their own cells can far exceed the load only by cancelling each other.
-    const double growth = std::sqrt(sums.own_potential / sums.load);
-    if (!(growth * problem.tolerance < 1)) {
-      throw troth::error(
-          fmt::format("{} is singular at tolerance {:g}: its solution is {:.1e} times its load; look "
-                      "for cells that nearly coincide, or lower --tolerance",
-                      name_of(problem), problem.tolerance, growth));
-    }
-    worst = std::max(worst, std::sqrt(sums.error / static_cast<double>(rows.size()) / sums.load *
-                                      static_cast<double>(unknowns)));
-  }
-  if (worst > allowed_residual * problem.tolerance) {
-    throw troth::error(
-        fmt::format("the solution of {} is inaccurate: its residual is {:.1e} at tolerance {:g}",
-                    name_of(problem), worst, problem.tolerance));
-  }
-  return worst;
-}
-
-troth::buffer<double> to_densities(const Problem& problem, const std::vector<Panel>& panels) {
-  const Geometry& geometry = problem.geometry;
+troth::buffer<double> to_densities(const hmatrix::Clusters& clusters, const Geometry& geometry,
+                                   const std::vector<Matrix<T>>& panels) {
   const std::size_t columns = panels.front().columns;
-  constexpr std::size_t parts = is_complex<T> ? 2 : 1;
-  troth::buffer<double> densities(geometry.order.size() * columns * parts);
-  double* const out = densities.mutable_data();
+  troth::buffer<double> densities(clusters.order.size() * columns * sizeof(T) / sizeof(double));
+  T* const out = reinterpret_cast<T*>(densities.mutable_data());
   std::size_t row = 0;
-  for (const Panel& panel : panels) {
+  for (const Matrix<T>& panel : panels) {
     for (Index i = 0; i < panel.rows; ++i, ++row) {
-      for (Index j = 0; j < panel.columns; ++j) {
-        const Complex density = panel.view()(i, j) / geometry.area[row];
-        std::ranges::copy_n(std::array{density.real(), density.imag()}.begin(), parts,
-                            out + (geometry.order[row] * columns + j) * parts);
-      }
+      for (Index j = 0; j < panel.columns; ++j)
+        out[clusters.order[row] * columns + j] = panel(i, j) / geometry.area[row];
     }
   }
   return densities;
 }
 
-Solution to_solution(const troth::buffer<double>& densities, double residual) {
-  return {densities, residual};
+std::string name_of(const SystemPlan& plan) {
+  return plan.frequency == 0 ? "the system" : fmt::format("the system at {:g} Hz", plan.frequency);
+}
+
+Solution accept(const Problem& problem, const SystemPlan& plan, Solution solution, double growth,
+                double quadrature_error) {
+  const double tolerance = problem.settings.tolerance;
+  if (!(growth * tolerance < 1)) {
+    throw troth::user_error(fmt::format(
+        "{} is singular at tolerance {:g}: its solution is {:.1e} times its load; look for cells that "
+        "nearly coincide, or lower --tolerance",
+        name_of(plan), tolerance, growth));
+  }
+  if (!(quadrature_error <= problem.max_quadrature_error)) {
+    throw troth::user_error(fmt::format(
+        "the solution of {} is inaccurate: exact integrals would change it by about {:.0f}%. {}; refine the "
+        "mesh, or "
+        "accept the error with --max-quadrature-error",
+        name_of(plan), 100 * quadrature_error,
+        plan.frequency == 0
+            ? "The cells are too large for the gaps between them"
+            : "This frequency is near a resonance of a closed surface, or the cells are too coarse "
+              "for its wavelength"));
+  }
+  if (problem.surface.has_triangles) solution.quadrature_error = quadrature_error;
+  return solution;
+}
+
+template <class Inverse>
+troth::future<double> quadrature_error(const Work& work, const hmatrix::Boxes& boxes, const Inverse& inverse,
+                                       const Vectors<T>& x) {
+  if (!work.problem.surface.has_triangles) return troth::ready(0.0);
+  return Checks<T>::quadrature_error(work.matrix, boxes, inverse, x);
+}
+
+troth::future<Solution> finish(const Work& work, Solution solution, const Vectors<T>& x,
+                               const troth::future<double>& quadrature_error) {
+  const Problem& problem = work.problem;
+  solution.densities = troth::spawn<to_densities>(problem.surface.clusters, problem.surface.geometry, x);
+  if (problem.receiver_count != 0)
+    solution.field = Receivers<T>::field(work.matrix, x, problem.receivers, problem.receiver_count);
+  return troth::spawn<accept>(problem, work.plan, solution, Checks<T>::growth(work.matrix, x, work.b),
+                              quadrature_error);
+}
+
+troth::future<Solution> finish_hlu(const Work& work, const hmatrix::Boxes& boxes,
+                                   const troth::future<Census>& census,
+                                   const hmatrix::Solved<Layer<T>>& solved) {
+  const auto& [x, quality] = solved.refined;
+  const double tolerance = work.problem.settings.tolerance;
+  if (!quality.meets(tolerance)) {
+    throw troth::user_error(fmt::format(
+        "{} is singular, or too ill-conditioned for tolerance {:g}: the error of its solution stays at "
+        "{:.1e} and its residual at {:.1e}; look for cells that nearly coincide, or raise --tolerance",
+        name_of(work.plan), tolerance, quality.error, quality.residual));
+  }
+  return finish(work, {.census = census, .quality = quality}, x, quadrature_error(work, boxes, solved.lu, x));
+}
+
+troth::future<Solution> solve_by_hlu(const Problem& problem, const SystemPlan& plan) {
+  const Work work = prepare(problem, plan, problem.settings);
+  const auto lu = hmatrix::factor(work.matrix, problem.settings.accuracy());
+  const troth::future<Census> census = plan.take_census ? CensusTaker<T>::start(lu) : troth::future<Census>();
+  return troth::spawn<finish_hlu>(work, work.matrix.boxes, census, hmatrix::solve(lu, work.b));
+}
+
+troth::future<Solution> start_hlu(const Problem& problem, const SystemPlan& plan) {
+  return troth::spawn<solve_by_hlu>(problem, plan);
+}
+
+// The H-LU also takes over where the iteration cannot find the quadrature's error.
+troth::future<Solution> finish_patches(const Work& work, const hmatrix::Refined<T>& refined,
+                                       double quadrature_error) {
+  if (std::isinf(quadrature_error)) return start_hlu(work.problem, work.plan);
+  return finish(work, {.quality = refined.quality, .method = Method::patches}, refined.x,
+                troth::ready(quadrature_error));
+}
+
+troth::future<Solution> check_patches(const Work& work, const hmatrix::Boxes& boxes,
+                                      const Iteration& iteration, const hmatrix::Refined<T>& refined) {
+  if (!refined.quality.meets(work.problem.settings.tolerance)) return start_hlu(work.problem, work.plan);
+  return troth::spawn<finish_patches>(work, refined, quadrature_error(work, boxes, iteration, refined.x));
+}
+
+troth::future<Solution> solve_by_patches(const Problem& problem, const SystemPlan& plan,
+                                         const hmatrix::Boxes& boxes) {
+  hmatrix::Settings settings = problem.settings;
+  settings.panel_size = problem.patch_size;
+  const Work work = prepare(problem, plan, settings);
+  const Iteration iteration{work.matrix, Patches<T>::start(work.matrix, boxes, plan.wavenumber)};
+  return troth::spawn<check_patches>(
+      work, work.matrix.boxes, iteration,
+      hmatrix::Refinement<Layer<T>, Iteration>::start(work.matrix, iteration, settings.tolerance, work.b));
 }
 
 }  // namespace
 
 template <>
-Outcome solve_system<T>(const SystemPlan& plan, const troth::future<Problem>& problem,
-                        const troth::future<hmatrix::Boxes>& boxes) {
-  const hmatrix::System<K> system{{plan.layout, plan.accuracy, plan.hints}, problem, boxes};
-  const hmatrix::Tree& tree = plan.layout.tree;
-  const hmatrix::Factors<K> factors = hmatrix::factorize(system);
-  const hmatrix::Panels<K> panels = hmatrix::solve(system, factors);
-
-  std::vector<troth::future<Panel>> products;
-  for (std::uint32_t first = 0; first < panels.size(); first += panels_per_product) {
-    const std::span group =
-        std::span(panels).subspan(first, std::min<std::size_t>(panels_per_product, panels.size() - first));
-    const hmatrix::Cluster panel = tree.panel({}, first);
-    troth::hints hints = system.plan.at(hmatrix::Job::other, {panel, panel});
-    // These start during the back substitution, and must not hold it up.
-    hints.priority = plan.hints.first_priority + std::int64_t{4} * tree.unknowns - 1;
-    products.push_back(troth::spawn<exact_product>(hints, problem, tree.range(panel).begin,
-                                                   std::vector(group.begin(), group.end())));
-  }
-  const auto residual = troth::spawn<check>(problem, troth::spawn<add_products>(products), panels);
-  return {troth::spawn<to_solution>(troth::spawn<to_densities>(problem, panels), residual),
-          plan.take_census ? CensusTaker<T>::start(system, factors) : troth::future<Census>()};
+troth::future<Solution> solve_system<T>(const Problem& problem, const SystemPlan& plan) {
+  if (problem.method == Method::hlu) return start_hlu(problem, plan);
+  return troth::spawn<solve_by_patches>(problem, plan, problem.surface.boxes);
 }
 
 }  // namespace bem

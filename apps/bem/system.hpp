@@ -1,30 +1,49 @@
-// One linear system, from its geometry to a solution that has been checked.
+// One linear system, from its surface to a solution that has been checked.
 #pragma once
 
 #include "bem/census.hpp"
+#include "bem/options.hpp"
 
 namespace bem {
 
-struct Solution {
-  troth::buffer<double> densities;  // By cell and then right-hand side. A complex number is two entries.
-  double residual = 0;              // The worst right-hand side's, relative, on exact rows.
-};
+// The right-hand side when the user gives none.
+enum class Load : std::uint8_t { unit_potential, seafloor_potential, falling_wave };
 
-struct Outcome {
-  troth::future<Solution> solution;
-  troth::future<Census> census;  // Only if asked for.
+// What all frequencies share.
+struct Problem {
+  Surface surface;
+  std::uint32_t unknowns = 0;
+  troth::future<Matrix<Complex>>
+      right_hand_sides;  // In the tree's order. If it has no columns, `load` applies.
+  Load load = Load::unit_potential;
+  troth::future<troth::buffer<Point>> receivers;  // Only if there are any.
+  std::uint32_t receiver_count = 0;
+  bool is_complex = false;
+  Method method = Method::hlu;
+  hmatrix::Settings settings;
+  std::uint32_t patch_size = 0;
+  double max_quadrature_error = 0;
 };
 
 struct SystemPlan {
-  hmatrix::Layout layout;
-  Accuracy accuracy;
+  double frequency = 0;
+  double wavenumber = 0;
   hmatrix::Hints hints;
   bool take_census = false;
 };
 
-// Returns at once. The solution is an error if the system is singular or the residual is too large.
+// Its arrays go by cell or receiver, and then by right-hand side. A complex number is two entries.
+struct Solution {
+  troth::future<troth::buffer<double>> densities;
+  troth::future<troth::buffer<double>> field;  // Only if there are receivers.
+  troth::future<Census> census;                // Only if asked for, and if the whole matrix was factored.
+  hmatrix::Quality quality;
+  std::optional<double> quadrature_error;  // The built-in seafloor's cells have no shape to integrate over.
+  Method method = Method::hlu;
+};
+
+// Returns at once. The solution is an error if it cannot be trusted.
 template <class T>
-Outcome solve_system(const SystemPlan& plan, const troth::future<Problem>& problem,
-                     const troth::future<hmatrix::Boxes>& boxes);
+troth::future<Solution> solve_system(const Problem& problem, const SystemPlan& plan);
 
 }  // namespace bem

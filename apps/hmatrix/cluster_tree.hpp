@@ -80,15 +80,19 @@ struct Box {
   }
 };
 
-// Whether two clusters are far enough apart for their block to have low rank.
-inline bool admissible(const Box& a, const Box& b, double eta) {
-  double squared_distance = 0;
+inline double squared_gap(const Box& a, const Box& b) {
+  double sum = 0;
   for (size_t axis = 0; axis < 3; ++axis) {
     const double gap = std::max({0.0, a.low[axis] - b.high[axis], b.low[axis] - a.high[axis]});
-    squared_distance += gap * gap;
+    sum += gap * gap;
   }
-  return squared_distance > 0 &&
-         std::min(a.squared_diameter(), b.squared_diameter()) <= eta * eta * squared_distance;
+  return sum;
+}
+
+// Whether two clusters are far enough apart for their block to have low rank.
+inline bool admissible(const Box& a, const Box& b, double eta) {
+  const double gap = squared_gap(a, b);
+  return gap > 0 && std::min(a.squared_diameter(), b.squared_diameter()) <= eta * eta * gap;
 }
 
 struct NumberedPoint {

@@ -110,7 +110,7 @@ concept Kernels = requires(const typename K::Settings& settings, const typename 
   { K::assemble_low_rank(problem, block) } -> std::same_as<LowRank<typename K::Matrix>>;
   { K::choose_skeleton(problem, block) } -> std::same_as<typename K::Skeleton>;
   { K::assemble_panel(problem, skeleton, block, factor, rows) } -> std::same_as<typename K::Matrix>;
-  { K::right_hand_side(problem, rows) } -> std::same_as<typename K::Matrix>;
+  // Only solve(system, factors) needs right_hand_side(problem, rows), which gives a Matrix.
 
   // matrix plus the terms, of which there may be none. With `factorize`, the result is a pivot.
   { K::add_dense(settings, block, matrix, terms, matrices, factorize) } -> std::same_as<typename K::Matrix>;

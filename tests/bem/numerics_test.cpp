@@ -7,10 +7,12 @@
 
 #include "bem/numerics/elementary.hpp"
 #include "bem/numerics/single_layer.hpp"
-#include "bem/numerics/truncation.hpp"
+#include "hmatrix/numerics/truncation.hpp"
 
 namespace bem {
 namespace {
+
+using namespace hmatrix;
 
 template <class T>
 using Dense = Eigen::Matrix<T, Eigen::Dynamic, Eigen::Dynamic>;
@@ -93,7 +95,7 @@ TYPED_TEST(Numerics, ProductsMatchEigenAtEveryRaggedSize) {
         M c = M::Random(rows, columns);
         multiply(view(c), view(a), view(b));
         ASSERT_LT((c - a * b).norm(), 1e-12);
-        multiply_by_transpose(view(c), view(a), view(b_transposed), Update::subtract);
+        multiply_by_transpose(view(c), view(a), view(b_transposed), Store::subtract);
         ASSERT_LT(c.norm(), 1e-12);
         transpose_multiply(view(c), view(a_transposed), view(b));
         ASSERT_LT((c - a * b).norm(), 1e-12);
@@ -105,7 +107,7 @@ TYPED_TEST(Numerics, ProductsMatchEigenAtEveryRaggedSize) {
 }
 
 TEST(ProductKernels, Avx2AndAvx512GiveTheSameBits) {
-  if (&detail::kernels() != &avx512_kernels) GTEST_SKIP() << "this processor has no AVX-512";
+  if (&hmatrix::detail::kernels() != &avx512_kernels) GTEST_SKIP() << "this processor has no AVX-512";
   std::mt19937 random(2);
   const Dense<double> a = Dense<double>::Random(200, 200);
   const Dense<double> b = Dense<double>::Random(200, 200);
@@ -114,12 +116,12 @@ TEST(ProductKernels, Avx2AndAvx512GiveTheSameBits) {
     const Index parts = field == Field::real ? 1 : 2;
     const auto size = [&] { return static_cast<Index>(random() % 45); };
     std::array<Dense<double>, 2> results{Dense<double>::Ones(100, 50), Dense<double>::Ones(100, 50)};
-    Product p{parts * size(), size(), parts * size(), a.data() + size(), 200, b.data() + size(), parts, 200,
-              nullptr,        100};
+    Operands p{parts * size(), size(), parts * size(), a.data() + size(), 200, b.data() + size(), parts, 200,
+               nullptr,        100};
     for (const int which : {0, 1}) {
       const ProductKernels& kernels = which == 0 ? avx2_kernels : avx512_kernels;
       p.c = results[which].data();
-      trial % 2 == 0 ? kernels.outer(p, field, Update::subtract) : kernels.inner(p, field, false);
+      trial % 2 == 0 ? kernels.outer(p, field, Store::subtract) : kernels.inner(p, field, false);
     }
     ASSERT_EQ(results[0], results[1]) << trial;
   }

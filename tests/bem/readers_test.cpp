@@ -4,8 +4,10 @@
 #include <gtest/gtest.h>
 
 #include <boost/algorithm/string.hpp>
+#include <cmath>
+#include <numbers>
 
-#include "bem/input/read_mesh.hpp"
+#include "bem/input/coordinates.hpp"
 #include "bem/input/right_hand_side.hpp"
 #include "bem/output/formats.hpp"
 
@@ -29,8 +31,8 @@ const std::string gmsh4 =
     "$Nodes\n2 4 1 7\n0 1 0 1\n1\n0 0 0\n2 1 1 3\n2\n3\n7\n1 0 0 9 9\n1 1 0 9 9\n0 1 0.5 9 9\n$EndNodes\n"
     "$Elements\n2 3 1 3\n0 1 15 1\n1 1\n2 1 2 2\n2 1 2 3\n3 1 3 7\n$EndElements\n";
 
-Triangles triangles(const std::string& text, Units units = Units::unstated) {
-  const Mesh mesh = read_mesh({"in", text}, units);
+Triangles triangles(const std::string& text, const Reading& reading = {}) {
+  const Mesh mesh = read_mesh({"in", text}, reading);
   Triangles result;
   for (std::size_t cell = 0; cell < mesh.cells(); ++cell) {
     result.push_back({mesh.corner(cell, 0), mesh.corner(cell, 1), mesh.corner(cell, 2)});
@@ -93,7 +95,7 @@ TEST(Readers, BathymetrySurvivesASpreadsheet) {
 TEST(Readers, AHeaderChoosesTheColumns) {
   const std::string named =
       "Leg 4\n,\"Depth (m)\",Ship,Northing,Easting\n0,-5,\"Ada, II\",0,0\n1,-6,Bo,0,10\n2,-7,Bo,10,0\n";
-  EXPECT_EQ(triangles(named), triangles("0 0 -5\n10 0 -6\n0 10 -7\n", Units::metres));
+  EXPECT_EQ(triangles(named), triangles("0 0 -5\n10 0 -6\n0 10 -7\n", {metres}));
   EXPECT_THAT(refusal("1 0 0 -5\n2 10 0 -6\n3 0 10 -7\n"),
               HasSubstr("line 1: cannot tell which of 4 columns"));
 }
@@ -117,7 +119,7 @@ TEST(Readers, ARaggedEdgeGivesNoSlivers) {
 TEST(Readers, DegreesAreNeverTakenForMetres) {
   const std::string points = "10 60 -300\n10.02 60 -310\n10 60.01 -320\n";
   EXPECT_THAT(refusal(points), HasSubstr("line 1: x and y could be degrees or metres"));
-  const Triangles projected = triangles(points, Units::degrees);
+  const Triangles projected = triangles(points, {degrees});
   EXPECT_NEAR(projected[0][2][0] - projected[0][1][0], 1112, 1);
   EXPECT_NEAR(projected[0][0][1] - projected[0][1][1], 1112, 1);
   EXPECT_EQ(triangles("lon lat z\n" + points), projected);
@@ -149,10 +151,9 @@ TEST(Readers, DoubtfulFilesAreRefusedByCauseAndLine) {
       {replace_first_copy(grid, "cellsize 1000\n", ""), "no cellsize"},
       {replace_first_copy(grid, "nrows 2", "nrows 90000000"), "limit of 8388608"},
       {replace_first_copy(gmsh2, "3 1 1 0", "3 2 0 0"), "line 14: triangle 1 has zero area"},
-      {replace_first_copy(gmsh2, "1 3 7", "3 1 2"), "line 15: triangle 2 duplicates triangle 1"},
+      {replace_first_copy(replace_first_copy(gmsh2, "7 0 1 0.5", "7 1 0 0"), "1 3 7", "3 1 7"),
+       "line 15: triangle 2 duplicates triangle 1"},
       {replace_first_copy(gmsh2, "1 3 7", "1 3 8"), "line 15: a triangle uses node 8"},
-      {replace_first_copy(gmsh2, "3 2 2 0 1 1 3 7", "3 3 2 0 1 1 2 3 7"),
-       "line 15: the mesh has quadrangles"},
       {replace_first_copy(gmsh2, "$Nodes\n4", "$Nodes\n5"), "line 10: \"$EndNodes\" comes too early"},
       {replace_first_copy(gmsh2, "$Elements\n3", "$Elements\n2"), "line 15: \"$Elements\" does not end"},
       {replace_first_copy(gmsh2, "$Nodes\n4", "$Nodes\n99999999999"),
@@ -160,6 +161,193 @@ TEST(Readers, DoubtfulFilesAreRefusedByCauseAndLine) {
       {replace_first_copy(gmsh4, "4.1", "4"), "line 2: Gmsh format 4 is not supported"},
   };
   for (const auto& [file, message] : cases) EXPECT_THAT(refusal(file), HasSubstr(message)) << file;
+}
+
+// The soundings of `xyz` under a header, with the columns in `order` and x, y and z multiplied by `scales`.
+std::string soundings(std::string header, const std::string& separator, Point scales = {1, 1, 1},
+                      std::array<int, 3> order = {0, 1, 2}) {
+  for (const Point& point : read_mesh({"", xyz}, {}).points) {
+    for (const int axis : order)
+      header += fmt::format("{}{}", axis == order[0] ? "\n" : separator, point[axis] * scales[axis]);
+  }
+  return header;
+}
+
+testing::AssertionResult is_the_bay(const std::string& text, const Reading& reading = {}) {
+  const std::vector<Point> found = read_mesh({"in", text}, reading).points;
+  const std::vector<Point> expected = read_mesh({"", xyz}, {}).points;
+  const auto close = [](const Point& a, const Point& b) {
+    return std::hypot(a[0] - b[0], a[1] - b[1], a[2] - b[2]) < 1e-6;
+  };
+  if (std::ranges::equal(found, expected, close)) return testing::AssertionSuccess();
+  return testing::AssertionFailure() << text << "\ngave " << testing::PrintToString(found);
+}
+
+constexpr double foot = 1 / 0.3048;
+constexpr double us_foot = 3937.0 / 1200;
+
+TEST(Readers, AHeaderIsFoundInEveryLayout) {
+  for (const std::string separator : {" ", "\t", ",", ";"}) {
+    for (const char* header :
+         {"Northing (m)  Easting (m)  Elevation (m)", "North [m] East [m] Height [m above MSL]", "y,x,z",
+          "y\tx\tz", "# Y X Z", "# y_utm; x_utm; z\n# written by hand", "northing,easting,altitude\nm,m,m",
+          "Y X Z\n(m) (m) (m)", "Bay survey\nUTM Northing  UTM Easting  Bed level z\n-----------",
+          "\"POINT_Y\",\"POINT_X\",\"POINT_Z\"", "y x z\n# 5 5 5"}) {
+      EXPECT_TRUE(is_the_bay(soundings(header, separator, {1, 1, 1}, {1, 0, 2})));
+    }
+  }
+  for (const char* header : {"V1,V2,V3", "X1,X2,X3", "field_1,field_2,field_3", "0,1,2"})
+    EXPECT_TRUE(is_the_bay(soundings(header, ",")));
+  EXPECT_EQ(triangles("\"y\" \"x\" \"z\"\n\"1\" 0 0 -5\n\"2\" 0 100 -6\n\"3\" 100 0 -7\n"),
+            triangles("0 0 -5\n100 0 -6\n0 100 -7\n"));
+  EXPECT_EQ(triangles(",0,1,2\n0,0,0,-5\n1,100,0,-6\n2,0,100,-7\n"),
+            triangles("0 0 -5\n100 0 -6\n0 100 -7\n"));
+}
+
+TEST(Readers, UnitsAndSignsAreApplied) {
+  EXPECT_TRUE(is_the_bay(
+      soundings("Easting (ftUS),Northing (ftUS),Elevation (ftUS)", ",", {us_foot, us_foot, us_foot})));
+  EXPECT_TRUE(is_the_bay(
+      soundings("X (US survey feet),Y (US survey feet),Depth (feet)", ",", {us_foot, us_foot, -foot})));
+  EXPECT_TRUE(is_the_bay(soundings("x_km y_km depthFathoms", " ", {1e-3, 1e-3, -1 / 1.8288})));
+  EXPECT_TRUE(is_the_bay(soundings("x;y;z\nm;m;cm", ";", {1, 1, 100})));
+  for (const char* name :
+       {"depth", "Water depth (m below LAT)", "z (positive down)", "SOUNDING", "bathymetry"})
+    EXPECT_TRUE(is_the_bay(soundings(std::string("x,y,") + name, ",", {1, 1, -1})));
+  EXPECT_TRUE(is_the_bay(soundings("x,y,depth", ",")));
+  EXPECT_TRUE(is_the_bay(soundings("Tiefe,Rechts,Hoch", ",", {foot, foot, -1}, {2, 0, 1}),
+                         {*parse_unit("feet"), metres, Vertical::depth, {"rechts", "3", "Tiefe"}}));
+}
+
+TEST(Readers, WhatIsNotUnderstoodIsQuoted) {
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {soundings("x,y,z (Faden)", ","), "\"faden\" in the column \"z (Faden)\" is not understood"},
+      {soundings("x,y,z\nm,m,chains", ","), "\"chains\" in the column"},
+      {soundings("x,y,Tiefe", ","), "\"Tiefe\" is z"},
+      {soundings("Breite Laenge Tiefe", " "), "\"Breite\", \"Laenge\", \"Tiefe\" is x"},
+      {soundings("Latitude N Longitude E Water depth", " "),
+       "line 1: \"Latitude N Longitude E Water depth\" names columns"},
+      {soundings("x (ft),y (m),z (m)", ","), "\"y (m)\" contradicts"},
+      {soundings("x (ft),y (ft),z", ","), "--height-units"},
+      {soundings("# Soundings in fathoms\nx y z", " "), "line 1: \"Soundings in fathoms\" names a unit"},
+      {soundings("# Depths of the bay", " ", {1, 1, -1}), "--vertical"},
+      {"# all in feet\n" + grid, "\"all in feet\" names a unit"},
+      {"x,y,depth\n0,0,5\n100,0,-6\n0,100,-7\n", "1 values are positive and 2 negative"},
+      {soundings("x y z", " ", {1, 1, 10'000}), "beyond any seafloor"},
+  };
+  for (const auto& [file, message] : cases) EXPECT_THAT(refusal(file), HasSubstr(message)) << file;
+}
+
+TEST(Readers, AHeightFarFromAllOthersIsNoPit) {
+  const Triangles holed = triangles(replace_first_copy(xyz, "-7", "NaN"));
+  for (const std::string& clean : {xyz, grid}) {
+    for (const char* marker : {"-9999.9", "-999.25", "-99", "999.999", "1.70141e38", "-88888", "null"})
+      EXPECT_EQ(triangles(replace_first_copy(clean, "-7", marker)), holed) << marker;
+    const std::string pit = replace_first_copy(clean, "-7", "-7777");
+    EXPECT_THAT(refusal(pit), HasSubstr("give --no-data -7777"));
+    EXPECT_EQ(triangles(pit, {.no_data = -7777}), holed);
+    EXPECT_EQ(triangles(pit, {.no_data = NAN}).size(), 4);
+  }
+  EXPECT_EQ(triangles("NODATA_value *\n" + replace_first_copy(grid, "-7", "*")), holed);
+  EXPECT_EQ(triangles("0 0 -950\n900 0 -999.25\n0 900 -1040\n900 900 -990\n").size(), 2);
+}
+
+TEST(Readers, ADecimalMayStartWithItsComma) {
+  EXPECT_EQ(
+      triangles(replace_first_copy(replace_all_copy(grid, ".", ","), "cellsize 1000", "cellsize  ,1E+04")),
+      triangles(grid));
+  EXPECT_EQ(triangles(replace_all_copy(grid, " ", " ,")), triangles(grid));
+  EXPECT_EQ(triangles("0 0 ,5\n100 0 -,5\n0 100 1,25\n"), triangles("0 0 .5\n100 0 -.5\n0 100 1.25\n"));
+}
+
+TEST(Readers, LongitudesMayWrap) {
+  const auto across = [](const char* west, const char* east) {
+    return read_mesh({"", fmt::format("lon lat z\n{0} 5 -30\n{1} 5 -31\n{0} 5.25 -32\n", west, east)}, {})
+        .points;
+  };
+  EXPECT_EQ(across("179.75", "-179.75"), across("9.75", "10.25"));
+  EXPECT_EQ(across("359.75", "0.25"), across("9.75", "10.25"));
+  EXPECT_THAT(refusal("179.9 5 -30\n-179.9 5 -31\n179.9 5.2 -32\n"), HasSubstr("could be degrees"));
+}
+
+TEST(Readers, ARoundedGridOnAnyHeadingKeepsItsCells) {
+  for (int heading = 0; heading < 180; heading += 5) {
+    const double sine = std::sin(heading * std::numbers::pi / 180);
+    const double cosine = std::cos(heading * std::numbers::pi / 180);
+    std::string text;
+    for (int row = 0; row < 9; ++row) {
+      for (int column = 0; column < 12; ++column)
+        text += fmt::format("{:.2f} {:.2f} -20\n", 412000 + 2 * (column * cosine - row * sine),
+                            5310000 + 2 * (column * sine + row * cosine));
+    }
+    EXPECT_EQ(triangles(text).size(), 2 * 8 * 11) << heading;
+  }
+}
+
+TEST(Readers, GmshFacesCountOnceAndQuadranglesSplit) {
+  const Triangles square = triangles(gmsh2);
+  const std::string four = replace_first_copy(gmsh2, "$Elements\n3", "$Elements\n4");
+  EXPECT_EQ(triangles(replace_first_copy(four, "$EndElements", "4 2 2 5 1 3 1 2\n$EndElements")), square);
+  EXPECT_EQ(triangles(replace_first_copy(four, "$EndElements", "4 2 5 0 9 2 1 2 2 3 7\n$EndElements")),
+            square);
+  const std::string quadrangle =
+      gmsh2.substr(0, gmsh2.find("$Elements")) + "$Elements\n1\n1 3 2 0 1 1 2 3 7\n$EndElements\n";
+  EXPECT_EQ(triangles(replace_first_copy(quadrangle, "0.5", "0")),
+            triangles(replace_first_copy(gmsh2, "0.5", "0")));
+  // A dart has only one diagonal inside it.
+  EXPECT_EQ(triangles(replace_first_copy(quadrangle, "7 0 1 0.5", "7 0.8 0.2 0"))[0][2],
+            (Point{0.8, 0.2, 0}));
+  EXPECT_EQ(triangles("$MeshFormat\n2.2 0 8\n$EndMeshFormat\n$ParametricNodes\n4\n1 0 0 0 0 1\n2 1 0 0 1 1 "
+                      "0.5\n3 1 1 0 2 1 9 9\n"
+                      "7 0 1 0.5 3 1\n$EndParametricNodes\n" +
+                      gmsh2.substr(gmsh2.find("$Elements"))),
+            square);
+  const std::string walled =
+      replace_first_copy(replace_first_copy(gmsh4, "$Nodes",
+                                            "$PartitionedEntities\n2\n0\n0 0 1 0\n8 3 1 2 1 2 0 0 0 1 1 1 0 "
+                                            "0\n$EndPartitionedEntities\n$Nodes"),
+                         "$Elements\n2 3 1 3\n", "$Elements\n3 4 1 4\n2 8 2 1\n4 2 3 7\n");
+  EXPECT_EQ(triangles(walled), square);
+}
+
+TEST(Readers, TheAccountSaysWhatWasRead) {
+  const std::string text = replace_first_copy(
+      soundings("N (m) northing,easting,depth", ",", {1, 1, -1}, {1, 0, 2}), ",7", ",9999.9");
+  EXPECT_THAT(
+      read_mesh({"in", text}, {}).account,
+      testing::IsSupersetOf({HasSubstr("x from column 2 \"easting\""), HasSubstr("markers: 9999.9"),
+                             HasSubstr("depths (positive down) in metres"), HasSubstr("1 for no data"),
+                             HasSubstr("3 cells, 2000 m by 1000 m, from z = -10 m to -5.5 m")}));
+}
+
+TEST(Readers, ReceiversFollowTheSurface) {
+  const Mesh bay = read_mesh({"", "lon lat depth_ft\n10 60 300\n10.02 60 310\n10 60.01 320\n"}, {});
+  EXPECT_EQ(read_receivers({"", "10.02 60 310\n"}, bay), std::vector{bay.points[1]});
+  EXPECT_EQ(read_receivers({"", "lat,lon,elevation (m)\n60,10.02,-5\n"}, bay)[0],
+            (Point{bay.points[1][0], bay.points[1][1], -5}));
+  EXPECT_THROW(read_receivers({"", "412000 5310000 -5\n"}, bay), InputError);
+}
+
+TEST(RightHandSides, PartsArePairedAndLabelsSkipped) {
+  for (const char* header : {"Re(p),Im(p)", "p_real,p_imag", "Real part,Imaginary part", "pRe,pIm", "p.r,p.i",
+                             "# re im", "p,Im p", "Realteil;Imaginaerteil"})
+    EXPECT_EQ(sides(std::string(header) + "\n1,2\n3,4\n"), (Values{{1, 2}, {3, 4}})) << header;
+  EXPECT_EQ(sides("Im,Re\n1,2\n3,4\n"), (Values{{2, 1}, {4, 3}}));
+  EXPECT_EQ(sides("re1,re2,im1,im2\n1,2,3,4\n5,6,7,8\n"), (Values{{1, 3}, {5, 7}, {2, 4}, {6, 8}}));
+  for (const char* text :
+       {"\"x\"\n\"1\" 7\n\"2\" 8\n", "\"\",\"x\"\n\"1\",7\n\"2\",8\n", ",0\n0,7\n1,8\n", "0\n7\n8\n",
+        "Cell ID\tp (Pa)\n5\t7\n6\t8\n", "label,p\na,7\nb,8\n", "Unnamed: 0,0\n0,7\n1,8\n"})
+    EXPECT_EQ(sides(text), (Values{7, 8})) << text;
+  EXPECT_EQ(sides(",0,1\n0,7,5\n1,8,6\n"), (Values{7, 8, 5, 6}));
+  EXPECT_EQ(
+      read_right_hand_sides({"", "0,1,2\n1,3,4\n"}, read_gmsh({"", gmsh2}), {"skip", "re", "im"}).values,
+      (Values{{1, 2}, {3, 4}}));
+  EXPECT_THAT(refusal(sides, "0 7.5\n1 8\n2 9\n3 5\n"), HasSubstr("column 1 counts the rows"));
+  EXPECT_THAT(refusal(sides, "amplitude,phase\n1,2\n3,4\n"),
+              HasSubstr("\"phase\" is no real or imaginary part"));
+  EXPECT_THAT(refusal(sides, "x,y,p\n1,2,3\n3,4,5\n"), HasSubstr("--rhs-columns"));
+  EXPECT_THAT(refusal(sides, "real part imaginary part\n1 2\n3 4\n"), HasSubstr("names columns"));
+  EXPECT_THAT(refusal(sides, "imag\n1\n3\n"), HasSubstr("no column is its real part"));
 }
 
 TEST(RightHandSides, TablesGiveColumns) {

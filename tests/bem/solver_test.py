@@ -12,7 +12,7 @@ from xml.etree import ElementTree
 import meshio
 import numpy as np
 
-from reference import corners_of, dense_matrix, loose_triangles, sphere
+from reference import corners_of, dense_matrix, graded_soundings, loose_triangles, sphere, sphere_scatters
 
 PROGRAMS = Path(sys.argv.pop(1)).resolve()
 SOLVER = PROGRAMS / "troth-bem"
@@ -76,7 +76,7 @@ class Accuracy(SolverCase):
                 with self.subTest(wavenumber=wavenumber, tolerance=tolerance):
                     result = self.solve(f"bay.xyz --rhs loads.npy --tolerance {tolerance} {wave} {tuning}")
                     found = np.load(self.folder / "solution.npy")
-                    self.assert_close(found, exact, 10 * tolerance)
+                    self.assert_close(found, exact, tolerance)
                     errors = np.linalg.norm(matrix @ found - loads, axis=0)
                     residual = max(errors / np.linalg.norm(loads, axis=0))
                     self.assertLess(residual, tolerance)
@@ -120,6 +120,91 @@ class Accuracy(SolverCase):
         np.testing.assert_array_equal(sweep[1], self.densities("--seafloor 2000 --frequency 2000"))
 
 
+class Surfaces(SolverCase):
+    """Random surfaces of the kinds whose small residuals hide large errors, by both methods."""
+
+    def check_against_dense(self, arguments: str, wavenumber: float = 0) -> None:
+        wave = f"{AS_WAVENUMBERS} {wavenumber}" if wavenumber else ""
+        exact = None
+        for method in ("--method hlu", "--method patches --patch-size 256"):
+            result = self.solve(f"{arguments} {wave} {method} --leaf-size 32")
+            if exact is None:
+                corners = corners_of(meshio.read(self.folder / "solution.vtu"))
+                loads = -np.exp(-1j * wavenumber * corners[:, :, 2].mean(axis=1)) if wavenumber else 1 + 0 * corners[:, 0, 0]
+                exact = np.linalg.solve(dense_matrix(corners, wavenumber), loads)
+            found = np.load(self.folder / "solution.npy")
+            self.assertLessEqual(float(result["error"]), 1e-4)
+            # The reference's own integrals are good to about 1e-7.
+            self.assert_close(found, exact, max(float(result["error"]), 1e-6))
+            self.assertLess(np.abs(found - exact).max(), 1e-3 * np.median(np.abs(exact)), method)
+
+    def test_graded(self) -> None:
+        for seed in range(4):
+            with self.subTest(seed=seed):
+                np.savetxt(self.folder / "site.xyz", graded_soundings(np.random.default_rng(seed)))
+                self.check_against_dense("site.xyz", 0.002 * (seed % 2))
+
+    def test_thin_cells(self) -> None:
+        for seed in range(2):
+            with self.subTest(seed=seed):
+                random = np.random.default_rng(seed)
+                plan = np.mgrid[0:7, 0:60].reshape(2, -1).T * [random.uniform(10, 30), 1]
+                np.savetxt(self.folder / "lines.xyz", np.c_[plan + 5000, np.sin(plan @ random.uniform(0, 0.1, 2)) - 30])
+                self.check_against_dense("lines.xyz", 0.03 * seed)
+
+    def test_thin_closed_bodies(self) -> None:
+        for seed in range(2):
+            with self.subTest(seed=seed):
+                random = np.random.default_rng(seed)
+                turn, _ = np.linalg.qr(random.normal(size=(3, 3)))
+                axes = [1, random.uniform(0.5, 1), random.uniform(0.02, 0.1)]
+                self.save(loose_triangles(sphere(3).points * axes @ turn))
+                self.check_against_dense("surface.msh", 2 * seed)
+
+    def test_a_sphere_is_solved_rightly_or_its_resonance_is_named(self) -> None:
+        mesh = sphere(3)
+        self.save(mesh)
+        centres = corners_of(mesh).mean(axis=1)
+        random = np.random.default_rng(1)
+        refused = []
+        # The polyhedron is a little smaller than the sphere, so it resonates a little later.
+        for turn in np.r_[2.5, 3.8, random.uniform(3.14, 3.21, 14), random.uniform(4.5, 4.6, 10)]:
+            done = self.run_program(SOLVER, "surface.msh", *AS_WAVENUMBERS.split(), turn)
+            if done.returncode == 0:
+                series = sphere_scatters(centres[:, 2] / np.linalg.norm(centres, axis=1), turn)
+                self.assert_close(np.load(self.folder / "solution.npy"), series, 0.1)
+            else:
+                self.assertRegex(done.stderr, f"at {turn:g} Hz is inaccurate.*resonance")
+                refused.append(turn)
+        self.assertTrue(refused)
+        self.assertFalse({2.5, 3.8} & set(refused))
+
+    def test_the_quadrature_error_is_what_exact_integrals_change(self) -> None:
+        mesh = sphere(3)
+        self.save(mesh)
+        result = self.solve("surface.msh")
+        exact = np.linalg.solve(dense_matrix(corners_of(mesh), reach=np.inf, nodes=20).real, np.ones(512))
+        change = np.linalg.norm(np.load(self.folder / "solution.npy") - exact) / np.linalg.norm(exact)
+        self.assertAlmostEqual(float(result["quadrature_error"]) / change, 1, delta=0.3)
+
+    def test_patches_give_way_to_the_hlu_where_they_do_not_converge(self) -> None:
+        self.assertEqual(self.solve("--seafloor 5000 --method patches --patch-size 1024")["method"], "patches")
+        self.save(sphere(4))
+        job = f"surface.msh {AS_WAVENUMBERS} 12.1 --max-quadrature-error 1"
+        self.assertEqual(self.solve(f"{job} --method patches --patch-size 256"), self.solve(job))
+
+    def test_receivers_get_the_field(self) -> None:
+        self.save(sphere(4))
+        points = np.array([[0, 0, 0], [0.3, 0.2, -0.5], [0, 3, 4], [20, 0, 0], [0, 0, 1.001]])
+        np.savetxt(self.folder / "points.csv", points, delimiter=",", header="x,y,z")
+        self.solve("surface.msh --receivers points.csv")
+        np.testing.assert_allclose(np.load(self.folder / "field.npy"), [1, 1, 0.2, 0.05, 0.999], rtol=0.01)
+        # Inside, the scattered wave cancels the falling one.
+        self.solve(f"surface.msh --receivers points.csv {AS_WAVENUMBERS} 1,2")
+        inside = -np.exp(-1j * np.outer([1, 2], points[:2, 2]))
+        np.testing.assert_allclose(np.load(self.folder / "field.npy")[:, :2], inside, rtol=0.01)
+
+
 class Refusals(SolverCase):
     def test_a_singular_system_is_an_error(self) -> None:
         mesh = sphere(3)
@@ -128,6 +213,20 @@ class Refusals(SolverCase):
             self.save(loose_triangles(points))
             np.save(self.folder / "loads.npy", np.random.default_rng(1).normal(size=len(points) // 3))
             self.assert_refused("surface.msh --rhs loads.npy", "singular")
+
+    def test_long_thin_cells_are_too_coarse(self) -> None:
+        plan = np.mgrid[0:4, 0:20].reshape(2, -1).T * [60, 2]
+        np.savetxt(self.folder / "lines.xyz", np.c_[plan + 5000, -40 + 0 * plan[:, 0]])
+        self.assert_refused("lines.xyz --frequency 50", "too coarse for 50 Hz")
+
+    def test_an_input_error_ends_with_its_cause(self) -> None:
+        (self.folder / "bay.xyz").write_text("0 0 -5\n100 0 -6\n0 100 deep\n")
+        self.assertRegex(self.run_program(SOLVER, "bay.xyz").stderr, 'bay.xyz, line 3: "deep" .* separators\n$')
+
+    def test_a_processor_without_avx2_gets_a_message(self) -> None:
+        done = self.run_program("qemu-x86_64", "-cpu", "Nehalem", SOLVER, "--seafloor", 10)
+        self.assertEqual(done.returncode, 1)
+        self.assertIn("AVX2", done.stderr)
 
     def test_limits_and_wrong_input_are_named(self) -> None:
         self.assert_refused("--seafloor 9000000", "8388608")
@@ -152,6 +251,15 @@ class Files(SolverCase):
         np.savetxt(self.folder / "loads.csv", loads, delimiter=",")
         digests.add(self.solve("surface.msh --rhs loads.csv")["digest"])
         self.assertEqual(len(digests), 1)
+
+    def test_meshio_reads_every_field_of_a_sweep(self) -> None:
+        # meshio's own offsets, in base 64, meet those of the file at some sizes and not at others.
+        for columns, rows in ((11, 9), (4, 4), (7, 3), (13, 10)):
+            header = f"ncols {columns}\nnrows {rows}\nxllcorner 5000\nyllcorner 5000\ncellsize 5"
+            np.savetxt(self.folder / "bay.asc", np.full((rows, columns), -30), header=header, comments="")
+            densities = self.densities("bay.asc --frequencies 10:40:8")
+            found = [field for (field,) in meshio.read(self.folder / "solution.vtu").cell_data.values()]
+            np.testing.assert_array_equal(found, [part for row in densities for part in (row.real, row.imag)])
 
     def test_the_picture_covers_the_matrix_once(self) -> None:
         self.solve("--seafloor 20000")
@@ -184,6 +292,7 @@ class Files(SolverCase):
 
 class Reproducibility(SolverCase):
     JOBS = ("--seafloor 6000 --max-rank 7 --panel-size 256",
+            "--seafloor 5000 --method patches --patch-size 1024",
             "--seafloor 1500 --frequencies 2000,5000 --tolerance 1e-6")
 
     def test_the_result_is_the_same_on_every_cluster(self) -> None:

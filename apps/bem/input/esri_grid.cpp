@@ -4,15 +4,16 @@
 #include <cmath>
 #include <limits>
 #include <map>
+#include <utility>
 
-#include "bem/input/read_mesh.hpp"
+#include "bem/input/bathymetry.hpp"
 
 namespace bem {
 namespace {
 
-constexpr std::array<std::string_view, 12> keywords{"ncols",     "nrows",     "xllcorner", "yllcorner",
-                                                    "xllcenter", "yllcenter", "xllcentre", "yllcentre",
-                                                    "cellsize",  "dx",        "dy",        "nodata_value"};
+constexpr std::array<std::string_view, 13> keywords{
+    "ncols",     "nrows",    "xllcorner", "yllcorner", "xllcenter",    "yllcenter",  "xllcentre",
+    "yllcentre", "cellsize", "dx",        "dy",        "nodata_value", "nodatavalue"};
 constexpr std::string_view after_keyword = " \t,;=:\"";
 
 std::string keyword_of(std::string_view line) {
@@ -29,15 +30,23 @@ char separator_of(std::string_view line) {
 
 class GridReader {
  public:
-  explicit GridReader(const Source& source) : source_(source), lines_(source), numbers_(source) {}
+  GridReader(const Source& source, const Reading& reading)
+      : source_(source),
+        lines_(source),
+        numbers_(source),
+        bathymetry_(source, reading),
+        marker_is_given_(reading.no_data) {}
 
-  Mesh read(Units units) {
+  Mesh read() {
     read_header();
     read_heights();
-    convert_to_metres(source_, first_header_line_, units, mesh_.points);
+    mesh_.account = {fmt::format("an ESRI grid of {} by {}", columns_, rows_)};
+    bathymetry_.convert(mesh_, first_header_line_, point_lines_);
     for (std::size_t row = 0; row + 1 < rows_; ++row) {
       for (std::size_t column = 0; column + 1 < columns_; ++column) add_square(row, column);
     }
+    mesh_.account.push_back(
+        fmt::format("cells left out: {} for no data", 2 * (rows_ - 1) * (columns_ - 1) - mesh_.cells()));
     check_triangles(source_, mesh_, triangle_lines_);
     return std::move(mesh_);
   }
@@ -55,8 +64,17 @@ class GridReader {
     }
     std::string keyword = keyword_of(line);
     line.remove_prefix(line.find_first_not_of(after_keyword) + keyword.size());
-    line.remove_prefix(std::min(line.find_first_not_of(after_keyword), line.size()));
+    const std::size_t start = std::min(line.find_first_not_of(after_keyword), line.size());
+    // Fortran writes 0,25 as ",25". The counts show whether commas are separators instead.
+    const bool comma = start > 0 && line[start - 1] == ',';
+    if (keyword == "ncols" || keyword == "nrows") commas_separate_ = comma;
+    const bool quoted = start > 1 && line[start - 2] == '"';
+    line.remove_prefix(comma && (quoted || (!commas_separate_ && separator_ != ',')) ? start - 1 : start);
     line = line.substr(0, line.find_last_not_of(after_keyword) + 1);
+    if (keyword.starts_with("nodata")) {
+      keyword = "nodata_value";
+      if (!Numbers::resembles(line)) no_data_word_ = lower_case(std::exchange(line, "nan"));
+    }
     if (keyword.ends_with("centre")) keyword.replace(3, 6, "center");
     if (!header_.emplace(keyword, Entry{numbers_.parse(line, lines_.number()), lines_.number()}).second) {
       source_.fail(lines_.number(), "the header gives {} twice", keyword);
@@ -89,12 +107,14 @@ class GridReader {
   }
 
   void read_header() {
-    for (Lines ahead = lines_; const auto line = ahead.next();) {
+    std::vector<Line> titles;
+    for (Lines ahead = lines_; const auto line = ahead.next(&titles);) {
       const bool is_entry = is_esri_header(*line);
       if (!is_entry && !header_.empty() && !keyword_of(*line).empty()) break;
       lines_ = ahead;
-      if (is_entry) read_entry(*line);
+      is_entry ? read_entry(*line) : titles.push_back({std::string(*line), lines_.number()});
     }
+    bathymetry_.check_titles(titles);
     if (2 * (count("ncols") - 1) * (count("nrows") - 1) > max_unknowns) {
       source_.fail(first_header_line_,
                    "a grid of {} by {} gives more triangles than the limit of {}; crop or coarsen it",
@@ -105,8 +125,10 @@ class GridReader {
   }
 
   void read_heights() {
-    // The format's default. Some writers round the marker to single precision in one place only.
-    const double no_data = header_.contains("nodata_value") ? entry("nodata_value").value : -9999;
+    // Some writers round the marker to single precision in one place only.
+    constexpr double nothing = std::numeric_limits<double>::quiet_NaN();
+    const double no_data =
+        header_.contains("nodata_value") && !marker_is_given_ ? entry("nodata_value").value : nothing;
     const double west = first_centre("x");
     const double south = first_centre("y");
     const double step_x = step("x");
@@ -121,9 +143,11 @@ class GridReader {
         const std::size_t column = mesh_.points.size() % columns_;
         if (row == rows_)
           source_.fail(lines_.number(), "more than the header's {} by {} heights", columns_, rows_);
-        double height = field.empty() ? no_data : numbers_.parse(field, lines_.number());
-        if (std::abs(height - no_data) <= 1e-6 * std::abs(no_data))
-          height = std::numeric_limits<double>::quiet_NaN();
+        const bool is_word =
+            means_no_data(field) || (!no_data_word_.empty() && lower_case(field) == no_data_word_);
+        double height = is_word ? nothing : numbers_.parse(field, lines_.number());
+        if (std::isfinite(no_data) && std::abs(height - no_data) <= 1e-6 * std::abs(no_data))
+          height = nothing;
         mesh_.points.push_back({west + static_cast<double>(column) * step_x,
                                 south + static_cast<double>(rows_ - 1 - row) * step_y, height});
         point_lines_.push_back(static_cast<std::uint32_t>(lines_.number()));
@@ -139,8 +163,8 @@ class GridReader {
 
   void choose_separator(std::string_view line) {
     line = trim(line);
-    const bool listed =
-        line.find(", ") != std::string_view::npos || line.find_first_of(" \t") == std::string_view::npos;
+    const bool listed = commas_separate_ || line.find(", ") != std::string_view::npos ||
+                        line.find_first_of(" \t") == std::string_view::npos;
     if (line.find(';') != std::string_view::npos) {
       separator_ = ';';
     } else if (listed && std::ranges::count(line, ',') + 1 >= static_cast<std::ptrdiff_t>(columns_)) {
@@ -180,6 +204,10 @@ class GridReader {
   Source source_;
   Lines lines_;
   Numbers numbers_;
+  Bathymetry bathymetry_;
+  bool marker_is_given_;
+  std::string no_data_word_;
+  bool commas_separate_ = false;
   std::map<std::string, Entry> header_;
   std::size_t first_header_line_ = 0;
   char separator_ = ' ';
@@ -194,13 +222,15 @@ class GridReader {
 }  // namespace
 
 bool is_esri_header(std::string_view line) {
-  return std::ranges::find(keywords, keyword_of(line)) != keywords.end() &&
-         line.find_first_of("0123456789nN", line.find_first_of(after_keyword)) != std::string_view::npos;
+  const std::string keyword = keyword_of(line);
+  return std::ranges::find(keywords, keyword) != keywords.end() &&
+         (keyword.starts_with("nodata") ||
+          line.find_first_of("0123456789", line.find_first_of(after_keyword)) != std::string_view::npos);
 }
 
-Mesh read_esri_grid(const Source& source, Units units) {
+Mesh read_esri_grid(const Source& source, const Reading& reading) {
   require_text(source);
-  return GridReader(source).read(units);
+  return GridReader(source, reading).read();
 }
 
 }  // namespace bem

@@ -1,5 +1,8 @@
-// Gmsh's formats 2.2 and 4.1, as text or little-endian binary. Triangles are kept in the order of the file.
+// Gmsh's formats 2.2 and 4.1, as text or little-endian binary. Triangles are kept in the order of the file,
+// and a quadrangle becomes two.
+#include <Eigen/Geometry>
 #include <algorithm>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <cmath>
 #include <cstring>
 #include <unordered_map>
@@ -21,6 +24,8 @@ constexpr std::array<ElementKind, 20> element_kinds{
 constexpr std::size_t linear_triangle = 2;
 constexpr std::size_t quadratic_triangle = 9;
 
+using Face = std::array<std::uint32_t, 4>;
+
 class GmshReader {
  public:
   explicit GmshReader(const Source& source) : source_(source), lines_(source) {}
@@ -31,7 +36,11 @@ class GmshReader {
       if (section == "$meshformat") {
         read_format();
       } else if (section == "$nodes") {
-        version_ == 2 ? read_nodes_2() : read_nodes_4();
+        version_ == 2 ? read_nodes_2(false) : read_nodes_4();
+      } else if (section == "$parametricnodes") {
+        read_nodes_2(true);
+      } else if (section == "$partitionedentities") {
+        read_partitions();
       } else if (section == "$elements") {
         version_ == 2 ? read_elements_2() : read_elements_4();
       } else {
@@ -44,6 +53,9 @@ class GmshReader {
       }
     }
     if (mesh_.corners.empty()) source_.fail(0, "the mesh has no triangles; mesh the surface with `gmsh -2`");
+    mesh_.account = {fmt::format("a Gmsh mesh with {} nodes", mesh_.points.size()),
+                     fmt::format("faces left out: {} repeated, {} between partitions; quadrangles split: {}",
+                                 repeated_, walls_, quadrangles_)};
     check_triangles(source_, mesh_, triangle_lines_);
     return std::move(mesh_);
   }
@@ -118,18 +130,45 @@ class GmshReader {
     if (!index_of_.emplace(node, index_of_.size()).second) fail("node {} is defined twice", node);
   }
 
-  void read_point(std::size_t parameters) {
-    mesh_.points.push_back({number<double>(), number<double>(), number<double>()});
+  void read_point() { mesh_.points.push_back({number<double>(), number<double>(), number<double>()}); }
+
+  void end_point(std::size_t parameters) {
     for (; parameters > 0; --parameters) number<double>();
     end_record();
   }
 
-  void read_nodes_2() {
+  // A parametric node goes on with its entity's dimension and tag, and its place on a curve or a surface.
+  void read_nodes_2(bool parametric) {
     const std::size_t count = whole(text_number());
     limit_nodes(count);
     for (std::size_t node = 0; node < count; ++node) {
       add_tag(tag());
-      read_point(0);
+      read_point();
+      const std::size_t dimension = parametric ? small() : 0;
+      if (parametric) number<std::int32_t>();
+      end_point(dimension % 3);
+    }
+  }
+
+  void skip_tags() {
+    for (std::size_t count = large(); count > 0; --count) number<std::int32_t>();
+  }
+
+  // Partitioning adds a surface wherever two parts of a volume meet. Its parent is the volume.
+  void read_partitions() {
+    large();
+    for (std::size_t ghosts = 2 * large(); ghosts > 0; --ghosts) number<std::int32_t>();
+    const std::array counts{large(), large(), large(), large()};
+    for (std::size_t dimension = 0; dimension < counts.size(); ++dimension) {
+      for (std::size_t left = counts[dimension]; left > 0; --left) {
+        const double entity = number<std::int32_t>();
+        if (small() == 3 && dimension == 2) wall_entities_.insert(entity);
+        number<std::int32_t>();
+        skip_tags();
+        for (int bounds = dimension == 0 ? 3 : 6; bounds > 0; --bounds) number<double>();
+        skip_tags();
+        if (dimension != 0) skip_tags();
+      }
     }
   }
 
@@ -148,28 +187,61 @@ class GmshReader {
       const std::size_t count = large();
       limit_nodes(count);
       for (std::size_t node = 0; node < count; ++node) add_tag(tag());
-      for (std::size_t node = 0; node < count; ++node) read_point(parametric ? dimension : 0);
+      for (std::size_t node = 0; node < count; ++node) {
+        read_point();
+        end_point(parametric ? dimension : 0);
+      }
     }
   }
 
-  void read_element_nodes(std::size_t type) {
+  void add_triangle(std::uint32_t a, std::uint32_t b, std::uint32_t c) {
+    mesh_.corners.insert(mesh_.corners.end(), {a, b, c});
+    triangle_lines_.push_back(static_cast<std::uint32_t>(line()));
+    if (mesh_.cells() > max_unknowns) fail("the mesh has more triangles than the limit of {}", max_unknowns);
+  }
+
+  // Along the diagonal whose smaller half is larger, which in a dart is the one that lies inside.
+  void add_quadrangle(Face face) {
+    const auto at = [&](std::size_t corner) {
+      return Eigen::Vector3d(mesh_.points[face[corner % 4]].data());
+    };
+    const Eigen::Vector3d normal = (at(2) - at(0)).cross(at(3) - at(1));
+    const auto half = [&](std::size_t tip) {
+      return (at(tip + 1) - at(tip)).cross(at(tip + 3) - at(tip)).dot(normal);
+    };
+    if (std::min(half(0), half(2)) > 1.001 * std::min(half(1), half(3)))
+      std::ranges::rotate(face, face.begin() + 1);
+    add_triangle(face[0], face[1], face[2]);
+    add_triangle(face[0], face[2], face[3]);
+    ++quadrangles_;
+  }
+
+  void read_element_nodes(std::size_t type, bool is_wall) {
     if (type == 0 || type >= element_kinds.size()) {
       fail("element type {} is not supported; mesh with `gmsh -2 -order 1`", type);
     }
     const bool triangle = type == linear_triangle || type == quadratic_triangle;
-    if (!triangle && element_kinds[type].dimension == 2) {
-      fail("the mesh has quadrangles; mesh it with triangles only, without Recombine");
-    }
+    const std::size_t corners = element_kinds[type].dimension != 2 ? 0 : triangle ? 3 : 4;
+    Face face{UINT32_MAX, UINT32_MAX, UINT32_MAX, UINT32_MAX};
     for (std::size_t corner = 0; corner < element_kinds[type].nodes; ++corner) {
       const std::size_t node = tag();
-      if (!triangle || corner >= 3) continue;
+      if (corner >= corners) continue;
       const auto found = index_of_.find(node);
-      if (found == index_of_.end()) fail("a triangle uses node {}, which is not defined", node);
-      mesh_.corners.push_back(found->second);
+      if (found == index_of_.end())
+        fail("a {} uses node {}, which is not defined", triangle ? "triangle" : "quadrangle", node);
+      face[corner] = found->second;
     }
     end_record();
-    if (triangle) triangle_lines_.push_back(static_cast<std::uint32_t>(line()));
-    if (mesh_.cells() > max_unknowns) fail("the mesh has more triangles than the limit of {}", max_unknowns);
+    if (corners == 0) return;
+    Face sorted = face;
+    std::ranges::sort(sorted);
+    if (is_wall) {
+      ++walls_;
+    } else if (!faces_.insert(sorted).second) {
+      ++repeated_;  // Format 2.2 has a face once for each physical group.
+    } else {
+      triangle ? add_triangle(face[0], face[1], face[2]) : add_quadrangle(face);
+    }
   }
 
   // A binary file gives the type and the number of labels once for a run of elements, a text file each time.
@@ -190,15 +262,18 @@ class GmshReader {
         type = small();
         labels = small();
       }
-      for (std::size_t label = 0; label < labels; ++label) number<std::int32_t>();
-      read_element_nodes(type);
+      // The labels from the fourth on are partitions, negative for those that hold only a ghost.
+      std::size_t owners = 0;
+      for (std::size_t label = 0; label < labels; ++label)
+        owners += number<std::int32_t>() > 0 && label >= 3 ? 1 : 0;
+      read_element_nodes(type, owners > 1);
     }
   }
 
   void read_elements_4() {
     for (std::size_t blocks = read_block_count(); blocks > 0; --blocks) {
       small();
-      number<std::int32_t>();
+      const bool is_wall = wall_entities_.contains(number<std::int32_t>());
       const std::size_t type = small();
       const std::size_t count = large();
       if (type == linear_triangle && count > max_unknowns) {
@@ -206,7 +281,7 @@ class GmshReader {
       }
       for (std::size_t element = 0; element < count; ++element) {
         tag();
-        read_element_nodes(type);
+        read_element_nodes(type, is_wall);
       }
     }
   }
@@ -218,6 +293,11 @@ class GmshReader {
   int version_ = 2;
   bool binary_ = false;
   std::unordered_map<std::size_t, std::uint32_t> index_of_;
+  boost::unordered_flat_set<double> wall_entities_;
+  boost::unordered_flat_set<Face> faces_;
+  std::size_t walls_ = 0;
+  std::size_t repeated_ = 0;
+  std::size_t quadrangles_ = 0;
   Mesh mesh_;
   std::vector<std::uint32_t> triangle_lines_;
 };

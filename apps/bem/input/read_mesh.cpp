@@ -3,17 +3,10 @@
 #include <Eigen/Geometry>
 #include <algorithm>
 #include <cmath>
-#include <numbers>
-
-#include "bem/numerics/elementary.hpp"
 
 namespace bem {
 namespace {
 
-constexpr double earth_radius = 6'371'008.8;
-constexpr double radians_per_degree = std::numbers::pi / 180;
-// A flat map of a wider area misplaces its corners by more than a few percent.
-constexpr double widest_degrees = 10;
 constexpr double largest_coordinate = 1e12;
 
 Eigen::Vector3d to_vector(const Point& point) { return {point[0], point[1], point[2]}; }
@@ -33,54 +26,45 @@ void check_shape(const Source& source, const Mesh& mesh, std::size_t triangle, s
   }
 }
 
-}  // namespace
+Mesh read_scaled_gmsh(const Source& source, const Reading& reading) {
+  if (reading.units.is_degrees() || reading.height_units.stated() || reading.vertical != Vertical::unstated ||
+      !reading.columns.empty() || reading.no_data) {
+    source.fail(
+        0,
+        "a Gmsh mesh takes only a length for --units; the other ways to read a file are for grids and XYZ");
+  }
+  Mesh mesh = read_gmsh(source);
+  const Unit& unit = reading.units.stated() ? reading.units : metres;
+  for (Point& point : mesh.points) {
+    for (double& coordinate : point) coordinate *= unit.metres;
+  }
+  mesh.frame = {unit.metres, unit.metres};
+  mesh.account.push_back("coordinates in " + unit.name);
+  return mesh;
+}
 
-Mesh read_mesh(const Source& source, Units units) {
+Mesh read_any(const Source& source, const Reading& reading) {
   Lines lines(source);
   // A few title lines may come first.
   for (int count = 0; count < 10; ++count) {
     const auto line = lines.next();
     if (!line) break;
-    if (is_esri_header(*line)) return read_esri_grid(source, units);
-    if (lower_case(trim(*line)) != "$meshformat") continue;
-    if (units == Units::degrees)
-      source.fail(0, "--units degrees is for grids and XYZ; a Gmsh mesh is in metres");
-    return read_gmsh(source);
+    if (is_esri_header(*line)) return read_esri_grid(source, reading);
+    if (lower_case(trim(*line)) == "$meshformat") return read_scaled_gmsh(source, reading);
   }
-  return read_xyz(source, units);
+  return read_xyz(source, reading);
 }
 
-void convert_to_metres(const Source& source, std::size_t line, Units units, std::vector<Point>& points) {
-  if (units == Units::metres) return;
-  Eigen::AlignedBox2d plan;
-  double deepest = 0;
-  for (const Point& point : points) {
-    plan.extend(Eigen::Vector2d(point[0], point[1]));
-    if (!std::isnan(point[2])) deepest = std::max(deepest, std::abs(point[2]));
-  }
-  const bool on_globe =
-      Eigen::AlignedBox2d(Eigen::Vector2d(-180, -90), Eigen::Vector2d(360, 90)).contains(plan);
-  const double width = plan.sizes().maxCoeff();
-  if (units == Units::unstated) {
-    if (on_globe && deepest > width / 2) {
-      source.fail(line,
-                  "x and y could be degrees or metres: they span {:g} while heights reach {:g}; say which "
-                  "with --units degrees or --units metres",
-                  width, deepest);
-    }
-    return;
-  }
-  if (!on_globe) source.fail(line, "x and y are outside the range of longitude and latitude");
-  if (width > widest_degrees) {
-    source.fail(line, "the area spans {:g} degrees and the limit is {:g}; project it to metres first", width,
-                widest_degrees);
-  }
-  const Eigen::Vector2d middle = plan.center();
-  for (Point& point : points) {
-    const double shrink = sine_cosine(point[1] * radians_per_degree).cosine;
-    point[0] = (point[0] - middle.x()) * radians_per_degree * earth_radius * shrink;
-    point[1] = (point[1] - middle.y()) * radians_per_degree * earth_radius;
-  }
+}  // namespace
+
+Mesh read_mesh(const Source& source, const Reading& reading) {
+  Mesh mesh = read_any(source, reading);
+  Eigen::AlignedBox3d box;
+  for (const std::uint32_t corner : mesh.corners) box.extend(to_vector(mesh.points[corner]));
+  mesh.account.front() = fmt::format("{}: {}", source.name, mesh.account.front());
+  mesh.account.push_back(fmt::format("{} cells, {:g} m by {:g} m, from z = {:g} m to {:g} m", mesh.cells(),
+                                     box.sizes().x(), box.sizes().y(), box.min().z(), box.max().z()));
+  return mesh;
 }
 
 void check_triangles(const Source& source, const Mesh& mesh, const std::vector<std::uint32_t>& lines) {
@@ -101,8 +85,7 @@ void check_triangles(const Source& source, const Mesh& mesh, const std::vector<s
   std::sort(sums.begin(), sums.end());
   const auto twin = std::ranges::adjacent_find(sums, {}, &std::pair<Point, std::size_t>::first);
   if (twin != sums.end()) {
-    source.fail(line_of(twin[1].second),
-                "triangle {} duplicates triangle {}; is its surface in two physical groups?",
+    source.fail(line_of(twin[1].second), "triangle {} duplicates triangle {}; merge the nodes that coincide",
                 twin[1].second + 1, twin[0].second + 1);
   }
 }

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "bem/input/table.hpp"
+#include "bem/input/load_columns.hpp"
 
 namespace bem {
 namespace {
@@ -27,18 +27,30 @@ std::optional<Complex> parse_complex(std::string_view text) {
 
 bool is_value(std::string_view text) { return Numbers::resembles(text) || parse_complex(text); }
 
-// A table saved with its row numbers, as pandas and R do, has no name for that column.
-bool is_row_label(const std::string& name) {
-  return name.empty() || name == "index" || name == "id" || name == "unnamed: 0";
+// Row numbers that have no name would pass for a right-hand side.
+void refuse_row_numbers(const Source& source, const Table& table, const Columns& columns,
+                        std::size_t first_column) {
+  if (columns.count < 2 || columns.rows < 3 || first_column != 0) return;
+  const Complex first = columns.values[0];
+  for (std::size_t row = 0; row < columns.rows; ++row) {
+    if (columns.values[row] != first + static_cast<double>(row) || (first != 0.0 && first != 1.0)) return;
+  }
+  source.fail(table.header_line(),
+              "column 1 counts the rows, so it may be an index and no right-hand side; name it \"index\" in "
+              "a header, or say what each column is with --rhs-columns");
 }
 
-bool is_imaginary_part(const std::string& name) {
-  return name == "im" || name.starts_with("imag") || name.starts_with("im_") || name.ends_with("_im") ||
-         name.ends_with("_imag");
+void drop_first_row(Columns& columns) {
+  for (std::size_t column = columns.count; column-- > 0;)
+    columns.values.erase(columns.values.begin() + static_cast<std::ptrdiff_t>(column * columns.rows));
+  --columns.rows;
 }
 
 Columns mean_of_corners(const Columns& at_points, const Mesh& mesh) {
-  Columns at_cells{.rows = mesh.cells(), .count = at_points.count, .is_complex = at_points.is_complex};
+  Columns at_cells{.rows = mesh.cells(),
+                   .count = at_points.count,
+                   .is_complex = at_points.is_complex,
+                   .account = at_points.account};
   at_cells.values.resize(at_cells.rows * at_cells.count);
   for (std::size_t column = 0; column < at_cells.count; ++column) {
     for (std::size_t corner = 0; corner < mesh.corners.size(); ++corner) {
@@ -52,14 +64,19 @@ Columns mean_of_corners(const Columns& at_points, const Mesh& mesh) {
 
 }  // namespace
 
-Columns read_csv(const Source& source) {
-  Table table(source, 1, is_value);
-  const std::vector<std::string>& names = table.names();
-  const std::size_t first = names.size() > 1 && is_row_label(names.front()) ? 1 : 0;
-  Columns result;
+Columns read_csv(const Source& source, const std::vector<std::string>& roles) {
+  Table table(source, 1, names_a_role, is_value);
+  const std::vector<LoadColumns> loads = find_loads(source, table, roles);
+  Columns result{.count = loads.size(),
+                 .account = " from column",
+                 .may_start_with_names = table.may_start_with_column_numbers()};
+  for (const LoadColumns& load : loads) {
+    result.account +=
+        fmt::format(" {}{}", load.real + 1, load.imaginary ? fmt::format("+{}i", *load.imaginary + 1) : "");
+  }
   std::vector<Complex> by_rows;
   // A single column with decimal commas looks just like two columns of whole numbers.
-  bool ambiguous = table.separator() == ',' && table.columns() == 2 && names.empty();
+  bool ambiguous = table.separator() == ',' && table.columns() == 2 && table.names().empty() && roles.empty();
   std::string first_row;
   const std::size_t first_line = table.line() + 1;
   while (table.next_row()) {
@@ -68,15 +85,18 @@ Columns read_csv(const Source& source) {
       ambiguous = Numbers::resembles(row);
       if (first_row.empty()) first_row = row;
     }
-    for (std::size_t column = first; column < table.columns(); ++column) {
+    const auto value_in = [&](std::size_t column) {
       const auto written_complex = parse_complex(table.field(column));
       const Complex value = written_complex ? *written_complex : table.number(column);
-      if (!std::isfinite(value.real() + value.imag())) {
+      if (!std::isfinite(value.real() + value.imag()))
         source.fail(table.line(), "column {} is empty or not finite", column + 1);
-      }
-      const bool imaginary = column > first && !names.empty() && is_imaginary_part(names[column]);
-      result.is_complex = result.is_complex || imaginary || written_complex;
-      imaginary ? by_rows.back().imag(value.real()) : by_rows.push_back(value);
+      result.is_complex = result.is_complex || written_complex;
+      return value;
+    };
+    for (const LoadColumns& load : loads) {
+      by_rows.push_back(value_in(load.real));
+      if (load.imaginary) by_rows.back() += Complex(0, 1) * value_in(*load.imaginary);
+      result.is_complex = result.is_complex || load.imaginary;
     }
     ++result.rows;
     if (by_rows.size() > max_solution_values) {
@@ -88,19 +108,20 @@ Columns read_csv(const Source& source) {
                 "{} could be one number or two; use decimal points, or name both columns in a header",
                 quote(first_row));
   }
-  result.count = by_rows.size() / result.rows;
   result.values.resize(by_rows.size());
   for (std::size_t index = 0; index < by_rows.size(); ++index) {
     result.values[index % result.count * result.rows + index / result.count] = by_rows[index];
   }
+  if (roles.empty()) refuse_row_numbers(source, table, result, loads.front().real);
   return result;
 }
 
-Columns read_right_hand_sides(const Source& source, const Mesh& mesh) {
-  Columns columns = source.bytes.starts_with("\x93NUMPY") ? read_npy(source) : read_csv(source);
+Columns read_right_hand_sides(const Source& source, const Mesh& mesh, const std::vector<std::string>& roles) {
+  Columns columns = source.bytes.starts_with("\x93NUMPY") ? read_npy(source) : read_csv(source, roles);
   const auto fits = [&](std::size_t length) {
     return length == mesh.cells() || length == mesh.points.size();
   };
+  if (columns.may_start_with_names && !fits(columns.rows) && fits(columns.rows - 1)) drop_first_row(columns);
   if (!fits(columns.rows)) {
     source.fail(0,
                 "wrong length: {} rows, but the surface has {} cells and {} points; give one row for each of "
@@ -111,6 +132,10 @@ Columns read_right_hand_sides(const Source& source, const Mesh& mesh) {
     source.fail(0, "{} right-hand sides of {} cells pass the limit of {} values", columns.count, mesh.cells(),
                 max_solution_values);
   }
+  columns.account =
+      fmt::format("{}: {} {} right-hand side{}{}, with a row for each {}", source.name, columns.count,
+                  columns.is_complex ? "complex" : "real", columns.count == 1 ? "" : "s", columns.account,
+                  columns.rows == mesh.cells() ? "cell" : "point");
   if (columns.rows != mesh.cells()) columns = mean_of_corners(columns, mesh);
   const auto bad =
       std::ranges::find_if(columns.values, [](Complex v) { return !std::isfinite(v.real() + v.imag()); });

@@ -15,13 +15,17 @@ struct Columns {
   std::size_t count = 0;
   bool is_complex = false;
   std::vector<std::complex<double>> values;
+  std::string account;                // What was read, for the user to check.
+  bool may_start_with_names = false;  // The first row is 0, 1, 2 and so on.
 };
 
 Columns read_npy(const Source& source);
-Columns read_csv(const Source& source);
+// `roles` are as for find_loads().
+Columns read_csv(const Source& source, const std::vector<std::string>& roles);
 
 // Reads either format and gives one row a cell. The file has one row for each cell, or one for each point,
 // in which case a cell takes the mean of its corners.
-Columns read_right_hand_sides(const Source& source, const Mesh& mesh);
+Columns read_right_hand_sides(const Source& source, const Mesh& mesh,
+                              const std::vector<std::string>& roles = {});
 
 }  // namespace bem

@@ -45,7 +45,7 @@ Lines::Lines(const Source& source) : rest_(source.bytes) {
   if (rest_.starts_with("\xEF\xBB\xBF")) rest_.remove_prefix(3);
 }
 
-std::optional<std::string_view> Lines::next() {
+std::optional<std::string_view> Lines::next(std::vector<Line>* comments) {
   while (!rest_.empty()) {
     const auto* const end = std::ranges::find_if(rest_, [](char c) { return c == '\n' || c == '\r'; });
     std::string_view line(rest_.begin(), end);
@@ -55,7 +55,9 @@ std::optional<std::string_view> Lines::next() {
     const std::string_view content = trim(line);
     if (content.empty()) continue;
     if (is_comment(content)) {
-      comment_ = content.substr(1);
+      const std::string_view text =
+          content.substr(std::min(content.find_first_not_of("#% "), content.size()));
+      if (comments != nullptr && !text.empty()) comments->push_back({std::string(text), number_, true});
       continue;
     }
     // Tabs stay, because each one ends a field.
@@ -114,6 +116,14 @@ void split(std::string_view line, char separator, std::vector<std::string_view>&
     }
     fields.push_back(field);
   }
+}
+
+bool means_no_data(std::string_view field) {
+  if (field.empty()) return true;
+  if (field.back() >= '0' && field.back() <= '9') return false;
+  const std::string word = lower_case(field);
+  return word == "na" || word == "n/a" || word == "#n/a" || word == "null" || word == "none" || word == "-" ||
+         word == "--" || word == "nodata";
 }
 
 std::optional<double> parse_number(std::string_view text) {

@@ -5,18 +5,15 @@
 
 #include <cstddef>
 #include <optional>
-#include <stdexcept>
 #include <string>
 #include <string_view>
+#include <troth/error.hpp>
 #include <vector>
 
 namespace bem {
 
 // A fault in what the user gave us, as opposed to one of ours.
-class InputError : public std::runtime_error {
- public:
-  using std::runtime_error::runtime_error;
-};
+using InputError = troth::user_error;
 
 struct Source {
   std::string_view name;
@@ -31,23 +28,27 @@ struct Source {
   }
 };
 
+struct Line {
+  std::string text;
+  std::size_t number = 0;
+  bool is_comment = false;
+};
+
 // Walks the lines of a file. They may end in LF, CRLF or CR, and a UTF-8 byte-order mark is skipped.
 class Lines {
  public:
   explicit Lines(const Source& source);
 
-  // The next line that is neither blank nor a comment, without its trailing blanks.
-  std::optional<std::string_view> next();
+  // The next line that is neither blank nor a comment, without its trailing blanks. The comments before it
+  // are appended to `comments`, without their marks.
+  std::optional<std::string_view> next(std::vector<Line>* comments = nullptr);
   // The next `count` bytes as they are, or nothing if the file is shorter.
   std::optional<std::string_view> take(std::size_t count);
   // The number of the line that next() returned last.
   [[nodiscard]] std::size_t number() const { return number_; }
-  // The last comment that next() passed, without its mark.
-  [[nodiscard]] std::string_view comment() const { return comment_; }
 
  private:
   std::string_view rest_;
-  std::string_view comment_;
   std::size_t number_ = 0;
 };
 
@@ -61,6 +62,9 @@ std::string quote(std::string_view text);
 
 // Splits at `separator`, or at runs of blanks if that is a space. Fields lose their blanks and double quotes.
 void split(std::string_view line, char separator, std::vector<std::string_view>& fields);
+
+// Whether a field is empty or a word such as NA or null.
+bool means_no_data(std::string_view field);
 
 // A number with a decimal point, in C or Fortran notation. "nan" and "inf" are numbers.
 std::optional<double> parse_number(std::string_view text);

@@ -34,15 +34,18 @@ void mark_slivers(const Diagram& diagram, const std::vector<Site>& sites) {
     outside.pop_back();
     const auto* face = side->vertex0();
     if (face == nullptr || face->color() != 0) continue;
-    const auto* second = side->rot_next();
-    const auto* third = second->rot_next();
-    if (third->rot_next() != side) continue;
-    const std::uint32_t from = site_of(side);
-    const std::uint32_t to = site_of(side->twin());
-    const std::uint32_t apex = site_of(second) + site_of(third) - to;
-    if (!is_sliver(sites[from], sites[to], sites[apex])) continue;
+    // Soundings on one circle share a face, as pairs do along a straight edge whose coordinates were rounded.
+    const Site& from = sites[site_of(side)];
+    const Site& to = sites[site_of(side->twin())];
+    bool flat = true;
+    for (const auto* other = side->rot_next(); other != side; other = other->rot_next()) {
+      const Site& apex = sites[site_of(other)];
+      flat = flat && (apex == from || apex == to || is_sliver(from, to, apex));
+    }
+    if (!flat) continue;
     face->color(1);
-    outside.insert(outside.end(), {second->twin(), third->twin()});
+    for (const auto* other = side->rot_next(); other != side; other = other->rot_next())
+      outside.push_back(other->twin());
   }
 }
 
@@ -68,21 +71,25 @@ std::vector<Site> snap_to_lattice(const std::vector<Point>& points) {
   return sites;
 }
 
-std::vector<Triangle> triangulate(const std::vector<Site>& sites) {
+Triangulation triangulate(const std::vector<Site>& sites) {
   boost::polygon::default_voronoi_builder builder;
   for (const Site& site : sites) builder.insert_point(site[0], site[1]);
   Diagram diagram;
   builder.construct(&diagram);
   mark_slivers(diagram, sites);
 
-  std::vector<Triangle> triangles;
+  Triangulation result;
+  std::vector<Triangle>& triangles = result.triangles;
   std::vector<std::uint32_t> ring;
   for (const auto& face : diagram.vertices()) {
-    if (face.color() != 0) continue;
     ring.clear();
     for (const auto* edge = face.incident_edge(); ring.empty() || edge != face.incident_edge();
          edge = edge->rot_next()) {
       ring.push_back(site_of(edge));
+    }
+    if (face.color() != 0) {
+      result.slivers += ring.size() - 2;
+      continue;
     }
     // Points on one circle, as in a grid, leave a choice. Fan out from the north-west, as ESRI grids do.
     std::ranges::rotate(ring, std::ranges::min_element(ring, {}, [&](std::uint32_t site) {
@@ -93,7 +100,7 @@ std::vector<Triangle> triangulate(const std::vector<Site>& sites) {
   }
   std::ranges::sort(triangles, {},
                     [](const Triangle& t) { return std::tuple(t[0], -std::int64_t{t[2]}, t[1]); });
-  return triangles;
+  return result;
 }
 
 }  // namespace bem

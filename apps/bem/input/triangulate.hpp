@@ -16,8 +16,12 @@ using Triangle = std::array<std::uint32_t, 3>;
 // Requires: finite x and y.
 std::vector<Site> snap_to_lattice(const std::vector<Point>& points);
 
-// Anticlockwise triangles of indices into `sites`, sorted, without the slivers that line a ragged edge.
+struct Triangulation {
+  std::vector<Triangle> triangles;  // Anticlockwise, of indices into the sites, and sorted.
+  std::size_t slivers = 0;          // Left out, since they only line a ragged edge.
+};
+
 // Requires: no two sites are equal.
-std::vector<Triangle> triangulate(const std::vector<Site>& sites);
+Triangulation triangulate(const std::vector<Site>& sites);
 
 }  // namespace bem

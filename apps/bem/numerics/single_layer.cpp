@@ -42,8 +42,66 @@ template <class T, Index target_step, Index source_step>
   }
 }
 
-template <class T, Index target_step, Index source_step>
+// (exp(i k r) - 1) / (4 pi r), in a form that does not cancel however small r is.
+Complex smooth_part(double wavenumber, double distance) {
+  if (distance == 0) return {0, wavenumber * quarter_over_pi};
+  const auto [sine, cosine] = sine_cosine(wavenumber * distance / 2);
+  return Complex(-sine, cosine) * (2 * quarter_over_pi * sine / distance);
+}
+
+template <class T>
+T near_entry(const SingleLayer& layer, const Point& target, Index source, double distance) {
+  const double mean = triangle_potential(layer.corners[source], target) / layer.area[source];
+  if constexpr (is_complex<T>) {
+    return mean + smooth_part(layer.wavenumber, distance);
+  } else {
+    return mean;
+  }
+}
+
+// Within reach, a three-point rule for the smooth part less the one-point rule. Beyond it, half the
+// triangle's second moments times the kernel's second derivatives.
+template <class T>
+T defect_entry(const SingleLayer& layer, Index i, Index j) {
+  const Vector centre(layer.x[j], layer.y[j], layer.z[j]);
+  const Vector offset = Vector(layer.x[i], layer.y[i], layer.z[i]) - centre;
+  const double squared_gap = squared_distance(layer, i, j);
+  const double distance = std::sqrt(squared_gap);
+  if (squared_gap < layer.squared_reach[j]) {
+    T defect{};
+    if constexpr (is_complex<T>) {
+      for (const Point& corner : layer.corners[j])
+        defect += smooth_part(layer.wavenumber, (offset - (to_vector(corner) - centre) / 2).norm()) / 3.0;
+      defect -= smooth_part(layer.wavenumber, distance);
+    }
+    return defect;
+  }
+  double along = 0;
+  double trace = 0;
+  for (const Point& corner : layer.corners[j]) {
+    const Vector arm = to_vector(corner) - centre;
+    along += squared(arm.dot(offset));
+    trace += arm.squaredNorm();
+  }
+  const double inverse = 1 / distance;
+  along *= squared(inverse);
+  const double size = quarter_over_pi / 24 * inverse;
+  const double quadrupole = (3 * along - trace) * inverse;
+  if constexpr (is_complex<T>) {
+    const double k = layer.wavenumber;
+    const auto [sine, cosine] = sine_cosine(k * distance);
+    return size * Complex(cosine, sine) * Complex(quadrupole * inverse - k * k * along, -k * quadrupole);
+  }
+  return size * quadrupole * inverse;
+}
+
+template <class T, Integrals integrals, Index target_step, Index source_step>
 void evaluate_line(const SingleLayer& layer, Index target, Index source, View<T> out) {
+  if constexpr (integrals == Integrals::defect) {
+    for (Index n = 0; n < out.rows; ++n)
+      out.data[n] = defect_entry<T>(layer, target + n * target_step, source + n * source_step);
+    return;
+  }
   // A complex entry is written as two doubles.
   point_rule<T, target_step, source_step>(layer, target, source, reinterpret_cast<double*>(out.data),
                                           out.rows);
@@ -52,15 +110,7 @@ void evaluate_line(const SingleLayer& layer, Index target, Index source, View<T>
     const Index j = source + n * source_step;
     const double squared = squared_distance(layer, i, j);
     if (squared >= layer.squared_reach[j] || i == j) continue;
-    const double mean =
-        triangle_potential(layer.corners[j], {layer.x[i], layer.y[i], layer.z[i]}) / layer.area[j];
-    out.data[n] = mean;
-    if constexpr (is_complex<T>) {
-      // exp(i k r) - 1, in a form that does not cancel however close the centres are.
-      const double distance = std::sqrt(squared);
-      const auto [sine, cosine] = sine_cosine(layer.wavenumber * distance / 2);
-      out.data[n] += Complex(-sine, cosine) * (2 * quarter_over_pi * sine / distance);
-    }
+    out.data[n] = near_entry<T>(layer, {layer.x[i], layer.y[i], layer.z[i]}, j, std::sqrt(squared));
   }
   // Where the line crosses the matrix's diagonal.
   const Index gap = (source - target) * (target_step - source_step);
@@ -117,23 +167,37 @@ Cell disc_cell(const Point& centre, double area) {
   return {centre, area, 0.5 / std::sqrt(std::numbers::pi * area), 0};
 }
 
-template <class T>
-void OperatorBlock<T>::evaluate(Index row, Index column, Direction direction, View<T> out) const {
+Complex potential_at(const SingleLayer& layer, const Point& target, Index source) {
+  const double squared_gap = squared(target[0] - layer.x[source]) + squared(target[1] - layer.y[source]) +
+                             squared(target[2] - layer.z[source]);
+  const double distance = std::sqrt(squared_gap);
+  if (!layer.corners.empty() && squared_gap < layer.squared_reach[source])
+    return near_entry<Complex>(layer, target, source, distance);
+  // A disc's potential is nowhere above that at its centre.
+  if (layer.corners.empty() && quarter_over_pi > distance * layer.diagonal[source])
+    return layer.diagonal[source] + smooth_part(layer.wavenumber, distance);
+  if (layer.wavenumber == 0) return quarter_over_pi / distance;
+  const auto [sine, cosine] = sine_cosine(layer.wavenumber * distance);
+  return Complex(cosine, sine) * (quarter_over_pi / distance);
+}
+
+template <class T, Integrals integrals>
+void OperatorBlock<T, integrals>::evaluate(Index row, Index column, Direction direction, View<T> out) const {
   Index target = rows_.first + row;
   Index source = columns_.first + column;
   if (transposed_) std::swap(target, source);
   if (direction == Direction::diagonal) {
-    evaluate_line<T, 1, 1>(layer_, target, source, out);
+    evaluate_line<T, integrals, 1, 1>(layer_, target, source, out);
   } else if ((direction == Direction::down) != transposed_) {
-    evaluate_line<T, 1, 0>(layer_, target, source, out);
+    evaluate_line<T, integrals, 1, 0>(layer_, target, source, out);
   } else {
-    evaluate_line<T, 0, 1>(layer_, target, source, out);
+    evaluate_line<T, integrals, 0, 1>(layer_, target, source, out);
   }
 }
 
 // The sources whose reach touches the box around the targets.
-template <class T>
-std::vector<typename Entries<T>::Line> OperatorBlock<T>::rough_lines() const {
+template <class T, Integrals integrals>
+std::vector<typename Entries<T>::Line> OperatorBlock<T, integrals>::rough_lines() const {
   std::vector<typename Entries<T>::Line> lines;
   if (layer_.corners.empty()) return lines;
   const Span targets = transposed_ ? columns_ : rows_;
@@ -151,5 +215,7 @@ std::vector<typename Entries<T>::Line> OperatorBlock<T>::rough_lines() const {
 
 template class OperatorBlock<double>;
 template class OperatorBlock<Complex>;
+template class OperatorBlock<double, Integrals::defect>;
+template class OperatorBlock<Complex, Integrals::defect>;
 
 }  // namespace bem

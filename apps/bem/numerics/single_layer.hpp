@@ -10,9 +10,26 @@
 #include <span>
 
 #include "bem/mesh.hpp"
-#include "bem/numerics/cross_approximation.hpp"
+#include "hmatrix/numerics/cross_approximation.hpp"
 
 namespace bem {
+
+using hmatrix::Complex;
+using hmatrix::Direction;
+using hmatrix::Entries;
+using hmatrix::Index;
+using hmatrix::is_complex;
+using hmatrix::squared;
+using hmatrix::View;
+
+template <class Scalar>
+Scalar to_scalar(Complex value) {
+  if constexpr (is_complex<Scalar>) {
+    return value;
+  } else {
+    return value.real();
+  }
+}
 
 using Corners = std::array<Point, 3>;
 
@@ -38,8 +55,15 @@ struct SingleLayer {
   double wavenumber = 0;
 };
 
+// Entry (target, source) for a target anywhere, as a receiver is.
+Complex potential_at(const SingleLayer& layer, const Point& target, Index source);
+
+// Which entries a block has. The defect is what exact integrals would add to the operator's, to second order
+// in the size of the triangles.
+enum class Integrals : std::uint8_t { operator_itself, defect };
+
 // A block of the operator, or of its transpose.
-template <class T>
+template <class T, Integrals integrals = Integrals::operator_itself>
 class OperatorBlock final : public Entries<T> {
  public:
   struct Span {
@@ -56,9 +80,6 @@ class OperatorBlock final : public Entries<T> {
 
   void evaluate(Index row, Index column, Direction direction, View<T> out) const override;
   [[nodiscard]] std::vector<typename Entries<T>::Line> rough_lines() const override;
-  void evaluate_all(View<T> out) const {
-    for (Index j = 0; j < out.columns; ++j) evaluate(0, j, Direction::down, out.column(j));
-  }
 
  private:
   SingleLayer layer_;

@@ -52,10 +52,10 @@ std::string vtu_geometry(const Mesh& mesh, VtuGeometry& sizes) {
   }
   sizes = {points.size(), mesh.cells(), mesh.corners_per_cell};
   std::string out;
-  append_array(out, points);
-  append_array(out, corners);
-  append_array(out, ends);
   append_array(out, std::vector(mesh.cells(), mesh.corners_per_cell == 3 ? vtk_triangle : vtk_quadrangle));
+  append_array(out, ends);
+  append_array(out, corners);
+  append_array(out, points);
   return out;
 }
 
@@ -66,21 +66,27 @@ std::string vtu_header(const VtuGeometry& sizes, std::span<const std::string> fi
 <Piece NumberOfPoints="{}" NumberOfCells="{}">
 )",
                                 sizes.points, sizes.cells);
-  std::size_t offset = 0;
-  const auto add_array = [&](std::string_view type, std::string_view name, std::size_t bytes,
-                             std::string_view more = "") {
-    xml += fmt::format("<DataArray type=\"{}\" Name=\"{}\"{} format=\"appended\" offset=\"{}\"/>\n", type,
-                       name, more, offset);
-    offset += size_prefix + bytes;
+  struct Array {
+    std::string_view before, type, name;
+    std::size_t bytes;
   };
-  xml += "<Points>\n";
-  add_array("Float64", "Points", sizes.points * sizeof(Point), " NumberOfComponents=\"3\"");
-  xml += "</Points>\n<Cells>\n";
-  add_array("Int32", "connectivity", sizes.cells * sizes.corners_per_cell * sizeof(std::int32_t));
-  add_array("Int32", "offsets", sizes.cells * sizeof(std::int32_t));
-  add_array("UInt8", "types", sizes.cells);
-  xml += fmt::format("</Cells>\n<CellData Scalars=\"{}\">\n", field_names.front());
-  for (const std::string& name : field_names) add_array("Float64", name, sizes.cells * sizeof(double));
+  const std::string cell_data = fmt::format("</Cells>\n<CellData Scalars=\"{}\">\n", field_names.front());
+  std::vector<Array> arrays{{"<Points>\n", "Float64", "Points", sizes.points * sizeof(Point)},
+                            {"</Points>\n<Cells>\n", "Int32", "connectivity",
+                             sizes.cells * sizes.corners_per_cell * sizeof(std::int32_t)},
+                            {"", "Int32", "offsets", sizes.cells * sizeof(std::int32_t)},
+                            {"", "UInt8", "types", sizes.cells}};
+  for (const std::string& name : field_names)
+    arrays.push_back({arrays.size() == 4 ? std::string_view(cell_data) : "", "Float64", name,
+                      sizes.cells * sizeof(double)});
+  std::size_t offset = 0;
+  for (const Array& array : arrays) offset += size_prefix + array.bytes;
+  for (const Array& array : arrays) {
+    offset -= size_prefix + array.bytes;
+    xml += fmt::format("{}<DataArray type=\"{}\" Name=\"{}\"{} format=\"appended\" offset=\"{}\"/>\n",
+                       array.before, array.type, array.name,
+                       array.name == "Points" ? " NumberOfComponents=\"3\"" : "", offset);
+  }
   return xml + "</CellData>\n</Piece>\n</UnstructuredGrid>\n<AppendedData encoding=\"raw\">\n_";
 }
 

@@ -15,8 +15,13 @@ namespace bem {
 std::string npy_header(bool is_complex, std::span<const std::size_t> shape);
 
 // A VTK unstructured grid with raw binary arrays is these parts in order:
-//   vtu_header, vtu_geometry, then for each field its size as 8 bytes and one double a cell, then vtu_footer.
-// The geometry does not depend on the solution, so it can be made while the solver runs.
+//   vtu_header, the fields from last to first, vtu_geometry, vtu_footer.
+// A field is its size as 8 bytes and one double a cell. The geometry does not depend on the solution, so it
+// can be made while the solver runs.
+//
+// The arrays lie in the reverse of the header's order for the sake of meshio. It looks each up by its offset
+// and rewrites that offset in place, so in any other order it may find an array that it has already
+// rewritten.
 struct VtuGeometry {
   std::size_t points = 0;
   std::size_t cells = 0;

@@ -140,6 +140,16 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt) {
   for (const pid_t node : std::span(nodes).subspan(1)) waitpid(node, nullptr, 0);
 }
 
+// Everything else is compiled for x86-64-v3, the program's own constructors included.
+[[gnu::constructor(101), gnu::target("arch=x86-64")]] void require_avx2() {
+  __builtin_cpu_init();
+  if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma") && __builtin_cpu_supports("bmi2"))
+    return;
+  (void)std::fputs("troth: this processor lacks AVX2, FMA or BMI2, which every Troth program needs\n",
+                   stderr);
+  std::_Exit(1);
+}
+
 }  // namespace
 }  // namespace troth::runtime
 

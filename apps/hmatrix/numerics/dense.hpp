@@ -7,9 +7,9 @@
 #include <cstddef>
 #include <type_traits>
 
-#include "bem/numerics/product_kernels.hpp"
+#include "hmatrix/numerics/product_kernels.hpp"
 
-namespace bem {
+namespace hmatrix {
 
 using Index = std::ptrdiff_t;
 using Complex = std::complex<double>;
@@ -50,8 +50,16 @@ void* push_scratch(std::size_t bytes);
 void pop_scratch();
 const ProductKernels& kernels();
 
+// Columns start on cache lines, and never a multiple of 512 bytes apart, where they would evict each other.
 template <class T>
-Product describe(View<T> c, In<T> a, Index depth, const T* b, Index b_step, Index b_stride) {
+View<T> push_matrix(Index rows, Index columns) {
+  const Index stride = ((rows + 7) / 8 | 1) * 8;
+  return {static_cast<T*>(push_scratch(static_cast<std::size_t>(stride * columns) * sizeof(T))), rows,
+          columns, stride};
+}
+
+template <class T>
+Operands describe(View<T> c, In<T> a, Index depth, const T* b, Index b_step, Index b_stride) {
   constexpr Index parts = is_complex<T> ? 2 : 1;
   return {c.rows * parts,
           c.columns,
@@ -76,11 +84,7 @@ void inner(View<T> c, In<T> a, In<T> b, Field complex_field, bool lower) {
 template <class T>
 class Scratch : public View<T> {
  public:
-  // Columns start on cache lines, and never a multiple of 512 bytes apart, where they would evict each other.
-  Scratch(Index height, Index width) : View<T>{nullptr, height, width, ((height + 7) / 8 | 1) * 8} {
-    this->data =
-        static_cast<T*>(detail::push_scratch(static_cast<std::size_t>(this->stride * width) * sizeof(T)));
-  }
+  Scratch(Index height, Index width) : View<T>(detail::push_matrix<T>(height, width)) {}
   Scratch(const Scratch&) = delete;
   Scratch& operator=(const Scratch&) = delete;
   ~Scratch() { detail::pop_scratch(); }
@@ -93,14 +97,14 @@ void fill(View<T> c, std::type_identity_t<T> value) {
 
 // c = a, c += a or c -= a
 template <class T>
-void copy(View<T> c, In<T> a, Update update = Update::assign) {
+void copy(View<T> c, In<T> a, Store mode = Store::assign) {
   for (Index j = 0; j < c.columns; ++j) {
     T* __restrict to = &c(0, j);
     const T* __restrict from = &a(0, j);
-    if (update == Update::assign) {
+    if (mode == Store::assign) {
       std::copy_n(from, c.rows, to);
     } else {
-      const double sign = update == Update::add ? 1 : -1;
+      const double sign = mode == Store::add ? 1 : -1;
       for (Index i = 0; i < c.rows; ++i) to[i] += sign * from[i];
     }
   }
@@ -115,16 +119,16 @@ void transpose(View<T> c, In<T> a) {
 
 // c = a b
 template <class T>
-void multiply(View<T> c, In<T> a, In<T> b, Update update = Update::assign) {
+void multiply(View<T> c, In<T> a, In<T> b, Store mode = Store::assign) {
   detail::kernels().outer(detail::describe(c, a, a.columns, b.data, 1, b.stride),
-                          is_complex<T> ? Field::complex : Field::real, update);
+                          is_complex<T> ? Field::complex : Field::real, mode);
 }
 
 // c = a transpose(b)
 template <class T>
-void multiply_by_transpose(View<T> c, In<T> a, In<T> b, Update update = Update::assign) {
+void multiply_by_transpose(View<T> c, In<T> a, In<T> b, Store mode = Store::assign) {
   detail::kernels().outer(detail::describe(c, a, a.columns, b.data, b.stride, 1),
-                          is_complex<T> ? Field::complex : Field::real, update);
+                          is_complex<T> ? Field::complex : Field::real, mode);
 }
 
 // c = transpose(a) b
@@ -165,4 +169,4 @@ Index largest_row(In<T> column);
 template <class T>
 [[nodiscard]] bool invert(View<T> a);
 
-}  // namespace bem
+}  // namespace hmatrix

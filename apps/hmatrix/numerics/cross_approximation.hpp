@@ -7,9 +7,9 @@
 
 #include <vector>
 
-#include "bem/numerics/dense.hpp"
+#include "hmatrix/numerics/dense.hpp"
 
-namespace bem {
+namespace hmatrix {
 
 enum class Direction { down, across, diagonal };
 
@@ -23,6 +23,9 @@ class Entries {
   [[nodiscard]] Index columns() const { return columns_; }
   // Fills the column `out` with the entries from (row, column) onward.
   virtual void evaluate(Index row, Index column, Direction direction, View<T> out) const = 0;
+  void evaluate_all(View<T> out) const {
+    for (Index j = 0; j < out.columns; ++j) evaluate(0, j, Direction::down, out.column(j));
+  }
   // Lines that may hold a lone entry unlike its neighbours, which sampling could miss. Each is checked in
   // full.
   struct Line {
@@ -71,4 +74,4 @@ class CrossApproximation {
   std::vector<Index> pivot_columns_;
 };
 
-}  // namespace bem
+}  // namespace hmatrix

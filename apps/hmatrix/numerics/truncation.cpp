@@ -1,9 +1,9 @@
-#include "bem/numerics/truncation.hpp"
+#include "hmatrix/numerics/truncation.hpp"
 
 #include <Eigen/QR>
 #include <cmath>
 
-namespace bem {
+namespace hmatrix {
 namespace {
 
 template <class T>
@@ -79,7 +79,7 @@ void cholesky(In<T> gram, View<T> lower) {
     std::fill_n(&lower(0, j), j, T{});
     for (Index i = j; i < size; ++i) lower(i, j) = conjugate(gram(i, j));
     for (Index k = 0; k < j; ++k) row(k, 0) = conjugate(lower(j, k));
-    multiply(column, lower.row_range(j, size - j).column_range(0, j), row.row_range(0, j), Update::subtract);
+    multiply(column, lower.row_range(j, size - j).column_range(0, j), row.row_range(0, j), Store::subtract);
     // The shift keeps a nearly singular matrix positive. It adds noise of 3e-7 of each term's size.
     const double diagonal = std::real(lower(j, j)) + 1e-13 * std::real(gram(j, j));
     lower(j, j) = diagonal;
@@ -112,7 +112,7 @@ Index truncate_grams(double tolerance, In<T> left_gram, In<T> right_gram, View<T
     const View<T> dual = right.column(rank);
     copy(basis, factor.column(pivot));
     multiply_by_transpose(basis, left.column_range(0, rank), along.row_range(pivot, 1).column_range(0, rank),
-                          Update::subtract);
+                          Store::subtract);
     multiply(dual, left_gram, basis);
     const double length = real_dot<T>(basis, dual);
     if (!(length > 0)) break;
@@ -142,7 +142,7 @@ Index truncate_triangles(double tolerance, In<T> left_triangle, In<T> right_tria
     const View<T> pivot_parts = along.row_range(pivots(t, 0), 1);
     transpose(left.column(t), right_triangle.row_range(pivots(t, 0), 1));
     multiply_by_transpose(left.column(t), left.column_range(0, t), pivot_parts.column_range(0, t),
-                          Update::subtract);
+                          Store::subtract);
     scale(left.column(t), 1 / std::real(pivot_parts(0, t)));
     conjugate_column(basis.column(t));
   }
@@ -160,7 +160,7 @@ void summarize(Summary kind, Index rows, std::span<const Part<T>> parts, View<T>
 
 template <class T>
 void combine_summaries(Summary kind, View<T> summary, In<T> other) {
-  if (kind == Summary::gram) return copy(summary, other, Update::add);
+  if (kind == Summary::gram) return copy(summary, other, Store::add);
   const std::array<Part<T>, 2> stacked{{{summary}, {other, summary.rows}}};
   summarize_by_qr<T>(2 * summary.rows, stacked, summary);
 }
@@ -174,15 +174,15 @@ Index truncate(double tolerance, In<T> left_summary, In<T> right_summary, View<T
 
 template <class T>
 void recombine(std::span<const Part<T>> parts, In<T> coefficients, View<T> result) {
-  Update update = Update::assign;
+  Store mode = Store::assign;
   if (parts.empty() || parts.front().entries.rows != result.rows) {
     fill(result, 0);
-    update = Update::add;
+    mode = Store::add;
   }
   for (const Part<T>& part : parts) {
     multiply(result.row_range(part.first_row, part.entries.rows), part.entries,
-             coefficients.row_range(part.first_column, part.entries.columns), update);
-    update = Update::add;
+             coefficients.row_range(part.first_column, part.entries.columns), mode);
+    mode = Store::add;
   }
 }
 
@@ -203,23 +203,23 @@ Index compress(double tolerance, View<T> matrix, View<T> left, View<T> right, In
     copy(basis, matrix.column(pivot));
     // A second pass restores the orthogonality that cancellation took.
     adjoint_multiply(drift.row_range(0, rank), left.column_range(0, rank), basis);
-    multiply(basis, left.column_range(0, rank), drift.row_range(0, rank), Update::subtract);
+    multiply(basis, left.column_range(0, rank), drift.row_range(0, rank), Store::subtract);
     scale(basis, 1 / std::sqrt(squared_norm(basis)));
     adjoint_multiply(right.column(rank), matrix, basis);
     conjugate_column(right.column(rank));
-    multiply_by_transpose(matrix, basis, right.column(rank), Update::subtract);
+    multiply_by_transpose(matrix, basis, right.column(rank), Store::subtract);
   }
 }
 
 // NOLINTBEGIN(bugprone-macro-parentheses)
-#define BEM_INSTANTIATE(T)                                                    \
+#define HMATRIX_INSTANTIATE(T)                                                \
   template void summarize(Summary, Index, std::span<const Part<T>>, View<T>); \
   template void combine_summaries<T>(Summary, View<T>, In<T>);                \
   template Index truncate<T>(double, In<T>, In<T>, View<T>, View<T>);         \
   template void recombine<T>(std::span<const Part<T>>, In<T>, View<T>);       \
   template Index compress(double, View<T>, View<T>, View<T>, Index*);
 // NOLINTEND(bugprone-macro-parentheses)
-BEM_INSTANTIATE(double)
-BEM_INSTANTIATE(Complex)
+HMATRIX_INSTANTIATE(double)
+HMATRIX_INSTANTIATE(Complex)
 
-}  // namespace bem
+}  // namespace hmatrix

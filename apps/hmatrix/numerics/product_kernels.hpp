@@ -4,12 +4,12 @@
 
 #include <cstddef>
 
-namespace bem {
+namespace hmatrix {
 
-enum class Update { assign, add, subtract };
+enum class Store { assign, add, subtract };
 
 // All sizes and strides count doubles, so a complex number takes two rows.
-struct Product {
+struct Operands {
   std::ptrdiff_t rows, columns, depth;
   const double* a;
   std::ptrdiff_t a_stride;
@@ -23,13 +23,13 @@ enum class Field { real, complex, conjugate_a };
 
 struct ProductKernels {
   // c (rows by columns) = a (rows by depth) b (depth by columns)
-  void (*outer)(const Product&, Field, Update);
+  void (*outer)(const Operands&, Field, Store);
   // c (rows by columns) = transpose(a (depth by rows)) b (depth by columns). With `lower`, tiles above the
   // diagonal are skipped.
-  void (*inner)(const Product&, Field, bool lower);
+  void (*inner)(const Operands&, Field, bool lower);
 };
 
 extern const ProductKernels avx2_kernels;
 extern const ProductKernels avx512_kernels;
 
-}  // namespace bem
+}  // namespace hmatrix

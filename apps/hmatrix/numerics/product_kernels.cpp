@@ -3,11 +3,11 @@
 //   inner: eight chains, by depth modulo 8, summed as ((0+1)+(2+3)) + ((4+5)+(6+7)).
 // Nothing here may have external linkage but the table at the end, or AVX-512 code could be linked into AVX2
 // callers.
-#include "bem/numerics/product_kernels.hpp"
+#include "hmatrix/numerics/product_kernels.hpp"
 
 #include <immintrin.h>
 
-namespace bem {
+namespace hmatrix {
 namespace {
 
 using Index = std::ptrdiff_t;
@@ -69,11 +69,11 @@ __m256d add_lanes(Vector a, Vector b, Vector c, Vector d) {
 
 Vector times_i(Vector z) { return swap_parts(conjugate(z)); }
 
-#define BEM_UNROLL _Pragma("GCC unroll 8")
+#define HMATRIX_UNROLL _Pragma("GCC unroll 8")
 
 // One tile of `height` vectors by `width` columns. If `ragged`, the last vector is partly past the end.
 template <bool is_complex, int height, int width, bool ragged>
-void outer_tile(const Product& p, Index row, Index column, Update update) {
+void outer_tile(const Operands& p, Index row, Index column, Store mode) {
   const Mask mask = first_lanes(p.rows - row - (height - 1) * lanes);
   const auto load_part = [&](const double* from, int i) {
     return ragged && i == height - 1 ? load(from + i * lanes, mask) : load(from + i * lanes);
@@ -83,22 +83,23 @@ void outer_tile(const Product& p, Index row, Index column, Update update) {
   const double* b = p.b + column * p.b_stride;
   for (Index k = 0; k < p.depth; ++k, a += p.a_stride, b += p.b_step) {
     Vector parts[height];
-    BEM_UNROLL for (int i = 0; i < height; ++i) parts[i] = load_part(a, i);
-    BEM_UNROLL for (int part = 0; part < (is_complex ? 2 : 1); ++part) {
-      BEM_UNROLL for (int j = 0; j < width; ++j) {
+    HMATRIX_UNROLL for (int i = 0; i < height; ++i) parts[i] = load_part(a, i);
+    HMATRIX_UNROLL for (int part = 0; part < (is_complex ? 2 : 1); ++part) {
+      HMATRIX_UNROLL for (int j = 0; j < width; ++j) {
         const Vector factor = broadcast(b[j * p.b_stride + part]);
-        BEM_UNROLL for (int i = 0; i < height; ++i) sums[j][i] = multiply_add(parts[i], factor, sums[j][i]);
+        HMATRIX_UNROLL for (int i = 0; i < height; ++i) sums[j][i] =
+            multiply_add(parts[i], factor, sums[j][i]);
       }
-      BEM_UNROLL for (int i = 0; i < height; ++i) parts[i] = times_i(parts[i]);
+      HMATRIX_UNROLL for (int i = 0; i < height; ++i) parts[i] = times_i(parts[i]);
     }
   }
   const Index c_stride = p.c_stride;
   double* c = p.c + row + column * c_stride;
-  const Vector sign = broadcast(update == Update::add ? 1 : -1);
-  BEM_UNROLL for (int j = 0; j < width; ++j, c += c_stride) {
-    BEM_UNROLL for (int i = 0; i < height; ++i) {
+  const Vector sign = broadcast(mode == Store::add ? 1 : -1);
+  HMATRIX_UNROLL for (int j = 0; j < width; ++j, c += c_stride) {
+    HMATRIX_UNROLL for (int i = 0; i < height; ++i) {
       const Vector value =
-          update == Update::assign ? sums[j][i] : multiply_add(sums[j][i], sign, load_part(c, i));
+          mode == Store::assign ? sums[j][i] : multiply_add(sums[j][i], sign, load_part(c, i));
       ragged&& i == height - 1 ? store(c + i * lanes, value, mask) : store(c + i * lanes, value);
     }
   }
@@ -106,30 +107,30 @@ void outer_tile(const Product& p, Index row, Index column, Update update) {
 
 // Covers the columns from `column` on with tiles no wider than `width`, as evenly as it can.
 template <bool is_complex, int height, bool ragged, int width = outer_columns>
-void outer_strip(const Product& p, Index row, Index column, Update update) {
+void outer_strip(const Operands& p, Index row, Index column, Store mode) {
   const Index tiles = (p.columns - column + width - 1) / width;
   for (Index wide = p.columns - column - tiles * (width - 1); wide > 0; --wide, column += width) {
-    outer_tile<is_complex, height, width, ragged>(p, row, column, update);
+    outer_tile<is_complex, height, width, ragged>(p, row, column, mode);
   }
   if constexpr (width > 1) {
-    if (column < p.columns) outer_strip<is_complex, height, ragged, width - 1>(p, row, column, update);
+    if (column < p.columns) outer_strip<is_complex, height, ragged, width - 1>(p, row, column, mode);
   }
 }
 
 template <bool is_complex, int height = outer_vectors>
-void outer_rows(const Product& p, Index row, Update update) {
+void outer_rows(const Operands& p, Index row, Store mode) {
   for (; row + height * lanes <= p.rows; row += height * lanes) {
-    outer_strip<is_complex, height, false>(p, row, 0, update);
+    outer_strip<is_complex, height, false>(p, row, 0, mode);
   }
   if (p.rows - row > (height - 1) * lanes) {
-    outer_strip<is_complex, height, true>(p, row, 0, update);
+    outer_strip<is_complex, height, true>(p, row, 0, mode);
   } else if constexpr (height > 1) {
-    outer_rows<is_complex, height - 1>(p, row, update);
+    outer_rows<is_complex, height - 1>(p, row, mode);
   }
 }
 
-void outer(const Product& p, Field field, Update update) {
-  field == Field::real ? outer_rows<false>(p, 0, update) : outer_rows<true>(p, 0, update);
+void outer(const Operands& p, Field field, Store mode) {
+  field == Field::real ? outer_rows<false>(p, 0, mode) : outer_rows<true>(p, 0, mode);
 }
 
 // Adds one vector's worth of depth to a tile of four rows. A complex column z of `a` stands for two real
@@ -138,9 +139,9 @@ template <Field field, int height, int width, class Load>
 [[gnu::always_inline]] inline void inner_step(Vector (&sums)[width][4], const double* a, Index a_stride,
                                               const double* b, Index b_stride, Load load_part) {
   Vector right[width];
-  BEM_UNROLL for (int j = 0; j < width; ++j) right[j] = load_part(b + j * b_stride);
+  HMATRIX_UNROLL for (int j = 0; j < width; ++j) right[j] = load_part(b + j * b_stride);
   Vector left{};
-  BEM_UNROLL for (int i = 0; i < height; ++i) {
+  HMATRIX_UNROLL for (int i = 0; i < height; ++i) {
     if (field == Field::real) {
       left = load_part(a + i * a_stride);
     } else if (i % 2 == 0) {
@@ -149,16 +150,16 @@ template <Field field, int height, int width, class Load>
     } else {
       left = times_i(left);
     }
-    BEM_UNROLL for (int j = 0; j < width; ++j) sums[j][i] = multiply_add(left, right[j], sums[j][i]);
+    HMATRIX_UNROLL for (int j = 0; j < width; ++j) sums[j][i] = multiply_add(left, right[j], sums[j][i]);
   }
 }
 
 template <Field field, int height, int width>
-void inner_tile(const Product& p, Index row, Index column) {
+void inner_tile(const Operands& p, Index row, Index column) {
   const double* const a = p.a + (field == Field::real ? row : row / 2) * p.a_stride;
   const double* const b = p.b + column * p.b_stride;
   __m256d totals[width];
-  BEM_UNROLL for (Index first = 0; first < 8; first += lanes) {
+  HMATRIX_UNROLL for (Index first = 0; first < 8; first += lanes) {
     Vector sums[width][4] = {};
     Index k = first;
     for (; k + lanes <= p.depth; k += 8) {
@@ -170,20 +171,20 @@ void inner_tile(const Product& p, Index row, Index column) {
       inner_step<field, height>(sums, a + k, p.a_stride, b + k, p.b_stride,
                                 [mask](const double* at) { return load(at, mask); });
     }
-    BEM_UNROLL for (int j = 0; j < width; ++j) {
+    HMATRIX_UNROLL for (int j = 0; j < width; ++j) {
       const __m256d total = add_lanes(sums[j][0], sums[j][1], sums[j][2], sums[j][3]);
       totals[j] = first == 0 ? total : totals[j] + total;
     }
   }
   const Index c_stride = p.c_stride;
   double* const c = p.c + row + column * c_stride;
-  BEM_UNROLL for (int j = 0; j < width; ++j) {
-    BEM_UNROLL for (int i = 0; i < height; ++i) c[i + j * c_stride] = totals[j][i];
+  HMATRIX_UNROLL for (int j = 0; j < width; ++j) {
+    HMATRIX_UNROLL for (int i = 0; i < height; ++i) c[i + j * c_stride] = totals[j][i];
   }
 }
 
 template <Field field, int width = inner_columns>
-void inner_strips(const Product& p, Index column, bool lower) {
+void inner_strips(const Operands& p, Index column, bool lower) {
   for (; column + width <= p.columns; column += width) {
     Index row = !lower ? 0 : field == Field::real ? column : 2 * column;
     for (; row + 4 <= p.rows; row += 4) inner_tile<field, 4, width>(p, row, column);
@@ -196,7 +197,7 @@ void inner_strips(const Product& p, Index column, bool lower) {
   if constexpr (width > 1) inner_strips<field, width - 1>(p, column, lower);
 }
 
-void inner(const Product& p, Field field, bool lower) {
+void inner(const Operands& p, Field field, bool lower) {
   if (field == Field::real) inner_strips<Field::real>(p, 0, lower);
   if (field == Field::complex) inner_strips<Field::complex>(p, 0, lower);
   if (field == Field::conjugate_a) inner_strips<Field::conjugate_a>(p, 0, lower);
@@ -210,4 +211,4 @@ const ProductKernels avx512_kernels{outer, inner};
 const ProductKernels avx2_kernels{outer, inner};
 #endif
 
-}  // namespace bem
+}  // namespace hmatrix

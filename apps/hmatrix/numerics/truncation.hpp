@@ -7,9 +7,9 @@
 
 #include <span>
 
-#include "bem/numerics/dense.hpp"
+#include "hmatrix/numerics/dense.hpp"
 
-namespace bem {
+namespace hmatrix {
 
 // A Gram matrix is several times faster to make, but squaring loses half of the digits.
 enum class Summary : unsigned char { gram, triangular };
@@ -49,4 +49,4 @@ void recombine(std::span<const Part<T>> parts, In<T> coefficients, View<T> resul
 template <class T>
 Index compress(double tolerance, View<T> matrix, View<T> left, View<T> right, Index* pivots = nullptr);
 
-}  // namespace bem
+}  // namespace hmatrix

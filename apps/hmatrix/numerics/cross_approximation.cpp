@@ -1,9 +1,9 @@
-#include "bem/numerics/cross_approximation.hpp"
+#include "hmatrix/numerics/cross_approximation.hpp"
 
 #include <array>
 #include <boost/align/aligned_allocator.hpp>
 
-namespace bem {
+namespace hmatrix {
 namespace {
 
 // Where the sampled diagonals start, as fractions of the block's width. Their gaps are all different.
@@ -16,7 +16,7 @@ void invert_rows(View<const T> factor, const std::vector<Index>& rows, View<T> m
   for (Index t = 0; t < mix.columns; ++t) {
     const View<const T> row = factor.row_range(rows[t], 1);
     mix(t, t) = 1;
-    multiply_by_transpose(mix.column(t), mix.column_range(0, t), row.column_range(0, t), Update::subtract);
+    multiply_by_transpose(mix.column(t), mix.column_range(0, t), row.column_range(0, t), Store::subtract);
     const T reciprocal = T{1} / row(0, t);
     for (Index i = 0; i <= t; ++i) mix(i, t) *= reciprocal;
   }
@@ -60,14 +60,14 @@ void CrossApproximation<T>::make_room() {
 template <class T>
 void CrossApproximation<T>::remainder_of_row(Index row, View<T> out) const {
   entries_.evaluate(row, 0, Direction::across, out);
-  multiply_by_transpose(out, right(), left().row_range(row, 1), Update::subtract);
+  multiply_by_transpose(out, right(), left().row_range(row, 1), Store::subtract);
   for (const Index column : pivot_columns_) out(column, 0) = 0;
 }
 
 template <class T>
 void CrossApproximation<T>::remainder_of_column(Index column, View<T> out) const {
   entries_.evaluate(0, column, Direction::down, out);
-  multiply_by_transpose(out, left(), right().row_range(column, 1), Update::subtract);
+  multiply_by_transpose(out, left(), right().row_range(column, 1), Store::subtract);
   for (const Index row : pivot_rows_) out(row, 0) = 0;
 }
 
@@ -149,4 +149,4 @@ void CrossApproximation<T>::find_mixes(View<T> left_mix, View<T> right_mix) cons
 template class CrossApproximation<double>;
 template class CrossApproximation<Complex>;
 
-}  // namespace bem
+}  // namespace hmatrix

@@ -1,4 +1,4 @@
-#include "bem/numerics/dense.hpp"
+#include "hmatrix/numerics/dense.hpp"
 
 #include <array>
 #include <bit>
@@ -7,7 +7,7 @@
 #include <memory>
 #include <vector>
 
-namespace bem {
+namespace hmatrix {
 namespace {
 
 constexpr Index panel_width = 8;
@@ -56,7 +56,7 @@ void transform(View<T> others, View<T> panel, Index first_row) {
   };
   // With a constant count, these are a few vector moves and not two library calls for each column.
   saved.rows == panel_width ? take_rows(std::integral_constant<Index, panel_width>()) : take_rows(saved.rows);
-  multiply(others, panel, saved, Update::add);
+  multiply(others, panel, saved, Store::add);
 }
 
 }  // namespace
@@ -125,4 +125,4 @@ template Index largest_row<Complex>(In<Complex>);
 template bool invert(View<double>);
 template bool invert(View<Complex>);
 
-}  // namespace bem
+}  // namespace hmatrix

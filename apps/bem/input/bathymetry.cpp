@@ -1,0 +1,286 @@
+#include "bem/input/bathymetry.hpp"
+
+#include <fmt/ranges.h>
+
+#include <Eigen/Geometry>
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <numbers>
+
+#include "bem/numerics/elementary.hpp"
+
+namespace bem {
+namespace {
+
+constexpr double earth_radius = 6'371'008.8;
+constexpr double radians_per_degree = std::numbers::pi / 180;
+// A flat map of a wider area misplaces its corners by more than a few percent.
+constexpr double widest_degrees = 10;
+constexpr double deepest_sea = 11'100;
+constexpr std::size_t most_markers = 3;
+
+Eigen::AlignedBox2d plan_of(const std::vector<Point>& points) {
+  Eigen::AlignedBox2d plan;
+  for (const Point& point : points) plan.extend(Eigen::Vector2d(point[0], point[1]));
+  return plan;
+}
+
+bool on_globe(const Eigen::AlignedBox2d& plan) {
+  return Eigen::AlignedBox2d(Eigen::Vector2d(-360, -90), Eigen::Vector2d(540, 90)).contains(plan);
+}
+
+// The width of the longitudes once those below the middle of their range have been moved a turn east.
+double unwrapped_width(const std::vector<Point>& points, double middle) {
+  Eigen::AlignedBox1d range;
+  for (const Point& point : points)
+    range.extend(Eigen::Matrix<double, 1, 1>(point[0] + (point[0] < middle ? 360 : 0)));
+  return range.sizes()[0];
+}
+
+bool wraps(const std::vector<Point>& points) {
+  const Eigen::AlignedBox2d plan = plan_of(points);
+  return on_globe(plan) && plan.sizes().x() > 180 && plan.sizes().y() <= widest_degrees &&
+         unwrapped_width(points, plan.center().x()) <= widest_degrees;
+}
+
+Point from_degrees(const std::array<double, 2>& middle, const Point& point) {
+  const double shrink = sine_cosine(point[1] * radians_per_degree).cosine;
+  return {std::remainder(point[0] - middle[0], 360) * radians_per_degree * earth_radius * shrink,
+          (point[1] - middle[1]) * radians_per_degree * earth_radius, point[2]};
+}
+
+// As -999.25, 9999.9 and 32767 do.
+bool looks_like_marker(double height) {
+  const double whole = std::floor(std::abs(height));
+  return std::ranges::count(std::array{99, 999, 8888, 9998, 9999, 32767, 32768, 65535, 99999}, whole) != 0;
+}
+
+}  // namespace
+
+void Bathymetry::take_name(int axis, const Line& name, const Meaning& meaning) {
+  const std::vector<std::string> words = words_of(name.text);
+  if (axis == 2) {
+    says_depth_ = meaning.says_depth;
+    says_height_ = !says_depth_ && std::ranges::any_of(words, [](const std::string& word) {
+      return word.starts_with("elev") || word.starts_with("height") || word.starts_with("alt") ||
+             word.starts_with("topo");
+    });
+    // Bathymetry that is positive throughout can only be depth.
+    says_depth_ = says_depth_ || (!says_height_ && std::ranges::any_of(words, [](const std::string& word) {
+                    return word.starts_with("bathy") || word == "below";
+                  }));
+    if (said_.vertical == Vertical::unstated) reading_.vertical = meaning.positive;
+    height_name_ = name;
+  } else if (std::ranges::any_of(words, [](const std::string& word) {
+               return word.starts_with("east") || word.starts_with("north") || word.starts_with("utm");
+             })) {
+    says_projected_ = true;
+  }
+  if (meaning.units.empty() || (axis == 2 ? said_.height_units : said_.units).stated()) return;
+  Unit& unit = axis == 2 ? reading_.height_units : reading_.units;
+  if (meaning.units.size() > 1 || (unit.stated() && unit != meaning.units[0]) ||
+      (axis == 2 && meaning.units[0].is_degrees())) {
+    source_.fail(name.number, "the unit of the column {} contradicts another; say which is right with {}",
+                 quote(name.text), axis == 2 ? "--height-units" : "--units");
+  }
+  unit = meaning.units[0];
+  if (axis != 2) plan_name_ = name;
+}
+
+void Bathymetry::check_titles(std::span<const Line> titles) {
+  for (const Line& title : titles) {
+    const Meaning meaning = meaning_of(title.text);
+    for (const Unit& unit : meaning.units) {
+      // A title such as "Grid of 2 km" may not be about the heights at all.
+      if (unit == metres || unit.is_degrees() || unit == reading_.units || reading_.height_units.stated())
+        continue;
+      source_.fail(
+          title.number,
+          "{} names a unit that is not metres; say what the file's are with --units and --height-units",
+          quote(title.text));
+    }
+    const bool signed_title =
+        meaning.positive == Vertical::depth || (meaning.says_depth && !says_depth_ && !says_height_);
+    if (signed_title && reading_.vertical == Vertical::unstated && !says_depth_) depth_title_ = title;
+  }
+}
+
+void Bathymetry::unwrap(std::vector<Point>& points) const {
+  if (!reading_.units.is_degrees() || !wraps(points)) return;
+  const double middle = plan_of(points).center().x();
+  for (Point& point : points) point[0] += point[0] < middle ? 360 : 0;
+}
+
+void Bathymetry::settle_units(const std::vector<Point>& points, std::size_t line) {
+  Unit& plan_unit = reading_.units;
+  Unit& height_unit = reading_.height_units;
+  // A file in feet may or may not be in feet throughout.
+  if (!plan_unit.stated() && height_unit.stated() && height_unit != metres && !said_.height_units.stated()) {
+    source_.fail(height_name_.number,
+                 "the column {} is not in metres, and x and y have no unit; say theirs with --units",
+                 quote(height_name_.text));
+  }
+  if (!height_unit.stated() && plan_unit.stated() && plan_unit != metres && !plan_unit.is_degrees()) {
+    source_.fail(
+        plan_name_.number,
+        "x and y are in {} and not in metres, and the heights have no unit; say theirs with --height-units",
+        plan_unit.name);
+  }
+  if (!height_unit.stated()) height_unit = metres;
+  if (plan_unit.stated()) return;
+  plan_unit = metres;
+  if (says_projected_) return;
+  const Eigen::AlignedBox2d plan = plan_of(points);
+  double deepest = 0;
+  for (const Point& point : points) {
+    if (std::abs(point[2]) < deepest_sea && !looks_like_marker(point[2]))
+      deepest = std::max(deepest, std::abs(point[2]));
+  }
+  const double width = wraps(points) ? unwrapped_width(points, plan.center().x()) : plan.sizes().maxCoeff();
+  // Latitude may come first.
+  const Eigen::AlignedBox2d swapped(plan.min().reverse(), plan.max().reverse());
+  if ((on_globe(plan) || (on_globe(swapped) && width <= widest_degrees)) && deepest > width / 2) {
+    source_.fail(line,
+                 "x and y could be degrees or metres: they span {:g} while heights reach {:g}; say which "
+                 "with --units degrees or --units metres",
+                 width, deepest);
+  }
+}
+
+void Bathymetry::project(std::vector<Point>& points, std::size_t line) const {
+  if (!reading_.units.is_degrees()) {
+    for (Point& point : points)
+      point = {point[0] * reading_.units.metres, point[1] * reading_.units.metres, point[2]};
+    return;
+  }
+  const Eigen::AlignedBox2d plan = plan_of(points);
+  if (!on_globe(plan)) {
+    source_.fail(line,
+                 "x and y are outside the range of longitude and latitude; if latitude comes first, give "
+                 "--columns 2,1,3");
+  }
+  if (plan.sizes().maxCoeff() > widest_degrees) {
+    source_.fail(line, "the area spans {:g} degrees and the limit is {:g}; project it to metres first",
+                 plan.sizes().maxCoeff(), widest_degrees);
+  }
+  for (Point& point : points) point = from_degrees({plan.center().x(), plan.center().y()}, point);
+}
+
+// The lowest and the highest heights are peeled off while they stand apart from the rest.
+void Bathymetry::drop_markers(Mesh& mesh, const std::vector<std::uint32_t>& lines) const {
+  const double scale = reading_.height_units.metres;
+  std::vector<double> heights;
+  for (const Point& point : mesh.points) {
+    if (!std::isnan(point[2])) heights.push_back(point[2]);
+  }
+  std::ranges::sort(heights);
+  heights.erase(std::unique(heights.begin(), heights.end()), heights.end());
+  const auto line_of = [&](double height) {
+    return lines[std::ranges::find(mesh.points, height, [](const Point& point) { return point[2]; }) -
+                 mesh.points.begin()];
+  };
+  std::vector<double> markers;
+  std::ranges::copy_if(heights, std::back_inserter(markers), [&](double height) {
+    if (said_.no_data) return std::abs(height - *said_.no_data) <= 1e-6 * std::abs(*said_.no_data);
+    return std::abs(height) * scale > deepest_sea || std::abs(height) == 9999;
+  });
+  if (markers.size() > most_markers) {
+    source_.fail(line_of(markers[most_markers]),
+                 "{} different heights, such as {:g}, are beyond any seafloor; say their unit with "
+                 "--height-units, or give --no-data none",
+                 markers.size(), markers[most_markers]);
+  }
+  std::erase_if(heights, [&](double height) { return std::ranges::count(markers, height) != 0; });
+  const double spacing = std::sqrt(plan_of(mesh.points).volume() / static_cast<double>(mesh.points.size()));
+  for (std::span rest(heights); !said_.no_data && rest.size() > 1;) {
+    const double low_gap = rest[1] - rest[0];
+    const double high_gap = rest.back() - rest[rest.size() - 2];
+    // Of two heights alone, the marker is the one that looks like one, or else the larger.
+    const bool tie = looks_like_marker(rest[0]) != looks_like_marker(rest.back()) ? looks_like_marker(rest[0])
+                                                                                  : -rest[0] > rest.back();
+    const bool low = rest.size() == 2 ? tie : low_gap > high_gap;
+    const double height = low ? rest.front() : rest.back();
+    const double gap = std::max(low_gap, high_gap) * scale;
+    rest = low ? rest.subspan(1) : rest.first(rest.size() - 1);
+    // A marker at the other end must not widen the range.
+    const bool two = rest.size() > 2 && looks_like_marker(low ? rest.back() : rest.front());
+    const std::span others = !two ? rest : low ? rest.first(rest.size() - 1) : rest.subspan(1);
+    const double range = (others.back() - others.front()) * scale;
+    if (looks_like_marker(height) && gap > std::max(range / 2, 20.0)) {
+      markers.push_back(height);
+    } else if (gap > std::max({5 * range, 3 * spacing, 100.0})) {
+      source_.fail(line_of(height),
+                   "the height {0:g} is {1:g} m from any other, like a no-data marker; give --no-data {0:g}, "
+                   "or --no-data none if it is real",
+                   height, gap);
+    } else {
+      break;
+    }
+  }
+  for (Point& point : mesh.points) {
+    if (std::ranges::count(markers, point[2]) != 0) point[2] = std::numeric_limits<double>::quiet_NaN();
+  }
+  if (!markers.empty())
+    mesh.account.push_back(fmt::format("taken for no-data markers: {:g}", fmt::join(markers, ", ")));
+}
+
+bool Bathymetry::is_depth(const std::vector<Point>& points) const {
+  if (reading_.vertical != Vertical::unstated) return reading_.vertical == Vertical::depth;
+  const auto above = std::ranges::count_if(points, [](const Point& point) { return point[2] > 0; });
+  const auto below = std::ranges::count_if(points, [](const Point& point) { return point[2] < 0; });
+  // Depths that are all negative are heights by another name. A few are a shore that dries.
+  if (above == 0 || (!says_depth_ && depth_title_.number == 0)) return false;
+  if (says_depth_ && above > 4 * below) return true;
+  const Line& culprit = says_depth_ ? height_name_ : depth_title_;
+  source_.fail(culprit.number,
+               "{} speaks of depth, and {} values are positive and {} negative; say which way is positive "
+               "with --vertical depth or --vertical height",
+               quote(culprit.text), above, below);
+}
+
+void Bathymetry::convert(Mesh& mesh, std::size_t first_line, const std::vector<std::uint32_t>& lines) {
+  settle_units(mesh.points, first_line);
+  const Eigen::Vector2d middle = plan_of(mesh.points).center();
+  project(mesh.points, first_line);
+  drop_markers(mesh, lines);
+  const bool depth = is_depth(mesh.points);
+  const double scale = depth ? -reading_.height_units.metres : reading_.height_units.metres;
+  std::size_t missing = 0;
+  for (Point& point : mesh.points) {
+    point[2] *= scale;
+    missing += std::isnan(point[2]) ? 1 : 0;
+  }
+  mesh.frame = {reading_.units.metres, scale, {middle.x(), middle.y()}};
+  mesh.account.push_back(fmt::format("x and y in {}, {} in {}", reading_.units.name,
+                                     depth ? "depths (positive down)" : "heights (positive up)",
+                                     reading_.height_units.name));
+  if (reading_.units.is_degrees())
+    mesh.account.push_back(
+        fmt::format("projected about longitude {:.6f}, latitude {:.6f}", middle.x(), middle.y()));
+  mesh.account.push_back(fmt::format("{} points, {} of them with no data", mesh.points.size(), missing));
+  if (reading_.vertical == Vertical::unstated && !says_height_ &&
+      std::ranges::none_of(mesh.points, [](const Point& point) { return point[2] <= 0; })) {
+    mesh.account.emplace_back("all of it is above zero; if these are depths, give --vertical depth");
+  }
+}
+
+void Bathymetry::convert_like(const Frame& frame, std::vector<Point>& points, std::size_t line) const {
+  const double plan_scale = reading_.units.stated() ? reading_.units.metres : frame.plan_scale;
+  const bool in_degrees = frame.plan_scale == 0;
+  if ((plan_scale == 0) != in_degrees || (in_degrees && !on_globe(plan_of(points))))
+    source_.fail(line, "x and y must {}be longitude and latitude, like the surface's",
+                 in_degrees ? "" : "not ");
+  const bool named =
+      says_depth_ || says_height_ || reading_.vertical != Vertical::unstated || depth_title_.number != 0;
+  const bool depth = named ? is_depth(points) : frame.height_scale < 0;
+  const double height_scale =
+      reading_.height_units.stated() ? reading_.height_units.metres : std::abs(frame.height_scale);
+  for (Point& point : points) {
+    point = in_degrees ? from_degrees(frame.middle, point)
+                       : Point{point[0] * plan_scale, point[1] * plan_scale, point[2]};
+    point[2] *= depth ? -height_scale : height_scale;
+  }
+}
+
+}  // namespace bem

@@ -1,0 +1,163 @@
+#include "bem/input/coordinates.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+#include "bem/input/table.hpp"
+
+namespace bem {
+namespace {
+
+using Layout = std::array<std::size_t, 3>;
+
+bool names_an_axis(std::string_view name) { return meaning_of(name).axes.size() == 1; }
+
+// Names such as V1, V2, V3 or field_1, field_2, field_3 say nothing.
+bool are_placeholders(const std::vector<std::string>& names) {
+  std::set<std::string> stems;
+  for (const std::string& name : names) {
+    const std::vector<std::string> words = words_of(name);
+    if (name.empty()) continue;
+    if (words.empty() || words.size() > 2 || !parse_number(words.back())) return false;
+    stems.insert(words.size() == 1 ? "" : words.front());
+  }
+  return stems.size() <= 1;
+}
+
+std::size_t find_column(const Source& source, const Table& table, const std::string& wanted) {
+  const auto named = std::ranges::find(table.names(), lower_case(wanted), lower_case);
+  const double number = parse_number(wanted).value_or(0);
+  if (number >= 1 && number <= static_cast<double>(table.columns()))
+    return static_cast<std::size_t>(number) - 1;
+  if (named == table.names().end())
+    source.fail(table.header_line(), "--columns asks for {}, which is not among the {} columns",
+                quote(wanted), table.columns());
+  return static_cast<std::size_t>(named - table.names().begin());
+}
+
+// Without a header, a title that speaks of columns may be one that was not understood.
+void check_titles_for_columns(const Source& source, const Table& table) {
+  for (const Line& title : table.titles()) {
+    std::vector<int> axes = meaning_of(title.text).axes;
+    if (axes.size() == 3 ? axes == std::vector{0, 1, 2} : (std::erase(axes, 2), axes != std::vector{1, 0}))
+      continue;
+    source.fail(title.number,
+                "{} names columns, but is no header with one name for each of {}; say which are x, y and z "
+                "with --columns",
+                quote(title.text), table.columns());
+  }
+}
+
+Layout find_layout(const Source& source, const Table& table, const Reading& reading) {
+  const std::vector<std::string>& names = table.names();
+  Layout layout{0, 1, 2};
+  if (!reading.columns.empty()) {
+    std::ranges::transform(reading.columns, layout.begin(),
+                           [&](const std::string& name) { return find_column(source, table, name); });
+    if (std::set(layout.begin(), layout.end()).size() != 3)
+      source.fail(0, "--columns gives one column twice");
+    return layout;
+  }
+  if (are_placeholders(names)) {
+    check_titles_for_columns(source, table);
+    const std::size_t labels = !names.empty() && names[0].empty() ? 1 : 0;
+    if (table.columns() == labels + 3) return {labels, labels + 1, labels + 2};
+    source.fail(names.empty() ? table.line() + 1 : table.header_line(),
+                "cannot tell which of {} columns are x, y and z; name each of them once in a header row, or "
+                "give --columns",
+                table.columns());
+  }
+  for (int axis = 0; axis < 3; ++axis) {
+    // Beside "depth", a column "depth_error" is something else.
+    std::array<std::vector<std::size_t>, 2> found;
+    for (std::size_t column = 0; column < names.size(); ++column) {
+      const Meaning meaning = meaning_of(names[column]);
+      if (meaning.axes == std::vector{axis}) found[meaning.unknown.empty() ? 0 : 1].push_back(column);
+    }
+    const std::vector<std::size_t>& best = found[found[0].empty() ? 1 : 0];
+    if (best.size() != 1) {
+      std::string quoted;
+      for (const std::string& name : names) quoted += (quoted.empty() ? "" : ", ") + quote(name);
+      source.fail(table.header_line(),
+                  "cannot tell which of the columns {} is {}; say which are x, y and z with --columns",
+                  quoted, "xyz"[axis]);
+    }
+    layout[axis] = best[0];
+  }
+  return layout;
+}
+
+void take_names(const Source& source, const Table& table, const Layout& layout, const Reading& reading,
+                Bathymetry& bathymetry) {
+  for (int axis = 0; axis < 3 && !are_placeholders(table.names()); ++axis) {
+    const Line name{table.names()[layout[axis]], table.header_line()};
+    const Meaning meaning = meaning_of(name.text);
+    const bool settled = axis == 2 ? reading.height_units.stated() && reading.vertical != Vertical::unstated
+                                   : reading.units.stated();
+    if (!meaning.unknown.empty() && !settled) {
+      source.fail(
+          name.number,
+          "{} in the column {} is not understood, and may be a unit or a sign; convert the file, or give {}",
+          quote(meaning.unknown[0]), quote(name.text),
+          axis == 2 ? "--height-units and --vertical" : "--units");
+    }
+    bathymetry.take_name(axis, name, meaning);
+  }
+  bathymetry.check_titles(table.titles());
+}
+
+// Whether the first point lies far outside the others, as a row of column numbers would.
+bool first_is_astray(const std::vector<Point>& points) {
+  if (points.size() < 4) return false;
+  return std::ranges::any_of(std::array{0, 1, 2}, [&](int axis) {
+    double low = HUGE_VAL;
+    double high = -HUGE_VAL;
+    for (const Point& point : std::span(points).subspan(1)) {
+      low = std::min(low, point[axis]);
+      high = std::max(high, point[axis]);
+    }
+    return std::max(low - points[0][axis], points[0][axis] - high) > (axis == 2 ? 1 : 0) + (high - low) / 2;
+  });
+}
+
+}  // namespace
+
+Coordinates read_coordinates(const Source& source, const Reading& reading, Bathymetry& bathymetry,
+                             std::size_t most_points) {
+  Table table(source, 2, names_an_axis);
+  const Layout layout = find_layout(source, table, reading);
+  take_names(source, table, layout, reading, bathymetry);
+  Coordinates result;
+  while (table.next_row()) {
+    if (result.points.size() == most_points)
+      source.fail(table.line(), "more points than the limit of {}; crop or thin them", most_points);
+    Point point{};
+    std::ranges::transform(layout, point.begin(), [&](std::size_t column) { return table.number(column); });
+    if (!(std::abs(point[0]) + std::abs(point[1]) < 1e30)) source.fail(table.line(), "x or y is missing");
+    result.points.push_back(point);
+    result.lines.push_back(static_cast<std::uint32_t>(table.line()));
+  }
+  if (table.may_start_with_column_numbers() && first_is_astray(result.points)) {
+    result.points.erase(result.points.begin());
+    result.lines.erase(result.lines.begin());
+  }
+  for (int axis = 0; axis < 3; ++axis) {
+    result.account +=
+        fmt::format("{}{} from column {}", axis == 0 ? "" : ", ", "xyz"[axis], layout[axis] + 1);
+    if (!table.names().empty()) result.account += ' ' + quote(table.names()[layout[axis]]);
+  }
+  return result;
+}
+
+std::vector<Point> read_receivers(const Source& source, const Mesh& surface) {
+  Bathymetry bathymetry(source, {});
+  Coordinates rows = read_coordinates(source, {}, bathymetry, max_receivers);
+  const auto missing =
+      std::ranges::find_if(rows.points, [](const Point& point) { return !std::isfinite(point[2]); });
+  if (missing != rows.points.end()) source.fail(rows.lines[missing - rows.points.begin()], "z is missing");
+  bathymetry.convert_like(surface.frame, rows.points, rows.lines.front());
+  return std::move(rows.points);
+}
+
+}  // namespace bem

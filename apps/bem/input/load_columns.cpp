@@ -1,0 +1,125 @@
+#include "bem/input/load_columns.hpp"
+
+#include <algorithm>
+
+#include "bem/input/names.hpp"
+
+namespace bem {
+namespace {
+
+enum class Role : std::uint8_t { value, real, imaginary, label, doubtful };
+
+struct Column {
+  Role role = Role::value;
+  std::vector<std::string> stem;  // The words that a real and an imaginary part share.
+};
+
+bool is_one_of(const std::string& word, std::initializer_list<std::string_view> words) {
+  return std::ranges::find(words, word) != words.end();
+}
+
+Column classify(std::string_view name) {
+  const std::vector<std::string> words = words_of(name);
+  const auto is_label = [](const std::string& word) {
+    return is_one_of(
+        word, {"index", "idx", "id", "row", "rows", "cell", "element", "triangle", "face", "node", "point",
+               "vertex", "no", "nr", "num", "number", "label", "name", "unnamed"});
+  };
+  if (std::ranges::all_of(words, is_label) || words.front() == "unnamed") return {Role::label, {}};
+  Column column;
+  for (const std::string& word : words) {
+    if (word == "re" || word.starts_with("real") || word.starts_with("reel")) {
+      column.role = Role::real;
+    } else if (word == "im" || (word.starts_with("imag") && !word.starts_with("image"))) {
+      column.role = Role::imaginary;
+    } else if (is_one_of(word, {"phase", "arg", "angle", "db", "deg", "degrees", "rad", "radians", "spl"})) {
+      return {Role::doubtful, {}};
+    } else {
+      column.stem.push_back(word);
+    }
+  }
+  return column;
+}
+
+// Columns such as p_r and p_i, or preal and pimag, are parts only as a pair.
+void mark_pairs(const std::vector<std::string>& names, std::vector<Column>& columns) {
+  for (const auto& [real, imaginary] : {std::pair("real", "imag"), {"re", "im"}, {"r", "i"}}) {
+    for (std::size_t first = 0; first < names.size(); ++first) {
+      const std::string name = lower_case(names[first]);
+      const std::size_t at = name.rfind(real);
+      if (columns[first].role != Role::value || at == std::string::npos) continue;
+      const std::string partner = std::string(name).replace(at, std::string_view(real).size(), imaginary);
+      const auto second = std::ranges::find(names, partner, lower_case);
+      if (second == names.end()) continue;
+      columns[first] = {Role::real, {name}};
+      columns[second - names.begin()] = {Role::imaginary, {name}};
+    }
+  }
+}
+
+std::vector<Column> classify_header(const Source& source, const Table& table) {
+  const std::vector<std::string>& names = table.names();
+  std::vector<Column> columns(table.columns());
+  std::ranges::transform(names, columns.begin(), classify);
+  if (columns.size() == 1 && columns[0].role == Role::label) columns[0].role = Role::value;
+  mark_pairs(names, columns);
+  const auto position = [&](int axis) {
+    return std::ranges::find_if(names, [&](const std::string& name) {
+      const Meaning meaning = meaning_of(name);
+      return meaning.axes == std::vector{axis} && meaning.unknown.empty();
+    });
+  };
+  // Nothing would check that the rows are at these coordinates.
+  if (position(0) != names.end() && position(1) != names.end())
+    columns[position(0) - names.begin()].role = Role::doubtful;
+  const auto doubtful = std::ranges::find(columns, Role::doubtful, &Column::role);
+  if (doubtful != columns.end()) {
+    source.fail(table.header_line(),
+                "the header's {} is no real or imaginary part of a right-hand side; convert it, or say what "
+                "each column is with --rhs-columns",
+                quote(names[doubtful - columns.begin()]));
+  }
+  for (const Line& title : table.titles()) {
+    if (!names.empty() || columns.size() == 1 || !std::ranges::any_of(words_of(title.text), names_a_role))
+      continue;
+    source.fail(title.number,
+                "{} names columns, but is no header with one name for each of {}; say what each is with "
+                "--rhs-columns",
+                quote(title.text), table.columns());
+  }
+  return columns;
+}
+
+}  // namespace
+
+bool names_a_role(std::string_view name) { return classify(name).role != Role::value; }
+
+std::vector<LoadColumns> find_loads(const Source& source, const Table& table,
+                                    const std::vector<std::string>& roles) {
+  if (!roles.empty() && roles.size() != table.columns())
+    source.fail(0, "--rhs-columns has {} words, but the table has {} columns", roles.size(), table.columns());
+  std::vector<Column> columns =
+      roles.empty() ? classify_header(source, table) : std::vector<Column>(roles.size());
+  for (std::size_t i = 0; i < roles.size(); ++i)
+    columns[i].role = roles[i] == "skip" ? Role::label : roles[i] == "im" ? Role::imaginary : Role::value;
+  std::vector<LoadColumns> loads;
+  for (std::size_t i = 0; i < columns.size(); ++i) {
+    if (columns[i].role == Role::value || columns[i].role == Role::real) loads.push_back({i, {}});
+  }
+  for (std::size_t i = 0; i < columns.size(); ++i) {
+    if (columns[i].role != Role::imaginary) continue;
+    auto load = std::ranges::find_if(loads, [&](const LoadColumns& each) {
+      return !each.imaginary && columns[each.real].stem == columns[i].stem && roles.empty();
+    });
+    if (load == loads.end()) load = std::ranges::find(loads, i - 1, &LoadColumns::real);
+    if (load == loads.end() || load->imaginary)
+      source.fail(table.header_line(), "column {} is an imaginary part, but no column is its real part",
+                  i + 1);
+    load->imaginary = i;
+  }
+  if (loads.empty())
+    source.fail(table.header_line(), "no column is a right-hand side; say what each is with --rhs-columns");
+  return loads;
+}
+
+}  // namespace bem

@@ -1,0 +1,22 @@
+// Which columns of a table are right-hand sides, which are their imaginary parts, and which are neither.
+#pragma once
+
+#include <optional>
+
+#include "bem/input/table.hpp"
+
+namespace bem {
+
+struct LoadColumns {
+  std::size_t real;
+  std::optional<std::size_t> imaginary;
+};
+
+// Whether a name says more of its column than that it is a right-hand side.
+bool names_a_role(std::string_view name);
+
+// `roles` has the user's word for each column, "re", "im" or "skip", or else the header decides.
+std::vector<LoadColumns> find_loads(const Source& source, const Table& table,
+                                    const std::vector<std::string>& roles);
+
+}  // namespace bem

@@ -1,0 +1,165 @@
+// Products with the original matrix, which is never stored: each block is approximated, applied and dropped.
+// So a product may be far more accurate than the factors, and takes no memory to speak of.
+#pragma once
+
+#include <map>
+
+#include "hmatrix/assembly.hpp"
+#include "hmatrix/solver/arithmetic.hpp"
+
+namespace hmatrix {
+
+// A matrix, how it is cut into blocks, and where its tasks run.
+template <Operator Op>
+struct Hierarchy {
+  Layout layout;
+  Hints hints;
+  troth::future<Op> op;
+  troth::future<Boxes> boxes;
+
+  [[nodiscard]] std::uint32_t panels() const { return layout.tree.panels({}); }
+  [[nodiscard]] Range rows_of(std::uint32_t panel) const {
+    return layout.tree.range(layout.tree.panel({}, panel));
+  }
+  // Each of the team's machines has one run of the rows of a vector.
+  [[nodiscard]] std::uint32_t machine_of(std::uint32_t row) const {
+    return static_cast<std::uint32_t>(std::uint64_t{row} * hints.first_machines / layout.tree.unknowns);
+  }
+  [[nodiscard]] troth::hints at(std::uint32_t row) const {
+    return {.priority = hints.first_priority + row, .place = troth::on_machine(machine_of(row))};
+  }
+
+  // The futures that make(panel, hints) returns.
+  template <class Make>
+  [[nodiscard]] auto for_each_panel(const Make& make) const {
+    std::vector<decltype(make(0U, troth::hints{}))> results;
+    results.reserve(panels());
+    for (std::uint32_t panel = 0; panel < panels(); ++panel)
+      results.push_back(make(panel, at(rows_of(panel).begin)));
+    return results;
+  }
+};
+
+template <Operator Op>
+class OperatorProduct {
+ public:
+  using T = typename Op::Scalar;
+
+  // Returns b - A x, or A x if `b` is empty. `boxes` are the matrix's.
+  static Vectors<T> start(const Hierarchy<Op>& matrix, const Boxes& boxes, double tolerance,
+                          const Vectors<T>& x, const Vectors<T>& b = {}) {
+    const Tree& tree = matrix.layout.tree;
+    Blocks blocks;
+    divide(tree, boxes, {}, {}, blocks);
+    std::vector<Vectors<T>> shares(matrix.panels());
+    for (const auto& [slot, row] : blocks) {
+      const Range rows = tree.range(row.rows);
+      const std::size_t batch = std::max<std::size_t>(1, rows_per_task / rows.size());
+      for (std::size_t first = 0; first < row.columns.size(); first += batch) {
+        const auto columns =
+            std::span(row.columns).subspan(first, std::min(batch, row.columns.size() - first));
+        Vectors<T> operands;
+        for (const Cluster cluster : columns) {
+          for (std::uint32_t i = 0; i < tree.panels(cluster); ++i)
+            operands.push_back(x[tree.panel(cluster, i).index]);
+        }
+        // The batches of a tall cluster take turns among its machines, and start first, being the longest.
+        troth::hints hints =
+            matrix.at(rows.begin + static_cast<std::uint32_t>(first * rows.size() / row.columns.size()));
+        if (!tree.is_panel(row.rows)) hints.priority = matrix.hints.first_priority - rows.size();
+        const auto share = troth::spawn<apply_row>(hints, tree, matrix.op, matrix.boxes, tolerance, row.rows,
+                                                   std::vector(columns.begin(), columns.end()), operands);
+        for (std::uint32_t i = 0; i < tree.panels(row.rows); ++i)
+          shares[tree.panel(row.rows, i).index].push_back(share);
+      }
+    }
+    return matrix.for_each_panel([&](std::uint32_t panel, const troth::hints& hints) {
+      return troth::spawn<add_shares>(hints, tree, panel, shares[panel],
+                                      b.empty() ? Vectors<T>{} : Vectors<T>{b[panel]});
+    });
+  }
+
+ private:
+  static constexpr std::size_t rows_per_task = 131072;  // Over all of its blocks.
+  // No block is updated, so fewer of higher rank cost less here than in the factors.
+  static constexpr double eta = 8;
+
+  // The blocks in a cluster's rows: far ones if it is larger than a panel, and otherwise all the rest.
+  struct Row {
+    Cluster rows;
+    std::vector<Cluster> columns;
+  };
+  using Blocks = std::map<std::size_t, Row>;
+
+  static bool is_far(const Boxes& boxes, Cluster rows, Cluster columns) {
+    return admissible(boxes[rows.slot()], boxes[columns.slot()], eta);
+  }
+
+  static void divide(const Tree& tree, const Boxes& boxes, Cluster rows, Cluster columns, Blocks& blocks) {
+    if (tree.is_panel(rows) || is_far(boxes, rows, columns))
+      return blocks.try_emplace(rows.slot(), Row{rows, {}}).first->second.columns.push_back(columns);
+    for (std::uint32_t i = 0; i < 4; ++i)
+      divide(tree, boxes, rows.child(i / 2), columns.child(i % 2), blocks);
+  }
+
+  // y += A(rows, columns) x
+  static void apply_block(const Tree& tree, const Op& op, const Boxes& boxes, double tolerance, Cluster rows,
+                          Cluster columns, View<const T> x, View<T> y) {
+    const bool far = is_far(boxes, rows, columns);
+    if (!far && !tree.is_leaf(rows)) {
+      const auto half = [&](auto whole, Cluster cluster, std::uint32_t which) {
+        const Range part = tree.range(cluster.child(which));
+        return whole.row_range(part.begin - tree.range(cluster).begin, part.size());
+      };
+      for (std::uint32_t i = 0; i < 4; ++i) {
+        apply_block(tree, op, boxes, tolerance, rows.child(i / 2), columns.child(i % 2),
+                    half(x, columns, i % 2), half(y, rows, i / 2));
+      }
+      return;
+    }
+    const auto entries = op.entries({tree.range(rows), tree.range(columns)});
+    if (far) {
+      const CrossApproximation<T> cross(entries, tolerance);
+      const Scratch<T> projection(cross.rank(), x.columns);
+      transpose_multiply(projection, cross.right(), x);
+      multiply(y, cross.left(), projection, Store::add);
+    } else {
+      const Scratch<T> leaf(y.rows, x.rows);
+      entries.evaluate_all(leaf);
+      multiply(y, leaf, x, Store::add);
+    }
+  }
+
+  // `operands` are the panels of each of `columns` in turn.
+  static Matrix<T> apply_row(const Tree& tree, const Op& op, const Boxes& boxes, double tolerance,
+                             Cluster rows, const std::vector<Cluster>& columns,
+                             const std::vector<Matrix<T>>& operands) {
+    auto result = Matrix<T>::zeros(tree.range(rows).size(), operands.front().columns);
+    auto operand = operands.begin();
+    for (const Cluster cluster : columns) {
+      const Scratch<T> x(tree.range(cluster).size(), result.columns);
+      for (Index done = 0; done < x.rows; done += operand++->rows)
+        operand->copy_to(x.row_range(done, operand->rows));
+      apply_block(tree, op, boxes, tolerance, rows, cluster, x, result.edit());
+    }
+    return result;
+  }
+
+  // Each share covers the panel or one of its ancestors, which its height tells apart.
+  static Matrix<T> add_shares(const Tree& tree, std::uint32_t position, const std::vector<Matrix<T>>& shares,
+                              const std::vector<Matrix<T>>& b) {
+    const Cluster panel = tree.panel({}, position);
+    const Range rows = tree.range(panel);
+    auto result =
+        b.empty() ? Matrix<T>::zeros(rows.size(), shares.front().columns) : Matrix<T>::copy_of(b[0].view());
+    for (const Matrix<T>& share : shares) {
+      Cluster covered = panel;
+      while (tree.range(covered).size() != share.rows) covered = {covered.level - 1, covered.index / 2};
+      copy(result.edit(), share.view().row_range(rows.begin - tree.range(covered).begin, rows.size()),
+           b.empty() ? Store::add : Store::subtract);
+    }
+    return result;
+  }
+};
+
+}  // namespace hmatrix

@@ -1,0 +1,32 @@
+// What a user of the solver may choose.
+#pragma once
+
+#include <cstdint>
+
+#include "hmatrix/kernels.hpp"
+
+namespace hmatrix {
+
+struct Accuracy {
+  double tolerance = 0;
+  std::uint32_t max_rank = 0;
+};
+
+// All but the tolerance only say how the matrix is cut into tasks. That changes the rounding.
+struct Settings {
+  double tolerance = 1e-4;          // The relative error of the solution, and of each block of the factors.
+  std::uint32_t max_rank = 96;      // A block of higher rank splits in four.
+  std::uint32_t leaf_size = 64;     // The most rows of a dense block.
+  std::uint32_t panel_size = 1024;  // The most rows of a low-rank factor in one task.
+  std::uint32_t terms = 8;          // The most terms in one truncated sum.
+  double eta = 4;  // Clusters are far apart if the smaller's diameter is within eta times their gap.
+
+  [[nodiscard]] Accuracy accuracy() const { return {tolerance, max_rank}; }
+  [[nodiscard]] Layout layout(std::uint32_t unknowns) const {
+    return {.tree = make_tree(unknowns, leaf_size, panel_size),
+            .eta = eta,
+            .low_rank_terms = static_cast<std::uint8_t>(terms)};
+  }
+};
+
+}  // namespace hmatrix
