@@ -290,6 +290,8 @@ TEST(Readers, GmshFacesCountOnceAndQuadranglesSplit) {
   EXPECT_EQ(triangles(replace_first_copy(four, "$EndElements", "4 2 2 5 1 3 1 2\n$EndElements")), square);
   EXPECT_EQ(triangles(replace_first_copy(four, "$EndElements", "4 2 5 0 9 2 1 2 2 3 7\n$EndElements")),
             square);
+  const std::string parted = replace_all_copy(four, " 2 2 0 1 ", " 2 4 0 1 1 3 ");
+  EXPECT_EQ(triangles(replace_first_copy(parted, "$EndElements", "4 2 2 0 9 2 3 7\n$EndElements")), square);
   const std::string quadrangle =
       gmsh2.substr(0, gmsh2.find("$Elements")) + "$Elements\n1\n1 3 2 0 1 1 2 3 7\n$EndElements\n";
   EXPECT_EQ(triangles(replace_first_copy(quadrangle, "0.5", "0")),
@@ -336,7 +338,8 @@ TEST(RightHandSides, PartsArePairedAndLabelsSkipped) {
   EXPECT_EQ(sides("re1,re2,im1,im2\n1,2,3,4\n5,6,7,8\n"), (Values{{1, 3}, {5, 7}, {2, 4}, {6, 8}}));
   for (const char* text :
        {"\"x\"\n\"1\" 7\n\"2\" 8\n", "\"\",\"x\"\n\"1\",7\n\"2\",8\n", ",0\n0,7\n1,8\n", "0\n7\n8\n",
-        "Cell ID\tp (Pa)\n5\t7\n6\t8\n", "label,p\na,7\nb,8\n", "Unnamed: 0,0\n0,7\n1,8\n"})
+        "Cell ID\tp (Pa)\n5\t7\n6\t8\n", "label,p\na,7\nb,8\n", "Unnamed: 0,0\n0,7\n1,8\n", "x\n1 7\n2 8\n",
+        ",0,\n0,7,\n1,8,\n", "p,remark\n7.0,checked\n8,fine\n"})
     EXPECT_EQ(sides(text), (Values{7, 8})) << text;
   EXPECT_EQ(sides(",0,1\n0,7,5\n1,8,6\n"), (Values{7, 8, 5, 6}));
   EXPECT_EQ(

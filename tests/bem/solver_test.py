@@ -130,7 +130,7 @@ class Surfaces(SolverCase):
             result = self.solve(f"{arguments} {wave} {method} --leaf-size 32")
             if exact is None:
                 corners = corners_of(meshio.read(self.folder / "solution.vtu"))
-                loads = -np.exp(-1j * wavenumber * corners[:, :, 2].mean(axis=1)) if wavenumber else 1 + 0 * corners[:, 0, 0]
+                loads = np.exp(-1j * wavenumber * corners[:, :, 2].mean(axis=1)) * (-1 if wavenumber else 1)
                 exact = np.linalg.solve(dense_matrix(corners, wavenumber), loads)
             found = np.load(self.folder / "solution.npy")
             self.assertLessEqual(float(result["error"]), 1e-4)

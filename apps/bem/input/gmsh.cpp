@@ -6,6 +6,7 @@
 #include <cmath>
 #include <cstring>
 #include <unordered_map>
+#include <utility>
 
 #include "bem/input/read_mesh.hpp"
 
@@ -244,8 +245,22 @@ class GmshReader {
     }
   }
 
+  // In a partitioned mesh of format 2.2, a face between partitions belongs to both or to none.
+  void keep_only(const std::vector<bool>& kept) {
+    const std::vector<std::uint32_t> corners = std::exchange(mesh_.corners, {});
+    const std::vector<std::uint32_t> lines = std::exchange(triangle_lines_, {});
+    for (std::size_t cell = 0; cell < kept.size(); ++cell) {
+      walls_ += kept[cell] ? 0 : 1;
+      if (!kept[cell]) continue;
+      mesh_.corners.insert(mesh_.corners.end(),
+                           {corners[3 * cell], corners[3 * cell + 1], corners[3 * cell + 2]});
+      triangle_lines_.push_back(lines[cell]);
+    }
+  }
+
   // A binary file gives the type and the number of labels once for a run of elements, a text file each time.
   void read_elements_2() {
+    std::vector<bool> in_partition;
     std::size_t run = 0;
     std::size_t type = 0;
     std::size_t labels = 0;
@@ -267,7 +282,9 @@ class GmshReader {
       for (std::size_t label = 0; label < labels; ++label)
         owners += number<std::int32_t>() > 0 && label >= 3 ? 1 : 0;
       read_element_nodes(type, owners > 1);
+      in_partition.resize(mesh_.cells(), owners == 1);
     }
+    if (std::ranges::count(in_partition, true) != 0) keep_only(in_partition);
   }
 
   void read_elements_4() {

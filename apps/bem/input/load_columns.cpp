@@ -117,8 +117,7 @@ std::vector<LoadColumns> find_loads(const Source& source, const Table& table,
                   i + 1);
     load->imaginary = i;
   }
-  if (loads.empty())
-    source.fail(table.header_line(), "no column is a right-hand side; say what each is with --rhs-columns");
+
   return loads;
 }
 

@@ -40,6 +40,18 @@ void refuse_row_numbers(const Source& source, const Table& table, const Columns&
               "a header, or say what each column is with --rhs-columns");
 }
 
+// Remarks and names, under a header. A column with even one number in it is data, however damaged.
+void drop_text_columns(const Table& table, std::vector<LoadColumns>& loads) {
+  std::erase_if(loads, [&](const LoadColumns& load) {
+    if (load.imaginary || loads.size() == 1 || means_no_data(table.field(load.real))) return false;
+    for (Table rows = table; rows.next_row();) {
+      if (rows.field(load.real).find_first_of("0123456789") == 0 || is_value(rows.field(load.real)))
+        return false;
+    }
+    return true;
+  });
+}
+
 void drop_first_row(Columns& columns) {
   for (std::size_t column = columns.count; column-- > 0;)
     columns.values.erase(columns.values.begin() + static_cast<std::ptrdiff_t>(column * columns.rows));
@@ -66,7 +78,10 @@ Columns mean_of_corners(const Columns& at_points, const Mesh& mesh) {
 
 Columns read_csv(const Source& source, const std::vector<std::string>& roles) {
   Table table(source, 1, names_a_role, is_value);
-  const std::vector<LoadColumns> loads = find_loads(source, table, roles);
+  std::vector<LoadColumns> loads = find_loads(source, table, roles);
+  if (roles.empty() && !table.names().empty()) drop_text_columns(table, loads);
+  if (loads.empty())
+    source.fail(table.header_line(), "no column is a right-hand side; say what each is with --rhs-columns");
   Columns result{.count = loads.size(),
                  .account = " from column",
                  .may_start_with_names = table.may_start_with_column_numbers()};

@@ -1,6 +1,7 @@
 #include "bem/input/table.hpp"
 
 #include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
 #include <limits>
 #include <regex>
 
@@ -10,6 +11,7 @@ namespace bem {
 namespace {
 
 constexpr std::size_t most_title_lines = 1000;
+constexpr std::string_view no_break_space = "\xC2\xA0";
 constexpr std::size_t longest_header = 10'000;
 
 // As "degrees_north", "(m)" and "[Pa]" are, and "Lat (deg)" is not.
@@ -77,12 +79,18 @@ Table::Table(const Source& source, std::size_t least_numbers, Test is_name, Test
     // pandas leaves the name of its row labels empty.
     if (is_data && !(fields_[0].empty() && counts_columns(1))) {
       columns_ = filled(fields_);
-      quoted_labels_ = line->starts_with('"') && !line->ends_with('"');
+      std::vector<std::string_view> second;
+      split(ahead.next().value_or(""), separator_, second);
+      const bool counts_rows = least_numbers == 1 && fields_[0] == "1" && !second.empty() && second[0] == "2";
+      has_row_labels_ = counts_rows || (line->starts_with('"') && !line->ends_with('"'));
       find_header(is_name, is_number);
       numbered_ = names_.empty() && counts_columns(0);
       return;
     }
-    if (filled(fields_) > 0) titles_.push_back(previous = {std::string(*line), ahead.number()});
+    if (filled(fields_) > 0) {
+      previous = {boost::replace_all_copy(std::string(*line), no_break_space, " "), ahead.number()};
+      titles_.push_back(previous);
+    }
     lines_ = ahead;
   }
   if (previous.number == 0) source.fail(0, "the file is empty");
@@ -92,7 +100,7 @@ Table::Table(const Source& source, std::size_t least_numbers, Test is_name, Test
 }
 
 bool Table::counts_columns(std::size_t first) const {
-  for (std::size_t column = first; column < fields_.size(); ++column) {
+  for (std::size_t column = first; column < filled(fields_); ++column) {
     if (fields_[column] != std::to_string(column - first)) return false;
   }
   return true;
@@ -105,8 +113,7 @@ bool Table::starts_data(std::string_view line, std::size_t least_numbers, Test i
   const auto gaps = static_cast<std::size_t>(std::ranges::count_if(fields_, means_no_data));
   const std::size_t words = fields_.size() - numbers - gaps;
   // As in `c7,1.5`, which is no title like "Survey 2026" if a header has been seen.
-  const bool is_labelled =
-      !is_number(fields_[0]) && !titles_.empty() && (separator_ != ' ' || line.starts_with('"'));
+  const bool is_labelled = !titles_.empty() && (separator_ != ' ' || line.starts_with('"'));
   return numbers >= least_numbers && (numbers > words || numbers >= 3 || (words == 1 && is_labelled));
 }
 
@@ -129,8 +136,8 @@ std::vector<std::string> Table::split_names(const Line& line) const {
     std::vector<std::string> names =
         separator == ' ' ? join_brackets(fields) : std::vector<std::string>(fields.begin(), fields.end());
     if (names.size() >= columns_ && names.size() <= fields_.size()) return names;
-    // R quotes the names and the row labels, and gives the labels no name.
-    if (labelled.empty() && names.size() + 1 == columns_ && line.text.starts_with('"') && quoted_labels_) {
+    // R gives its row labels no name.
+    if (labelled.empty() && names.size() + 1 == columns_ && !line.is_comment && has_row_labels_) {
       names.insert(names.begin(), "");
       labelled = names;
     }

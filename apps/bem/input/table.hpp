@@ -31,6 +31,7 @@ class Table {
   // Moves to the next row, which is the first row on the first call.
   bool next_row();
   [[nodiscard]] std::size_t line() const { return lines_.number(); }
+  // Before that call, these are the first row's.
   [[nodiscard]] std::string_view field(std::size_t column) const { return fields_[column]; }
   // NaN for a cell that is empty or says that it has no data.
   double number(std::size_t column);
@@ -48,7 +49,7 @@ class Table {
   std::size_t columns_ = 0;
   std::size_t header_line_ = 0;
   bool numbered_ = false;
-  bool quoted_labels_ = false;
+  bool has_row_labels_ = false;
   std::vector<std::string> names_;
   std::vector<Line> titles_;
   std::vector<std::string_view> fields_;
