@@ -1,4 +1,12 @@
-add_executable(troth-bench graphs.cpp main.cpp measure.cpp tasks.cpp tree_search.cpp values.cpp waits.cpp
-  irregular/galaxy.cpp irregular/islands.cpp irregular/pagerank.cpp irregular/skewed_sort.cpp)
-target_include_directories(troth-bench PRIVATE ${PROJECT_SOURCE_DIR}/apps)
+set(unhinted tree_search.cpp irregular/galaxy.cpp irregular/islands.cpp irregular/loops.cpp irregular/pagerank.cpp
+  irregular/skewed_sort.cpp)
+include_directories(${PROJECT_SOURCE_DIR}/apps)
+
+add_executable(troth-bench graphs.cpp main.cpp measure.cpp tasks.cpp values.cpp waits.cpp ${unhinted})
 target_link_libraries(troth-bench PRIVATE troth::troth)
+
+if(TARGET troth_sim)
+  add_executable(troth-bench-sim simulated.cpp ${unhinted})
+  target_compile_definitions(troth-bench-sim PRIVATE BENCH_SIMULATED)
+  target_link_libraries(troth-bench-sim PRIVATE troth_sim)
+endif()

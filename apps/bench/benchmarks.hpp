@@ -17,6 +17,7 @@ struct Settings {
   Attach mode = Attach::before;
   double seconds = 2;        // of work for each core, in the tree search
   double work_seconds = 60;  // of work in all, in the irregular programs
+  double task_us = 100;      // in the sweep
   Word seed = 1;
   int workers = 0;  // in the whole cluster
 
@@ -48,6 +49,8 @@ Figure pass_buffer(const Settings& settings);
 Figure pass_vector(const Settings& settings);
 Figure pass_string(const Settings& settings);
 
+Figure sweep(const Settings& settings);
+Figure photos(const Settings& settings);
 Figure pagerank(const Settings& settings);
 Figure skewed_sort(const Settings& settings);
 Figure galaxy(const Settings& settings);

@@ -36,6 +36,8 @@ const std::vector<Benchmark> benchmarks = {
     {"pass-buffer", pass_buffer, "us to fill a buffer and read it on the next node"},
     {"pass-vector", pass_vector, "us to fill a vector and read it on the next node"},
     {"pass-string", pass_string, "us to fill a string and read it on the next node"},
+    {"sweep", sweep, "seconds, for one loop of equal tasks", 1, false},
+    {"photos", photos, "seconds, for small families that pass on a value of --bytes", 1, false},
     {"pagerank", pagerank, "seconds, for rounds over a power-law graph", 1, false},
     {"skewed-sort", skewed_sort, "seconds, for a sample sort of uneven shards", 1, false},
     {"galaxy", galaxy, "seconds, for walks over a tree of futures", 1, false},
@@ -68,7 +70,7 @@ Request parse(std::vector<std::string> arguments) {
       ->required()
       ->check(CLI::IsMember(names).description(""));
   app.add_option("--bytes", request.settings.bytes,
-                 "The value's size for hot and pass-*, such as 8 or 256MiB")
+                 "The value's size for hot, photos and pass-*, such as 8 or 256MiB")
       ->check(CLI::Range(8, 1 << 30))
       ->transform(CLI::AsSizeValue(false))
       ->capture_default_str();
@@ -82,10 +84,13 @@ Request parse(std::vector<std::string> arguments) {
       ->check(CLI::Range(0.001, 3600.0))
       ->capture_default_str();
   app.add_option("--work", request.settings.work_seconds,
-                 "About the CPU seconds in all, for pagerank, skewed-sort, galaxy and islands")
+                 "About the CPU seconds in all, for those whose figure is seconds")
       ->check(CLI::Range(0.001, 3600.0))
       ->capture_default_str();
-  app.add_option("--seed", request.settings.seed, "The shape of tree-search and of those four")
+  app.add_option("--task-us", request.settings.task_us, "The time of each task, for sweep")
+      ->check(CLI::Range(0.1, 1e9))
+      ->capture_default_str();
+  app.add_option("--seed", request.settings.seed, "The shape of tree-search and of the irregular programs")
       ->capture_default_str();
   app.add_flag("--quick", request.settings.quick,
                "Do too little work for a true figure, to test the benchmark");

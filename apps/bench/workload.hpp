@@ -17,6 +17,10 @@ namespace bench {
 
 using Word = std::uint64_t;
 
+#ifdef BENCH_SIMULATED
+double now_us();
+void burn(double us);
+#else
 // Comparable between the processes of one host.
 inline double now_us() {
   return std::chrono::duration<double, std::micro>(std::chrono::steady_clock::now().time_since_epoch())
@@ -33,6 +37,7 @@ inline void burn(double us) {
     previous = current;
   }
 }
+#endif
 
 inline Word mix(Word first, Word second, Word third) {
   const Word sum = 3 * first + 5 * second + 7 * third + 1;
