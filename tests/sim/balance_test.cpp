@@ -161,6 +161,66 @@ TEST(Balance, MoreMachinesDoNotSlowAFlatGraph) {
   EXPECT_LT((ring::slowdown<16, 100, 500'000>()), 1.2);
 }
 
+namespace flat {
+
+constexpr std::uint64_t tasks = 6400;
+
+std::uint64_t experiment() {
+  spend(2ms);
+  return 1;
+}
+template <bool Placed>
+future<std::uint64_t> root(const Arguments& /*arguments*/) {
+  std::vector<future<std::uint64_t>> ones;
+  for (std::uint64_t i = 0; i < tasks; ++i)
+    ones.push_back(Placed ? spawn<experiment>(pinned_to(i)) : spawn<experiment>());
+  return spawn<add_up>(ones);
+}
+
+}  // namespace flat
+
+TEST(Balance, OneLoopsTasksReachEveryMachine) {
+  Settings settings = far_apart(32);
+  settings.shape = {1, 1};
+  EXPECT_LT(seconds_of(settings, program_of<flat::root<false>>(flat::tasks, flat::tasks + 2)),
+            1.2 * seconds_of(settings, program_of<flat::root<true>>(flat::tasks, flat::tasks + 2)));
+}
+
+// Each photo has less work than it would take to send it. Every other one is made after its judges.
+namespace judging {
+
+constexpr std::size_t photo_bytes = 16 * kibibyte * kibibyte;
+constexpr std::uint64_t photos = 40;
+
+Block develop() {
+  Block photo(photo_bytes / sizeof(std::uint64_t));
+  photo.mutable_data()[0] = 1;
+  return photo;
+}
+std::uint64_t look(const Block& photo) {
+  spend(5ms);
+  return photo[0];
+}
+future<std::uint64_t> judge(const future<Block>& photo) {
+  return spawn<add_up>(std::vector{spawn<look>(photo), spawn<look>(photo)});
+}
+future<std::uint64_t> next(std::uint64_t done, std::uint64_t total) {
+  if (done == photos) return ready(total);
+  const future<Block> photo = done % 2 == 0 ? ready(develop()) : spawn<develop>();
+  return spawn<next>(done + 1, spawn<add_up>(std::vector{ready(total), judge(photo), spawn<judge>(photo),
+                                                         spawn<judge>(photo), spawn<judge>(photo)}));
+}
+future<std::uint64_t> root(const Arguments& /*arguments*/) { return next(0, 0); }
+
+}  // namespace judging
+
+TEST(Balance, ALargeValueThatIsPassedOnUnreadKeepsItsReadersNear) {
+  using namespace judging;
+  const Probes probes =
+      run_seeds(1, far_apart(4), program_of<root>(8 * photos, 1 + 17 * photos + photos / 2));
+  EXPECT_LT(probes[Probe::network_bytes], 4 * photo_bytes);
+}
+
 // The function seems too brief to steal, until its long calls come.
 namespace misleading {
 

@@ -60,6 +60,7 @@ Cell* Worker::spawn(std::uint32_t kind, Parcel& arguments, const hints* wishes, 
     reservation_.await_credit(*task_);
   }
   Cell& result = made(new_cell(child.start_domain, 2));
+  placer_.note_result(child, result);
   child.result = &result;
   child.spawned_in = epoch_;
   if (most_kept_ == 0) {

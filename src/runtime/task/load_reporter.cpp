@@ -12,7 +12,6 @@ constexpr milliseconds report_interval{100};
 constexpr milliseconds least_grain{2};
 constexpr milliseconds most_grain{1000};
 constexpr std::int32_t most_moves = 256;
-constexpr std::int64_t work_for_a_move = 200'000;  // nanoseconds
 // At each report, so the sums cover about a second.
 constexpr double fade = 0.9;
 // Fewer tasks than this say too little about a machine's speed.
@@ -26,7 +25,7 @@ LoadReporter::LoadReporter(Domain& domain, Messenger& messenger)
       messenger_(messenger),
       started_(domain.clock.now()),
       last_report_(started_),
-      moves_earned_(-most_moves) {}
+      first_moves_(most_moves) {}
 
 void LoadReporter::read_standing(Message& message) {
   const auto standing = message.in.get<Standing>();
@@ -56,9 +55,11 @@ void LoadReporter::measure_network(Instant now) {
 
   // A job that ends within a few trips is better off where it began.
   if (now - started_ < 2 * grain) return;
-  const std::int64_t earned = domain_.total(&WorkerState::work_nanoseconds) / work_for_a_move;
+  // A move costs a few packets however busy its taker is, so one is earned by each grain of work.
+  const std::int64_t earned = (domain_.total(&WorkerState::work_nanoseconds) - work_spent_) / grain.count();
+  work_spent_ += earned * grain.count();
   const std::int64_t moves =
-      std::max(0, peer_loads_.moves.load(relaxed)) + earned - std::exchange(moves_earned_, earned);
+      std::max(0, peer_loads_.moves.load(relaxed)) + earned + std::exchange(first_moves_, 0);
   peer_loads_.moves.store(static_cast<std::int32_t>(std::min<std::int64_t>(moves, most_moves)), relaxed);
 }
 

@@ -32,7 +32,8 @@ class LoadReporter {
   Instant last_report_;
   Standing own_;
   Standing reported_;
-  std::int64_t moves_earned_;
+  std::int64_t first_moves_;
+  std::int64_t work_spent_ = 0;  // on moves
   std::int64_t reported_work_ = 0;
   std::int64_t reported_tasks_ = 0;
   // Sums that fade.

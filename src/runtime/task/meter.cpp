@@ -47,7 +47,8 @@ void Meter::stop_clock() {
   const bool turned_long = usual_ < short_nanoseconds && took >= short_nanoseconds;
   if (usual_ == 0 || turned_long || ++samples_ % (usual_ < short_nanoseconds ? 32 : 8) == 0) {
     const std::uint64_t usual = usual_;
-    const std::uint64_t mean = usual == 0 ? took : (3 * usual + std::min(took, 8 * usual)) / 4;
+    const std::uint64_t mean =
+        usual == 0 ? std::max<std::uint64_t>(took, 1) : (3 * usual + std::min(took, 8 * usual)) / 4;
     if (mean > usual + usual / 8 || mean < usual - usual / 8) {
       kind_->nanoseconds.store(static_cast<std::uint32_t>(std::clamp<std::uint64_t>(mean, 1, UINT32_MAX)),
                                std::memory_order_relaxed);

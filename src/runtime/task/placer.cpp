@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "runtime/promise/names.hpp"
+#include "runtime/task/move_cost.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -129,13 +130,11 @@ DomainIndex Placer::taker_of(Team team, troth::place where, DomainIndex named) c
   return domain_.peer_loads.standing(taker).short_of_memory != 0 ? named : taker;
 }
 
-// An input that others hold too is charged to all of them.
 bool Placer::is_cheap_to_move(Task& child, std::uint64_t family) const {
-  std::uint64_t bytes = child.arguments->total_bytes;
-  for (const Waiter& input : child.waiters()) {
-    const std::uint32_t holders = input.cell->references.load(relaxed) & ~linked_bit;
-    if (!input.cell->away) bytes += input.cell->value_bytes.load(relaxed) / holders;
-  }
+  const std::uint64_t bytes = bytes_to_move(domain_, child, [&](const Cell& cell) {
+    const Expected& expected = expected_[cell.address.slot % expected_.size()];
+    return expected.result == cell.address ? expected.bytes : 0;
+  });
   return 4 * domain_.peer_loads.nanoseconds_to_move(bytes) < family;
 }
 

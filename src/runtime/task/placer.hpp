@@ -29,6 +29,13 @@ class Placer {
   void place(Task& parent, Task& child, const hints* wishes) {
     if (active_) choose(parent, child, wishes != nullptr && wishes->priority);
   }
+  // The child that was last placed has been given this result.
+  void note_result(const Task& child, const Cell& result) {
+    if (!active_) return;
+    const std::uint32_t bytes = domain_.kinds[child.spec.kind].output_bytes.load(std::memory_order_relaxed);
+    if (bytes != 0 && !result.away)
+      expected_[result.address.slot % expected_.size()] = {result.address, bytes};
+  }
   // The domain of a promise that has a place.
   [[nodiscard]] DomainIndex home_of(Team team, troth::place where) const {
     return taker_of(team, where, domain_.logical_machines.locate(team, where).domain);
@@ -43,6 +50,11 @@ class Placer {
     std::uint64_t spawned_nanoseconds = 0;
     std::uint32_t ranked = 0;
     bool kept_large = false;
+  };
+
+  struct Expected {
+    Address result;
+    std::uint32_t bytes = 0;
   };
 
   struct Sampling {
@@ -64,6 +76,7 @@ class Placer {
   const bool active_;
   Segment segment_;
   std::array<Sampling, 1024> samplings_{};  // by a hash of kind and depth
+  std::array<Expected, 64> expected_{};     // large results of recent spawns
   // The inputs that a task has lately been sent after. Their other readers stay, or all would crowd there.
   std::array<Address, 64> followed_{};
 };

@@ -1,0 +1,37 @@
+// What it costs to run a task on another machine. The placer and the thieves both go by this.
+#pragma once
+
+#include <bit>
+
+#include "runtime/promise/domain.hpp"
+
+namespace troth::runtime {
+
+// The bytes that would follow the task: its arguments, its inputs, and the values of the futures that it
+// passes on, which its descendants will read. `unset_bytes(cell)` guesses the size of a value that does not
+// exist yet.
+//
+// A value crosses once to each machine, so its bytes are shared among those of its holders that go to one. A
+// machine divides its tasks among itself and its thieves.
+template <class Guess>
+std::uint64_t bytes_to_move(const Domain& domain, Task& task, const Guess& unset_bytes) {
+  const std::uint32_t takers = std::bit_width(domain.attempt.topology.domains() - 1) + 1;
+  const auto share = [takers](std::uint64_t bytes, std::uint32_t holders) {
+    return holders <= takers ? bytes : bytes * takers / holders;
+  };
+  std::uint64_t bytes = task.arguments->body_bytes;
+  for (const Slice& slice : task.arguments->buffers()) {
+    if (slice.owner != nullptr)
+      bytes += share(slice.size, slice.owner->references.load(std::memory_order_relaxed));
+  }
+  for (const Handle& handle : task.arguments->handles()) {
+    if (handle.cell == nullptr || (handle.role != Role::input && handle.role != Role::future)) continue;
+    const Cell& cell = *handle.cell;
+    const std::uint32_t known = cell.value_bytes.load(std::memory_order_relaxed);
+    bytes += share(known != 0 ? known : unset_bytes(cell),
+                   cell.references.load(std::memory_order_relaxed) & ~linked_bit);
+  }
+  return bytes;
+}
+
+}  // namespace troth::runtime
