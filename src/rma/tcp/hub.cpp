@@ -226,9 +226,10 @@ void Hub::call_switchboard(Lane& lane) {
   bring_forward(next_tend_, at_once);
 }
 
-void Hub::tend(Instant now, bool readable, Agent* agent) {
+bool Hub::tend(Instant now, bool readable, Agent* agent) {
   const auto ticks = [&] { return agent != nullptr && now >= next_tick_.load(); };
-  if ((!readable && now < next_tend_.load() && !ticks()) || !switchboard_lock_.try_lock()) return;
+  if (!readable && now < next_tend_.load() && !ticks()) return recounting_.load(relaxed) == 0;
+  if (!switchboard_lock_.try_lock()) return false;
   ++recounting_;
   if (ticks()) tick(now, *agent);
   next_tend_.store(Instant::max());
@@ -241,6 +242,7 @@ void Hub::tend(Instant now, bool readable, Agent* agent) {
   bring_forward(next_tend_, switchboard_.next_deadline());
   --recounting_;
   switchboard_lock_.unlock();
+  return true;
 }
 
 void Hub::answer_call(Channel channel, Instant now) {

@@ -51,8 +51,9 @@ class Hub final : public Transport, private Switchboard::Streams {
   // Appends the lanes that have a write due.
   void find_due(Instant now, std::vector<Lane*>& lanes);
   [[nodiscard]] bool may_have_due(Instant now) const { return now >= next_write_.load(); }
-  // Opens and closes connections, unless another thread is doing so. Silence is counted only with an `agent`.
-  void tend(Instant now, bool readable, Agent* agent);
+  // Opens and closes connections. Returns false if another thread is doing so. Silence is counted only with
+  // an `agent`.
+  bool tend(Instant now, bool readable, Agent* agent);
 
   Exposure exposure;
   const Clock& clock;

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <thread>
 
 #include "base/require.hpp"
 #include "rma/tcp/hub.hpp"
@@ -14,6 +15,7 @@ namespace {
 constexpr std::size_t call_bytes = 256 << 10;
 // Short writes always go. Only bulk is left for the next call.
 constexpr std::size_t short_write_bytes = 8 << 10;
+constexpr unsigned polls_before_yield = 4;
 constexpr std::size_t max_ready = 64;
 constexpr std::size_t first_batch_bytes = 1000;
 
@@ -43,9 +45,12 @@ class TcpDriver final : public Driver {
       } else if (Lane& lane = hub_.lane(event.data.u32); lane.lock.try_lock()) {
         // Every connection is read once. Only the first few with bulk are read on.
         read_bytes += serve(lane, event.events, read_bytes < call_bytes ? call_bytes / 2 : 1, now);
+      } else {
+        passed_over_ = true;
       }
     }
-    hub_.tend(now, has_callers, &agent_);
+    moved_ |= read_bytes != 0;
+    passed_over_ |= !hub_.tend(now, has_callers, &agent_);
     // Answers do not wait for whoever handles the completions.
     if (agent_.port().has_posts()) flush();
     return agent_.completions();
@@ -54,6 +59,10 @@ class TcpDriver final : public Driver {
   void finish() override {
     agent_.finish();
     flush();
+    // All that there is to do is another thread's, and that one may be waiting for this very core.
+    fruitless_polls_ = passed_over_ && !moved_ ? fruitless_polls_ + 1 : 0;
+    passed_over_ = moved_ = false;
+    if (fruitless_polls_ >= polls_before_yield) std::this_thread::yield();
   }
 
  private:
@@ -135,10 +144,14 @@ class TcpDriver final : public Driver {
     std::ranges::sort(writers_);
     std::size_t written = 0;
     for (const auto& [urgency, lane] : writers_) {
-      if (!(lane->mail.empty() ? lane->lock.try_lock() : lane->lock.try_lock_or_flag())) continue;
+      if (!(lane->mail.empty() ? lane->lock.try_lock() : lane->lock.try_lock_or_flag())) {
+        passed_over_ = true;
+        continue;
+      }
       hub_.use_and_unlock(*lane, now, [&, lane = lane] { write(*lane, now, written); });
     }
     writers_.clear();
+    moved_ |= written != 0;
   }
 
   void write(Lane& lane, Instant now, std::size_t& written) {
@@ -160,6 +173,9 @@ class TcpDriver final : public Driver {
   boost::unordered_flat_map<Lane*, std::unique_ptr<Batch>> staged_;
   std::vector<std::pair<std::int64_t, Lane*>> writers_;
   std::vector<Lane*> found_;
+  bool passed_over_ = false;  // since the last finish(), a lock was held
+  bool moved_ = false;        // and bytes were read or written
+  unsigned fruitless_polls_ = 0;
   Scratch scratch_;
 };
 
