@@ -66,6 +66,37 @@ TEST(MemoryTrap, PushesFillTheReceiverOfManyReadyTasks) {
   expect_within_budget(7, program_of<feed_a_crowd<6>>(sum_of_blocks, 2 * blocks + 2));
 }
 
+// Arguments that are too small to need credit, and far more of them than the link can carry meanwhile.
+template <std::size_t Words>
+struct Flood {
+  static constexpr Word tasks = 2 * budget_bytes / (Words * sizeof(Word) + 100);
+
+  static void take(const std::vector<Word>& words) {
+    expect(words.size() == Words, "G1: an argument is damaged");
+  }
+  static Word root(const Arguments& /*unused*/) {
+    for (Word i = 0; i < tasks; ++i) {
+      spawn<take>(pinned_to(1), std::vector<Word>(Words));
+      spend(2us);
+    }
+    return tasks;
+  }
+  static void expect_held_back() {
+    const Settings settings{.domains = 2,
+                            .shape = {1, 2},
+                            .memory_bytes = budget_bytes,
+                            .network = {.bytes_per_nanosecond = 0.01},
+                            .monitored = false};
+    EXPECT_LE(run_seeds(1, settings, program_of<root>(tasks, tasks + 1))[Probe::peak_heap_bytes],
+              budget_bytes);
+  }
+};
+
+TEST(MemoryTrap, ASpawnerOutrunsASlowLink) {
+  Flood<60>::expect_held_back();
+  Flood<480>::expect_held_back();
+}
+
 // Live data that is over the producers' ceiling, so that the job goes on only by the stall breaker.
 constexpr Word kept_blocks = budget_bytes / block_bytes * 5 / 6;
 

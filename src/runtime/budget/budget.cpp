@@ -15,12 +15,15 @@ constexpr std::size_t spare_values = 3;
 constexpr std::size_t small_task_bytes = 512;
 // Free memory that may stay resident beside a full budget, however small that is.
 constexpr std::size_t least_slack_bytes = std::size_t{2} << 20;
+constexpr std::size_t backlog_step = 64 << 10;
+// More would keep no link busier.
+constexpr std::size_t most_backlog_bytes = std::size_t{256} << 20;
 
 }  // namespace
 
 std::size_t Budget::used() const {
   return domain_.heap.used_bytes() + domain_.cells.resident_bytes() + domain_.windows.resident_bytes() +
-         stranded_.load(std::memory_order_relaxed);
+         stranded_.load(std::memory_order_relaxed) + backlog_.load(std::memory_order_relaxed);
 }
 
 std::size_t Budget::resident_limit() const { return limit_ + std::max(limit_ / 32, least_slack_bytes); }
@@ -54,6 +57,15 @@ std::size_t Budget::firm() const {
 void Budget::count_unfinished(std::int64_t tasks) {
   const bool swamped = tasks > static_cast<std::int64_t>(limit_ / 8 / small_task_bytes);
   if (swamped != is_swamped()) swamped_.store(swamped, std::memory_order_relaxed);
+}
+
+void Budget::count_backlog(std::size_t bytes) {
+  // In steps, since every worker reads this line.
+  bytes = bytes / backlog_step * backlog_step;
+  if (bytes != backlog_.load(std::memory_order_relaxed)) backlog_.store(bytes, std::memory_order_relaxed);
+  // A queued chain may keep thirty times its own size in the heap, so less is allowed when that is filling.
+  const bool backlogged = bytes > std::min(limit_ / (used() > limit_ / 2 ? 512 : 32), most_backlog_bytes);
+  if (backlogged != is_backlogged()) backlogged_.store(backlogged, std::memory_order_relaxed);
 }
 
 void Budget::fail(std::size_t needed_bytes) {

@@ -51,6 +51,8 @@ class Budget {
   [[nodiscard]] std::uint32_t blocked_tasks() const { return blocked_count_.load(); }
   // Unfinished tasks take so much of the budget that a recursion should go depth first, whatever its hints.
   [[nodiscard]] bool is_swamped() const { return swamped_.load(std::memory_order_relaxed); }
+  // So much waits to be sent that tasks should spawn no more for other domains.
+  [[nodiscard]] bool is_backlogged() const { return backlogged_.load(std::memory_order_relaxed); }
   // Ends the job.
   void fail(std::size_t needed_bytes);
   [[nodiscard]] bool has_failed() const { return failed_.load(); }
@@ -73,6 +75,8 @@ class Budget {
 
   // For the agent.
   void count_unfinished(std::int64_t tasks);
+  // What the transport holds outside the heap, for chains that are unsent or unacknowledged.
+  void count_backlog(std::size_t bytes);
   void count_copies(std::int64_t bytes) { copies_.fetch_add(bytes, std::memory_order_relaxed); }
   [[nodiscard]] bool ceiling_is_raised() const { return ceiling() != tight(); }
   void raise_ceiling();
@@ -95,6 +99,8 @@ class Budget {
   Domain& domain_;
   std::atomic<std::size_t> ceiling_;
   std::atomic<bool> swamped_{false};
+  std::atomic<bool> backlogged_{false};
+  std::atomic<std::size_t> backlog_{0};
   std::atomic<bool> failed_{false};
   std::atomic<std::size_t> stranded_{0};  // free, but scattered over pages that are in use
   alignas(64) std::atomic<std::size_t> held_count_{0};

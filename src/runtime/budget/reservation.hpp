@@ -36,6 +36,8 @@ class Reservation {
   void spend(Task& task, std::size_t bytes);
   // Returns once the running task may send notable arguments to another domain; see credit.hpp.
   void await_credit(Task& task);
+  // Returns once the transport has caught up. That needs no task to run, here or elsewhere.
+  [[gnu::noinline]] void await_transport() const;
 
  private:
   [[nodiscard]] std::size_t expected_bytes(const Task& task) const {

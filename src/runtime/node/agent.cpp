@@ -111,11 +111,15 @@ void Agent::measure_network() {
   Uplink& uplink = parts_.domain.uplink;
   const Scheduler& scheduler = parts_.domain.scheduler;
   const rma::Traffic traffic = parts_.messenger.traffic();
+  parts_.domain.budget.count_backlog(traffic.held_bytes);
   const bool short_of_work = scheduler.idle_workers() != 0 || scheduler.ready_tasks() < scheduler.workers();
   const Duration patience =
       short_of_work ? Duration{} : std::clamp(traffic.round_trip / 2, least_patience, most_patience);
   if (uplink.patience.load(std::memory_order_relaxed) != patience)
     uplink.patience.store(patience, std::memory_order_relaxed);
+  if (const std::int64_t top = patience != Duration{} ? scheduler.top() : 0;
+      uplink.top_priority.load(std::memory_order_relaxed) != top)
+    uplink.top_priority.store(top, std::memory_order_relaxed);
   const bool slow = traffic.least_round_trip > rma::long_round_trip;
   if (uplink.slow.load(std::memory_order_relaxed) != slow) uplink.slow.store(slow, std::memory_order_relaxed);
 }

@@ -25,7 +25,9 @@ void Outlet::post(Peer to, const rma::Chain& chain, const rma::Delivery& deliver
 rma::Delivery Outlet::paced(std::int64_t priority) const {
   const Domain& domain = context_.domain();
   const Duration patience = domain.uplink.patience.load(std::memory_order_relaxed);
-  const bool hurries = patience == Duration{} || domain.scheduler.idle_workers() != 0;
+  const bool hurries = patience == Duration{} ||
+                       priority < domain.uplink.top_priority.load(std::memory_order_relaxed) ||
+                       domain.scheduler.idle_workers() != 0;
   return {.priority = priority, .patience = hurries ? Duration{} : patience};
 }
 

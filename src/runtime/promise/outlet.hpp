@@ -30,6 +30,8 @@ struct Uplink {
   // task, so a domain with work in hand batches; one that is short of work has CPU to spare, and sends at
   // once.
   alignas(64) std::atomic<Duration> patience{};
+  // Of the ready tasks here, lately. A chain that is more urgent than them all never waits.
+  std::atomic<std::int64_t> top_priority{0};
   std::atomic<bool> sealed{false};
   std::atomic<bool> slow{false};                   // round trips are long
   alignas(64) std::atomic<std::int64_t> loans{0};  // exports that are kept only until a peer has them

@@ -56,8 +56,9 @@ Cell* Worker::spawn(std::uint32_t kind, Parcel& arguments, const hints* wishes, 
   }
   route(child);
   placer_.place(*task_, child, wishes);
-  if (arguments.total_bytes >= Budget::notable_bytes && child.start_domain != domain().index) [[unlikely]] {
-    reservation_.await_credit(*task_);
+  if (child.start_domain != domain().index) [[unlikely]] {
+    if (domain().budget.is_backlogged()) reservation_.await_transport();
+    if (arguments.total_bytes >= Budget::notable_bytes) reservation_.await_credit(*task_);
   }
   Cell& result = made(new_cell(child.start_domain, 2));
   placer_.note_result(child, result);
