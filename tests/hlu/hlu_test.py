@@ -60,6 +60,10 @@ class Simulated(unittest.TestCase):
         few, many = (self.simulate(*cluster, "--machines", count) for count in ("40", "64"))
         self.assertLess(many["simulated_us"], 0.8 * few["simulated_us"])
 
+    def test_the_verbs_of_a_card_give_the_same_digest_with_more_trips(self) -> None:
+        cluster = ["--cluster", "ethernet", "--machines", "8"]
+        self.assertGreater(self.simulate(*cluster, "--plain-verbs")["packets"], self.simulate(*cluster)["packets"])
+
     def test_a_lost_machine(self) -> None:
         counts = self.simulate("--cluster", "virtual", "--machines", "8", "--checkpoints", "--checkpoint-ms", "30",
                                "--lose-at-us", "300000")

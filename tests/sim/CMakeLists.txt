@@ -1,6 +1,9 @@
 troth_test(sim_test UNSANITIZED LIBRARIES troth_sim
   SOURCES balance_test.cpp checkpoint_test.cpp loss_test.cpp memory_test.cpp network_test.cpp promise_test.cpp
     salvage_test.cpp simulator_test.cpp)
+# The promise tests with every chain lowered, less the one that counts packets.
+add_test(NAME sim_plain_verbs COMMAND sim_test --gtest_filter=Promise*-*FewPackets*)
+set_tests_properties(sim_plain_verbs PROPERTIES TIMEOUT 600 ENVIRONMENT TROTH_TEST_PLAIN_VERBS=1)
 
 # AddressSanitizer sees into every domain's heap here. ThreadSanitizer has nothing to see in one thread.
 if(NOT TROTH_SANITIZE MATCHES thread)

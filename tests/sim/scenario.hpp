@@ -27,7 +27,11 @@ inline Probes run_seeds(std::uint64_t first, std::uint64_t count,
   return findings.probes;
 }
 
+// The test sim_plain_verbs runs some of these tests a second time, with every chain lowered.
+inline bool on_plain_verbs() { return std::getenv("TROTH_TEST_PLAIN_VERBS") != nullptr; }
+
 inline Probes run_seeds(std::uint64_t count, Settings settings, const Program& program) {
+  settings.network.plain_verbs |= on_plain_verbs();
   return run_seeds(1, count, [&](std::uint64_t seed) {
     settings.seed = seed;
     return simulate(settings, program);
