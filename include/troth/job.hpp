@@ -12,6 +12,8 @@ namespace troth {
 struct file {
   std::string name;
   buffer<char> bytes;
+  // These follow `bytes`. They stay where they were made until they are written, so a file may have any size.
+  std::vector<future<buffer<char>>> pieces{};
 };
 
 // A result with files, which `troth result` writes out.
@@ -22,6 +24,10 @@ struct report {
 
 // A file that was named when the job was submitted.
 [[nodiscard]] future<buffer<char>> input(const std::string& name);
+// A part of it, read where `wishes` say. The file may be larger than a value can be.
+[[nodiscard]] future<buffer<char>> input(const std::string& name, std::uint64_t offset, std::size_t bytes,
+                                         const hints& wishes = {});
+[[nodiscard]] std::uint64_t input_size(const std::string& name);
 
 // Says how much of the job is done, from 0 to 1, for `troth wait`, `status` and the dashboard. Any task may
 // call it, and the largest value so far counts. It never changes a result.

@@ -72,6 +72,15 @@ class OnEveryShape(JobTest):
                 self.assertEqual((self.folder / f"{name}.copy").read_bytes(), content)
         self.assert_fails(self.shape, [REPORT, "absent.txt"], "absent.txt")
 
+    def test_a_file_is_read_and_returned_in_pieces(self) -> None:
+        content = os.urandom(3_000_003)
+        (self.folder / "whole").write_bytes(content)
+        self.assertEqual(self.result_of(self.shape, [REPORT, "pieces", "whole", 10_000, 0], ["whole"]), "3000003")
+        if not self.shape.transport:
+            self.assertEqual((self.folder / "copy").read_bytes(), content)
+            self.assertEqual((self.folder / "again").read_bytes(), content[:10_003])
+        self.assert_fails(self.shape, [REPORT, "pieces", "whole", 10_000, 1], "input 'whole' has 3000003 bytes")
+
 
 class OnSeveralNodes(OnEveryShape):
     def test_others_attach_set_read_and_steal_while_a_node_is_blocked(self) -> None:

@@ -6,6 +6,16 @@ namespace {
 #ifdef REPORT
 task<troth::report> root(Arguments arguments) {
   troth::report made;
+  if (arguments.at(0) == "pieces") {
+    // Each machine in turn reads a piece. The last may be empty, or `overrun` the input.
+    const std::uint64_t size = troth::input_size(arguments.at(1)) + std::stoul(arguments.at(3));
+    const std::size_t step = std::stoul(arguments.at(2));
+    troth::file copy{"copy", co_await troth::input(arguments[1], 0, 3)};
+    for (std::uint64_t offset = 3; offset <= size; offset += step)
+      copy.pieces.push_back(
+          troth::input(arguments[1], offset, std::min(step, size - offset), on(copy.pieces.size())));
+    co_return troth::report{std::to_string(size), {copy, {"again", copy.bytes, {copy.pieces.at(0)}}}};
+  }
   for (const std::string& name : arguments) {
     const buffer<char> bytes = co_await spawn<same<buffer<char>>>(on(1), troth::input(name));
     made.text += std::to_string(bytes.size()) + ' ';

@@ -1,7 +1,9 @@
-add_executable(pressure pressure.cpp)
-target_link_libraries(pressure PRIVATE troth::troth)
-target_include_directories(pressure PRIVATE ../support)
-set_target_properties(pressure PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+foreach(program IN ITEMS pieces pressure)
+  add_executable(${program} ${program}.cpp)
+  target_link_libraries(${program} PRIVATE troth::troth)
+  target_include_directories(${program} PRIVATE ../support)
+  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+endforeach()
 
 foreach(shape OneWorker ManyWorkers ManyNodes Pushed Pulled Machines ManyJobs)
   troth_python_test(budget_${shape} budget_test.py ${shape})

@@ -133,6 +133,16 @@ class Machines(BudgetTest):
         leaves = 1 << 20
         self.assertEqual(self.result_of(self.shape, [PRESSURE, "placed_recursion", 1, leaves]).split()[0], str(leaves))
 
+    def test_a_result_may_be_larger_than_a_machine(self) -> None:
+        pieces = 3 * BUDGET // MIB
+        out = self.folder / "out"
+        words = [TROTH, "run", *self.shape.options(), "--out", out, "--", BUILD / "tests/pieces", MIB, pieces]
+        subprocess.run([str(word) for word in words], capture_output=True, check=True, timeout=TIME_LIMIT_SECONDS)
+        with (out / "pieces.bin").open("rb") as file:
+            for index in range(pieces):
+                self.assertTrue(file.read(MIB) == bytes([index]) * MIB, index)
+            self.assertEqual(file.read(), b"")
+
     def test_a_cache_that_barely_holds_one_tasks_inputs(self) -> None:
         self.assert_fits("three_inputs", 20 * MIB, 6, reads_each=3)
 

@@ -1,12 +1,12 @@
 troth_test(keeper_test UNSANITIZED SOURCES addresses_test.cpp policy_test.cpp LIBRARIES troth_keeper)
 
-foreach(program IN ITEMS late_reader loners places)
+foreach(program IN ITEMS late_reader loners places replayer)
   add_executable(${program} ${program}.cpp)
   target_link_libraries(${program} PRIVATE troth::troth)
   set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 endforeach()
 
-foreach(suite IN ITEMS jobs bad_input blame custody damage queue real_jobs salvage)
+foreach(suite IN ITEMS jobs bad_input blame custody damage queue real_jobs replay salvage)
   troth_cluster_test(cluster_${suite} -m unittest -v test_${suite})
 endforeach()
 troth_cluster_test(cluster_node_faults -m unittest -v test_recovery.NodeFaultTest)

@@ -65,7 +65,10 @@ class Host {
  public:
   virtual ~Host() = default;
 
-  // The job's end. `finished` is called in domain 0 only, and in the background.
+  // The job's end, in domain 0 and in the background: each file is begun with its own bytes, its pieces are
+  // appended, and then the job has finished.
+  virtual void begin_result(const report& /*result*/) {}
+  virtual void append_to_result(const report& /*result*/, std::size_t /*file*/, Bytes /*piece*/) {}
   virtual void finished(const report& result, const Totals& totals) = 0;
   virtual void failed(std::string_view error) = 0;
   virtual void unreachable(DomainIndex peer) = 0;

@@ -16,6 +16,7 @@ namespace {
 constexpr std::chrono::milliseconds patient_gap{100};
 constexpr std::chrono::microseconds eager_gap{200};
 constexpr std::chrono::milliseconds checkpoint_respite{500};
+constexpr std::chrono::milliseconds writing_gap{5};
 constexpr std::size_t most_named = 6;
 
 enum IdleSum : std::size_t { sent, received, unfinished, held, blocked, draining, threw };
@@ -64,7 +65,10 @@ std::string unset_promises(const Domain& domain) {
 }
 
 Supervisor::Supervisor(Parts& parts, Checkpoints& checkpoints)
-    : parts_(parts), checkpoints_(checkpoints), stall_breaker_(parts, [this] { return is_idle(); }) {
+    : parts_(parts),
+      checkpoints_(checkpoints),
+      stall_breaker_(parts, [this] { return is_idle(); }),
+      writer_(parts.context, parts.host) {
   parts.waves.on(Inquiry::idle, {.answer = [this] { return when_idle(); }});
   answer_for_errors(parts.waves, parts.domain);
   parts.waves.on(Inquiry::give_up, {.begin = [this](const Words&) { checkpoints_.give_up(); }});
@@ -148,7 +152,13 @@ Answer Supervisor::totals() {
 
 void Supervisor::tend(Instant now) {
   if (!started_) return;
-  if (result_ == nullptr) {
+  const bool was_writing = writer_.has_pieces_left();
+  writer_.tend();
+  if (was_writing && !writer_.has_pieces_left()) {
+    awaits_frees_ = true;
+    if (next_wave_ != Instant::max()) next_wave_ = now;
+  }
+  if (!finishing()) {
     result_ = ThreadContext::pin(*root_);
     if (result_ == nullptr && root_->away) parts_.context.want(*root_, 0);
     if (result_ != nullptr) {
@@ -169,7 +179,7 @@ void Supervisor::on_idle(const Answer& answer) {
   const bool first_sign = balanced && !balanced_at_;
   balanced_at_ = balanced && !quiet ? std::optional(answer.sums[sent]) : std::nullopt;
   if (quiet) return on_quiet(answer);
-  const bool eager = finishing() || answer.sums[held] != 0;
+  const bool eager = (finishing() && !writer_.has_pieces_left()) || answer.sums[held] != 0;
   next_wave_ = parts_.domain.clock.now();
   if (!first_sign) next_wave_ += eager ? Duration(eager_gap) : Duration(patient_gap);
 }
@@ -185,7 +195,7 @@ void Supervisor::on_quiet(const Answer& answer) {
     return waves.ask(Inquiry::give_up, {}, [look_again](const Answer&) { look_again(); });
   }
   if (answer.sums[held] != 0) return stall_breaker_.start([this] { next_wave_ = {}; });
-  if (const std::uint64_t stuck = answer.sums[unfinished]; stuck != 0 || !root_->is_set()) {
+  if (const std::uint64_t stuck = answer.sums[unfinished]; stuck != 0 || (!finishing() && !root_->is_set())) {
     const auto fail = [this, stuck](const Answer& found) {
       parts_.domain.fail(deadlock_message(found.lines, stuck));
     };
@@ -193,12 +203,26 @@ void Supervisor::on_quiet(const Answer& answer) {
       found.lines.empty() ? waves.ask(Inquiry::deadlock, {0}, fail) : fail(found);
     });
   }
-  if (result_ == nullptr) {
+  if (!finishing()) {
     next_wave_ = {};
     return;
   }
+  if (!writer_.has_started()) start_writing();
+  if (writer_.has_pieces_left() || std::exchange(awaits_frees_, false)) {
+    next_wave_ = parts_.domain.clock.now() + writing_gap;
+    return writer_.tend();
+  }
   if (answer.sums[threw] == 0) return finish({});
   find_unread_errors(waves, [this](const UnreadErrors& unread) { finish(unread); });
+}
+
+void Supervisor::start_writing() {
+  writer_.start(*result_);
+  path_ = Duration(result_->path_nanoseconds);
+  if (!writer_.has_pieces_left()) return;
+  // It would keep the pieces. No checkpoint can miss it, since they have been cancelled.
+  parts_.context.unpin(*root_, *std::exchange(result_, nullptr));
+  parts_.context.release(*std::exchange(root_, nullptr));
 }
 
 void Supervisor::finish(const UnreadErrors& unread) {
@@ -213,19 +237,14 @@ void Supervisor::finish(const UnreadErrors& unread) {
                         sums[4],
                         sums[5],
                         Duration(sums[6]),
-                        Duration(result_->path_nanoseconds),
+                        path_,
                         dealings.burden,
                         Duration(sums[7]),
                         parts_.domain.clock.now() - started_at_,
                         unread,
                         total.columns,
                         dealings.operations};
-    // Writing a large result takes seconds, for which peers would give the agent up.
-    parts_.host.in_background([this, totals] {
-      Worker reader(parts_.domain, parts_.domain.scheduler.workers());
-      const Worker::Scope scope(reader);
-      parts_.host.finished(detail::decode_value<report>(*result_), totals);
-    });
+    writer_.finish(totals);
   });
 }
 

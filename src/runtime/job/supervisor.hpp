@@ -6,6 +6,7 @@
 #pragma once
 
 #include "runtime/budget/stall_breaker.hpp"
+#include "runtime/job/result_writer.hpp"
 
 namespace troth::runtime {
 
@@ -41,7 +42,7 @@ class Supervisor {
 
   void tend(Instant now);
   [[nodiscard]] Instant next_deadline() const { return next_wave_; }
-  [[nodiscard]] bool finishing() const { return result_ != nullptr; }
+  [[nodiscard]] bool finishing() const { return result_ != nullptr || writer_.has_started(); }
 
  private:
   [[nodiscard]] bool is_idle() const;
@@ -49,15 +50,19 @@ class Supervisor {
   Answer totals();
   void on_idle(const Answer& answer);
   void on_quiet(const Answer& answer);
+  void start_writing();
   void finish(const UnreadErrors& unread);
 
   Parts& parts_;
   Checkpoints& checkpoints_;
   StallBreaker stall_breaker_;
+  ResultWriter writer_;
+  Duration path_{};
   Cell* root_ = nullptr;
   Parcel* result_ = nullptr;
   std::uint64_t restored_tasks_ = 0;
   bool started_ = false;
+  bool awaits_frees_ = false;  // the last pieces were dropped after the present waves began
   Instant started_at_;
   Instant next_wave_ = Instant::max();
   std::optional<std::uint64_t> balanced_at_;  // the count of messages, if the last wave found none in flight

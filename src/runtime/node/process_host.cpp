@@ -31,8 +31,6 @@ constexpr std::chrono::milliseconds progress_interval{500};
   std::_Exit(1);
 }
 
-Bytes bytes_of(const file& output) { return std::as_bytes(output.bytes.span()); }
-
 std::string name_problem(const report& result) {
   std::set<std::string_view> names;
   for (const file& output : result.files) {
@@ -64,9 +62,16 @@ nlohmann::json busiest_functions(const std::vector<std::uint64_t>& profile) {
   return functions;
 }
 
-void write_whole(Disk& folder, const std::string& name, Bytes bytes) {
-  folder.remove(name);
-  folder.append(name, bytes);
+// The fault is this machine's and not the job's, so the attempt ends as if the node were lost.
+[[noreturn]] void leave_unwritten(const std::system_error& problem) {
+  leave(fmt::format("cannot write the result: {}", problem.what()));
+}
+
+void write_file(const std::filesystem::path& path, std::ios::openmode mode, Bytes bytes) {
+  std::ofstream out(path, std::ios::binary | mode);
+  out.write(reinterpret_cast<const char*>(bytes.data()), std::ssize(bytes));
+  out.close();
+  if (!out) leave_unwritten({errno, std::generic_category(), path.string()});
 }
 
 }  // namespace
@@ -162,36 +167,42 @@ void ProcessHost::tell_progress() {
         {"hot", inspector_.hot_promises()}});
 }
 
-void ProcessHost::print(const report& result) {
-  for (const file& output : result.files) {
-    std::ofstream out(output.name, std::ios::binary);
-    out.write(output.bytes.data(), static_cast<std::streamsize>(output.bytes.size()));
-    out.close();
-    if (!out) throw std::system_error(errno, std::generic_category(), output.name);
-  }
-  print_text(result.text);
+std::filesystem::path ProcessHost::result_path(const report& result, std::size_t file) const {
+  if (!has_keeper()) return result.files[file].name;
+  return std::filesystem::path(launch_.result_dir) / fmt::format("file-{}", file);
+}
+
+void ProcessHost::begin_result(const report& result) {
+  const std::string problem = name_problem(result);
+  refused_result_ = !problem.empty();
+  if (refused_result_) return failed(problem);
+  for (std::size_t file = 0; file < result.files.size(); ++file)
+    write_file(result_path(result, file), std::ios::trunc, std::as_bytes(result.files[file].bytes.span()));
+}
+
+void ProcessHost::append_to_result(const report& result, std::size_t file, Bytes piece) {
+  if (!refused_result_) write_file(result_path(result, file), std::ios::app, piece);
 }
 
 void ProcessHost::finished(const report& result, const Totals& totals) {
   const UnreadErrors& unread = totals.unread_errors;
-  if (const std::string problem = name_problem(result); !problem.empty()) return failed(problem);
+  if (refused_result_) return;
   try {
     if (!has_keeper()) {
       for (const std::string& error : unread.first) complain("no task read this error: " + error);
       if (unread.count > unread.first.size())
         complain(fmt::format("{} errors in all were not read", unread.count));
       if (totals.leaked_promises != 0) complain(fmt::format("{} promises leaked", totals.leaked_promises));
-      print(result);
+      print_text(result.text);
       ended_.store(true);
       return pool_->stop();
     }
-    LocalDisk folder(launch_.result_dir);
-    write_whole(folder, "text", std::as_bytes(std::span(result.text)));
+    write_file(std::filesystem::path(launch_.result_dir) / "text", std::ios::trunc,
+               std::as_bytes(std::span(result.text)));
     nlohmann::json files = nlohmann::json::array();
     for (const file& output : result.files) {
-      files.push_back(
-          {{"name", launch::encode_name(output.name)}, {"path", fmt::format("file-{}", files.size())}});
-      write_whole(folder, files.back()["path"], bytes_of(output));
+      files.push_back({{"name", launch::encode_name(output.name)},
+                       {"path", result_path(result, files.size()).filename()}});
     }
     (void)std::fflush(stdout);
     std::uint64_t workers = 0;
@@ -227,8 +238,7 @@ void ProcessHost::finished(const report& result, const Totals& totals) {
           {"path_seconds", seconds(totals.path)},
           {"network_seconds", seconds(totals.network)}});
   } catch (const std::system_error& problem) {
-    // The fault is this machine's and not the job's, so the attempt ends as if the node were lost.
-    leave(fmt::format("cannot write the result: {}", problem.what()));
+    leave_unwritten(problem);
   }
 }
 

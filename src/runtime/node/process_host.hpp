@@ -23,6 +23,8 @@ class ProcessHost final : public Host {
   // Starts the thread that talks to the keeper, and that ends the process if one of the other nodes dies.
   void watch(WorkerPool& pool, const std::vector<pid_t>& nodes, const std::string& identity);
 
+  void begin_result(const report& result) override;
+  void append_to_result(const report& result, std::size_t file, Bytes piece) override;
   void finished(const report& result, const Totals& totals) override;
   void failed(std::string_view cause) override;
   void unreachable(DomainIndex peer) override { tell({{"type", "unreachable"}, {"domain", peer}}); }
@@ -41,7 +43,7 @@ class ProcessHost final : public Host {
   void obey(const nlohmann::json& order);
   void tell_part(const char* type, Epoch epoch, const SavedPart& part);
   void tell_progress();
-  void print(const report& result);
+  [[nodiscard]] std::filesystem::path result_path(const report& result, std::size_t file) const;
 
   const launch::Launch& launch_;
   Domain& domain_;
@@ -51,6 +53,7 @@ class ProcessHost final : public Host {
   HelperThreads helpers_;  // the background's
   std::thread background_;
   std::thread listener_;
+  bool refused_result_ = false;  // the background's
   std::atomic<bool> ended_{false};
 };
 

@@ -34,12 +34,18 @@ void release_if_possible(Counted* counted) {
                           bytes, detail::max_value_bytes));
 }
 
-buffer<char> read_input(const std::string& name) {
+buffer<char> read_input_part(const std::string& name, std::uint64_t offset, std::size_t size) {
   const runtime::InputFile file(worker().domain().attempt, name);
-  buffer<char> bytes(file.size());
-  file.read(0, {bytes.mutable_data(), bytes.size()});
+  if (offset > file.size() || size > file.size() - offset) {
+    throw error(fmt::format("input '{}' has {} bytes, so {} cannot be read from offset {}", name, file.size(),
+                            size, offset));
+  }
+  buffer<char> bytes(size);
+  file.read(offset, {bytes.mutable_data(), bytes.size()});
   return bytes;
 }
+
+buffer<char> read_input(const std::string& name) { return read_input_part(name, 0, input_size(name)); }
 
 }  // namespace
 
@@ -73,6 +79,15 @@ std::uint32_t cores() {
 }
 
 future<buffer<char>> input(const std::string& name) { return spawn<read_input>(name); }
+
+future<buffer<char>> input(const std::string& name, std::uint64_t offset, std::size_t bytes,
+                           const hints& wishes) {
+  return spawn<read_input_part>(wishes, name, offset, bytes);
+}
+
+std::uint64_t input_size(const std::string& name) {
+  return runtime::InputFile(worker().domain().attempt, name).size();
+}
 
 namespace detail {
 

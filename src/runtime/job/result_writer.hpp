@@ -1,0 +1,50 @@
+// Writes a job's result in the background, in domain 0. The pieces of its files are fetched a few ahead of
+// the disk and dropped once written, so they may add up to far more than one value or one machine can hold.
+#pragma once
+
+#include <deque>
+
+#include "runtime/job/host.hpp"
+#include "runtime/task/worker.hpp"
+
+namespace troth::runtime {
+
+class ResultWriter {
+ public:
+  // `context` is the agent's, and so are all calls.
+  ResultWriter(Worker& context, Host& host) : context_(context), host_(host) {}
+  ~ResultWriter();
+  ResultWriter(const ResultWriter&) = delete;
+  ResultWriter& operator=(const ResultWriter&) = delete;
+
+  [[nodiscard]] bool has_started() const { return report_.has_value(); }
+  // Takes handles of its own, so `result` may then go. Requires: the job is quiet, so every piece is set.
+  void start(Parcel& result);
+  void tend();
+  [[nodiscard]] bool has_pieces_left() const {
+    return !unfetched_.empty() || !fetched_.empty() || !writing_.empty();
+  }
+  // Requires: no pieces are left.
+  void finish(const Totals& totals);
+
+ private:
+  struct Piece {
+    std::size_t file;
+    Cell* cell;  // with a reference
+  };
+
+  void fetch(Piece piece);
+  void begin_files();
+
+  Worker& context_;
+  Host& host_;
+  std::optional<report> report_;
+  std::deque<Piece> unfetched_;
+  std::deque<Piece> fetched_;  // each cell is a copy whose home is here, and may not be set yet
+  std::vector<Piece> writing_;
+  std::atomic<bool> is_busy_{false};  // the background has `writing_` and `has_begun_`
+  bool has_begun_ = false;
+  std::size_t largest_piece_bytes_ = 0;
+};
+
+}  // namespace troth::runtime
