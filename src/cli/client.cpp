@@ -155,8 +155,18 @@ Json Client::call(const std::string& type, const Json& request, Duration patienc
   return answer;
 }
 
-std::map<std::string, std::string> Client::for_each_machine(
-    const Json& machines, const std::function<void(const std::string&, Connection&)>& visit) {
+void stop_keeper(Connection& keeper, const Json& manner) {
+  try {
+    keeper.set_timeout(keeper::bulk_timeout);
+    keeper.call("stop", manner);
+    (void)keeper.receive();
+  } catch (const NetworkError& error) {
+    if (error.cause() != NetworkError::Cause::closed) throw;
+  }
+}
+
+std::map<std::string, std::string> for_each_machine(const keeper::Tls& tls, const Json& machines,
+                                                    const Visit& visit) {
   std::map<std::string, std::string> failures;
   std::mutex mutex;
   std::atomic<std::size_t> next = 0;
@@ -165,7 +175,7 @@ std::map<std::string, std::string> Client::for_each_machine(
       const Json& machine = machines[index];
       try {
         if (machine.at("state") == "down") throw std::runtime_error("it is down");
-        Connection connection(tls_, machine.at("address").get<std::string>());
+        Connection connection(tls, machine.at("address").get<std::string>());
         visit(machine.at("name"), connection);
       } catch (const std::exception& error) {
         const std::lock_guard lock(mutex);

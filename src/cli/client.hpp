@@ -40,6 +40,14 @@ struct NoAnswer : std::runtime_error {
 // `dir` itself if a keeper has it, and the folders of its stand-in machines.
 [[nodiscard]] std::vector<fs::path> keeper_folders(const fs::path& dir);
 
+// Calls `visit` for each machine that is not down, on many threads. Returns what went wrong, by machine.
+using Visit = std::function<void(const std::string& name, keeper::Connection&)>;
+std::map<std::string, std::string> for_each_machine(const keeper::Tls& tls, const Json& machines,
+                                                    const Visit& visit);
+
+// Returns once the keeper has gone. `manner` may have "retire" or "restart".
+void stop_keeper(keeper::Connection& keeper, const Json& manner = Json::object());
+
 class Client {
  public:
   // `dir` is a cluster's folder or any of its keepers'. `addresses` are tried before the ones that it names.
@@ -59,9 +67,9 @@ class Client {
   void try_another();
   [[nodiscard]] bool has_answered() const { return has_answered_; }
 
-  // Calls `visit` for each machine that is not down, on many threads. Returns what went wrong, by machine.
-  std::map<std::string, std::string> for_each_machine(
-      const Json& machines, const std::function<void(const std::string& name, keeper::Connection&)>& visit);
+  std::map<std::string, std::string> for_each_machine(const Json& machines, const Visit& visit) {
+    return cli::for_each_machine(tls_, machines, visit);
+  }
 
   [[nodiscard]] const fs::path& dir() const { return dir_; }
   [[nodiscard]] const keeper::Tls& tls() const { return tls_; }

@@ -37,15 +37,8 @@ void stop_remote_keepers(const ClusterAddress& where) {
   Client client = where.connect();
   Json machines = client.try_call("status", {{"jobs", false}}, 0s).at("machines");
   for (Json& machine : machines) machine["state"] = "unknown";  // one that is cut off may still hear us
-  const auto failures = client.for_each_machine(machines, [](const std::string&, keeper::Connection& keeper) {
-    try {
-      keeper.set_timeout(keeper::bulk_timeout);
-      keeper.call("stop");
-      (void)keeper.receive();
-    } catch (const keeper::NetworkError& error) {
-      if (error.cause() != keeper::NetworkError::Cause::closed) throw;
-    }
-  });
+  const auto failures = client.for_each_machine(
+      machines, [](const std::string&, keeper::Connection& keeper) { stop_keeper(keeper); });
   for (const auto& [machine, failure] : failures) remark("troth: {} was not reached: {}\n", machine, failure);
 }
 
@@ -132,7 +125,7 @@ struct KeeperOptions {
   std::string name;
   std::uint32_t machines = 0;
   bool detach = false;
-  bool until_stdin_closes = false;
+  keeper::RunOptions run;
 };
 
 keeper::Config configure(const fs::path& dir, const KeeperOptions& options) {
@@ -142,6 +135,8 @@ keeper::Config configure(const fs::path& dir, const KeeperOptions& options) {
         fmt::format("{} has no keeper's settings; give --join to join a cluster, or --machines to found one",
                     dir.string()));
   }
+  if (fs::exists(dir / keeper::retired_file))
+    throw std::runtime_error(dir.string() + " is the folder of a retired machine; delete it to join anew");
   if (keeper::running_keeper(dir)) throw std::runtime_error("a keeper is already running in " + dir.string());
   Json merged = saved.value_or(keeper::Config{.founding_machines = options.machines});
   merged.update(options.settings);
@@ -187,13 +182,15 @@ void add_keeper(CLI::App& app) {
                      "This machine's name; the default is the advertised name, or the host's");
   CLI::Option* detach =
       command.add_flag("--detach", options->detach, "Return once the keeper listens, and leave it running");
-  command.add_flag("--until-stdin-closes", options->until_stdin_closes, "Stop at the end of standard input")
+  command
+      .add_flag("--until-stdin-closes", options->run.until_stdin_closes, "Stop at the end of standard input")
       ->excludes(detach);
+  command.add_flag("--rekeyed", options->run.rekeyed)->group("");
   add_machine_options(command, options->settings);
   command.callback([options] {
     const fs::path dir = fs::absolute(options->dir).lexically_normal();
     const keeper::Config config = configure(dir, *options);
-    if (!options->detach) keeper::run_keeper(dir, config, options->until_stdin_closes);
+    if (!options->detach) keeper::run_keeper(dir, config, options->run);
     keeper::save_config(dir, config);
     fmt::print("{}\n", await_keeper(dir, start_keeper(dir)));
   });
@@ -227,7 +224,8 @@ void add_forget(CLI::App& app) {
 }  // namespace
 
 void add_cluster_commands(CLI::App& app) {
-  for (const auto add : {add_up, add_down, add_status, add_ready, add_keeper, add_credentials, add_forget})
+  for (const auto add : {add_up, add_down, add_status, add_ready, add_keeper, add_credentials, add_forget,
+                         add_retire_command, add_rekey_command})
     add(app);
 }
 

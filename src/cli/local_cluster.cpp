@@ -65,6 +65,7 @@ security::Credentials credentials_in(const fs::path& dir) {
 Config prepare_keeper(const fs::path& folder, const std::string& credentials, const Json& settings,
                       std::uint32_t founding_machines) {
   keeper::make_private_folder(folder);
+  keeper::discard(folder / keeper::retired_file);
   security::Credentials::unpack(credentials, folder / keeper::credentials_folder);
   Json merged = keeper::load_versioned(folder / keeper::config_file)
                     .value_or(Config{.founding_machines = founding_machines});
@@ -135,9 +136,12 @@ void start_cluster(const ClusterOptions& options, int leash) {
 
   std::vector<fs::path> stopped;
   Names addresses;
+  std::uint32_t retired = 0;
   for (std::uint32_t index = 0; index < machines; ++index) {
     const fs::path folder = dir / "machines" / fmt::format("m{}", index);
-    if (!keeper::running_keeper(folder)) {
+    if (fs::exists(folder / keeper::retired_file)) {
+      ++retired;
+    } else if (!keeper::running_keeper(folder)) {
       stopped.push_back(folder);
     } else if (addresses.size() < max_join_addresses) {
       std::ranges::copy(keeper::read_addresses(folder / keeper::address_file), std::back_inserter(addresses));
@@ -171,7 +175,7 @@ void start_cluster(const ClusterOptions& options, int leash) {
     }
     for (std::size_t index = 0; index < stopped.size(); ++index) await_keeper(stopped[index], pids[index]);
     Client client(dir);
-    await_machines(client, machines, 60s);
+    await_machines(client, machines - retired, 60s);
   } catch (const std::exception&) {
     stop_keepers(stopped);
     for (const int pid : pids) {

@@ -31,6 +31,8 @@ void add_cluster_commands(CLI::App& app);
 void add_dashboard_command(CLI::App& app);
 void add_host_commands(CLI::App& app);
 void add_job_commands(CLI::App& app);
+void add_rekey_command(CLI::App& app);
+void add_retire_command(CLI::App& app);
 void add_run_command(CLI::App& app);
 
 }  // namespace troth::cli

@@ -153,7 +153,10 @@ void print_status(const Json& status) {
   std::vector<Names> rows{{"MACHINE", "STATE", "NODES", "WORKERS", "ADDRESS", "JOBS"}};
   for (const Json& machine : status.at("machines")) {
     const bool benched = machine.value("sitting_out", false) && machine.at("state") == "up";
-    rows.push_back({text_of(machine, "name"), benched ? "sitting out" : text_of(machine, "state"),
+    rows.push_back({text_of(machine, "name"),
+                    machine.value("retiring", false) ? "retiring"
+                    : benched                        ? "sitting out"
+                                                     : text_of(machine, "state"),
                     text_of(machine, "nodes"), text_of(machine, "workers"), text_of(machine, "address"),
                     fmt::format("{}", fmt::join(machine.value("jobs", Names()), " "))});
   }

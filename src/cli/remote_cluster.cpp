@@ -132,6 +132,14 @@ bool is_remote(const ClusterOptions& options) {
   return !options.hosts.empty() || (!options.dir.empty() && fs::exists(options.dir / hosts_file));
 }
 
+void drop_host(const fs::path& dir, const std::string& name) {
+  const std::optional<Json> saved = keeper::load_versioned(dir / hosts_file);
+  if (!saved) return;
+  Plan plan = *saved;
+  std::erase_if(plan.hosts, [&](const HostEntry& host) { return host.name == name; });
+  replace_whole_file(dir / hosts_file, Json(plan).dump(2) + "\n");
+}
+
 RemoteCluster::RemoteCluster(const ClusterOptions& options, Life life) {
   const fs::path dir = fs::absolute(options.dir).lexically_normal();
   const Plan plan = make_plan(dir, options);

@@ -14,6 +14,9 @@ namespace troth::cli {
 // Whether the options, or an earlier `up` of their folder, name hosts.
 [[nodiscard]] bool is_remote(const ClusterOptions& options);
 
+// Has a later `up` of the folder leave this host out.
+void drop_host(const fs::path& dir, const std::string& name);
+
 class RemoteCluster {
  public:
   enum class Life {

@@ -163,7 +163,8 @@ struct Order {
 TROTH_JSON(Order, submission, submitted_at, attempt, token, machines, boots, working, holders, restore,
            stopped_because)
 
-// The one reason for stopping an attempt that is no failure.
+// The reasons for stopping an attempt that are no failure.
+inline constexpr const char* stopped_to_retire = "a machine is retiring";
 inline constexpr const char* stopped_to_grow = "more machines can join";
 
 // Tells the prepared machines to start their nodes. The board has it in the form of packed_layout.hpp.

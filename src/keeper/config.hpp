@@ -48,6 +48,7 @@ inline constexpr const char* unnamed_cluster = "unnamed";
 inline constexpr const char* config_file = "keeper.json";
 inline constexpr const char* address_file = "address";  // written once the keeper listens
 inline constexpr const char* peers_file = "peers";      // a few other keepers' addresses, one a line
+inline constexpr const char* retired_file = "retired";
 inline constexpr const char* log_file = "keeper.log";
 inline constexpr const char* credentials_folder = "credentials";
 inline constexpr const char* kept_folder = "kept";

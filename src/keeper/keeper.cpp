@@ -10,7 +10,9 @@
 #include <boost/asio/ip/host_name.hpp>
 #include <csignal>
 
+#include "base/c_strings.hpp"
 #include "base/limits.hpp"
+#include "base/linux.hpp"
 #include "keeper/membership/election.hpp"
 #include "keeper/requests.hpp"
 
@@ -106,6 +108,21 @@ catalog::Options catalog_options(Machine& machine, bool founder) {
       .log = [](const std::string& line) { log_line("catalog: " + line); }};
 }
 
+// In the same process, so that a service manager or a lease notices nothing. Returns only if that fails.
+void restart(const fs::path& dir, bool leased) {
+  log_line("starting again");
+  flush_log();
+  // The program's file may have been replaced by a newer version, which is then the one to run.
+  std::string program = fs::read_symlink("/proc/self/exe");
+  if (const std::string_view mark = " (deleted)"; program.ends_with(mark))
+    program.resize(program.size() - mark.size());
+  Names arguments{program, "keeper", "--dir", dir, "--rekeyed"};
+  if (leased) arguments.emplace_back("--until-stdin-closes");
+  close_from(STDERR_FILENO + 1, Close::on_exec);
+  ::execv(program.c_str(), pointers_to(arguments).data());
+  log_line("cannot run " + program);
+}
+
 class Keeper {
  public:
   Keeper(Machine& machine, const security::Credentials& credentials, bool founder)
@@ -147,6 +164,7 @@ class Keeper {
     machine_.janitor.post([&] { swept.set_value(); });
     swept.get_future().wait();
     discard(machine_.work_dir());
+    if (machine_.restarts) restart(machine_.dir(), leased);
     // Nobody will come back for what a leased cluster left outside its folder.
     const bool abandoned = leased && !machine_.config.leaves_checkpoints;
     if (!machine_.config.checkpoint_dir.empty() && (abandoned || machine_.checkpoints.jobs().empty()))
@@ -232,7 +250,7 @@ void set_up_process() {
 
 }  // namespace
 
-void run_keeper(const fs::path& dir, Config config, bool until_stdin_closes) {
+void run_keeper(const fs::path& dir, Config config, RunOptions options) {
   // Short-lived threads copy the whole catalog. With an arena each, and a threshold that follows the largest
   // copy, the keeper would keep every one of their peaks.
   mallopt(M_ARENA_MAX, 1);              // NOLINT(concurrency-mt-unsafe): no other thread runs yet
@@ -270,6 +288,7 @@ void run_keeper(const fs::path& dir, Config config, bool until_stdin_closes) {
                   .identity = ClusterIdentity(dir, saved, tls),
                   .join_probe = JoinProbe(credentials),
                   .checkpoints = CheckpointStore(checkpoints)};
+  machine.rekeyed = options.rekeyed;
   refuse_clone(machine);
   discard(machine.work_dir());
   for (const fs::path& folder : {machine.work_dir(), dir / "logs"}) make_private_folder(folder);
@@ -277,14 +296,14 @@ void run_keeper(const fs::path& dir, Config config, bool until_stdin_closes) {
   if (founder) machine.identity.adopt(security::random_hex(8));
   Keeper keeper(machine, credentials, founder);
   machine.identity.note_started();
-  if (until_stdin_closes) {
+  if (options.until_stdin_closes) {
     in_background([&] {
       for (char ignored = 0; TEMP_FAILURE_RETRY(::read(STDIN_FILENO, &ignored, 1)) > 0;) {
       }
       machine.loop.stop();
     });
   }
-  keeper.run(station.listener.socket, until_stdin_closes);
+  keeper.run(station.listener.socket, options.until_stdin_closes);
 }
 
 }  // namespace troth::keeper

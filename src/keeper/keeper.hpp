@@ -17,8 +17,13 @@
 
 namespace troth::keeper {
 
+struct RunOptions {
+  bool until_stdin_closes = false;  // one way to tell it to stop
+  bool rekeyed = false;             // it has just started again with new credentials, as the others are doing
+};
+
 // Runs the keeper of `dir`, whose credentials are already in place, and exits the process when it is told to
-// stop. With `until_stdin_closes` that is one way to tell it. Throws if it cannot start.
-[[noreturn]] void run_keeper(const fs::path& dir, Config config, bool until_stdin_closes);
+// stop. Throws if it cannot start.
+[[noreturn]] void run_keeper(const fs::path& dir, Config config, RunOptions options);
 
 }  // namespace troth::keeper

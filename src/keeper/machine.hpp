@@ -32,6 +32,8 @@ struct Machine {
   std::array<SerialQueue, 8> spawners;   // a node dies with the thread that started it, so these last
   SerialQueue janitor;                   // deletes files
   std::atomic<bool> abstaining = false;  // it will not coordinate, whatever the catalog says
+  std::atomic<bool> restarts = false;    // once its loop has stopped
+  bool rekeyed = false;                  // see RunOptions
   std::set<std::uint16_t> etcd_ports;    // set once, before any job; no node may listen there
 
   [[nodiscard]] bool joins_others() const {

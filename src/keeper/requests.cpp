@@ -99,6 +99,8 @@ bool Requests::answer(const std::shared_ptr<Connection>& connection, const Json&
   } else if (type == "logs") {
     send_logs(*connection, request);
   } else if (type == "stop") {
+    if (request.value("retire", false)) replace_whole_file(machine_.dir() / retired_file, "");
+    machine_.restarts = request.value("restart", false);
     // The connection closes when the process exits, which is how the client knows.
     machine_.loop.stop();
     connection->send(Json::object());
@@ -129,6 +131,10 @@ Json Requests::compute(const Json& request) {
   }
   if (type == "inquire_here")
     return on_loop([&](const Reply& reply) { why_query_.ask_here(request, reply); });
+  if (type == "take_credentials") {
+    security::Credentials::unpack(request.at("credentials"), machine_.dir() / credentials_folder);
+    return Json::object();
+  }
   if (type == "drop_logs") {
     for (const std::string& job : request.at("jobs").get<Names>()) discard(machine_.logs_of(job));
     return Json::object();
@@ -140,8 +146,8 @@ Json Requests::compute(const Json& request) {
       if (up || name == machine_.self.name) throw Refusal(name + " is up; stop its keeper first");
     }
     catalog_.give_up_on(request.at("machines"));
-  } else if (!std::set<std::string>{"submit", "wait", "cancel", "delete", "status", "inquire"}.contains(
-                 type)) {
+  } else if (!std::set<std::string>{"submit", "wait", "cancel", "delete", "retire", "status", "inquire"}
+                  .contains(type)) {
     throw Refusal(fmt::format("'{}' is not a request", type));
   }
   return coordinate(request);

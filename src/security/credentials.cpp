@@ -7,6 +7,7 @@
 #include <array>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <sstream>
 #include <stdexcept>
 #include <vector>
 
@@ -24,6 +25,14 @@ using Files = std::map<std::string, std::string>;
 constexpr const char* format_version = "troth credentials 1\n";
 constexpr std::array file_names{"format", "authority.pem", "authority.key", "member.pem", "member.key"};
 
+// Credentials that have replaced others have this file too, with the cluster's id and their generation.
+constexpr const char* lineage_file = "lineage";
+
+struct Lineage {
+  std::string cluster_id;
+  std::uint64_t generation = 0;
+};
+
 Identity identity_in(const Files& files, const std::string& stem) {
   return {files.at(stem + ".pem"), files.at(stem + ".key")};
 }
@@ -31,16 +40,34 @@ Identity identity_in(const Files& files, const std::string& stem) {
 Files read_files(const fs::path& folder) {
   Files files;
   for (const char* name : file_names) files[name] = read_whole_file(folder / name);
+  if (fs::exists(folder / lineage_file)) files[lineage_file] = read_whole_file(folder / lineage_file);
   return files;
 }
 
-// Returns the cluster's id.
-std::string verify_files(const Files& files) {
+Lineage verify_files(const Files& files) {
   if (files.at("format") != format_version) throw std::runtime_error("they are in an unknown format");
   const Identity authority = identity_in(files, "authority");
   verify(authority, authority.certificate);
   verify(identity_in(files, "member"), authority.certificate);
-  return fingerprint(authority.certificate);
+  Lineage lineage{fingerprint(authority.certificate)};
+  if (!files.contains(lineage_file)) return lineage;
+  const std::size_t digits = lineage.cluster_id.size();
+  if (!(std::istringstream(files.at(lineage_file)) >> lineage.cluster_id >> lineage.generation) ||
+      lineage.cluster_id.size() != digits ||
+      lineage.cluster_id.find_first_not_of("0123456789abcdef") != std::string::npos) {
+    throw std::runtime_error("their lineage is damaged");
+  }
+  return lineage;
+}
+
+Files make_files() {
+  const Identity authority = make_authority("troth " + random_hex(8));
+  const Identity member = make_member(authority, "127.0.0.1");
+  return {{"format", format_version},
+          {"authority.pem", authority.certificate},
+          {"authority.key", authority.key},
+          {"member.pem", member.certificate},
+          {"member.key", member.key}};
 }
 
 // Returns false, and changes nothing, if the folder already has something in it.
@@ -51,6 +78,7 @@ bool install(const Files& files, const fs::path& folder) {
   make_durable_folder(draft);
   fs::permissions(draft, fs::perms::owner_all);
   for (const char* name : file_names) replace_whole_file(draft / name, files.at(name));
+  if (files.contains(lineage_file)) replace_whole_file(draft / lineage_file, files.at(lineage_file));
   std::error_code failure;
   fs::rename(draft, target, failure);
   if (failure) fs::remove_all(draft);
@@ -60,23 +88,38 @@ bool install(const Files& files, const fs::path& folder) {
   return true;
 }
 
+void create_in(const Files& files, const fs::path& folder) {
+  if (!install(files, folder))
+    throw std::runtime_error(fmt::format("cannot make credentials in {}: it is not empty", folder.string()));
+}
+
+// The new set is whole on the disk before the old one goes.
+void replace(const Files& files, const fs::path& folder) {
+  const fs::path target = fs::canonical(folder);
+  const fs::path next = target.string() + ".next";
+  const fs::path old = target.string() + ".old";
+  for (const fs::path& left_over : {next, old}) fs::remove_all(left_over);
+  create_in(files, next);
+  fs::rename(target, old);
+  fs::rename(next, target);
+  sync_name(target);
+  fs::remove_all(old);
+}
+
 }  // namespace
 
 Credentials::Credentials(fs::path folder, std::string cluster_id)
     : folder_(std::move(folder)), cluster_id_(std::move(cluster_id)) {}
 
 Credentials Credentials::create(const fs::path& folder) {
-  const Identity authority = make_authority("troth " + random_hex(8));
-  const Identity member = make_member(authority, "127.0.0.1");
-  const Files files{{"format", format_version},
-                    {"authority.pem", authority.certificate},
-                    {"authority.key", authority.key},
-                    {"member.pem", member.certificate},
-                    {"member.key", member.key}};
-  if (!install(files, folder)) {
-    throw std::runtime_error(fmt::format("cannot make credentials in {}: it is not empty", folder.string()));
-  }
+  create_in(make_files(), folder);
   return load(folder);
+}
+
+void Credentials::create_successor(const fs::path& folder) const {
+  Files files = make_files();
+  files[lineage_file] = fmt::format("{} {}\n", cluster_id_, verify_files(read_files(folder_)).generation + 1);
+  create_in(files, folder);
 }
 
 Credentials Credentials::load(const fs::path& folder) {
@@ -86,7 +129,7 @@ Credentials Credentials::load(const fs::path& folder) {
         fs::perms::none) {
       throw std::runtime_error("other users can open the folder; run chmod 700 on it");
     }
-    return {fs::absolute(folder), verify_files(read_files(folder))};
+    return {fs::absolute(folder), verify_files(read_files(folder)).cluster_id};
   } catch (const std::runtime_error& problem) {
     throw std::runtime_error(
         fmt::format("cannot use the credentials in {}: {}", folder.string(), problem.what()));
@@ -97,19 +140,23 @@ std::string Credentials::pack() const { return nlohmann::json(read_files(folder_
 
 Credentials Credentials::unpack(const std::string& packed, const fs::path& folder) {
   Files files;
-  std::string cluster_id;
+  Lineage sent;
   try {
     files = nlohmann::json::parse(packed).get<Files>();
-    cluster_id = verify_files(files);
+    sent = verify_files(files);
   } catch (const std::exception&) {
     // The parser's own message would quote the secrets.
     throw std::runtime_error("the credentials that were sent are damaged");
   }
   install(files, folder);
   Credentials credentials = load(folder);
-  if (credentials.cluster_id() != cluster_id) {
+  const Files present = read_files(folder);
+  const std::uint64_t generation = verify_files(present).generation;
+  const bool rival =
+      generation == sent.generation && present.at("authority.pem") != files.at("authority.pem");
+  if (credentials.cluster_id() != sent.cluster_id || rival)
     throw std::runtime_error(fmt::format("{} holds another cluster's credentials", folder.string()));
-  }
+  if (sent.generation > generation) replace(files, folder);
   return credentials;
 }
 

@@ -23,6 +23,9 @@ class Credentials {
   // Makes new credentials in `folder`, which must be missing or empty. They appear whole or not at all.
   static Credentials create(const std::filesystem::path& folder);
 
+  // The same, for this cluster: they have its id, and nothing else in common with these.
+  void create_successor(const std::filesystem::path& folder) const;
+
   // Refuses a folder that is incomplete, damaged, or open to other users.
   static Credentials load(const std::filesystem::path& folder);
 
@@ -30,6 +33,7 @@ class Credentials {
   [[nodiscard]] std::string pack() const;
 
   // Writes what pack() gave into `folder`. Refuses a folder that holds another cluster's credentials.
+  // Of two sets for one cluster, the later is kept.
   static Credentials unpack(const std::string& packed, const std::filesystem::path& folder);
 
   // Sixteen hexadecimal digits that name the cluster. Not a secret.

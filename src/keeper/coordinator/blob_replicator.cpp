@@ -26,7 +26,9 @@ std::string BlobReplicator::condition_of(const std::string& machine) const {
 }
 
 bool BlobReplicator::secure() const {
-  const auto unchanged = [&](const auto& holder) { return condition_of(holder.first) == holder.second; };
+  const auto unchanged = [&](const auto& holder) {
+    return condition_of(holder.first) == holder.second && !leadership_.roster.is_retiring(holder.first);
+  };
   return !conditions_.empty() && std::ranges::all_of(conditions_, unchanged) &&
          (conditions_.size() > 1 || !leadership_.several_machines());
 }
@@ -51,6 +53,7 @@ std::vector<BlobReplicator::Candidate> BlobReplicator::candidates(const Names& h
                                                    std::hash<std::string>()(charge_.job) % names.size()));
   std::erase_if(names, [&](const std::string& name) { return std::ranges::count(having, name) > 0; });
   names.insert(names.begin(), having.begin(), having.end());
+  std::erase_if(names, [&](const std::string& name) { return leadership_.roster.is_retiring(name); });
   names.resize(std::min(names.size(), max_candidates));
 
   std::vector<Candidate> result;

@@ -178,6 +178,7 @@ void Coordinator::handle(const Json& request, const Reply& reply) {
     return submit(request.at("submission"), request.value("resumption", Resumption{}),
                   request.value("uploaded_to", leadership_.machine.self.name), reply);
   if (type == "forget") return forget(request.at("machines"), request.value("force", false), reply);
+  if (type == "retire") return retire(request.at("machine"), reply);
   const std::string id = request.at("job");
   const auto found = jobs_.find(id);
   if (found == jobs_.end() || !found->second->accepted())
@@ -216,6 +217,24 @@ void Coordinator::forget(const Names& machines, bool force, const Reply& reply) 
   }
   for (const std::string& name : machines) roster_.forget(name);
   ledger_.confirm([reply] { reply(Json::object()); });
+}
+
+void Coordinator::retire(const std::string& machine, const Reply& reply) {
+  const Roster::Entry* entry = roster_.find(machine);
+  if (entry == nullptr) return reply(refusal("there is no machine " + machine));
+  if (entry->state == "down") return reply(refusal(machine + " is down; start it, or use troth forget"));
+  if (roster_.count_staying() == (roster_.is_retiring(machine) ? 0 : 1))
+    return reply(refusal("the cluster has no other machine"));
+  roster_.retire(machine);
+  std::string waiting;
+  for (const auto& [id, job] : jobs_) {
+    if (waiting.empty()) waiting = job->need_of(machine);
+  }
+  for (const std::string& holder : leadership_.catalog.health().holders) {
+    if (waiting.empty() && roster_.find(holder) != nullptr && !roster_.is_up(holder))
+      waiting = holder + ", which holds the catalog, does not answer";
+  }
+  reply_if_current({{"waiting", waiting}, {"address", entry->report.member.address}}, reply);
 }
 
 // A newer coordinator may know better. A client that gets no reply asks elsewhere.
@@ -329,6 +348,7 @@ Json Coordinator::status(const Json& request) const {
                         {"workers", member.workers},
                         {"jobs", jobs},
                         {"fault", entry.fault()},
+                        {"retiring", roster_.is_retiring(name)},
                         {"sitting_out", entry.bench.holds(now())}});
   }
   Json status{{"machines", machines},

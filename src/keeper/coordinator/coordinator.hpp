@@ -26,8 +26,9 @@ class Coordinator {
   Coordinator(Coordinator&&) = delete;
   Coordinator& operator=(Coordinator&&) = delete;
 
-  // Takes "submit", "wait", "cancel", "delete", "forget" and "status". The first three are answered when they
-  // have come about, or else within a second with how the job stands, and the client then asks again.
+  // Takes "submit", "wait", "cancel", "delete", "forget", "retire" and "status". The first three are answered
+  // when they have come about, or else within a second with how the job stands, and the client then asks
+  // again.
   void handle(const Json& request, const Reply& reply);
   void tick();
 
@@ -54,6 +55,8 @@ class Coordinator {
   void submit(const Submission& submission, const Resumption& resumption, const std::string& uploaded_to,
               const Reply& reply);
   void forget(const Names& machines, bool force, const Reply& reply);
+  // Answers with what must still happen before the machine can go.
+  void retire(const std::string& machine, const Reply& reply);
   void reply_if_current(const Json& answer, const Reply& reply);
   void remove(const std::string& id, const Reply& reply);
   [[nodiscard]] Names available_to(const Job* job, Names usable) const;

@@ -49,6 +49,7 @@ Job::Job(Leadership& leadership, JobRecord record, bool accepted)
   if (const Json* entry = leadership.tree.find(board_key(order_prefix, id))) {
     const Order order = *entry;
     latest_ = previous_ = order.machines;
+    if (record_.checkpoint.attempt > 0) checkpointed_on_ = order.machines;
     stopped_because = order.stopped_because;
     previous_working_ = order.working;
     if (!previous_.empty()) last_failure_ = "the coordinator changed";
@@ -192,6 +193,22 @@ void Job::list_kept(const std::string& machine, Names& names) const {
   for (const Blob& blob : ended() ? std::vector{saved_.result} : blobs_of(saved_.submission)) {
     names.push_back(kept_name(saved_.submission.id, blob));
   }
+}
+
+std::string Job::need_of(const std::string& machine) const {
+  const std::string job = "job " + record_.submission.id;
+  if (std::ranges::count(saved_.copies, machine, &Copy::machine) > 0) {
+    const std::optional<BlobReplicator>& files = ended() ? result_ : inputs_;
+    const std::string problem = files ? files->problem() : "";
+    return fmt::format("the {} of {} must be copied{}", ended() ? "result" : "inputs", job,
+                       problem.empty() ? "" : ": " + problem);
+  }
+  if (ended()) return "";
+  if (current_ && std::ranges::count(current_->run.order().machines, machine) > 0)
+    return job + (record_.submission.checkpoints ? " runs there until its next checkpoint"
+                                                 : " runs there until it ends");
+  if (std::ranges::count(checkpointed_on_, machine) == 0) return "";
+  return job + " has yet to make a checkpoint without it" + (waiting_.empty() ? "" : ": " + waiting_);
 }
 
 Json Job::summary(const std::string& held_up) const {

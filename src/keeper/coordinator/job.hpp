@@ -49,6 +49,8 @@ class Job {
   [[nodiscard]] bool repairing() const {
     return (result_ && result_->busy()) || (inputs_ && inputs_->busy());
   }
+  // Why the job cannot do without the machine yet, or "".
+  [[nodiscard]] std::string need_of(const std::string& machine) const;
   [[nodiscard]] const JobRecord& record() const { return saved_; }
   [[nodiscard]] Order idle_order() const;
   // `held_up` is why it waits, unless that is "".
@@ -111,8 +113,9 @@ class Job {
   std::optional<BlobReplicator> inputs_;
   std::optional<BlobReplicator> result_;
   std::optional<Current> current_;
-  Names latest_;    // the machines of the latest attempt
-  Names previous_;  // those of the last one that was laid out, in order
+  Names latest_;           // the machines of the latest attempt
+  Names previous_;         // those of the last one that was laid out, in order
+  Names checkpointed_on_;  // the machines that have the latest checkpoint
   std::size_t previous_working_ = 0;
   std::set<std::string> refused_;  // machines whose nodes have another identity
   FaultRecord faults_;

@@ -104,7 +104,7 @@ void Job::start(const Names& usable, const Names& all) {
   if (inputs_->out_of_reach() || (false_starts_ > 0 && inputs_->busy())) return;
   Names allowed = usable;
   // The machine that holds a lone machine's second copy must take over from it, even if it is busy.
-  if (previous_.size() > previous_working_ && leadership_.roster.is_up(previous_.back()) &&
+  if (previous_.size() > previous_working_ && std::ranges::count(all, previous_.back()) > 0 &&
       std::ranges::count(allowed, previous_.back()) + std::ranges::count(allowed, previous_.front()) == 0) {
     allowed.push_back(previous_.back());
   }
@@ -138,7 +138,8 @@ void Job::start(const Names& usable, const Names& all) {
   if (order.working == 1 && all.size() > 1 && record_.submission.checkpoints) {
     const auto after = std::ranges::upper_bound(all, order.machines.front(), NaturalOrder());
     const bool keeps_spare = previous_.size() == 2 && previous_.back() != order.machines.front() &&
-                             leadership_.roster.is_up(previous_.back());
+                             leadership_.roster.is_up(previous_.back()) &&
+                             !leadership_.roster.is_retiring(previous_.back());
     order.machines.push_back(keeps_spare ? previous_.back() : after == all.end() ? all.front() : *after);
   }
   for (const std::string& name : order.machines)
@@ -426,6 +427,10 @@ void Job::settle_checkpoint() {
   const bool grow = worth_growing(order.working, added, now() - current_->began, current_->start_up);
   save([this, checkpoint = record_.checkpoint, grow] {
     if (!current_ || current_->signal.attempt != checkpoint.attempt) return;
+    checkpointed_on_ = current_->run.order().machines;
+    const auto retires = [this](const std::string& name) { return leadership_.roster.is_retiring(name); };
+    if (!current_->signal.finishing && std::ranges::any_of(checkpointed_on_, retires))
+      return stop(stopped_to_retire);
     if (grow && !current_->signal.finishing) return stop(stopped_to_grow);
     current_->signal.committed = checkpoint;
     publish(signal_prefix, current_->signal);

@@ -28,7 +28,8 @@ struct Leadership {
 
   // Whether a second copy must be on a second machine. That stays so while machines are down.
   [[nodiscard]] bool several_machines() const {
-    return roster.entries().size() > 1 || catalog.health().holders.size() > 1;
+    const auto stays = [this](const std::string& holder) { return !roster.is_retiring(holder); };
+    return roster.count_staying() > 1 || std::ranges::count_if(catalog.health().holders, stays) > 1;
   }
 };
 

@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 namespace {
 
 constexpr Duration rejoin_patience = 10s;
+constexpr Duration retirement_lease = 10s;
 constexpr Duration cold_start_patience = 5s;
 constexpr Timeout examination_timeout = 3s;
 constexpr Duration examination_period = 2s;
@@ -158,6 +159,10 @@ void Roster::set_state(const std::string& name, const std::string& state) {
 }
 
 void Roster::tick() {
+  if (std::erase_if(retiring_, [](const auto& each) { return now() > each.second; }) > 0) {
+    ++version_;
+    on_change_();
+  }
   for (const auto& [name, entry] : entries_) {
     if (entry.state == "suspect" && now() > entry.deadline) set_state(name, "down");
   }
@@ -167,7 +172,17 @@ void Roster::sit_out(const std::string& name, Duration least) {
   if (entries_.contains(name)) entries_[name].bench.strike(now(), least);
 }
 
+void Roster::retire(const std::string& name) {
+  if (!retiring_.insert_or_assign(name, now() + retirement_lease).second) return;
+  log_line(name + " is retiring");
+  ++version_;
+  on_change_();
+}
+
+bool Roster::is_retiring(const std::string& name) const { return retiring_.contains(name); }
+
 void Roster::forget(const std::string& name) {
+  retiring_.erase(name);
   entries_.erase(name);
   ++version_;
   tree_.publish(board_key(member_prefix, name), nullptr);
@@ -203,7 +218,8 @@ Names Roster::up(bool including_benched) const {
   Names names;
   const Instant present = now();
   for (const auto& [name, entry] : entries_) {
-    if (entry.state == "up" && (including_benched || !entry.bench.holds(present))) names.push_back(name);
+    if (entry.state == "up" && !is_retiring(name) && (including_benched || !entry.bench.holds(present)))
+      names.push_back(name);
   }
   return names;
 }

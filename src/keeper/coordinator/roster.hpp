@@ -41,12 +41,18 @@ class Roster {
   void sit_out(const std::string& name, Duration least);
   // Calls a machine that others have failed to reach, and goes on calling until it answers.
   void examine(const std::string& name);
+  // Keeps a machine from new work and new copies, for as long as this is repeated. It stays up.
+  void retire(const std::string& name);
   // Requires: the machine is not up.
   void forget(const std::string& name);
 
   [[nodiscard]] const Entries& entries() const { return entries_; }
   [[nodiscard]] const Entry* find(const std::string& name) const;
   [[nodiscard]] bool is_up(const std::string& name) const;
+  [[nodiscard]] bool is_retiring(const std::string& name) const;
+  // How many machines there are, up or not, that are not retiring.
+  [[nodiscard]] std::size_t count_staying() const { return entries_.size() - retiring_.size(); }
+  // Leaves out those that are retiring.
   [[nodiscard]] Names up(bool including_benched) const;
   // Those that are up, and that the next coordinator would wait for.
   [[nodiscard]] std::size_t count_settled() const;
@@ -69,6 +75,7 @@ class Roster {
   Action on_change_;
   Lifetime lifetime_;
   Entries entries_;
+  std::map<std::string, Instant> retiring_;  // until when
   std::uint64_t version_ = 1;
   std::size_t probes_ = 0;  // under way
   std::string deposed_;     // the last coordinator, until it has been examined

@@ -83,8 +83,10 @@ bool Election::greet() {
     }
   };
   greeted_ = addresses.empty() || std::ranges::any_of(addresses, answers);
-  if (strangers > 0 && strangers == addresses.size()) {
-    throw Expelled(addresses.front() + " does not accept these credentials: it belongs to another cluster");
+  if (strangers > 0 && strangers == addresses.size() && !machine_.rekeyed) {
+    throw Expelled(
+        addresses.front() +
+        " does not accept these credentials: it belongs to another cluster, or they have been changed");
   }
   return greeted_;
 }

@@ -60,7 +60,7 @@ void EventLog::note_order(const std::string& id, const Json* value, double at) {
                      value->at("restore").at("attempt") > 0 ? ", from a checkpoint" : "")});
   } else if (const std::string reason = value->value("stopped_because", ""); !reason.empty()) {
     add({at,
-         reason == stopped_to_grow ? "attempt" : "stop",
+         reason == stopped_to_grow || reason == stopped_to_retire ? "attempt" : "stop",
          {id},
          1,
          fmt::format("attempt {} stopped: {}", attempt, reason).substr(0, max_text_bytes)});

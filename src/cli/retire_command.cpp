@@ -1,0 +1,101 @@
+// retire: takes machines out of a running cluster, with nothing lost.
+#include "cli/options.hpp"
+#include "cli/output.hpp"
+#include "cli/remote_cluster.hpp"
+
+namespace troth::cli {
+
+using namespace std::chrono_literals;
+using keeper::now;
+
+namespace {
+
+struct Options {
+  ClusterAddress where;
+  Names machines;
+  double timeout = 0;
+};
+
+class Retirement {
+ public:
+  Retirement(Client& client, std::string machine, Instant deadline)
+      : client_(client), machine_(std::move(machine)), deadline_(deadline) {}
+
+  void run() {
+    // The coordinator keeps the machine out of use only for as long as it is asked to.
+    std::string address;
+    repeat([&] {
+      const Json answer = client_.try_call("retire", {{"machine", machine_}}, 2s);
+      address = answer.value("address", "");
+      return answer.value("again", answer.value("waiting", ""));
+    });
+    keeper::Connection keeper(client_.tls(), address);
+    stop_keeper(keeper, {{"retire", true}});
+    drop_host(client_.dir(), machine_);
+
+    deadline_ = now() + 60s;
+    repeat([&]() -> std::string {
+      const Json status = client_.try_call("status", {{"jobs", false}}, 0s);
+      if (!status.contains("again") && status.at("problem").get<std::string>().empty() && !is_in(status))
+        return "";
+      try {
+        (void)client_.try_call("forget", {{"machines", {machine_}}}, 0s);
+        return "the catalog is letting it go";
+      } catch (const keeper::Refusal& refusal) {
+        client_.try_another();
+        return refusal.what();
+      }
+    });
+  }
+
+ private:
+  [[nodiscard]] bool is_in(const Json& status) const {
+    return std::ranges::count(status.at("catalog").at("holders").get<Names>(), machine_) > 0 ||
+           std::ranges::any_of(status.at("machines"),
+                               [&](const Json& machine) { return machine.at("name") == machine_; });
+  }
+
+  // `step` returns what it is waiting for, or "".
+  void repeat(const std::function<std::string()>& step) {
+    for (;; std::this_thread::sleep_for(200ms)) {
+      std::string waiting;
+      try {
+        waiting = step();
+      } catch (const NoAnswer& silence) {
+        if (!client_.has_answered()) throw;
+        waiting = silence.what();
+      }
+      if (waiting.empty()) return;
+      if (now() > deadline_)
+        throw std::runtime_error(fmt::format("{} is not yet retired: {}", machine_, waiting));
+      progress_.show(fmt::format("retiring {}: {}", machine_, waiting));
+    }
+  }
+
+  Client& client_;
+  const std::string machine_;
+  Instant deadline_;
+  ProgressLine progress_;
+};
+
+}  // namespace
+
+void add_retire_command(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = *app.add_subcommand(
+      "retire", "Move everything off machines, stop them, and take them out of the cluster");
+  add_address_options(command, options->where);
+  command.add_option("--timeout", options->timeout, "Seconds after which to put a machine back in use");
+  command.add_option("machines", options->machines, "Their names")->required();
+  command.callback([options] {
+    Client client = options->where.connect();
+    const Instant deadline = options->timeout > 0 ? now() + to_duration(options->timeout) : Instant::max();
+    // One at a time, since two of them may have the only copies of something.
+    for (const std::string& machine : options->machines) {
+      Retirement(client, machine, deadline).run();
+      fmt::print("{} is retired\n", machine);
+    }
+  });
+}
+
+}  // namespace troth::cli
