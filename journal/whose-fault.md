@@ -7,7 +7,8 @@ any job that filled over half of the memory.
 machine, and the next job starts on whatever comes back first. So the suspicion belongs to the job: it goes on without the machine, and only when it has advanced elsewhere does the
 machine sit out for everybody. A program that starts nowhere fails after three attempts on a small cluster and eight at most on a large one, and benches nobody.
 
-**Memory.** The coordinator does not predict whether a checkpoint fits on fewer machines. It tries, and waits if the attempt runs out, which costs one restore
+**Memory.** A lost part that would crowd its adopter is shared out. Parts are not stored by shard, so each machine that takes a share is sent the whole: the fewest shares win, at 75% of the budget with up to 8, then 85% with 16, then 95%.
+Those sizes are estimates, so the coordinator does not give up on their word. It tries, and waits if the attempt runs out, which costs one restore
 and works for programs of every release. An attempt with every machine can still run out where an undisturbed run would not, because its checkpoint was made
 on fewer. Going back to the root once makes the last attempt the undisturbed run, so the error is then the job's own. In `pause_kills_job`'s shape (three machines, 70% full,
 a pause of 3 s) a job of 7.1 s took 11.9, 12.4 and 13.9 s on a busy host, where it had failed.

@@ -167,6 +167,13 @@ TROTH_JSON(Order, submission, submitted_at, attempt, token, machines, boots, wor
 inline constexpr const char* stopped_to_retire = "a machine is retiring";
 inline constexpr const char* stopped_to_grow = "more machines can join";
 
+// A part that is too large for the domain which adopts it, and is shared out.
+struct Spread {
+  std::uint32_t part = 0;
+  std::vector<std::uint32_t> domains;  // by share; the first is the one that adopted it, and has its files
+};
+TROTH_JSON(Spread, part, domains)
+
 // Tells the prepared machines to start their nodes. The board has it in the form of packed_layout.hpp.
 struct Layout {
   std::uint32_t attempt = 0;
@@ -174,6 +181,7 @@ struct Layout {
   std::vector<launch::Domain> domains;
   std::vector<launch::Part> restore;                 // indexed by the domain that saved the part
   std::vector<std::vector<std::uint32_t>> partners;  // by position in the order: who gets each one's copies
+  std::vector<Spread> spreads;
 };
 
 // The part of an attempt's state that changes often.
@@ -237,6 +245,8 @@ struct Share {
   std::vector<launch::Domain> domains;
   std::vector<launch::Part> parts;       // of Order::restore that are here; `domain` is the one that saved it
   std::vector<std::uint32_t> own_parts;  // those of them that this machine saved
+  std::vector<std::uint64_t> part_bytes;  // of memory, for each of `parts`; 0 if the program does not say
+  std::uint64_t domain_memory_bytes = 0;
   bool started = false;
   std::string identity;
   std::vector<int> pids;
@@ -247,8 +257,8 @@ struct Share {
   bool measured = false;
   Usage usage;
 };
-TROTH_JSON(Share, token, prepared, domains, parts, own_parts, started, identity, pids, restored_tasks,
-           verdict, result, figures, measured, usage)
+TROTH_JSON(Share, token, prepared, domains, parts, own_parts, part_bytes, domain_memory_bytes, started,
+           identity, pids, restored_tasks, verdict, result, figures, measured, usage)
 
 struct Report {
   Member member;

@@ -3,7 +3,7 @@ add_library(troth_keeper STATIC
   coordinator/blob_replicator.cpp coordinator/coordinator.cpp coordinator/efficiency.cpp
   coordinator/history.cpp coordinator/job.cpp coordinator/job_attempts.cpp coordinator/fault_record.cpp coordinator/repairer.cpp
   coordinator/roster.cpp
-  coordinator/run.cpp
+  coordinator/run.cpp coordinator/spreading.cpp
   membership/coordinator_watch.cpp membership/link_check.cpp
   membership/election.cpp membership/identity.cpp
   membership/join_probe.cpp membership/ledger.cpp membership/probe.cpp

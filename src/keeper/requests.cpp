@@ -122,6 +122,7 @@ Json Requests::compute(const Json& request) {
   if (is_link_check(type)) return answer_link_check(machine_, request);
   if (type == "hello") return hello(request);
   if (type == "overview") return overview();
+  if (type == "give_part") return give_part(request);
   if (type == "keep") return keep(request);
   if (type == "release") {
     // Stamps are not on the disk, so only a request that was meant for this very process can be ordered.
@@ -187,6 +188,15 @@ Json Requests::hello(const Json& request) {
           {"catalog", catalog_.news()},
           {"guide", guide},
           {"hears_coordinator", machine_.loop.ask([&] { return tree_.hears_coordinator(); })}};
+}
+
+Json Requests::give_part(const Json& request) {
+  const std::string job = plain_name(request.at("job"));
+  const SavedPart part = machine_.checkpoints.find(job, request.at("checkpoint"), request.at("part"));
+  Connection asker(machine_.tls, request.at("address").get<std::string>());
+  asker.set_timeout(bulk_timeout);
+  machine_.checkpoints.send(asker, job, request.at("attempt"), {part}, 0);
+  return {{"part", part}};
 }
 
 Json Requests::keep(const Json& request) {

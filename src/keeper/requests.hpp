@@ -33,6 +33,8 @@ class Requests {
   [[nodiscard]] std::string name_clash(const Json& request);
   [[nodiscard]] Json hello(const Json& request);
   [[nodiscard]] Json overview();
+  // Sends a part of a checkpoint to the keeper that asks, and returns it.
+  [[nodiscard]] Json give_part(const Json& request);
   [[nodiscard]] Json keep(const Json& request);
   [[nodiscard]] Json coordinate(const Json& request);
   [[nodiscard]] Json without_coordinator() const;

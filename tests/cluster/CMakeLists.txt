@@ -1,6 +1,6 @@
 troth_test(keeper_test UNSANITIZED SOURCES addresses_test.cpp policy_test.cpp LIBRARIES troth_keeper)
 
-foreach(program IN ITEMS late_reader loners places replayer)
+foreach(program IN ITEMS hoarder late_reader loners places replayer)
   add_executable(${program} ${program}.cpp)
   target_link_libraries(${program} PRIVATE troth::troth)
   set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)

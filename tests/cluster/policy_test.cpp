@@ -7,6 +7,7 @@
 #include "keeper/config.hpp"
 #include "keeper/coordinator/fault_record.hpp"
 #include "keeper/coordinator/history.hpp"
+#include "keeper/coordinator/spreading.hpp"
 #include "keeper/membership/join_redirect.hpp"
 #include "keeper/node/packed_layout.hpp"
 
@@ -77,6 +78,24 @@ TEST(FaultRecord, TenMachinesThatKillNodesDoNotFailAJobButNodesThatDieEverywhere
   for (std::uint32_t death = 1; death <= 20; ++death)
     EXPECT_EQ(everywhere.note_death(death, everywhere.without_suspects(three, three).front(), three),
               death == 20);
+}
+
+// The shares of the one part that is adopted, when each of `count` machines was `percent` full.
+std::size_t shares_after_a_loss(std::uint32_t count, std::uint64_t percent) {
+  std::vector<PartLoad> parts{{.domain = 1, .bytes = percent, .adopted = true}};
+  for (std::uint32_t domain = 0; domain + 1 < count; ++domain) parts.push_back({domain, percent});
+  const std::vector<Spread> spreads = spread_parts(parts, std::vector<std::uint64_t>(count - 1, 100));
+  if (spreads.empty()) return 1;
+  EXPECT_EQ(spreads.at(0).domains.front(), 1U);
+  return std::set(spreads.at(0).domains.begin(), spreads.at(0).domains.end()).size();
+}
+
+TEST(SpreadParts, UsesAsFewMachinesAsWillDo) {
+  EXPECT_EQ(shares_after_a_loss(32, 30), 1U);
+  EXPECT_EQ(shares_after_a_loss(32, 55), 3U);
+  EXPECT_EQ(shares_after_a_loss(32, 70), 5U);
+  EXPECT_EQ(shares_after_a_loss(32, 88), 13U);
+  EXPECT_EQ(shares_after_a_loss(3, 70), 1U);  // it fits no way
 }
 
 TEST(JoinRedirect, SharesACrowdAmongItsFirstFewAndForgetsThemAfterALull) {

@@ -3,7 +3,7 @@
 import os
 import signal
 
-from harness import ClusterTest, eventually
+from harness import BIN, ClusterTest, eventually
 
 
 class BadMachineTest(ClusterTest):
@@ -57,6 +57,23 @@ class MemoryTest(ClusterTest):
         report = self.wait(job)
         self.assertEqual((report["attempts"], report["machines"]), (3, 3))
         self.assertGreater(report["restored_tasks"], 0)
+
+    def test_a_lost_part_that_no_survivor_has_room_for_is_shared_out(self) -> None:
+        self.up(6, "--memory", "64M")
+        self.environment["TROTH_CHECKPOINT_MS"] = "300"
+        values = 6 * 140  # 55% of the budget, so that two parts are more than one machine's
+        job = self.troth("submit", "--", BIN.parent / "tests/hoarder", values, self.release_file).strip()
+        eventually("all are made", lambda: self.job(job)["tasks"] > values)
+        for attempt in (1, 2):
+            self.await_checkpoint(job, attempt)
+            self.await_checkpoint(job, attempt)
+            status = self.status()
+            up = [each["name"] for each in status["machines"] if each["state"] == "up"]
+            self.kill_machines(next(name for name in up if name != status["coordinator"]))
+        self.release()
+        report = self.wait(job)
+        self.assertEqual((report["result"], report["attempts"], report["machines"]), (str(values), 3, 4))
+        self.assertGreater(report["restored_tasks"], values)
 
     def test_it_fails_once_that_machine_is_forgotten(self) -> None:
         self.up(3)

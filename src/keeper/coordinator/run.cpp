@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "keeper/coordinator/spreading.hpp"
+
 namespace troth::keeper {
 
 const Roster::Entry* Run::entry_of(std::size_t position) const {
@@ -59,8 +61,25 @@ Layout Run::lay_out(std::string key) const {
   }
   if (auto parts = assign_parts(order_.restore.parts, saved_by, layout.domains, held))
     layout.restore = std::move(*parts);
+  layout.spreads = spreads_for(layout, saved_by);
   layout.partners = choose_partners(order_.machines, previous_partners());
   return layout;
+}
+
+std::vector<Spread> Run::spreads_for(const Layout& layout, const Names& saved_by) const {
+  std::vector<PartLoad> parts;
+  for (const launch::Part& part : layout.restore)
+    parts.push_back({.domain = part.domain, .adopted = saved_by[parts.size()].empty()});
+  std::vector<std::uint64_t> budgets;
+  for (std::size_t position = 0; position < order_.working; ++position) {
+    const Share& share = *share_of(position);
+    budgets.insert(budgets.end(), share.domains.size(), share.domain_memory_bytes);
+    for (std::size_t index = 0; index < share.parts.size(); ++index) {
+      const std::uint32_t part = share.parts[index].domain;
+      if (part < parts.size()) parts[part].bytes = std::max(parts[part].bytes, share.part_bytes.at(index));
+    }
+  }
+  return spread_parts(parts, budgets);
 }
 
 Partners Run::previous_partners() const {

@@ -44,6 +44,7 @@ class Run {
  private:
   [[nodiscard]] const Roster::Entry* entry_of(std::size_t position) const;
 
+  [[nodiscard]] std::vector<Spread> spreads_for(const Layout& layout, const Names& saved_by) const;
   [[nodiscard]] Partners previous_partners() const;
 
   const Roster& roster_;

@@ -93,8 +93,11 @@ void Attempt::on_prepared(std::shared_ptr<Prepared> prepared) {
   }
   for (const SavedPart& part : prepared_->parts) {
     share_.parts.push_back({part.domain, part.manifest});
+    const auto newer = std::ranges::find(prepared_->salvaged, part.domain, &SavedPart::domain);
+    share_.part_bytes.push_back((newer == prepared_->salvaged.end() ? part : *newer).memory_bytes);
     if (part.machine == machine_.self.name) share_.own_parts.push_back(part.domain);
   }
+  share_.domain_memory_bytes = machine_.shape.domain_memory_bytes;
   share_.prepared = true;
   events_.on_share();
 }
@@ -107,7 +110,11 @@ void Attempt::follow_layout(const Json& packed) {
                   partners_of(order_, position_, layout.partners.at(position_), address_of_),
                   layout.partners.at(position_).size());
   for (const DomainSlot& slot : slots_in(layout, machine_)) domains_.push_back({.slot = slot});
-  const auto launcher = std::make_shared<Launcher>(machine_, order_, layout, prepared_);
+  fetch_shared_parts();
+}
+
+void Attempt::start_domains() {
+  const auto launcher = std::make_shared<Launcher>(machine_, order_, layout_, prepared_);
   for (std::size_t local = 0; local < domains_.size(); ++local) start_domain(launcher, local);
 }
 
@@ -252,7 +259,9 @@ void Attempt::on_started(Domain& domain, const Json& message) {
   std::vector<SavedPart> loaded;
   for (const Domain& each : domains_) {
     share_.pids.insert(share_.pids.end(), each.pids.begin(), each.pids.end());
-    std::ranges::copy(parts_to_load(each), std::back_inserter(loaded));
+    std::ranges::copy_if(parts_to_load(each), std::back_inserter(loaded), [&](const SavedPart& part) {
+      return layout_.restore[part.domain].domain == each.slot.domain;
+    });
   }
   share_.started = true;
   events_.on_share();

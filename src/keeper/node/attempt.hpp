@@ -70,6 +70,9 @@ class Attempt {
   };
 
   void on_prepared(std::shared_ptr<Prepared> prepared);
+  // Fetches the parts of which this machine loads a share and has no copy, and then starts the domains.
+  void fetch_shared_parts();
+  void start_domains();
   void start_domain(const std::shared_ptr<Launcher>& launcher, std::size_t local);
   void adopt(std::size_t local, Started started);
   void on_message(Domain& domain, const Json& message);

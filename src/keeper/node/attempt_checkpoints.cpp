@@ -14,9 +14,45 @@ constexpr std::chrono::seconds longest_salvage{3};
 std::vector<SavedPart> Attempt::parts_to_load(const Domain& domain) const {
   std::vector<SavedPart> parts;
   std::ranges::copy_if(prepared_->parts, std::back_inserter(parts), [&](const SavedPart& part) {
+    const auto spread = std::ranges::find(layout_.spreads, part.domain, &Spread::part);
+    if (spread != layout_.spreads.end()) return std::ranges::count(spread->domains, domain.slot.domain) > 0;
     return part.domain < layout_.restore.size() && layout_.restore[part.domain].domain == domain.slot.domain;
   });
   return parts;
+}
+
+void Attempt::fetch_shared_parts() {
+  const auto is_here = [this](std::uint32_t domain) { return machine_of(domain) == machine_.self.name; };
+  std::map<std::uint32_t, std::string> sources;  // by part
+  for (const Spread& spread : layout_.spreads) {
+    if (std::ranges::any_of(spread.domains, is_here) &&
+        std::ranges::count(prepared_->parts, spread.part, &SavedPart::domain) == 0)
+      sources[spread.part] = address_of_(machine_of(spread.domains.front()));
+  }
+  if (sources.empty()) return start_domains();
+  const auto conclude = lifetime_.bind([this](const std::vector<SavedPart>& parts, const std::string& error) {
+    if (!error.empty())
+      return complain({Trouble::unfit, "cannot fetch its share of the checkpoint: " + error});
+    if (salvage_) return;
+    std::ranges::copy(parts, std::back_inserter(prepared_->parts));
+    start_domains();
+  });
+  Json request{{"job", order_.submission.id},
+               {"attempt", order_.attempt},
+               {"checkpoint", order_.restore},
+               {"address", machine_.self.address}};
+  in_background([caller = machine_.caller, sources, request, conclude]() mutable {
+    std::vector<SavedPart> parts;
+    try {
+      for (const auto& [part, address] : sources) {
+        request["part"] = part;
+        parts.push_back(caller.call(address, "give_part", request).at("part"));
+      }
+      conclude(parts, std::string());
+    } catch (const std::exception& error) {
+      conclude(parts, std::string(error.what()));
+    }
+  });
 }
 
 SavedPart Attempt::part_of(const Domain& domain, const Json& message) const {
@@ -25,7 +61,8 @@ SavedPart Attempt::part_of(const Domain& domain, const Json& message) const {
                  .domain = domain.slot.domain,
                  .token = order_.token,
                  .machine = machine_.self.name,
-                 .manifest = message.at("manifest")};
+                 .manifest = message.at("manifest"),
+                 .memory_bytes = message.value("memory_bytes", std::uint64_t{0})};
   for (const Json& name : message.at("files")) part.files[name] = 0;
   return part;
 }

@@ -50,6 +50,15 @@ std::vector<launch::Part> parts_for(const Layout& layout, const Machine& machine
   for (const SavedPart& held : prepared.parts) {
     if (held.domain < all.size()) all[held.domain].own = held.machine == machine.self.name;
   }
+  for (const Spread& spread : layout.spreads) {
+    // All must load the same manifest, and so none that was salvaged.
+    const auto held = std::ranges::find(prepared.parts, spread.part, &SavedPart::domain);
+    const auto shares = static_cast<std::uint32_t>(spread.domains.size());
+    const std::string manifest = held == prepared.parts.end() ? all[spread.part].manifest : held->manifest;
+    all[spread.part] = {spread.domains.front(), manifest, false, 0, shares};
+    for (std::uint32_t share = 1; share < shares; ++share)
+      all.push_back({spread.domains[share], manifest, false, share, shares});
+  }
   std::vector<launch::Part> parts;
   for (const launch::Part& part : all) {
     if (parts.empty() || layout.domains.at(part.domain).machine == machine.self.name) parts.push_back(part);

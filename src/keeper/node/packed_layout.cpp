@@ -35,12 +35,14 @@ Json pack_layout(const Layout& layout) {
           {"addresses", addresses},
           {"loaders", loaders},
           {"first_manifest", layout.restore.empty() ? "" : layout.restore.front().manifest},
-          {"partners", layout.partners}};
+          {"partners", layout.partners},
+          {"spreads", layout.spreads}};
 }
 
 Layout unpack_layout(const Json& packed, const Order& order, const std::vector<SavedPart>& held) {
   Layout layout{.attempt = packed.at("attempt"), .key = packed.at("key")};
   packed.at("partners").get_to(layout.partners);
+  packed.at("spreads").get_to(layout.spreads);
   const Json& addresses = packed.at("addresses");
   std::size_t position = 0;
   for (const Stretch& stretch : packed.at("stretches").get<std::vector<Stretch>>()) {

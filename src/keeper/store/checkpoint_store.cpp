@@ -100,6 +100,12 @@ std::vector<SavedPart> CheckpointStore::begin_attempt(const std::string& job, st
   return whole;
 }
 
+SavedPart CheckpointStore::find(const std::string& job, const Checkpoint& checkpoint,
+                                std::uint32_t domain) const {
+  return decode_index(read_whole_file(
+      index_of(job, {.attempt = checkpoint.attempt, .epoch = checkpoint.epoch, .domain = domain})));
+}
+
 void CheckpointStore::measure(const std::string& job, SavedPart& part) const {
   for (auto& [name, bytes] : part.files) bytes = fs::file_size(files_of(job) / plain_name(name));
 }
@@ -188,7 +194,7 @@ void CheckpointStore::send(Connection& receiver, const std::string& job, std::ui
       receiver.call("copy", {{"job", job}, {"attempt", attempt}, {"parts", parts}}).at("lacking");
   std::uint64_t bytes = 0;
   for (const std::string& name : lacking) bytes += fs::file_size(files_of(job) / plain_name(name));
-  receiver.pace(launch::copy_pace(bytes * receivers));
+  if (receivers > 0) receiver.pace(launch::copy_pace(bytes * receivers));
   for (const std::string& name : lacking) {
     const fs::path file = files_of(job) / plain_name(name);
     receiver.send({{"bytes", fs::file_size(file)}});

@@ -26,8 +26,10 @@ struct SavedPart {
   // Not 0 in a salvaged part, which may stand in for the domain's part of that checkpoint. It is never
   // copied.
   std::int64_t base_epoch = 0;
+  std::uint64_t memory_bytes = 0;  // that loading it takes; 0 if the program does not say
 };
-TROTH_JSON(SavedPart, format, attempt, epoch, domain, token, machine, manifest, files, base_epoch)
+TROTH_JSON(SavedPart, format, attempt, epoch, domain, token, machine, manifest, files, base_epoch,
+           memory_bytes)
 
 class CheckpointStore {
  public:
@@ -41,6 +43,10 @@ class CheckpointStore {
   // the parts that are whole.
   std::vector<SavedPart> begin_attempt(const std::string& job, std::uint32_t attempt,
                                        const Checkpoint& restore);
+
+  // The part of `checkpoint` that `domain` saved. Throws if it is not here.
+  [[nodiscard]] SavedPart find(const std::string& job, const Checkpoint& checkpoint,
+                               std::uint32_t domain) const;
 
   // Fills in the sizes of the files of a part that a node here wrote.
   void measure(const std::string& job, SavedPart& part) const;
@@ -61,7 +67,7 @@ class CheckpointStore {
   void remove(const std::string& job);
 
   // Gives the other machine the parts, sending only the files that it lacks. It is one of `receivers` in
-  // turn.
+  // turn, and with 0 the copy is not paced.
   void send(Connection& receiver, const std::string& job, std::uint32_t attempt,
             const std::vector<SavedPart>& parts, std::size_t receivers) const;
   void receive(Connection& sender, const Json& request);
