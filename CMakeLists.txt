@@ -37,6 +37,13 @@ foreach(part IN LISTS parts extras tests)
   add_subdirectory(${folder})
 endforeach()
 
+if(NOT PROJECT_IS_TOP_LEVEL)
+  find_package(Eigen3 3.4 QUIET NO_MODULE)
+  if(Eigen3_FOUND)
+    add_subdirectory(apps/hmatrix EXCLUDE_FROM_ALL)
+  endif()
+endif()
+
 include(cmake/library.cmake)
 if(PROJECT_IS_TOP_LEVEL)
   include(cmake/install.cmake)

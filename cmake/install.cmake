@@ -2,7 +2,7 @@
 include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 
-install(TARGETS ${troth_libraries} EXPORT troth INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
+install(TARGETS ${troth_libraries} troth_hmatrix EXPORT troth INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 get_directory_property(folders SUBDIRECTORIES)
 foreach(folder IN LISTS folders)
   get_directory_property(programs DIRECTORY ${folder} BUILDSYSTEM_TARGETS)
@@ -12,6 +12,7 @@ foreach(folder IN LISTS folders)
   endif()
 endforeach()
 install(DIRECTORY include/troth TYPE INCLUDE)
+install(DIRECTORY apps/hmatrix TYPE INCLUDE FILES_MATCHING PATTERN *.hpp)
 install(FILES README.md CHANGELOG.md LICENSE TYPE DOC OPTIONAL)
 install(DIRECTORY docs examples TYPE DOC)
 

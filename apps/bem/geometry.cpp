@@ -64,8 +64,6 @@ Geometry join_cells(const Clusters& clusters, const std::vector<Cells>& pieces, 
   return geometry;
 }
 
-hmatrix::Boxes boxes_of(const Clusters& clusters) { return clusters.boxes; }
-
 Surface start(const hmatrix::Tree& tree, const troth::future<Triangles>& triangles, bool has_triangles) {
   const auto piece_at = [&](std::uint32_t first) {
     return Range{first, std::min(first + cells_per_task, tree.unknowns)};
@@ -77,7 +75,7 @@ Surface start(const hmatrix::Tree& tree, const troth::future<Triangles>& triangl
   std::vector<troth::future<Cells>> pieces;
   for (std::uint32_t first = 0; first < tree.unknowns; first += cells_per_task)
     pieces.push_back(troth::spawn<describe_cells>(clusters, piece_at(first), triangles));
-  return {clusters, troth::spawn<boxes_of>(clusters), troth::spawn<join_cells>(clusters, pieces, triangles),
+  return {clusters, hmatrix::boxes_of(clusters), troth::spawn<join_cells>(clusters, pieces, triangles),
           has_triangles};
 }
 

@@ -4,6 +4,7 @@
 #include <bit>
 #include <cmath>
 #include <cstdio>
+#include <cstdlib>
 #include <numbers>
 
 #include "bem/input/coordinates.hpp"
@@ -79,10 +80,12 @@ troth::future<Solution> start_system(const Problem& problem, const SystemPlan& p
 
 void limit_size(const Options& options, std::size_t rows, std::size_t right_hand_sides) {
   const std::size_t systems = std::max<std::size_t>(options.frequencies.size(), 1);
-  if (rows * right_hand_sides * systems <= max_solution_values) return;
-  throw InputError(fmt::format(
-      "{} unknowns and receivers, {} right-hand sides and {} frequencies pass the limit of {} values", rows,
-      right_hand_sides, systems, max_solution_values));
+  const std::size_t values = rows * right_hand_sides;
+  if (values <= max_solution_values && values * systems <= max_sweep_values) return;
+  throw InputError(
+      fmt::format("{} unknowns and receivers, {} right-hand sides and {} frequencies pass the limit of {} "
+                  "values a frequency, or {} in all",
+                  rows, right_hand_sides, systems, max_solution_values, max_sweep_values));
 }
 
 // A system's turn among the others. Consecutive turns share a machine, and higher frequencies cost more.
@@ -112,8 +115,11 @@ troth::future<troth::report> start_systems(const Options& options, const Inputs&
                                            const Columns& loads, const troth::buffer<Point>& receivers) {
   const auto unknowns = static_cast<std::uint32_t>(clusters.order.size());
   const auto systems = static_cast<std::uint32_t>(std::max<std::size_t>(options.frequencies.size(), 1));
-  const SolutionShape shape{options.frequencies, std::max<std::size_t>(loads.count, 1),
-                            loads.is_complex || !options.frequencies.empty(), receivers.size(),
+  const SolutionShape shape{unknowns,
+                            options.frequencies,
+                            std::max<std::size_t>(loads.count, 1),
+                            loads.is_complex || !options.frequencies.empty(),
+                            receivers.size(),
                             inputs.account + (loads.account.empty() ? "" : loads.account + '\n')};
   std::fputs(shape.account.c_str(), stderr);
   limit_size(options, unknowns + receivers.size(), shape.right_hand_sides);
@@ -129,14 +135,24 @@ troth::future<troth::report> start_systems(const Options& options, const Inputs&
                         .method = options.method,
                         .settings = options.settings,
                         .patch_size = options.patch_size,
-                        .max_quadrature_error = options.max_quadrature_error};
+                        .max_quadrature_error = options.max_quadrature_error,
+                        .machines = options.machines};
   std::vector<troth::future<Solution>> solutions;
   const std::vector<std::uint32_t> turns = deal_turns(systems);
+  const std::uint32_t in_turn = (systems + troth::machines() - 1) / troth::machines();
   for (std::uint32_t index = 0; index < systems; ++index) {
-    const auto [hints, team] = hmatrix::hints_for_system(true, turns[index], systems, unknowns);
+    const auto [hints, team] =
+        hmatrix::hints_for_system(true, turns[index], systems, unknowns, {.shared_strip = options.strip});
     const double frequency = options.frequencies.empty() ? 0 : options.frequencies[index];
-    const SystemPlan plan{frequency, 2 * std::numbers::pi * frequency / options.sound_speed, hints,
-                          index == 0};
+    SystemPlan plan{frequency, 2 * std::numbers::pi * frequency / options.sound_speed, hints, index == 0};
+    if (options.save_factors)
+      plan.save_to = systems == 1 ? "factors.hlu" : fmt::format("factors-{}.hlu", index + 1);
+    if (!options.factor_files.empty()) plan.load_from = options.factor_files[index];
+    // The first machine's systems, one after another, stand for all.
+    if (turns[index] < in_turn) {
+      plan.progress_share = 1.0 / in_turn;
+      plan.progress_before = turns[index] * plan.progress_share;
+    }
     solutions.push_back(troth::spawn<start_system>(team, problem, plan));
   }
   return troth::spawn<start_report>(shape, inputs.drawing, solutions);
@@ -194,5 +210,7 @@ troth::future<troth::report> root(std::vector<std::string> arguments) {
 int main(int argc, char** argv) {
   bem::Options options;
   if (const auto code = bem::parse_options({argv + 1, argv + argc}, options)) return *code;
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): there is one thread so far
+  if (!options.out.empty()) setenv("TROTH_OUT", options.out.c_str(), 1);
   return troth::run<bem::root>(argc, argv);
 }

@@ -14,8 +14,9 @@ using Point = std::array<double, 3>;
 inline constexpr std::size_t max_unknowns = std::size_t{1} << 23;
 inline constexpr std::size_t max_points = max_unknowns;
 inline constexpr std::size_t max_receivers = std::size_t{1} << 20;
-// Unknowns times right-hand sides times frequencies. It keeps every output file inside one value.
-inline constexpr std::size_t max_solution_values = std::size_t{1} << 25;
+// Unknowns times right-hand sides. It keeps the solution of one frequency inside one value.
+inline constexpr std::size_t max_solution_values = 134'000'000;
+inline constexpr std::size_t max_sweep_values = std::size_t{1} << 32;  // The same, times frequencies.
 
 // How a file's numbers became metres.
 struct Frame {

@@ -7,6 +7,8 @@
 namespace bem {
 namespace {
 
+using hmatrix::Settings;
+
 constexpr double most_frequencies = 4096;
 
 // Unlike CLI::Range, this refuses NaN.
@@ -104,11 +106,18 @@ void add_problem_options(CLI::App& app, Options& options) {
       ->delimiter(',')
       ->allow_extra_args(false);
   app.add_option("--sound-speed", options.sound_speed, "In m/s")->check(between(1e-6, 1e9));
+  app.add_option("--out", options.out, "In a direct run, the folder for the files");
+  auto* save =
+      app.add_flag("--save-factors", options.save_factors, "Keep the H-LU's factors as a file of the result");
+  app.add_option("--factors", options.factor_files,
+                 "Factors that an earlier job saved; once for each frequency")
+      ->allow_extra_args(false)
+      ->excludes(save);
   app.add_option("--receivers", options.receivers_file,
                  "Points at which to find the field, as rows of x, y and z");
   app.add_option("--tolerance", options.settings.tolerance,
                  "The relative error of the solution, against a dense solve")
-      ->check(between(1e-12, 1e-2));
+      ->check(between(Settings::tolerances.least, Settings::tolerances.most));
   app.add_option("--max-quadrature-error", options.max_quadrature_error,
                  "Fail if exact integrals would change the solution by more")
       ->check(between(1e-12, 1e12));
@@ -120,19 +129,25 @@ void add_problem_options(CLI::App& app, Options& options) {
 }
 
 void add_tuning_options(CLI::App& app, Options& options) {
-  const auto add = [&](const char* name, auto& value, const char* help, double least, double most) {
+  const auto add = [&](const char* name, auto& value, const char* help, Settings::Limits limits) {
     app.add_option(name, value, help)
-        ->check(between(least, most))
+        ->check(between(limits.least, limits.most))
         ->group("Tuning, which changes the rounding");
   };
-  add("--max-rank", options.settings.max_rank, "A block of higher rank splits in four", 1, 1024);
-  add("--leaf-size", options.settings.leaf_size, "The most rows of a dense block", 16, 256);
-  add("--panel-size", options.settings.panel_size, "The most rows of a low-rank factor in one task", 256,
-      2048);
-  add("--patch-size", options.patch_size, "The most cells in a patch", 256, 65536);
-  add("--terms", options.settings.terms, "The most terms in one truncated sum", 3, 16);
+  add("--max-rank", options.settings.max_rank, "A block of higher rank splits in four", Settings::max_ranks);
+  add("--leaf-size", options.settings.leaf_size, "The most rows of a dense block", Settings::leaf_sizes);
+  add("--panel-size", options.settings.panel_size, "The most rows of a low-rank factor in one task",
+      Settings::panel_sizes);
+  add("--patch-size", options.patch_size, "The most cells in a patch", {256, 65536});
+  add("--terms", options.settings.terms, "The most terms in one truncated sum", Settings::term_counts);
   add("--eta", options.settings.eta,
-      "Clusters are far apart if the smaller's diameter is within eta times their gap", 0.5, 50);
+      "Clusters are far apart if the smaller's diameter is within eta times their gap", Settings::etas);
+  auto* placing = app.add_option_group("Placement, which changes no result");
+  placing->add_option("--machines", options.machines,
+                      "How many machines one H-LU uses; 0 chooses by the network and the memory");
+  placing
+      ->add_option("--strip", options.strip, "How many rows of the factors in a run are kept on one machine")
+      ->check(between(64, max_unknowns));
 }
 
 }  // namespace
@@ -146,6 +161,11 @@ std::optional<int> parse_options(std::vector<std::string> arguments, Options& op
   app.final_callback([&] {
     const std::size_t columns = options.reading.columns.size();
     if (columns != 0 && columns != 3) throw CLI::ValidationError("--columns", "give three, for x, y and z");
+    const std::size_t files = options.factor_files.size();
+    if (files != 0 && files != std::max<std::size_t>(options.frequencies.size(), 1))
+      throw CLI::ValidationError("--factors", "give it once for each frequency, in the same order");
+    if ((files != 0 || options.save_factors) && options.method != Method::hlu)
+      throw CLI::ValidationError("--method", "only the H-LU has factors to save or to read");
   });
   return apps::parse_arguments(app, std::move(arguments));
 }

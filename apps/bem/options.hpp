@@ -8,6 +8,7 @@
 
 #include "bem/input/read_mesh.hpp"
 #include "hmatrix/solver/settings.hpp"
+#include "hmatrix/solver/team.hpp"
 
 namespace bem {
 
@@ -26,6 +27,11 @@ struct Options {
   Method method = Method::hlu;
   hmatrix::Settings settings;
   std::uint32_t patch_size = 8192;
+  std::uint32_t machines = 0;  // For one H-LU. With 0, it chooses.
+  std::uint32_t strip = hmatrix::usual_strip;
+  bool save_factors = false;
+  std::vector<std::string> factor_files;  // One for each system, or none.
+  std::string out;
 };
 
 // Prints help or a message and returns an exit code, unless the arguments describe a job.

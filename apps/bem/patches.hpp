@@ -27,19 +27,30 @@ struct Patches {
     std::vector<std::uint32_t> neighbours;  // The patches with cells in the view, in order.
   };
 
+  // A stretch of the job's progress.
+  struct Progress {
+    double before, share;
+  };
+
   Whole matrix;
   std::vector<Patch> patches;
 
-  static Patches start(const Whole& matrix, const hmatrix::Boxes& boxes, double wavenumber) {
+  static Patches start(const Whole& matrix, const hmatrix::Boxes& boxes, double wavenumber,
+                       Progress progress) {
     const hmatrix::Tree& tree = matrix.layout.tree;
     const auto discs = troth::spawn<make_discs>(tree, matrix.op);
     Patches result{matrix, {}};
+    // The first machine's views stand for all.
+    const std::uint32_t own = std::max(1U, matrix.panels() / matrix.hints.first_machines);
     for (std::uint32_t k = 0; k < matrix.panels(); ++k) {
       Surroundings around;
       look_around(tree, boxes, wavenumber, tree.panel({}, k), {}, around);
-      result.patches.push_back({troth::spawn<factor_view>(result.at(k), tree, matrix.op, discs, around,
-                                                          matrix.hints.first_priority + k * stagger),
-                                around.patches});
+      result.patches.push_back(
+          {troth::spawn<factor_view>(
+               result.at(k), tree, matrix.op, discs, around, matrix.hints.first_priority + k * stagger,
+               k < own ? Progress{progress.before + progress.share * k / own, progress.share / own}
+                       : Progress{0, 0}),
+           around.patches});
     }
     return result;
   }
@@ -126,7 +137,7 @@ struct Patches {
   }
 
   static FactoredView factor_view(const hmatrix::Tree& tree, const Layer<T>& layer, const Discs& discs,
-                                  const Surroundings& around, std::int64_t priority) {
+                                  const Surroundings& around, std::int64_t priority, Progress progress) {
     const Geometry& whole = layer.geometry;
     std::vector<std::uint32_t> origins;
     for (const Cluster leaf : around.leaves) {
@@ -156,7 +167,10 @@ struct Patches {
     const Whole view{layout, hints,
                      troth::ready(Layer<T>{Geometry::of(cells, std::move(triangles)), layer.wavenumber}),
                      troth::ready(hmatrix::to_buffer(clustering.boxes))};
-    return {hmatrix::factor(view, view_settings.accuracy()), std::move(ordered)};
+    hmatrix::Accuracy accuracy = view_settings.accuracy();
+    accuracy.progress_before = static_cast<float>(progress.before);
+    accuracy.progress_a_row = static_cast<float>(progress.share / size);
+    return {hmatrix::factor(view, accuracy), std::move(ordered)};
   }
 
   // The residual's integral over each of the patch's leaves, and each leaf's area in the last column.

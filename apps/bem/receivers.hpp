@@ -12,9 +12,9 @@ class Receivers {
   using Points = troth::buffer<Point>;
 
   // By receiver and then right-hand side.
-  static troth::future<troth::buffer<double>> field(const hmatrix::Hierarchy<Layer<T>>& matrix,
-                                                    const Vectors<T>& x, const troth::future<Points>& points,
-                                                    std::uint32_t count) {
+  static troth::future<troth::buffer<char>> field(const hmatrix::Hierarchy<Layer<T>>& matrix,
+                                                  const Vectors<T>& x, const troth::future<Points>& points,
+                                                  std::uint32_t count) {
     Vectors<T> groups;
     for (std::uint32_t first = 0; first < count; first += receivers_per_task) {
       const hmatrix::Range group{first, std::min(count, first + receivers_per_task)};
@@ -46,10 +46,10 @@ class Receivers {
 
   static Matrix<T> add(const std::vector<Matrix<T>>& parts) { return hmatrix::Arithmetic<T>::add(parts); }
 
-  static troth::buffer<double> join(const std::vector<Matrix<T>>& groups) {
+  static troth::buffer<char> join(const std::vector<Matrix<T>>& groups) {
     std::size_t bytes = 0;
     for (const Matrix<T>& group : groups) bytes += group.bytes.size();
-    troth::buffer<double> values(bytes / sizeof(double));
+    troth::buffer<char> values(bytes);
     auto* out = reinterpret_cast<std::byte*>(values.mutable_data());
     for (const Matrix<T>& group : groups) out = std::ranges::copy(group.bytes, out).out;
     return values;

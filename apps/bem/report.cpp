@@ -8,41 +8,51 @@
 namespace bem {
 namespace {
 
-// Fills a buffer of known size from the front.
-class Writer {
- public:
-  explicit Writer(std::size_t size) : bytes_(size), next_(bytes_.mutable_data()) {}
+using Bytes = troth::buffer<char>;
+using Pieces = std::vector<troth::future<Bytes>>;
 
-  template <class T>
-  void append(std::span<const T> values) {
-    std::memcpy(next_, values.data(), values.size_bytes());
-    next_ += values.size_bytes();
-  }
-  void append(std::string_view text) { append(std::span(text)); }
-  troth::buffer<char> finish() { return std::move(bytes_); }
-
- private:
-  troth::buffer<char> bytes_;
-  char* next_;
-};
-
-troth::buffer<char> to_buffer(std::string_view text) {
-  Writer writer(text.size());
-  writer.append(text);
-  return writer.finish();
+Bytes to_buffer(std::string_view text) {
+  Bytes bytes(text.size());
+  std::ranges::copy(text, bytes.mutable_data());
+  return bytes;
 }
 
-using Values = std::vector<troth::buffer<double>>;  // For each system.
-
-troth::buffer<char> make_npy(const SolutionShape& shape, std::size_t rows, const Values& systems) {
+// `systems` has each one's values.
+troth::file make_npy(const std::string& name, const SolutionShape& shape, std::size_t rows,
+                     const Pieces& systems) {
   std::vector<std::size_t> axes{rows};
   if (systems.size() > 1) axes.insert(axes.begin(), systems.size());
   if (shape.right_hand_sides > 1) axes.push_back(shape.right_hand_sides);
-  const std::string header = npy_header(shape.is_complex, axes);
-  Writer writer(header.size() + systems.size() * systems.front().size() * sizeof(double));
-  writer.append(header);
-  for (const troth::buffer<double>& values : systems) writer.append(values.span());
-  return writer.finish();
+  return {name, to_buffer(npy_header(shape.is_complex, axes)), systems};
+}
+
+// The state of a hash, which goes to each piece in turn. Its one pointer is no part of it.
+using HashState = std::array<std::byte, offsetof(XXH3_state_t, extSecret)>;
+
+XXH3_state_t resume_hash(const std::optional<HashState>& saved) {
+  XXH3_state_t state{};
+  XXH3_64bits_reset(&state);
+  if (saved) std::memcpy(&state, saved->data(), saved->size());
+  return state;
+}
+
+std::optional<HashState> hash_more(const std::optional<HashState>& saved, const Bytes& bytes) {
+  XXH3_state_t state = resume_hash(saved);
+  XXH3_64bits_update(&state, bytes.data(), bytes.size());
+  HashState next{};
+  std::memcpy(next.data(), &state, next.size());
+  return next;
+}
+
+std::uint64_t finish_hash(const std::optional<HashState>& saved) {
+  const XXH3_state_t state = resume_hash(saved);
+  return XXH3_64bits_digest(&state);
+}
+
+troth::future<std::uint64_t> digest_of(const troth::file& file) {
+  auto state = troth::ready(hash_more({}, file.bytes));
+  for (const troth::future<Bytes>& piece : file.pieces) state = troth::spawn<hash_more>(state, piece);
+  return troth::spawn<finish_hash>(state);
 }
 
 // In the order of the values in the solutions. Frequencies are numbered too, since two may print alike.
@@ -60,23 +70,27 @@ std::vector<std::string> field_names(const SolutionShape& shape, std::size_t sys
   return names;
 }
 
-troth::buffer<char> make_vtu(const SolutionShape& shape, const Drawing& drawing, const Values& solutions) {
-  const std::vector<std::string> names = field_names(shape, solutions.size());
-  const std::string header = vtu_header(drawing.sizes, names);
-  const std::uint64_t field_bytes = drawing.sizes.cells * sizeof(double);
-  Writer writer(header.size() + drawing.arrays.size() + names.size() * (sizeof field_bytes + field_bytes) +
-                vtu_footer.size());
-  writer.append(header);
-  const std::size_t fields = names.size() / solutions.size();
-  for (std::size_t index = names.size(); index-- > 0;) {
-    const std::span densities = solutions[index / fields].span();
-    writer.append(std::span(&field_bytes, 1));
-    for (std::size_t at = index % fields; at < densities.size(); at += fields)
-      writer.append(densities.subspan(at, 1));
+// One system's fields, from last to first.
+Bytes vtu_fields(std::size_t cells, const Bytes& densities) {
+  const std::uint64_t field_bytes = cells * sizeof(double);
+  const std::size_t fields = densities.size() / field_bytes;
+  Bytes result(fields * sizeof field_bytes + densities.size());
+  char* out = result.mutable_data();
+  for (std::size_t field = fields; field-- > 0;) {
+    out = std::copy_n(reinterpret_cast<const char*>(&field_bytes), sizeof field_bytes, out);
+    for (std::size_t cell = 0; cell < cells; ++cell)
+      out = std::copy_n(&densities[(cell * fields + field) * sizeof(double)], sizeof(double), out);
   }
-  writer.append(drawing.arrays.span());
-  writer.append(vtu_footer);
-  return writer.finish();
+  return result;
+}
+
+troth::file make_vtu(const SolutionShape& shape, const Drawing& drawing, const Pieces& systems) {
+  troth::file file{"solution.vtu", to_buffer(vtu_header(drawing.sizes, field_names(shape, systems.size())))};
+  for (std::size_t system = systems.size(); system-- > 0;)
+    file.pieces.push_back(troth::spawn<vtu_fields>(shape.cells, systems[system]));
+  file.pieces.push_back(troth::ready(drawing.arrays));
+  file.pieces.push_back(troth::ready(to_buffer(vtu_footer)));
+  return file;
 }
 
 // The figures of the worst system.
@@ -95,25 +109,21 @@ std::string describe_quality(const std::vector<Solution>& solutions) {
                                                                   : "both");
 }
 
-troth::report make_report(const SolutionShape& shape, const Drawing& drawing,
-                          const std::vector<Census>& censuses, const Values& densities, const Values& fields,
-                          double residual, const std::string& quality) {
-  troth::buffer<char> npy = make_npy(shape, drawing.sizes.cells, densities);
-  troth::report report{
-      fmt::format("residual={:.2e} digest={:016x} unknowns={} systems={} ", residual,
-                  XXH3_64bits(npy.data(), npy.size()), drawing.sizes.cells, densities.size()),
-      {}};
-  report.files.push_back({"solution.npy", std::move(npy)});
-  report.files.push_back({"solution.vtu", make_vtu(shape, drawing, densities)});
-  if (!fields.empty()) report.files.push_back({"field.npy", make_npy(shape, shape.receivers, fields)});
-  if (!shape.account.empty()) report.files.push_back({"input.txt", to_buffer(shape.account)});
+troth::report make_report(const SolutionShape& shape, const std::vector<Solution>& solutions,
+                          std::uint64_t digest, const std::vector<Census>& censuses,
+                          std::vector<troth::file> files) {
+  const double residual = std::ranges::max(solutions, {}, [](const Solution& each) {
+                            return each.quality.residual;
+                          }).quality.residual;
+  std::string text = fmt::format("residual={:.2e} digest={:016x} unknowns={} systems={} ", residual, digest,
+                                 shape.cells, solutions.size());
   for (const Census& census : censuses) {
-    report.text += fmt::format("factor_bytes={} blocks={} from_splits={} largest_rank={} ", census.bytes,
-                               census.blocks, census.from_splits, census.largest_rank);
-    report.files.push_back({"blocks.svg", to_buffer(blocks_svg(census.tiles, drawing.sizes.cells))});
+    text += fmt::format("factor_bytes={} blocks={} from_splits={} largest_rank={} ", census.bytes,
+                        census.blocks, census.from_splits, census.largest_rank);
+    files.push_back({"blocks.svg", to_buffer(blocks_svg(census.tiles, shape.cells))});
   }
-  report.text += quality;
-  return report;
+  if (!shape.account.empty()) files.push_back({"input.txt", to_buffer(shape.account)});
+  return {text + describe_quality(solutions), std::move(files)};
 }
 
 }  // namespace
@@ -127,17 +137,19 @@ Drawing draw_mesh(const Mesh& mesh) {
 troth::future<troth::report> start_report(const SolutionShape& shape, const troth::future<Drawing>& drawing,
                                           const std::vector<Solution>& solutions) {
   std::vector<troth::future<Census>> censuses;
-  std::vector<troth::future<troth::buffer<double>>> densities;
-  std::vector<troth::future<troth::buffer<double>>> fields;
-  double residual = 0;
+  std::vector<troth::future<troth::file>> files;
+  Pieces densities;
+  Pieces fields;
   for (const Solution& solution : solutions) {
     densities.push_back(solution.densities);
     if (solution.field.valid()) fields.push_back(solution.field);
     if (solution.census.valid()) censuses.push_back(solution.census);
-    residual = std::max(residual, solution.quality.residual);
+    if (solution.factors.valid()) files.push_back(solution.factors);
   }
-  return troth::spawn<make_report>(shape, drawing, censuses, densities, fields, residual,
-                                   describe_quality(solutions));
+  const troth::file npy = make_npy("solution.npy", shape, shape.cells, densities);
+  files.insert(files.begin(), {troth::ready(npy), troth::spawn<make_vtu>(shape, drawing, densities)});
+  if (!fields.empty()) files.push_back(troth::ready(make_npy("field.npy", shape, shape.receivers, fields)));
+  return troth::spawn<make_report>(shape, solutions, digest_of(npy), censuses, files);
 }
 
 }  // namespace bem

@@ -14,6 +14,7 @@ struct Drawing {
 };
 
 struct SolutionShape {
+  std::size_t cells = 0;
   std::vector<double> frequencies;
   std::size_t right_hand_sides = 1;
   bool is_complex = false;

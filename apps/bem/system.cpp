@@ -7,6 +7,7 @@
 #include "bem/patches.hpp"
 #include "bem/receivers.hpp"
 #include "bem/seafloor.hpp"
+#include "hmatrix/solver/archive.hpp"
 #include "hmatrix/solver/krylov.hpp"
 
 namespace bem {
@@ -14,7 +15,11 @@ namespace {
 
 using T = BEM_SCALAR;
 using Whole = hmatrix::Hierarchy<Layer<T>>;
+using Archive = hmatrix::Archive<Layer<T>>;
 using Iteration = hmatrix::Krylov<Layer<T>, Patches<T>>;
+
+constexpr double share_of_factoring = 0.85;  // Of the H-LU's time.
+constexpr double share_of_views = 0.5;       // Of the patches'.
 
 // A system on its way to a solution.
 struct Work {
@@ -55,10 +60,10 @@ Work prepare(const Problem& problem, const SystemPlan& plan, const hmatrix::Sett
           })};
 }
 
-troth::buffer<double> to_densities(const hmatrix::Clusters& clusters, const Geometry& geometry,
-                                   const std::vector<Matrix<T>>& panels) {
+troth::buffer<char> to_densities(const hmatrix::Clusters& clusters, const Geometry& geometry,
+                                 const std::vector<Matrix<T>>& panels) {
   const std::size_t columns = panels.front().columns;
-  troth::buffer<double> densities(clusters.order.size() * columns * sizeof(T) / sizeof(double));
+  troth::buffer<char> densities(clusters.order.size() * columns * sizeof(T));
   T* const out = reinterpret_cast<T*>(densities.mutable_data());
   std::size_t row = 0;
   for (const Matrix<T>& panel : panels) {
@@ -95,6 +100,7 @@ Solution accept(const Problem& problem, const SystemPlan& plan, Solution solutio
               "for its wavelength"));
   }
   if (problem.surface.has_triangles) solution.quadrature_error = quadrature_error;
+  troth::progress(plan.progress_before + plan.progress_share);
   return solution;
 }
 
@@ -117,6 +123,7 @@ troth::future<Solution> finish(const Work& work, Solution solution, const Vector
 
 troth::future<Solution> finish_hlu(const Work& work, const hmatrix::Boxes& boxes,
                                    const troth::future<Census>& census,
+                                   const hmatrix::Factorization<Layer<T>>& first,
                                    const hmatrix::Solved<Layer<T>>& solved) {
   const auto& [x, quality] = solved.refined;
   const double tolerance = work.problem.settings.tolerance;
@@ -126,18 +133,37 @@ troth::future<Solution> finish_hlu(const Work& work, const hmatrix::Boxes& boxes
         "{:.1e} and its residual at {:.1e}; look for cells that nearly coincide, or raise --tolerance",
         name_of(work.plan), tolerance, quality.error, quality.residual));
   }
-  return finish(work, {.census = census, .quality = quality}, x, quadrature_error(work, boxes, solved.lu, x));
+  // Finer factors, if this load needed them, are not saved: another load might not, and would get other bits.
+  const auto factors =
+      work.plan.save_to.empty() ? troth::future<troth::file>() : Archive::save(first, work.plan.save_to);
+  return finish(work, {.census = census, .factors = factors, .quality = quality}, x,
+                quadrature_error(work, boxes, solved.lu, x));
+}
+
+troth::future<Solution> use_factors(const Work& work, const hmatrix::Factorization<Layer<T>>& lu) {
+  // Factors that were read have lost the tree that a census walks.
+  const bool counts = work.plan.take_census && work.plan.load_from.empty();
+  const troth::future<Census> census = counts ? CensusTaker<T>::start(lu) : troth::future<Census>();
+  return troth::spawn<finish_hlu>(work, work.matrix.boxes, census, lu, hmatrix::solve(lu, work.b));
 }
 
 troth::future<Solution> solve_by_hlu(const Problem& problem, const SystemPlan& plan) {
   const Work work = prepare(problem, plan, problem.settings);
-  const auto lu = hmatrix::factor(work.matrix, problem.settings.accuracy());
-  const troth::future<Census> census = plan.take_census ? CensusTaker<T>::start(lu) : troth::future<Census>();
-  return troth::spawn<finish_hlu>(work, work.matrix.boxes, census, hmatrix::solve(lu, work.b));
+  hmatrix::Accuracy accuracy = problem.settings.accuracy();
+  accuracy.progress_before = static_cast<float>(plan.progress_before);
+  accuracy.progress_a_row = static_cast<float>(share_of_factoring * plan.progress_share / problem.unknowns);
+  if (plan.load_from.empty()) return use_factors(work, hmatrix::factor(work.matrix, accuracy));
+  return troth::spawn<use_factors>(work, Archive::load(work.matrix, accuracy, plan.load_from));
+}
+
+troth::future<Solution> enter_team(troth::team team, const Problem& problem, const SystemPlan& plan) {
+  return troth::spawn<solve_by_hlu>({.team = team}, problem, plan);
 }
 
 troth::future<Solution> start_hlu(const Problem& problem, const SystemPlan& plan) {
-  return troth::spawn<solve_by_hlu>(problem, plan);
+  if (problem.machines != 0) return enter_team(hmatrix::first_machines(problem.machines), problem, plan);
+  return troth::spawn<enter_team>(
+      hmatrix::choose_team(problem.unknowns, sizeof(T), problem.settings.tolerance), problem, plan);
 }
 
 // The H-LU also takes over where the iteration cannot find the quadrature's error.
@@ -159,7 +185,9 @@ troth::future<Solution> solve_by_patches(const Problem& problem, const SystemPla
   hmatrix::Settings settings = problem.settings;
   settings.panel_size = problem.patch_size;
   const Work work = prepare(problem, plan, settings);
-  const Iteration iteration{work.matrix, Patches<T>::start(work.matrix, boxes, plan.wavenumber)};
+  const Iteration iteration{work.matrix,
+                            Patches<T>::start(work.matrix, boxes, plan.wavenumber,
+                                              {plan.progress_before, share_of_views * plan.progress_share})};
   return troth::spawn<check_patches>(
       work, work.matrix.boxes, iteration,
       hmatrix::Refinement<Layer<T>, Iteration>::start(work.matrix, iteration, settings.tolerance, work.b));

@@ -23,6 +23,7 @@ struct Problem {
   hmatrix::Settings settings;
   std::uint32_t patch_size = 0;
   double max_quadrature_error = 0;
+  std::uint32_t machines = 0;  // For one H-LU. With 0, it chooses.
 };
 
 struct SystemPlan {
@@ -30,13 +31,19 @@ struct SystemPlan {
   double wavenumber = 0;
   hmatrix::Hints hints;
   bool take_census = false;
+  std::string save_to;  // The name of a file of factors, if any.
+  std::string load_from;
+  // The part of the job's progress that this system stands for.
+  double progress_before = 0;
+  double progress_share = 0;
 };
 
-// Its arrays go by cell or receiver, and then by right-hand side. A complex number is two entries.
+// Its arrays are the bytes of numbers, by cell or receiver and then by right-hand side.
 struct Solution {
-  troth::future<troth::buffer<double>> densities;
-  troth::future<troth::buffer<double>> field;  // Only if there are receivers.
-  troth::future<Census> census;                // Only if asked for, and if the whole matrix was factored.
+  troth::future<troth::buffer<char>> densities;
+  troth::future<troth::buffer<char>> field;  // Only if there are receivers.
+  troth::future<Census> census;              // Only if asked for, and if the whole matrix was factored.
+  troth::future<troth::file> factors;        // Only if they are saved.
   hmatrix::Quality quality;
   std::optional<double> quadrature_error;  // The built-in seafloor's cells have no shape to integrate over.
   Method method = Method::hlu;

@@ -19,3 +19,5 @@ add_library(troth_hmatrix STATIC ${sources} $<TARGET_OBJECTS:hmatrix_avx512>)
 add_library(troth::hmatrix ALIAS troth_hmatrix)
 set_target_properties(troth_hmatrix PROPERTIES EXPORT_NAME hmatrix)
 target_link_libraries(troth_hmatrix PUBLIC troth::troth $<BUILD_INTERFACE:hmatrix_settings>)
+
+set_target_properties(troth_hmatrix hmatrix_avx512 PROPERTIES POSITION_INDEPENDENT_CODE ON)

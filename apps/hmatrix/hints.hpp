@@ -81,6 +81,9 @@ struct Hints {
   // The machines that the system began on. A strip keeps its place when one of them is lost.
   uint32_t first_machines = 1;
   bool tiled = false;
+  // For short tasks. If not 0, L and W share one machine for each strip of this many rows, and a block of at
+  // most `local_sums` rows is kept with its columns' pivots. So the chain crosses once a strip.
+  uint32_t shared_strip = 0;
 
   // A system's first task must call this.
   void fit_to_team() {
@@ -94,7 +97,7 @@ struct Hints {
   }
 
   // Whether to ask for a value before the tasks that read it exist.
-  [[nodiscard]] bool prefetches() const { return enabled && troth::machines() > 1; }
+  [[nodiscard]] bool prefetches() const { return enabled && shared_strip == 0 && troth::machines() > 1; }
 
   [[nodiscard]] bool is_near(const Tree& tree, const BlockId& block) const {
     return tree.range(block.rows).begin - tree.range(block.columns).begin <= near_band &&
@@ -109,6 +112,10 @@ struct Hints {
 
   [[nodiscard]] troth::place place(const Tree& tree, const Site& site) const {
     if (!enabled) return {};
+    if (shared_strip != 0) {
+      const bool small = site.job != Job::other && tree.range(site.block.rows).size() <= local_sums;
+      return troth::on_machine((small ? tree.range(site.block.columns).begin : site.row) / shared_strip);
+    }
     if (site.job == Job::other) return narrow(tree, site.side, site.row, site.column);
     const Range rows = tree.range(site.block.rows);
     if (runs_with_block(tree, site))

@@ -46,9 +46,10 @@ struct hints {
 };
 
 // These can change after a failure. Use them for hints, never for results.
-std::uint32_t machines();   // in the current task's team
-std::uint32_t nodes();      // in the current task's team
-std::uint32_t this_node();  // in the cluster
-std::uint32_t cores();      // on which this machine can run tasks at once
+std::uint32_t machines();      // in the current task's team
+std::uint32_t nodes();         // in the current task's team
+std::uint32_t this_node();     // in the cluster
+std::uint32_t cores();         // on which this machine can run tasks at once
+std::uint64_t memory_bytes();  // the job's budget on this machine
 
 }  // namespace troth

@@ -230,7 +230,7 @@ class Refusals(SolverCase):
 
     def test_limits_and_wrong_input_are_named(self) -> None:
         self.assert_refused("--seafloor 9000000", "8388608")
-        self.assert_refused("--seafloor 8000000 --frequencies 1:2:64", "pass the limit")
+        self.assert_refused("--seafloor 8000000 --frequencies 1:2:640", "pass the limit")
         self.assert_refused("--seafloor 100 --tolerance nan", "--tolerance")
         self.assert_refused("--seafloor 100 --frequency 1e6", "too coarse")
         self.assert_refused("missing.msh", "missing.msh")
@@ -260,6 +260,18 @@ class Files(SolverCase):
             densities = self.densities("bay.asc --frequencies 10:40:8")
             found = [field for (field,) in meshio.read(self.folder / "solution.vtu").cell_data.values()]
             np.testing.assert_array_equal(found, [part for row in densities for part in (row.real, row.imag)])
+
+    def test_saved_factors_solve_new_loads_to_the_same_bits(self) -> None:
+        job = "--seafloor 5000 --panel-size 256 --max-rank 9 --frequencies 900,2000"
+        self.solve(f"{job} --save-factors --out first/job")
+        self.assertFalse((self.folder / "solution.npy").exists())
+        np.save(self.folder / "loads.npy", np.random.default_rng(1).normal(size=(5000, 20)))
+        files = [f"--factors first/job/factors-{number}.hlu" for number in (1, 2)]
+        later = self.solve(f"{job} --rhs loads.npy {files[0]} {files[1]}")
+        self.assertEqual(later["digest"], self.solve(f"{job} --rhs loads.npy")["digest"])
+        (self.folder / "solution.npy").unlink()
+        self.assert_refused(f"{job} {files[1]} {files[0]}", "another matrix")
+        self.assert_refused("--seafloor 100 --out loads.npy/x", "cannot write files to loads.npy/x")
 
     def test_the_picture_covers_the_matrix_once(self) -> None:
         self.solve("--seafloor 20000")
@@ -301,7 +313,7 @@ class Reproducibility(SolverCase):
             for shape in ("--nodes 3", "--nodes 2 --transport tcp", "--machines 3 --nodes 1"):
                 with self.subTest(job=job, shape=shape):
                     report = self.succeed(PROGRAMS / "troth", "run", *shape.split(), "--workers", 1, "--json",
-                                          "--", SOLVER, *job.split())
+                                          "--", SOLVER, *job.split(), "--machines=3", "--strip=512")
                     self.assertEqual(fields(json.loads(report)["result"]), alone)
 
     def test_the_result_is_the_same_on_an_emulated_avx2_processor(self) -> None:

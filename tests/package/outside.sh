@@ -4,7 +4,7 @@
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 cp -r tests/package/project "$scratch"
-cp examples/fib.cpp "$scratch/project"
+cp examples/{fib,kriging}.cpp "$scratch/project"
 
 # expect_result RESULT TROTH_COMMAND MACHINES PROGRAM [ARGUMENT...]
 expect_result() {

@@ -9,6 +9,18 @@ namespace {
 // Where the sampled diagonals start, as fractions of the block's width. Their gaps are all different.
 constexpr std::array<double, 3> diagonal_shifts{0, 0.382, 0.854};
 
+constexpr std::size_t usual_rank = 16;
+constexpr std::size_t most_bytes_kept = std::size_t{4} << 20;
+
+template <class T>
+using Storage = std::vector<T, boost::alignment::aligned_allocator<T, 64>>;
+
+template <class T>
+std::array<Storage<T>, 2>& storage_of_thread() {
+  thread_local std::array<Storage<T>, 2> storage;
+  return storage;
+}
+
 // mix = inverse(transpose(triangle)), where `triangle` is these rows of `factor` and is lower triangular.
 template <class T>
 void invert_rows(View<const T> factor, const std::vector<Index>& rows, View<T> mix) {
@@ -27,7 +39,6 @@ void invert_rows(View<const T> factor, const std::vector<Index>& rows, View<T> m
 template <class T>
 CrossApproximation<T>::CrossApproximation(const Entries<T>& entries, double tolerance)
     : entries_(entries), tolerance_(tolerance) {
-  constexpr std::size_t usual_rank = 16;
   pivot_rows_.reserve(usual_rank);
   pivot_columns_.reserve(usual_rank);
   Index row = entries.rows() / 2;
@@ -42,14 +53,23 @@ CrossApproximation<T>::CrossApproximation(const Entries<T>& entries, double tole
   }
 }
 
+template <class T>
+CrossApproximation<T>::~CrossApproximation() {
+  for (Storage<T>& values : storage_of_thread<T>()) {
+    if (values.size() * sizeof(T) > most_bytes_kept) values = Storage<T>();
+  }
+}
+
 // The factors grow in storage that the thread keeps, since most blocks take only microseconds.
 template <class T>
 void CrossApproximation<T>::make_room() {
-  using Storage = std::vector<T, boost::alignment::aligned_allocator<T, 64>>;
-  thread_local std::array<Storage, 2> storage;
-  const auto grow = [&](Storage& values, Index rows) {
+  std::array<Storage<T>, 2>& storage = storage_of_thread<T>();
+  const auto grow = [&](Storage<T>& values, Index rows) {
     const Index stride = ((rows + 7) / 8 | 1) * 8;
     const auto needed = static_cast<std::size_t>(stride * (rank() + 1));
+    // Reserved memory costs nothing until it is touched, and spares a large block several copies.
+    if (values.capacity() < needed)
+      values.reserve(std::max(2 * needed, static_cast<std::size_t>(stride) * 2 * usual_rank));
     if (values.size() < needed) values.resize(needed);
     return View<T>{values.data(), rows, rank() + 1, stride};
   };

@@ -39,11 +39,14 @@ class Entries {
   Index columns_;
 };
 
-// The block is about left() transpose(right()). Those views live until the thread's next approximation.
+// The block is about left() transpose(right()). A thread may have only one at a time.
 template <class T>
 class CrossApproximation {
  public:
   CrossApproximation(const Entries<T>& entries, double tolerance);
+  CrossApproximation(const CrossApproximation&) = delete;
+  CrossApproximation& operator=(const CrossApproximation&) = delete;
+  ~CrossApproximation();
 
   [[nodiscard]] Index rank() const { return static_cast<Index>(pivot_rows_.size()); }
   [[nodiscard]] View<const T> left() const { return left_.column_range(0, rank()); }

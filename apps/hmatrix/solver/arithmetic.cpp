@@ -157,12 +157,15 @@ Matrix<T> Arithmetic<T>::panel_of(const Entries<T>& entries, const Skeleton& ske
 }
 
 template <class T>
-Matrix<T> Arithmetic<T>::add_dense(const Settings& /*settings*/, Block block, const Matrix& matrix,
-                                   Terms terms, Matrices matrices, bool factorize) {
+Matrix<T> Arithmetic<T>::add_dense(const Settings& settings, Block block, const Matrix& matrix, Terms terms,
+                                   Matrices matrices, bool factorize) {
   return Matrix::computed(matrix.precision, matrix.rows, matrix.columns, [&](View<T> result) {
     matrix.copy_to(result);
     add_terms(result, block, terms, matrices);
     if (!factorize) return;
+    if (settings.progress_a_row != 0)
+      troth::progress(settings.progress_before +
+                      settings.progress_a_row * static_cast<float>(block.rows.end));
     const Scratch<T> inverse(result.rows, result.rows);
     transpose(inverse, result);
     // The solution's check finds this, and can then try more digits.

@@ -80,10 +80,16 @@ Clusters join_subtrees(const Tree& tree, const std::vector<Subtree>& subtrees) {
   return result;
 }
 
+Boxes take_boxes(const Clusters& clusters) { return clusters.boxes; }
+
 }  // namespace
 
 troth::future<Clusters> cluster(const Tree& tree, const std::vector<troth::future<NumberedPoints>>& pieces) {
   return troth::spawn<join_subtrees>(tree, troth::spawn<order_points>(tree, Cluster{}, pieces, 0U));
+}
+
+troth::future<Boxes> boxes_of(const troth::future<Clusters>& clusters) {
+  return troth::spawn<take_boxes>(clusters);
 }
 
 }  // namespace hmatrix

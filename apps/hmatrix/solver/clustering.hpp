@@ -18,4 +18,6 @@ struct Clusters {
 // cluster_points(), or an error if a point is not finite.
 troth::future<Clusters> cluster(const Tree& tree, const std::vector<troth::future<NumberedPoints>>& pieces);
 
+troth::future<Boxes> boxes_of(const troth::future<Clusters>& clusters);
+
 }  // namespace hmatrix

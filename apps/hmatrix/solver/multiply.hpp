@@ -51,31 +51,39 @@ class OperatorProduct {
     const Tree& tree = matrix.layout.tree;
     Blocks blocks;
     divide(tree, boxes, {}, {}, blocks);
-    std::vector<Vectors<T>> shares(matrix.panels());
+    const auto operands_of = [&](std::span<const Cluster> columns) {
+      Vectors<T> operands;
+      for (const Cluster cluster : columns) {
+        for (std::uint32_t i = 0; i < tree.panels(cluster); ++i)
+          operands.push_back(x[tree.panel(cluster, i).index]);
+      }
+      return operands;
+    };
+    std::vector<std::vector<troth::future<Sources>>> far(matrix.panels());
     for (const auto& [slot, row] : blocks) {
       const Range rows = tree.range(row.rows);
       const std::size_t batch = std::max<std::size_t>(1, rows_per_task / rows.size());
-      for (std::size_t first = 0; first < row.columns.size(); first += batch) {
+      for (std::size_t first = 0; first < row.columns.size() && !tree.is_panel(row.rows); first += batch) {
         const auto columns =
             std::span(row.columns).subspan(first, std::min(batch, row.columns.size() - first));
-        Vectors<T> operands;
-        for (const Cluster cluster : columns) {
-          for (std::uint32_t i = 0; i < tree.panels(cluster); ++i)
-            operands.push_back(x[tree.panel(cluster, i).index]);
-        }
         // The batches of a tall cluster take turns among its machines, and start first, being the longest.
         troth::hints hints =
             matrix.at(rows.begin + static_cast<std::uint32_t>(first * rows.size() / row.columns.size()));
-        if (!tree.is_panel(row.rows)) hints.priority = matrix.hints.first_priority - rows.size();
-        const auto share = troth::spawn<apply_row>(hints, tree, matrix.op, matrix.boxes, tolerance, row.rows,
-                                                   std::vector(columns.begin(), columns.end()), operands);
+        hints.priority = matrix.hints.first_priority - rows.size();
+        const auto sources =
+            troth::spawn<condense>(hints, tree, matrix.op, tolerance, rows,
+                                   std::vector(columns.begin(), columns.end()), operands_of(columns));
         for (std::uint32_t i = 0; i < tree.panels(row.rows); ++i)
-          shares[tree.panel(row.rows, i).index].push_back(share);
+          far[tree.panel(row.rows, i).index].push_back(sources);
       }
     }
     return matrix.for_each_panel([&](std::uint32_t panel, const troth::hints& hints) {
-      return troth::spawn<add_shares>(hints, tree, panel, shares[panel],
-                                      b.empty() ? Vectors<T>{} : Vectors<T>{b[panel]});
+      const Cluster rows = tree.panel({}, panel);
+      const std::vector<Cluster>& columns = blocks.at(rows.slot()).columns;
+      const auto near = troth::spawn<apply_near>(hints, tree, matrix.op, matrix.boxes, tolerance, rows,
+                                                 columns, operands_of(columns));
+      return troth::spawn<apply_far>(hints, matrix.op, tree.range(rows), near, far[panel],
+                                     b.empty() ? Vectors<T>{} : Vectors<T>{b[panel]});
     });
   }
 
@@ -90,6 +98,12 @@ class OperatorProduct {
     std::vector<Cluster> columns;
   };
   using Blocks = std::map<std::size_t, Row>;
+
+  // A few columns of the matrix, and the multiples of them that stand for some large blocks times x.
+  struct Sources {
+    std::vector<std::uint32_t> columns;
+    std::vector<T> strengths;  // By column and then right-hand side.
+  };
 
   static bool is_far(const Boxes& boxes, Cluster rows, Cluster columns) {
     return admissible(boxes[rows.slot()], boxes[columns.slot()], eta);
@@ -130,33 +144,59 @@ class OperatorProduct {
     }
   }
 
-  // `operands` are the panels of each of `columns` in turn.
-  static Matrix<T> apply_row(const Tree& tree, const Op& op, const Boxes& boxes, double tolerance,
-                             Cluster rows, const std::vector<Cluster>& columns,
-                             const std::vector<Matrix<T>>& operands) {
+  static Matrix<T> apply_near(const Tree& tree, const Op& op, const Boxes& boxes, double tolerance,
+                              Cluster rows, const std::vector<Cluster>& columns,
+                              const std::vector<Matrix<T>>& operands) {
     auto result = Matrix<T>::zeros(tree.range(rows).size(), operands.front().columns);
-    auto operand = operands.begin();
-    for (const Cluster cluster : columns) {
-      const Scratch<T> x(tree.range(cluster).size(), result.columns);
-      for (Index done = 0; done < x.rows; done += operand++->rows)
-        operand->copy_to(x.row_range(done, operand->rows));
-      apply_block(tree, op, boxes, tolerance, rows, cluster, x, result.edit());
-    }
+    for (std::size_t i = 0; i < columns.size(); ++i)
+      apply_block(tree, op, boxes, tolerance, rows, columns[i], operands[i].view(), result.edit());
     return result;
   }
 
-  // Each share covers the panel or one of its ancestors, which its height tells apart.
-  static Matrix<T> add_shares(const Tree& tree, std::uint32_t position, const std::vector<Matrix<T>>& shares,
-                              const std::vector<Matrix<T>>& b) {
-    const Cluster panel = tree.panel({}, position);
-    const Range rows = tree.range(panel);
-    auto result =
-        b.empty() ? Matrix<T>::zeros(rows.size(), shares.front().columns) : Matrix<T>::copy_of(b[0].view());
-    for (const Matrix<T>& share : shares) {
-      Cluster covered = panel;
-      while (tree.range(covered).size() != share.rows) covered = {covered.level - 1, covered.index / 2};
-      copy(result.edit(), share.view().row_range(rows.begin - tree.range(covered).begin, rows.size()),
-           b.empty() ? Store::add : Store::subtract);
+  // `operands` are the panels of each of `columns` in turn.
+  static Sources condense(const Tree& tree, const Op& op, double tolerance, Range rows,
+                          const std::vector<Cluster>& columns, const std::vector<Matrix<T>>& operands) {
+    Sources sources;
+    auto operand = operands.begin();
+    for (const Cluster cluster : columns) {
+      const auto entries = op.entries({rows, tree.range(cluster)});
+      const CrossApproximation<T> cross(entries, tolerance);
+      const Scratch<T> projection(operands.front().columns, cross.rank());
+      const Scratch<T> share(projection.rows, projection.columns);
+      fill(projection, 0);
+      for (Index done = 0; done < entries.columns(); done += operand++->rows) {
+        transpose_multiply(share, operand->view(), cross.right().row_range(done, operand->rows));
+        copy<T>(projection, share, Store::add);
+      }
+      const Scratch<T> left_mix(cross.rank(), cross.rank());
+      const Scratch<T> right_mix(cross.rank(), cross.rank());
+      cross.find_mixes(left_mix, right_mix);
+      multiply_by_transpose(share, projection, left_mix);
+      for (Index t = 0; t < cross.rank(); ++t) {
+        sources.columns.push_back(tree.range(cluster).begin +
+                                  static_cast<std::uint32_t>(cross.pivot_columns()[t]));
+        sources.strengths.insert(sources.strengths.end(), &share(0, t), &share(0, t) + share.rows);
+      }
+    }
+    return sources;
+  }
+
+  static Matrix<T> apply_far(const Op& op, Range rows, const Matrix<T>& near, const std::vector<Sources>& far,
+                             const std::vector<Matrix<T>>& b) {
+    auto result = Matrix<T>::copy_of(b.empty() ? near.view() : b[0].view());
+    if (!b.empty()) copy(result.edit(), near.view(), Store::subtract);
+    const Scratch<T> lines(rows.size(), 4);
+    for (const Sources& sources : far) {
+      const View<const T> strengths{sources.strengths.data(), near.columns, std::ssize(sources.columns)};
+      for (Index first = 0; first < strengths.columns; first += lines.columns) {
+        const Index count = std::min(lines.columns, strengths.columns - first);
+        for (Index t = 0; t < count; ++t) {
+          const std::uint32_t column = sources.columns[first + t];
+          op.entries({rows, {column, column + 1}}).evaluate(0, 0, Direction::down, lines.column(t));
+        }
+        multiply_by_transpose(result.edit(), lines.column_range(0, count),
+                              strengths.column_range(first, count), b.empty() ? Store::add : Store::subtract);
+      }
     }
     return result;
   }

@@ -36,8 +36,21 @@ std::optional<std::uint32_t> setting(const char* name, std::uint32_t most) {
   return value;
 }
 
+// A folder that cannot take the result should say so before the work is done.
+std::string make_out_folder(const char* folder) {
+  if (folder == nullptr || *folder == 0) return "";
+  std::error_code problem;
+  std::filesystem::create_directories(folder, problem);
+  if (!problem && access(folder, W_OK | X_OK) != 0) problem.assign(errno, std::generic_category());
+  if (problem) throw std::system_error(problem, fmt::format("cannot write files to {}", folder));
+  return folder;
+}
+
 launch::Launch read_launch() {
+  const char* const out = std::getenv("TROTH_OUT");
   if (const char* const path = std::getenv(launch::launch_variable)) {
+    if (out != nullptr)
+      throw error("on a cluster, give the folder for the files to `troth run` or `troth result` as --out");
     auto launch = nlohmann::json::parse(std::ifstream(path)).get<launch::Launch>();
     // A program that a task starts is no part of this job.
     unsetenv(launch::launch_variable);
@@ -50,7 +63,8 @@ launch::Launch read_launch() {
   shape.workers = setting("TROTH_WORKERS", most_threads).value_or(std::max(1U, cores / shape.nodes));
   return {.domains = {shape},
           .memory_bytes = default_budget(usable_memory_bytes()),
-          .crowded = shape.nodes * shape.workers > cores};
+          .crowded = shape.nodes * shape.workers > cores,
+          .result_dir = make_out_folder(out)};
 }
 // NOLINTEND(concurrency-mt-unsafe)
 

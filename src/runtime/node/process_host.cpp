@@ -168,7 +168,7 @@ void ProcessHost::tell_progress() {
 }
 
 std::filesystem::path ProcessHost::result_path(const report& result, std::size_t file) const {
-  if (!has_keeper()) return result.files[file].name;
+  if (!has_keeper()) return std::filesystem::path(launch_.result_dir) / result.files[file].name;
   return std::filesystem::path(launch_.result_dir) / fmt::format("file-{}", file);
 }
 

@@ -73,6 +73,12 @@ void progress(double fraction) {
   }
 }
 
+std::uint64_t memory_bytes() {
+  Worker& current = worker();
+  const std::size_t mebibytes = std::clamp<std::size_t>(current.domain().budget.limit() >> 20, 1, UINT32_MAX);
+  return std::uint64_t{current.observe(static_cast<std::uint32_t>(mebibytes))} << 20;
+}
+
 std::uint32_t cores() {
   Worker& current = worker();
   return current.observe(current.domain().cores());

@@ -19,3 +19,8 @@ target_compile_definitions(fib_library PRIVATE main=fib_main)
 target_link_libraries(fib_library PRIVATE troth::troth)
 add_executable(launcher launcher.cpp)
 target_link_libraries(launcher PRIVATE fib_library)
+
+if(TARGET troth::hmatrix)
+  add_executable(kriging kriging.cpp)
+  target_link_libraries(kriging PRIVATE troth::hmatrix)
+endif()

@@ -1,0 +1,216 @@
+// A direct solver for dense systems whose entries fall off smoothly with the distance between points.
+//
+//   const auto lu = hmatrix::factor(points, kernel, {.tolerance = 1e-6});
+//   troth::future<hmatrix::Solution<double>> solution = hmatrix::solve(lu, b);
+//
+// Call these from a task. They return at once, and the work spreads over the task's team.
+#pragma once
+
+#include <string>
+
+#include "hmatrix/solver/archive.hpp"
+#include "hmatrix/solver/clustering.hpp"
+#include "hmatrix/solver/team.hpp"
+
+namespace hmatrix {
+
+// The matrix of a kernel, which is a value with one of these members. T is double or std::complex<double>.
+//   T operator()(const Point& target, const Point& source) const
+//   T operator()(std::uint32_t row, std::uint32_t column) const   // Indices into the points as they were
+//   given.
+template <class Kernel>
+struct KernelMatrix {
+  static constexpr bool takes_points = std::is_invocable_v<const Kernel&, const Point&, const Point&>;
+  using Argument = std::conditional_t<takes_points, Point, std::uint32_t>;
+  using Scalar = std::invoke_result_t<const Kernel&, const Argument&, const Argument&>;
+  static_assert(std::is_same_v<Scalar, double> || std::is_same_v<Scalar, Complex>,
+                "troth: a kernel returns double or std::complex<double>");
+
+  class BlockEntries final : public Entries<Scalar> {
+   public:
+    BlockEntries(const KernelMatrix& matrix, Block block)
+        : Entries<Scalar>(block.rows.size(), block.columns.size()), matrix_(matrix), block_(block) {}
+
+    void evaluate(Index row, Index column, Direction direction, View<Scalar> out) const override {
+      const Argument* target = &matrix_.arguments[block_.rows.begin + row];
+      const Argument* source = &matrix_.arguments[block_.columns.begin + column];
+      Index target_step = direction == Direction::across ? 0 : 1;
+      Index source_step = direction == Direction::down ? 0 : 1;
+      if (block_.side == Side::upper) {
+        std::swap(target, source);
+        std::swap(target_step, source_step);
+      }
+      for (Index n = 0; n < out.rows; ++n)
+        out.data[n] = matrix_.kernel(target[n * target_step], source[n * source_step]);
+    }
+
+   private:
+    const KernelMatrix& matrix_;
+    Block block_;
+  };
+
+  Kernel kernel;
+  troth::buffer<Argument> arguments;  // In the tree's order.
+
+  [[nodiscard]] BlockEntries entries(Block block) const { return {*this, block}; }
+  [[nodiscard]] static double weight(std::uint32_t /*row*/) { return 1; }
+
+  static KernelMatrix ordered(const Kernel& kernel, const NumberedPoints& points, const Clusters& clusters) {
+    if constexpr (takes_points) {
+      troth::buffer<Point> arguments(points.size());
+      std::ranges::transform(clusters.order, arguments.mutable_data(),
+                             [&](std::uint32_t i) { return points[i].point; });
+      return {kernel, std::move(arguments)};
+    } else {
+      return {kernel, clusters.order};
+    }
+  }
+};
+
+// It holds only futures, so it is cheap to pass to tasks.
+template <class Kernel>
+struct Lu {
+  using Scalar = typename KernelMatrix<Kernel>::Scalar;
+
+  troth::future<Factorization<KernelMatrix<Kernel>>> factorization;
+  troth::future<Clusters> clusters;
+  troth::future<troth::team> team;
+};
+
+template <class T>
+struct Solution {
+  Matrix<T> x;  // A row for each point, in the order given, and a column for each right-hand side.
+  Quality quality;
+};
+
+namespace detail {
+
+template <class Kernel>
+class KernelSolver {
+ public:
+  using Op = KernelMatrix<Kernel>;
+  using T = typename Op::Scalar;
+
+  // With no `file`, the factors are computed.
+  static Lu<Kernel> start(std::span<const Point> points, const Kernel& kernel, const Settings& settings,
+                          const std::string& file) {
+    settings.check(points.size());
+    const auto unknowns = static_cast<std::uint32_t>(points.size());
+    NumberedPoints numbered(unknowns);
+    for (std::uint32_t i = 0; i < unknowns; ++i) numbered.mutable_data()[i] = {points[i], i};
+    const auto shared = troth::ready(std::move(numbered));
+    const Layout layout = settings.layout(unknowns);
+    const auto clusters = cluster(layout.tree, {shared});
+    const Hierarchy<Op> matrix{layout,
+                               {.shared_strip = usual_strip},
+                               troth::spawn<Op::ordered>(kernel, shared, clusters),
+                               boxes_of(clusters)};
+    const auto team = choose_team(unknowns, sizeof(T), settings.tolerance);
+    return {troth::spawn<enter_team>(team, matrix, settings.accuracy(), file), clusters, team};
+  }
+
+  static troth::future<Solution<T>> solve(troth::team team, const Factorization<Op>& lu,
+                                          const troth::future<Clusters>& clusters, const Matrix<T>& b) {
+    if (b.rows != lu.matrix.layout.tree.unknowns || b.columns == 0) {
+      throw troth::error("the right-hand side is " + std::to_string(b.rows) + " by " +
+                         std::to_string(b.columns) + ", but there are " +
+                         std::to_string(lu.matrix.layout.tree.unknowns) + " points");
+    }
+    return troth::spawn<solve_in_team>({.team = team}, lu, clusters, troth::ready(b));
+  }
+
+  static troth::future<troth::file> save(troth::team team, const Factorization<Op>& lu,
+                                         const std::string& name) {
+    return troth::spawn<Archive<Op>::save>({.team = team}, lu, name);
+  }
+
+ private:
+  static troth::future<Factorization<Op>> enter_team(troth::team team, const Hierarchy<Op>& matrix,
+                                                     Accuracy accuracy, const std::string& file) {
+    return troth::spawn<factor_in_team>({.team = team}, matrix, accuracy, file);
+  }
+
+  static troth::future<Factorization<Op>> factor_in_team(Hierarchy<Op> matrix, Accuracy accuracy,
+                                                         const std::string& file) {
+    matrix.hints.fit_to_team();
+    return file.empty() ? troth::ready(factor(matrix, accuracy)) : Archive<Op>::load(matrix, accuracy, file);
+  }
+
+  static troth::future<Solution<T>> solve_in_team(const Factorization<Op>& lu,
+                                                  const troth::future<Clusters>& clusters,
+                                                  const troth::future<Matrix<T>>& b) {
+    const Vectors<T> panels = lu.matrix.for_each_panel([&](std::uint32_t panel, const troth::hints& hints) {
+      return troth::spawn<take_rows>(hints, clusters, b, lu.matrix.rows_of(panel));
+    });
+    return troth::spawn<accept>(clusters, lu.accuracy.tolerance, hmatrix::solve(lu, panels));
+  }
+
+  static Matrix<T> take_rows(const Clusters& clusters, const Matrix<T>& b, Range rows) {
+    return Matrix<T>::computed(Precision::full, rows.size(), b.columns, [&](View<T> out) {
+      for (Index j = 0; j < out.columns; ++j) {
+        for (Index i = 0; i < out.rows; ++i) out(i, j) = b(clusters.order[rows.begin + i], j);
+      }
+    });
+  }
+
+  static troth::future<Solution<T>> accept(const troth::future<Clusters>& clusters, double tolerance,
+                                           const Solved<Op>& solved) {
+    if (!solved.refined.quality.meets(tolerance))
+      throw troth::error("the matrix is singular, not finite, or too ill-conditioned for the tolerance");
+    return troth::spawn<restore_order>(clusters, solved.refined.x, solved.refined.quality);
+  }
+
+  static Solution<T> restore_order(const Clusters& clusters, const std::vector<Matrix<T>>& panels,
+                                   Quality quality) {
+    return {in_given_order(clusters, panels), quality};
+  }
+
+  static Matrix<T> in_given_order(const Clusters& clusters, const std::vector<Matrix<T>>& panels) {
+    return Matrix<T>::computed(Precision::full, std::ssize(clusters.order), panels.front().columns,
+                               [&](View<T> out) {
+                                 const std::uint32_t* row = clusters.order.data();
+                                 for (const Matrix<T>& panel : panels) {
+                                   for (Index i = 0; i < panel.rows; ++i, ++row) {
+                                     for (Index j = 0; j < out.columns; ++j) out(*row, j) = panel(i, j);
+                                   }
+                                 }
+                               });
+  }
+};
+
+}  // namespace detail
+
+template <class Kernel>
+Lu<Kernel> factor(std::span<const Point> points, const Kernel& kernel, const Settings& settings = {}) {
+  return detail::KernelSolver<Kernel>::start(points, kernel, settings, "");
+}
+
+// `b` has a row for each point and a column for each right-hand side. The result is an error if it could not
+// be brought within ten times the tolerance.
+template <class Kernel>
+troth::future<Solution<typename Lu<Kernel>::Scalar>> solve(const Lu<Kernel>& lu,
+                                                           Matrix<typename Lu<Kernel>::Scalar> b) {
+  return troth::spawn<detail::KernelSolver<Kernel>::solve>(lu.team, lu.factorization, lu.clusters,
+                                                           std::move(b));
+}
+
+// The same, for one right-hand side.
+template <class Kernel>
+auto solve(const Lu<Kernel>& lu, std::span<const typename Lu<Kernel>::Scalar> b) {
+  return solve(lu, Matrix<typename Lu<Kernel>::Scalar>::copy_of({b.data(), std::ssize(b), 1}));
+}
+
+// A file for the job's report.
+template <class Kernel>
+troth::future<troth::file> save(const Lu<Kernel>& lu, const std::string& name) {
+  return troth::spawn<detail::KernelSolver<Kernel>::save>(lu.team, lu.factorization, name);
+}
+
+// In place of factor(), with the same arguments as then. `name` is one of the job's inputs.
+template <class Kernel>
+Lu<Kernel> load(const std::string& name, std::span<const Point> points, const Kernel& kernel,
+                const Settings& settings = {}) {
+  return detail::KernelSolver<Kernel>::start(points, kernel, settings, name);
+}
+
+}  // namespace hmatrix

@@ -1,0 +1,188 @@
+// Keeps factors as a file of a job's result, and reads them in a later job, which then gives the same bits.
+#pragma once
+
+#include "hmatrix/solver/factorization.hpp"
+#include "hmatrix/solver/records.hpp"
+
+namespace hmatrix {
+
+template <Operator Op>
+class Archive {
+ public:
+  static troth::future<troth::file> save(const Factorization<Op>& lu, const std::string& name) {
+    std::vector<troth::future<Listing>> sides;
+    for (const Side side : {Side::lower, Side::upper}) {
+      const BlockId root{{}, {}, side};
+      sides.push_back(troth::spawn<save_block>(at(lu.plan(), root), lu.plan(), root,
+                                               side == Side::lower ? lu.factors.lower : lu.factors.upper));
+    }
+    return troth::spawn<start_index>(name, fingerprint_of(lu), troth::spawn<concatenate>(sides));
+  }
+
+  // `name` is one of the job's inputs.
+  static troth::future<Factorization<Op>> load(const Hierarchy<Op>& matrix, Accuracy accuracy,
+                                               const std::string& name) {
+    const Factorization<Op> lu{matrix, accuracy, {}};
+    const auto bytes =
+        troth::input(name, 0, std::min<std::uint64_t>(sizeof(records::Header), troth::input_size(name)));
+    return troth::spawn<read_index>(lu, name,
+                                    troth::spawn<records::unpack_header>(name, bytes, fingerprint_of(lu)));
+  }
+
+ private:
+  using T = typename Op::Scalar;
+  using K = Policy<Op>;
+  using Bytes = records::Bytes;
+
+  // The records below a block, in the order of a walk down the tree.
+  struct Listing {
+    std::vector<troth::future<Bytes>> records;
+    std::vector<troth::future<records::Entry>> index;
+  };
+
+  static troth::hints at(const Plan<K>& plan, const BlockId& id) { return plan.at(Job::sum, id); }
+
+  static troth::future<std::uint64_t> fingerprint_of(const Factorization<Op>& lu) {
+    return troth::spawn<fingerprint>(lu.matrix.layout, lu.accuracy, lu.matrix.op, lu.matrix.boxes);
+  }
+
+  // The diagonal and the first row stand for the matrix. Refinement would mend what they miss, or fail.
+  static std::uint64_t fingerprint(const Layout& layout, Accuracy accuracy, const Op& op,
+                                   const Boxes& boxes) {
+    const std::uint32_t unknowns = layout.tree.unknowns;
+    const auto settings =
+        std::to_array<double>({1.0 * layout.tree.leaf_level, 1.0 * layout.tree.panel_level, layout.eta,
+                               1.0 * layout.low_rank_terms, accuracy.tolerance, 1.0 * accuracy.max_rank});
+    std::uint64_t hash =
+        records::checksum(std::as_bytes(boxes.span()), records::checksum(std::as_bytes(std::span(settings))));
+    std::vector<T> line(unknowns);
+    for (const Direction direction : {Direction::diagonal, Direction::across}) {
+      op.entries({{0, unknowns}, {0, unknowns}}).evaluate(0, 0, direction, {line.data(), unknowns, 1});
+      hash = records::checksum(std::as_bytes(std::span(line)), hash);
+    }
+    return hash;
+  }
+
+  static Listing record_of(const BlockId& id, const troth::future<Bytes>& record) {
+    return {{record}, {troth::spawn<records::describe>(id, record)}};
+  }
+
+  static troth::future<Listing> save_block(const Plan<K>& plan, BlockId id, const Node<K>& node) {
+    if (plan.tree().is_panel(id.rows)) {
+      return troth::ready(record_of(id, node.form == Form::subdivided ? troth::spawn<pack_leaves>(node.leaves)
+                                                                      : pack_leaves({node.as_leaf()})));
+    }
+    if (node.form == Form::low_rank) {
+      Panels<K> panels = node.left;
+      panels.insert(panels.end(), node.right.begin(), node.right.end());
+      const std::vector slots(panels.size(),
+                              records::Slot{static_cast<std::uint32_t>(node.form), node.rows, node.columns});
+      return troth::ready(record_of(id, troth::spawn<records::pack<T>>(slots, panels)));
+    }
+    std::vector<troth::future<Listing>> parts;
+    for (std::uint32_t each = 0; each < 4; ++each) {
+      const BlockId child = quadrant_of(id, each);
+      if (node.children[each].node.valid())
+        parts.push_back(troth::spawn<save_block>(at(plan, child), plan, child, node.children[each].node));
+    }
+    return troth::spawn<concatenate>(parts);
+  }
+
+  static BlockId quadrant_of(const BlockId& id, std::uint32_t each) {
+    return {id.rows.child(each / 2), id.columns.child(each % 2), id.side};
+  }
+
+  static troth::future<Bytes> pack_leaves(const Leaves<K>& leaves) {
+    std::vector<records::Slot> slots;
+    Panels<K> matrices;
+    for (const Leaf<K>& leaf : leaves) {
+      matrices.push_back(leaf.left);
+      if (leaf.right.valid()) matrices.push_back(leaf.right);
+      slots.resize(matrices.size(), {static_cast<std::uint32_t>(leaf.form), leaf.rows, leaf.columns});
+    }
+    return troth::spawn<records::pack<T>>(slots, matrices);
+  }
+
+  static Listing concatenate(const std::vector<Listing>& parts) {
+    Listing all;
+    for (const Listing& part : parts) {
+      all.records.insert(all.records.end(), part.records.begin(), part.records.end());
+      all.index.insert(all.index.end(), part.index.begin(), part.index.end());
+    }
+    return all;
+  }
+
+  static troth::file start_index(const std::string& name, const troth::future<std::uint64_t>& fingerprint,
+                                 Listing listing) {
+    listing.records.insert(listing.records.begin(),
+                           troth::spawn<records::pack_index>(fingerprint, listing.index));
+    return {name, {}, std::move(listing.records)};
+  }
+
+  static troth::future<Factorization<Op>> read_index(const Factorization<Op>& lu, const std::string& name,
+                                                     const records::Header& header) {
+    if (header.records > (troth::input_size(name) - sizeof header) / sizeof(records::Entry))
+      records::refuse_damaged(name);
+    return troth::spawn<load_blocks>(
+        lu, name, header, troth::input(name, sizeof header, header.records * sizeof(records::Entry)));
+  }
+
+  // How far a walk down the tree has come in the file.
+  struct Cursor {
+    std::string name;
+    std::span<const records::Entry> rest;
+    std::uint64_t offset;
+  };
+
+  static Factorization<Op> load_blocks(Factorization<Op> lu, const std::string& name,
+                                       const records::Header& header, const Bytes& bytes) {
+    const std::vector<records::Entry> index = records::unpack_index(name, header, bytes);
+    Cursor cursor{name, index, sizeof header + bytes.size()};
+    std::uint64_t size = cursor.offset;
+    for (const records::Entry& entry : index) size += entry.bytes;
+    if (size != troth::input_size(name)) records::refuse_damaged(name);
+    lu.factors.lower = load_block(lu.plan(), {{}, {}, Side::lower}, cursor);
+    lu.factors.upper = load_block(lu.plan(), {{}, {}, Side::upper}, cursor);
+    return lu;
+  }
+
+  static troth::future<Node<K>> load_block(const Plan<K>& plan, const BlockId& id, Cursor& cursor) {
+    if (cursor.rest.empty() || id.rows.level > plan.tree().panel_level) records::refuse_damaged(cursor.name);
+    const Block block = plan.ranges(id);
+    Node<K> node{.form = Form::subdivided, .rows = block.rows, .columns = block.columns};
+    const records::Entry& entry = cursor.rest.front();
+    if (entry.level == id.rows.level) {
+      const auto bytes = troth::input(cursor.name, cursor.offset, entry.bytes, at(plan, id));
+      cursor.offset += entry.bytes;
+      cursor.rest = cursor.rest.subspan(1);
+      return troth::spawn<unpack_block>(at(plan, id), cursor.name, entry, plan.tree().is_panel(id.rows), node,
+                                        bytes);
+    }
+    node.children.resize(4);
+    for (std::uint32_t each = 0; each < 4; ++each) {
+      if (!id.diagonal() || each != quadrant(0, 1))
+        node.children[each].node = load_block(plan, quadrant_of(id, each), cursor);
+    }
+    return troth::ready(std::move(node));
+  }
+
+  // A solve needs only the leaves of a block of one panel, so its children are not made again.
+  static Node<K> unpack_block(const std::string& name, const records::Entry& entry, bool is_panel,
+                              Node<K> node, const Bytes& bytes) {
+    records::Record<T> record = records::unpack<T>(name, entry, bytes);
+    Panels<K> matrices;
+    for (Matrix<T>& matrix : record.matrices) matrices.push_back(troth::ready(std::move(matrix)));
+    if (!is_panel)
+      return {Form::low_rank, node.rows, node.columns, copy_half(matrices, 0), copy_half(matrices, 1)};
+    Leaves<K> leaves;
+    for (std::size_t i = 0; i < matrices.size(); ++i) {
+      const records::Slot& slot = record.slots[i];
+      leaves.push_back({static_cast<Form>(slot.form), slot.rows, slot.columns, matrices[i], {}});
+      if (leaves.back().form == Form::low_rank) leaves.back().right = matrices.at(++i);
+    }
+    node.leaves = troth::ready(std::move(leaves));
+    return node;
+  }
+};
+
+}  // namespace hmatrix
