@@ -292,9 +292,35 @@ future<Count> share_a_mesh(const Arguments& /*unused*/) {
 TEST(Checkpoint, ASharedBufferIsSavedAndRestoredOnce) {
   Settings settings = often_restored(1);
   settings.memory_bytes = small_budget_bytes;
+  settings.most_commits_before_end = 2;
   const Probes probes = run_seeds(10, settings, program_of<share_a_mesh>(links, 3 * links + 2));
   EXPECT_GT(probes[Probe::restores], probes[Probe::runs]);
   EXPECT_LT(probes[Probe::saved_bytes], probes[Probe::runs] * 10 * mesh_bytes);
+}
+
+// As above, but the views are made, set and read on every machine. One buffer of each is its own.
+template <std::size_t Bytes>
+future<Count> send_a_mesh(const Arguments& /*unused*/) {
+  const Block mesh = filled(Bytes, 1);
+  const future<Count> gate = chain({});
+  std::vector<future<Count>> reads;
+  for (Count i = 0; i < links; ++i)
+    reads.push_back(spawn<read_view>(pinned_to(i / 3), spawn<view_of>(pinned_to(i), mesh, i), mesh, gate));
+  return spawn<add_up>(reads);
+}
+
+TEST(Checkpoint, ABufferThatIsSharedBetweenMachinesStaysShared) {
+  Settings settings = often_restored(3);
+  settings.memory_bytes = small_budget_bytes;
+  settings.uneven = true;
+  run_seeds(10, settings, program_of<send_a_mesh<mesh_bytes / 2>>(links, 3 * links + 2));
+  run_seeds(10, settings, program_of<send_a_mesh<mesh_bytes * 2>>(links, 3 * links + 2));
+}
+
+TEST(SharedBuffer, CrossesToEachMachineOnce) {
+  constexpr std::size_t bytes = 2 * mesh_bytes;
+  const Probes probes = run_seeds(20, unruly(3), program_of<send_a_mesh<bytes>>(links, 3 * links + 2));
+  EXPECT_LT(probes[Probe::network_bytes], probes[Probe::runs] * (2 * bytes + bytes / 4));
 }
 
 constexpr std::size_t frame_bytes = small_budget_bytes / 32;

@@ -13,6 +13,7 @@ namespace troth::detail {
 inline constexpr std::size_t max_value_bytes = std::size_t{2} << 30;
 
 struct Cell;
+struct Listing;
 
 // Where a checkpoint holds a block, task or value. File 0 is nowhere.
 struct SavedAt {
@@ -23,19 +24,27 @@ struct SavedAt {
 // Counted memory, whose bytes follow the header.
 struct alignas(64) Block {
   std::atomic<std::uint32_t> references{1};
-  std::uint32_t space = 0;  // of its name; 0 unless an earlier attempt gave it
+  std::uint32_t space = 0;  // of its name; 0 unless another domain gave it
   std::size_t size = 0;
   std::atomic<std::uint64_t> serial{0};  // of its name, which it gets when it is first saved or sent
   SavedAt saved;
   std::atomic<std::uint32_t> spilled_in{0};
+  std::atomic<Listing*> listed{nullptr};  // where arrivals can find it, and add a reference
+  std::atomic<std::uint64_t> sent_to{0};
 
   std::byte* data() { return reinterpret_cast<std::byte*>(this + 1); }
-  // Its only holder is about to change its bytes, so no copy on a disk stands for it any longer.
+  // The caller's reference is the only one, and no other can appear.
+  [[nodiscard]] bool is_exclusive() const {
+    return references.load(std::memory_order_acquire) == 1 &&
+           listed.load(std::memory_order_relaxed) == nullptr;
+  }
+  // Its only holder is about to change its bytes, so no copy elsewhere stands for it any longer.
   void renew() {
     space = 0;
     serial.store(0, std::memory_order_relaxed);
     saved = {};
     spilled_in.store(0, std::memory_order_relaxed);
+    sent_to.store(0, std::memory_order_relaxed);
   }
 };
 

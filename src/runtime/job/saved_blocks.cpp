@@ -9,7 +9,8 @@ constexpr std::size_t least_sweep_bytes = std::size_t{1} << 20;
 
 void SavedBlocks::add(ThreadContext& context, const BlockName& name, Block& block) {
   const std::lock_guard hold(lock_);
-  if (!in_memory_.emplace(name, &block).second) context.release(block);
+  if (!in_memory_.emplace(name, &block).second) return context.release(block);
+  if (!domain_.alone()) SharedBuffers(context).list(block);
 }
 
 void SavedBlocks::add_spilled(const BlockName& name, std::uint32_t file_id, const DataFile& file,

@@ -99,11 +99,13 @@ void Dataflow::submit_away(Task& task, Epoch epoch) {
   send_task(*this, task, task.start_domain, epoch);
 }
 
-void Dataflow::note_shipped(Peer to, const Parcel& parcel) {
+void Dataflow::note_shipped(Peer to, Parcel& parcel) {
   if (parcel.total_bytes < Budget::notable_bytes) return;
-  domain().budget.note_shipped(parcel.total_bytes);
-  domain().uplink.unclaimed[to].fetch_add(parcel.total_bytes);
-  domain().uplink.all_unclaimed.fetch_add(parcel.total_bytes);
+  const std::size_t bytes = parcel.total_bytes - SharedBuffers(*this).bytes_sent_before(parcel, to);
+  if (bytes < Budget::notable_bytes) return;
+  domain().budget.note_shipped(bytes);
+  domain().uplink.unclaimed[to].fetch_add(bytes);
+  domain().uplink.all_unclaimed.fetch_add(bytes);
 }
 
 void Dataflow::admit(Task& task, Epoch epoch) {

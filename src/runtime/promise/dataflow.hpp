@@ -68,7 +68,7 @@ class Dataflow : public ThreadContext {
   [[gnu::noinline]] void submit_away(Task& task, Epoch epoch);
   [[gnu::noinline]] void set_away(Cell& cell, Parcel& value, Epoch epoch, std::int64_t priority);
   [[gnu::noinline]] void publish(Cell& cell, Parcel& value);
-  void note_shipped(Peer to, const Parcel& parcel);
+  void note_shipped(Peer to, Parcel& parcel);
   // `value` is null only if no waiter pins it.
   void wake(Cell& cell, std::uintptr_t waiters, Parcel* value);
 

@@ -203,10 +203,13 @@ Cell& Directory::read_handle(ByteReader& in, Shares& shares, std::uint32_t furth
 
 void Directory::write_parcel(ByteWriter& out, Parcel& parcel, Shares& shares, Peer to) {
   write_head(out, parcel, [&](Cell& cell) { write_handle(out, cell, shares, to); });
+  SharedBuffers(context_).write_names(out, parcel);
 }
 
 Parcel& Directory::read_parcel(ByteReader& in, Shares& shares, std::uint32_t further) {
-  return read_head(context_, in, [&]() -> Cell& { return read_handle(in, shares, further); });
+  Parcel& parcel = read_head(context_, in, [&]() -> Cell& { return read_handle(in, shares, further); });
+  SharedBuffers(context_).read_names(in, parcel);
+  return parcel;
 }
 
 void Directory::on_release(const Message& message) {

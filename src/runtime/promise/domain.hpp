@@ -108,6 +108,7 @@ struct Domain {
   Scheduler scheduler;
   Budget budget;
   Cut cut;
+  alignas(64) BufferTable buffers;
   alignas(64) Histories histories;
   std::atomic<std::uint64_t> block_serials{1};
   PeerLoads peer_loads;

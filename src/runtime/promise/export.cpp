@@ -7,6 +7,10 @@ namespace {
 
 static_assert(bulk_alignment == rma::piece_alignment);
 
+// A buffer that the peer has been sent before is not pushed again. If the peer has since dropped it, that
+// costs a round trip, which a smaller one is not worth.
+constexpr std::size_t least_withheld_bytes = std::size_t{64} << 10;
+
 // The window is that of a cell which stands for no promise, and which no checkpoint saves.
 std::uint64_t lend_bulk(ThreadContext& context, Parcel& parcel) {
   Domain& domain = context.domain();
@@ -48,7 +52,12 @@ void Export::destroy(ThreadContext& context) {
 void send_image(ThreadContext& context, Peer to, Topic topic, Bytes head, Parcel* parcel,
                 rma::Delivery delivery) {
   const std::size_t bulk = parcel != nullptr ? bulk_bytes(*parcel) : 0;
-  const bool pulled = bulk > pushed_bulk_bytes;
+  bool pulled = bulk > pushed_bulk_bytes;
+  if (bulk >= least_named_bytes) {
+    const SharedBuffers shared(context);
+    pulled = pulled || shared.bytes_sent_before(*parcel, to) >= std::max(least_withheld_bytes, bulk / 2);
+    shared.note_sent(*parcel, to);
+  }
   const std::uint64_t lent_at = pulled ? lend_bulk(context, *parcel) : 0;
   rma::Chain chain;
   if (head.size() <= rma::inline_bytes && (bulk == 0 || pulled)) {

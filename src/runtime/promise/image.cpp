@@ -1,5 +1,8 @@
 #include "runtime/promise/image.hpp"
 
+#include <map>
+#include <set>
+
 namespace troth::runtime {
 namespace {
 
@@ -15,15 +18,49 @@ struct Shape {
 
 }  // namespace
 
-void bind_bulk(Parcel& parcel, Block& block, std::byte* start) {
-  visit_bulk(parcel, [&](std::size_t offset, Slice& slice) {
-    slice.owner = ThreadContext::retain(block);
-    slice.data = start + offset;
+std::size_t unbound_bytes(Parcel& parcel) {
+  std::size_t end = 0;
+  visit_bulk(parcel, [&](std::size_t /*offset*/, const Slice& slice) {
+    if (slice.owner == nullptr) end = round_up(end, bulk_alignment) + slice.size;
   });
-  if (parcel.body_bytes > inline_body_bytes) {
-    parcel.backing = &block;
-    parcel.body = start;
+  return end;
+}
+
+BulkRuns bind_unbound(ThreadContext& context, Parcel& parcel, const NamedBuffers& names) {
+  std::map<BlockName, Slice> own_blocks;
+  std::set<const Slice*> unfilled;
+  for (const NamedBuffer& named : names) {
+    Slice& slice = parcel.buffers()[named.index];
+    if (slice.owner != nullptr || !named.gets_own_block(parcel)) continue;
+    Slice& first = own_blocks[named.name.block];
+    if (first.size == slice.size) {
+      ThreadContext::retain(*first.owner);
+    } else {
+      Block* const block = context.new_block(slice.size, named.name.block);
+      first = {block, block->data(), slice.size};
+      unfilled.insert(&slice);
+    }
+    slice = first;
   }
+  BulkRuns runs;
+  visit_bulk(parcel, [&](std::size_t offset, const Slice& slice) {
+    if (unfilled.contains(&slice)) runs.push_back({offset, slice.size, slice.data});
+  });
+  const std::size_t own_runs = runs.size();
+  const std::size_t rest = unbound_bytes(parcel);
+  Block* const block = rest != 0 ? context.new_block(rest) : nullptr;
+  std::size_t end = 0;
+  bind_slices(parcel, [&](std::size_t offset, Slice& slice) {
+    const std::size_t start = round_up(end, bulk_alignment);
+    end = start + slice.size;
+    slice = {ThreadContext::retain(*block), block->data() + start, slice.size};
+    if (runs.size() == own_runs || round_up(runs.back().offset + runs.back().size, bulk_alignment) != offset)
+      runs.push_back({offset, 0, slice.data});
+    runs.back().size = offset + slice.size - runs.back().offset;
+  });
+  if (block != nullptr) context.release(*block);
+  std::ranges::sort(runs, {}, &BulkRun::offset);
+  return runs;
 }
 
 void take_bulk(ThreadContext& context, Parcel& parcel, Bytes rest, Block* block) {
@@ -31,13 +68,21 @@ void take_bulk(ThreadContext& context, Parcel& parcel, Bytes rest, Block* block)
   if (size == 0) return;
   if (size > rest.size()) throw Malformed("a value is cut short");
   const std::byte* const start = rest.last(size).data();
-  if (block != nullptr && reinterpret_cast<std::uintptr_t>(start) % bulk_alignment == 0) {
-    return bind_bulk(parcel, *block, block->data() + (start - block->data()));
+  SharedBuffers shared(context);
+  const NamedBuffers names = shared.take_names(parcel);
+  // The rest must not keep a block that holds a second copy of a shared buffer.
+  const bool is_split =
+      shared.bind_known(parcel, names) ||
+      std::ranges::any_of(names, [&](const NamedBuffer& named) { return named.gets_own_block(parcel); });
+  if (!is_split && block != nullptr && reinterpret_cast<std::uintptr_t>(start) % bulk_alignment == 0) {
+    bind_slices(parcel, [&](std::size_t offset, Slice& slice) {
+      slice = {ThreadContext::retain(*block), block->data() + (start - block->data()) + offset, slice.size};
+    });
+  } else {
+    for (const BulkRun& run : bind_unbound(context, parcel, names))
+      std::memcpy(run.into, start + run.offset, run.size);
   }
-  Block& copy = *context.new_block(size);
-  std::memcpy(copy.data(), start, size);
-  bind_bulk(parcel, copy, copy.data());
-  context.release(copy);
+  shared.list(parcel, names);
 }
 
 std::size_t shape_bytes(const Parcel& parcel) {

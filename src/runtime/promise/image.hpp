@@ -35,23 +35,33 @@ inline std::size_t bulk_bytes(Parcel& parcel) {
   return visit_bulk(parcel, [](std::size_t, const Slice&) {});
 }
 
-// For a parcel from read_head(): `bind(slice)` gives each part of the bulk its bytes, and a reference to
-// their owner.
+// Calls bind(offset in the bulk, slice) for each part of the bulk that has no bytes yet, as after
+// read_head(). It gives the slice its bytes, and a reference to their owner.
 template <class Bind>
 void bind_slices(Parcel& parcel, const Bind& bind) {
   bool is_body = parcel.body_bytes > inline_body_bytes;
-  visit_bulk(parcel, [&](std::size_t /*offset*/, Slice& slice) {
-    bind(slice);
+  visit_bulk(parcel, [&](std::size_t offset, Slice& slice) {
+    if (slice.owner == nullptr) bind(offset, slice);
     if (!std::exchange(is_body, false)) return;
     parcel.backing = slice.owner;
     parcel.body = slice.data;
   });
 }
 
-// Points a parcel from read_head() at its bulk, which lies at `start` within `block`.
-void bind_bulk(Parcel& parcel, Block& block, std::byte* start);
+// Bytes of a bulk that lie together in the block that receives them.
+struct BulkRun {
+  std::size_t offset;  // in the bulk
+  std::size_t size;
+  std::byte* into;
+};
+using BulkRuns = boost::container::small_vector<BulkRun, 1>;
+
+// The size of the parts of the bulk that have no bytes yet.
+std::size_t unbound_bytes(Parcel& parcel);
+// Points those parts at new blocks, and returns what must be copied into them.
+BulkRuns bind_unbound(ThreadContext& context, Parcel& parcel, const NamedBuffers& names);
 // Gives a parcel from read_head() its bulk, which ends `rest`. It is copied unless it lies aligned in
-// `block`.
+// `block`, apart from shared buffers that are here already.
 void take_bulk(ThreadContext& context, Parcel& parcel, Bytes rest, Block* block);
 
 // The parts of a head before its handles, and of a handle other than its cell.

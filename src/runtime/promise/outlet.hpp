@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "runtime/promise/shared_buffers.hpp"
 #include "runtime/promise/topic.hpp"
 
 namespace troth::runtime {
@@ -66,6 +67,8 @@ class Outlet final : public rma::Allocator {
 
   // Homes that this thread has made known to peers, each with a reference, until Publisher::catch_up().
   std::vector<Cell*> newly_shared;
+  // The parcel whose head this thread read last, and the buffers that it named.
+  std::pair<const Parcel*, NamedBuffers> arriving;
 
  private:
   ThreadContext& context_;

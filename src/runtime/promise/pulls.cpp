@@ -23,32 +23,57 @@ void Pulls::borrow(Dataflow& flow, const Message& message, Parcel& parcel, std::
   });
 }
 
-void Pulls::start(ThreadContext& context, const Source& source, Parcel& parcel, Cell* proxy,
-                  std::int64_t priority, Done done) {
+void Pulls::bind_shared(ThreadContext& context, std::uint32_t id, Pull& pull) {
+  SharedBuffers(context).bind_known(*pull.parcel, pull.names);
+  for (const auto& [index, name] : pull.names) {
+    Slice& slice = pull.parcel->buffers()[index];
+    const auto coming = arriving_.find(name);
+    if (slice.owner != nullptr || coming == arriving_.end() || coming->second.slice.size != slice.size)
+      continue;
+    slice = coming->second.slice;
+    ThreadContext::retain(*slice.owner);
+    pulls_.at(coming->second.pull).awaiters.push_back(id);
+    ++pull.awaited;
+  }
+}
+
+void Pulls::start(Dataflow& flow, const Source& source, Parcel& parcel, Cell* proxy, std::int64_t priority,
+                  Done done) {
   const std::size_t size = bulk_bytes(parcel);
   if (size == 0) throw Malformed("a peer offers a bulk of nothing");
-  CopyCache(context).make_room(size);
-  Block& into = *context.new_block(size);
-  bind_bulk(parcel, into, into.data());
-  const bool may_be_relayed = proxy != nullptr && Directory(context).overlay().has_relays();
+  const bool may_be_relayed = proxy != nullptr && Directory(flow).overlay().has_relays();
 
-  const std::lock_guard hold(lock_);
+  std::unique_lock hold(lock_);
   count_.fetch_add(1, std::memory_order_relaxed);
-  Pull& pull = pulls_[++last_id_] = {.source = source,
-                                     .parcel = &parcel,
-                                     .proxy = proxy,
-                                     .priority = priority,
-                                     .into = &into,
-                                     .piece_bytes = may_be_relayed ? relayed_piece_bytes : size,
-                                     .done = std::move(done)};
-  request(context, last_id_, pull);
-  if (may_be_relayed) feed(context, pull);
+  const std::uint32_t id = ++last_id_;
+  Pull& pull = pulls_[id] = {.source = source,
+                             .parcel = &parcel,
+                             .proxy = proxy,
+                             .priority = priority,
+                             .size = size,
+                             .names = SharedBuffers(flow).take_names(parcel),
+                             .piece_bytes = may_be_relayed ? relayed_piece_bytes : size,
+                             .done = std::move(done)};
+  bind_shared(flow, id, pull);
+  CopyCache(flow).make_room(unbound_bytes(parcel));
+  NamedBuffers missing;
+  for (const NamedBuffer& named : pull.names) {
+    if (parcel.buffers()[named.index].owner == nullptr) missing.push_back(named);
+  }
+  pull.runs = bind_unbound(flow, parcel, missing);
+  for (const auto& [index, name] : missing) arriving_.emplace(name, Arriving{id, parcel.buffers()[index]});
+  pull.landed = pull.requested = pull.runs.empty() ? size : pull.runs.front().offset;
+  request(flow, id, pull);
+  if (may_be_relayed) feed(flow, pull);
+  settle(flow, hold, id);
 }
 
 void Pulls::request(ThreadContext& context, std::uint32_t id, Pull& pull) {
   const Source& source = pull.source;
-  while (pull.requested < pull.into->size && pull.in_flight.size() < most_in_flight) {
-    const std::uint64_t size = std::min<std::uint64_t>(pull.piece_bytes, pull.into->size - pull.requested);
+  while (pull.requested < pull.size && pull.in_flight.size() < most_in_flight) {
+    const BulkRun& run = pull.runs[pull.next_run];
+    const std::uint64_t size =
+        std::min<std::uint64_t>(pull.piece_bytes, run.offset + run.size - pull.requested);
     rma::Chain chain;
     if (pull.requested + size > source.available) {
       if (std::exchange(pull.following, true)) return;
@@ -67,10 +92,12 @@ void Pulls::request(ThreadContext& context, std::uint32_t id, Pull& pull) {
     // bytes.
     if (source.generation) chain.get(source.window[Field::attaches], source.generation);
     chain.fetch(chain.get(source.window[Field::bulk]), {tag_of(Topic::pulled, id), {pull.requested, size}},
-                {.offset = pull.requested, .size = size}, {pull.into->data() + pull.requested, size});
+                {.offset = pull.requested, .size = size}, {run.into + (pull.requested - run.offset), size});
     context.outlet().post(source.peer, chain, {.priority = pull.priority});
     pull.in_flight.insert(pull.requested);
     pull.requested += size;
+    if (pull.requested < run.offset + run.size) continue;
+    pull.requested = ++pull.next_run < pull.runs.size() ? pull.runs[pull.next_run].offset : pull.size;
   }
 }
 
@@ -83,7 +110,8 @@ void Pulls::feed(ThreadContext& context, const Cell& proxy) {
 }
 
 void Pulls::feed(ThreadContext& context, Pull& pull) {
-  if (!relays_.enter(*pull.proxy)) return;
+  // Otherwise the relay publishes the value when it is set.
+  if (pull.awaited != 0 || pull.landed == pull.size || !relays_.enter(*pull.proxy)) return;
   pull.feeds = Publisher(context).publish_at_relay(*pull.proxy, *pull.parcel, pull.landed);
   if (!pull.feeds) relays_.leave(*pull.proxy);
 }
@@ -91,7 +119,7 @@ void Pulls::feed(ThreadContext& context, Pull& pull) {
 void Pulls::report_progress(ThreadContext& context, const Pull& pull) {
   const Domain& domain = context.domain();
   const Window window = domain.windows[WindowId::at_relay(pull.proxy->address, domain.index)];
-  const bool whole = pull.landed == pull.into->size;
+  const bool whole = pull.landed == pull.size;
   const std::uint64_t progress = whole ? UINT64_MAX : pull.landed;
   window[Field::progress].store(progress);
   take_readers(context, window[Field::followers].exchange(whole ? rma::closed_list : 0),
@@ -116,14 +144,34 @@ void Pulls::on_message(Dataflow& flow, const Message& message) {
   pull.in_flight.erase(message.words[0]);
   pull.landed = pull.in_flight.empty() ? pull.requested : *pull.in_flight.begin();
   if (pull.feeds) report_progress(flow, pull);
-  if (pull.landed < pull.into->size) return request(flow, found->first, pull);
+  request(flow, found->first, pull);
+  settle(flow, hold, found->first);
+}
 
-  const Pull ended = std::move(pulls_.extract(found).mapped());
-  count_.fetch_sub(1, std::memory_order_relaxed);
+void Pulls::settle(Dataflow& flow, std::unique_lock<SpinLock>& hold, std::uint32_t id) {
+  const auto is_whole = [](const Pull& pull) { return pull.landed == pull.size && pull.awaited == 0; };
+  std::vector<Pull> ended;
+  for (std::vector whole(is_whole(pulls_.at(id)) ? 1 : 0, id); !whole.empty();) {
+    const std::uint32_t next = whole.back();
+    whole.pop_back();
+    const Pull& pull = ended.emplace_back(std::move(pulls_.extract(next).mapped()));
+    SharedBuffers(flow).list(*pull.parcel, pull.names);
+    for (const NamedBuffer& named : pull.names) {
+      if (const auto own = arriving_.find(named.name); own != arriving_.end() && own->second.pull == next)
+        arriving_.erase(own);
+    }
+    for (const std::uint32_t awaiter : pull.awaiters) {
+      Pull& later = pulls_.at(awaiter);
+      --later.awaited;
+      if (is_whole(later)) whole.push_back(awaiter);
+    }
+  }
+  count_.fetch_sub(ended.size(), std::memory_order_relaxed);
   hold.unlock();
-  if (ended.feeds) relays_.leave(*ended.proxy);
-  ended.done(flow);
-  flow.release(*ended.into);
+  for (const Pull& pull : ended) {
+    if (pull.feeds) relays_.leave(*pull.proxy);
+    pull.done(flow);
+  }
 }
 
 }  // namespace troth::runtime

@@ -3,6 +3,8 @@
 //
 // A relay publishes such a value as soon as it has the head, and counts in its window how much has landed. So
 // a hot value is pipelined down the tree, and a slow reader delays nobody else.
+//
+// A shared buffer that is here, or that an earlier pull is bringing, is not fetched again.
 #pragma once
 
 #include <map>
@@ -39,7 +41,7 @@ class Pulls {
     done(flow);
   }
   // `proxy` is null unless the parcel is its value.
-  void start(ThreadContext& context, const Source& source, Parcel& parcel, Cell* proxy, std::int64_t priority,
+  void start(Dataflow& flow, const Source& source, Parcel& parcel, Cell* proxy, std::int64_t priority,
              Done done);
   // The proxy's relay window has opened.
   void feed(ThreadContext& context, const Cell& proxy);
@@ -53,7 +55,12 @@ class Pulls {
     Parcel* parcel = nullptr;
     Cell* proxy = nullptr;
     std::int64_t priority = 0;
-    Block* into = nullptr;
+    std::uint64_t size = 0;  // of the bulk; `requested` and `landed` are offsets in it
+    BulkRuns runs;           // what is to be fetched
+    std::size_t next_run = 0;
+    NamedBuffers names;
+    std::uint32_t awaited = 0;            // earlier pulls that bring some of its buffers
+    std::vector<std::uint32_t> awaiters;  // and the later ones for which this is one
     std::uint64_t piece_bytes = 0;
     std::uint64_t requested = 0;
     std::uint64_t landed = 0;           // with no gap
@@ -63,8 +70,16 @@ class Pulls {
     Done done;
   };
 
+  struct Arriving {
+    std::uint32_t pull;
+    Slice slice;
+  };
+
   void borrow(Dataflow& flow, const Message& message, Parcel& parcel, std::int64_t priority, Done done);
+  // Ends the pull if it is whole, and those that waited only for it. It lets go of `hold`.
+  void settle(Dataflow& flow, std::unique_lock<SpinLock>& hold, std::uint32_t id);
   // These require lock_.
+  void bind_shared(ThreadContext& context, std::uint32_t id, Pull& pull);
   static void request(ThreadContext& context, std::uint32_t id, Pull& pull);
   static void report_progress(ThreadContext& context, const Pull& pull);
   void feed(ThreadContext& context, Pull& pull);
@@ -73,6 +88,7 @@ class Pulls {
   std::atomic<std::size_t> count_{0};
   SpinLock lock_;  // guards the rest
   std::map<std::uint32_t, Pull> pulls_;
+  std::map<BufferName, Arriving> arriving_;
   std::uint32_t last_id_ = 0;
 };
 

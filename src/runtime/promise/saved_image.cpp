@@ -13,7 +13,7 @@ void write_saved(ThreadContext& context, ByteWriter& out, Parcel& parcel) {
 
 Parcel& read_saved(ThreadContext& context, ByteReader& in, Resolver& resolver) {
   Parcel& parcel = read_head(context, in, [&]() -> Cell& { return resolver.cell(in.get<Address>()); });
-  bind_slices(parcel, [&](Slice& slice) {
+  bind_slices(parcel, [&](std::size_t /*offset*/, Slice& slice) {
     if (slice.size <= copied_slice_bytes) {
       const Bytes bytes = in.take(slice.size);
       slice.owner = context.new_block(slice.size);
@@ -37,7 +37,7 @@ void write_block_record(RecordWriter& out, const BlockName& name, Bytes contents
 }
 
 Block& read_block_contents(ThreadContext& context, RecordReader& in, const BlockName& name) {
-  Block& block = *context.new_block(in.left());
+  Block& block = *context.new_block(in.left(), name);
   try {
     in.read({block.data(), block.size});
     in.end();
@@ -45,8 +45,6 @@ Block& read_block_contents(ThreadContext& context, RecordReader& in, const Block
     context.release(block);
     throw;
   }
-  block.serial.store(name.serial, std::memory_order_relaxed);
-  block.space = static_cast<Space>(name.space);
   return block;
 }
 

@@ -35,6 +35,13 @@ Block* ThreadContext::new_block(std::size_t bytes) {
   return block;
 }
 
+Block* ThreadContext::new_block(std::size_t bytes, const BlockName& name) {
+  Block* const block = new_block(bytes);
+  block->serial.store(name.serial, std::memory_order_relaxed);
+  block->space = static_cast<Space>(name.space);
+  return block;
+}
+
 BlockName ThreadContext::new_name() {
   constexpr std::uint64_t batch = 1024;
   if (next_serial_ == end_of_serials_) {
@@ -149,7 +156,11 @@ void ThreadContext::return_locator(Cell& cell) {
 }
 
 void ThreadContext::release(Block& block) {
-  if (drop(block.references)) deallocate(&block, sizeof(Block) + block.size);
+  if (!block.is_exclusive()) {
+    if (block.references.fetch_sub(1, std::memory_order_acq_rel) != 1) return;
+    if (block.listed.load(std::memory_order_relaxed) != nullptr) SharedBuffers(*this).unlist(block);
+  }
+  deallocate(&block, sizeof(Block) + block.size);
 }
 
 void ThreadContext::release(Parcel& parcel) {

@@ -39,6 +39,8 @@ class ThreadContext {
   }
 
   Block* new_block(std::size_t bytes);
+  // For a copy of the block that has this name.
+  Block* new_block(std::size_t bytes, const BlockName& name);
   BlockName new_name();
   // Gives the block a name, unless it has one.
   BlockName name_of(Block& block);

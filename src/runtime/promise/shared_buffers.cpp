@@ -1,0 +1,183 @@
+#include "runtime/promise/shared_buffers.hpp"
+
+#include "runtime/promise/names.hpp"
+#include "runtime/promise/thread_context.hpp"
+
+struct troth::detail::Listing {
+  runtime::BufferName name;
+  Slice slice;
+  Listing* next_in_bucket;
+  Listing* next_of_block;  // it never changes, so whoever holds the block may follow it
+};
+
+namespace troth::runtime {
+namespace {
+
+using detail::Listing;
+
+constexpr std::size_t least_buckets = 32;
+constexpr int longest_search = 8;
+// In a cluster of up to this many domains, Block::sent_to has a bit for each. Otherwise it has only the last.
+constexpr std::uint32_t most_marked_peers = 64;
+
+bool may_have_names(const Parcel& parcel) {
+  return parcel.buffer_count != 0 && parcel.total_bytes >= least_named_bytes;
+}
+
+BufferName name_of(ThreadContext& context, const Slice& slice) {
+  const Listing* listing = slice.owner->listed.load(std::memory_order_acquire);
+  for (int steps = 0; listing != nullptr && steps < longest_search;
+       ++steps, listing = listing->next_of_block) {
+    if (listing->slice.data == slice.data) return listing->name;
+  }
+  if (slice.size == slice.owner->size) return {context.name_of(*slice.owner), BufferName::whole};
+  return {context.name_of(*slice.owner), static_cast<std::uint64_t>(slice.data - slice.owner->data())};
+}
+
+bool retain_if_alive(Block& block) {
+  std::uint32_t count = block.references.load(std::memory_order_relaxed);
+  while (count != 0 && !block.references.compare_exchange_weak(count, count + 1, std::memory_order_acquire)) {
+  }
+  return count != 0;
+}
+
+}  // namespace
+
+SharedBuffers::SharedBuffers(ThreadContext& context) : context_(context), table_(context.domain().buffers) {}
+
+void SharedBuffers::write_names(ByteWriter& out, Parcel& parcel) {
+  if (!may_have_names(parcel)) return;
+  NamedBuffers names;
+  for (const Slice& slice : parcel.buffers()) {
+    if (slice.size < least_named_bytes) continue;
+    Block& block = *slice.owner;
+    // The last of many holders is not the first to send it.
+    if (block.references.load(std::memory_order_relaxed) == 1 &&
+        block.sent_to.load(std::memory_order_relaxed) == 0 &&
+        block.listed.load(std::memory_order_relaxed) == nullptr)
+      continue;
+    names.push_back({static_cast<std::uint64_t>(&slice - parcel.buffers().data()), name_of(context_, slice)});
+    // It may come back.
+    if (slice.size == block.size) list(block);
+  }
+  out.put(static_cast<std::uint32_t>(names.size()));
+  for (const NamedBuffer& named : names) out.put(named);
+}
+
+void SharedBuffers::read_names(ByteReader& in, Parcel& parcel) {
+  auto& [owner, names] = context_.outlet().arriving;
+  owner = nullptr;
+  if (!may_have_names(parcel)) return;
+  owner = &parcel;
+  names.clear();
+  for (auto left = in.get<std::uint32_t>(); left > 0; --left) {
+    const bool is_first = names.empty();
+    const std::uint64_t before = is_first ? 0 : names.back().index;
+    const std::uint64_t index = names.emplace_back(in.get<NamedBuffer>()).index;
+    if (index >= parcel.buffer_count || (!is_first && index <= before) || parcel.buffers()[index].size == 0)
+      throw Malformed("a value names a buffer that it does not have");
+  }
+}
+
+NamedBuffers SharedBuffers::take_names(const Parcel& parcel) {
+  auto& [owner, names] = context_.outlet().arriving;
+  return std::exchange(owner, nullptr) == &parcel ? std::move(names) : NamedBuffers();
+}
+
+Listing*& SharedBuffers::bucket(const BufferName& name) const {
+  return table_.buckets
+      .items()[child_name(hash_value(name.block), name.offset) & (table_.buckets.size() - 1)];
+}
+
+Listing* SharedBuffers::find(const BufferName& name) const {
+  Listing* listing = table_.count != 0 ? bucket(name) : nullptr;
+  while (listing != nullptr && listing->name != name) listing = listing->next_in_bucket;
+  return listing;
+}
+
+bool SharedBuffers::bind_known(Parcel& parcel, const NamedBuffers& names) {
+  if (names.empty()) return false;
+  bool any = false;
+  const std::lock_guard hold(table_.lock);
+  for (const auto& [index, name] : names) {
+    Slice& slice = parcel.buffers()[index];
+    const Listing* const known = find(name);
+    if (known == nullptr || known->slice.size != slice.size || !retain_if_alive(*known->slice.owner))
+      continue;
+    slice = known->slice;
+    any = true;
+  }
+  return any;
+}
+
+void SharedBuffers::grow() {
+  SharedVector<Listing*> old = std::exchange(table_.buckets, {});
+  const std::size_t size = std::max(least_buckets, 2 * old.size());
+  std::fill_n(table_.buckets.extend(context_, size), size, nullptr);
+  for (Listing* listing : old.items()) {
+    while (listing != nullptr) {
+      Listing& moved = *std::exchange(listing, listing->next_in_bucket);
+      moved.next_in_bucket = std::exchange(bucket(moved.name), &moved);
+    }
+  }
+  old.free(context_);
+}
+
+void SharedBuffers::add(const BufferName& name, const Slice& slice) {
+  const Listing* const known = find(name);
+  if (known != nullptr && known->slice.owner->references.load(std::memory_order_relaxed) != 0) return;
+  if (table_.count++ == table_.buckets.size()) grow();
+  Listing& listing = *context_.create<Listing>();
+  listing = {name, slice, bucket(name), slice.owner->listed.load(std::memory_order_relaxed)};
+  bucket(name) = &listing;
+  slice.owner->listed.store(&listing, std::memory_order_release);
+}
+
+void SharedBuffers::list(Parcel& parcel, const NamedBuffers& names) {
+  if (names.empty()) return;
+  const std::lock_guard hold(table_.lock);
+  for (const auto& [index, name] : names) add(name, parcel.buffers()[index]);
+}
+
+void SharedBuffers::list(Block& block) {
+  if (block.size < least_lasting_name_bytes || block.listed.load(std::memory_order_relaxed) != nullptr)
+    return;
+  const std::lock_guard hold(table_.lock);
+  add({context_.name_of(block), BufferName::whole}, {&block, block.data(), block.size});
+}
+
+void SharedBuffers::unlist(Block& block) {
+  const std::lock_guard hold(table_.lock);
+  for (Listing* listing = block.listed.load(std::memory_order_relaxed); listing != nullptr; --table_.count) {
+    Listing** link = &bucket(listing->name);
+    while (*link != listing) link = &(*link)->next_in_bucket;
+    *link = listing->next_in_bucket;
+    context_.deallocate(std::exchange(listing, listing->next_of_block), sizeof(Listing));
+  }
+  if (table_.count == 0) table_.buckets.free(context_);
+}
+
+std::size_t SharedBuffers::bytes_sent_before(Parcel& parcel, DomainIndex to) const {
+  if (!may_have_names(parcel)) return 0;
+  const bool has_bits = context_.domain().attempt.topology.domains() <= most_marked_peers;
+  std::size_t bytes = 0;
+  for (const Slice& slice : parcel.buffers()) {
+    if (slice.size < least_named_bytes) continue;
+    const std::uint64_t marks = slice.owner->sent_to.load(std::memory_order_relaxed);
+    if (has_bits ? (marks >> to & 1) != 0 : marks == std::uint64_t{to} + 1) bytes += slice.size;
+  }
+  return bytes;
+}
+
+void SharedBuffers::note_sent(Parcel& parcel, DomainIndex to) const {
+  if (!may_have_names(parcel)) return;
+  const bool has_bits = context_.domain().attempt.topology.domains() <= most_marked_peers;
+  for (const Slice& slice : parcel.buffers()) {
+    if (slice.size < least_named_bytes) continue;
+    std::atomic<std::uint64_t>& marks = slice.owner->sent_to;
+    has_bits ? void(marks.fetch_or(std::uint64_t{1} << to, std::memory_order_relaxed))
+             : marks.store(std::uint64_t{to} + 1, std::memory_order_relaxed);
+  }
+}
+
+}  // namespace troth::runtime

@@ -1,0 +1,86 @@
+// Keeps a buffer that many values or tasks share to one copy in each domain that it is sent to.
+//
+// A head names those of its large buffers that have other holders. The receiver lists each under that name
+// for as long as its block lives, and binds later arrivals to it. The table holds no references: a listed
+// block's count is never raised from 0, and whoever brings it there takes the block off the table.
+//
+// A large buffer that is the whole of its block gets a block of the same name wherever it arrives. So the
+// copies in different parts of a checkpoint are known to be one, and do not multiply from restore to restore.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+
+#include "runtime/promise/bytes.hpp"
+#include "runtime/promise/cell.hpp"
+#include "runtime/promise/shared_vector.hpp"
+#include "runtime/promise/topology.hpp"
+
+namespace troth::runtime {
+
+class ThreadContext;
+
+// A smaller buffer costs less to copy than to look up.
+inline constexpr std::size_t least_named_bytes = std::size_t{4} << 10;
+inline constexpr std::size_t least_lasting_name_bytes = std::size_t{64} << 10;
+
+// It stays the same wherever the buffer is passed on to.
+struct BufferName {
+  static constexpr std::uint64_t whole = UINT64_MAX;
+
+  BlockName block;
+  std::uint64_t offset = 0;
+
+  friend auto operator<=>(const BufferName&, const BufferName&) = default;
+};
+
+struct NamedBuffer {
+  std::uint64_t index = 0;  // in its parcel
+  BufferName name;
+
+  [[nodiscard]] bool gets_own_block(Parcel& parcel) const {
+    return name.offset == BufferName::whole && parcel.buffers()[index].size >= least_lasting_name_bytes;
+  }
+};
+using NamedBuffers = boost::container::small_vector<NamedBuffer, 2>;
+
+// In the domain's mapping.
+struct BufferTable {
+  SpinLock lock;
+  SharedVector<detail::Listing*> buckets;  // none, or a power of two
+  std::size_t count = 0;
+};
+
+class SharedBuffers {
+ public:
+  explicit SharedBuffers(ThreadContext& context);
+
+  // These follow a parcel's head. The thread keeps the names that it read last, until take_names().
+  void write_names(ByteWriter& out, Parcel& parcel);
+  void read_names(ByteReader& in, Parcel& parcel);
+  NamedBuffers take_names(const Parcel& parcel);
+
+  // Binds those of the parcel's buffers that are here already, and returns true if there are any.
+  bool bind_known(Parcel& parcel, const NamedBuffers& names);
+  // Requires: the parcel's bytes have all arrived.
+  void list(Parcel& parcel, const NamedBuffers& names);
+  // Under its own name, if it is large.
+  void list(Block& block);
+  // Requires: the block has no references.
+  void unlist(Block& block);
+
+  // How much of the parcel `to` has been sent before, and so is likely to have.
+  [[nodiscard]] std::size_t bytes_sent_before(Parcel& parcel, DomainIndex to) const;
+  void note_sent(Parcel& parcel, DomainIndex to) const;
+
+ private:
+  // These require the table's lock.
+  detail::Listing*& bucket(const BufferName& name) const;
+  [[nodiscard]] detail::Listing* find(const BufferName& name) const;
+  void grow();
+  void add(const BufferName& name, const Slice& slice);
+
+  ThreadContext& context_;
+  BufferTable& table_;
+};
+
+}  // namespace troth::runtime
