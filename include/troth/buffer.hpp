@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstring>
 #include <span>
 #include <type_traits>
 #include <utility>
@@ -53,7 +54,9 @@ class buffer {
     if (state() == State::fresh) {
       set(State::exposed);
     } else if (state() != State::exposed && !empty()) {
-      throw error("a buffer cannot be written once it has been copied, set or sent");
+      throw error(
+          "a buffer cannot be written once it has been copied, set or sent; troth::writable gives one that "
+          "can");
     }
     return reinterpret_cast<T*>(slice_.data);
   }
@@ -67,6 +70,8 @@ class buffer {
 
  private:
   friend detail::Access;
+  template <class Same>
+  friend buffer<Same> writable(buffer<Same>&& from);
 
   enum class State : std::uint8_t {
     frozen,
@@ -102,5 +107,24 @@ class buffer {
   mutable detail::Block* snapshot_ = nullptr;
   mutable std::atomic<State> state_{State::frozen};
 };
+
+// A buffer with the same contents, whose mutable_data() may be called. It takes over the memory if nobody
+// else holds it, as when a task's by-value parameter is the last reader of a value, and otherwise copies it.
+template <class T>
+[[nodiscard]] buffer<T> writable(buffer<T>&& from) {
+  using State = typename buffer<T>::State;
+  buffer<T> given = std::move(from);
+  if (given.empty() || given.state() == State::fresh || given.state() == State::exposed) return given;
+  // Acquire: the last reads of those who have let go come before our writes.
+  if (given.state() != State::borrowed &&
+      given.slice_.owner->references.load(std::memory_order_acquire) == 1) {
+    given.slice_.owner->renew();
+    given.set(given.state() == State::frozen ? State::fresh : State::exposed);
+    return given;
+  }
+  buffer<T> copy(given.size());
+  std::memcpy(copy.slice_.data, given.data(), given.slice_.size);
+  return copy;
+}
 
 }  // namespace troth

@@ -66,7 +66,7 @@ template <class T>
 template <class T>
   requires std::is_same_v<T, std::remove_cvref_t<T>>
 [[nodiscard]] future<T> ready(T&& value) {
-  return detail::Access::adopt<future<T>>(detail::new_ready(detail::encode_value(value, true)));
+  return detail::Access::adopt<future<T>>(detail::new_ready(detail::encode_given_up(value)));
 }
 
 [[nodiscard]] inline future<void> ready() {

@@ -43,7 +43,7 @@ class promise {
   }
   template <class Same = T>
   void set_value(std::type_identity_t<Same>&& value) {
-    set([&] { return detail::encode_value<T>(value, true); });
+    set([&] { return detail::encode_given_up<T>(value); });
   }
   template <class Future>
     requires(std::is_base_of_v<future<T>, Future> && !std::is_convertible_v<Future, T>)

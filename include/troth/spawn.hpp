@@ -1,6 +1,6 @@
 #pragma once
 
-#include "troth/detail/argument.hpp"
+#include "troth/detail/parameter.hpp"
 #include "troth/promise.hpp"
 #include "troth/task.hpp"
 
@@ -60,7 +60,6 @@ class Spawner {
   template <class... Given>
   static constexpr bool accepts = requires { probe(std::declval<Given>()...); };
 
-  using Arguments = std::tuple<std::remove_cvref_t<Parameters>...>;
   using Result = typename Outcome<Returned>::Type;
 
  public:
@@ -102,20 +101,19 @@ class Spawner {
   static Future start(const hints* wishes, SourceLine where,
                       const Argument<std::remove_cvref_t<Parameters>>&... arguments) {
     Parcel* parcel = build_parcel([&]([[maybe_unused]] auto& sink) { (arguments.write(sink), ...); });
+    (arguments.let_go(), ...);
     return Access::adopt<Future>(detail::spawn(kind, parcel, wishes, where));
   }
 
-  static Returned call(Arguments& arguments) {
-    return std::apply([](auto&... each) { return (+Function)(std::forward<Parameters>(each)...); },
+  static Returned call(auto& arguments) {
+    return std::apply([](auto&... each) { return std::invoke(Function, pass<Parameters>(each)...); },
                       arguments);
   }
 
   static void invoke(Invocation invocation) {
+    using Arguments = std::tuple<Kept<Parameters, is_a<Returned, task>>...>;
     [[maybe_unused]] ArgumentReader reader(invocation);
-    const auto read = [&] {
-      return Arguments{reader.next<std::remove_cvref_t<Parameters>>(std::is_lvalue_reference_v<Parameters> &&
-                                                                    !is_a<Returned, task>)...};
-    };
+    const auto read = [&] { return Arguments{reader.next<Parameters, is_a<Returned, task>>()...}; };
     if constexpr (is_a<Returned, task> && (std::is_reference_v<Parameters> || ...)) {
       auto* kept = DecodedAs<Arguments>::create(read);
       call(kept->value).begin(kept);
@@ -138,6 +136,31 @@ template <auto Function, class Returned, class... Parameters>
 const std::uint32_t Spawner<Function, Returned, Parameters...>::kind =
     register_kind({&invoke, name_of<Function>(), is_a<Returned, task>, is_a<Result, future>});
 
+template <class Returned, class Class, class... Parameters>
+auto as_free_function(Returned (Class::*)(Parameters...) const) -> Returned (*)(const Class&, Parameters...);
+template <class Returned, class Class, class... Parameters>
+auto as_free_function(Returned (Class::*)(Parameters...) const&) -> Returned (*)(const Class&, Parameters...);
+
+// Gives a null pointer to a function that is called as Function is.
+template <auto Function>
+constexpr auto signature_of() {
+  if constexpr (requires { as_free_function(Function); }) {
+    return decltype(as_free_function(Function)){};
+  } else if constexpr (requires { +Function; }) {
+    return decltype(+Function){};
+  } else {
+    static_assert(
+        !std::is_member_pointer_v<decltype(Function)>,
+        "troth: a task gets a copy of its object, so only a const member function can be spawned; write a "
+        "function that takes the object by value and returns it");
+    static_assert(
+        std::is_member_pointer_v<decltype(Function)>,
+        "troth: a task's parameters need fixed types; name them in the lambda in place of auto, or spawn "
+        "a function template with its arguments, as in spawn<f<double>>");
+    return static_cast<void (*)()>(nullptr);
+  }
+}
+
 template <auto Function, class Returned, class... Parameters>
 Spawner<Function, Returned, Parameters...> spawner_for(Returned (*)(Parameters...));
 
@@ -145,6 +168,6 @@ Spawner<Function, Returned, Parameters...> spawner_for(Returned (*)(Parameters..
 
 // spawn<f>(arguments...) or spawn<f>({hints}, arguments...) makes a task of f, and returns its future.
 template <auto Function>
-inline constexpr decltype(detail::spawner_for<Function>(+Function)) spawn{};
+inline constexpr decltype(detail::spawner_for<Function>(detail::signature_of<Function>())) spawn{};
 
 }  // namespace troth

@@ -1,12 +1,14 @@
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 link_libraries(troth::troth)
 
-add_executable(api_cases main.cpp await_cases.cpp blocked_cases.cpp error_cases.cpp hint_cases.cpp random_cases.cpp
-                         reclamation_cases.cpp task_cases.cpp value_cases.cpp)
+add_executable(api_cases main.cpp await_cases.cpp blocked_cases.cpp error_cases.cpp hint_cases.cpp pattern_cases.cpp random_cases.cpp
+                         reclamation_cases.cpp sharing_cases.cpp task_cases.cpp value_cases.cpp)
 set(TROTH_TYPES_SEED 1 CACHE STRING "The seed of the types that api_types sends")
 add_custom_command(OUTPUT type_cases.cpp DEPENDS generate_types.py
   COMMAND ${Python3_EXECUTABLE} ${CMAKE_CURRENT_SOURCE_DIR}/generate_types.py ${TROTH_TYPES_SEED} 32 type_cases.cpp)
-add_executable(api_types main.cpp type_cases.cpp)
+find_package(Eigen3 3.4 REQUIRED NO_MODULE)
+add_executable(api_types main.cpp eigen_cases.cpp type_cases.cpp)
+target_link_libraries(api_types PRIVATE Eigen3::Eigen)
 target_include_directories(api_types PRIVATE .)
 target_compile_options(api_types PRIVATE -O1 -w)
 add_executable(api_result result_program.cpp)

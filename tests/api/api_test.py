@@ -132,7 +132,7 @@ class TwoDomains(JobTest):
     def test_a_value_may_nest_deeper_than_any_stack(self) -> None:
         self.result_of(self.shape, [CASES, "a_value_may_nest_deeper_than_any_stack"])
 
-    def test_generated_types_arrive_whole(self) -> None:
+    def test_generated_types_and_matrices_arrive_whole(self) -> None:
         self.assertEqual(self.result_of(self.shape, [BUILD / "tests/api_types", "all"]), "passed")
 
     def test_a_second_set_on_another_machine_names_the_promise(self) -> None:

@@ -17,6 +17,7 @@ struct Fine { std::vector<int> numbers; };
 struct Hidden { int size; std::vector<double*> rows; };
 struct Derived : Fine { int more; };
 struct Point { double coordinates[3]; };
+struct Counter { int count; void add(int); };
 struct Refers { const Fine& fine; };
 struct Own : std::suspend_always {
   struct promise_type {
@@ -46,6 +47,9 @@ MISUSES = {
     "troth::spawn<take<long>>(troth::ready(1));": "does not fit its parameter",
     "troth::spawn<take<long>>({.priority = 1}, Fine());": "does not fit its parameter",
     "int n = 0; troth::spawn<take<int&>>(n);": "cannot be a T&",
+    "troth::spawn<[](auto n) { return n; }>(1);": "name them in the lambda in place of auto",
+    "troth::spawn<&Counter::add>(Counter(), 1);": "only a const member function",
+    "troth::spawn_split<give<int>>();": "returns a std::tuple or a std::pair",
     "troth::ready(1).get();": "cannot block on a future",
     "troth::promise<int>().set_value(troth::ready(1));": "set_value takes a value",
     "[]() -> troth::future<int> { co_return 1; }();": "must return troth::task<T>",

@@ -52,6 +52,11 @@ class Argument {
     }
   }
 
+  // Call once it has been written.
+  void let_go() const {
+    if (movable_ != nullptr) detail::let_go(*movable_);
+  }
+
  private:
   template <class Sink>
   void write_value(Sink& sink) const {
@@ -69,39 +74,6 @@ class Argument {
   const Futures* inputs_ = nullptr;
   Passing passing_ = Passing::value;
   std::optional<T> converted_;
-};
-
-// Reads back what Argument::write wrote, one parameter after another.
-class ArgumentReader {
- public:
-  explicit ArgumentReader(Invocation call) : reader_(*call.arguments, true), inputs_(call.inputs) {}
-
-  template <class T>
-  T next(bool borrows) {
-    reader_.set_borrowing(borrows);
-    const auto passing = decode<Passing>(reader_);
-    if (passing == Passing::future) return input<T>(borrows);
-    if constexpr (is_a<T, std::vector>) {
-      if (passing == Passing::each_future) {
-        T values;
-        const auto count = decode<std::uint64_t>(reader_);
-        values.reserve(count);
-        for (std::size_t i = 0; i < count; ++i) values.push_back(input<typename T::value_type>(borrows));
-        return values;
-      }
-    }
-    return decode<T>(reader_);
-  }
-
- private:
-  template <class T>
-  T input(bool borrows) {
-    reader_.skip_handle();
-    return decode_value<T>(**inputs_++, borrows);
-  }
-
-  Reader reader_;
-  Parcel* const* inputs_;
 };
 
 }  // namespace troth::detail

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <exception>
+#include <memory>
 #include <string_view>
 
 #include "troth/detail/parcel.hpp"
@@ -72,6 +73,13 @@ void abandon_promise(Cell* cell) noexcept;
 // Memory from malloc that is about to be filled. At this size it comes fresh from the kernel.
 inline constexpr std::size_t large_copy_bytes = std::size_t{4} << 20;
 void expect_large_copy(void* memory, std::size_t bytes) noexcept;
+
+// Whether the running task is the last that can read this input. If so, it may empty the parcel.
+bool take_input(std::size_t index);
+// The input as `decoder` makes it, in a copy of about `bytes` that other tasks share. Null if it is not worth
+// one.
+using Decoder = std::shared_ptr<const void> (*)(Parcel&);
+const void* share_input(std::size_t index, std::size_t bytes, Decoder decoder);
 
 // How the running task ends. The first two take their argument.
 void return_value(Parcel* value);

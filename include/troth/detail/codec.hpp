@@ -215,6 +215,20 @@ Parcel* encode_value(const T& value, bool given_up) {
   });
 }
 
+// A buffer that has been given up must not stay with its giver, or its reader could not take it over.
+template <class T>
+void let_go(T& given_up) {
+  if constexpr (holds<Any<buffer>, T> && std::is_move_constructible_v<T>)
+    static_cast<void>(T(std::move(given_up)));
+}
+
+template <class T>
+Parcel* encode_given_up(T& value) {
+  Parcel* const parcel = encode_value(value, true);
+  let_go(value);
+  return parcel;
+}
+
 // Reads a parcel from its start, and never past its end.
 //
 // A plain task cannot keep or move from what it takes by const reference, and the parcel outlives the call.
@@ -227,10 +241,13 @@ class Reader {
         handles_(from.handles()),
         slices_(from.buffers()),
         consumes_(consumes),
-        borrows_(borrows) {}
+        borrows_(borrows),
+        takes_buffers_(consumes && from.references.load(std::memory_order_acquire) == 1) {}
 
   // Returns how it was.
   bool set_borrowing(bool borrows) { return std::exchange(borrows_, borrows); }
+  // Requires: nobody else will read the parcel.
+  void set_taking_buffers(bool takes) { takes_buffers_ = takes; }
   GrowingStack& stack() { return stack_; }
 
   std::span<const std::byte> take(std::size_t size) {
@@ -262,7 +279,8 @@ class Reader {
   void skip_handle() { next(handles_); }
   template <class Buffer>
   Buffer buffer() {
-    const Slice& slot = next(slices_);
+    Slice& slot = next(slices_);
+    if (takes_buffers_ && !borrows_) return Access::adopt<Buffer>(std::exchange(slot, {}), false);
     if (slot.owner != nullptr && !borrows_) slot.owner->references.fetch_add(1, std::memory_order_relaxed);
     return Access::adopt<Buffer>(slot, borrows_);
   }
@@ -291,6 +309,7 @@ class Reader {
   std::span<Slice> slices_;
   bool consumes_;
   bool borrows_;
+  bool takes_buffers_;
   GrowingStack stack_;
 };
 

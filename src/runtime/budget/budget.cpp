@@ -34,7 +34,8 @@ bool Budget::has_excess_pages() const {
 }
 
 void Budget::limit_resident_heap() {
-  domain_.heap.set_resident_limit(resident_limit() - std::min(domain_.cells.resident_bytes(), limit_));
+  domain_.heap.set_resident_limit(resident_limit() -
+                                  std::min(domain_.cells.resident_bytes() + decoded_bytes(), limit_));
 }
 
 void Budget::reclaim() {

@@ -82,6 +82,11 @@ class Budget {
   void raise_ceiling();
   void restore_ceiling() { ceiling_.store(tight(), std::memory_order_relaxed); }
 
+  // Decoded copies lie outside the heap, which keeps less resident to make up for them; see
+  // task/decoded_cache.hpp.
+  void count_decoded(std::int64_t bytes) { decoded_.fetch_add(bytes, std::memory_order_relaxed); }
+  [[nodiscard]] std::size_t decoded_bytes() const { return decoded_.load(std::memory_order_relaxed); }
+
   // Bytes set or spawned for other domains, that those have not yet found room for.
   void note_shipped(std::size_t bytes) {
     if (bytes >= notable_bytes) shipped_.fetch_add(bytes, std::memory_order_relaxed);
@@ -102,6 +107,7 @@ class Budget {
   std::atomic<bool> backlogged_{false};
   std::atomic<std::size_t> backlog_{0};
   std::atomic<bool> failed_{false};
+  std::atomic<std::size_t> decoded_{0};
   std::atomic<std::size_t> stranded_{0};  // free, but scattered over pages that are in use
   alignas(64) std::atomic<std::size_t> held_count_{0};
   std::atomic<std::uint32_t> blocked_count_{0};

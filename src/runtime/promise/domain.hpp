@@ -17,6 +17,7 @@
 #include "runtime/promise/link.hpp"
 #include "runtime/promise/outlet.hpp"
 #include "runtime/promise/windows.hpp"
+#include "runtime/task/decoded_cache.hpp"
 #include "runtime/task/error_ledger.hpp"
 #include "runtime/task/logical_machines.hpp"
 #include "runtime/task/peer_loads.hpp"
@@ -39,6 +40,7 @@ struct Attempt {
   launch::TraceSink write_trace;
   std::uint32_t host_cores = UINT32_MAX;  // of this domain's host, which may have fewer than it has workers
   std::shared_ptr<Disk> disk;             // for checkpoints
+  std::shared_ptr<DecodedCaches> decoded = std::make_shared<DecodedCaches>();  // each process's own
 
   [[nodiscard]] Space space_of(DomainIndex domain) const { return number << 16 | domain; }
 };

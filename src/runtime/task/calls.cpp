@@ -183,6 +183,12 @@ void rethrow(Parcel& failure) {
   throw runtime::PassedError(failure);
 }
 
+bool take_input(std::size_t index) { return worker().take_input(index); }
+
+const void* share_input(std::size_t index, std::size_t bytes, Decoder decoder) {
+  return worker().share_input(index, bytes, decoder);
+}
+
 [[gnu::flatten]] void return_value(Parcel* value) { worker().return_value(*value); }
 [[gnu::flatten]] void return_future(Cell* cell) { worker().return_future(cell); }
 void return_exception(const std::exception_ptr& thrown) { worker().return_exception(thrown); }

@@ -175,6 +175,7 @@ void Worker::prefetch_further(Task& task) {
   recorder_.stop();
 
   meter_.end();
+  recent_copies_.after_task(meter_.usual_nanoseconds() < long_task_nanoseconds);
   reservation_.end(kind);
 }
 
@@ -336,22 +337,43 @@ void Worker::forward(Task& task, Cell& source) {
   if (!tail_call && !pass_value_on(task, source)) forward_later(task, source);
 }
 
+// Whether the running segment is the value's last reader, and no checkpoint can hold the value: none holds
+// one that is set and dies within an epoch.
+bool Worker::may_move_from(const Cell& cell) const {
+  // The epoch is read after the count, since a task of a newer epoch that has dropped its handle is in the
+  // checkpoint, and needs the value.
+  return !cell.away && cell.references.load(std::memory_order_acquire) == 1 &&
+         domain().cut.epoch.load(std::memory_order_acquire) == epoch_ &&
+         cell.value_epoch.load(std::memory_order_relaxed) == epoch_;
+}
+
+// A coroutine's inputs are in its history, and other promises may have been set to the same parcel.
+bool Worker::take_input(std::size_t index) {
+  Cell& cell = *task_->waiters()[index].cell;
+  if (task_->coroutine != nullptr || !may_move_from(cell) ||
+      cell.value->references.load(std::memory_order_acquire) != 1)
+    return false;
+  cell.value_epoch.store(0, std::memory_order_relaxed);
+  return true;
+}
+
+const void* Worker::share_input(std::size_t index, std::size_t bytes, detail::Decoder decoder) {
+  return recent_copies_.find(task_->waiters()[index].cell->address, *task_->inputs()[index], bytes, decoder);
+}
+
 // Returns false, and does not take `source`, if it has no value yet.
 bool Worker::pass_value_on(Task& task, Cell& source) {
   Parcel* const value = pin(source);
   if (value == nullptr) return false;
-  const bool is_last_reader = !source.away && source.references.load(std::memory_order_acquire) == 1;
-  // A value of a newer epoch must not become the effect of an older segment. This comes after the count,
-  // since a task of a newer epoch that has dropped its handle is in the checkpoint, and needs the value.
-  const bool usable = domain().cut.epoch.load(std::memory_order_acquire) == epoch_;
-  // No checkpoint holds a value that is set and dies within one epoch, so the last reader may move it.
-  if (usable && is_last_reader && source.value_epoch.load(std::memory_order_relaxed) == epoch_) {
+  if (may_move_from(source)) {
     source.value_epoch.store(0, std::memory_order_relaxed);
     source.value = nullptr;
     recycle(source);
     set(*task.result, *value, epoch_, task.spec.priority);
     return true;
   }
+  // A value of a newer epoch must not become the effect of an older segment.
+  const bool usable = domain().cut.epoch.load(std::memory_order_acquire) == epoch_;
   if (usable) set(*task.result, *retain(*value), epoch_, task.spec.priority);
   unpin(source, *value);
   if (usable) release(source);

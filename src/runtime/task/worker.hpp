@@ -46,7 +46,10 @@ class Worker : public Dataflow {
     if (Task* const task = take_successor()) enqueue(*task);
   }
   // Call before resting.
-  void flush_trace() { meter_.flush(); }
+  void flush_trace() {
+    meter_.flush();
+    recent_copies_.forget();
+  }
   // Makes the task of a saved coroutine, and rebuilds its frame from its history. It takes `result`, and is
   // then ready for resume_replayed(). Throws if the history cannot be read. Requires: a Scope for this
   // worker.
@@ -64,6 +67,8 @@ class Worker : public Dataflow {
   void return_value(Parcel& value);
   void return_future(Cell* cell);
   [[gnu::noinline]] void return_exception(const std::exception_ptr& thrown);
+  bool take_input(std::size_t index);
+  const void* share_input(std::size_t index, std::size_t bytes, detail::Decoder decoder);
   void drop(detail::Decoded& object);
   void begin_coroutine(detail::Frame& root) {
     task_->coroutine->frame = &root;
@@ -99,6 +104,7 @@ class Worker : public Dataflow {
     return thread().kept.take(thread().kept.added(), room);
   }
   void submit_kept();
+  [[nodiscard]] bool may_move_from(const Cell& cell) const;
   bool pass_value_on(Task& task, Cell& source);
   [[gnu::noinline]] void fail_abandoned();
   [[gnu::noinline]] void forward_later(Task& task, Cell& source);
@@ -117,6 +123,7 @@ class Worker : public Dataflow {
   Meter meter_;
   Reservation reservation_;
   Placer placer_{domain()};
+  RecentCopies recent_copies_{domain()};
 
   // The running segment.
   Task* task_ = nullptr;

@@ -1,0 +1,129 @@
+// Readers that share one decoded copy, and last readers that update a buffer in place.
+#include <algorithm>
+#include <set>
+
+#include "cases.hpp"
+
+namespace {
+
+using Table = std::map<long, std::string>;
+
+Table table_of(long first) {
+  Table table;
+  for (long key = 0; key < 200; ++key) table[key] = std::to_string(first + key);
+  return table;
+}
+
+// Counts how often this process has decoded one.
+struct Counted {
+  static inline std::atomic<long> loads = 0;
+  Table table;
+};
+
+}  // namespace
+
+template <>
+struct troth::value_traits<Counted> {
+  static constexpr bool shareable = true;
+  static const Table& save(const Counted& counted) { return counted.table; }
+  static Counted load(Table table) {
+    ++Counted::loads;
+    return {std::move(table)};
+  }
+};
+
+namespace {
+
+long look_up(const Counted& counted, long key) { return std::stol(counted.table.at(key)); }
+long loads_here() { return Counted::loads; }
+
+CASE(readers_by_const_reference_share_a_copy) {
+  const long before = co_await spawn<loads_here>(on(1));
+  const future<Counted> value = ready(Counted{table_of(0)});
+  std::vector<future<long>> found;
+  for (long i = 0; i < 1000; ++i) found.push_back(spawn<look_up>(on(1), value, i % 200));
+  expect_equal(co_await spawn<sum>(found), 5 * 199 * 100);
+  expect(co_await spawn<loads_here>(on(1)) - before < 50);
+}
+
+struct Indexed {
+  Table table;
+  buffer<long> numbers;
+  future<long> more;
+};
+
+future<long> read_all(const Indexed& value) {
+  return spawn<add>(std::stol(value.table.at(0)) + value.numbers[0], value.more);
+}
+
+CASE(a_shared_copy_is_never_that_of_an_earlier_value) {
+  for (long round = 0; round < 60; ++round) {
+    const future<Indexed> value = ready(Indexed{table_of(round), counting(9, round), ready(round)});
+    std::vector<future<long>> reads(8);
+    for (auto& read : reads) read = spawn<read_all>(on(round), value);
+    expect_equal(co_await spawn<sum>(reads), round * 3 * 8);
+  }
+}
+
+struct Memo {
+  Table table;
+  mutable long reads = 0;
+};
+
+long count_read(const Memo& memo) { return ++memo.reads; }
+
+CASE(a_value_with_a_mutable_member_is_not_shared) {
+  const future<Memo> value = ready(Memo{table_of(0)});
+  std::vector<future<long>> reads(100);
+  for (auto& read : reads) read = spawn<count_read>(on(1), value);
+  expect_equal(co_await spawn<sum>(reads), 100);
+}
+
+struct Tile {
+  buffer<long> elements;
+  std::uintptr_t address = 0;
+  long copies = 0;
+};
+
+Tile new_tile() {
+  Tile tile{counting(1000, 0)};
+  tile.address = reinterpret_cast<std::uintptr_t>(tile.elements.data());
+  return tile;
+}
+
+Tile increment(Tile tile) {
+  tile.elements = troth::writable(std::move(tile.elements));
+  for (long& element : std::span(tile.elements.mutable_data(), tile.elements.size())) ++element;
+  const auto address = reinterpret_cast<std::uintptr_t>(tile.elements.data());
+  tile.copies += std::exchange(tile.address, address) != address ? 1 : 0;
+  return tile;
+}
+
+// A checkpoint, or a step that starts before the last has quite ended, costs a copy.
+CASE(the_last_reader_of_a_buffer_updates_it_in_place) {
+  future<Tile> tile = spawn<new_tile>(on(1));
+  for (long step = 0; step < 200; ++step) tile = spawn<increment>(on(1), std::move(tile));
+  const Tile& last = co_await tile;
+  expect(counts_from(last.elements, 200));
+  // Handles that the spawner has only just dropped keep a value shared on another machine.
+  if (troth::machines() == 1) expect(last.copies < 100, std::to_string(last.copies));
+}
+
+future<Tile> forward_tile(future<Tile> tile) { return tile; }
+Tile copy_of(const Tile& tile) { return tile; }
+
+CASE(an_update_is_never_seen_by_another_holder) {
+  for (long i = 0; i < 30; ++i) {
+    const future<Tile> held = spawn<new_tile>(on(i));
+    const Tile own = new_tile();
+    const std::vector updates{spawn<increment>(on(i), held),
+                              spawn<increment>(on(i), spawn<forward_tile>(on(i), held)),
+                              spawn<increment>(on(i), spawn<copy_of>(on(i), held)),
+                              spawn<increment>(on(i), own), spawn<increment>(on(i), own)};
+    for (const future<Tile>& update : updates) expect(counts_from((co_await update).elements, 1));
+    expect(counts_from((co_await held).elements, 0) && counts_from(own.elements, 0));
+    expect(counts_from((co_await spawn<copy_of>(on(i), held)).elements, 0));
+  }
+}
+
+}  // namespace
