@@ -172,7 +172,19 @@ struct AnyAsBytes {
 // Whether every byte of the type belongs to its value.
 template <class T>
 consteval bool is_dense() {
-  if constexpr (is_flat<T>()) return !holds<AnyAsBytes, T>;
+  if constexpr (Struct<T>) {
+    // A buffer's element may have C arrays, which is_flat would refuse.
+    if constexpr (obstacle_in<T>() == Obstacle::none) {
+      return []<class... Members>(TypeList<Members...>) {
+        return (is_dense<Members>() && ...) && (sizeof(Members) + ... + 0) == sizeof(T) &&
+               !DescriptionOf<T>::has_bit_field;
+      }(typename DescriptionOf<T>::Types{});
+    }
+  } else if constexpr (is_array<T>) {
+    return std::tuple_size_v<T> > 0 && is_dense<typename T::value_type>();
+  } else if constexpr (Scalar<T>) {
+    return is_flat<T>();
+  }
   return false;
 }
 
