@@ -71,6 +71,10 @@ void Monitor::check_value(Cell& cell, Shadow& shadow) {
     return;
   }
   check_handles(*cell.value);
+  if (!cell.away && cell.value_epoch.load() == 0) {
+    return expect(cell.references.load() <= 1 && cell.link == nullptr && cell.value->references.load() <= 1,
+                  "G1: a value that another could read was taken to be updated in place");
+  }
   const std::uint64_t seen = fingerprint(*cell.value);
   if (shadow.fingerprint == 0) {
     shadow.fingerprint = fingerprints_.emplace(cell.address, seen).first->second;

@@ -121,7 +121,7 @@ struct alignas(64) Cell {
   runtime::Address address;
   std::atomic<std::uint32_t> references;
   std::uint32_t generation;                 // of this slot
-  std::atomic<runtime::Epoch> value_epoch;  // when a home was set; otherwise 0
+  std::atomic<runtime::Epoch> value_epoch;  // when a home was set; 0 if its last reader has taken it
   std::atomic<runtime::Epoch> task_epoch;   // when `producer` last changed; 0 if there is none to save
   runtime::Task* producer;
   std::atomic<std::uint32_t> value_bytes;
