@@ -115,9 +115,7 @@ template <class T>
   using State = typename buffer<T>::State;
   buffer<T> given = std::move(from);
   if (given.empty() || given.state() == State::fresh || given.state() == State::exposed) return given;
-  // Acquire: the last reads of those who have let go come before our writes.
-  if (given.state() != State::borrowed &&
-      given.slice_.owner->references.load(std::memory_order_acquire) == 1) {
+  if (given.state() != State::borrowed && given.slice_.owner->is_exclusive()) {
     given.slice_.owner->renew();
     given.set(given.state() == State::frozen ? State::fresh : State::exposed);
     return given;
