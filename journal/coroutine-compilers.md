@@ -50,10 +50,12 @@ Clang before 16 is refused too. It passes the survey, but has a published use af
 CI still runs the generator under GCC 16 with the refusal lifted. The forms with no sequencing must agree, which keeps the runtime right under GCC's order of steps.
 The full set must still fail, so that we learn when a GCC is mended.
 
-## Still open: thread-local variables under Clang 16
+## Thread-local variables under Clang 16
 
 The generator runs on one thread, so it cannot see this. Clang 16 hoists the address of a `thread_local` variable out of a loop that awaits, and a coroutine that has
-moved then uses another worker's variable. `tests/await/moving.cpp` shows it at -O2 once its `#if` is removed. Clang 23 passes. Turning off LICM's promotion did not help.
-The cure for every compiler is to resume a coroutine only on the worker that began it, at the price of waiting behind that worker's tasks.
+moved then uses another worker's variable. `tests/await/moving.cpp` showed it at -O2. Clang 23 passes. Turning off LICM's promotion did not help.
+
+Keeping every coroutine on the worker that began it would cure that, but each would then wait behind one worker's tasks. A hoisted address has to be saved in the frame,
+so the runtime looks for one at each suspension, and binds only the coroutines that have one.
 
 We suspected the same of `errno`, whose address glibc declares constant, and built a header that hid it. Five forms, with `std::stoi` among them, were right without it, so it was dropped.

@@ -97,12 +97,13 @@ class [[nodiscard("a coroutine runs only when it is spawned or awaited")]] task 
     }
 
     // NOLINTNEXTLINE(misc-new-delete-overloads,cert-dcl54-cpp): the sized delete below is its pair
-    static void* operator new(std::size_t bytes) { return detail::allocate(bytes); }
-    static void operator delete(void* frame, std::size_t bytes) { detail::deallocate(frame, bytes); }
+    static void* operator new(std::size_t size) { return detail::allocate_frame(size); }
+    static void operator delete(void* frame, std::size_t size) { detail::deallocate(frame, size); }
 
     task get_return_object() {
       const auto frame = std::coroutine_handle<promise_type>::from_promise(*this);
       handle = frame;
+      bytes = detail::frame_bytes(frame.address());
       return task(frame);
     }
     std::suspend_always initial_suspend() noexcept { return {}; }

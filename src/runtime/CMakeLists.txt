@@ -10,7 +10,7 @@ if(TROTH_BACKTRACES)
 endif()
 # A task's path through these is compiled as one piece, so that it can be inlined.
 set(task_path promise/dataflow promise/image promise/names promise/thread_context task/calls task/effects
-              task/run_queue task/scheduler task/worker)
+              task/frames task/run_queue task/scheduler task/worker)
 list(TRANSFORM task_path APPEND .cpp)
 set_source_files_properties(${task_path} PROPERTIES UNITY_GROUP task_path)
 if(NOT DEFINED CMAKE_UNITY_BUILD)

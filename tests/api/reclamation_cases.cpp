@@ -1,6 +1,7 @@
 // A value lives exactly as long as its handles. These check that it is still there, and the driver checks
 // that the job leaked nothing.
 #include <set>
+#include <thread>
 
 #include "cases.hpp"
 
@@ -44,6 +45,20 @@ CASE(futures_nested_three_deep_are_unpacked_twice) {
     expect(co_await spawn<counts_from>(on(first + 3), std::move(inner), 5L));
     co_await churn();
   }
+}
+
+bool copies_on_a_thread(future<long> value) {
+  const Block filled = counting(1000, 3);
+  bool intact = false;
+  std::thread([&] {
+    const future<long> taken = std::move(value);
+    intact = counts_from(Block(filled), 3);
+  }).join();
+  return intact;
+}
+
+CASE(a_tasks_own_thread_may_copy_and_drop_handles) {
+  for (long i = 0; i < 8; ++i) expect(co_await spawn<copies_on_a_thread>(on(i), spawn<add>(on(i / 2), i, i)));
 }
 
 CASE(an_inner_future_outlives_its_container) {

@@ -19,9 +19,7 @@ troth::task<int> move_about() {
     const int* const used = &errno;  // first in the loop, from where a compiler would hoist it
     const auto [its_errno, its_own] = addresses_now();
     if (used != its_errno) throw std::logic_error("errno was another thread's");
-#if __clang_major__ > 16  // see journal/coroutine-compilers.md
     if (&own != its_own) throw std::logic_error("a thread-local variable was another thread's");
-#endif
     moves += std::exchange(last, its_own) != its_own ? 1 : 0;
     co_await troth::spawn<nap>();
     if (&errno != addresses_now().first) throw std::logic_error("errno was kept across an await");

@@ -16,31 +16,15 @@ struct Reading {
   void (*take)(Reading&, Parcel&) noexcept;
 };
 
+// The runtime runs it: see runtime/task/frames.hpp.
 struct Frame {
   std::coroutine_handle<> handle;
+  std::size_t bytes = 0;  // at the handle's address; 0 if the compiler put it inside its caller's
   Frame* root = this;
   Frame* caller = nullptr;
   // These two are used in the root alone.
   Frame* innermost = this;
   Reading* reading = nullptr;
-
-  // Runs the task until it awaits a future, or else ends it and returns true. `awaited` is the value of the
-  // last await, if any. Helpers are entered and left by this loop, so neither their number nor their depth
-  // uses stack.
-  bool step(Parcel* awaited) {
-    if (Reading* const waiting = std::exchange(reading, nullptr)) waiting->take(*waiting, *awaited);
-    while (reading == nullptr) {
-      const Frame& running = *innermost;
-      running.handle.resume();
-      if (!running.handle.done()) continue;
-      if (&running == this) {
-        handle.destroy();
-        return true;
-      }
-      innermost = running.caller;
-    }
-    return false;
-  }
 };
 
 // What an await gives: a value, or an exception.

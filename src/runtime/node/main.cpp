@@ -17,6 +17,7 @@
 #include "runtime/node/output_files.hpp"
 #include "runtime/node/process_host.hpp"
 #include "runtime/node/process_limits.hpp"
+#include "runtime/task/process_domain.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -129,6 +130,7 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt) {
                                 shape.nodes > 1);
   Domain& domain =
       Domain::create(mapping.bytes(), attempt, launch.domain, launch.memory_bytes, clock, wakeups);
+  const ProcessDomain process_domain(domain);
   report_crashes(launch.control_fd);
   // A forked node would lack the threads that main() has started, so then this process is every node.
   const bool forks = !has_other_threads();

@@ -7,6 +7,7 @@
 
 #include "runtime/promise/names.hpp"
 #include "runtime/task/input_file.hpp"
+#include "runtime/task/process_domain.hpp"
 #include "runtime/task/worker.hpp"
 
 namespace troth {
@@ -22,10 +23,24 @@ Worker& worker() {
   return *current;
 }
 
-// A handle that dies on another thread, or after the job, stays counted until the job's memory goes.
+// For a thread of the program's own. After the job there is no memory left to act on.
+template <class Action>
+[[gnu::noinline]] void on_own_thread(const Action& action) {
+  if (runtime::Domain* const domain = runtime::ProcessDomain::get()) {
+    runtime::ThreadContext context(*domain);
+    action(context);
+  }
+}
+
+template <class Action>
+void on_any_thread(const Action& action) {
+  Worker* const current = Worker::current();
+  current != nullptr ? action(*current) : on_own_thread(action);
+}
+
 template <class Counted>
-void release_if_possible(Counted* counted) {
-  if (Worker* const current = Worker::current()) current->release(*counted);
+void release_anywhere(Counted* counted) {
+  on_any_thread([counted](runtime::ThreadContext& context) { context.release(*counted); });
 }
 
 [[gnu::noinline]] void check_size(std::size_t bytes) {
@@ -100,7 +115,7 @@ namespace detail {
 [[gnu::flatten]] void* allocate(std::size_t bytes) { return worker().allocate(bytes); }
 
 [[gnu::flatten]] void deallocate(void* memory, std::size_t bytes) noexcept {
-  if (Worker* const current = Worker::current()) current->deallocate(memory, bytes);
+  on_any_thread([=](runtime::ThreadContext& context) { context.deallocate(memory, bytes); });
 }
 
 Block* new_block(std::size_t bytes) {
@@ -121,7 +136,9 @@ Slice share_snapshot(const Slice& original, Block*& latest) {
   if (snapshot != nullptr && std::memcmp(snapshot->data(), original.data, original.size) != 0)
     release(std::exchange(snapshot, nullptr));
   if (snapshot == nullptr) {
-    snapshot = new_block(original.size);
+    if (Worker::current() == nullptr)
+      on_own_thread([&](runtime::ThreadContext& context) { snapshot = context.new_block(original.size); });
+    if (snapshot == nullptr) snapshot = new_block(original.size);
     std::memcpy(snapshot->data(), original.data, original.size);
   }
   if (Block* const other = slot.exchange(Worker::retain(*snapshot))) release(other);
@@ -137,9 +154,9 @@ Slice share_snapshot(const Slice& original, Block*& latest) {
 }
 
 void retain(Cell* cell) noexcept { Worker::retain(*cell); }
-[[gnu::flatten]] void release(Cell* cell) noexcept { release_if_possible(cell); }
-[[gnu::flatten]] void release(Block* block) noexcept { release_if_possible(block); }
-void release(Parcel* parcel) noexcept { release_if_possible(parcel); }
+[[gnu::flatten]] void release(Cell* cell) noexcept { release_anywhere(cell); }
+[[gnu::flatten]] void release(Block* block) noexcept { release_anywhere(block); }
+void release(Parcel* parcel) noexcept { release_anywhere(parcel); }
 
 void drop(Decoded* object) noexcept {
   Worker* const current = Worker::current();
@@ -192,6 +209,8 @@ const void* share_input(std::size_t index, std::size_t bytes, Decoder decoder) {
 [[gnu::flatten]] void return_value(Parcel* value) { worker().return_value(*value); }
 [[gnu::flatten]] void return_future(Cell* cell) { worker().return_future(cell); }
 void return_exception(const std::exception_ptr& thrown) { worker().return_exception(thrown); }
+[[gnu::flatten]] void* allocate_frame(std::size_t bytes) { return worker().allocate_frame(bytes); }
+std::size_t frame_bytes(const void* frame) { return worker().frame_bytes(frame); }
 void begin_coroutine(Frame& root) { worker().begin_coroutine(root); }
 
 void suspend_on(Cell* cell) {

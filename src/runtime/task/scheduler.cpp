@@ -11,7 +11,8 @@ constexpr std::uint32_t survey_stride = 7919;  // a prime, so that every queue h
 
 std::size_t Scheduler::ready_tasks() const {
   std::size_t count = 0;
-  for (const WorkerState& thread : worker_threads()) count += thread.queue.size() + thread.tied.size();
+  for (const WorkerState& thread : worker_threads())
+    count += thread.queue.size() + thread.tied.size() + thread.bound.size();
   return count;
 }
 
@@ -53,12 +54,21 @@ RunQueue& Scheduler::best_tied(std::uint32_t thread, std::uint32_t node) {
 bool Scheduler::is_starved(std::uint32_t thread) const {
   const auto blocked = [](const WorkerState& other) { return other.state.load() == WorkerState::blocked; };
   const std::uint32_t node = node_of(thread);
+  if (bound_top(thread) != no_priority) return true;
   if (!std::ranges::all_of(threads_of(node), blocked)) return false;
   return has_tied_task(node) || (top() != no_priority && std::ranges::all_of(worker_threads(), blocked));
 }
 
+void Scheduler::push_bound(ThreadContext& context, Task& task) {
+  const std::uint32_t thread = task.only_worker();
+  if (!uses_bound_.load()) uses_bound_.store(true);
+  threads_[thread].bound.push(context, task);
+  wake_among(thread, 1, 1);
+}
+
 void Scheduler::push(ThreadContext& context, std::uint32_t from, std::uint32_t turn, Task& task) {
   if (task.spec.priority != 0 && !uses_priorities()) uses_priorities_.store(true, std::memory_order_relaxed);
+  if (task.only_worker() != any_worker) return push_bound(context, task);
   const std::uint32_t node = is_one_node() ? any_node : task.node;
   if (node != any_node && task.tied_to_node()) {
     // By name, so that a coroutine returns to the core that has its frame in cache.
@@ -81,6 +91,8 @@ bool Scheduler::comes_first(std::uint32_t thread, std::uint32_t node, const Task
   const std::int64_t priority = task.spec.priority;
   if (priority != 0 && !uses_priorities()) return false;
   if (priority > threads_[thread].queue.top()) return false;
+  if (task.only_worker() != any_worker && task.only_worker() != thread) return false;
+  if (priority > bound_top(thread)) return false;
   if (is_one_node()) return true;
   if (task.node != any_node && task.node != node) return false;
   const std::int64_t tied_top = best_tied(thread, node).top();
@@ -92,13 +104,16 @@ Task* Scheduler::take_near(std::uint32_t thread, std::uint32_t node) {
   const std::int64_t own_top = own.top();
   RunQueue& tied = best_tied(thread, node);
   const std::int64_t tied_top = tied.top();
+  if (const std::int64_t top = bound_top(thread); top != no_priority && top <= std::min(own_top, tied_top))
+    return threads_[thread].bound.pop();
   if (tied_top != no_priority && tied_top <= own_top) return tied.pop();
   return own_top != no_priority ? own.pop() : nullptr;
 }
 
 Task* Scheduler::take_best(ThreadContext& context, std::uint32_t thread, std::uint32_t turn) {
   const std::uint32_t node = node_of(thread);
-  std::int64_t best = std::min(threads_[thread].queue.top(), best_tied(thread, node).top());
+  std::int64_t best =
+      std::min({threads_[thread].queue.top(), best_tied(thread, node).top(), bound_top(thread)});
   RunQueue* victim = nullptr;
   const bool any_will_do = !uses_priorities();
   const std::uint32_t most = best != no_priority ? surveyed_queues : workers_;
@@ -144,7 +159,8 @@ bool Scheduler::fall_asleep(std::uint32_t thread) {
   rests_.fetch_add(1);
   threads_[thread].state.store(WorkerState::asleep);
   searching_.fetch_sub(1);
-  if (top() == no_priority && !has_tied_task(node_of(thread))) return true;
+  if (top() == no_priority && !has_tied_task(node_of(thread)) && bound_top(thread) == no_priority)
+    return true;
   claim_sleeper(thread);
   return false;
 }

@@ -33,7 +33,8 @@ struct WorkerState {
   enum State : std::uint32_t { running, searching, asleep, blocked };  // blocked: its task waits for memory
 
   RunQueue queue;
-  RunQueue tied;  // for tasks that may not leave the node
+  RunQueue tied;   // for tasks that may not leave the node
+  RunQueue bound;  // for those that only this worker may run
   alignas(64) std::atomic<std::uint32_t> state{running};
   alignas(64) KeptSpawns kept;
   std::atomic<Epoch> epoch{1};             // nothing that it runs from now on is older
@@ -105,6 +106,10 @@ class Scheduler {
     return threads_.subspan(std::size_t{node} * per_node_, per_node_);
   }
   [[nodiscard]] bool has_tied_task(std::uint32_t node) const;
+  [[nodiscard]] std::int64_t bound_top(std::uint32_t thread) const {
+    return uses_bound_.load() ? threads_[thread].bound.top() : no_priority;
+  }
+  [[gnu::noinline]] void push_bound(ThreadContext& context, Task& task);
   // Where the thread should take a tied task from.
   RunQueue& best_tied(std::uint32_t thread, std::uint32_t node);
   bool claim_sleeper(std::uint32_t thread);
@@ -116,6 +121,7 @@ class Scheduler {
   std::uint32_t workers_;
   std::uint32_t per_node_;
   std::atomic<bool> uses_priorities_{false};
+  std::atomic<bool> uses_bound_{false};
   alignas(64) std::atomic<std::uint32_t> asleep_{0};
   std::atomic<std::uint32_t> rests_{0};  // how often a worker has fallen asleep or blocked
   alignas(64) std::atomic<std::uint32_t> searching_{0};

@@ -12,6 +12,7 @@
 namespace troth::runtime {
 
 inline constexpr std::uint32_t any_node = UINT32_MAX;
+inline constexpr std::uint32_t any_worker = UINT32_MAX;
 
 // What a task is, apart from its arguments. It has no padding, and is sent and saved as it is.
 struct TaskSpec {
@@ -40,6 +41,7 @@ struct Coroutine {
   Waiter waiter;         // for what it awaits
   Parcel* awaited = nullptr;
   std::uint32_t children = 0;
+  std::uint32_t worker = any_worker;  // the only one that may resume it; see task/frames.hpp
   std::uint64_t path_nanoseconds = 0;
   std::uint64_t spawned_nanoseconds = 0;  // the work expected of its children's families
   History history;
@@ -85,6 +87,9 @@ struct alignas(64) Task {
   void hold(Origin& promise) const {
     promise.holder = this;
     promise.holder_name = spec.name;
+  }
+  [[nodiscard]] std::uint32_t only_worker() const {
+    return coroutine != nullptr ? coroutine->worker : any_worker;
   }
   [[nodiscard]] bool tied_to_node() const {
     return coroutine != nullptr || (spec.flags & TaskSpec::pinned) != 0;

@@ -3,6 +3,7 @@
 
 #include "runtime/job/cut.hpp"
 #include "runtime/promise/names.hpp"
+#include "runtime/task/frames.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -238,10 +239,12 @@ void Worker::drop_arguments(Task& task) {
 // Runs one segment. If the coroutine is not done after it, `waiter` has what it awaits.
 void Worker::step_coroutine(Coroutine& coroutine) {
   coroutine.float_mode.apply();
-  if (coroutine.frame->step(coroutine.awaited)) {
+  const Step step = step_frames(*coroutine.frame, coroutine.awaited);
+  if (step.ended) {
     coroutine.frame = nullptr;
     return;
   }
+  if (step.holds_thread_local) coroutine.worker = thread_number();
   coroutine.float_mode = FloatMode::of_thread();
   if (recorder_.active()) recorder_.effect(coroutine.waiter.cell->address);
   coroutine.children = children_;
@@ -419,6 +422,8 @@ std::pair<Task*, Replayed> Worker::replay(const TaskSpec& spec, Cell& result, Co
 void Worker::resume_replayed(Task& task) {
   thread().unfinished.add(1);
   task.node = node_;
+  // It refers to the variables of the thread that replayed it, as others may, so one worker runs them all.
+  if (task.coroutine->worker != any_worker) task.coroutine->worker = 0;
   task.result->producer = &task;
   task.result->task_epoch.store(epoch_, std::memory_order_release);
   wait(task, {&task.coroutine->waiter, 1});

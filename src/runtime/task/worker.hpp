@@ -70,6 +70,13 @@ class Worker : public Dataflow {
   bool take_input(std::size_t index);
   const void* share_input(std::size_t index, std::size_t bytes, detail::Decoder decoder);
   void drop(detail::Decoded& object);
+  void* allocate_frame(std::size_t bytes) {
+    newest_frame_ = {static_cast<std::byte*>(allocate(bytes)), bytes};
+    return newest_frame_.data();
+  }
+  [[nodiscard]] std::size_t frame_bytes(const void* frame) const {
+    return frame == newest_frame_.data() ? newest_frame_.size() : 0;
+  }
   void begin_coroutine(detail::Frame& root) {
     task_->coroutine->frame = &root;
     task_->coroutine->float_mode = float_mode_;
@@ -134,6 +141,7 @@ class Worker : public Dataflow {
   std::vector<Cell*> abandoned_;
   detail::Decoded* dropped_ = nullptr;
   bool dropping_ = false;
+  std::span<std::byte> newest_frame_;
   Recorder recorder_;
 };
 
