@@ -37,17 +37,17 @@ struct Measures {
 
 // The workers were in tasks, which does not yet mean that the time was well spent.
 std::string advice_for_busy(const Measures& job) {
-  if (job.system > job.work / 4) {
-    return fmt::format(
-        "More machines would not cure this: the kernel took {:.0f}% of the workers' time. Look for threads "
-        "that tasks start, as a threaded BLAS does, and for large copies into fresh memory.",
-        100 * job.system);
-  }
   if (job.cpu > 1.3) {
     return fmt::format(
         "More machines would not cure this: {:.1f} cores were busy for each worker, so tasks run threads of "
         "their own. Try one thread for each library, and a worker for each core.",
         job.cpu);
+  }
+  if (job.system > job.work / 4) {
+    return fmt::format(
+        "More machines would not cure this: the kernel took {:.0f}% of the workers' time. Look for threads "
+        "that tasks start, as a threaded BLAS does, and for large copies into fresh memory.",
+        100 * job.system);
   }
   if (job.cpu > 0 && job.cpu < 0.6 * job.work) {
     return fmt::format(
