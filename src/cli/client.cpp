@@ -67,6 +67,14 @@ std::vector<fs::path> keeper_folders(const fs::path& dir) {
   return folders;
 }
 
+void refuse_if_elsewhere(const fs::path& dir) {
+  for (const fs::path& folder : keeper_folders(dir)) {
+    if (!keeper::is_locked_elsewhere(folder)) continue;
+    throw NoAnswer(fmt::format(
+        "the cluster of {} runs on another host; use it there, or stop it with troth down", dir.string()));
+  }
+}
+
 Client::Client(fs::path dir, Names addresses)
     : dir_(std::move(dir)), tls_(credentials_of(dir_)), addresses_(std::move(addresses)) {
   tls_.set_cluster(cluster_of(dir_));
@@ -139,7 +147,8 @@ Json Client::try_call(const std::string& type, const Json& request, Duration pat
     if (!round.any_listening && round.any_stranger) throw std::runtime_error(round.failure);
     const bool may_be_starting = !has_answered_ && now() < may_start_until_;
     if (!round.any_listening && !may_be_starting && (!has_answered_ || now() > deadline)) {
-      throw NoAnswer(fmt::format("the cluster of {} is not running", dir_.string()));
+      refuse_if_elsewhere(dir_);
+      throw NotRunning(fmt::format("the cluster of {} is not running", dir_.string()));
     }
     if (now() > deadline && !round.again.is_null()) return round.again;
     if (now() > deadline && timeout > 1500ms && !may_be_starting)

@@ -37,8 +37,16 @@ struct NoAnswer : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// Every keeper that was tried refused the connection.
+struct NotRunning : NoAnswer {
+  using NoAnswer::NoAnswer;
+};
+
 // `dir` itself if a keeper has it, and the folders of its stand-in machines.
 [[nodiscard]] std::vector<fs::path> keeper_folders(const fs::path& dir);
+
+// Throws NoAnswer if one of those folders is in use by a keeper of another host.
+void refuse_if_elsewhere(const fs::path& dir);
 
 // Calls `visit` for each machine that is not down, on many threads. Returns what went wrong, by machine.
 using Visit = std::function<void(const std::string& name, keeper::Connection&)>;

@@ -1,5 +1,6 @@
 // up, down, status, ready, keeper, credentials and forget.
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <csignal>
 
@@ -33,23 +34,53 @@ void add_up(CLI::App& app) {
   });
 }
 
-void stop_remote_keepers(const ClusterAddress& where) {
+// Returns the machines that were up and did not answer.
+Names stop_remote_keepers(const ClusterAddress& where) {
   Client client = where.connect();
   Json machines = client.try_call("status", {{"jobs", false}}, 0s).at("machines");
-  for (Json& machine : machines) machine["state"] = "unknown";  // one that is cut off may still hear us
+  Names running;
+  for (Json& machine : machines) {
+    if (machine.at("state") == "up") running.push_back(machine.at("name"));
+    machine["state"] = "unknown";  // one that is cut off may still hear us
+  }
   const auto failures = client.for_each_machine(
       machines, [](const std::string&, keeper::Connection& keeper) { stop_keeper(keeper); });
   for (const auto& [machine, failure] : failures) remark("troth: {} was not reached: {}\n", machine, failure);
+  std::erase_if(running, [&](const std::string& name) { return !failures.contains(name); });
+  return running;
 }
 
-// A keeper that listens on another host's loopback cannot be reached, but its lock shows on a shared folder.
-void require_stopped(const std::vector<fs::path>& folders) {
-  for (const fs::path& folder : folders) {
-    if (!keeper::is_locked(folder)) continue;
-    throw std::runtime_error(fmt::format(
-        "the keeper of {} is still running, on another host; run troth down on the host that started it",
-        folder.string()));
+// One that listens on another host's loopback cannot be called, but it shares its folder with this host.
+void stop_keepers_elsewhere(std::vector<fs::path> folders) {
+  const auto has_stopped = [](const fs::path& folder) { return !keeper::is_locked_elsewhere(folder); };
+  std::erase_if(folders, has_stopped);
+  for (const fs::path& folder : folders) keeper::replace_file(folder / keeper::stop_file, "");
+  for (const Instant deadline = keeper::now() + 60s; !folders.empty(); std::this_thread::sleep_for(50ms)) {
+    if (keeper::now() > deadline) {
+      throw std::runtime_error(fmt::format(
+          "the keeper of {} still runs on another host; run troth down there", folders.front().string()));
+    }
+    std::erase_if(folders, has_stopped);
   }
+}
+
+void down(const ClusterAddress& where) {
+  const std::vector<fs::path> folders = keeper_folders(where.dir);
+  for (const fs::path& folder : folders) {
+    if (const std::optional<int> pid = keeper::running_keeper(folder)) ::kill(*pid, SIGCONT);
+  }
+  Names left;
+  try {
+    left = stop_remote_keepers(where);
+  } catch (const NotRunning& error) {
+    if (folders.empty()) remark("troth: {}\n", error.what());
+  } catch (const std::exception&) {
+    if (folders.empty()) throw;  // the keepers in this folder can be stopped without calling them
+  }
+  stop_keepers(folders);
+  stop_keepers_elsewhere(folders);
+  for (const fs::path& folder : folders) std::erase(left, folder.filename().string());
+  if (!left.empty()) throw std::runtime_error(fmt::format("{} may still be running", fmt::join(left, ", ")));
 }
 
 void add_down(CLI::App& app) {
@@ -57,21 +88,7 @@ void add_down(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("down", "Stop every machine of a cluster; its jobs and results stay on disk");
   add_address_options(command, *where);
-  command.callback([where] {
-    const std::vector<fs::path> folders = keeper_folders(where->dir);
-    for (const fs::path& folder : folders) {
-      if (const std::optional<int> pid = keeper::running_keeper(folder)) ::kill(*pid, SIGCONT);
-    }
-    try {
-      stop_remote_keepers(*where);
-    } catch (const NoAnswer& error) {
-      if (folders.empty()) remark("troth: {}\n", error.what());
-    } catch (const std::exception&) {
-      if (folders.empty()) throw;  // the keepers on this host can be stopped without credentials
-    }
-    stop_keepers(folders);
-    require_stopped(folders);
-  });
+  command.callback([where] { down(*where); });
 }
 
 void add_status(CLI::App& app) {
@@ -137,7 +154,8 @@ keeper::Config configure(const fs::path& dir, const KeeperOptions& options) {
   }
   if (fs::exists(dir / keeper::retired_file))
     throw std::runtime_error(dir.string() + " is the folder of a retired machine; delete it to join anew");
-  if (keeper::running_keeper(dir)) throw std::runtime_error("a keeper is already running in " + dir.string());
+  if (keeper::running_keeper(dir) || keeper::is_locked_elsewhere(dir))
+    throw std::runtime_error("a keeper is already running in " + dir.string());
   Json merged = saved.value_or(keeper::Config{.founding_machines = options.machines});
   merged.update(options.settings);
   keeper::Config config = merged;

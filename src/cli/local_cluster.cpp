@@ -130,6 +130,7 @@ void start_cluster(const ClusterOptions& options, int leash) {
     throw std::runtime_error(fmt::format("{} is one keeper's folder; start it with 'troth keeper --dir {}'",
                                          dir.string(), dir.string()));
   }
+  refuse_if_elsewhere(dir);
   const keeper::Descriptor lock = keeper::lock_folder(dir);
   const auto [machines, settings] = settle_shape(dir, options);
   const std::string credentials = credentials_in(dir).pack();

@@ -24,7 +24,7 @@ std::string share_done(const Json& job) {
   const Json share = job.value("progress", Json());
   const Json left = job.value("seconds_left", Json());
   if (share.is_null()) return "";
-  const std::string percent = fmt::format("{:.0f}%", std::floor(100 * share.get<double>()));
+  std::string percent = fmt::format("{:.0f}%", std::floor(100 * share.get<double>()));
   if (left.is_null()) return percent;
   const double seconds = left;
   const std::string time = seconds < 100    ? fmt::format("{:.0f} s", std::ceil(seconds))

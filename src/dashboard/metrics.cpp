@@ -73,9 +73,13 @@ constexpr Figure job_figures[] = {
     {"checkpoints", "job_checkpoints_total", "Checkpoints committed."},
     {"cpu_seconds", "job_cpu_seconds_total", "CPU time of the job's nodes in all attempts."}};
 
+constexpr Figure progress_figures[] = {
+    {"progress", "job_progress_ratio", "How much of the job is done, by its program's word."},
+    {"seconds_left", "job_remaining_seconds", "An estimate of the time until it ends."}};
+
 constexpr Figure attempt_figures[] = {
-    {"tasks", "job_tasks_total", "Tasks finished in the running attempt."},
-    {"network_bytes", "job_network_bytes_total", "Bytes between nodes over TCP in the running attempt."},
+    {"tasks", "job_tasks_total", "Tasks finished. A failure takes it back to the checkpoint."},
+    {"network_bytes", "job_network_bytes_total", "Bytes between nodes over TCP in all attempts."},
     {"tasks_waiting", "job_waiting_tasks", "Tasks that are running or waiting for a promise."},
     {"tasks_ready", "job_ready_tasks", "Tasks that are waiting for a worker."},
     {"memory_bytes", "job_memory_bytes", "Memory that counts against the job's budget."},
@@ -123,6 +127,10 @@ void add_jobs(Exposition& out, const Json& overview) {
     out.add("job_info", "Always 1. Its labels describe the job.",
             {id, {"program", job.at("program")}, {"state", job.at("state")}, {"error", job.at("error")}}, 1);
     for (const Figure& figure : job_figures) out.add(figure.name, figure.help, {id}, job.at(figure.key));
+    for (const Figure& figure : progress_figures) {
+      if (job.value(figure.key, Json()).is_number())
+        out.add(figure.name, figure.help, {id}, job.at(figure.key));
+    }
     if (!job.contains("tasks_ready")) continue;  // it has no running attempt
     for (const Figure& figure : attempt_figures) out.add(figure.name, figure.help, {id}, job.at(figure.key));
   }

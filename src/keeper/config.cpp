@@ -62,7 +62,10 @@ Descriptor lock_folder(const fs::path& dir) {
   return file;
 }
 
-bool is_locked(const fs::path& dir) { return lock_on(dir).has_value(); }
+bool is_locked_elsewhere(const fs::path& dir) {
+  const std::optional<flock> lock = lock_on(dir);
+  return lock && lock->l_pid <= 0;
+}
 
 std::optional<int> running_keeper(const fs::path& dir) {
   const std::optional<flock> lock = lock_on(dir);

@@ -48,6 +48,7 @@ inline constexpr const char* unnamed_cluster = "unnamed";
 inline constexpr const char* config_file = "keeper.json";
 inline constexpr const char* address_file = "address";  // written once the keeper listens
 inline constexpr const char* peers_file = "peers";      // a few other keepers' addresses, one a line
+inline constexpr const char* stop_file = "stop";        // makes the keeper stop
 inline constexpr const char* retired_file = "retired";
 inline constexpr const char* log_file = "keeper.log";
 inline constexpr const char* credentials_folder = "credentials";
@@ -63,8 +64,8 @@ void make_private_folder(const fs::path& dir);
 
 // Held by the folder's keeper until it exits. Throws if another has it.
 [[nodiscard]] Descriptor lock_folder(const fs::path& dir);
-// Whether a keeper has the folder, on this host or on another that shares it.
-[[nodiscard]] bool is_locked(const fs::path& dir);
+// Whether the folder's keeper is running on another host, which shares it.
+[[nodiscard]] bool is_locked_elsewhere(const fs::path& dir);
 // The process id of the folder's keeper, if it is running.
 [[nodiscard]] std::optional<int> running_keeper(const fs::path& dir);
 

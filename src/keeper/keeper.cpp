@@ -184,7 +184,17 @@ class Keeper {
     metrics_.tick();
     machine_.caller.prune();
     if (std::exchange(members_changed_, false)) remember_peers();
+    look_for_stop_file();
     machine_.loop.after(tick_period, [this] { tick(); });
+  }
+
+  // For a user on another host that shares the folder, who cannot call a keeper on loopback.
+  void look_for_stop_file() {
+    if (!machine_.advertised_host.starts_with("127.") || now() < next_look_) return;
+    next_look_ = now() + 1s;
+    machine_.janitor.post([&machine = machine_] {
+      if (std::error_code ignored; fs::exists(machine.dir() / stop_file, ignored)) machine.loop.stop();
+    });
   }
 
   void on_board(const Names& keys) {
@@ -236,6 +246,7 @@ class Keeper {
   Requests requests_;
   Election election_;
   bool members_changed_ = false;
+  Instant next_look_;
   std::string refusal_;  // why the cluster would not have this keeper
 };
 
@@ -257,6 +268,7 @@ void run_keeper(const fs::path& dir, Config config, RunOptions options) {
   mallopt(M_MMAP_THRESHOLD, 32 << 10);  // NOLINT(concurrency-mt-unsafe)
   set_up_process();
   const Descriptor lock = lock_folder(dir);
+  discard(dir / stop_file);
   const auto credentials = security::Credentials::load(dir / credentials_folder);
   const Station station = open_station(config);
   if (config.cluster.empty())

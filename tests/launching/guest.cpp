@@ -100,7 +100,7 @@ future<report> root(std::vector<std::string> arguments) {
 int main(int argc, char** argv) {
   const std::string what = argc > 1 ? argv[1] : "";
   if (what == "--mistyped") {
-    std::cerr << "unknown option --mistyped\n";
+    std::cerr << "unknown option --mistyped\nRun with --help for more information.\n";
     return 2;
   }
   for (long number = 0; what == "sum" && std::cin >> number;) sum_of_input += number;

@@ -156,10 +156,15 @@ class LossesTest(SlurmTest):
         )
 
     def test_a_node_that_slurm_removed_is_not_waited_for(self) -> None:
-        self.batch(HOLD, "--nodes=2")
+        for node in ("n1", "n2", "n3"):
+            self.lab("sh", "root", node, "mount --bind /dev/null $(command -v etcd)").check_returncode()
+        self.batch(HOLD)
         self.await_checkpoint()
-        self.lab("kill", "n2").check_returncode()
-        self.lab("sh", "root", "login", "scontrol update nodename=n2 state=down reason=test")
+        catalog = json.loads(self.ada("troth status --json --dir troth-slurm-*").stdout)["catalog"]
+        self.assertEqual(catalog["backend"], "mirror")
+        (holder,) = set(catalog["holders"]) - {"n1"}
+        self.lab("kill", holder).check_returncode()
+        self.lab("sh", "root", "login", f"scontrol update nodename={holder} state=down reason=test")
         self.release()
         self.assertEqual(self.report("troth-1.0")["result"], "42")
 

@@ -1,7 +1,6 @@
 """What a program gets from its surroundings, and what the user gets back, directly and on a cluster."""
 
 import base64
-import fcntl
 import json
 import os
 import shlex
@@ -156,10 +155,29 @@ class ProcessTest(ShellTest):
         self.assert_fails("ulimit -v 3000000; troth doctor --machines 3 >&2", "PROBLEM +address space")
         self.assert_fails("ulimit -n 192; troth run --nodes 100 --transport tcp -- guest sum", "open files")
 
-    def test_down_fails_while_another_host_has_a_keeper(self) -> None:
-        self.up()
-        self.troth("down")
-        with (self.folder("m0") / "keeper.lock").open("w") as lock:
-            # Like another host's, a lock of this kind shows no process.
-            fcntl.fcntl(lock, fcntl.F_OFD_SETLK, fcntl.F_WRLCK.to_bytes(2, "little") + bytes(30))
-            self.assert_fails("troth down --dir $C", "still running")
+    def test_limits_that_stop_a_cluster_are_named(self) -> None:
+        self.assert_fails("ulimit -f 20000; run --machines 3 -- guest sum", "ulimit -f .* etcd")
+        self.assert_fails("ulimit -n 90; run --machines 12 -- guest sum", "open files.* to 227 or more")
+        self.assert_prints("ulimit -n 227; run --machines 12 --memory 1G -- guest sum", b"0\n")
+
+    def test_a_program_that_may_not_run_fails_its_job(self) -> None:
+        if self.shell("unshare -m true").returncode != 0:
+            self.skipTest("needs root, to mount a folder")
+        self.dir.mkdir(mode=0o700)
+        script = (
+            "mount --bind $C $C; troth up --dir $C --workers 1 --nodes 1; mount -o remount,bind,noexec $C;"
+            "troth submit --dir $C -- guest sum | xargs troth wait --dir $C"
+        )
+        self.assert_fails(f"unshare -m bash -c '{script}'", "failed: .*noexec")
+
+    def test_down_works_from_another_host_that_shares_the_folder(self) -> None:
+        elsewhere = "unshare --pid --fork --net --mount-proc sh -c 'ip link set lo up; troth {} --dir $C'"
+        if self.shell("unshare --pid --fork --net true").returncode != 0:
+            self.skipTest("needs root, for namespaces")
+        self.up(2)
+        for command in ("status", "up"):
+            self.assert_fails(elsewhere.format(command), "runs on another host")
+        self.assert_prints(elsewhere.format("down"), b"")
+        eventually("the keepers are gone", lambda: not self.processes())
+        self.up(2)
+        self.wait(self.submit())

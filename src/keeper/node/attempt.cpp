@@ -342,9 +342,10 @@ void Attempt::on_exit(Domain& domain, int status) {
   } else {
     const std::string& program = order_.submission.command.front();
     complain({Trouble::no_start,
-              output.empty() ? fmt::format("{} did not start as a Troth program, and {}", program, ending)
-                             : fmt::format("{} said \"{}\" and {} before its first task", program, output,
-                                           describe_exit(status))});
+              output.empty()
+                  ? fmt::format("{} did not start as a Troth program, and {}", program, ending)
+                  : fmt::format("{} said: {}\nit {} before its first task", program,
+                                prepared_->output->tail(domain.slot.first_node), describe_exit(status))});
   }
 }
 

@@ -50,15 +50,13 @@ class OutputCapture::Pump {
     return path;
   }
 
-  std::string last_line(std::uint32_t node) {
+  std::string tail(std::uint32_t node) {
     const std::lock_guard lock(reading_);
     const auto found = streams_.find(node);
     if (found == streams_.end()) return "";
     read_pipe(found->second);
     std::string text = found->second.tail;
     text.erase(text.find_last_not_of('\n') + 1);
-    text.erase(0, text.rfind('\n') + 1);
-    keep_last(text, max_line_bytes);
     return text;
   }
 
@@ -192,7 +190,14 @@ OutputCapture::~OutputCapture() { pump_->close(); }
 
 fs::path OutputCapture::add(std::uint32_t node) { return pump_->add(node); }
 
-std::string OutputCapture::last_line(std::uint32_t node) { return pump_->last_line(node); }
+std::string OutputCapture::tail(std::uint32_t node) { return pump_->tail(node); }
+
+std::string OutputCapture::last_line(std::uint32_t node) {
+  std::string text = tail(node);
+  text.erase(0, text.rfind('\n') + 1);
+  keep_last(text, max_line_bytes);
+  return text;
+}
 
 bool OutputCapture::was_cut() const { return pump_->was_cut(); }
 

@@ -25,7 +25,8 @@ class OutputCapture {
   // Makes the node's pipe, and returns its path. Throws std::system_error.
   fs::path add(std::uint32_t node);
 
-  // These two never wait for the disk. The line is the last that is not empty, or "".
+  // These never wait for the disk. The tail is a few kilobytes, and the line the last that is not empty.
+  [[nodiscard]] std::string tail(std::uint32_t node);
   [[nodiscard]] std::string last_line(std::uint32_t node);
   [[nodiscard]] bool was_cut() const;
 

@@ -19,6 +19,7 @@ extern "C" {
 [[gnu::weak]] void MKL_Set_Num_Threads(int count);
 [[gnu::weak]] void bli_thread_set_num_threads(std::int64_t count);
 [[gnu::weak]] void omp_set_num_threads(int count);
+[[gnu::weak]] int openblas_get_num_threads();  // no more than it has cores, whatever it was asked
 [[gnu::weak]] const char* openblas_get_corename();
 // A library with integers of 32 bits reads the low half of each of these.
 [[gnu::weak]] void dgemm_(const char*, const char*, const std::int64_t*, const std::int64_t*,
@@ -138,7 +139,9 @@ void limit_openmp_threads() {
 std::string library_fingerprint() {
   std::string words = fmt::format("glibc={} libm={}", gnu_get_libc_version(), sample_maths());
   const bool openblas = openblas_get_corename != nullptr;
-  if (openblas) words += fmt::format(" OPENBLAS_CORETYPE={}", openblas_get_corename());
+  if (openblas)
+    words += fmt::format(" OPENBLAS_CORETYPE={} OPENBLAS_NUM_THREADS={}", openblas_get_corename(),
+                         openblas_get_num_threads());
   if (dgemm_ != nullptr) words += " dgemm=" + sample_blas();
   bool may_dispatch = false;
   for (const auto& [name, hash] : loaded_libraries()) {
