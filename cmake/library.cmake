@@ -18,7 +18,8 @@ troth_collect_libraries(troth)
 # be inlined, and the current worker is still one load away.
 set(troth_archives ${troth_libraries})
 list(REMOVE_ITEM troth_archives troth_flags)
-set_target_properties(${troth_archives} PROPERTIES POSITION_INDEPENDENT_CODE ON)
-set_property(TARGET ${troth_archives} APPEND PROPERTY COMPILE_OPTIONS -fno-semantic-interposition -ftls-model=initial-exec)
+set_target_properties(${troth_archives} troth_task_path PROPERTIES POSITION_INDEPENDENT_CODE ON)
+set_property(TARGET ${troth_archives} troth_task_path APPEND
+             PROPERTY COMPILE_OPTIONS -fno-semantic-interposition -ftls-model=initial-exec)
 
 target_include_directories(troth SYSTEM INTERFACE $<BUILD_INTERFACE:${Boost_INCLUDE_DIR}>)

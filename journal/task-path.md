@@ -98,3 +98,16 @@ the task or the queue, would remove about four. By that count it would still tak
 
 **`tiled-lu`** could reach 98.9% with free tasks, by a simulation of its priorities. oneTBB reaches 95.7% with its graph built beforehand, and
 Troth's time includes spawning. The runtime's largest part is waking the 47 readers of a panel's tile, one miss each, at about 1%.
+
+## Under Clang
+
+An empty task went from 157 to 225 ns between 0.2.0 and the first build with Clang 16. The new work for each task was suspected, and a little of it was real: reading the
+floating-point mode took 30 cycles. Loading it unconditionally takes none that can be measured, so only the x87 flags are still read (15 cycles).
+
+Most was the compiler. GCC's `flatten` inlines all the way down and Clang's one call deep, so a profile showed even the allocator's fast path as a call.
+These are the least and the median ns a task in seven alternating runs of `fib(31)` on one worker of a busy machine:
+
+| `-inline-threshold` for the task's path | 250, the default | 1,000 | **3,000** | 10,000 |
+|---|---|---|---|---|
+| ns a task | 132, 161 | 106, 144 | 98, 115 | 93, 116 |
+| kB of code | 186 | 244 | 338 | 442 |

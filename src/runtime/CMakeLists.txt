@@ -1,5 +1,21 @@
 file(GLOB sources CONFIGURE_DEPENDS */*.cpp)
-add_library(troth STATIC ${sources})
+
+# A task's path through these is compiled as one piece, so that it can be inlined.
+set(task_path promise/dataflow promise/image promise/names promise/thread_context task/calls task/effects
+              task/frames task/run_queue task/scheduler task/worker)
+list(TRANSFORM task_path REPLACE ".+" "${CMAKE_CURRENT_SOURCE_DIR}/\\0.cpp")
+list(REMOVE_ITEM sources ${task_path})
+add_library(troth_task_path OBJECT ${task_path})
+target_link_libraries(troth_task_path PRIVATE troth_rma troth_memory)
+if(NOT DEFINED CMAKE_UNITY_BUILD)
+  set_target_properties(troth_task_path PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 0)
+  # Clang's `flatten` goes only one call deep, which leaves an empty task a third slower; see journal/task-path.md.
+  if(CMAKE_CXX_COMPILER_ID STREQUAL Clang AND NOT TROTH_SANITIZE)
+    target_compile_options(troth_task_path PRIVATE "SHELL:-mllvm -inline-threshold=3000")
+  endif()
+endif()
+
+add_library(troth STATIC ${sources} $<TARGET_OBJECTS:troth_task_path>)
 add_library(troth::troth ALIAS troth)
 target_include_directories(troth PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_link_libraries(troth PUBLIC troth_flags PRIVATE troth_rma troth_memory)
@@ -8,12 +24,3 @@ if(TROTH_BACKTRACES)
   set_source_files_properties(node/crash.cpp PROPERTIES COMPILE_OPTIONS -idirafter${TROTH_BACKTRACE_HEADERS}
                                                         COMPILE_DEFINITIONS TROTH_BACKTRACES)
 endif()
-# A task's path through these is compiled as one piece, so that it can be inlined.
-set(task_path promise/dataflow promise/image promise/names promise/thread_context task/calls task/effects
-              task/frames task/run_queue task/scheduler task/worker)
-list(TRANSFORM task_path APPEND .cpp)
-set_source_files_properties(${task_path} PROPERTIES UNITY_GROUP task_path)
-if(NOT DEFINED CMAKE_UNITY_BUILD)
-  set_target_properties(troth PROPERTIES UNITY_BUILD ON)
-endif()
-set_target_properties(troth PROPERTIES UNITY_BUILD_MODE GROUP)
