@@ -89,8 +89,11 @@ void Directory::remove(Link& link) {
 LockedLink Directory::lock(Cell& cell) {
   const std::uint64_t hash = hash_of(cell.address);
   Shard& shard = links_.shard_of(hash);
-  if ((cell.references.load(std::memory_order_acquire) & linked_bit) != 0)
+  if ((cell.references.load(std::memory_order_acquire) & linked_bit) != 0) {
+    prefetch_to_write<3>(cell.link);
     return {cell.link, std::unique_lock(shard.lock)};
+  }
+  prefetch_to_write(&shard);
   SpareLink spare(context_);
   std::unique_lock hold(shard.lock);
   if (cell.link == nullptr) insert(shard, spare.take(), cell, hash);
@@ -236,6 +239,8 @@ void Directory::on_relayed_release(const Message& message) {
 
 void Directory::on_dropped(Cell& cell) {
   Link& known = *cell.link;
+  prefetch_to_write<3>(&known);
+  if (!cell.away && cell.locator) domain_.windows[WindowId::at_home(cell.locator)].prefetch();
   LockedLink link(&known, std::unique_lock(links_.shard_of(known.hash).lock));
   if (link->stale_drops != 0) {
     --link->stale_drops;

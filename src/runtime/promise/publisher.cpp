@@ -69,6 +69,7 @@ bool Publisher::publish_at_relay(Cell& proxy, Parcel& value, std::uint64_t progr
 }
 
 void Publisher::publish(Window window, Parcel& value, Epoch epoch, Peer setter, std::uint64_t progress) {
+  window.prefetch();
   Outlet& outlet = context_.outlet();
   const std::size_t bulk = bulk_bytes(value);
   const bool pulled = bulk > pushed_bulk_bytes;

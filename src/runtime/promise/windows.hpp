@@ -66,6 +66,7 @@ class Window {
   explicit Window(Word* words) : words_(words) {}
 
   Word& operator[](Field field) const { return words_[static_cast<std::size_t>(field)]; }
+  void prefetch() const { prefetch_to_write(words_); }
   template <class T>
   void point(Field field, T* object) const {
     (*this)[field].store(reinterpret_cast<std::uintptr_t>(object), std::memory_order_release);
