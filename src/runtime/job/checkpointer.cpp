@@ -73,6 +73,8 @@ std::optional<Answer> Checkpointer::when_drained() {
     if (thread.state.load() == WorkerState::asleep) domain.scheduler.wake_all();
     return std::nullopt;
   }
+  // An offer counts as sent, and its thief may never come.
+  parts_.balancer.offers().take_back();
   std::uint64_t all_sent = 0;
   std::uint64_t all_landed = 0;
   for (const Transit& transit : domain.uplink.transits) {

@@ -121,7 +121,7 @@ std::optional<Answer> Supervisor::when_idle() {
   const Checkpoints::Stage stage = checkpoints_.stage();
   const bool room_is_coming = domain.budget.held_tasks() != 0 && parts_.messenger.lending();
   const bool idle = is_idle() && stage != Checkpoints::Stage::saving && parts_.exchange.idle() &&
-                    !room_is_coming && domain.failure_state.load() == 0;
+                    !parts_.balancer.offers().any() && !room_is_coming && domain.failure_state.load() == 0;
   if (!idle) return std::nullopt;
   return Answer{{parts_.messenger.sent(), parts_.messenger.received(),
                  static_cast<std::uint64_t>(domain.total(&WorkerState::unfinished)),

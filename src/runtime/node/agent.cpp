@@ -68,6 +68,8 @@ void Agent::step() {
     budget_watch_.tend(now);
     domain.network_bytes.set(static_cast<std::int64_t>(parts_.messenger.traffic().bytes_sent));
   }
+  // Before the waves, since a domain with an open offer is not idle.
+  if (restorer_.done()) parts_.balancer.tend(now);
   // A bounded number of rounds, so that waves cannot keep the caller for ever.
   constexpr int most_rounds = 16;
   bool moved = true;
@@ -79,7 +81,6 @@ void Agent::step() {
     checkpointer_.tend(now);
     moved = parts_.waves.tend();
   }
-  if (restorer_.done()) parts_.balancer.tend(now);
   clocks_.tend(now);
   parts_.messenger.flush();
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "runtime/promise/publisher.hpp"
+#include "runtime/task/offers.hpp"
 #include "runtime/task/shipping.hpp"
 
 namespace troth::runtime {
@@ -86,6 +87,8 @@ void Poller::handle(Message& message) {
   work_came_ = work_came_ || message.topic <= Topic::value;
   if (message.topic == Topic::task) {
     on_task(flow_, exchange_.pulls(), message);
+  } else if (message.topic == Topic::stolen) {
+    on_stolen(flow_, message);
   } else {
     exchange_.on_message(flow_, message);
   }

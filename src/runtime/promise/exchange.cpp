@@ -156,6 +156,8 @@ void Exchange::on_message(Dataflow& flow, Message& message) {
     case Topic::pulled:
     case Topic::progress:
       return pulls_.on_message(flow, message);
+    case Topic::landed:
+      return on_receipt(flow, message.words[0]);
     case Topic::taken:
       return on_taken(flow, message);
     default:

@@ -15,7 +15,7 @@ class Exchange {
 
   [[nodiscard]] Pulls& pulls() { return pulls_; }
   [[nodiscard]] std::uint64_t relays_opened() const { return relays_opened_.load(); }
-  // For every topic from `set` to `taken`.
+  // For every topic from `set` to `landed`.
   void on_message(Dataflow& flow, Message& message);
   // Ends what has lingered, and evicts what there is no room for. One thread at a time.
   void tend(ThreadContext& context, Instant now);

@@ -17,6 +17,7 @@ enum class Topic : std::uint8_t {
   none,
   // Whichever thread polls handles these at once.
   task,
+  stolen,  // the tasks of an offer
   set,
   value,            // ends an attach, like the next two
   redirect,         // the home has served enough readers, or the relay has no room
@@ -29,6 +30,7 @@ enum class Topic : std::uint8_t {
   pulled,
   progress,  // a relay has more of a value
   taken,     // a pull has ended, so its source can go
+  landed,    // a thief has an offer's tasks, so their image can go
   // The Messenger queues the rest. These can give an idle domain work, so it counts them.
   claim,
   grant,

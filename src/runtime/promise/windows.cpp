@@ -73,10 +73,12 @@ rma::Tables Windows::tables() const {
                 {Field::key, compare_swap},
                 {Field::users, fetch_add},
                 {Field::progress, get},
-                {Field::followers, enlist}})};
+                {Field::followers, enlist}}),
+      offers};
 }
 
 Window Windows::operator[](WindowId id) const {
+  if (id.table == WindowId::offers) return Window(&offers_.at(id.slot));
   const bool is_home = id.table == WindowId::homes;
   const std::span<Window::Word> words = is_home ? homes_ : relays_;
   const std::size_t first = id.slot * (is_home ? home_words : relay_words);

@@ -25,6 +25,8 @@ enum class Field : std::uint8_t {
   lent,      // the sum of the readers' random numbers; see Shares
   attaches,  // a count, beneath the generation at a home
 
+  offer = 0,  // the one word of a thief's window; see task/offers.hpp
+
   // Only at a home.
   weight = 5,
   releases,       // a count, beneath the generation
@@ -48,6 +50,7 @@ inline constexpr std::uint64_t count_bits = UINT32_MAX;
 struct WindowId {
   static constexpr std::uint8_t homes = 0;
   static constexpr std::uint8_t relays = 1;
+  static constexpr std::uint8_t offers = 2;
 
   static WindowId at_home(Locator locator) { return {homes, locator.slot}; }
   static WindowId at_relay(const Address& address, DomainIndex relay);
@@ -135,6 +138,7 @@ class Windows {
   const DomainIndex self_;
   const std::span<Window::Word> homes_;
   const std::span<Window::Word> relays_;
+  mutable std::array<Window::Word, 16> offers_{};  // one for each power of two
   const std::span<Lease> leases_;
   const std::uint32_t lease_size_;
   const std::uint32_t first_own_slot_;

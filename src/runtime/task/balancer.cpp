@@ -26,6 +26,36 @@ bool Balancer::is_idle() const {
   return domain_.scheduler.idle_workers() != 0 && budget.held_tasks() == 0 && budget.used() < budget.tight();
 }
 
+// To a checkpoint, a stolen task ends here and is spawned anew, in the epoch that this returns.
+Epoch Balancer::let_go(std::span<Task* const> tasks) {
+  const Epoch epoch = domain_.cut.epoch.load();
+  for (Task* const task : tasks) {
+    save_if_overtaken(flow_, *task, epoch);
+    task->result->task_epoch.store(0, std::memory_order_relaxed);
+    task->result->producer = nullptr;
+    flow_.thread().unfinished.add(-1);
+  }
+  return epoch;
+}
+
+// The thief may never come, so this writes only what is cheap to take back.
+Balancer::Written Balancer::write_offer(const Thief& thief, Instant now) {
+  const Duration round_trip = messenger_.traffic().round_trip;
+  std::size_t count = 0;
+  bool whole = true;
+  const std::vector<Task*> taken =
+      StealPolicy(domain_, round_trip)
+          .take_batch(thief.idle_workers, open_offers_ + hungry_.size(), first_victim_++, [&](Task& task) {
+            const bool fits = count < Offers::most_tasks && bulk_bytes(*task.arguments) == 0;
+            count += fits ? 1 : 0;
+            whole = whole && fits;
+            return fits;
+          });
+  if (taken.empty()) return Written::none;
+  offers_.publish(thief.peer, taken, let_go(taken), now + 3 * round_trip + look_interval);
+  return whole ? Written::all : Written::some;
+}
+
 void Balancer::give(Peer thief, Offer what, std::uint32_t idle_workers) {
   StealPolicy policy(domain_, messenger_.traffic().round_trip);
   std::vector<Task*> taken;
@@ -36,13 +66,8 @@ void Balancer::give(Peer thief, Offer what, std::uint32_t idle_workers) {
     taken.push_back(root);
   }
 
-  // To a checkpoint, a stolen task ends here and is spawned anew.
-  const Epoch epoch = domain_.cut.epoch.load(std::memory_order_relaxed);
+  const Epoch epoch = let_go(taken);
   for (Task* const task : taken) {
-    save_if_overtaken(flow_, *task, epoch);
-    task->result->task_epoch.store(0, std::memory_order_relaxed);
-    task->result->producer = nullptr;
-    flow_.thread().unfinished.add(-1);
     if (what == Offer::team) task->spec.team = domain_.logical_machines.team_of(thief);
     send_task(flow_, *task, thief, epoch);
   }
@@ -51,21 +76,24 @@ void Balancer::give(Peer thief, Offer what, std::uint32_t idle_workers) {
 
 void Balancer::accept(Lifeline& lifeline) {
   const Offer what = lifeline.offer.value();
-  lifeline = {lifeline.peer};
+  const Written written = std::exchange(lifeline, {lifeline.peer}).written;
   ByteWriter& out = messenger_.begin(Topic::steal);
   out.put(what);
   out.put(domain_.scheduler.idle_workers());
-  messenger_.send_control(lifeline.peer);
+  if (written == Written::none) return messenger_.send_control(lifeline.peer);
+  claim_offer(flow_, lifeline.peer, out.bytes(), written == Written::some);
 }
 
 void Balancer::on_stealing(Message& message) {
   if (message.topic == Topic::standing) return load_reporter_.read_standing(message);
-  if (message.topic == Topic::hungry) return hungry_.push_back(message.from);
+  if (message.topic == Topic::hungry)
+    return hungry_.push_back({message.from, message.in.get<std::uint32_t>()});
   const auto what = message.in.get<Offer>();
   if (message.topic == Topic::steal) return give(message.from, what, message.in.get<std::uint32_t>());
   const auto lifeline = std::ranges::find(lifelines_, message.from, &Lifeline::peer);
   if (lifeline == lifelines_.end()) throw Malformed("an offer of tasks came unasked");
   lifeline->offer = what;
+  lifeline->written = message.in.get<Written>();
   if (what == Offer::batch && !is_idle()) *lifeline = {lifeline->peer};
 }
 
@@ -83,10 +111,14 @@ Instant Balancer::next_deadline() const {
   return best_offer() != lifelines_.size() ? next_theft_ : Instant::max();
 }
 
-void Balancer::offer(Offer what, std::size_t count) {
+void Balancer::offer(Offer what, std::size_t count, Instant now) {
   for (; count > 0 && !hungry_.empty(); --count) {
-    messenger_.begin(Topic::surplus).put(what);
-    messenger_.send_control(hungry_.front());
+    const Written written = what == Offer::batch ? write_offer(hungry_.front(), now) : Written::none;
+    if (what == Offer::batch && written != Written::all) ++open_offers_;
+    ByteWriter& out = messenger_.begin(Topic::surplus);
+    out.put(what);
+    out.put(written);
+    messenger_.send_control(hungry_.front().peer);
     hungry_.erase(hungry_.begin());
   }
 }
@@ -97,19 +129,19 @@ void Balancer::make_offers(Instant now) {
   if (surplus.any_confined && now >= next_team_search_) {
     const std::size_t roots = policy.count_team_roots();
     if (roots == 0) next_team_search_ = now + team_interval;
-    offer(Offer::team, roots);
+    offer(Offer::team, roots, now);
   }
   if (surplus.tasks == 0) return;
   // A thief that is no longer idle does not answer.
   if (now >= offers_lapse_) open_offers_ = 0;
   offers_lapse_ = now + 2 * messenger_.traffic().round_trip;
-  open_offers_ += std::min(surplus.tasks, hungry_.size());
-  offer(Offer::batch, surplus.tasks);
+  offer(Offer::batch, surplus.tasks, now);
 }
 
 void Balancer::tend(Instant now) {
   if (domain_.alone()) return;
   load_reporter_.tend(now);
+  if (offers_.any()) offers_.take_back(domain_.scheduler.idle_workers() != 0 ? Instant::max() : now);
   if (const std::size_t best = best_offer(); now >= next_theft_ && best != lifelines_.size()) {
     // By then the tasks have come, and this domain knows whether it needs more.
     const int trips = lifelines_[best].offer == Offer::team ? 2 : 1;
@@ -119,7 +151,7 @@ void Balancer::tend(Instant now) {
   if (is_idle()) {
     for (Lifeline& lifeline : lifelines_) {
       if (std::exchange(lifeline.registered, true)) continue;
-      messenger_.begin(Topic::hungry);
+      messenger_.begin(Topic::hungry).put(domain_.scheduler.idle_workers());
       messenger_.send(lifeline.peer, {.priority = rma::control_priority, .patience = look_interval});
     }
   }

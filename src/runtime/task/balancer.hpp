@@ -2,11 +2,14 @@
 //
 // An idle domain registers once with each of its lifelines and goes quiet. A lifeline with tasks worth
 // moving, or a task with its whole team, says so. The thief takes up one such offer at a time, for as long as
-// it is idle. The victim's workers take no part, and steal_policy.hpp chooses the tasks.
+// it is idle. The first tasks of a batch are written out beforehand, so the thief claims those with no help;
+// see offers.hpp. The victim sends the rest, or a team, when it hears of the claim. steal_policy.hpp chooses
+// them.
 #pragma once
 
 #include "runtime/promise/dataflow.hpp"
 #include "runtime/task/load_reporter.hpp"
+#include "runtime/task/offers.hpp"
 
 namespace troth::runtime {
 
@@ -18,21 +21,32 @@ class Balancer {
   void on_stealing(Message& message);
   void tend(Instant now);
   [[nodiscard]] Instant next_deadline() const;
-  [[nodiscard]] std::uint64_t stolen() const { return stolen_; }
+  [[nodiscard]] std::uint64_t stolen() const { return stolen_ + offers_.claimed_tasks(); }
+  [[nodiscard]] Offers& offers() { return offers_; }
 
  private:
   enum class Offer : std::uint8_t { batch, team };
+
+  // How much of an offer is in the thief's word.
+  enum class Written : std::uint8_t { none, some, all };
 
   struct Lifeline {
     Peer peer;
     bool registered = false;
     std::optional<Offer> offer;
+    Written written = Written::none;
+  };
+  struct Thief {
+    Peer peer;
+    std::uint32_t idle_workers;
   };
 
   [[nodiscard]] bool is_idle() const;
   [[nodiscard]] std::size_t best_offer() const;
   void make_offers(Instant now);
-  void offer(Offer what, std::size_t count);
+  void offer(Offer what, std::size_t count, Instant now);
+  Written write_offer(const Thief& thief, Instant now);
+  Epoch let_go(std::span<Task* const> tasks);
   void accept(Lifeline& lifeline);
   void give(Peer thief, Offer what, std::uint32_t idle_workers);
 
@@ -40,8 +54,9 @@ class Balancer {
   Domain& domain_;
   Messenger& messenger_;
   LoadReporter load_reporter_;
+  Offers offers_{flow_};
   std::vector<Lifeline> lifelines_;
-  std::vector<Peer> hungry_;
+  std::vector<Thief> hungry_;
   std::size_t open_offers_ = 0;
   Instant offers_lapse_;
   Instant next_look_;

@@ -136,7 +136,8 @@ StealPolicy::Surplus StealPolicy::surplus(std::size_t enough) const {
 }
 
 std::vector<Task*> StealPolicy::take_batch(std::uint32_t idle_workers, std::size_t thieves,
-                                           std::uint32_t first_queue) {
+                                           std::uint32_t first_queue,
+                                           const std::function<bool(Task&)>& admits) {
   std::vector<Task*> taken;
   Duration share{};
   Duration loan = idle_workers * (4 * round_trip_ + microseconds(1000));
@@ -151,6 +152,7 @@ std::vector<Task*> StealPolicy::take_batch(std::uint32_t idle_workers, std::size
       if (verdict == Verdict::stays || (verdict != Verdict::goes && taken.size() >= largest_trial))
         return false;
       if (verdict == Verdict::is_lent && loan <= Duration{} && taken.size() >= idle_workers) return false;
+      if (admits && !admits(task)) return false;
       const Duration work = std::max<Duration>(work_of(task), message_time);
       share -= work;
       loan -= work;

@@ -21,7 +21,9 @@ class StealPolicy {
 
   [[nodiscard]] Surplus surplus(std::size_t enough) const;
   // Takes one thief's share off the queues. `thieves` counts it and those that are still to be served.
-  std::vector<Task*> take_batch(std::uint32_t idle_workers, std::size_t thieves, std::uint32_t first_queue);
+  // It asks `admits`, if that is given, about each task that would go.
+  std::vector<Task*> take_batch(std::uint32_t idle_workers, std::size_t thieves, std::uint32_t first_queue,
+                                const std::function<bool(Task&)>& admits = {});
 
   // A *team root* was given a team within this machine, and has not begun to use it, so it can have another
   // instead. Nothing is cheaper to move for its work, since all that it spawns goes too.
