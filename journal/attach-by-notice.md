@@ -1,5 +1,7 @@
 # Between machines, attach, set, release and steal are puts with a notice
 
+This was the protocol up to 0.2.0. `one-sided-promises.md` replaces it.
+
 ## Problem
 
 The agent may offer only what an RDMA card does. The first sketch used remote atomics for everything: a

@@ -11,7 +11,7 @@ RUNTIME = Path(__file__).resolve().parents[2] / "src" / "runtime"
 
 
 def search(verifier: Path, fault: str) -> str:
-    command = [str(verifier), "-n", "-m10000", "-w24"]
+    command = [str(verifier), "-n", "-m10000", "-w25"]
     done = subprocess.run(command, cwd=verifier.parent, env={"FAULT": fault}, capture_output=True, text=True)
     return done.stdout + done.stderr
 
@@ -42,7 +42,19 @@ class Models(unittest.TestCase):
                     print(f"  {fault}: {found[0].removeprefix('pan:1: ')[:90]}")
 
     def test_a_promise_between_three_domains(self) -> None:
-        self.check("promise/models/promise.pml")
+        self.check("promise/models/attach.pml")
+
+    def test_a_future_inside_a_value(self) -> None:
+        self.check("promise/models/nested.pml")
+
+    def test_a_relay(self) -> None:
+        self.check("promise/models/relay.pml")
+
+    def test_offers_and_the_end_of_a_job(self) -> None:
+        self.check("task/models/steal.pml")
+
+    def test_epochs_on_chains(self) -> None:
+        self.check("job/models/epoch.pml")
 
     def test_a_cell_inside_a_domain(self) -> None:
         self.check("promise/models/cell.pml")

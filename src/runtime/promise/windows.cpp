@@ -65,6 +65,11 @@ Windows::Windows(DomainIndex self, std::span<Window::Word> homes, std::span<Wind
 
 rma::Tables Windows::tables() const {
   using namespace rma::allow;
+  const rma::Table offers{.base = reinterpret_cast<std::byte*>(offers_.data()),
+                          .record_bytes = sizeof(Window::Word),
+                          .slots = static_cast<std::uint32_t>(offers_.size()),
+                          .allowed = {rma::allow::swap | fetch},
+                          .source_offset = offsetof(Export, source)};
   return {
       table_of(homes_, home_words,
                {{Field::weight, fetch_add}, {Field::releases, fetch_add}, {Field::tree_attaches, fetch_add}}),

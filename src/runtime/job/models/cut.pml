@@ -13,7 +13,7 @@
 #define FAULT_FORWARD_NEWER_VALUE 3   /* an old segment passes on a value that it loads from shared memory */
 #define FAULT_AWAIT_IN_OLD_EPOCH 4    /* an await that does not suspend keeps its epoch */
 #define FAULT_SETS_UNCOUNTED 5        /* the drain does not wait for sets in flight */
-#define FAULT_OUTBOX_IGNORED 6        /* nor for those still in the outbox */
+#define FAULT_UNSENT_IGNORED 6        /* nor for those posted and not yet sent */
 #define FAULT_FREE_BEFORE_SAVE 7      /* a value of the old epoch is freed before the scan */
 #define FAULT_OVERTAKEN_UNRECORDED 8  /* a task of the old epoch runs in the new one unsaved */
 
@@ -84,7 +84,7 @@ inline finish(t) { value_epoch[t] = running_in[t]; state[t] = ABSENT }
 #define counts(message) (message.effect_epoch == OLD)
 #define sets_count (fault != FAULT_SETS_UNCOUNTED)
 #define runs_old(t, d) (state[t] == RUNNING && place[t] == d && running_in[t] == OLD)
-#define outbox_old(d) (d == 0 && ((spawn.stage == POSTED && counts(spawn)) || (set.stage == POSTED && counts(set))))
+#define unsent_old(d) (d == 0 && ((spawn.stage == POSTED && counts(spawn)) || (set.stage == POSTED && counts(set))))
 
 proctype Program() {
 end:
@@ -153,7 +153,7 @@ end:
   :: d_step { asked[d] && wave == DRAIN -> asked[d] = 0; armed[d] = 1; epoch[d] = NEW };
      /* Checkpointer::when_drained */
      d_step {
-       !runs_old(P, d) && !runs_old(T, d) && !runs_old(F, d) && (!outbox_old(d) || fault == FAULT_OUTBOX_IGNORED) ->
+       !runs_old(P, d) && !runs_old(T, d) && !runs_old(F, d) && (!unsent_old(d) || fault == FAULT_UNSENT_IGNORED) ->
        sum_sent = sum_sent + sent[d]; sum_landed = sum_landed + landed[d]; answers++
      }
   :: d_step { asked[d] && wave == SAVE -> asked[d] = 0 };

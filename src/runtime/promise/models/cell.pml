@@ -1,13 +1,13 @@
 /* One proxy cell inside a domain, with each atomic operation as one step: waiting against filling, eviction
- * against asking again, and the last drop against a new handle. promise.pml has the other domains.
+ * against asking again, and the last drop against a new handle. attach.pml has the other domains.
  *
- * Two tasks read the value; the second's handle arrives at any time. The value comes from the agent, and perhaps
+ * Two tasks read the value; the second's handle arrives at any time. The value comes from a completion, and perhaps
  * also from a local task that sets it. Memory is sequentially consistent.
  */
 #define FAULT_CHECK_THEN_WAIT 1  /* a waiter is stored without compare-and-swap */
-#define FAULT_UNSET_FIRST 2      /* eviction clears the state before `wanted` */
-#define FAULT_NO_STALE_DROPS 3   /* a `dropped` command is believed although a handle overtook it */
-#define FAULT_FETCH_UNCOUNTED 4  /* a queued fetch holds no reference */
+#define FAULT_ENDS_UNLOCKED 2    /* an attach clears `wanted` after its fill has let go of the lock */
+#define FAULT_NO_STALE_DROPS 3   /* the last drop is believed although a handle overtook it */
+#define FAULT_FETCH_UNCOUNTED 4  /* an attach holds no reference */
 #define FAULT_ANNOUNCE_LATE 5    /* a declined value clears `wanted` after it takes the waiters */
 
 #define EVICTIONS 2
@@ -16,7 +16,7 @@
 
 byte fault, state, references, evictions;
 bit value, locked, wanted, freed, lingering;
-byte fetches, replies, drops, stale_drops; /* commands and messages on their way */
+byte fetches, replies, drops, stale_drops; /* on their way */
 bit woken[2], pins_on_wake[2], pinned[2], has_handle[2];
 
 inline lock() { atomic { !locked -> locked = 1 } }
@@ -41,13 +41,15 @@ inline wake(with_value) {
 }
 
 /* Dataflow::fill */
-inline fill() {
+inline fill(ends_attach) {
   lock();
   if
   :: !value -> value = 1; atomic { seen = state; state = SET }
   :: else -> seen = 0
   fi;
+  wanted = wanted && !(ends_attach && fault != FAULT_ENDS_UNLOCKED);
   locked = 0;
+  wanted = wanted && !(ends_attach && fault == FAULT_ENDS_UNLOCKED);
   wake(1)
 }
 
@@ -73,8 +75,11 @@ wait: /* Cell::add_waiter */
   :: atomic { seen != SET && (state == seen || fault == FAULT_CHECK_THEN_WAIT) -> state = seen | (1 << task) }; break
   :: atomic { seen != SET && state != seen && fault != FAULT_CHECK_THEN_WAIT -> seen = state }
   od;
-  /* Dataflow::want */
-  atomic { seen = wanted; wanted = 1 };
+  /* attach_proxy */
+  if
+  :: wanted -> seen = 1
+  :: atomic { !wanted && !locked -> seen = value; wanted = !value }
+  fi;
   if
   :: !seen -> references = references + (fault != FAULT_FETCH_UNCOUNTED); fetches++
   :: else
@@ -97,13 +102,28 @@ proctype Setter() {
   byte seen;
   bit last;
   if
-  :: fill()
+  :: fill(0)
   :: skip
   fi;
   release()
 }
 
-proctype Agent() {
+inline end_attach() {
+  if
+  :: fault != FAULT_FETCH_UNCOUNTED -> release()
+  :: else
+  fi
+}
+
+/* CopyCache::evict, which any thread may call. */
+proctype Evictor() {
+end:
+  do
+  :: atomic { !freed && !lingering && value && !locked && evictions < EVICTIONS -> evictions++; value = 0; state = 0 }
+  od
+}
+
+proctype Poller() {
   byte seen;
   bit last;
 end:
@@ -112,18 +132,14 @@ end:
   :: fetches > 0 ->
      fetches--;
      assert(!freed);
-     replies = replies + (state != SET);
-     if
-     :: fault != FAULT_FETCH_UNCOUNTED -> release()
-     :: else
-     fi
-  :: replies > 0 -> replies--; revive(); fill(); release()
+     replies++
+  :: replies > 0 -> replies--; assert(!freed); fill(1); end_attach()
   /* Dataflow::announce: there is no room for the value, so its waiters wake without it. */
   :: replies > 0 && evictions < EVICTIONS ->
-     replies--; evictions++; revive();
+     replies--; evictions++; assert(!freed);
      lock();
      if
-     :: value -> seen = 0
+     :: value -> wanted = 0; seen = 0
      :: else ->
         wanted = wanted && fault == FAULT_ANNOUNCE_LATE;
         atomic { seen = state; last = PINNING(seen); state = (last -> state : 0) };
@@ -131,20 +147,10 @@ end:
      fi;
      locked = 0;
      if
-     :: last -> fill()
+     :: last -> fill(1)
      :: else -> wake(0)
      fi;
-     release()
-  /* Directory::evict */
-  :: !freed && !lingering && value && evictions < EVICTIONS ->
-     evictions++;
-     lock();
-     value = 0;
-     if
-     :: fault == FAULT_UNSET_FIRST -> state = 0; wanted = 0
-     :: else -> wanted = 0; state = 0
-     fi;
-     locked = 0
+     end_attach()
   /* Directory::on_dropped */
   :: drops > 0 ->
      drops--;
@@ -161,7 +167,7 @@ init {
   atomic {
     c_code { now.fault = atoi(getenv("FAULT")); };
     references = 2; has_handle[0] = 1;
-    run Agent(); run Reader(0); run Reader(1); run Setter()
+    run Poller(); run Evictor(); run Reader(0); run Reader(1); run Setter()
   };
   timeout;
   assert(freed && drops == 0 && stale_drops == 0)
