@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "runtime/job/cut.hpp"
+#include "runtime/task/cut.hpp"
 
 namespace troth::sim {
 namespace {

@@ -4,7 +4,7 @@
 // reserves it first. If there is no room the task is *held*: before it starts if its need can be foreseen,
 // and otherwise *blocked* inside its allocation. Producers stop at a ceiling, which leaves the rest of the
 // budget to the consumers that will free memory. Held tasks resume as room appears, in order of priority and
-// then of spawning. If none appears, budget/stall_breaker.hpp chooses one to run regardless.
+// then of spawning. If none appears, job/stall_breaker.hpp chooses one to run regardless.
 #pragma once
 
 #include <array>

@@ -1,8 +1,8 @@
 #include "runtime/job/checkpointer.hpp"
 
 #include "launch/copies.hpp"
-#include "runtime/job/cut.hpp"
 #include "runtime/job/saver.hpp"
+#include "runtime/task/cut.hpp"
 
 namespace troth::runtime {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "runtime/job/cut.hpp"
+#include "runtime/task/cut.hpp"
 
 namespace troth::runtime {
 namespace {

@@ -5,8 +5,8 @@
 // deadlocked.
 #pragma once
 
-#include "runtime/budget/stall_breaker.hpp"
 #include "runtime/job/result_writer.hpp"
+#include "runtime/job/stall_breaker.hpp"
 
 namespace troth::runtime {
 

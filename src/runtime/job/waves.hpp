@@ -14,7 +14,7 @@ enum class Inquiry : std::uint8_t {
   errors,
   deadlock,
   give_up,
-  // A stall for memory: budget/stall_breaker.hpp.
+  // A stall for memory: job/stall_breaker.hpp.
   demand,
   offer,
   force,

@@ -45,7 +45,7 @@ struct Attempt {
   [[nodiscard]] Space space_of(DomainIndex domain) const { return number << 16 | domain; }
 };
 
-// The state of the checkpoint being cut; see job/cut.hpp.
+// The state of the checkpoint being cut; see task/cut.hpp.
 struct Cut {
   // Call before anything that came from another domain in that epoch can be seen here.
   void enter(Epoch theirs) { raise_to(epoch, theirs); }

@@ -1,6 +1,6 @@
 #include "runtime/task/balancer.hpp"
 
-#include "runtime/job/cut.hpp"
+#include "runtime/task/cut.hpp"
 #include "runtime/task/shipping.hpp"
 #include "runtime/task/steal_policy.hpp"
 

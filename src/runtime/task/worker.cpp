@@ -1,8 +1,8 @@
 // A task's life on a worker, from the queue to its result. What it does in between is in effects.cpp.
 #include "runtime/task/worker.hpp"
 
-#include "runtime/job/cut.hpp"
 #include "runtime/promise/names.hpp"
+#include "runtime/task/cut.hpp"
 #include "runtime/task/frames.hpp"
 
 namespace troth::runtime {

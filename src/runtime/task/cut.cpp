@@ -1,4 +1,4 @@
-#include "runtime/job/cut.hpp"
+#include "runtime/task/cut.hpp"
 
 #include "runtime/task/spill.hpp"
 

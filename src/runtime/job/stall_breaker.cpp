@@ -1,4 +1,4 @@
-#include "runtime/budget/stall_breaker.hpp"
+#include "runtime/job/stall_breaker.hpp"
 
 #include <bit>
 

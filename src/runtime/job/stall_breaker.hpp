@@ -6,7 +6,7 @@
 // job's live data keeps growing, or it keeps stalling, the producers' ceiling rises too.
 #pragma once
 
-#include "runtime/node/parts.hpp"
+#include "runtime/job/parts.hpp"
 
 namespace troth::runtime {
 
