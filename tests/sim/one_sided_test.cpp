@@ -63,7 +63,7 @@ class OneSided : public testing::Test {
       agent_->finish();
       poller_.drive();
       reader_.messenger.flush_without_patience();
-      if (timeline_.idle()) timeline_.at(timeline_.now() + seconds(1) / 10, [] {});
+      if (timeline_.idle()) timeline_.at(timeline_.now() + std::chrono::milliseconds(100), [] {});
       timeline_.step();
     }
     ASSERT_FALSE(reader_.domain.has_failed()) << reader_.domain.failure.data();
