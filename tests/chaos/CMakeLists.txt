@@ -14,6 +14,9 @@ chaos_test(chaos_spread lanes unplaced watched)
 
 chaos_test(chaos_hermits hermits_keep_work hermits_briefly:1-2)
 
+chaos_test(chaos_damage garbled:2 input_decays program_decays checkpoints_decay second_cluster
+           read_only_disk hung_disk:2 away_when_full lost_when_half_full long_coroutine bulky_storm)
+
 # Runs that once found a fault.
 #   random:21, random:53: a lone machine did not come back after a restart.
 #   random:24: jobs between attempts waited for each other's machines.

@@ -10,7 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict
 from pathlib import Path
-from typing import Iterator
+from typing import Callable, Iterator
 
 import jobs
 from checker import ENDED
@@ -106,8 +106,7 @@ class Client:
         self.record.expect("delete", deleted, f"{name} could not be deleted")
         self.record.add("deleted", job=" ".join(job.arguments()))
 
-    def run_random_job(self, rng: random.Random, stopping: threading.Event) -> None:
-        job = jobs.random_job(rng)
+    def run_somehow(self, job: Job, rng: random.Random, stopping: threading.Event) -> None:
         options = ["--timeout=8"]
         if rng.random() < 0.6:
             options.append(f"--machines={rng.randint(1, len(self.cluster.machines))}")
@@ -133,7 +132,9 @@ class Client:
 
 
 @contextlib.contextmanager
-def load(cluster: Cluster, seed: int, clients: int = 3) -> Iterator[None]:
+def load(
+    cluster: Cluster, seed: int, clients: int = 3, draw: Callable[[random.Random], Job] = jobs.random_job
+) -> Iterator[None]:
     """Keeps clients running random jobs, and one asking for the status, each from changing places."""
     stopping = threading.Event()
 
@@ -144,7 +145,7 @@ def load(cluster: Cluster, seed: int, clients: int = 3) -> Iterator[None]:
             if index == 0:
                 cluster.status(via)
             else:
-                Client(cluster, via).run_random_job(rng, stopping)
+                Client(cluster, via).run_somehow(draw(rng), rng, stopping)
 
     with ThreadPoolExecutor(clients + 1) as pool:
         workers = [pool.submit(work, index) for index in range(clients + 1)]

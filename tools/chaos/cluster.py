@@ -57,9 +57,12 @@ class Cluster:
 
     def found(self) -> None:
         for machine in self.machines:
-            founding = ["--machines", str(self.shape.machines), "--join", self.machines[0].contact]
-            machine.start(self._options(machine) + founding)
+            self.start_as_founder(machine)
         self.settle("starts")
+
+    def start_as_founder(self, machine: Machine) -> None:
+        founding = ["--machines", str(self.shape.machines), "--join", self.machines[0].contact]
+        machine.start(self._options(machine) + founding)
 
     def _options(self, machine: Machine) -> list[str]:
         shape = self.shape
@@ -97,6 +100,9 @@ class Cluster:
         while self.disturbed:
             self.disturbed.pop().mend_network()
         for machine in self.machines:
+            machine.resume_disk()
+            if machine.disk_is_read_only:
+                machine.cut_power()
             machine.free_disk()
             machine.thaw()
             self.restart(machine)

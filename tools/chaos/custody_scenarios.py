@@ -2,10 +2,11 @@
 
 import os
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from clients import load
-from cluster import eventually
+from cluster import Stuck, eventually
 from machine import Machine
 from stage import Stage, scenario
 
@@ -132,3 +133,30 @@ def play_reused_id(stage: Stage) -> None:
         time.sleep(stage.rng.uniform(0.2, 2))
         stage.inject(faults.kill_node, stage.any_machine())
     stage.finish(name)
+
+
+@scenario(4, 5)
+def play_retire(stage: Stage) -> None:
+    """A machine is retired under load while another fails, and its disk is then wiped."""
+    cluster, faults = stage.cluster, stage.faults
+    with load(cluster, stage.seed, clients=2), ThreadPoolExecutor(1) as pool:
+        time.sleep(3)
+        leaver = stage.target()
+
+        def is_retired() -> bool:
+            answer = cluster.troth("retire", leaver.name, "--timeout=60", seconds=70)
+            cluster.record.add("retire", code=answer.returncode, said=answer.stderr[-300:])
+            listed = [machine["name"] for machine in cluster.status().get("machines", [])]
+            return answer.returncode == 0 or (bool(listed) and leaver.name not in listed)
+
+        retired = pool.submit(eventually, is_retired)
+        time.sleep(stage.rng.uniform(0, 0.5))
+        other = stage.rng.choice([machine for machine in stage.machines if machine is not leaver])
+        stage.inject(stage.rng.choice([faults.kill_node, faults.kill_keeper, faults.power_loss]), other)
+        time.sleep(1)
+        cluster.restart(other)
+        if not stage.expect("retire", retired.result(), f"{leaver.name} was not retired"):
+            raise Stuck
+        leaver.replace_disk(old=False)
+        stage.machines.remove(leaver)
+        cluster.note_size()

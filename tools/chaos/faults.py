@@ -1,7 +1,9 @@
 """The faults. Each lasts until Cluster.heal(), and may hit a machine that another fault has already hit."""
 
 import contextlib
+import os
 import random
+import re
 import signal
 from pathlib import Path
 from typing import Callable
@@ -25,6 +27,19 @@ def damage(path: Path, rng: random.Random) -> None:
             file.truncate(offset)
         elif way == "delete":
             path.unlink()
+
+
+def decay(path: Path, rng: random.Random, within: bytes = b"") -> int:
+    """Flips a bit in each place that holds `within`, or else anywhere, and keeps the file's size and time."""
+    flips = 0
+    with contextlib.suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
+        before, data = os.fstat(file.fileno()), file.read()
+        starts = [found.start() for found in re.finditer(re.escape(within), data)] if within else [0]
+        for start in starts if data else []:
+            offset = start + rng.randrange(len(within or data))
+            flips += os.pwrite(file.fileno(), bytes([data[offset] ^ 1]), offset)
+        os.utime(file.fileno(), ns=(before.st_atime_ns, before.st_mtime_ns))
+    return flips
 
 
 class Faults:
@@ -198,3 +213,34 @@ class Faults:
     def throttle(self, machine: Machine) -> None:
         self.cluster.disturbed.add(machine)
         machine.throttle(self.rng.choice([5, 20, 50]))
+
+    def garble_packets(self, machine: Machine) -> None:
+        """Its card changes a byte of some packets, on every port, after TCP's checksum has been checked."""
+        rules = [
+            f"meta l4proto tcp meta length > {offset + 40} numgen random mod {one_in} == 0 "
+            f"counter @th,{offset * 8},8 set {self.rng.randrange(256)}"
+            for offset, one_in in ((self.rng.randint(32, 40), 1500), (self.rng.randint(41, 200), 400), (1400, 100))
+        ]
+        self._filter(machine, *rules)
+
+    def drop_large_packets(self, machine: Machine) -> None:
+        others = self._others(machine)
+        self._filter(machine, *(f"ip saddr {other.address} meta length > 1400 drop" for other in others))
+
+    def refuse_new_connections(self, machine: Machine) -> None:
+        """A node dies too, so that new ones are needed."""
+        self._filter(machine, "tcp flags & (syn|ack) == syn drop")
+        self.kill_node(machine)
+
+    def lose_many_packets(self, machine: Machine) -> None:
+        self._filter(machine, "numgen random mod 100 < 40 drop")
+
+    def choke(self, machine: Machine) -> None:
+        self.cluster.disturbed.add(machine)
+        machine.throttle(1)
+
+    def hang_disk(self, machine: Machine) -> None:
+        machine.hang_disk()
+
+    def read_only_disk(self, machine: Machine) -> None:
+        machine.abort_disk()

@@ -7,6 +7,7 @@ import struct
 from dataclasses import dataclass
 
 MASK = 2**64 - 1
+PROGRAM_CONSTANT = b"a constant of the chaos job"
 
 # What the error of each kind of failing job must name.
 MUST_NAME = {
@@ -60,6 +61,20 @@ def random_job(rng: random.Random) -> Job:
     )
 
 
+def bulky_job(rng: random.Random) -> Job:
+    """A job of a few seconds that moves many bytes, or replays much."""
+    seed, rounds, nap_ms = rng.getrandbits(48), rng.randint(20, 60), rng.randint(5, 20)
+    return rng.choice(
+        [
+            Job("saga", seed, rounds * 2, rng.choice([1, 1 << 12, 1 << 17]), nap_ms),
+            Job("sharers", seed, rounds, rng.randint(2, 6), nap_ms // 2),
+            Job("scan", seed, rounds, 1, nap_ms * 2, input_bytes=rng.randint(1, 5 << 20)),
+            Job("in-place", seed, rounds * 2, rng.randint(2, 8), nap_ms // 5),
+            Job("hoard", seed, rounds, rng.randint(4, 24), nap_ms),
+        ]
+    )
+
+
 def mix(left: int, right: int) -> int:
     word = ((left ^ (right * 0x9E3779B97F4A7C15 & MASK)) + 0x632BE59BD9B4E019) & MASK
     word = (word ^ word >> 30) * 0xBF58476D1CE4E5B9 & MASK
@@ -100,9 +115,57 @@ def rows(job: Job) -> list[list[int]]:
     return table
 
 
+def saga(job: Job) -> int:
+    state = job.seed
+    for _ in range(job.rounds):
+        state = functools.reduce(mix, range(state % 4 + 1), state)
+        salt = [1, (state + 2 + state % 300) & MASK, 3][state % 3]
+        state = mix(mix(state, salt), 1)
+    return state
+
+
+def hoard(job: Job) -> int:
+    values = [mix(job.seed, index) for index in range(job.width)]
+    for round_ in range(job.rounds):
+        values[round_ % job.width] = mix(values[round_ % job.width], round_)
+    return functools.reduce(mix, values, job.seed)
+
+
+def sharers(job: Job) -> int:
+    state = job.seed
+    for _ in range(job.rounds):
+        scratch = functools.reduce(mix, [(state + turn // 2) & MASK for turn in range(4)], state)
+        seen = [mix(mix(mix(tag, state), state), job.seed) for tag in range(job.width)]
+        state = functools.reduce(mix, [scratch, *seen], state)
+    return state
+
+
+def in_place(job: Job) -> int:
+    state, blocks = job.seed, list(range(job.width))
+    for _ in range(job.rounds):
+        seen = []
+        for turn in range(8 * job.width):
+            choice, index = mix(state, turn), turn % job.width
+            seen += [blocks[index]] if choice % 8 == 1 else []
+            blocks[index] = (blocks[index] + choice) & MASK
+        state = functools.reduce(mix, [*seen, sum(range(state, state + 256)) & MASK], state)
+    return state
+
+
+def scan(job: Job) -> int:
+    data, step = job.input_data(), -(-job.input_bytes // job.rounds)
+    sums = [sum(data[offset : offset + step] + PROGRAM_CONSTANT) for offset in range(0, len(data), step)]
+    return functools.reduce(mix, sums, job.seed)
+
+
+EVALUATIONS = {"saga": saga, "hoard": hoard, "sharers": sharers, "in-place": in_place, "scan": scan}
+
+
 @functools.cache
 def digest(job: Job) -> int:
-    """The result of a graph job, a tree or a driver."""
+    """The result of a job that gives one number."""
+    if job.kind in EVALUATIONS:
+        return EVALUATIONS[job.kind](job)
     if job.kind == "tree":
         first, end = job.seed, job.seed + (job.rounds << job.width)
         return ((end * (end - 1) // 2) ** 2 - (first * (first - 1) // 2) ** 2) & MASK
@@ -118,6 +181,8 @@ def fingerprint(data: bytes) -> str:
 @functools.cache
 def result_files(job: Job) -> dict[str, str]:
     """The fingerprint of each file in the job's result."""
+    if job.kind == "scan":
+        return {"payload": fingerprint(job.input_data())}
     if job.kind != "graph":
         return {}
     words = [(digest(job) + i) & MASK for i in range(1 + digest(job) % 32768)]

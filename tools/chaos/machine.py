@@ -8,6 +8,7 @@ it has a loopback address and a folder, and only faults of processes and files a
 import contextlib
 import fcntl
 import os
+import re
 import shutil
 import signal
 import struct
@@ -78,6 +79,7 @@ class Machine:
         self.clock_skew = 0
         self.keeper: subprocess.Popen[bytes] | None = None
         self.enter: list[str] = []  # the words that run a command on this machine's network
+        self.disk_hangs = self.disk_is_read_only = False
         self._image = site.scratch / f"{self.name}.image"
         self._old_disk = site.scratch / f"{self.name}.old"
         self._mark = f"CHAOS_MACHINE={self.disk}\0".encode()
@@ -144,12 +146,14 @@ class Machine:
                 os.kill(pid, number)
 
     def kill_keeper(self) -> None:
+        self.resume_disk()
         keeper, self.keeper = self.keeper, None
         if keeper:
             keeper.kill()
             keeper.wait()
 
     def kill(self) -> None:
+        self.resume_disk()  # a process cannot die while it waits for one that hangs
         self.send(self.pids(), signal.SIGKILL)
         self.kill_keeper()
         while pids := self.pids():
@@ -173,15 +177,14 @@ class Machine:
         self.kill()
         if not self.site.isolated:
             return
-        disk = os.open(self.disk, os.O_RDONLY)
+        disk = os.open(self._own_disk(), os.O_RDONLY)
         try:
-            if os.major(os.fstat(disk).st_dev) != LOOP_DEVICE_MAJOR or not self.disk.is_mount():
-                raise RuntimeError(f"{self.disk} is not this run's own image")
             fcntl.ioctl(disk, EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING)
         finally:
             os.close(disk)
         for _ in range(200):  # a killed process holds its files a little longer than its environment
             if subprocess.run(["umount", self.disk], stderr=subprocess.DEVNULL).returncode == 0:
+                self.disk_is_read_only = False
                 return self._mount()
             time.sleep(0.1)
         raise RuntimeError(f"{self.disk} stays busy")
@@ -199,10 +202,27 @@ class Machine:
             shell("cp", "--archive", "--sparse=always", self._old_disk, self.folder)
             shell("sync", "--file-system", self.folder)
 
-    def fill_disk(self) -> None:
-        if not self.disk.is_mount():
+    def _own_disk(self) -> Path:
+        if os.major(self.disk.stat().st_dev) != LOOP_DEVICE_MAJOR or not self.disk.is_mount():
             raise RuntimeError(f"{self.disk} is not this run's own image")
-        with (self.disk / "filler").open("ab") as filler:
+        return self.disk
+
+    def hang_disk(self) -> None:
+        shell("fsfreeze", "--freeze", self._own_disk())
+        self.disk_hangs = True
+
+    def resume_disk(self) -> None:
+        if self.disk_hangs:
+            shell("fsfreeze", "--unfreeze", self._own_disk())
+            self.disk_hangs = False
+
+    def abort_disk(self) -> None:
+        """Makes it read-only until the power is next cut, as ext4 does after an error."""
+        shell("mount", "-o", "remount,abort", self._own_disk())
+        self.disk_is_read_only = True
+
+    def fill_disk(self) -> None:
+        with (self._own_disk() / "filler").open("ab") as filler:
             for step in (1 << 26, 1 << 20, 1 << 12):
                 with contextlib.suppress(OSError):
                     while True:
@@ -224,6 +244,11 @@ class Machine:
         chain = "add table ip chaos\nadd chain ip chaos in { type filter hook input priority 0; }\n"
         added = "".join(f"add rule ip chaos in iifname card {rule}\n" for rule in rules)
         shell(*self.enter, "nft", "-f", "-", text=chain + added)
+
+    def counted_packets(self) -> int:
+        """Those that met a rule with a counter."""
+        rules = subprocess.check_output([*self.enter, "nft", "list", "ruleset"], text=True)
+        return sum(int(count) for count in re.findall(r"counter packets (\d+)", rules))
 
     def throttle(self, megabits: int) -> None:
         """Queues up to 200 ms of what this machine sends."""

@@ -5,6 +5,7 @@ import time
 from checker import ENDED
 from clients import load
 from faults import Fault
+from jobs import Job
 from stage import Stage, scenario
 
 
@@ -60,13 +61,23 @@ def play_churn(stage: Stage) -> None:
 @scenario(1, 2, 3, 4)
 def play_storm(stage: Stage) -> None:
     """Jobs that never sleep are cut every few milliseconds, and restored from many of those cuts."""
-    rng = stage.rng
-    for job in (
-        stage.job(rounds=500, width=24, nap_ms=0),
-        stage.job("clock", 2000, nap_ms=0),
-        stage.job("hlu"),
-    ):
-        name = stage.client.submit(job, checkpoint_ms=rng.choice([1, 5, 20]))
+    storm(stage, stage.job(rounds=500, width=24, nap_ms=0), stage.job("clock", 2000, nap_ms=0), stage.job("hlu"))
+
+
+@scenario(1, 2, 3, 4)
+def play_bulky_storm(stage: Stage) -> None:
+    """The same, with updates in place, shared buffers and helpers that await."""
+    storm(
+        stage,
+        stage.job("in-place", 600, nap_ms=0),
+        stage.job("sharers", 300, nap_ms=0),
+        stage.job("saga", 800, width=512, nap_ms=0),
+    )
+
+
+def storm(stage: Stage, *jobs: Job) -> None:
+    for job in jobs:
+        name = stage.client.submit(job, checkpoint_ms=stage.rng.choice([1, 5, 20]))
         for _ in range(25):
             report = stage.client.look(name)
             if report.get("state") in ENDED:

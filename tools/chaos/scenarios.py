@@ -1,9 +1,11 @@
 """Every scenario, by name."""
 
 import custody_scenarios
+import damage_scenarios
 import hermit_scenarios
 import majority_scenarios
 import mixed_scenarios
+import passing_scenarios
 import recovery_scenarios
 import spread_scenarios
 import watched_scenarios
@@ -17,6 +19,8 @@ MODULES = (
     spread_scenarios,
     watched_scenarios,
     hermit_scenarios,
+    damage_scenarios,
+    passing_scenarios,
 )
 SCENARIOS = {
     name.removeprefix("play_"): scenario

@@ -50,6 +50,16 @@ troth::task<troth::report> clock_readings(Shape shape);
 troth::future<troth::report> hermits(Shape shape, const std::string& gate);
 // One coroutine that awaits `width` words each round.
 troth::task<troth::report> driver(Shape shape);
+// One coroutine that awaits through helpers, `width` words and a few small values each round.
+troth::task<troth::report> saga(Shape shape);
+// Keeps `width` values of 1 MiB alive, and replaces one each round.
+troth::task<troth::report> hoard(Shape shape);
+// Each round, `width` tasks and their results hold one new buffer, and one that lasts for the whole job.
+troth::task<troth::report> sharers(Shape shape);
+// Updates `width` buffers in place, eight times a round, while slow readers hold some of their versions.
+troth::task<troth::report> in_place(Shape shape);
+// Reads `input` in `rounds` parts, and returns them as the pieces of a file.
+troth::task<troth::report> scan(Shape shape, std::string input);
 
 // These must fail, after `rounds` naps.
 troth::task<troth::report> crash(Shape shape);

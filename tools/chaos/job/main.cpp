@@ -18,6 +18,11 @@ troth::future<troth::report> root(const std::vector<std::string>& args) {
   if (kind == "clock") return troth::spawn<chaos::clock_readings>(shape);
   if (kind == "hermits") return troth::spawn<chaos::hermits>(shape, word(6));
   if (kind == "driver") return troth::spawn<chaos::driver>(shape);
+  if (kind == "saga") return troth::spawn<chaos::saga>(shape);
+  if (kind == "hoard") return troth::spawn<chaos::hoard>(shape);
+  if (kind == "sharers") return troth::spawn<chaos::sharers>(shape);
+  if (kind == "in-place") return troth::spawn<chaos::in_place>(shape);
+  if (kind == "scan") return troth::spawn<chaos::scan>(shape, word(5));
   if (kind == "crash") return troth::spawn<chaos::crash>(shape);
   if (kind == "diverge") return troth::spawn<chaos::replays_differently>(shape);
   if (kind == "twice") return troth::spawn<chaos::set_twice>(shape);

@@ -1,0 +1,42 @@
+# Fault campaigns
+
+`troth-chaos` judges the system only by what its clients sent and got back. This is what its campaigns found.
+
+## Up to 0.2.0
+
+Every row has each named scenario and fresh seeds, and all but the last have `hundred`. All ran on a 32-core virtual machine with other work on it.
+
+| Commit | Runs | Of them `random` | Faults | Jobs | Reads checked | Runs that broke a promise | Runs that broke off |
+|---|---|---|---|---|---|---|---|
+| `b3f20ba` | 166 | 74 | 1,599 | 1,445 | 632,513 | 3 | 0 |
+| `0c86c28` | 124 | 50 | 1,043 | 966 | 407,776 | 0 | 1 |
+| `8b45ed2` | 235 | 60 | 1,880 | 1,236 | 410,416 | 9 | 0 |
+| `8539dc9` | 155 | 48 | 1,206 | 1,065 | 419,674 | 0 | 0 |
+| `3bfdfb9` | 156 | 48 | 1,292 | 1,147 | 482,679 | 0 | 1 |
+| `c100654` | 155 | 48 | 1,179 | 1,271 | 508,504 | 1 | The same 1 |
+| `7c081fc` | 149 | 48 | 1,110 | 1,139 | 435,112 | 0 | 0 |
+| `5f1d583` | 139 | 48 | 1,051 | 1,200 | 455,526 | 0 | 0 |
+| `a0a0feb` | 140 | 48 | 963 | 1,124 | 448,299 | 0 | 0 |
+| `2139289` | 140 | 48 | 907 | 1,185 | 486,955 | 0 | 0 |
+| `d0d266e` | 83 | 24 | 570 | 587 | 249,452 | 0 | 0 |
+
+No run gave a wrong read or result, or lost a job, but at `c100654` the job of `hermits:511` never ended. In the last row, 5 of the 8 `hermits` runs kept work from after a checkpoint,
+363 steps in all. `many` had up to 130 machines at `8539dc9`.
+
+| Commit | Runs | What went wrong | Mended in |
+|---|---|---|---|
+| `b3f20ba` | 3 | `nodes.stay`: a node on a full disk aborted when it should have exited. | `0c86c28` |
+| `0c86c28` | 1 | The job of `hundred` ended, with the right result, before the harness could kill two holders. | `b25a472` |
+| `8b45ed2` | 7 | `places`: a survivor left its places for those of a lost machine. | `10b1b6f` |
+| `8b45ed2` | 2 | `hermits_cancelled` struck again before the catalog was whole, so the cluster rightly stalled. In one, a node had taken etcd's port. | `d63d1bc`, and the scenario now waits |
+| `3bfdfb9` | 1 | `down_and_up:401`: `troth wait` gave up at once on a keeper that was starting, although the job went on. | `2840149` |
+| `c100654` | 1 | `G6.advances` and `no-pile` in `hermits:511`: one of the catalog's three holders was killed, and another's disk filled. That one could not read its copy back, and went on counting it as lost once there was room. With every machine back, the cluster asked for `troth forget` until the run's limit. | `7c081fc` |
+
+A repeat of one of the two `hermits_cancelled` runs found that a coordinator that is cut off refused `troth delete`. `73d468d` mends that.
+
+Twelve runs of programs built with 0.1.0, under the keepers of `8297f94`, broke no promise.
+
+With the keepers' `fsync` turned into a call that does nothing, `power_loss_when_done` fails, as it must.
+
+With a runtime altered to keep a machine's work whatever it has exchanged, three of four `hermits` runs fail. With one that overlooks only the messages
+that it received, none of 12 does: that fault is left to the [simulator](../docs/simulator.md).
