@@ -21,6 +21,7 @@ namespace {
 
 constexpr double gibibyte = 1 << 30;
 constexpr Duration slow_sync = 100ms;
+constexpr rlim_t least_file_for_etcd = rlim_t{128} << 20;
 constexpr rlim_t least_space = rlim_t{2} << 30;
 constexpr rlim_t least_space_for_etcd = rlim_t{6} << 30;
 
@@ -66,12 +67,15 @@ std::vector<Finding> find_obstacles(const fs::path& disk, const keeper::Config& 
   }
   // A keeper has a socket to each of its domains and watches its process, and a domain watches its nodes.
   const keeper::Shape shape = keeper::shape_of(config, usable_cores(), usable_memory_bytes());
+  // It also has several connections with each of its children in the tree, and with the catalog's holders.
+  constexpr std::size_t most_children = 32;
+  const rlim_t for_others = machines > 1 ? 64 + 8 * std::min(machines, most_children) : 0;
   const rlim_t files = limit_on(RLIMIT_NOFILE).rlim_max;
-  if (const rlim_t least = 64 + shape.nodes + 2 * shape.domains; files < least) {
-    obstacles.push_back(
-        {Grade::problem, "open files",
-         fmt::format("the limit of {} open files is too few for {} node(s)", files, shape.nodes),
-         fmt::format("raise it (ulimit -Hn) to {} or more, or give fewer --nodes", least)});
+  if (const rlim_t least = 64 + shape.nodes + 2 * shape.domains + for_others; files < least) {
+    obstacles.push_back({Grade::problem, "open files",
+                         fmt::format("the limit of {} open files is too few for {} machine(s) of {} node(s)",
+                                     files, machines, shape.nodes),
+                         fmt::format("raise it (ulimit -Hn) to {} or more, or give fewer --nodes", least)});
   }
   const bool runs_etcd =
       machines >= 3 && config.etcd_endpoints.empty() && catalog::find_program(config.etcd_program);
@@ -81,6 +85,12 @@ std::vector<Finding> find_obstacles(const fs::path& disk, const keeper::Config& 
                          fmt::format("ulimit -v allows {} of address space, and {} needs {}",
                                      size_text(space), runs_etcd ? "etcd" : "a keeper", size_text(least)),
                          "run ulimit -v unlimited"});
+  }
+  if (const rlim_t size = limit_on(RLIMIT_FSIZE).rlim_cur; runs_etcd && size < least_file_for_etcd) {
+    obstacles.push_back({Grade::problem, "file size",
+                         fmt::format("ulimit -f allows files of {} MiB, and etcd needs {} MiB", size >> 20,
+                                     least_file_for_etcd >> 20),
+                         "run ulimit -f unlimited"});
   }
   return obstacles;
 }

@@ -1,9 +1,11 @@
 #include "cli/client.hpp"
 
 #include <fmt/format.h>
+#include <poll.h>
 
 #include <algorithm>
 #include <atomic>
+#include <climits>
 #include <csignal>
 #include <set>
 
@@ -19,7 +21,10 @@ namespace {
 constexpr std::size_t max_threads = 64;
 constexpr std::size_t keepers_in_a_round = 12;
 
+constexpr int stall_milliseconds = 5000;
+
 std::atomic<bool> interrupted = false;
+std::atomic<bool> drops_remarks = false;
 
 security::Credentials credentials_of(const fs::path& dir) {
   if (!fs::exists(dir / keeper::credentials_folder)) {
@@ -45,6 +50,26 @@ std::string cluster_of(const fs::path& dir) {
 }
 
 }  // namespace
+
+void write_remark(std::string_view text) {
+  static std::mutex mutex;
+  static bool stalled = false;
+  const std::lock_guard lock(mutex);
+  while (!text.empty()) {
+    pollfd room{STDERR_FILENO, POLLOUT, 0};
+    const int patience_ms = stalled ? 0 : drops_remarks ? stall_milliseconds : -1;
+    stalled = TEMP_FAILURE_RETRY(::poll(&room, 1, patience_ms)) == 0;
+    if (stalled) return;
+    // A pipe with any room takes this much without blocking.
+    const std::size_t most = drops_remarks ? PIPE_BUF : text.size();
+    const ssize_t count =
+        TEMP_FAILURE_RETRY(::write(STDERR_FILENO, text.data(), std::min(text.size(), most)));
+    if (count <= 0) return;
+    text.remove_prefix(static_cast<std::size_t>(count));
+  }
+}
+
+void drop_stalled_remarks() { drops_remarks = true; }
 
 void link_or_copy(const fs::path& file, const fs::path& target) {
   if (::link(file.c_str(), target.c_str()) != 0) fs::copy_file(file, target);

@@ -13,12 +13,16 @@ using keeper::Json;
 using keeper::Names;
 namespace fs = std::filesystem;
 
+void write_remark(std::string_view text);
+
 // Prints on stderr. If nobody can read that any more, the command still has its work to finish.
 template <class... Arguments>
 void remark(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-  const std::string text = fmt::format(format, std::forward<Arguments>(arguments)...);
-  (void)std::fwrite(text.data(), 1, text.size(), stderr);
+  write_remark(fmt::format(format, std::forward<Arguments>(arguments)...));
 }
+
+// From now on remarks are dropped while stderr has stalled, as it does when the host of srun dies.
+void drop_stalled_remarks();
 
 // Gives a file a second name, or makes a copy where that cannot be done.
 void link_or_copy(const fs::path& file, const fs::path& target);

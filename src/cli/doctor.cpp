@@ -8,6 +8,7 @@
 #include "cli/host.hpp"
 #include "cli/options.hpp"
 #include "cli/remote_cluster.hpp"
+#include "cli/slurm.hpp"
 
 namespace troth::cli {
 
@@ -130,6 +131,7 @@ void check_cluster(const fs::path& dir, std::vector<Finding>& findings) {
 int run_doctor(const ClusterOptions& options) {
   const fs::path dir = fs::absolute(options.dir.empty() ? fs::temp_directory_path() : options.dir);
   const fs::path disk = options.disk.empty() ? dir : fs::path(options.disk);
+  if (in_slurm_job()) export_slurm_limits();
   Report report;
   if (options.hosts.empty()) {
     Json settings = options.settings;

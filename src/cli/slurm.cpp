@@ -305,6 +305,7 @@ fs::path make_slurm_job_folder(const fs::path& out, const fs::path& dir) {
 
 int run_under_slurm(const SlurmStep& step, const ClusterOptions& cluster, const JobOptions& job,
                     const fs::path& out, const Reporter& report) {
+  drop_stalled_remarks();
   if (step.task == 0) warn_of_unused_cores();
   return Task(step, cluster, out).run(job, report);
 }

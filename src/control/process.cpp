@@ -85,7 +85,10 @@ Descriptor watch_exit(pid_t pid) { return Descriptor(open_exit_watch(pid)); }
 
 std::string describe_exit(int status) {
   if (WIFEXITED(status)) return fmt::format("exited with status {}", WEXITSTATUS(status));
-  return fmt::format("was killed by signal {}", WTERMSIG(status));
+  return fmt::format("was killed by signal {} (SIG{}){}", WTERMSIG(status), signal_name(WTERMSIG(status)),
+                     WTERMSIG(status) == SIGXFSZ   ? ", for a file over ulimit -f"
+                     : WTERMSIG(status) == SIGXCPU ? ", for CPU time over ulimit -t"
+                                                   : "");
 }
 
 std::string last_line(const fs::path& file) {

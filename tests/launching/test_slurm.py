@@ -119,7 +119,7 @@ class StepsTest(SlurmTest):
     def test_the_allotment_holds_without_cgroups(self) -> None:
         self.assertEqual(json.loads(self.step("-- guest sum", "--nodes=3 -c2").stdout)["workers"], 6)
         for options in ("--mem=1280", "--mem-per-cpu=640 -c2"):
-            self.assertIn("1.0 GiB for a job", self.ada(f"salloc {options} srun troth doctor").stdout)
+            self.assertIn("1.0 GiB for a job", self.ada(f"srun {options} troth doctor").stdout)
         for nodes in (1, 2):
             step = self.step("-- guest variable SLURM_MEM_PER_NODE", f"--nodes={nodes} --mem=2G")
             self.assertEqual(json.loads(step.stdout)["result"], "2048")
@@ -146,9 +146,13 @@ class StepsTest(SlurmTest):
 
 class LossesTest(SlurmTest):
     def test_the_job_outlives_its_first_node(self) -> None:
-        self.batch(HOLD)
+        self.batch(f"--env TROTH_CHATTY=1 {HOLD}")
         self.await_checkpoint()
         self.lab("kill", "n1").check_returncode()
+        # More is printed than Slurm can hold for an srun that has gone.
+        log = self.home / "troth-1.0" / "output" / "n2.log"
+        before = log.stat().st_size
+        eventually("the output goes on", lambda: log.stat().st_size > before + (16 << 20))
         self.release()
         report = self.report("troth-1.0")
         self.assertEqual(

@@ -52,6 +52,19 @@ bool outranks(const Verdict& verdict, const Verdict& other) {
          (other.trouble == Trouble::none || verdict.trouble < other.trouble);
 }
 
+// What no second try on this machine can cure counts against the job, if it happens on the others too.
+Verdict verdict_on_start(const std::system_error& error) {
+  const std::error_code code = error.code();
+  if (code == std::errc::permission_denied)
+    return {Trouble::no_start, fmt::format("{}; is the keeper's folder mounted noexec?", error.what())};
+  if (code == std::errc::too_many_files_open)
+    return {Trouble::no_start, fmt::format("{}; raise the keeper's ulimit -n", error.what())};
+  const bool programs_fault = code == std::errc::executable_format_error ||
+                              code == std::errc::no_such_file_or_directory ||
+                              code == std::errc::argument_list_too_long;
+  return {programs_fault ? Trouble::no_start : Trouble::unfit, error.what()};
+}
+
 }  // namespace
 
 Attempt::Attempt(Machine& machine, Order order, std::size_t position, const Addresses& address_of,
@@ -133,9 +146,7 @@ void Attempt::start_domain(const std::shared_ptr<Launcher>& launcher, std::size_
         hand_over(started);
       });
     } catch (const std::system_error& error) {
-      const bool programs_fault = error.code() == std::errc::executable_format_error ||
-                                  error.code() == std::errc::no_such_file_or_directory;
-      fail(Verdict{programs_fault ? Trouble::no_start : Trouble::unfit, error.what()});
+      fail(verdict_on_start(error));
     }
   });
 }

@@ -98,6 +98,7 @@ class Backtrace {
       static_cast<Backtrace*>(self)->symbol_ = name;
     };
     backtrace_syminfo(symbols, address, on_symbol, ignore_error, this);
+    if (symbol_ != nullptr && std::strstr(symbol_, "on_exit_call") != nullptr) return true;
     if (frames_ != 0 && symbol_ != nullptr && calls_tasks(symbol_)) return false;
     const auto on_line = [](void* self, std::uintptr_t, const char* file, int line, const char* function) {
       static_cast<Backtrace*>(self)->add_line(file, line, function);
