@@ -2,8 +2,12 @@
 option(TROTH_PEERS "Build the benchmarks for oneTBB, MPI and StarPU" OFF)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
 
-add_executable(heap-bench heap.cpp)
-target_link_libraries(heap-bench PRIVATE troth_memory)
+include(CheckCXXSymbolExists)
+check_cxx_symbol_exists(mallinfo2 malloc.h TROTH_HAS_MALLINFO2) # new in glibc 2.33
+if(TROTH_HAS_MALLINFO2)
+  add_executable(heap-bench heap.cpp)
+  target_link_libraries(heap-bench PRIVATE troth_memory)
+endif()
 
 add_executable(broadcast-bench broadcast.cpp)
 target_link_libraries(broadcast-bench PRIVATE troth_memory)
