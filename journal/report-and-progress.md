@@ -19,7 +19,8 @@ The old rule said "more machines would help" whenever workers were 70% in tasks.
 | A tile Cholesky of 4,096 with `OPENBLAS_NUM_THREADS=8` | 98% | 19.2 s | 70.8 s |
 | 40,000 tasks that each copy 512 KiB | 97% | 0.40 s | 0.29 s |
 
-Both now get another answer, from CPU time, system time and the bytes that tasks read. The thresholds for a second machine, a tenth of the reads
+Both now get another answer, from CPU time, system time and the bytes that tasks read. The first try blamed the kernel for any short job, whose
+system time is page faults at its start, so CPU time now counts only in a run of 2 s. The thresholds for a second machine, a tenth of the reads
 crossing 10 Gbit/s and 50 µs a hop, are estimates and were not fitted to runs. The tenth is near the main job's share, 230 GB of about 1.9 TB.
 
 ## The critical path

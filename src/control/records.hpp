@@ -222,7 +222,9 @@ TROTH_JSON(Verdict, trouble, text, subject)
 // Shared pages lie between the most that one node touched and the sum of what all did.
 struct Usage {
   double cpu_seconds = 0;
-  double system_seconds = 0;  // the part of that in the kernel
+  double system_seconds = 0;     // the part of that in the kernel
+  double early_cpu_seconds = 0;  // of those two, what main() and the nodes' start had taken
+  double early_system_seconds = 0;
   std::uint64_t private_bytes = 0;
   std::uint64_t least_shared_bytes = 0;
   std::uint64_t most_shared_bytes = 0;
@@ -230,13 +232,16 @@ struct Usage {
   Usage& operator+=(const Usage& other) {
     cpu_seconds += other.cpu_seconds;
     system_seconds += other.system_seconds;
+    early_cpu_seconds += other.early_cpu_seconds;
+    early_system_seconds += other.early_system_seconds;
     private_bytes += other.private_bytes;
     least_shared_bytes += other.least_shared_bytes;
     most_shared_bytes += other.most_shared_bytes;
     return *this;
   }
 };
-TROTH_JSON(Usage, cpu_seconds, system_seconds, private_bytes, least_shared_bytes, most_shared_bytes)
+TROTH_JSON(Usage, cpu_seconds, system_seconds, early_cpu_seconds, early_system_seconds, private_bytes,
+           least_shared_bytes, most_shared_bytes)
 
 // One machine's share of an attempt. It changes a fixed number of times.
 struct Share {

@@ -48,6 +48,8 @@ TEST(Efficiency, BusyWorkersAreNotEnoughToAdviseMoreMachines) {
   EXPECT_NE(advice_with({.cpu_seconds = 95, .system_seconds = 60}).find("kernel took 60%"),
             std::string::npos);
   EXPECT_NE(advice_with({.cpu_seconds = 300}).find("threads of their own"), std::string::npos);
+  EXPECT_NE(advice_with({.cpu_seconds = 300, .early_cpu_seconds = 205}).find("probably help"),
+            std::string::npos);
   EXPECT_NE(advice_with({.cpu_seconds = 9}).find("only 10% of their time"), std::string::npos);
   EXPECT_TRUE(advises({{"work_seconds", 90}, {"bytes_read", 450e9}}, "5.0 GB for each second"));
   EXPECT_TRUE(

@@ -96,7 +96,7 @@ function showFigures({ jobs, job_counts: counts }, machines) {
 
 function progressOf({ progress, seconds_left: left }) {
   if (typeof progress !== "number") return [""];
-  return [percent(Math.floor(progress * 100)), "bar", typeof left === "number" ? `about ${duration(left)} left` : ""];
+  return [percent(Math.floor(progress * 100)), "bar", typeof left === "number" ? `about ${duration(Math.ceil(left)).replace(".0", "")} left` : ""];
 }
 
 function showJobs({ jobs, job_counts: counts, activity }) {

@@ -9,6 +9,8 @@ namespace {
 
 // Starting a job on more machines takes about this long.
 constexpr double brief_seconds = 0.2;
+// In a shorter run, the first touch of its memory is much of the CPU time.
+constexpr double settling_seconds = 2;
 constexpr double busy_share = 0.7;
 // Finding a task is timed as idleness, and beside tasks shorter than this it shows.
 constexpr double tiny_task_seconds = 2e-6;
@@ -128,17 +130,19 @@ void judge_efficiency(Json& figures, const Usage& usage, double restored_work_se
           ? restored_work_seconds + work
           : work * std::max(1.0, tasks) / std::max(1.0, tasks - figures.value("restored_tasks", 0.0));
   const double parallelism = std::max(1.0, all_work / std::max(1e-9, figures.value("path_seconds", 0.0)));
-  const Measures measures{.workers = workers,
-                          .machines = figures.value("machines", 1.0),
-                          .run_seconds = run,
-                          .parallelism = parallelism,
-                          .task_seconds = all_work / std::max(1.0, tasks),
-                          .read_rate = figures.value("bytes_read", 0.0) / std::max(1e-9, work),
-                          .work = work / capacity,
-                          .network = network / capacity,
-                          .idle = idle / capacity,
-                          .cpu = usage.cpu_seconds / capacity,
-                          .system = usage.system_seconds / capacity};
+  const bool settled = run >= settling_seconds;
+  const Measures measures{
+      .workers = workers,
+      .machines = figures.value("machines", 1.0),
+      .run_seconds = run,
+      .parallelism = parallelism,
+      .task_seconds = all_work / std::max(1.0, tasks),
+      .read_rate = figures.value("bytes_read", 0.0) / std::max(1e-9, work),
+      .work = work / capacity,
+      .network = network / capacity,
+      .idle = idle / capacity,
+      .cpu = settled ? (usage.cpu_seconds - usage.early_cpu_seconds) / capacity : 0,
+      .system = settled ? (usage.system_seconds - usage.early_system_seconds) / capacity : 0};
   figures.update({{"work_seconds", all_work},
                   {"restored_work_seconds", all_work - work},
                   {"network_seconds", network},

@@ -20,6 +20,7 @@ struct Node {
   std::uint32_t index = 0;
   double cpu_seconds = 0;
   double system_seconds = 0;
+  std::optional<std::pair<double, double>> early;  // those two, when it was first examined
   Duration stopped_for{};
 };
 using Domains = std::map<std::uint32_t, std::vector<Node>>;  // by first node
@@ -35,9 +36,14 @@ Verdict examine(Node& node, Duration interval) {
   std::istringstream after_name(stat.substr(stat.rfind(')') + 1));
   const Names fields{std::istream_iterator<std::string>(after_name), {}};
   constexpr std::size_t exit_code_field = 49;
+  constexpr std::size_t user_ticks_field = 11;
   constexpr std::size_t system_ticks_field = 12;
   if (fields.size() <= exit_code_field) return {};
-  node.system_seconds = std::stod(fields[system_ticks_field]) / static_cast<double>(::sysconf(_SC_CLK_TCK));
+  const auto seconds_in = [&](std::size_t field) {
+    return std::stod(fields[field]) / static_cast<double>(::sysconf(_SC_CLK_TCK));
+  };
+  node.system_seconds = seconds_in(system_ticks_field);
+  if (!node.early) node.early = {seconds_in(user_ticks_field) + node.system_seconds, node.system_seconds};
   if (fields[exit_code_field] == std::to_string(SIGKILL)) {
     return {Trouble::exited, fmt::format("node {} was killed", node.index)};
   }
@@ -62,6 +68,8 @@ Usage measure(Domains& domains) {
       const std::uint64_t shared = field_bytes(status, "\nRssShmem:");
       usage.cpu_seconds += node.cpu_seconds;
       usage.system_seconds += std::min(node.system_seconds, node.cpu_seconds);
+      usage.early_cpu_seconds += node.early ? node.early->first : 0;
+      usage.early_system_seconds += node.early ? node.early->second : 0;
       usage.private_bytes += field_bytes(status, "\nRssAnon:");
       usage.most_shared_bytes += shared;
       most_touched = std::max(most_touched, shared);
@@ -104,6 +112,8 @@ struct Sampler::State {
       lock.lock();
       usage = {std::max(usage.cpu_seconds, sample.cpu_seconds),
                std::max(usage.system_seconds, sample.system_seconds),
+               std::max(usage.early_cpu_seconds, sample.early_cpu_seconds),
+               std::max(usage.early_system_seconds, sample.early_system_seconds),
                std::max(usage.private_bytes, sample.private_bytes),
                std::max(usage.least_shared_bytes, sample.least_shared_bytes),
                std::max(usage.most_shared_bytes, sample.most_shared_bytes)};
