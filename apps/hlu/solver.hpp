@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <troth/troth.hpp>
 
 #include "hlu/exact_kernels.hpp"
@@ -33,6 +34,12 @@ class Solver {
 
   static constexpr uint32_t kFanOut = 32;
 
+  // A system's part of the job's progress. Those that share a machine run one behind another.
+  struct Turn {
+    uint32_t index = 0;
+    uint32_t count = 1;
+  };
+
   // Work that has no deadline, on the machine that keeps `panel`, at about the time of pivot `after`.
   static troth::hints beside(const Plan& plan, uint32_t panel, Cluster after) {
     hmatrix::Site site = plan.site(hmatrix::Job::other, {after, after});
@@ -52,8 +59,9 @@ class Solver {
         });
   }
 
-  static troth::future<Matrix> start_couplings(const Plan& plan, Cluster leaf, const Matrix& value,
+  static troth::future<Matrix> start_couplings(const Plan& plan, Turn turn, Cluster leaf, const Matrix& value,
                                                const troth::future<Matrix>& pivot) {
+    troth::progress((turn.index + std::ldexp(leaf.index, -static_cast<int>(leaf.level))) / turn.count);
     const uint32_t count = K::couplings(plan.tree(), value);
     hmatrix::Panels<K> parts;
     for (uint32_t index = 0; index < count; ++index) {
@@ -64,11 +72,12 @@ class Solver {
   }
 
   // Follows the diagonal down from `node`, which is at `level`, to the hot pivot `leaf`.
-  static troth::future<Matrix> couple_below(const Plan& plan, Cluster leaf, uint32_t level,
+  static troth::future<Matrix> couple_below(const Plan& plan, Turn turn, Cluster leaf, uint32_t level,
                                             const Node& node) {
-    if (level == leaf.level) return troth::spawn<start_couplings>(plan, leaf, node.left[0], node.left[0]);
+    if (level == leaf.level)
+      return troth::spawn<start_couplings>(plan, turn, leaf, node.left[0], node.left[0]);
     const uint32_t half = (leaf.index >> (leaf.level - level - 1)) % 2;
-    return troth::spawn<couple_below>(plan, leaf, level + 1,
+    return troth::spawn<couple_below>(plan, turn, leaf, level + 1,
                                       node.children[hmatrix::quadrant(half, half)].node);
   }
 
@@ -76,7 +85,8 @@ class Solver {
     return hmatrix::to_buffer(hmatrix::cluster_points(tree, hmatrix::seafloor(tree.unknowns, seed)).boxes);
   }
 
-  static troth::future<Matrix> solve_system(uint32_t unknowns, uint64_t seed, hmatrix::Hints hints) {
+  static troth::future<Matrix> solve_system(uint32_t unknowns, uint64_t seed, hmatrix::Hints hints,
+                                            Turn turn) {
     hints.fit_to_team();
     const Plan plan{layout_for(unknowns), {}, hints};
     const hmatrix::System<K> system{plan, troth::ready(typename K::Problem{seed}),
@@ -86,7 +96,8 @@ class Solver {
     for (uint32_t index = 0; index < kHotPivots; ++index) {
       const Cluster leaf = hot_pivot(plan.tree(), index);
       // As urgent as the root, since a walk that has not started keeps the whole of L alive.
-      summaries.push_back(troth::spawn<couple_below>(beside(plan, 0, {}), plan, leaf, 0U, factors.lower));
+      summaries.push_back(
+          troth::spawn<couple_below>(beside(plan, 0, {}), plan, turn, leaf, 0U, factors.lower));
     }
     return troth::spawn<summarize>(summaries);
   }
@@ -116,8 +127,10 @@ class Solver {
       for (uint32_t index = first_of(begin); index < first_of(end); ++index) {
         const auto [hints, team] =
             hmatrix::hints_for_system(wishes.enabled, index, job.systems, job.unknowns, wishes);
+        const Turn turn =
+            end - begin == 1 ? Turn{index - first_of(begin), first_of(end) - first_of(begin)} : Turn{};
         summaries.push_back(
-            troth::spawn<solve_system>(team, job.unknowns, system_seed(job.seed, index), hints));
+            troth::spawn<solve_system>(team, job.unknowns, system_seed(job.seed, index), hints, turn));
       }
       return troth::spawn<first_words>(summaries);
     }
