@@ -125,7 +125,8 @@ def watching(stage: Stage) -> Iterator[Audience]:
 
 
 def expect_sound_report(stage: Stage, report: Json) -> None:
-    parts = [report[key] for key in ("work_seconds", "network_seconds", "idle_seconds")]
+    work = report["work_seconds"] - report["restored_work_seconds"]
+    parts = [work, report["network_seconds"], report["idle_seconds"]]
     whole = report["workers"] * report["run_seconds"]
     sound = min(parts) >= 0 and abs(sum(parts) - whole) <= 0.02 * whole + 0.01
     stage.expect("report", sound, f"{parts} of {report['id']} do not add up to {whole}")
