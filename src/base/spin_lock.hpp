@@ -25,6 +25,7 @@ class SpinLock {
     }
   }
 
+  [[nodiscard]] bool is_held() const { return held_.load(std::memory_order_relaxed); }
   void unlock() { held_.store(false, std::memory_order_release); }
 
  private:

@@ -1,6 +1,7 @@
 # The runtime's own sources, compiled again so that a simulated thread can stop at any atomic operation.
 file(GLOB runtime CONFIGURE_DEPENDS ../runtime/promise/*.cpp ../runtime/task/*.cpp ../runtime/budget/*.cpp
-  ../runtime/job/*.cpp ../runtime/node/agent.cpp ../runtime/node/poller.cpp ../memory/*.cpp ../rma/*.cpp)
+  ../runtime/job/*.cpp ../runtime/node/agent.cpp ../runtime/node/poller.cpp ../runtime/node/worker_pool.cpp
+  ../memory/*.cpp ../rma/*.cpp)
 add_library(troth_preemptible STATIC ${runtime})
 target_compile_options(troth_preemptible PUBLIC -include${CMAKE_CURRENT_SOURCE_DIR}/preemption.hpp)
 set_target_properties(troth_preemptible PROPERTIES EXPORT_COMPILE_COMMANDS OFF)

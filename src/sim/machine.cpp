@@ -7,11 +7,12 @@
 namespace troth::sim {
 namespace {
 
-using runtime::Task;
 using runtime::Worker;
 using runtime::WorkerState;
 
 constexpr Duration pump_overhead = 1us;
+// Well short of the time after which the progress thread takes a spinning worker for absent.
+constexpr Duration longest_doze = 400us;
 
 // Each squeeze takes most of a budget in one piece, which the hole left by the last may no longer hold.
 std::size_t mapping_bytes(const Settings& settings, const runtime::Topology& topology,
@@ -44,94 +45,99 @@ Machine::Machine(const Surroundings& around, runtime::DomainIndex index, std::ui
                                       around.timeline, *this)),
       awake_(domain_.scheduler.workers(), true) {
   const runtime::MakeTransport make_transport = [&](const rma::Endpoint& endpoint) {
-    return around_.network.connect(endpoint, [this] { wake_agent(); });
+    return around_.network.connect(endpoint, [this] { on_readable(); });
   };
   runtime::Host& host = *this;
   agent_ = std::make_unique<runtime::Agent>(domain_, host, make_transport, options);
   progress_ = std::make_unique<runtime::Dataflow>(domain_, domain_.scheduler.workers() + 1);
   // Processes do not all start at once.
   pause_until(around_.timeline.now() + 20 * lateness());
+  process_.dozing.resize(domain_.scheduler.workers());
+  // A worker that sleeps at once passes through other states, so some hostile runs have those.
+  const bool crowded = around_.settings.jitter != 0ns && !domain_.alone() && dice_.one_in(2);
+  runtime::Processor& processor = *this;
   for (std::uint32_t thread = 0; thread < domain_.scheduler.workers(); ++thread) {
+    if (domain_.scheduler.node_of(thread) == pools_.size()) {
+      runtime::Agent* const agent = pools_.empty() ? agent_.get() : nullptr;
+      pools_.push_back(std::make_unique<runtime::WorkerPool>(domain_, processor, shared_, agent, crowded));
+    }
     workers_.push_back(std::make_unique<Worker>(domain_, thread));
-    add_poller(*workers_.back(), domain_.scheduler.node_of(thread) == 0);
-    around_.timeline.start_thread(process_, lateness(), [this, thread] {
-      domain_.scheduler.begin_search(thread);
-      work(thread);
-    });
+    owns_.push_back(
+        std::make_unique<runtime::WorkerPool::Own>(pools_.back()->enrol(*workers_.back(), thread)));
+    around_.timeline.start_thread(process_, lateness(), [this, thread] { work(thread); });
   }
-  add_poller(*progress_, true);
+  poller_ = std::make_unique<std::optional<runtime::Poller>>(agent_->make_poller(*progress_));
   wake_agent();
-}
-
-void Machine::add_poller(runtime::Dataflow& flow, bool has_sockets) {
-  pollers_.emplace_back(new std::optional(has_sockets ? agent_->make_poller(flow) : std::nullopt));
-}
-
-// A real worker drives the network only now and then. Otherwise its chains wait for the next tick.
-void Machine::use_network(std::uint32_t thread, bool idle) {
-  const bool unruly = around_.settings.jitter != 0ns;
-  if (unruly && !idle && dice_.one_in(4)) return;
-  std::optional<runtime::Poller>& poller = *pollers_[thread];
-  const bool has_posts = workers_[thread]->outlet().port().has_posts();
-  if (unruly && poller && dice_.one_in(2)) {
-    workers_[thread]->share_successor();
-    if (poller->drive() || has_posts) wake_agent();
-  } else if (has_posts) {
-    wake_agent();
-  }
 }
 
 // A domain that is killed may be in the middle of anything, so it gives nothing back to its heap.
 Machine::~Machine() {
-  for (auto& worker : workers_) static_cast<void>(worker.release());  // NOLINT(bugprone-unused-return-value)
-  for (auto& poller : pollers_) static_cast<void>(poller.release());  // NOLINT(bugprone-unused-return-value)
-  static_cast<void>(progress_.release());                             // NOLINT(bugprone-unused-return-value)
-  static_cast<void>(agent_.release());                                // NOLINT(bugprone-unused-return-value)
+  // NOLINTBEGIN(bugprone-unused-return-value)
+  for (auto& worker : workers_) static_cast<void>(worker.release());
+  for (auto& own : owns_) static_cast<void>(own.release());
+  static_cast<void>(poller_.release());
+  static_cast<void>(progress_.release());
+  static_cast<void>(agent_.release());
+  // NOLINTEND(bugprone-unused-return-value)
 }
 
-// The thread of a worker, from when it starts searching until it sleeps.
+// The thread of a worker, until it sleeps.
 void Machine::work(std::uint32_t thread) {
   Worker& worker = *workers_[thread];
   const Worker::Scope scope(worker);
-  while (Task* task = search(worker, thread)) {
-    for (; task != nullptr; task = worker.find()) {
-      worker.run(*task);
-      use_network(thread, false);
-      spend(around_.settings.task_overhead + lateness() / 4 + network_cpu());
-    }
-    domain_.scheduler.begin_search(thread);
-  }
+  do {
+    pools_[domain_.scheduler.node_of(thread)]->work(*owns_[thread]);
+  } while (!must_sleep(worker));
   awake_[thread] = false;
 }
 
 // The network uses idle cores if there are any, and otherwise takes its time from the workers.
-Duration Machine::network_cpu() {
+void Machine::charge_task() {
   const Duration owed = around_.network.take_cpu_time(domain_.index);
-  return owed != 0ns && domain_.scheduler.idle_workers() == 0 ? owed : 0ns;
+  const Duration network = owed != 0ns && domain_.scheduler.idle_workers() == 0 ? owed : 0ns;
+  spend(around_.settings.task_overhead + lateness() / 4 + network);
 }
 
-Task* Machine::search(Worker& worker, std::uint32_t thread) {
-  runtime::Scheduler& scheduler = domain_.scheduler;
-  around_.network.take_cpu_time(domain_.index);
-  for (;;) {
-    use_network(thread, true);
-    if (Task* const task = worker.find()) {
-      scheduler.end_search(thread);
-      return task;
-    }
-    if (around_.settings.jitter != 0ns && dice_.one_in(3)) {
-      spend(lateness());
-      continue;
-    }
-    if (domain_.budget.used() > domain_.budget.tight()) worker.trim();
-    if (!scheduler.fall_asleep(thread)) {
-      // The queue that has work may be locked by a thread that has been preempted.
-      spend(around_.settings.task_overhead + around_.settings.preemption.longest / 16);
-      continue;
-    }
-    if (scheduler.sleepers() + domain_.budget.blocked_tasks() == scheduler.workers()) wake_agent();
-    if (must_sleep(worker)) return nullptr;
+void Machine::relax(Instant since, Instant until) {
+  Timeline& timeline = around_.timeline;
+  // A task that is ready may be out of this worker's reach, so it looks less and less often.
+  const Duration retry = std::max(pump_overhead, (timeline.now() - since) / 2);
+  Duration time = domain_.scheduler.ready_tasks() != 0 ? retry : longest_doze;
+  const auto thread =
+      static_cast<std::uint32_t>(&Worker::current()->thread() - domain_.scheduler.threads().data());
+  if (domain_.scheduler.node_of(thread) == 0 && !domain_.alone()) {
+    Instant due;
+    pools_[0]->try_with_agent([&](const runtime::Agent& agent) { due = agent.next_deadline(); });
+    time = std::min(time, std::max(due - timeline.now(), std::min(retry, 50us + 0ns)));
   }
+  timeline.doze(thread, std::max(0ns, std::min(time, until - timeline.now())) + lateness());
+  around_.network.take_cpu_time(domain_.index);
+}
+
+void Machine::rouse_spinners() {
+  if (std::ranges::all_of(process_.dozing, std::logical_not())) {
+    seen_ready_ = 0;
+    return;
+  }
+  const std::size_t ready = domain_.scheduler.ready_tasks();
+  const std::uint32_t workers = domain_.scheduler.workers();
+  std::size_t wanted = ready - std::min(ready, std::exchange(seen_ready_, ready));
+  for (std::uint32_t tried = 0; wanted != 0 && tried < workers; ++tried) {
+    // A task may be tied to a node, so with several they all look.
+    if (around_.timeline.rouse(process_, ++last_roused_ % workers) && pools_.size() == 1) --wanted;
+  }
+  if (domain_.uplink.has_posts() || around_.network.has_input(domain_.index)) rouse_poller();
+}
+
+void Machine::rouse_poller() {
+  const std::uint32_t pollers = domain_.scheduler.workers() / pools_.size();
+  for (std::uint32_t thread = 0; thread < pollers && !around_.timeline.rouse(process_, thread); ++thread) {
+  }
+}
+
+void Machine::on_readable() {
+  rouse_poller();
+  if (watches_network_) wake_agent();
 }
 
 void Machine::wake_worker(std::uint32_t thread, std::atomic<std::uint32_t>& /*state*/) {
@@ -157,16 +163,18 @@ void Machine::pump_at(Instant time) {
 
 void Machine::pump() {
   next_pump_ = Instant::max();
-  for (const auto& [epoch, committed] : std::exchange(verdicts_, {}))
-    agent_->checkpoint_settled(epoch, committed);
-  if (const auto base = std::exchange(salvage_base_, std::nullopt)) agent_->salvage(*base);
-  if (std::optional<runtime::Poller>& poller = *pollers_.back()) poller->drive();
-  agent_->pump();
-  Instant deadline = agent_->next_deadline();
-  const bool all_asleep = domain_.scheduler.all_asleep();
+  const auto obey_keeper = [this](runtime::Agent& agent) {
+    for (const auto& [epoch, committed] : std::exchange(verdicts_, {}))
+      agent.checkpoint_settled(epoch, committed);
+    if (const auto base = std::exchange(salvage_base_, std::nullopt)) agent.salvage(*base);
+  };
+  while ((!verdicts_.empty() || salvage_base_) && !pools_[0]->try_with_agent(obey_keeper))
+    around_.timeline.sleep(20us);
+  auto [deadline, watches_network] = pools_[0]->make_progress(*poller_);
   pumping_ = false;
+  watches_network_ = watches_network;
   const Instant now = around_.timeline.now();
-  if (!all_asleep) deadline = std::min(deadline, now + runtime::Agent::tick);
+  if (watches_network && around_.network.has_input(domain_.index) && !domain_.has_failed()) deadline = now;
   deadline = std::min(deadline, std::exchange(next_pump_, Instant::max()));
   if (deadline != Instant::max()) pump_at(std::max(deadline, now + pump_overhead) + lateness());
 }
@@ -209,7 +217,8 @@ void Machine::squeeze(std::size_t room_bytes, Duration time) {
 
 std::size_t Machine::shut_down() {
   for (const auto& worker : workers_) worker->flush_trace();
-  pollers_.clear();
+  owns_.clear();
+  poller_.reset();
   workers_.clear();
   progress_.reset();
   agent_.reset();

@@ -1,7 +1,7 @@
-// One simulated domain: the real Domain, Workers and Agent, driven as node/worker_pool.cpp drives them.
+// One simulated domain: the real Domain, Workers, Agent and WorkerPools, on simulated threads.
 #pragma once
 
-#include "runtime/node/agent.hpp"
+#include "runtime/node/worker_pool.hpp"
 #include "sim/keeper.hpp"
 #include "sim/network.hpp"
 
@@ -16,7 +16,7 @@ struct Surroundings {
   Keeper& keeper;
 };
 
-class Machine final : private runtime::Signals, private runtime::Host {
+class Machine final : private runtime::Signals, private runtime::Host, private runtime::Processor {
  public:
   Machine(const Surroundings& around, runtime::DomainIndex index, std::uint32_t number, std::uint64_t seed,
           const runtime::Agent::Options& options);
@@ -26,7 +26,9 @@ class Machine final : private runtime::Signals, private runtime::Host {
   [[nodiscard]] const runtime::Agent& agent() const { return *agent_; }
   [[nodiscard]] std::span<const std::unique_ptr<runtime::Worker>> workers() const { return workers_; }
   // Whether a thread has stopped in the middle of the runtime's code.
-  [[nodiscard]] bool half_way() const { return pumping_ || process_.preempted != 0; }
+  [[nodiscard]] bool half_way() const { return pools_[0]->is_keeping_house() || process_.preempted != 0; }
+  // A worker that spins dozes here, to save steps. This ends that if it would now find something.
+  void rouse_spinners();
 
   void checkpoint_settled(runtime::Epoch epoch, bool committed);
   void salvage(runtime::Epoch base);
@@ -38,13 +40,17 @@ class Machine final : private runtime::Signals, private runtime::Host {
 
  private:
   void work(std::uint32_t thread);
-  runtime::Task* search(runtime::Worker& worker, std::uint32_t thread);
-  void add_poller(runtime::Dataflow& flow, bool has_sockets);
-  void use_network(std::uint32_t thread, bool idle);
-  Duration network_cpu();
+  void rouse_poller();
+  void on_readable();
   void pump_at(Instant time);
   void pump();
   Duration lateness() { return dice_.up_to(around_.settings.jitter); }
+
+  void relax(Instant since, Instant until) override;
+  void prepare_to_sleep() override { around_.network.take_cpu_time(domain_.index); }
+  void back_off() override { spend(around_.settings.task_overhead + around_.settings.preemption.longest / 16); }
+  [[nodiscard]] bool charges_tasks() const override { return true; }
+  void charge_task() override;
 
   void wake_worker(std::uint32_t thread, std::atomic<std::uint32_t>& state) override;
   void wake_agent() override;
@@ -78,8 +84,13 @@ class Machine final : private runtime::Signals, private runtime::Host {
   std::vector<bool> awake_;  // by thread: it has a thread
   std::unique_ptr<runtime::Agent> agent_;
   std::unique_ptr<runtime::Dataflow> progress_;
-  std::vector<std::unique_ptr<std::optional<runtime::Poller>>>
-      pollers_;  // each worker's, and then that thread's
+  runtime::WorkerPool::Shared shared_;
+  std::vector<std::unique_ptr<runtime::WorkerPool>> pools_;      // by node
+  std::vector<std::unique_ptr<runtime::WorkerPool::Own>> owns_;  // by thread
+  std::unique_ptr<std::optional<runtime::Poller>> poller_;       // the progress thread's
+  bool watches_network_ = true;                                  // and whether input wakes it
+  std::size_t seen_ready_ = 0;                                   // tasks, when spinners were last roused
+  std::uint32_t last_roused_ = 0;
   Instant next_pump_ = Instant::max();
   bool pumping_ = false;
   std::vector<std::pair<runtime::Epoch, bool>> verdicts_;

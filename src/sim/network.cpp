@@ -110,6 +110,8 @@ class Network::Card final : public rma::Transport {
   [[nodiscard]] int descriptor() const override { return -1; }
   [[nodiscard]] rma::Traffic traffic() const override { return traffic_; }
 
+  [[nodiscard]] bool has_input() const { return !arrived_.empty() || !completions_.empty(); }
+
   rma::Exposure exposure;
 
  private:
@@ -322,6 +324,10 @@ std::unique_ptr<rma::Transport> Network::connect(const rma::Endpoint& endpoint,
   auto card = std::make_unique<Card>(*this, endpoint, std::move(readable));
   cards_[endpoint.self] = card.get();
   return card;
+}
+
+bool Network::has_input(Peer domain) const {
+  return cards_[domain] != nullptr && cards_[domain]->has_input();
 }
 
 void Network::partition(std::vector<bool> side, bool one_way, Instant until) {

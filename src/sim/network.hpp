@@ -24,6 +24,7 @@ class Network {
 
   // `readable` is called whenever poll() has something new. The transport must last as long as events run.
   std::unique_ptr<rma::Transport> connect(const rma::Endpoint& endpoint, std::function<void()> readable);
+  [[nodiscard]] bool has_input(rma::Peer domain) const;
   // Nothing sent from a domain of `side` reaches the others before `until`; nor back, unless `one_way`.
   void partition(std::vector<bool> side, bool one_way, Instant until);
   // Returns the CPU time that a domain's traffic has needed since the last call.

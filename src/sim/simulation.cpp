@@ -178,6 +178,9 @@ class AttemptRun {
 
   void step() {
     const Process* const process = timeline_.step();
+    if (process != nullptr) machines_[process->index]->rouse_spinners();
+    // Faults are timed in steps, and spinning should not use those up.
+    if (timeline_.was_idle_step()) return;
     if (process != nullptr && settings_.monitored) monitor_.check(*machines_[process->index]);
     job_.now = timeline_.now();
     ++job_.probes[Probe::steps];

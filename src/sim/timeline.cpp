@@ -40,7 +40,7 @@ void switch_context(ucontext_t& from, ucontext_t& to, [[maybe_unused]] stack_t t
 
 }  // namespace
 
-struct Timeline::Fiber {
+struct Fiber {
   Fiber() {
     getcontext(&context);
     stack = context.uc_stack = {.ss_sp = memory.bytes().data(), .ss_size = stack_bytes};
@@ -67,8 +67,10 @@ struct Timeline::Fiber {
   stack_t stack{};
   stack_t caller_stack{};
   Process* process = nullptr;
-  Action body;  // empty once it has returned
+  Timeline::Action body;  // empty once it has returned
   Duration sleeps_for{};
+  std::uint64_t turn = 0;
+  bool dozes = false;
   runtime::Worker* worker = nullptr;
   Exceptions exceptions;
 };
@@ -103,6 +105,21 @@ void Timeline::fiber_main() {
 void Timeline::sleep(Duration time) const {
   running_->sleeps_for = time;
   running_->suspend();
+}
+
+void Timeline::doze(std::uint32_t id, Duration longest) {
+  Process& process = *running_->process;
+  process.dozing.at(id) = running_;
+  running_->dozes = true;
+  sleep(longest);
+  running_->dozes = false;
+  process.dozing[id] = nullptr;
+}
+
+bool Timeline::rouse(Process& process, std::uint32_t id) {
+  Fiber* const fiber = std::exchange(process.dozing.at(id), nullptr);
+  if (fiber != nullptr) schedule({.time = now_ + 1us, .process = &process, .fiber = fiber, .turn = ++fiber->turn});
+  return fiber != nullptr;
 }
 
 void Timeline::compute(Duration time) const {
@@ -154,7 +171,7 @@ void Timeline::start_thread(Process& process, Duration delay, Action body) {
   schedule({.time = now_ + delay, .process = &process, .action = std::move(body)});
 }
 
-Timeline::Fiber& Timeline::free_fiber() {
+Fiber& Timeline::free_fiber() {
   if (free_fibers_.empty()) return *fibers_.emplace_back(std::make_unique<Fiber>());
   Fiber& fiber = *free_fibers_.back();
   free_fibers_.pop_back();
@@ -166,6 +183,8 @@ Process* Timeline::step() {
   std::ranges::pop_heap(events_, later);
   Event event = std::move(events_.back());
   events_.pop_back();
+  idle_step_ = event.fiber != nullptr && event.turn != event.fiber->turn;
+  if (idle_step_) return nullptr;
   now_ = event.time;
   Process* const process = event.process;
   if (process == nullptr) {
@@ -181,10 +200,12 @@ Process* Timeline::step() {
   if (event.fiber == nullptr) fiber.body = std::move(event.action);
   fiber.process = process;
   running_ = &fiber;
+  const bool dozed = fiber.dozes;
   fiber.resume();
+  idle_step_ = dozed && fiber.dozes;
   running_ = nullptr;
   if (fiber.body) {
-    schedule({.time = now_ + fiber.sleeps_for, .process = process, .fiber = &fiber});
+    schedule({.time = now_ + fiber.sleeps_for, .process = process, .fiber = &fiber, .turn = fiber.turn});
   } else {
     free_fibers_.push_back(&fiber);
   }

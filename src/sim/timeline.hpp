@@ -13,12 +13,15 @@
 
 namespace troth::sim {
 
+struct Fiber;
+
 // The threads of one domain.
 struct Process {
   std::uint32_t index = 0;
   double slowness = 1;
   Instant paused_until;
   std::uint32_t preempted = 0;  // threads that stopped at an atomic operation, and so may be half way
+  std::vector<Fiber*> dozing;   // by thread
 };
 
 class Timeline final : public Clock {
@@ -39,6 +42,11 @@ class Timeline final : public Clock {
 
   void compute(Duration time) const;
 
+  // Sleeps for `longest` at most, as thread `id` of its process.
+  void doze(std::uint32_t id, Duration longest);
+  // Ends that thread's doze in a microsecond. Returns false if it is in none.
+  bool rouse(Process& process, std::uint32_t id);
+
   // The calling thread, which is half way through something, gives up its processor for a while.
   void preempt();
 
@@ -48,17 +56,20 @@ class Timeline final : public Clock {
   [[nodiscard]] bool idle() const { return events_.empty(); }
   // Runs the next event, and returns the process that it belonged to, if any. Requires: !idle().
   Process* step();
+  // Whether the last step did nothing, or only took a thread from one doze to the next.
+  [[nodiscard]] bool was_idle_step() const { return idle_step_; }
 
  private:
+  friend struct Fiber;
   friend void preemption_point() noexcept;
 
-  struct Fiber;
   struct Event {
     Instant time;
     std::uint64_t order = 0;
     Process* process = nullptr;
     Fiber* fiber = nullptr;  // null until the thread has begun
     Action action;
+    std::uint64_t turn = 0;  // the fiber's; the event is void if it has run since
   };
 
   static void fiber_main();
@@ -75,6 +86,7 @@ class Timeline final : public Clock {
   std::vector<std::unique_ptr<Fiber>> fibers_;
   std::vector<Fiber*> free_fibers_;
   Fiber* running_ = nullptr;
+  bool idle_step_ = false;
 
   const Preemption preemption_;
   Dice dice_;

@@ -110,9 +110,9 @@ std::vector<pid_t> fork_nodes(const launch::Launch& launch, Domain& domain, Wake
     close(launch.listener_fd);
     note_node_process();
     write_to_own_log(launch, domain.attempt.topology.node_number({domain.index, node}));
-    WorkerPool pool(domain, wakeups, nullptr, launch.crowded);
-    pool.start_workers(node);
-    pool.join_workers();
+    Threads threads(domain, wakeups, nullptr, launch.crowded);
+    threads.start_workers(node);
+    threads.join_workers();
     (void)std::fflush(nullptr);
     std::_Exit(0);
   }
@@ -148,11 +148,11 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt) {
   };
   ProcessHost host(launch, domain);
   Agent agent(domain, host, make_transport, options);
-  WorkerPool pool(domain, wakeups, &agent, launch.crowded);
-  host.watch(pool, nodes, own_identity);
-  for (std::uint32_t node = 0; node < (forks ? 1 : shape.nodes); ++node) pool.start_workers(node);
-  pool.serve();
-  pool.join_workers();
+  Threads threads(domain, wakeups, &agent, launch.crowded);
+  host.watch(threads, nodes, own_identity);
+  for (std::uint32_t node = 0; node < (forks ? 1 : shape.nodes); ++node) threads.start_workers(node);
+  threads.serve();
+  threads.join_workers();
   for (const pid_t node : std::span(nodes).subspan(1)) waitpid(node, nullptr, 0);
 }
 

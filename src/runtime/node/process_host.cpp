@@ -94,8 +94,8 @@ void ProcessHost::tell(const nlohmann::json& message) {
   }
 }
 
-void ProcessHost::watch(WorkerPool& pool, const std::vector<pid_t>& nodes, const std::string& identity) {
-  pool_ = &pool;
+void ProcessHost::watch(Threads& threads, const std::vector<pid_t>& nodes, const std::string& identity) {
+  threads_ = &threads;
   if (has_keeper()) tell({{"type", "started"}, {"pids", nodes}, {"identity", identity}});
   if (has_keeper() || nodes.size() > 1) listener_ = std::thread([this, nodes] { listen(nodes); });
 }
@@ -132,10 +132,10 @@ void ProcessHost::listen(const std::vector<pid_t>& nodes) {
 void ProcessHost::obey(const nlohmann::json& order) {
   const std::string type = order.at("type");
   if (type == "committed" || type == "abandoned") {
-    pool_->with_agent(
+    threads_->with_agent(
         [&](Agent& agent) { agent.checkpoint_settled(order.at("epoch"), type == "committed"); });
   } else if (type == "salvage") {
-    pool_->with_agent([&](Agent& agent) { agent.salvage(order.at("epoch")); });
+    threads_->with_agent([&](Agent& agent) { agent.salvage(order.at("epoch")); });
   } else if (type == "ask") {
     nlohmann::json answer = inspector_.answer(order.at("what"));
     answer.update({{"type", "answer"}, {"id", order.at("id")}});
@@ -195,7 +195,7 @@ void ProcessHost::finished(const report& result, const Totals& totals) {
       if (totals.leaked_promises != 0) complain(fmt::format("{} promises leaked", totals.leaked_promises));
       print_text(result.text);
       ended_.store(true);
-      return pool_->stop();
+      return threads_->stop();
     }
     write_file(std::filesystem::path(launch_.result_dir) / "text", std::ios::trunc,
                std::as_bytes(std::span(result.text)));

@@ -8,7 +8,7 @@
 #include "runtime/node/helper_threads.hpp"
 #include "runtime/node/inspector.hpp"
 #include "runtime/node/local_disk.hpp"
-#include "runtime/node/worker_pool.hpp"
+#include "runtime/node/threads.hpp"
 
 namespace troth::runtime {
 
@@ -21,7 +21,7 @@ class ProcessHost final : public Host {
   ProcessHost& operator=(const ProcessHost&) = delete;
 
   // Starts the thread that talks to the keeper, and that ends the process if one of the other nodes dies.
-  void watch(WorkerPool& pool, const std::vector<pid_t>& nodes, const std::string& identity);
+  void watch(Threads& threads, const std::vector<pid_t>& nodes, const std::string& identity);
 
   void begin_result(const report& result) override;
   void append_to_result(const report& result, std::size_t file, Bytes piece) override;
@@ -47,7 +47,7 @@ class ProcessHost final : public Host {
 
   const launch::Launch& launch_;
   Domain& domain_;
-  WorkerPool* pool_ = nullptr;
+  Threads* threads_ = nullptr;
   Inspector inspector_;  // the listener's
   std::mutex telling_;
   HelperThreads helpers_;  // the background's

@@ -1,17 +1,5 @@
 #include "runtime/node/worker_pool.hpp"
 
-#include <linux/futex.h>
-#include <poll.h>
-#include <sys/eventfd.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-
-#include <system_error>
-
-#include "runtime/node/crash.hpp"
-#include "runtime/node/libraries.hpp"
-#include "runtime/node/prefaulter.hpp"
-
 namespace troth::runtime {
 namespace {
 
@@ -38,48 +26,8 @@ constexpr microseconds longest_gap{4000};
 constexpr microseconds soon{300};
 // The kernel often wakes a thread on the waker's core. Behind a spinner it would wait out a whole time slice.
 constexpr microseconds yield_interval{30};
-constexpr unsigned default_float_mode = 0x1f80;
-
-void futex(std::atomic<std::uint32_t>& word, int operation, std::uint32_t value) {
-  syscall(SYS_futex, &word, operation, value, nullptr, nullptr, 0);
-}
-
-Instant now() { return std::chrono::steady_clock::now(); }
 
 }  // namespace
-
-Wakeups::Wakeups()
-    : mapping_(sizeof(Shared), true),
-      shared_(new(mapping_.bytes().data()) Shared),
-      agent_bell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
-  if (agent_bell_ < 0) throw std::system_error(errno, std::generic_category(), "eventfd");
-}
-
-Wakeups::~Wakeups() { close(agent_bell_); }
-
-void Wakeups::wake_worker(std::uint32_t /*thread*/, std::atomic<std::uint32_t>& state) {
-  futex(state, FUTEX_WAKE, 1);
-}
-
-void Wakeups::wake_agent() {
-  if (!shared_->agent_rung.exchange(true)) eventfd_write(agent_bell_, 1);
-}
-
-void WorkerPool::start_workers(std::uint32_t node) {
-  const std::uint32_t count = domain_.attempt.topology.shape(domain_.index).workers;
-  for (std::uint32_t i = 0; i < count; ++i)
-    workers_.emplace_back([this, thread = node * count + i] { work(thread); });
-}
-
-void WorkerPool::stop() {
-  wakeups_.shared().stopping.store(true);
-  domain_.scheduler.wake_all();
-  wakeups_.wake_agent();
-}
-
-void WorkerPool::join_workers() {
-  for (std::thread& worker : workers_) worker.join();
-}
 
 // Whether a worker sleeps, and none is looking for work and so watching the network.
 bool WorkerPool::has_free_core() const {
@@ -96,12 +44,12 @@ void WorkerPool::keep_house(Instant time) {
 }
 
 void WorkerPool::use_network(Own& own, Instant time, bool idle) {
-  std::atomic<Instant>& pumped_at = wakeups_.shared().worker_pumped_at;
+  std::atomic<Instant>& pumped_at = shared_.worker_pumped_at;
   const Duration unwatched = time - pumped_at.load(std::memory_order_relaxed);
   if (!own.poller) {
     const bool needed = own.worker.outlet().port().has_posts() && unwatched > 2 * pump_interval &&
-                        !wakeups_.shared().agent_rung.load(std::memory_order_relaxed);
-    if (needed) wakeups_.wake_agent();
+                        !shared_.agent_rung.load(std::memory_order_relaxed);
+    if (needed) domain_.signals.wake_agent();
     return;
   }
   // Busy workers take turns to look at a quiet network, and all help with a busy one.
@@ -111,28 +59,29 @@ void WorkerPool::use_network(Own& own, Instant time, bool idle) {
   keep_house(time);
   // This worker may be gone for a long task, so writing that is left over goes to a core that is free.
   if (has_free_core() && agent_->messenger().transport()->next_deadline() < time + soon)
-    wakeups_.wake_agent();
+    domain_.signals.wake_agent();
 }
 
-void WorkerPool::work(std::uint32_t thread) {
-  _mm_setcsr(default_float_mode);
-  const CrashStack crash_stack;
-  Worker worker(domain_, thread);
-  const Worker::Scope scope(worker);
-  const WorkerMark mark(worker);
-  limit_openmp_threads();
-  Own own{worker, thread, agent_ != nullptr ? agent_->make_poller(worker) : std::nullopt,
+WorkerPool::Own WorkerPool::enrol(Worker& worker, std::uint32_t thread) const {
+  return {worker, thread, agent_ != nullptr ? agent_->make_poller(worker) : std::nullopt,
           StealBackoff(domain_.scheduler.workers())};
+}
+
+bool WorkerPool::work(Own& own) {
+  Worker& worker = own.worker;
   const rma::Port& port = worker.outlet().port();
   const bool networked = !domain_.alone();
+  const bool charges_tasks = processor_.charges_tasks();
   Instant next_pump;
   std::int64_t clocked_work = 0;
   for (;;) {
-    Task* task = worker.find_near();
+    Task* task = own.searching ? nullptr : worker.find_near();
     if (task == nullptr) task = search(own);
-    if (task == nullptr) return;
+    if (task == nullptr) return !shared_.stopping.load();
     own.backoff.count_task();
     worker.run(*task);
+    if (charges_tasks) [[unlikely]]
+      processor_.charge_task();
     if (!networked) continue;
     const std::int64_t work = worker.thread().work_nanoseconds.get();
     if (work - clocked_work < unclocked_nanoseconds && !port.has_posts()) continue;
@@ -147,26 +96,30 @@ void WorkerPool::work(std::uint32_t thread) {
   }
 }
 
-// Returns null only when the node is stopping.
+// Returns null once the worker is to sleep. The search then goes on when it wakes.
 Task* WorkerPool::search(Own& own) {
   Scheduler& scheduler = domain_.scheduler;
-  own.backoff.begin_search(now());
-  // A pusher that sees no searcher wakes a sleeper, so a search goes unannounced only while there is none.
-  const bool may_be_quiet = !crowded_ && domain_.alone() && scheduler.sleepers() == 0;
-  Task* task = may_be_quiet ? spin(own, own.backoff.gap() + unannounced_spin) : nullptr;
-  if (task != nullptr) return task;
-
-  scheduler.begin_search(own.thread);
+  Task* task = nullptr;
+  if (!own.searching) {
+    own.backoff.begin_search(now());
+    // A pusher that sees no searcher wakes a sleeper, so a search goes unannounced only while there is none.
+    const bool may_be_quiet = !crowded_ && domain_.alone() && scheduler.sleepers() == 0;
+    task = may_be_quiet ? spin(own, own.backoff.gap() + unannounced_spin) : nullptr;
+    if (task != nullptr) return task;
+    scheduler.begin_search(own.thread);
+    own.searching = true;
+  }
   do {
     const bool slow_network = domain_.uplink.slow.load(std::memory_order_relaxed);
     task = spin(own, crowded_ ? Duration{} : slow_network ? short_spin : long_spin);
     if (task == nullptr && !crowded_ && !slow_network) task = watch_network(own);
-  } while (task == nullptr && rest(own));
+  } while (task == nullptr && !fall_asleep(own));
   if (task == nullptr) return nullptr;
+  own.searching = false;
   scheduler.end_search(own.thread);
   // The agent's thread may have left the network to this worker. On a fast one the call would cost too much.
   if (domain_.uplink.slow.load(std::memory_order_relaxed) && left_to_workers_.load() && has_free_core()) {
-    wakeups_.wake_agent();
+    domain_.signals.wake_agent();
   }
   return task;
 }
@@ -175,7 +128,8 @@ Task* WorkerPool::search(Own& own) {
 Task* WorkerPool::spin(Own& own, Duration limit) {
   Worker& worker = own.worker;
   StealBackoff& backoff = own.backoff;
-  Instant time = now();
+  const Instant start = now();
+  Instant time = start;
   Instant next_yield = domain_.alone() ? Instant::max() : time + yield_interval;
   for (const Instant give_up = time + limit;; time = now()) {
     if (!domain_.alone()) use_network(own, time, true);
@@ -186,10 +140,10 @@ Task* WorkerPool::spin(Own& own, Duration limit) {
     }
     if (last) return nullptr;
     if (time >= next_yield) {
-      std::this_thread::yield();
+      processor_.yield();
       next_yield = now() + yield_interval;
     }
-    _mm_pause();
+    processor_.relax(start, give_up);
   }
 }
 
@@ -203,69 +157,49 @@ Task* WorkerPool::watch_network(Own& own) {
   return task;
 }
 
-// Sleeps until there may be work. Returns false if the node is stopping.
-bool WorkerPool::rest(Own& own) {
+// Returns false if there may be work after all.
+bool WorkerPool::fall_asleep(Own& own) {
   Worker& worker = own.worker;
   Scheduler& scheduler = domain_.scheduler;
   if (domain_.budget.used() > domain_.budget.tight()) worker.trim();
   worker.flush_trace();
-  (void)std::fflush(stdout);  // an unfinished line, since the keeper ends a node without notice
-  if (!scheduler.fall_asleep(own.thread)) return true;
-  if (wakeups_.shared().stopping.load()) return false;
+  processor_.prepare_to_sleep();
+  if (!scheduler.fall_asleep(own.thread)) {
+    processor_.back_off();
+    return false;
+  }
   // The agent may be waiting for the domain to go idle, or counting on this worker to watch the network.
   const bool was_watching = agent_ != nullptr && !domain_.alone() && !scheduler.anyone_searching();
-  if (was_watching) wakeups_.shared().worker_pumped_at.store({}, std::memory_order_relaxed);
+  if (was_watching) shared_.worker_pumped_at.store({}, std::memory_order_relaxed);
   const bool all_at_rest = scheduler.sleepers() + domain_.budget.blocked_tasks() == scheduler.workers();
-  if (all_at_rest || (was_watching && !crowded_)) wakeups_.wake_agent();
-  std::atomic<std::uint32_t>& state = worker.thread().state;
-  while (state.load() == WorkerState::asleep) futex(state, FUTEX_WAIT, WorkerState::asleep);
+  if (all_at_rest || (was_watching && !crowded_)) domain_.signals.wake_agent();
   return true;
 }
 
-void WorkerPool::serve() {
-  Wakeups::Shared& shared = wakeups_.shared();
-  const rma::Transport* const transport = agent_->messenger().transport();
-  Prefaulter prefaulter(domain_);
-  Dataflow flow(domain_, domain_.scheduler.workers() + 1);
-  std::optional<Poller> poller = agent_->make_poller(flow);
-  Duration gap = Agent::tick;
-  while (!shared.stopping.load()) {
-    prefaulter.tend();
-    if (poller) poller->drive();
-    // A worker that is keeping house may have lost its core, and the network must not wait for it.
-    Instant deadline = now() + soon;
-    if (const std::unique_lock hold(agent_lock_, std::try_to_lock); hold) {
-      agent_->pump();
-      deadline = agent_->next_deadline();
-    }
-    const Instant time = now();
-    // First, so that a worker that stops searching either sees this or is seen to have stopped.
-    left_to_workers_.store(true);
-    // What arrives could start at once on a free core, so it must not wait for a busy worker to pass by.
-    const bool attended = !crowded_ &&
-                          time - shared.worker_pumped_at.load(std::memory_order_relaxed) < unattended &&
-                          !has_free_core();
-    left_to_workers_.store(attended);
-    const bool undisturbed = (attended || crowded_) && domain_.scheduler.sleepers() == 0;
-    gap = undisturbed ? std::min<Duration>(2 * gap, longest_gap) : Agent::tick;
-    if (attended) {
-      deadline = time + gap;
-    } else if (!domain_.scheduler.all_asleep()) {
-      deadline = std::min(deadline, time + gap);
-    }
-    const Duration wait =
-        std::clamp<Duration>(deadline - std::min(deadline, time), {}, std::chrono::seconds(10));
-    const timespec timeout{wait.count() / 1'000'000'000, wait.count() % 1'000'000'000};
-    std::array<pollfd, 2> watched{
-        {{wakeups_.agent_bell(), POLLIN, 0},
-         {transport != nullptr && !attended ? transport->descriptor() : -1, POLLIN, 0}}};
-    ppoll(watched.data(), watched.size(), &timeout, nullptr);
-    if (watched[0].revents != 0) {
-      eventfd_t rings = 0;
-      eventfd_read(wakeups_.agent_bell(), &rings);
-      shared.agent_rung.exchange(false);
-    }
+WorkerPool::Rest WorkerPool::make_progress(std::optional<Poller>& poller) {
+  if (poller) poller->drive();
+  // A worker that is keeping house may have lost its core, and the network must not wait for it.
+  Instant deadline = now() + soon;
+  if (const std::unique_lock hold(agent_lock_, std::try_to_lock); hold) {
+    agent_->pump();
+    deadline = agent_->next_deadline();
   }
+  const Instant time = now();
+  // First, so that a worker that stops searching either sees this or is seen to have stopped.
+  left_to_workers_.store(true);
+  // What arrives could start at once on a free core, so it must not wait for a busy worker to pass by.
+  const bool attended = !crowded_ &&
+                        time - shared_.worker_pumped_at.load(std::memory_order_relaxed) < unattended &&
+                        !has_free_core();
+  left_to_workers_.store(attended);
+  const bool undisturbed = (attended || crowded_) && domain_.scheduler.sleepers() == 0;
+  gap_ = undisturbed ? std::min<Duration>(2 * gap_, longest_gap) : Agent::tick;
+  if (attended) {
+    deadline = time + gap_;
+  } else if (!domain_.scheduler.all_asleep()) {
+    deadline = std::min(deadline, time + gap_);
+  }
+  return {deadline, !attended};
 }
 
 }  // namespace troth::runtime

@@ -1,4 +1,5 @@
-// The threads of a real node: its workers and, in a domain's first node, the progress thread.
+// What a node's threads do between tasks: when they search, drive the network, keep house and sleep. The
+// system's threads run this, and so do the simulator's.
 //
 // Workers of the first node drive the network and keep house between tasks and while they are idle, which
 // costs no wakeup. The progress thread takes over whenever none of them has done so lately, or a core is
@@ -6,62 +7,35 @@
 #pragma once
 
 #include <mutex>
-#include <thread>
 
 #include "runtime/node/agent.hpp"
 #include "runtime/task/steal_backoff.hpp"
 
 namespace troth::runtime {
 
-// What the threads of all nodes share, beside the Domain. It is made before the nodes fork.
-class Wakeups final : public Signals {
+// What a spinning or running worker needs of the core that it is on.
+class Processor {
  public:
-  Wakeups();
-  ~Wakeups() override;
-  Wakeups(const Wakeups&) = delete;
-  Wakeups& operator=(const Wakeups&) = delete;
+  virtual ~Processor() = default;
+  // Between two looks of a spin. It may take until there is something to find, but not past `until`.
+  virtual void relax(Instant since, Instant until) = 0;
+  virtual void yield() {}
+  virtual void prepare_to_sleep() {}
+  // There is a task that this worker failed to take, perhaps because another thread has its queue locked.
+  virtual void back_off() {}
+  // On a simulated core, the runtime's own work takes no time unless it is charged.
+  [[nodiscard]] virtual bool charges_tasks() const { return false; }
+  virtual void charge_task() {}
+};
 
-  void wake_worker(std::uint32_t thread, std::atomic<std::uint32_t>& state) override;
-  void wake_agent() override;
-
+class WorkerPool {
+ public:
+  // What the pools of a domain's nodes share.
   struct Shared {
     alignas(64) std::atomic<Instant> worker_pumped_at;
     alignas(64) std::atomic<bool> agent_rung{false};
     std::atomic<bool> stopping{false};
   };
-  [[nodiscard]] Shared& shared() const { return *shared_; }
-  [[nodiscard]] int agent_bell() const { return agent_bell_; }
-
- private:
-  memory::Mapping mapping_;
-  Shared* shared_;
-  int agent_bell_;
-};
-
-class WorkerPool {
- public:
-  // `agent` is null in every node but the first. Idle workers of a `crowded` host sleep at once.
-  WorkerPool(Domain& domain, Wakeups& wakeups, Agent* agent, bool crowded)
-      : domain_(domain), wakeups_(wakeups), agent_(agent), crowded_(crowded) {}
-
-  void start_workers(std::uint32_t node);
-  // Makes the calling thread the progress thread, until stop().
-  void serve();
-  // Ends serve(), and the workers of every node once they are idle.
-  void stop();
-  void join_workers();
-
-  // For other threads that need the agent.
-  template <class Use>
-  void with_agent(const Use& use) {
-    {
-      const std::lock_guard hold(agent_lock_);
-      use(*agent_);
-    }
-    wakeups_.wake_agent();
-  }
-
- private:
   // What one worker's thread has.
   struct Own {
     Worker& worker;
@@ -69,24 +43,52 @@ class WorkerPool {
     std::optional<Poller> poller;  // only in the first node of a domain that has peers
     StealBackoff backoff;
     bool network_is_busy = false;  // its last poll brought something
+    bool searching = false;        // the scheduler counts it as searching or asleep
+  };
+  // What the progress thread is to wait for, beside Signals::wake_agent().
+  struct Rest {
+    Instant deadline;
+    bool watches_network;
   };
 
-  void work(std::uint32_t thread);
+  // `agent` is null in every node but the first. Idle workers of a `crowded` host sleep at once.
+  WorkerPool(Domain& domain, Processor& processor, Shared& shared, Agent* agent, bool crowded)
+      : domain_(domain), processor_(processor), shared_(shared), agent_(agent), crowded_(crowded) {}
+
+  Own enrol(Worker& worker, std::uint32_t thread) const;
+  // Runs tasks until the worker falls asleep. Call it again once that has been woken, unless it returns
+  // false.
+  bool work(Own& own);
+  // One turn of the progress thread.
+  Rest make_progress(std::optional<Poller>& poller);
+
+  // Returns false if another thread is keeping house.
+  template <class Use>
+  bool try_with_agent(const Use& use) {
+    const std::unique_lock hold(agent_lock_, std::try_to_lock);
+    if (hold) use(*agent_);
+    return hold.owns_lock();
+  }
+  [[nodiscard]] bool is_keeping_house() const { return agent_lock_.is_held(); }
+
+ private:
+  [[nodiscard]] Instant now() const { return domain_.clock.now(); }
   Task* search(Own& own);
   Task* spin(Own& own, Duration limit);
   Task* watch_network(Own& own);
-  bool rest(Own& own);
+  bool fall_asleep(Own& own);
   [[nodiscard]] bool has_free_core() const;
   void use_network(Own& own, Instant time, bool idle);
   void keep_house(Instant time);
 
   Domain& domain_;
-  Wakeups& wakeups_;
+  Processor& processor_;
+  Shared& shared_;
   Agent* const agent_;
   const bool crowded_;
-  std::vector<std::thread> workers_;
+  Duration gap_ = Agent::tick;  // between the progress thread's looks
   alignas(64) std::atomic<Instant> house_kept_at_{};
-  std::mutex agent_lock_;                     // guards *agent_, which no task or value waits for
+  SpinLock agent_lock_;                       // guards *agent_, which no task or value waits for
   std::atomic<bool> left_to_workers_{false};  // the agent's thread is not watching the network
   std::atomic<bool> watching_{false};         // a worker is in watch_network()
 };

@@ -1,0 +1,103 @@
+#include "runtime/node/threads.hpp"
+
+#include <linux/futex.h>
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <system_error>
+
+#include "runtime/node/crash.hpp"
+#include "runtime/node/libraries.hpp"
+#include "runtime/node/prefaulter.hpp"
+
+namespace troth::runtime {
+namespace {
+
+constexpr unsigned default_float_mode = 0x1f80;
+
+void futex(std::atomic<std::uint32_t>& word, int operation, std::uint32_t value) {
+  syscall(SYS_futex, &word, operation, value, nullptr, nullptr, 0);
+}
+
+}  // namespace
+
+Wakeups::Wakeups()
+    : mapping_(sizeof(WorkerPool::Shared), true),
+      shared_(new(mapping_.bytes().data()) WorkerPool::Shared),
+      agent_bell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+  if (agent_bell_ < 0) throw std::system_error(errno, std::generic_category(), "eventfd");
+}
+
+Wakeups::~Wakeups() { close(agent_bell_); }
+
+void Wakeups::wake_worker(std::uint32_t /*thread*/, std::atomic<std::uint32_t>& state) {
+  futex(state, FUTEX_WAKE, 1);
+}
+
+void Wakeups::wake_agent() {
+  if (!shared_->agent_rung.exchange(true)) eventfd_write(agent_bell_, 1);
+}
+
+void Wakeups::await_agent_bell(Instant deadline, int descriptor) {
+  const Instant now = std::chrono::steady_clock::now();
+  const Duration wait = std::min<Duration>(deadline - std::min(deadline, now), std::chrono::seconds(10));
+  const timespec timeout{wait.count() / 1'000'000'000, wait.count() % 1'000'000'000};
+  std::array<pollfd, 2> watched{{{agent_bell_, POLLIN, 0}, {descriptor, POLLIN, 0}}};
+  ppoll(watched.data(), watched.size(), &timeout, nullptr);
+  if (watched[0].revents == 0) return;
+  eventfd_t rings = 0;
+  eventfd_read(agent_bell_, &rings);
+  shared_->agent_rung.exchange(false);
+}
+
+void Threads::start_workers(std::uint32_t node) {
+  const std::uint32_t count = domain_.attempt.topology.shape(domain_.index).workers;
+  for (std::uint32_t i = 0; i < count; ++i)
+    workers_.emplace_back([this, thread = node * count + i] { work(thread); });
+}
+
+void Threads::stop() {
+  wakeups_.shared().stopping.store(true);
+  domain_.scheduler.wake_all();
+  wakeups_.wake_agent();
+}
+
+void Threads::join_workers() {
+  for (std::thread& worker : workers_) worker.join();
+}
+
+void Threads::relax(Instant /*since*/, Instant /*until*/) { _mm_pause(); }
+
+// An unfinished line, since the keeper ends a node without notice.
+void Threads::prepare_to_sleep() { (void)std::fflush(stdout); }
+
+void Threads::work(std::uint32_t thread) {
+  _mm_setcsr(default_float_mode);
+  const CrashStack crash_stack;
+  Worker worker(domain_, thread);
+  const Worker::Scope scope(worker);
+  const WorkerMark mark(worker);
+  limit_openmp_threads();
+  WorkerPool::Own own = pool_.enrol(worker, thread);
+  std::atomic<std::uint32_t>& state = worker.thread().state;
+  while (pool_.work(own)) {
+    while (state.load() == WorkerState::asleep) futex(state, FUTEX_WAIT, WorkerState::asleep);
+  }
+}
+
+void Threads::serve() {
+  const rma::Transport* const transport = agent_->messenger().transport();
+  Prefaulter prefaulter(domain_);
+  Dataflow flow(domain_, domain_.scheduler.workers() + 1);
+  std::optional<Poller> poller = agent_->make_poller(flow);
+  while (!wakeups_.shared().stopping.load()) {
+    prefaulter.tend();
+    const auto [deadline, watches_network] = pool_.make_progress(poller);
+    wakeups_.await_agent_bell(deadline,
+                              transport != nullptr && watches_network ? transport->descriptor() : -1);
+  }
+}
+
+}  // namespace troth::runtime

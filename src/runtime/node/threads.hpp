@@ -1,0 +1,68 @@
+// The system's threads that run a node's WorkerPool, and how they sleep and wake.
+#pragma once
+
+#include <thread>
+
+#include "runtime/node/worker_pool.hpp"
+
+namespace troth::runtime {
+
+// What the threads of all nodes share, beside the Domain. It is made before the nodes fork.
+class Wakeups final : public Signals {
+ public:
+  Wakeups();
+  ~Wakeups() override;
+  Wakeups(const Wakeups&) = delete;
+  Wakeups& operator=(const Wakeups&) = delete;
+
+  void wake_worker(std::uint32_t thread, std::atomic<std::uint32_t>& state) override;
+  void wake_agent() override;
+  // For the progress thread: returns at `deadline`, after wake_agent(), or once `descriptor` is readable.
+  void await_agent_bell(Instant deadline, int descriptor);
+
+  [[nodiscard]] WorkerPool::Shared& shared() const { return *shared_; }
+
+ private:
+  memory::Mapping mapping_;
+  WorkerPool::Shared* shared_;
+  int agent_bell_;
+};
+
+class Threads final : private Processor {
+ public:
+  // `agent` is null in every node but the first.
+  Threads(Domain& domain, Wakeups& wakeups, Agent* agent, bool crowded)
+      : domain_(domain),
+        wakeups_(wakeups),
+        agent_(agent),
+        pool_(domain, *this, wakeups.shared(), agent, crowded) {}
+
+  void start_workers(std::uint32_t node);
+  // Makes the calling thread the progress thread, until stop().
+  void serve();
+  // Ends serve(), and the workers of every node once they are idle.
+  void stop();
+  void join_workers();
+
+  // For other threads that need the agent.
+  template <class Use>
+  void with_agent(const Use& use) {
+    while (!pool_.try_with_agent(use)) std::this_thread::sleep_for(std::chrono::microseconds(20));
+    wakeups_.wake_agent();
+  }
+
+ private:
+  void work(std::uint32_t thread);
+
+  void relax(Instant since, Instant until) override;
+  void yield() override { std::this_thread::yield(); }
+  void prepare_to_sleep() override;
+
+  Domain& domain_;
+  Wakeups& wakeups_;
+  Agent* const agent_;
+  WorkerPool pool_;
+  std::vector<std::thread> workers_;
+};
+
+}  // namespace troth::runtime
