@@ -119,6 +119,15 @@ std::span<Task*> RunQueue::steal(std::span<Task*, largest_theft> room) {
   return room.first(count);
 }
 
+std::size_t RunQueue::steal_more(std::span<Task*> room) {
+  if (size() <= 2 * room.size() || !lock_.try_lock()) return 0;
+  const std::lock_guard hold(lock_, std::adopt_lock);
+  const std::size_t count = std::min(room.size(), heap_.size() / 2);
+  for (Task*& task : room.first(count)) task = &heap_.remove(0);
+  publish();
+  return count;
+}
+
 void RunQueue::shed(std::size_t limit, const std::function<bool(Task&)>& take) {
   const std::lock_guard hold(lock_);
   const auto offered = static_cast<std::uint32_t>(std::min<std::size_t>(limit, list_.size()));

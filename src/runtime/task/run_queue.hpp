@@ -82,6 +82,8 @@ class alignas(64) RunQueue {
   // For a thief: the most urgent task, or else a share of the oldest. Returns the part of `room` that it
   // used.
   std::span<Task*> steal(std::span<Task*, largest_theft> room);
+  // More of the most urgent, if there are many. Returns how much of `room` it used.
+  std::size_t steal_more(std::span<Task*> room);
   // For another domain: offers `take` up to `limit` of the tasks that would wait longest. Those that it
   // accepts leave the queue, and it must not touch a queue itself.
   void shed(std::size_t limit, const std::function<bool(Task&)>& take);

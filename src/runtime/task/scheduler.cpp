@@ -1,8 +1,11 @@
 #include "runtime/task/scheduler.hpp"
 
+#include "runtime/promise/thread_context.hpp"
+
 namespace troth::runtime {
 namespace {
 
+constexpr std::uint32_t tiny_task_nanoseconds = 2000;
 // With more workers each looks at a smaller share, so every queue is still seen as often.
 constexpr std::uint32_t surveyed_queues = 8;
 constexpr std::uint32_t survey_stride = 7919;  // a prime, so that every queue has its turn to come first
@@ -132,8 +135,15 @@ Task* Scheduler::take_best(ThreadContext& context, std::uint32_t thread, std::ui
   if (!is_one_node()) look(0, workers_);
 
   std::array<Task*, RunQueue::largest_theft> room;
-  const std::span<Task*> stolen = victim != nullptr ? victim->steal(room) : std::span<Task*>();
+  std::span<Task*> stolen = victim != nullptr ? victim->steal(room) : std::span<Task*>();
   if (stolen.empty()) return take_near(thread, node);
+  // A thief that gets one tiny task for each look backs off, and is then mostly idle.
+  if (const TaskSpec& spec = stolen[0]->spec;
+      stolen.size() == 1 && spec.priority != 0 && !spec.has_given_priority()) {
+    const std::uint32_t usual = context.domain().kinds[spec.kind].nanoseconds.load(std::memory_order_relaxed);
+    if (usual != 0 && usual < tiny_task_nanoseconds)
+      stolen = std::span(room).first(1 + victim->steal_more(std::span(room).subspan(1)));
+  }
   for (const Task* const task : stolen) task->prefetch_record(!any_will_do);
   if (stolen.size() > 1) threads_[thread].queue.push(context, stolen.subspan(1));
   return stolen.front();
