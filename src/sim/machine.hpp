@@ -48,7 +48,9 @@ class Machine final : private runtime::Signals, private runtime::Host, private r
 
   void relax(Instant since, Instant until) override;
   void prepare_to_sleep() override { around_.network.take_cpu_time(domain_.index); }
-  void back_off() override { spend(around_.settings.task_overhead + around_.settings.preemption.longest / 16); }
+  void back_off() override {
+    spend(around_.settings.task_overhead + around_.settings.preemption.longest / 16);
+  }
   [[nodiscard]] bool charges_tasks() const override { return true; }
   void charge_task() override;
 

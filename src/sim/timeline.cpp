@@ -118,7 +118,8 @@ void Timeline::doze(std::uint32_t id, Duration longest) {
 
 bool Timeline::rouse(Process& process, std::uint32_t id) {
   Fiber* const fiber = std::exchange(process.dozing.at(id), nullptr);
-  if (fiber != nullptr) schedule({.time = now_ + 1us, .process = &process, .fiber = fiber, .turn = ++fiber->turn});
+  if (fiber != nullptr)
+    schedule({.time = now_ + 1us, .process = &process, .fiber = fiber, .turn = ++fiber->turn});
   return fiber != nullptr;
 }
 

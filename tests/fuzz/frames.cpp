@@ -14,9 +14,14 @@ namespace {
 class CheckedAllocator final : public Allocator {
  public:
   std::byte* take_buffer(std::size_t size, Need /*need*/) override {
-    return size <= 1 << 16 ? static_cast<std::byte*>(allocate(size)) : nullptr;
+    if (size > 1 << 16) return nullptr;
+    ++buffers;
+    return static_cast<std::byte*>(allocate(size));
   }
-  void give_back_buffer(std::byte* buffer) override { deallocate(buffer, 0); }
+  void give_back_buffer(std::byte* buffer) override {
+    --buffers;
+    deallocate(buffer, 0);
+  }
   void* allocate(std::size_t size) override {
     std::vector<std::byte> block(size);
     void* const memory = block.data();
@@ -26,6 +31,8 @@ class CheckedAllocator final : public Allocator {
   void deallocate(void* memory, std::size_t /*size*/) override {
     require(blocks_.erase(memory) == 1, "freed twice");
   }
+
+  std::size_t buffers = 0;
 
  private:
   std::map<void*, std::vector<std::byte>> blocks_;
@@ -78,12 +85,15 @@ void fuzz(Bytes stream, std::size_t piece_bytes) {
   write();
 
   int receipts = 0;
+  int landings = 0;
   for (const Completion& completion : agent.completions()) {
     std::ranges::fill(completion.bytes, std::byte{});  // for AddressSanitizer
     if (completion.owned) allocator.give_back_buffer(completion.bytes.data());
+    landings += completion.bytes.data() == block.data() ? 1 : 0;
     receipts += completion.kind == Completion::Kind::sent ? 1 : 0;
   }
-  require(receipts <= 1, "a receipt came twice");
+  require(receipts <= 1 && landings <= 1, "a chain completed twice");
+  require(allocator.buffers == inbox.held_buffers(), "lost a receive buffer");
   require(words[1] == 0 && words[3] == 0, "a word that may only be read was changed");
   require(name == &value || name == nullptr, "a peer wrote an address");
 }

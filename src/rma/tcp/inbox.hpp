@@ -4,6 +4,7 @@
 // So a new connection that starts there applies each chain exactly once.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "rma/tcp/outbox.hpp"
@@ -28,6 +29,11 @@ class Inbox {
   std::optional<Duration> take_round_trip() { return std::exchange(round_trip_, std::nullopt); }
 
   [[nodiscard]] std::uint64_t position() const { return position_; }
+  // Taken from the allocator for chains that are unfinished.
+  [[nodiscard]] std::size_t held_buffers() const {
+    return std::ranges::count_if(std::span(open_).first(depth_),
+                                 [](const OpenChain& chain) { return chain.room.owned; });
+  }
   // Bytes since the last ack, or 0 if the peer waits for none.
   [[nodiscard]] std::uint64_t unacknowledged() const { return owes_ack_ ? position_ - acknowledged_ : 0; }
 
