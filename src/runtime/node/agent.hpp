@@ -31,8 +31,8 @@ class Agent {
   std::optional<Poller> make_poller(Dataflow& flow);
   [[nodiscard]] const Messenger& messenger() const { return parts_.messenger; }
 
-  // Does whatever can be done now.
-  void pump();
+  // Does whatever can be done now. A worker calls it between tasks.
+  void pump(bool by_worker = false);
   // When pump() is next wanted, if the network stays silent and every worker sleeps.
   [[nodiscard]] Instant next_deadline() const;
   // Says what this domain is doing, or waiting for.
@@ -44,7 +44,7 @@ class Agent {
 
  private:
   void on_message(Message& message);
-  void step();
+  void step(bool by_worker);
   void measure_network();
   void release_last_spawns();
   void resume_held();

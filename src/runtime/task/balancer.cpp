@@ -138,7 +138,7 @@ void Balancer::make_offers(Instant now) {
   offer(Offer::batch, surplus.tasks, now);
 }
 
-void Balancer::tend(Instant now) {
+void Balancer::tend(Instant now, bool by_worker) {
   if (domain_.alone()) return;
   load_reporter_.tend(now);
   if (offers_.any()) offers_.take_back(domain_.scheduler.idle_workers() != 0 ? Instant::max() : now);
@@ -155,7 +155,7 @@ void Balancer::tend(Instant now) {
       messenger_.send(lifeline.peer, {.priority = rma::control_priority, .patience = look_interval});
     }
   }
-  if (hungry_.empty() || now < next_look_) return;
+  if (hungry_.empty() || now < next_look_ || (by_worker && domain_.scheduler.ready_tasks() <= 1)) return;
   next_look_ = now + look_interval;
   if (domain_.scheduler.idle_workers() == 0) make_offers(now);
 }

@@ -19,7 +19,8 @@ class Balancer {
 
   // For `hungry`, `surplus`, `steal` and `standing`.
   void on_stealing(Message& message);
-  void tend(Instant now);
+  // A worker that calls this is about to take a ready task, which is then no surplus.
+  void tend(Instant now, bool by_worker);
   [[nodiscard]] Instant next_deadline() const;
   [[nodiscard]] std::uint64_t stolen() const { return stolen_ + offers_.claimed_tasks(); }
   [[nodiscard]] Offers& offers() { return offers_; }
