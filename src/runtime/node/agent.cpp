@@ -43,10 +43,10 @@ std::optional<Poller> Agent::make_poller(Dataflow& flow) {
   return std::optional<Poller>(std::in_place, flow, parts_.messenger, parts_.exchange, network_wait_);
 }
 
-void Agent::pump() {
+void Agent::pump(bool by_worker) {
   Domain& domain = parts_.domain;
   try {
-    if (!domain.has_failed()) step();
+    if (!domain.has_failed()) step(by_worker);
   } catch (const Malformed& problem) {
     domain.fail(std::string("internal error: ") + problem.what());
   }
@@ -54,7 +54,7 @@ void Agent::pump() {
     parts_.host.failed(domain.failure.data());
 }
 
-void Agent::step() {
+void Agent::step(bool by_worker) {
   Domain& domain = parts_.domain;
   const Instant now = domain.clock.now();
   advance_coarse_clock(domain, now);
@@ -69,7 +69,7 @@ void Agent::step() {
     domain.network_bytes.set(static_cast<std::int64_t>(parts_.messenger.traffic().bytes_sent));
   }
   // Before the waves, since a domain with an open offer is not idle.
-  if (restorer_.done()) parts_.balancer.tend(now);
+  if (restorer_.done()) parts_.balancer.tend(now, by_worker);
   // A bounded number of rounds, so that waves cannot keep the caller for ever.
   constexpr int most_rounds = 16;
   bool moved = true;

@@ -40,7 +40,7 @@ void WorkerPool::keep_house(Instant time) {
   if ((!due && !agent_->messenger().has_mail()) || !agent_lock_.try_lock()) return;
   const std::lock_guard hold(agent_lock_, std::adopt_lock);
   house_kept_at_.store(time, std::memory_order_relaxed);
-  agent_->pump();
+  agent_->pump(true);
 }
 
 void WorkerPool::use_network(Own& own, Instant time, bool idle) {
