@@ -20,7 +20,9 @@ using keeper::now;
 
 namespace {
 
-constexpr std::uint64_t max_input_bytes = std::uint64_t{2} << 30;
+// Every node is given a checksum for each MiB of it.
+constexpr std::uint64_t max_input_bytes = std::uint64_t{256} << 30;
+constexpr std::uint64_t max_standard_input_bytes = std::uint64_t{2} << 30;
 
 fs::path find_program(const std::string& name) {
   std::vector<fs::path> candidates{name};
@@ -198,7 +200,7 @@ Parcel wrap(const JobOptions& options) {
     if (!fs::is_regular_file(input))
       throw std::runtime_error(fmt::format("the input '{}' is not a file", input));
     if (fs::file_size(input) > max_input_bytes)
-      throw std::runtime_error(fmt::format("the input '{}' is over the limit of 2 GiB", input));
+      throw std::runtime_error(fmt::format("the input '{}' is over the limit of 256 GiB", input));
     submission.inputs[input] = add(input);
   }
   submission.environment = environment_of(options.environment);
@@ -206,7 +208,7 @@ Parcel wrap(const JobOptions& options) {
     throw std::runtime_error("a job's arguments, variables and file names must be UTF-8");
   }
   if (const InputKind kind = standard_input_kind(); kind == InputKind::file || options.reads_standard_input) {
-    parcel.standard_input = copy_standard_input(max_input_bytes);
+    parcel.standard_input = copy_standard_input(max_standard_input_bytes);
     submission.inputs[launch::standard_input] = add(parcel.standard_input->path());
   } else {
     submission.lacks_standard_input = kind != InputKind::empty;

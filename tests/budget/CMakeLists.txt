@@ -5,6 +5,6 @@ foreach(program IN ITEMS pieces pressure)
   set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 endforeach()
 
-foreach(shape OneWorker ManyWorkers ManyNodes Pushed Pulled Machines ManyJobs)
+foreach(shape OneWorker TwoWorkers ManyWorkers ManyNodes Pushed Pulled Machines ManyJobs)
   troth_python_test(budget_${shape} budget_test.py ${shape})
 endforeach()

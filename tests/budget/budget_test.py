@@ -99,6 +99,13 @@ class ManyWorkers(BudgetTest):
         self.needed_by("all_live", 8 * MIB, 100)
 
 
+class TwoWorkers(BudgetTest):
+    shape = Limited(nodes=1, workers=2, transport="shm")
+
+    def test_a_loop_of_small_spawns_waits_for_them_to_run(self) -> None:
+        self.assertEqual(self.result_of(self.shape, [PRESSURE, "small_spawns", 1, 600_000]).split()[0], "600000")
+
+
 class ManyNodes(BudgetTest):
     shape = Limited(nodes=4, workers=1, transport="shm")
 

@@ -242,6 +242,18 @@ future<Count> placed_recursion(Load load) {
   return spawn<add>(std::vector{half(load.bytes % 7), half(load.bytes % 7 + 1)});
 }
 
+void spin_briefly() {
+  for (const auto end = std::chrono::steady_clock::now() + std::chrono::microseconds(5);
+       std::chrono::steady_clock::now() < end;) {
+  }
+}
+
+// One loop spawns small tasks faster than they run.
+future<Count> small_spawns(Load load) {
+  for (Count index = 0; index < load.values; ++index) spawn<spin_briefly>();
+  return troth::ready(load.values);
+}
+
 struct Ring {
   Value value;
   future<Ring> next;
@@ -279,6 +291,7 @@ future<std::string> root(const std::vector<std::string>& arguments) {
                                                              {"after_promises", after_promises},
                                                              {"shifting", shifting},
                                                              {"placed_recursion", placed_recursion},
+                                                             {"small_spawns", small_spawns},
                                                              {"cycles", cycles}};
   return spawn<summarize>(
       cases.at(arguments.at(0))({std::stoull(arguments.at(1)), std::stoull(arguments.at(2))}));

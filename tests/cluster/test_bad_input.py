@@ -111,8 +111,8 @@ class BadInputTest(ClusterTest):
         self.assert_refused("UTF-8", *submit, *self.scripted("--say", os.fsdecode(b"\xff")))
         self.assert_refused("id", *submit, "--id", "../x", *self.scripted())
         with open(self.scratch / "huge", "wb") as huge:
-            huge.truncate(3 << 30)
-        self.assert_refused("2 GiB", *submit, *self.scripted("huge"))
+            huge.truncate(257 << 30)
+        self.assert_refused("256 GiB", *submit, *self.scripted("huge"))
         self.assert_refused("no job", "wait", "--dir", self.dir, "absent")
         (self.scratch / "notes").chmod(0o755)
         for program, words in (("./notes", "cannot run"), (shutil.which("false"), "Troth program")):

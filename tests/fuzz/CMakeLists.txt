@@ -29,4 +29,4 @@ troth_fuzzer(checkpoint 100000 troth::troth src/runtime/job/archive.cpp src/runt
 troth_fuzzer(etcd_log 2000 troth_catalog src/catalog/etcd_log.cpp)
 troth_fuzzer(frames 30000 troth_rma src/rma/*.cpp src/rma/tcp/inbox.cpp src/rma/tcp/outbox.cpp)
 troth_fuzzer(mesh 10000 bem_settings apps/bem/input/*.cpp apps/bem/output/formats.cpp)
-troth_fuzzer(value 100000 troth::troth src/runtime/promise/image.cpp)
+troth_fuzzer(value 100000 troth::troth src/runtime/promise/image.cpp src/runtime/promise/saved_image.cpp)

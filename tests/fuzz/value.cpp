@@ -1,4 +1,4 @@
-// A value, from the bytes that messages hold to a C++ object. Any bytes give an object or an
+// A value, from the bytes that messages and checkpoints hold to a C++ object. Any bytes give an object or an
 // error, and an object survives another trip.
 #include <map>
 #include <set>
@@ -64,12 +64,48 @@ Value value_of(Worker& worker, Bytes bytes) {
   return detail::decode_value<Value>(*parcel);
 }
 
-void fuzz(Bytes bytes) {
-  const Value value = value_of(*Worker::current(), bytes);
+// Stands for a checkpoint. Any name that it has not been given is a block of zeros.
+struct AnyNames final : Resolver {
+  Cell& cell(const Address& address) override { return Worker::current()->new_cell(address, false); }
+  Block& block(const BlockName& name) override {
+    if (const auto found = given.find(name); found != given.end())
+      return *ThreadContext::retain(*found->second);
+    Block& zeros = *Worker::current()->new_block(name.serial % 2048);
+    std::fill_n(zeros.data(), zeros.size, std::byte{0});
+    return zeros;
+  }
+
+  std::map<BlockName, Block*> given;
+};
+
+Value saved_value_of(Worker& worker, Bytes bytes, AnyNames& names) {
+  ByteReader in(bytes);
+  const auto release = [&](Parcel* parcel) { worker.release(*parcel); };
+  const std::unique_ptr<Parcel, decltype(release)> parcel(&read_saved(worker, in, names), release);
+  return detail::decode_value<Value>(*parcel);
+}
+
+Value saved_and_read(Worker& worker, const Value& value) {
+  Parcel& parcel = *detail::build_parcel([&](auto& sink) { detail::encode(sink, value); });
+  ByteWriter out;
+  write_saved(worker, out, parcel);
+  AnyNames names;
+  visit_named_blocks(parcel, [&](Block& block) { names.given[worker.name_of(block)] = &block; });
+  Value copy = saved_value_of(worker, out.bytes(), names);
+  worker.release(parcel);
+  return copy;
+}
+
+void fuzz(Bytes bytes, bool is_saved) {
+  AnyNames names;
+  const Value value =
+      is_saved ? saved_value_of(*Worker::current(), bytes, names) : value_of(*Worker::current(), bytes);
   const ByteWriter image = image_of(*Worker::current(), value);
   try {
     const ByteWriter again = image_of(*Worker::current(), value_of(*Worker::current(), image.bytes()));
     require(std::ranges::equal(image.bytes(), again.bytes()), "a value changed on a trip");
+    const ByteWriter restored = image_of(*Worker::current(), saved_and_read(*Worker::current(), value));
+    require(std::ranges::equal(image.bytes(), restored.bytes()), "a value changed in a checkpoint");
   } catch (const std::exception& refusal) {
     require(false, refusal.what());
   }
@@ -85,10 +121,12 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   if (!sandbox || sandbox->worker.domain().budget.used() > Sandbox::budget_bytes / 4)
     sandbox = std::make_unique<Sandbox>();
   const Worker::Scope scope(sandbox->worker);
-  try {
-    fuzz(std::as_bytes(std::span(data, size)));
-  } catch (const Malformed&) {
-  } catch (const troth::error&) {
+  for (const bool is_saved : {false, true}) {
+    try {
+      fuzz(std::as_bytes(std::span(data, size)), is_saved);
+    } catch (const Malformed&) {
+    } catch (const troth::error&) {
+    }
   }
   return 0;
 }

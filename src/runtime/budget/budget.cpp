@@ -11,8 +11,6 @@ using Use = Need::Use;
 
 // A producer leaves room for this many values of its own size: a consumer's two inputs and its output.
 constexpr std::size_t spare_values = 3;
-// Its record, its arguments and the cells of its result and of an input.
-constexpr std::size_t small_task_bytes = 512;
 // Free memory that may stay resident beside a full budget, however small that is.
 constexpr std::size_t least_slack_bytes = std::size_t{2} << 20;
 constexpr std::size_t backlog_step = 64 << 10;

@@ -31,6 +31,8 @@ class Budget {
  public:
   // Smaller allocations and outputs are not worth a look at the shared counters.
   static constexpr std::size_t notable_bytes = 4096;
+  // Its record, its arguments and the cells of its result and of an input.
+  static constexpr std::size_t small_task_bytes = 512;
 
   Budget(std::size_t limit_bytes, Domain& domain) : limit_(limit_bytes), domain_(domain), ceiling_(tight()) {}
 

@@ -5,7 +5,7 @@ namespace {
 
 // Small allocations may overdraw the budget for a while, and by an eighth or this much.
 constexpr std::chrono::seconds longest_overdraft{3};
-constexpr std::size_t small_overdraft_bytes = std::size_t{128} << 20;
+constexpr std::size_t small_overdraft_bytes = std::size_t{16} << 20;
 constexpr std::chrono::milliseconds reclaim_interval{20};
 // Reclaiming may take one part in this many of the time.
 constexpr int reclaim_share = 20;

@@ -153,6 +153,11 @@ void Reservation::await_credit(Task& task) {
   if (!out_of_patience_ && !domain_.budget.fits(need)) block(task, need);
 }
 
+void Reservation::pace_spawns(Task& task) {
+  const Need need{Use::consume, spawns_at_once * Budget::small_task_bytes};
+  if (!out_of_patience_ && !domain_.budget.fits(need)) block(task, need);
+}
+
 void Reservation::await_transport() const {
   while (domain_.budget.is_backlogged() && !domain_.has_failed() && !domain_.uplink.sealed.load())
     domain_.clock.sleep(nap);

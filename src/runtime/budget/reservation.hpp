@@ -10,6 +10,9 @@ std::size_t foreign_input_bytes(Task& task);
 
 class Reservation {
  public:
+  // A loop of small spawns asks the budget for this many at a time.
+  static constexpr std::uint32_t spawns_at_once = 1024;
+
   Reservation(ThreadContext& context, std::uint32_t thread)
       : context_(context), domain_(context.domain()), thread_(thread) {}
 
@@ -36,6 +39,8 @@ class Reservation {
   void spend(Task& task, std::size_t bytes);
   // Returns once the running task may send notable arguments to another domain; see credit.hpp.
   void await_credit(Task& task);
+  // Returns once there is room for `spawns_at_once` more, or no other worker can make any.
+  [[gnu::noinline]] void pace_spawns(Task& task);
   // Returns once the transport has caught up. That needs no task to run, here or elsewhere.
   [[gnu::noinline]] void await_transport() const;
 

@@ -107,7 +107,7 @@ Checkpointer::Outcome Checkpointer::write_part(bool wanted, const Manifest& mani
   if (wanted && given_up) outcome.error = "there was no memory to spare for it";
   const bool scans = wanted && !given_up && !cancelled_.load();
   noting_errors([&] {
-    if (scans && !saver.scan()) outcome.error = "the disk had no room for a coroutine's history";
+    if (scans && !saver.scan()) outcome.error = "a coroutine's history has outgrown its room on the disk";
   });
   {
     ThreadContext context(domain);

@@ -65,6 +65,7 @@ struct Cut {
 struct Histories {
   std::atomic<std::size_t> bytes{0};  // in memory
   std::atomic<int> charged{0};        // how many have a part in that
+  std::atomic<std::uint64_t> spilled_bytes{0};
   std::atomic<std::uint32_t> last_spill{0};
   SpinLock lock;
   Spill* newest_spill = nullptr;

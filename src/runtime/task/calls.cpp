@@ -60,7 +60,16 @@ buffer<char> read_input_part(const std::string& name, std::uint64_t offset, std:
   return bytes;
 }
 
-buffer<char> read_input(const std::string& name) { return read_input_part(name, 0, input_size(name)); }
+buffer<char> read_input(const std::string& name) {
+  const std::uint64_t size = input_size(name);
+  if (size > detail::max_value_bytes) {
+    throw error(
+        fmt::format("input '{}' is over the limit of 2 GiB on one value; read it in parts, with input(name, "
+                    "offset, bytes)",
+                    name));
+  }
+  return read_input_part(name, 0, size);
+}
 
 }  // namespace
 

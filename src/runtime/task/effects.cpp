@@ -60,6 +60,9 @@ Cell* Worker::spawn(std::uint32_t kind, Parcel& arguments, const hints* wishes, 
     if (domain().budget.is_backlogged()) reservation_.await_transport();
     if (arguments.total_bytes >= Budget::notable_bytes) reservation_.await_credit(*task_);
   }
+  if (children_ % Reservation::spawns_at_once == 0) [[unlikely]] {
+    reservation_.pace_spawns(*task_);
+  }
   Cell& result = made(new_cell(child.start_domain, 2));
   placer_.note_result(child, result);
   child.result = &result;

@@ -46,7 +46,7 @@ struct History {
   std::uint64_t effects = 0;  // a running hash of all that the coroutine did
   std::uint64_t buffers = 0;  // and one of the contents of the buffers that it passed on
   Store* store = nullptr;
-  bool dropped = false;  // the disk would not take it, so the coroutine cannot be saved
+  bool dropped = false;  // it outgrew its room on the disk, so the coroutine cannot be saved
 };
 
 }  // namespace troth::runtime

@@ -3,6 +3,14 @@
 #include <fmt/format.h>
 
 namespace troth::runtime {
+namespace {
+
+// A coroutine may run for days, and its history is copied to other machines too. So histories get half as
+// much disk as the budget has memory, or this if it is more, and never over a quarter of the room.
+constexpr std::uint64_t least_disk_bytes = std::uint64_t{3} << 29;
+constexpr std::uint64_t share_of_room = 4;
+
+}  // namespace
 
 std::string Spills::file_name(std::uint32_t number) const {
   return fmt::format("{:08x}-{}.spill", context_.domain().space, number);
@@ -11,6 +19,7 @@ std::string Spills::file_name(std::uint32_t number) const {
 Spill& Spills::add(std::uint32_t number, const BlockName& name, const RecordFile& file) {
   Spill& spill = *context_.create<Spill>();
   spill = {name, file.seed, file.bytes, file.records, number};
+  all_.spilled_bytes.fetch_add(file.bytes);
   const std::lock_guard hold(all_.lock);
   spill.older = std::exchange(all_.newest_spill, &spill);
   return spill;
@@ -18,6 +27,13 @@ Spill& Spills::add(std::uint32_t number, const BlockName& name, const RecordFile
 
 Spill& Spills::write(std::span<Block* const> blocks) {
   Disk& disk = *context_.domain().attempt.disk;
+  const std::uint64_t spilled = all_.spilled_bytes.load();
+  std::uint64_t wanted = spilled;
+  for (const Block* const block : blocks) wanted += block->size;
+  if (wanted > std::max(context_.domain().budget.limit() / 2, least_disk_bytes) ||
+      wanted > (disk.free_bytes() + spilled) / share_of_room) {
+    throw std::length_error("histories have had their share of the disk");
+  }
   const std::uint32_t number = ++all_.last_spill;
   RecordWriter out(disk, RecordFile::named(file_name(number)));
   try {
@@ -64,6 +80,7 @@ void Spills::release(Spill& spill) {
     *link = spill.older;
   }
   context_.domain().attempt.disk->remove(file_name(spill.number));
+  all_.spilled_bytes.fetch_sub(spill.bytes);
   context_.deallocate(&spill, sizeof spill);
 }
 
