@@ -254,6 +254,18 @@ future<Count> small_spawns(Load load) {
   return troth::ready(load.values);
 }
 
+void read_list(const List& /*list*/) {}
+
+// A checkpoint waits for it, and meanwhile keeps every task and value of the old epoch that it spawns.
+future<Count> long_spawner(Load load) {
+  std::this_thread::sleep_for(std::chrono::milliseconds(2500));
+  for (Count index = 0; index < load.values; ++index) {
+    spawn<read_list>(troth::ready(List{std::vector<char>(load.bytes), {}}));
+    if (index % 1000 == 0) std::this_thread::sleep_for(std::chrono::milliseconds(2));
+  }
+  return troth::ready(load.values);
+}
+
 struct Ring {
   Value value;
   future<Ring> next;
@@ -292,6 +304,7 @@ future<std::string> root(const std::vector<std::string>& arguments) {
                                                              {"shifting", shifting},
                                                              {"placed_recursion", placed_recursion},
                                                              {"small_spawns", small_spawns},
+                                                             {"long_spawner", long_spawner},
                                                              {"cycles", cycles}};
   return spawn<summarize>(
       cases.at(arguments.at(0))({std::stoull(arguments.at(1)), std::stoull(arguments.at(2))}));

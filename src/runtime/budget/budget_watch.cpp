@@ -22,6 +22,8 @@ void BudgetWatch::tend(Instant now) {
     budget.reclaim();
     next_reclaim_ = now + std::max<Duration>(reclaim_interval, reclaim_share * (domain_.clock.now() - now));
   }
+  // First, since the memory is freed before this falls.
+  const bool is_kept = domain_.cut.keeps_memory.load();
   const std::size_t used = budget.used();
   if (used < budget.limit() / 2 && budget.ceiling_is_raised() && budget.held_tasks() == 0)
     budget.restore_ceiling();
@@ -29,8 +31,11 @@ void BudgetWatch::tend(Instant now) {
     over_budget_since_ = Instant::max();
     return;
   }
-  over_budget_since_ = std::min(over_budget_since_, now);
-  const bool too_far = used - budget.limit() > std::max(budget.limit() / 8, small_overdraft_bytes);
+  // What a checkpoint keeps comes back soon: it is written or given up.
+  over_budget_since_ = is_kept ? now : std::min(over_budget_since_, now);
+  const std::size_t allowed =
+      std::max(budget.limit() / 8, small_overdraft_bytes) + (is_kept ? budget.limit() : 0);
+  const bool too_far = used - budget.limit() > allowed;
   if (too_far || now - over_budget_since_ > longest_overdraft) budget.fail(used);
 }
 

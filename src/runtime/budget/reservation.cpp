@@ -203,6 +203,12 @@ void Reservation::await_eviction(std::size_t bytes) {
   for (Patience patience(domain_); !hopeless && budget.used() + bytes > budget.limit();) {
     domain_.clock.sleep(nap);
     hopeless = patience.has_run_out();
+    if (hopeless && domain_.cut.keeps_memory.load()) {
+      domain_.cut.unaffordable.store(true);
+      domain_.signals.wake_agent();
+      patience.renew();
+      hopeless = false;
+    }
   }
   state.store(WorkerState::running);
   if (hopeless) context_.run_out(budget.used() + bytes);

@@ -54,6 +54,8 @@ void Checkpointer::arm(Epoch epoch, bool last_committed) {
   Cut& cut = parts_.domain.cut;
   const std::lock_guard hold(cut.lock);
   cut.spoiled.store(false);
+  cut.unaffordable.store(false);
+  cut.keeps_memory.store(true);
   cut.keep_through.store(epoch);
 }
 
@@ -63,7 +65,9 @@ Checkpoints::Stage Checkpointer::stage() const {
 }
 
 void Checkpointer::give_up() {
-  if (stage() == Stage::draining) disarm(parts_.context);
+  if (stage() != Stage::draining) return;
+  disarm(parts_.context);
+  parts_.domain.cut.keeps_memory.store(false);
 }
 
 std::optional<Answer> Checkpointer::when_drained() {
@@ -135,6 +139,7 @@ void Checkpointer::save(bool wanted) {
         parts_.domain.attempt.disk->remove(file->second.name);
       }
     }
+    parts_.domain.cut.keeps_memory.store(false);
     saving_.store(false);
   });
 }
@@ -184,6 +189,11 @@ Instant Checkpointer::next_deadline() const {
 
 void Checkpointer::tend(Instant now) {
   if (salvage_ != Salvage::unasked) return tend_salvage();
+  // A cut that waits for a long task keeps all that dies meanwhile.
+  const Domain& domain = parts_.domain;
+  if (stage() == Stage::draining &&
+      (domain.cut.unaffordable.load() || domain.budget.firm() > domain.budget.limit()))
+    give_up();
   if (now < next_deadline()) return;
   next_ = Instant::max();
   if (cancelled_.load()) return;

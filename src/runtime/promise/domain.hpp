@@ -58,6 +58,8 @@ struct Cut {
   SharedVector<Block*> overtaken_blocks;   // that those name, each with a reference
   SharedVector<Spill*> overtaken_spills;   // likewise
   std::atomic<bool> spoiled{false};        // one of those had no history
+  std::atomic<bool> keeps_memory{false};   // from its arming until it is written or given up
+  std::atomic<bool> unaffordable{false};   // a task needs that memory
   std::atomic<std::int32_t> unsavable{0};  // live coroutines whose history was dropped
 };
 
