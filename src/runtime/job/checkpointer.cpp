@@ -26,22 +26,29 @@ enum SaveSum : std::size_t { costs, squared_costs };  // in microseconds of each
 
 }  // namespace
 
-Checkpointer::Checkpointer(Parts& parts, std::optional<Duration> fixed_interval)
-    : parts_(parts), fixed_interval_(fixed_interval) {
+Checkpointer::Checkpointer(Worker& context, Host& host, Messenger& messenger, Claims& claims,
+                           Balancer& balancer, Waves& waves, std::optional<Duration> fixed_interval)
+    : domain_(context.domain()),
+      context_(context),
+      host_(host),
+      messenger_(messenger),
+      claims_(claims),
+      balancer_(balancer),
+      waves_(waves),
+      fixed_interval_(fixed_interval) {
   // Domain 0 still hears its own questions during a salvage.
   const auto unless_salvaging = [this](auto step) {
     return [this, step](const auto&... question) {
       return salvage_ == Salvage::unasked ? step(question...) : decltype(step(question...))();
     };
   };
-  parts.waves.on(Inquiry::arm, {.begin = unless_salvaging([this](const Words& question) {
-                                  arm(static_cast<Epoch>(question.at(0)), question.at(1) != 0);
-                                })});
-  parts.waves.on(Inquiry::drain, {unless_salvaging([this](const Words&) { advance(); }),
-                                  unless_salvaging([this] { return when_drained(); })});
-  parts.waves.on(Inquiry::save,
-                 {unless_salvaging([this](const Words& question) { save(question.at(0) != 0); }),
-                  unless_salvaging([this] { return when_saved(); })});
+  waves_.on(Inquiry::arm, {.begin = unless_salvaging([this](const Words& question) {
+                             arm(static_cast<Epoch>(question.at(0)), question.at(1) != 0);
+                           })});
+  waves_.on(Inquiry::drain, {unless_salvaging([this](const Words&) { advance(); }),
+                             unless_salvaging([this] { return when_drained(); })});
+  waves_.on(Inquiry::save, {unless_salvaging([this](const Words& question) { save(question.at(0) != 0); }),
+                            unless_salvaging([this] { return when_saved(); })});
 }
 
 void Checkpointer::arm(Epoch epoch, bool last_committed) {
@@ -51,7 +58,7 @@ void Checkpointer::arm(Epoch epoch, bool last_committed) {
   archive_.last_committed_file = archive_.last_file;
   epoch_ = epoch;
   if (const std::uint64_t now = dealings(); std::exchange(dealings_at_arm_, now) != now) quiet_since_ = epoch;
-  Cut& cut = parts_.domain.cut;
+  Cut& cut = domain_.cut;
   const std::lock_guard hold(cut.lock);
   cut.spoiled.store(false);
   cut.unaffordable.store(false);
@@ -61,24 +68,24 @@ void Checkpointer::arm(Epoch epoch, bool last_committed) {
 
 Checkpoints::Stage Checkpointer::stage() const {
   if (saving_.load()) return Stage::saving;
-  return parts_.domain.cut.keep_through.load() != 0 ? Stage::draining : Stage::none;
+  return domain_.cut.keep_through.load() != 0 ? Stage::draining : Stage::none;
 }
 
 void Checkpointer::give_up() {
   if (stage() != Stage::draining) return;
-  disarm(parts_.context);
-  parts_.domain.cut.keeps_memory.store(false);
+  disarm(context_);
+  domain_.cut.keeps_memory.store(false);
 }
 
 std::optional<Answer> Checkpointer::when_drained() {
-  Domain& domain = parts_.domain;
+  Domain& domain = domain_;
   for (const WorkerState& thread : domain.scheduler.worker_threads()) {
     if (thread.epoch.load(std::memory_order_acquire) > epoch_) continue;
     if (thread.state.load() == WorkerState::asleep) domain.scheduler.wake_all();
     return std::nullopt;
   }
   // An offer counts as sent, and its thief may never come.
-  parts_.balancer.offers().take_back();
+  balancer_.offers().take_back();
   std::uint64_t all_sent = 0;
   std::uint64_t all_landed = 0;
   for (const Transit& transit : domain.uplink.transits) {
@@ -90,13 +97,13 @@ std::optional<Answer> Checkpointer::when_drained() {
 
 // At each end, a copy costs about as much as the writing did, and the network's share besides.
 Duration Checkpointer::cost_of_keeping(std::uint64_t bytes, Duration writing) const {
-  const Domain& domain = parts_.domain;
+  const Domain& domain = domain_;
   const auto copies = static_cast<std::int64_t>(launch::partners_wanted(domain.attempt.topology.domains()));
   return writing + 2 * copies * (writing + Duration(domain.peer_loads.nanoseconds_to_move(bytes)));
 }
 
 Checkpointer::Outcome Checkpointer::write_part(bool wanted, const Manifest& manifest) {
-  Domain& domain = parts_.domain;
+  Domain& domain = domain_;
   const Instant began = domain.clock.now();
   Outcome outcome;
   Saver saver(domain, archive_, epoch_);
@@ -128,25 +135,25 @@ Checkpointer::Outcome Checkpointer::write_part(bool wanted, const Manifest& mani
 
 void Checkpointer::save(bool wanted) {
   saving_.store(true);
-  const Manifest manifest{.homes = parts_.claims.own_spaces(),
-                          .wide = parts_.claims.wide_proxies(),
-                          .logical_machines = parts_.domain.logical_machines.held_by(parts_.domain.index)};
-  parts_.host.in_background([this, wanted, manifest] {
+  const Manifest manifest{.homes = claims_.own_spaces(),
+                          .wide = claims_.wide_proxies(),
+                          .logical_machines = domain_.logical_machines.held_by(domain_.index)};
+  host_.in_background([this, wanted, manifest] {
     outcome_ = write_part(wanted, manifest);
     if (outcome_.part.files.empty()) {
       for (auto file = archive_.files.upper_bound(archive_.last_committed_file); file != archive_.files.end();
            ++file) {
-        parts_.domain.attempt.disk->remove(file->second.name);
+        domain_.attempt.disk->remove(file->second.name);
       }
     }
-    parts_.domain.cut.keeps_memory.store(false);
+    domain_.cut.keeps_memory.store(false);
     saving_.store(false);
   });
 }
 
 // Idle cores do a checkpoint's work for nothing, although its copies still share the network.
 double Checkpointer::busy_share() const {
-  const Domain& domain = parts_.domain;
+  const Domain& domain = domain_;
   if (domain.alone()) return 1;
   const double busy_workers =
       1.0 * domain.scheduler.workers() * domain.peer_loads.standing(domain.index).busy / Standing::whole;
@@ -155,25 +162,23 @@ double Checkpointer::busy_share() const {
 
 std::optional<Answer> Checkpointer::when_saved() {
   if (saving_.load()) return std::nullopt;
-  if (!outcome_.error.empty()) parts_.host.save_failed(epoch_, outcome_.error);
-  if (!outcome_.part.files.empty()) parts_.host.saved(epoch_, outcome_.part);
-  const auto each_core =
-      std::chrono::duration_cast<Duration>(outcome_.cost * busy_share() / parts_.domain.cores());
+  if (!outcome_.error.empty()) host_.save_failed(epoch_, outcome_.error);
+  if (!outcome_.part.files.empty()) host_.saved(epoch_, outcome_.part);
+  const auto each_core = std::chrono::duration_cast<Duration>(outcome_.cost * busy_share() / domain_.cores());
   const auto cost =
       static_cast<std::uint64_t>(std::min<Duration>(each_core, longest_interval) / microseconds(1));
   return Answer{{cost, cost * cost}};
 }
 
 void Checkpointer::start() {
-  if (parts_.domain.attempt.checkpoints && parts_.domain.index == 0) schedule();
+  if (domain_.attempt.checkpoints && domain_.index == 0) schedule();
 }
 
 void Checkpointer::schedule() {
   if (!wave_done_ || !committed_) return;
-  const Duration shortest =
-      parts_.domain.attempt.number == 1 && epoch_ == 0 ? first_interval : shortest_interval;
-  const std::int64_t share = parts_.domain.alone() ? lone_cost_share : cost_share;
-  next_ = parts_.domain.clock.now() +
+  const Duration shortest = domain_.attempt.number == 1 && epoch_ == 0 ? first_interval : shortest_interval;
+  const std::int64_t share = domain_.alone() ? lone_cost_share : cost_share;
+  next_ = domain_.clock.now() +
           fixed_interval_.value_or(std::clamp<Duration>(last_cost_ * share, shortest, longest_interval));
 }
 
@@ -190,7 +195,7 @@ Instant Checkpointer::next_deadline() const {
 void Checkpointer::tend(Instant now) {
   if (salvage_ != Salvage::unasked) return tend_salvage();
   // A cut that waits for a long task keeps all that dies meanwhile.
-  const Domain& domain = parts_.domain;
+  const Domain& domain = domain_;
   if (stage() == Stage::draining &&
       (domain.cut.unaffordable.load() || domain.budget.firm() > domain.budget.limit()))
     give_up();
@@ -199,16 +204,16 @@ void Checkpointer::tend(Instant now) {
   if (cancelled_.load()) return;
   wave_done_ = false;
   const bool last_committed = *std::exchange(committed_, std::nullopt);
-  parts_.waves.ask(Inquiry::arm, {parts_.domain.cut.epoch.load(), last_committed ? 1U : 0U},
-                   [this](const Answer&) { drain(); });
+  waves_.ask(Inquiry::arm, {domain_.cut.epoch.load(), last_committed ? 1U : 0U},
+             [this](const Answer&) { drain(); });
 }
 
 void Checkpointer::drain() {
-  parts_.waves.ask(Inquiry::drain, {}, [this](const Answer& drained) {
+  waves_.ask(Inquiry::drain, {}, [this](const Answer& drained) {
     if (drained.sums[sent] != drained.sums[landed]) return drain();
     const bool wanted = drained.sums[unsavable] == 0;
     if (!wanted) committed_ = false;
-    parts_.waves.ask(Inquiry::save, {wanted ? 1U : 0U}, [this](const Answer& saved) {
+    waves_.ask(Inquiry::save, {wanted ? 1U : 0U}, [this](const Answer& saved) {
       // The mean is weighted by cost, so that idle machines do not make the busy ones save often.
       last_cost_ = microseconds(saved.sums[squared_costs] / std::max<std::uint64_t>(saved.sums[costs], 1));
       wave_done_ = true;
@@ -217,7 +222,7 @@ void Checkpointer::drain() {
   });
 }
 
-std::uint64_t Checkpointer::dealings() const { return parts_.messenger.sent() + parts_.messenger.received(); }
+std::uint64_t Checkpointer::dealings() const { return messenger_.sent() + messenger_.received(); }
 
 // Workers post at any time, so this is asked again once they have drained.
 bool Checkpointer::has_dealt() const {
@@ -225,7 +230,7 @@ bool Checkpointer::has_dealt() const {
 }
 
 void Checkpointer::salvage(Epoch base) {
-  parts_.messenger.seal();
+  messenger_.seal();
   salvage_ = Salvage::waiting;
   salvage_base_ = base;
   if (base > epoch_ || has_dealt()) end_salvage({});
@@ -235,11 +240,11 @@ void Checkpointer::tend_salvage() {
   if (salvage_ == Salvage::over || saving_.load()) return;
   if (salvage_ == Salvage::saving) return end_salvage(outcome_.part);
   if (salvage_ == Salvage::waiting) {
-    if (!parts_.messenger.is_cut_off()) return;
+    if (!messenger_.is_cut_off()) return;
     if (has_dealt()) return end_salvage({});
     // Workers may be recording tasks for a cut that is under way, so it is finished rather than replaced.
-    if (stage() != Stage::draining) arm(parts_.domain.cut.epoch.load(), epoch_ == salvage_base_);
-    if (parts_.domain.cut.epoch.load() == epoch_) advance();
+    if (stage() != Stage::draining) arm(domain_.cut.epoch.load(), epoch_ == salvage_base_);
+    if (domain_.cut.epoch.load() == epoch_) advance();
     salvage_ = Salvage::draining;
   }
   const std::optional<Answer> drained = when_drained();
@@ -251,7 +256,7 @@ void Checkpointer::tend_salvage() {
 
 void Checkpointer::end_salvage(const SavedPart& part) {
   salvage_ = Salvage::over;
-  parts_.host.salvaged(epoch_, part);
+  host_.salvaged(epoch_, part);
 }
 
 }  // namespace troth::runtime

@@ -9,13 +9,20 @@
 #pragma once
 
 #include "runtime/job/archive.hpp"
+#include "runtime/job/host.hpp"
 #include "runtime/job/supervisor.hpp"
+#include "runtime/job/waves.hpp"
+#include "runtime/promise/claims.hpp"
+#include "runtime/promise/messenger.hpp"
+#include "runtime/task/balancer.hpp"
+#include "runtime/task/worker.hpp"
 
 namespace troth::runtime {
 
 class Checkpointer final : public Checkpoints {
  public:
-  Checkpointer(Parts& parts, std::optional<Duration> fixed_interval);
+  Checkpointer(Worker& context, Host& host, Messenger& messenger, Claims& claims, Balancer& balancer,
+               Waves& waves, std::optional<Duration> fixed_interval);
 
   Archive& archive() { return archive_; }
   [[nodiscard]] Stage stage() const override;
@@ -44,7 +51,7 @@ class Checkpointer final : public Checkpoints {
   void tend_salvage();
   void end_salvage(const SavedPart& part);
   void arm(Epoch epoch, bool last_committed);
-  void advance() { parts_.domain.cut.epoch.store(epoch_ + 1); }
+  void advance() { domain_.cut.epoch.store(epoch_ + 1); }
   std::optional<Answer> when_drained();
   void save(bool wanted);
   Outcome write_part(bool wanted, const Manifest& manifest);
@@ -54,7 +61,13 @@ class Checkpointer final : public Checkpoints {
   void drain();
   void schedule();
 
-  Parts& parts_;
+  Domain& domain_;
+  Worker& context_;
+  Host& host_;
+  Messenger& messenger_;
+  Claims& claims_;
+  Balancer& balancer_;
+  Waves& waves_;
   Archive archive_;
   std::atomic<bool> saving_{false};
   std::atomic<bool> cancelled_{false};

@@ -20,37 +20,35 @@ Holding holding_in(std::uint64_t row) {
 void Restorer::start(std::vector<PartToLoad> parts, std::function<void()> then) {
   then_ = std::move(then);
   restoring_ = true;
-  parts_.claims.begin();
-  Waves& waves = parts_.waves;
-  waves.on(Inquiry::spaces, {.answer = [this] { return when_loaded(); }});
-  waves.on(Inquiry::claim, {.begin = [this](const Words& table) { learn(table); }});
-  waves.on(Inquiry::claimed, {[this](const Words& question) {
-                                if (question.at(0) != 0) parts_.claims.claim_all();
-                              },
-                              [this] {
-                                return Answer{{parts_.messenger.sent(), parts_.messenger.received()}};
-                              }});
-  waves.on(Inquiry::begin, {.begin = [this](const Words&) { begin(); }});
+  claims_.begin();
+  waves_.on(Inquiry::spaces, {.answer = [this] { return when_loaded(); }});
+  waves_.on(Inquiry::claim, {.begin = [this](const Words& table) { learn(table); }});
+  waves_.on(Inquiry::claimed, {[this](const Words& question) {
+                                 if (question.at(0) != 0) claims_.claim_all();
+                               },
+                               [this] {
+                                 return Answer{{messenger_.sent(), messenger_.received()}};
+                               }});
+  waves_.on(Inquiry::begin, {.begin = [this](const Words&) { begin(); }});
 
-  parts_.claims.forget_spaces();
-  parts_.host.in_background([this, parts = std::move(parts)] {
+  claims_.forget_spaces();
+  host_.in_background([this, parts = std::move(parts)] {
     load(parts);
     stage_.store(Stage::loaded);
   });
-  if (parts_.domain.index != 0) return;
-  waves.ask(Inquiry::spaces, {}, [this](const Answer& found) {
+  if (domain_.index != 0) return;
+  waves_.ask(Inquiry::spaces, {}, [this](const Answer& found) {
     restored_tasks_ = found.sums[0];
-    parts_.waves.ask(Inquiry::claim, found.items,
-                     [this](const Answer&) { wait_for_claims(true, std::nullopt); });
+    waves_.ask(Inquiry::claim, found.items, [this](const Answer&) { wait_for_claims(true, std::nullopt); });
   });
 }
 
 void Restorer::load(const std::vector<PartToLoad>& parts) {
   try {
     loader_.read(parts);
-    for (const Shards& shards : loader_.loaded().homes) parts_.claims.assign(shards, parts_.domain.index);
+    for (const Shards& shards : loader_.loaded().homes) claims_.assign(shards, domain_.index);
     loader_.rebuild([this](ThreadContext& context, const Address& address) -> Cell& {
-      return parts_.claims.resolve(context, address);
+      return claims_.resolve(context, address);
     });
   } catch (const DamagedFile& damage) {
     damage_ = damage;
@@ -58,17 +56,17 @@ void Restorer::load(const std::vector<PartToLoad>& parts) {
 }
 
 void Restorer::tend() {
-  if (!restoring_ || stage_.load() != Stage::loaded || parts_.domain.has_failed()) return;
+  if (!restoring_ || stage_.load() != Stage::loaded || domain_.has_failed()) return;
   stage_.store(Stage::reported);
-  if (damage_) return parts_.host.restore_failed(damage_->file(), damage_->what());
-  if (parts_.domain.index == 0) supervisor_.hold_root();
-  for (const Address& address : std::exchange(loader_.loaded().wide, {})) parts_.claims.widen(address);
+  if (damage_) return host_.restore_failed(damage_->file(), damage_->what());
+  if (domain_.index == 0) supervisor_.hold_root();
+  for (const Address& address : std::exchange(loader_.loaded().wide, {})) claims_.widen(address);
 }
 
 std::optional<Answer> Restorer::when_loaded() {
   if (stage_.load() != Stage::reported || damage_) return std::nullopt;
   Answer answer{{archive_.inherited_tasks}};
-  const DomainIndex own = parts_.domain.index;
+  const DomainIndex own = domain_.index;
   for (const Shards& shards : loader_.loaded().homes)
     answer.items.insert(answer.items.end(), {row_of(shards, own), shards.bits});
   for (const Holding& held : loader_.loaded().logical_machines) answer.items.push_back(row_of(held, own));
@@ -82,19 +80,19 @@ void Restorer::learn(const Words& table) {
     if (const Holding held = holding_in(row); held.nodes != 0) {
       holdings.push_back(held);
     } else {
-      parts_.claims.assign({row >> 32, in.get<std::uint64_t>()}, static_cast<DomainIndex>(row));
+      claims_.assign({row >> 32, in.get<std::uint64_t>()}, static_cast<DomainIndex>(row));
     }
   }
-  parts_.domain.logical_machines.inherit(std::move(holdings));
+  domain_.logical_machines.inherit(std::move(holdings));
 }
 
 // A claim can cause another, so the counts must balance twice at the same number.
 void Restorer::wait_for_claims(bool first, std::optional<std::uint64_t> balanced_at) {
-  parts_.waves.ask(Inquiry::claimed, {first ? 1U : 0U}, [this, balanced_at](const Answer& counts) {
+  waves_.ask(Inquiry::claimed, {first ? 1U : 0U}, [this, balanced_at](const Answer& counts) {
     if (counts.sums[0] != counts.sums[1]) return wait_for_claims(false, std::nullopt);
     if (balanced_at != counts.sums[0]) return wait_for_claims(false, counts.sums[0]);
-    parts_.waves.ask(Inquiry::begin, {}, [this](const Answer&) {
-      parts_.host.restored(restored_tasks_);
+    waves_.ask(Inquiry::begin, {}, [this](const Answer&) {
+      host_.restored(restored_tasks_);
       supervisor_.start(restored_tasks_);
       then_();
     });
@@ -102,19 +100,18 @@ void Restorer::wait_for_claims(bool first, std::optional<std::uint64_t> balanced
 }
 
 void Restorer::begin() {
-  Worker& context = parts_.context;
-  parts_.claims.end();
-  for (Cell* const cell : std::exchange(loader_.loaded().values, {})) context.release(*cell);
+  claims_.end();
+  for (Cell* const cell : std::exchange(loader_.loaded().values, {})) context_.release(*cell);
   for (Task* const task : std::exchange(loader_.loaded().tasks, {})) {
     if (task->coroutine != nullptr) {
-      context.resume_replayed(*task);
+      context_.resume_replayed(*task);
     } else {
       // Replaying its parent has made that the promise's holder, which diagnoses would then name.
       for (const Handle& handle : task->arguments->handles()) {
         if (handle.role == Role::promise && handle.cell != nullptr) task->hold(*handle.cell->origin);
       }
-      context.route(*task);
-      context.submit(*task, parts_.domain.cut.epoch.load());
+      context_.route(*task);
+      context_.submit(*task, domain_.cut.epoch.load());
     }
   }
   restoring_ = false;

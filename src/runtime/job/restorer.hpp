@@ -4,18 +4,29 @@
 // then does `begin` let anything run or be freed.
 #pragma once
 
+#include "runtime/job/host.hpp"
 #include "runtime/job/loader.hpp"
 #include "runtime/job/supervisor.hpp"
+#include "runtime/job/waves.hpp"
+#include "runtime/promise/claims.hpp"
+#include "runtime/promise/messenger.hpp"
+#include "runtime/task/worker.hpp"
 
 namespace troth::runtime {
 
 class Restorer {
  public:
-  Restorer(Parts& parts, Archive& archive, Supervisor& supervisor)
-      : parts_(parts),
+  Restorer(Worker& context, Host& host, Messenger& messenger, Claims& claims, Waves& waves, Archive& archive,
+           Supervisor& supervisor)
+      : domain_(context.domain()),
+        context_(context),
+        host_(host),
+        messenger_(messenger),
+        claims_(claims),
+        waves_(waves),
         archive_(archive),
         supervisor_(supervisor),
-        loader_(parts.domain, parts.host, archive) {}
+        loader_(domain_, host_, archive) {}
 
   // `then` runs in domain 0 when the job is under way.
   void start(std::vector<PartToLoad> parts, std::function<void()> then);
@@ -31,7 +42,12 @@ class Restorer {
   void wait_for_claims(bool first, std::optional<std::uint64_t> balanced_at);
   void begin();
 
-  Parts& parts_;
+  Domain& domain_;
+  Worker& context_;
+  Host& host_;
+  Messenger& messenger_;
+  Claims& claims_;
+  Waves& waves_;
   Archive& archive_;
   Supervisor& supervisor_;
   std::function<void()> then_;

@@ -1,6 +1,7 @@
 #include "runtime/job/stall_breaker.hpp"
 
 #include <bit>
+#include "runtime/promise/copy_cache.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -56,41 +57,40 @@ std::size_t certain_bytes(Task& task) {
 
 }  // namespace
 
-StallBreaker::StallBreaker(Parts& parts, std::function<bool()> is_idle)
-    : parts_(parts), is_idle_(std::move(is_idle)) {
+StallBreaker::StallBreaker(Worker& context, Waves& waves, std::function<bool()> is_idle)
+    : domain_(context.domain()), context_(context), waves_(waves), is_idle_(std::move(is_idle)) {
   // Handles that linger keep memory at their homes, which this job cannot afford.
-  parts.waves.on(Inquiry::demand,
-                 {[this](const Words&) { CopyCache(parts_.context).hurry(); }, [this] { return demand(); }});
-  parts.waves.on(Inquiry::offer, {[this](const Words& question) {
-                                    demanded_.clear();
-                                    for (const Demand& each : records_in<Demand>(question)) {
-                                      demanded_.emplace(std::array{each[3], each[4]}, each[0]);
-                                    }
-                                  },
-                                  [this] { return offer(); }});
-  parts.waves.on(Inquiry::force, {.begin = [this](const Words& question) {
-                   force(question.at(0) == parts_.domain.index, question.at(1) != 0);
-                 }});
+  waves_.on(Inquiry::demand,
+            {[this](const Words&) { CopyCache(context_).hurry(); }, [this] { return demand(); }});
+  waves_.on(Inquiry::offer, {[this](const Words& question) {
+                               demanded_.clear();
+                               for (const Demand& each : records_in<Demand>(question)) {
+                                 demanded_.emplace(std::array{each[3], each[4]}, each[0]);
+                               }
+                             },
+                             [this] { return offer(); }});
+  waves_.on(Inquiry::force, {.begin = [this](const Words& question) {
+              force(question.at(0) == domain_.index, question.at(1) != 0);
+            }});
 }
 
 void StallBreaker::start(const std::function<void()>& done) {
   const auto on_offers = [this, done](const Answer& offered) {
     const std::vector<Offer> offers = records_in<Offer>(offered.items);
     if (offers.empty()) return done();
-    parts_.waves.ask(Inquiry::force,
-                     {std::ranges::min(offers).back(), should_raise(offered.sums[0]) ? 1U : 0U},
-                     [done](const Answer&) { done(); });
+    waves_.ask(Inquiry::force, {std::ranges::min(offers).back(), should_raise(offered.sums[0]) ? 1U : 0U},
+               [done](const Answer&) { done(); });
   };
-  parts_.waves.ask(Inquiry::demand, {}, [this, on_offers](const Answer& demands) {
-    parts_.waves.ask(Inquiry::offer, best_of(records_in<Demand>(demands.items)), on_offers);
+  waves_.ask(Inquiry::demand, {}, [this, on_offers](const Answer& demands) {
+    waves_.ask(Inquiry::offer, best_of(records_in<Demand>(demands.items)), on_offers);
   });
 }
 
 // Only for promises that another domain might set. A local task's result shows its own readers.
 Answer StallBreaker::demand() const {
-  if (parts_.domain.alone() || !is_idle_()) return {};
+  if (domain_.alone() || !is_idle_()) return {};
   std::vector<Demand> demands;
-  parts_.domain.cells.each([&](const Cell& cell) {
+  domain_.cells.each([&](const Cell& cell) {
     const Task* const reader = cell.producer == nullptr ? readiest_reader(cell) : nullptr;
     if (reader == nullptr) return;
     const auto [first, second] = words_of(cell.address);
@@ -112,14 +112,14 @@ StallBreaker::Rank StallBreaker::rank(Task& task, Need::Use use) const {
     if (handle.role == Role::promise && handle.cell != nullptr) consider(*handle.cell);
   }
   if (use == Need::Use::consume) lacks = 0;
-  const Budget& budget = parts_.domain.budget;
+  const Budget& budget = domain_.budget;
   const bool too_large =
       budget.firm() + std::max<std::size_t>(certain_bytes(task), task.reserved_bytes) > budget.limit();
   return {too_large ? 1U : 0U, lacks, urgency_of(task), task.spec.ordinal};
 }
 
 Answer StallBreaker::offer() {
-  Budget& budget = parts_.domain.budget;
+  Budget& budget = domain_.budget;
   if (budget.held_tasks() != 0) budget.reclaim();
   Answer answer{{budget.firm()}};
   offered_ = nullptr;
@@ -132,12 +132,12 @@ Answer StallBreaker::offer() {
     }
     return false;
   });
-  if (offered_ != nullptr) answer.items = {best[0], best[1], best[2], best[3], parts_.domain.index};
+  if (offered_ != nullptr) answer.items = {best[0], best[1], best[2], best[3], domain_.index};
   return answer;
 }
 
 void StallBreaker::force(bool chosen, bool raise) {
-  Budget& budget = parts_.domain.budget;
+  Budget& budget = domain_.budget;
   // The tasks that a full domain holds back may be those of its senders.
   const bool holds = budget.held_tasks() != 0 || budget.firm() > budget.limit() / 2;
   if (holds && (raise || !budget.ceiling_is_raised())) budget.raise_ceiling();
@@ -149,7 +149,7 @@ void StallBreaker::force(bool chosen, bool raise) {
     if (needed > budget.limit()) budget.fail(needed);
     return needed <= budget.limit();
   });
-  if (task != nullptr) parts_.context.make_ready(*task);
+  if (task != nullptr) context_.make_ready(*task);
 }
 
 bool StallBreaker::should_raise(std::uint64_t firm_bytes) {

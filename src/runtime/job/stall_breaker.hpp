@@ -6,14 +6,15 @@
 // job's live data keeps growing, or it keeps stalling, the producers' ceiling rises too.
 #pragma once
 
-#include "runtime/job/parts.hpp"
+#include "runtime/job/waves.hpp"
+#include "runtime/task/worker.hpp"
 
 namespace troth::runtime {
 
 class StallBreaker {
  public:
   // `is_idle` says that no worker of this domain can run before the agent next acts.
-  StallBreaker(Parts& parts, std::function<bool()> is_idle);
+  StallBreaker(Worker& context, Waves& waves, std::function<bool()> is_idle);
 
   // For domain 0. Requires: the job is quiet.
   void start(const std::function<void()>& done);
@@ -28,7 +29,9 @@ class StallBreaker {
   void force(bool chosen, bool raise);
   bool should_raise(std::uint64_t firm_bytes);
 
-  Parts& parts_;
+  Domain& domain_;
+  Worker& context_;
+  Waves& waves_;
   std::function<bool()> is_idle_;
   std::map<std::array<std::uint64_t, 2>, std::uint64_t> demanded_;  // by address: what its reader lacks
   const Task* offered_ = nullptr;

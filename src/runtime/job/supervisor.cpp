@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "runtime/job/unread_errors.hpp"
+#include "runtime/promise/copy_cache.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -64,85 +65,90 @@ std::string unset_promises(const Domain& domain) {
   return lines;
 }
 
-Supervisor::Supervisor(Parts& parts, Checkpoints& checkpoints)
-    : parts_(parts),
+Supervisor::Supervisor(Worker& context, Host& host, Messenger& messenger, Claims& claims, Exchange& exchange,
+                       Balancer& balancer, Waves& waves, Checkpoints& checkpoints)
+    : domain_(context.domain()),
+      context_(context),
+      host_(host),
+      messenger_(messenger),
+      claims_(claims),
+      exchange_(exchange),
+      balancer_(balancer),
+      waves_(waves),
       checkpoints_(checkpoints),
-      stall_breaker_(parts, [this] { return is_idle(); }),
-      writer_(parts.context, parts.host) {
-  parts.waves.on(Inquiry::idle, {.answer = [this] { return when_idle(); }});
-  answer_for_errors(parts.waves, parts.domain);
-  parts.waves.on(Inquiry::give_up, {.begin = [this](const Words&) { checkpoints_.give_up(); }});
-  parts.waves.on(Inquiry::totals, {.answer = [this] { return totals(); }});
-  parts.waves.on(Inquiry::finishing, {.begin = [this](const Words&) {
-                   CopyCache(parts_.context).hurry();
-                   parts_.messenger.flush_without_patience();
-                   checkpoints_.cancel();
-                 }});
+      stall_breaker_(context, waves, [this] { return is_idle(); }),
+      writer_(context_, host_) {
+  waves_.on(Inquiry::idle, {.answer = [this] { return when_idle(); }});
+  answer_for_errors(waves_, domain_);
+  waves_.on(Inquiry::give_up, {.begin = [this](const Words&) { checkpoints_.give_up(); }});
+  waves_.on(Inquiry::totals, {.answer = [this] { return totals(); }});
+  waves_.on(Inquiry::finishing, {.begin = [this](const Words&) {
+              CopyCache(context_).hurry();
+              messenger_.flush_without_patience();
+              checkpoints_.cancel();
+            }});
   // First only the domains that hold one of the program's own promises answer, and then all.
   const auto only_promises = std::make_shared<bool>();
-  parts.waves.on(Inquiry::deadlock, {[=](const Words& question) { *only_promises = question.at(0) != 0; },
-                                     [this, only_promises] {
-                                       const std::string lines = unset_promises(parts_.domain);
-                                       const bool results = lines.find("(made by") == std::string::npos;
-                                       return Answer{.lines = *only_promises && results ? "" : lines};
-                                     }});
+  waves_.on(Inquiry::deadlock, {[=](const Words& question) { *only_promises = question.at(0) != 0; },
+                                [this, only_promises] {
+                                  const std::string lines = unset_promises(domain_);
+                                  const bool results = lines.find("(made by") == std::string::npos;
+                                  return Answer{.lines = *only_promises && results ? "" : lines};
+                                }});
 }
 
 Supervisor::~Supervisor() {
-  parts_.domain.errors.free(parts_.context);
-  if (result_ != nullptr) parts_.context.unpin(*root_, *result_);
+  domain_.errors.free(context_);
+  if (result_ != nullptr) context_.unpin(*root_, *result_);
 }
 
-void Supervisor::hold_root() { root_ = &parts_.claims.resolve(parts_.context, root_address); }
+void Supervisor::hold_root() { root_ = &claims_.resolve(context_, root_address); }
 
 void Supervisor::spawn_root() {
-  Task& entry =
-      parts_.context.new_task({.name = launch::entry_task, .kind = entry_kind, .flags = TaskSpec::pinned},
-                              *parts_.context.new_parcel({}));
+  Task& entry = context_.new_task({.name = launch::entry_task, .kind = entry_kind, .flags = TaskSpec::pinned},
+                                  *context_.new_parcel({}));
   ThreadContext::retain(*root_);
   entry.result = root_;
   entry.node = 0;
-  parts_.context.admit(entry, parts_.domain.cut.epoch.load());
+  context_.admit(entry, domain_.cut.epoch.load());
 }
 
 void Supervisor::start(std::uint64_t restored_tasks) {
   restored_tasks_ = restored_tasks;
   started_ = true;
-  started_at_ = parts_.domain.clock.now();
+  started_at_ = domain_.clock.now();
   next_wave_ = {};
 }
 
-bool Supervisor::is_idle() const {
-  return parts_.domain.scheduler.is_at_rest(parts_.domain.budget.blocked_tasks());
-}
+bool Supervisor::is_idle() const { return domain_.scheduler.is_at_rest(domain_.budget.blocked_tasks()); }
 
 std::optional<Answer> Supervisor::when_idle() {
-  const Domain& domain = parts_.domain;
+  const Domain& domain = domain_;
   const Checkpoints::Stage stage = checkpoints_.stage();
-  const bool room_is_coming = domain.budget.held_tasks() != 0 && parts_.messenger.lending();
-  const bool idle = is_idle() && stage != Checkpoints::Stage::saving && parts_.exchange.idle() &&
-                    !parts_.balancer.offers().any() && !room_is_coming && domain.failure_state.load() == 0;
+  const bool room_is_coming = domain.budget.held_tasks() != 0 && messenger_.lending();
+  const bool idle = is_idle() && stage != Checkpoints::Stage::saving && exchange_.idle() &&
+                    !balancer_.offers().any() && !room_is_coming && domain.failure_state.load() == 0;
   if (!idle) return std::nullopt;
-  return Answer{{parts_.messenger.sent(), parts_.messenger.received(),
+  return Answer{{messenger_.sent(), messenger_.received(),
                  static_cast<std::uint64_t>(domain.total(&WorkerState::unfinished)),
                  domain.budget.held_tasks(), domain.budget.blocked_tasks(),
                  stage == Checkpoints::Stage::draining ? 1U : 0U, domain.errors.any_thrown() ? 1U : 0U}};
 }
 
 Answer Supervisor::totals() {
-  const Domain& domain = parts_.domain;
+  const Domain& domain = domain_;
   std::uint64_t leaked = 0;
   domain.cells.each([&](const Cell& cell) {
     if ((cell.references.load() & ~linked_bit) != 0 && cell.address != root_address) ++leaked;
   });
-  const rma::Traffic traffic = parts_.messenger.traffic();
+  const rma::Traffic traffic = messenger_.traffic();
   const Uplink& uplink = domain.uplink;
-  const auto dealings = std::bit_cast<DealingsWords>(Dealings{
-      domain.links.burden.get(),
-      {uplink.total(&rma::Port::atomics), uplink.total(&rma::Port::puts), uplink.total(&rma::Port::gets),
-       parts_.messenger.messages() + parts_.exchange.relays_opened()}});
+  const auto dealings = std::bit_cast<DealingsWords>(
+      Dealings{domain.links.burden.get(),
+               {uplink.total(&rma::Port::atomics), uplink.total(&rma::Port::puts),
+                uplink.total(&rma::Port::gets), messenger_.messages() + exchange_.relays_opened()}});
   return {{static_cast<std::uint64_t>(domain.total(&WorkerState::finished)), leaked, traffic.bytes_sent,
-           traffic.packets_sent, domain.heap.peak_bytes(), parts_.balancer.stolen(),
+           traffic.packets_sent, domain.heap.peak_bytes(), balancer_.stolen(),
            static_cast<std::uint64_t>(domain.total(&WorkerState::work_nanoseconds)),
            static_cast<std::uint64_t>(domain.total(&WorkerState::network_nanoseconds))},
           {dealings.begin(), dealings.end()},
@@ -160,17 +166,16 @@ void Supervisor::tend(Instant now) {
   }
   if (!finishing()) {
     result_ = ThreadContext::pin(*root_);
-    if (result_ == nullptr && root_->away) parts_.context.want(*root_, 0);
+    if (result_ == nullptr && root_->away) context_.want(*root_, 0);
     if (result_ != nullptr) {
-      if (result_->failed)
-        return parts_.domain.fail(abridged(message_of(*result_), parts_.domain.failure.size() - 1));
-      parts_.waves.ask(Inquiry::finishing, {}, [](const Answer&) {});
+      if (result_->failed) return domain_.fail(abridged(message_of(*result_), domain_.failure.size() - 1));
+      waves_.ask(Inquiry::finishing, {}, [](const Answer&) {});
       if (next_wave_ != Instant::max()) next_wave_ = now;
     }
   }
   if (now < next_wave_) return;
   next_wave_ = Instant::max();
-  parts_.waves.ask(Inquiry::idle, {}, [this](const Answer& answer) { on_idle(answer); });
+  waves_.ask(Inquiry::idle, {}, [this](const Answer& answer) { on_idle(answer); });
 }
 
 void Supervisor::on_idle(const Answer& answer) {
@@ -180,27 +185,26 @@ void Supervisor::on_idle(const Answer& answer) {
   balanced_at_ = balanced && !quiet ? std::optional(answer.sums[sent]) : std::nullopt;
   if (quiet) return on_quiet(answer);
   const bool eager = (finishing() && !writer_.has_pieces_left()) || answer.sums[held] != 0;
-  next_wave_ = parts_.domain.clock.now();
+  next_wave_ = domain_.clock.now();
   if (!first_sign) next_wave_ += eager ? Duration(eager_gap) : Duration(patient_gap);
 }
 
 void Supervisor::on_quiet(const Answer& answer) {
-  Waves& waves = parts_.waves;
-  const auto look_again = [this] { next_wave_ = parts_.domain.clock.now() + eager_gap; };
+  const auto look_again = [this] { next_wave_ = domain_.clock.now() + eager_gap; };
   if (answer.sums[draining] != 0) {
     // Checkpoints that followed closely on each other could hide a quiet job for ever.
-    checkpoints_.put_off(parts_.domain.clock.now() + checkpoint_respite);
+    checkpoints_.put_off(domain_.clock.now() + checkpoint_respite);
     if (answer.sums[blocked] == 0) return look_again();
     // The cut waits for a blocked task, which may be waiting for the memory that the cut keeps.
-    return waves.ask(Inquiry::give_up, {}, [look_again](const Answer&) { look_again(); });
+    return waves_.ask(Inquiry::give_up, {}, [look_again](const Answer&) { look_again(); });
   }
   if (answer.sums[held] != 0) return stall_breaker_.start([this] { next_wave_ = {}; });
   if (const std::uint64_t stuck = answer.sums[unfinished]; stuck != 0 || (!finishing() && !root_->is_set())) {
     const auto fail = [this, stuck](const Answer& found) {
-      parts_.domain.fail(deadlock_message(found.lines, stuck));
+      domain_.fail(deadlock_message(found.lines, stuck));
     };
-    return waves.ask(Inquiry::deadlock, {1}, [&waves, fail](const Answer& found) {
-      found.lines.empty() ? waves.ask(Inquiry::deadlock, {0}, fail) : fail(found);
+    return waves_.ask(Inquiry::deadlock, {1}, [this, fail](const Answer& found) {
+      found.lines.empty() ? waves_.ask(Inquiry::deadlock, {0}, fail) : fail(found);
     });
   }
   if (!finishing()) {
@@ -209,11 +213,11 @@ void Supervisor::on_quiet(const Answer& answer) {
   }
   if (!writer_.has_started()) start_writing();
   if (writer_.has_pieces_left() || std::exchange(awaits_frees_, false)) {
-    next_wave_ = parts_.domain.clock.now() + writing_gap;
+    next_wave_ = domain_.clock.now() + writing_gap;
     return writer_.tend();
   }
   if (answer.sums[threw] == 0) return finish({});
-  find_unread_errors(waves, [this](const UnreadErrors& unread) { finish(unread); });
+  find_unread_errors(waves_, [this](const UnreadErrors& unread) { finish(unread); });
 }
 
 void Supervisor::start_writing() {
@@ -221,12 +225,12 @@ void Supervisor::start_writing() {
   path_ = Duration(result_->path_nanoseconds);
   if (!writer_.has_pieces_left()) return;
   // It would keep the pieces. No checkpoint can miss it, since they have been cancelled.
-  parts_.context.unpin(*root_, *std::exchange(result_, nullptr));
-  parts_.context.release(*std::exchange(root_, nullptr));
+  context_.unpin(*root_, *std::exchange(result_, nullptr));
+  context_.release(*std::exchange(root_, nullptr));
 }
 
 void Supervisor::finish(const UnreadErrors& unread) {
-  parts_.waves.ask(Inquiry::totals, {}, [this, unread](const Answer& total) {
+  waves_.ask(Inquiry::totals, {}, [this, unread](const Answer& total) {
     const auto& sums = total.sums;
     const Dealings dealings = dealings_of_all(total.items);
     const Totals totals{sums[0] + restored_tasks_,
@@ -240,7 +244,7 @@ void Supervisor::finish(const UnreadErrors& unread) {
                         path_,
                         dealings.burden,
                         Duration(sums[7]),
-                        parts_.domain.clock.now() - started_at_,
+                        domain_.clock.now() - started_at_,
                         unread,
                         total.columns,
                         dealings.operations};

@@ -5,8 +5,15 @@
 // deadlocked.
 #pragma once
 
+#include "runtime/job/host.hpp"
 #include "runtime/job/result_writer.hpp"
 #include "runtime/job/stall_breaker.hpp"
+#include "runtime/job/waves.hpp"
+#include "runtime/promise/claims.hpp"
+#include "runtime/promise/exchange.hpp"
+#include "runtime/promise/messenger.hpp"
+#include "runtime/task/balancer.hpp"
+#include "runtime/task/worker.hpp"
 
 namespace troth::runtime {
 
@@ -30,7 +37,8 @@ class Checkpoints {
 
 class Supervisor {
  public:
-  Supervisor(Parts& parts, Checkpoints& checkpoints);
+  Supervisor(Worker& context, Host& host, Messenger& messenger, Claims& claims, Exchange& exchange,
+             Balancer& balancer, Waves& waves, Checkpoints& checkpoints);
   ~Supervisor();
   Supervisor(const Supervisor&) = delete;
   Supervisor& operator=(const Supervisor&) = delete;
@@ -53,7 +61,14 @@ class Supervisor {
   void start_writing();
   void finish(const UnreadErrors& unread);
 
-  Parts& parts_;
+  Domain& domain_;
+  Worker& context_;
+  Host& host_;
+  Messenger& messenger_;
+  Claims& claims_;
+  Exchange& exchange_;
+  Balancer& balancer_;
+  Waves& waves_;
   Checkpoints& checkpoints_;
   StallBreaker stall_breaker_;
   ResultWriter writer_;

@@ -19,13 +19,21 @@ void advance_coarse_clock(Domain& domain, Instant now) {
 }  // namespace
 
 Agent::Agent(Domain& domain, Host& host, const MakeTransport& make_transport, const Options& options)
-    : parts_(domain, host, make_transport),
-      checkpointer_(parts_, options.checkpoint_interval),
-      supervisor_(parts_, checkpointer_),
-      restorer_(parts_, checkpointer_.archive(), supervisor_),
-      budget_watch_(parts_.context),
-      network_wait_(domain, parts_.messenger),
-      clocks_(domain, parts_.messenger, options.compares_clocks),
+    : domain_(domain),
+      host_(host),
+      context_(domain, domain.scheduler.workers()),
+      messenger_(context_, make_transport),
+      claims_(context_, messenger_),
+      exchange_(domain),
+      balancer_(context_, messenger_),
+      credit_(domain, messenger_),
+      waves_(domain, messenger_),
+      checkpointer_(context_, host_, messenger_, claims_, balancer_, waves_, options.checkpoint_interval),
+      supervisor_(context_, host_, messenger_, claims_, exchange_, balancer_, waves_, checkpointer_),
+      restorer_(context_, host_, messenger_, claims_, waves_, checkpointer_.archive(), supervisor_),
+      budget_watch_(context_),
+      network_wait_(domain, messenger_),
+      clocks_(domain, messenger_, options.compares_clocks),
       last_spawns_(domain.scheduler.workers()) {
   advance_coarse_clock(domain, domain.clock.now());  // workers may queue tasks before the first step
   if (options.restores) {
@@ -39,63 +47,62 @@ Agent::Agent(Domain& domain, Host& host, const MakeTransport& make_transport, co
 }
 
 std::optional<Poller> Agent::make_poller(Dataflow& flow) {
-  if (parts_.domain.alone()) return std::nullopt;
-  return std::optional<Poller>(std::in_place, flow, parts_.messenger, parts_.exchange, network_wait_);
+  if (domain_.alone()) return std::nullopt;
+  return std::optional<Poller>(std::in_place, flow, messenger_, exchange_, network_wait_);
 }
 
 void Agent::pump(bool by_worker) {
-  Domain& domain = parts_.domain;
+  Domain& domain = domain_;
   try {
     if (!domain.has_failed()) step(by_worker);
   } catch (const Malformed& problem) {
     domain.fail(std::string("internal error: ") + problem.what());
   }
-  if (domain.has_failed() && !std::exchange(reported_failure_, true))
-    parts_.host.failed(domain.failure.data());
+  if (domain.has_failed() && !std::exchange(reported_failure_, true)) host_.failed(domain.failure.data());
 }
 
 void Agent::step(bool by_worker) {
-  Domain& domain = parts_.domain;
+  Domain& domain = domain_;
   const Instant now = domain.clock.now();
   advance_coarse_clock(domain, now);
   if (!domain.alone()) measure_network();
-  network_wait_.note_pulls(parts_.context.thread(), now, parts_.exchange.pulls().any());
-  parts_.messenger.dispatch([this](Message& message) { on_message(message); });
+  network_wait_.note_pulls(context_.thread(), now, exchange_.pulls().any());
+  messenger_.dispatch([this](Message& message) { on_message(message); });
   restorer_.tend();
   if (now >= next_tick_) {
     next_tick_ = now + tick;
     release_last_spawns();
     budget_watch_.tend(now);
-    domain.network_bytes.set(static_cast<std::int64_t>(parts_.messenger.traffic().bytes_sent));
+    domain.network_bytes.set(static_cast<std::int64_t>(messenger_.traffic().bytes_sent));
   }
   // Before the waves, since a domain with an open offer is not idle.
-  if (restorer_.done()) parts_.balancer.tend(now, by_worker);
+  if (restorer_.done()) balancer_.tend(now, by_worker);
   // A bounded number of rounds, so that waves cannot keep the caller for ever.
   constexpr int most_rounds = 16;
   bool moved = true;
   for (int round = 0; moved && round < most_rounds; ++round) {
-    parts_.exchange.tend(parts_.context, now);
-    parts_.credit.tend();
+    exchange_.tend(context_, now);
+    credit_.tend();
     resume_held();
     supervisor_.tend(now);
     checkpointer_.tend(now);
-    moved = parts_.waves.tend();
+    moved = waves_.tend();
   }
   clocks_.tend(now);
-  parts_.messenger.flush();
+  messenger_.flush();
 }
 
 Instant Agent::next_deadline() const {
   if (reported_failure_) return Instant::max();
-  if (parts_.domain.uplink.has_posts() || parts_.messenger.has_mail() || parts_.waves.has_news()) return {};
-  const rma::Transport* const transport = parts_.messenger.transport();
+  if (domain_.uplink.has_posts() || messenger_.has_mail() || waves_.has_news()) return {};
+  const rma::Transport* const transport = messenger_.transport();
   return std::min({transport != nullptr ? transport->next_deadline() : Instant::max(),
-                   parts_.exchange.next_deadline(), supervisor_.next_deadline(),
-                   checkpointer_.next_deadline(), parts_.balancer.next_deadline()});
+                   exchange_.next_deadline(), supervisor_.next_deadline(), checkpointer_.next_deadline(),
+                   balancer_.next_deadline()});
 }
 
 std::string Agent::explain() const {
-  const Domain& domain = parts_.domain;
+  const Domain& domain = domain_;
   const Scheduler& scheduler = domain.scheduler;
   std::string text = fmt::format(
       "{} of {} workers busy; {} tasks unfinished, {} ready, {} held back for memory\n",
@@ -109,10 +116,10 @@ std::string Agent::explain() const {
 
 // Workers read these at every post, so they are written only when they change.
 void Agent::measure_network() {
-  Uplink& uplink = parts_.domain.uplink;
-  const Scheduler& scheduler = parts_.domain.scheduler;
-  const rma::Traffic traffic = parts_.messenger.traffic();
-  parts_.domain.budget.count_backlog(traffic.held_bytes);
+  Uplink& uplink = domain_.uplink;
+  const Scheduler& scheduler = domain_.scheduler;
+  const rma::Traffic traffic = messenger_.traffic();
+  domain_.budget.count_backlog(traffic.held_bytes);
   const bool short_of_work = scheduler.idle_workers() != 0 || scheduler.ready_tasks() < scheduler.workers();
   const Duration patience =
       short_of_work ? Duration{} : std::clamp(traffic.round_trip / 2, least_patience, most_patience);
@@ -128,41 +135,40 @@ void Agent::measure_network() {
 void Agent::on_message(Message& message) {
   switch (message.topic) {
     case Topic::unreachable:
-      return parts_.host.unreachable(message.from);
+      return host_.unreachable(message.from);
     case Topic::locate:
     case Topic::located:
-      return parts_.claims.on_message(message);
+      return claims_.on_message(message);
     case Topic::claim:
     case Topic::grant:
-      return parts_.credit.on_message(message);
+      return credit_.on_message(message);
     case Topic::hungry:
     case Topic::surplus:
     case Topic::steal:
     case Topic::standing:
-      return parts_.balancer.on_stealing(message);
+      return balancer_.on_stealing(message);
     case Topic::clock:
       return clocks_.on_message(message);
     default:
-      return parts_.waves.on_message(message);
+      return waves_.on_message(message);
   }
 }
 
 // A spawn that was kept back as a possible tail call must not wait for a parent that goes on computing.
 void Agent::release_last_spawns() {
-  const std::span<WorkerState> threads = parts_.domain.scheduler.worker_threads();
+  const std::span<WorkerState> threads = domain_.scheduler.worker_threads();
   for (std::size_t i = 0; i < threads.size(); ++i) {
     KeptSpawns::Room room;
     const std::uint64_t a_tick_ago = std::exchange(last_spawns_[i], threads[i].kept.added());
-    for (Task* const kept : threads[i].kept.take(a_tick_ago, room))
-      parts_.context.submit(*kept, kept->spawned_in);
+    for (Task* const kept : threads[i].kept.take(a_tick_ago, room)) context_.submit(*kept, kept->spawned_in);
   }
 }
 
 void Agent::resume_held() {
-  Budget& budget = parts_.domain.budget;
+  Budget& budget = domain_.budget;
   if (budget.held_tasks() == 0) return;
-  parts_.context.trim();
-  if (Task* const held = budget.resume()) parts_.context.make_ready(*held);
+  context_.trim();
+  if (Task* const held = budget.resume()) context_.make_ready(*held);
 }
 
 }  // namespace troth::runtime

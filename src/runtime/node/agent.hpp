@@ -4,6 +4,7 @@
 #pragma once
 
 #include "runtime/budget/budget_watch.hpp"
+#include "runtime/budget/credit.hpp"
 #include "runtime/job/checkpointer.hpp"
 #include "runtime/job/restorer.hpp"
 #include "runtime/job/supervisor.hpp"
@@ -29,7 +30,7 @@ class Agent {
 
   // Any thread may call these two. There is no poller in a domain that is alone.
   std::optional<Poller> make_poller(Dataflow& flow);
-  [[nodiscard]] const Messenger& messenger() const { return parts_.messenger; }
+  [[nodiscard]] const Messenger& messenger() const { return messenger_; }
 
   // Does whatever can be done now. A worker calls it between tasks.
   void pump(bool by_worker = false);
@@ -49,7 +50,15 @@ class Agent {
   void release_last_spawns();
   void resume_held();
 
-  Parts parts_;
+  Domain& domain_;
+  Host& host_;
+  Worker context_;  // it runs no task
+  Messenger messenger_;
+  Claims claims_;
+  Exchange exchange_;
+  Balancer balancer_;
+  Credit credit_;
+  Waves waves_;
   Checkpointer checkpointer_;
   Supervisor supervisor_;
   Restorer restorer_;
