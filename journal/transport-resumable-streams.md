@@ -15,6 +15,8 @@ position. Two live connections are then harmless, and every doubt (crossed dials
 is settled by closing. One wrinkle: an ack can cover bytes that a new connection has yet to write, after the caller
 has been told that it may reuse them. Zeros go in their place, since the receiver skips them.
 
+Streams now [resume exactly](transport-encryption.md), with no skipping and no zeros.
+
 Chunks need no stream numbers. A transfer is passed only by a more urgent one, so unfinished chains form a stack.
 
 **Evidence.** A proxy resets 3% of the times it moves bytes, and lets half of the old connections trickle on. In 40

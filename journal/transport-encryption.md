@@ -1,0 +1,24 @@
+# Encrypting every connection
+
+**Problem.** One byte changed after TCP's checksum gave a wrong result that was reported as done, and the main job moves 230 GB. Values also crossed
+in the clear.
+
+**Options.** A prototype sealed and opened 16 KiB in 4.6 µs with GMAC alone, 7.5 with AES-128-GCM under a record layer of our own, and 8.8 with TLS 1.3,
+all on OpenSSL 3.0. TLS was chosen: the other two save a sixth to a half of that, and need our own records, nonces and rekeying. For the same reason there is no
+switch for secrecy, since TLS 1.3 in OpenSSL 3.0 has no suite that only checks.
+
+**Resuming.** Streams are still numbered in plaintext bytes, above TLS. A damaged record closes the connection, and the next has new keys.
+
+A new connection used to start from a position named in the greeting, which could be stale, and the receiver skipped what it already had. That
+would read bytes whose owner has freed them, now that a fetch's answer borrows its value and only the reader's weight keeps it. So each end
+says its position after it has let go of any older connection, and the other resumes from exactly there. It costs half a round trip, and only on a reconnect.
+
+**What went wrong.**
+
+- A changed bit in a record's *length* makes the receiver wait for bytes that never come, so no check ever fails. After 3 s the sender would have called
+  a healthy peer unreachable. The receiver now gives up a record that is unfinished for 1.5 s, and doubles that each time. A test changes each of a record's first 70 bytes in turn.
+- `hop` went from 18 to 28 µs. The first guess was the cost of small records. But the benchmark is only 2,000 hops, and a handshake took 1.4 ms. Up to 32
+  domains now dial each other at the start.
+- A connection that is open keeps about 15 kB of OpenSSL's state. A node that has spoken to 2,000 peers through 384 connections holds 9.3 MB, where the test had allowed 4.
+
+**Cost.** [The transport's page](../docs/transport.md#speed) has the figures. They compare with `experiments/clear-wire`, which is the same code with no records.
