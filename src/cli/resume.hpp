@@ -17,7 +17,7 @@ class LastingCheckpoints {
 
   // Makes the folder if need be, and holds it.
   explicit LastingCheckpoints(fs::path folder);
-  // Unless the job has ended, the folder stays.
+  // Unless the job has ended, the folder stays. The run that it resumed stays if it failed, too.
   ~LastingCheckpoints();
   LastingCheckpoints(const LastingCheckpoints&) = delete;
   LastingCheckpoints& operator=(const LastingCheckpoints&) = delete;
@@ -26,15 +26,16 @@ class LastingCheckpoints {
   [[nodiscard]] Json settings() const;
 
   // Gives the running keepers the newest whole checkpoint of an abandoned run of the same job, if there is
-  // one, and notes it in the parcel. Then removes those runs.
+  // one, and notes it in the parcel. Then removes the other abandoned runs.
   void adopt(Parcel& parcel) const;
 
-  void note_ended() { ended_ = true; }
+  // `state` is that of the ended job.
+  void note_ended(std::string state) { ending_ = std::move(state); }
 
  private:
   fs::path folder_;
   keeper::Descriptor lock_;
-  bool ended_ = false;
+  std::string ending_;
 };
 
 }  // namespace troth::cli

@@ -95,7 +95,7 @@ class OwnCluster {
     submit(client, parcel, std::chrono::minutes(1));
     try {
       Json job = await_job(client, id, std::nullopt);
-      if (checkpoints_) checkpoints_->note_ended();
+      if (checkpoints_) checkpoints_->note_ended(job.at("state"));
       lease_.spare(result_paths(job));
       if (hosts_) hosts_->spare(result_paths(job));
       return job;

@@ -124,7 +124,7 @@ class Task {
       }
     }
     const Json outcome = meeting_.read("finished").value_or(Json::object());
-    if (checkpoints_ && outcome.value("ended", false)) checkpoints_->note_ended();
+    if (checkpoints_) checkpoints_->note_ended(outcome.value("state", ""));
     lease_.spare(outcome.value("copies", Names{}));
     return status;
   }
@@ -258,7 +258,7 @@ class Task {
     }
     output_.reset();
     const int status = report(client, job, plan_.job_folder);
-    meeting_.finish({{"ended", true}, {"copies", result_paths(job)}});
+    meeting_.finish({{"state", job.at("state")}, {"copies", result_paths(job)}});
     return status;
   }
 
