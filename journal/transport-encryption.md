@@ -17,8 +17,8 @@ says its position after it has let go of any older connection, and the other res
 
 - A changed bit in a record's *length* makes the receiver wait for bytes that never come, so no check ever fails. After 3 s the sender would have called
   a healthy peer unreachable. The receiver now gives up a record that is unfinished for 1.5 s, and doubles that each time. A test changes each of a record's first 70 bytes in turn.
-- `hop` went from 18 to 28 µs. The first guess was the cost of small records. But the benchmark is only 2,000 hops, and a handshake took 1.4 ms. Up to 32
-  domains now dial each other at the start.
+- `hop` went from 18 to 28 µs. The guess was its handshakes, of 1.4 ms each, so up to 32 domains now dial each other at the start. That guess was wrong, since
+  the benchmark connects before it is timed. Dialling ahead stays, because it takes three round trips off each first contact, but its gain has not been measured.
 - A connection that is open keeps about 15 kB of OpenSSL's state. A node that has spoken to 2,000 peers through 384 connections holds 9.3 MB, where the test had allowed 4.
 
 **Cost.** [The transport's page](../docs/transport.md#speed) has the figures. They compare with `experiments/clear-wire`, which is the same code with no records.

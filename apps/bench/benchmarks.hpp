@@ -48,6 +48,7 @@ Figure hot(const Settings& settings);
 Figure pass_buffer(const Settings& settings);
 Figure pass_vector(const Settings& settings);
 Figure pass_string(const Settings& settings);
+Figure stream(const Settings& settings);
 
 Figure sweep(const Settings& settings);
 Figure photos(const Settings& settings);

@@ -36,6 +36,7 @@ const std::vector<Benchmark> benchmarks = {
     {"pass-buffer", pass_buffer, "us to fill a buffer and read it on the next node"},
     {"pass-vector", pass_vector, "us to fill a vector and read it on the next node"},
     {"pass-string", pass_string, "us to fill a string and read it on the next node"},
+    {"stream", stream, "GB/s of buffers that are filled and read on the next node, many at once", 1, false},
     {"sweep", sweep, "seconds, for one loop of equal tasks", 1, false},
     {"photos", photos, "seconds, for small families that pass on a value of --bytes", 1, false},
     {"pagerank", pagerank, "seconds, for rounds over a power-law graph", 1, false},
@@ -70,7 +71,7 @@ Request parse(std::vector<std::string> arguments) {
       ->required()
       ->check(CLI::IsMember(names).description(""));
   app.add_option("--bytes", request.settings.bytes,
-                 "The value's size for hot, photos and pass-*, such as 8 or 256MiB")
+                 "The value's size for hot, photos, stream and pass-*, such as 8 or 256MiB")
       ->check(CLI::Range(8, 1 << 30))
       ->transform(CLI::AsSizeValue(false))
       ->capture_default_str();

@@ -132,11 +132,33 @@ future<double> run_passes(const Settings& settings) {
   return units_if(spawn<common_byte<Bytes>>(pinned_to(passes), last), passes % 256, passes);
 }
 
+// Each task names the next, so that no node spawns them all. Returns the last value's byte.
+future<Word> pass_on(const troth::buffer<char>& value, std::uint64_t node, int passes) {
+  if (passes == 0) return troth::ready(common_byte(value));
+  return spawn<pass_on>(pinned_to(node + 1), troth::ready(refill(value)), node + 1, passes - 1);
+}
+
+// Its units are kilobytes, so that one over the microseconds for each is gigabytes a second.
+future<double> run_streams(const Settings& settings) {
+  std::vector<future<Word>> ends(std::size_t{16} * settings.workers);
+  const std::size_t bytes_each = (std::size_t{8} << 30) / ends.size();
+  const int passes =
+      settings.scaled(static_cast<int>(std::clamp<std::size_t>(bytes_each / settings.bytes, 1, 500)));
+  for (std::size_t node = 0; node < ends.size(); ++node)
+    ends[node] = spawn<pass_on>(pinned_to(node), troth::ready(filled<troth::buffer<char>>(settings.bytes, 0)),
+                                node, passes);
+  const double kilobytes = static_cast<double>(ends.size() * passes * settings.bytes) / 1000;
+  return units_if(spawn<sum<Word>>(ends), ends.size() * (passes % 256), kilobytes);
+}
+
+double reciprocal(double figure) { return 1 / figure; }
+
 }  // namespace
 
 Figure hot(const Settings& settings) { return spawn<warm_then_time_hot>(settings); }
 Figure pass_buffer(const Settings& settings) { return us_each<run_passes<troth::buffer<char>>>(settings); }
 Figure pass_vector(const Settings& settings) { return us_each<run_passes<std::vector<char>>>(settings); }
 Figure pass_string(const Settings& settings) { return us_each<run_passes<std::string>>(settings); }
+Figure stream(const Settings& settings) { return spawn<reciprocal>(us_each<run_streams>(settings)); }
 
 }  // namespace bench

@@ -24,6 +24,9 @@ class Benchmarks(JobTest):
                 with self.subTest(name=name, shape=shape):
                     self.assertGreater(float(self.result_of(shape, [BENCH, name, "--quick", "--seed", seed])), 0)
 
+    def test_streams_give_a_figure(self) -> None:
+        self.assertGreater(float(self.result_of(TCP, [BENCH, "stream", "--quick", "--bytes", "32KiB"])), 0)
+
     def test_hot_readers_may_attach_at_any_time(self) -> None:
         for mode in ("after", "mixed", "nested"):
             command = [BENCH, "hot", "--quick", "--mode", mode, "--bytes", "1MiB", "--readers", 100]
