@@ -78,7 +78,10 @@ class Backtrace {
     };
     if (symbols != nullptr) backtrace_simple(symbols, 0, on_frame, ignore_error, this);
   }
-  [[nodiscard]] std::string_view text() const { return text_.view(); }
+  // The last frames are the templates that unpack a task's arguments, which say nothing about the fault.
+  [[nodiscard]] std::string_view text() const {
+    return own_bytes_ != 0 ? text_.view().substr(0, own_bytes_) : text_.view();
+  }
 
  private:
   static constexpr unsigned most_frames = 24;
@@ -89,7 +92,10 @@ class Backtrace {
     // The first frames are the handler's own.
     if (last_ == 0 && fault_ != 0 && address != fault_) return true;
     if (std::exchange(last_, address) == address) {
-      if (!std::exchange(repeating_, true)) text_.add("(repeated)\n");
+      if (!std::exchange(repeating_, true)) {
+        text_.add("(repeated)\n");
+        own_bytes_ = text_.view().size();
+      }
       return ++repeats_ < longest_search;
     }
     repeating_ = false;
@@ -123,19 +129,22 @@ class Backtrace {
     if (file == nullptr) return;
     placed_ = true;
     const std::string_view name = function != nullptr ? function : symbol_ != nullptr ? symbol_ : "?";
-    // The templates that unpack a task's arguments say nothing about the fault.
-    const bool unpacks = name.find("5troth6detail7Spawner") != std::string_view::npos;
-    if (!unpacks || text_.view().empty()) text_.add("{} at {}:{}\n", name, file, line);
+    text_.add("{} at {}:{}\n", name, file, line);
+    const bool in_header =
+        std::strstr(file, "/include/c++/") != nullptr || std::strstr(file, "include/troth/") != nullptr;
+    if (!in_header) own_bytes_ = text_.view().size();
   }
 
   void add_unplaced(std::uintptr_t address) {
     const Site place = site_of(detail::SourceLine(reinterpret_cast<const char*>(address), 0));
     text_.add("{}", symbol_ != nullptr ? symbol_ : "?");
     place.file != 0 ? text_.add(" at {:#x} in the program\n", place.file) : text_.add(" in a library\n");
+    own_bytes_ = text_.view().size();
   }
 
   const std::uintptr_t fault_;
   std::uintptr_t last_ = 0;
+  std::size_t own_bytes_ = 0;  // of the text, up to the last frame outside Troth's and the library's headers
   unsigned frames_ = 0;
   unsigned repeats_ = 0;
   bool repeating_ = false;
