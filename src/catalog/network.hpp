@@ -1,24 +1,15 @@
-// HTTP over mutual TLS, which is how services talk to each other and to etcd.
-//
-// One thread does all the input and output. Connections are kept and reused. Any thread may make calls.
+// The catalog's calls, to other machines' services and to etcd. They go over the keeper's kind of connection.
+// What this adds is a deadline for each, many at once, and knowing whether one that failed was delivered.
 #pragma once
 
-#include <functional>
-#include <memory>
-#include <string>
-#include <vector>
-
-#include "base/clock.hpp"
-
-namespace boost::asio::ssl {
-class context;
-}
+#include "control/caller.hpp"
+#include "control/thread_group.hpp"
 
 namespace troth::catalog {
 
 struct Request {
   std::string endpoint;  // "host:port"
-  std::string path;
+  std::string verb;      // a service's, or for etcd an HTTP path, which begins with "/"
   std::string body;
   // Otherwise its connection is closed at the deadline, which tells the server to drop it.
   bool may_finish_late = false;
@@ -31,24 +22,26 @@ struct Reply {
   std::string body;      // unless `ok`, what went wrong
 };
 
+// Thread-safe.
 class Network {
  public:
-  using Respond = std::function<void(std::string body)>;
-  // Runs on the network's thread, so it must not block. It may respond later, from any thread.
-  using Handler = std::function<void(Request, Respond)>;
+  // Runs on the thread of the caller's connection, and may block.
+  using Handler = std::function<std::string(const std::string& verb, const std::string& body)>;
 
-  Network(boost::asio::ssl::context tls, bool check_host_names);
+  // `tls` must be for this object alone, which closes it.
+  explicit Network(const keeper::Tls& tls);
   ~Network();
   Network(const Network&) = delete;
   Network& operator=(const Network&) = delete;
 
-  // Takes the listening socket.
+  // Takes the listening socket. Call it once at most.
   void serve(int listener, Handler handler);
 
-  // `done` runs on the network's thread by the deadline, unless the network is stopped first.
+  // `done` runs on another thread, perhaps a few seconds after the deadline, and not at all if the request
+  // could not be started. Nothing is sent after the deadline.
   void send(Request request, Instant deadline, std::function<void(Reply)> done);
 
-  // Sends them all at once, and waits.
+  // Sends them all at once, and waits until the deadline at most.
   [[nodiscard]] std::vector<Reply> call(std::vector<Request> requests, Instant deadline);
   [[nodiscard]] Reply call(Request request, Instant deadline);
 
@@ -57,11 +50,18 @@ class Network {
 
   // No handler or callback runs after this returns, and calls fail.
   void stop();
-  [[nodiscard]] bool stopped() const;
+  [[nodiscard]] bool stopped() const { return stopped_; }
 
  private:
-  class Loop;
-  std::unique_ptr<Loop> loop_;
+  // `may_send` is asked just before the first byte goes.
+  [[nodiscard]] Reply exchange(const Request& request, Instant deadline,
+                               const std::function<bool()>& may_send) const;
+
+  const keeper::Tls tls_;
+  const keeper::Caller caller_;
+  keeper::Descriptor listener_;
+  std::atomic<bool> stopped_ = false;
+  keeper::ThreadGroup threads_;
 };
 
 }  // namespace troth::catalog

@@ -110,8 +110,8 @@ std::vector<std::string> Peers::due_greetings() {
   std::vector<std::string> due;
   const auto offer = [&](const std::string& contact, Duration interval) {
     Contact& state = contacts_[contact];
-    if (contact == own.contact || state.awaited || now() - state.greeted < interval) return;
-    state = {now(), true};
+    if (contact == own.contact || now() < state.awaited_until || now() - state.greeted < interval) return;
+    state = {now(), now() + greeting_limit};
     due.push_back(contact);
   };
 
@@ -142,7 +142,7 @@ std::vector<std::string> Peers::due_greetings() {
     last_search_ = now();
     std::multimap<Instant, std::string> neglected;
     for (const auto& [contact, state] : contacts_) {
-      if (contact != own.contact && !state.awaited) neglected.emplace(state.greeted, contact);
+      if (contact != own.contact && now() >= state.awaited_until) neglected.emplace(state.greeted, contact);
     }
     std::size_t count = 0;
     for (auto next = neglected.begin(); next != neglected.end() && count < contacts_searched;
@@ -155,11 +155,11 @@ std::vector<std::string> Peers::due_greetings() {
 
 void Peers::greet() {
   for (const std::string& contact : due_greetings()) {
-    network_.send({contact, "/greet", encode(envelope(nullptr)), true}, now() + greeting_limit,
+    network_.send({contact, "greet", encode(envelope(nullptr)), true}, now() + greeting_limit,
                   [this, contact, sent = now()](const Reply& reply) {
                     (void)open(contact, sent, reply);
                     const std::scoped_lock lock(mutex_);
-                    contacts_[contact].awaited = false;
+                    if (Contact& state = contacts_[contact]; state.greeted <= sent) state.awaited_until = {};
                   });
   }
 }
@@ -227,7 +227,7 @@ std::vector<Answer> Peers::ask(const std::vector<Holder>& machines, const std::s
       const std::scoped_lock lock(mutex_);
       contacts.push_back(contact_of(holder));
     }
-    requests.push_back({contacts.back(), "/" + verb, encode(message)});
+    requests.push_back({contacts.back(), verb, encode(message)});
   }
   const Instant sent = now();
   std::vector<Answer> answers;
@@ -245,7 +245,7 @@ void Peers::tell(const std::vector<Holder>& machines, const std::string& verb, c
   const std::string body = encode(envelope(news));
   const std::scoped_lock lock(mutex_);
   for (const Holder& holder : machines) {
-    network_.send({contact_of(holder), "/" + verb, body}, now() + greeting_limit, [](const Reply&) {});
+    network_.send({contact_of(holder), verb, body}, now() + greeting_limit, [](const Reply&) {});
   }
 }
 

@@ -84,7 +84,7 @@ class Peers {
 
   struct Contact {
     Instant greeted;
-    bool awaited = false;
+    Instant awaited_until;  // unless the answer comes sooner
   };
 
   [[nodiscard]] json envelope(const json& payload);

@@ -3,8 +3,6 @@
 #include <fmt/format.h>
 #include <sys/file.h>
 
-#include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
 #include <regex>
 #include <thread>
 
@@ -12,7 +10,6 @@
 #include "catalog/notebook.hpp"
 #include "catalog/router.hpp"
 #include "catalog/steward.hpp"
-#include "security/tls.hpp"
 
 namespace troth::catalog {
 namespace {
@@ -20,8 +17,6 @@ namespace {
 constexpr Duration holder_tick = 500ms;
 constexpr Duration other_tick = 1s;
 constexpr Duration scrub_period = 30s;  // or longer, so that it takes a hundredth of the time
-constexpr std::size_t command_threads = 2;
-constexpr std::size_t call_threads = 2;
 
 Options completed(Options options) {
   if (!options.log) options.log = [](const std::string&) {};
@@ -62,8 +57,8 @@ class OwnCatalog {
     const Notebook::Page remembered = notebook_.page();
     peers_.adopt(remembered.layout);
     for (const auto& [machine, contact] : remembered.contacts) peers_.remind(contact);
-    network.serve(port_.listen(), [this](Request request, Network::Respond respond) {
-      dispatch(std::move(request), std::move(respond));
+    network.serve(port_.listen(), [this](const std::string& verb, const std::string& body) {
+      return peers_.answer(body, [&](const json& question) { return act(verb, question); });
     });
     repeat([this] { peers_.greet(); });
     repeat([this] { steward_.step(); });
@@ -107,8 +102,6 @@ class OwnCatalog {
     network_.stop();
     pace_.quicken();
     for (std::thread& thread : threads_) thread.join();
-    calls_.join();
-    commands_.join();
     replica_.leave();
   }
 
@@ -135,19 +128,6 @@ class OwnCatalog {
     if (began < next_scrub_) return;
     router_.scrub(began + scrub_period);
     next_scrub_ = now() + std::clamp(100 * (now() - began), scrub_period, 20 * scrub_period);
-  }
-
-  // Greetings are answered at once, and commands never wait behind calls that wait for a mirror.
-  void dispatch(Request request, Network::Respond respond) {
-    const std::string verb = request.path.substr(1);
-    auto work = [this, verb, body = std::move(request.body), respond = std::move(respond)] {
-      respond(peers_.answer(body, [&](const json& question) { return act(verb, question); }));
-    };
-    if (verb == "greet" || verb == "give_up") {
-      work();
-    } else {
-      boost::asio::post(verb == "read" || verb == "write" ? calls_ : commands_, std::move(work));
-    }
   }
 
   json act(const std::string& verb, const json& question) {
@@ -184,8 +164,6 @@ class OwnCatalog {
   Steward steward_;
   Instant next_scrub_ = now() + scrub_period;
   std::atomic<bool> stopped_ = false;
-  boost::asio::thread_pool commands_{command_threads};
-  boost::asio::thread_pool calls_{call_threads};
   std::vector<std::thread> threads_;
 };
 
@@ -214,9 +192,8 @@ class Service::Parts {
  public:
   Parts(const security::Credentials& credentials, Options given)
       : options(completed(std::move(given))),
-        network(at_site() ? security::make_tls_context(options.site_etcd.authority, options.site_etcd.client)
-                          : security::make_tls_context(credentials),
-                at_site()) {
+        network(at_site() ? keeper::Tls(options.site_etcd.authority, options.site_etcd.client)
+                          : keeper::Tls(credentials)) {
     if (at_site()) {
       site = std::make_unique<EtcdStore>(network, site_place(credentials, options));
     } else {

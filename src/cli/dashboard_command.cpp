@@ -65,7 +65,7 @@ void serve(const dashboard::Site& site, const keeper::Descriptor& socket) {
   }
 }
 
-[[noreturn]] void run(const Options& options) {
+void run(const Options& options) {
   Client client = options.where.connect();
   std::timed_mutex asking;
   const auto overview = [&] {
@@ -94,8 +94,8 @@ void serve(const dashboard::Site& site, const keeper::Descriptor& socket) {
              "run: ssh -N -L {1}:{2}:{1} {3}\n",
              has_file ? ", and give it the token in " + options.token_file.string() : "", listener.port,
              loopback, boost::asio::ip::host_name());
-  keeper::accept_forever(listener.socket, max_connections,
-                         [&](const keeper::Descriptor& socket) { serve(site, socket); });
+  keeper::accept_connections(listener.socket, max_connections,
+                             [&](const keeper::Descriptor& socket) { serve(site, socket); });
 }
 
 }  // namespace

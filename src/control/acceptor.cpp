@@ -2,37 +2,22 @@
 
 #include <sys/socket.h>
 
-#include <atomic>
-
-#include "control/loop.hpp"
+#include "control/thread_group.hpp"
 
 namespace troth::keeper {
 
 using namespace std::chrono_literals;
 
-void accept_forever(const Descriptor& listener, unsigned max_connections,
-                    const std::function<void(Descriptor)>& serve) {
-  // This function never returns, so its threads may refer to its variables.
-  for (std::atomic<unsigned> connections = 0;;) {
-    const int socket =
-        connections < max_connections ? ::accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC) : -1;
+void accept_connections(const Descriptor& listener, unsigned max_connections,
+                        const std::function<void(Descriptor)>& serve) {
+  for (ThreadGroup threads;;) {
+    const bool has_room = threads.running() < max_connections;
+    const int socket = has_room ? ::accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC) : -1;
+    if (socket < 0 && has_room && errno == EINVAL) return;
     if (socket < 0) {
       std::this_thread::sleep_for(10ms);  // callers wait in the kernel's queue until there is room
-      continue;
-    }
-    try {
-      ++connections;
-      in_background([&, socket] {
-        try {
-          serve(Descriptor(socket));
-        } catch (const std::exception& error) {
-          log_line(error.what());
-        }
-        --connections;
-      });
-    } catch (const std::system_error&) {
+    } else if (!threads.start([&serve, socket] { serve(Descriptor(socket)); })) {
       const Descriptor no_thread_for_it(socket);
-      --connections;
     }
   }
 }

@@ -5,8 +5,9 @@
 
 namespace troth::keeper {
 
-// Runs `serve` on a new thread for each connection, with at most `max_connections` at a time.
-[[noreturn]] void accept_forever(const Descriptor& listener, unsigned max_connections,
-                                 const std::function<void(Descriptor)>& serve);
+// Runs `serve` on a new thread for each connection, with at most `max_connections` at a time. Returns once
+// the listener has been shut down and those threads have ended.
+void accept_connections(const Descriptor& listener, unsigned max_connections,
+                        const std::function<void(Descriptor)>& serve);
 
 }  // namespace troth::keeper

@@ -1,6 +1,8 @@
 #include "control/connection.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <poll.h>
 
 #include <boost/asio.hpp>
 #include <boost/asio/ssl.hpp>
@@ -8,6 +10,7 @@
 #include <deque>
 #include <future>
 #include <mutex>
+#include <set>
 
 #include "control/addresses.hpp"
 #include "security/tls.hpp"
@@ -22,6 +25,8 @@ using Header = boost::endian::big_uint32_buf_t;
 
 namespace {
 
+constexpr std::size_t record_bytes = std::size_t{16} << 10;  // the most in one record of TLS
+constexpr std::size_t max_attachment_bytes = std::size_t{1} << 30;
 constexpr std::size_t chunk_bytes = std::size_t{256} << 10;
 
 // Parsing takes any depth, but copying and printing recurse.
@@ -68,12 +73,25 @@ bool is_about_certificates(error_code error) {
 
 struct Tls::Context {
   asio::ssl::context context;
+  bool checks_host = false;
+  std::atomic<bool> closed = false;
   std::mutex mutex;
-  std::string cluster;  // guarded by mutex
+  // These are guarded by mutex.
+  std::string cluster;
+  std::set<asio::io_context*> connections;
 };
 
 Tls::Tls(const security::Credentials& credentials)
     : context_(new Context{security::make_tls_context(credentials)}) {}
+
+Tls::Tls(const fs::path& authority, const security::CertificateFiles& own)
+    : context_(new Context{security::make_tls_context(authority, own), true}) {}
+
+void Tls::close_all() const {
+  const std::lock_guard lock(context_->mutex);
+  context_->closed = true;
+  for (asio::io_context* connection : context_->connections) connection->stop();
+}
 
 void Tls::set_cluster(const std::string& id) const {
   const std::lock_guard lock(context_->mutex);
@@ -90,14 +108,28 @@ class Connection::Socket {
   using Done = std::function<void(error_code, std::size_t)>;
 
   Socket(const Tls& tls, std::string peer, Timeout timeout)
-      : tls_(io_, tls.context_->context), peer_(std::move(peer)), timeout_(timeout) {}
+      : context_(tls.context_), tls_(io_, context_->context), peer_(std::move(peer)), timeout_(timeout) {
+    const std::lock_guard lock(context_->mutex);
+    context_->connections.insert(&io_);
+  }
 
-  void dial() {
-    const Endpoint endpoint = resolve(peer_);
+  ~Socket() {
+    const std::lock_guard lock(context_->mutex);
+    context_->connections.erase(&io_);
+  }
+
+  Socket(const Socket&) = delete;
+  Socket& operator=(const Socket&) = delete;
+  Socket(Socket&&) = delete;
+  Socket& operator=(Socket&&) = delete;
+
+  void dial(const std::function<Timeout()>& on_connected) {
+    const std::vector<tcp::endpoint> endpoints = endpoints_of_peer();
     await([&](const Done& done) {
-      tls_.next_layer().async_connect({asio::ip::make_address_v4(endpoint.host), endpoint.port},
-                                      [done](error_code error) { done(error, 0); });
+      asio::async_connect(tls_.next_layer(), endpoints,
+                          [done](error_code error, const tcp::endpoint&) { done(error, 0); });
     });
+    if (on_connected) timeout_ = on_connected();
     handshake(asio::ssl::stream_base::client);
   }
 
@@ -126,6 +158,13 @@ class Connection::Socket {
     return peeked_;
   }
 
+  std::string read_some() {
+    if (!peeked_.empty()) return std::exchange(peeked_, "");
+    std::string some(record_bytes, '\0');
+    some.resize(await([&](const Done& done) { tls_.async_read_some(asio::buffer(some), done); }));
+    return some;
+  }
+
   void read(asio::mutable_buffer into) {
     const std::size_t early = asio::buffer_copy(into, asio::buffer(peeked_));
     peeked_.erase(0, early);
@@ -138,7 +177,7 @@ class Connection::Socket {
     read_next(on_message);
     write_next();
     io_.restart();
-    io_.run();
+    if (!context_->closed) io_.run();
   }
 
   void post(std::shared_ptr<const std::string> frame) {
@@ -149,8 +188,24 @@ class Connection::Socket {
   }
 
  private:
+  std::vector<tcp::endpoint> endpoints_of_peer() {
+    if (!context_->checks_host) {
+      const Endpoint endpoint = resolve(peer_);
+      return {{asio::ip::make_address_v4(endpoint.host), endpoint.port}};
+    }
+    const std::string host = peer_.substr(0, peer_.rfind(':'));
+    security::expect_host(tls_.native_handle(), host);
+    error_code error;
+    const auto found = tcp::resolver(io_).resolve(host, peer_.substr(host.size() + 1),
+                                                  tcp::resolver::numeric_service, error);
+    if (error) fail(error);
+    return {found.begin(), found.end()};
+  }
+
   void handshake(asio::ssl::stream_base::handshake_type role) {
+    connected_ = true;
     error_code ignored;
+    ::fcntl(descriptor(), F_SETFD, FD_CLOEXEC);
     tls_.next_layer().set_option(tcp::no_delay(true), ignored);
     tls_.next_layer().native_non_blocking(true, ignored);
     await(
@@ -158,6 +213,7 @@ class Connection::Socket {
   }
 
   std::size_t await(const std::function<void(const Done&)>& start) {
+    if (context_->closed || gave_up_) fail(asio::error::operation_aborted);
     std::optional<error_code> outcome;
     std::size_t moved = 0;
     start([&](error_code error, std::size_t count) {
@@ -165,11 +221,18 @@ class Connection::Socket {
       moved = count;
     });
     io_.restart();
-    io_.run_for(timeout_);
-    if (!outcome) io_.poll();  // it may be this process that was held up
+    if (!context_->closed) io_.run_for(timeout_);
+    if (!outcome && !context_->closed) io_.poll();  // it may be this process that was held up
     if (!outcome) {
       ::shutdown(descriptor(), SHUT_RDWR);
-      tls_.next_layer().cancel();
+      gave_up_ = true;
+      error_code ignored;
+      // Closing also keeps a connect from going on to its next address.
+      if (connected_) {
+        tls_.next_layer().cancel(ignored);
+      } else {
+        tls_.next_layer().close(ignored);
+      }
       io_.restart();
       io_.run();
       fail(asio::error::timed_out);
@@ -185,7 +248,8 @@ class Connection::Socket {
     }
     const bool silent = error == asio::error::timed_out || error == asio::error::host_unreachable ||
                         error == asio::error::network_unreachable;
-    throw NetworkError(silent ? Cause::silent : Cause::closed, fmt::format("{}: {}", peer_, error.message()));
+    throw NetworkError(silent ? Cause::silent : Cause::closed, fmt::format("{}: {}", peer_, error.message()),
+                       error == asio::error::connection_refused);
   }
 
   void read_next(const std::function<void(Json)>& on_message) {
@@ -212,20 +276,24 @@ class Connection::Socket {
     asio::async_write(tls_, asio::buffer(*outgoing_.front()), on_written);
   }
 
+  std::shared_ptr<Tls::Context> context_;
   asio::io_context io_{1};
   asio::ssl::stream<tcp::socket> tls_;
   std::string peer_;
   Timeout timeout_;
   std::string peeked_;
+  bool connected_ = false;
+  bool gave_up_ = false;
   bool streaming_ = false;
   Header header_{0};
   std::string body_;
   std::deque<std::shared_ptr<const std::string>> outgoing_;
 };
 
-Connection::Connection(const Tls& tls, const std::string& address, Timeout timeout)
+Connection::Connection(const Tls& tls, const std::string& address, Timeout timeout,
+                       const std::function<Timeout()>& on_connected)
     : tls_(tls), socket_(std::make_unique<Socket>(tls, address, timeout)) {
-  socket_->dial();
+  socket_->dial(on_connected);
 }
 
 Connection::Connection(const Tls& tls, Descriptor accepted)
@@ -242,6 +310,25 @@ void Connection::pace(std::uint64_t bytes_a_second) {
 }
 
 void Connection::send(const Json& message) { socket_->write(*encode_frame(message)); }
+
+void Connection::send(Json message, std::string_view attachment) {
+  if (attachment.empty()) return send(message);
+  message["attached"] = attachment.size();
+  socket_->write(std::string(*encode_frame(message)).append(attachment));
+}
+
+std::string Connection::receive_attachment(const Json& message) {
+  const auto count = message.value("attached", std::size_t{0});
+  if (count > max_attachment_bytes) throw std::invalid_argument("an attachment is over the limit");
+  std::string bytes(count, '\0');
+  socket_->read(asio::buffer(bytes));
+  return bytes;
+}
+
+bool Connection::is_open() const {
+  pollfd state{.fd = socket_->descriptor(), .events = POLLRDHUP};
+  return ::poll(&state, 1, 0) == 0;
+}
 
 Json Connection::receive() {
   Header header{0};
@@ -262,11 +349,11 @@ Json Connection::reply() {
   }
 }
 
-Json Connection::call(const std::string& type, Json request) {
+Json Connection::call(const std::string& type, Json request, std::string_view attachment) {
   request["type"] = type;
   request["format"] = format_version;
   request["cluster"] = tls_.cluster();
-  send(request);
+  send(std::move(request), attachment);
   return reply();
 }
 
@@ -281,7 +368,7 @@ Json Connection::keep_alive(const std::function<Json()>& work) {
 // A method's first letter would make a frame's length a gigabyte.
 bool Connection::is_http() { return std::isupper(static_cast<unsigned char>(socket_->peek(1).front())) != 0; }
 
-std::string Connection::receive_some() { return std::exchange(socket_->peek(1), ""); }
+std::string Connection::receive_some() { return socket_->read_some(); }
 
 void Connection::send_bytes(std::string_view bytes) { socket_->write(bytes); }
 

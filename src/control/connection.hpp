@@ -1,8 +1,9 @@
-// An authenticated connection between two keepers, or a client and a keeper.
+// An authenticated connection between two keepers, two catalogs, or a client and either a keeper or etcd.
 //
 // A frame is a four-byte big-endian length and that much JSON, inside TLS. A request is an object with
 // "type", "format" and "cluster". Its reply may follow any number of {"working": true}, which show that the
-// other side is alive, so that one short timeout serves requests of any length.
+// other side is alive, so that one short timeout serves requests of any length. A frame with "attached" is
+// followed by that many raw bytes.
 #pragma once
 
 #include <chrono>
@@ -28,11 +29,15 @@ class NetworkError : public std::runtime_error {
     stranger,  // it has other credentials
     foreign,   // it has these credentials, but is of another cluster
   };
-  NetworkError(Cause cause, const std::string& what) : std::runtime_error(what), cause_(cause) {}
+  NetworkError(Cause cause, const std::string& what, bool refused = false)
+      : std::runtime_error(what), cause_(cause), refused_(refused) {}
   [[nodiscard]] Cause cause() const { return cause_; }
+  // The machine is up, and nothing listens there.
+  [[nodiscard]] bool refused() const { return refused_; }
 
  private:
   Cause cause_;
+  bool refused_;
 };
 
 // The other side understood a request and answered {"refused": why}.
@@ -45,6 +50,11 @@ class Refusal : public std::runtime_error {
 class Tls {
  public:
   explicit Tls(const security::Credentials& credentials);
+  // For a service with an authority of its own, such as a site's etcd. Its certificate must name its host.
+  Tls(const fs::path& authority, const security::CertificateFiles& own);
+
+  // Makes every connection of this context fail, now or later. One that streams ends.
+  void close_all() const;
 
   // Clusters may share credentials, so each has an id too. From now on every request names it, and a keeper
   // of another cluster turns the request away.
@@ -60,7 +70,9 @@ class Tls {
 // Each call blocks, and throws NetworkError once the other side has made no progress for `timeout`.
 class Connection {
  public:
-  Connection(const Tls& tls, const std::string& address, Timeout timeout = usual_timeout);
+  // `on_connected` is called before the handshake, and gives the timeout from then on.
+  Connection(const Tls& tls, const std::string& address, Timeout timeout = usual_timeout,
+             const std::function<Timeout()>& on_connected = {});
   Connection(const Tls& tls, Descriptor accepted);
   ~Connection();
   Connection(const Connection&) = delete;
@@ -71,10 +83,16 @@ class Connection {
   void set_timeout(Timeout timeout);
   // Has the kernel spread what is sent from now on evenly, at no more than this rate.
   void pace(std::uint64_t bytes_a_second);
+  // Whether the other side has not closed it, as far as is known.
+  [[nodiscard]] bool is_open() const;
+
   void send(const Json& message);
+  void send(Json message, std::string_view attachment);
+  // What follows `message`, which has just been received.
+  [[nodiscard]] std::string receive_attachment(const Json& message);
   [[nodiscard]] Json receive();
   [[nodiscard]] Json reply();
-  Json call(const std::string& type, Json request = Json::object());
+  Json call(const std::string& type, Json request = Json::object(), std::string_view attachment = {});
 
   // Runs `work` on another thread, and meanwhile tells the other side that it is being done. That stops while
   // the predicate says that it is stuck, so that the other side gives up.

@@ -20,14 +20,6 @@ SerialQueue& log_queue() {
   return *queue;
 }
 
-void run_logged(const Action& work) {
-  try {
-    work();
-  } catch (const std::exception& error) {
-    log_line(error.what());
-  }
-}
-
 struct Watch {
   asio::posix::stream_descriptor descriptor;
   std::function<bool(int)> on_ready;
@@ -62,6 +54,14 @@ void log_line(const std::string& text) {
 void flush_log() {
   for (const Instant limit = now() + std::chrono::seconds(2); unwritten_lines > 0 && now() < limit;)
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
+}
+
+void run_logged(const Action& work) {
+  try {
+    work();
+  } catch (const std::exception& error) {
+    log_line(error.what());
+  }
 }
 
 void in_background(Action work) {

@@ -28,7 +28,8 @@ void flush_log();
 [[nodiscard]] inline Instant now() { return std::chrono::steady_clock::now(); }
 [[nodiscard]] double unix_seconds();
 
-// Runs `work` on a new thread, and logs what it throws.
+// These run `work`, the second on a new thread, and log what it throws.
+void run_logged(const Action& work);
 void in_background(Action work);
 
 class Loop {

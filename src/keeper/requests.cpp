@@ -19,7 +19,7 @@ constexpr std::size_t shown_jobs = 20;  // on the dashboard, of those that are q
 }  // namespace
 
 void Requests::accept_from(const Descriptor& listener) {
-  accept_forever(listener, max_connections, [this](Descriptor socket) { serve(std::move(socket)); });
+  accept_connections(listener, max_connections, [this](Descriptor socket) { serve(std::move(socket)); });
 }
 
 void Requests::serve(Descriptor socket) {

@@ -20,7 +20,7 @@ class Requests {
         catalog_(catalog),
         coordinator_(coordinator) {}
 
-  [[noreturn]] void accept_from(const Descriptor& listener);
+  void accept_from(const Descriptor& listener);
 
  private:
   void serve(Descriptor socket);
