@@ -271,10 +271,11 @@ struct Report {
   std::uint64_t serial = 0;  // grows within one boot
   std::uint64_t damage = 0;  // how many kept files it has found missing or corrupt
   bool keeps_files = false;
-  std::string fault;  // "" or why the machine can do no work, although its keeper answers
+  std::string fault;      // "" or why the machine can do no work, although its keeper answers
+  bool stalling = false;  // see StallWatch
   std::map<std::string, Share> shares;
 };
-TROTH_JSON(Report, member, parent, serial, damage, keeps_files, fault, shares)
+TROTH_JSON(Report, member, parent, serial, damage, keeps_files, fault, stalling, shares)
 
 // What changes all through an attempt. Relays merge tallies, so the coordinator reads one for each child.
 struct Tally {

@@ -154,6 +154,7 @@ class Keeper {
       }
     });
     log_line(fmt::format("{} listens on {}", machine_.self.name, machine_.self.address));
+    machine_.stalls.start();
     machine_.disk.start({machine_.work_dir(), machine_.checkpoints.root()});
     tick();
     machine_.loop.run();

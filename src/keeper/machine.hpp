@@ -6,6 +6,7 @@
 #include "keeper/membership/identity.hpp"
 #include "keeper/membership/join_probe.hpp"
 #include "keeper/membership/leader_hint.hpp"
+#include "keeper/monitor/stall_watch.hpp"
 #include "keeper/node/domain_process.hpp"
 #include "keeper/store/blob_store.hpp"
 #include "keeper/store/checkpoint_store.hpp"
@@ -26,6 +27,7 @@ struct Machine {
   DiskWatch disk;
   BlobStore blobs{self.dir, tls, disk};
   CheckpointStore checkpoints;
+  StallWatch stalls;
   LeaderHint leader_hint;
   Loop loop;
   ProcessGroups groups;

@@ -2,6 +2,8 @@
 
 import os
 import signal
+import threading
+import time
 
 from harness import BIN, ClusterTest, eventually
 
@@ -37,6 +39,33 @@ class BadMachineTest(ClusterTest):
         self.up(2)
         report = self.wait(self.submit("--stops-in-main", "m1"))
         self.assertIn("is stopped", report["history"][0]["ended_because"])
+
+    def test_a_coordinator_that_stands_still_for_most_of_the_time_is_left_out(self) -> None:
+        self.up(3)
+        job = self.submit_held()
+        victim = self.machine(self.status()["coordinator"])
+        over = threading.Event()
+
+        def starve() -> None:
+            while not over.wait(0.05):
+                os.kill(victim["keeper_pid"], signal.SIGSTOP)
+                time.sleep(0.5)
+                os.kill(victim["keeper_pid"], signal.SIGCONT)
+
+        def is_left_out() -> bool:
+            status = self.status()
+            faults = {each["name"]: each.get("fault", "") for each in status["machines"]}
+            return status["coordinator"] not in (None, victim["name"]) and "stands still" in faults[victim["name"]]
+
+        starver = threading.Thread(target=starve)
+        starver.start()
+        self.addCleanup(starver.join)
+        self.addCleanup(over.set)
+        eventually("it has resigned and is down", is_left_out)
+        self.release()
+        self.assertEqual(self.wait(job)["machines"], 2)
+        over.set()
+        self.troth("ready", "--machines", 3)
 
 
 class MemoryTest(ClusterTest):

@@ -71,9 +71,9 @@ Coordinator::~Coordinator() { leadership_.tree.resign(); }
 
 void Coordinator::tick() {
   roster_.tick();
-  // Submissions go to the coordinator's disk.
-  if (!leadership_.machine.disk.fault().empty() && !roster_.up(true).empty() &&
-      !roster_.is_up(leadership_.machine.self.name))
+  // Submissions go to the coordinator's disk, and everything waits for its loop.
+  const Roster::Entry* own = roster_.find(leadership_.machine.self.name);
+  if (own != nullptr && !own->fault().empty() && own->state == "down" && !roster_.up(true).empty())
     on_deposed_();
   leadership_.tree.publish(catalog_key, leadership_.catalog.news());
   leadership_.catalog.set_allowance(2 * leadership_.tree.allowance());

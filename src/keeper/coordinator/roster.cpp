@@ -72,6 +72,12 @@ void Roster::on_report(const Report& report) {
     entry.takes_no_calls = !restarted && entry.state == "down";
     examine(std::exchange(deposed_, ""));
   }
+  const auto is_sound = [](const auto& each) {
+    return each.second.state == "up" && !each.second.report.stalling;
+  };
+  entry.stalls_alone =
+      report.stalling &&
+      2 * static_cast<std::size_t>(std::ranges::count_if(entries_, is_sound)) > entries_.size();
   // With no other machine, there is nothing to gain by giving this one up.
   if (!entry.fault().empty() && entries_.size() > 1) {
     if (entry.state != "down") log_line(fmt::format("{} cannot work: {}", name, entry.fault()));

@@ -2,7 +2,7 @@
 //
 // A machine is up while its reports arrive. When its link is lost it is a suspect, and the coordinator calls
 // it directly, as a second observer. It is down if that fails too, or if it does not rejoin the tree soon.
-// One that reports is down all the same while its disk has a fault, or it takes no calls.
+// One that reports is down all the same while its disk has a fault, it takes no calls, or it keeps stalling.
 #pragma once
 
 #include "keeper/membership/ledger.hpp"
@@ -24,8 +24,10 @@ class Roster {
     double given_up_at = 0;
     bool examining = false;
     bool takes_no_calls = false;  // by the last examination
+    bool stalls_alone = false;    // it is stalling, and most machines are not
 
     [[nodiscard]] std::string fault() const {
+      if (stalls_alone) return "it stands still for most of the time";
       return takes_no_calls ? "it reports, but new connections or large messages do not reach it"
                             : report.fault;
     }

@@ -365,6 +365,8 @@ Names Election::witness_addresses() {
 
 bool Election::may_stand(bool leader_is_silent) {
   if (now() < abstain_until_ || !machine_.disk.fault().empty()) return false;
+  // If no other has taken over by now, they are no better.
+  if (machine_.stalls.is_stalling() && now() < lost_at_ + 2 * abstention) return false;
   if (!leader_is_silent || catalog_.health().holders.size() == 1) return true;
   // A keeper whose own links are broken hears the same silence, and may still reach the catalog.
   if (!is_cut_off(machine_, witness_addresses(), hasty_timeout * 4 + allowance_)) return true;

@@ -93,6 +93,7 @@ void Supervisor::send_report() {
   report_.damage = machine_.blobs.damage();
   report_.keeps_files = machine_.blobs.keeps_files();
   report_.fault = machine_.disk.fault();
+  report_.stalling = machine_.stalls.is_stalling();
   report_.shares.clear();
   for (const auto& [id, job] : jobs_) {
     if (job.share) report_.shares[id] = job.share->share();
@@ -117,9 +118,9 @@ void Supervisor::tick() {
   // Whatever made the coordinator doubt this machine, a fresh report sets it right.
   const Presence seen = tree_.presence_of(machine_.self.name);
   const bool doubted = tree_.rooted() && (seen.boot != machine_.self.boot || seen.state != "up");
-  const bool outdated = report_.damage != machine_.blobs.damage() ||
-                        report_.keeps_files != machine_.blobs.keeps_files() ||
-                        report_.fault != machine_.disk.fault();
+  const bool outdated =
+      report_.damage != machine_.blobs.damage() || report_.keeps_files != machine_.blobs.keeps_files() ||
+      report_.fault != machine_.disk.fault() || report_.stalling != machine_.stalls.is_stalling();
   if (doubted || outdated) reporter_.request();
   if (++ticks_ % scrub_ticks == 0 && !scrubbing_) scrub();
 }
