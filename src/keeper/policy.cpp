@@ -198,12 +198,23 @@ Partners choose_partners(const Names& machines, const Partners& previous) {
   return renumbered(choose_partners(renumbered(previous, rank_of)), position_of);
 }
 
-std::string blame(const std::vector<Complaint>& complaints) {
-  std::map<std::string, std::pair<int, int>> scores;
+std::string blame(const std::vector<Complaint>& complaints, const std::vector<Complaint>& earlier) {
+  struct Score {
+    int links = 0;
+    int earlier_links = 0;
+    int accusations = 0;
+    auto operator<=>(const Score&) const = default;
+  };
+  std::map<std::string, Score> scores;
   for (const Complaint& complaint : complaints) {
-    ++scores[complaint.from].first;
-    ++scores[complaint.about].first;
-    ++scores[complaint.about].second;
+    ++scores[complaint.from].links;
+    ++scores[complaint.about].links;
+    ++scores[complaint.about].accusations;
+  }
+  for (const Complaint& complaint : earlier) {
+    for (const std::string& name : {complaint.from, complaint.about}) {
+      if (scores.contains(name)) ++scores[name].earlier_links;
+    }
   }
   return std::ranges::max_element(scores, {}, [](const auto& entry) { return entry.second; })->first;
 }

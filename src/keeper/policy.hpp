@@ -87,8 +87,10 @@ struct Complaint {
   std::string about;
 };
 
-// The machine whose absence mends the most broken links; among equals, the one most complained about.
-[[nodiscard]] std::string blame(const std::vector<Complaint>& complaints);
+// The machine whose absence mends the most broken links; among equals, the one that was in most of the
+// `earlier` ones, and then the one most complained about.
+[[nodiscard]] std::string blame(const std::vector<Complaint>& complaints,
+                                const std::vector<Complaint>& earlier = {});
 
 // The identity that most machines have; among equals, the earliest machine's.
 [[nodiscard]] std::string prevailing_identity(const Names& identities);

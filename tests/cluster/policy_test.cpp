@@ -98,6 +98,12 @@ TEST(SpreadParts, UsesAsFewMachinesAsWillDo) {
   EXPECT_EQ(shares_after_a_loss(3, 70), 1U);  // it fits no way
 }
 
+TEST(Blame, FallsOnAMachineThatKeepsComplainingOfOthers) {
+  EXPECT_EQ(blame({{"deaf", "b"}}), "b");
+  EXPECT_EQ(blame({{"deaf", "c"}}, {{"deaf", "b"}}), "deaf");
+  EXPECT_EQ(blame({{"c", "d"}}, {{"deaf", "b"}, {"deaf", "a"}}), "d");
+}
+
 TEST(JoinRedirect, SharesACrowdAmongItsFirstFewAndForgetsThemAfterALull) {
   JoinRedirect redirect(2);
   const Instant time = Instant() + 1h;

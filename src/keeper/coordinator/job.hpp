@@ -119,7 +119,8 @@ class Job {
   std::size_t previous_working_ = 0;
   std::set<std::string> refused_;  // machines whose nodes have another identity
   FaultRecord faults_;
-  std::size_t least_machines_ = 1;  // it has run out of memory on fewer
+  std::vector<Complaint> complaints_;  // the latest few, of earlier attempts
+  std::size_t least_machines_ = 1;     // it has run out of memory on fewer
   Instant ran_out_at_;
   bool deleting_ = false;
   bool wants_benched_ = false;

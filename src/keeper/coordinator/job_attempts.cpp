@@ -17,6 +17,7 @@ namespace {
 
 constexpr std::uint32_t max_attempts = 65535;
 constexpr std::size_t max_crashed_tasks = 100;
+constexpr std::size_t remembered_complaints = 16;
 constexpr Duration complaint_window = 300ms;
 constexpr Duration longest_wait_for_checkpoint = 10min;
 constexpr Duration partition_patience = 2min;
@@ -213,7 +214,9 @@ bool Job::handle_trouble() {
     std::vector<Complaint> complaints;
     for (const Run::Finding& finding : findings)
       complaints.push_back({finding.machine, finding.verdict.subject});
-    const std::string culprit = blame(complaints);
+    const std::string culprit = blame(complaints, complaints_);
+    complaints_.insert(complaints_.begin(), complaints.begin(), complaints.end());
+    complaints_.resize(std::min(complaints_.size(), remembered_complaints));
     leadership_.roster.sit_out(culprit, 10s);
     leadership_.roster.examine(culprit);
     stop(fmt::format("{} cannot reach {}, so {} sits out", complaints[0].from, complaints[0].about, culprit));
