@@ -22,7 +22,8 @@ releases, which are accepted only from an older release's disk or a site's etcd.
 The first repair replaced any member that gave a damaged record. It failed the third round of a test that damages one member after another: damage
 that nobody has read yet piles up, so the first full read found all three members damaged, each in another record, and all three resigned. Repair is now
 by record. A read fills its gaps from other members at the same revision and writes the record again, and a rebuild fills them from the other copies.
-A scrub keeps damage from piling up, and from spreading in a snapshot.
+A scrub keeps damage from piling up, and from spreading in a snapshot. It first read only the database. A fault run then damaged three logs, minutes apart, and the next restart
+found a quorum of them cut short, so the scrub reads the log too. A log cannot be mended by record, so that member is replaced, but only while all the others are well.
 
 etcd's own corruption check was not used: it raises an alarm that stops all writes, and mends nothing.
 

@@ -78,19 +78,15 @@ void Healer::load_records() {
   flush();
 }
 
-bool Healer::healthy(const Holder& holder) const {
-  const std::optional<View> view = peers_.view_of(holder.machine, Peers::holder_silence);
-  return view && view->seat == holder.seat && view->working;
-}
-
 bool Healer::all_well(const Layout& layout) const {
   return std::ranges::all_of(layout.holders,
-                             [&](const Holder& each) { return each.promoted && healthy(each); });
+                             [&](const Holder& each) { return each.promoted && peers_.is_working(each); });
 }
 
 bool Healer::in_charge(const Layout& layout) const {
-  return std::ranges::none_of(
-      layout.holders, [&](const Holder& other) { return other.machine < own_.machine && healthy(other); });
+  return std::ranges::none_of(layout.holders, [&](const Holder& other) {
+    return other.machine < own_.machine && peers_.is_working(other);
+  });
 }
 
 bool Healer::lost(const Holder& holder) {
@@ -138,7 +134,7 @@ bool Healer::remove_lost(const Layout& layout, const Members& members) {
   for (const Holder& holder : layout.holders) {
     if (!members.contains(holder.peer) || members.at(holder.peer).learner) continue;
     ++voters;
-    if (healthy(holder)) ++sound;
+    if (peers_.is_working(holder)) ++sound;
   }
   // The rest must have a quorum, and must still sync each write on two machines.
   const bool can_spare_a_voter = voters >= min_etcd_members && sound > (voters - 1) / 2;

@@ -34,7 +34,6 @@ class Healer {
   void load_records();
   [[nodiscard]] bool seated() const;
   [[nodiscard]] bool in_charge(const Layout& layout) const;
-  [[nodiscard]] bool healthy(const Holder& holder) const;
   [[nodiscard]] bool lost(const Holder& holder);
   [[nodiscard]] std::optional<Members> list_members();
 

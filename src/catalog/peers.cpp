@@ -64,6 +64,11 @@ std::optional<View> Peers::view_of(const std::string& machine, Duration silence)
   return alive(machine, silence) ? std::optional(machines_.at(machine).view) : std::nullopt;
 }
 
+bool Peers::is_working(const Holder& holder) const {
+  const std::optional<View> view = view_of(holder.machine, holder_silence);
+  return view && view->seat == holder.seat && view->working;
+}
+
 bool Peers::refuses_connections(const std::string& machine) const {
   const std::scoped_lock lock(mutex_);
   return machines_.contains(machine) && machines_.at(machine).refused;

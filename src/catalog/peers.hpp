@@ -45,6 +45,8 @@ class Peers {
 
   // The machine's last view, unless that is older than `silence` or its process is known to be gone.
   [[nodiscard]] std::optional<View> view_of(const std::string& machine, Duration silence) const;
+  // Whether it has lately been heard to serve from that seat.
+  [[nodiscard]] bool is_working(const Holder& holder) const;
   [[nodiscard]] bool refuses_connections(const std::string& machine) const;
 
   // Live machines that are not in `layout`, other than this one, in order of name.

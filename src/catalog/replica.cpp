@@ -218,6 +218,22 @@ bool Replica::check_seat() {
   return true;
 }
 
+std::optional<LogPosition> Replica::find_damage_in_log(const std::string& seat) const {
+  try {
+    if (is_log_damaged(launcher_.data_dir(seat))) return read_log_position(launcher_.data_dir(seat));
+    return std::nullopt;
+  } catch (const std::system_error&) {
+    return std::nullopt;  // etcd deletes old files of its log as it goes
+  }
+}
+
+void Replica::give_up_seat(const std::string& seat, const std::string& why) {
+  const std::scoped_lock lock(command_mutex_);
+  if (view().seat != seat) return;
+  vacate();
+  note_trouble(why);
+}
+
 void Replica::leave() {
   const std::scoped_lock lock(command_mutex_);
   vacate();

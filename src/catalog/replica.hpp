@@ -67,6 +67,11 @@ class Replica {
   // Returns false, having done nothing, while a command is under way.
   [[nodiscard]] bool check_seat();
 
+  // Where the log of `seat` ends, if it ends in damage.
+  [[nodiscard]] std::optional<LogPosition> find_damage_in_log(const std::string& seat) const;
+  // Does nothing if that is no longer its seat.
+  void give_up_seat(const std::string& seat, const std::string& why);
+
   void leave();
 
  private:

@@ -18,7 +18,7 @@ class Router final : public Backend {
   [[nodiscard]] Listing serve_read(const json& question);
   [[nodiscard]] Outcome serve_write(const json& question);
 
-  // Reads every record from this machine's etcd, so that damage is mended before it can spread or pile up.
+  // Reads every record from this machine's etcd, which mends any that is damaged.
   void scrub(Instant deadline);
 
  private:

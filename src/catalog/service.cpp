@@ -8,7 +8,7 @@
 
 #include "base/whole_file.hpp"
 #include "catalog/notebook.hpp"
-#include "catalog/router.hpp"
+#include "catalog/scrubber.hpp"
 #include "catalog/steward.hpp"
 
 namespace troth::catalog {
@@ -16,7 +16,6 @@ namespace {
 
 constexpr Duration holder_tick = 500ms;
 constexpr Duration other_tick = 1s;
-constexpr Duration scrub_period = 30s;  // or longer, so that it takes a hundredth of the time
 
 Options completed(Options options) {
   if (!options.log) options.log = [](const std::string&) {};
@@ -63,7 +62,7 @@ class OwnCatalog {
     repeat([this] { peers_.greet(); });
     repeat([this] { steward_.step(); });
     repeat([this] { remember(); });
-    repeat([this] { scrub(); });
+    repeat([this] { scrubber_.step(); });
   }
 
   ~OwnCatalog() { stop(); }
@@ -123,13 +122,6 @@ class OwnCatalog {
     }
   }
 
-  void scrub() {
-    const Instant began = now();
-    if (began < next_scrub_) return;
-    router_.scrub(began + scrub_period);
-    next_scrub_ = now() + std::clamp(100 * (now() - began), scrub_period, 20 * scrub_period);
-  }
-
   json act(const std::string& verb, const json& question) {
     if (verb == "read") return router_.serve_read(question);
     if (verb == "write") return router_.serve_write(question);
@@ -162,7 +154,7 @@ class OwnCatalog {
   Replica replica_;
   Router router_;
   Steward steward_;
-  Instant next_scrub_ = now() + scrub_period;
+  Scrubber scrubber_{options_.machine, peers_, replica_, router_};
   std::atomic<bool> stopped_ = false;
   std::vector<std::thread> threads_;
 };

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 
 #include <boost/asio.hpp>
@@ -323,6 +324,13 @@ std::string Connection::receive_attachment(const Json& message) {
   std::string bytes(count, '\0');
   socket_->read(asio::buffer(bytes));
   return bytes;
+}
+
+std::uint32_t Connection::resent_packets() const {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(socket_->descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_total_retrans;
 }
 
 bool Connection::is_open() const {

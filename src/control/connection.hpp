@@ -83,6 +83,8 @@ class Connection {
   void set_timeout(Timeout timeout);
   // Has the kernel spread what is sent from now on evenly, at no more than this rate.
   void pace(std::uint64_t bytes_a_second);
+  // How many packets the kernel has had to send again.
+  [[nodiscard]] std::uint32_t resent_packets() const;
   // Whether the other side has not closed it, as far as is known.
   [[nodiscard]] bool is_open() const;
 

@@ -66,6 +66,22 @@ class WithAQuorum(ClusterTest):
             self.assertEqual(first.keys(), {"job 0", "job 1"})
             wait_until(lambda: not first.etcd_pids(), "the removed member stops")
 
+    def test_members_whose_logs_decay_as_they_run_are_replaced_one_at_a_time(self) -> None:
+        machines = self.start_cluster(3)
+        self.wait_for_holders("etcd", machines)
+        old_seats = {seat for machine in machines[:2] for seat in seats(machine)}
+        for machine in machines[:2]:
+            with next(machine.dir.glob("etcd-*/member/wal/*.wal")).open("r+b") as log:
+                log.seek(log.read(1 << 20).index(b"job 0"))
+                log.write(b"wrong")
+        for machine in machines[:2]:
+            wait_until(lambda: seats(machine) - old_seats, f"{machine.name} has a new member")
+        self.wait_for_holders("etcd", machines)
+        self.kill_all()
+        for machine in machines:
+            machine.start("resume")
+        self.assertEqual(machines[0].keys(), {"job 0"})
+
     def test_a_new_machine_waits_for_the_only_one_that_it_knows(self) -> None:
         first, second, _ = self.start_cluster(3)
         first.send(signal.SIGSTOP)

@@ -28,7 +28,7 @@ class Roster {
 
     [[nodiscard]] std::string fault() const {
       if (stalls_alone) return "it stands still for most of the time";
-      return takes_no_calls ? "it reports, but new connections or large messages do not reach it"
+      return takes_no_calls ? "it reports, but new connections or large messages do not reach it well"
                             : report.fault;
     }
   };

@@ -6,18 +6,28 @@ namespace {
 
 constexpr std::size_t padding_bytes = 4000;  // more than fits in two packets of an ordinary network
 
-Json padded_call(const Machine& machine, const std::string& address, const std::string& type, Json request,
-                 Timeout timeout) {
+constexpr int rounds = 3;
+// Congestion loses a packet in hundreds. This many, of about fifteen, is a broken card or cable.
+constexpr std::uint32_t max_resent_packets = 3;
+
+// Echoes a few times and then asks. Returns whether the link lost little, and the answer has no fault to
+// tell.
+bool is_sound(const Machine& machine, const std::string& address, Timeout timeout,
+              const std::string& type = "echo", Json request = Json::object()) {
   request.update({{"padding", std::string(padding_bytes, ' ')}, {"timeout_ms", timeout.count()}});
-  return Connection(machine.tls, address, timeout).call(type, std::move(request));
+  Connection other(machine.tls, address, timeout);
+  for (int round = 1; round <= rounds; ++round) {
+    const Json answer = other.call(round < rounds ? "echo" : type, request);
+    if (other.resent_packets() > max_resent_packets || !answer.value("sound", true)) return false;
+  }
+  return true;
 }
 
 }  // namespace
 
 bool can_reach(const Machine& machine, const std::string& address, Timeout timeout) {
   try {
-    padded_call(machine, address, "echo", Json::object(), timeout);
-    return true;
+    return is_sound(machine, address, timeout);
   } catch (const NetworkError&) {
     return false;
   }
@@ -25,9 +35,9 @@ bool can_reach(const Machine& machine, const std::string& address, Timeout timeo
 
 LinkState check_link(const Machine& machine, const std::string& address, Timeout timeout) {
   try {
-    const Json answer =
-        padded_call(machine, address, "call_back", {{"address", machine.self.address}}, timeout);
-    return answer.at("sound") ? LinkState::sound : LinkState::broken;
+    return is_sound(machine, address, timeout, "call_back", {{"address", machine.self.address}})
+               ? LinkState::sound
+               : LinkState::broken;
   } catch (const NetworkError& error) {
     return error.cause() == NetworkError::Cause::silent ? LinkState::broken : LinkState::absent;
   } catch (const Refusal&) {
@@ -39,7 +49,9 @@ bool confirms_break(const Machine& machine, const std::string& witness, const st
                     Timeout timeout) {
   try {
     return check_link(machine, witness, timeout) == LinkState::sound &&
-           !padded_call(machine, witness, "check_link", {{"address", accused}}, timeout).at("sound");
+           !Connection(machine.tls, witness, timeout)
+                .call("check_link", {{"address", accused}, {"timeout_ms", timeout.count()}})
+                .at("sound");
   } catch (const std::runtime_error&) {
     return false;
   }
@@ -76,7 +88,7 @@ bool is_link_check(const std::string& type) {
 
 Json answer_link_check(const Machine& machine, const Json& request) {
   const Timeout timeout(request.at("timeout_ms").get<Timeout::rep>());
-  Json answer{{"padding", request.at("padding")}};
+  Json answer{{"padding", request.value("padding", "")}};
   if (request.at("type") == "call_back") answer["sound"] = can_reach(machine, request.at("address"), timeout);
   if (request.at("type") == "check_link")
     answer["sound"] = check_link(machine, request.at("address"), timeout) == LinkState::sound;

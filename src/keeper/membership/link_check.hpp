@@ -8,8 +8,8 @@
 
 namespace troth::keeper {
 
-// Whether this keeper can open a connection to the other and exchange a few kilobytes. A failure of our own,
-// such as a lack of descriptors, throws.
+// Whether this keeper can open a connection to the other and exchange a few kilobytes, with few packets lost.
+// A failure of our own, such as a lack of descriptors, throws.
 [[nodiscard]] bool can_reach(const Machine& machine, const std::string& address, Timeout timeout);
 
 enum class LinkState {

@@ -1,0 +1,38 @@
+#include "catalog/scrubber.hpp"
+
+#include "catalog/handover.hpp"
+
+namespace troth::catalog {
+namespace {
+
+// Holders that find damage together take turns, and each sees that the one before has left.
+constexpr Duration turn = 3s;
+
+}  // namespace
+
+void Scrubber::step() {
+  if (damage_) replace_damaged_log();
+  const Instant began = now();
+  if (began < next_scrub_) return;
+  router_.scrub(began + period);
+  seat_ = replica_.view().seat;
+  damage_ = replica_.find_damage_in_log(seat_);
+  found_ = now();
+  next_scrub_ = now() + std::clamp(100 * (now() - began), period, 20 * period);
+}
+
+void Scrubber::replace_damaged_log() {
+  const Layout layout = peers_.layout();
+  const auto own = std::ranges::find(layout.holders, machine_, &Holder::machine);
+  if (now() < found_ + turn * (own - layout.holders.begin() + 1)) return;
+  // A write that was under way looks like damage too, but not twice.
+  const bool lasts = replica_.find_damage_in_log(seat_) == std::exchange(damage_, std::nullopt);
+  const bool can_be_spared = layout.holders.size() >= min_etcd_members &&
+                             std::ranges::all_of(layout.holders, [&](const Holder& holder) {
+                               return holder.promoted && peers_.is_working(holder);
+                             });
+  if (lasts && can_be_spared)
+    replica_.give_up_seat(seat_, "etcd's log is damaged, so this member is replaced");
+}
+
+}  // namespace troth::catalog
