@@ -8,6 +8,7 @@
 #include <boost/crc.hpp>
 #include <boost/endian/arithmetic.hpp>
 #include <fstream>
+#include <functional>
 #include <optional>
 #include <set>
 #include <vector>
@@ -123,8 +124,9 @@ bool starts_intact(std::string_view frame, std::uint32_t checksum) {
 }
 
 // Calls visit(type, data, message) for each intact record, in order. Returns false if it stops at damage that
-// a crash cannot explain.
-bool scan(const fs::path& data_dir, const auto& visit) {
+// a crash cannot explain. With `on_damage`, it calls that and goes on, as long as the frames can be told
+// apart.
+bool scan(const fs::path& data_dir, const auto& visit, const std::function<void()>& on_damage = {}) {
   std::optional<std::uint32_t> checksum;
   for (const fs::path& file : log_files(data_dir)) {
     std::ifstream input(file, std::ios::binary);
@@ -151,11 +153,15 @@ bool scan(const fs::path& data_dir, const auto& visit) {
         return is_torn(frame, start) && !starts_intact(frame, checksum.value_or(0));
       };
       const auto record = parse(std::string_view(frame).substr(0, length));
-      if (!record) return was_torn();
-      const auto stated = static_cast<std::uint32_t>(record->number[2]);
-      const auto data = parse(record->bytes);
-      if (!data || (checksum && extend_checksum(*checksum, record->bytes) != stated)) return was_torn();
-      checksum = stated;
+      const auto data = record ? parse(record->bytes) : std::nullopt;
+      const auto stated = static_cast<std::uint32_t>(record ? record->number[2] : 0);
+      const bool intact = data && (!checksum || extend_checksum(*checksum, record->bytes) == stated);
+      if (!intact && (!on_damage || was_torn())) return was_torn();
+      checksum = stated;  // if that is the damage, the next record fails too, and the one after does not
+      if (!intact) {
+        on_damage();
+        continue;
+      }
       visit(record->number[1], record->bytes, *data);
     }
     if (input.bad()) return false;
@@ -210,6 +216,16 @@ LogPosition read_log_position(const fs::path& data_dir) {
 
 bool is_log_damaged(const fs::path& data_dir) {
   return !scan(data_dir, [](std::uint64_t, std::string_view, const Message&) {});
+}
+
+std::optional<LogPosition> read_position_past_damage(const fs::path& data_dir) {
+  LogEnd end;
+  bool known = true;
+  const auto follow = [&](std::uint64_t type, std::string_view, const Message& data) {
+    end.follow(type, data);
+    known = known || type == entry_record;
+  };
+  return scan(data_dir, follow, [&] { known = false; }) && known ? std::optional(end.position) : std::nullopt;
 }
 
 void copy_with_whole_log(const fs::path& data_dir, const fs::path& copy_dir) {

@@ -10,6 +10,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <utility>
 
 namespace troth::catalog {
@@ -21,6 +22,9 @@ using LogPosition = std::pair<std::uint64_t, std::uint64_t>;
 
 // Whether the log ends in anything but a write that a crash tore, so that it may have lost synced entries.
 [[nodiscard]] bool is_log_damaged(const std::filesystem::path& data_dir);
+
+// Where a damaged log would have ended, if an intact entry after the damage shows that.
+[[nodiscard]] std::optional<LogPosition> read_position_past_damage(const std::filesystem::path& data_dir);
 
 // Copies a stopped member's folder, for --force-new-cluster to open. In the copy every entry is committed,
 // and the member and its cluster have identities that nobody has seen.

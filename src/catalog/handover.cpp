@@ -97,7 +97,9 @@ Table newest_table(const Handover& plan, const std::vector<Inventory>& sealed, P
   auto [copy, newest] = fetch_newest(sealed, peers, plan.overridden);
   std::vector<std::string> empty_handed;
   for (const Inventory& each : sealed) {
-    if (each.era == 0 || each.cut_short || each.progress() > newest.progress())
+    const bool may_be_newer = each.cut_short && (each.reached.first == UINT64_MAX ||
+                                                 std::pair(each.era, each.reached) > newest.progress());
+    if (each.era == 0 || may_be_newer || each.progress() > newest.progress())
       empty_handed.push_back(each.offer.machine);
   }
   if (std::pair(copy.layout.era, copy.layout.revision) > std::pair(plan.old.era, plan.old.revision)) {

@@ -187,7 +187,9 @@ json Peers::envelope(const json& payload) {
 
 void Peers::absorb(const json& envelope) {
   if (const std::string own = cluster_(); own.empty() || envelope.value("cluster", "") != own)
-    throw std::runtime_error("it belongs to another cluster");
+    throw std::runtime_error(own.empty() || envelope.value("cluster", "").empty()
+                                 ? "it has not yet joined the cluster"
+                                 : "it belongs to another cluster");
   adopt(envelope.at("layout").get<Layout>());
   Acquaintance sender{envelope.at("view").get<View>(), envelope.at("process"), envelope.at("sequence"),
                       now()};

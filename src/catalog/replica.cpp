@@ -98,6 +98,8 @@ Inventory Replica::seal(std::uint64_t era) {
   inventory.position = copy->layout.etcd ? read_log_position(launcher_.data_dir(copy->seat))
                                          : LogPosition{0, copy->table.version};
   inventory.cut_short = copy->layout.etcd && is_log_damaged(launcher_.data_dir(copy->seat));
+  if (inventory.cut_short)
+    inventory.reached = read_position_past_damage(launcher_.data_dir(copy->seat)).value_or(inventory.reached);
   // A learner that got nothing before it stopped has nothing.
   if (copy->table.version != 0 || inventory.position.second != 0) inventory.era = copy->layout.era;
   return inventory;

@@ -21,11 +21,13 @@ struct Inventory {
   std::uint64_t era = 0;  // of its copy; 0 if it has none that it can read
   LogPosition position;   // within that era
   bool doubted = false;   // etcd has repeatedly failed to read the copy, so one more failure makes it missing
-  bool cut_short = false;  // by damage, so the position is no proof that it held nothing newer
+  bool cut_short = false;              // by damage, so the position is no proof that it held nothing newer
+  LogPosition reached{UINT64_MAX, 0};  // if it is cut short: where it would have ended, if that can be told
 
   [[nodiscard]] auto progress() const { return std::pair(era, position); }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Inventory, offer, has_etcd, era, position, doubted, cut_short)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Inventory, offer, has_etcd, era, position, doubted, cut_short,
+                                                reached)
 
 // Thread-safe. A command that is refused or fails throws.
 // Requires: the threads that call check_seat() live as long as the seat should.

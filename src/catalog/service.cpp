@@ -85,6 +85,14 @@ class OwnCatalog {
       }
     }
     health.holders.assign(holders.begin(), holders.end());
+    std::vector<View> views;
+    for (const Holder& holder : layout.holders) {
+      const std::optional<View> view = peers_.view_of(holder.machine, Peers::other_silence);
+      if (view && view->seat != holder.seat) health.restarted.push_back(holder.machine);
+      views.push_back(view.value_or(View{.has_etcd = layout.etcd}));
+    }
+    health.healing = !health.restarted.empty() || !std::ranges::all_of(layout.holders, &Holder::promoted) ||
+                     !choose_newcomers(views, peers_.outsiders(layout)).empty();
     if (layout.era != 0) health.backend = layout.holders.size() == 1 ? "file" : "mirror";
     if (layout.etcd) health.backend = "etcd";
     return health;

@@ -61,9 +61,11 @@ struct Options {
 
 // For `troth status`.
 struct Health {
-  std::string backend;               // "file", "mirror", "etcd", "site etcd", or "" before it is known
-  std::vector<std::string> holders;  // the machines that have the records
-  std::string problem;               // "" or a sentence, such as which machine's disk is awaited
+  std::string backend;                 // "file", "mirror", "etcd", "site etcd", or "" before it is known
+  std::vector<std::string> holders;    // the machines that have the records
+  std::string problem;                 // "" or a sentence, such as which machine's disk is awaited
+  std::vector<std::string> restarted;  // those holders that do not serve, and are about to be replaced
+  bool healing = false;                // there are some, or a machine is about to become a holder
 };
 
 // Every method may be called from any thread. Only those of store() block.

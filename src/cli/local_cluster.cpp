@@ -105,11 +105,16 @@ std::string await_keeper(const fs::path& dir, int pid) {
 void await_machines(Client& client, std::uint32_t count, Duration patience,
                     const std::function<void()>& meanwhile) {
   const Instant deadline = now() + patience;
+  std::optional<Instant> all_up_at;
   for (Duration pause = 2ms;; pause = std::min<Duration>(pause * 3 / 2, 50ms)) {
     const Json status = client.try_call("status", {{"jobs", false}, {"census", true}}, 1s);
     const auto up = status.value("up", 0U);
     const std::string problem = status.value("problem", "");
-    if (up >= count && problem.empty()) {
+    const bool all_up = up >= count && problem.empty();
+    if (all_up && !all_up_at) all_up_at = now();
+    // Whoever restarts machines one by one must not stop the next before the catalog can spare it.
+    if (all_up &&
+        (!status.at("catalog").value("healing", false) || now() > std::min(deadline, *all_up_at + 10s))) {
       const std::string caveat = status.at("catalog").at("problem");
       if (!caveat.empty()) remark("troth: {}\n", caveat);
       return;

@@ -250,9 +250,13 @@ Json Requests::coordinate(const Json& request) {
     reply({{"redirect", tree_.presence_of(tree_.last_coordinator()).address}});
   });
   if (request.at("type") == "status" && !answer.contains("redirect")) {
-    const catalog::Health health = catalog_.health();
-    answer["catalog"] = {
-        {"backend", health.backend}, {"holders", health.holders}, {"problem", health.problem}};
+    catalog::Health health = catalog_.health();
+    std::erase_if(health.holders,
+                  [&](const std::string& name) { return std::ranges::count(health.restarted, name) > 0; });
+    answer["catalog"] = {{"backend", health.backend},
+                         {"holders", health.holders},
+                         {"problem", health.problem},
+                         {"healing", health.healing}};
   }
   return answer;
 }

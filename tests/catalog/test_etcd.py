@@ -242,6 +242,13 @@ class WithoutAQuorum(ClusterTest):
             machine.start("resume")
         self.assert_stalled(machines[0], "troth forget m0 m1")
 
+    def test_old_damage_to_a_quorum_of_logs_needs_no_operator_if_a_sound_log_is_as_new(self) -> None:
+        machines = self.stop_with_a_long_write_in_every_log()
+        self.spoil_write(machines[:2], "job 0", lambda place: (place, b"wrong"))
+        for machine in machines:
+            machine.start("resume")
+        self.assertEqual(machines[0].keys(), {"job 0", "job 1"})
+
     def test_a_length_that_reaches_past_the_end_of_a_log_is_damage(self) -> None:
         machines = self.stop_with_a_long_write_in_every_log()
         for machine in machines[:2]:
