@@ -57,8 +57,7 @@ class CensusTaker {
     std::vector<troth::future<Census>> parts;
     for (std::uint32_t each = 0; each < 4; ++each) {
       if (!node.children[each].node.valid()) continue;
-      const BlockId child{id.rows.child(each / 2), id.columns.child(each % 2), id.side};
-      parts.push_back(visit_later(plan, boxes, child, node.children[each].node));
+      parts.push_back(visit_later(plan, boxes, quadrant_of(id, each), node.children[each].node));
     }
     return troth::spawn<merge>(parts);
   }

@@ -71,6 +71,11 @@ struct Patches {
     return result;
   }
 
+  // Each view is then freed by a task of its own, and not all of them by their last reader.
+  void release_after(const troth::future<bool>& unused) const {
+    for (std::uint32_t k = 0; k < patches.size(); ++k) troth::spawn<let_go>(at(k), patches[k].view, unused);
+  }
+
  private:
   using Cluster = hmatrix::Cluster;
   using Range = hmatrix::Range;
@@ -96,6 +101,8 @@ struct Patches {
             .place = troth::on_machine(0),
             .team = troth::part(matrix.machine_of(matrix.rows_of(patch).begin), matrix.hints.first_machines)};
   }
+
+  static void let_go(const FactoredView& /*view*/, bool /*unused*/) {}
 
   static Discs make_discs(const hmatrix::Tree& tree, const Layer<T>& layer) {
     Discs result(tree.clusters());

@@ -9,6 +9,7 @@
 #include "bem/seafloor.hpp"
 #include "hmatrix/solver/archive.hpp"
 #include "hmatrix/solver/krylov.hpp"
+#include "hmatrix/solver/release.hpp"
 
 namespace bem {
 namespace {
@@ -140,11 +141,16 @@ troth::future<Solution> finish_hlu(const Work& work, const hmatrix::Boxes& boxes
                 quadrature_error(work, boxes, solved.lu, x));
 }
 
+bool is_solved(const Solution& /*solution*/) { return true; }
+
 troth::future<Solution> use_factors(const Work& work, const hmatrix::Factorization<Layer<T>>& lu) {
   // Factors that were read have lost the tree that a census walks.
   const bool counts = work.plan.take_census && work.plan.load_from.empty();
   const troth::future<Census> census = counts ? CensusTaker<T>::start(lu) : troth::future<Census>();
-  return troth::spawn<finish_hlu>(work, work.matrix.boxes, census, lu, hmatrix::solve(lu, work.b));
+  auto solution = troth::spawn<finish_hlu>(work, work.matrix.boxes, census, lu, hmatrix::solve(lu, work.b));
+  hmatrix::Releaser<hmatrix::Policy<Layer<T>>>::start(lu.plan(), lu.factors,
+                                                      troth::spawn<is_solved>(solution));
+  return solution;
 }
 
 troth::future<Solution> solve_by_hlu(const Problem& problem, const SystemPlan& plan) {
@@ -166,18 +172,27 @@ troth::future<Solution> start_hlu(const Problem& problem, const SystemPlan& plan
       hmatrix::choose_team(problem.unknowns, sizeof(T), problem.settings.tolerance), problem, plan);
 }
 
-// The H-LU also takes over where the iteration cannot find the quadrature's error.
-troth::future<Solution> finish_patches(const Work& work, const hmatrix::Refined<T>& refined,
-                                       double quadrature_error) {
-  if (std::isinf(quadrature_error)) return start_hlu(work.problem, work.plan);
-  return finish(work, {.quality = refined.quality, .method = Method::patches}, refined.x,
-                troth::ready(quadrature_error));
+struct Attempt {
+  hmatrix::Refined<T> refined;
+  double quadrature_error =
+      std::numeric_limits<double>::infinity();  // As long as the iteration has not found it.
+};
+
+Attempt to_attempt(const hmatrix::Refined<T>& refined, double quadrature_error) {
+  return {refined, quadrature_error};
+}
+bool has_ended(const Attempt& /*attempt*/) { return true; }
+
+troth::future<Attempt> check_patches(const Work& work, const hmatrix::Boxes& boxes,
+                                     const Iteration& iteration, const hmatrix::Refined<T>& refined) {
+  if (!refined.quality.meets(work.problem.settings.tolerance)) return troth::ready(Attempt{});
+  return troth::spawn<to_attempt>(refined, quadrature_error(work, boxes, iteration, refined.x));
 }
 
-troth::future<Solution> check_patches(const Work& work, const hmatrix::Boxes& boxes,
-                                      const Iteration& iteration, const hmatrix::Refined<T>& refined) {
-  if (!refined.quality.meets(work.problem.settings.tolerance)) return start_hlu(work.problem, work.plan);
-  return troth::spawn<finish_patches>(work, refined, quadrature_error(work, boxes, iteration, refined.x));
+troth::future<Solution> finish_patches(const Work& work, const Attempt& attempt) {
+  if (std::isinf(attempt.quadrature_error)) return start_hlu(work.problem, work.plan);
+  return finish(work, {.quality = attempt.refined.quality, .method = Method::patches}, attempt.refined.x,
+                troth::ready(attempt.quadrature_error));
 }
 
 troth::future<Solution> solve_by_patches(const Problem& problem, const SystemPlan& plan,
@@ -188,9 +203,11 @@ troth::future<Solution> solve_by_patches(const Problem& problem, const SystemPla
   const Iteration iteration{work.matrix,
                             Patches<T>::start(work.matrix, boxes, plan.wavenumber,
                                               {plan.progress_before, share_of_views * plan.progress_share})};
-  return troth::spawn<check_patches>(
+  const auto attempt = troth::spawn<check_patches>(
       work, work.matrix.boxes, iteration,
       hmatrix::Refinement<Layer<T>, Iteration>::start(work.matrix, iteration, settings.tolerance, work.b));
+  iteration.preconditioner.release_after(troth::spawn<has_ended>(attempt));
+  return troth::spawn<finish_patches>(work, attempt);
 }
 
 }  // namespace

@@ -87,6 +87,9 @@ struct Layout {
   uint8_t low_rank_terms = 4;  // The most terms in one low-rank sum; 3 to 32.
   uint8_t dense_terms = 8;     // The most terms added to a dense leaf at once.
   uint8_t fan_in = 8;          // Of the trees that add projections and Gram matrices; a power of two.
+  // Whether a solve with the whole matrix applies older panels in a task of their own, which is off the
+  // chain.
+  bool splits_solves = false;
 };
 
 // All six types must be values that the runtime can send, and each kernel must be deterministic.

@@ -194,6 +194,31 @@ class Sweeper {
                         leaf.rows.begin);
     });
 
+    std::span rest(leaves);
+    if (plan.layout.splits_solves && sweep.solve && sweep.block.diagonal()) {
+      const auto is_older = [&](const Leaf<K>& leaf) {
+        const uint32_t index = strip.rows.index;
+        if (sweep.transposed)
+          return leaf.columns.begin >= plan.tree().range({strip.rows.level, index + 1}).end;
+        return index > 0 && leaf.columns.end <= plan.tree().range({strip.rows.level, index - 1}).begin;
+      };
+      const auto older = static_cast<size_t>(std::ranges::partition_point(rest, is_older) - rest.begin());
+      if (older != 0) {
+        auto partial =
+            plan.template promise<Matrix>("partly swept panel", site(sweep, rows.begin, rows.begin));
+        Panels<K> next{partial.get_future()};
+        start_update(plan, strip, rest.first(older), std::move(partial));
+        strip.right_hand_side = std::move(next);
+        rest = rest.subspan(older);
+      }
+    }
+    start_update(plan, strip, rest, std::move(strip.result[0]));
+  }
+
+  static void start_update(const Plan<K>& plan, Strip& strip, std::span<Leaf<K>> leaves,
+                           troth::promise<Matrix> result) {
+    const Sweep& sweep = strip.sweep;
+    const Range rows = plan.tree().range(strip.rows);
     Update update{rows, sweep.side, sweep.solve, sweep.transposed, {}};
     Panels<K> inputs = std::move(strip.right_hand_side);
     for (Leaf<K>& leaf : leaves) {
@@ -207,7 +232,7 @@ class Sweeper {
     }
     add_operands(plan.tree(), strip.sources, update, inputs);
     troth::spawn<update_panel>(plan.at(site(sweep, rows.begin, rows.begin)), update, inputs,
-                               std::move(strip.result[0]));
+                               std::move(result));
   }
 
   static void transpose(Leaf<K>& leaf) {
@@ -222,12 +247,14 @@ class Sweeper {
     for (Source& source : sources) {
       if (source.operand.empty()) continue;
       const Range columns = tree.range(source.columns);
+      bool is_read = false;
       for (Piece& piece : update.pieces) {
         if (piece.columns.begin < columns.begin || piece.columns.end > columns.end) continue;
+        is_read = true;
         piece.operand = static_cast<uint16_t>(inputs.size());
         piece.operand_begin = columns.begin;
       }
-      inputs.push_back(std::move(source.operand[0]));
+      if (is_read) inputs.push_back(std::move(source.operand[0]));
     }
   }
 

@@ -88,10 +88,6 @@ class Archive {
     return troth::spawn<concatenate>(parts);
   }
 
-  static BlockId quadrant_of(const BlockId& id, std::uint32_t each) {
-    return {id.rows.child(each / 2), id.columns.child(each % 2), id.side};
-  }
-
   static troth::future<Bytes> pack_leaves(const Leaves<K>& leaves) {
     std::vector<records::Slot> slots;
     Panels<K> matrices;

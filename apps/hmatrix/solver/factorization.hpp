@@ -7,6 +7,11 @@
 
 namespace hmatrix {
 
+// The block of a Node's child, which is in the same factor even above the diagonal.
+inline BlockId quadrant_of(const BlockId& id, std::uint32_t each) {
+  return {id.rows.child(each / 2), id.columns.child(each % 2), id.side};
+}
+
 // It holds only futures, so it is cheap to pass to tasks. The factors are freed with its last copy.
 template <Operator Op>
 struct Factorization {

@@ -37,7 +37,8 @@ struct Settings {
   [[nodiscard]] Layout layout(std::uint32_t unknowns) const {
     return {.tree = make_tree(unknowns, leaf_size, panel_size),
             .eta = eta,
-            .low_rank_terms = static_cast<std::uint8_t>(terms)};
+            .low_rank_terms = static_cast<std::uint8_t>(terms),
+            .splits_solves = true};
   }
 };
 
