@@ -10,7 +10,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const std::string bytes(data, data + size);
   const bem::Source source{"input", bytes};
   try {
-    const bem::Mesh mesh = bem::read_mesh(source, static_cast<bem::Units>(size % 3));
+    const std::array units{bem::Unit{}, bem::metres, bem::degrees};
+    const bem::Mesh mesh = bem::read_mesh(source, {units[size % 3]});
     bem::VtuGeometry sizes;
     bem::vtu_geometry(mesh, sizes);
     if (sizes.cells == 0 || sizes.points < 3) std::abort();
