@@ -16,7 +16,7 @@ class Checks {
   static troth::future<double> growth(const Whole& matrix, const Vectors<T>& x, const Vectors<T>& b) {
     return troth::spawn<hmatrix::worst_ratio>(
         matrix.for_each_panel([&](std::uint32_t k, const troth::hints& hints) {
-          return troth::spawn<compare_with_load>(hints, matrix.op, matrix.rows_of(k).begin, x[k], b[k]);
+          return troth::spawn<compare_with_load>(hints, matrix.op_of(k), matrix.rows_of(k).begin, x[k], b[k]);
         }));
   }
 
@@ -26,10 +26,14 @@ class Checks {
   static troth::future<double> quadrature_error(const Whole& matrix, const hmatrix::Boxes& boxes,
                                                 const Inverse& inverse, const Vectors<T>& x) {
     const Vectors<T> probes = matrix.for_each_panel([&](std::uint32_t k, const troth::hints& hints) {
-      return troth::spawn<add_probe>(hints, matrix.op, boxes[0], matrix.rows_of(k).begin, x[k]);
+      return troth::spawn<add_probe>(hints, matrix.op_of(k), boxes[0], matrix.rows_of(k).begin, x[k]);
     });
-    const hmatrix::Hierarchy<Defect> defect{matrix.layout, matrix.hints, troth::spawn<defect_of>(matrix.op),
-                                            matrix.boxes};
+    hmatrix::Hierarchy<Defect> defect{matrix.layout, matrix.hints, troth::spawn<defect_of>(matrix.op),
+                                      matrix.boxes};
+    for (const auto& copy : matrix.copies) {
+      const troth::team machine = troth::part(defect.copies.size(), matrix.copies.size());
+      defect.copies.push_back(troth::spawn<defect_of>({.team = machine}, copy));
+    }
     const Vectors<T> loads = hmatrix::OperatorProduct<Defect>::start(defect, boxes, rough, probes);
     return troth::spawn<compare_changes>(matrix, probes, troth::spawn<Inverse::solve>(inverse, loads, rough));
   }
@@ -67,7 +71,8 @@ class Checks {
     if (changes.empty()) return troth::ready(std::numeric_limits<double>::infinity());
     return troth::spawn<hmatrix::worst_ratio>(
         matrix.for_each_panel([&](std::uint32_t k, const troth::hints& hints) {
-          return troth::spawn<compare_densities>(hints, matrix.op, matrix.rows_of(k).begin, changes[k], x[k]);
+          return troth::spawn<compare_densities>(hints, matrix.op_of(k), matrix.rows_of(k).begin, changes[k],
+                                                 x[k]);
         }));
   }
 

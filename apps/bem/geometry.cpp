@@ -64,19 +64,29 @@ Geometry join_cells(const Clusters& clusters, const std::vector<Cells>& pieces, 
   return geometry;
 }
 
-Surface start(const hmatrix::Tree& tree, const troth::future<Triangles>& triangles, bool has_triangles) {
-  const auto piece_at = [&](std::uint32_t first) {
-    return Range{first, std::min(first + cells_per_task, tree.unknowns)};
-  };
-  std::vector<troth::future<NumberedPoints>> centres;
-  for (std::uint32_t first = 0; first < tree.unknowns; first += cells_per_task)
-    centres.push_back(troth::spawn<find_centres>(tree.unknowns, piece_at(first), triangles));
-  const troth::future<Clusters> clusters = hmatrix::cluster(tree, centres);
+Triangles triangles_of(const Mesh& mesh) {
+  Triangles triangles(mesh.cells());
+  for (std::size_t cell = 0; Corners & corners : std::span(triangles.mutable_data(), triangles.size())) {
+    corners = {mesh.corner(cell, 0), mesh.corner(cell, 1), mesh.corner(cell, 2)};
+    ++cell;
+  }
+  return triangles;
+}
+
+troth::future<Triangles> start_triangles(const troth::future<Mesh>& mesh) {
+  return mesh.valid() ? troth::spawn<triangles_of>(mesh) : troth::ready(Triangles{});
+}
+
+Range piece_at(std::uint32_t first, std::uint32_t cells) {
+  return {first, std::min(first + cells_per_task, cells)};
+}
+
+troth::future<Geometry> start_geometry(const troth::future<Clusters>& clusters, std::uint32_t cells,
+                                       const troth::future<Triangles>& triangles) {
   std::vector<troth::future<Cells>> pieces;
-  for (std::uint32_t first = 0; first < tree.unknowns; first += cells_per_task)
-    pieces.push_back(troth::spawn<describe_cells>(clusters, piece_at(first), triangles));
-  return {clusters, hmatrix::boxes_of(clusters), troth::spawn<join_cells>(clusters, pieces, triangles),
-          has_triangles};
+  for (std::uint32_t first = 0; first < cells; first += cells_per_task)
+    pieces.push_back(troth::spawn<describe_cells>(clusters, piece_at(first, cells), triangles));
+  return troth::spawn<join_cells>(clusters, pieces, triangles);
 }
 
 }  // namespace
@@ -87,15 +97,20 @@ Geometry Geometry::of(std::span<const Cell> cells, Triangles triangles) {
   return geometry;
 }
 
-Surface seafloor_surface(const hmatrix::Tree& tree) { return start(tree, troth::ready(Triangles{}), false); }
+Surface seafloor_surface(const hmatrix::Tree& tree) { return mesh_surface(tree, {}); }
 
-Surface mesh_surface(const hmatrix::Tree& tree, const Mesh& mesh) {
-  Triangles triangles(mesh.cells());
-  for (std::size_t cell = 0; Corners & corners : std::span(triangles.mutable_data(), triangles.size())) {
-    corners = {mesh.corner(cell, 0), mesh.corner(cell, 1), mesh.corner(cell, 2)};
-    ++cell;
-  }
-  return start(tree, troth::ready(std::move(triangles)), true);
+Surface mesh_surface(const hmatrix::Tree& tree, const troth::future<Mesh>& mesh) {
+  const troth::future<Triangles> triangles = start_triangles(mesh);
+  std::vector<troth::future<NumberedPoints>> centres;
+  for (std::uint32_t first = 0; first < tree.unknowns; first += cells_per_task)
+    centres.push_back(troth::spawn<find_centres>(tree.unknowns, piece_at(first, tree.unknowns), triangles));
+  const troth::future<Clusters> clusters = hmatrix::cluster(tree, centres);
+  return {clusters, hmatrix::boxes_of(clusters), start_geometry(clusters, tree.unknowns, triangles),
+          tree.unknowns, mesh};
+}
+
+troth::future<Geometry> rebuild_geometry(const Surface& surface) {
+  return start_geometry(surface.clusters, surface.cells, start_triangles(surface.mesh));
 }
 
 }  // namespace bem

@@ -51,11 +51,17 @@ struct Surface {
   troth::future<hmatrix::Clusters> clusters;
   troth::future<hmatrix::Boxes> boxes;
   troth::future<Geometry> geometry;
-  bool has_triangles = false;
+  std::uint32_t cells = 0;
+  troth::future<Mesh> mesh;  // None for the built-in seafloor.
+
+  [[nodiscard]] bool has_triangles() const { return mesh.valid(); }
 };
 
 // Both return at once, and build the cluster tree in tasks.
 Surface seafloor_surface(const hmatrix::Tree& tree);
-Surface mesh_surface(const hmatrix::Tree& tree, const Mesh& mesh);
+Surface mesh_surface(const hmatrix::Tree& tree, const troth::future<Mesh>& mesh);
+
+// A task that makes the geometry again in its own team, from the order and the mesh, which are far smaller.
+troth::future<Geometry> rebuild_geometry(const Surface& surface);
 
 }  // namespace bem

@@ -177,7 +177,7 @@ Inputs read_the_rest(const Options& options, const Surface& surface, const troth
 
 // `shared` is the future of `mesh`.
 Inputs use_mesh(const Options& options, const Mesh& mesh, const troth::future<Mesh>& shared) {
-  return read_the_rest(options, mesh_surface(tree_of(options, mesh.cells()), mesh), shared,
+  return read_the_rest(options, mesh_surface(tree_of(options, mesh.cells()), shared), shared,
                        fmt::format("{}\n", fmt::join(mesh.account, "\n  ")));
 }
 

@@ -47,7 +47,7 @@ struct Patches {
       look_around(tree, boxes, wavenumber, tree.panel({}, k), {}, around);
       result.patches.push_back(
           {troth::spawn<factor_view>(
-               result.at(k), tree, matrix.op, discs, around, matrix.hints.first_priority + k * stagger,
+               result.at(k), tree, matrix.op_of(k), discs, around, matrix.hints.first_priority + k * stagger,
                k < own ? Progress{progress.before + progress.share * k / own, progress.share / own}
                        : Progress{0, 0}),
            around.patches});
@@ -59,7 +59,7 @@ struct Patches {
     const hmatrix::Tree& tree = matrix.layout.tree;
     const auto means =
         troth::spawn<average>(matrix.for_each_panel([&](std::uint32_t k, const troth::hints& hints) {
-          return troth::spawn<integrate>(hints, tree, matrix.op, k, residual[k]);
+          return troth::spawn<integrate>(hints, tree, matrix.op_of(k), k, residual[k]);
         }));
     Vectors<T> result;
     for (std::uint32_t k = 0; k < patches.size(); ++k) {

@@ -21,7 +21,7 @@ class Receivers {
       groups.push_back(troth::spawn<add>(matrix.for_each_panel([&](std::uint32_t k, troth::hints hints) {
         // One group at a time, so that few partial sums wait.
         hints.priority = matrix.hints.first_priority + first;
-        return troth::spawn<from_panel>(hints, matrix.op, matrix.rows_of(k).begin, x[k], points, group);
+        return troth::spawn<from_panel>(hints, matrix.op_of(k), matrix.rows_of(k).begin, x[k], points, group);
       })));
     }
     return troth::spawn<join>(groups);

@@ -51,12 +51,24 @@ Matrix<T> load_panel(const Layer<T>& layer, const Matrix<Complex>& given, Load l
   return result;
 }
 
-Work prepare(const Problem& problem, const SystemPlan& plan, const hmatrix::Settings& settings) {
+Work prepare(const Problem& problem, const SystemPlan& plan, const hmatrix::Settings& settings,
+             Method method) {
   Whole matrix{settings.layout(problem.unknowns), plan.hints,
                troth::spawn<layer_of>(problem.surface.geometry, plan.wavenumber), problem.surface.boxes};
   matrix.hints.fit_to_team();
+  matrix.hints.local_sums = settings.panel_size;
+  const std::uint32_t machines = matrix.hints.first_machines;
+  if (method == Method::patches && machines > 1 && matrix.panels() >= machines) {
+    matrix.copies.resize(machines);
+    matrix.copies[0] = matrix.op;
+    for (std::uint32_t machine = 1; machine < machines; ++machine) {
+      const troth::hints there{.team = troth::part(machine, machines)};
+      matrix.copies[machine] = troth::spawn<layer_of>(
+          there, troth::spawn<rebuild_geometry>(there, problem.surface), plan.wavenumber);
+    }
+  }
   return {problem, plan, matrix, matrix.for_each_panel([&](std::uint32_t k, const troth::hints& hints) {
-            return troth::spawn<load_panel>(hints, matrix.op, problem.right_hand_sides, problem.load,
+            return troth::spawn<load_panel>(hints, matrix.op_of(k), problem.right_hand_sides, problem.load,
                                             matrix.rows_of(k));
           })};
 }
@@ -100,7 +112,7 @@ Solution accept(const Problem& problem, const SystemPlan& plan, Solution solutio
             : "This frequency is near a resonance of a closed surface, or the cells are too coarse "
               "for its wavelength"));
   }
-  if (problem.surface.has_triangles) solution.quadrature_error = quadrature_error;
+  if (problem.surface.has_triangles()) solution.quadrature_error = quadrature_error;
   troth::progress(plan.progress_before + plan.progress_share);
   return solution;
 }
@@ -108,7 +120,7 @@ Solution accept(const Problem& problem, const SystemPlan& plan, Solution solutio
 template <class Inverse>
 troth::future<double> quadrature_error(const Work& work, const hmatrix::Boxes& boxes, const Inverse& inverse,
                                        const Vectors<T>& x) {
-  if (!work.problem.surface.has_triangles) return troth::ready(0.0);
+  if (!work.problem.surface.has_triangles()) return troth::ready(0.0);
   return Checks<T>::quadrature_error(work.matrix, boxes, inverse, x);
 }
 
@@ -154,7 +166,7 @@ troth::future<Solution> use_factors(const Work& work, const hmatrix::Factorizati
 }
 
 troth::future<Solution> solve_by_hlu(const Problem& problem, const SystemPlan& plan) {
-  const Work work = prepare(problem, plan, problem.settings);
+  const Work work = prepare(problem, plan, problem.settings, Method::hlu);
   hmatrix::Accuracy accuracy = problem.settings.accuracy();
   accuracy.progress_before = static_cast<float>(plan.progress_before);
   accuracy.progress_a_row = static_cast<float>(share_of_factoring * plan.progress_share / problem.unknowns);
@@ -199,7 +211,7 @@ troth::future<Solution> solve_by_patches(const Problem& problem, const SystemPla
                                          const hmatrix::Boxes& boxes) {
   hmatrix::Settings settings = problem.settings;
   settings.panel_size = problem.patch_size;
-  const Work work = prepare(problem, plan, settings);
+  const Work work = prepare(problem, plan, settings, Method::patches);
   const Iteration iteration{work.matrix,
                             Patches<T>::start(work.matrix, boxes, plan.wavenumber,
                                               {plan.progress_before, share_of_views * plan.progress_share})};

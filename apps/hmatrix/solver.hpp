@@ -102,7 +102,7 @@ class KernelSolver {
     const Layout layout = settings.layout(unknowns);
     const auto clusters = cluster(layout.tree, {shared});
     const Hierarchy<Op> matrix{layout,
-                               {.shared_strip = usual_strip},
+                               {.local_sums = settings.panel_size, .shared_strip = usual_strip},
                                troth::spawn<Op::ordered>(kernel, shared, clusters),
                                boxes_of(clusters)};
     const auto team = choose_team(unknowns, sizeof(T), settings.tolerance);

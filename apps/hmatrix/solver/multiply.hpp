@@ -16,6 +16,8 @@ struct Hierarchy {
   Hints hints;
   troth::future<Op> op;
   troth::future<Boxes> boxes;
+  // Equal to `op`, and one for each machine, where making it there is quicker than sending it. Or none.
+  std::vector<troth::future<Op>> copies{};
 
   [[nodiscard]] std::uint32_t panels() const { return layout.tree.panels({}); }
   [[nodiscard]] Range rows_of(std::uint32_t panel) const {
@@ -26,7 +28,18 @@ struct Hierarchy {
     return static_cast<std::uint32_t>(std::uint64_t{row} * hints.first_machines / layout.tree.unknowns);
   }
   [[nodiscard]] troth::hints at(std::uint32_t row) const {
-    return {.priority = hints.first_priority + row, .place = troth::on_machine(machine_of(row))};
+    const std::int64_t priority = hints.first_priority + row;
+    if (copies.empty()) return {.priority = priority, .place = troth::on_machine(machine_of(row))};
+    // A thief would fetch a second copy.
+    return {.priority = priority,
+            .place = troth::on_machine(0),
+            .team = troth::part(machine_of(row), hints.first_machines)};
+  }
+  [[nodiscard]] const troth::future<Op>& op_at(std::uint32_t row) const {
+    return copies.empty() ? op : copies[machine_of(row)];
+  }
+  [[nodiscard]] const troth::future<Op>& op_of(std::uint32_t panel) const {
+    return op_at(rows_of(panel).begin);
   }
 
   // The futures that make(panel, hints) returns.
@@ -67,11 +80,12 @@ class OperatorProduct {
         const auto columns =
             std::span(row.columns).subspan(first, std::min(batch, row.columns.size() - first));
         // The batches of a tall cluster take turns among its machines, and start first, being the longest.
-        troth::hints hints =
-            matrix.at(rows.begin + static_cast<std::uint32_t>(first * rows.size() / row.columns.size()));
+        const std::uint32_t home =
+            rows.begin + static_cast<std::uint32_t>(first * rows.size() / row.columns.size());
+        troth::hints hints = matrix.at(home);
         hints.priority = matrix.hints.first_priority - rows.size();
         const auto sources =
-            troth::spawn<condense>(hints, tree, matrix.op, tolerance, rows,
+            troth::spawn<condense>(hints, tree, matrix.op_at(home), tolerance, rows,
                                    std::vector(columns.begin(), columns.end()), operands_of(columns));
         for (std::uint32_t i = 0; i < tree.panels(row.rows); ++i)
           far[tree.panel(row.rows, i).index].push_back(sources);
@@ -80,15 +94,17 @@ class OperatorProduct {
     return matrix.for_each_panel([&](std::uint32_t panel, const troth::hints& hints) {
       const Cluster rows = tree.panel({}, panel);
       const std::vector<Cluster>& columns = blocks.at(rows.slot()).columns;
-      const auto near = troth::spawn<apply_near>(hints, tree, matrix.op, matrix.boxes, tolerance, rows,
-                                                 columns, operands_of(columns));
-      return troth::spawn<apply_far>(hints, matrix.op, tree.range(rows), near, far[panel],
+      const auto near = troth::spawn<apply_near>(hints, tree, matrix.op_of(panel), matrix.boxes, tolerance,
+                                                 rows, columns, operands_of(columns));
+      return troth::spawn<apply_far>(hints, matrix.op_of(panel), tree.range(rows), near, far[panel],
                                      b.empty() ? Vectors<T>{} : Vectors<T>{b[panel]});
     });
   }
 
  private:
-  static constexpr std::size_t rows_per_task = 131072;  // Over all of its blocks.
+  static constexpr std::size_t rows_per_task = 65536;  // Over all of its blocks.
+  // Larger blocks save no work to speak of, and each would be one long task.
+  static constexpr std::uint32_t first_far_level = 5;
   // No block is updated, so fewer of higher rank cost less here than in the factors.
   static constexpr double eta = 8;
 
@@ -110,7 +126,7 @@ class OperatorProduct {
   }
 
   static void divide(const Tree& tree, const Boxes& boxes, Cluster rows, Cluster columns, Blocks& blocks) {
-    if (tree.is_panel(rows) || is_far(boxes, rows, columns))
+    if (tree.is_panel(rows) || (rows.level >= first_far_level && is_far(boxes, rows, columns)))
       return blocks.try_emplace(rows.slot(), Row{rows, {}}).first->second.columns.push_back(columns);
     for (std::uint32_t i = 0; i < 4; ++i)
       divide(tree, boxes, rows.child(i / 2), columns.child(i % 2), blocks);

@@ -109,7 +109,8 @@ class Refinement {
     Vectors<T>& x = work.result.x;
     const auto sizes = matrix.for_each_panel([&](std::uint32_t panel, const troth::hints& hints) {
       x[panel] = troth::spawn<add>(hints, Vectors<T>{x[panel], correction[panel]});
-      return troth::spawn<weigh>(hints, matrix.op, matrix.rows_of(panel).begin, correction[panel], x[panel]);
+      return troth::spawn<weigh>(hints, matrix.op_of(panel), matrix.rows_of(panel).begin, correction[panel],
+                                 x[panel]);
     });
     return troth::spawn<judge>(work, troth::spawn<worst_ratio>(sizes), sampled_residual(work));
   }
@@ -132,7 +133,7 @@ class Refinement {
     const std::uint32_t unknowns = matrix.layout.tree.unknowns;
     const auto products =
         troth::spawn<add>(matrix.for_each_panel([&](std::uint32_t panel, const troth::hints& hints) {
-          return troth::spawn<multiply_sample>(hints, matrix.op, unknowns, matrix.rows_of(panel),
+          return troth::spawn<multiply_sample>(hints, matrix.op_of(panel), unknowns, matrix.rows_of(panel),
                                                work.result.x[panel]);
         }));
     return troth::spawn<worst_ratio>(matrix.for_each_panel([&](std::uint32_t panel,
