@@ -109,6 +109,8 @@ void ProcessHost::listen(const std::vector<pid_t>& nodes) {
   for (Instant next_progress;;) {
     poll(watched.data(), watched.size(), progress_interval.count());
     if (ended_.load()) return;
+    // A thread that finds the heap full stops for good, and it may be the one that would have said so.
+    if (domain_.has_failed()) failed(domain_.failure.data());
     for (std::size_t node = 1; node < watched.size(); ++node) {
       if (watched[node].revents != 0) leave(fmt::format("node {} (process {}) has died", node, nodes[node]));
     }
@@ -243,6 +245,7 @@ void ProcessHost::finished(const report& result, const Totals& totals) {
 }
 
 void ProcessHost::failed(std::string_view cause) {
+  if (reported_failure_.exchange(true)) return;
   const std::string error = std::string(cause) + (domain_.budget.has_failed() ? memory_census(domain_) : "");
   if (!has_keeper()) leave(error);
   tell({{"type", "failed"}, {"error", error}});

@@ -55,6 +55,7 @@ class ProcessHost final : public Host {
   std::thread listener_;
   bool refused_result_ = false;  // the background's
   std::atomic<bool> ended_{false};
+  std::atomic<bool> reported_failure_{false};
 };
 
 }  // namespace troth::runtime
