@@ -42,6 +42,39 @@ TEST(CheckpointTrap, ATaskOfTheNewEpochFreesAnInputBeforeItIsSaved) {
   expect_restores(often_restored(1), program_of<chain>(links, links + 1));
 }
 
+Count take_a_while() {
+  spend(3ms);
+  return 0;
+}
+
+void pass_on(Count value, Count /*gate*/, promise<Count> duty) { duty.set_value(value); }
+
+// By the time that it returns the future, its only other reader has run in the next epoch.
+future<Count> return_a_read_value(Count previous, promise<Count> duty) {
+  future<Count> value = ready(previous + 1);
+  spawn<pass_on>(value, spawn<take_a_while>(), std::move(duty));
+  spend(8ms);
+  return value;
+}
+
+constexpr Count returns = 20;
+
+future<Count> chain_of_returns(const Arguments& /*unused*/) {
+  future<Count> count = ready<Count>(0);
+  std::vector<future<Count>> copies;
+  for (Count i = 0; i < returns; ++i) {
+    promise<Count> copy;
+    copies.push_back(copy.get_future());
+    count = spawn<return_a_read_value>(count, std::move(copy));
+  }
+  return spawn<add_up>(copies);
+}
+
+TEST(CheckpointTrap, AValueIsMovedOnAfterATaskOfTheNewEpochHasReadIt) {
+  expect_restores(often_restored(1),
+                  program_of<chain_of_returns>(returns * (returns + 1) / 2, 3 * returns + 2));
+}
+
 Count read_the_clock() { return Timeline::current().now().time_since_epoch().count(); }
 Count read_the_clock_after(Count /*previous*/) { return read_the_clock(); }
 

@@ -43,7 +43,7 @@ void Messenger::dispatch(const std::function<void(Message&)>& handle) {
   for (const Mail& mail : taken) {
     if (uplink_.sealed.load()) return;
     if (mail.topic < first_uncounted_topic) ++received_;
-    ++messages_;
+    if (is_request(mail.topic)) ++messages_;
     Message message{mail.from, mail.topic, ByteReader(mail.bytes), nullptr};
     handle(message);
   }

@@ -27,7 +27,7 @@ class Messenger {
   // none is under way.
   [[nodiscard]] std::uint64_t sent() const { return sent_ + uplink_.total(&rma::Port::posted); }
   [[nodiscard]] std::uint64_t received() const { return received_ + uplink_.total(&rma::Port::finished); }
-  // How many this domain has handled, counted or not.
+  // How many requests this domain has handled.
   [[nodiscard]] std::uint64_t messages() const { return messages_; }
   // Whether any memory is kept only for a peer's sake.
   [[nodiscard]] bool lending() const { return uplink_.loans.load() != 0; }

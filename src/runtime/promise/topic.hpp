@@ -50,6 +50,12 @@ enum class Topic : std::uint8_t {
 inline constexpr Topic first_queued_topic = Topic::claim;
 inline constexpr Topic first_uncounted_topic = Topic::hungry;
 
+// Whether the sender of a queued message waits for the housekeeper to answer it.
+constexpr bool is_request(Topic topic) {
+  return topic != Topic::grant && topic != Topic::located && topic != Topic::standing &&
+         topic != Topic::answer && topic != Topic::unreachable;
+}
+
 // `subject` is a slot or a number that means something to whoever gets the completion.
 constexpr std::uint64_t tag_of(Topic topic, std::uint64_t subject = 0) {
   return subject << 8 | static_cast<std::uint8_t>(topic);
