@@ -40,6 +40,9 @@ so the likely cause is cache misses. Merging the link into the cell, and naming 
 These were each tried by a switch in the same sitting, and none showed a gain larger than the range: no batching delay; only one idle worker polling; no yield while spinning;
 polling every 100 µs (7.6 µs a wait), and no cache of tiny copies (7.7). Polling every 10 µs was worse (9.9).
 
+On 8 real machines of 8 workers one run took 23.5 µs a wait, where 0.2.0 had taken 18. Our guess is that each worker now writes its own small packets.
+`experiments/longer-runs` batches them. Over loopback, in five alternating runs, it took a wait from 9.4 µs (8.7 to 9.5) to 9.1 (8.4 to 9.5), and `metg` from 40 (35 to 43) to 44 (39 to 49), so it was left out.
+
 ## What the simulator found
 
 - A salvage read its count of dealings twice, which was safe only while one thread did all posting. A post between the two was forgotten. This was the likely cause of one run in 2,700 that lost a task.
