@@ -170,10 +170,12 @@ class Types:
             ),
             "hook": (
                 f"class @ : public std::vector<short> {{ T{n} part_; public: @() : part_() {{}} "
-                f"@(std::span<const short> all, T{n} part) : vector(all.begin(), all.end()), part_(std::move(part)) {{}}"
+                f"@(std::span<const short> all, T{n} part) : vector(all.begin(), all.end()), "
+                "part_(std::move(part)) {}"
                 f"const T{n}& part() const {{ return part_; }} }};"
                 "template <> struct troth::value_traits<@> {"
-                f"static std::tuple<std::span<const short>, const T{n}&> save(const @& it) {{ return {{it, it.part()}}; }}"
+                f"static std::tuple<std::span<const short>, const T{n}&> save(const @& it)"
+                "{ return {it, it.part()}; }"
                 f"static @ load(std::span<const short> all, T{n} part) {{ return {{all, std::move(part)}}; }} }};",
                 f"return {{std::vector(roll(dice) % 3, short(roll(dice))), make_{n}(dice)}};",
                 f"for (short each : value) mix(hash, Word(each)); hash_{n}(hash, value.part());",
