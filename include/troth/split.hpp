@@ -39,7 +39,7 @@ struct Splitter<Function, Returned, Tuple<Results...>, Parameters...> {
 
   static void set_each(Promises& promises, Tuple<Results...> results) {
     [&]<std::size_t... Index>(std::index_sequence<Index...>) {
-      (std::get<Index>(promises).set_value(std::get<Index>(std::move(results))), ...);
+      (std::get<Index>(promises).set_value(std::move(std::get<Index>(results))), ...);
     }(std::index_sequence_for<Results...>{});
   }
   static void call_and_split(Promises promises, Parameters... arguments) {
