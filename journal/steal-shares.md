@@ -38,3 +38,18 @@ slower than nominal, so 83% is the most that the tree can reach there.
 A kind whose first sample took no time stayed "unknown" for good, and counted as a quarter of a grain. That made a serial loop of tiny recursions 17% slower on eight simulated machines.
 
 Asking for work before a machine is idle was not tried. A queue's length says little about a recursion's work, so busy machines would trade large families.
+
+## On real machines, and two more trials
+
+[Balancing](../docs/balancing.md#without-hints) has the figures. `galaxy` and `islands` were only timed, never tuned on. On stand-in machines the loop of 100 µs tasks went from 4.47 s to 1.76, the loop on
+32 machines from 6.71 to 1.43, and the photos from 9.32 to 3.49 (medians of three alternating runs against 0.2.0). The photos on one machine went from 2.48 s to 2.98, since that program
+sends each buffer without moving it, which now costs a copy.
+
+| Trial, simulated | Without | With | Verdict |
+|---|---|---|---|
+| [Give thieves a recursion's oldest tasks](../experiments/steal-by-age/README.md): tree search on 32 × 4, two seeds | 71.2 and 72.5% | 71.9 and 73.0% | 40% fewer steals, but no clear gain, and PageRank on 32 machines was no faster |
+| Batches of 32,768 tasks, not 4,096: sweep on 32 × 8 | 3.02 s | 3.01 s | No gain |
+| Fetch every future in a task's arguments when it arrives: H-LU `small` with no hints on 32 × 8 | 3.21 s | 3.01 s | Too little to pay for fetching large values that nobody reads |
+| The same, and those inside each value that arrives | 3.21 s | 2.96 s | Likewise |
+
+What is left for PageRank is that a stolen task's result lives on its spawner's machine, so every value crosses through that machine twice a round. The cure would be to let the home follow the task.

@@ -111,3 +111,6 @@ These are the least and the median ns a task in seven alternating runs of `fib(3
 |---|---|---|---|---|
 | ns a task | 132, 161 | 106, 144 | 98, 115 | 93, 116 |
 | kB of code | 186 | 244 | 338 | 442 |
+
+With that, `troth-bench empty` on one worker of a quiet machine took 138 ns, against 105 for 0.2.0 under GCC (medians of three). A profile then showed 5% in stalls from Clang's copying
+of `spawn`'s arguments, which are now taken by reference, and 4% in reading the x87 flags.

@@ -27,3 +27,20 @@ answers a deleted conversion to an anonymous union by initialising the union's f
 | Hash at the first send, check when the buffer dies | Misses contents that change and change back. |
 | Write-protect the pages | No cost for each send, but it needs a signal handler, splits the heap's huge pages, and breaks `read` into the buffer. |
 | **Keep a snapshot, and compare at each send** | Chosen. Always right, and shared while unchanged. A move costs nothing. |
+
+## Sharing decoded values
+
+Every reader of a vector or map decoded its own, even by `const&`. 200,000 tasks of 10 µs on 8 workers took 1.88 s with a vector of 2 MiB and 4.02 s with a map of 4,096 entries,
+against 0.33 s with a buffer. With one decoded copy for each process, both take 0.35 s (medians of three alternating runs on a quiet 32-core machine).
+
+| Choice | Why |
+|---|---|
+| A copy holds no reference, and expires | One that held its parcel would have to be dropped before a job could end or memory could be freed, and only its own process can destroy it. |
+| The first reader decodes privately | Most values have one reader, and would fill the cache for nothing. |
+| Not for `mutable` members, or hooks that do not ask | One reader could change what the next sees. |
+| Eigen's matrices are viewed, not cached | A lone reader then copies nothing either. The view writes Eigen's three words, and checks them. |
+
+## Updating in place
+
+Making `mutable_data()` copy on write would have needed no new call. But a pointer from an earlier `data()` would then alias the output on some schedules and not on others.
+`writable` consumes its argument, so no such pointer is meant to survive. A value is taken only within the epoch in which it was set, when no checkpoint can hold it.

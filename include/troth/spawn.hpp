@@ -65,11 +65,12 @@ class Spawner {
  public:
   using Future = typename FutureOf<Result>::Type;
 
-  Future operator()(Argument<std::remove_cvref_t<Parameters>>... arguments,
+  // By reference, since Clang would copy each just after writing it, which stalls.
+  Future operator()(const Argument<std::remove_cvref_t<Parameters>>&... arguments,
                     SourceLine where = SourceLine::here()) const {
     return start(nullptr, where, arguments...);
   }
-  Future operator()(const hints& wishes, Argument<std::remove_cvref_t<Parameters>>... arguments,
+  Future operator()(const hints& wishes, const Argument<std::remove_cvref_t<Parameters>>&... arguments,
                     SourceLine where = SourceLine::here()) const {
     return start(&wishes, where, arguments...);
   }

@@ -65,7 +65,7 @@ class ArgumentReader {
   explicit ArgumentReader(Invocation call) : reader_(*call.arguments, true), inputs_(call.inputs) {}
 
   template <class Parameter, bool InCoroutine>
-  auto next() {
+  [[gnu::always_inline]] auto next() {
     using T = std::remove_cvref_t<Parameter>;
     constexpr bool borrows = std::is_lvalue_reference_v<Parameter> && !InCoroutine;
     reader_.set_borrowing(borrows);
