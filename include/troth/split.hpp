@@ -24,7 +24,7 @@ struct Splitter<Function, Returned, Tuple<Results...>, Parameters...> {
   }
   Futures operator()(const hints& wishes, Argument<std::remove_cvref_t<Parameters>>... arguments,
                      SourceLine where = SourceLine::here()) const {
-    Promises promises{promise<Results>({.place = wishes.place}, where)...};
+    Promises promises{promise<Results>({.label = {}, .place = wishes.place}, where)...};
     Futures futures = std::apply([](const auto&... each) { return Futures(each.get_future()...); }, promises);
     if constexpr (is_a<Returned, task>) {
       troth::spawn<await_and_split>(wishes, std::move(promises), std::move(arguments)..., where);

@@ -142,9 +142,8 @@ class Writer : public Pass {
 
 template <class Sink, class T>
 void encode(Sink& sink, const T& value) {
-  static_assert(
-      alignof(T) <= most_alignment,
-      "troth: a value cannot be aligned to over 64 bytes; lower its alignas, or put it in a std::vector");
+  static_assert(alignof(T) <= most_alignment,
+                "troth: a value cannot be aligned to over 64 bytes; lower its alignas");
   if constexpr (Recursive<T>) {
     if (sink.stack.is_low()) return sink.stack.grow_for([&] { encode(sink, value); });
   }
