@@ -1,0 +1,40 @@
+# The real solver on several machines
+
+**Problem.** At 524,288 unknowns the H-LU took 3 to 3.5 times as long on 2 × 16 and 4 × 8 stand-ins as on 1 × 32, and on 32 real machines 2.1 times as long as on one.
+Its kernels average 15 µs, each pivot needs the one before, and the strips were made for `troth-hlu`'s longer tasks.
+
+**The roofline.** The work is about 85 CPU seconds and the path 2.4 s, so 32 workers need 2.7 s. The host does not give that: 16 workers take 6.4 s and 32 take 4.8, because
+tasks read about 20 GB for each second of work. A simulation with free messages gave the strips below 1.11 and 1.41 times the time of 1 × 32.
+
+## The H-LU
+
+Seconds at 524,288 unknowns, median (range) of three alternating runs of `bench/solver_shapes`. All keep a strip of L and of W on one machine.
+
+| Design | 1 × 32 | 2 × 16 | 4 × 8 |
+|---|---|---|---|
+| Strips of 4,096, panels of 2,048, leaves of 128, before the one-sided protocol | 4.85 (4.77–5.79) | 7.43 (7.02–7.84) | 8.22 (8.22–9.44) |
+| Strips of 4,096, panels of 1,024, leaves of 64 | 4.77 (4.41–4.80) | 7.13 (6.98–7.41) | 9.59 (8.60–10.19) |
+| The same with strips of 2,048 | | 7.17, 7.11 | 9.26 (8.40–11.20) |
+| The same with η = 10 | 4.62 (4.37–4.72) | 6.64, 7.82 | 8.99 (8.58–9.58) |
+
+Rows with two runs lack one in which the solver chose to stay on one machine: no trip had taken under 0.5 ms.
+
+Remote atomics at 131,072 unknowns on 2 × 4, by the largest block that is kept with its pivots: 496k at 128 rows, 414k at 512, 385k at 1,024 and 386k at 4,096. With panels of 2,048
+rows it is 340k at 512 and **296k at 2,048**, which was chosen.
+
+On real machines of 8 cores (one run each), one machine took 12.5 s and four took 24.4 s with strips of 16,384. So the solver times a trip as it starts, and on a slow network
+takes only the machines that its factors need. Given 32, it then took 13.6 s.
+
+**The tail.** In a trace at 262,144 unknowns, three substitutions were 0.6 s of one worker's time, and freeing the factors in their last reader 0.2 s. Each panel now applies its older blocks
+off the chain, and the factors are freed by a tree of tasks. Together they made no difference beyond the noise at 1 × 32 (4.72 s before and 4.77 after, with other changes to the runtime between).
+
+## Patches
+
+The first design stored the matrix for the iteration, and took three times the H-LU's memory. This one computes each product afresh, more roughly as the residual falls, with the routine
+that refinement already has. It peaks at 4.5 GB against the H-LU's 5.3, and takes 3.75 s at 1 × 32.
+
+It is not the default, because on closed resonant surfaces it gives up and the time spent is lost, and because each right-hand side costs several products where the H-LU needs one.
+
+On 32 real machines it took 6.7 s at 524,288 and 19.2 s at 2,097,152 unknowns, against 12.5 and 67.1 s for the H-LU on one (one run each). The cores were 8% busy. Two causes were
+read from the code, not traced: 80 MB of geometry went to every machine, and a far block of 262,144 rows was one task. Each machine now builds its geometry from 8 MB, and no block
+of a product is over a thirty-second of the rows.
