@@ -190,8 +190,9 @@ TEST(Readers, AHeaderIsFoundInEveryLayout) {
   for (const std::string separator : {" ", "\t", ",", ";"}) {
     for (const char* header :
          {"Northing (m)  Easting (m)  Elevation (m)", "North [m] East [m] Height [m above MSL]", "y,x,z",
-          "y\tx\tz", "# Y X Z", "# y_utm; x_utm; z\n# written by hand", "northing,easting,altitude\nm,m,m",
-          "Y X Z\n(m) (m) (m)", "Bay survey\nUTM Northing  UTM Easting  Bed level z\n-----------",
+          "N,E,Z", "Northing m Easting m Height m", "# Hochwert Rechtswert z", "y\tx\tz", "# Y X Z",
+          "# y_utm; x_utm; z\n# written by hand", "northing,easting,altitude\nm,m,m", "Y X Z\n(m) (m) (m)",
+          "Bay survey\nUTM Northing  UTM Easting  Bed level z\n-----------",
           "\"POINT_Y\",\"POINT_X\",\"POINT_Z\"", "y x z\n# 5 5 5"}) {
       EXPECT_TRUE(is_the_bay(soundings(header, separator, {1, 1, 1}, {1, 0, 2})));
     }
@@ -210,21 +211,26 @@ TEST(Readers, UnitsAndSignsAreApplied) {
   EXPECT_TRUE(is_the_bay(
       soundings("X (US survey feet),Y (US survey feet),Depth (feet)", ",", {us_foot, us_foot, -foot})));
   EXPECT_TRUE(is_the_bay(soundings("x_km y_km depthFathoms", " ", {1e-3, 1e-3, -1 / 1.8288})));
+  EXPECT_TRUE(is_the_bay(soundings("x y z\n(m) (m) (ft)", " ", {1, 1, foot})));
   EXPECT_TRUE(is_the_bay(soundings("x;y;z\nm;m;cm", ";", {1, 1, 100})));
   for (const char* name :
        {"depth", "Water depth (m below LAT)", "z (positive down)", "SOUNDING", "bathymetry"})
     EXPECT_TRUE(is_the_bay(soundings(std::string("x,y,") + name, ",", {1, 1, -1})));
   EXPECT_TRUE(is_the_bay(soundings("x,y,depth", ",")));
-  EXPECT_TRUE(is_the_bay(soundings("Tiefe,Rechts,Hoch", ",", {foot, foot, -1}, {2, 0, 1}),
-                         {*parse_unit("feet"), metres, Vertical::depth, {"rechts", "3", "Tiefe"}}));
+  EXPECT_TRUE(is_the_bay(soundings("Glubina,Rechts,Hoch", ",", {foot, foot, -1}, {2, 0, 1}),
+                         {*parse_unit("feet"), metres, Vertical::depth, {"rechts", "3", "Glubina"}}));
 }
 
 TEST(Readers, WhatIsNotUnderstoodIsQuoted) {
   const std::vector<std::pair<std::string, std::string>> cases{
+      {soundings("x,y,-z", ","), "in the column \"-z\" is not understood"},
+      {soundings("x,y,depth*10", ","), "in the column \"depth*10\" is not understood"},
+      {soundings("x,y,z (100 m)", ","), "in the column \"z (100 m)\" is not understood"},
+      {soundings("X',Y',Z'", ","), "in the column \"X'\" is not understood"},
       {soundings("x,y,z (Faden)", ","), "\"faden\" in the column \"z (Faden)\" is not understood"},
       {soundings("x,y,z\nm,m,chains", ","), "\"chains\" in the column"},
-      {soundings("x,y,Tiefe", ","), "\"Tiefe\" is z"},
-      {soundings("Breite Laenge Tiefe", " "), "\"Breite\", \"Laenge\", \"Tiefe\" is x"},
+      {soundings("x,y,Glubina", ","), "\"Glubina\" is z"},
+      {soundings("Breite Laenge Glubina", " "), "\"Breite\", \"Laenge\", \"Glubina\" is x"},
       {soundings("Latitude N Longitude E Water depth", " "),
        "line 1: \"Latitude N Longitude E Water depth\" names columns"},
       {soundings("x (ft),y (m),z (m)", ","), "\"y (m)\" contradicts"},

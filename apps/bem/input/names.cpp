@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <boost/algorithm/string/replace.hpp>
+#include <regex>
 
 #include "bem/input/text.hpp"
 
@@ -11,12 +12,14 @@ namespace {
 
 // Each list has a blank before and after every word.
 constexpr std::array<std::string_view, 3> axis_words{
-    " x east easting eastings lon long lng longitude longitudes xcoord utmx utme ",
-    " y north northing northings lat latitude latitudes ycoord utmy utmn ",
-    " z depth depths elev elevation elevations height heights bathymetry bathy topo topography altitude alt "
-    "sounding soundings seafloor seabed band zcoord "};
-constexpr std::string_view depth_words = " depth depths sounding soundings ";
-constexpr std::string_view angle_words = " lon long lng longitude longitudes lat latitude latitudes ";
+    " x east easting eastings lon long lng longitude longitudes xcoord utmx utme rechtswert longitud ",
+    " y north northing northings lat latitude latitudes ycoord utmy utmn hochwert latitud ",
+    " z elev elevation elevations height heights bathymetry bathy topo topography altitude alt "
+    "seafloor seabed band zcoord "};
+constexpr std::string_view depth_words =
+    " depth depths sounding soundings tiefe profondeur profundidad profundidade diepte dybde djup ";
+constexpr std::string_view angle_words =
+    " lon long lng longitude longitudes lat latitude latitudes longitud latitud ";
 constexpr std::string_view harmless_words =
     " above at below bed bottom cd center centre chart coord coordinate coordinates corrected data datum "
     "decimal "
@@ -106,14 +109,25 @@ std::vector<std::string> words_of(std::string_view text) {
 
 Meaning meaning_of(std::string_view text) {
   Meaning meaning;
-  for (const std::string& word : phrases_of(text)) {
+  std::vector<std::string> words = phrases_of(text);
+  if (!words.empty() && (words[0] == "e" || words[0] == "n"))
+    words[0] = words[0] == "e" ? "easting" : "northing";
+  // A minus, a factor, or the tick that stands for feet.
+  static const std::regex scaled(R"(^ *-|\*|^[^']*'[^']*$|[^0-9.](10+|0\.0*1|1e-?[0-9])([^0-9]|$))");
+  const std::string start(text.substr(0, 200));
+  if (std::smatch match; std::regex_search(start, match, scaled))
+    meaning.unknown.emplace_back(trim(match.str()));
+  for (const std::string& word : words) {
     const auto* const axis = std::ranges::find_if(axis_words, [&](auto list) { return among(list, word); });
     const auto* const unit =
         std::ranges::find_if(unit_words, [&](auto each) { return among(each.words, word); });
-    if (axis != axis_words.end()) {
+    if (among(depth_words, word)) {
+      add_once(meaning.axes, 2);
+      meaning.says_depth = true;
+    } else if (axis != axis_words.end()) {
       add_once(meaning.axes, static_cast<int>(axis - axis_words.begin()));
       if (among(angle_words, word)) add_once(meaning.units, degrees);
-      meaning.says_depth = meaning.says_depth || among(depth_words, word);
+
     } else if (unit != unit_words.end()) {
       add_once(meaning.units, Unit{std::string(unit->name), unit->metres});
     } else if (word == "down" || word == "up") {

@@ -49,12 +49,13 @@ char guess_separator(std::string_view line) {
   return line.find(',') != std::string_view::npos ? ',' : ' ';
 }
 
-// Joins a unit in brackets to the name before it, as in "Lat (deg)  Depth (m below MSL)".
+// Joins a unit to the name before it, as in "Lat deg Depth (m below MSL)".
 std::vector<std::string> join_brackets(const std::vector<std::string_view>& words) {
   std::vector<std::string> names;
   bool open = false;
   for (const std::string_view word : words) {
-    if (!names.empty() && (open || word.starts_with('(') || word.starts_with('['))) {
+    const auto is_unit = [](std::string_view text) { return !text.empty() && is_unit_row_field(text); };
+    if (!names.empty() && (open || (is_unit(word) && !is_unit(names.back())))) {
       (names.back() += ' ') += word;
     } else {
       names.emplace_back(word);
