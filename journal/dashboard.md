@@ -43,7 +43,7 @@ machine with a load average near 70:
 | 40 | 4.03% | 3.91% |
 
 So it adds nothing that can be seen, but a coordinator with 32 links is well over the aim of 1% with or without it.
-[The manual](../docs/monitoring.md#cost) has the cost of watching. With one keeper of five stopped by SIGSTOP, one refresh took
+[The earlier figures](earlier-figures.md#the-cost-of-the-dashboard-020) have the cost of watching. With one keeper of five stopped by SIGSTOP, one refresh took
 0.84 s. With the coordinator stopped, one took 4.6 s, and the history was whole afterwards.
 
 ## What using it showed

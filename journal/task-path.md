@@ -49,7 +49,7 @@ each, on 16 cores. The two sittings had different machines. Figures are median (
 | `tiled-lu`, % | 8 × 2 | 90.3 (90.3) | 93.0 (92.5) | 93.0 (92.6) | 93.7 (93.6) |
 
 `metg`, `fan-in` and `wake-p99` had got worse since the baseline. The cause was not isolated, though for `wake-p99` page faults
-are the likely one. [The comparison with the baseline](../docs/benchmarks.md#against-the-baseline) now has all three ahead.
+are the likely one. [The comparison with the baseline](earlier-figures.md#020-against-the-baseline) now has all three ahead.
 
 ## What failed
 
