@@ -37,7 +37,7 @@ void Loader::read_manifest(Part& part, bool first) {
   loaded_.wide.insert(loaded_.wide.end(), manifest.wide.begin(), manifest.wide.end());
   for (DataFile& file : manifest.files) {
     archive_.files[++archive_.last_file] = std::move(file);
-    files_.push_back({archive_.last_file, &part, {}, {}});
+    files_.push_back({archive_.last_file, &part});
   }
   if (share != 0) return;
   archive_.inherited_tasks += manifest.finished_tasks;
@@ -130,53 +130,60 @@ void Loader::read_file(File& file, bool reads_records,
 void Loader::rebuild(const FindCell& find_cell) {
   // None of this touches the state of the thread that a worker is made for.
   const std::uint32_t thread = domain_.scheduler.workers();
-  Worker worker(domain_, thread);
-  ThreadResolver resolver(worker, find_cell, blocks_);
-  for (File& file : files_) {
+  in_parallel(files_.size(), [&](std::size_t index) {
+    File& file = files_[index];
+    Worker worker(domain_, thread);
+    ThreadResolver resolver(worker, find_cell, blocks_);
     const ByteWriter records = std::exchange(file.records, {});
     blaming(archive_.files.at(file.id).name, [&] {
       for (ByteReader in(records.bytes()); !in.rest().empty() && !domain_.has_failed();) {
         const SavedAt saved{file.id, in.get<std::uint32_t>()};
-        rebuild_record(worker, resolver, in.take(in.get<std::uint64_t>()), saved, *file.part);
+        rebuild_record(worker, resolver, in.take(in.get<std::uint64_t>()), saved, file);
       }
     });
+  });
+  std::vector<Suspended> suspended;
+  for (const File& file : std::exchange(files_, {})) {
+    loaded_.values.insert(loaded_.values.end(), file.values.begin(), file.values.end());
+    loaded_.tasks.insert(loaded_.tasks.end(), file.tasks.begin(), file.tasks.end());
+    suspended.insert(suspended.end(), file.suspended.begin(), file.suspended.end());
   }
 
   const std::size_t first = loaded_.tasks.size();
-  loaded_.tasks.resize(first + suspended_.size());
+  loaded_.tasks.resize(first + suspended.size());
   std::atomic<std::size_t> next{0};
-  in_parallel(std::min<std::size_t>(suspended_.size(), thread), [&](std::size_t /*index*/) {
+  in_parallel(std::min<std::size_t>(suspended.size(), thread), [&](std::size_t /*index*/) {
     Worker replayer(domain_, thread);
     const Worker::Scope scope(replayer);
     ThreadResolver own(replayer, find_cell, blocks_);
-    for (std::size_t index = next++; index < suspended_.size() && !domain_.has_failed(); index = next++)
-      loaded_.tasks[first + index] = replay(replayer, own, suspended_[index]);
+    for (std::size_t index = next++; index < suspended.size() && !domain_.has_failed(); index = next++)
+      loaded_.tasks[first + index] = replay(replayer, own, suspended[index]);
   });
-  blocks_.clear(worker);
+  ThreadContext context(domain_);
+  blocks_.clear(context);
 }
 
-void Loader::rebuild_record(Worker& worker, Resolver& resolver, Bytes record, SavedAt saved,
-                            const Part& part) {
+void Loader::rebuild_record(Worker& worker, Resolver& resolver, Bytes record, SavedAt saved, File& file) {
   ByteReader in(record);
   const auto kind = in.get<RecordKind>();
   Cell& cell = resolver.cell(in.get<Address>());
   if (kind == RecordKind::coroutine) {
     const auto blocks = in.get_all<std::vector<BlockName>>();
-    suspended_.push_back({in.get<TaskSpec>(), &cell, worker.create<Coroutine>(), saved, &part});
-    return restore_history(worker, in, blocks, suspended_.back().coroutine->history);
+    file.suspended.push_back({in.get<TaskSpec>(), &cell, worker.create<Coroutine>(), saved, file.part});
+    return restore_history(worker, in, blocks, file.suspended.back().coroutine->history);
   }
   in.take(in.get<std::uint64_t>() * sizeof(BlockName));
   if (kind == RecordKind::value) {
     worker.set(cell, read_saved(worker, in, resolver), domain_.cut.epoch.load(), 0);
     cell.saved = saved;
     cell.has_extras = true;
-    return loaded_.values.push_back(&cell);
+    return file.values.push_back(&cell);
   }
   const auto spec = in.get<TaskSpec>();
   Task& task = worker.new_task(spec, read_saved(worker, in, resolver));
   task.result = &cell;
   task.saved = saved;
-  loaded_.tasks.push_back(&task);
+  file.tasks.push_back(&task);
 }
 
 void Loader::restore_history(ThreadContext& context, ByteReader& in, const std::vector<BlockName>& blocks,

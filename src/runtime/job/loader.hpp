@@ -37,12 +37,6 @@ class Loader {
 
     [[nodiscard]] bool takes(RecordKind kind, const Address& address) const;
   };
-  struct File {
-    std::uint32_t id;
-    const Part* part;
-    ByteWriter records;  // each as its index, its size and its bytes
-    std::vector<BlockName> needed;
-  };
   struct Suspended {
     TaskSpec spec;
     Cell* result;
@@ -50,11 +44,21 @@ class Loader {
     SavedAt saved;
     const Part* part;
   };
+  // Each is read, and then rebuilt, by one thread.
+  struct File {
+    std::uint32_t id;
+    const Part* part;
+    ByteWriter records{};  // each as its index, its size and its bytes
+    std::vector<BlockName> needed{};
+    std::vector<Cell*> values{};
+    std::vector<Task*> tasks{};
+    std::vector<Suspended> suspended{};
+  };
 
   void read_manifest(Part& part, bool first);
   void in_parallel(std::size_t count, const std::function<void(std::size_t)>& work);
   void read_file(File& file, bool reads_records, const std::function<bool(const BlockName&)>& wants_block);
-  void rebuild_record(Worker& worker, Resolver& resolver, Bytes record, SavedAt saved, const Part& part);
+  void rebuild_record(Worker& worker, Resolver& resolver, Bytes record, SavedAt saved, File& file);
   void restore_history(ThreadContext& context, ByteReader& in, const std::vector<BlockName>& blocks,
                        History& history);
   Task* replay(Worker& worker, Resolver& resolver, const Suspended& coroutine);
@@ -65,7 +69,6 @@ class Loader {
   SavedBlocks blocks_;
   std::vector<Part> parts_;
   std::vector<File> files_;
-  std::vector<Suspended> suspended_;
   Loaded loaded_;
 };
 

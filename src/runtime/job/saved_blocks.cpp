@@ -65,6 +65,7 @@ Block& SavedBlocks::keep_borrowed(ThreadContext& context, const BlockName& name,
 }
 
 Spill& SavedBlocks::spill(ThreadContext& context, const BlockName& name) {
+  const std::lock_guard hold(lock_);
   const auto found = spills_.find(name);
   if (found == spills_.end()) throw Malformed("it names a history that no file has");
   SpillFile& spill = found->second;

@@ -39,7 +39,7 @@ class SavedBlocks {
   void add(ThreadContext& context, const BlockName& name, Block& block);
   // `file` must outlast this.
   void add_spilled(const BlockName& name, std::uint32_t file_id, const DataFile& file, RecordPlace place);
-  // These return a reference. Only one thread at a time may ask for a spill.
+  // These return a reference.
   Block& find(ThreadContext& context, const BlockName& name);
   Spill& spill(ThreadContext& context, const BlockName& name);
   void clear(ThreadContext& context);
