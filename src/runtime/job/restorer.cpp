@@ -24,12 +24,22 @@ void Restorer::start(std::vector<PartToLoad> parts, std::function<void()> then) 
   waves_.on(Inquiry::spaces, {.answer = [this] { return when_loaded(); }});
   waves_.on(Inquiry::claim, {.begin = [this](const Words& table) { learn(table); }});
   waves_.on(Inquiry::claimed, {[this](const Words& question) {
-                                 if (question.at(0) != 0) claims_.claim_all();
+                                 if (question.at(0) == 0) return;
+                                 messenger_.flush();
+                                 claims_.claim_all();
                                },
                                [this] {
                                  return Answer{{messenger_.sent(), messenger_.received()}};
                                }});
-  waves_.on(Inquiry::begin, {.begin = [this](const Words&) { begin(); }});
+  // These take long, so the question is first sent on.
+  waves_.on(Inquiry::settle, {.begin = [this](const Words&) {
+              messenger_.flush();
+              claims_.settle();
+            }});
+  waves_.on(Inquiry::begin, {.begin = [this](const Words&) {
+              messenger_.flush();
+              begin();
+            }});
 
   claims_.forget_spaces();
   host_.in_background([this, parts = std::move(parts)] {
@@ -91,11 +101,15 @@ void Restorer::wait_for_claims(bool first, std::optional<std::uint64_t> balanced
   waves_.ask(Inquiry::claimed, {first ? 1U : 0U}, [this, balanced_at](const Answer& counts) {
     if (counts.sums[0] != counts.sums[1]) return wait_for_claims(false, std::nullopt);
     if (balanced_at != counts.sums[0]) return wait_for_claims(false, counts.sums[0]);
-    waves_.ask(Inquiry::begin, {}, [this](const Answer&) {
-      host_.restored(restored_tasks_);
-      supervisor_.start(restored_tasks_);
-      then_();
-    });
+    waves_.ask(Inquiry::settle, {}, [this](const Answer&) { begin_everywhere(); });
+  });
+}
+
+void Restorer::begin_everywhere() {
+  waves_.ask(Inquiry::begin, {}, [this](const Answer&) {
+    host_.restored(restored_tasks_);
+    supervisor_.start(restored_tasks_);
+    then_();
   });
 }
 

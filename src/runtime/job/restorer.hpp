@@ -1,7 +1,7 @@
 // Starts an attempt from a checkpoint. Each domain loads its parts and replays their coroutines. Then domain
-// 0 leads four waves: `spaces` learns who holds which promises and logical machines, `claim` tells everyone,
-// `claimed` has them send each home the weight of their handles and repeats until those have landed, and only
-// then does `begin` let anything run or be freed.
+// 0 leads five waves: `spaces` learns who holds which promises and logical machines, `claim` tells everyone,
+// `claimed` has them send each home the weight of their handles and repeats until those have landed, `settle`
+// makes private the values that nobody has claimed, and only then does `begin` let anything run or be freed.
 #pragma once
 
 #include "runtime/job/host.hpp"
@@ -40,6 +40,7 @@ class Restorer {
   std::optional<Answer> when_loaded();
   void learn(const Words& table);
   void wait_for_claims(bool first, std::optional<std::uint64_t> balanced_at);
+  void begin_everywhere();
   void begin();
 
   Domain& domain_;

@@ -26,6 +26,7 @@ enum class Inquiry : std::uint8_t {
   spaces,
   claim,
   claimed,
+  settle,
   begin,
   count,
 };

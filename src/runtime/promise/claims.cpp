@@ -91,18 +91,29 @@ void Claims::on_message(Message& message) {
   context_.release(cell);
 }
 
-void Claims::end() {
-  domain_.links.restoring.store(false);
+void Claims::settle() {
   std::set<Space> in_use;
+  std::vector<Link*> unclaimed;
   Directory directory(context_);
   directory.each([&](Link& link) {
     if (link.cell->away) return;
     in_use.insert(link.cell->address.home);
-    directory.offer(link);
+    // A promise that is not set keeps its link, by which a diagnosis finds it.
+    if (!link.held && link.stale_drops == 0 && link.cell->is_set()) unclaimed.push_back(&link);
   });
-  Publisher(context_).catch_up();
+  // These would take about twice the memory that they did before the restore.
+  for (Link* const link : unclaimed) directory.make_private(*link);
   // Every promise that is left now has a cell at its home, so a space with none need never be saved again.
   inherited_.forget(domain_.index, [&](Space space) { return !in_use.contains(space); });
+}
+
+void Claims::end() {
+  domain_.links.restoring.store(false);
+  Directory directory(context_);
+  directory.each([&](Link& link) {
+    if (!link.cell->away) directory.offer(link);
+  });
+  Publisher(context_).catch_up();
   for (const auto& [proxy, children] : std::exchange(relayed_, {})) context_.release(*proxy);
 }
 

@@ -35,7 +35,9 @@ class Claims {
   void claim_all();
   // For `locate` and `located`.
   void on_message(Message& message);
-  // Requires: every domain's claims have been answered.
+  // Requires: every domain's claims have been answered, and none has ended.
+  void settle();
+  // Requires: every domain has settled.
   void end();
 
  private:

@@ -314,7 +314,17 @@ void Directory::close_window(Cell& cell, Link& link) {
 }
 
 // Requires: no other thread can find the link.
-void Directory::free(Link& link) {
+void Directory::free(Link& link) { context_.recycle(unlink(link)); }
+
+void Directory::make_private(Link& link) {
+  {
+    const std::lock_guard hold(links_.shard_of(link.hash).lock);
+    remove(link);
+  }
+  unlink(link).references.fetch_and(~linked_bit);
+}
+
+Cell& Directory::unlink(Link& link) {
   Cell& cell = *link.cell;
   if (!cell.away && cell.locator) close_window(cell, link);
   CopyCache(context_).count_copy(link, 0);
@@ -322,7 +332,7 @@ void Directory::free(Link& link) {
   cell.locator = {};
   link.~Link();
   context_.deallocate(&link, sizeof(Link));
-  context_.recycle(cell);
+  return cell;
 }
 
 void Directory::clear() {

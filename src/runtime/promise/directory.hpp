@@ -64,6 +64,8 @@ class Directory {
   void offer(Link& link);
   // `visit` runs under the link's lock.
   void each(const std::function<void(Link&)>& visit);
+  // Requires: it is a home that has not been offered, no peer has a handle to it, and no task runs.
+  void make_private(Link& link);
 
   // Whoever writes or reads handles must then call Publisher::catch_up(). An image for anyone to read is
   // written `to` nobody, with a seed of 0.
@@ -97,6 +99,7 @@ class Directory {
   void revive(Link& link);
   void update_hold(Link& link, bool needed);
   void free(Link& link);
+  Cell& unlink(Link& link);
   void close_window(Cell& cell, Link& link);
   [[nodiscard]] rma::Delivery release_delivery() const;
 
