@@ -3,7 +3,7 @@
 //
 // Read control/records.hpp first, for the board, orders, reports and tallies. Then, by folder:
 //   (here)        Requests answers callers. policy.hpp has the decisions, as plain functions.
-//   store/        The disk: BlobStore, CheckpointStore, result files and logs.
+//   store/        The disk: BlobStore, CheckpointStore, result files, logs, and DiskWatch.
 //   membership/   Election finds the coordinator or becomes it, and Tree is the link to it.
 //   node/         Supervisor obeys the board, with an Attempt for each job that runs here. Launcher starts
 //                 each DomainProcess, Sampler watches it, and CheckpointCopier copies its parts.

@@ -453,7 +453,7 @@ void Job::note_casualties() {
   for (const std::string& name : latest_) {
     if (const Roster::Entry* entry = leadership_.roster.find(name);
         entry != nullptr && entry->given_up_at > 0)
-      casualties.push_back({name, entry->heard_at, entry->given_up_at});
+      casualties.push_back({name, entry->heard_before_that, entry->given_up_at});
   }
   history().note_casualties(std::move(casualties));
 }

@@ -65,7 +65,7 @@ void Roster::on_report(const Report& report) {
     entry.bench.strike(now(), 0s);
     entry.heard_at = unix_seconds();
   }
-  if (restarted && entry.state != "down" && !before.member.boot.empty()) entry.given_up_at = unix_seconds();
+  if (restarted && entry.state != "down" && !before.member.boot.empty()) entry.give_up();
   if (restarted) entry.takes_no_calls = false;
   if (name == deposed_) {
     // It may have been deposed for that very fault, if it missed this coordinator's first call too.
@@ -80,7 +80,10 @@ void Roster::on_report(const Report& report) {
       2 * static_cast<std::size_t>(std::ranges::count_if(entries_, is_sound)) > entries_.size();
   // With no other machine, there is nothing to gain by giving this one up.
   if (!entry.fault().empty() && entries_.size() > 1) {
-    if (entry.state != "down") log_line(fmt::format("{} cannot work: {}", name, entry.fault()));
+    if (entry.state != "down") {
+      entry.heard_at = unix_seconds();
+      log_line(fmt::format("{} cannot work: {}", name, entry.fault()));
+    }
     if (restarted || entry.state != "down") set_state(name, "down");
   } else if (restarted || entry.state != "up") {
     set_state(name, "up");
@@ -154,7 +157,7 @@ void Roster::conclude_examination(const std::string& name, bool answered) {
 void Roster::set_state(const std::string& name, const std::string& state) {
   Entry& entry = entries_[name];
   if (state == "down" && !entry.report.member.boot.empty()) entry.bench.strike(now(), 0s);
-  if (state == "down" && entry.state != state) entry.given_up_at = unix_seconds();
+  if (state == "down" && entry.state != state) entry.give_up();
   if (entry.state != state && (entry.doubts > 0 || state != "up"))
     log_line(fmt::format("{} is {}", name, state));
   entry.state = state;

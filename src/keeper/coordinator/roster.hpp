@@ -22,10 +22,15 @@ class Roster {
     // Of the last time that it was lost, by the Unix clock.
     double heard_at = 0;
     double given_up_at = 0;
+    double heard_before_that = 0;  // `heard_at` as it was then, since a later doubt moves it
     bool examining = false;
     bool takes_no_calls = false;  // by the last examination
     bool stalls_alone = false;    // it is stalling, and most machines are not
 
+    void give_up() {
+      given_up_at = unix_seconds();
+      heard_before_that = heard_at;
+    }
     [[nodiscard]] std::string fault() const {
       if (stalls_alone) return "it stands still for most of the time";
       return takes_no_calls ? "it reports, but new connections or large messages do not reach it well"
