@@ -127,7 +127,8 @@ class Job {
   bool asked_benched_ = false;                 // for the checkpoint that it waits for
   std::optional<Instant> root_at_;             // when to stop waiting for the rest of the checkpoint
   std::optional<std::size_t> up_when_missed_;  // how many machines were up when it was found wanting
-  unsigned false_starts_ = 0;                  // attempts in a row that a machine was unfit for
+  unsigned take_overs_ = 0;    // attempts in a row that gave way to the machine with the checkpoint
+  unsigned false_starts_ = 0;  // attempts in a row that a machine was unfit for
   Instant not_before_;
   std::optional<double> start_seconds_;  // from submission until the first attempt ran on every machine
   std::string waiting_;

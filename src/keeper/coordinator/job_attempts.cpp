@@ -16,6 +16,7 @@ using namespace std::chrono_literals;
 namespace {
 
 constexpr std::uint32_t max_attempts = 65535;
+constexpr unsigned max_take_overs = 3;  // in a row, in case the spare may not be used
 constexpr std::size_t max_crashed_tasks = 100;
 constexpr std::size_t remembered_complaints = 16;
 constexpr Duration complaint_window = 300ms;
@@ -315,6 +316,7 @@ void Job::lay_out() {
                          record_.submission.id));
   }
   wants_benched_ = false;
+  take_overs_ = 0;
   current_->restores = !layout.restore.empty();
   if (current_->restores) {
     current_->restored_seconds = record_.checkpoint_seconds;
@@ -330,7 +332,9 @@ void Job::lay_out() {
 // A part is missing. Its holders may be only cut off, so wait for them for as long as starting over would
 // cost. That takes at most twice as long as knowing whether they will return.
 bool Job::awaits_checkpoint() {
-  if (const std::string spare = current_->run.spare_with_checkpoint(); !spare.empty()) {
+  if (const std::string spare = current_->run.spare_with_checkpoint();
+      !spare.empty() && !faults_.without_suspects({spare}, candidates()).empty() &&
+      take_overs_++ < max_take_overs) {
     stop(spare + " takes over, since it has the checkpoint");
     previous_ = {"", spare};
     previous_working_ = 1;
