@@ -151,6 +151,7 @@ class LossesTest(SlurmTest):
         self.lab("kill", "n1").check_returncode()
         # More is printed than Slurm can hold for an srun that has gone.
         log = self.home / "troth-1.0" / "output" / "n2.log"
+        eventually("its output has been copied", log.exists)
         before = log.stat().st_size
         eventually("the output goes on", lambda: log.stat().st_size > before + (16 << 20))
         self.release()
