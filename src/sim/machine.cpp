@@ -54,7 +54,8 @@ Machine::Machine(const Surroundings& around, runtime::DomainIndex index, std::ui
   pause_until(around_.timeline.now() + 20 * lateness());
   process_.dozing.resize(domain_.scheduler.workers());
   // A worker that sleeps at once passes through other states, so some hostile runs have those.
-  const bool crowded = around_.settings.jitter != 0ns && !domain_.alone() && dice_.one_in(2);
+  const bool crowded =
+      around_.settings.crowded || (around_.settings.jitter != 0ns && !domain_.alone() && dice_.one_in(2));
   runtime::Processor& processor = *this;
   for (std::uint32_t thread = 0; thread < domain_.scheduler.workers(); ++thread) {
     if (domain_.scheduler.node_of(thread) == pools_.size()) {

@@ -87,6 +87,7 @@ struct Settings {
   Duration wake_time = 5us;  // of a thread that sleeps
   Duration jitter{};         // the most that any thread is late by
   Preemption preemption;
+  bool crowded = false;  // idle workers sleep at once
 
   bool monitored = true;  // the guarantees are checked after each step
   launch::TraceSink write_trace;

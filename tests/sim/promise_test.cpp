@@ -203,9 +203,13 @@ future<Word> wake_and_go_on(Word left) {
 future<Word> keep_waking(const Arguments& /*unused*/) { return spawn<wake_and_go_on>(hands); }
 
 TEST(Promise, AWakerThatIsPreemptedDoesNotLookLikeADeadlock) {
-  const Settings settings{
-      .domains = 1, .shape = {1, 2}, .wake_time = 1us, .jitter = 5us, .preemption = {8, 2ms}};
-  EXPECT_EQ(run_seeds(300, settings, program_of<keep_waking>(0, 2 * hands + 2))[Probe::runs], 300U);
+  Settings settings{.domains = 1, .shape = {1, 2}, .wake_time = 1us, .jitter = 5us, .preemption = {8, 2ms}};
+  const Program program = program_of<keep_waking>(0, 2 * hands + 2);
+  EXPECT_EQ(run_seeds(300, settings, program)[Probe::runs], 300U);
+  // A worker that spins mostly outlasts its waker's preemption. Of those that do not, about one run in 800
+  // races.
+  settings.crowded = true;
+  EXPECT_EQ(run_seeds(5000, settings, program)[Probe::runs], 5000U);
 }
 
 class HotValueTest : public testing::TestWithParam<std::tuple<Order, std::uint32_t>> {};
