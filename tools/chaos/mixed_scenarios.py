@@ -75,6 +75,23 @@ def play_bulky_storm(stage: Stage) -> None:
     )
 
 
+@scenario(1, 2, 3, nodes=1, memory="32M")
+def play_bulky_storm_in_tight_memory(stage: Stage) -> None:
+    """The same, where histories and checkpoints compete with values for the budget."""
+    storm(
+        stage,
+        stage.job("sharers", 300, nap_ms=0),
+        stage.job("saga", 600, width=1 << 16, nap_ms=0),
+        stage.job("hoard", 1500, width=6 * len(stage.machines), nap_ms=0),
+    )
+
+
+@scenario(20, nodes=1, workers=1)
+def play_bulky_storm_on_many(stage: Stage) -> None:
+    """The same on twenty machines, which relay shared buffers."""
+    storm(stage, stage.job("sharers", 40, width=40, nap_ms=0), stage.job("in-place", 40, width=20, nap_ms=0))
+
+
 def storm(stage: Stage, *jobs: Job) -> None:
     for job in jobs:
         name = stage.client.submit(job, checkpoint_ms=stage.rng.choice([1, 5, 20]))
