@@ -18,6 +18,21 @@ def play_named_errors(stage: Stage) -> None:
         stage.finish(stage.client.submit(stage.job(kind, 20)))
 
 
+@scenario(2, 3)
+def play_blamed_machine_has_checkpoint(stage: Stage) -> None:
+    """A job of one machine must leave the machine that has the only copy of its checkpoint."""
+    name = stage.client.submit(stage.job("crash", 50), "--machines=1")
+    stage.finish(name, "G4.crash")
+    stage.cluster.settle()
+    name = stage.client.submit(stage.job("crash", 100), "--machines=1")
+    stage.reaches(name, "checkpoints", 1)
+    for machine in [machine for machine in stage.machines if not machine.pids("node")]:
+        stage.inject(stage.faults.power_loss, machine)
+    time.sleep(stage.rng.choice([1, 3, 5]))
+    stage.cluster.heal()
+    stage.finish(name, "G4.crash")
+
+
 @scenario(1, 3)
 def play_replay_differs(stage: Stage) -> None:
     """A coroutine that passes the time to a child is restored."""
