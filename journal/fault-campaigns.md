@@ -40,3 +40,21 @@ With the keepers' `fsync` turned into a call that does nothing, `power_loss_when
 
 With a runtime altered to keep a machine's work whatever it has exchanged, three of four `hermits` runs fail. With one that overlooks only the messages
 that it received, none of 12 does: that fault is left to the [simulator](../docs/simulator.md).
+
+## After the change of transport, protocol and checkpoint format
+
+The harness gained jobs with helpers, shared buffers, updates in place and files in pieces, and faults that change bytes or half break a machine.
+From `7026997` to `843a29c`, 495 runs injected 4,852 faults into 4,138 jobs and checked 1,195,588 reads, on a 32-core virtual machine with a load average of 30 to 95.
+No run gave a wrong read or result, or lost a job. Ten failed, and one more passed only because its limit was 150 s. None of these was due to the load.
+
+| Runs | What went wrong | Mended in |
+|---|---|---|
+| `random:31119` twice, `random:31308`, `blamed_machine_has_checkpoint:4` | A job of one machine was handed to the only machine with its checkpoint, which it also avoided for its crashes. It made 13,000 attempts in 150 s, and blocked the queue. | `e0a9397` |
+| `catalog_decays:2`, `catalog_decays:4` | Damage in etcd's log was never repaired. Once most holders had some, a restart left the cluster asking for `troth forget`. | `8599a0d`, `843a29c` |
+| `lossy_card:1`, which passed | A coordinator that lost 40% of its packets took 88 s to accept a job, and made the sound machines sit out. The scenario now requires acceptance within the default timeout. | `8599a0d`, `e3f5185` |
+| `driver:1101` | A coroutine's history spilled without bound: 19 GB of files for 4 MiB of live data. | `127c954` |
+| `copied_again:1101` | For 50 ms, `status` listed a wiped machine as a sound holder of the catalog. The scenario then struck the next, and the majority was gone. | `843a29c`, whose `status` says `healing` |
+| `random:31110` | `history` took a lost machine's last word from after its return. | `b463960` |
+| `watched_faults:1101` | The check was out of date: `work_seconds` had come to include restored work. | `7a1a22c` |
+
+Most new scenarios found nothing. The worst fault came from plain `random` runs, where a job that always crashes met a machine that was away.
