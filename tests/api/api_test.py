@@ -135,6 +135,10 @@ class TwoDomains(JobTest):
     def test_generated_types_and_matrices_arrive_whole(self) -> None:
         self.assertEqual(self.result_of(self.shape, [BUILD / "tests/api_types", "all"]), "passed")
 
+    def test_a_long_error_is_not_copied_for_each_reader(self) -> None:
+        shape = Shape(machines=2, nodes=1, workers=1, transport="shm", memory="128M")
+        self.assert_fails(shape, [CASES, "fails_through_many_readers"], "singular")
+
     def test_a_second_set_on_another_machine_names_the_promise(self) -> None:
         self.assert_fails(self.shape, [CASES, "fails_by_a_second_set_elsewhere"], "set twice")
 

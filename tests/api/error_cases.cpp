@@ -145,6 +145,18 @@ SPECIAL_CASE(leaves_errors_unread) {
   for (long more = std::stol(arguments.at(0)); more > 0; --more) spawn<throws_text>(on(more), "ignored");
 }
 
+// Its readers' results all have their homes here, and would take 1 GB if each were a copy.
+SPECIAL_CASE(fails_through_many_readers) {
+  const future<long> failed = spawn<throws_text>(on(1), "singular" + std::string(500'000, '0'));
+  std::vector<future<long>> results;
+  for (long i = 0; i < 2000; ++i) {
+    promise<long> result;
+    results.push_back(result.get_future());
+    spawn<set_to<long>>(on(1), std::move(result), failed);
+  }
+  co_await spawn<sum>(results);
+}
+
 SPECIAL_CASE(fails_with_a_long_message) {
   std::string text = "it begins";
   while (text.size() < 100'000) text += "é";

@@ -22,6 +22,7 @@ class Shape:
     workers: int
     transport: str = ""
     machines: int = 1
+    memory: str = ""  # the budget, if not the default
 
     @property
     def total_nodes(self) -> int:
@@ -34,6 +35,7 @@ class Shape:
 
     def options(self) -> list[str]:
         options = [f"--nodes={self.nodes}", f"--workers={self.workers}", f"--transport={self.transport}"]
+        options += [f"--memory={self.memory}"] if self.memory else []
         return options + ([f"--machines={self.machines}"] if self.machines > 1 else [])
 
 

@@ -81,7 +81,8 @@ void Exchange::on_set(Dataflow& flow, Message& message) {
     directory.count(*link, {.operations = 1});
   }
   pulls_.receive(flow, message, value, header.priority, [&cell, &value, epoch, header](Dataflow& lander) {
-    lander.set(cell, value, epoch, header.priority);
+    lander.set(cell, value.failed ? lander.domain().errors.share(lander, value) : value, epoch,
+               header.priority);
     lander.transit().landed.at(epoch % 2).add(1);
     lander.release(cell);
   });

@@ -59,6 +59,22 @@ void ErrorLedger::note_caught(ThreadContext& context, std::string_view message, 
   entry_of(context, id).caught += change;
 }
 
+Parcel& ErrorLedger::share(ThreadContext& context, Parcel& failure) {
+  if (failure.backing == nullptr) return failure;
+  const std::lock_guard hold(lock_);
+  for (Parcel*& known : arrived_) {
+    if (known != nullptr && message_of(*known) == message_of(failure)) {
+      context.release(failure);
+      return *ThreadContext::retain(*known);
+    }
+    if (known != nullptr && known->references.load() == 1) context.release(*std::exchange(known, nullptr));
+  }
+  if (arrived_.back() != nullptr) context.release(*arrived_.back());
+  std::shift_right(arrived_.begin(), arrived_.end(), 1);
+  arrived_.front() = ThreadContext::retain(failure);
+  return failure;
+}
+
 std::vector<ErrorLedger::Counts> ErrorLedger::counts() const {
   const std::lock_guard hold(lock_);
   return {entries_.items().begin(), entries_.items().end()};
@@ -85,6 +101,9 @@ void ErrorLedger::free(ThreadContext& context) {
     if (entry.text != nullptr) context.release(*entry.text);
   }
   entries_.free(context);
+  for (Parcel*& known : arrived_) {
+    if (known != nullptr) context.release(*std::exchange(known, nullptr));
+  }
 }
 
 }  // namespace troth::runtime

@@ -2,6 +2,7 @@
 // depends on it, and it is not saved. An error is known by a hash of its message, which names the promise.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <string>
 #include <vector>
@@ -30,6 +31,9 @@ class ErrorLedger {
 
   void note_thrown(ThreadContext& context, std::string_view message);
   void note_caught(ThreadContext& context, std::string_view message, int change);
+  // Takes a failure that has come from another domain, and returns an equal one. Many tasks there may pass on
+  // one long error, and their results then share a copy here as they did there.
+  detail::Parcel& share(ThreadContext& context, detail::Parcel& failure);
 
   [[nodiscard]] bool any_thrown() const { return any_thrown_.load(); }
   [[nodiscard]] std::vector<Counts> counts() const;
@@ -48,6 +52,7 @@ class ErrorLedger {
 
   mutable SpinLock lock_;
   SharedVector<Entry> entries_;
+  std::array<detail::Parcel*, 8> arrived_{};  // the latest first
   std::atomic<bool> any_thrown_{false};
 };
 
