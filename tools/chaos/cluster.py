@@ -187,6 +187,8 @@ class Cluster:
         status = self.status()
         if not status.get("coordinator") or status["problem"] or status["catalog"]["problem"]:
             return f"no working coordinator: {status.get('problem')} {status.get('catalog')}"
+        if status["catalog"]["healing"]:
+            return f"the catalog is healing: {status['catalog']}"
         up = [machine["name"] for machine in status["machines"] if machine["state"] == "up"]
         if len(up) != len(self.machines) or len(status["catalog"]["holders"]) < min(len(up), 3):
             return f"only {up} are up, with the catalog on {status['catalog']['holders']}"
