@@ -162,7 +162,8 @@ struct Hints {
     const uint32_t keepers =
         std::min(first_machines, std::max(kMostKeepers, tree.unknowns / kMostRowsEachKeeper));
     const auto position = static_cast<uint32_t>(turn + scramble(turn / keepers) % keepers);
-    return troth::on_machine(position / keepers * first_machines + position % keepers);
+    // The runtime moves a place off a slow machine only past the first round.
+    return troth::on_machine((1 + position / keepers) * first_machines + position % keepers);
   }
 };
 

@@ -120,7 +120,7 @@ class Factorizer {
       troth::hints hints = plan.at(Job::multiply, id);
       hints.priority = hints.priority.value_or(0) + Hints::kWideStripLag;
       hints.place = plan.hints.wide(plan.tree(), side, leaf.rows.begin);
-      troth::spawn<ignore<Matrix>>(hints, matrices);
+      troth::prefetch(hints, matrices);
     }
   }
 
@@ -130,7 +130,8 @@ class Factorizer {
     if (!plan.tree().is_panel(id.rows)) return;
     const BlockId solved = form == Form::subdivided ? child_of(id, 0, 0) : id;
     const bool matrices = plan.hints.runs_with_block(plan.tree(), plan.site(Job::solve, solved));
-    prefetch_block(plan.at(plan.unfolding(id)), triangle, matrices);
+    // At its readers' priority, or the leaves for strips far down would pass what the next pivot waits for.
+    prefetch_block(plan.at(Job::sum, id), triangle, matrices);
   }
 
   static void open_subdivided(const System<K>& system, const Boxes& boxes, NodePromises nodes, Pending block,
@@ -256,7 +257,7 @@ class Factorizer {
     SumPromises<K>& total = opening.total;
     total.too_large.push_back(plan.template promise<bool>("rank test", plan.site(Job::sum, block.id)));
     if (plan.tree().is_panel(block.id.rows)) {
-      plan.prefetch(Sweeper<K>::first_site(plan, solve_for(block.id)), futures_of(total.right));
+      plan.prefetch(Sweeper<K>::first_site(plan, solve_for(block.id)), total.right[0].get_future());
     }
     Pending updated{
         block.id, false, {Summer<K>::term_of(plan, block.id, total, 0)}, std::move(block.triangle)};

@@ -104,9 +104,6 @@ struct Term {
 template <class K>
 using Terms = std::vector<Term<K>>;
 
-template <class T>
-void ignore(const std::vector<T>& /*values*/) {}
-
 // What every task of one system needs to know. It is small and holds no futures.
 template <class K>
 struct Plan {
@@ -144,9 +141,9 @@ struct Plan {
   }
 
   // Brings the values to the site's machine as they are set. That spares their readers a round trip.
-  template <class T>
-  void prefetch(const Site& site, const std::vector<troth::future<T>>& values) const {
-    if (hints.prefetches()) troth::spawn<ignore<T>>(at(site), values);
+  template <class... Futures>
+  void prefetch(const Site& site, const Futures&... values) const {
+    if (hints.prefetches()) troth::prefetch(at(site), values...);
   }
 
   template <class T>

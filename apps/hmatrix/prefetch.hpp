@@ -13,7 +13,7 @@ void fetch_matrices(const Leaves<K>& leaves) {
     matrices.push_back(leaf.left);
     if (leaf.right.valid()) matrices.push_back(leaf.right);
   }
-  troth::spawn<ignore<typename K::Matrix>>(matrices);
+  troth::prefetch({}, matrices);
 }
 
 template <class K>

@@ -87,10 +87,10 @@ class Multiplier {
     if (!thin.likely_left.valid()) return;
     const Site sweep = Sweeper<K>::first_site(
         plan, sweep_for(target, left ? Factor::left : Factor::right, plan.tree().range(inner).begin));
-    plan.prefetch(plan.site(Job::sum, target), Panels<K>{thin.likely_left});
+    plan.prefetch(plan.site(Job::sum, target), thin.likely_left);
     if (applied.likely_left.valid())
-      return plan.prefetch(sweep, Panels<K>{thin.likely_right, applied.likely_left, applied.likely_right});
-    plan.prefetch(sweep, Panels<K>{thin.likely_right});
+      return plan.prefetch(sweep, thin.likely_right, applied.likely_left, applied.likely_right);
+    plan.prefetch(sweep, thin.likely_right);
     if (plan.hints.runs_with_block(plan.tree(), sweep)) prefetch_block(plan.at(sweep), applied.node, true);
   }
 
@@ -124,7 +124,7 @@ class Multiplier {
       }
     }
     if (product.parts.empty() && plan.tree().is_panel(target.rows)) {
-      plan.prefetch(plan.site(Job::sum, target), Panels<K>{term.left[0], term.right[0]});
+      plan.prefetch(plan.site(Job::sum, target), term.left[0], term.right[0]);
     }
     return product;
   }

@@ -7,6 +7,7 @@
 #include "troth/hints.hpp"
 #include "troth/job.hpp"
 #include "troth/loops.hpp"
+#include "troth/prefetch.hpp"
 #include "troth/promise.hpp"
 #include "troth/spawn.hpp"
 #include "troth/split.hpp"

@@ -58,6 +58,8 @@ void drop(Decoded* object) noexcept;
 
 // Takes `arguments`. `wishes` may be null.
 Cell* spawn(std::uint32_t kind, Parcel* arguments, const hints* wishes, SourceLine where);
+// Null cells are passed over.
+void prefetch_values(std::span<Cell* const> cells, const hints& wishes);
 // Takes `value`.
 Cell* new_ready(Parcel* value);
 Cell* new_promise(std::string_view label, place home, SourceLine where);

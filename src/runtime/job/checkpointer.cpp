@@ -156,7 +156,7 @@ double Checkpointer::busy_share() const {
   const Domain& domain = domain_;
   if (domain.alone()) return 1;
   const double busy_workers =
-      1.0 * domain.scheduler.workers() * domain.peer_loads.standing(domain.index).busy / Standing::whole;
+      1.0 * domain.scheduler.workers() * domain.peer_loads.busy.load(std::memory_order_relaxed);
   return std::clamp(busy_workers / domain.cores(), least_busy_share, 1.0);
 }
 

@@ -28,6 +28,8 @@ enum class Inquiry : std::uint8_t {
   claimed,
   settle,
   begin,
+  // The machines' speeds and delays: job/machine_survey.hpp.
+  machines,
   count,
 };
 

@@ -31,6 +31,7 @@ Agent::Agent(Domain& domain, Host& host, const MakeTransport& make_transport, co
       checkpointer_(context_, host_, messenger_, claims_, balancer_, waves_, options.checkpoint_interval),
       supervisor_(context_, host_, messenger_, claims_, exchange_, balancer_, waves_, checkpointer_),
       restorer_(context_, host_, messenger_, claims_, waves_, checkpointer_.archive(), supervisor_),
+      survey_(domain, messenger_, waves_),
       budget_watch_(context_),
       network_wait_(domain, messenger_),
       clocks_(domain, messenger_, options.compares_clocks),
@@ -88,6 +89,8 @@ void Agent::step(bool by_worker) {
     checkpointer_.tend(now);
     moved = waves_.tend();
   }
+  if (supervisor_.finishing()) survey_.stop();
+  survey_.tend(now);
   clocks_.tend(now);
   messenger_.flush();
 }
@@ -98,7 +101,7 @@ Instant Agent::next_deadline() const {
   const rma::Transport* const transport = messenger_.transport();
   return std::min({transport != nullptr ? transport->next_deadline() : Instant::max(),
                    exchange_.next_deadline(), supervisor_.next_deadline(), checkpointer_.next_deadline(),
-                   balancer_.next_deadline()});
+                   balancer_.next_deadline(), survey_.next_deadline()});
 }
 
 std::string Agent::explain() const {
@@ -147,6 +150,9 @@ void Agent::on_message(Message& message) {
     case Topic::steal:
     case Topic::standing:
       return balancer_.on_stealing(message);
+    case Topic::probe:
+    case Topic::echo:
+      return survey_.on_message(message);
     case Topic::clock:
       return clocks_.on_message(message);
     default:

@@ -6,6 +6,7 @@
 #include "runtime/budget/budget_watch.hpp"
 #include "runtime/budget/credit.hpp"
 #include "runtime/job/checkpointer.hpp"
+#include "runtime/job/machine_survey.hpp"
 #include "runtime/job/restorer.hpp"
 #include "runtime/job/supervisor.hpp"
 #include "runtime/node/poller.hpp"
@@ -62,6 +63,7 @@ class Agent {
   Checkpointer checkpointer_;
   Supervisor supervisor_;
   Restorer restorer_;
+  MachineSurvey survey_;
   BudgetWatch budget_watch_;
   NetworkWait network_wait_;
   ClockComparison clocks_;

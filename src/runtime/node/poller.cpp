@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "runtime/promise/publisher.hpp"
+#include "runtime/task/fetch_ahead.hpp"
 #include "runtime/task/offers.hpp"
 #include "runtime/task/shipping.hpp"
 
@@ -89,6 +90,8 @@ void Poller::handle(Message& message) {
     on_task(flow_, exchange_.pulls(), message);
   } else if (message.topic == Topic::stolen) {
     on_stolen(flow_, message);
+  } else if (message.topic == Topic::fetch_ahead) {
+    on_fetch_ahead(flow_, message);
   } else {
     exchange_.on_message(flow_, message);
   }

@@ -28,9 +28,10 @@ enum class Topic : std::uint8_t {
   relay_unused,
   vacated,  // leased windows that may be used again
   pulled,
-  progress,  // a relay has more of a value
-  taken,     // a pull has ended, so its source can go
-  landed,    // a thief has an offer's tasks, so their image can go
+  progress,     // a relay has more of a value
+  taken,        // a pull has ended, so its source can go
+  landed,       // a thief has an offer's tasks, so their image can go
+  fetch_ahead,  // promises that tasks here will read
   // The Messenger queues the rest. These can give an idle domain work, so it counts them.
   claim,
   grant,
@@ -44,6 +45,8 @@ enum class Topic : std::uint8_t {
   question,
   answer,
   clock,
+  probe,
+  echo,
   unreachable,  // from this domain's own transport
 };
 

@@ -22,6 +22,8 @@ Balancer::Balancer(Dataflow& flow, Messenger& messenger)
 }
 
 bool Balancer::is_idle() const {
+  // A machine that was left out for holding chains up would do the same to what it stole.
+  if (domain_.peer_loads.share(domain_.index).is_dropped()) return false;
   const Budget& budget = domain_.budget;
   return domain_.scheduler.idle_workers() != 0 && budget.held_tasks() == 0 && budget.used() < budget.tight();
 }

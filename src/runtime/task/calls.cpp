@@ -176,6 +176,10 @@ void drop(Decoded* object) noexcept {
   return worker().spawn(kind, *arguments, wishes, where);
 }
 
+void prefetch_values(std::span<Cell* const> cells, const hints& wishes) {
+  worker().prefetch_values(cells, wishes);
+}
+
 [[gnu::flatten]] Cell* new_ready(Parcel* value) { return worker().new_ready(*value); }
 
 [[gnu::flatten]] Cell* new_promise(std::string_view label, place home, SourceLine where) {

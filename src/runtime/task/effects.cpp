@@ -1,8 +1,24 @@
 // What a running task does through its worker: spawn, make and set promises, and return.
 #include "runtime/promise/names.hpp"
+#include "runtime/task/fetch_ahead.hpp"
 #include "runtime/task/worker.hpp"
 
 namespace troth::runtime {
+namespace {
+
+void apply_hints(TaskSpec& spec, const hints& wishes) {
+  // The two extremes are the runtime's own.
+  if (wishes.priority) spec.priority = std::clamp(*wishes.priority, INT64_MIN + 1, INT64_MAX - 1);
+  if (wishes.team.count != 0) {
+    spec.team = spec.team.divided(wishes.team);
+    spec.place = anywhere();
+    spec.flags |= TaskSpec::routed;
+  }
+  if (wishes.place.by != place::rule::inherit) spec.place = wishes.place;
+  if (wishes.pinned) spec.flags |= TaskSpec::pinned;
+}
+
+}  // namespace
 
 void Worker::note_allocation(std::size_t bytes) {
   if (task_ != nullptr && !recorder_.replaying()) reservation_.spend(*task_, bytes);
@@ -15,17 +31,7 @@ void Worker::derive(TaskSpec& spec, std::uint32_t kind, const hints* wishes, det
   spec.kind = kind;
   spec.site = site_of(where);
   spec.flags = 0;
-  if (wishes != nullptr) {
-    // The two extremes are the runtime's own.
-    if (wishes->priority) spec.priority = std::clamp(*wishes->priority, INT64_MIN + 1, INT64_MAX - 1);
-    if (wishes->team.count != 0) {
-      spec.team = spec.team.divided(wishes->team);
-      spec.place = anywhere();
-      spec.flags |= TaskSpec::routed;
-    }
-    if (wishes->place.by != place::rule::inherit) spec.place = wishes->place;
-    if (wishes->pinned) spec.flags |= TaskSpec::pinned;
-  }
+  if (wishes != nullptr) apply_hints(spec, *wishes);
   if (spec.place.by != place::rule::anywhere) spec.flags |= TaskSpec::routed;
 }
 
@@ -74,6 +80,16 @@ Cell* Worker::spawn(std::uint32_t kind, Parcel& arguments, const hints* wishes, 
     thread().kept.add(child);
   }
   return &result;
+}
+
+// This is no effect of the task's: a checkpoint does not keep it, and a replay leaves it out.
+void Worker::prefetch_values(std::span<Cell* const> cells, const hints& wishes) {
+  if (domain().alone() || recorder_.replaying()) return;
+  TaskSpec spec = task_->spec;
+  spec.flags = 0;
+  apply_hints(spec, wishes);
+  const bool routed = (spec.flags & TaskSpec::routed) != 0 || spec.place.by != place::rule::anywhere;
+  fetch_to(*this, routed ? placer_.home_of(spec.team, spec.place) : domain().index, cells, spec.priority);
 }
 
 Cell* Worker::new_ready(Parcel& value) {

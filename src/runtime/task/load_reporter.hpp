@@ -1,8 +1,7 @@
 // Keeps a domain's PeerLoads up to date, and tells other domains how this one stands.
 //
 // A standing rides on every task that is sent. It also goes now and then to the domains that have sent tasks
-// here, and to a few neighbours, but only while there is work. A domain that is both slower and busier than
-// those it hears from declines a share of its places, in proportion to its speed.
+// here, while memory is short and once it no longer is.
 #pragma once
 
 #include <boost/unordered/unordered_flat_set.hpp>
@@ -22,7 +21,6 @@ class LoadReporter {
   void measure_network(Instant now);
   void report(Instant now);
   void note_senders();
-  void choose_declined();
 
   Domain& domain_;
   PeerLoads& peer_loads_;
@@ -34,14 +32,7 @@ class LoadReporter {
   Standing reported_;
   std::int64_t first_moves_;
   std::int64_t work_spent_ = 0;  // on moves
-  std::int64_t reported_work_ = 0;
-  std::int64_t reported_tasks_ = 0;
-  // Sums that fade.
-  double work_ = 0;
-  double tasks_ = 0;
-  double time_ = 0;
   boost::unordered_flat_set<Peer> listeners_;
-  boost::unordered_flat_set<Peer> heard_;
 };
 
 }  // namespace troth::runtime

@@ -6,6 +6,8 @@ namespace troth::runtime {
 namespace {
 
 constexpr std::size_t flush_records = 2048;
+// Shorter tasks are mostly bookkeeping, of which machines get very different shares.
+constexpr std::uint64_t long_nanoseconds = 30'000;
 
 }  // namespace
 
@@ -43,6 +45,10 @@ void Meter::stop_clock() {
   thread_.work_nanoseconds.add(static_cast<std::int64_t>(took));
   const std::uint64_t unsampled = usual_ - 1 < short_nanoseconds && !tracing_ ? sample_period - 1 : 0;
   profile_.add(kind_number_, took + unsampled * usual_, (1 + unsampled) * bytes_read_);
+  if (took >= long_nanoseconds) {
+    thread_.long_tasks.add(1);
+    thread_.long_task_nanoseconds.add(static_cast<std::int64_t>(took));
+  }
   // All workers read the record, so it is written only now and then. One slow sample may be a lost core.
   const bool turned_long = usual_ < short_nanoseconds && took >= short_nanoseconds;
   if (usual_ == 0 || turned_long || ++samples_ % (usual_ < short_nanoseconds ? 32 : 8) == 0) {

@@ -18,7 +18,7 @@ constexpr std::uint64_t overhead_nanoseconds = 100;
 // A message costs about as much as this many bytes.
 constexpr std::size_t message_bytes = 4096;
 constexpr std::uint32_t longest_rank = 62;  // bits
-constexpr int most_declines = 8;
+constexpr int most_declines = 128;
 constexpr std::uint8_t deepest = KindRecord::depths - 1;
 
 // A slight task has priority 0, and keeps its rank for its children in the words of its place, if it has
@@ -113,21 +113,26 @@ void Placer::choose(Task& parent, Task& child, bool has_priority) {
 
 // Every domain picks the same taker for a place, so what the program put together stays together.
 DomainIndex Placer::taker_of(Team team, troth::place where, DomainIndex named) const {
-  if (!domain_.peer_loads.any_declines.load(relaxed)) return named;
+  PeerLoads& loads = domain_.peer_loads;
+  const bool may_be_first = named != domain_.index && !loads.places_afar.load(relaxed);
+  if (loads.share(named).declined == 0 && !may_be_first) return named;
   const LogicalMachines& logical_machines = domain_.logical_machines;
   // These name a machine outright, and all of its work.
   const bool is_sole = where.by != place::rule::tile &&
                        where.first < (where.by == place::rule::node ? logical_machines.nodes_in(team)
                                                                     : logical_machines.machines_in(team));
   if (where.by == place::rule::anywhere || is_sole) return named;
+  if (may_be_first) loads.places_afar.store(true, relaxed);
   std::uint64_t dice = child_name(where.first, where.second);
   DomainIndex taker = named;
   for (int tries = 0; tries < most_declines; ++tries) {
-    if (dice % Standing::whole >= domain_.peer_loads.standing(taker).declined) break;
+    const PlaceShare share = loads.share(taker);
+    if (dice % PlaceShare::whole >= share.declined && (taker == named || share.stands_in != 0))
+      return loads.standing(taker).short_of_memory != 0 ? named : taker;
     taker = logical_machines.locate(team, on_machine(dice >> 32)).domain;
     dice = child_name(dice, 0);
   }
-  return domain_.peer_loads.standing(taker).short_of_memory != 0 ? named : taker;
+  return named;
 }
 
 bool Placer::is_cheap_to_move(Task& child, std::uint64_t family) const {

@@ -43,6 +43,8 @@ struct WorkerState {
   Tally finished;
   Tally finished_before_cut;
   Tally work_nanoseconds;
+  Tally long_tasks;  // these two tell how fast the machine is
+  Tally long_task_nanoseconds;
   Tally network_nanoseconds;  // a worker's between tasks; and idle workers' while data came
   Tally unfinished;           // its share of the domain's count, which may be negative
   Tally parked;               // attaches that came before their set

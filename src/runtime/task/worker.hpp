@@ -60,6 +60,7 @@ class Worker : public Dataflow {
   // The API, for the running task; see troth/detail/calls.hpp.
   [[gnu::noinline]] void note_allocation(std::size_t bytes);
   Cell* spawn(std::uint32_t kind, Parcel& arguments, const hints* wishes, detail::SourceLine where);
+  void prefetch_values(std::span<Cell* const> cells, const hints& wishes);
   Cell* new_ready(Parcel& value);
   Cell* new_promise(std::string_view label, place home, detail::SourceLine where);
   void set_promise(Cell& cell, Parcel& value);
