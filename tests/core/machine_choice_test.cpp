@@ -65,7 +65,7 @@ TEST(MachineChoice, TakesAMachineBackWhenItRecoversAndIsNeeded) {
   reports = alike(8, nearly_full);
   reports[3].busy = 0;
   reports[3].task_nanoseconds = 0;
-  choice.update(reports);
+  for (int survey = 0; survey < 5; ++survey) choice.update(reports);
   EXPECT_TRUE(dropped(choice).empty());
 }
 

@@ -22,6 +22,7 @@ constexpr std::size_t fewest_kept = 3;
 // The job may widen at any moment.
 constexpr std::size_t most_dropped_for_each_kept = 2;
 constexpr double most_memory_used = 0.5;
+constexpr double least_weight = 1.0 / 40;
 // While a machine runs nothing, this much of what was known of its speed is left after each update.
 constexpr double recall = 0.98;
 
@@ -54,6 +55,7 @@ struct Totals {
 }  // namespace
 
 bool MachineChoice::update(std::span<const MachineReport> reports) {
+  ++updates_;
   estimate(reports);
   choose_dropped(reports);
 
@@ -77,6 +79,9 @@ bool MachineChoice::update(std::span<const MachineReport> reports) {
   return changed;
 }
 
+// The older a job, the more values a change would move, and the longer the evidence that it asks for.
+double MachineChoice::newest_weight() const { return std::max(3.0 / (updates_ + 2), least_weight); }
+
 void MachineChoice::estimate(std::span<const MachineReport> reports) {
   std::vector<double> round_trips;
   std::vector<double> tasks;
@@ -99,8 +104,9 @@ void MachineChoice::estimate(std::span<const MachineReport> reports) {
     // A round trip is the sum of a part for each end.
     const double round_trip =
         report.round_trip_nanoseconds != 0 ? report.round_trip_nanoseconds : usual_round_trip;
-    machine.delay = std::max(round_trip - usual_round_trip / 2, usual_round_trip / 4) +
-                    tasks_a_crossing * usual_task * machine.slowness + 1;
+    const double delay = std::max(round_trip - usual_round_trip / 2, usual_round_trip / 4) +
+                         tasks_a_crossing * usual_task * machine.slowness + 1;
+    machine.delay += (delay - machine.delay) * (machine.delay == 0 ? 1 : newest_weight());
     ranked_.push_back(index);
   }
 }
@@ -123,7 +129,8 @@ void MachineChoice::choose_dropped(std::span<const MachineReport> reports) {
     workers += reports[index].workers;
   }
   if (busy_workers == 0 || workers == 0) return;
-  const double busy = std::min(1 - std::pow(1 - std::min(busy_workers / workers, 1.0), burstiness), 0.99);
+  busy_workers_ += (busy_workers - busy_workers_) * newest_weight();
+  const double busy = std::min(1 - std::pow(1 - std::min(busy_workers_ / workers, 1.0), burstiness), 0.99);
 
   const auto for_memory = static_cast<std::size_t>(std::ceil(memory_used / most_memory_used));
   const std::size_t fewest = std::min(

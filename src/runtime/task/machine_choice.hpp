@@ -43,6 +43,7 @@ class MachineChoice {
     double speed = 0;     // in median workers
   };
 
+  [[nodiscard]] double newest_weight() const;
   void estimate(std::span<const MachineReport> reports);
   void choose_dropped(std::span<const MachineReport> reports);
   [[nodiscard]] std::uint8_t share_for_speed(std::size_t index, std::span<const MachineReport> reports,
@@ -51,6 +52,8 @@ class MachineChoice {
   std::vector<Machine> machines_;
   std::vector<std::size_t> ranked_;  // those in play, quickest first
   std::vector<PlaceShare> shares_;
+  double updates_ = 0;
+  double busy_workers_ = 0;  // a mean, like each delay
 };
 
 }  // namespace troth::runtime
