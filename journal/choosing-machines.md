@@ -54,6 +54,9 @@ says whether cores or delays are dear. A declined place is dealt again by a hash
 The first form thrashed: it kept 10 to 15 machines and swapped some at nearly every survey. A machine in use looks 15 to 25% slower than the same machine idle,
 which was as much as its handicap of 1.2. Means over 2.5 s in place of 0.8, a handicap of 1.35, and counting cores as dear well before they are full cured it.
 
+At full size that was still not steady enough. `tidewell` took 215 s against 231 for 0.2.0 on one set, but moved 270 GB against 230, and a trace at 524,288 unknowns had
+all 32 machines on its last chain. So the means now lengthen as the job ages, up to 8 s.
+
 **By itself the survey gains 0 to 24%,** as the set has bad machines or not. The new protocol by itself gained 9% in the second row.
 
 ## What did not pay

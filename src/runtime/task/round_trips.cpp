@@ -8,8 +8,8 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr std::uint32_t most_neighbours = 5;
-// A probe can cost each end 0.2 ms of CPU, so this is about 1% of a core for each worker.
-constexpr milliseconds interval_for_one_worker{40};
+// A probe can cost each end 0.2 ms of CPU, so this is about 1% of each core.
+constexpr milliseconds interval_for_one_core{40};
 constexpr milliseconds shortest_interval{5};
 // One stall of a neighbour's says little about the next second.
 constexpr milliseconds longest_sample{40};
@@ -21,7 +21,7 @@ constexpr std::uint32_t fewest_samples = 2;
 RoundTrips::RoundTrips(const Domain& domain, Messenger& messenger)
     : domain_(domain),
       messenger_(messenger),
-      interval_(std::max<Duration>(interval_for_one_worker / domain.scheduler.workers(), shortest_interval)) {
+      interval_(std::max<Duration>(interval_for_one_core / domain.cores(), shortest_interval)) {
   const std::uint32_t domains = domain.attempt.topology.domains();
   for (std::uint32_t step = 1; step < domains && step <= most_neighbours; ++step)
     neighbours_.push_back({.peer = (domain.index + step) % domains});
