@@ -18,7 +18,7 @@ A probe that synced would also catch a device that takes writes into the cache a
 are timed instead. The keeper's own log had to leave the loop too.
 
 **Links that pass only small or old traffic.** The tree's links prove neither that a machine takes connections nor that it takes full packets. Checking all pairs does not scale,
-so only the catalog's holders check the coordinator, every 5 s, and the coordinator checks a machine only after a call to it has failed. Two rules keep a half-broken *follower*
+so only the catalog's holders check the coordinator, every 5 s, and the coordinator checks a machine only after a call to it has failed, or it has been lost twice in 20 s. (Without the second, a machine that dropped large packets joined, missed the board and left, every 2 s, and held up a job for good.) Two rules keep a half-broken *follower*
 from deposing a sound coordinator: a second keeper must confirm the break, and a keeper that hears silence stands only if it has a sound link to someone. The first version let a deposed
 coordinator rejoin at once, and give the job's root to itself: the result was then out of reach, and the job took 41 s in place of about 20.
 

@@ -8,6 +8,7 @@ import json
 import os
 import re
 import shutil
+import signal
 import subprocess
 import unittest
 from typing import Any
@@ -180,9 +181,9 @@ class HalfBrokenTest(IsolatedCase):
         for each in (job, self.submit("--rounds", 1)):
             self.assertNotIn(name, [copy["machine"] for copy in self.wait(each)["result_copies"]])
 
-    def begin(self) -> tuple[str, str]:
+    def begin(self, *arguments: object) -> tuple[str, str]:
         self.up_apart(4)
-        job = self.submit_held()
+        job = self.submit_held(*arguments)
         self.await_checkpoint(job)
         return self.status()["coordinator"], job
 
@@ -198,6 +199,13 @@ class HalfBrokenTest(IsolatedCase):
         coordinator, job = self.begin()
         self.drop(coordinator, "meta length > 1400")
         self.assert_left_out(coordinator, job)
+
+    def test_a_machine_that_can_join_but_never_gets_the_board_is_left_out(self) -> None:
+        _, job = self.begin("--say", "x" * 2000)  # so that its order needs a full packet
+        victim = self.bystanders()[-1]
+        self.drop(victim, "meta length > 1400")
+        os.kill(self.machine(self.bystanders()[0])["node_pids"][0], signal.SIGKILL)
+        self.assert_left_out(victim, job)
 
     def test_a_coordinator_whose_disk_hangs_resigns(self) -> None:
         self.up_apart(4)

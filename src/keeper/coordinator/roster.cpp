@@ -16,6 +16,8 @@ constexpr Duration retirement_lease = 10s;
 constexpr Duration cold_start_patience = 5s;
 constexpr Timeout examination_timeout = 3s;
 constexpr Duration examination_period = 2s;
+constexpr Duration flapping_window = 20s;
+constexpr int max_examinations = 16;
 // A coordinator that has lost everyone needs its CPU to find out that it is deposed.
 constexpr std::size_t max_probes = 128;
 
@@ -96,6 +98,11 @@ void Roster::on_gone(const std::string& name, Absence absence) {
   const Loss loss = absence.loss;
   entries_[name].heard_at = unix_seconds() - absence.quiet_seconds;
   set_state(name, "suspect");
+  // One that keeps joining and leaving may get the probe's small packets, and never the board.
+  const auto is_examined = [](const auto& each) { return each.second.examining; };
+  if (now() < std::exchange(entries_[name].examine_if_lost_before, now() + flapping_window) &&
+      std::ranges::count_if(entries_, is_examined) < max_examinations)
+    examine(name);
   entries_[name].deadline = now() + rejoin_patience + 4 * allowance();
   // Those who have only lost their relay are many, and will be back before long.
   probe(name, loss == Loss::indirect ? allowance() / 2 : 0ms,

@@ -23,6 +23,7 @@ class Roster {
     double heard_at = 0;
     double given_up_at = 0;
     double heard_before_that = 0;  // `heard_at` as it was then, since a later doubt moves it
+    Instant examine_if_lost_before;
     bool examining = false;
     bool takes_no_calls = false;  // by the last examination
     bool stalls_alone = false;    // it is stalling, and most machines are not
