@@ -19,8 +19,8 @@ rounding refinement removes anyway. At 524,288 unknowns on 32 workers, three alt
 |---|---|---|---|
 | d03b5d3 | 6.05, 4.36, 5.08 | 171, 126, 138 | 5.7 |
 | Refinement and floats, panels of 512 and 4 terms | 5.08, 4.58, 6.25 | 118, 105, 144 | 5.9 |
-| The same with panels of 1,024 and 8 terms | 4.72, 4.71, 6.13 | 106, 111, 135 | 5.7 |
-| Panels of 2,048 (chosen, for [a cluster's sake](bem-on-a-cluster.md)) | 5.13, 4.49, 5.65 | 116, 102, 130 | 5.9 |
+| The same with panels of 1,024 and 8 terms (chosen) | 4.72, 4.71, 6.13 | 106, 111, 135 | 5.7 |
+| Panels of 2,048  | 5.13, 4.49, 5.65 | 116, 102, 130 | 5.9 |
 | Panels of 2,048 and leaves of 128 | 4.85, 4.77, 5.79 | 110, 111, 130 | 6.6 |
 
 A wrong guess: larger tasks were expected to gain 15%, as on 8 cores. On 32 they gain nothing beyond the noise.

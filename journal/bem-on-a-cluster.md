@@ -20,7 +20,11 @@ Seconds at 524,288 unknowns, median (range) of three alternating runs of `bench/
 Rows with two runs lack one in which the solver chose to stay on one machine: no trip had taken under 0.5 ms.
 
 Remote atomics at 131,072 unknowns on 2 × 4, by the largest block that is kept with its pivots: 496k at 128 rows, 414k at 512, 385k at 1,024 and 386k at 4,096. With panels of 2,048
-rows it is 340k at 512 and **296k at 2,048**, which was chosen.
+rows it is 340k at 512 and 296k at 2,048. A whole panel is now kept with its pivots.
+
+Panels of 2,048 were timed only on a host whose processors were heavily shared. There 1 × 32 took 17.1, 10.5 and 13.3 s against d03b5d3's 17.6, 8.7 and 9.7, and 2 × 16 took 18 to 28 s.
+That proves little, but a longer path suffers more from stalls, so panels stay at 1,024. On that host 32 one-worker jobs of 131,072 unknowns took 27 s together and one job
+of 32 workers 2.4 s, which is 35% of their throughput.
 
 On real machines of 8 cores (one run each), one machine took 12.5 s and four took 24.4 s with strips of 16,384. So the solver times a trip as it starts, and on a slow network
 takes only the machines that its factors need. Given 32, it then took 13.6 s.

@@ -27,7 +27,7 @@ struct Settings {
   double tolerance = 1e-4;          // The relative error of the solution, and of each block of the factors.
   std::uint32_t max_rank = 96;      // A block of higher rank splits in four.
   std::uint32_t leaf_size = 64;     // The most rows of a dense block.
-  std::uint32_t panel_size = 2048;  // The most rows of a low-rank factor in one task.
+  std::uint32_t panel_size = 1024;  // The most rows of a low-rank factor in one task.
   std::uint32_t terms = 8;          // The most terms in one truncated sum.
   double eta = 4;  // Clusters are far apart if the smaller's diameter is within eta times their gap.
 
