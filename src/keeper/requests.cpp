@@ -1,6 +1,7 @@
 #include "keeper/requests.hpp"
 
 #include <fmt/format.h>
+#include <malloc.h>
 
 #include "control/acceptor.hpp"
 #include "dashboard/site.hpp"
@@ -106,6 +107,8 @@ bool Requests::answer(const std::shared_ptr<Connection>& connection, const Json&
     connection->send(Json::object());
   } else {
     connection->send(connection->keep_alive([&] { return compute(request); }));
+    // The list of jobs is many small blocks, whose pages malloc would keep for good.
+    if (type == "status") ::malloc_trim(0);
   }
   return true;
 }

@@ -368,7 +368,7 @@ Json Coordinator::list_jobs(std::size_t most) const {
   for (const auto& [id, job] : jobs_) {
     if (job->accepted()) in_order[job->record().sequence] = job.get();
     if (!job->ended() || most >= jobs_.size()) continue;
-    latest_ended.emplace(job->record().submitted_at + job->record().figures.value("seconds", 0.0), job.get());
+    latest_ended.emplace(job->ended_at(), job.get());
     if (latest_ended.size() <= most) continue;
     in_order.erase(latest_ended.extract(latest_ended.begin()).mapped()->record().sequence);
   }

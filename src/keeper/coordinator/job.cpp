@@ -41,7 +41,10 @@ Job::Job(Leadership& leadership, JobRecord record, bool accepted)
   const std::string& id = record_.submission.id;
   if (record_.state == "done")
     result_.emplace(leadership, BlobReplicator::Charge{id, {record_.result}, true, record_.copies});
-  if (ended()) return;
+  if (ended()) {
+    pack_report();
+    return;
+  }
   inputs_.emplace(leadership,
                   BlobReplicator::Charge{id, blobs_of(record_.submission), false, record_.copies});
   std::string stopped_because;
@@ -72,14 +75,30 @@ void Job::note_spent(const Tally& tally) {
 
 void Job::save(Action then) {
   ++writes_;
-  leadership_.ledger.write(board_key(job_prefix, record_.submission.id), to_text(record_),
+  leadership_.ledger.write(board_key(job_prefix, record_.submission.id), to_text(with_report(record_)),
                            lifetime_.bind([this, written = record_, then = std::move(then)] {
                              --writes_;
                              saved_ = written;
                              accepted_ = true;
+                             if (ended() && report_.empty()) pack_report();
                              if (then) then();
                              leadership_.wake();
                            }));
+}
+
+void Job::pack_report() {
+  ended_at_ = saved_.submitted_at + saved_.figures.value("seconds", 0.0);
+  report_ = to_text(Json::array({saved_.figures, saved_.history}));
+  report_.shrink_to_fit();
+  record_.figures = record_.history = saved_.figures = saved_.history = nullptr;
+}
+
+JobRecord Job::with_report(JobRecord record) const {
+  if (report_.empty()) return record;
+  Json report = Json::parse(report_);
+  record.figures = std::move(report[0]);
+  record.history = std::move(report[1]);
+  return record;
 }
 
 void Job::publish(std::string_view prefix, Json value) {
@@ -212,6 +231,7 @@ std::string Job::need_of(const std::string& machine) const {
 }
 
 Json Job::summary(const std::string& held_up) const {
+  const JobRecord whole = with_report(saved_);
   Json summary{{"id", saved_.submission.id},
                {"command", saved_.submission.command},
                {"state", saved_.state},
@@ -222,7 +242,7 @@ Json Job::summary(const std::string& held_up) const {
                {"seconds", seconds()},
                {"result", nullptr},
                {"result_copies", Json::array()},
-               {"history", saved_.history},
+               {"history", whole.history},
                {"waiting", ""},
                {"note", ""}};
   for (const char* key :
@@ -230,7 +250,7 @@ Json Job::summary(const std::string& held_up) const {
     summary[key] = 0;
   }
   summary["unread_errors"] = {{"count", 0}, {"first", Json::array()}};
-  summary.update(saved_.figures);
+  summary.update(whole.figures);
   if (saved_.state == "done") {
     summary["result_copies"] = saved_.copies;
     summary["result_blob"] = saved_.result;

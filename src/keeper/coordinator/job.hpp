@@ -51,7 +51,9 @@ class Job {
   }
   // Why the job cannot do without the machine yet, or "".
   [[nodiscard]] std::string need_of(const std::string& machine) const;
+  // That of an ended job lacks its figures and history, which summary() has.
   [[nodiscard]] const JobRecord& record() const { return saved_; }
+  [[nodiscard]] double ended_at() const { return ended_at_; }
   [[nodiscard]] Order idle_order() const;
   // `held_up` is why it waits, unless that is "".
   [[nodiscard]] Json summary(const std::string& held_up) const;
@@ -59,6 +61,8 @@ class Job {
 
  private:
   void save(Action then = {});
+  void pack_report();
+  [[nodiscard]] JobRecord with_report(JobRecord record) const;
   void guard_inputs();
   void drive();
   bool handle_trouble();
@@ -106,6 +110,9 @@ class Job {
   Leadership& leadership_;
   JobRecord record_;
   JobRecord saved_;
+  // An ended job's figures and history, as text: as trees in both records they take eight times the room.
+  std::string report_;
+  double ended_at_ = 0;
   bool accepted_;
   unsigned writes_ = 0;
   Instant submitted_at_;
