@@ -28,6 +28,16 @@ std::string describe_blob(const Submission& submission, const std::string& hash)
                      submission.command.front());
 }
 
+// A machine that is lost drops out of the sums before its attempt stops, but what it spent stays spent.
+Tally with_spent_of(const Tally& earlier, Tally tally) {
+  tally.tasks = std::max(tally.tasks, earlier.tasks);
+  tally.network_bytes = std::max(tally.network_bytes, earlier.network_bytes);
+  tally.cpu_seconds = std::max(tally.cpu_seconds, earlier.cpu_seconds);
+  tally.work_seconds = std::max(tally.work_seconds, earlier.work_seconds);
+  tally.fraction = std::max(tally.fraction, earlier.fraction);
+  return tally;
+}
+
 }  // namespace
 
 Job::Job(Leadership& leadership, JobRecord record, bool accepted)
@@ -115,8 +125,8 @@ void Job::advance(const Tally& tally) {
   }
   if (!current_ || has_ended(record_.state)) return;
   if (tally.attempt == record_.attempts) {
-    current_->tally = tally;
-    current_->progress.note(tally, now());
+    current_->tally = with_spent_of(current_->tally, tally);
+    current_->progress.note(current_->tally, now());
   }
   if (current_->signal.finishing) return finish();
   drive();
