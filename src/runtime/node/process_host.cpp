@@ -28,7 +28,7 @@ constexpr std::chrono::milliseconds progress_interval{500};
 [[noreturn]] void leave(std::string_view complaint) {
   (void)std::fflush(stdout);
   if (!complaint.empty()) complain(complaint);
-  std::_Exit(1);
+  end_process(1);
 }
 
 std::string name_problem(const report& result) {
