@@ -188,6 +188,16 @@ EtcdStore::Place site_place(const security::Credentials& credentials, const Opti
 
 }  // namespace
 
+std::string last_era(const security::Credentials& credentials, const std::filesystem::path& dir) {
+  Layout last;
+  for (const char* name : {"records", "peers"}) {
+    const std::optional<json> contents = CheckedFile(dir / name, credentials.cluster_id()).load();
+    if (!contents) continue;
+    if (const auto layout = contents->at("layout").get<Layout>(); layout.newer_than(last)) last = layout;
+  }
+  return last.era == 0 ? "" : fmt::format("{:08x}-{}", last.era, last.token);
+}
+
 class Service::Parts {
  public:
   Parts(const security::Credentials& credentials, Options given)
@@ -245,6 +255,12 @@ Health Service::health() const {
   const std::string failure = parts_->site->last_failure();
   return {"site etcd", parts_->options.site_etcd.endpoints,
           failure.empty() ? "" : "the site's etcd does not answer: " + failure};
+}
+
+bool Service::has_holder(const std::string& machine, const std::string& contact) const {
+  const Layout layout = parts_->own ? parts_->own->peers().layout() : Layout{};
+  const Holder* holder = layout.find(machine);
+  return holder != nullptr && holder->contact == contact;
 }
 
 void Service::give_up_on(const std::vector<std::string>& lost) {

@@ -68,6 +68,11 @@ struct Health {
   bool healing = false;                // there are some, or a machine is about to become a holder
 };
 
+// Names the last era that a service's folder knows of, or is "". No other catalog has an era of that name,
+// and a later era's sorts after it.
+[[nodiscard]] std::string last_era(const security::Credentials& credentials,
+                                   const std::filesystem::path& dir);
+
 // Every method may be called from any thread. Only those of store() block.
 class Service {
  public:
@@ -102,6 +107,8 @@ class Service {
   void hear(const std::string& news);
 
   [[nodiscard]] Health health() const;
+  // Whether `machine` is one of Health::holders, and had that contact() when it became one.
+  [[nodiscard]] bool has_holder(const std::string& machine, const std::string& contact) const;
 
   // The operator's override: the `lost` machines' disks will never return, so rebuild without them.
   // Writes that only they had are lost. Any live machine may be told.

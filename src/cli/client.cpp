@@ -46,6 +46,8 @@ std::string cluster_of(const fs::path& dir) {
     if (config.is_object()) ids.insert(config.value("cluster", ""));
   }
   ids.erase(keeper::not_yet_joined);
+  // Keepers that inherited an older id will take the newest.
+  if (!ids.empty() && ids.rbegin()->starts_with(keeper::inherited_prefix)) return *ids.rbegin();
   return ids.empty() ? "" : std::ranges::max(ids, {}, [&](const std::string& id) { return ids.count(id); });
 }
 

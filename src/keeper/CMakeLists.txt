@@ -5,7 +5,7 @@ add_library(troth_keeper STATIC
   coordinator/roster.cpp
   coordinator/run.cpp coordinator/spreading.cpp
   membership/coordinator_watch.cpp membership/link_check.cpp
-  membership/election.cpp membership/identity.cpp
+  membership/election.cpp membership/identity.cpp membership/lineage.cpp
   membership/join_probe.cpp membership/ledger.cpp membership/probe.cpp
   membership/tree.cpp
   monitor/activity.cpp monitor/event_log.cpp monitor/findings.cpp monitor/metrics_collector.cpp

@@ -39,10 +39,9 @@ TROTH_JSON(Config, format, name, join, cluster, founding_machines, listen, adver
            last_port, last_address, nodes, workers, memory_bytes, tcp, machines_on_host, checkpoint_dir,
            leaves_checkpoints, etcd_program, etcd_endpoints, etcd_authority, etcd_certificate, etcd_key)
 
-// Values of Config::cluster. The second is the id of every cluster that 0.1.0 or 0.2.0 founded, and of one in
-// a site's etcd, where the credentials alone say which catalog is meant.
+// A value of Config::cluster, and how it begins in a cluster that 0.1.0 or 0.2.0 founded (see lineage.hpp).
 inline constexpr const char* not_yet_joined = "none";
-inline constexpr const char* unnamed_cluster = "unnamed";
+inline constexpr const char* inherited_prefix = "era-";
 
 // The files of a keeper's folder that clients also use.
 inline constexpr const char* config_file = "keeper.json";

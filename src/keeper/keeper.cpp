@@ -14,6 +14,7 @@
 #include "base/limits.hpp"
 #include "base/linux.hpp"
 #include "keeper/membership/election.hpp"
+#include "keeper/membership/lineage.hpp"
 #include "keeper/requests.hpp"
 
 namespace troth::keeper {
@@ -23,6 +24,7 @@ using namespace std::chrono_literals;
 namespace {
 
 constexpr std::size_t remembered_peers = 8;
+constexpr const char* catalog_folder = "catalog";
 constexpr const char* any_host = "0.0.0.0";
 constexpr const char* loopback = "127.0.0.1";
 
@@ -96,7 +98,7 @@ catalog::Options catalog_options(Machine& machine, bool founder) {
   const Config& config = machine.config;
   const catalog::Start otherwise = machine.joins_others() ? catalog::Start::join : catalog::Start::resume;
   return {
-      .dir = machine.dir() / "catalog",
+      .dir = machine.dir() / catalog_folder,
       .machine = machine.self.name,
       .address = machine.advertised_host,
       .ports = {config.ports.first, config.ports.last},
@@ -273,8 +275,9 @@ void run_keeper(const fs::path& dir, Config config, RunOptions options) {
   const auto credentials = security::Credentials::load(dir / credentials_folder);
   const Station station = open_station(config);
   if (config.cluster.empty())
-    config.cluster =
-        config.last_port != 0 || !config.etcd_endpoints.empty() ? unnamed_cluster : not_yet_joined;
+    config.cluster = config.last_port != 0 && config.etcd_endpoints.empty()
+                         ? inherited_id(credentials, dir / catalog_folder)
+                         : not_yet_joined;
   config.last_port = station.listener.port;
   if (config.name.empty())
     config.name = config.advertise.empty() ? boost::asio::ip::host_name() : config.advertise;
@@ -306,7 +309,7 @@ void run_keeper(const fs::path& dir, Config config, RunOptions options) {
   discard(machine.work_dir());
   for (const fs::path& folder : {machine.work_dir(), dir / "logs"}) make_private_folder(folder);
   const bool founder = should_found(machine);
-  if (founder) machine.identity.adopt(security::random_hex(8));
+  if (founder && !machine.uses_site_etcd()) machine.identity.adopt(security::random_hex(8));
   Keeper keeper(machine, credentials, founder);
   machine.identity.note_started();
   if (options.until_stdin_closes) {

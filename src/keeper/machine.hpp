@@ -42,6 +42,7 @@ struct Machine {
     return config.join.size() > 1 ||
            (config.join.size() == 1 && resolve(config.join.front()).text() != self.address);
   }
+  [[nodiscard]] bool uses_site_etcd() const { return !config.etcd_endpoints.empty(); }
   [[nodiscard]] fs::path dir() const { return self.dir; }
   [[nodiscard]] fs::path logs_of(const std::string& job) const { return dir() / "logs" / plain_name(job); }
   [[nodiscard]] fs::path work_dir() const { return dir() / "work"; }

@@ -5,6 +5,7 @@
 
 #include "control/acceptor.hpp"
 #include "dashboard/site.hpp"
+#include "keeper/membership/lineage.hpp"
 #include "keeper/membership/link_check.hpp"
 #include "keeper/store/log_folder.hpp"
 
@@ -69,7 +70,13 @@ bool Requests::answer(const std::shared_ptr<Connection>& connection, const Json&
   const std::string type = request.at("type");
   const std::string cluster = request.value("cluster", "");
   // With nobody to ask, a keeper whose disk is new can only wait for its cluster to call.
-  if (type == "hello" && !machine_.joins_others()) machine_.identity.adopt(cluster);
+  if (type == "hello" && !machine_.joins_others() && !machine_.uses_site_etcd())
+    machine_.identity.adopt(cluster);
+  if (type == "rejoin") {
+    const std::string own = machine_.identity.id();
+    connection->send(recognizes(request, own, catalog_) ? Json{{"cluster", own}} : Json{{"foreign", true}});
+    return false;
+  }
   if (const std::string own = machine_.identity.id();
       !cluster.empty() && cluster != own && (!own.empty() || type == "release")) {
     connection->send({{"foreign", true}});

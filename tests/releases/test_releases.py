@@ -6,9 +6,11 @@ import json
 import pathlib
 import shutil
 import ssl
+import subprocess
 import tarfile
 import unittest
 
+from harness import eventually
 from isolation import isolate
 from record import ATTACHMENT, HOME, TEXTS, ReleaseCase
 
@@ -25,7 +27,8 @@ def checksum(data: bytes) -> bytes:
 class ReleasesTest(ReleaseCase):
     def give_credentials(self) -> None:
         """No key is kept in the repository. So the cluster gets new ones, and its files their cluster's id."""
-        self.succeed("credentials", self.dir / "credentials")
+        if not (self.dir / "credentials").exists():
+            self.succeed("credentials", self.dir / "credentials")
         authority = ssl.PEM_cert_to_DER_cert((self.dir / "credentials/authority.pem").read_text())
         new_id = hashlib.sha256(authority).hexdigest()[:16].encode()
         for machine in (self.dir / "machines").iterdir():
@@ -35,11 +38,14 @@ class ReleasesTest(ReleaseCase):
                 covered = heading[:-16] + new_id + b"\n" + rest
                 file.write_bytes(checksum(covered) + covered)
 
-    def assert_opens(self, archive: pathlib.Path, resumed_result: str = "hello") -> None:
+    def unpack(self, archive: pathlib.Path) -> None:
         self.settle_at_home()
         with tarfile.open(archive) as packed:
             packed.extractall(HOME)
         self.give_credentials()
+
+    def assert_opens(self, archive: pathlib.Path, resumed_result: str = "hello") -> None:
+        self.unpack(archive)
         said = json.loads((HOME / "said.json").read_text())
         self.troth("up")
 
@@ -85,6 +91,109 @@ class ReleasesTest(ReleaseCase):
 
     def test_0_2_0_with_its_catalog_in_etcd(self) -> None:
         self.assert_opens(HERE / "0.2.0/3.tar.xz", HELD_SUM)
+
+    def test_two_upgraded_clusters_with_one_set_of_credentials_keep_apart(self) -> None:
+        self.unpack(HERE / "0.2.0/3.tar.xz")
+        ours, theirs = self.dir, self.scratch / "cluster"
+        with tarfile.open(HERE / "0.1.0/1.tar.xz") as packed:
+            packed.extractall(self.scratch)
+        shutil.copytree(ours / "credentials", theirs / "credentials")
+        address = (self.folder("m0") / "address").read_text().strip()
+        self.dir = theirs
+        self.give_credentials()
+        self.succeed("keeper", "--dir", self.folder("m0"), "--listen", address, "--detach")
+        self.troth("delete", "failed")
+
+        self.dir = ours
+        for name in ("m1", "m2"):
+            self.succeed("keeper", "--dir", self.folder(name), "--detach")
+        log = self.folder("m1") / "keeper.log"
+        eventually("they have met", lambda: "belongs to another cluster" in log.read_text())
+        self.troth("down")
+        self.assertNotIn("m1", self.succeed("status", "--dir", theirs))
+        self.assertEqual(self.succeed("result", "--dir", theirs, "short"), TEXTS["short"] + "\n")
+        self.succeed("down", "--dir", theirs)
+        self.troth("up")
+        self.wait("failed", "failed")
+        self.assertEqual({job: self.wait(job)["result"] for job in TEXTS}, TEXTS)
+
+    def edit_settings(self, machine: str, **changes: object) -> None:
+        file = self.folder(machine) / "keeper.json"
+        file.write_text(json.dumps({**json.loads(file.read_text()), **changes}))
+
+    def outdate_m1(self) -> pathlib.Path:
+        """Leaves a cluster that is yet to be upgraded, and returns m1's folder of one era earlier."""
+        self.unpack(HERE / "0.2.0/3.tar.xz")
+        old = shutil.copytree(self.folder("m1"), self.scratch / "old-m1")
+        self.troth("up")
+        self.troth("down")
+        for name in ("m0", "m1", "m2"):
+            self.edit_settings(name, cluster="")
+        return old
+
+    def restore_m1(self, old: pathlib.Path) -> None:
+        shutil.rmtree(self.folder("m1"))
+        shutil.move(old, self.folder("m1"))
+
+    def assert_m1_rejoins(self) -> None:
+        self.troth("up")
+        eventually("m1 is in", lambda: self.machine("m1")["state"] == "up")
+        ids = {json.loads(file.read_text())["cluster"] for file in self.dir.glob("machines/*/keeper.json")}
+        self.assertEqual(len(ids), 1)
+        self.assertEqual({job: self.wait(job)["result"] for job in TEXTS}, TEXTS)
+
+    def test_a_holder_that_missed_an_era_rejoins_a_catalog_that_waits_for_it(self) -> None:
+        self.restore_m1(self.outdate_m1())
+        self.assert_m1_rejoins()
+
+    def test_a_keeper_on_fixed_ports_that_missed_an_era_is_known_by_its_files(self) -> None:
+        old = self.outdate_m1()
+        self.troth("up")
+        self.kill_machines("m1")
+        self.restore_m1(old)
+        self.edit_settings("m1", ports={"first": 20000, "last": 65000})
+        self.assert_m1_rejoins()
+
+    def start_site_etcd(self, port: int) -> tuple[object, ...]:
+        """Returns the options that name it."""
+        keys, url = self.scratch / f"site-{port}", f"https://127.0.0.1:{port}"
+        self.succeed("credentials", keys)
+        authority, certificate, key = keys / "authority.pem", keys / "member.pem", keys / "member.key"
+        flags = {
+            "data-dir": self.scratch / f"data-{port}",
+            "listen-client-urls": url,
+            "advertise-client-urls": url,
+            "listen-peer-urls": f"http://127.0.0.1:{port + 1}",
+            "cert-file": certificate,
+            "key-file": key,
+            "trusted-ca-file": authority,
+        }
+        command = ["etcd", *(f"--{name}={value}" for name, value in flags.items())]
+        etcd = subprocess.Popen(command, env=self.environment, stderr=subprocess.DEVNULL)
+        self.addCleanup(etcd.wait)
+        self.addCleanup(etcd.kill)
+        return ("--etcd-endpoints", url, "--etcd-ca", authority, "--etcd-cert", certificate, "--etcd-key", key)
+
+    def test_clusters_in_two_sites_etcds_keep_apart(self) -> None:
+        ours, theirs = self.start_site_etcd(7100), self.start_site_etcd(7200)
+        self.up(2, *ours)
+        job = self.submit()
+        self.wait(job)
+        address = self.machine("m0")["address"]
+        self.troth("down")
+        other = ("--dir", self.scratch / "other")
+        founding = ("--credentials", self.dir / "credentials", "--listen", address, "--machines", 1)
+        self.succeed("keeper", *other, *founding, *theirs, "--name", "trial", "--detach")
+        self.succeed("keeper", "--dir", self.folder("m1"), "--detach")
+        log = self.folder("m1") / "keeper.log"
+        eventually("they have met", lambda: "belongs to another cluster" in log.read_text())
+        self.troth("down")
+        self.assertNotIn("m1", self.succeed("status", *other))
+        self.succeed("down", *other)
+        self.assert_refused("does not hold the catalog", "keeper", "--dir", self.folder("m1"), *theirs)
+        self.succeed("keeper", "--dir", self.folder("m1"), *ours, "--detach")
+        self.troth("up")
+        self.assertEqual(self.troth("result", job), "hello\n")
 
 
 if __name__ == "__main__":

@@ -6,6 +6,7 @@
 
 #include "keeper/membership/coordinator_watch.hpp"
 #include "keeper/membership/ledger.hpp"
+#include "keeper/membership/lineage.hpp"
 #include "keeper/membership/link_check.hpp"
 
 namespace troth::keeper {
@@ -64,6 +65,8 @@ void Election::try_guide() {
 }
 
 bool Election::greet() {
+  // Its id must come from the catalog, and not from whoever answers.
+  if (machine_.uses_site_etcd() && machine_.identity.id().empty()) return false;
   const Names addresses = known_addresses();
   const bool is_new = catalog_.health().backend.empty();
   // Machines that are started together arrive about as fast as one core can answer, so that the first of them
@@ -77,7 +80,8 @@ bool Election::greet() {
       return (is_new && greet_guide_from(address)) || say_hello(address, false);
     } catch (const NetworkError& error) {
       if (error.cause() == NetworkError::Cause::stranger) ++strangers;
-      if (error.cause() == NetworkError::Cause::foreign && foreigners_.insert(address).second)
+      if (error.cause() == NetworkError::Cause::foreign && !rejoin_through(address, machine_, catalog_) &&
+          foreigners_.insert(address).second)
         log_line(error.what());
       return false;
     }
@@ -135,8 +139,14 @@ Names Election::known_addresses() {
 }
 
 void Election::run() {
+  bool agreed = !machine_.uses_site_etcd();
   for (;;) {
     try {
+      agreed = agreed || agree_with_site(machine_.identity, catalog_.store());
+      if (!agreed) {
+        std::this_thread::sleep_for(50ms);
+        continue;
+      }
       // Both sides need each other's contact, whether or not this one can reach the catalog without.
       if (!greeted_) greet();
       if (machine_.identity

@@ -17,15 +17,22 @@ std::string ClusterIdentity::await(Timeout patience) {
 bool ClusterIdentity::adopt(const std::string& id) {
   if (id.empty()) return false;
   const std::lock_guard lock(mutex_);
-  if (config_.cluster == not_yet_joined) {
-    Config joined = config_;
-    joined.cluster = id;
-    save_config(dir_, joined);
-    config_ = joined;
-    tls_.set_cluster(id);
-    adopted_.notify_all();
-  }
+  if (config_.cluster == not_yet_joined) take(id);
   return config_.cluster == id;
+}
+
+void ClusterIdentity::catch_up(const std::string& id) {
+  const std::lock_guard lock(mutex_);
+  take(id);
+}
+
+void ClusterIdentity::take(const std::string& id) {
+  Config joined = config_;
+  joined.cluster = id;
+  save_config(dir_, joined);
+  config_ = joined;
+  tls_.set_cluster(id);
+  adopted_.notify_all();
 }
 
 void ClusterIdentity::note_started() {

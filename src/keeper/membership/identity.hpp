@@ -6,6 +6,7 @@
 // answers its hello.
 //
 // Invariant: the id is on the disk before the keeper takes part in anything, and then never changes.
+// (lineage.hpp has the one exception, and the clusters that no founder named.)
 #pragma once
 
 #include <condition_variable>
@@ -35,10 +36,14 @@ class ClusterIdentity {
 
   // Takes `id` if this keeper has none, and returns whether it is now of that cluster.
   bool adopt(const std::string& id);
+  // Replaces an inherited id with the one that the rest of the cluster inherited.
+  void catch_up(const std::string& id);
   // Saves the settings, as those of a keeper that must never found a cluster again.
   void note_started();
 
  private:
+  void take(const std::string& id);  // with mutex_ held
+
   const fs::path dir_;
   const Tls tls_;
   std::mutex mutex_;

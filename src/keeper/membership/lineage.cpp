@@ -1,0 +1,91 @@
+#include "keeper/membership/lineage.hpp"
+
+#include <algorithm>
+
+#include "keeper/membership/ledger.hpp"
+
+namespace troth::keeper {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+constexpr const char* identity_key = "identity";
+constexpr std::size_t shown_files = 32;
+constexpr Timeout catalog_patience = 1s;
+
+// A few of the kept files' names, each JOB.HASH.
+std::set<std::string> some_kept_files(const fs::path& dir) {
+  std::set<std::string> names;
+  for (const fs::path& node : list_folder(dir / kept_folder)) {
+    for (const fs::path& file : list_folder(node)) {
+      if (names.size() < shown_files && file.has_extension()) names.insert(file.filename());
+    }
+  }
+  return names;
+}
+
+}  // namespace
+
+std::string inherited_id(const security::Credentials& credentials, const fs::path& catalog_dir) {
+  const std::string era = catalog::last_era(credentials, catalog_dir);
+  return era.empty() ? not_yet_joined : inherited_prefix + era;
+}
+
+bool agree_with_site(ClusterIdentity& identity, catalog::Store& store) {
+  const catalog::Lookup lookup = store.get(identity_key, 2 * catalog_patience);
+  if (lookup.status != catalog::Status::ok) return false;
+  if (lookup.record.version == catalog::absent && identity.id().empty()) {
+    (void)store.put(identity_key, security::random_hex(8), catalog::absent, 2 * catalog_patience);
+    return false;
+  }
+  if (identity.adopt(lookup.record.value)) return true;
+  throw Expelled(
+      "the site's etcd does not hold the catalog of this keeper's cluster; check --etcd-endpoints, or give a "
+      "new cluster an empty folder");
+}
+
+bool rejoin_through(const std::string& address, Machine& machine, const catalog::Service& catalog) {
+  if (!machine.identity.id().starts_with(inherited_prefix)) return false;
+  const std::set<std::string> files = some_kept_files(machine.dir());
+  // Clusters on fixed ports may have the same names and addresses, which is too little to risk a catalog on.
+  const Config& config = machine.config;
+  const bool fixed_port = config.ports.first != 0 || config.listen.find(':') != std::string::npos;
+  const Names holders = catalog.health().holders;
+  if (files.empty() && fixed_port && std::ranges::count(holders, machine.self.name) > 0) return false;
+  const std::string contact = config.ports.first == 0 ? catalog.contact() : "";
+  try {
+    const Json answer = Connection(machine.tls, address, 2 * catalog_patience)
+                            .call("rejoin", {{"name", machine.self.name},
+                                             {"address", machine.self.address},
+                                             {"contact", contact},
+                                             {"files", files}});
+    machine.identity.catch_up(answer.at("cluster"));
+    return true;
+  } catch (const NetworkError&) {
+    return false;
+  }
+}
+
+bool recognizes(const Json& request, const std::string& own_id, catalog::Service& catalog) {
+  const std::string theirs = request.at("cluster");
+  if (!own_id.starts_with(inherited_prefix) || !theirs.starts_with(inherited_prefix) || theirs > own_id)
+    return false;
+  // The catalog may be unable to open without this one. Its port was drawn at random.
+  if (catalog.has_holder(request.at("name"), request.at("contact"))) return true;
+  catalog::Store& store = catalog.store();
+  const std::string members = store.get(members_key, catalog_patience).record.value;
+  if (members.empty() ||
+      Json::parse(members).at("addresses").value(request.at("name").get<std::string>(), "") !=
+          request.at("address").get<std::string>())
+    return false;
+  const Names files = request.at("files");
+  return files.empty() || std::ranges::any_of(files, [&](const std::string& file) {
+           const std::size_t dot = file.rfind('.');
+           const std::string job =
+               store.get(board_key(job_prefix, file.substr(0, dot)), catalog_patience).record.value;
+           return job.find(file.substr(dot + 1)) != std::string::npos;
+         });
+}
+
+}  // namespace troth::keeper
