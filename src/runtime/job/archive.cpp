@@ -27,6 +27,7 @@ ByteWriter Manifest::encode() const {
   }
   out.put_all(wide);
   out.put_all(logical_machines);
+  libraries.encode(out);
   out.put(checksum(out.bytes()));
   return out;
 }
@@ -50,6 +51,7 @@ Manifest Manifest::decode(Bytes bytes) {
   }
   manifest.wide = in.get_all<std::vector<Address>>();
   manifest.logical_machines = in.get_all<std::vector<Holding>>();
+  manifest.libraries = OpenedLibraries::decode(in);
   return manifest;
 }
 

@@ -38,6 +38,7 @@ struct Manifest {
   std::vector<DataFile> files;
   std::vector<Address> wide;  // promises that this part reached by the tree
   std::vector<Holding> logical_machines;
+  OpenedLibraries libraries{};
 
   [[nodiscard]] ByteWriter encode() const;
   // These throw Malformed.

@@ -102,7 +102,7 @@ Duration Checkpointer::cost_of_keeping(std::uint64_t bytes, Duration writing) co
   return writing + 2 * copies * (writing + Duration(domain.peer_loads.nanoseconds_to_move(bytes)));
 }
 
-Checkpointer::Outcome Checkpointer::write_part(bool wanted, const Manifest& manifest) {
+Checkpointer::Outcome Checkpointer::write_part(bool wanted, Manifest manifest) {
   Domain& domain = domain_;
   const Instant began = domain.clock.now();
   Outcome outcome;
@@ -126,8 +126,9 @@ Checkpointer::Outcome Checkpointer::write_part(bool wanted, const Manifest& mani
   }
   const Instant scanned_at = domain.clock.now();
   const double fleeting = saver.fleeting_share();
+  if (scans) manifest.libraries = outcome.libraries = host_.opened_libraries();
   if (scans && outcome.error.empty())
-    noting_errors([&] { outcome.part = saver.write(manifest, cancelled_); });
+    noting_errors([&] { outcome.part = saver.write(std::move(manifest), cancelled_); });
   const Duration keeping = cost_of_keeping(saver.new_bytes(), domain.clock.now() - scanned_at);
   outcome.cost = scanned_at - began + std::chrono::duration_cast<Duration>(keeping * fleeting);
   return outcome;
@@ -163,11 +164,11 @@ double Checkpointer::busy_share() const {
 std::optional<Answer> Checkpointer::when_saved() {
   if (saving_.load()) return std::nullopt;
   if (!outcome_.error.empty()) host_.save_failed(epoch_, outcome_.error);
-  if (!outcome_.part.files.empty()) host_.saved(epoch_, outcome_.part);
+  if (!outcome_.part.files.empty() && domain_.index != 0) host_.saved(epoch_, outcome_.part);
   const auto each_core = std::chrono::duration_cast<Duration>(outcome_.cost * busy_share() / domain_.cores());
   const auto cost =
       static_cast<std::uint64_t>(std::min<Duration>(each_core, longest_interval) / microseconds(1));
-  return Answer{{cost, cost * cost}};
+  return Answer{.sums = {cost, cost * cost}, .libraries = outcome_.libraries};
 }
 
 void Checkpointer::start() {
@@ -214,6 +215,10 @@ void Checkpointer::drain() {
     const bool wanted = drained.sums[unsavable] == 0;
     if (!wanted) committed_ = false;
     waves_.ask(Inquiry::save, {wanted ? 1U : 0U}, [this](const Answer& saved) {
+      if (const std::string conflict = saved.libraries.conflict(); !conflict.empty())
+        return domain_.fail(conflict);
+      // The checkpoint cannot commit without this part.
+      if (!outcome_.part.files.empty()) host_.saved(epoch_, outcome_.part);
       // The mean is weighted by cost, so that idle machines do not make the busy ones save often.
       last_cost_ = microseconds(saved.sums[squared_costs] / std::max<std::uint64_t>(saved.sums[costs], 1));
       wave_done_ = true;

@@ -40,6 +40,7 @@ class Checkpointer final : public Checkpoints {
  private:
   struct Outcome {
     SavedPart part;
+    OpenedLibraries libraries;
     std::string error;
     Duration cost{};  // that a longer interval would have saved
   };
@@ -54,7 +55,7 @@ class Checkpointer final : public Checkpoints {
   void advance() { domain_.cut.epoch.store(epoch_ + 1); }
   std::optional<Answer> when_drained();
   void save(bool wanted);
-  Outcome write_part(bool wanted, const Manifest& manifest);
+  Outcome write_part(bool wanted, Manifest manifest);
   [[nodiscard]] Duration cost_of_keeping(std::uint64_t bytes, Duration writing) const;
   [[nodiscard]] double busy_share() const;
   std::optional<Answer> when_saved();

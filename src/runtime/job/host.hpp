@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/clock.hpp"
+#include "runtime/job/opened_libraries.hpp"
 #include "runtime/promise/bytes.hpp"
 #include "runtime/promise/cell.hpp"
 #include "runtime/promise/service.hpp"
@@ -80,6 +81,11 @@ class Host {
   // In domain 0, once every domain has resumed from a checkpoint that had finished this many tasks.
   virtual void restored(std::uint64_t /*tasks*/) {}
   virtual void restore_failed(const std::string& file, std::string_view error) = 0;
+
+  // Those that this domain's tasks have opened so far, and those of the parts that it loaded. Any thread may
+  // call these.
+  virtual OpenedLibraries opened_libraries() { return {}; }
+  virtual void inherit_libraries(const OpenedLibraries& /*earlier*/) {}
 
   // Runs `work` off the agent's thread, and then wakes the agent. The agent starts one at a time.
   virtual void in_background(std::function<void()> work) = 0;

@@ -40,6 +40,7 @@ void Loader::read_manifest(Part& part, bool first) {
     files_.push_back({archive_.last_file, &part});
   }
   if (share != 0) return;
+  host_.inherit_libraries(manifest.libraries);
   archive_.inherited_tasks += manifest.finished_tasks;
   for (Holding held : manifest.logical_machines) {
     // The domain keeps the logical machine that it had, rather than take that of a part which it adopts.

@@ -153,7 +153,8 @@ Answer Supervisor::totals() {
            static_cast<std::uint64_t>(domain.total(&WorkerState::network_nanoseconds))},
           {dealings.begin(), dealings.end()},
           "",
-          Profile::sum_of(domain.profiles)};
+          Profile::sum_of(domain.profiles),
+          host_.opened_libraries()};
 }
 
 void Supervisor::tend(Instant now) {
@@ -231,6 +232,8 @@ void Supervisor::start_writing() {
 
 void Supervisor::finish(const UnreadErrors& unread) {
   waves_.ask(Inquiry::totals, {}, [this, unread](const Answer& total) {
+    if (const std::string conflict = total.libraries.conflict(); !conflict.empty())
+      return domain_.fail(conflict);
     const auto& sums = total.sums;
     const Dealings dealings = dealings_of_all(total.items);
     const Totals totals{sums[0] + restored_tasks_,

@@ -15,6 +15,7 @@ void merge(Answer& into, const Answer& more) {
   for (std::size_t i = 0; i < more.columns.size(); ++i) into.columns[i] += more.columns[i];
   into.items.insert(into.items.end(), more.items.begin(), more.items.end());
   if (into.lines.size() < longest_text) into.lines += more.lines;
+  into.libraries.merge(more.libraries);
 }
 
 std::uint32_t bit_of(Inquiry inquiry) { return 1U << static_cast<unsigned>(inquiry); }
@@ -48,7 +49,8 @@ void Waves::on_message(Message& message) {
   if (message.topic == Topic::question) return pass_down(inquiry, message.in.get_all<Words>());
   Lane& wave = lane(inquiry);
   merge(wave.gathered, {message.in.get<decltype(Answer::sums)>(), message.in.get_all<Words>(),
-                        message.in.get_all<std::string>(), message.in.get_all<Words>()});
+                        message.in.get_all<std::string>(), message.in.get_all<Words>(),
+                        OpenedLibraries::decode(message.in)});
   if (--wave.awaited == 0) due_ |= bit_of(inquiry);
 }
 
@@ -75,6 +77,7 @@ bool Waves::tend() {
     out.put_all(total.items);
     out.put_all(total.lines);
     out.put_all(total.columns);
+    total.libraries.encode(out);
     messenger_.send_control(Overlay(domain_.attempt.topology.domains(), domain_.index).parent(0));
   }
   return moved;

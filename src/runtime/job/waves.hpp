@@ -1,6 +1,7 @@
 // Asks every domain a question and adds up the answers, over a tree whose root is domain 0.
 #pragma once
 
+#include "runtime/job/opened_libraries.hpp"
 #include "runtime/promise/messenger.hpp"
 
 namespace troth::runtime {
@@ -40,6 +41,7 @@ struct Answer {
   Words items;        // joined
   std::string lines;  // joined, up to a limit
   Words columns;      // added, each to its like
+  OpenedLibraries libraries{};
 };
 
 class Waves {

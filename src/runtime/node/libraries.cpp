@@ -1,13 +1,16 @@
 #include "runtime/node/libraries.hpp"
 
+#include <dlfcn.h>
 #include <fmt/format.h>
 #include <gnu/libc-version.h>
 #include <link.h>
 #include <xxhash.h>
 
+#include <atomic>
 #include <cmath>
 #include <filesystem>
 #include <map>
+#include <mutex>
 #include <span>
 
 #include "launch/launch.hpp"
@@ -130,7 +133,70 @@ const char* instruction_set() {
   return __builtin_cpu_supports("avx") ? "avx" : "sse";
 }
 
+bool has_fixed_kernels(std::string_view name) {
+  return is_one_of(name, {"libgomp", "libomp", "libquadmath"});
+}
+
+// What the C library and OpenSSL open for character sets, names and ciphers, and what that needs in turn.
+bool is_system_module(const std::filesystem::path& path) {
+  return is_one_of(path.parent_path().filename().string(), {"gconv", "ossl-modules", "engines-"}) ||
+         is_one_of(path.filename().string(),
+                   {"libnsl.", "libtirpc.", "libidn2.", "libunistring.", "libcap.", "libselinux.", "libpcre",
+                    "libsystemd.", "libsss_", "libkrb5", "libk5crypto.", "libgssapi", "libcom_err.",
+                    "libkeyutils.", "libldap", "liblber", "libsasl2."});
+}
+
+struct Watch {
+  std::mutex lock;
+  std::uint64_t loads = 0;  // the loader's count, at the last look
+  LibraryCopies seen;
+  LibraryCopies at_start;
+
+  void look() {
+    std::uint64_t loads_now = 0;
+    dl_iterate_phdr(
+        [](dl_phdr_info* library, std::size_t, void* count) {
+          *static_cast<std::uint64_t*>(count) = library->dlpi_adds;
+          return 1;
+        },
+        &loads_now);
+    if (std::exchange(loads, loads_now) == loads_now) return;
+    dl_iterate_phdr(
+        [](dl_phdr_info* library, std::size_t, void* found) {
+          const std::filesystem::path path(library->dlpi_name);
+          const std::string name = path.filename();
+          if (name.empty() || is_plumbing(name) || is_system_module(path)) return 0;
+          std::string build = fmt::format("build {:016x}", hash_of(*library));
+          if (!has_fixed_kernels(name)) build += fmt::format(" on {}", instruction_set());
+          static_cast<LibraryCopies*>(found)->emplace(path.string(), build);
+          return 0;
+        },
+        &seen);
+  }
+};
+
+// It is never destroyed, since libraries are also closed as the process exits.
+std::atomic<Watch*> library_watch{nullptr};
+
 }  // namespace
+
+void watch_libraries() {
+  if (library_watch.load() != nullptr) return;
+  auto* const watch = new Watch;
+  watch->look();
+  watch->at_start = watch->seen;
+  library_watch.store(watch);
+}
+
+LibraryCopies libraries_opened_since() {
+  Watch* const watch = library_watch.load();
+  if (watch == nullptr) return {};
+  const std::lock_guard hold(watch->lock);
+  watch->look();
+  LibraryCopies opened = watch->seen;
+  for (const auto& copy : watch->at_start) opened.erase(copy);
+  return opened;
+}
 
 void limit_openmp_threads() {
   if (openmp_is_limited && omp_set_num_threads != nullptr) omp_set_num_threads(1);
@@ -149,11 +215,17 @@ std::string library_fingerprint() {
     // OpenBLAS names its kernels, and a user can pin them. What another library chooses cannot be seen.
     const bool part_of_openblas = openblas && is_one_of(name, {"libopenblas", "libblas", "libcblas",
                                                                "liblapack", "libtmglib", "libgfortran"});
-    may_dispatch =
-        may_dispatch || !(part_of_openblas || is_one_of(name, {"libgomp", "libomp", "libquadmath"}));
+    may_dispatch = may_dispatch || !(part_of_openblas || has_fixed_kernels(name));
   }
   if (may_dispatch) words += fmt::format(" instructions={}", instruction_set());
   return words;
 }
 
 }  // namespace troth::runtime
+
+// A task may open a library, call it and close it between two checkpoints, so it is noted before it goes.
+extern "C" [[gnu::visibility("default")]] int dlclose(void* handle) noexcept {
+  (void)troth::runtime::libraries_opened_since();
+  void* const next = dlsym(RTLD_NEXT, "dlclose");  // null in a program that is wholly static
+  return next != nullptr ? reinterpret_cast<int (*)(void*)>(next)(handle) : 0;
+}

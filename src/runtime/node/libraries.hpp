@@ -2,7 +2,9 @@
 // which kernels they choose for the processor.
 #pragma once
 
+#include <set>
 #include <string>
+#include <utility>
 
 namespace troth::runtime {
 
@@ -12,5 +14,12 @@ void limit_openmp_threads();
 
 // Words of the form NAME=VALUE, which are the same on two machines if the libraries there round alike.
 [[nodiscard]] std::string library_fingerprint();
+
+using LibraryCopies = std::set<std::pair<std::string, std::string>>;  // each a path and a build
+
+// Call the first once, before any task. The second then gives the libraries that this process has opened
+// since, even those that it has closed again.
+void watch_libraries();
+[[nodiscard]] LibraryCopies libraries_opened_since();
 
 }  // namespace troth::runtime

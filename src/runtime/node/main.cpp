@@ -95,13 +95,16 @@ Agent::Options agent_options(const launch::Launch& launch) {
 }
 
 // Returns the process of every node, this one first.
-std::vector<pid_t> fork_nodes(const launch::Launch& launch, Domain& domain, Wakeups& wakeups) {
+std::vector<pid_t> fork_nodes(const launch::Launch& launch, Domain& domain, Wakeups& wakeups,
+                              LibraryCensus* libraries) {
   std::vector<pid_t> nodes{getpid()};
   (void)std::fflush(nullptr);
   for (std::uint32_t node = 1; node < launch.domains.at(launch.domain).nodes; ++node) {
+    const int census_socket = libraries != nullptr ? libraries->add_node() : -1;
     const pid_t pid = fork();
     if (pid < 0) throw std::system_error(errno, std::generic_category(), "cannot start a node");
     if (pid != 0) {
+      if (libraries != nullptr) close(census_socket);
       nodes.push_back(pid);
       continue;
     }
@@ -112,6 +115,7 @@ std::vector<pid_t> fork_nodes(const launch::Launch& launch, Domain& domain, Wake
     write_to_own_log(launch, domain.attempt.topology.node_number({domain.index, node}));
     Threads threads(domain, wakeups, nullptr, launch.crowded);
     threads.start_workers(node);
+    if (libraries != nullptr) libraries->serve(census_socket);
     threads.join_workers();
     (void)std::fflush(nullptr);
     std::_Exit(0);
@@ -132,9 +136,15 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt) {
       Domain::create(mapping.bytes(), attempt, launch.domain, launch.memory_bytes, clock, wakeups);
   const ProcessDomain process_domain(domain);
   report_crashes(launch.control_fd);
+  std::unique_ptr<LibraryCensus> libraries;
+  if (launch.control_fd >= 0) {
+    libraries = std::make_unique<LibraryCensus>(
+        fmt::format("{} in attempt {}", launch.domains.at(launch.domain).machine, launch.attempt));
+  }
   // A forked node would lack the threads that main() has started, so then this process is every node.
   const bool forks = !has_other_threads();
-  const std::vector<pid_t> nodes = forks ? fork_nodes(launch, domain, wakeups) : std::vector{getpid()};
+  const std::vector<pid_t> nodes =
+      forks ? fork_nodes(launch, domain, wakeups, libraries.get()) : std::vector{getpid()};
 
   const std::string own_identity = launch.control_fd >= 0 ? identity() : "";
   const MakeTransport make_transport = [&](const rma::Endpoint& endpoint) {
@@ -146,7 +156,7 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt) {
     for (const launch::Domain& peer : launch.domains) tcp.addresses.push_back(peer.address);
     return rma::make_tcp_transport(endpoint, tcp, clock);
   };
-  ProcessHost host(launch, domain);
+  ProcessHost host(launch, domain, libraries.get());
   Agent agent(domain, host, make_transport, options);
   Threads threads(domain, wakeups, &agent, launch.crowded);
   host.watch(threads, nodes, own_identity);

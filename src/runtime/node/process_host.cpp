@@ -76,8 +76,8 @@ void write_file(const std::filesystem::path& path, std::ios::openmode mode, Byte
 
 }  // namespace
 
-ProcessHost::ProcessHost(const launch::Launch& launch, Domain& domain)
-    : launch_(launch), domain_(domain), inspector_(domain) {}
+ProcessHost::ProcessHost(const launch::Launch& launch, Domain& domain, LibraryCensus* libraries)
+    : launch_(launch), domain_(domain), libraries_(libraries), inspector_(domain) {}
 
 ProcessHost::~ProcessHost() {
   if (background_.joinable()) background_.join();

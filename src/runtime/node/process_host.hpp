@@ -7,6 +7,7 @@
 #include "launch/launch.hpp"
 #include "runtime/node/helper_threads.hpp"
 #include "runtime/node/inspector.hpp"
+#include "runtime/node/library_census.hpp"
 #include "runtime/node/local_disk.hpp"
 #include "runtime/node/threads.hpp"
 
@@ -14,8 +15,8 @@ namespace troth::runtime {
 
 class ProcessHost final : public Host {
  public:
-  // Without a keeper, `launch.control_fd` is negative.
-  ProcessHost(const launch::Launch& launch, Domain& domain);
+  // Without a keeper, `launch.control_fd` is negative and `libraries` is null.
+  ProcessHost(const launch::Launch& launch, Domain& domain, LibraryCensus* libraries);
   ~ProcessHost() override;
   ProcessHost(const ProcessHost&) = delete;
   ProcessHost& operator=(const ProcessHost&) = delete;
@@ -33,6 +34,12 @@ class ProcessHost final : public Host {
   void save_failed(Epoch epoch, std::string_view error) override;
   void restored(std::uint64_t tasks) override;
   void restore_failed(const std::string& file, std::string_view error) override;
+  OpenedLibraries opened_libraries() override {
+    return libraries_ != nullptr ? libraries_->take() : OpenedLibraries{};
+  }
+  void inherit_libraries(const OpenedLibraries& earlier) override {
+    if (libraries_ != nullptr) libraries_->inherit(earlier);
+  }
   void in_background(std::function<void()> work) override;
   void in_parallel(std::size_t count, const std::function<void(std::size_t)>& work) override;
 
@@ -47,6 +54,7 @@ class ProcessHost final : public Host {
 
   const launch::Launch& launch_;
   Domain& domain_;
+  LibraryCensus* libraries_;
   Threads* threads_ = nullptr;
   Inspector inspector_;  // the listener's
   std::mutex telling_;

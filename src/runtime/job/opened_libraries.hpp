@@ -1,0 +1,35 @@
+// The shared libraries that a job's tasks have opened. The list goes with each checkpoint, and up the waves
+// that end a checkpoint and the job.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "runtime/promise/bytes.hpp"
+
+namespace troth::runtime {
+
+class OpenedLibraries {
+ public:
+  // Copies that have one `build` round alike.
+  void add(const std::string& path, const std::string& build, const std::string& machine);
+  void merge(const OpenedLibraries& more);
+  // For one machine's list. Two files of one name there are two libraries, and not two copies of one.
+  void mark_namesakes();
+  // The job's error if two copies of a library differ, or else "".
+  [[nodiscard]] std::string conflict() const;
+
+  // It comes last, since an empty list takes no bytes.
+  void encode(ByteWriter& out) const;
+  static OpenedLibraries decode(ByteReader& in);
+
+ private:
+  struct Use {
+    std::string machine;  // one of those that opened it
+    bool has_namesake = false;
+  };
+
+  std::map<std::pair<std::string, std::string>, Use> uses_;  // by path and build
+};
+
+}  // namespace troth::runtime

@@ -1,0 +1,38 @@
+// Collects the libraries that tasks have opened from each of a domain's processes.
+#pragma once
+
+#include <mutex>
+#include <vector>
+
+#include "runtime/job/opened_libraries.hpp"
+
+namespace troth::runtime {
+
+class LibraryCensus {
+ public:
+  // Before the nodes are forked. What is loaded by now is part of the domain's identity.
+  explicit LibraryCensus(std::string machine);
+  ~LibraryCensus();
+  LibraryCensus(const LibraryCensus&) = delete;
+  LibraryCensus& operator=(const LibraryCensus&) = delete;
+
+  // Before each fork. Returns the new node's socket, which the parent then closes.
+  int add_node();
+  // For a forked node's main thread. It returns when the first node has gone.
+  void serve(int socket);
+
+  // Any thread of the first node may call these. take() waits for the others, and ends the process if one
+  // has died.
+  void inherit(const OpenedLibraries& earlier);
+  OpenedLibraries take();
+
+ private:
+  [[nodiscard]] OpenedLibraries of_this_process() const;
+
+  std::string machine_;
+  std::mutex lock_;
+  std::vector<int> sockets_;  // to the nodes after the first
+  OpenedLibraries inherited_;
+};
+
+}  // namespace troth::runtime
