@@ -224,7 +224,7 @@ Count shift_sizes(Load load) {
     std::vector<Value> made((load.bytes - kept_bytes) / size);
     for (Value& value : made) value = produce(size, size);
     for (std::size_t index = 0; index < made.size(); index += 4, kept_bytes += size)
-      kept.push_back(made[index]);
+      kept.push_back(std::move(made[index]));
   }
   for (const Value& value : kept) check(value, value.size() * sizeof(Count));
   return load.values;
