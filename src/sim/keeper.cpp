@@ -23,7 +23,9 @@ std::vector<runtime::Agent::Options> Keeper::begin_attempt(const Members& member
 
   std::vector<runtime::Agent::Options> options(members.size());
   for (runtime::Agent::Options& each : options) {
-    each = {.restores = !committed_.empty(), .checkpoint_interval = settings_.checkpoint_interval};
+    each = {.restores = !committed_.empty(),
+            .checkpoint_interval = settings_.checkpoint_interval,
+            .surveys = settings_.surveys};
   }
   if (committed_.empty()) return options;
   ++probes_[Probe::restores];

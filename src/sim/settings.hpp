@@ -88,6 +88,7 @@ struct Settings {
   Duration jitter{};         // the most that any thread is late by
   Preemption preemption;
   bool crowded = false;  // idle workers sleep at once
+  bool surveys = true;   // see Agent::Options
 
   bool monitored = true;  // the guarantees are checked after each step
   launch::TraceSink write_trace;

@@ -199,9 +199,12 @@ task<Word> block_a_drowsy_worker(Arguments /*unused*/) {
 
 TEST(Memory, AWorkerThatSeemedAsleepAndThenBlocksWakesTheAgent) {
   // The worker must stay preempted until the last stray message has come.
-  const Settings settings{.domains = 2, .memory_bytes = budget_bytes, .preemption = {16, 1s}};
-  const Probes probes = run_seeds(1500, settings, program_of<block_a_drowsy_worker>(2, 5));
-  EXPECT_GT(probes[Probe::steps_with_held_tasks], 0U);
+  Settings settings{.domains = 2, .memory_bytes = budget_bytes, .preemption = {16, 1s}};
+  for (const bool surveys : {false, true}) {
+    settings.surveys = surveys;
+    const Probes probes = run_seeds(1500, settings, program_of<block_a_drowsy_worker>(2, 5));
+    EXPECT_GT(probes[Probe::steps_with_held_tasks], 0U);
+  }
 }
 
 }  // namespace

@@ -36,6 +36,7 @@ Agent::Agent(Domain& domain, Host& host, const MakeTransport& make_transport, co
       network_wait_(domain, messenger_),
       clocks_(domain, messenger_, options.compares_clocks),
       last_spawns_(domain.scheduler.workers()) {
+  if (!options.surveys) survey_.stop();
   advance_coarse_clock(domain, domain.clock.now());  // workers may queue tasks before the first step
   if (options.restores) {
     restorer_.start(options.parts, [this] { checkpointer_.start(); });

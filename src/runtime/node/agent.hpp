@@ -23,6 +23,7 @@ class Agent {
     std::vector<PartToLoad> parts;                // the parts of it that this domain loads, its own first
     std::optional<Duration> checkpoint_interval;  // by default it follows the cost
     bool compares_clocks = false;                 // for the trace
+    bool surveys = true;  // a survey wakes every agent, which would hide a lost wakeup from a test
 
     void load(const PartToLoad& part, bool own) { parts.insert(own ? parts.begin() : parts.end(), part); }
   };
