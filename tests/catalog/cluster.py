@@ -114,8 +114,9 @@ class Machine:
         self.process.ask({"verb": "introduce", "contact": other.process.contact})
 
     def etcd_pids(self) -> list[int]:
-        threads = Path(f"/proc/{self.process.child.pid}/task").glob("*/children")
-        return [int(pid) for thread in threads for pid in thread.read_text().split()]
+        found = subprocess.run(["pgrep", "--parent", str(self.process.child.pid)], stdout=subprocess.PIPE)
+        assert found.returncode in (0, 1)  # 1 is for none
+        return [int(pid) for pid in found.stdout.split()]
 
     def send(self, number: signal.Signals) -> None:
         """Signals the whole machine: the service and its etcd."""

@@ -1,5 +1,6 @@
 """Scenarios for G6: a majority goes on, a minority stalls, and nobody is evicted for being slow."""
 
+import contextlib
 import os
 from pathlib import Path
 
@@ -189,7 +190,8 @@ def play_oversubscribed(stage: Stage) -> None:
     for machine in stage.machines:
         for pid in machine.pids():
             for thread in Path(f"/proc/{pid}/task").iterdir():
-                os.sched_setaffinity(int(thread.name), cores)
+                with contextlib.suppress(ProcessLookupError):  # the thread of a call has ended
+                    os.sched_setaffinity(int(thread.name), cores)
     for _ in range(3):
         expect_no_eviction(stage, stage.job("hlu"))
 
