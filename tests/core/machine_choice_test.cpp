@@ -90,7 +90,7 @@ TEST(MachineChoice, ABusySlowMachineDeclinesInProportion) {
   reports[2].busy = PlaceShare::whole;
   MachineChoice choice(reports.size());
   choice.update(reports);
-  EXPECT_NEAR(choice.shares()[2].declined, PlaceShare::whole / 2, 1);
+  EXPECT_NEAR(choice.shares()[2].declined, PlaceShare::whole / 2.0, 1);
   EXPECT_EQ(choice.shares()[0].declined, 0);
 }
 

@@ -263,7 +263,7 @@ template <class Element>
 task<Count> pass_on_stray_padding(Arguments /*unused*/) {
   Count total = 0;
   for (Count i = 0; i < links; ++i) {
-    buffer<Element> row(sizeof(Entry) / sizeof(Element));
+    buffer<Element> row(sizeof(Entry) / sizeof(Element));  // NOLINT(bugprone-sizeof-expression): may be 1
     const Count stray = read_the_clock() << 32;
     std::memcpy(static_cast<void*>(row.mutable_data()), &stray, sizeof stray);
     total += co_await spawn<next>(spawn<ignore<buffer<Element>>>(std::move(row)));
