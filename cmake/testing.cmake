@@ -18,17 +18,30 @@ function(troth_sanitize test)
   set_property(TEST ${test} APPEND PROPERTY LABELS sanitized)
 endfunction()
 
-# troth_test(NAME [UNSANITIZED] SOURCES file... LIBRARIES target...): a GoogleTest program, run by ctest as one test.
+# troth_test(NAME [UNSANITIZED] [SHARDS N] SOURCES file... LIBRARIES target...): a GoogleTest program, run by ctest
+# as one test, or with its cases dealt out to NAME_1 to NAME_N.
 function(troth_test name)
-  cmake_parse_arguments(test "UNSANITIZED" "" "SOURCES;LIBRARIES" ${ARGN})
+  cmake_parse_arguments(test "UNSANITIZED" "SHARDS" "SOURCES;LIBRARIES" ${ARGN})
   add_executable(${name} ${test_SOURCES})
   target_link_libraries(${name} PRIVATE ${test_LIBRARIES} GTest::gtest_main)
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
-  add_test(NAME ${name} COMMAND ${name})
-  set_tests_properties(${name} PROPERTIES TIMEOUT 600)
-  if(NOT test_UNSANITIZED)
-    troth_sanitize(${name} ${name})
+  set(shards ${name})
+  if(test_SHARDS)
+    set(shards)
+    foreach(number RANGE 1 ${test_SHARDS})
+      list(APPEND shards ${name}_${number})
+    endforeach()
   endif()
+  list(LENGTH shards count)
+  foreach(shard IN LISTS shards)
+    list(FIND shards ${shard} index)
+    add_test(NAME ${shard} COMMAND ${name})
+    set_tests_properties(${shard} PROPERTIES TIMEOUT 600
+                         ENVIRONMENT "GTEST_TOTAL_SHARDS=${count};GTEST_SHARD_INDEX=${index}")
+    if(NOT test_UNSANITIZED)
+      troth_sanitize(${shard} ${name})
+    endif()
+  endforeach()
 endfunction()
 
 # troth_python_test(NAME FILE [CLASS...]): unittest classes that may import tests/support, run as one test.
