@@ -2,13 +2,26 @@
 
 import os
 import random
+import shutil
 import signal
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from cluster import ClusterTest, Machine, Status, is_running, wait_until
 from history import History
+
+
+def last_entry(log: Path) -> bytes:
+    """src/catalog/etcd_log.cpp describes the frames."""
+    entry = b""
+    with log.open("rb") as frames:
+        while length := int.from_bytes(frames.read(8)[:7], "little"):
+            record = frames.read((length + 7) // 8 * 8)
+            if record.startswith(b"\x08\x02"):
+                entry = record
+    return entry
 
 
 def seats(machine: Machine) -> set[str]:
@@ -227,13 +240,19 @@ class WithoutAQuorum(ClusterTest):
                 log.write(junk)
 
     def stop_with_a_long_write_in_every_log(self) -> list[Machine]:
-        machines = self.start_cluster(3)
-        self.wait_for_holders("etcd", machines)
-        machines[0].put("job 1", "x" * 4000)
-        logs = list(self.root.glob("m*/etcd-*/member/wal/*.wal"))
-        wait_until(lambda: all(b"x" * 4000 in log.read_bytes() for log in logs), "every log has the write")
-        self.kill_all()
-        return machines
+        """It is their last entry. A catalog that follows it with a write of its own is made anew."""
+        for _ in range(10):
+            machines = self.start_cluster(3)
+            self.wait_for_holders("etcd", machines)
+            machines[0].put("job 1", "x" * 4000)
+            logs = list(self.root.glob("m*/etcd-*/member/wal/*.wal"))
+            wait_until(lambda: all(b"x" * 4000 in log.read_bytes() for log in logs), "every log has the write")
+            self.kill_all()
+            if all(b"job 1" in last_entry(log) for log in logs):
+                return machines
+            for folder in self.root.iterdir():
+                shutil.rmtree(folder)
+        self.fail("the catalog keeps writing")
 
     def test_damage_to_a_quorum_of_logs_waits_for_the_operator(self) -> None:
         machines = self.stop_with_a_long_write_in_every_log()
