@@ -177,14 +177,17 @@ TEST(CheckpointTrap, ATaskIsRecordedForADroppedCutAfterTheNextIsArmed) {
   settings.shape.workers = 4;
   settings.memory_bytes = small_budget_bytes;
   settings.checkpoint_interval = 10us;
-  settings.preemption = {16, 500us};
   settings.faults.ended_attempts = 30;
   settings.faults.refuses_spills = true;
   settings.most_commits_before_end = 2;
-  const Probes probes =
-      run_seeds(300, settings,
-                program_of<chains_beside_spoilers>(2 * spoilers + 3 * links, 3 * (spoilers + links) + 3));
-  EXPECT_GT(probes[Probe::restores], probes[Probe::runs]);
+  const Program program =
+      program_of<chains_beside_spoilers>(2 * spoilers + 3 * links, 3 * (spoilers + links) + 3);
+  // About one run in 100 has the race with the first, and one in 25 with the second.
+  for (const Preemption preemption : {Preemption{16, 500us}, Preemption{4, 2ms}}) {
+    settings.preemption = preemption;
+    const Probes probes = run_seeds(300, settings, program);
+    EXPECT_GT(probes[Probe::restores], probes[Probe::runs]);
+  }
 }
 
 Count copy_slowly(Count time, Count turn) {
