@@ -58,3 +58,10 @@ No run gave a wrong read or result, or lost a job. Ten failed, and one more pass
 | `watched_faults:1101` | The check was out of date: `work_seconds` had come to include restored work. | `7a1a22c` |
 
 Most new scenarios found nothing. The worst fault came from plain `random` runs, where a job that always crashes met a machine that was away.
+
+After those repairs, two campaigns broke no promise. The [manual](../docs/fault-testing.md#results) has the latest.
+
+| Commit | Runs | Faults | Jobs | Reads checked |
+|---|---|---|---|---|
+| `01a0d79` | 110 | 1,009 | 602 | 228,118 |
+| `3cecad6` | 90 | 784 | 464 | 174,938 |
