@@ -65,3 +65,6 @@ After those repairs, two campaigns broke no promise. The [manual](../docs/fault-
 |---|---|---|---|---|
 | `01a0d79` | 110 | 1,009 | 602 | 228,118 |
 | `3cecad6` | 90 | 784 | 464 | 174,938 |
+
+One weakness remains at `aabdb49`. `lossy_card:2001` passed twice, but in 86 and 62 s, where three other seeds took 24 to 36 s. In the second run the machine that
+loses 40% of its packets was up again when a new job began. The attempt included it, took 41 s to start, and then ran for under 2 s.
