@@ -57,6 +57,10 @@ which was as much as its handicap of 1.2. Means over 2.5 s in place of 0.8, a ha
 At full size that was still not steady enough. `tidewell` took 215 s against 231 for 0.2.0 on one set, but moved 270 GB against 230, and a trace at 524,288 unknowns had
 all 32 machines on its last chain. So the means now lengthen as the job ages, up to 8 s.
 
+With that, on a quiet set, `tidewell` took 181 s and moved 245 GB, against 217 s and 232 GB. `medium` took 21.5, 20.0 and 19.3 s against 20.2, 19.3 and 18.7, so we looked for harm there.
+Two more runs each gave 24.2 and 18.4 s as it is, 19.1 and 19.5 with no survey, 18.2 and 19.6 when fewer machines are left out, and 18.4 and 19.3 with no stealing. We changed nothing.
+With one link 10 ms slower and capped at 300 Mbit/s, it took 20.9 and 19.2 s where 0.2.0 took 42.4. The only other pair at a larger size, with the steadied form on a noisy set, was 49.1 s against 68.9 at 524,288 unknowns.
+
 **By itself the survey gains 0 to 24%,** as the set has bad machines or not. The new protocol by itself gained 9% in the second row.
 
 ## What did not pay

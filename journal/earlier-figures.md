@@ -81,7 +81,7 @@ Over TCP `wait-local` is **worse**, `hot` is worse by its median, and `empty` an
 
 ## Hot values and wakeups, 0.1.0
 
-All with version 0.1.0 on one 32-core EPYC virtual machine, over loopback. [Scaling](../docs/scaling.md#a-large-cluster) has real machines.
+All with version 0.1.0 on one 32-core EPYC virtual machine, over loopback. [Scaling](earlier-scaling.md#a-large-cluster) has real machines.
 
 ### One value, 1,500 nodes
 
