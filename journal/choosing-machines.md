@@ -91,6 +91,21 @@ All unfolding together is under 4% of the work.
   Two flows carry twice that for half of the pairs of ports, and six connections a pair gave the bare executor 4.86, 4.31 and 5.91 s against 5.00, 4.58 and 5.47.
 - **That keeping to one zone matters.** It triples a pair's rate, and gained 4%.
 
+## It does harm on machines of one core
+
+We found this last, and have not mended it. On 128 machines of one core, as 256 nodes, 65,536 unknowns took 39.4 and 36.7 s against 27.9 and 24.9 for 0.2.0.
+
+| 32,768 unknowns on another such set, in turn | Seconds | GB moved |
+|---|---|---|
+| As it is | 19.9, 19.8 | 4.7 |
+| No stealing | 18.7, 19.2 | 4.7 |
+| No survey | 15.1, 15.8 | 4.0 |
+| Version 0.2.0 | 14.9, 14.3 | 3.8 |
+
+So the survey costs 29% there. Our guess at the cause is that the model reads low mean load as spare cores, while the few machines near the pivot are full. Dealing declined places at random
+then puts two hot tiles on one core. A machine's round trip also grows when its only core is busy, so the ones at work look slow. Try first to keep all but crippled machines
+when they have one or two cores. Then try judging how dear cores are by the time that ready tasks wait, and not by mean load.
+
 ## What is left
 
 In a traced run with the survey on, the last chain spent 13% running, 13% queued, 43% in 209 flights and 31% waiting for values that were set before their reader existed.
