@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <malloc.h>
 
+#include <thread>
+
 #include "control/acceptor.hpp"
 #include "dashboard/site.hpp"
 #include "keeper/membership/lineage.hpp"
@@ -151,10 +153,15 @@ Json Requests::compute(const Json& request) {
     return Json::object();
   }
   if (type == "forget") {
+    // The coordinator's status may have shown a machine down before this keeper's board does.
+    const Instant deadline = now() + 2s;
     for (const std::string& name : request.at("machines").get<Names>()) {
-      const bool up =
-          machine_.loop.ask([&] { return tree_.rooted() && tree_.presence_of(name).state == "up"; });
-      if (up || name == machine_.self.name) throw Refusal(name + " is up; stop its keeper first");
+      const auto is_up = [&] { return tree_.rooted() && tree_.presence_of(name).state == "up"; };
+      while (name == machine_.self.name || machine_.loop.ask(is_up)) {
+        if (name == machine_.self.name || now() > deadline)
+          throw Refusal(name + " is up; stop its keeper first");
+        std::this_thread::sleep_for(20ms);
+      }
     }
     catalog_.give_up_on(request.at("machines"));
   } else if (!std::set<std::string>{"submit", "wait", "cancel", "delete", "retire", "status", "inquire"}
