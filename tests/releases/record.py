@@ -26,9 +26,15 @@ MACHINES = (1, 2, 3)  # the catalog is then a file, a mirror and etcd
 class ReleaseCase(ClusterTest):
     def settle_at_home(self) -> None:
         HOME.mkdir()
-        self.addCleanup(shutil.rmtree, HOME)
+        self.addCleanup(self.leave_home)
         self.dir = HOME / "cluster"
         self.release_file = HOME / "release"
+
+    def leave_home(self) -> None:
+        """A keeper writes there until it has died, so the folder is moved aside before it is deleted."""
+        while self.processes():
+            self.clean_up()
+        shutil.rmtree(HOME.rename(HOME.with_name(self.scratch.name)), ignore_errors=True)
 
 
 class Recorder(ReleaseCase):
