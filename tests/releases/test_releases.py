@@ -92,6 +92,15 @@ class ReleasesTest(ReleaseCase):
     def test_0_2_0_with_its_catalog_in_etcd(self) -> None:
         self.assert_opens(HERE / "0.2.0/3.tar.xz", HELD_SUM)
 
+    def test_e7665cb_with_its_catalog_in_a_file(self) -> None:
+        self.assert_opens(HERE / "e7665cb/1.tar.xz", HELD_SUM)
+
+    def test_e7665cb_with_a_mirrored_catalog(self) -> None:
+        self.assert_opens(HERE / "e7665cb/2.tar.xz", HELD_SUM)
+
+    def test_e7665cb_with_its_catalog_in_etcd(self) -> None:
+        self.assert_opens(HERE / "e7665cb/3.tar.xz", HELD_SUM)
+
     def test_two_upgraded_clusters_with_one_set_of_credentials_keep_apart(self) -> None:
         self.unpack(HERE / "0.2.0/3.tar.xz")
         ours, theirs = self.dir, self.scratch / "cluster"
