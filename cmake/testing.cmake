@@ -56,7 +56,7 @@ endfunction()
 function(troth_cluster_test name)
   add_test(NAME ${name} COMMAND ${Python3_EXECUTABLE} -B ${ARGN} WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
   set_tests_properties(${name} PROPERTIES TIMEOUT 900 SKIP_RETURN_CODE 77 SKIP_REGULAR_EXPRESSION "OK \\(skipped="
-    ENVIRONMENT "TROTH_BIN=${PROJECT_BINARY_DIR}/bin;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/cluster")
+    ENVIRONMENT "TROTH_BUILD=${PROJECT_BINARY_DIR};TROTH_BIN=${PROJECT_BINARY_DIR}/bin;CXX=${CMAKE_CXX_COMPILER};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/cluster:${PROJECT_SOURCE_DIR}/tests/support")
 endfunction()
 
 # troth_run_alone(TEST...): for tests that start so many machines that any other load would get some evicted.
