@@ -98,6 +98,7 @@ TROTH_JSON(Copy, machine, node, path)
 struct JobRecord {
   int format = format_version;
   Submission submission;
+  std::string life;  // tells the job from every other that has had its id; see keeper/coordinator/lives.hpp
   std::uint64_t sequence = 0;
   double submitted_at = 0;       // seconds of the Unix clock
   std::string state = "queued";  // or running, done, failed, cancelled
@@ -119,7 +120,7 @@ struct JobRecord {
   Json figures = Json::object();
   Json history = Json::array();  // see History
 };
-TROTH_JSON(JobRecord, format, submission, sequence, submitted_at, state, error, attempts, checkpoint,
+TROTH_JSON(JobRecord, format, submission, life, sequence, submitted_at, state, error, attempts, checkpoint,
            checkpoint_seconds, checkpoint_at, checkpoint_effort, earlier_network_bytes, checkpoints, identity,
            crashes, exits_since_checkpoint, earlier_tasks, earlier_cpu_seconds, copies, result, figures,
            history)
@@ -148,7 +149,8 @@ TROTH_JSON(Presence, address, boot, state)
 // Tells `machines` to prepare an attempt. A job's checkpoints are kept for as long as it has an order.
 struct Order {
   Submission submission;
-  double submitted_at = 0;  // tells the job's logs from those of a deleted job with its id
+  std::string life;         // as in JobRecord; letters, digits and '-'
+  double submitted_at = 0;  // by which earlier versions told the job's logs from a deleted job's
   std::uint32_t attempt = 0;
   // Random, and "" between attempts. A number alone could recur, if a job's id is used again after it was
   // deleted or the catalog was rebuilt without its latest writes.
@@ -160,7 +162,7 @@ struct Order {
   Checkpoint restore;
   std::string stopped_because;  // between attempts, for each keeper's EventLog
 };
-TROTH_JSON(Order, submission, submitted_at, attempt, token, machines, boots, working, holders, restore,
+TROTH_JSON(Order, submission, life, submitted_at, attempt, token, machines, boots, working, holders, restore,
            stopped_because)
 
 // The reasons for stopping an attempt that are no failure.

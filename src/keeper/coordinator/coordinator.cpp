@@ -28,7 +28,9 @@ Coordinator::Stored Coordinator::parse(const std::vector<catalog::Record>& recor
     if (record.key == members_key) stored.members = Json::parse(record.value);
     if (!record.key.starts_with(job_prefix)) continue;
     stored.jobs.push_back(Json::parse(record.value));
-    stored.submission_bytes += to_text(stored.jobs.back().submission).size();
+    JobRecord& job = stored.jobs.back();
+    if (job.life.empty()) job.life = fmt::format("0-{}", job.sequence);
+    stored.submission_bytes += to_text(job.submission).size();
   }
   return stored;
 }
@@ -261,6 +263,7 @@ void Coordinator::submit(const Submission& submission, const Resumption& resumpt
   if (!job) {
     job = std::make_unique<Job>(leadership_,
                                 JobRecord{.submission = submission,
+                                          .life = security::random_hex(6) + "-1",
                                           .sequence = ++last_sequence_,
                                           .submitted_at = unix_seconds(),
                                           .attempts = resumption.checkpoint.attempt,

@@ -97,6 +97,7 @@ void Job::bench(const Names& machines) {
 
 Order Job::idle_order() const {
   return {.submission = saved_.submission,
+          .life = saved_.life,
           .submitted_at = saved_.submitted_at,
           .attempt = saved_.attempts,
           .restore = record_.checkpoint};
