@@ -27,7 +27,7 @@ std::atomic<bool> interrupted = false;
 std::atomic<bool> drops_remarks = false;
 
 security::Credentials credentials_of(const fs::path& dir) {
-  if (!fs::exists(dir / keeper::credentials_folder)) {
+  if (!security::Credentials::exist_in(dir / keeper::credentials_folder)) {
     throw std::runtime_error(
         fmt::format("{} has no cluster's credentials; 'troth up --dir {}' starts a cluster there",
                     dir.string(), dir.string()));

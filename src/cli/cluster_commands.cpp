@@ -146,7 +146,7 @@ struct KeeperOptions {
 };
 
 keeper::Config configure(const fs::path& dir, const KeeperOptions& options) {
-  const std::optional<Json> saved = keeper::load_versioned(dir / keeper::config_file);
+  const std::optional<Json> saved = keeper::load_config(dir);
   if (!saved && options.join.empty() && options.machines == 0) {
     throw std::runtime_error(
         fmt::format("{} has no keeper's settings; give --join to join a cluster, or --machines to found one",
@@ -156,9 +156,7 @@ keeper::Config configure(const fs::path& dir, const KeeperOptions& options) {
     throw std::runtime_error(dir.string() + " is the folder of a retired machine; delete it to join anew");
   if (keeper::running_keeper(dir) || keeper::is_locked_elsewhere(dir))
     throw std::runtime_error("a keeper is already running in " + dir.string());
-  Json merged = saved.value_or(keeper::Config{.founding_machines = options.machines});
-  merged.update(options.settings);
-  keeper::Config config = merged;
+  keeper::Config config = merge_settings(dir, saved, options.settings, options.machines);
   for (const std::string& address : options.join) {
     if (keeper::parse_endpoint(address).port == 0)
       throw std::runtime_error(fmt::format("--join needs HOST:PORT, not '{}'", address));
@@ -173,7 +171,7 @@ keeper::Config configure(const fs::path& dir, const KeeperOptions& options) {
   }
 
   const fs::path secrets = dir / keeper::credentials_folder;
-  if (options.credentials.empty() && !fs::exists(secrets) && !config.join.empty()) {
+  if (options.credentials.empty() && !security::Credentials::exist_in(secrets) && !config.join.empty()) {
     throw std::runtime_error(
         "joining needs the cluster's credentials; name a copy of their folder with --credentials");
   }
@@ -181,7 +179,7 @@ keeper::Config configure(const fs::path& dir, const KeeperOptions& options) {
   keeper::make_private_folder(dir);
   if (!options.credentials.empty()) {
     security::Credentials::unpack(security::Credentials::load(options.credentials).pack(), secrets);
-  } else if (!saved && !fs::exists(secrets)) {
+  } else if (!saved && !security::Credentials::exist_in(secrets)) {
     security::Credentials::create(secrets);
   }
   return config;

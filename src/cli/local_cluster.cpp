@@ -44,6 +44,9 @@ std::pair<std::uint32_t, Json> settle_shape(const fs::path& dir, const ClusterOp
         "the cluster of {} is running with other options; stop it first with 'troth down'", dir.string()));
   }
   require_fit(dir, shape["settings"], shape["machines"]);
+  // Options that a keeper refuses must not be saved.
+  if (const std::vector<fs::path> folders = keeper_folders(dir); !folders.empty())
+    (void)merge_settings(folders.front(), keeper::load_config(folders.front()), shape["settings"], 0);
   replace_whole_file(dir / cluster_file, shape.dump(2) + "\n");
   return {shape["machines"], shape["settings"]};
 }
@@ -59,18 +62,36 @@ bool await_exit(const keeper::Descriptor& process, Instant deadline) {
 
 security::Credentials credentials_in(const fs::path& dir) {
   const fs::path secrets = dir / keeper::credentials_folder;
-  return fs::exists(secrets) ? security::Credentials::load(secrets) : security::Credentials::create(secrets);
+  return security::Credentials::exist_in(secrets) ? security::Credentials::load(secrets)
+                                                  : security::Credentials::create(secrets);
+}
+
+Config merge_settings(const fs::path& folder, const std::optional<Json>& saved, const Json& settings,
+                      std::uint32_t founding_machines) {
+  Json merged = saved.value_or(Config{});
+  const Config before = merged;
+  merged.update(settings);
+  Config config = merged;
+  // While it waits for the cluster's first machines, it may be told another number.
+  if (founding_machines > 0 && (!saved || before.founding_machines > 0))
+    config.founding_machines = founding_machines;
+  if (before.etcd_endpoints.empty() && !config.etcd_endpoints.empty() &&
+      fs::exists(folder / "catalog/peers")) {
+    throw std::runtime_error(
+        fmt::format("the cluster of {} has a catalog of its own, which cannot move to --etcd-endpoints; use "
+                    "another folder",
+                    folder.string()));
+  }
+  return config;
 }
 
 Config prepare_keeper(const fs::path& folder, const std::string& credentials, const Json& settings,
                       std::uint32_t founding_machines) {
   keeper::make_private_folder(folder);
+  Config config = merge_settings(folder, keeper::load_config(folder), settings, founding_machines);
   keeper::discard(folder / keeper::retired_file);
   security::Credentials::unpack(credentials, folder / keeper::credentials_folder);
-  Json merged = keeper::load_versioned(folder / keeper::config_file)
-                    .value_or(Config{.founding_machines = founding_machines});
-  merged.update(settings);
-  return merged;
+  return config;
 }
 
 int start_keeper(const fs::path& dir, int leash) {
@@ -137,6 +158,7 @@ void start_cluster(const ClusterOptions& options, int leash) {
   }
   refuse_if_elsewhere(dir);
   const keeper::Descriptor lock = keeper::lock_folder(dir);
+  keeper::make_private_folder(dir / "machines");
   const auto [machines, settings] = settle_shape(dir, options);
   const std::string credentials = credentials_in(dir).pack();
 

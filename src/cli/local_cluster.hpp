@@ -30,6 +30,11 @@ void start_cluster(const ClusterOptions& options, int leash = -1);
 // Makes them if `dir` has none.
 security::Credentials credentials_in(const fs::path& dir);
 
+// The `saved` settings of a keeper's folder, if any, with `settings` on top. Throws if they cannot apply to
+// it.
+[[nodiscard]] keeper::Config merge_settings(const fs::path& folder, const std::optional<Json>& saved,
+                                            const Json& settings, std::uint32_t founding_machines);
+
 // Makes a keeper's folder, with the packed credentials. Returns its saved settings with `settings` on top.
 [[nodiscard]] keeper::Config prepare_keeper(const fs::path& folder, const std::string& credentials,
                                             const Json& settings, std::uint32_t founding_machines);

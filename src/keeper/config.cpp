@@ -2,18 +2,26 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <fstream>
 #include <iterator>
 
 #include "base/limits.hpp"
+#include "catalog/checked_value.hpp"
+#include "security/ownership.hpp"
 
 namespace troth::keeper {
 
 namespace {
 
 constexpr const char* lock_file = "keeper.lock";
+constexpr const char* spare_config_file = "keeper.spare";  // the same, with a checksum
+
+// What a keeper replaces or deletes in its folder.
+constexpr std::array keepers_names{"work",       "checkpoints", "cache",   kept_folder, "logs",   "catalog",
+                                   address_file, peers_file,    stop_file, "guide",     "deleted"};
 
 flock whole_file() { return {.l_type = F_WRLCK, .l_whence = SEEK_SET}; }
 
@@ -24,12 +32,30 @@ std::optional<flock> lock_on(const fs::path& dir) {
   return lock;
 }
 
+void refuse_if_in_use(const fs::path& dir) {
+  if (fs::exists(dir / lock_file) && fs::exists(dir / kept_folder)) return;  // a keeper has lost its settings
+  for (const char* name : keepers_names) {
+    if (!fs::exists(fs::symlink_status(dir / name))) continue;
+    throw std::runtime_error(
+        fmt::format("{} is not a keeper's, and a keeper would delete it; give the keeper a folder of its own",
+                    (dir / name).string()));
+  }
+}
+
+std::optional<Json> load_spare_config(const fs::path& dir) {
+  const std::optional<std::string> stored = read_text(dir / spare_config_file);
+  if (!stored) return std::nullopt;
+  security::require_own(dir / spare_config_file);
+  const std::optional<std::string> text = catalog::strip_checksum(config_file, *stored, false);
+  return text ? std::optional(Json::parse(*text)) : std::nullopt;
+}
+
 }  // namespace
 
 std::optional<Json> load_versioned(const fs::path& file) {
-  const std::optional<std::string> text = read_text(file);
-  if (!text) return std::nullopt;
-  Json content = Json::parse(*text, nullptr, false);
+  if (!fs::exists(file)) return std::nullopt;
+  security::require_own(file);
+  Json content = Json::parse(read_whole_file(file), nullptr, false);
   if (!content.is_object()) throw std::runtime_error(file.string() + " is damaged");
   if (content["format"] != format_version) {
     throw std::runtime_error(file.string() + " was written by another version of Troth");
@@ -37,9 +63,34 @@ std::optional<Json> load_versioned(const fs::path& file) {
   return content;
 }
 
+std::optional<Json> load_config(const fs::path& dir) {
+  const std::optional<Json> spare = load_spare_config(dir);
+  Json saved = Json::parse(read_text(dir / config_file).value_or(""), nullptr, false);
+  if (!spare) {
+    if (!fs::exists(dir / config_file)) refuse_if_in_use(dir);
+    return load_versioned(dir / config_file);
+  }
+  const auto is_like_spare = [&](const auto& entry) {
+    return saved.contains(entry.key()) && saved[entry.key()].type() == entry.value().type();
+  };
+  const auto fields = spare->items();
+  if (!saved.is_object() || !std::all_of(fields.begin(), fields.end(), is_like_spare)) return spare;
+  security::require_own(dir / config_file);
+  // The user may edit the rest, but who this machine is never changes.
+  const std::string cluster = spare->at("cluster");
+  if (cluster.empty() || cluster == not_yet_joined || saved["cluster"] == "") return saved;
+  for (const char* field : {"format", "name", "cluster", "founding_machines"})
+    saved[field] = spare->at(field);
+  return saved;
+}
+
 void save_config(const fs::path& dir, const Config& config) {
+  const auto save = [&](const char* name, const std::string& text) {
+    if (read_text(dir / name) != text) replace_whole_file(dir / name, text);
+  };
   const std::string text = Json(config).dump(2) + "\n";
-  if (read_text(dir / config_file) != text) replace_whole_file(dir / config_file, text);
+  save(spare_config_file, catalog::add_checksum(config_file, text));
+  save(config_file, text);
 }
 
 Names read_addresses(const fs::path& file) {
@@ -48,9 +99,13 @@ Names read_addresses(const fs::path& file) {
 }
 
 void make_private_folder(const fs::path& dir) {
-  if (fs::is_directory(dir)) return;
-  make_durable_folder(dir);
-  fs::permissions(dir, fs::perms::owner_all);
+  if (!fs::is_directory(dir)) {
+    const fs::path full = fs::absolute(dir.has_filename() ? dir : dir.parent_path());
+    make_durable_folder(full.parent_path());
+    if (::mkdir(full.c_str(), S_IRWXU) != 0 && errno != EEXIST) throw_errno("cannot make " + dir.string());
+    sync_name(full);
+  }
+  security::require_own(dir);
 }
 
 Descriptor lock_folder(const fs::path& dir) {

@@ -12,7 +12,7 @@ struct Config {
   std::string name;  // "" takes the advertised name, or else the host's
   Names join;
   std::string cluster;                  // see ClusterIdentity
-  std::uint32_t founding_machines = 0;  // above 0 only until this keeper has founded a cluster of that many
+  std::uint32_t founding_machines = 0;  // above 0 only until the cluster of that many has a catalog
 
   std::string listen;  // HOST[:PORT]
   std::string advertise;
@@ -53,12 +53,15 @@ inline constexpr const char* log_file = "keeper.log";
 inline constexpr const char* credentials_folder = "credentials";
 inline constexpr const char* kept_folder = "kept";
 
-// Returns nothing if the file is missing. Throws if it is damaged or of another version.
+// Returns nothing if the file is missing. Throws if it is damaged, another account's, or of another version.
 [[nodiscard]] std::optional<Json> load_versioned(const fs::path& file);
+// The settings in a keeper's folder, or nothing if no keeper has used it. Throws if it holds files that a
+// keeper did not make and would delete.
+[[nodiscard]] std::optional<Json> load_config(const fs::path& dir);
 void save_config(const fs::path& dir, const Config& config);
 [[nodiscard]] Names read_addresses(const fs::path& file);
 
-// Makes a folder that only its owner can enter, unless it exists.
+// Makes a folder that only its owner can enter, unless it exists. Throws if it is another account's.
 void make_private_folder(const fs::path& dir);
 
 // Held by the folder's keeper until it exits. Throws if another has it.

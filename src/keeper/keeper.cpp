@@ -274,10 +274,10 @@ void run_keeper(const fs::path& dir, Config config, RunOptions options) {
   discard(dir / stop_file);
   const auto credentials = security::Credentials::load(dir / credentials_folder);
   const Station station = open_station(config);
+  // A new folder is marked as a keeper's before anything is made in it that a keeper would delete.
+  if (!fs::exists(dir / config_file)) save_config(dir, config);
   if (config.cluster.empty())
-    config.cluster = config.last_port != 0 && config.etcd_endpoints.empty()
-                         ? inherited_id(credentials, dir / catalog_folder)
-                         : not_yet_joined;
+    config.cluster = config.last_port != 0 ? inherited_id(credentials, dir / catalog_folder) : not_yet_joined;
   config.last_port = station.listener.port;
   if (config.name.empty())
     config.name = config.advertise.empty() ? boost::asio::ip::host_name() : config.advertise;
@@ -307,7 +307,8 @@ void run_keeper(const fs::path& dir, Config config, RunOptions options) {
   machine.rekeyed = options.rekeyed;
   refuse_clone(machine);
   discard(machine.work_dir());
-  for (const fs::path& folder : {machine.work_dir(), dir / "logs"}) make_private_folder(folder);
+  for (const fs::path& folder : {machine.work_dir(), dir / "logs", dir / catalog_folder})
+    make_private_folder(folder);
   const bool founder = should_found(machine);
   if (founder && !machine.uses_site_etcd()) machine.identity.adopt(security::random_hex(8));
   Keeper keeper(machine, credentials, founder);

@@ -13,6 +13,7 @@
 
 #include "base/whole_file.hpp"
 #include "security/certificate.hpp"
+#include "security/ownership.hpp"
 
 namespace troth::security {
 namespace {
@@ -93,6 +94,18 @@ void create_in(const Files& files, const fs::path& folder) {
     throw std::runtime_error(fmt::format("cannot make credentials in {}: it is not empty", folder.string()));
 }
 
+// Puts the new set in place, if a replacement has got as far as moving the old one away.
+void finish_replacing(const fs::path& folder) {
+  if (fs::exists(folder)) return;
+  const fs::path target =
+      fs::weakly_canonical(fs::is_symlink(folder) ? folder.parent_path() / fs::read_symlink(folder) : folder);
+  std::error_code failure;
+  fs::rename(target.string() + ".next", target, failure);
+  if (failure) return;  // there is none, or another process came first
+  sync_name(target);
+  fs::remove_all(target.string() + ".old");
+}
+
 // The new set is whole on the disk before the old one goes.
 void replace(const Files& files, const fs::path& folder) {
   const fs::path target = fs::canonical(folder);
@@ -101,9 +114,8 @@ void replace(const Files& files, const fs::path& folder) {
   for (const fs::path& left_over : {next, old}) fs::remove_all(left_over);
   create_in(files, next);
   fs::rename(target, old);
-  fs::rename(next, target);
-  sync_name(target);
-  fs::remove_all(old);
+  finish_replacing(target);
+  require_own(target);
 }
 
 }  // namespace
@@ -122,13 +134,19 @@ void Credentials::create_successor(const fs::path& folder) const {
   create_in(files, folder);
 }
 
+bool Credentials::exist_in(const fs::path& folder) {
+  finish_replacing(folder);
+  return fs::exists(folder);
+}
+
 Credentials Credentials::load(const fs::path& folder) {
   try {
-    if (!fs::is_directory(folder)) throw std::runtime_error("there is no such folder");
+    if (!exist_in(folder) || !fs::is_directory(folder)) throw std::runtime_error("there is no such folder");
     if ((fs::status(folder).permissions() & (fs::perms::group_all | fs::perms::others_all)) !=
         fs::perms::none) {
       throw std::runtime_error("other users can open the folder; run chmod 700 on it");
     }
+    require_own(folder);
     return {fs::absolute(folder), verify_files(read_files(folder)).cluster_id};
   } catch (const std::runtime_error& problem) {
     throw std::runtime_error(
@@ -148,6 +166,7 @@ Credentials Credentials::unpack(const std::string& packed, const fs::path& folde
     // The parser's own message would quote the secrets.
     throw std::runtime_error("the credentials that were sent are damaged");
   }
+  finish_replacing(folder);
   install(files, folder);
   Credentials credentials = load(folder);
   const Files present = read_files(folder);

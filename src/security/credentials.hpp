@@ -26,7 +26,10 @@ class Credentials {
   // The same, for this cluster: they have its id, and nothing else in common with these.
   void create_successor(const std::filesystem::path& folder) const;
 
-  // Refuses a folder that is incomplete, damaged, or open to other users.
+  // Whether there is such a folder. It first finishes a replacement that a crash cut short.
+  [[nodiscard]] static bool exist_in(const std::filesystem::path& folder);
+
+  // Refuses a folder that is incomplete, damaged, open to other users, or another account's.
   static Credentials load(const std::filesystem::path& folder);
 
   // One line of text with every secret in it, to carry to another machine over a private channel.

@@ -92,6 +92,14 @@ TEST_F(Security, OnlyTheOwnerCanRead) {
   EXPECT_NE(complaint_on_load().find("chmod 700"), std::string::npos);
 }
 
+TEST_F(Security, AReplacementThatACrashCutShortIsFinished) {
+  ours.create_successor(scratch / "ours.next");
+  const std::string successor = Credentials::load(scratch / "ours.next").pack();
+  fs::rename(ours.folder(), scratch / "ours.old");
+  EXPECT_EQ(Credentials::load(ours.folder()).pack(), successor);
+  EXPECT_FALSE(fs::exists(scratch / "ours.old"));
+}
+
 TEST_F(Security, DamageIsNamed) {
   replace_whole_file(ours.member().key, read_whole_file(theirs.member().key));
   EXPECT_NE(complaint_on_load().find("does not match"), std::string::npos);

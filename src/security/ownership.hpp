@@ -1,0 +1,12 @@
+// Whose files may be trusted. Anybody can make a folder in /tmp or /scratch before its user does.
+#pragma once
+
+#include <filesystem>
+
+namespace troth::security {
+
+// Throws std::runtime_error if another account could have written that file or folder: if it, or a link that
+// stands in its place, belongs to neither this user nor root, or if everybody may replace what it holds.
+void require_own(const std::filesystem::path& path);
+
+}  // namespace troth::security

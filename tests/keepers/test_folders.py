@@ -1,0 +1,81 @@
+"""A keeper trusts only its own account's folders, deletes only what it made, and outlives damage to its settings."""
+
+import json
+import os
+import pathlib
+import unittest
+
+from harness import ClusterTest
+
+OTHER_ACCOUNT = 5002
+
+
+class FolderTest(ClusterTest):
+    def test_a_folder_with_the_users_own_files_is_refused(self) -> None:
+        for name in ("work", "checkpoints", "cache", "logs", "kept"):
+            file = self.scratch / f"has-{name}" / name / "mine" / "draft"
+            file.parent.mkdir(parents=True)
+            file.write_text("mine")
+            self.assert_refused("not a keeper's", "keeper", "--dir", file.parents[2], "--machines", 1, "--detach")
+            self.assertEqual((file.read_text(), os.listdir(file.parents[2])), ("mine", [name]))
+
+    def test_a_folder_that_everybody_can_write_to_is_refused(self) -> None:
+        self.dir.mkdir()
+        self.dir.chmod(0o777)
+        self.assert_refused("chmod o-w", "up", "--dir", self.dir)
+
+    def test_damaged_settings_are_mended(self) -> None:
+        self.up(1)
+        job = self.submit()
+        self.wait(job)
+        file = self.folder("m0") / "keeper.json"
+        sound = json.loads(file.read_text())
+        for old, new in (('"m0"', '"m1"'), (sound["cluster"], "0" * 16), ('"cluster"', '"blaster"'), ("{", "z")):
+            self.troth("down")
+            file.write_text(file.read_text().replace(old, new))
+            self.succeed("keeper", "--dir", self.folder("m0"), "--detach")
+            self.assertEqual(json.loads(file.read_text()), sound)
+            self.assertEqual(self.troth("result", job), "hello\n")
+
+    def test_a_cluster_with_its_own_catalog_refuses_a_sites_etcd_and_still_starts(self) -> None:
+        self.up(1)
+        job = self.submit()
+        self.wait(job)
+        self.troth("down")
+        keys = self.dir / "credentials"
+        site = ("--etcd-endpoints", "https://127.0.0.1:1", "--etcd-ca", keys / "authority.pem")
+        client = ("--etcd-cert", keys / "member.pem", "--etcd-key", keys / "member.key")
+        self.assert_refused("catalog of its own", "up", "--dir", self.dir, *site, *client)
+        self.troth("up")
+        self.assertEqual(self.troth("result", job), "hello\n")
+
+
+@unittest.skipUnless(os.geteuid() == 0, "only root can give a folder to another account")
+class OtherAccountTest(ClusterTest):
+    def assert_refused_if_anothers(self, path: pathlib.Path) -> None:
+        os.lchown(path, OTHER_ACCOUNT, OTHER_ACCOUNT)
+        self.assert_refused("another account", "up", "--dir", self.dir)
+        os.lchown(path, 0, 0)
+
+    def test_each_folder_of_a_cluster_must_be_the_users(self) -> None:
+        self.up(1)
+        self.troth("down")
+        keeper = self.folder("m0")
+        for path in (self.dir, self.dir / "credentials", self.dir / "cluster.json", keeper.parent, keeper):
+            self.assert_refused_if_anothers(path)
+        for name in ("credentials", "keeper.json", "catalog", "kept", "cache", "checkpoints", "logs"):
+            self.assert_refused_if_anothers(keeper / name)
+        self.troth("up")
+
+    def test_a_checkpoint_folder_that_another_account_made_first_is_refused(self) -> None:
+        shared = self.scratch / "shared"
+        shared.mkdir()
+        shared.chmod(0o1777)
+        self.up(1, "--checkpoint-dir", shared)
+        (folder,) = shared.iterdir()
+        self.troth("down")
+        folder.mkdir()
+        self.assert_refused_if_anothers(folder)
+        folder.rmdir()
+        folder.symlink_to(self.scratch / "tmp")
+        self.assert_refused_if_anothers(folder)
