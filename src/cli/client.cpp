@@ -150,6 +150,9 @@ std::optional<Json> Client::ask(std::string address, const std::string& type, co
       address = answer["redirect"];
       connection_.reset();
     }
+  } catch (const keeper::Refusal&) {
+    has_answered_ = true;
+    throw;
   } catch (const NetworkError& error) {
     round.any_listening = round.any_listening || error.cause() == NetworkError::Cause::silent;
     if (!round.any_stranger) round.failure = error.what();

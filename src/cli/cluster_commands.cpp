@@ -102,7 +102,7 @@ void add_status(CLI::App& app) {
   command.add_flag("--json", options->json, "Print one JSON object");
   command.callback([options] {
     Client client = options->where.connect();
-    Json status = client.try_call("status", Json::object(), 3s);
+    Json status = status_with_jobs(client, 3s);
     status.erase("again");
     (options->json ? print_json : print_status)(status);
   });

@@ -7,6 +7,7 @@
 #include "cli/stored_results.hpp"
 #include "cli/trace.hpp"
 #include "cli/why.hpp"
+#include "keeper/coordinator/lives.hpp"
 
 namespace troth::cli {
 
@@ -28,7 +29,7 @@ struct Options {
 };
 
 Json summary_of(Client& client, const std::string& job) {
-  return client.call("wait", {{"job", job}, {"at_once", true}});
+  return client.call("wait", {{"job", job}, {"current", true}});
 }
 
 void run_submit(const Options& options) {
@@ -71,9 +72,10 @@ void run_logs(const Options& options) {
 
 void run_cancel(const Options& options) {
   Client client = options.where.connect();
-  std::string state = "running";
+  const Json found = summary_of(client, options.job);
+  std::string state = found.at("state");
   for (const Instant deadline = keeper::now() + std::chrono::seconds(30); !keeper::has_ended(state);) {
-    const Json job = client.call("cancel", {{"job", options.job}});
+    const Json job = client.call("cancel", {{"job", options.job}, {"life", found.at("life")}});
     state = job.at("state");
     if (job.contains("try_others")) client.try_another();
     if (keeper::now() > deadline)
@@ -94,26 +96,30 @@ void run_trace(const Options& options) {
 }
 
 void run_jobs(const Options& options) {
-  const Json status = options.where.connect().call("status", Json::object());
+  Client client = options.where.connect();
+  const Json status = status_with_jobs(client, std::chrono::seconds(30));
+  if (status.contains("again")) throw std::runtime_error(status["again"].get<std::string>());
   (options.json ? print_json : print_jobs)(status.at("jobs"));
 }
 
 void run_delete(const Options& options) {
+  if (options.jobs.empty() && !options.all) throw CLI::RequiredError("a job or --all");
   Client client = options.where.connect();
-  const Json status = client.call("status", {{"jobs", options.all}, {"current", options.all}});
-  Names jobs = options.jobs;
-  for (const Json& job : status.at("jobs")) {
-    if (keeper::has_ended(job.at("state"))) jobs.push_back(job.at("id"));
+  const Json lives =
+      client.call("lives", options.all ? Json::object() : Json{{"jobs", options.jobs}}).at("lives");
+  keeper::Deletions deleted;
+  for (const Json& each : lives) {
+    client.call("delete", each);
+    deleted.add(each.at("job"), each.at("life"), each.at("result"));
   }
-  if (jobs.empty() && !options.all) throw std::runtime_error("name the jobs to delete, or give --all");
-  for (const std::string& job : jobs) client.call("delete", {{"job", job}});
-  // The first answer may have come from a coordinator that is cut off.
+  // The coordinator tells every machine too, in its own time.
   const Json machines = client.call("status", {{"jobs", false}}).at("machines");
   const auto failures =
       client.for_each_machine(machines, [&](const std::string&, keeper::Connection& keeper) {
-        keeper.call("drop_logs", {{"jobs", jobs}});
+        keeper.call("note_deletions", {{"deleted", deleted}});
       });
-  for (const auto& [machine, failure] : failures) remark("troth: logs remain on {}: {}\n", machine, failure);
+  for (const auto& [machine, failure] : failures)
+    remark("troth: logs remain on {} for now: {}\n", machine, failure);
 }
 
 }  // namespace

@@ -31,8 +31,10 @@ void gather_files(Client& client, const std::string& job, const std::string& ext
   std::exception_ptr own_failure;
   // This refuses an unknown job. Logs are wanted most when there is no coordinator, so none is needed.
   const Json summary = client.try_call("wait", {{"job", job}, {"at_once", true}}, Duration());
-  const Json request{
-      {"job", job}, {"extension", extension}, {"submitted_at", summary.value("submitted_at", 0.0)}};
+  const Json request{{"job", job},
+                     {"extension", extension},
+                     {"life", summary.value("life", "")},
+                     {"submitted_at", summary.value("submitted_at", 0.0)}};
   const Json machines = client.try_call("status", {{"jobs", false}}, std::chrono::seconds(3)).at("machines");
   const auto failures =
       client.for_each_machine(machines, [&](const std::string& machine, keeper::Connection& keeper) {

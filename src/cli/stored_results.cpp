@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <fstream>
+#include "keeper/leftovers.hpp"
 
 namespace troth::cli {
 
@@ -11,51 +11,77 @@ namespace {
 // As in DISK/troth-run-XXXXXX/machines/NAME/kept/nodeN/JOB.HASH. A user may name a whole home folder.
 constexpr int deepest_copy = 7;
 
-// Programs and inputs are kept under the same kind of name, but only a result's header begins this way.
-bool is_result(const fs::path& file) {
-  constexpr std::string_view start = R"({"files":[)";
-  std::string head(start.size(), '\0');
-  std::ifstream stream(file, std::ios::binary);
-  if (!stream.read(head.data(), std::ssize(head)) || head != start) return false;
-  std::string rest;
-  std::getline(stream, rest);
-  const Json header = Json::parse(head + rest, nullptr, false);
-  return header.is_object() && header.contains("text_bytes") &&
-         header.value("job", Json()) == Json(file.stem().string());
-}
+struct Found {
+  std::map<fs::path, std::string> results;  // with their lives
+  std::vector<fs::path> keepers;
+};
 
-void collect(const fs::path& folder, int depth, std::vector<fs::path>& found) {
+void collect(const fs::path& folder, int depth, Found& found) {
   const bool holds_copies = folder.parent_path().filename() == keeper::kept_folder;
+  if (folder.filename() == keeper::kept_folder) found.keepers.push_back(folder.parent_path());
   std::error_code ignored;
-  for (const fs::path& entry : keeper::list_folder(folder)) {
+  for (fs::directory_iterator each(folder, ignored); each != fs::directory_iterator();
+       each.increment(ignored)) {
+    const fs::path& entry = each->path();
     if (holds_copies) {
-      if (is_result(entry)) found.push_back(entry);
+      try {
+        if (const auto life = keeper::life_of_result(entry)) found.results[entry] = *life;
+      } catch (const std::system_error&) {
+        found.results[entry] = "";  // for all that is known, it is one
+      }
     } else if (depth > 1 && fs::is_directory(fs::symlink_status(entry, ignored))) {
       collect(entry, depth - 1, found);
     }
   }
 }
 
+bool is_sound(const fs::path& copy) {
+  try {
+    return copy.extension() == "." + keeper::identify(copy).hash;
+  } catch (const std::system_error& error) {
+    remark("troth: {}\n", error.what());
+    return false;
+  }
+}
+
 }  // namespace
 
 std::vector<fs::path> stored_results(const fs::path& dir) {
-  std::vector<fs::path> found;
+  Found found;
   collect(dir, deepest_copy, found);
-  return found;
+  std::vector<fs::path> files;
+  for (const auto& [file, life] : found.results) files.push_back(file);
+  return files;
 }
 
 std::optional<keeper::Unpacked> read_stored_result(const fs::path& dir, const std::string& job,
                                                    const fs::path& out) {
-  std::vector<fs::path> copies = stored_results(dir);
-  std::erase_if(copies, [&](const fs::path& copy) { return copy.stem() != job; });
-  if (copies.empty()) return std::nullopt;
+  Found found;
+  collect(dir, deepest_copy, found);
+  std::erase_if(found.results, [&](const auto& each) { return each.first.stem() != job; });
+  if (found.results.empty()) return std::nullopt;
+  for (const fs::path& folder : found.keepers) {
+    const keeper::Deletions deleted = keeper::read_deletions(folder / keeper::deletions_file);
+    std::erase_if(found.results, [&](const auto& each) {
+      const std::string name = each.first.filename();
+      return each.second.empty()
+                 ? std::ranges::count(deleted.old_results, name.substr(name.rfind('.') + 1)) > 0
+                 : deleted.lives.contains(each.second);
+    });
+  }
+  std::vector<fs::path> copies;
+  for (const auto& [file, life] : found.results) copies.push_back(file);
+  if (copies.empty())
+    throw std::runtime_error(
+        fmt::format("the cluster is not running, and {} has only the result of a job {} that was deleted",
+                    dir.string(), job));
   for (const fs::path& copy : copies) {
     if (copy.filename() == copies.front().filename()) continue;
     throw std::runtime_error(fmt::format("{} and {} are results of two jobs named {}; give the folder of one",
                                          copies.front().string(), copy.string(), job));
   }
   for (const fs::path& copy : copies) {
-    if (copy.extension() == "." + keeper::identify(copy).hash) return keeper::unpack_result(copy, out);
+    if (is_sound(copy)) return keeper::unpack_result(copy, out);
   }
   throw std::runtime_error(fmt::format("every copy of job {}'s result in {} is damaged", job, dir.string()));
 }

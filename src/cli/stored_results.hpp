@@ -10,7 +10,8 @@ namespace troth::cli {
 [[nodiscard]] std::vector<fs::path> stored_results(const fs::path& dir);
 
 // Reads a sound copy of the job's result from below `dir`, and writes its files to `out`. None if there is no
-// copy. Throws if all are damaged, or if two jobs have had that id.
+// copy. Those of jobs that any folder there knows to be deleted do not count. Throws if all are damaged, or
+// if two jobs have had that id.
 [[nodiscard]] std::optional<keeper::Unpacked> read_stored_result(const fs::path& dir, const std::string& job,
                                                                  const fs::path& out);
 

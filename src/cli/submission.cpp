@@ -79,7 +79,7 @@ void complete_result(Client& client, Json& job) {
   constexpr const char* replacement_character = "\xef\xbf\xbd";
   Json& result = job["result"];
   if (!result.is_null() && result.get<std::string>().find(replacement_character) == std::string::npos) return;
-  result = fetch_result(client, job.at("id"), {}).text;
+  result = fetch_result(client, job.at("id"), {}, job.at("life")).text;
   const auto& text = result.get_ref<const std::string&>();
   if (launch::is_utf8(text)) return;
   std::string encoded((text.size() + 2) / 3 * 4 + 1, '\0');
@@ -89,19 +89,18 @@ void complete_result(Client& client, Json& job) {
   job["result_base64"] = std::move(encoded);
 }
 
-// Whether this host sees every machine's copy, as files of its own on one device.
+// Whether they are on one machine, or this host sees every machine's copy, as files of its own on one device.
 bool copies_share_file_system(const Json& copies) {
-  std::set<std::string> machines;
+  if (copies.front().at("machine") == copies.back().at("machine")) return true;
   std::set<dev_t> devices;
   std::set<ino_t> files;
   for (const Json& copy : copies) {
     struct stat state {};
     if (::stat(copy.at("path").get<std::string>().c_str(), &state) != 0) return false;
-    machines.insert(copy.at("machine").get<std::string>());
     devices.insert(state.st_dev);
     files.insert(state.st_ino);
   }
-  return machines.size() == 1 || (devices.size() == 1 && files.size() == copies.size());
+  return devices.size() == 1 && files.size() == copies.size();
 }
 
 // A job outlives a restart of every keeper, so a command that has reached the cluster once does not give up
@@ -219,11 +218,13 @@ Parcel wrap(const JobOptions& options) {
 void submit(Client& client, const Parcel& parcel, Duration patience) {
   const keeper::Submission& submission = parcel.submission;
   ProgressLine progress;
-  Json request{{"submission", submission}};
+  Json request{{"submission", submission}, {"ticket", nullptr}};
   if (parcel.resumption) request["resumption"] = *parcel.resumption;
   for (Instant deadline = now() + patience;;) {
     const Json answer = poll(client, "submit", request);
-    if (answer.contains("missing")) {
+    if (answer.contains("ticket")) {
+      request["ticket"] = answer["ticket"];
+    } else if (answer.contains("missing")) {
       const Instant began = now();
       try {
         for (const std::string& hash : answer["missing"].get<std::set<std::string>>()) {
@@ -256,8 +257,11 @@ Json await_job(Client& client, const std::string& job, std::optional<Duration> p
   const Instant began = now();
   ProgressLine progress;
   StallWatch stall(client.dir());
+  Json request{{"job", job}, {"current", true}};
   for (Instant heard = now();;) {
-    Json answer = poll(client, "wait", {{"job", job}});
+    Json answer = poll(client, "wait", request);
+    // From here on it is that job, even if another takes its id.
+    if (answer.contains("life")) request = {{"job", job}, {"life", answer["life"]}};
     if (!answer.contains("unheard")) heard = now();
     if (now() > heard + 60s) throw NoAnswer(answer["again"].get<std::string>());
     if (!answer.contains("again") && keeper::has_ended(answer.at("state"))) {
@@ -274,10 +278,12 @@ Json await_job(Client& client, const std::string& job, std::optional<Duration> p
   }
 }
 
-keeper::Unpacked fetch_result(Client& client, const std::string& job, const std::optional<fs::path>& folder) {
+keeper::Unpacked fetch_result(Client& client, const std::string& job, const std::optional<fs::path>& folder,
+                              std::string life) {
   // A copy that has just been lost is soon made again, elsewhere.
   for (const Instant deadline = now() + 10s;; std::this_thread::sleep_for(200ms)) {
-    const Json summary = client.call("wait", {{"job", job}, {"at_once", true}, {"current", true}});
+    const Json summary = client.call("wait", {{"job", job}, {"life", life}, {"current", true}});
+    life = summary.at("life");
     if (summary.at("state") != "done") {
       const std::string error = summary.at("error");
       throw std::runtime_error(fmt::format("job {} has no result: its state is {}{}", job,
@@ -288,6 +294,17 @@ keeper::Unpacked fetch_result(Client& client, const std::string& job, const std:
     if (now() > deadline)
       throw std::runtime_error(fmt::format("no machine that is up has a sound copy of job {}'s result", job));
   }
+}
+
+Json status_with_jobs(Client& client, Duration patience) {
+  Json status = client.try_call("status", Json::object(), patience);
+  for (Json after = status.value("more_after", Json()); !after.is_null();) {
+    Json page = client.call("status", {{"after", after}});
+    for (Json& job : page.at("jobs")) status["jobs"].push_back(std::move(job));
+    after = page.value("more_after", Json());
+  }
+  status.erase("more_after");
+  return status;
 }
 
 }  // namespace troth::cli

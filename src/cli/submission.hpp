@@ -36,6 +36,11 @@ void submit(Client& client, const Parcel& parcel, Duration patience);
 // Returns the job's summary once it has ended, with the whole text of its result. Progress goes to stderr.
 [[nodiscard]] Json await_job(Client& client, const std::string& job, std::optional<Duration> patience);
 
-keeper::Unpacked fetch_result(Client& client, const std::string& job, const std::optional<fs::path>& folder);
+// Of the job that has the id now, or only of that `life` if one is given.
+keeper::Unpacked fetch_result(Client& client, const std::string& job, const std::optional<fs::path>& folder,
+                              std::string life = "");
+
+// What Client::try_call() gives for "status", with every page of the jobs.
+[[nodiscard]] Json status_with_jobs(Client& client, Duration patience);
 
 }  // namespace troth::cli

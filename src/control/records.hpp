@@ -116,14 +116,16 @@ struct JobRecord {
   double earlier_cpu_seconds = 0;
   std::uint64_t earlier_network_bytes = 0;
   std::vector<Copy> copies;  // of the program and inputs until the job is done, and then of its result
+  Names lacking;             // those machines of `copies` that have been found without theirs
   Blob result;
+  double start_seconds = -1;  // from submission until an attempt first ran on every machine
   Json figures = Json::object();
   Json history = Json::array();  // see History
 };
 TROTH_JSON(JobRecord, format, submission, life, sequence, submitted_at, state, error, attempts, checkpoint,
            checkpoint_seconds, checkpoint_at, checkpoint_effort, earlier_network_bytes, checkpoints, identity,
-           crashes, exits_since_checkpoint, earlier_tasks, earlier_cpu_seconds, copies, result, figures,
-           history)
+           crashes, exits_since_checkpoint, earlier_tasks, earlier_cpu_seconds, copies, lacking, result,
+           start_seconds, figures, history)
 
 inline bool has_ended(const std::string& state) { return state != "queued" && state != "running"; }
 
@@ -191,10 +193,11 @@ struct Signal {
   std::uint32_t attempt = 0;
   Checkpoint committed;
   std::int64_t abandoned_epoch = -1;
-  bool started = false;    // on every machine
-  bool finishing = false;  // measure the nodes and end them
+  bool started = false;            // on every machine
+  bool started_somewhere = false;  // which is said only if others are slow to
+  bool finishing = false;          // measure the nodes and end them
 };
-TROTH_JSON(Signal, attempt, committed, abandoned_epoch, started, finishing)
+TROTH_JSON(Signal, attempt, committed, abandoned_epoch, started, started_somewhere, finishing)
 
 // Why an attempt cannot go on, as one machine sees it. Of several, the earliest here is likeliest the cause.
 enum class Trouble {
@@ -301,7 +304,7 @@ struct Tally {
 TROTH_JSON(Tally, attempt, tasks, task_rate, waiting, ready, memory_bytes, network_bytes, cpu_seconds,
            work_seconds, fraction, note, epoch, safe, failed_epoch)
 
-using Tallies = std::map<std::string, Tally>;
+using Tallies = std::map<std::string, Tally>;  // by the attempt's token
 
 // Orders the requests that keep and release files, across coordinators.
 struct Stamp {

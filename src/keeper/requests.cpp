@@ -7,6 +7,7 @@
 
 #include "control/acceptor.hpp"
 #include "dashboard/site.hpp"
+#include "keeper/leftovers.hpp"
 #include "keeper/membership/lineage.hpp"
 #include "keeper/membership/link_check.hpp"
 #include "keeper/store/log_folder.hpp"
@@ -136,39 +137,53 @@ Json Requests::compute(const Json& request) {
   if (type == "overview") return overview();
   if (type == "give_part") return give_part(request);
   if (type == "keep") return keep(request);
-  if (type == "release") {
-    // Stamps are not on the disk, so only a request that was meant for this very process can be ordered.
-    if (request.at("boot") == machine_.self.boot)
-      machine_.blobs.release_all_but(request.at("wanted"), request.at("stamp"));
-    return Json::object();
-  }
+  if (type == "release") return release(request);
   if (type == "inquire_here")
     return on_loop([&](const Reply& reply) { why_query_.ask_here(request, reply); });
   if (type == "take_credentials") {
     security::Credentials::unpack(request.at("credentials"), machine_.dir() / credentials_folder);
     return Json::object();
   }
-  if (type == "drop_logs") {
-    for (const std::string& job : request.at("jobs").get<Names>()) discard(machine_.logs_of(job));
+  if (type == "note_deletions") {
+    note_deletions(machine_.dir(), request.at("deleted"));
     return Json::object();
   }
-  if (type == "forget") {
-    // The coordinator's status may have shown a machine down before this keeper's board does.
-    const Instant deadline = now() + 2s;
-    for (const std::string& name : request.at("machines").get<Names>()) {
-      const auto is_up = [&] { return tree_.rooted() && tree_.presence_of(name).state == "up"; };
-      while (name == machine_.self.name || machine_.loop.ask(is_up)) {
-        if (name == machine_.self.name || now() > deadline)
-          throw Refusal(name + " is up; stop its keeper first");
-        std::this_thread::sleep_for(20ms);
-      }
-    }
-    catalog_.give_up_on(request.at("machines"));
-  } else if (!std::set<std::string>{"submit", "wait", "cancel", "delete", "retire", "status", "inquire"}
-                  .contains(type)) {
+  if (type == "forget") return forget(request);
+  if (!std::set<std::string>{"submit", "wait", "cancel", "lives", "delete", "retire", "status", "inquire"}
+           .contains(type)) {
     throw Refusal(fmt::format("'{}' is not a request", type));
   }
   return coordinate(request);
+}
+
+Json Requests::release(const Json& request) {
+  // Stamps are not on the disk, so only a request that was meant for this very process can be ordered.
+  if (request.contains("wanted") && request.at("boot") == machine_.self.boot) {
+    std::set<std::string> spared = request["wanted"];
+    spared.merge(unknown_results(machine_.dir(), request.at("known"), spared));
+    machine_.blobs.release_all_but(spared, request.at("stamp"));
+  }
+  if (request.contains("deleted")) note_deletions(machine_.dir(), request["deleted"]);
+  return Json::object();
+}
+
+Json Requests::forget(const Json& request) {
+  // The coordinator's status may have shown a machine down before this keeper's board does.
+  const Instant deadline = now() + 2s;
+  for (const std::string& name : request.at("machines").get<Names>()) {
+    const auto is_up = [&] { return tree_.rooted() && tree_.presence_of(name).state == "up"; };
+    while (name == machine_.self.name || machine_.loop.ask(is_up)) {
+      if (name == machine_.self.name || now() > deadline)
+        throw Refusal(name + " is up; stop its keeper first");
+      std::this_thread::sleep_for(20ms);
+    }
+  }
+  // A catalog that answers needs no rebuilding, and its coordinator may yet refuse.
+  const bool stalled = catalog_.store().get(leader_key, 2s).status != catalog::Status::ok;
+  if (stalled) catalog_.give_up_on(request.at("machines"));
+  Json answer = coordinate(request);
+  if (!stalled && answer.empty()) catalog_.give_up_on(request.at("machines"));
+  return answer;
 }
 
 // A keeper may call itself by another name.
@@ -307,7 +322,8 @@ Json Requests::without_coordinator() const {
 
 void Requests::send_logs(Connection& client, const Json& request) {
   const fs::path folder = machine_.logs_of(request.at("job"));
-  if (holds_another_jobs_logs(folder, request.value("submitted_at", 0.0))) return client.send(Json::object());
+  if (holds_another_jobs_logs(folder, request.value("life", ""), request.value("submitted_at", 0.0)))
+    return client.send(Json::object());
   for (const fs::path& file : list_folder(folder)) {
     if (file.extension() != request.at("extension").get<std::string>()) continue;
     read_chunks(file, [&](std::string_view bytes) {

@@ -36,6 +36,8 @@ class Requests {
   // Sends a part of a checkpoint to the keeper that asks, and returns it.
   [[nodiscard]] Json give_part(const Json& request);
   [[nodiscard]] Json keep(const Json& request);
+  [[nodiscard]] Json release(const Json& request);
+  [[nodiscard]] Json forget(const Json& request);
   [[nodiscard]] Json coordinate(const Json& request);
   [[nodiscard]] Json without_coordinator() const;
   [[nodiscard]] Json on_loop(const std::function<void(const Reply&)>& action);

@@ -25,12 +25,32 @@ std::string BlobReplicator::condition_of(const std::string& machine) const {
   return fmt::format("{}:{}", entry->report.member.boot, entry->report.damage);
 }
 
+bool BlobReplicator::is_confirmed(const std::string& machine) const {
+  const auto found = conditions_.find(machine);
+  return found != conditions_.end() && found->second == condition_of(machine) &&
+         leadership_.roster.is_up(machine);
+}
+
 bool BlobReplicator::secure() const {
-  const auto unchanged = [&](const auto& holder) {
-    return condition_of(holder.first) == holder.second && !leadership_.roster.is_retiring(holder.first);
+  const auto counts = [&](const auto& holder) {
+    return is_confirmed(holder.first) && !leadership_.roster.is_retiring(holder.first);
   };
-  return !conditions_.empty() && std::ranges::all_of(conditions_, unchanged) &&
+  return complete_ && std::ranges::all_of(conditions_, counts) &&
          (conditions_.size() > 1 || !leadership_.several_machines());
+}
+
+std::optional<bool> BlobReplicator::survives_without(const Names& lost) const {
+  const Roster& roster = leadership_.roster;
+  const auto goes = [&](const Copy& copy) { return std::ranges::count(lost, copy.machine) > 0; };
+  const auto may_return = [&](const Copy& copy) {
+    const Roster::Entry* entry = roster.find(copy.machine);
+    return !goes(copy) && entry != nullptr && entry->state == "down" &&
+           std::ranges::count(charge_.lacking, copy.machine) == 0;
+  };
+  if (std::ranges::none_of(charge_.copies, goes) || std::ranges::any_of(charge_.copies, may_return) ||
+      std::ranges::any_of(conditions_, [&](const auto& holder) { return is_confirmed(holder.first); }))
+    return true;
+  return concluded_version_ == roster.version() ? std::optional(false) : std::nullopt;
 }
 
 void BlobReplicator::hint(const std::string& machine) {
@@ -40,6 +60,7 @@ void BlobReplicator::hint(const std::string& machine) {
 }
 
 void BlobReplicator::doubt(Names hints) {
+  complete_ = false;
   conditions_.clear();
   charge_.hints = std::move(hints);
   retry_at_ = {};
@@ -47,14 +68,15 @@ void BlobReplicator::doubt(Names hints) {
 
 std::vector<BlobReplicator::Candidate> BlobReplicator::candidates(const Names& having) const {
   Names names = leadership_.roster.up(true);
-  // Spread the copies of different jobs over the cluster.
+  // Spread the copies of different jobs over the cluster. Each try that fails goes on to other machines.
   if (!names.empty())
-    std::ranges::rotate(names, names.begin() + static_cast<std::ptrdiff_t>(
-                                                   std::hash<std::string>()(charge_.job) % names.size()));
+    std::ranges::rotate(
+        names, names.begin() + static_cast<std::ptrdiff_t>((std::hash<std::string>()(charge_.job) + turn_) %
+                                                           names.size()));
   std::erase_if(names, [&](const std::string& name) { return std::ranges::count(having, name) > 0; });
   names.insert(names.begin(), having.begin(), having.end());
   std::erase_if(names, [&](const std::string& name) { return leadership_.roster.is_retiring(name); });
-  names.resize(std::min(names.size(), max_candidates));
+  names.resize(std::min(names.size(), having.size() + max_candidates));
 
   std::vector<Candidate> result;
   for (const std::string& name : names) {
@@ -112,7 +134,10 @@ BlobReplicator::Outcome BlobReplicator::place(const Caller& caller, const std::v
     try {
       const Json answer = caller.call(candidate.member.address, "keep", request, call_timeout);
       lost_hash = answer.value("no_copy", lost_hash);
-      if (answer.contains("no_copy")) continue;
+      if (answer.contains("no_copy")) {
+        outcome.lacking.push_back(candidate.member.name);
+        continue;
+      }
       for (std::uint32_t node = candidate.first_node; const Json& path : answer.at("paths")) {
         outcome.copies.push_back({candidate.member.name, node++, path});
       }
@@ -149,17 +174,26 @@ void BlobReplicator::on_outcome(const Outcome& outcome, std::size_t wanted) {
     return leadership_.roster.find(copy.machine) != nullptr && !leadership_.roster.is_up(copy.machine);
   });
   lost_hash_ = may_return || tried_version_ != leadership_.roster.version() ? "" : outcome.lost_hash;
-  if (outcome.conditions.size() == wanted) {
+  concluded_version_ = tried_version_;
+  conditions_ = outcome.conditions;
+  complete_ = conditions_.size() == wanted;
+  if (complete_) {
     charge_.copies = outcome.copies;
-    conditions_ = outcome.conditions;
     problem_.clear();
     retry_at_ = {};
   } else {
     for (const Copy& copy : outcome.copies) hint(copy.machine);
-    conditions_.clear();
     problem_ = outcome.problem;
+    turn_ += max_candidates;
     retry_at_ = now() + (lost_hash_.empty() ? 1s : 30s);
   }
+  Names lacking;
+  for (const Copy& copy : charge_.copies) {
+    const auto lists = [&](const Names& names) { return std::ranges::count(names, copy.machine) > 0; };
+    if (!conditions_.contains(copy.machine) && (lists(outcome.lacking) || lists(charge_.lacking)))
+      lacking.push_back(copy.machine);
+  }
+  charge_.lacking = std::move(lacking);
   leadership_.wake();
 }
 

@@ -12,7 +12,8 @@ class BlobReplicator {
     std::vector<Blob> blobs;
     bool is_result = false;  // on a cluster of one machine, only a result is kept twice
     std::vector<Copy> copies;
-    Names hints;  // other machines that may have the blobs
+    Names hints;    // other machines that may have the blobs
+    Names lacking;  // those of `copies` that have been found without them
   };
 
   BlobReplicator(Leadership& leadership, Charge charge);
@@ -26,12 +27,16 @@ class BlobReplicator {
 
   // Every copy has been synced and then confirmed, and nothing has happened to its machine since.
   [[nodiscard]] bool secure() const;
+  // Whether a machine other than `lost` has the blobs, or is away and had them when last seen. None while
+  // that is being found out.
+  [[nodiscard]] std::optional<bool> survives_without(const Names& lost) const;
   [[nodiscard]] bool busy() const { return busy_; }
   // The last try found not even one copy.
   [[nodiscard]] bool out_of_reach() const { return out_of_reach_; }
   // The blob that every machine which should have it has lost, if there is one.
   [[nodiscard]] const std::string& lost_hash() const { return lost_hash_; }
   [[nodiscard]] const std::vector<Copy>& copies() const { return charge_.copies; }
+  [[nodiscard]] const Names& lacking() const { return charge_.lacking; }
   [[nodiscard]] const std::string& problem() const { return problem_; }
   // Adds the names of the kept files that `machine` must not release.
   void list_kept(const std::string& machine, Names& names) const;
@@ -48,11 +53,13 @@ class BlobReplicator {
     std::string problem;
     std::string lost_hash;
     Names silent;
+    Names lacking;
   };
 
   static Outcome place(const Caller& caller, const std::vector<Candidate>& candidates, const Json& request,
                        std::size_t wanted);
   [[nodiscard]] std::string condition_of(const std::string& machine) const;
+  [[nodiscard]] bool is_confirmed(const std::string& machine) const;
   [[nodiscard]] std::vector<Candidate> candidates(const Names& having) const;
   [[nodiscard]] std::size_t machines_wanted() const { return leadership_.several_machines() ? 2 : 1; }
   void on_outcome(const Outcome& outcome, std::size_t wanted);
@@ -61,11 +68,14 @@ class BlobReplicator {
   Charge charge_;
   Lifetime lifetime_;
   std::map<std::string, std::string> conditions_;  // of each holder, when its copy was confirmed
+  bool complete_ = false;                          // there were as many as were wanted
   bool busy_ = false;
   bool out_of_reach_ = false;
   std::string lost_hash_;
   std::string problem_;
-  std::uint64_t tried_version_ = 0;
+  std::uint64_t tried_version_ = 0;      // of the roster, when the latest try began
+  std::uint64_t concluded_version_ = 0;  // the same, for the latest that has ended
+  std::size_t turn_ = 0;                 // how many machines the tries that failed have gone through
   Instant retry_at_;
 };
 

@@ -15,10 +15,23 @@ constexpr std::size_t max_submission_bytes = std::size_t{256} << 10;
 // Every coordinator reads all of the jobs before it does anything else.
 constexpr std::size_t max_jobs = 20000;
 constexpr std::size_t max_total_submission_bytes = std::size_t{64} << 20;
+constexpr std::size_t page_bytes = std::size_t{8} << 20;  // of a list of jobs
 constexpr std::size_t few_jobs = 500;  // with more, a release is too dear to follow each deletion
 constexpr std::size_t named_jobs = 5;  // in one message
 
 Json refusal(const std::string& why) { return {{"refused", why}}; }
+
+Json unended(const std::string& id) { return refusal("job " + id + " has not ended; cancel it first"); }
+
+std::string describe_stranded(Names jobs, const Names& machines) {
+  const std::size_t count = jobs.size();
+  jobs.resize(std::min(count, named_jobs));
+  return fmt::format(
+      "the last copies of the results or inputs of {} {} ({}{}) are on {}; start a keeper there until they "
+      "are copied, or give --force to lose them",
+      count, count == 1 ? "job" : "jobs", fmt::join(jobs, ", "), count > named_jobs ? ", ..." : "",
+      fmt::join(machines, ", "));
+}
 
 }  // namespace
 
@@ -26,13 +39,28 @@ Coordinator::Stored Coordinator::parse(const std::vector<catalog::Record>& recor
   Stored stored;
   for (const catalog::Record& record : records) {
     if (record.key == members_key) stored.members = Json::parse(record.value);
+    if (record.key == deletions_key) stored.deleted = Json::parse(record.value);
     if (!record.key.starts_with(job_prefix)) continue;
     stored.jobs.push_back(Json::parse(record.value));
     JobRecord& job = stored.jobs.back();
-    if (job.life.empty()) job.life = fmt::format("0-{}", job.sequence);
+    if (job.life.empty()) job.life = name_life(earliest_reign, job.sequence);
     stored.submission_bytes += to_text(job.submission).size();
   }
   return stored;
+}
+
+std::string Coordinator::objection_to_forgetting(const Stored& stored, const Names& machines) {
+  const auto goes = [&](const Copy& copy) { return std::ranges::count(machines, copy.machine) > 0; };
+  Names stranded;
+  for (const JobRecord& job : stored.jobs) {
+    const auto stays = [&](const Copy& copy) {
+      return !goes(copy) && std::ranges::count(job.lacking, copy.machine) == 0 &&
+             (stored.members.is_null() || stored.members.at("addresses").contains(copy.machine));
+    };
+    if (std::ranges::any_of(job.copies, goes) && std::ranges::none_of(job.copies, stays))
+      stranded.push_back(job.submission.id);
+  }
+  return stranded.empty() ? "" : describe_stranded(stranded, machines);
 }
 
 Coordinator::Coordinator(Machine& machine, Tree& tree, catalog::Service& catalog,
@@ -48,12 +76,20 @@ Coordinator::Coordinator(Machine& machine, Tree& tree, catalog::Service& catalog
                   [this] { advancer_.request(); },
                   [this] { return count_free(); },
                   {Json::parse(leadership.value).get<Leader>().term}},
-      repairer_(leadership_, jobs_),
+      deleted_(std::move(stored.deleted)),
+      repairer_(leadership_, jobs_, deleted_),
+      reign_(name_reign(leadership_.stamp.term)),
       submission_bytes_(stored.submission_bytes),
       on_deposed_(std::move(on_deposed)) {
   Json board = roster_.board();
+  board[catalog_key] = catalog.news();  // those who join before the first tick may never get another board
   for (JobRecord& record : stored.jobs) {
     const std::string id = record.submission.id;
+    if (deleted_.lives.contains(record.life)) {
+      submission_bytes_ -= to_text(record.submission).size();
+      ledger_.write(board_key(job_prefix, id), std::nullopt, [] {});
+      continue;
+    }
     const std::uint64_t sequence = record.sequence;
     Job& job = *(jobs_[id] = std::make_unique<Job>(leadership_, std::move(record), true));
     last_sequence_ = std::max(last_sequence_, sequence);
@@ -85,7 +121,9 @@ void Coordinator::tick() {
     const Job& job = *jobs_.at(entry.first);
     if (job.accepted()) return true;
     if (!job.may_be_dropped() || now() < entry.second + 10s) return false;
+    deleted_.lives.add(job.record().life);
     erase(entry.first);
+    repairer_.note_unwanted();
     return true;
   });
   std::erase_if(queue_, [](const auto& entry) { return entry.second->ended(); });
@@ -101,8 +139,8 @@ void Coordinator::erase(const std::string& id) {
 }
 
 void Coordinator::advance() {
-  Tallies tallies = leadership_.tree.tallies();
-  for (const auto& [sequence, job] : active_) job->advance(tallies[job->record().submission.id]);
+  const Tallies tallies = leadership_.tree.tallies();
+  for (const auto& [sequence, job] : active_) job->advance(tallies);
   std::erase_if(active_, [this](const auto& entry) {
     if (!entry.second->ended()) return entry.second->is_dormant();
     queue_.erase(entry.first);
@@ -176,47 +214,66 @@ void Coordinator::handle(const Json& request, const Reply& reply) {
     return reply({{"up", roster_.count_settled()}, {"problem", catalog_problem()}});
   if (type == "status" && request.value("current", false)) return reply_if_current(status(request), reply);
   if (type == "status") return reply(status(request));
-  if (type == "submit")
-    return submit(request.at("submission"), request.value("resumption", Resumption{}),
-                  request.value("uploaded_to", leadership_.machine.self.name), reply);
+  if (type == "submit") return submit(request, reply);
+  if (type == "lives") return list_lives(request, reply);
   if (type == "forget") return forget(request.at("machines"), request.value("force", false), reply);
   if (type == "retire") return retire(request.at("machine"), reply);
   const std::string id = request.at("job");
-  const auto found = jobs_.find(id);
-  if (found == jobs_.end() || !found->second->accepted())
-    return reply_if_current(refusal("there is no job " + id), reply);
-  if (type == "delete") return remove(id, reply);
-  if (type == "cancel" && !found->second->ended()) {
-    found->second->cancel();
-    active_[found->second->record().sequence] = found->second.get();
+  const std::string life = request.value("life", "");
+  Job* const job = find_job(id, life);
+  if (job == nullptr) {
+    if (life.empty()) return reply_if_current(refusal("there is no job " + id), reply);
+    return reply_if_current(type == "delete" ? Json::object() : refusal("job " + id + " has been deleted"),
+                            reply);
   }
-  if (request.value("current", false) && !found->second->ended())
-    return reply_if_current(summary_of(*found->second), reply);
-  if (request.value("at_once", false)) return reply(summary_of(*found->second));
-  waiters_.push_back({id, true, now(), reply});
+  if (type == "delete") return remove(*job, reply);
+  if (type == "cancel" && !job->ended()) {
+    job->cancel();
+    active_[job->record().sequence] = job;
+  }
+  if (job->ended() || request.value("current", false)) return reply_if_current(summary_of(*job), reply);
+  if (request.value("at_once", false)) return reply(summary_of(*job));
+  waiters_.push_back({id, job->record().life, true, now(), reply});
   advancer_.request();
+}
+
+Job* Coordinator::find_job(const std::string& id, const std::string& life) const {
+  const auto found = jobs_.find(id);
+  if (found == jobs_.end() || !found->second->accepted()) return nullptr;
+  return life.empty() || life == found->second->record().life ? found->second.get() : nullptr;
+}
+
+// Of the "jobs" that are named, which must all have ended, or else of all that have.
+void Coordinator::list_lives(const Json& request, const Reply& reply) {
+  std::map<std::uint64_t, const Job*> chosen;
+  for (const std::string& id : request.value("jobs", Names())) {
+    const Job* const job = find_job(id, "");
+    if (job == nullptr) return reply_if_current(refusal("there is no job " + id), reply);
+    if (!job->ended()) return reply_if_current(unended(id), reply);
+    chosen[job->record().sequence] = job;
+  }
+  for (const auto& [id, job] : jobs_) {
+    if (job->ended() && !request.contains("jobs")) chosen[job->record().sequence] = job.get();
+  }
+  Json lives = Json::array();
+  for (const auto& [sequence, job] : chosen) {
+    const JobRecord& record = job->record();
+    lives.push_back({{"job", record.submission.id}, {"life", record.life}, {"result", record.result.hash}});
+  }
+  reply_if_current({{"lives", lives}}, reply);
 }
 
 void Coordinator::forget(const Names& machines, bool force, const Reply& reply) {
   for (const std::string& name : machines) {
     if (roster_.is_up(name)) return reply(refusal(name + " is up; stop its keeper first"));
   }
-  const auto goes = [&](const Copy& copy) { return std::ranges::count(machines, copy.machine) > 0; };
-  const auto stays = [&](const Copy& copy) { return !goes(copy) && roster_.find(copy.machine) != nullptr; };
   Names stranded;
   for (const auto& [id, job] : jobs_) {
-    const std::vector<Copy>& copies = job->record().copies;
-    if (std::ranges::any_of(copies, goes) && std::ranges::none_of(copies, stays)) stranded.push_back(id);
+    const std::optional<bool> survives = job->survives_without(machines);
+    if (!survives && !force) return reply({{"again", "the copies of job " + id + " are being checked"}});
+    if (survives == false) stranded.push_back(id);
   }
-  if (!stranded.empty() && !force) {
-    const std::size_t count = stranded.size();
-    stranded.resize(std::min(count, named_jobs));
-    return reply(refusal(fmt::format(
-        "the last copies of the results or inputs of {} {} ({}{}) are on {}; start a keeper there until they "
-        "are copied, or give --force to lose them",
-        count, count == 1 ? "job" : "jobs", fmt::join(stranded, ", "), count > named_jobs ? ", ..." : "",
-        fmt::join(machines, ", "))));
-  }
+  if (!stranded.empty() && !force) return reply(refusal(describe_stranded(stranded, machines)));
   for (const std::string& name : machines) roster_.forget(name);
   ledger_.confirm([reply] { reply(Json::object()); });
 }
@@ -239,60 +296,84 @@ void Coordinator::retire(const std::string& machine, const Reply& reply) {
   reply_if_current({{"waiting", waiting}, {"address", entry->report.member.address}}, reply);
 }
 
-// A newer coordinator may know better. A client that gets no reply asks elsewhere.
+// A newer coordinator may know better, even of a job that has ended, since it may have deleted that. A client
+// that gets no reply asks elsewhere. A catalog in one file can have no other coordinator, and may be full.
 void Coordinator::reply_if_current(const Json& answer, const Reply& reply) {
-  if (!leadership_.is_ailing()) ledger_.confirm([reply, answer] { reply(answer); });
+  if (!leadership_.is_ailing()) return ledger_.confirm([reply, answer] { reply(answer); });
+  if (leadership_.catalog.health().backend == "file" && answer.contains("state")) reply(answer);
 }
 
-void Coordinator::submit(const Submission& submission, const Resumption& resumption,
-                         const std::string& uploaded_to, const Reply& reply) {
+// A request that was given up can still arrive, when its job has already come and gone. So a client first
+// gets a ticket, which says how many jobs had been deleted when it began.
+bool Coordinator::admits(const Json& request, const Submission& submission, const Reply& reply) {
+  const Json ticket = request.value("ticket", Json(deleted_.count));
+  const std::optional<bool> deleted =
+      ticket.is_null() ? std::nullopt : deleted_.has_since(submission.id, ticket);
+  if (jobs_.size() >= max_jobs ||
+      submission_bytes_ + to_text(submission).size() > max_total_submission_bytes) {
+    reply_if_current(
+        refusal(fmt::format("a cluster holds up to {} jobs, with {} MiB of arguments in all, and this one is "
+                            "full; `troth delete` those that have ended",
+                            max_jobs, max_total_submission_bytes >> 20)),
+        reply);
+  } else if (!deleted) {
+    reply_if_current({{"ticket", deleted_.count}}, reply);
+  } else if (*deleted) {
+    reply(refusal(fmt::format("job {} was deleted while it was being submitted", submission.id)));
+  } else {
+    return true;
+  }
+  return false;
+}
+
+void Coordinator::submit(const Json& request, const Reply& reply) {
+  const Submission submission = request.at("submission");
   const std::size_t bytes = to_text(submission).size();
   if (submission.command.empty() || bytes > max_submission_bytes) {
     return reply(refusal("a job's arguments and input names may take up to 256 KiB"));
   }
   plain_name(submission.command.front());
-  if (const auto known = jobs_.find(plain_name(submission.id)); known != jobs_.end()) {
-    if (known->second->is_being_deleted()) return;
-  } else if (jobs_.size() >= max_jobs || submission_bytes_ + bytes > max_total_submission_bytes) {
-    return reply(
-        refusal(fmt::format("a cluster holds up to {} jobs, with {} MiB of arguments in all, and this one is "
-                            "full; `troth delete` those that have ended",
-                            max_jobs, max_total_submission_bytes >> 20)));
-  }
+  const auto known = jobs_.find(plain_name(submission.id));
+  if (known == jobs_.end() ? !admits(request, submission, reply) : known->second->is_being_deleted()) return;
+  const Resumption resumption = request.value("resumption", Resumption{});
   std::unique_ptr<Job>& job = jobs_[submission.id];
   if (!job) {
+    const std::uint64_t sequence = ++last_sequence_;
     job = std::make_unique<Job>(leadership_,
                                 JobRecord{.submission = submission,
-                                          .life = security::random_hex(6) + "-1",
-                                          .sequence = ++last_sequence_,
+                                          .life = name_life(reign_, sequence),
+                                          .sequence = sequence,
                                           .submitted_at = unix_seconds(),
                                           .attempts = resumption.checkpoint.attempt,
                                           .checkpoint = resumption.checkpoint,
                                           .identity = resumption.identity},
                                 false);
-    queue_[last_sequence_] = active_[last_sequence_] = job.get();
+    queue_[sequence] = active_[sequence] = job.get();
     submission_bytes_ += bytes;
   }
   Submission same = submission;
   same.lacks_standard_input =
       job->record().submission.lacks_standard_input;  // it may come from another shell
   if (Json(job->record().submission) != Json(same)) {
-    return reply(
-        refusal(fmt::format("job {} exists, with another program, arguments or inputs", submission.id)));
+    return reply_if_current(
+        refusal(fmt::format("job {} exists, with another program, arguments or inputs", submission.id)),
+        reply);
   }
-  if (!job->accepted()) {
-    asked_at_[submission.id] = now();
-    job->look_for_files_on(uploaded_to);
-  }
-  waiters_.push_back({submission.id, false, now(), reply});
+  if (job->accepted()) return reply_if_current(summary_of(*job), reply);
+  asked_at_[submission.id] = now();
+  job->look_for_files_on(request.value("uploaded_to", leadership_.machine.self.name));
+  waiters_.push_back({submission.id, job->record().life, false, now(), reply});
   advancer_.request();
 }
 
-void Coordinator::remove(const std::string& id, const Reply& reply) {
-  Job& job = *jobs_.at(id);
-  if (!job.ended())
-    return reply_if_current(refusal(fmt::format("job {} has not ended; cancel it first", id)), reply);
+// The deletion is recorded first, so that a catalog never lacks a job without saying why.
+void Coordinator::remove(Job& job, const Reply& reply) {
+  const std::string id = job.record().submission.id;
+  if (!job.ended()) return reply_if_current(unended(id), reply);
   if (!job.begin_deletion()) return;
+  deleted_.add(id, job.record().life, job.record().result.hash);
+  deleted_.trim();
+  ledger_.write(deletions_key, to_text(deleted_), [] {});
   ledger_.write(board_key(job_prefix, id), std::nullopt, [this, id, reply] {
     erase(id);
     asked_at_.erase(id);
@@ -302,10 +383,11 @@ void Coordinator::remove(const std::string& id, const Reply& reply) {
   });
 }
 
+// What a waiter waits for was written to the catalog after it asked, so that needs no confirmation.
 void Coordinator::answer_waiters() {
   std::erase_if(waiters_, [&](const Waiter& waiter) {
     const auto found = jobs_.find(waiter.job);
-    if (found == jobs_.end()) return true;
+    if (found == jobs_.end() || found->second->record().life != waiter.life) return true;
     const Job& job = *found->second;
     if (!(waiter.for_end ? job.ended() : job.accepted()) && now() < waiter.since + 400ms) return false;
     waiter.reply(summary_of(job));
@@ -359,13 +441,15 @@ Json Coordinator::status(const Json& request) const {
               {"coordinator", leadership_.machine.self.name},
               {"term", leadership_.stamp.term},
               {"problem", catalog_problem()}};
-  if (request.value("jobs", true)) status["jobs"] = list_jobs(request.value("most_jobs", jobs_.size()));
+  if (request.value("jobs", true)) list_jobs(request, status);
   if (request.contains("most_jobs")) status["job_counts"] = count_jobs();
   return status;
 }
 
 // In order of submission: those that run, the first `most` that are queued, and the `most` that ended last.
-Json Coordinator::list_jobs(std::size_t most) const {
+// If they fill a page, "more_after" is what to ask for as "after" in order to get the next.
+void Coordinator::list_jobs(const Json& request, Json& status) const {
+  const std::size_t most = request.value("most_jobs", jobs_.size());
   std::map<std::uint64_t, const Job*> in_order;
   std::multimap<double, const Job*> latest_ended;
   for (const auto& [id, job] : jobs_) {
@@ -375,11 +459,17 @@ Json Coordinator::list_jobs(std::size_t most) const {
     if (latest_ended.size() <= most) continue;
     in_order.erase(latest_ended.extract(latest_ended.begin()).mapped()->record().sequence);
   }
-  Json jobs = Json::array();
-  for (std::size_t queued = 0; const auto& [sequence, job] : in_order) {
-    if (job->record().state != "queued" || ++queued <= most) jobs.push_back(summary_of(*job));
+  in_order.erase(in_order.begin(), in_order.upper_bound(request.value("after", std::uint64_t{0})));
+  Json& jobs = status["jobs"];
+  for (std::size_t queued = 0, bytes = 0; const auto& [sequence, job] : in_order) {
+    if (job->record().state == "queued" && ++queued > most) continue;
+    if (bytes > page_bytes && !request.contains("most_jobs")) {
+      status["more_after"] = sequence - 1;
+      break;
+    }
+    jobs.push_back(summary_of(*job));
+    bytes += to_text(jobs.back()).size();
   }
-  return jobs;
 }
 
 Json Coordinator::count_jobs() const {

@@ -15,8 +15,11 @@ class Coordinator {
     Json members;
     std::vector<JobRecord> jobs;
     std::size_t submission_bytes = 0;
+    Deletions deleted;
   };
   [[nodiscard]] static Stored parse(const std::vector<catalog::Record>& records);
+  // Why forgetting `machines` would lose something, as far as records show; or "". For any thread.
+  [[nodiscard]] static std::string objection_to_forgetting(const Stored& stored, const Names& machines);
 
   Coordinator(Machine& machine, Tree& tree, catalog::Service& catalog, const catalog::Record& leadership,
               Stored stored, Action on_deposed);
@@ -26,15 +29,16 @@ class Coordinator {
   Coordinator(Coordinator&&) = delete;
   Coordinator& operator=(Coordinator&&) = delete;
 
-  // Takes "submit", "wait", "cancel", "delete", "forget", "retire" and "status". The first three are answered
-  // when they have come about, or else within a second with how the job stands, and the client then asks
-  // again.
+  // Takes "submit", "wait", "cancel", "lives", "delete", "forget", "retire" and "status". The first three are
+  // answered when they have come about, or else within a second with how the job stands, and the client then
+  // asks again. A request may arrive late or twice, so one that names a "life" applies to that job alone.
   void handle(const Json& request, const Reply& reply);
   void tick();
 
  private:
   struct Waiter {
     std::string job;
+    std::string life;
     bool for_end = false;
     Instant since;
     Reply reply;
@@ -52,18 +56,22 @@ class Coordinator {
   bool offer_machines(Job& job);
   void answer_waiters();
   void erase(const std::string& id);
-  void submit(const Submission& submission, const Resumption& resumption, const std::string& uploaded_to,
-              const Reply& reply);
+  void submit(const Json& request, const Reply& reply);
+  // Answers, and returns false, unless the request may make a new job.
+  bool admits(const Json& request, const Submission& submission, const Reply& reply);
+  void list_lives(const Json& request, const Reply& reply);
+  // Null unless it is accepted. An empty `life` fits any.
+  [[nodiscard]] Job* find_job(const std::string& id, const std::string& life) const;
   void forget(const Names& machines, bool force, const Reply& reply);
   // Answers with what must still happen before the machine can go.
   void retire(const std::string& machine, const Reply& reply);
   void reply_if_current(const Json& answer, const Reply& reply);
-  void remove(const std::string& id, const Reply& reply);
+  void remove(Job& job, const Reply& reply);
   [[nodiscard]] Names available_to(const Job* job, Names usable) const;
   [[nodiscard]] std::size_t count_free() const;
   [[nodiscard]] Json summary_of(const Job& job) const;
   [[nodiscard]] Json status(const Json& request) const;
-  [[nodiscard]] Json list_jobs(std::size_t most) const;
+  void list_jobs(const Json& request, Json& status) const;
   [[nodiscard]] Json count_jobs() const;
   [[nodiscard]] std::string catalog_problem() const;
 
@@ -72,7 +80,9 @@ class Coordinator {
   Roster roster_;
   Leadership leadership_;
   Jobs jobs_;
+  Deletions deleted_;
   Repairer repairer_;
+  const std::string reign_;
   std::size_t submission_bytes_;
   Action on_deposed_;                    // may be called again
   std::map<std::uint64_t, Job*> queue_;  // the jobs that have not ended, oldest first

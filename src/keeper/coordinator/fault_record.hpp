@@ -16,7 +16,6 @@ class FaultRecord {
   // In one attempt, nodes did not start on `machines`. Returns whether the program is to blame.
   [[nodiscard]] bool note_failed_start(const Names& machines, const Names& candidates);
   void note_some_started() { has_started_ = true; }
-  [[nodiscard]] bool has_started() const { return has_started_; }
 
   // `task` has now crashed `count` times, lastly on `machine`. Returns whether the task is to blame.
   [[nodiscard]] bool note_crash(const std::string& task, std::uint32_t count, const std::string& machine,

@@ -50,13 +50,15 @@ Job::Job(Leadership& leadership, JobRecord record, bool accepted)
       lifetime_(leadership.machine.loop) {
   const std::string& id = record_.submission.id;
   if (record_.state == "done")
-    result_.emplace(leadership, BlobReplicator::Charge{id, {record_.result}, true, record_.copies});
+    result_.emplace(leadership,
+                    BlobReplicator::Charge{id, {record_.result}, true, record_.copies, {}, record_.lacking});
   if (ended()) {
     pack_report();
     return;
   }
-  inputs_.emplace(leadership,
-                  BlobReplicator::Charge{id, blobs_of(record_.submission), false, record_.copies});
+  inputs_.emplace(
+      leadership,
+      BlobReplicator::Charge{id, blobs_of(record_.submission), false, record_.copies, {}, record_.lacking});
   std::string stopped_because;
   // An attempt that the last coordinator ran is over, but its machines have the checkpoint.
   if (const Json* entry = leadership.tree.find(board_key(order_prefix, id))) {
@@ -66,7 +68,7 @@ Job::Job(Leadership& leadership, JobRecord record, bool accepted)
     stopped_because = order.stopped_because;
     previous_working_ = order.working;
     if (!previous_.empty()) last_failure_ = "the coordinator changed";
-    if (const Tally tally = leadership.tree.last_total(id);
+    if (const Tally tally = leadership.tree.last_total(order.token);
         tally.attempt == record_.attempts && !previous_.empty()) {
       note_spent(tally);
     }
@@ -115,7 +117,7 @@ void Job::publish(std::string_view prefix, Json value) {
   leadership_.tree.publish(board_key(prefix, record_.submission.id), std::move(value));
 }
 
-void Job::advance(const Tally& tally) {
+void Job::advance(const Tallies& tallies) {
   if (!has_ended(record_.state)) guard_inputs();
   if (const std::size_t up = up_when_missed_ ? leadership_.roster.up(true).size() : 0;
       up > up_when_missed_.value_or(0)) {
@@ -124,20 +126,25 @@ void Job::advance(const Tally& tally) {
     not_before_ = up == leadership_.roster.entries().size() ? now() : now() + 1s;
   }
   if (!current_ || has_ended(record_.state)) return;
-  if (tally.attempt == record_.attempts) {
-    current_->tally = with_spent_of(current_->tally, tally);
+  if (const auto own = tallies.find(current_->run.order().token); own != tallies.end()) {
+    current_->tally = with_spent_of(current_->tally, own->second);
     current_->progress.note(current_->tally, now());
   }
   if (current_->signal.finishing) return finish();
   drive();
 }
 
+void Job::record_copies(const BlobReplicator& files) {
+  if (!files.secure() && files.copies() != record_.copies) return;
+  if (files.copies() == record_.copies && files.lacking() == record_.lacking) return;
+  record_.copies = files.copies();
+  record_.lacking = files.lacking();
+  save();
+}
+
 void Job::guard_inputs() {
   inputs_->advance();
-  if (inputs_->secure() && inputs_->copies() != record_.copies) {
-    record_.copies = inputs_->copies();
-    save();
-  }
+  record_copies(*inputs_);
   // Running nodes have their own copies, and may yet finish.
   if (accepted_ && !current_ && !inputs_->lost_hash().empty()) {
     end("failed", describe_blob(record_.submission, inputs_->lost_hash()));
@@ -148,24 +155,46 @@ void Job::repair() {
   if (is_dormant()) return guard_inputs();
   if (!result_ || !ended() || deleting_) return;
   result_->advance();
-  if (result_->secure() && result_->copies() != record_.copies) {
-    record_.copies = result_->copies();
-    save();
-  }
+  record_copies(*result_);
 }
 
+// A machine whose program or input was damaged may have spoilt the result, so none may be left unheard.
+bool Job::awaits_audits() {
+  const Run& run = current_->run;
+  if (current_->audited.size() == run.order().working) return false;
+  for (std::size_t position = 0; position < run.order().working; ++position) {
+    const std::string name = run.order().machines[position];
+    if (current_->audited.contains(name)) continue;
+    const Share* const share = run.share_of(position);
+    if (share == nullptr) {
+      stop(name + " was lost before it had checked its copy of the program");
+      return true;
+    }
+    if (share->verdict.trouble == Trouble::damaged || share->verdict.trouble == Trouble::failed ||
+        share->verdict.trouble == Trouble::unfit) {
+      handle({name, share->verdict});
+      return true;
+    }
+    if (share->measured) {
+      current_->audited.insert(name);
+    } else {
+      waiting_ = name + " is checking its copy of the program";
+    }
+  }
+  if (current_->audited.size() < run.order().working) return true;
+  waiting_.clear();
+  return false;
+}
+
+// A stopped cluster gives out any result that it keeps, so none is kept before the audits.
 void Job::finish() {
-  if (const auto findings = current_->run.findings();
-      !findings.empty() && findings.front().verdict.trouble == Trouble::damaged)
-    return handle(findings.front());
+  if (awaits_audits()) return;
   result_->advance();
   const Roster::Entry* source = leadership_.roster.find(current_->run.order().machines.front());
   const bool stranded =
       source != nullptr && source->state == "down" && !source->fault().empty() && !result_->secure();
   if (result_->out_of_reach() || stranded) return stop("the result was lost before it had been copied");
-  // A silent machine's figures are not worth waiting long for.
-  const bool measured = current_->run.measured() || now() > current_->finishing_at + 2s;
-  if (!result_->secure() || !measured) return;
+  if (!result_->secure()) return;
 
   Json& figures = record_.figures = current_->figures;
   const Usage usage = current_->run.usage();
@@ -174,7 +203,7 @@ void Job::finish() {
   figures["cpu_seconds"] = record_.earlier_cpu_seconds + usage.cpu_seconds;
   figures["peak_bytes"] = usage.private_bytes + std::clamp(figures.value("peak_heap_bytes", std::uint64_t{0}),
                                                            usage.least_shared_bytes, usage.most_shared_bytes);
-  if (start_seconds_) figures["start_seconds"] = *start_seconds_;
+  figures["start_seconds"] = record_.start_seconds;
   figures["network_bytes"] = record_.earlier_network_bytes + figures.value("network_bytes", std::uint64_t{0});
   figures["cores"] = current_->run.cores();
   figures["machines"] = current_->run.order().working;
@@ -199,6 +228,7 @@ void Job::end(const std::string& state, const std::string& error) {
     record_.copies.clear();
     record_.result = {};
   }
+  record_.lacking.clear();
   record_.state = state;
   record_.error = error;
   record_.figures["seconds"] = seconds();
@@ -224,6 +254,11 @@ void Job::list_kept(const std::string& machine, Names& names) const {
   }
 }
 
+std::optional<bool> Job::survives_without(const Names& lost) const {
+  const std::optional<BlobReplicator>& files = has_ended(record_.state) ? result_ : inputs_;
+  return !accepted_ || deleting_ || !files ? true : files->survives_without(lost);
+}
+
 std::string Job::need_of(const std::string& machine) const {
   const std::string job = "job " + record_.submission.id;
   if (std::ranges::count(saved_.copies, machine, &Copy::machine) > 0) {
@@ -243,6 +278,7 @@ std::string Job::need_of(const std::string& machine) const {
 Json Job::summary(const std::string& held_up) const {
   const JobRecord whole = with_report(saved_);
   Json summary{{"id", saved_.submission.id},
+               {"life", saved_.life},
                {"command", saved_.submission.command},
                {"state", saved_.state},
                {"error", saved_.error},

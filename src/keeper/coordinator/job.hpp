@@ -20,8 +20,8 @@ class Job {
   // `accepted` says whether the record came from the catalog.
   Job(Leadership& leadership, JobRecord record, bool accepted);
 
-  // Does whatever the reports, `tally` and the time now call for.
-  void advance(const Tally& tally);
+  // Does whatever the reports, `tallies` and the time now call for.
+  void advance(const Tallies& tallies);
   // Has its files checked and copied, if that is due. advance() does the same for a job that needs them now.
   void repair();
   void cancel();
@@ -51,6 +51,8 @@ class Job {
   }
   // Why the job cannot do without the machine yet, or "".
   [[nodiscard]] std::string need_of(const std::string& machine) const;
+  // As for BlobReplicator, of its result or else its inputs.
+  [[nodiscard]] std::optional<bool> survives_without(const Names& lost) const;
   // That of an ended job lacks its figures and history, which summary() has.
   [[nodiscard]] const JobRecord& record() const { return saved_; }
   [[nodiscard]] double ended_at() const { return ended_at_; }
@@ -64,6 +66,8 @@ class Job {
   void pack_report();
   [[nodiscard]] JobRecord with_report(JobRecord record) const;
   void guard_inputs();
+  void record_copies(const BlobReplicator& files);
+  [[nodiscard]] bool awaits_audits();
   void drive();
   bool handle_trouble();
   void handle(const Run::Finding& finding);
@@ -102,7 +106,7 @@ class Job {
     double restored_seconds = 0;
     std::int64_t settled_epoch = -1;
     std::optional<Instant> complained_at;
-    Instant finishing_at;
+    std::set<std::string> audited;  // the machines that have checked their files since the result was made
     Json figures;
     Tally tally;
   };
@@ -137,7 +141,6 @@ class Job {
   unsigned take_overs_ = 0;    // attempts in a row that gave way to the machine with the checkpoint
   unsigned false_starts_ = 0;  // attempts in a row that a machine was unfit for
   Instant not_before_;
-  std::optional<double> start_seconds_;  // from submission until the first attempt ran on every machine
   std::string waiting_;
   std::string last_failure_;
 };

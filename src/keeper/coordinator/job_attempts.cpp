@@ -23,6 +23,7 @@ constexpr Duration complaint_window = 300ms;
 constexpr Duration longest_wait_for_checkpoint = 10min;
 constexpr Duration partition_patience = 2min;
 constexpr std::size_t named_machines = 4;  // in one message
+constexpr Duration straggler_patience = 3s;
 constexpr Duration least_bench = 5s;
 constexpr std::uint32_t prompt_retries = 3;  // after nodes die
 constexpr Duration retry_step = 50ms;
@@ -51,7 +52,7 @@ bool Job::wants_machines() const {
 
 Claim Job::claim() const {
   if (current_) {
-    const bool released = current_->signal.finishing && current_->run.measured();
+    const bool released = current_->audited.size() == current_->run.order().working;
     return {released ? Names{} : current_->run.working(), true};
   }
   if (!holds_up_the_queue() && least_machines_ > 1 && wants_machines()) return {};
@@ -185,7 +186,6 @@ void Job::drive() {
   const Share& root = *run.share_of(0);
   if (root.result.hash.empty()) return settle_checkpoint();
   current_->signal.finishing = true;
-  current_->finishing_at = now();
   current_->figures = root.figures;
   publish(signal_prefix, current_->signal);
   record_.result = root.result;
@@ -272,18 +272,13 @@ void Job::handle(const Run::Finding& finding) {
 
 void Job::handle_failed_start(const Run::Finding& finding) {
   const Run& run = current_->run;
-  for (std::size_t position = 0; position < run.order().working; ++position) {
-    if (const Share* share = run.share_of(position); share != nullptr && share->started)
-      faults_.note_some_started();
-  }
+  if (run.count_with(&Share::started) > 0) faults_.note_some_started();
   Names machines;
   for (const Run::Finding& each : run.findings()) {
     if (each.verdict.trouble == Trouble::no_start) machines.push_back(each.machine);
   }
   const std::string reason = fmt::format("on {}, {}", finding.machine, finding.verdict.text);
-  // The other machines have had as long.
-  const bool never_starts = finding.verdict.subject == start_timed_out && !faults_.has_started();
-  if (faults_.note_failed_start(machines, candidates()) || never_starts) return end("failed", reason);
+  if (faults_.note_failed_start(machines, candidates())) return end("failed", reason);
   stop(reason);
 }
 
@@ -372,6 +367,12 @@ bool Job::check_identities() {
   const Run& run = current_->run;
   if (const std::string late = run.first_without(&Share::started, run.order().working); !late.empty()) {
     waiting_ = "starting the nodes of " + late;
+    if (now() < current_->began + straggler_patience) return false;
+    if (run.count_with(&Share::started) == 0) {
+      waiting_ = "the program has not yet called troth::run on any machine";
+    } else if (!std::exchange(current_->signal.started_somewhere, true)) {
+      publish(signal_prefix, current_->signal);
+    }
     return false;
   }
   const Names identities = run.identities();
@@ -400,7 +401,7 @@ bool Job::check_identities() {
   }
   current_->identity = identity;
   current_->start_up = now() - current_->began;
-  if (record_.attempts == 1) start_seconds_ = seconds();
+  if (record_.start_seconds < 0) record_.start_seconds = seconds();
   bench(faults_.note_start());
   current_->signal.started = true;
   publish(signal_prefix, current_->signal);

@@ -18,7 +18,7 @@ void Repairer::advance() {
     Job& job = *found->second;
     if (job.repairing()) return false;
     job.repair();  // which records the new copies
-    release_due_ = true;
+    note_unwanted();
     return !job.repairing();
   });
   if (!last_visited_) return;
@@ -38,36 +38,64 @@ void Repairer::tick() {
     release_files();
 }
 
-// Tells machines which kept files are still wanted. The others belong to jobs that have ended or been
-// deleted, or have been replaced while their machine was away.
+// Tells machines which kept files are still wanted, and which jobs have been deleted. The other files belong
+// to jobs that have ended or been deleted, or have been replaced while their machine was away.
 void Repairer::release_files() {
   if (releasing_ || leadership_.is_ailing()) return;
   ticks_since_release_ = 0;
-  if (std::exchange(release_due_, false)) released_at_boot_.clear();
-  std::vector<std::pair<std::string, Json>> requests;
-  for (const auto& [name, entry] : leadership_.roster.entries()) {
-    const Member& member = entry.report.member;
-    if (entry.state != "up" || !entry.report.keeps_files || released_at_boot_[name] == member.boot) continue;
-    if (requests.size() == Tree::fan_out) break;
-    released_at_boot_[name] = member.boot;
-    Names wanted;
-    for (const auto& [id, job] : jobs_) job->list_kept(name, wanted);
-    requests.push_back(
-        {member.address, {{"boot", member.boot}, {"wanted", wanted}, {"stamp", leadership_.next_stamp()}}});
-  }
-  if (requests.empty()) return;
+  std::vector<Release> releases = due_releases();
+  if (releases.empty()) return;
   releasing_ = true;
-  in_background(
-      [caller = leadership_.machine.caller, requests, then = lifetime_.bind([this] { releasing_ = false; })] {
-        for (const auto& [address, request] : requests) {
-          try {
-            caller.call(address, "release", request);
-          } catch (const std::exception& error) {
-            log_line(std::string("cannot release old files: ") + error.what());
-          }
-        }
-        then();
-      });
+  leadership_.ledger.confirm([this, releases = std::move(releases)] { send(releases); });
+}
+
+// Machines take turns, since in a busy cluster all are always due.
+std::vector<Repairer::Release> Repairer::due_releases() {
+  const Roster::Entries& entries = leadership_.roster.entries();
+  std::vector<Release> releases;
+  auto next = entries.upper_bound(last_told_);
+  for (std::size_t left = entries.size(); left > 0 && releases.size() < Tree::fan_out; --left, ++next) {
+    if (next == entries.end()) next = entries.begin();
+    const auto& [name, entry] = *next;
+    const Member& member = entry.report.member;
+    if (entry.state != "up") continue;
+    Told& told = told_[name];
+    if (told.boot != member.boot) told = {member.boot};
+    Json request{{"boot", member.boot}};
+    if (std::exchange(told.deletions, deleted_.count) != deleted_.count) request["deleted"] = deleted_;
+    if (entry.report.keeps_files && std::exchange(told.version, version_) != version_) {
+      Names wanted;
+      for (const auto& [id, job] : jobs_) job->list_kept(name, wanted);
+      request.update({{"wanted", wanted}, {"stamp", leadership_.next_stamp()}});
+    }
+    if (request.size() == 1) continue;
+    releases.push_back({name, member.address, std::move(request)});
+    last_told_ = name;
+  }
+  if (releases.empty()) return releases;
+  Lives known = deleted_.lives;
+  for (const auto& [id, job] : jobs_) known.add(job->record().life);
+  for (const Json text = known; Release & release : releases) release.request["known"] = text;
+  return releases;
+}
+
+void Repairer::send(const std::vector<Release>& releases) {
+  const auto conclude = lifetime_.bind([this](const Names& failed) {
+    for (const std::string& machine : failed) told_.erase(machine);
+    releasing_ = false;
+  });
+  in_background([caller = leadership_.machine.caller, releases, conclude] {
+    Names failed;
+    for (const Release& release : releases) {
+      try {
+        caller.call(release.address, "release", release.request);
+      } catch (const std::exception& error) {
+        log_line(std::string("cannot release old files: ") + error.what());
+        failed.push_back(release.machine);
+      }
+    }
+    conclude(failed);
+  });
 }
 
 }  // namespace troth::keeper

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "keeper/coordinator/job.hpp"
+#include "keeper/coordinator/lives.hpp"
 
 namespace troth::keeper {
 
@@ -13,25 +14,42 @@ using Jobs = std::map<std::string, std::unique_ptr<Job>>;
 
 class Repairer {
  public:
-  Repairer(Leadership& leadership, const Jobs& jobs)
-      : leadership_(leadership), jobs_(jobs), lifetime_(leadership.machine.loop) {}
+  Repairer(Leadership& leadership, const Jobs& jobs, const Deletions& deleted)
+      : leadership_(leadership), jobs_(jobs), deleted_(deleted), lifetime_(leadership.machine.loop) {}
 
   // Goes on with the round, as far as there is room.
   void advance();
   // Begins another round if the last is over, and releases files when that is due.
   void tick();
   // Some kept files are no longer wanted.
-  void note_unwanted() { release_due_ = true; }
+  void note_unwanted() { ++version_; }
   void release_files();
 
  private:
+  // What a machine was last told.
+  struct Told {
+    std::string boot;
+    std::uint64_t version = 0;
+    std::uint64_t deletions = 0;
+  };
+  struct Release {
+    std::string machine;
+    std::string address;
+    Json request;
+  };
+
+  [[nodiscard]] std::vector<Release> due_releases();
+  void send(const std::vector<Release>& releases);
+
   Leadership& leadership_;
   const Jobs& jobs_;
+  const Deletions& deleted_;
   Lifetime lifetime_;
   std::optional<std::string> last_visited_ = "";  // none between rounds
   std::set<std::string> busy_;
-  std::map<std::string, std::string> released_at_boot_;  // machines with nothing more to release
-  bool release_due_ = false;
+  std::map<std::string, Told> told_;
+  std::string last_told_;
+  std::uint64_t version_ = 1;  // grows when some kept files are no longer wanted
   bool releasing_ = false;
   std::size_t ticks_since_release_ = 0;
 };

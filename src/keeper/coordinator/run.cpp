@@ -29,6 +29,14 @@ std::string Run::first_without(bool Share::*flag, std::size_t count) const {
   return "";
 }
 
+std::size_t Run::count_with(bool Share::*flag) const {
+  std::size_t count = 0;
+  for (std::size_t position = 0; position < order_.working; ++position) {
+    if (const Share* share = share_of(position); share != nullptr && share->*flag) ++count;
+  }
+  return count;
+}
+
 std::string Run::lost_machine() const {
   for (std::size_t position = 0; position < order_.machines.size(); ++position) {
     if (entry_of(position) == nullptr) return order_.machines[position];
@@ -111,14 +119,6 @@ Names Run::identities() const {
   for (std::size_t position = 0; position < order_.working; ++position)
     names.push_back(share_of(position)->identity);
   return names;
-}
-
-bool Run::measured() const {
-  for (std::size_t position = 0; position < order_.working; ++position) {
-    const Share* share = share_of(position);
-    if (share != nullptr && !share->measured) return false;
-  }
-  return true;
 }
 
 Usage Run::usage() const {

@@ -23,6 +23,8 @@ class Run {
   [[nodiscard]] const Share* share_of(std::size_t position) const;
   // The first machine of the first `count` whose share does not have `flag`, or "".
   [[nodiscard]] std::string first_without(bool Share::*flag, std::size_t count) const;
+  // How many of the working machines' shares have it.
+  [[nodiscard]] std::size_t count_with(bool Share::*flag) const;
   [[nodiscard]] std::string lost_machine() const;
 
   // Verdicts that end the job or count against it come first.
@@ -37,7 +39,6 @@ class Run {
   // Requires: every working machine has started.
   [[nodiscard]] Names identities() const;
 
-  [[nodiscard]] bool measured() const;
   [[nodiscard]] Usage usage() const;
   [[nodiscard]] std::uint32_t cores() const;
 

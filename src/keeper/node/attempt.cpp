@@ -321,11 +321,12 @@ void Attempt::on_done(const Json& message) {
     share_.figures = figures;
     events_.on_share();
   });
-  in_background([&machine = machine_, job = order_.submission.id, prepared = prepared_, message, then] {
+  in_background([&machine = machine_, job = order_.submission.id, life = order_.life, prepared = prepared_,
+                 message, then] {
     try {
       const fs::path folder = prepared->folder / "result";
       const Blob result =
-          machine.blobs.add([&](const Sink& sink) { pack_result(job, message, folder, sink); });
+          machine.blobs.add([&](const Sink& sink) { pack_result(job, life, message, folder, sink); });
       Json figures = message;
       for (const char* key : {"type", "text_file", "files"}) figures.erase(key);
       const fs::path text = folder / message.at("text_file").get<std::string>();

@@ -80,7 +80,7 @@ Prepared prepare(Machine& machine, const Order& order, bool working, const std::
         replace_file(prepared.folder / "stdin", "\n");
         prepared.stand_in_input = Descriptor(prepared.folder / "stdin", O_RDONLY);
       }
-      claim_log_folder(machine.logs_of(job), order.submitted_at);
+      claim_log_folder(machine.logs_of(job), order.life, order.submitted_at);
       prepared.output =
           std::make_shared<OutputCapture>(prepared.folder / "output", machine.logs_of(job), order.attempt);
       prepared.trace_bytes = room_for_trace(machine.logs_of(job), machine.shape.domains);

@@ -105,7 +105,7 @@ void Supervisor::send_report() {
 void Supervisor::send_tallies(bool urgent) {
   Tallies tallies;
   for (const auto& [id, job] : jobs_) {
-    if (job.share) tallies[id] = job.share->tally();
+    if (job.share) tallies[job.token] = job.share->tally();
   }
   tree_.set_tallies(std::move(tallies), urgent);
 }

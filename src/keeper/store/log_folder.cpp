@@ -2,29 +2,47 @@
 
 #include <fmt/format.h>
 
+#include <mutex>
+
 namespace troth::keeper {
 
 namespace {
 
-fs::path note_in(const fs::path& folder) { return folder / "submitted_at"; }
+std::mutex claims;
 
-std::string as_note(double submitted_at) { return fmt::format("{:.6f}\n", submitted_at); }
+fs::path note_in(const fs::path& folder) { return folder / "life"; }
+
+// "" unless it is whole.
+std::string read_note(const fs::path& file) {
+  const std::string note = read_text(file).value_or("");
+  return note.ends_with('\n') ? note.substr(0, note.size() - 1) : "";
+}
 
 }  // namespace
 
-bool holds_another_jobs_logs(const fs::path& folder, double submitted_at) {
-  const std::string note = read_text(note_in(folder)).value_or("");
-  return submitted_at != 0 && note.ends_with('\n') && note != as_note(submitted_at);
+bool holds_another_jobs_logs(const fs::path& folder, const std::string& life, double submitted_at) {
+  if (life.empty()) return false;
+  if (const std::string noted = read_note(note_in(folder)); !noted.empty()) return noted != life;
+  const std::string time = read_note(folder / "submitted_at");
+  return !time.empty() && time != fmt::format("{:.6f}", submitted_at);
 }
 
-void claim_log_folder(const fs::path& folder, double submitted_at) {
-  if (holds_another_jobs_logs(folder, submitted_at)) discard(folder);
+void claim_log_folder(const fs::path& folder, const std::string& life, double submitted_at) {
+  const std::lock_guard lock(claims);
+  if (holds_another_jobs_logs(folder, life, submitted_at)) discard(folder);
   fs::create_directories(folder);
-  if (submitted_at != 0 && read_text(note_in(folder)) != as_note(submitted_at))
-    replace_file(note_in(folder), as_note(submitted_at));
+  if (read_note(note_in(folder)) != life) replace_file(note_in(folder), life + "\n");
+}
+
+void drop_logs_if(const fs::path& folder, const std::function<bool(const std::string& life)>& is_deleted) {
+  const std::lock_guard lock(claims);
+  const std::string life = read_note(note_in(folder));
+  if (std::error_code ignored; life.empty() && fs::exists(note_in(folder), ignored)) return;
+  if (is_deleted(life)) discard(folder);
 }
 
 void drop_empty_logs(const fs::path& folder) {
+  const std::lock_guard lock(claims);
   std::error_code ignored;
   for (const fs::path& log : list_folder(folder)) {
     if (fs::is_empty(log, ignored)) discard(log);

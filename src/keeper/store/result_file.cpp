@@ -32,18 +32,33 @@ fs::path distinct_name(const fs::path& wanted, std::set<fs::path>& taken) {
 
 }  // namespace
 
-void pack_result(const std::string& job, const Json& done, const fs::path& folder, const Sink& sink) {
-  std::vector<fs::path> pieces{folder / done.at("text_file").get<std::string>()};
+void pack_result(const std::string& job, const std::string& life, const Json& done, const fs::path& folder,
+                 const Sink& sink) {
+  // A program that was built with an earlier version states no checksums.
+  std::vector<std::pair<fs::path, Blob>> pieces;
+  const auto add = [&](const std::string& path, Blob stated) {
+    if (stated.hash.empty()) stated.bytes = fs::file_size(folder / path);
+    return pieces.emplace_back(folder / path, std::move(stated)).second.bytes;
+  };
   Json header{{"format", format_version},
               {"job", job},
-              {"text_bytes", fs::file_size(pieces[0])},
+              {"life", life},
+              {"text_bytes", add(done.at("text_file"), done.value("text_blob", Blob()))},
               {"files", Json::array()}};
-  for (const Json& file : done.value("files", Json::array())) {
-    pieces.push_back(folder / file.at("path").get<std::string>());
-    header["files"].push_back({{"name", file.at("name")}, {"bytes", fs::file_size(pieces.back())}});
-  }
+  for (const Json& file : done.value("files", Json::array()))
+    header["files"].push_back(
+        {{"name", file.at("name")}, {"bytes", add(file.at("path"), file.value("blob", Blob()))}});
   sink(to_text(header) + "\n");
-  for (const fs::path& piece : pieces) read_chunks(piece, sink);
+  for (const auto& [piece, stated] : pieces) {
+    Checksum checksum;
+    read_chunks(piece, [&](std::string_view bytes) {
+      checksum.add(bytes);
+      sink(bytes);
+    });
+    if (const Blob read = checksum.blob();
+        read.bytes != stated.bytes || (!stated.hash.empty() && read.hash != stated.hash))
+      throw std::runtime_error(piece.string() + " changed on the disk after it was written");
+  }
 }
 
 Unpacked unpack_result(const fs::path& file, const std::optional<fs::path>& folder) {

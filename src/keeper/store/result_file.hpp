@@ -1,6 +1,6 @@
 // A job's result as one file: a line of JSON, then the text, then each of its files.
 //
-//   {"format": 1, "job": ID, "text_bytes": N, "files": [{"name": NAME, "bytes": N}, ...]}
+//   {"format": 1, "job": ID, "life": LIFE, "text_bytes": N, "files": [{"name": NAME, "bytes": N}, ...]}
 //
 // launch/file_names.hpp has the form of NAME.
 #pragma once
@@ -9,8 +9,9 @@
 
 namespace troth::keeper {
 
-// `done` is the node's message, whose files are in `folder`.
-void pack_result(const std::string& job, const Json& done, const fs::path& folder, const Sink& sink);
+// `done` is the node's message, whose files are in `folder`. Throws if one is not as the message says.
+void pack_result(const std::string& job, const std::string& life, const Json& done, const fs::path& folder,
+                 const Sink& sink);
 
 struct Unpacked {
   std::string text;

@@ -1,0 +1,85 @@
+#include "keeper/coordinator/lives.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+#include <span>
+
+#include "security/credentials.hpp"
+
+namespace troth::keeper {
+
+namespace {
+
+constexpr std::size_t remembered_reigns = 1024;
+constexpr std::size_t remembered_old_results = 1024;
+constexpr std::size_t remembered_ids = 128;
+
+std::pair<std::string, std::uint64_t> split(const std::string& life) {
+  const std::size_t dash = life.find('-');
+  std::uint64_t number = 0;
+  std::from_chars(life.data() + (dash + 1), life.data() + life.size(), number);
+  return {life.substr(0, dash), number};
+}
+
+void add_run(std::map<std::uint64_t, std::uint64_t>& runs, std::uint64_t first, std::uint64_t last) {
+  for (auto after = runs.upper_bound(last + 1);
+       after != runs.begin() && std::prev(after)->second + 1 >= first;) {
+    const auto touched = runs.extract(std::prev(after));
+    first = std::min(first, touched.key());
+    last = std::max(last, touched.mapped());
+  }
+  runs[first] = last;
+}
+
+void keep_latest(Names& names, std::size_t most) {
+  if (names.size() > most) names.erase(names.begin(), names.end() - static_cast<std::ptrdiff_t>(most));
+}
+
+}  // namespace
+
+std::string name_reign(std::uint64_t term) { return fmt::format("{:06x}{}", term, security::random_hex(4)); }
+
+std::string name_life(const std::string& reign, std::uint64_t sequence) {
+  return fmt::format("{}-{}", reign, sequence);
+}
+
+void Lives::add(const std::string& life) {
+  const auto [reign, number] = split(life);
+  add_run(runs[reign], number, number);
+}
+
+void Lives::add(const Lives& others) {
+  for (const auto& [reign, theirs] : others.runs) {
+    for (const auto& [first, last] : theirs) add_run(runs[reign], first, last);
+  }
+}
+
+bool Lives::contains(const std::string& life) const {
+  const auto [reign, number] = split(life);
+  const auto own = runs.find(reign);
+  if (own == runs.end()) return false;
+  const auto after = own->second.upper_bound(number);
+  return after != own->second.begin() && std::prev(after)->second >= number;
+}
+
+void Deletions::add(const std::string& id, const std::string& life, const std::string& result) {
+  lives.add(life);
+  if (!result.empty() && split(life).first == earliest_reign) old_results.push_back(result);
+  ++count;
+  latest_ids.push_back(id);
+}
+
+void Deletions::trim() {
+  while (lives.runs.size() > remembered_reigns) lives.runs.erase(lives.runs.begin());
+  keep_latest(old_results, remembered_old_results);
+  keep_latest(latest_ids, remembered_ids);
+}
+
+std::optional<bool> Deletions::has_since(const std::string& id, std::uint64_t earlier) const {
+  if (earlier > count || count - earlier > latest_ids.size()) return std::nullopt;
+  return std::ranges::count(std::span(latest_ids).last(count - earlier), id) > 0;
+}
+
+}  // namespace troth::keeper

@@ -1,0 +1,44 @@
+// An id may be used again once its job is deleted, so only a *life* names one job for good. A life is
+// REIGN-NUMBER: the coordinator's reign that took the job, which no other cluster or restored catalog can
+// repeat, and the job's place in the queue. Jobs from before there were lives are of reign 0.
+//
+// Jobs that were taken together are mostly deleted together, so the list of all that have been is short.
+#pragma once
+
+#include "control/records.hpp"
+
+namespace troth::keeper {
+
+// Later terms sort later.
+[[nodiscard]] std::string name_reign(std::uint64_t term);
+[[nodiscard]] std::string name_life(const std::string& reign, std::uint64_t sequence);
+inline constexpr const char* earliest_reign = "0";
+
+struct Lives {
+  std::map<std::string, std::map<std::uint64_t, std::uint64_t>> runs;  // by reign: the first number, the last
+
+  void add(const std::string& life);
+  void add(const Lives& others);
+  [[nodiscard]] bool contains(const std::string& life) const;
+};
+TROTH_JSON(Lives, runs)
+
+// The jobs that are known to have been deleted. The catalog has this, and every keeper's folder a copy.
+struct Deletions {
+  Lives lives;
+  Names old_results;  // hashes, for results whose files name no life
+  std::uint64_t count = 0;
+  Names latest_ids;
+
+  // `result` is "" if the job has none.
+  void add(const std::string& id, const std::string& life, const std::string& result);
+  // Forgets the oldest, if there are too many for one record. Their leftovers are then spared.
+  void trim();
+  // Whether a job of that id has been deleted since `count` was `earlier`. None if that is too long ago.
+  [[nodiscard]] std::optional<bool> has_since(const std::string& id, std::uint64_t earlier) const;
+};
+TROTH_JSON(Deletions, lives, old_results, count, latest_ids)
+
+inline constexpr const char* deletions_key = "deleted";
+
+}  // namespace troth::keeper

@@ -1,0 +1,198 @@
+"""An id may be used again, so requests, logs and files must each belong to one job that had it."""
+
+import contextlib
+import json
+import os
+import pathlib
+import shutil
+import signal
+import socket
+import ssl
+import struct
+import threading
+from typing import Any, Iterator
+
+from harness import ClusterTest, eventually
+from test_bad_input import read_frame
+
+
+def frame(message: Any) -> bytes:
+    body = json.dumps(message).encode()
+    return struct.pack(">I", len(body)) + body
+
+
+class NightlyCase(ClusterTest):
+    def nightly(self, *arguments: object, state: str = "done") -> Any:
+        return self.wait(self.submit(*arguments, options=("--id", "nightly")), state)
+
+    def coordinator(self) -> str:
+        return str(self.machine(self.status()["coordinator"])["address"])
+
+    def lose(self, *names: str) -> None:
+        self.kill_machines(*names)
+        eventually("they are down", lambda: all(self.machine(name)["state"] == "down" for name in names))
+
+
+class RequestTest(NightlyCase):
+    def context(self, side: Any) -> ssl.SSLContext:
+        context = ssl.SSLContext(side)
+        context.check_hostname = False
+        context.load_verify_locations(self.dir / "credentials/authority.pem")
+        context.load_cert_chain(self.dir / "credentials/member.pem", self.dir / "credentials/member.key")
+        return context
+
+    def call(self, address: str, request: Any) -> Any:
+        host, port = address.split(":")
+        link = self.context(ssl.PROTOCOL_TLS_CLIENT).wrap_socket(socket.create_connection((host, int(port))))
+        with link, link.makefile("rb") as stream:
+            link.sendall(frame(request))
+            while "working" in (reply := read_frame(stream)):
+                pass
+            return reply
+
+    @contextlib.contextmanager
+    def recording(self, requests: list[Any]) -> Iterator[str]:
+        """An address that passes a command's requests on to the coordinator, and notes them."""
+        coordinator = self.coordinator()
+
+        def relay() -> None:
+            link = self.context(ssl.PROTOCOL_TLS_SERVER).wrap_socket(listener.accept()[0], server_side=True)
+            with link, link.makefile("rb") as stream, contextlib.suppress(OSError):
+                while stream.peek(1):
+                    requests.append(read_frame(stream))
+                    link.sendall(frame(self.call(coordinator, requests[-1])))
+
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            thread = threading.Thread(target=relay, daemon=True)
+            thread.start()
+            yield f"127.0.0.1:{listener.getsockname()[1]}"
+            thread.join()
+
+    def record(self, command: str, *arguments: object) -> list[Any]:
+        requests: list[Any] = []
+        with self.recording(requests) as address:
+            self.troth(command, "--connect", address, *arguments)
+        self.assertIn(command, [request["type"] for request in requests])
+        return requests
+
+    def repeat(self, requests: list[Any]) -> list[Any]:
+        return [self.call(self.coordinator(), request) for request in requests]
+
+    def test_a_late_delete_spares_the_next_job_of_that_id(self) -> None:
+        self.up(2)
+        self.nightly("--say", "monday")
+        requests = self.record("delete", "nightly")
+        self.nightly("--say", "tuesday")
+        replies = self.repeat(requests)
+        self.assertEqual(self.troth("result", "nightly"), "tuesday\n")
+        self.assertIn("began at round", self.troth("logs", "nightly"))
+        self.assertFalse([reply for reply in replies if "refused" in reply])
+
+    def test_a_late_cancel_spares_the_next_job_of_that_id(self) -> None:
+        self.up()
+        self.submit_held(options=("--id", "nightly"))
+        requests = self.record("cancel", "nightly")
+        self.troth("delete", "nightly")
+        self.submit_held(options=("--id", "nightly"))
+        self.repeat(requests)
+        self.release()
+        self.wait("nightly")
+
+    def test_a_late_submit_does_not_bring_back_a_deleted_job(self) -> None:
+        self.up(2)
+        self.wait(self.submit())  # so that the coordinator has the program
+        requests = self.record("submit", "--id", "nightly", *self.scripted())
+        self.wait("nightly")
+        self.troth("delete", "nightly")
+        self.repeat(requests)
+        self.assertEqual(self.job("nightly"), {})
+        self.troth("down")
+        self.troth("up")
+        self.repeat(requests)
+        self.assertEqual(self.job("nightly"), {})
+        self.nightly()
+
+    def test_wait_does_not_give_the_result_of_the_next_job_of_that_id(self) -> None:
+        self.up()
+        self.submit_held("--say", "monday", options=("--id", "nightly"))
+        with self.start("wait", "--dir", self.dir, "nightly") as waiting:
+            assert waiting.stderr
+            waiting.stderr.readline()
+            waiting.send_signal(signal.SIGSTOP)
+            self.troth("cancel", "nightly")
+            self.troth("delete", "nightly")
+            self.troth("down")  # which loses any answer that was on its way
+            self.troth("up")
+            self.nightly("--say", "tuesday")
+            waiting.send_signal(signal.SIGCONT)
+            self.assertEqual((waiting.communicate()[0], waiting.returncode), ("", 1))
+
+    def test_a_delete_that_is_refused_deletes_nothing(self) -> None:
+        self.up()
+        self.nightly()
+        for other, words in ((self.submit_held(), "has not ended"), ("misspelt", "no job")):
+            self.assert_refused(words, "delete", "--dir", self.dir, "nightly", other)
+        self.assertEqual(self.troth("result", "nightly"), "hello\n")
+
+
+class LeftoverTest(NightlyCase):
+    def delete_while_a_holder_is_away(self) -> str:
+        self.up(3)
+        holder: str = self.nightly("--say", "monday")["result_copies"][0]["machine"]
+        self.lose(holder)
+        self.troth("delete", "nightly")
+        return holder
+
+    def test_a_deleted_result_is_not_read_from_the_folder_of_a_machine_that_was_away(self) -> None:
+        self.delete_while_a_holder_is_away()
+        self.assert_refused("no job", "result", "--dir", self.dir, "--connect", self.coordinator(), "nightly")
+        self.nightly("--fail", "no", state="failed")
+        self.troth("down")
+        self.assert_refused("was deleted", "result", "--dir", self.dir, "nightly")
+
+    def test_a_stopped_cluster_gives_the_result_of_the_job_that_was_not_deleted(self) -> None:
+        self.delete_while_a_holder_is_away()
+        self.nightly("--say", "tuesday")
+        self.troth("down")
+        self.assertEqual(self.troth("result", "nightly"), "tuesday\n")
+
+    def test_a_machine_that_was_away_drops_the_logs_and_the_result_when_it_returns(self) -> None:
+        folder = self.folder(self.delete_while_a_holder_is_away())
+        self.assertTrue(list(folder.glob("logs/nightly/*.log")))
+        self.troth("up")
+        eventually("they are gone", lambda: not [*folder.glob("logs/*"), *folder.glob("kept/*/*")])
+
+    def test_a_catalog_that_never_heard_of_a_job_does_not_delete_its_result(self) -> None:
+        self.up()
+        first = self.submit()
+        first_copy = pathlib.Path(self.wait(first)["result_copies"][0]["path"])
+        self.troth("down")
+        shutil.copytree(self.folder("m0") / "catalog", self.scratch / "old")
+        self.troth("up")
+        self.nightly("--say", "monday")
+        self.troth("down")
+        shutil.rmtree(self.folder("m0") / "catalog")
+        os.rename(self.scratch / "old", self.folder("m0") / "catalog")
+        self.troth("up")
+        self.troth("delete", first)
+        eventually("files have been released", lambda: not first_copy.exists())
+        self.troth("down")
+        self.assertEqual(self.troth("result", "nightly"), "monday\n")
+
+
+class LastCopyTest(NightlyCase):
+    def test_forget_does_not_count_a_holder_that_came_back_empty(self) -> None:
+        self.up(5)
+        last, emptied = (copy["machine"] for copy in self.nightly()["result_copies"])
+        self.troth("down")
+        shutil.rmtree(self.folder(emptied) / "kept")
+        os.rename(self.folder(last) / "kept", self.scratch / "kept")
+        self.troth("up")
+        self.lose(last)
+        self.assert_refused("last copies", "forget", "--dir", self.dir, last)
+        self.lose(emptied)
+        self.assert_refused("last copies", "forget", "--dir", self.dir, last)
+        shutil.rmtree(self.folder(last) / "kept")
+        os.rename(self.scratch / "kept", self.folder(last) / "kept")
+        self.troth("up")
+        self.assertEqual(self.troth("result", "nightly"), "hello\n")
