@@ -79,14 +79,13 @@ class Checks {
   static Matrix<double> compare_densities(const Layer<T>& layer, std::uint32_t first, const Matrix<T>& change,
                                           const Matrix<T>& x) {
     const auto weight = [&](std::uint32_t i) { return 1 / std::sqrt(layer.geometry.area[first + i]); };
-    return hmatrix::weighted_squares(change, weight, x, weight);
+    return hmatrix::weighted_norms(change, weight, x, weight);
   }
 
   static Matrix<double> compare_with_load(const Layer<T>& layer, std::uint32_t first, const Matrix<T>& x,
                                           const Matrix<T>& b) {
-    return hmatrix::weighted_squares(
-        x, [&](std::uint32_t i) { return layer.geometry.diagonal[first + i]; }, b,
-        [](std::uint32_t) { return 1.0; });
+    return hmatrix::weighted_norms(
+        x, [&](std::uint32_t i) { return layer.geometry.diagonal[first + i]; }, b, hmatrix::unweighted);
   }
 };
 

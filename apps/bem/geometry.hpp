@@ -34,6 +34,7 @@ struct Geometry {
 template <class T, Integrals integrals = Integrals::operator_itself>
 struct Layer {
   using Scalar = T;
+  static constexpr bool smooth = true;  // The kernel is analytic, and each block names its rough lines.
 
   Geometry geometry;
   double wavenumber = 0;

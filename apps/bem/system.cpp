@@ -92,6 +92,14 @@ std::string name_of(const SystemPlan& plan) {
   return plan.frequency == 0 ? "the system" : fmt::format("the system at {:g} Hz", plan.frequency);
 }
 
+std::string shortfall(const hmatrix::Quality& quality, double tolerance) {
+  if (std::isinf(quality.error)) return "refinement does not converge; look for cells that nearly coincide";
+  const bool error = quality.error > tolerance;
+  return fmt::format(
+      "the {} of its solution stays at {:.1e}; look for cells that nearly coincide, or raise --tolerance",
+      error ? "error" : "residual", error ? quality.error : quality.residual);
+}
+
 Solution accept(const Problem& problem, const SystemPlan& plan, Solution solution, double growth,
                 double quadrature_error) {
   const double tolerance = problem.settings.tolerance;
@@ -141,10 +149,8 @@ troth::future<Solution> finish_hlu(const Work& work, const hmatrix::Boxes& boxes
   const auto& [x, quality] = solved.refined;
   const double tolerance = work.problem.settings.tolerance;
   if (!quality.meets(tolerance)) {
-    throw troth::user_error(fmt::format(
-        "{} is singular, or too ill-conditioned for tolerance {:g}: the error of its solution stays at "
-        "{:.1e} and its residual at {:.1e}; look for cells that nearly coincide, or raise --tolerance",
-        name_of(work.plan), tolerance, quality.error, quality.residual));
+    throw troth::user_error(fmt::format("{} is singular, or too ill-conditioned for tolerance {:g}: {}",
+                                        name_of(work.plan), tolerance, shortfall(quality, tolerance)));
   }
   // Finer factors, if this load needed them, are not saved: another load might not, and would get other bits.
   const auto factors =
@@ -217,7 +223,8 @@ troth::future<Solution> solve_by_patches(const Problem& problem, const SystemPla
                                               {plan.progress_before, share_of_views * plan.progress_share})};
   const auto attempt = troth::spawn<check_patches>(
       work, work.matrix.boxes, iteration,
-      hmatrix::Refinement<Layer<T>, Iteration>::start(work.matrix, iteration, settings.tolerance, work.b));
+      hmatrix::Refinement<Layer<T>, Iteration>::start(work.matrix, iteration, settings.tolerance,
+                                                      settings.tolerance, work.b));
   iteration.preconditioner.release_after(troth::spawn<has_ended>(attempt));
   return troth::spawn<finish_patches>(work, attempt);
 }

@@ -19,5 +19,8 @@ add_library(troth_hmatrix STATIC ${sources} $<TARGET_OBJECTS:hmatrix_avx512>)
 add_library(troth::hmatrix ALIAS troth_hmatrix)
 set_target_properties(troth_hmatrix PROPERTIES EXPORT_NAME hmatrix)
 target_link_libraries(troth_hmatrix PUBLIC troth::troth $<BUILD_INTERFACE:hmatrix_settings>)
+# A program's own Eigen may have another version, vector width or alignment. Under one name the linker would mix
+# the two, and one would free what the other allocated.
+target_compile_definitions(troth_hmatrix PRIVATE Eigen=hmatrix_eigen)
 
 set_target_properties(troth_hmatrix hmatrix_avx512 PROPERTIES POSITION_INDEPENDENT_CODE ON)

@@ -25,6 +25,7 @@ struct KernelMatrix {
   using Scalar = std::invoke_result_t<const Kernel&, const Argument&, const Argument&>;
   static_assert(std::is_same_v<Scalar, double> || std::is_same_v<Scalar, Complex>,
                 "troth: a kernel returns double or std::complex<double>");
+  static constexpr bool smooth = is_smooth<Kernel>;
 
   class BlockEntries final : public Entries<Scalar> {
    public:
@@ -186,7 +187,7 @@ Lu<Kernel> factor(std::span<const Point> points, const Kernel& kernel, const Set
 }
 
 // `b` has a row for each point and a column for each right-hand side. The result is an error if it could not
-// be brought within ten times the tolerance.
+// be brought within the tolerance.
 template <class Kernel>
 troth::future<Solution<typename Lu<Kernel>::Scalar>> solve(const Lu<Kernel>& lu,
                                                            Matrix<typename Lu<Kernel>::Scalar> b) {

@@ -80,7 +80,8 @@ class Accuracy(SolverCase):
                     errors = np.linalg.norm(matrix @ found - loads, axis=0)
                     residual = max(errors / np.linalg.norm(loads, axis=0))
                     self.assertLess(residual, tolerance)
-                    self.assertLess(abs(np.log2(float(result["residual"]) / residual)), 1)
+                    # The reference's entries differ from the solver's by their rounding.
+                    self.assertLess(abs(np.log2(max(float(result["residual"]), 1e-14) / max(residual, 1e-14))), 1)
 
     def test_converges_to_the_spheres_analytic_solution(self) -> None:
         radius, wavenumber = 2, 0.6
@@ -110,6 +111,24 @@ class Accuracy(SolverCase):
             self.assertGreater(int(result["from_splits"]), 100)
             self.assertLess(float(result["residual"]), tolerance)
             self.assert_close(np.load(self.folder / "solution.npy"), whole, 30 * tolerance)
+
+    def test_the_size_of_a_load_changes_nothing_else(self) -> None:
+        self.save(sphere(3))
+        load = np.cos(np.arange(512) / 200)
+        for method in ("hlu", "patches"):
+            job = f"surface.msh --rhs load.npy --method {method} --patch-size 256 --max-quadrature-error 1"
+            np.save(self.folder / "load.npy", load)
+            usual, densities = self.solve(job), np.load(self.folder / "solution.npy")
+            for scale in (2.0**-560, 2.0**530):
+                with self.subTest(method=method, scale=scale):
+                    np.save(self.folder / "load.npy", scale * load)
+                    self.assertEqual(self.solve(job) | {"digest": ""}, usual | {"digest": ""})
+                    self.assert_close(np.load(self.folder / "solution.npy") / scale, densities, 1e-12)
+
+    def test_a_system_too_large_for_exact_residuals_knows_its_error(self) -> None:
+        close = self.densities("--seafloor 66000")
+        result = self.solve("--seafloor 66000 --tolerance 1e-2")
+        self.assert_close(np.load(self.folder / "solution.npy"), close, float(result["error"]))
 
     def test_every_small_size_solves(self) -> None:
         for unknowns in (1, 2, 3, 63, 65, 129, 513, 1025):
@@ -213,6 +232,21 @@ class Refusals(SolverCase):
             self.save(loose_triangles(points))
             np.save(self.folder / "loads.npy", np.random.default_rng(1).normal(size=len(points) // 3))
             self.assert_refused("surface.msh --rhs loads.npy", "singular")
+
+    def test_a_face_that_is_there_twice_spoils_no_other_cell(self) -> None:
+        plan = 10.0 * np.mgrid[0:31, 0:31].reshape(2, -1).T
+        points = np.c_[plan, 5 * np.sin(plan[:, 0] / 300) - 50]
+        first = (31 * np.arange(30)[:, None] + np.arange(30)).reshape(-1, 1)
+        corners = points[np.r_[first + [0, 31, 32], first + [0, 32, 1]]]
+        job = "surface.msh --tolerance 1e-2 --leaf-size 16 --max-quadrature-error 1e9"
+        self.save(loose_triangles(corners.reshape(-1, 3)))
+        plain = self.densities(job)
+        for twin in (100, 777, 1500):
+            with self.subTest(twin=twin):
+                self.save(loose_triangles(np.r_[corners.reshape(-1, 3), corners[twin] + [0, 0, 1e-8]]))
+                found = self.densities(job)
+                found[twin] += found[-1]
+                np.testing.assert_allclose(found[:-1], plain, rtol=0.1)
 
     def test_long_thin_cells_are_too_coarse(self) -> None:
         plan = np.mgrid[0:4, 0:20].reshape(2, -1).T * [60, 2]

@@ -9,6 +9,9 @@ namespace {
 // Where the sampled diagonals start, as fractions of the block's width. Their gaps are all different.
 constexpr std::array<double, 3> diagonal_shifts{0, 0.382, 0.854};
 
+// A pivot far below the rest of its column would magnify rounding errors, most of all in find_mixes().
+constexpr double most_growth = 8;
+
 constexpr std::size_t usual_rank = 16;
 constexpr std::size_t most_bytes_kept = std::size_t{4} << 20;
 
@@ -37,19 +40,19 @@ void invert_rows(View<const T> factor, const std::vector<Index>& rows, View<T> m
 }  // namespace
 
 template <class T>
-CrossApproximation<T>::CrossApproximation(const Entries<T>& entries, double tolerance)
+CrossApproximation<T>::CrossApproximation(const Entries<T>& entries, double tolerance, Check check)
     : entries_(entries), tolerance_(tolerance) {
   pivot_rows_.reserve(usual_rank);
   pivot_columns_.reserve(usual_rank);
   Index row = entries.rows() / 2;
-  while (row != no_row && rank() < std::min(entries.rows(), entries.columns())) {
+  // Rows that the checks find worst, and that give no cross, hold nothing but rounding errors.
+  for (int idle = 0; row != no_row && idle < 3 && rank() < std::min(entries.rows(), entries.columns());) {
     const Index before = rank();
     const bool fresh = std::ranges::find(pivot_rows_, row) == pivot_rows_.end();
-    const Index next = fresh ? add_cross(row) : no_row;
-    const Index checked = next != no_row ? next : check_diagonals();
-    const Index resumed = checked != no_row ? checked : check_rough_lines();
-    // A row that gave no cross and is still the worst holds nothing but rounding errors.
-    row = rank() == before && resumed == row ? no_row : resumed;
+    row = fresh ? add_cross(row) : no_row;
+    if (row == no_row) row = check_diagonals();
+    if (row == no_row) row = check == Check::sample ? check_rough_lines() : check_every_entry();
+    idle = rank() == before ? idle + 1 : 0;
   }
 }
 
@@ -97,13 +100,21 @@ Index CrossApproximation<T>::add_cross(Index row) {
   make_room();
   const View<T> down = left_.column(rank());
   const View<T> across = right_.column(rank());
-  remainder_of_row(row, across);
-  const Index column = largest_row<T>(across);
-  if (!(squared(across(column, 0)) > 0)) return no_row;
-  const T pivot = across(column, 0);
+  Index column = 0;
+  T pivot{};
+  for (Index better = row;;) {
+    row = better;
+    remainder_of_row(row, across);
+    column = largest_row<T>(across);
+    if (!(squared(across(column, 0)) > squared(pivot))) return no_row;
+    pivot = across(column, 0);
+    remainder_of_column(column, down);
+    better = largest_row<T>(down);
+    if (!(squared(down(better, 0)) > squared(most_growth * pivot))) break;
+  }
+  if (!(squared(pivot) > least_square)) return no_row;
   const T reciprocal = T{1} / pivot;
   for (Index j = 0; j < across.rows; ++j) across.data[j] *= reciprocal;
-  remainder_of_column(column, down);
   pivot_rows_.push_back(row);
   pivot_columns_.push_back(column);
 
@@ -156,6 +167,33 @@ Index CrossApproximation<T>::check_rough_lines() const {
     const Scratch<T> line(is_row ? entries_.columns() : entries_.rows(), 1);
     is_row ? remainder_of_row(index, line) : remainder_of_column(index, line);
     if (squared_norm<T>(line) > allowed()) return is_row ? index : largest_row<T>(line);
+  }
+  return no_row;
+}
+
+// It starts where the last one failed, so all of them together read the block about twice. It allows twice
+// the error that a sample does, or one that was just too large would cost a reading for each further cross.
+template <class T>
+Index CrossApproximation<T>::check_every_entry() {
+  const Index first = suspect_tile_;
+  double error = 0;
+  double largest = 0;
+  Index worst = no_row;
+  for (Index step = 0; step < entries_.tiles(); ++step) {
+    const Index tile = (first + step) % entries_.tiles();
+    entries_.visit_tile(tile, [&](Index row, Index column, View<T> rest) {
+      multiply_by_transpose(rest, left().row_range(row, rest.rows), right().row_range(column, rest.columns),
+                            Store::subtract);
+      for (Index j = 0; j < rest.columns; ++j) {
+        const double size = squared_norm(rest.column(j));
+        error += size;
+        if (!(size > largest)) continue;
+        largest = size;
+        worst = row + largest_row<T>(rest.column(j));
+        suspect_tile_ = tile;
+      }
+    });
+    if (error > 4 * allowed()) return worst;
   }
   return no_row;
 }

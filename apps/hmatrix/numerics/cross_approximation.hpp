@@ -1,8 +1,7 @@
 // Adaptive cross approximation: a low-rank form of a block from a few of its rows and columns.
 //
 // The usual stopping rule looks only at the last cross, so it stops early on rows that no cross came near.
-// Here a result must also pass a check that samples every row and every column, and a failed check resumes
-// from the worst entry that it saw.
+// Here a result must also pass a check, and a failed check resumes from the worst entry that it saw.
 #pragma once
 
 #include <vector>
@@ -12,6 +11,9 @@
 namespace hmatrix {
 
 enum class Direction { down, across, diagonal };
+
+// A sample has entries of every row and every column, but can only vouch for a smooth kernel.
+enum class Check { sample, every_entry };
 
 template <class T>
 class Entries {
@@ -26,6 +28,20 @@ class Entries {
   void evaluate_all(View<T> out) const {
     for (Index j = 0; j < out.columns; ++j) evaluate(0, j, Direction::down, out.column(j));
   }
+  // The block in tiles that fit the cache. visit(row, column, entries) gets a tile's first row and column.
+  [[nodiscard]] Index tiles() const { return tiles_down() * ((columns_ + tile_columns - 1) / tile_columns); }
+  template <class Visit>
+  void visit_tile(Index tile, const Visit& visit) const {
+    const Index row = tile % tiles_down() * tile_rows;
+    const Index column = tile / tiles_down() * tile_columns;
+    const Scratch<T> out(std::min(tile_rows, rows_ - row), std::min(tile_columns, columns_ - column));
+    for (Index j = 0; j < out.columns; ++j) evaluate(row, column + j, Direction::down, out.column(j));
+    visit(row, column, View<T>(out));
+  }
+  template <class Visit>
+  void for_each_tile(const Visit& visit) const {
+    for (Index tile = 0; tile < tiles(); ++tile) visit_tile(tile, visit);
+  }
   // Lines that may hold a lone entry unlike its neighbours, which sampling could miss. Each is checked in
   // full.
   struct Line {
@@ -35,6 +51,11 @@ class Entries {
   [[nodiscard]] virtual std::vector<Line> rough_lines() const { return {}; }
 
  private:
+  static constexpr Index tile_rows = 256;
+  static constexpr Index tile_columns = 32;
+
+  [[nodiscard]] Index tiles_down() const { return (rows_ + tile_rows - 1) / tile_rows; }
+
   Index rows_;
   Index columns_;
 };
@@ -43,7 +64,7 @@ class Entries {
 template <class T>
 class CrossApproximation {
  public:
-  CrossApproximation(const Entries<T>& entries, double tolerance);
+  CrossApproximation(const Entries<T>& entries, double tolerance, Check check = Check::sample);
   CrossApproximation(const CrossApproximation&) = delete;
   CrossApproximation& operator=(const CrossApproximation&) = delete;
   ~CrossApproximation();
@@ -66,11 +87,15 @@ class CrossApproximation {
   Index add_cross(Index row);
   [[nodiscard]] Index check_diagonals() const;
   [[nodiscard]] Index check_rough_lines() const;
-  [[nodiscard]] double allowed() const { return tolerance_ * tolerance_ * squared_norm_; }
+  Index check_every_entry();
+  [[nodiscard]] double allowed() const {
+    return std::max(tolerance_ * tolerance_ * squared_norm_, least_square);
+  }
 
   const Entries<T>& entries_;
   double tolerance_;
   double squared_norm_ = 0;
+  Index suspect_tile_ = 0;
   View<T> left_;
   View<T> right_;
   std::vector<Index> pivot_rows_;

@@ -17,6 +17,9 @@ using Complex = std::complex<double>;
 template <class T>
 inline constexpr bool is_complex = std::is_same_v<std::remove_const_t<T>, Complex>;
 
+// Smaller squares are about to lose their digits, so what has one counts as zero.
+inline constexpr double least_square = 1e-280;
+
 inline double conjugate(double x) { return x; }
 inline Complex conjugate(Complex z) { return std::conj(z); }
 // std::norm and std::abs go through the C library's hypot.

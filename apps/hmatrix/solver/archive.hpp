@@ -42,13 +42,28 @@ class Archive {
 
   static troth::hints at(const Plan<K>& plan, const BlockId& id) { return plan.at(Job::sum, id); }
 
-  static troth::future<std::uint64_t> fingerprint_of(const Factorization<Op>& lu) {
-    return troth::spawn<fingerprint>(lu.matrix.layout, lu.accuracy, lu.matrix.op, lu.matrix.boxes);
+  // Every entry counts. For a smooth operator, the outline and the panels on the diagonal stand for the rest.
+  static troth::future<records::Fingerprints> fingerprint_of(const Factorization<Op>& lu) {
+    const Hierarchy<Op>& matrix = lu.matrix;
+    const auto panels = matrix.for_each_panel([&](std::uint32_t panel, const troth::hints& hints) {
+      const Range rows = matrix.rows_of(panel);
+      return troth::spawn<hash_entries>(hints, matrix.op_of(panel),
+                                        Block{rows, is_smooth<Op> ? rows : matrix.layout.tree.range({})});
+    });
+    return troth::spawn<fingerprint>(matrix.layout, lu.accuracy, matrix.op, matrix.boxes, panels);
   }
 
-  // The diagonal and the first row stand for the matrix. Refinement would mend what they miss, or fail.
-  static std::uint64_t fingerprint(const Layout& layout, Accuracy accuracy, const Op& op,
-                                   const Boxes& boxes) {
+  static std::uint64_t hash_entries(const Op& op, Block block) {
+    std::uint64_t hash = 0;
+    op.entries(block).for_each_tile([&](Index /*row*/, Index /*column*/, View<T> tile) {
+      for (Index j = 0; j < tile.columns; ++j)
+        hash = records::checksum(std::as_bytes(std::span(&tile(0, j), tile.rows)), hash);
+    });
+    return hash;
+  }
+
+  static records::Fingerprints fingerprint(const Layout& layout, Accuracy accuracy, const Op& op,
+                                           const Boxes& boxes, const std::vector<std::uint64_t>& panels) {
     const std::uint32_t unknowns = layout.tree.unknowns;
     const auto settings =
         std::to_array<double>({1.0 * layout.tree.leaf_level, 1.0 * layout.tree.panel_level, layout.eta,
@@ -60,7 +75,7 @@ class Archive {
       op.entries({{0, unknowns}, {0, unknowns}}).evaluate(0, 0, direction, {line.data(), unknowns, 1});
       hash = records::checksum(std::as_bytes(std::span(line)), hash);
     }
-    return hash;
+    return {hash, records::checksum(std::as_bytes(std::span(panels)), hash)};
   }
 
   static Listing record_of(const BlockId& id, const troth::future<Bytes>& record) {
@@ -108,8 +123,8 @@ class Archive {
     return all;
   }
 
-  static troth::file start_index(const std::string& name, const troth::future<std::uint64_t>& fingerprint,
-                                 Listing listing) {
+  static troth::file start_index(const std::string& name,
+                                 const troth::future<records::Fingerprints>& fingerprint, Listing listing) {
     listing.records.insert(listing.records.begin(),
                            troth::spawn<records::pack_index>(fingerprint, listing.index));
     return {name, {}, std::move(listing.records)};

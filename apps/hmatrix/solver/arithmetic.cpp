@@ -130,15 +130,15 @@ Matrix<T> Arithmetic<T>::dense_block(const Entries<T>& entries, Precision precis
 }
 
 template <class T>
-LowRank<Matrix<T>> Arithmetic<T>::low_rank_block(const Entries<T>& entries, double tolerance,
+LowRank<Matrix<T>> Arithmetic<T>::low_rank_block(const Entries<T>& entries, double tolerance, Check check,
                                                  Precision precision) {
-  const CrossApproximation<T> cross(entries, tolerance);
+  const CrossApproximation<T> cross(entries, tolerance, check);
   return {Matrix::copy_of(cross.left(), precision), Matrix::copy_of(cross.right(), precision)};
 }
 
 template <class T>
-auto Arithmetic<T>::skeleton_of(const Entries<T>& entries, double tolerance) -> Skeleton {
-  const CrossApproximation<T> cross(entries, tolerance);
+auto Arithmetic<T>::skeleton_of(const Entries<T>& entries, double tolerance, Check check) -> Skeleton {
+  const CrossApproximation<T> cross(entries, tolerance, check);
   const Index rank = cross.rank();
   Skeleton skeleton{{cross.pivot_columns(), cross.pivot_rows()},
                     {Matrix::uninitialized(rank, rank), Matrix::uninitialized(rank, rank)}};
@@ -168,7 +168,7 @@ Matrix<T> Arithmetic<T>::add_dense(const Settings& settings, Block block, const 
                       settings.progress_a_row * static_cast<float>(block.rows.end));
     const Scratch<T> inverse(result.rows, result.rows);
     transpose(inverse, result);
-    // The solution's check finds this, and can then try more digits.
+    // Refinement's probes then never shrink on these rows, and more digits are tried.
     if (!invert<T>(inverse)) fill(inverse, 0);
     copy(result, inverse);
   });

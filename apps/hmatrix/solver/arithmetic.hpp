@@ -47,8 +47,9 @@ struct Arithmetic {
   };
 
   static Matrix dense_block(const Entries<T>& entries, Precision precision);
-  static LowRank<Matrix> low_rank_block(const Entries<T>& entries, double tolerance, Precision precision);
-  static Skeleton skeleton_of(const Entries<T>& entries, double tolerance);
+  static LowRank<Matrix> low_rank_block(const Entries<T>& entries, double tolerance, Check check,
+                                        Precision precision);
+  static Skeleton skeleton_of(const Entries<T>& entries, double tolerance, Check check);
   static Matrix panel_of(const Entries<T>& entries, const Skeleton& skeleton, Factor factor,
                          Precision precision);
 
@@ -77,11 +78,18 @@ concept Operator = requires(const Op& op, Block block, std::uint32_t row) {
   { op.weight(row) } -> std::convertible_to<double>;
 };
 
+// An operator or a kernel with `static constexpr bool smooth = true` vouches that a sample of a far block
+// shows all that is in it, but for its rough lines. Of any other, every entry is read.
+template <class Op>
+inline constexpr bool is_smooth = requires { requires Op::smooth; };
+
 template <Operator Op>
 struct Policy : Arithmetic<typename Op::Scalar> {
   using Base = Arithmetic<typename Op::Scalar>;
   using typename Base::Matrix;
   using typename Base::Skeleton;
+
+  static constexpr Check check = is_smooth<Op> ? Check::sample : Check::every_entry;
 
   struct Problem {
     Op op;
@@ -92,11 +100,11 @@ struct Policy : Arithmetic<typename Op::Scalar> {
     return Base::dense_block(problem.op.entries(block), precision_for(problem.tolerance));
   }
   static LowRank<Matrix> assemble_low_rank(const Problem& problem, Block block) {
-    return Base::low_rank_block(problem.op.entries(block), problem.tolerance,
+    return Base::low_rank_block(problem.op.entries(block), problem.tolerance, check,
                                 precision_for(problem.tolerance));
   }
   static Skeleton choose_skeleton(const Problem& problem, Block block) {
-    return Base::skeleton_of(problem.op.entries(block), problem.tolerance);
+    return Base::skeleton_of(problem.op.entries(block), problem.tolerance, check);
   }
   static Matrix assemble_panel(const Problem& problem, const Skeleton& skeleton, Block block, Factor factor,
                                Range rows) {

@@ -53,13 +53,14 @@ template <Operator Op>
 troth::future<Solved<Op>> accept_or_refactor(const Factorization<Op>& lu,
                                              const Vectors<typename Op::Scalar>& b, double tolerance,
                                              const Refined<typename Op::Scalar>& refined) {
-  const double finest = std::max(tolerance * 2e-6, 1e-12);
-  if (refined.quality.meets(tolerance) || lu.accuracy.tolerance <= finest)
+  constexpr double finest = Settings::tolerances.least;
+  if (refined.quality.meets(tolerance) || lu.accuracy.tolerance < 2 * finest)
     return troth::ready(Solved<Op>{refined, lu});
   const Factorization<Op> finer =
-      factor(lu.matrix, {std::max(lu.accuracy.tolerance * 1e-3, 1e-12), lu.accuracy.max_rank});
+      factor(lu.matrix, {std::max(lu.accuracy.tolerance * 1e-3, finest), lu.accuracy.max_rank});
   return troth::spawn<accept_or_refactor<Op>>(
-      finer, b, tolerance, Refinement<Op, Factorization<Op>>::start(lu.matrix, finer, tolerance, b));
+      finer, b, tolerance,
+      Refinement<Op, Factorization<Op>>::start(lu.matrix, finer, finer.accuracy.tolerance, tolerance, b));
 }
 
 // The caller checks the result's quality.
@@ -67,7 +68,7 @@ template <Operator Op>
 troth::future<Solved<Op>> solve(const Factorization<Op>& lu, const Vectors<typename Op::Scalar>& b) {
   const double tolerance = lu.accuracy.tolerance;
   return troth::spawn<accept_or_refactor<Op>>(
-      lu, b, tolerance, Refinement<Op, Factorization<Op>>::start(lu.matrix, lu, tolerance, b));
+      lu, b, tolerance, Refinement<Op, Factorization<Op>>::start(lu.matrix, lu, tolerance, tolerance, b));
 }
 
 }  // namespace hmatrix

@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "hmatrix/solver/multiply.hpp"
+#include "hmatrix/solver/norms.hpp"
 
 namespace hmatrix {
 
@@ -22,8 +23,12 @@ struct Krylov {
   static troth::future<Vectors<T>> solve(const Krylov& self, const Vectors<T>& b, double tolerance) {
     // The first solution needs more than its share, because its error is larger than its residual.
     const double goal = std::max(tolerance < 1e-2 ? tolerance / 30 : tolerance, least_goal);
+    const auto sizes = troth::spawn<join_norms>(
+        self.matrix.for_each_panel([&](std::uint32_t panel, const troth::hints& hints) {
+          return troth::spawn<norms_of>(hints, b[panel]);
+        }));
     const auto states = self.matrix.for_each_panel([&](std::uint32_t panel, const troth::hints& hints) {
-      return troth::spawn<first_state>(hints, b[panel]);
+      return troth::spawn<first_state>(hints, b[panel], sizes);
     });
     return troth::spawn<iterate>(self, self.matrix.boxes, goal, states, Step{});
   }
@@ -34,6 +39,7 @@ struct Krylov {
 
   // One panel of the iteration. images[i] is A * directions[i], and the images are orthonormal.
   struct State {
+    Matrix<double> sizes;  // Of the right-hand sides, which are divided by them so that no square is lost.
     Matrix<T> solution;
     Matrix<T> residual;
     std::vector<Matrix<T>> directions;
@@ -66,9 +72,22 @@ struct Krylov {
     return troth::spawn<iterate>(self, self.matrix.boxes, goal, next, step);
   }
 
-  static State first_state(const Matrix<T>& b) { return {Matrix<T>::zeros(b.rows, b.columns), b, {}, {}}; }
+  static Matrix<double> norms_of(const Matrix<T>& b) { return weighted_norms(b, unweighted, b, unweighted); }
+
+  static Matrix<T> scaled(const Matrix<T>& panel, const Matrix<double>& sizes, bool divide) {
+    return Matrix<T>::computed(Precision::full, panel.rows, panel.columns, [&](View<T> out) {
+      for (Index j = 0; j < out.columns; ++j) {
+        const double size = sizes(0, j) == 0 ? 1 : sizes(0, j);
+        for (Index i = 0; i < out.rows; ++i) out(i, j) = divide ? panel(i, j) / size : panel(i, j) * size;
+      }
+    });
+  }
+
+  static State first_state(const Matrix<T>& b, const Matrix<double>& sizes) {
+    return {sizes, Matrix<T>::zeros(b.rows, b.columns), scaled(b, sizes, true), {}, {}};
+  }
   static Matrix<T> residual_of(const State& state) { return state.residual; }
-  static Matrix<T> solution_of(const State& state) { return state.solution; }
+  static Matrix<T> solution_of(const State& state) { return scaled(state.solution, state.sizes, false); }
 
   // The new image against each earlier one and itself, then the residual against it and against itself.
   static Matrix<T> overlaps(const State& state, const Matrix<T>& image) {

@@ -49,20 +49,21 @@ Entry describe(BlockId id, const Bytes& record) {
           record.size(),    checksum(std::as_bytes(record.span()))};
 }
 
-Bytes pack_index(std::uint64_t fingerprint, const std::vector<Entry>& index) {
+Bytes pack_index(Fingerprints fingerprints, const std::vector<Entry>& index) {
   const auto entries = std::as_bytes(std::span(index));
   const Header header{
-      .fingerprint = fingerprint, .records = index.size(), .index_checksum = checksum(entries)};
+      .fingerprint = fingerprints.whole, .records = index.size(), .index_checksum = checksum(entries)};
   Bytes bytes(sizeof header + entries.size());
   append(append(bytes.mutable_data(), &header, sizeof header), entries.data(), entries.size());
   return bytes;
 }
 
-Header unpack_header(const std::string& name, const Bytes& bytes, std::uint64_t fingerprint) {
+Header unpack_header(const std::string& name, const Bytes& bytes, Fingerprints fingerprints) {
   Header header{.magic = {}};
   if (bytes.size() == sizeof header) std::memcpy(&header, bytes.data(), sizeof header);
-  if (header.magic != Header{}.magic) throw troth::user_error(name + ": this is not a file of factors");
-  if (header.fingerprint != fingerprint)
+  if (header.magic != Header{}.magic || header.version < '1' || header.version > Header{}.version)
+    throw troth::user_error(name + ": this is not a file of factors");
+  if (header.fingerprint != (header.version == '1' ? fingerprints.outline : fingerprints.whole))
     throw troth::user_error(name + ": these factors are of another matrix, or were made with other settings");
   return header;
 }

@@ -1,15 +1,17 @@
 // Iterative refinement, which both improves a solution and measures its error.
 //
-// Each step finds the residual with blocks a hundred times more accurate than the last step's, and solves for
-// a correction. A small residual proves little for an ill-conditioned matrix, but the correction is the error
-// that the solution had, row by row.
+// Each step finds the residual and solves for a correction. A small residual proves little for an
+// ill-conditioned matrix, but the correction is the error that the solution had, provided that:
+// 1. The residual is right. So it is found from every entry. Only for a large matrix that is declared smooth
+//    does it come from blocks, which are then a hundred times more accurate than the last step's.
+// 2. The inverse is blind in no direction. So some probes go through the same steps: random guesses at the
+//    solution of A z = 0. Each has a part of about 1 along any direction, so what remains of them bounds what
+//    can remain of any error.
 #pragma once
 
-#include <cmath>
-#include <limits>
+#include <numbers>
 
-#include "hmatrix/seafloor.hpp"
-#include "hmatrix/solver/multiply.hpp"
+#include "hmatrix/solver/exact_residual.hpp"
 
 namespace hmatrix {
 
@@ -20,7 +22,7 @@ struct Quality {
   std::uint32_t steps = 0;                                    // Corrections.
 
   [[nodiscard]] bool meets(double tolerance) const {
-    return error <= 10 * tolerance && residual <= 10 * tolerance;
+    return error <= tolerance && residual <= 10 * tolerance;
   }
 };
 
@@ -30,52 +32,32 @@ struct Refined {
   Quality quality;
 };
 
-// One panel's part of worst_ratio(): each column's sum of squares in `top`, and below it that in `bottom`.
-template <class T, class TopWeight, class BottomWeight>
-Matrix<double> weighted_squares(const Matrix<T>& top, const TopWeight& top_weight, const Matrix<T>& bottom,
-                                const BottomWeight& bottom_weight) {
-  auto result = Matrix<double>::zeros(2, top.columns);
-  const View<double> sums = result.edit();
-  for (Index j = 0; j < top.columns; ++j) {
-    for (std::uint32_t i = 0; i < top.rows; ++i) {
-      sums(0, j) += squared(top_weight(i) * top(i, j));
-      sums(1, j) += squared(bottom_weight(i) * bottom(i, j));
-    }
-  }
-  return result;
-}
-
-// The largest sqrt(sum of sums(0, j) / sum of sums(1, j)) over the columns j. Zero over zero counts as zero.
-inline double worst_ratio(const std::vector<Matrix<double>>& parts) {
-  const Matrix<double> sums = Arithmetic<double>::add(parts);
-  double worst = 0;
-  for (Index j = 0; j < sums.columns; ++j) {
-    const double ratio = sums(0, j) == 0 && sums(1, j) == 0 ? 0 : std::sqrt(sums(0, j) / sums(1, j));
-    worst = std::isnan(ratio) ? std::numeric_limits<double>::infinity() : std::max(worst, ratio);
-  }
-  return worst;
-}
-
 // Inverse::solve(inverse, b, tolerance) is a task that gives about A^-1 b, or no panels if it cannot.
 template <Operator Op, class Inverse>
 class Refinement {
  public:
   using T = typename Op::Scalar;
 
+  // `roughness` is the tolerance of the inverse's own blocks. A correction measures nothing unless the
+  // residual's are finer.
   static troth::future<Refined<T>> start(const Hierarchy<Op>& matrix, const Inverse& inverse,
-                                         double tolerance, const Vectors<T>& b) {
-    return troth::spawn<await_first>(Work{matrix, inverse, b, tolerance, tolerance},
+                                         double roughness, double tolerance, const Vectors<T>& b) {
+    return troth::spawn<await_first>(Work{matrix, inverse, b, tolerance, roughness},
                                      troth::spawn<Inverse::solve>(inverse, b, tolerance));
   }
 
  private:
+  static constexpr double unknown = std::numeric_limits<double>::infinity();
   static constexpr std::uint32_t most_steps = 12;
-  static constexpr std::uint32_t sampled_rows = 256;
-  static constexpr double least_block_tolerance =
-      1e-13;  // Below this the entries' own rounding has full rank.
+  // Below this the entries' own rounding has full rank.
+  static constexpr double least_block_tolerance = 1e-13;
   static constexpr double correction_tolerance = 1e-2;
   // The residual's blocks leave about a hundredth of the correction. This allows ten times that.
   static constexpr double least_contraction = 0.1;
+  // That all four lie within 0.1 of a given plane has a chance of 4e-5.
+  static constexpr Index probes = 4;
+  // Up to this many unknowns, reading every entry costs no more than the factors did.
+  static constexpr std::uint32_t most_always_exact = 65536;
 
   struct Work {
     Hierarchy<Op> matrix;
@@ -83,22 +65,35 @@ class Refinement {
     Vectors<T> b;
     double tolerance;
     double block_tolerance;
-    double last_correction = std::numeric_limits<double>::infinity();
-    Refined<T> result;
+    Vectors<T> x{};  // The probes are its last columns.
+    Quality quality{};
+    double last_correction = unknown;
+    double last_probe = unknown;
+    double quick_probe = 1;  // What the least contraction in each step would have left.
   };
 
   // The tasks of the next steps would only take memory while the factors are made.
   static troth::future<Refined<T>> await_first(Work work, const Vectors<T>& x) {
     if (x.empty()) return troth::ready(Refined<T>{});
-    work.result.x = x;
-    return troth::spawn<find_correction>(work, work.matrix.boxes, x.back());
+    const Hierarchy<Op>& matrix = work.matrix;
+    work.x = matrix.for_each_panel([&](std::uint32_t panel, const troth::hints& hints) {
+      return troth::spawn<with_probes>(hints, matrix.op_of(panel), matrix.rows_of(panel).begin, x[panel]);
+    });
+    return troth::spawn<find_correction>(work, matrix.boxes, x.back());
   }
 
   static troth::future<Refined<T>> find_correction(Work work, const Boxes& boxes,
                                                    const Matrix<T>& /*awaited*/) {
+    const Hierarchy<Op>& matrix = work.matrix;
     work.block_tolerance = std::max(work.block_tolerance / 100, least_block_tolerance);
+    const Vectors<T> b = matrix.for_each_panel([&](std::uint32_t panel, const troth::hints& hints) {
+      return troth::spawn<with_zeros>(hints, work.b[panel]);
+    });
+    const bool exact = !is_smooth<Op> || matrix.layout.tree.unknowns <= most_always_exact ||
+                       work.tolerance < 1000 * least_block_tolerance;
     const Vectors<T> residual =
-        OperatorProduct<Op>::start(work.matrix, boxes, work.block_tolerance, work.result.x, work.b);
+        exact ? ExactResidual<Op>::in_full(matrix, work.x, b)
+              : OperatorProduct<Op>::start(matrix, boxes, work.block_tolerance, work.x, b);
     return troth::spawn<correct>(work,
                                  troth::spawn<Inverse::solve>(work.inverse, residual, correction_tolerance));
   }
@@ -106,40 +101,50 @@ class Refinement {
   static troth::future<Refined<T>> correct(Work work, const Vectors<T>& correction) {
     if (correction.empty()) return troth::ready(Refined<T>{});
     const Hierarchy<Op>& matrix = work.matrix;
-    Vectors<T>& x = work.result.x;
+    Vectors<T>& x = work.x;
     const auto sizes = matrix.for_each_panel([&](std::uint32_t panel, const troth::hints& hints) {
       x[panel] = troth::spawn<add>(hints, Vectors<T>{x[panel], correction[panel]});
       return troth::spawn<weigh>(hints, matrix.op_of(panel), matrix.rows_of(panel).begin, correction[panel],
                                  x[panel]);
     });
-    return troth::spawn<judge>(work, troth::spawn<worst_ratio>(sizes), sampled_residual(work));
+    return troth::spawn<judge>(work, troth::spawn<join_norms>(sizes));
   }
 
-  static troth::future<Refined<T>> judge(Work work, double correction, double residual) {
-    Quality& quality = work.result.quality;
+  static troth::future<Refined<T>> judge(Work work, const Matrix<double>& sizes) {
+    const Index loads = sizes.columns - probes;
+    const double correction = largest_ratio(sizes.view().column_range(0, loads));
+    double probe = 0;
+    for (Index j = loads; j < sizes.columns; ++j) probe = worse(probe, sizes(1, j));
+
     // What is left is the next correction. The first is judged against the solution that it corrected.
+    Quality& quality = work.quality;
     const double contraction = correction / (quality.steps++ == 0 ? 1 : work.last_correction);
-    quality.error = correction * (contraction < 0.5 ? std::max(2 * contraction, least_contraction) : 1);
-    quality.residual = residual;
-    const bool converging = correction < work.last_correction / 2 && quality.steps < most_steps;
-    if (quality.error <= work.tolerance || !converging) return troth::ready(work.result);
+    work.quick_probe *= least_contraction;
+    const bool quick = probe <= work.quick_probe && contraction < 0.5;
+    // If every error at least halves in a step, all further corrections together are within the last.
+    const bool halves = probe <= std::ldexp(2 * least_contraction, -static_cast<int>(quality.steps));
+    quality.error =
+        halves ? correction * (quick ? std::max(2 * contraction, least_contraction) : 1) : unknown;
+    if (quality.error <= work.tolerance) return finish(work);
+
+    const bool converging = halves ? correction < work.last_correction / 2 : probe < work.last_probe / 2;
+    if (!converging || quality.steps == most_steps) return troth::ready(Refined<T>{{}, quality});
     work.last_correction = correction;
+    work.last_probe = probe;
     return troth::spawn<find_correction>(work, work.matrix.boxes, Matrix<T>{});
   }
 
-  // A check that shares no approximation with the rest.
-  static troth::future<double> sampled_residual(const Work& work) {
-    const Hierarchy<Op>& matrix = work.matrix;
-    const std::uint32_t unknowns = matrix.layout.tree.unknowns;
-    const auto products =
-        troth::spawn<add>(matrix.for_each_panel([&](std::uint32_t panel, const troth::hints& hints) {
-          return troth::spawn<multiply_sample>(hints, matrix.op_of(panel), unknowns, matrix.rows_of(panel),
-                                               work.result.x[panel]);
-        }));
-    return troth::spawn<worst_ratio>(matrix.for_each_panel([&](std::uint32_t panel,
-                                                               const troth::hints& hints) {
-      return troth::spawn<compare_sample>(hints, unknowns, matrix.rows_of(panel), products, work.b[panel]);
-    }));
+  static troth::future<Refined<T>> finish(const Work& work) {
+    const Vectors<T> x = work.matrix.for_each_panel([&](std::uint32_t panel, const troth::hints& hints) {
+      return troth::spawn<without_probes>(hints, work.x[panel]);
+    });
+    return troth::spawn<with_residual>(Refined<T>{x, work.quality},
+                                       ExactResidual<Op>::of_sample(work.matrix, x, work.b));
+  }
+
+  static Refined<T> with_residual(Refined<T> refined, double residual) {
+    refined.quality.residual = residual;
+    return refined;
   }
 
   static Matrix<T> add(const std::vector<Matrix<T>>& parts) { return Arithmetic<T>::add(parts); }
@@ -147,45 +152,31 @@ class Refinement {
   static Matrix<double> weigh(const Op& op, std::uint32_t first, const Matrix<T>& correction,
                               const Matrix<T>& x) {
     const auto weight = [&](std::uint32_t i) { return op.weight(first + i); };
-    return weighted_squares(correction, weight, x, weight);
+    return weighted_norms(correction, weight, x, weight);
   }
 
-  // One row from each of equal stretches of the tree's order, which spreads them over the points.
-  static std::vector<std::uint32_t> sample_of(std::uint32_t unknowns) {
-    std::vector<std::uint32_t> rows(std::min(unknowns, sampled_rows));
-    for (std::size_t i = 0; i < rows.size(); ++i) {
-      const std::size_t first = i * unknowns / rows.size();
-      const std::size_t end = (i + 1) * unknowns / rows.size();
-      rows[i] = static_cast<std::uint32_t>(first + scramble(i + 1) % (end - first));
-    }
-    return rows;
+  static Matrix<T> with_zeros(const Matrix<T>& panel) {
+    auto result = Matrix<T>::zeros(panel.rows, panel.columns + probes);
+    panel.copy_to(result.edit().column_range(0, panel.columns));
+    return result;
   }
 
-  // One panel's share of A x. Column i is sampled row i.
-  static Matrix<T> multiply_sample(const Op& op, std::uint32_t unknowns, Range columns, const Matrix<T>& x) {
-    const std::vector<std::uint32_t> rows = sample_of(unknowns);
-    auto result = Matrix<T>::uninitialized(x.columns, std::ssize(rows));
-    const Scratch<T> entries(x.rows, 1);
-    for (Index i = 0; i < result.columns; ++i) {
-      op.entries({{rows[i], rows[i] + 1}, columns}).evaluate(0, 0, Direction::across, entries);
-      transpose_multiply(result.edit().column(i), x.view(), entries);
+  // Their weighted entries are uniform, with a variance of 1.
+  static Matrix<T> with_probes(const Op& op, std::uint32_t first, const Matrix<T>& x) {
+    Matrix<T> result = with_zeros(x);
+    const View<T> out = result.edit().column_range(x.columns, probes);
+    for (std::uint32_t i = 0; i < x.rows; ++i) {
+      const double weight = op.weight(first + i);
+      for (Index j = 0; j < probes && weight != 0; ++j) {
+        const auto bits = static_cast<std::int64_t>(scramble((first + i) * probes + j + 1));
+        out(i, j) = static_cast<double>(bits) * 0x1p-63 * std::numbers::sqrt3 / weight;
+      }
     }
     return result;
   }
 
-  static Matrix<double> compare_sample(std::uint32_t unknowns, Range rows, const Matrix<T>& products,
-                                       const Matrix<T>& b) {
-    const std::vector<std::uint32_t> sample = sample_of(unknowns);
-    const double rows_each = static_cast<double>(unknowns) / static_cast<double>(sample.size());
-    auto result = Matrix<double>::zeros(2, b.columns);
-    const View<double> sums = result.edit();
-    for (Index j = 0; j < b.columns; ++j) {
-      for (auto row = std::ranges::lower_bound(sample, rows.begin); row != sample.end() && *row < rows.end;
-           ++row)
-        sums(0, j) += rows_each * squared(b(*row - rows.begin, j) - products(j, row - sample.begin()));
-      sums(1, j) = squared_norm(b.view().column(j));
-    }
-    return result;
+  static Matrix<T> without_probes(const Matrix<T>& x) {
+    return Matrix<T>::copy_of(x.view().column_range(0, x.columns - probes));
   }
 };
 

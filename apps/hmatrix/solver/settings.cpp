@@ -9,8 +9,8 @@ namespace hmatrix {
 void Settings::check(std::size_t unknowns) const {
   const auto require = [](const char* name, double value, Limits limits) {
     if (!(value >= limits.least && value <= limits.most))
-      throw troth::error(
-          fmt::format("{} is {:g}, and must be from {:g} to {:g}", name, value, limits.least, limits.most));
+      throw troth::error(fmt::format("{} is {:.9g}, and must be from {:.9g} to {:.9g}", name, value,
+                                     limits.least, limits.most));
   };
   require("the number of points", static_cast<double>(unknowns), {1, most_unknowns});
   require("tolerance", tolerance, tolerances);

@@ -1,0 +1,169 @@
+"""Generated kernels and points against dense solves: kernels_test.py BUILD_FOLDER.
+
+A solution that is called good must be within its tolerance, and these regular systems must all be solved.
+"""
+
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import unittest
+from pathlib import Path
+
+import numpy as np
+
+BUILD = Path(sys.argv.pop(1)).resolve()
+PROGRAM = BUILD / "tests/hmatrix_table_program"
+SEEDS = range(int(os.environ.get("TROTH_TEST_SEEDS", "1")))
+
+# Of the distance over a length.
+RADIAL = {
+    "wendland": lambda s: np.maximum(1 - s, 0) ** 4 * (4 * s + 1),
+    "spherical": lambda s: np.where(s < 1, 1 - 1.5 * s + 0.5 * s**3, 0),
+    "gaussian": lambda s: np.exp(-s * s),
+    "exponential": lambda s: np.exp(-s),
+    "matern": lambda s: (1 + s) * np.exp(-s),
+    "multiquadric": lambda s: 1 / np.sqrt(1 + s * s),
+}
+
+
+def square(random: np.random.Generator, count: int, repeats: int = 1) -> np.ndarray:
+    return np.repeat(random.uniform(size=(count // repeats, 3)) * [1, 1, 0], repeats, axis=0)
+
+
+POINTS = {
+    "square": square,
+    "repeated": lambda random, count: square(random, count, random.choice([3, 5, 10])),
+    "line": lambda random, count: square(random, count) * [1, 0, 0],
+    "cube": lambda random, count: random.uniform(size=(count, 3)),
+    "clumps": lambda random, count: square(random, count, 100) + random.normal(size=(count, 3)) * 0.01,
+    "lattice": lambda random, count: np.c_[np.arange(count) % 40, np.arange(count) // 40, np.zeros(count)] / 40,
+}
+
+
+def distances(points: np.ndarray) -> np.ndarray:
+    return np.sqrt(sum((axis[:, None] - axis) ** 2 for axis in points.T))
+
+
+def radial(name: str, points: np.ndarray, length: float, nugget: float) -> np.ndarray:
+    return RADIAL[name](distances(points) / length) + nugget * np.eye(len(points))
+
+
+class Kernels(unittest.TestCase):
+    def setUp(self) -> None:
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+
+    def run_program(self, points: np.ndarray, matrix: np.ndarray, loads: np.ndarray,
+                    *arguments: object) -> subprocess.CompletedProcess[str]:
+        for name, array in (("points", points), ("matrix", matrix), ("loads", loads)):
+            array.tofile(self.folder / name)
+        return subprocess.run([PROGRAM, *map(str, arguments)], cwd=self.folder, capture_output=True, text=True,
+                              timeout=300, env={**os.environ, "TROTH_WORKERS": "2"})
+
+    def check(self, points: np.ndarray, matrix: np.ndarray, tolerance: float, *options: object,
+              scale: float = 1) -> None:
+        loads = np.sin(3 * points[:, 0]) + points[:, 0] ** 2 * (1 - points[:, 1] ** 2)
+        done = self.run_program(points, matrix, scale * loads, tolerance, *(options or (64, 1024)))
+        self.assertEqual(done.returncode, 0, done.stderr)
+        exact = np.linalg.solve(matrix, loads)
+        error = np.linalg.norm(np.fromfile(self.folder / "x") / scale - exact) / np.linalg.norm(exact)
+        self.assertLessEqual(float(done.stdout), tolerance)
+        self.assertLess(error, tolerance)
+
+    def test_every_kernel_on_every_kind_of_points(self) -> None:
+        for seed in SEEDS:
+            random = np.random.default_rng(seed)
+            for name in RADIAL:
+                for kind, scatter in POINTS.items():
+                    length, nugget = 10 ** random.uniform([-2, -4], [0, 0])
+                    tolerance = random.choice([1e-2, 1e-3, 1e-4, 1e-6])
+                    cuts = random.choice([16, 32, 64]), random.choice([256, 1024])
+                    with self.subTest(seed=seed, case=(name, kind, length, nugget, tolerance, cuts)):
+                        points = scatter(random, 900)
+                        self.check(points, radial(name, points, length, nugget), tolerance, *cuts)
+
+    def test_a_support_that_only_touches_the_corners_of_far_blocks(self) -> None:
+        points = square(np.random.default_rng(1), 1500)
+        self.check(points, radial("wendland", points, 0.06, 0.1), 1e-6, 16, 256)
+
+    def test_components_that_do_not_meet(self) -> None:
+        points = square(np.random.default_rng(2), 1503, 3)
+        part = np.arange(len(points)) % 3
+        offsets = (points[:, None] - points)[np.arange(len(points)), :, part]
+        squares = distances(points) ** 2 + 0.005**2
+        stokeslets = ((part[:, None] == part) * (squares + 0.005**2) - offsets * offsets.T) / squares**1.5
+        self.check(points, stokeslets + 10 * np.eye(len(points)), 1e-4, 32, 256)
+
+    def test_spikes_and_jumps_between_far_points(self) -> None:
+        random = np.random.default_rng(3)
+        points = square(random, 1500)
+        smooth = radial("exponential", points, 0.1, 1)
+        spikes = np.zeros_like(smooth)
+        spikes[random.integers(1500, size=5), random.integers(1500, size=5)] = 0.3
+        for name, rough in (("spikes", spikes), ("jump", 0.002 * (distances(points) < 0.5))):
+            with self.subTest(name):
+                self.check(points, smooth + rough, 1e-6, 32, 256)
+
+    def test_factors_that_hardly_correct_one_direction(self) -> None:
+        for seed in range(16):
+            with self.subTest(seed=seed):
+                points = POINTS["line"](np.random.default_rng(seed), 750)
+                self.check(points, radial("exponential", points, 10, 1e-5), 1e-3)
+
+    def test_a_leaf_that_is_singular_in_single_precision(self) -> None:
+        points = square(np.random.default_rng(4), 1000)
+        points[1] = points[0] + 1e-9
+        self.check(points, radial("exponential", points, 0.1, 0), 1e-2, 16, 256)
+
+    def test_a_singular_leaf_is_refused_even_where_the_load_is_zero(self) -> None:
+        points = square(np.random.default_rng(5), 300)
+        matrix = np.diag(np.r_[0.0, np.ones(299)])
+        done = self.run_program(points, matrix, 1.0 * (distances(points)[0] > 0.7), 1e-4, 16, 256)
+        self.assertEqual(done.returncode, 1)
+        self.assertIn("singular", done.stderr)
+
+    def test_a_loose_tolerance_solves_what_a_tight_one_does(self) -> None:
+        points = square(np.random.default_rng(6), 1200)
+        for tolerance in (1e-2, 1e-4, 1e-6):
+            with self.subTest(tolerance=tolerance):
+                self.check(points, radial("multiquadric", points, 0.1, 1e-5), tolerance, 32, 256)
+
+    def test_narrow_periodic_and_scaled_kernels(self) -> None:
+        for seed in SEEDS:
+            random = np.random.default_rng(seed)
+            points = square(random, 1200)
+            rows = np.where(random.uniform(size=(1200, 1)) < 0.01, 1000, 1)
+            for name, matrix in (("narrow", radial("gaussian", points * [1, 30, 1], 0.2, 0.01)),
+                                 ("periodic", radial("gaussian", np.sin(points * 20), 0.3, 0.1)),
+                                 ("scaled", rows * radial("exponential", points, 0.1, 0.1))):
+                with self.subTest(name, seed=seed):
+                    self.check(points, matrix, 1e-4, 32, 256)
+
+    def test_loads_whose_squares_are_no_doubles(self) -> None:
+        points = square(np.random.default_rng(7), 600)
+        for scale in (1e-170, 1e160):
+            with self.subTest(scale=scale):
+                self.check(points, radial("multiquadric", points, 0.1, 1e-3), 1e-4, 16, 256, scale=scale)
+
+    def test_factors_are_refused_if_any_one_entry_differs(self) -> None:
+        points = square(np.random.default_rng(8), 600)
+        matrix = radial("gaussian", points, 0.02, 0.1)
+        self.check(points, matrix, 1e-4, 32, 256, "save")
+        self.check(points, matrix, 1e-4, 32, 256, "factors")
+        matrix[123, 456] += 1e-9
+        done = self.run_program(points, matrix, points[:, 0], 1e-4, 32, 256, "factors")
+        self.assertEqual(done.returncode, 1)
+        self.assertIn("another matrix", done.stderr)
+
+    def test_factors_in_the_first_format_still_solve(self) -> None:
+        # Release e7665cb saved the file from these arguments. Each entry is rounded alike everywhere.
+        points = np.c_[np.arange(100.0), np.zeros((100, 2))]
+        shutil.copy(Path(__file__).with_name("format-1.hlu"), self.folder / "factors")
+        self.check(points, 1 / (1 + distances(points)), 1e-4, 16, 256, "factors")
+        done = self.run_program(points, 1 / (2 + distances(points)), points[:, 0], 1e-4, 16, 256, "factors")
+        self.assertIn("another matrix", done.stderr)
+
+
+if __name__ == "__main__":
+    unittest.main()
