@@ -57,6 +57,7 @@ std::string_view Agent::begin(Peer from, const ParsedFrame& parsed, Room& room) 
   if (const auto error = program_.read(parsed.code); !error.empty()) return error;
   if ((frame.payload_bytes != 0 && !program_.delivers()) || frame.head_bytes > frame.payload_bytes)
     return "a frame's lengths disagree";
+  if (frame.payload_bytes != 0 && frame.has(Frame::failure)) return "a failure has a payload";
   room = {.refused = exposure_.sealed.load()};
   if (room.refused) return {};
   if (frame.has(Frame::returns_ticket)) {
