@@ -1,11 +1,13 @@
 """Jobs finish inside --memory, as the kernel counts it, or fail with both sizes."""
 
 import json
+import os
 import re
 import subprocess
 import unittest
 from dataclasses import dataclass
 from pathlib import Path
+from unittest import mock
 
 from jobs import BUILD, TIME_LIMIT_SECONDS, TROTH, JobTest, Shape
 
@@ -64,6 +66,11 @@ class OneWorker(BudgetTest):
 
     def test_live_data_may_nearly_fill_the_budget(self) -> None:
         self.assert_fits("all_live", 64 * KIB, 940)
+
+    def test_live_data_may_nearly_fill_the_budget_beside_checkpoints(self) -> None:
+        with mock.patch.dict(os.environ, TROTH_CHECKPOINT_MS="20"):
+            for _ in range(5):
+                self.assert_fits("all_live", 64 * KIB, 940)
 
     def test_one_value_that_cannot_fit(self) -> None:
         self.assertEqual(self.needed_by("in_order", 100 * MIB, 1), 100 * MIB)

@@ -1,5 +1,7 @@
 #include "runtime/promise/domain.hpp"
 
+#include <sys/mman.h>
+
 #include <memory>
 
 #include "runtime/promise/names.hpp"
@@ -9,6 +11,9 @@ namespace troth::runtime {
 namespace {
 
 constexpr std::size_t page = 4096;
+// Each end of the heap and of the cells may take a huge page that is hardly used, and that nothing counts. A
+// budget this large has room for those four in the 32nd by which resident memory may pass it.
+constexpr std::size_t least_budget_for_huge_pages = 32 * (4 * memory::huge_page_bytes);
 
 std::size_t cell_count(std::size_t budget_bytes) {
   return std::min<std::size_t>(budget_bytes / sizeof(Cell) + (1U << 16),
@@ -51,6 +56,7 @@ std::size_t Domain::mapping_bytes(std::size_t budget_bytes, Topology::Shape shap
 Domain& Domain::create(std::span<std::byte> zeroed, const Attempt& attempt, DomainIndex index,
                        std::size_t budget_bytes, const Clock& clock, Signals& signals) {
   const Topology::Shape shape = attempt.topology.shape(index);
+  if (budget_bytes < least_budget_for_huge_pages) madvise(zeroed.data(), zeroed.size(), MADV_NOHUGEPAGE);
   std::span<std::byte> rest = zeroed;
   Domain* const domain = carve<Domain>(rest, 1).data();
   const auto threads = construct<WorkerState>(rest, thread_count(shape));
