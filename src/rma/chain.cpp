@@ -105,10 +105,9 @@ void Chain::deliver(const Notice& notice, const Source& source, const Extent& ex
   deliver(notice, std::span<const Bytes>());
   const Bytes gap = zeros_after(prefix.size());
   if (!prefix.empty()) payload_.assign({prefix, gap});
-  const auto [begin, size, head_only] = select(source, extent);
+  const auto [begin, size, head_only, head] = select(source, extent);
   if (head_only) frame_flags_ |= Frame::head_only;
-  if (extent.head != 0 && size > extent.head)
-    head_bytes_ = static_cast<std::uint32_t>(prefix.size() + gap.size() + extent.head);
+  if (head != 0) head_bytes_ = static_cast<std::uint32_t>(prefix.size() + gap.size() + head);
   for_each_run(source, begin, begin + size, [&](Bytes run) { payload_.push_back(run); });
 }
 

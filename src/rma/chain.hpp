@@ -79,6 +79,9 @@ struct Notice {
 
 // Which bytes of a Source go.
 struct Extent {
+  // As `head`: the source's inline bytes, however many it has. Requires: `offset` is 0.
+  static constexpr std::uint32_t inline_head = UINT32_MAX;
+
   std::uint64_t offset = 0;
   std::uint64_t size = UINT64_MAX;   // cut off at the source's end
   std::uint64_t limit = UINT64_MAX;  // if there are more than this, only the head goes

@@ -39,14 +39,16 @@ struct Selection {
   std::size_t begin = 0;
   std::size_t size = 0;
   bool head_only = false;
+  std::size_t head = 0;  // what will do for a receiver that has no room for all, or 0
 };
 
 inline Selection select(const Source& source, const Extent& extent) {
   const std::size_t whole = size_of(source);
   const std::size_t begin = std::min(extent.offset, whole);
   const std::size_t size = std::min(extent.size, whole - begin);
-  const bool is_cut = size > extent.limit && size > extent.head;
-  return {begin, is_cut ? extent.head : size, is_cut};
+  const std::size_t head = extent.head == Extent::inline_head ? source.inline_bytes : extent.head;
+  if (size > extent.limit && size > head) return {begin, head, true};
+  return {begin, size, false, size > head ? head : 0};
 }
 
 // Calls `take` with each run of the bytes from `begin` to `end`, in order.

@@ -4,6 +4,7 @@ file(GLOB runtime CONFIGURE_DEPENDS ../runtime/promise/*.cpp ../runtime/task/*.c
   ../memory/*.cpp ../rma/*.cpp)
 add_library(troth_preemptible STATIC ${runtime})
 target_compile_options(troth_preemptible PUBLIC -include${CMAKE_CURRENT_SOURCE_DIR}/preemption.hpp)
+target_compile_definitions(troth_preemptible PRIVATE TROTH_SIMULATED)
 set_target_properties(troth_preemptible PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
 
 add_library(troth_sim STATIC keeper.cpp machine.cpp members.cpp monitor.cpp network.cpp options.cpp plain_verbs.cpp settings.cpp simulation.cpp

@@ -61,7 +61,8 @@ std::string replay_command(const CLI::App& command, const char* program, std::ui
   std::string text = fmt::format("{} {}", program, command.get_name());
   for (const CLI::Option* option : command.get_options()) {
     const std::string name = option->get_name();
-    if (option->empty() || name == "--seed" || name == "--seeds" || name == "--jobs") continue;
+    if (option->empty() || name.starts_with("--seed") || name == "--jobs" || name == "--most-failures")
+      continue;
     text += fmt::format(" {}={}", name, option->results().back());
   }
   return fmt::format("{} --seed {}", text, seed);
@@ -80,6 +81,9 @@ int run(int argc, char** argv) {
     command.add_option("--seed", plan.first_seed, "The first seed");
     command.add_option("--seeds", plan.seeds, "How many seeds to run")->check(CLI::PositiveNumber);
     command.add_option("--jobs", plan.jobs, "How many to run at a time")->check(CLI::Range(1, 1024));
+    command
+        .add_option("--most-failures", plan.most_failures, "Start no more seeds once this many have failed")
+        ->check(CLI::PositiveNumber);
     runs[&command] = add_options(command);
   };
   add("random", "Random programs on random clusters, with faults", add_random);

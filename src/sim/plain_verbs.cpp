@@ -193,13 +193,11 @@ class Lowering : public Counted<Lowering> {
   }
 
   void read_pieces(Poller& sender) {
-    const rma::Extent& extent = step().extent;
-    const rma::Selection selection = rma::select(source(), extent);
+    const rma::Selection selection = rma::select(source(), step().extent);
     if (parsed_.frame.ticket != 0) {
       fetched_.bytes = claim_landing(sender, selection.size);
     } else if (selection.size > rma::inline_bytes) {
-      const std::size_t head = selection.size > extent.head ? extent.head : 0;
-      fetched_.bytes = rma::take_room(sender.allocator, selection.size, head);
+      fetched_.bytes = rma::take_room(sender.allocator, selection.size, selection.head);
       if (fetched_.bytes.empty()) return fail(sender, Status::no_memory);
       fetched_.owned = true;
     } else {

@@ -130,13 +130,12 @@ void Timeline::compute(Duration time) const {
 void preemption_point() noexcept {
   Timeline* const timeline = Timeline::current_;
   if (timeline == nullptr || timeline->running_ == nullptr || timeline->preemption_.sites_one_in == 0) return;
-  // An offset, since the executable's own address differs from run to run.
-  timeline->maybe_preempt(reinterpret_cast<std::uintptr_t>(__builtin_return_address(0)) -
-                          reinterpret_cast<std::uintptr_t>(&preemption_point));
+  timeline->maybe_preempt(__builtin_return_address(0));
 }
 
-void Timeline::maybe_preempt(std::uintptr_t site) {
-  Instant& rests_until = site_rests_until_[runtime::child_name(site, 0) % site_rests_until_.size()];
+void Timeline::maybe_preempt(const void* site) {
+  const std::size_t number = site_numbers_.try_emplace(site, site_numbers_.size()).first->second;
+  Instant& rests_until = site_rests_until_[number % site_rests_until_.size()];
   if (rests_until > now_ || !dice_.one_in(4)) return;
   rests_until = now_ + preemption_.longest * 64 / preemption_.sites_one_in;
   preempt();

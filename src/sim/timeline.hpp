@@ -5,6 +5,7 @@
 #pragma once
 
 #include <array>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
 #include <memory>
 #include <vector>
@@ -76,7 +77,7 @@ class Timeline final : public Clock {
   static bool later(const Event& left, const Event& right);
   void schedule(Event event);
   Fiber& free_fiber();
-  void maybe_preempt(std::uintptr_t site);
+  void maybe_preempt(const void* site);
 
   static inline Timeline* current_ = nullptr;
 
@@ -90,7 +91,10 @@ class Timeline final : public Clock {
 
   const Preemption preemption_;
   Dice dice_;
-  // By a hash of the place in the code. Each rests after a preemption, so busy places do not get them all.
+  // Places in the code, in the order in which the run first reached them. Their addresses depend on the
+  // build.
+  boost::unordered_flat_map<const void*, std::size_t> site_numbers_;
+  // By that number. Each rests after a preemption, so busy places do not get them all.
   std::array<Instant, 4096> site_rests_until_{};
 };
 

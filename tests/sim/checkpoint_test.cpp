@@ -359,6 +359,20 @@ TEST(SharedBuffer, CrossesToEachMachineOnce) {
   EXPECT_LT(probes[Probe::network_bytes], probes[Probe::runs] * (2 * bytes + bytes / 4));
 }
 
+Count count_views(const std::vector<View>& views) { return views.size(); }
+
+future<Count> pass_a_result_round(const Arguments& /*unused*/) {
+  const future<Block> mesh = spawn<filled>(pinned_to(0), 2 * mesh_bytes, Count{1});
+  std::vector<future<View>> views;
+  for (Count i = 1; i < 8; ++i) views.push_back(spawn<view_of>(pinned_to(i), mesh, i));
+  return spawn<count_views>(pinned_to(0), views);
+}
+
+TEST(SharedBuffer, AResultThatManyPassOnComesBackAsOneCopy) {
+  const Probes probes = run_seeds(10, unruly(8), program_of<pass_a_result_round>(7, 10));
+  EXPECT_LT(probes[Probe::peak_heap_bytes], 3 * (2 * mesh_bytes));
+}
+
 constexpr std::size_t frame_bytes = small_budget_bytes / 32;
 
 Block render(Count frame) {

@@ -66,6 +66,14 @@ TEST(MemoryTrap, PushesFillTheReceiverOfManyReadyTasks) {
   expect_within_budget(7, program_of<feed_a_crowd<6>>(sum_of_blocks, 2 * blocks + 2));
 }
 
+// All that was pushed while the receiver stood still comes in one poll, before any of it can be evicted.
+TEST(MemoryTrap, PushesPileUpForAReceiverThatIsPaused) {
+  Settings settings = small_memory(7);
+  settings.faults.pauses = 20;
+  const Probes probes = run_seeds(8, settings, program_of<feed_a_crowd<6>>(sum_of_blocks, 2 * blocks + 2));
+  EXPECT_LE(probes[Probe::peak_heap_bytes], budget_bytes);
+}
+
 // Arguments that are too small to need credit, and far more of them than the link can carry meanwhile.
 template <std::size_t Words>
 struct Flood {

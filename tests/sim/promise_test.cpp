@@ -52,6 +52,45 @@ TEST(PromiseTrap, ARelayIsFreedOrEvictedWithAChildBeneathItOrOnItsWay) {
   EXPECT_TRUE(probes[Probe::evictions] > 0 || on_plain_verbs());
 }
 
+struct Variant {
+  Word number;
+  Block table;
+  Block same_table;
+};
+
+Word read_variant(const Variant& variant) { return word_of(variant.table); }
+
+// Each is asked for while the ones before it are still arriving.
+future<Word> read_in_turn(const std::vector<future<Variant>>& variants) {
+  std::vector<future<Word>> words;
+  for (Word turn = 0; turn < variants.size(); ++turn) {
+    words.push_back(spawn<read_variant>({.pinned = true}, variants[(this_node() + turn) % variants.size()]));
+    spend(1ms);
+  }
+  return spawn<add_up>(words);
+}
+
+constexpr Word variant_count = 4;
+constexpr Word table_domains = 40;
+
+future<Word> share_a_hot_table(const Arguments& /*unused*/) {
+  const Block table = filled(pulled_bytes, 1);
+  std::vector<future<Variant>> variants;
+  for (Word i = 0; i < variant_count; ++i)
+    variants.push_back(ready(Variant{i, table, i % 2 == 0 ? table : Block()}));
+  std::vector<future<Word>> words;
+  for (Word i = 1; i <= table_domains; ++i) words.push_back(spawn<read_in_turn>(pinned_to(i), variants));
+  return spawn<add_up>(words);
+}
+
+TEST(PromiseTrap, AValueNamesABufferThatARelayIsStillPulling) {
+  const Program program =
+      program_of<share_a_hot_table>(table_domains * variant_count, table_domains * (variant_count + 2) + 2);
+  Settings settings = unruly(table_domains + 1);
+  settings.network.bytes_per_nanosecond = 0.25;
+  EXPECT_GT(run_seeds(10, settings, program)[Probe::relayed_values], 0U);
+}
+
 constexpr Word batch = 200;
 
 task<Word> open(future<Block> block) {

@@ -48,6 +48,10 @@ class Budget {
   [[nodiscard]] bool is_plentiful(Need need) const;
   [[nodiscard]] bool fits(Need need) const;
   [[nodiscard]] bool has_room_for_copy(std::size_t bytes) const;
+  // Whether a copy that has been sent already may land, now that others have been evicted for it.
+  [[nodiscard]] bool has_room_for_arrival(std::size_t bytes) const {
+    return used() + bytes <= (copy_ceiling() + limit_) / 2;
+  }
   // Blocked tasks count as held too.
   [[nodiscard]] std::size_t held_tasks() const { return held_count_.load(std::memory_order_relaxed); }
   [[nodiscard]] std::uint32_t blocked_tasks() const { return blocked_count_.load(); }

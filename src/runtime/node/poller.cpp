@@ -78,7 +78,8 @@ void Poller::handle(const rma::Completion& completion) {
                   .in = ByteReader(completion.bytes),
                   .block = completion.owned ? &block_of(completion.bytes.data()) : nullptr,
                   .subject = subject_in(completion.tag),
-                  .words = completion.words};
+                  .words = completion.words,
+                  .head_only = completion.head_only};
   handle(message);
   if (message.block != nullptr) flow_.release(*message.block);
 }

@@ -1,5 +1,7 @@
 #include "runtime/promise/attach.hpp"
 
+#include "runtime/promise/publisher.hpp"
+
 namespace troth::runtime {
 namespace {
 
@@ -12,7 +14,8 @@ void join(rma::Chain& chain, WindowId window, std::uint64_t seed, const RemoteRe
   chain.end_if(chain.enlist(window[Field::waiting], me.bytes()) != rma::closed_list);
   const rma::Operand progress =
       window.table == WindowId::relays ? rma::Operand(chain.get(window[Field::progress])) : rma::Operand();
-  chain.fetch(chain.get(window[Field::source]), {tag_of(Topic::value, me.subject), {ordinal, progress, 1}});
+  chain.fetch(chain.get(window[Field::source]), {tag_of(Topic::value, me.subject), {ordinal, progress, 1}},
+              value_extent);
 }
 
 void join_home(rma::Chain& chain, Locator home, const Link::Attach& attach, const RemoteReader& me,

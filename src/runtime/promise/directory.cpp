@@ -205,8 +205,13 @@ Cell& Directory::read_handle(ByteReader& in, Shares& shares, std::uint32_t furth
 }
 
 void Directory::write_parcel(ByteWriter& out, Parcel& parcel, Shares& shares, Peer to) {
+  write_parcel(out, parcel, SharedBuffers(context_).give_names(parcel, false), shares, to);
+}
+
+void Directory::write_parcel(ByteWriter& out, Parcel& parcel, const NamedBuffers& names, Shares& shares,
+                             Peer to) {
   write_head(out, parcel, [&](Cell& cell) { write_handle(out, cell, shares, to); });
-  SharedBuffers(context_).write_names(out, parcel);
+  SharedBuffers::write_names(out, parcel, names);
 }
 
 Parcel& Directory::read_parcel(ByteReader& in, Shares& shares, std::uint32_t further) {

@@ -71,6 +71,8 @@ class Directory {
   // written `to` nobody, with a seed of 0.
   void write_handle(ByteWriter& out, Cell& cell, Shares& shares, Peer to);
   void write_parcel(ByteWriter& out, Parcel& parcel, Shares& shares, Peer to);
+  // The same under names that it already has, which alone is right while its bulk is arriving.
+  void write_parcel(ByteWriter& out, Parcel& parcel, const NamedBuffers& names, Shares& shares, Peer to);
   // The handles have come `further` steps than they say; see Spread.
   Cell& read_handle(ByteReader& in, Shares& shares, std::uint32_t further = 0);
   Parcel& read_parcel(ByteReader& in, Shares& shares, std::uint32_t further = 0);

@@ -91,6 +91,7 @@ void Exchange::on_set(Dataflow& flow, Message& message) {
 void Exchange::on_value(Dataflow& flow, Message& message) {
   Domain& domain = flow.domain();
   Cell& proxy = attached_proxy(domain, message);
+  const std::size_t head_bytes = message.in.rest().size();
   const auto header = message.in.get<ValueHeader>();
   domain.cut.enter(header.epoch);
   const auto [ordinal, progress, late, unused] = message.words;
@@ -106,7 +107,7 @@ void Exchange::on_value(Dataflow& flow, Message& message) {
   const auto further = static_cast<std::uint32_t>(attach.by_tree ? Spread::wide : ordinal & count_bits);
   Parcel& value = directory.read_parcel(message.in, shares, further);
   domain.links.cache_size.note_fetched(link->hash, value.total_bytes);
-  if (header.pulled == 0) {
+  if (header.pulled == 0 && !message.head_only) {
     take_bulk(flow, value, message.in.rest(), message.block);
     return end_attach(flow, proxy, value, attach);
   }
@@ -119,10 +120,11 @@ void Exchange::on_value(Dataflow& flow, Message& message) {
     flow.release(value);
     return flow.release(proxy);
   }
-  const Pulls::Source source =
+  Pulls::Source source =
       message.from == proxy.locator.domain
           ? Pulls::Source{message.from, WindowId::at_home(proxy.locator), proxy.locator.generation}
           : Pulls::Source{message.from, WindowId::at_relay(proxy.address, message.from), {}, progress};
+  if (message.head_only) source.follow_head(head_bytes);
   pulls_.start(flow, source, value, &proxy, attach.priority,
                [&proxy, &value, attach](Dataflow& lander) { end_attach(lander, proxy, value, attach); });
 }

@@ -14,8 +14,16 @@ namespace {
 std::uintptr_t image_start() { return reinterpret_cast<std::uintptr_t>(__ehdr_start); }
 std::uintptr_t image_bytes() { return reinterpret_cast<std::uintptr_t>(_edata) - image_start(); }
 
-const char* file_of(Site site) {
-  return site.file != 0 && site.file < image_bytes() ? &__ehdr_start[site.file] : "?";
+std::string_view without_folder(std::string_view path) { return path.substr(path.rfind('/') + 1); }
+
+std::string_view file_of(Site site) {
+  const std::string_view path = site.file != 0 && site.file < image_bytes() ? &__ehdr_start[site.file] : "?";
+#ifdef TROTH_SIMULATED
+  // An error is a value, whose size must not depend on where the simulator was built.
+  return without_folder(path);
+#else
+  return path;
+#endif
 }
 
 }  // namespace
@@ -57,9 +65,8 @@ std::string describe_briefly(std::uint32_t kind, Site site) {
     if (depth == 0) name += each;
     if (each == '>' && depth > 0) --depth;
   }
-  const std::string_view path = file_of(site);
   if (site.file == 0) return name;
-  return fmt::format("{} at {}:{}", name, path.substr(path.rfind('/') + 1), site.line);
+  return fmt::format("{} at {}:{}", name, without_folder(file_of(site)), site.line);
 }
 
 }  // namespace troth::runtime

@@ -39,8 +39,10 @@ std::uint64_t Outlet::random() {
   return child_name(child_name(random_state_++, 0), 0);
 }
 
-std::byte* Outlet::take_buffer(std::size_t size, Need /*need*/) {
+std::byte* Outlet::take_buffer(std::size_t size, Need need) {
   CopyCache(context_).make_room(size);
+  // What has come is not evictable until it has been handled, and any number of peers may be sending.
+  if (need == Need::optional && !context_.domain().budget.has_room_for_arrival(size)) return nullptr;
   void* const memory = allocate(sizeof(Block) + size);
   return memory != nullptr ? (new (memory) Block{.size = size})->data() : nullptr;
 }

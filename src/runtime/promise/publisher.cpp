@@ -42,7 +42,7 @@ void Publisher::offer_all() {
 void Publisher::on_set(Cell& cell, Parcel& value) {
   if (cell.away) {
     const Window window = domain_.windows[WindowId::at_relay(cell.address, domain_.index)];
-    publish_at_relay(cell, value, UINT64_MAX);
+    publish_at_relay(cell, value, SharedBuffers(context_).give_names(value, true), UINT64_MAX);
     // Last, since the window may close from now on.
     window[Field::awaits].store(0);
   } else {
@@ -53,10 +53,12 @@ void Publisher::on_set(Cell& cell, Parcel& value) {
 
 void Publisher::publish_at_home(Cell& cell, Parcel& value) {
   publish(domain_.windows[WindowId::at_home(cell.locator)], value,
-          cell.value_epoch.load(std::memory_order_relaxed), cell.link->setter, UINT64_MAX);
+          SharedBuffers(context_).give_names(value, true), cell.value_epoch.load(std::memory_order_relaxed),
+          cell.link->setter, UINT64_MAX);
 }
 
-bool Publisher::publish_at_relay(Cell& proxy, Parcel& value, std::uint64_t progress) {
+bool Publisher::publish_at_relay(Cell& proxy, Parcel& value, const NamedBuffers& names,
+                                 std::uint64_t progress) {
   const Window window = domain_.windows[WindowId::at_relay(proxy.address, domain_.index)];
   // The window keeps the copy, even if the proxy's is evicted.
   std::uint64_t none = 0;
@@ -64,11 +66,12 @@ bool Publisher::publish_at_relay(Cell& proxy, Parcel& value, std::uint64_t progr
     return false;
   ThreadContext::retain(value);
   window[Field::progress].store(progress);
-  publish(window, value, domain_.cut.epoch.load(), nobody, progress);
+  publish(window, value, names, domain_.cut.epoch.load(), nobody, progress);
   return true;
 }
 
-void Publisher::publish(Window window, Parcel& value, Epoch epoch, Peer setter, std::uint64_t progress) {
+void Publisher::publish(Window window, Parcel& value, const NamedBuffers& names, Epoch epoch, Peer setter,
+                        std::uint64_t progress) {
   window.prefetch();
   Outlet& outlet = context_.outlet();
   const std::size_t bulk = bulk_bytes(value);
@@ -76,7 +79,7 @@ void Publisher::publish(Window window, Parcel& value, Epoch epoch, Peer setter, 
   ByteWriter& head = outlet.begin_head();
   head.put(ValueHeader{epoch, pulled ? 1U : 0U});
   Shares none(0);
-  Directory(context_).write_parcel(head, value, none, nobody);
+  Directory(context_).write_parcel(head, value, names, none, nobody);
   const Export& image = Export::create(context_, head.bytes(), pulled ? nullptr : &value);
   window.point(Field::source, &image);
   if (pulled) window.point(Field::bulk, &Export::create(context_, {}, &value));
@@ -89,7 +92,8 @@ void Publisher::publish(Window window, Parcel& value, Epoch epoch, Peer setter, 
     if (reader.domain == setter && bulk != 0 && value.handle_count == 0) {
       chain.notify({tag_of(Topic::recheck, reader.subject)});
     } else {
-      chain.deliver({tag_of(Topic::value, reader.subject), {ordinal++, pulled ? progress : 0}}, image.source);
+      chain.deliver({tag_of(Topic::value, reader.subject), {ordinal++, pulled ? progress : 0}}, image.source,
+                    value_extent);
     }
     outlet.post(reader.domain, chain, outlet.paced(reader.priority));
   });

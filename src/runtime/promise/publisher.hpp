@@ -17,6 +17,9 @@ struct ValueHeader {
   std::uint32_t pulled = 0;  // 1 if the bulk does not follow
 };
 
+// A reader that has no room for a bulk that is pushed to it keeps the head, and may pull the rest later.
+inline constexpr rma::Extent value_extent{.head = rma::Extent::inline_head};
+
 // Takes the nodes of a list that chains have built, and visits them oldest first.
 void take_readers(ThreadContext& context, std::uint64_t list,
                   const std::function<void(const RemoteReader&)>& visit);
@@ -35,7 +38,7 @@ class Publisher {
   void on_set(Cell& cell, Parcel& value);
   // For a relay, whose bulk is still arriving unless `progress` is UINT64_MAX. Returns false if the window
   // already has a value.
-  bool publish_at_relay(Cell& proxy, Parcel& value, std::uint64_t progress);
+  bool publish_at_relay(Cell& proxy, Parcel& value, const NamedBuffers& names, std::uint64_t progress);
   // Takes the value out again. Requires: it has no reader left.
   void withdraw(Window window, Parcel& value);
   void free_exports(Window window);
@@ -43,7 +46,8 @@ class Publisher {
  private:
   void offer_all();
   void publish_at_home(Cell& cell, Parcel& value);
-  void publish(Window window, Parcel& value, Epoch epoch, Peer setter, std::uint64_t progress);
+  void publish(Window window, Parcel& value, const NamedBuffers& names, Epoch epoch, Peer setter,
+               std::uint64_t progress);
 
   ThreadContext& context_;
   Domain& domain_;

@@ -25,7 +25,7 @@ void Pulls::borrow(Dataflow& flow, const Message& message, Parcel& parcel, std::
 
 void Pulls::bind_shared(ThreadContext& context, std::uint32_t id, Pull& pull) {
   SharedBuffers(context).bind_known(*pull.parcel, pull.names);
-  for (const auto& [index, name] : pull.names) {
+  for (const auto& [index, is_shared, name] : pull.names) {
     Slice& slice = pull.parcel->buffers()[index];
     const auto coming = arriving_.find(name);
     if (slice.owner != nullptr || coming == arriving_.end() || coming->second.slice.size != slice.size)
@@ -61,7 +61,8 @@ void Pulls::start(Dataflow& flow, const Source& source, Parcel& parcel, Cell* pr
     if (parcel.buffers()[named.index].owner == nullptr) missing.push_back(named);
   }
   pull.runs = bind_unbound(flow, parcel, missing);
-  for (const auto& [index, name] : missing) arriving_.emplace(name, Arriving{id, parcel.buffers()[index]});
+  for (const auto& [index, is_shared, name] : missing)
+    arriving_.emplace(name, Arriving{id, parcel.buffers()[index]});
   pull.landed = pull.requested = pull.runs.empty() ? size : pull.runs.front().offset;
   request(flow, id, pull);
   if (may_be_relayed) feed(flow, pull);
@@ -91,8 +92,9 @@ void Pulls::request(ThreadContext& context, std::uint32_t id, Pull& pull) {
     // If the weights ever balanced by coincidence, this makes it an error rather than another promise's
     // bytes.
     if (source.generation) chain.get(source.window[Field::attaches], source.generation);
-    chain.fetch(chain.get(source.window[Field::bulk]), {tag_of(Topic::pulled, id), {pull.requested, size}},
-                {.offset = pull.requested, .size = size}, {run.into + (pull.requested - run.offset), size});
+    chain.fetch(chain.get(source.window[source.field]), {tag_of(Topic::pulled, id), {pull.requested, size}},
+                {.offset = source.offset + pull.requested, .size = size},
+                {run.into + (pull.requested - run.offset), size});
     context.outlet().post(source.peer, chain, {.priority = pull.priority});
     pull.in_flight.insert(pull.requested);
     pull.requested += size;
@@ -110,9 +112,10 @@ void Pulls::feed(ThreadContext& context, const Cell& proxy) {
 }
 
 void Pulls::feed(ThreadContext& context, Pull& pull) {
-  // Otherwise the relay publishes the value when it is set.
-  if (pull.awaited != 0 || pull.landed == pull.size || !relays_.enter(*pull.proxy)) return;
-  pull.feeds = Publisher(context).publish_at_relay(*pull.proxy, *pull.parcel, pull.landed);
+  // Otherwise the relay publishes the value when it is set. A small bulk would be pushed, landed or not.
+  const bool is_piecemeal = pull.size > pushed_bulk_bytes && pull.awaited == 0 && pull.landed != pull.size;
+  if (!is_piecemeal || !relays_.enter(*pull.proxy)) return;
+  pull.feeds = Publisher(context).publish_at_relay(*pull.proxy, *pull.parcel, pull.names, pull.landed);
   if (!pull.feeds) relays_.leave(*pull.proxy);
 }
 

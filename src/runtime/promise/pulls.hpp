@@ -2,7 +2,8 @@
 // them.
 //
 // A relay publishes such a value as soon as it has the head, and counts in its window how much has landed. So
-// a hot value is pipelined down the tree, and a slow reader delays nobody else.
+// a hot value is pipelined down the tree, and a slow reader delays nobody else. It passes on the names that
+// came with the head, since naming a buffer itself would list bytes that it does not have yet.
 //
 // A shared buffer that is here, or that an earlier pull is bringing, is not fetched again.
 #pragma once
@@ -26,6 +27,15 @@ class Pulls {
     WindowId window;
     rma::Generation generation;
     std::uint64_t available = UINT64_MAX;
+    Field field = Field::bulk;
+    std::uint64_t offset = 0;  // of the bulk, in that field's export
+
+    // For a bulk that was pushed with its head, and found no room.
+    void follow_head(std::size_t head_bytes) {
+      available = UINT64_MAX;
+      field = Field::source;
+      offset = round_up(head_bytes, bulk_alignment);
+    }
   };
 
   explicit Pulls(Relays& relays) : relays_(relays) {}

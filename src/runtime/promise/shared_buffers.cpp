@@ -45,21 +45,27 @@ bool retain_if_alive(Block& block) {
 
 SharedBuffers::SharedBuffers(ThreadContext& context) : context_(context), table_(context.domain().buffers) {}
 
-void SharedBuffers::write_names(ByteWriter& out, Parcel& parcel) {
-  if (!may_have_names(parcel)) return;
+NamedBuffers SharedBuffers::give_names(Parcel& parcel, bool for_many) {
   NamedBuffers names;
+  if (!may_have_names(parcel)) return names;
   for (const Slice& slice : parcel.buffers()) {
     if (slice.size < least_named_bytes) continue;
     Block& block = *slice.owner;
     // The last of many holders is not the first to send it.
-    if (block.references.load(std::memory_order_relaxed) == 1 &&
-        block.sent_to.load(std::memory_order_relaxed) == 0 &&
-        block.listed.load(std::memory_order_relaxed) == nullptr)
-      continue;
-    names.push_back({static_cast<std::uint64_t>(&slice - parcel.buffers().data()), name_of(context_, slice)});
+    const bool is_shared = block.references.load(std::memory_order_relaxed) != 1 ||
+                           block.sent_to.load(std::memory_order_relaxed) != 0 ||
+                           block.listed.load(std::memory_order_relaxed) != nullptr;
+    if (!is_shared && !(for_many && slice.size >= least_lasting_name_bytes)) continue;
+    names.push_back({static_cast<std::uint32_t>(&slice - parcel.buffers().data()), is_shared ? 1U : 0U,
+                     name_of(context_, slice)});
     // It may come back.
     if (slice.size == block.size) list(block);
   }
+  return names;
+}
+
+void SharedBuffers::write_names(ByteWriter& out, const Parcel& parcel, const NamedBuffers& names) {
+  if (!may_have_names(parcel)) return;
   out.put(static_cast<std::uint32_t>(names.size()));
   for (const NamedBuffer& named : names) out.put(named);
 }
@@ -99,7 +105,7 @@ bool SharedBuffers::bind_known(Parcel& parcel, const NamedBuffers& names) {
   if (names.empty()) return false;
   bool any = false;
   const std::lock_guard hold(table_.lock);
-  for (const auto& [index, name] : names) {
+  for (const auto& [index, is_shared, name] : names) {
     Slice& slice = parcel.buffers()[index];
     const Listing* const known = find(name);
     if (known == nullptr || known->slice.size != slice.size || !retain_if_alive(*known->slice.owner))
@@ -136,7 +142,7 @@ void SharedBuffers::add(const BufferName& name, const Slice& slice) {
 void SharedBuffers::list(Parcel& parcel, const NamedBuffers& names) {
   if (names.empty()) return;
   const std::lock_guard hold(table_.lock);
-  for (const auto& [index, name] : names) add(name, parcel.buffers()[index]);
+  for (const auto& [index, is_shared, name] : names) add(name, parcel.buffers()[index]);
 }
 
 void SharedBuffers::list(Block& block) {

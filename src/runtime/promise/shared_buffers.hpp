@@ -3,6 +3,7 @@
 // A head names those of its large buffers that have other holders. The receiver lists each under that name
 // for as long as its block lives, and binds later arrivals to it. The table holds no references: a listed
 // block's count is never raised from 0, and whoever brings it there takes the block off the table.
+// Whatever is listed is read at once, so nothing is listed before its last byte has arrived.
 //
 // A large buffer that is the whole of its block gets a block of the same name wherever it arrives. So the
 // copies in different parts of a checkpoint are known to be one, and do not multiply from restore to restore.
@@ -34,11 +35,13 @@ struct BufferName {
 };
 
 struct NamedBuffer {
-  std::uint64_t index = 0;  // in its parcel
+  std::uint32_t index = 0;      // in its parcel
+  std::uint32_t is_shared = 0;  // 0 if it had one holder, and is named only because many may read it
   BufferName name;
 
   [[nodiscard]] bool gets_own_block(Parcel& parcel) const {
-    return name.offset == BufferName::whole && parcel.buffers()[index].size >= least_lasting_name_bytes;
+    return is_shared != 0 && name.offset == BufferName::whole &&
+           parcel.buffers()[index].size >= least_lasting_name_bytes;
   }
 };
 using NamedBuffers = boost::container::small_vector<NamedBuffer, 2>;
@@ -54,8 +57,11 @@ class SharedBuffers {
  public:
   explicit SharedBuffers(ThreadContext& context);
 
+  // Names the buffers of a parcel that is about to be sent, and lists them. Requires: its bytes have all
+  // arrived. A value that is written once `for_many` readers makes its large buffers shared ones.
+  NamedBuffers give_names(Parcel& parcel, bool for_many);
   // These follow a parcel's head. The thread keeps the names that it read last, until take_names().
-  void write_names(ByteWriter& out, Parcel& parcel);
+  static void write_names(ByteWriter& out, const Parcel& parcel, const NamedBuffers& names);
   void read_names(ByteReader& in, Parcel& parcel);
   NamedBuffers take_names(const Parcel& parcel);
 

@@ -74,6 +74,7 @@ struct Message {
   Block* block;  // holds the bytes, or null if they are only lent
   std::uint64_t subject = 0;
   std::array<std::uint64_t, rma::max_notice_words> words{};
+  bool head_only = false;  // there was no room for the rest
 
   // For a notice whose first two words name a promise.
   [[nodiscard]] Address address() const { return std::bit_cast<Address>(std::array{words[0], words[1]}); }

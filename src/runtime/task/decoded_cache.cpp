@@ -31,8 +31,8 @@ bool DecodedCopy::serves(const Address& wanted, detail::Decoder as, Parcel& parc
 
 DecodedCache::Copy DecodedCache::find_or_decode(Domain& domain, const Address& address, Parcel& parcel,
                                                 std::size_t bytes, detail::Decoder decoder) {
-  const std::uint64_t key =
-      XXH3_64bits_withSeed(&address, sizeof address, reinterpret_cast<std::uintptr_t>(decoder));
+  // Not by the decoder's address, which differs from one simulated run of a seed to the next.
+  const std::uint64_t key = XXH3_64bits_withSeed(&address, sizeof address, bytes);
   const Instant now = domain.clock.now();
   const auto find = [&]() -> Copy {
     const auto found = entries_.find(key);

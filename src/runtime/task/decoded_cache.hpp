@@ -49,7 +49,7 @@ class DecodedCache {
   };
 
   SpinLock lock_;
-  boost::unordered_flat_map<std::uint64_t, Entry> entries_;  // by a hash of the address and the decoder
+  boost::unordered_flat_map<std::uint64_t, Entry> entries_;  // by a hash of the address and the size
   std::atomic<std::size_t> bytes_{0};
   std::array<std::atomic<std::uint32_t>, 1024> seen_{};
 };

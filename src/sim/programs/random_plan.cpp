@@ -11,7 +11,8 @@ constexpr std::size_t pulled_words = std::size_t{1} << 17;  // larger values are
 
 class Planner {
  public:
-  Planner(std::uint64_t seed, std::uint32_t domains) : dice_(mix(seed, 5)), domains_(domains) {
+  Planner(std::uint64_t seed, std::uint32_t domains)
+      : dice_(mix(seed, 5)), table_dice_(mix(seed, 6)), domains_(domains) {
     // Each program favours a few ways, so that rare pairs of them meet often.
     for (auto way = Way::plain; way <= Way::driver; way = static_cast<Way>(static_cast<int>(way) + 1)) {
       const bool failure = way == Way::dropped || way == Way::throws;
@@ -23,6 +24,7 @@ class Planner {
   Plan draw() {
     Step root{.way = dice_.among({Way::routine, Way::driver}), .salt = dice_.any()};
     root.body = draw_body({}, dice_.between(3, 60), 2);
+    if (table_dice_.one_in(domains_ > 6 ? 3 : 20)) share_a_table(root.body);
     add(std::move(root));
     return std::move(plan_);
   }
@@ -120,7 +122,22 @@ class Planner {
     return {known.begin() + given, known.end()};
   }
 
+  // A few hot values hold one buffer, which is mostly large enough to be relayed while it arrives.
+  void share_a_table(std::vector<StepId>& body) {
+    const std::size_t words = pulled_words + table_dice_.below(pulled_words);
+    const StepId maker =
+        add({.salt = dice_.any(), .table_words = table_dice_.one_in(4) ? words / 16 : words});
+    std::vector<StepId> steps{maker};
+    for (std::uint32_t sharers = dice_.between(3, 5); sharers > 0; --sharers)
+      steps.push_back(add({.salt = dice_.any(), .shares_table = true, .inputs = {maker}}));
+    const std::size_t hot = steps.size();
+    for (std::size_t readers = hot * domains_; readers > 0; --readers)
+      steps.push_back(draw_step({steps[1 + dice_.below(hot - 1)]}, 0));
+    body.insert(body.begin(), steps.begin(), steps.end());
+  }
+
   Dice dice_;
+  Dice table_dice_;
   const std::uint32_t domains_;
   const std::size_t most_words_ = dice_.among<std::size_t>({8, 200, 4000, 20000, 60000});
   const Duration longest_task_ = dice_.among<Duration>({10us, 300us, 3ms, 10ms});

@@ -33,6 +33,8 @@ struct Step {
   std::uint64_t salt = 0;
   std::uint32_t depth = 0;
   std::size_t words = 1;
+  std::size_t table_words = 0;  // of a buffer that it makes for other steps to share
+  bool shares_table = false;    // its value holds that of its first input
   Duration takes{};
   std::vector<StepId> inputs;
   std::vector<StepId> body;  // its last step gives the value

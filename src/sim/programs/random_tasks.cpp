@@ -1,6 +1,7 @@
 #include "sim/programs/random_tasks.hpp"
 
 #include <map>
+#include <numeric>
 
 #include "sim/programs/random_plan.hpp"
 #include "sim/timeline.hpp"
@@ -28,6 +29,7 @@ struct Value {
   buffer<Word> middle;
   buffer<Word> tail;
   std::vector<Mark> marks;
+  std::vector<buffer<Word>> tables;  // mostly none; their words count up from their size
 };
 using Futures = std::vector<future<Value>>;
 
@@ -63,6 +65,11 @@ class Reading {
          {std::span(value.head), value.middle.span(), value.tail.span()}) {
       for (const Word word : words) wrong |= word ^ wanted++;
     }
+    for (const buffer<Word>& table : value.tables) {
+      wanted = table.size();
+      for (const Word word : table) wrong |= word ^ wanted++;
+    }
+    if (plan.steps[id_].shares_table) tables_.assign(1 + plan.steps[id_].salt % 2, value.tables.at(0));
     expect(wrong == 0, "G1: a read gave a wrong value");
     expect(reinterpret_cast<std::uintptr_t>(value.tail.data()) % 64 == 0, "a buffer is not aligned");
     digest_ = mix(digest_, value.head[0]);
@@ -94,15 +101,24 @@ class Reading {
                                         std::span(value.tail.mutable_data(), value.tail.size())}) {
       for (Word& word : words) word = next++;
     }
+    value.tables = tables_;
+    if (step.table_words != 0) value.tables.push_back(new_table(step.table_words));
     return value;
   }
 
  private:
+  static buffer<Word> new_table(std::size_t words) {
+    buffer<Word> table(words);
+    std::iota(table.mutable_data(), table.mutable_data() + words, Word{words});
+    return table;
+  }
+
   const Step& next_input() { return plan.steps[plan.steps[id_].inputs[read_++]]; }
 
   StepId id_;
   Word digest_;
   std::size_t read_ = 0;
+  std::vector<buffer<Word>> tables_;
   std::map<StepId, std::uint32_t> runs_;
 };
 
@@ -307,7 +323,10 @@ Program random_program(std::uint64_t seed, std::uint32_t domains) {
   plan = draw_plan(seed, domains);
   // Every value at once and twice over, with room for tasks, cells and threads' caches.
   std::size_t ample_bytes = std::size_t{512} << 10;
-  for (const Step& step : plan.steps) ample_bytes += 2 * step.words * sizeof(Word) + 4096;
+  for (const Step& step : plan.steps) {
+    const std::size_t table_words = (step.shares_table ? plan.steps[step.inputs[0]] : step).table_words;
+    ample_bytes += 2 * (step.words + 2 * table_words) * sizeof(Word) + 4096;
+  }
   return {.entry = &detail::enter<root>,
           .result = std::to_string(plan.steps.back().digest),
           .tasks = plan.tasks + 2,
