@@ -32,12 +32,17 @@ Columns read_loads(const Options& options, const troth::buffer<char>& bytes, con
                                options.right_hand_side_roles);
 }
 
-troth::buffer<Point> read_points(const std::string& name, const troth::buffer<char>& bytes,
-                                 const Mesh& mesh) {
-  const std::vector<Point> points = read_receivers(source_of(name, bytes), mesh);
-  troth::buffer<Point> result(points.size());
-  std::ranges::copy(points, result.mutable_data());
-  return result;
+struct ReceiverFile {
+  troth::buffer<Point> points;
+  std::string account;
+};
+
+ReceiverFile read_points(const std::string& name, const troth::buffer<char>& bytes, const Mesh& mesh) {
+  ReceiverFile file;
+  const std::vector<Point> points = read_receivers(source_of(name, bytes), mesh, &file.account);
+  file.points = troth::buffer<Point>(points.size());
+  std::ranges::copy(points, file.points.mutable_data());
+  return file;
 }
 
 // Half the longest side is the root of the area for half a square, and far more for a thin triangle.
@@ -106,21 +111,23 @@ struct Inputs {
   Surface surface;
   troth::future<Drawing> drawing;
   troth::future<Columns> loads;
-  troth::future<troth::buffer<Point>> receivers;
+  troth::future<ReceiverFile> receivers;
   std::string account;
 };
 
 troth::future<troth::report> start_systems(const Options& options, const Inputs& inputs,
                                            const hmatrix::Clusters& clusters, const Geometry& geometry,
-                                           const Columns& loads, const troth::buffer<Point>& receivers) {
+                                           const Columns& loads, const ReceiverFile& receiver_file) {
+  const troth::buffer<Point>& receivers = receiver_file.points;
   const auto unknowns = static_cast<std::uint32_t>(clusters.order.size());
   const auto systems = static_cast<std::uint32_t>(std::max<std::size_t>(options.frequencies.size(), 1));
-  const SolutionShape shape{unknowns,
-                            options.frequencies,
-                            std::max<std::size_t>(loads.count, 1),
-                            loads.is_complex || !options.frequencies.empty(),
-                            receivers.size(),
-                            inputs.account + (loads.account.empty() ? "" : loads.account + '\n')};
+  const SolutionShape shape{
+      unknowns,
+      options.frequencies,
+      std::max<std::size_t>(loads.count, 1),
+      loads.is_complex || !options.frequencies.empty(),
+      receivers.size(),
+      inputs.account + (loads.account.empty() ? "" : loads.account + '\n') + receiver_file.account};
   std::fputs(shape.account.c_str(), stderr);
   limit_size(options, unknowns + receivers.size(), shape.right_hand_sides);
   check_wavelengths(options, geometry);
@@ -129,7 +136,7 @@ troth::future<troth::report> start_systems(const Options& options, const Inputs&
                         .unknowns = unknowns,
                         .right_hand_sides = troth::ready(order_loads(clusters, loads)),
                         .load = options.frequencies.empty() ? steady : Load::falling_wave,
-                        .receivers = inputs.receivers,
+                        .receivers = troth::ready(receivers),
                         .receiver_count = static_cast<std::uint32_t>(receivers.size()),
                         .is_complex = shape.is_complex,
                         .method = options.method,
@@ -170,7 +177,7 @@ Inputs read_the_rest(const Options& options, const Surface& surface, const troth
   return {surface, troth::spawn<draw_mesh>(mesh),
           loads_file.empty() ? troth::ready(Columns{})
                              : troth::spawn<read_loads>(options, troth::input(loads_file), mesh),
-          points_file.empty() ? troth::ready(troth::buffer<Point>())
+          points_file.empty() ? troth::ready(ReceiverFile{})
                               : troth::spawn<read_points>(points_file, troth::input(points_file), mesh),
           account};
 }

@@ -18,10 +18,23 @@ inline constexpr std::size_t max_receivers = std::size_t{1} << 20;
 inline constexpr std::size_t max_solution_values = 134'000'000;
 inline constexpr std::size_t max_sweep_values = std::size_t{1} << 32;  // The same, times frequencies.
 
+struct Unit {
+  std::string name;   // Empty if none was stated.
+  double metres = 0;  // Zero for degrees.
+
+  [[nodiscard]] bool stated() const { return !name.empty(); }
+  [[nodiscard]] bool is_degrees() const { return stated() && metres == 0; }
+  bool operator==(const Unit&) const = default;
+};
+
+inline const Unit metres{"metres", 1};
+inline const Unit degrees{"degrees", 0};
+
 // How a file's numbers became metres.
 struct Frame {
-  double plan_scale = 1;           // Zero for degrees.
-  double height_scale = 1;         // Negative for depths.
+  Unit plan = metres;
+  Unit height = metres;
+  bool is_depth = false;
   std::array<double, 2> middle{};  // The longitude and latitude of the origin.
 };
 

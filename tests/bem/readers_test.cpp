@@ -244,6 +244,75 @@ TEST(Readers, WhatIsNotUnderstoodIsQuoted) {
   for (const auto& [file, message] : cases) EXPECT_THAT(refusal(file), HasSubstr(message)) << file;
 }
 
+TEST(Readers, ALevelInAHeaderGivesTheSign) {
+  for (const std::string name : {"Elevation (m below MSL)", "Height below datum (m)", "z_below_cd"})
+    EXPECT_TRUE(is_the_bay(soundings("x,y," + name, ",", {1, 1, -1})));
+  for (const std::string name : {"z (m above seabed)", "z (0.5 m)", "depth in 2 m", "z (m/100)", "z up down"})
+    EXPECT_THAT(refusal(soundings("x,y," + name, ",")), HasSubstr('"' + name + "\" is not understood"));
+}
+
+TEST(Readers, ARemarkThatDisagreesIsQuotedWhereverItIs) {
+  // The remark, the header, and the sign of z.
+  const std::vector<std::tuple<std::string, std::string, double>> cases{
+      {"Coordinates in US survey feet", "x,y,depth_m", -1},
+      {"Grid coordinates: km", "Easting,Northing,Elevation (m)", 1},
+      {"Surveyed in the spring of 2026 from a small boat, with all positions in feet", "x,y,z (m)", 1},
+      {"depths in fathoms", "x (m),y (m),depth (m)", -1},
+      {"distances in nautical miles", "x,y,z", 1},
+      {"units: smoots", "x,y,z", 1},
+      {"z in units of 0.5 m", "x,y,z", 1},
+      {"z in tenths of a metre", "x,y,z", 1},
+      {"x is positive west", "x,y,z", 1},
+      {"z positive up", "x,y,depth", -1},
+      {"depths are negative", "x,y,depth", -1},
+      {"values in metres above datum", "x,y,depth", -1},
+      {"positive down", "x,y,z", 1},
+      {"down is positive", "x,y,z (positive up)", -1},
+      {"metres below MSL", "x,y,elevation", -1},
+      {"missing value: -7", "x,y,z", 1},
+      {"-9,25 = no data", "x,y,z", 1}};
+  for (const auto& [remark, header, sign] : cases) {
+    const std::string table = soundings(header, ",", {1, 1, sign});
+    for (const std::string& file : {"# " + remark + '\n' + table, table + "\n# " + remark}) {
+      EXPECT_THAT(refusal(file), HasSubstr('"' + remark + '"')) << file;
+      EXPECT_TRUE(is_the_bay(file, {metres, metres, sign > 0 ? Vertical::height : Vertical::depth, {}, NAN}));
+    }
+  }
+  for (const std::string& file :
+       {grid + "# all in mm", "# all in mm\n" + gmsh2, gmsh4 + "$Comments\nall in mm\n$EndComments\n"})
+    EXPECT_THAT(refusal(file), HasSubstr("\"all in mm\" names a unit")) << file;
+  EXPECT_THAT(refusal("# lon and lat in degrees\nx y z\n5 60 -1\n9 60 -1\n5 63 -1\n"),
+              HasSubstr("names a unit"));
+  EXPECT_THAT(refusal(soundings("x y z\nrod rod m", " ")), HasSubstr("\"rod rod m\""));
+  EXPECT_THAT(refusal("x,y,z,unit\n0,0,-5,m\n100,0,-6,ft\n0,100,-7,m\n"), HasSubstr("line 3: \"unit: ft\""));
+}
+
+TEST(Readers, ARemarkThatAgreesOrIsAboutSomethingElseIsPassedOver) {
+  for (const std::string remark :
+       {"Hydrographic Survey Unit, M/V Ada", "all in metres", "z positive up", "negative below sea level",
+        "depths are negative", "missing value: -1", "no data for 2019", "see below", "heading 30 degrees",
+        "we sailed down the coast", "heights in m above MSL"})
+    EXPECT_TRUE(is_the_bay(soundings("# " + remark + "\nx,y,z", ",")));
+  for (const std::string remark : {"M/V Ada, 2 km off the coast", "converted from metres", "depths in feet",
+                                   "tide 2 m above datum", "positive down"})
+    EXPECT_TRUE(is_the_bay(soundings("# " + remark + "\nx_ft,y_ft,depth_ft", ",", {foot, foot, -foot})));
+}
+
+TEST(Readers, ReceiversKeepTheirOwnSignAndUnit) {
+  const Mesh bay = read_mesh({"", soundings("x_ft,y_ft,depth_ft", ",", {foot, foot, -foot})}, {});
+  const auto read = [&](const std::string& text) { return read_receivers({"", text}, bay); };
+  std::string account;
+  EXPECT_EQ(read_receivers({"at", "x (m),y (m),z (m above sea level)\n5,6,-7\n"}, bay, &account)[0],
+            (Point{5, 6, -7}));
+  EXPECT_THAT(account, HasSubstr("heights (positive up) in metres"));
+  EXPECT_EQ(read("# depths in feet\n5,6,7\n"), read("5,6,7\n"));
+  for (const std::string remark :
+       {"z positive up", "Hydrophones, in metres", "Heights of the hydrophones", "nodata 7"})
+    EXPECT_THAT(refusal(read, "# " + remark + "\nx,y,z\n5,6,7\n"), HasSubstr('"' + remark + '"'));
+  EXPECT_THAT(refusal(read, "0,1,2\n500,600,7\n501,600,7\n502,600,7\n"), HasSubstr("could be a receiver"));
+  EXPECT_EQ(read("x,y,z\n0,1,2\n500,600,7\n501,600,7\n502,600,7\n").size(), 4);
+}
+
 TEST(Readers, AHeightFarFromAllOthersIsNoPit) {
   const Triangles holed = triangles(replace_first_copy(xyz, "-7", "NaN"));
   for (const std::string& clean : {xyz, grid}) {
@@ -354,6 +423,10 @@ TEST(RightHandSides, PartsArePairedAndLabelsSkipped) {
   EXPECT_THAT(refusal(sides, "0 7.5\n1 8\n2 9\n3 5\n"), HasSubstr("column 1 counts the rows"));
   EXPECT_THAT(refusal(sides, "amplitude,phase\n1,2\n3,4\n"),
               HasSubstr("\"phase\" is no real or imaginary part"));
+  for (const std::string header : {"mag,ph", "amplitude,phi", "abs,theta"})
+    EXPECT_THAT(refusal(sides, header + "\n1,2\n3,4\n"), HasSubstr("is no real or imaginary part"));
+  EXPECT_EQ(sides("elementTag,phi\n11,7\n12,8\n"), (Values{7, 8}));
+  EXPECT_THAT(refusal(sides, "cell,f\n2,7\n1,8\n"), HasSubstr("line 3: the column \"cell\" is out of order"));
   EXPECT_THAT(refusal(sides, "x,y,p\n1,2,3\n3,4,5\n"), HasSubstr("--rhs-columns"));
   EXPECT_THAT(refusal(sides, "real part imaginary part\n1 2\n3 4\n"), HasSubstr("names columns"));
   EXPECT_THAT(refusal(sides, "imag\n1\n3\n"), HasSubstr("no column is its real part"));

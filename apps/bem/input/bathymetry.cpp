@@ -56,20 +56,22 @@ bool looks_like_marker(double height) {
   return std::ranges::count(std::array{99, 999, 8888, 9998, 9999, 32767, 32768, 65535, 99999}, whole) != 0;
 }
 
+std::string describe(const Frame& frame) {
+  return fmt::format("x and y in {}, {} in {}", frame.plan.name,
+                     frame.is_depth ? "depths (positive down)" : "heights (positive up)", frame.height.name);
+}
+
 }  // namespace
 
 void Bathymetry::take_name(int axis, const Line& name, const Meaning& meaning) {
   const std::vector<std::string> words = words_of(name.text);
   if (axis == 2) {
-    says_depth_ = meaning.says_depth;
-    says_height_ = !says_depth_ && std::ranges::any_of(words, [](const std::string& word) {
-      return word.starts_with("elev") || word.starts_with("height") || word.starts_with("alt") ||
-             word.starts_with("topo");
-    });
+    says_height_ = meaning.says_height && !meaning.says_depth && !meaning.says_below;
     // Bathymetry that is positive throughout can only be depth.
-    says_depth_ = says_depth_ || (!says_height_ && std::ranges::any_of(words, [](const std::string& word) {
-                    return word.starts_with("bathy") || word == "below";
-                  }));
+    says_depth_ =
+        !says_height_ &&
+        (meaning.says_depth || meaning.says_below ||
+         std::ranges::any_of(words, [](const std::string& word) { return word.starts_with("bathy"); }));
     if (said_.vertical == Vertical::unstated) reading_.vertical = meaning.positive;
     height_name_ = name;
   } else if (std::ranges::any_of(words, [](const std::string& word) {
@@ -88,22 +90,24 @@ void Bathymetry::take_name(int axis, const Line& name, const Meaning& meaning) {
   if (axis != 2) plan_name_ = name;
 }
 
-void Bathymetry::check_titles(std::span<const Line> titles) {
-  for (const Line& title : titles) {
-    const Meaning meaning = meaning_of(title.text);
-    for (const Unit& unit : meaning.units) {
-      // A title such as "Grid of 2 km" may not be about the heights at all.
-      if (unit == metres || unit.is_degrees() || unit == reading_.units || reading_.height_units.stated())
-        continue;
-      source_.fail(
-          title.number,
-          "{} names a unit that is not metres; say what the file's are with --units and --height-units",
-          quote(title.text));
-    }
-    const bool signed_title =
-        meaning.positive == Vertical::depth || (meaning.says_depth && !says_depth_ && !says_height_);
-    if (signed_title && reading_.vertical == Vertical::unstated && !says_depth_) depth_title_ = title;
-  }
+// Call it while the units are still only those that were stated.
+void Bathymetry::check_remarked_units(const std::vector<Point>& points, const Unit& usual_plan,
+                                      const Unit& usual_height) const {
+  const auto choice = [](const Unit& said, const Unit& read, const Unit& usual) {
+    if (!read.stated()) return Remarks::Choice{usual, Remarks::By::nobody};
+    return Remarks::Choice{read, said.stated() ? Remarks::By::user : Remarks::By::header};
+  };
+  const Eigen::AlignedBox2d plan = plan_of(points);
+  remarks_.check_units(
+      choice(said_.units, reading_.units, usual_plan),
+      choice(said_.height_units, reading_.height_units, usual_height),
+      !says_projected_ && (on_globe(plan) || on_globe({plan.min().reverse(), plan.max().reverse()})));
+}
+
+// A header that names heights outweighs a mention of depth, but not of what lies below a level.
+Line Bathymetry::depth_remark() const {
+  const Line below = remarks_.find(&Meaning::says_below);
+  return below.number != 0 || says_height_ ? below : remarks_.find(&Meaning::says_depth);
 }
 
 void Bathymetry::unwrap(std::vector<Point>& points) const {
@@ -182,7 +186,7 @@ void Bathymetry::drop_markers(Mesh& mesh, const std::vector<std::uint32_t>& line
   };
   std::vector<double> markers;
   std::ranges::copy_if(heights, std::back_inserter(markers), [&](double height) {
-    if (said_.no_data) return std::abs(height - *said_.no_data) <= 1e-6 * std::abs(*said_.no_data);
+    if (said_.no_data) return is_marker(height, *said_.no_data);
     return std::abs(height) * scale > deepest_sea || std::abs(height) == 9999;
   });
   if (markers.size() > most_markers) {
@@ -230,31 +234,32 @@ bool Bathymetry::is_depth(const std::vector<Point>& points) const {
   const auto above = std::ranges::count_if(points, [](const Point& point) { return point[2] > 0; });
   const auto below = std::ranges::count_if(points, [](const Point& point) { return point[2] < 0; });
   // Depths that are all negative are heights by another name. A few are a shore that dries.
-  if (above == 0 || (!says_depth_ && depth_title_.number == 0)) return false;
+  const Line culprit = says_depth_ ? height_name_ : depth_remark();
+  if (above == 0 || culprit.number == 0) return false;
   if (says_depth_ && above > 4 * below) return true;
-  const Line& culprit = says_depth_ ? height_name_ : depth_title_;
   source_.fail(culprit.number,
                "{} speaks of depth, and {} values are positive and {} negative; say which way is positive "
                "with --vertical depth or --vertical height",
-               quote(culprit.text), above, below);
+               quote(culprit.text, longest_remark), above, below);
 }
 
 void Bathymetry::convert(Mesh& mesh, std::size_t first_line, const std::vector<std::uint32_t>& lines) {
+  check_remarked_units(mesh.points, metres, metres);
   settle_units(mesh.points, first_line);
   const Eigen::Vector2d middle = plan_of(mesh.points).center();
   project(mesh.points, first_line);
   drop_markers(mesh, lines);
+  if (!said_.no_data) remarks_.check_markers(mesh.points);
   const bool depth = is_depth(mesh.points);
+  if (said_.vertical == Vertical::unstated) remarks_.check_sign(depth ? Vertical::depth : Vertical::height);
   const double scale = depth ? -reading_.height_units.metres : reading_.height_units.metres;
   std::size_t missing = 0;
   for (Point& point : mesh.points) {
     point[2] *= scale;
     missing += std::isnan(point[2]) ? 1 : 0;
   }
-  mesh.frame = {reading_.units.metres, scale, {middle.x(), middle.y()}};
-  mesh.account.push_back(fmt::format("x and y in {}, {} in {}", reading_.units.name,
-                                     depth ? "depths (positive down)" : "heights (positive up)",
-                                     reading_.height_units.name));
+  mesh.frame = {reading_.units, reading_.height_units, depth, {middle.x(), middle.y()}};
+  mesh.account.push_back(describe(mesh.frame));
   if (reading_.units.is_degrees())
     mesh.account.push_back(
         fmt::format("projected about longitude {:.6f}, latitude {:.6f}", middle.x(), middle.y()));
@@ -265,22 +270,33 @@ void Bathymetry::convert(Mesh& mesh, std::size_t first_line, const std::vector<s
   }
 }
 
-void Bathymetry::convert_like(const Frame& frame, std::vector<Point>& points, std::size_t line) const {
-  const double plan_scale = reading_.units.stated() ? reading_.units.metres : frame.plan_scale;
-  const bool in_degrees = frame.plan_scale == 0;
-  if ((plan_scale == 0) != in_degrees || (in_degrees && !on_globe(plan_of(points))))
+std::string Bathymetry::convert_like(const Frame& frame, std::vector<Point>& points, std::size_t line) const {
+  Frame own{reading_.units.stated() ? reading_.units : frame.plan,
+            reading_.height_units.stated() ? reading_.height_units : frame.height, frame.is_depth};
+  const bool in_degrees = frame.plan.is_degrees();
+  if (own.plan.is_degrees() != in_degrees || (in_degrees && !on_globe(plan_of(points))))
     source_.fail(line, "x and y must {}be longitude and latitude, like the surface's",
                  in_degrees ? "" : "not ");
-  const bool named =
-      says_depth_ || says_height_ || reading_.vertical != Vertical::unstated || depth_title_.number != 0;
-  const bool depth = named ? is_depth(points) : frame.height_scale < 0;
-  const double height_scale =
-      reading_.height_units.stated() ? reading_.height_units.metres : std::abs(frame.height_scale);
+  check_remarked_units(points, frame.plan, frame.height);
+  remarks_.check_markers(points);
+  if (says_depth_ || says_height_ || reading_.vertical != Vertical::unstated) {
+    own.is_depth = is_depth(points);
+  } else if (const Line heights = remarks_.find(&Meaning::says_height);
+             heights.number != 0 && frame.is_depth) {
+    remarks_.refuse(heights, "speaks of heights, and the surface has depths");
+  } else if (const Line depths = depth_remark(); depths.number != 0) {
+    // Depths that are all negative are heights by another name.
+    const bool positive = std::ranges::any_of(points, [](const Point& point) { return point[2] > 0; });
+    if (positive && !frame.is_depth) remarks_.refuse(depths, "speaks of depth, and the surface has heights");
+    own.is_depth = positive;
+  }
+  remarks_.check_sign(own.is_depth ? Vertical::depth : Vertical::height);
   for (Point& point : points) {
     point = in_degrees ? from_degrees(frame.middle, point)
-                       : Point{point[0] * plan_scale, point[1] * plan_scale, point[2]};
-    point[2] *= depth ? -height_scale : height_scale;
+                       : Point{point[0] * own.plan.metres, point[1] * own.plan.metres, point[2]};
+    point[2] *= own.is_depth ? -own.height.metres : own.height.metres;
   }
+  return describe(own);
 }
 
 }  // namespace bem

@@ -3,30 +3,31 @@
 
 #include <span>
 
-#include "bem/input/read_mesh.hpp"
+#include "bem/input/remarks.hpp"
 
 namespace bem {
 
 class Bathymetry {
  public:
-  Bathymetry(const Source& source, const Reading& reading)
-      : source_(source), said_(reading), reading_(reading) {}
+  Bathymetry(const Source& source, const Reading& reading, Remarks::Kind kind = Remarks::Kind::bathymetry)
+      : source_(source), said_(reading), reading_(reading), remarks_(source, kind) {}
 
   // Takes the unit and the sign from the name of an axis's column.
   void take_name(int axis, const Line& name, const Meaning& meaning);
-  // Call after take_name(). Titles are free text, so one that bears on a unit or a sign that nothing else has
-  // settled is an error.
-  void check_titles(std::span<const Line> titles);
+  void take_remarks(std::span<const Line> lines) { remarks_.add(lines); }
 
   // Moves longitudes by whole turns if that brings them closer together. Call it before triangulating.
   void unwrap(std::vector<Point>& points) const;
   // Converts mesh.points, gives NaN to heights with no data, and adds to mesh.account. `lines` has each
   // point's.
   void convert(Mesh& mesh, std::size_t first_line, const std::vector<std::uint32_t>& lines);
-  // Converts points that go with a surface in `frame`.
-  void convert_like(const Frame& frame, std::vector<Point>& points, std::size_t line) const;
+  // Converts points that go with a surface in `frame`, and says how they were read.
+  std::string convert_like(const Frame& frame, std::vector<Point>& points, std::size_t line) const;
 
  private:
+  void check_remarked_units(const std::vector<Point>& points, const Unit& usual_plan,
+                            const Unit& usual_height) const;
+  [[nodiscard]] Line depth_remark() const;
   void settle_units(const std::vector<Point>& points, std::size_t line);
   void project(std::vector<Point>& points, std::size_t line) const;
   void drop_markers(Mesh& mesh, const std::vector<std::uint32_t>& lines) const;
@@ -37,7 +38,7 @@ class Bathymetry {
   Reading reading_;  // By the user, or else by the file.
   Line plan_name_;   // The names that gave the units.
   Line height_name_;
-  Line depth_title_;
+  Remarks remarks_;
   bool says_depth_ = false;
   bool says_height_ = false;
   bool says_projected_ = false;

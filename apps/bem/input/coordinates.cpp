@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <set>
 
 #include "bem/input/table.hpp"
@@ -104,8 +105,46 @@ void take_names(const Source& source, const Table& table, const Layout& layout, 
     }
     bathymetry.take_name(axis, name, meaning);
   }
-  bathymetry.check_titles(table.titles());
+  // A row of units that fits no header.
+  for (const Line& title : table.titles()) {
+    std::vector<std::string_view> fields;
+    split(title.text, table.separator(), fields);
+    if (title.is_comment || table.names().empty() || title.number < table.header_line() ||
+        fields.size() != table.columns() || meaning_of(title.text).unknown.empty() ||
+        (reading.units.stated() && reading.height_units.stated()))
+      continue;
+    source.fail(title.number,
+                "{} under the header is not understood, and may be units; convert the file, or give --units "
+                "and --height-units",
+                quote(title.text));
+  }
 }
+
+// Columns such as "z_unit" or "positive". Each of their values is a remark.
+class RemarkColumns {
+ public:
+  RemarkColumns(const Table& table, const Layout& layout) {
+    for (std::size_t column = 0; column < table.names().size(); ++column) {
+      const bool remarks = std::ranges::any_of(words_of(table.names()[column]), [](const std::string& word) {
+        return word == "unit" || word == "units" || word == "uom" || word == "positive" ||
+               word == "direction";
+      });
+      if (remarks && std::ranges::count(layout, column) == 0) seen_[column];
+    }
+  }
+
+  void read_row(const Table& table, Bathymetry& bathymetry) {
+    for (auto& [column, values] : seen_) {
+      const std::string_view value = table.field(column);
+      if (means_no_data(value) || Numbers::resembles(value) || !values.insert(value).second) continue;
+      bathymetry.take_remarks(
+          std::array{Line{fmt::format("{}: {}", table.names()[column], value), table.line()}});
+    }
+  }
+
+ private:
+  std::map<std::size_t, std::set<std::string_view>> seen_;
+};
 
 // Whether the first point lies far outside the others, as a row of column numbers would.
 bool first_is_astray(const std::vector<Point>& points) {
@@ -128,8 +167,10 @@ Coordinates read_coordinates(const Source& source, const Reading& reading, Bathy
   Table table(source, 2, names_an_axis);
   const Layout layout = find_layout(source, table, reading);
   take_names(source, table, layout, reading, bathymetry);
-  Coordinates result;
+  Coordinates result{.may_start_with_names = table.may_start_with_column_numbers()};
+  RemarkColumns remark_columns(table, layout);
   while (table.next_row()) {
+    remark_columns.read_row(table, bathymetry);
     if (result.points.size() == most_points)
       source.fail(table.line(), "more points than the limit of {}; crop or thin them", most_points);
     Point point{};
@@ -138,7 +179,8 @@ Coordinates read_coordinates(const Source& source, const Reading& reading, Bathy
     result.points.push_back(point);
     result.lines.push_back(static_cast<std::uint32_t>(table.line()));
   }
-  if (table.may_start_with_column_numbers() && first_is_astray(result.points)) {
+  bathymetry.take_remarks(table.titles());
+  if (result.may_start_with_names && first_is_astray(result.points)) {
     result.points.erase(result.points.begin());
     result.lines.erase(result.lines.begin());
   }
@@ -150,13 +192,21 @@ Coordinates read_coordinates(const Source& source, const Reading& reading, Bathy
   return result;
 }
 
-std::vector<Point> read_receivers(const Source& source, const Mesh& surface) {
-  Bathymetry bathymetry(source, {});
+std::vector<Point> read_receivers(const Source& source, const Mesh& surface, std::string* account) {
+  Bathymetry bathymetry(source, {}, Remarks::Kind::receivers);
   Coordinates rows = read_coordinates(source, {}, bathymetry, max_receivers);
+  // A receiver may lie anywhere, so the other rows cannot settle it.
+  if (rows.may_start_with_names)
+    source.fail(0,
+                "the first row, \"0,1,2\", could be a receiver or the names of the columns; give the file "
+                "the header x,y,z");
   const auto missing =
       std::ranges::find_if(rows.points, [](const Point& point) { return !std::isfinite(point[2]); });
   if (missing != rows.points.end()) source.fail(rows.lines[missing - rows.points.begin()], "z is missing");
-  bathymetry.convert_like(surface.frame, rows.points, rows.lines.front());
+  const std::string frame = bathymetry.convert_like(surface.frame, rows.points, rows.lines.front());
+  if (account != nullptr)
+    *account =
+        fmt::format("{}: {} receivers\n  {}\n  {}\n", source.name, rows.points.size(), rows.account, frame);
   return std::move(rows.points);
 }
 

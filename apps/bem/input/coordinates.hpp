@@ -9,6 +9,7 @@ struct Coordinates {
   std::vector<Point> points;  // As written. z is NaN where the cell is empty.
   std::vector<std::uint32_t> lines;
   std::string account;
+  bool may_start_with_names = false;  // The file starts with 0, 1, 2.
 };
 
 // Tells `bathymetry` what the header says of units and signs.
@@ -17,6 +18,6 @@ Coordinates read_coordinates(const Source& source, const Reading& reading, Bathy
 
 // Points at which to find the field, in the surface's metres. Units that their header does not name are the
 // surface's.
-std::vector<Point> read_receivers(const Source& source, const Mesh& surface);
+std::vector<Point> read_receivers(const Source& source, const Mesh& surface, std::string* account = nullptr);
 
 }  // namespace bem

@@ -114,7 +114,7 @@ class GridReader {
       lines_ = ahead;
       is_entry ? read_entry(*line) : titles.push_back({std::string(*line), lines_.number()});
     }
-    bathymetry_.check_titles(titles);
+    bathymetry_.take_remarks(titles);
     if (2 * (count("ncols") - 1) * (count("nrows") - 1) > max_unknowns) {
       source_.fail(first_header_line_,
                    "a grid of {} by {} gives more triangles than the limit of {}; crop or coarsen it",
@@ -125,7 +125,6 @@ class GridReader {
   }
 
   void read_heights() {
-    // Some writers round the marker to single precision in one place only.
     constexpr double nothing = std::numeric_limits<double>::quiet_NaN();
     const double no_data =
         header_.contains("nodata_value") && !marker_is_given_ ? entry("nodata_value").value : nothing;
@@ -134,7 +133,8 @@ class GridReader {
     const double step_x = step("x");
     const double step_y = step("y");
     std::vector<std::string_view> fields;
-    while (const auto line = lines_.next()) {
+    std::vector<Line> comments;
+    while (const auto line = lines_.next(&comments)) {
       if (mesh_.points.empty()) choose_separator(*line);
       split(*line, separator_, fields);
       while (!fields.empty() && fields.back().empty()) fields.pop_back();
@@ -146,8 +146,7 @@ class GridReader {
         const bool is_word =
             means_no_data(field) || (!no_data_word_.empty() && lower_case(field) == no_data_word_);
         double height = is_word ? nothing : numbers_.parse(field, lines_.number());
-        if (std::isfinite(no_data) && std::abs(height - no_data) <= 1e-6 * std::abs(no_data))
-          height = nothing;
+        if (is_marker(height, no_data)) height = nothing;
         mesh_.points.push_back({west + static_cast<double>(column) * step_x,
                                 south + static_cast<double>(rows_ - 1 - row) * step_y, height});
         point_lines_.push_back(static_cast<std::uint32_t>(lines_.number()));
@@ -155,6 +154,7 @@ class GridReader {
       check_row_length(fields.size());
     }
     numbers_.finish();
+    bathymetry_.take_remarks(comments);
     if (mesh_.points.size() != rows_ * columns_) {
       source_.fail(lines_.number(), "the file ends after {} of {} by {} heights", mesh_.points.size(),
                    columns_, rows_);

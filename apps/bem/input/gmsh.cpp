@@ -31,9 +31,12 @@ class GmshReader {
  public:
   explicit GmshReader(const Source& source) : source_(source), lines_(source) {}
 
-  Mesh read() {
-    while (const auto line = lines_.next()) {
+  Mesh read(std::vector<Line>* remarks) {
+    bool is_remark = true;
+    while (const auto line = lines_.next(is_remark || !binary_ ? remarks : nullptr)) {
       const std::string section = lower_case(trim(*line));
+      if (section.starts_with('$')) is_remark = section.starts_with("$comment");
+      if (is_remark && remarks != nullptr) remarks->push_back({std::string(*line), this->line()});
       if (section == "$meshformat") {
         read_format();
       } else if (section == "$nodes") {
@@ -321,6 +324,6 @@ class GmshReader {
 
 }  // namespace
 
-Mesh read_gmsh(const Source& source) { return GmshReader(source).read(); }
+Mesh read_gmsh(const Source& source, std::vector<Line>* remarks) { return GmshReader(source).read(remarks); }
 
 }  // namespace bem

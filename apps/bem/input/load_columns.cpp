@@ -1,6 +1,7 @@
 #include "bem/input/load_columns.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "bem/input/names.hpp"
 
@@ -21,9 +22,9 @@ bool is_one_of(const std::string& word, std::initializer_list<std::string_view> 
 Column classify(std::string_view name) {
   const std::vector<std::string> words = words_of(name);
   const auto is_label = [](const std::string& word) {
-    return is_one_of(
-        word, {"index", "idx", "id", "row", "rows", "cell", "element", "triangle", "face", "node", "point",
-               "vertex", "no", "nr", "num", "number", "label", "name", "unnamed"});
+    return is_one_of(word, {"index",    "idx",    "id",    "row",   "rows",    "cell", "element",
+                            "triangle", "face",   "node",  "point", "vertex",  "no",   "nr",
+                            "num",      "number", "label", "name",  "unnamed", "tag",  "elem"});
   };
   if (std::ranges::all_of(words, is_label) || words.front() == "unnamed") return {Role::label, {}};
   Column column;
@@ -72,6 +73,19 @@ std::vector<Column> classify_header(const Source& source, const Table& table) {
   // Nothing would check that the rows are at these coordinates.
   if (position(0) != names.end() && position(1) != names.end())
     columns[position(0) - names.begin()].role = Role::doubtful;
+  // Alone, "phi" is a potential.
+  const auto named = [&](std::initializer_list<std::string_view> words) {
+    return std::ranges::find_if(names, [&](const std::string& name) {
+      return std::ranges::any_of(words_of(name),
+                                 [&](const std::string& word) { return is_one_of(word, words); });
+    });
+  };
+  const auto size =
+      named({"mag", "magn", "magnitude", "amp", "ampl", "amplitude", "abs", "mod", "modulus", "r", "rho"});
+  const auto angle = named({"ph", "pha", "phs", "phi", "theta", "ang", "argument"});
+  if (size != names.end() && angle != names.end() && size != angle &&
+      columns[angle - names.begin()].role == Role::value)
+    columns[angle - names.begin()].role = Role::doubtful;
   const auto doubtful = std::ranges::find(columns, Role::doubtful, &Column::role);
   if (doubtful != columns.end()) {
     source.fail(table.header_line(),
@@ -90,6 +104,20 @@ std::vector<Column> classify_header(const Source& source, const Table& table) {
   return columns;
 }
 
+// Rows are taken by their position, which numbers out of order would contradict.
+void check_order(const Source& source, Table rows, std::size_t column) {
+  for (double last = -HUGE_VAL; rows.next_row();) {
+    const double number = parse_number(rows.field(column)).value_or(last);
+    if (number < last) {
+      source.fail(rows.line(),
+                  "the column {} is out of order, and rows are taken in the order of the file; sort them, or "
+                  "skip it with --rhs-columns",
+                  quote(rows.names()[column]));
+    }
+    last = number;
+  }
+}
+
 }  // namespace
 
 bool names_a_role(std::string_view name) { return classify(name).role != Role::value; }
@@ -105,6 +133,7 @@ std::vector<LoadColumns> find_loads(const Source& source, const Table& table,
   std::vector<LoadColumns> loads;
   for (std::size_t i = 0; i < columns.size(); ++i) {
     if (columns[i].role == Role::value || columns[i].role == Role::real) loads.push_back({i, {}});
+    if (columns[i].role == Role::label && roles.empty()) check_order(source, table, i);
   }
   for (std::size_t i = 0; i < columns.size(); ++i) {
     if (columns[i].role != Role::imaginary) continue;

@@ -28,6 +28,18 @@ constexpr std::string_view harmless_words =
     "mlw msl n nad navd ngvd odn of osgb point pos position proj projected raw reduced ref rel relative sea "
     "surface survey the to utm val value water wgs world zone ";
 
+constexpr std::string_view plan_words =
+    " coord coords coordinate coordinates position positions distance distances horizontal grid xy xyz all ";
+constexpr std::string_view before_unit_words = " in unit units uom are is ";
+// Lengths, angles, scales and directions that no option has.
+constexpr std::string_view other_unit_words =
+    " mile miles mi nmi nm nautical inch inches chains furlongs cables kft micron microns micrometre "
+    "micrometres micrometer micrometers um \xC2\xB5m hectometres hectometers decametres decameters radians "
+    "arcsec arcseconds arcmin arcminutes gon faden fuss fu\xC3\x9F pieds pies brasses brazas vadem favner "
+    "seemeilen tenths hundredths thousandths hundreds thousands multiplied multiply westing southing ";
+constexpr std::string_view no_data_words =
+    " nodata missing fill fillvalue null void blank blanked dummy invalid ";
+
 struct UnitWords {
   std::string_view words;
   std::string_view name;
@@ -74,10 +86,19 @@ std::vector<std::string> phrases_of(std::string_view text) {
                                                                   {" downward ", " down "},
                                                                   {" upwards ", " up "},
                                                                   {" upward ", " up "},
-                                                                  {" negative down ", " up "},
-                                                                  {" negative up ", " down "},
-                                                                  {" positive down ", " down "},
-                                                                  {" positive up ", " up "},
+                                                                  {" no data ", " nodata "},
+                                                                  {" na value ", " nodata "},
+                                                                  {" neg ", " negative "},
+                                                                  {" positive west ", " westing "},
+                                                                  {" west positive ", " westing "},
+                                                                  {" positive south ", " southing "},
+                                                                  {" south positive ", " southing "},
+                                                                  {" negative below ", " positive up "},
+                                                                  {" negative above ", " positive down "},
+                                                                  {" positive below ", " positive down "},
+                                                                  {" positive above ", " positive up "},
+                                                                  {" negative down ", " positive up "},
+                                                                  {" negative up ", " positive down "},
                                                                   // Lowest astronomical tide.
                                                                   {" below lat ", " below "},
                                                                   {" m lat ", " m "},
@@ -85,6 +106,60 @@ std::vector<std::string> phrases_of(std::string_view text) {
     boost::replace_all(spaced, from, to);
   }
   return words_of(spaced);
+}
+
+const UnitWords* find_unit(const std::string& word) {
+  const auto* const unit =
+      std::ranges::find_if(unit_words, [&](auto each) { return among(each.words, word); });
+  return unit == unit_words.end() ? nullptr : unit;
+}
+
+// What makes a column's numbers other than its name and unit say.
+void find_scales(const std::string& text, Meaning& meaning) {
+  // A minus, a factor, the tick that stands for feet, or a level that is not the sea's.
+  static const std::regex scaled(
+      R"(^ *-|\*|^[^']*'[^']*$|[^0-9.](10+|0\.0*1|1e-?[0-9])([^0-9]|$)|/ *[0-9]|[ (]x ?[0-9]+ *[)\]]|)"
+      R"((above|below|from)[ _](the )?(sea[ _]?)?(bed|floor|bottom))",
+      std::regex::icase);
+  static const std::regex multiple(R"((?:[(\[]|\b(?:in|of) ) *[0-9][0-9.,]* *([a-z]+))", std::regex::icase);
+  static const std::regex unit_follows(R"(\bunits?\b *(:|=|are |of ))", std::regex::icase);
+  std::smatch match;
+  if (std::regex_search(text, match, scaled) ||
+      (std::regex_search(text, match, multiple) && find_unit(lower_case(match.str(1))) != nullptr))
+    meaning.unknown.emplace(meaning.unknown.begin(), trim(match.str()));
+  if (std::regex_search(text, match, unit_follows)) {
+    const std::vector<std::string> rest = words_of(match.suffix().str());
+    meaning.says_other_unit = meaning.says_other_unit || meaning.units.empty() ||
+                              (match.str(1) == "of " && !rest.empty() && parse_number(rest[0]));
+  }
+}
+
+// Which way is positive, from "up", "down", "above" and "below", and whether the words are about a sign at
+// all.
+void find_sign(const std::vector<std::string>& words, Meaning& meaning) {
+  const auto has = [&](const char* word) { return std::ranges::count(words, word) != 0; };
+  // "See below" has no level.
+  const auto has_level = [&](const char* word) {
+    return has(word) && (words.back() != word || !meaning.axes.empty() || !meaning.units.empty());
+  };
+  const bool above = has_level("above");
+  const bool below = has_level("below");
+  if ((above && below) || (has("up") && has("down"))) meaning.unknown.emplace_back(above ? "above" : "up");
+  if (has("up") != has("down")) {
+    meaning.positive = has("down") ? Vertical::depth : Vertical::height;
+  } else if (above && !below) {
+    meaning.positive = Vertical::height;
+  }
+  meaning.says_below = below && !above;
+
+  if (has("positive") == has("negative")) {
+    const bool about_z = has("z") || has("vertical") || has("direction") || !meaning.declared_units.empty();
+    if (about_z && !has("positive") && !(above && meaning.says_depth))
+      meaning.declared_sign = meaning.positive;
+  } else if (meaning.positive != Vertical::unstated || meaning.says_below || meaning.says_depth) {
+    const bool down = meaning.positive != Vertical::height;
+    meaning.declared_sign = down == has("positive") ? Vertical::depth : Vertical::height;
+  }
 }
 
 }  // namespace
@@ -112,30 +187,36 @@ Meaning meaning_of(std::string_view text) {
   std::vector<std::string> words = phrases_of(text);
   if (!words.empty() && (words[0] == "e" || words[0] == "n"))
     words[0] = words[0] == "e" ? "easting" : "northing";
-  // A minus, a factor, or the tick that stands for feet.
-  static const std::regex scaled(R"(^ *-|\*|^[^']*'[^']*$|[^0-9.](10+|0\.0*1|1e-?[0-9])([^0-9]|$))");
-  const std::string start(text.substr(0, 200));
-  if (std::smatch match; std::regex_search(start, match, scaled))
-    meaning.unknown.emplace_back(trim(match.str()));
+  bool declares = false;  // A unit that came next would be declared.
+  std::string previous;
   for (const std::string& word : words) {
     const auto* const axis = std::ranges::find_if(axis_words, [&](auto list) { return among(list, word); });
-    const auto* const unit =
-        std::ranges::find_if(unit_words, [&](auto each) { return among(each.words, word); });
+    const UnitWords* const unit = find_unit(word);
     if (among(depth_words, word)) {
       add_once(meaning.axes, 2);
       meaning.says_depth = true;
     } else if (axis != axis_words.end()) {
       add_once(meaning.axes, static_cast<int>(axis - axis_words.begin()));
       if (among(angle_words, word)) add_once(meaning.units, degrees);
-
-    } else if (unit != unit_words.end()) {
+    } else if (unit != nullptr) {
       add_once(meaning.units, Unit{std::string(unit->name), unit->metres});
+      if (declares) add_once(meaning.declared_units, Unit{std::string(unit->name), unit->metres});
     } else if (word == "down" || word == "up") {
-      meaning.positive = word == "down" ? Vertical::depth : Vertical::height;
+      if (previous == "positive") meaning.unknown.pop_back();
     } else if (!among(harmless_words, word) && !parse_number(word)) {
       meaning.unknown.push_back(word);
     }
+    meaning.says_height = meaning.says_height || word.starts_with("elev") || word.starts_with("height") ||
+                          word.starts_with("altitude") || word == "alt" || word.starts_with("topo");
+    meaning.says_plan = meaning.says_plan || among(plan_words, word) || axis < axis_words.begin() + 2;
+    meaning.says_other_unit = meaning.says_other_unit || among(other_unit_words, word);
+    meaning.says_no_data = meaning.says_no_data || among(no_data_words, word);
+    declares = among(before_unit_words, word) || among(depth_words, word) || among(plan_words, word) ||
+               axis != axis_words.end();
+    previous = word;
   }
+  find_scales(std::string(text.substr(0, 200)), meaning);
+  find_sign(words, meaning);
   return meaning;
 }
 

@@ -7,19 +7,9 @@
 #include <string_view>
 #include <vector>
 
+#include "bem/mesh.hpp"
+
 namespace bem {
-
-struct Unit {
-  std::string name;   // Empty if none was stated.
-  double metres = 0;  // Zero for degrees.
-
-  [[nodiscard]] bool stated() const { return !name.empty(); }
-  [[nodiscard]] bool is_degrees() const { return stated() && metres == 0; }
-  bool operator==(const Unit&) const = default;
-};
-
-inline const Unit metres{"metres", 1};
-inline const Unit degrees{"degrees", 0};
 
 enum class Vertical : std::uint8_t { unstated, height, depth };
 
@@ -32,6 +22,15 @@ struct Meaning {
   bool says_depth = false;  // Depths are often saved as negative numbers, so this does not settle the sign.
   Vertical positive = Vertical::unstated;  // As in "positive down".
   std::vector<std::string> unknown;        // Words that are neither of these nor known to be harmless.
+  bool says_height = false;
+  bool says_below = false;  // As in "below datum", which makes even an elevation a depth.
+
+  // The rest is for titles and comments, whose words may be about anything.
+  std::vector<Unit> declared_units;  // As in "in feet" or "z (ft)", and not in "2 km grid" or "M/V Ada".
+  Vertical declared_sign = Vertical::unstated;
+  bool says_plan = false;
+  bool says_other_unit = false;
+  bool says_no_data = false;
 };
 
 Meaning meaning_of(std::string_view text);

@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "bem/input/remarks.hpp"
+
 namespace bem {
 namespace {
 
@@ -33,12 +35,18 @@ Mesh read_scaled_gmsh(const Source& source, const Reading& reading) {
         0,
         "a Gmsh mesh takes only a length for --units; the other ways to read a file are for grids and XYZ");
   }
-  Mesh mesh = read_gmsh(source);
+  std::vector<Line> lines;
+  Mesh mesh = read_gmsh(source, &lines);
   const Unit& unit = reading.units.stated() ? reading.units : metres;
+  Remarks remarks(source, Remarks::Kind::mesh);
+  remarks.add(lines);
+  const Remarks::Choice choice{unit, reading.units.stated() ? Remarks::By::user : Remarks::By::nobody};
+  remarks.check_units(choice, choice, false);
+  remarks.check_sign(Vertical::height);
   for (Point& point : mesh.points) {
     for (double& coordinate : point) coordinate *= unit.metres;
   }
-  mesh.frame = {unit.metres, unit.metres};
+  mesh.frame = {unit, unit};
   mesh.account.push_back("coordinates in " + unit.name);
   return mesh;
 }

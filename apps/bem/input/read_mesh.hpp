@@ -3,6 +3,7 @@
 // Whatever names a column, a unit or a sign is either understood or is an error that quotes it.
 #pragma once
 
+#include <cmath>
 #include <vector>
 
 #include "bem/input/names.hpp"
@@ -20,10 +21,16 @@ struct Reading {
   std::optional<double> no_data;     // The only marker. NaN if there is none.
 };
 
+// Some writers round the marker to single precision in one place only.
+inline bool is_marker(double height, double marker) {
+  return std::isfinite(marker) && std::abs(height - marker) <= 1e-6 * std::abs(marker);
+}
+
 // Tells the three formats apart by their contents.
 Mesh read_mesh(const Source& source, const Reading& reading);
 
-Mesh read_gmsh(const Source& source);
+// The titles, comments and $Comments of the file are appended to `remarks`.
+Mesh read_gmsh(const Source& source, std::vector<Line>* remarks = nullptr);
 Mesh read_esri_grid(const Source& source, const Reading& reading);
 Mesh read_xyz(const Source& source, const Reading& reading);
 

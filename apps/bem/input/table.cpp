@@ -4,6 +4,7 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <limits>
 #include <regex>
+#include <utility>
 
 #include "bem/input/names.hpp"
 
@@ -195,7 +196,8 @@ void Table::find_header(Test is_name, Test is_number) {
 }
 
 bool Table::next_row() {
-  while (const auto text = lines_.next()) {
+  // The comments above the first row are known already.
+  while (const auto text = lines_.next(std::exchange(started_, true) ? &titles_ : nullptr)) {
     split(*text, separator_, fields_);
     const std::size_t count = filled(fields_);
     if (count == 0) continue;

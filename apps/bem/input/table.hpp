@@ -23,7 +23,8 @@ class Table {
   // One name a column, with its unit, or none if the table has no header. Row labels have an empty name.
   [[nodiscard]] const std::vector<std::string>& names() const { return names_; }
   [[nodiscard]] std::size_t header_line() const { return header_line_; }
-  // The other lines and comments above the data. The caller must make sure that they do not matter.
+  // The other lines above the data, and the comments so far. The caller must make sure that they do not
+  // matter.
   [[nodiscard]] const std::vector<Line>& titles() const { return titles_; }
   // Whether the first row is 0, 1, 2 and so on, which is how pandas names columns that have no names.
   [[nodiscard]] bool may_start_with_column_numbers() const { return numbered_; }
@@ -48,6 +49,7 @@ class Table {
   char separator_ = ' ';
   std::size_t columns_ = 0;
   std::size_t header_line_ = 0;
+  bool started_ = false;
   bool numbered_ = false;
   bool has_row_labels_ = false;
   std::vector<std::string> names_;

@@ -26,12 +26,6 @@ std::optional<double> parse_plain(std::string_view text) {
   return value;
 }
 
-std::optional<double> parse_with_comma(std::string_view text) {
-  std::string copy(text);
-  std::ranges::replace(copy, ',', '.');
-  return parse_number(copy);
-}
-
 // "1,234" is either a thousand or one and a bit. "0,234", "1234,567" and "1,23" are not thousands.
 bool could_mark_thousands(std::string_view text) {
   text.remove_prefix(std::min(text.find_first_of("0123456789,"), text.size()));
@@ -90,8 +84,7 @@ std::string lower_case(std::string_view text) {
   return boost::to_lower_copy(std::string(text), std::locale::classic());
 }
 
-std::string quote(std::string_view text) {
-  constexpr std::size_t longest = 40;
+std::string quote(std::string_view text, std::size_t longest) {
   std::string shown(text.substr(0, longest));
   std::ranges::replace_if(
       shown, [](char c) { return c < ' ' || c > '~'; }, '?');
@@ -134,6 +127,12 @@ std::optional<double> parse_number(std::string_view text) {
   std::ranges::replace_if(
       copy, [](char c) { return c == 'd' || c == 'D'; }, 'e');
   return parse_plain(copy);
+}
+
+std::optional<double> parse_with_comma(std::string_view text) {
+  std::string copy(text);
+  std::ranges::replace(copy, ',', '.');
+  return parse_number(copy);
 }
 
 bool Numbers::resembles(std::string_view text) { return parse_with_comma(text).has_value(); }

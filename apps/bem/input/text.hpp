@@ -58,7 +58,7 @@ void require_text(const Source& source);
 std::string_view trim(std::string_view text);
 std::string lower_case(std::string_view text);
 // A short, printable form of `text` in quotes, for messages.
-std::string quote(std::string_view text);
+std::string quote(std::string_view text, std::size_t longest = 40);
 
 // Splits at `separator`, or at runs of blanks if that is a space. Fields lose their blanks and double quotes.
 void split(std::string_view line, char separator, std::vector<std::string_view>& fields);
@@ -68,6 +68,8 @@ bool means_no_data(std::string_view field);
 
 // A number with a decimal point, in C or Fortran notation. "nan" and "inf" are numbers.
 std::optional<double> parse_number(std::string_view text);
+// The same, with a decimal point or a decimal comma.
+std::optional<double> parse_with_comma(std::string_view text);
 
 // Reads the numbers of one file, which may use decimal points or decimal commas but not both.
 class Numbers {

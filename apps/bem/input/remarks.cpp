@@ -1,0 +1,98 @@
+#include "bem/input/remarks.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <regex>
+
+namespace bem {
+namespace {
+
+using By = Remarks::By;
+
+bool has_letters(std::string_view text) {
+  return std::ranges::any_of(lower_case(text), [](char c) { return c >= 'a' && c <= 'z'; });
+}
+
+// A remark may be about the plan, the heights or both. One that only mentions a unit, as "Grid of 2 km" does,
+// gives way to a header. One that declares it gives way only to the user.
+bool agrees(const Meaning& meaning, const Unit& unit, const Remarks::Choice& plan,
+            const Remarks::Choice& height) {
+  const bool about_height = std::ranges::count(meaning.axes, 2) != 0;
+  const bool only_height = meaning.units.size() == 1 && about_height && !meaning.says_plan;
+  const bool only_plan = meaning.units.size() == 1 && !about_height && meaning.says_plan;
+  const auto fits = [&](const Remarks::Choice& choice) {
+    return choice.unit == unit || choice.by == By::user;
+  };
+  if (only_height && fits(height)) return true;
+  if (only_plan && fits(plan)) return true;
+  if ((plan.by == By::nobody && !fits(plan)) || (height.by == By::nobody && !fits(height))) return false;
+  return std::ranges::count(meaning.declared_units, unit) == 0 ||
+         (!only_height && !only_plan && (fits(plan) || fits(height)));
+}
+
+}  // namespace
+
+void Remarks::add(std::span<const Line> lines) {
+  for (const Line& line : lines) {
+    if (has_letters(line.text)) remarks_.push_back({line, meaning_of(line.text)});
+  }
+}
+
+void Remarks::refuse(const Line& line, std::string_view fault, std::string_view options) const {
+  source_.fail(
+      line.number, "{} {}; {}", quote(line.text, longest_remark), fault,
+      kind_ == Kind::receivers
+          ? "remove it, and name units and the sign in a header such as x (m),y (m),z (m positive up)"
+          : fmt::format("say what the file has with {}", options));
+}
+
+void Remarks::check_units(const Choice& plan, const Choice& height, bool may_be_degrees) const {
+  if (plan.by == By::user && height.by == By::user) return;
+  const char* const options = kind_ == Kind::mesh ? "--units" : "--units and --height-units";
+  for (const auto& [line, meaning] : remarks_) {
+    if (meaning.says_other_unit) refuse(line, "names a unit or a scale that is not understood", options);
+    for (const Unit& unit : meaning.units) {
+      if (unit.is_degrees() ? may_be_degrees && plan.by == By::nobody && plan.unit != unit
+                            : !agrees(meaning, unit, plan, height)) {
+        refuse(line,
+               fmt::format("names a unit, but x and y would be read in {} and z in {}", plan.unit.name,
+                           height.unit.name),
+               options);
+      }
+    }
+  }
+}
+
+void Remarks::check_sign(Vertical used) const {
+  for (const auto& [line, meaning] : remarks_) {
+    if (meaning.declared_sign == Vertical::unstated || meaning.declared_sign == used) continue;
+    refuse(line,
+           fmt::format("names a sign, but z would be read as positive {}",
+                       used == Vertical::depth ? "down" : "up"),
+           kind_ == Kind::mesh ? "z positive up, and without this line"
+                               : "--vertical depth or --vertical height");
+  }
+}
+
+void Remarks::check_markers(std::span<const Point> points) const {
+  static const std::regex number("-?[0-9]{1,40}([.,][0-9]{1,40})?(e[-+]?[0-9]{1,3})?", std::regex::icase);
+  for (const auto& [line, meaning] : remarks_) {
+    if (!meaning.says_no_data) continue;
+    for (std::sregex_iterator match(line.text.begin(), line.text.end(), number), end; match != end; ++match) {
+      const double marker = parse_with_comma(match->str()).value_or(NAN);
+      if (std::ranges::any_of(points, [&](const Point& point) { return is_marker(point[2], marker); }))
+        refuse(line, fmt::format("may mark the heights of {:g} as missing", marker),
+               fmt::format("--no-data {:g} or --no-data none", marker));
+    }
+  }
+}
+
+Line Remarks::find(bool Meaning::*flag) const {
+  Line found;
+  for (const auto& [line, meaning] : remarks_) {
+    if (meaning.*flag) found = line;
+  }
+  return found;
+}
+
+}  // namespace bem
