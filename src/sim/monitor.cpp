@@ -110,7 +110,7 @@ void Monitor::check(const Machine& machine) {
     expect(worker->thread().state.load() == runtime::WorkerState::running,
            "G2: an idle worker has kept a ready task");
   }
-  running_ = running_ || !running.empty();
+  running_ = running_ || (!running.empty() && !domain.links.restoring.load());
 
   if (domain.budget.held_tasks() != 0) ++probes_[Probe::steps_with_held_tasks];
   if (domain.budget.blocked_tasks() != 0) ++probes_[Probe::steps_with_blocked_tasks];

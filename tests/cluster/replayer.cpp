@@ -1,5 +1,5 @@
-// Coroutines that are costly to restore. Usage: replayer slow RELEASE_FILE DELAY_FILE | replayer film
-// RELEASE_FILE Each goes on until RELEASE_FILE exists.
+// Coroutines that are hard to restore. Each goes on until RELEASE_FILE exists.
+// Usage: replayer slow RELEASE_FILE DELAY_FILE | replayer film|scratch|table RELEASE_FILE
 #include <algorithm>
 #include <filesystem>
 #include <thread>
@@ -48,8 +48,46 @@ troth::task<long> film(std::vector<std::string> arguments) {
   co_return total;
 }
 
+thread_local long scratch = 0;
+[[gnu::noinline]] void fill_scratch(long number) { scratch = number; }
+
+// Returns its node, or -1 if the address that it keeps is ever another thread's.
+troth::task<long> keep_an_address(std::string release_file) {
+  const volatile long* const filled = &scratch;
+  for (long step = 1; !co_await spawn<is_released>(release_file); ++step) {
+    fill_scratch(step);
+    if (*filled != step) co_return -1;
+  }
+  co_return troth::this_node();
+}
+
+// How many of them were right, and ended on the node where they began.
+troth::task<long> scratch_on_every_node(std::vector<std::string> arguments) {
+  std::vector<troth::future<long>> ends;
+  for (unsigned node = 0; node < troth::nodes(); ++node)
+    ends.push_back(spawn<keep_an_address>({.place = troth::on_node(node), .pinned = true}, arguments.at(1)));
+  long right = 0;
+  for (std::size_t node = 0; node < ends.size(); ++node)
+    right += co_await ends[node] == static_cast<long>(node) ? 1 : 0;
+  co_return right;
+}
+
+long length_of(const Frame& table) { return static_cast<long>(table.size()); }
+
+// It fills 40 MiB, and so does its replay.
+troth::task<long> table(std::vector<std::string> arguments) {
+  Frame made(10 << 20);
+  std::fill_n(made.mutable_data(), made.size(), 1);
+  const troth::future<Frame> kept = troth::ready(std::move(made));
+  while (!co_await spawn<is_released>(arguments.at(1))) {
+  }
+  co_return co_await spawn<length_of>({.pinned = true}, kept);
+}
+
 troth::future<long> root(const std::vector<std::string>& arguments) {
   const troth::hints second{.place = troth::on_machine(1), .pinned = true};
+  if (arguments.at(0) == "scratch") return spawn<scratch_on_every_node>(arguments);
+  if (arguments.at(0) == "table") return spawn<table>(second, arguments);
   return arguments.at(0) == "slow" ? spawn<slow>(second, arguments) : spawn<film>(second, arguments);
 }
 

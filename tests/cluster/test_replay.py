@@ -34,6 +34,26 @@ class ReplayTest(ClusterTest):
         report = self.wait(job)
         self.assertEqual((report["result"], report["attempts"]), ("1", 2))
 
+    def restored_report(self, case: str) -> dict:
+        job = self.troth("submit", "--", REPLAYER, case, self.release_file).strip()
+        eventually("five checkpoints", lambda: self.job(job)["checkpoints"] >= 5)
+        self.kill_node("m1")
+        self.await_checkpoint(job, 2)
+        self.release()
+        report = self.wait(job)
+        self.assertGreater(report["restored_tasks"], 0)
+        return report
+
+    def test_a_coroutine_keeps_its_node_and_is_resumed_by_the_thread_that_replayed_it(self) -> None:
+        self.troth("up", "--machines", 2, "--nodes", 3, "--workers", 2)
+        self.assertEqual(self.restored_report("scratch")["result"], "6")
+
+    def test_a_replay_does_not_need_room_for_a_second_copy_of_what_it_made(self) -> None:
+        self.troth("up", "--machines", 2, "--nodes", 1, "--workers", 1, "--memory", "64M")
+        report = self.restored_report("table")
+        self.assertEqual(report["result"], str(10 << 20))
+        self.assertLess(report["peak_heap_bytes"], 64 << 20)
+
     def test_a_history_of_several_budgets_survives_the_loss_of_its_machine(self) -> None:
         self.troth("up", "--machines", 3, "--nodes", 1, "--workers", 1, "--memory", "32M")
         job = self.troth("submit", "--", REPLAYER, "film", self.release_file).strip()

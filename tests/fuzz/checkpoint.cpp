@@ -81,7 +81,7 @@ void damage_sound_data(ByteReader in) {
   const std::uint32_t count = in.get<std::uint8_t>() % 8U;
   DataFile file{{}, {in.get<std::uint8_t>()}};
   OneFile sound;
-  RecordWriter out(sound, RecordFile::named("sound"));
+  RecordWriter out(sound, RecordFile::named("sound", {}));
   Records written;
   for (std::uint32_t index = 0; index < count; ++index) {
     const Bytes record = in.take(in.get<std::uint8_t>());

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "runtime/promise/record_file.hpp"
 #include "scenario.hpp"
 
 namespace troth::sim {
@@ -218,6 +219,31 @@ TEST(Checkpoint, ACoroutineThatReplaysDifferentlyIsNamed) {
   program.error = "depend_on_the_clock";
   const Probes probes = run_seeds(20, often_restored(2), program);
   EXPECT_GT(probes[Probe::expected_errors], 10U);
+}
+
+TEST(RecordFile, AnEarlierFileOfTheSameNameIsRefused) {
+  struct OneFile final : runtime::Disk {
+    void append(const std::string& /*name*/, runtime::Bytes more) override { contents.append(more); }
+    std::size_t read(const std::string& /*name*/, std::uint64_t offset, std::span<std::byte> into) override {
+      const runtime::Bytes rest = contents.bytes().subspan(offset);
+      return std::ranges::copy(rest.first(std::min(rest.size(), into.size())), into.begin()).out -
+             into.begin();
+    }
+    void link(const std::string& /*name*/, const std::string& /*new_name*/) override {}
+    void remove(const std::string& /*name*/) override {}
+
+    runtime::ByteWriter contents;
+  } disk;
+  const auto write = [&](Instant now) {
+    runtime::RecordWriter out(disk, runtime::RecordFile::named("file", now));
+    out.add(std::as_bytes(std::span("record")));
+    out.flush();
+    return out.file();
+  };
+  const runtime::RecordFile earlier = write(Instant(1s));
+  const runtime::RecordFile later = write(Instant(2s));
+  EXPECT_NO_THROW(runtime::RecordReader(disk, earlier).begin());
+  EXPECT_THROW(runtime::RecordReader(disk, later).begin(), runtime::Malformed);
 }
 
 struct Flagged {

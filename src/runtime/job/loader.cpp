@@ -3,21 +3,24 @@
 namespace troth::runtime {
 namespace {
 
-class ThreadResolver final : public Resolver {
- public:
-  ThreadResolver(ThreadContext& context, const Loader::FindCell& find_cell, SavedBlocks& blocks)
-      : context_(context), find_cell_(find_cell), blocks_(blocks) {}
+constexpr std::size_t least_deferred_bytes = std::size_t{256} << 10;
 
-  Cell& cell(const Address& address) override { return find_cell_(context_, address); }
-  Block& block(const BlockName& name) override { return blocks_.find(context_, name); }
+}  // namespace
+
+class Loader::ThreadResolver final : public Resolver {
+ public:
+  ThreadResolver(ThreadContext& context, const Loader& loader) : context_(context), loader_(loader) {}
+
+  Cell& cell(const Address& address) override { return loader_.replays_->cell(context_, address); }
+  Block& block(const BlockName& name) override {
+    Block* const block = loader_.in_memory(name);
+    return block != nullptr ? *block : loader_.replays_->blocks().find(context_, name);
+  }
 
  private:
   ThreadContext& context_;
-  const Loader::FindCell& find_cell_;
-  SavedBlocks& blocks_;
+  const Loader& loader_;
 };
-
-}  // namespace
 
 // A task may run anywhere, but a value must be at its home.
 bool Loader::Part::takes(RecordKind kind, const Address& address) const {
@@ -67,6 +70,9 @@ void Loader::read(const std::vector<PartToLoad>& parts) {
   for (const PartToLoad& source : parts) parts_.push_back({source, {}});
   for (Part& part : parts_) read_manifest(part, &part == &parts_.front());
   archive_.last_committed_file = archive_.last_file;
+  ThreadContext context(domain_);
+  replays_ = context.create<Replays>();
+  for (const Shards& shards : loaded_.homes) replays_->add_home(context, shards);
 
   // Of a part that is shared out, the records must first say which blocks they need.
   const auto is_whole = [](const File& file) { return file.part->source.shares == 1; };
@@ -103,14 +109,17 @@ void Loader::read_file(File& file, bool reads_records,
       const auto kind = in.get<RecordKind>();
       if (kind == RecordKind::block) {
         const auto name = in.get<BlockName>();
-        if (!data.is_spill() && wants_block(name)) {
+        const bool is_deferred = data.is_spill() || in.left() >= least_deferred_bytes;
+        if (!is_deferred && wants_block(name)) {
           Block& block = read_block_contents(context, in, name);
           block.saved = {file.id, index};
-          blocks_.add(context, name, block);
+          keep_in_memory(context, name, block);
           continue;
         }
+        // Even a block that is never wanted is checked, since a damaged name would hide it.
         in.end();
-        if (data.is_spill()) blocks_.add_spilled(name, file.id, data, place);
+        const std::lock_guard hold(lock_);
+        if (is_deferred && reads_records) replays_->blocks().add(context, name, file.id, data, place);
         continue;
       }
       record.clear();
@@ -128,40 +137,48 @@ void Loader::read_file(File& file, bool reads_records,
   });
 }
 
-void Loader::rebuild(const FindCell& find_cell) {
-  // None of this touches the state of the thread that a worker is made for.
-  const std::uint32_t thread = domain_.scheduler.workers();
-  in_parallel(files_.size(), [&](std::size_t index) {
-    File& file = files_[index];
-    Worker worker(domain_, thread);
-    ThreadResolver resolver(worker, find_cell, blocks_);
-    const ByteWriter records = std::exchange(file.records, {});
-    blaming(archive_.files.at(file.id).name, [&] {
-      for (ByteReader in(records.bytes()); !in.rest().empty() && !domain_.has_failed();) {
-        const SavedAt saved{file.id, in.get<std::uint32_t>()};
-        rebuild_record(worker, resolver, in.take(in.get<std::uint64_t>()), saved, file);
-      }
-    });
-  });
-  std::vector<Suspended> suspended;
+void Loader::keep_in_memory(ThreadContext& context, const BlockName& name, Block& block) {
+  const std::lock_guard hold(lock_);
+  if (!in_memory_.emplace(name, &block).second) return context.release(block);
+  if (!domain_.alone()) SharedBuffers(context).list(block);
+}
+
+Block* Loader::in_memory(const BlockName& name) const {
+  const auto found = in_memory_.find(name);
+  return found != in_memory_.end() ? ThreadContext::retain(*found->second) : nullptr;
+}
+
+void Loader::rebuild() {
+  ThreadContext context(domain_);
+  replays_->blocks().sort([this](const BlockName& name) { return in_memory(name); });
+  rebuild_records(true);
+  replay(context);
+  rebuild_records(false);
+  if (domain_.has_failed()) return;
   for (const File& file : std::exchange(files_, {})) {
     loaded_.values.insert(loaded_.values.end(), file.values.begin(), file.values.end());
     loaded_.tasks.insert(loaded_.tasks.end(), file.tasks.begin(), file.tasks.end());
-    suspended.insert(suspended.end(), file.suspended.begin(), file.suspended.end());
   }
+  for (const auto& [name, block] : std::exchange(in_memory_, {})) context.release(*block);
+  std::exchange(replays_, nullptr)->destroy(context);
+}
 
-  const std::size_t first = loaded_.tasks.size();
-  loaded_.tasks.resize(first + suspended.size());
-  std::atomic<std::size_t> next{0};
-  in_parallel(std::min<std::size_t>(suspended.size(), thread), [&](std::size_t /*index*/) {
-    Worker replayer(domain_, thread);
-    const Worker::Scope scope(replayer);
-    ThreadResolver own(replayer, find_cell, blocks_);
-    for (std::size_t index = next++; index < suspended.size() && !domain_.has_failed(); index = next++)
-      loaded_.tasks[first + index] = replay(replayer, own, suspended[index]);
+void Loader::rebuild_records(bool coroutines) {
+  in_parallel(files_.size(), [&](std::size_t index) {
+    File& file = files_[index];
+    // None of this touches the state of the thread that the worker is made for.
+    Worker worker(domain_, domain_.scheduler.workers());
+    ThreadResolver resolver(worker, *this);
+    blaming(archive_.files.at(file.id).name, [&] {
+      for (ByteReader in(file.records.bytes()); !in.rest().empty() && !domain_.has_failed();) {
+        const SavedAt saved{file.id, in.get<std::uint32_t>()};
+        const Bytes record = in.take(in.get<std::uint64_t>());
+        if ((ByteReader(record).get<RecordKind>() == RecordKind::coroutine) == coroutines)
+          rebuild_record(worker, resolver, record, saved, file);
+      }
+    });
+    if (!coroutines) file.records = {};
   });
-  ThreadContext context(domain_);
-  blocks_.clear(context);
 }
 
 void Loader::rebuild_record(Worker& worker, Resolver& resolver, Bytes record, SavedAt saved, File& file) {
@@ -170,8 +187,13 @@ void Loader::rebuild_record(Worker& worker, Resolver& resolver, Bytes record, Sa
   Cell& cell = resolver.cell(in.get<Address>());
   if (kind == RecordKind::coroutine) {
     const auto blocks = in.get_all<std::vector<BlockName>>();
-    file.suspended.push_back({in.get<TaskSpec>(), &cell, worker.create<Coroutine>(), saved, file.part});
-    return restore_history(worker, in, blocks, file.suspended.back().coroutine->history);
+    const Replays::Suspended suspended{
+        in.get<TaskSpec>(),         &cell,
+        worker.create<Coroutine>(), saved,
+        in.get<std::uint32_t>(),    static_cast<std::uint32_t>(file.part - parts_.data())};
+    restore_history(worker, resolver, in, blocks, suspended.coroutine->history);
+    const std::lock_guard hold(lock_);
+    return replays_->add(worker, suspended);
   }
   in.take(in.get<std::uint64_t>() * sizeof(BlockName));
   if (kind == RecordKind::value) {
@@ -187,8 +209,8 @@ void Loader::rebuild_record(Worker& worker, Resolver& resolver, Bytes record, Sa
   file.tasks.push_back(&task);
 }
 
-void Loader::restore_history(ThreadContext& context, ByteReader& in, const std::vector<BlockName>& blocks,
-                             History& history) {
+void Loader::restore_history(ThreadContext& context, Resolver& resolver, ByteReader& in,
+                             const std::vector<BlockName>& blocks, History& history) {
   history.effects = in.get<std::uint64_t>();
   history.buffers = in.get<std::uint64_t>();
   const auto chunks = in.get_all<std::vector<BlockName>>();
@@ -197,30 +219,35 @@ void Loader::restore_history(ThreadContext& context, ByteReader& in, const std::
   if (blocks.empty() && spills.empty()) return;
   History::Store& store = *(history.store = context.create<History::Store>());
   for (const BlockName& name : chunks) *store.chunks.extend(context) = name;
-  for (const BlockName& name : spills) *store.spills.extend(context) = &blocks_.spill(context, name);
+  for (const BlockName& name : spills)
+    *store.spills.extend(context) = &replays_->blocks().spill(context, name);
   for (const BlockName& name : blocks) {
-    Block& block = blocks_.find(context, name);
+    Block& block = resolver.block(name);
     *store.blocks.extend(context) = &block;
     store.block_bytes += block.size;
   }
 }
 
-Task* Loader::replay(Worker& worker, Resolver& resolver, const Suspended& coroutine) {
-  const std::string& manifest = coroutine.part->source.manifest;
-  const auto [task, outcome] = blaming(manifest, [&] {
-    return worker.replay(coroutine.spec, *coroutine.result, *coroutine.coroutine, resolver);
-  });
-  task->saved = coroutine.saved;
-  if (outcome == Replayed::different) {
-    domain_.fail(describe(coroutine.spec) +
-                 " cannot be recovered: its coroutine behaved differently when it was replayed; a task must "
-                 "depend only on its arguments and on what it awaits");
-  } else if (outcome == Replayed::other_buffers) {
-    // The program may well be right, so the job goes back to its root rather than fail.
-    throw DamagedFile(manifest,
-                      describe(coroutine.spec) + " filled a buffer differently when it was replayed");
+void Loader::replay(ThreadContext& context) {
+  std::vector<std::string> manifests;
+  for (const Part& part : parts_) manifests.push_back(part.source.manifest);
+  const std::span<const Replays::Suspended> all = replays_->run(context, manifests);
+  if (const auto odd = std::ranges::find(all, Replayed::different, &Replays::Suspended::outcome);
+      odd != all.end()) {
+    return domain_.fail(
+        describe(odd->spec) +
+        " cannot be recovered: its coroutine behaved differently when it was replayed; a task must "
+        "depend only on its arguments and on what it awaits");
   }
-  return task;
+  for (const Replays::Suspended& coroutine : all) {
+    // The program may well be right, so the job goes back to its root rather than fail.
+    if (coroutine.outcome == Replayed::other_buffers) {
+      throw DamagedFile(manifests.at(coroutine.part),
+                        describe(coroutine.spec) + " filled a buffer differently when it was replayed");
+    }
+    loaded_.tasks.push_back(coroutine.task);
+  }
+  replays_->blocks().sweep(context);
 }
 
 }  // namespace troth::runtime

@@ -1,19 +1,18 @@
-// Rebuilds a domain's values and tasks from its parts of a checkpoint, and replays its coroutines. It runs
-// off the agent's thread, which goes on answering meanwhile. Every byte is checked as it is read.
+// Rebuilds a domain's values and tasks from its parts of a checkpoint, and has its coroutines replayed. It
+// runs off the agent's thread, which goes on answering meanwhile. Every byte is checked as it is read.
+//
+// A replay makes its coroutine's buffers a second time, so large blocks are read only after that.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 
-#include "runtime/job/saved_blocks.hpp"
-#include "runtime/task/worker.hpp"
+#include "runtime/job/replays.hpp"
 
 namespace troth::runtime {
 
 class Loader {
  public:
-  // Returns the cell of a saved address, with a reference. It is called from many threads.
-  using FindCell = std::function<Cell&(ThreadContext&, const Address&)>;
-
   struct Loaded {
     std::vector<Shards> homes;
     std::vector<Address> wide;
@@ -22,12 +21,11 @@ class Loader {
     std::vector<Task*> tasks;
   };
 
-  Loader(Domain& domain, Host& host, Archive& archive)
-      : domain_(domain), host_(host), archive_(archive), blocks_(domain) {}
+  Loader(Domain& domain, Host& host, Archive& archive) : domain_(domain), host_(host), archive_(archive) {}
 
   // Call these in turn. Each throws DamagedFile, and the second may instead fail the job.
   void read(const std::vector<PartToLoad>& parts);
-  void rebuild(const FindCell& find_cell);
+  void rebuild();
   Loaded& loaded() { return loaded_; }
 
  private:
@@ -37,13 +35,7 @@ class Loader {
 
     [[nodiscard]] bool takes(RecordKind kind, const Address& address) const;
   };
-  struct Suspended {
-    TaskSpec spec;
-    Cell* result;
-    Coroutine* coroutine;
-    SavedAt saved;
-    const Part* part;
-  };
+  class ThreadResolver;
   // Each is read, and then rebuilt, by one thread.
   struct File {
     std::uint32_t id;
@@ -52,21 +44,26 @@ class Loader {
     std::vector<BlockName> needed{};
     std::vector<Cell*> values{};
     std::vector<Task*> tasks{};
-    std::vector<Suspended> suspended{};
   };
 
   void read_manifest(Part& part, bool first);
   void in_parallel(std::size_t count, const std::function<void(std::size_t)>& work);
   void read_file(File& file, bool reads_records, const std::function<bool(const BlockName&)>& wants_block);
+  void keep_in_memory(ThreadContext& context, const BlockName& name, Block& block);
+  // With a reference, or null.
+  Block* in_memory(const BlockName& name) const;
+  void rebuild_records(bool coroutines);
   void rebuild_record(Worker& worker, Resolver& resolver, Bytes record, SavedAt saved, File& file);
-  void restore_history(ThreadContext& context, ByteReader& in, const std::vector<BlockName>& blocks,
-                       History& history);
-  Task* replay(Worker& worker, Resolver& resolver, const Suspended& coroutine);
+  void restore_history(ThreadContext& context, Resolver& resolver, ByteReader& in,
+                       const std::vector<BlockName>& blocks, History& history);
+  void replay(ThreadContext& context);
 
   Domain& domain_;
   Host& host_;
   Archive& archive_;
-  SavedBlocks blocks_;
+  SpinLock lock_;  // guards additions to these two
+  Replays* replays_ = nullptr;
+  boost::unordered_flat_map<BlockName, Block*> in_memory_;  // each with a reference
   std::vector<Part> parts_;
   std::vector<File> files_;
   Loaded loaded_;

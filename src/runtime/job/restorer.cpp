@@ -57,9 +57,7 @@ void Restorer::load(const std::vector<PartToLoad>& parts) {
   try {
     loader_.read(parts);
     for (const Shards& shards : loader_.loaded().homes) claims_.assign(shards, domain_.index);
-    loader_.rebuild([this](ThreadContext& context, const Address& address) -> Cell& {
-      return claims_.resolve(context, address);
-    });
+    loader_.rebuild();
   } catch (const DamagedFile& damage) {
     damage_ = damage;
   }

@@ -52,7 +52,7 @@ bool Saver::keep(SavedAt saved, std::size_t bytes) {
 
 SavedAt Saver::add(NewFile*& open, Bytes record, Block* block) {
   if (open == nullptr || archive_.files.at(open->id).bytes >= file_bytes) {
-    const RecordFile empty = RecordFile::named(next_file_name());
+    const RecordFile empty = RecordFile::named(next_file_name(), context_.domain().clock.now());
     archive_.files[archive_.last_file] = {empty, {}, {}};
     open = &new_files_.emplace_back(
         NewFile{archive_.last_file, {*context_.domain().attempt.disk, empty}, {}, {}});

@@ -12,11 +12,14 @@ std::vector<Shards> Claims::own_spaces() const {
   return spaces;
 }
 
-Cell& Claims::resolve(ThreadContext& context, const Address& address) const {
-  const bool here = inherited_.heir_of(address) == domain_.index;
+Cell& resolve_saved(ThreadContext& context, const Address& address, bool here) {
   Cell& cell = *Directory(context).resolve(address, {}, !here)->cell;
   Publisher(context).catch_up();
   return cell;
+}
+
+Cell& Claims::resolve(ThreadContext& context, const Address& address) const {
+  return resolve_saved(context, address, inherited_.heir_of(address) == domain_.index);
 }
 
 std::vector<Address> Claims::wide_proxies() const {

@@ -12,6 +12,9 @@
 
 namespace troth::runtime {
 
+// Finds or makes the cell of a saved address, whose home is `here` or not, and returns it with a reference.
+Cell& resolve_saved(ThreadContext& context, const Address& address, bool here);
+
 class Claims {
  public:
   Claims(ThreadContext& context, Messenger& messenger)
@@ -21,8 +24,7 @@ class Claims {
   void assign(Shards shards, DomainIndex domain) { inherited_.assign(shards, domain); }
   void forget_spaces() { inherited_.clear(); }
   [[nodiscard]] std::vector<Shards> own_spaces() const;
-  // Finds or makes the cell of a saved address, and returns it with a reference. Any thread may call it while
-  // no space is being assigned.
+  // As resolve_saved().
   Cell& resolve(ThreadContext& context, const Address& address) const;
 
   // For a checkpoint: the proxies that go by the tree. A restore gives each to widen().

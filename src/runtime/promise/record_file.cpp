@@ -25,8 +25,8 @@ void begin_checksum(XXH3_state_t& state, std::uint64_t seed) {
 
 }  // namespace
 
-RecordFile RecordFile::named(std::string name) {
-  const std::uint64_t seed = XXH3_64bits(name.data(), name.size());
+RecordFile RecordFile::named(std::string name, Instant now) {
+  const std::uint64_t seed = XXH3_64bits_withSeed(name.data(), name.size(), now.time_since_epoch().count());
   return {std::move(name), seed};
 }
 

@@ -7,17 +7,19 @@
 
 #include <xxhash.h>
 
+#include "base/clock.hpp"
 #include "runtime/promise/disk.hpp"
 
 namespace troth::runtime {
 
 struct RecordFile {
   std::string name;
-  std::uint64_t seed = 0;  // from its first name
+  std::uint64_t seed = 0;  // from its first name, and when it was made
   std::uint64_t bytes = 0;
   std::uint32_t records = 0;
 
-  static RecordFile named(std::string name);
+  // Another life of a job's id has files of the same names.
+  static RecordFile named(std::string name, Instant now);
 };
 
 struct RecordPlace {

@@ -17,7 +17,7 @@ enum class RecordKind : std::uint8_t {
   block,
   value,      // a saved image
   task,       // a TaskSpec and the saved image of its arguments
-  coroutine,  // a TaskSpec and a history
+  coroutine,  // a TaskSpec, its node and a history
 };
 
 // Finds or makes what an image names, and returns it with a reference. Both may throw Malformed.

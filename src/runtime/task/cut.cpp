@@ -33,6 +33,7 @@ bool write_task_record(ThreadContext& context, ByteWriter& out, Task& task) {
     return true;
   }
   const History& history = task.coroutine->history;
+  out.put(task.node);
   out.put(history.effects);
   out.put(history.buffers);
   out.put_all(history.chunks());

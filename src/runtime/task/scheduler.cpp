@@ -62,8 +62,7 @@ bool Scheduler::is_starved(std::uint32_t thread) const {
   return has_tied_task(node) || (top() != no_priority && std::ranges::all_of(worker_threads(), blocked));
 }
 
-void Scheduler::push_bound(ThreadContext& context, Task& task) {
-  const std::uint32_t thread = task.only_worker();
+void Scheduler::push_bound(ThreadContext& context, std::uint32_t thread, Task& task) {
   if (!uses_bound_.load()) uses_bound_.store(true);
   threads_[thread].bound.push(context, task);
   wake_among(thread, 1, 1);
@@ -71,7 +70,7 @@ void Scheduler::push_bound(ThreadContext& context, Task& task) {
 
 void Scheduler::push(ThreadContext& context, std::uint32_t from, std::uint32_t turn, Task& task) {
   if (task.spec.priority != 0 && !uses_priorities()) uses_priorities_.store(true, std::memory_order_relaxed);
-  if (task.only_worker() != any_worker) return push_bound(context, task);
+  if (task.only_worker() != any_worker) return push_bound(context, task.only_worker(), task);
   const std::uint32_t node = is_one_node() ? any_node : task.node;
   if (node != any_node && task.tied_to_node()) {
     // By name, so that a coroutine returns to the core that has its frame in cache.

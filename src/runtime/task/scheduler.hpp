@@ -85,6 +85,8 @@ class Scheduler {
 
   // `from` is the caller's thread, and `turn` any number that it varies.
   void push(ThreadContext& context, std::uint32_t from, std::uint32_t turn, Task& task);
+  // For a task that only that thread may run.
+  [[gnu::noinline]] void push_bound(ThreadContext& context, std::uint32_t thread, Task& task);
   // Whether a ready task that the thread has in hand is the one that it would take next if it pushed it.
   bool comes_first(std::uint32_t thread, std::uint32_t node, const Task& task);
   // The best of the thread's own queue and its node's.
@@ -111,7 +113,6 @@ class Scheduler {
   [[nodiscard]] std::int64_t bound_top(std::uint32_t thread) const {
     return uses_bound_.load() ? threads_[thread].bound.top() : no_priority;
   }
-  [[gnu::noinline]] void push_bound(ThreadContext& context, Task& task);
   // Where the thread should take a tied task from.
   RunQueue& best_tied(std::uint32_t thread, std::uint32_t node);
   bool claim_sleeper(std::uint32_t thread);

@@ -35,7 +35,7 @@ Spill& Spills::write(std::span<Block* const> blocks) {
     throw std::length_error("histories have had their share of the disk");
   }
   const std::uint32_t number = ++all_.last_spill;
-  RecordWriter out(disk, RecordFile::named(file_name(number)));
+  RecordWriter out(disk, RecordFile::named(file_name(number), context_.domain().clock.now()));
   try {
     for (Block* const block : blocks)
       write_block_record(out, context_.name_of(*block), {block->data(), block->size});

@@ -18,6 +18,7 @@ inline constexpr std::uint32_t any_worker = UINT32_MAX;
 struct TaskSpec {
   static constexpr std::uint16_t pinned = 1;
   static constexpr std::uint16_t routed = 2;  // it starts where its team and place say
+  static constexpr std::uint16_t errand = 4;  // it is none of the program's; see Errand
 
   std::uint64_t name = 0;  // from its parent's name and its ordinal, so the same in every run
   std::int64_t priority = 0;

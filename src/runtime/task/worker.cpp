@@ -16,7 +16,25 @@ constexpr std::uint32_t long_task_nanoseconds = 1000;
 constexpr std::size_t most_prefetched = 32;  // inputs or handles
 constexpr std::size_t prefetched_lines = 8;  // of a buffer, after which the processor sees the stream
 
+struct ErrandTask : Task {
+  Errand* errand = nullptr;
+};
+
 }  // namespace
+
+void Errand::send_to(ThreadContext& context, std::uint32_t worker) {
+  ErrandTask& task = *context.create<ErrandTask>();
+  task.spec.flags = TaskSpec::errand;
+  task.errand = this;
+  context.domain().scheduler.push_bound(context, worker, task);
+}
+
+void Worker::run_errand(Task& task) {
+  Errand& errand = *static_cast<ErrandTask&>(task).errand;
+  deallocate(&task, sizeof(ErrandTask));
+  errand.run_on(*this);
+  task_ = nullptr;
+}
 
 Worker::Worker(Domain& domain, std::uint32_t thread)
     : Dataflow(domain, thread),
@@ -161,6 +179,9 @@ void Worker::prefetch_further(Task& task) {
 }
 
 [[gnu::flatten]] void Worker::run(Task& task) {
+  if ((task.spec.flags & TaskSpec::errand) != 0) [[unlikely]] {
+    return run_errand(task);
+  }
   prefetch_needs(task);
   const std::uint32_t kind = task.spec.kind;
   if (!reservation_.begin(task)) return;
@@ -399,6 +420,7 @@ std::pair<Task*, Replayed> Worker::replay(const TaskSpec& spec, Cell& result, Co
   Task& task = new_task(spec, recorder_.begin_replay(coroutine.history, resolver));
   task.result = &result;
   task.coroutine = &coroutine;
+  task.node = node_;
   for (Parcel*& input : task.inputs()) {
     input = recorder_.next_value();
     if (input == nullptr) throw Malformed("a coroutine's history lacks its inputs");
@@ -421,9 +443,6 @@ std::pair<Task*, Replayed> Worker::replay(const TaskSpec& spec, Cell& result, Co
 
 void Worker::resume_replayed(Task& task) {
   thread().unfinished.add(1);
-  task.node = node_;
-  // It refers to the variables of the thread that replayed it, as others may, so one worker runs them all.
-  if (task.coroutine->worker != any_worker) task.coroutine->worker = 0;
   task.result->producer = &task;
   task.result->task_epoch.store(epoch_, std::memory_order_release);
   wait(task, {&task.coroutine->waiter, 1});

@@ -15,6 +15,19 @@
 
 namespace troth::runtime {
 
+class Worker;
+
+// Work of the runtime's own that only a certain worker's thread can do. It must lie in the domain's heap.
+class Errand {
+ public:
+  // That worker calls run_on() as its next task.
+  void send_to(ThreadContext& context, std::uint32_t worker);
+  virtual void run_on(Worker& worker) = 0;
+
+ protected:
+  ~Errand() = default;
+};
+
 class Worker : public Dataflow {
  public:
   // Makes a worker the one that this thread's calls to the API reach.
@@ -31,6 +44,7 @@ class Worker : public Dataflow {
 
   Worker(Domain& domain, std::uint32_t thread);
 
+  using Dataflow::thread_number;
   static Worker* current() { return current_; }
   [[nodiscard]] bool is_recording() const { return recorder_.active(); }
   [[nodiscard]] const Task* running() const { return task_; }
@@ -52,7 +66,7 @@ class Worker : public Dataflow {
   }
   // Makes the task of a saved coroutine, and rebuilds its frame from its history. It takes `result`, and is
   // then ready for resume_replayed(). Throws if the history cannot be read. Requires: a Scope for this
-  // worker.
+  // worker, whose node the coroutine belongs to from then on.
   std::pair<Task*, Replayed> replay(const TaskSpec& spec, Cell& result, Coroutine& coroutine,
                                     Resolver& resolver);
   void resume_replayed(Task& task);
@@ -92,6 +106,7 @@ class Worker : public Dataflow {
 
  private:
   void follow_epoch();
+  [[gnu::noinline]] void run_errand(Task& task);
   bool survey_is_due();
   [[gnu::noinline]] Task* find_anywhere();
   void prefetch_needs(Task& task);

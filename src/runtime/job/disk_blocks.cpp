@@ -1,0 +1,120 @@
+#include "runtime/job/disk_blocks.hpp"
+
+namespace troth::runtime {
+namespace {
+
+constexpr std::size_t least_sweep_bytes = std::size_t{1} << 20;
+constexpr std::chrono::microseconds nap{200};
+
+}  // namespace
+
+void DiskBlocks::add(ThreadContext& context, const BlockName& name, std::uint32_t id, const DataFile& file,
+                     RecordPlace place) {
+  while (files_.size() <= id) *files_.extend(context) = {};
+  if (File& own = files_.items()[id]; own.records == 0) {
+    own = {.seed = file.seed, .bytes = file.bytes, .records = file.records, .spill = file.spill};
+    file.name.copy(own.name.data(), own.name.size() - 1);
+  }
+  *entries_.extend(context) = {.name = name, .offset = place.offset, .index = place.index, .file = id};
+}
+
+void DiskBlocks::sort(const std::function<Block*(const BlockName&)>& in_memory) {
+  // A data file's copy comes first, since the next checkpoint can keep that.
+  std::ranges::sort(entries_.items(), {}, [&](const Entry& entry) {
+    return std::tuple(entry.name, is_spilled(entry), std::uint32_t{entry.file});
+  });
+  entries_.truncate(entries_.size() - std::ranges::unique(entries_.items(), {}, &Entry::name).size());
+  for (Entry& entry : entries_.items()) entry.block = in_memory(entry.name);
+}
+
+Block& DiskBlocks::read(ThreadContext& context, const Entry& entry) const {
+  const File& file = files_.items()[entry.file];
+  const RecordFile records = file.record_file();
+  Block& block = *blaming(records.name, [&] {
+    RecordReader in(*context.domain().attempt.disk, records, {entry.offset, entry.index});
+    in.begin();
+    if (in.get<RecordKind>() != RecordKind::block || in.get<BlockName>() != entry.name)
+      throw Malformed("a block's name is damaged");
+    return &read_block_contents(context, in, entry.name);
+  });
+  if (file.adopted != nullptr) block.spilled_in.store(file.adopted->number, std::memory_order_relaxed);
+  if (is_spilled(entry)) return block;
+  block.saved = {entry.file, entry.index};
+  if (!context.domain().alone()) SharedBuffers(context).list(block);
+  return block;
+}
+
+Block& DiskBlocks::find(ThreadContext& context, const BlockName& name) {
+  const auto found = std::ranges::lower_bound(entries_.items(), name, {}, &Entry::name);
+  if (found == entries_.items().end() || found->name != name)
+    throw Malformed("it names a block that no file has");
+  Entry& entry = *found;
+  std::unique_lock hold(lock_);
+  // There may be no room for two.
+  while (entry.is_being_read != 0) {
+    hold.unlock();
+    context.domain().clock.sleep(nap);
+    hold.lock();
+  }
+  if (entry.block != nullptr) return *ThreadContext::retain(*entry.block);
+
+  entry.is_being_read = 1;
+  const Entry wanted = entry;
+  hold.unlock();
+  Block* block = nullptr;
+  std::exception_ptr problem;
+  try {
+    block = &read(context, wanted);
+  } catch (...) {
+    problem = std::current_exception();
+  }
+  hold.lock();
+  entry.is_being_read = 0;
+  if (problem) std::rethrow_exception(problem);
+  entry.block = ThreadContext::retain(*block);
+  if (!is_spilled(entry)) return *block;
+  // Other replays may want the same block for as long as this one keeps it.
+  *borrowed_.extend(context) = &entry;
+  borrowed_bytes_ += block->size;
+  if (borrowed_bytes_ >= next_sweep_bytes_) drop_unused(context);
+  return *block;
+}
+
+void DiskBlocks::drop_unused(ThreadContext& context) {
+  const auto dropped = std::ranges::remove_if(borrowed_.items(), [&](Entry* entry) {
+    if (entry->block->references.load() != 1) return false;
+    borrowed_bytes_ -= entry->block->size;
+    context.release(*std::exchange(entry->block, nullptr));
+    return true;
+  });
+  borrowed_.truncate(borrowed_.size() - dropped.size());
+  next_sweep_bytes_ = borrowed_bytes_ + std::max(least_sweep_bytes, borrowed_bytes_ / 16);
+}
+
+void DiskBlocks::sweep(ThreadContext& context) {
+  const std::lock_guard hold(lock_);
+  drop_unused(context);
+}
+
+Spill& DiskBlocks::spill(ThreadContext& context, const BlockName& name) {
+  const std::lock_guard hold(lock_);
+  const auto found = std::ranges::find(files_.items(), name, &File::spill);
+  if (found == files_.items().end()) throw Malformed("it names a history that no file has");
+  Spills all(context);
+  if (found->adopted != nullptr) return all.retain(*found->adopted);
+  const RecordFile records = found->record_file();
+  found->adopted = blaming(records.name, [&] { return &all.adopt(name, records); });
+  found->adopted->saved_file = static_cast<std::uint32_t>(found - files_.items().begin());
+  return *found->adopted;
+}
+
+void DiskBlocks::clear(ThreadContext& context) {
+  for (const Entry& entry : entries_.items()) {
+    if (entry.block != nullptr) context.release(*entry.block);
+  }
+  files_.free(context);
+  entries_.free(context);
+  borrowed_.free(context);
+}
+
+}  // namespace troth::runtime

@@ -1,0 +1,63 @@
+// The blocks of a checkpoint that are read only when they are wanted: those of spills, and large ones. The
+// table lies in the domain's heap, so any thread of any node may use it.
+//
+// A spill's block goes again once replays have dropped it, so a history may be far larger than memory.
+#pragma once
+
+#include "runtime/job/archive.hpp"
+#include "runtime/job/damaged_file.hpp"
+#include "runtime/task/spill.hpp"
+
+namespace troth::runtime {
+
+class DiskBlocks {
+ public:
+  // One thread at a time, and then sort(). `id` is as SavedAt::file.
+  void add(ThreadContext& context, const BlockName& name, std::uint32_t id, const DataFile& file,
+           RecordPlace place);
+  // `in_memory` returns a block of that name with a reference, or null.
+  void sort(const std::function<Block*(const BlockName&)>& in_memory);
+
+  // These return a reference, and throw Malformed or DamagedFile.
+  Block& find(ThreadContext& context, const BlockName& name);
+  Spill& spill(ThreadContext& context, const BlockName& name);
+  // Drops the blocks of spills that nobody else holds.
+  void sweep(ThreadContext& context);
+  void clear(ThreadContext& context);
+
+ private:
+  struct File {
+    [[nodiscard]] RecordFile record_file() const { return {name.data(), seed, bytes, records}; }
+
+    std::array<char, 256> name{};
+    std::uint64_t seed = 0;
+    std::uint64_t bytes = 0;
+    std::uint32_t records = 0;
+    BlockName spill;
+    Spill* adopted = nullptr;
+  };
+  struct Entry {
+    BlockName name;
+    Block* block = nullptr;  // with a reference
+    std::uint64_t offset = 0;
+    std::uint32_t index = 0;
+    std::uint32_t file : 31 = 0;
+    std::uint32_t is_being_read : 1 = 0;
+  };
+
+  [[nodiscard]] bool is_spilled(const Entry& entry) const {
+    return files_.items()[entry.file].spill.serial != 0;
+  }
+  Block& read(ThreadContext& context, const Entry& entry) const;
+  // Requires: lock_.
+  void drop_unused(ThreadContext& context);
+
+  SpinLock lock_;             // guards what changes after sort()
+  SharedVector<File> files_;  // by id
+  SharedVector<Entry> entries_;
+  SharedVector<Entry*> borrowed_;  // those of spills that are in memory
+  std::size_t borrowed_bytes_ = 0;
+  std::size_t next_sweep_bytes_ = 0;
+};
+
+}  // namespace troth::runtime

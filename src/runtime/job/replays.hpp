@@ -1,0 +1,58 @@
+// Has a domain's workers replay its saved coroutines. A frame holds addresses of its process's heap and of
+// its thread's variables, so each is replayed on the node that it was saved on, by a worker that will resume
+// it.
+//
+// It lies in the domain's heap, with all that a replay may ask for.
+#pragma once
+
+#include "runtime/job/disk_blocks.hpp"
+#include "runtime/task/worker.hpp"
+
+namespace troth::runtime {
+
+class Replays final : private Errand {
+ public:
+  struct Suspended {
+    TaskSpec spec;
+    Cell* result;
+    Coroutine* coroutine;
+    SavedAt saved;
+    std::uint32_t node;
+    std::uint32_t part;        // of the checkpoint
+    std::uint32_t worker = 0;  // these three are run()'s
+    Task* task = nullptr;
+    Replayed outcome = Replayed::same;
+  };
+
+  DiskBlocks& blocks() { return blocks_; }
+  // These two are for one thread at a time.
+  void add_home(ThreadContext& context, const Shards& shards) { *homes_.extend(context) = shards; }
+  void add(ThreadContext& context, const Suspended& coroutine) { *suspended_.extend(context) = coroutine; }
+  // Finds or makes the cell of a saved address, and returns it with a reference.
+  Cell& cell(ThreadContext& context, const Address& address) const;
+
+  // Returns the coroutines once all have been replayed, or none if the job has failed. A DamagedFile that no
+  // file is known for names the manifest of the coroutine's part.
+  std::span<const Suspended> run(ThreadContext& context, const std::vector<std::string>& manifests);
+  // Requires: run() has returned, and the job has not failed.
+  void destroy(ThreadContext& context);
+
+ private:
+  struct Damage {
+    std::uint32_t part = 0;
+    std::array<char, 256> file{};
+    std::array<char, 1024> why{};
+  };
+
+  void run_on(Worker& worker) override;
+  void replay(Worker& worker, Suspended& coroutine);
+
+  DiskBlocks blocks_;
+  SharedVector<Shards> homes_;
+  SharedVector<Suspended> suspended_;
+  std::atomic<std::uint32_t> busy_workers_{0};
+  std::atomic<bool> damaged_{false};
+  Damage damage_;  // written by whoever raised that
+};
+
+}  // namespace troth::runtime
