@@ -146,6 +146,10 @@ std::optional<Json> Client::ask(std::string address, const std::string& type, co
         if (addresses_ == Names{dialled_}) return std::nullopt;
         break;
       }
+      if (answer.contains("try_others")) {
+        round.doubtful = std::move(answer);
+        break;
+      }
       if (!answer.contains("redirect")) return answer;
       address = answer["redirect"];
       connection_.reset();
@@ -172,8 +176,10 @@ Json Client::try_call(const std::string& type, const Json& request, Duration pat
     for (std::size_t tried = 0; tried < addresses_.size(); ++tried) {
       check_interrupt();
       if (auto answer = ask(addresses_.front(), type, request, timeout, round)) return std::move(*answer);
-      if (!round.again.is_null() && (tried >= keepers_in_a_round || now() > deadline + 2s)) break;
+      const bool has_fallback = !round.again.is_null() || !round.doubtful.is_null();
+      if (has_fallback && (tried >= keepers_in_a_round || now() > deadline + 2s)) break;
     }
+    if (!round.doubtful.is_null()) return round.doubtful;
     if (!round.any_listening && round.any_stranger) throw std::runtime_error(round.failure);
     const bool may_be_starting = !has_answered_ && now() < may_start_until_;
     if (!round.any_listening && !may_be_starting && (!has_answered_ || now() > deadline)) {

@@ -66,7 +66,8 @@ class Client {
   explicit Client(fs::path dir, Names addresses = {});
 
   // Asks the coordinator. While there is none it keeps trying, for `patience`, and then returns some keeper's
-  // answer with "again" saying why. Throws NoAnswer if none answers at all.
+  // answer with "again" saying why. A coordinator that may have been replaced is believed only if no other
+  // answers, and its answer has "try_others". Throws NoAnswer if none answers at all.
   Json try_call(const std::string& type, const Json& request, Duration patience);
   // The same, but throws in place of returning "again".
   Json call(const std::string& type, const Json& request, Duration patience = std::chrono::seconds(30));
@@ -89,6 +90,7 @@ class Client {
  private:
   struct Round {
     Json again;
+    Json doubtful;  // from a coordinator that may have been replaced
     std::string failure;
     bool any_listening = false;
     bool any_stranger = false;

@@ -77,7 +77,6 @@ void run_cancel(const Options& options) {
   for (const Instant deadline = keeper::now() + std::chrono::seconds(30); !keeper::has_ended(state);) {
     const Json job = client.call("cancel", {{"job", options.job}, {"life", found.at("life")}});
     state = job.at("state");
-    if (job.contains("try_others")) client.try_another();
     if (keeper::now() > deadline)
       throw std::runtime_error("the job is not yet cancelled: " + describe_progress(job));
   }

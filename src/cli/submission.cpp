@@ -44,12 +44,24 @@ fs::path find_program(const std::string& name) {
   throw std::runtime_error(fmt::format("'{}' is not an executable file", name));
 }
 
+// As the shell makes of <(command). Every job has the three standard descriptors.
+bool names_own_pipe(const std::string& path) {
+  static const std::regex descriptor("/(dev|proc/self)/fd/([3-9]|[0-9]{2,9})");
+  std::error_code ignored;
+  return fs::is_fifo(path, ignored) && std::regex_match(path, descriptor);
+}
+
 // An argument may name a file by itself, or as --option=FILE.
 Names inputs_among(const Names& command) {
   Names inputs;
   std::error_code ignored;
   for (const std::string& argument : std::span(command).subspan(1)) {
     const std::string value = argument.starts_with('-') ? argument.substr(argument.find('=') + 1) : argument;
+    if (names_own_pipe(value)) {
+      throw std::runtime_error(fmt::format(
+          "{} is a pipe of this shell, which the job would not have; give a file, or use the standard input",
+          value));
+    }
     if (fs::is_regular_file(value, ignored)) inputs.push_back(value);
   }
   return inputs;
@@ -107,9 +119,7 @@ bool copies_share_file_system(const Json& copies) {
 // at the first silence.
 Json poll(Client& client, const std::string& type, const Json& request) {
   try {
-    Json answer = client.try_call(type, request, 2s);
-    if (answer.contains("try_others")) client.try_another();
-    return answer;
+    return client.try_call(type, request, 2s);
   } catch (const NoAnswer& error) {
     if (!client.has_answered()) throw;
     return {{"again", error.what()}, {"unheard", true}};
@@ -221,11 +231,12 @@ void submit(Client& client, const Parcel& parcel, Duration patience) {
   Json request{{"submission", submission}, {"ticket", nullptr}};
   if (parcel.resumption) request["resumption"] = *parcel.resumption;
   for (Instant deadline = now() + patience;;) {
+    const Instant began = now();
     const Json answer = poll(client, "submit", request);
+    if (answer.value("copying", false)) deadline += now() - began;
     if (answer.contains("ticket")) {
       request["ticket"] = answer["ticket"];
     } else if (answer.contains("missing")) {
-      const Instant began = now();
       try {
         for (const std::string& hash : answer["missing"].get<std::set<std::string>>()) {
           upload(client.connection(), parcel.files.at(hash), {hash, fs::file_size(parcel.files.at(hash))});
@@ -303,7 +314,7 @@ Json status_with_jobs(Client& client, Duration patience) {
     for (Json& job : page.at("jobs")) status["jobs"].push_back(std::move(job));
     after = page.value("more_after", Json());
   }
-  status.erase("more_after");
+  for (const char* key : {"more_after", "try_others"}) status.erase(key);
   return status;
 }
 

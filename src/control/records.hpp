@@ -94,7 +94,7 @@ struct Copy {
 };
 TROTH_JSON(Copy, machine, node, path)
 
-// The catalog's record of a job. Its size does not depend on the cluster's.
+// The catalog's record of a job. Its size is bounded, whatever the cluster's.
 struct JobRecord {
   int format = format_version;
   Submission submission;
@@ -104,8 +104,11 @@ struct JobRecord {
   std::string state = "queued";  // or running, done, failed, cancelled
   std::string error;
   std::uint32_t attempts = 0;
+  std::uint32_t cores = 0;  // of the latest
   Checkpoint checkpoint;
-  double checkpoint_seconds = 0;  // of running that it would take to reach again
+  Names checkpointed_on;                 // that attempt's machines, unless it takes all of a large cluster
+  std::uint32_t checkpoint_working = 0;  // how many of them ran nodes
+  double checkpoint_seconds = 0;         // of running that it would take to reach again
   double checkpoint_at = 0;
   Effort checkpoint_effort;
   std::uint32_t checkpoints = 0;
@@ -122,10 +125,10 @@ struct JobRecord {
   Json figures = Json::object();
   Json history = Json::array();  // see History
 };
-TROTH_JSON(JobRecord, format, submission, life, sequence, submitted_at, state, error, attempts, checkpoint,
-           checkpoint_seconds, checkpoint_at, checkpoint_effort, earlier_network_bytes, checkpoints, identity,
-           crashes, exits_since_checkpoint, earlier_tasks, earlier_cpu_seconds, copies, lacking, result,
-           start_seconds, figures, history)
+TROTH_JSON(JobRecord, format, submission, life, sequence, submitted_at, state, error, attempts, cores,
+           checkpoint, checkpointed_on, checkpoint_working, checkpoint_seconds, checkpoint_at,
+           checkpoint_effort, earlier_network_bytes, checkpoints, identity, crashes, exits_since_checkpoint,
+           earlier_tasks, earlier_cpu_seconds, copies, lacking, result, start_seconds, figures, history)
 
 inline bool has_ended(const std::string& state) { return state != "queued" && state != "running"; }
 

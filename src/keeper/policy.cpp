@@ -76,14 +76,14 @@ void Bench::strike(Instant now, Duration least) {
   ++strikes_;
 }
 
-Names unclaimed(Names usable, const std::vector<Claim>& claims, std::size_t index) {
+Names unclaimed(Names usable, const std::vector<Claim>& claims, std::size_t index, Yield yield) {
   std::set<std::string> own;
   if (index < claims.size()) own.insert(claims[index].machines.begin(), claims[index].machines.end());
   std::set<std::string> taken;
   for (std::size_t other = 0; other < claims.size(); ++other) {
     const bool outranks = claims[other].running || other < index;
     for (const std::string& name : claims[other].machines) {
-      if (other != index && (outranks || !own.contains(name))) taken.insert(name);
+      if (other != index && (outranks || (yield == Yield::to_all && !own.contains(name)))) taken.insert(name);
     }
   }
   std::erase_if(usable, [&](const std::string& name) { return taken.contains(name); });

@@ -56,9 +56,13 @@ struct Claim {
   bool running = false;
 };
 
+// Whose claims a job respects, besides those of the jobs that run.
+enum class Yield { to_all, to_older };
+
 // Those of `usable` that the job at `index` may take; `claims` are oldest first. Jobs between attempts may
-// claim the same machines, and then the oldest gets them, so that they cannot wait for each other.
-[[nodiscard]] Names unclaimed(Names usable, const std::vector<Claim>& claims, std::size_t index);
+// claim the same machines, and then the oldest gets them.
+[[nodiscard]] Names unclaimed(Names usable, const std::vector<Claim>& claims, std::size_t index,
+                              Yield yield = Yield::to_all);
 
 // Up to `wanted` of `usable`. Placement follows a machine's position, so a newcomer fills the gap that a lost
 // machine left and the survivors of `previous` keep their order.

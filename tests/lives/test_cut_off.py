@@ -24,7 +24,7 @@ class CutOffTest(IsolatedCase):
         self.assertEqual(self.troth("result", *stale, "result"), "tuesday\n")
         self.troth("cancel", *stale, "cancel")
         self.submit("--say", "monday", options=(*stale, "--id", "submit", "--machines", 1))
-        states = {job["id"]: job["state"] for job in self.seen_from(rest[0])["jobs"]}
+        states = {job["id"]: job["state"] for job in self.seen_from(old)["jobs"]}
         self.assertEqual((states["cancel"], "submit" in states), ("cancelled", True))
 
 

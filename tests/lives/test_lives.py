@@ -119,10 +119,10 @@ class RequestTest(NightlyCase):
             assert waiting.stderr
             waiting.stderr.readline()
             waiting.send_signal(signal.SIGSTOP)
+            self.troth("down")  # so that it is not told of the cancellation
+            self.troth("up")
             self.troth("cancel", "nightly")
             self.troth("delete", "nightly")
-            self.troth("down")  # which loses any answer that was on its way
-            self.troth("up")
             self.nightly("--say", "tuesday")
             waiting.send_signal(signal.SIGCONT)
             self.assertEqual((waiting.communicate()[0], waiting.returncode), ("", 1))
@@ -195,4 +195,17 @@ class LastCopyTest(NightlyCase):
         shutil.rmtree(self.folder(last) / "kept")
         os.rename(self.scratch / "kept", self.folder(last) / "kept")
         self.troth("up")
+        self.assertEqual(self.troth("result", "nightly"), "hello\n")
+
+    def test_the_last_other_machine_keeps_its_copies_while_its_retirement_waits(self) -> None:
+        self.up(2)
+        self.nightly()
+        blocker = self.submit_held(options=("--no-checkpoints", "--machines", 1))
+        eventually("it runs", lambda: self.machine("m0")["jobs"] == [blocker])
+        with self.start("retire", "--dir", self.dir, "m0") as retiring:
+            eventually("it is retiring", lambda: self.machine("m0")["retiring"])
+            for report in (self.wait(self.submit("--rounds", 3)), self.job("nightly")):
+                self.assertEqual(sorted(copy["machine"] for copy in report["result_copies"]), ["m0", "m1"])
+            self.release()
+            self.assertEqual(retiring.communicate()[0], "m0 is retired\n")
         self.assertEqual(self.troth("result", "nightly"), "hello\n")

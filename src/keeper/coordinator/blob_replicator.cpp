@@ -31,12 +31,16 @@ bool BlobReplicator::is_confirmed(const std::string& machine) const {
          leadership_.roster.is_up(machine);
 }
 
+std::size_t BlobReplicator::machines_wanted() const {
+  return leadership_.several_machines() || leadership_.roster.has_lingering() ? 2 : 1;
+}
+
 bool BlobReplicator::secure() const {
   const auto counts = [&](const auto& holder) {
-    return is_confirmed(holder.first) && !leadership_.roster.is_retiring(holder.first);
+    return is_confirmed(holder.first) && !leadership_.roster.is_leaving(holder.first);
   };
   return complete_ && std::ranges::all_of(conditions_, counts) &&
-         (conditions_.size() > 1 || !leadership_.several_machines());
+         (conditions_.size() > 1 || machines_wanted() == 1);
 }
 
 std::optional<bool> BlobReplicator::survives_without(const Names& lost) const {
@@ -53,6 +57,10 @@ std::optional<bool> BlobReplicator::survives_without(const Names& lost) const {
   return concluded_version_ == roster.version() ? std::optional(false) : std::nullopt;
 }
 
+bool BlobReplicator::is_copying() const {
+  return busy_ && (problem_.empty() || now() > tried_at_ + max_candidates * call_timeout);
+}
+
 void BlobReplicator::hint(const std::string& machine) {
   if (std::ranges::count(charge_.hints, machine) > 0) return;
   charge_.hints.insert(charge_.hints.begin(), machine);
@@ -67,7 +75,10 @@ void BlobReplicator::doubt(Names hints) {
 }
 
 std::vector<BlobReplicator::Candidate> BlobReplicator::candidates(const Names& having) const {
-  Names names = leadership_.roster.up(true);
+  Names names;
+  for (const auto& [name, entry] : leadership_.roster.entries()) {
+    if (entry.state == "up") names.push_back(name);
+  }
   // Spread the copies of different jobs over the cluster. Each try that fails goes on to other machines.
   if (!names.empty())
     std::ranges::rotate(
@@ -75,7 +86,7 @@ std::vector<BlobReplicator::Candidate> BlobReplicator::candidates(const Names& h
                                                            names.size()));
   std::erase_if(names, [&](const std::string& name) { return std::ranges::count(having, name) > 0; });
   names.insert(names.begin(), having.begin(), having.end());
-  std::erase_if(names, [&](const std::string& name) { return leadership_.roster.is_retiring(name); });
+  std::erase_if(names, [&](const std::string& name) { return leadership_.roster.is_leaving(name); });
   names.resize(std::min(names.size(), having.size() + max_candidates));
 
   std::vector<Candidate> result;
@@ -117,6 +128,7 @@ void BlobReplicator::advance() {
                      {"is_result", charge_.is_result},
                      {"copies", charge_.is_result && wanted == 1 ? 2 : 1}};
   busy_ = true;
+  tried_at_ = now();
   tried_version_ = leadership_.roster.version();
   in_background([caller = leadership_.machine.caller, candidates = candidates(having), request, wanted,
                  then = lifetime_.bind([this, wanted](const Outcome& outcome) {
@@ -169,7 +181,8 @@ BlobReplicator::Outcome BlobReplicator::place(const Caller& caller, const std::v
 void BlobReplicator::on_outcome(const Outcome& outcome, std::size_t wanted) {
   busy_ = false;
   for (const std::string& name : outcome.silent) leadership_.roster.examine(name);
-  out_of_reach_ = outcome.copies.empty();
+  out_of_reach_since_ =
+      outcome.copies.empty() ? std::optional(out_of_reach_since_.value_or(now())) : std::nullopt;
   const bool may_return = std::ranges::any_of(charge_.copies, [&](const Copy& copy) {
     return leadership_.roster.find(copy.machine) != nullptr && !leadership_.roster.is_up(copy.machine);
   });
@@ -198,7 +211,8 @@ void BlobReplicator::on_outcome(const Outcome& outcome, std::size_t wanted) {
 }
 
 void BlobReplicator::list_kept(const std::string& machine, Names& names) const {
-  if (!busy_ && secure() && !conditions_.contains(machine)) return;
+  // The last other machine may yet stay.
+  if (!busy_ && secure() && conditions_.size() > 1 && !conditions_.contains(machine)) return;
   for (const Blob& blob : charge_.blobs) names.push_back(kept_name(charge_.job, blob));
 }
 

@@ -31,8 +31,11 @@ class BlobReplicator {
   // that is being found out.
   [[nodiscard]] std::optional<bool> survives_without(const Names& lost) const;
   [[nodiscard]] bool busy() const { return busy_; }
+  // A try is under way, and is the first or has lasted longer than one that fails.
+  [[nodiscard]] bool is_copying() const;
   // The last try found not even one copy.
-  [[nodiscard]] bool out_of_reach() const { return out_of_reach_; }
+  [[nodiscard]] bool out_of_reach() const { return out_of_reach_since_.has_value(); }
+  [[nodiscard]] Duration out_of_reach_for() const { return now() - out_of_reach_since_.value_or(now()); }
   // The blob that every machine which should have it has lost, if there is one.
   [[nodiscard]] const std::string& lost_hash() const { return lost_hash_; }
   [[nodiscard]] const std::vector<Copy>& copies() const { return charge_.copies; }
@@ -61,7 +64,7 @@ class BlobReplicator {
   [[nodiscard]] std::string condition_of(const std::string& machine) const;
   [[nodiscard]] bool is_confirmed(const std::string& machine) const;
   [[nodiscard]] std::vector<Candidate> candidates(const Names& having) const;
-  [[nodiscard]] std::size_t machines_wanted() const { return leadership_.several_machines() ? 2 : 1; }
+  [[nodiscard]] std::size_t machines_wanted() const;
   void on_outcome(const Outcome& outcome, std::size_t wanted);
 
   Leadership& leadership_;
@@ -70,12 +73,13 @@ class BlobReplicator {
   std::map<std::string, std::string> conditions_;  // of each holder, when its copy was confirmed
   bool complete_ = false;                          // there were as many as were wanted
   bool busy_ = false;
-  bool out_of_reach_ = false;
+  std::optional<Instant> out_of_reach_since_;
   std::string lost_hash_;
   std::string problem_;
   std::uint64_t tried_version_ = 0;      // of the roster, when the latest try began
   std::uint64_t concluded_version_ = 0;  // the same, for the latest that has ended
   std::size_t turn_ = 0;                 // how many machines the tries that failed have gone through
+  Instant tried_at_;
   Instant retry_at_;
 };
 

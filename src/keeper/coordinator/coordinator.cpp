@@ -157,17 +157,13 @@ std::size_t Coordinator::count_free() const {
     return entry.second->wants_machines() && entry.second->record().submission.machines > 0;
   };
   if (std::ranges::any_of(queue_, needs_few)) return 0;
-  return available_to(nullptr, roster_.up(false)).size();
+  return unclaimed(roster_.up(false), claims(), active_.size()).size();
 }
 
-Names Coordinator::available_to(const Job* job, Names usable) const {
+std::vector<Claim> Coordinator::claims() const {
   std::vector<Claim> claims;
-  std::size_t index = active_.size();
-  for (const auto& [sequence, each] : active_) {
-    if (each == job) index = claims.size();
-    claims.push_back(each->claim());
-  }
-  return unclaimed(std::move(usable), claims, index);
+  for (const auto& [sequence, job] : active_) claims.push_back(job->claim());
+  return claims;
 }
 
 // First come, first served. A job that has run before makes do with the machines that are left.
@@ -192,20 +188,12 @@ void Coordinator::schedule() {
 }
 
 bool Coordinator::offer_machines(Job& job) {
-  const JobRecord& record = job.record();
-  const Names all = roster_.up(true);
-  Names usable = roster_.up(job.wants_benched());
-  if (usable.empty()) usable = all;
-  const std::size_t wanted = std::min<std::size_t>(
-      usable.size(), record.submission.machines > 0 ? record.submission.machines : usable.size());
-  usable = available_to(&job, usable);
-  if (all.empty() || (record.attempts == 0 && usable.size() < wanted)) {
-    job.set_waiting(fmt::format("queued: it needs {} machines and {} are free", wanted, usable.size()));
-    return false;
-  }
-  job.start(usable, all);
-  if (!job.is_dormant()) active_[record.sequence] = &job;
-  return !job.holds_up_the_queue();
+  const std::uint64_t sequence = job.record().sequence;
+  const auto place = active_.emplace(sequence, &job).first;
+  const bool others_may =
+      job.start(claims(), static_cast<std::size_t>(std::distance(active_.begin(), place)));
+  if (job.is_dormant()) active_.erase(sequence);
+  return others_may;
 }
 
 void Coordinator::handle(const Json& request, const Reply& reply) {
@@ -284,14 +272,17 @@ void Coordinator::retire(const std::string& machine, const Reply& reply) {
   if (entry->state == "down") return reply(refusal(machine + " is down; start it, or use troth forget"));
   if (roster_.count_staying() == (roster_.is_retiring(machine) ? 0 : 1))
     return reply(refusal("the cluster has no other machine"));
-  roster_.retire(machine);
   std::string waiting;
   for (const auto& [id, job] : jobs_) {
-    if (waiting.empty()) waiting = job->need_of(machine);
+    if (waiting.empty()) waiting = job->need_of_work(machine);
   }
   for (const std::string& holder : leadership_.catalog.health().holders) {
     if (waiting.empty() && roster_.find(holder) != nullptr && !roster_.is_up(holder))
       waiting = holder + ", which holds the catalog, does not answer";
+  }
+  roster_.retire(machine, !waiting.empty());
+  for (const auto& [id, job] : jobs_) {
+    if (waiting.empty()) waiting = job->need_of_files(machine);
   }
   reply_if_current({{"waiting", waiting}, {"address", entry->report.member.address}}, reply);
 }
@@ -404,7 +395,7 @@ std::string Coordinator::catalog_problem() const {
 Json Coordinator::summary_of(const Job& job) const {
   const bool held_up = job.is_dormant() && job.record().sequence > hold_up_.after;
   Json summary = job.summary(held_up ? hold_up_.reason : "");
-  if (!job.accepted()) summary["state"] = "submitting";
+  if (!job.accepted()) summary.update({{"state", "submitting"}, {"copying", job.is_copying_inputs()}});
   if (const std::string problem = catalog_problem(); !problem.empty() && !job.ended()) {
     summary["waiting"] = problem;
     summary["try_others"] = true;
@@ -441,6 +432,7 @@ Json Coordinator::status(const Json& request) const {
               {"coordinator", leadership_.machine.self.name},
               {"term", leadership_.stamp.term},
               {"problem", catalog_problem()}};
+  if (leadership_.is_ailing()) status["try_others"] = true;
   if (request.value("jobs", true)) list_jobs(request, status);
   if (request.contains("most_jobs")) status["job_counts"] = count_jobs();
   return status;

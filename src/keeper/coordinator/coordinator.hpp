@@ -67,7 +67,7 @@ class Coordinator {
   void retire(const std::string& machine, const Reply& reply);
   void reply_if_current(const Json& answer, const Reply& reply);
   void remove(Job& job, const Reply& reply);
-  [[nodiscard]] Names available_to(const Job* job, Names usable) const;
+  [[nodiscard]] std::vector<Claim> claims() const;
   [[nodiscard]] std::size_t count_free() const;
   [[nodiscard]] Json summary_of(const Job& job) const;
   [[nodiscard]] Json status(const Json& request) const;

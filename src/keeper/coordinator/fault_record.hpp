@@ -32,8 +32,10 @@ class FaultRecord {
   // Leaves out the suspects, unless every candidate is one.
   [[nodiscard]] Names without_suspects(Names machines, const Names& candidates) const;
 
- private:
   [[nodiscard]] bool is_suspect(const std::string& machine) const;
+  [[nodiscard]] bool has_suspects() const { return !cannot_start_.empty() || !failing_.empty(); }
+
+ private:
   void note_failure(const std::string& machine);
 
   bool has_started_ = false;  // on any machine, ever

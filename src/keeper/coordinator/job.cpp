@@ -47,7 +47,9 @@ Job::Job(Leadership& leadership, JobRecord record, bool accepted)
       accepted_(accepted),
       submitted_at_(now() - std::chrono::duration_cast<Duration>(std::chrono::duration<double>(
                                 std::max(0.0, unix_seconds() - record_.submitted_at)))),
-      lifetime_(leadership.machine.loop) {
+      lifetime_(leadership.machine.loop),
+      checkpointed_on_(record_.checkpointed_on),
+      placement_(record_.submission.machines, record_.submission.checkpoints, now()) {
   const std::string& id = record_.submission.id;
   if (record_.state == "done")
     result_.emplace(leadership,
@@ -60,17 +62,19 @@ Job::Job(Leadership& leadership, JobRecord record, bool accepted)
       leadership,
       BlobReplicator::Charge{id, blobs_of(record_.submission), false, record_.copies, {}, record_.lacking});
   std::string stopped_because;
+  placement_.prefer(record_.checkpointed_on, record_.checkpoint_working);
   // An attempt that the last coordinator ran is over, but its machines have the checkpoint.
-  if (const Json* entry = leadership.tree.find(board_key(order_prefix, id))) {
+  if (const Json* entry = leadership.tree.find(board_key(order_prefix, id));
+      entry != nullptr && entry->value("life", "") == record_.life) {
     const Order order = *entry;
-    latest_ = previous_ = order.machines;
-    if (record_.checkpoint.attempt > 0) checkpointed_on_ = order.machines;
     stopped_because = order.stopped_because;
-    previous_working_ = order.working;
-    if (!previous_.empty()) last_failure_ = "the coordinator changed";
-    if (const Tally tally = leadership.tree.last_total(order.token);
-        tally.attempt == record_.attempts && !previous_.empty()) {
-      note_spent(tally);
+    latest_ = order.machines;
+    if (!latest_.empty()) {
+      if (checkpointed_on_.empty()) placement_.prefer(latest_, order.working);
+      if (checkpointed_on_.empty() && record_.checkpoint.attempt > 0) checkpointed_on_ = latest_;
+      last_failure_ = "the coordinator changed";
+      if (const Tally tally = leadership.tree.last_total(order.token); tally.attempt == record_.attempts)
+        note_spent(tally);
     }
   }
   history().end(stopped_because.empty() ? "the coordinator changed" : stopped_because, unix_seconds());
@@ -209,7 +213,7 @@ void Job::finish() {
   figures["machines"] = current_->run.order().working;
   judge_efficiency(figures, usage, current_->progress.at_start().work_seconds);
   record_.copies = result_->copies();
-  bench(faults_.note_progress());
+  bench(placement_.faults().note_progress());
   end("done", "");
 }
 
@@ -224,7 +228,13 @@ void Job::end(const std::string& state, const std::string& error) {
   latest_ = Names();
   if (state != "done") {
     if (current_) stop("");
-    record_.figures = {{"tasks", record_.earlier_tasks}, {"cpu_seconds", record_.earlier_cpu_seconds}};
+    record_.figures = {
+        {"tasks", record_.earlier_tasks},
+        {"cpu_seconds", record_.earlier_cpu_seconds},
+        {"network_bytes", record_.earlier_network_bytes},
+        {"cores", record_.cores},
+        {"machines", record_.history.empty() ? Json(0) : record_.history.back().at("machines")},
+        {"start_seconds", record_.start_seconds < 0 ? Json() : Json(record_.start_seconds)}};
     record_.copies.clear();
     record_.result = {};
   }
@@ -234,7 +244,8 @@ void Job::end(const std::string& state, const std::string& error) {
   record_.figures["seconds"] = seconds();
   record_.crashes.clear();
   current_.reset();
-  previous_.clear();
+  record_.checkpointed_on = checkpointed_on_ = Names();
+  placement_ = Placement(0, false, {});
   save([this] {
     inputs_.reset();
     for (const std::string_view prefix : {order_prefix, layout_prefix, signal_prefix})
@@ -259,18 +270,21 @@ std::optional<bool> Job::survives_without(const Names& lost) const {
   return !accepted_ || deleting_ || !files ? true : files->survives_without(lost);
 }
 
-std::string Job::need_of(const std::string& machine) const {
-  const std::string job = "job " + record_.submission.id;
-  if (std::ranges::count(saved_.copies, machine, &Copy::machine) > 0) {
-    const std::optional<BlobReplicator>& files = ended() ? result_ : inputs_;
-    const std::string problem = files ? files->problem() : "";
-    return fmt::format("the {} of {} must be copied{}", ended() ? "result" : "inputs", job,
-                       problem.empty() ? "" : ": " + problem);
-  }
+std::string Job::need_of_files(const std::string& machine) const {
+  if (std::ranges::count(saved_.copies, machine, &Copy::machine) == 0) return "";
+  const std::optional<BlobReplicator>& files = ended() ? result_ : inputs_;
+  const std::string problem = files ? files->problem() : "";
+  return fmt::format("the {} of job {} must be copied{}", ended() ? "result" : "inputs",
+                     record_.submission.id, problem.empty() ? "" : ": " + problem);
+}
+
+std::string Job::need_of_work(const std::string& machine) const {
   if (ended()) return "";
+  const std::string job = "job " + record_.submission.id;
   if (current_ && std::ranges::count(current_->run.order().machines, machine) > 0)
-    return job + (record_.submission.checkpoints ? " runs there until its next checkpoint"
-                                                 : " runs there until it ends");
+    return job + (record_.submission.checkpoints && !placement_.needs_retiring(leadership_.roster.fleet())
+                      ? " runs there until its next checkpoint"
+                      : " runs there until it ends");
   if (std::ranges::count(checkpointed_on_, machine) == 0) return "";
   return job + " has yet to make a checkpoint without it" + (waiting_.empty() ? "" : ": " + waiting_);
 }

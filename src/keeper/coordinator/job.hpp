@@ -8,7 +8,6 @@
 #pragma once
 
 #include "keeper/coordinator/blob_replicator.hpp"
-#include "keeper/coordinator/fault_record.hpp"
 #include "keeper/coordinator/history.hpp"
 #include "keeper/coordinator/job_progress.hpp"
 #include "keeper/coordinator/run.hpp"
@@ -28,16 +27,14 @@ class Job {
   void look_for_files_on(const std::string& machine) { inputs_->hint(machine); }
 
   [[nodiscard]] bool wants_machines() const;
-  // `usable` are the machines that it may take. `all` are those that are up.
-  void start(const Names& usable, const Names& all);
+  // Begins an attempt if it can; the arguments are as for Placement. Returns whether later jobs may start.
+  bool start(const std::vector<Claim>& claims, std::size_t index);
   void set_waiting(std::string reason) { waiting_ = std::move(reason); }
-  // It waits for more machines to fit in memory, and later jobs should not take those that are free.
-  [[nodiscard]] bool holds_up_the_queue() const;
   [[nodiscard]] Claim claim() const;
-  [[nodiscard]] bool wants_benched() const { return wants_benched_; }
 
   [[nodiscard]] bool accepted() const { return accepted_; }
   [[nodiscard]] bool ended() const { return has_ended(saved_.state); }
+  [[nodiscard]] bool is_copying_inputs() const { return inputs_->is_copying(); }
   [[nodiscard]] bool may_be_dropped() const { return !accepted_ && writes_ == 0; }
   // It is accepted and has never run, so nothing happens to it until it is started or cancelled.
   [[nodiscard]] bool is_dormant() const {
@@ -49,8 +46,9 @@ class Job {
   [[nodiscard]] bool repairing() const {
     return (result_ && result_->busy()) || (inputs_ && inputs_->busy());
   }
-  // Why the job cannot do without the machine yet, or "".
-  [[nodiscard]] std::string need_of(const std::string& machine) const;
+  // Why the job cannot do without the machine's files yet, or without its work; or "".
+  [[nodiscard]] std::string need_of_files(const std::string& machine) const;
+  [[nodiscard]] std::string need_of_work(const std::string& machine) const;
   // As for BlobReplicator, of its result or else its inputs.
   [[nodiscard]] std::optional<bool> survives_without(const Names& lost) const;
   // That of an ended job lacks its figures and history, which summary() has.
@@ -73,11 +71,10 @@ class Job {
   void handle(const Run::Finding& finding);
   void handle_failed_start(const Run::Finding& finding);
   void handle_no_memory(const Verdict& verdict);
-  // The machines that are up and whose nodes are not known to differ from the job's.
-  [[nodiscard]] Names candidates() const;
-  // How many machines it needs to be worth starting. Those that are away count if they may well return.
-  [[nodiscard]] std::size_t machines_needed() const;
-  [[nodiscard]] std::size_t machines_possible() const;
+  void handle_unfit(const Run::Finding& finding);
+  void begin_attempt(Placement::Choice choice);
+  [[nodiscard]] Names candidates() const { return placement_.candidates(leadership_.roster.fleet()); }
+  [[nodiscard]] bool leaves_out_holders() const;
   void bench(const Names& machines);
   void lay_out();
   bool awaits_checkpoint();
@@ -125,24 +122,22 @@ class Job {
   std::optional<BlobReplicator> result_;
   std::optional<Current> current_;
   Names latest_;           // the machines of the latest attempt
-  Names previous_;         // those of the last one that was laid out, in order
   Names checkpointed_on_;  // the machines that have the latest checkpoint
-  std::size_t previous_working_ = 0;
-  std::set<std::string> refused_;  // machines whose nodes have another identity
-  FaultRecord faults_;
+  Placement placement_;
   std::vector<Complaint> complaints_;  // the latest few, of earlier attempts
-  std::size_t least_machines_ = 1;     // it has run out of memory on fewer
-  Instant ran_out_at_;
   bool deleting_ = false;
-  bool wants_benched_ = false;
   bool asked_benched_ = false;                 // for the checkpoint that it waits for
   std::optional<Instant> root_at_;             // when to stop waiting for the rest of the checkpoint
   std::optional<std::size_t> up_when_missed_;  // how many machines were up when it was found wanting
   unsigned take_overs_ = 0;    // attempts in a row that gave way to the machine with the checkpoint
   unsigned false_starts_ = 0;  // attempts in a row that a machine was unfit for
+  unsigned wasted_runs_ = 0;   // attempts that had begun to run when a machine proved unfit
+  std::map<std::string, unsigned>
+      bad_files_;  // by machine: attempts since the last checkpoint that it spoilt
   Instant not_before_;
   std::string waiting_;
   std::string last_failure_;
+  std::string refusal_;  // why a machine was last refused
 };
 
 }  // namespace troth::keeper

@@ -22,15 +22,14 @@ constexpr std::size_t remembered_complaints = 16;
 constexpr Duration complaint_window = 300ms;
 constexpr Duration longest_wait_for_checkpoint = 10min;
 constexpr Duration partition_patience = 2min;
-constexpr std::size_t named_machines = 4;  // in one message
+constexpr std::size_t most_recorded_machines = 256;  // of a job that takes all
+constexpr unsigned max_bad_files = 3;                // on one machine, before it counts as unfit
 constexpr Duration straggler_patience = 3s;
 constexpr Duration least_bench = 5s;
 constexpr std::uint32_t prompt_retries = 3;  // after nodes die
 constexpr Duration retry_step = 50ms;
-// A job that needs a machine which is away keeps the others idle for this long, in case it is back at once.
-constexpr Duration longest_idle_claim = 1min;
-// No job waits for a machine that had been down for this long when it was submitted.
-constexpr double long_gone_seconds = 600;
+
+Duration back_off(unsigned failures) { return 100ms * ((1U << std::min(failures, 7U)) - 1); }
 
 // An identity is words with spaces between, in quotes.
 std::string words_only_in(const std::string& identity, const std::string& other) {
@@ -55,35 +54,7 @@ Claim Job::claim() const {
     const bool released = current_->audited.size() == current_->run.order().working;
     return {released ? Names{} : current_->run.working(), true};
   }
-  if (!holds_up_the_queue() && least_machines_ > 1 && wants_machines()) return {};
-  Names machines = previous_;
-  machines.resize(std::min(previous_working_, machines.size()));
-  return {machines, false};
-}
-
-bool Job::holds_up_the_queue() const {
-  if (least_machines_ == 1 || !wants_machines()) return false;
-  return candidates().size() >= machines_needed() || now() < ran_out_at_ + longest_idle_claim;
-}
-
-Names Job::candidates() const {
-  Names names = leadership_.roster.up(true);
-  std::erase_if(names, [&](const std::string& name) { return refused_.contains(name); });
-  return names;
-}
-
-std::size_t Job::machines_possible() const {
-  std::size_t count = 0;
-  for (const auto& [name, entry] : leadership_.roster.entries()) {
-    const bool long_gone = entry.state == "down" && entry.given_up_at > 0 &&
-                           entry.given_up_at < record_.submitted_at - long_gone_seconds;
-    if (!long_gone && !refused_.contains(name)) ++count;
-  }
-  return record_.submission.machines == 0 ? count : std::min<std::size_t>(count, record_.submission.machines);
-}
-
-std::size_t Job::machines_needed() const {
-  return least_machines_ == 1 ? 1 : std::min(least_machines_, machines_possible());
+  return placement_.claim();
 }
 
 // One that the job has been using all the same is not at fault.
@@ -104,48 +75,35 @@ Order Job::idle_order() const {
           .restore = record_.checkpoint};
 }
 
-void Job::start(const Names& usable, const Names& all) {
-  if (inputs_->out_of_reach() || (false_starts_ > 0 && inputs_->busy())) return;
-  Names allowed = usable;
-  // The machine that holds a lone machine's second copy must take over from it, even if it is busy.
-  if (previous_.size() > previous_working_ && std::ranges::count(all, previous_.back()) > 0 &&
-      std::ranges::count(allowed, previous_.back()) + std::ranges::count(allowed, previous_.front()) == 0) {
-    allowed.push_back(previous_.back());
+bool Job::start(const std::vector<Claim>& claims, std::size_t index) {
+  const bool has_run = record_.attempts > 0;
+  if (inputs_->out_of_reach()) {
+    const bool has_waited = inputs_->out_of_reach_for() > Placement::longest_idle_claim;
+    if (has_waited) placement_.step_aside();
+    return has_run || has_waited;
   }
-  if (allowed.empty()) return set_waiting("other jobs have its machines");
-  std::erase_if(allowed, [&](const std::string& name) { return refused_.contains(name); });
-  if (allowed.empty())
-    return set_waiting("no machine is free whose nodes match the job's in build and arithmetic");
-  if (const Names trusted = faults_.without_suspects(allowed, candidates());
-      machines_needed() == 1 || trusted.size() >= machines_needed())
-    allowed = trusted;
-  if (allowed.empty()) return set_waiting("it failed on the machines that are free, and waits for another");
-  if (allowed.size() < machines_needed()) {
-    Names away;
-    for (const auto& [name, entry] : leadership_.roster.entries()) {
-      if (entry.state != "up" && away.size() < named_machines) away.push_back(name);
-    }
-    const std::string shortage =
-        fmt::format("it ran out of memory, and needs at least {} machines", machines_needed());
-    return set_waiting(candidates().size() >= machines_needed()
-                           ? shortage + " to be free"
-                           : fmt::format("{}; waiting for {} to return, or for `troth forget`", shortage,
-                                         fmt::join(away, ", ")));
+  if (false_starts_ > 0 && inputs_->busy()) return true;
+  const Fleet fleet = leadership_.roster.fleet();
+  // Until there is a checkpoint, any kind of machine will do.
+  if (record_.identity.empty() && placement_.candidates(fleet).empty()) placement_.forget_refusals();
+  if (placement_.count_refused() > 0 && placement_.refuses_all(fleet)) {
+    end("failed", "the root's promise cannot be set: " + refusal_);
+  } else if (record_.attempts == max_attempts) {
+    end("failed", "the root's promise is still unset after 65,535 attempts");
+  } else if (Placement::Choice choice = placement_.choose(fleet, claims, index, has_run, now());
+             choice.machines.empty()) {
+    waiting_ = choice.waiting;
+    return !choice.holds_up_the_queue;
+  } else {
+    begin_attempt(std::move(choice));
   }
-  if (record_.attempts == max_attempts)
-    return end("failed", "the root's promise is still unset after 65,535 attempts");
+  return true;
+}
 
-  const std::uint32_t wanted = record_.submission.machines;
+void Job::begin_attempt(Placement::Choice choice) {
   Order order = idle_order();
-  order.machines = choose_machines(previous_, allowed, wanted == 0 ? allowed.size() : wanted);
-  order.working = static_cast<std::uint32_t>(order.machines.size());
-  if (order.working == 1 && all.size() > 1 && record_.submission.checkpoints) {
-    const auto after = std::ranges::upper_bound(all, order.machines.front(), NaturalOrder());
-    const bool keeps_spare = previous_.size() == 2 && previous_.back() != order.machines.front() &&
-                             leadership_.roster.is_up(previous_.back()) &&
-                             !leadership_.roster.is_retiring(previous_.back());
-    order.machines.push_back(keeps_spare ? previous_.back() : after == all.end() ? all.front() : *after);
-  }
+  order.machines = std::move(choice.machines);
+  order.working = choice.working;
   for (const std::string& name : order.machines)
     order.boots.push_back(leadership_.roster.find(name)->report.member.boot);
   for (const Copy& copy : record_.copies) {
@@ -162,6 +120,7 @@ void Job::start(const Names& usable, const Names& all) {
                            now(),
                            {.attempt = order.attempt, .committed = order.restore},
                            JobProgress(record_.checkpoint_effort)});
+  record_.cores = current_->run.cores();
   waiting_ = "starting an attempt";
   log_line(
       fmt::format("job {}: attempt {} on {} machines", record_.submission.id, order.attempt, order.working));
@@ -238,7 +197,7 @@ void Job::handle(const Run::Finding& finding) {
       return handle_no_memory(verdict);
     case Trouble::crashed:
       if (const std::uint32_t count = ++record_.crashes[verdict.subject];
-          faults_.note_crash(verdict.subject, count, finding.machine, candidates()) ||
+          placement_.faults().note_crash(verdict.subject, count, finding.machine, candidates()) ||
           record_.crashes.size() > max_crashed_tasks)
         return end("failed", fmt::format("after {} crashes, {}", count, verdict.text));
       break;
@@ -247,15 +206,11 @@ void Job::handle(const Run::Finding& finding) {
     case Trouble::damaged:
     case Trouble::no_input:
     case Trouble::unfit:
-      inputs_->doubt(current_->run.working());
-      if (verdict.trouble == Trouble::unfit) leadership_.roster.sit_out(finding.machine, least_bench);
-      wants_benched_ = false;
-      // With nowhere else to go, do not spin.
-      not_before_ = now() + 100ms * ((1U << std::min(false_starts_++, 7U)) - 1);
+      handle_unfit(finding);
       break;
     case Trouble::exited:
     case Trouble::stalled:
-      if (faults_.note_death(++record_.exits_since_checkpoint, finding.machine, candidates())) {
+      if (placement_.faults().note_death(++record_.exits_since_checkpoint, finding.machine, candidates())) {
         return end("failed", fmt::format("the root's promise cannot be set: nodes died in {} attempts with "
                                          "no checkpoint between; last {}",
                                          record_.exits_since_checkpoint, reason));
@@ -270,15 +225,30 @@ void Job::handle(const Run::Finding& finding) {
   stop(reason);
 }
 
+void Job::handle_unfit(const Run::Finding& finding) {
+  inputs_->doubt(current_->run.working());
+  placement_.want_benched(false);
+  // With nowhere else to go, do not spin.
+  not_before_ = now() + back_off(false_starts_++);
+  if (finding.verdict.trouble == Trouble::no_input) leadership_.roster.examine(finding.machine);
+  if (finding.verdict.trouble != Trouble::unfit && ++bad_files_[finding.machine] < max_bad_files) return;
+  leadership_.roster.sit_out(finding.machine, least_bench);
+  placement_.note_unfit(finding.machine);
+  // Its result may be too large for every disk, and then it must not keep them all busy for ever.
+  if (current_->identity.empty() || ++wasted_runs_ <= prompt_retries) return;
+  not_before_ = now() + back_off(wasted_runs_);
+  placement_.step_aside();
+}
+
 void Job::handle_failed_start(const Run::Finding& finding) {
   const Run& run = current_->run;
-  if (run.count_with(&Share::started) > 0) faults_.note_some_started();
+  if (run.count_with(&Share::started) > 0) placement_.faults().note_some_started();
   Names machines;
   for (const Run::Finding& each : run.findings()) {
     if (each.verdict.trouble == Trouble::no_start) machines.push_back(each.machine);
   }
   const std::string reason = fmt::format("on {}, {}", finding.machine, finding.verdict.text);
-  if (faults_.note_failed_start(machines, candidates())) return end("failed", reason);
+  if (placement_.faults().note_failed_start(machines, candidates())) return end("failed", reason);
   stop(reason);
 }
 
@@ -286,14 +256,11 @@ void Job::handle_failed_start(const Run::Finding& finding) {
 // from its root. A checkpoint may lie unevenly, if it was made or loaded while a machine was away.
 void Job::handle_no_memory(const Verdict& verdict) {
   const std::size_t working = current_->run.order().working;
-  ran_out_at_ = now();
-  if (working < machines_possible()) {
-    least_machines_ = working + 1;
+  if (placement_.note_no_memory(working, leadership_.roster.fleet(), now())) {
     if (record_.checkpoint.attempt != record_.attempts) current_->domains = 0;  // keep the checkpoint's order
     return stop(fmt::format("on only {} of its machines, {}", working, verdict.text));
   }
   if (!current_->restores) return end("failed", verdict.text);
-  least_machines_ = working;
   record_.checkpoint = {};
   record_.checkpoint_seconds = 0;
   stop("it starts from its root, since after a restore it ran " + verdict.text);
@@ -311,7 +278,7 @@ void Job::lay_out() {
     log_line(fmt::format("job {}: a part of the checkpoint has no copy, so it starts from its root",
                          record_.submission.id));
   }
-  wants_benched_ = false;
+  placement_.want_benched(false);
   take_overs_ = 0;
   current_->restores = !layout.restore.empty();
   if (current_->restores) {
@@ -325,15 +292,22 @@ void Job::lay_out() {
   publish(layout_prefix, pack_layout(layout));
 }
 
+bool Job::leaves_out_holders() const {
+  const Order& order = current_->run.order();
+  if (record_.submission.machines == 0) return order.working < leadership_.roster.up(true).size();
+  return std::ranges::any_of(checkpointed_on_, [&](const std::string& name) {
+    return leadership_.roster.is_up(name) && std::ranges::count(order.machines, name) == 0;
+  });
+}
+
 // A part is missing. Its holders may be only cut off, so wait for them for as long as starting over would
 // cost. That takes at most twice as long as knowing whether they will return.
 bool Job::awaits_checkpoint() {
   if (const std::string spare = current_->run.spare_with_checkpoint();
-      !spare.empty() && !faults_.without_suspects({spare}, candidates()).empty() &&
+      !spare.empty() && !placement_.faults().without_suspects({spare}, candidates()).empty() &&
       take_overs_++ < max_take_overs) {
     stop(spare + " takes over, since it has the checkpoint");
-    previous_ = {"", spare};
-    previous_working_ = 1;
+    placement_.prefer({"", spare}, 1);
     return true;
   }
   const Roster& roster = leadership_.roster;
@@ -347,9 +321,8 @@ bool Job::awaits_checkpoint() {
                std::clamp(std::chrono::duration_cast<Duration>(at_stake), least, longest_wait_for_checkpoint);
   }
   const bool asked_benched = std::exchange(asked_benched_, true);
-  wants_benched_ = true;
-  const bool some_left_out = record_.submission.machines == 0 && current_->run.order().working < up;
-  if (some_left_out && (!asked_benched || now() < *root_at_)) {
+  placement_.want_benched(true);
+  if (leaves_out_holders() && (!asked_benched || now() < *root_at_)) {
     if (asked_benched) not_before_ = now() + 1s;
     stop("a machine that was left out may have the rest of the checkpoint");
   } else if (up < roster.entries().size() && now() < *root_at_) {
@@ -380,7 +353,7 @@ bool Job::check_identities() {
   std::string stranger;
   for (std::size_t position = 0; position < identities.size(); ++position) {
     if (identities[position] == identity) continue;
-    refused_.insert(run.order().machines[position]);
+    placement_.refuse(run.order().machines[position]);
     stranger = fmt::format("{} is refused: its nodes have {} and the job's have {}",
                            run.order().machines[position], words_only_in(identities[position], identity),
                            words_only_in(identity, identities[position]));
@@ -390,11 +363,11 @@ bool Job::check_identities() {
       // The checkpoint came from an earlier cluster, whose machines were of another kind.
       record_.checkpoint = {};
       record_.identity.clear();
-      refused_.clear();
+      placement_.forget_refusals();
       stop("the job starts from its root, since " + stranger);
-    } else if (std::ranges::count(identities, identity) == 0) {
-      end("failed", "the root's promise cannot be set: " + stranger);
     } else {
+      refusal_ = stranger;
+      current_->domains = 0;  // keep the checkpoint's order
       stop(stranger);
     }
     return false;
@@ -402,7 +375,7 @@ bool Job::check_identities() {
   current_->identity = identity;
   current_->start_up = now() - current_->began;
   if (record_.start_seconds < 0) record_.start_seconds = seconds();
-  bench(faults_.note_start());
+  bench(placement_.faults().note_start());
   current_->signal.started = true;
   publish(signal_prefix, current_->signal);
   return true;
@@ -418,6 +391,9 @@ void Job::settle_checkpoint() {
   if (tally.epoch <= current_->settled_epoch || !all_safe(tally, order.working)) return;
   current_->settled_epoch = tally.epoch;
   record_.checkpoint = {order.attempt, tally.epoch, current_->domains, order.token};
+  const bool is_recorded = record_.submission.machines > 0 || order.working <= most_recorded_machines;
+  record_.checkpointed_on = is_recorded ? order.machines : Names();
+  record_.checkpoint_working = order.working;
   record_.checkpoint_seconds =
       current_->restored_seconds + std::chrono::duration<double>(now() - current_->began).count();
   record_.checkpoint_at = unix_seconds();
@@ -425,12 +401,14 @@ void Job::settle_checkpoint() {
   root_at_.reset();
   record_.identity = current_->identity;
   record_.exits_since_checkpoint = 0;
-  bench(faults_.note_progress());
+  bench(placement_.faults().note_progress());
+  placement_.note_fit(order.machines);
+  bad_files_.clear();
   false_starts_ = 0;
   ++record_.checkpoints;
 
   const std::size_t free = leadership_.count_free();
-  std::size_t added = free - std::min(free, refused_.size());
+  std::size_t added = free - std::min(free, placement_.count_refused());
   if (record_.submission.machines > 0)
     added = std::min<std::size_t>(added, record_.submission.machines - order.working);
   const bool grow = worth_growing(order.working, added, now() - current_->began, current_->start_up);
@@ -438,7 +416,8 @@ void Job::settle_checkpoint() {
     if (!current_ || current_->signal.attempt != checkpoint.attempt) return;
     checkpointed_on_ = current_->run.order().machines;
     const auto retires = [this](const std::string& name) { return leadership_.roster.is_retiring(name); };
-    if (!current_->signal.finishing && std::ranges::any_of(checkpointed_on_, retires))
+    if (!current_->signal.finishing && std::ranges::any_of(checkpointed_on_, retires) &&
+        !placement_.needs_retiring(leadership_.roster.fleet()))
       return stop(stopped_to_retire);
     if (grow && !current_->signal.finishing) return stop(stopped_to_grow);
     current_->signal.committed = checkpoint;
@@ -472,10 +451,8 @@ void Job::stop(const std::string& reason) {
   last_failure_ = waiting_ = reason;
   note_spent(current_->tally);
   // The order that matters is the one in which the checkpoint was made.
-  if (current_->domains > 0 || previous_.empty()) {
-    previous_ = current_->run.order().machines;
-    previous_working_ = current_->run.order().working;
-  }
+  if (current_->domains > 0 || !placement_.has_preference())
+    placement_.prefer(current_->run.order().machines, current_->run.order().working);
   current_.reset();
   result_.reset();
   Order idle = idle_order();

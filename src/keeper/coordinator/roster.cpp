@@ -47,7 +47,10 @@ Roster::Roster(Machine& machine, Tree& tree, Ledger& ledger, const Json& saved, 
                            .address = last.boot.empty() ? address.get<std::string>() : last.address,
                            .boot = last.boot};
     entry.deadline = now() + (starting ? cold_start_patience : rejoin_patience) + 4 * allowance;
-    if (last.state == "down") entry.state = "down";
+    if (last.state == "down") {
+      entry.state = "down";
+      entry.down_since = now();
+    }
     if (starting || last.state == "down") continue;
     entry.heard_at = tree.rooted_at();
     // Most will have reported by then. The last coordinator has been suspected already.
@@ -167,6 +170,7 @@ void Roster::set_state(const std::string& name, const std::string& state) {
   if (state == "down" && entry.state != state) entry.give_up();
   if (entry.state != state && (entry.doubts > 0 || state != "up"))
     log_line(fmt::format("{} is {}", name, state));
+  entry.down_since = state == "down" ? std::min(entry.down_since, now()) : Instant::max();
   entry.state = state;
   ++entry.doubts;
   ++version_;
@@ -175,7 +179,7 @@ void Roster::set_state(const std::string& name, const std::string& state) {
 }
 
 void Roster::tick() {
-  if (std::erase_if(retiring_, [](const auto& each) { return now() > each.second; }) > 0) {
+  if (std::erase_if(retiring_, [](const auto& each) { return now() > each.second.until; }) > 0) {
     ++version_;
     on_change_();
   }
@@ -188,14 +192,24 @@ void Roster::sit_out(const std::string& name, Duration least) {
   if (entries_.contains(name)) entries_[name].bench.strike(now(), least);
 }
 
-void Roster::retire(const std::string& name) {
-  if (!retiring_.insert_or_assign(name, now() + retirement_lease).second) return;
-  log_line(name + " is retiring");
+void Roster::retire(const std::string& name, bool lingers) {
+  const auto [entry, is_new] = retiring_.try_emplace(name);
+  const Retirement before = std::exchange(entry->second, {now() + retirement_lease, lingers});
+  if (!is_new && before.lingers == lingers) return;
+  if (is_new) log_line(name + " is retiring");
   ++version_;
   on_change_();
 }
 
 bool Roster::is_retiring(const std::string& name) const { return retiring_.contains(name); }
+
+bool Roster::is_leaving(const std::string& name) const {
+  return is_retiring(name) && (count_staying() > 1 || !retiring_.at(name).lingers);
+}
+
+bool Roster::has_lingering() const {
+  return std::ranges::any_of(retiring_, [](const auto& each) { return each.second.lingers; });
+}
 
 void Roster::forget(const std::string& name) {
   retiring_.erase(name);
@@ -238,6 +252,15 @@ Names Roster::up(bool including_benched) const {
       names.push_back(name);
   }
   return names;
+}
+
+Fleet Roster::fleet() const {
+  Fleet fleet;
+  const Instant present = now();
+  for (const auto& [name, entry] : entries_)
+    fleet.push_back(
+        {name, entry.state == "up", entry.bench.holds(present), is_retiring(name), entry.down_since});
+  return fleet;
 }
 
 std::size_t Roster::count_settled() const {

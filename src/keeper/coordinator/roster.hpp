@@ -5,6 +5,7 @@
 // One that reports is down all the same while its disk has a fault, it takes no calls, or it keeps stalling.
 #pragma once
 
+#include "keeper/coordinator/placement.hpp"
 #include "keeper/membership/ledger.hpp"
 #include "keeper/membership/tree.hpp"
 
@@ -16,6 +17,7 @@ class Roster {
     Report report;
     std::string state = "suspect";
     Instant deadline;  // of a suspect
+    Instant down_since = Instant::max();
     Bench bench;
     std::uint64_t doubts = 0;
     bool saved = false;  // in the catalog
@@ -50,7 +52,8 @@ class Roster {
   // Calls a machine that others have failed to reach, and goes on calling until it answers.
   void examine(const std::string& name);
   // Keeps a machine from new work and new copies, for as long as this is repeated. It stays up.
-  void retire(const std::string& name);
+  // It `lingers` if it must stay for more than the time that it takes to copy its files.
+  void retire(const std::string& name, bool lingers);
   // Requires: the machine is not up.
   void forget(const std::string& name);
 
@@ -58,10 +61,14 @@ class Roster {
   [[nodiscard]] const Entry* find(const std::string& name) const;
   [[nodiscard]] bool is_up(const std::string& name) const;
   [[nodiscard]] bool is_retiring(const std::string& name) const;
+  // It is retiring, and its copies no longer count. While it lingers they do, unless two other machines stay.
+  [[nodiscard]] bool is_leaving(const std::string& name) const;
+  [[nodiscard]] bool has_lingering() const;
   // How many machines there are, up or not, that are not retiring.
   [[nodiscard]] std::size_t count_staying() const { return entries_.size() - retiring_.size(); }
   // Leaves out those that are retiring.
   [[nodiscard]] Names up(bool including_benched) const;
+  [[nodiscard]] Fleet fleet() const;
   // Those that are up, and that the next coordinator would wait for.
   [[nodiscard]] std::size_t count_settled() const;
   [[nodiscard]] std::string any_suspect() const;
@@ -83,7 +90,11 @@ class Roster {
   Action on_change_;
   Lifetime lifetime_;
   Entries entries_;
-  std::map<std::string, Instant> retiring_;  // until when
+  struct Retirement {
+    Instant until;
+    bool lingers = false;
+  };
+  std::map<std::string, Retirement> retiring_;
   std::uint64_t version_ = 1;
   std::size_t probes_ = 0;  // under way
   std::string deposed_;     // the last coordinator, until it has been examined

@@ -93,7 +93,7 @@ Json MetricsCollector::sight() const {
 
 Json overview_of(const Json& status, Json sight) {
   Json overview = std::move(sight);
-  overview.update(only(status, {"coordinator", "term", "problem", "again"}));
+  overview.update(only(status, {"coordinator", "term", "problem", "again", "try_others"}));
   overview["machines"] = Json::array();
   for (const Json& machine : status.at("machines"))
     overview["machines"].push_back(only(machine, {"name", "state", "nodes", "workers", "sitting_out"}));

@@ -1,0 +1,169 @@
+#include "keeper/coordinator/placement.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+namespace troth::keeper {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+constexpr std::size_t named_machines = 4;  // in one message
+// No job waits for a machine that had been down for this long when it was submitted.
+constexpr Duration long_gone = 10min;
+
+const Standing& standing_of(const std::string& name, const Fleet& fleet) {
+  return *std::ranges::lower_bound(fleet, name, NaturalOrder(), &Standing::name);
+}
+
+template <class Predicate>
+Names without(Names names, const Predicate& is_left_out) {
+  std::erase_if(names, is_left_out);
+  return names;
+}
+
+bool has(const Names& names, const std::string& name) { return std::ranges::count(names, name) > 0; }
+
+}  // namespace
+
+Placement::Choice Placement::choose(const Fleet& fleet, const std::vector<Claim>& claims, std::size_t index,
+                                    bool has_run, Instant now) {
+  const Names wanted = acceptable(fleet);
+  const std::size_t most = most_ == 0 ? wanted.size() : std::min<std::size_t>(most_, wanted.size());
+  const std::size_t needed = has_run ? machines_needed(fleet) : std::max<std::size_t>(most, 1);
+  Names free = unclaimed(wanted, claims, index, Yield::to_all);
+  // The machine that holds a lone machine's second copy must take over from it, even if it is busy.
+  if (needed == 1 && previous_.size() > previous_working_ && has(wanted, previous_.back()) &&
+      !has(free, previous_.back()) && !has(free, previous_.front()))
+    free.push_back(previous_.back());
+  if (free.size() < needed) free = unclaimed(wanted, claims, index, Yield::to_older);
+
+  if (free.size() < needed && !has_run) {
+    return {.waiting = fmt::format("queued: it needs {} machines and {} are free", needed, free.size()),
+            .holds_up_the_queue = true};
+  }
+  if (free.size() < needed) {
+    const bool holds = needed > 1 && (wanted.size() >= needed || now < ran_out_at_ + longest_idle_claim);
+    aside_ = !holds && wanted.size() < needed;
+    return {.waiting = describe_wait(fleet, wanted), .holds_up_the_queue = holds};
+  }
+  aside_ = false;
+  Choice choice{choose_machines(previous_, free, most)};
+  choice.working = static_cast<std::uint32_t>(choice.machines.size());
+  if (choice.working > 1 || !needs_spare_) return choice;
+  if (const std::string spare = spare_for(choice.machines.front(), fleet); !spare.empty())
+    choice.machines.push_back(spare);
+  return choice;
+}
+
+Claim Placement::claim() const {
+  Names machines = previous_;
+  machines.resize(aside_ ? 0 : std::min(previous_working_, machines.size()));
+  return {without(machines, [this](const std::string& name) {
+    return faults_.is_suspect(name) || refused_.contains(name) || unfit_.contains(name);
+  })};
+}
+
+void Placement::prefer(Names machines, std::size_t working) {
+  previous_ = std::move(machines);
+  previous_working_ = working;
+}
+
+Names Placement::matching(const Fleet& fleet, bool including_retiring) const {
+  Names names;
+  for (const Standing& machine : fleet) {
+    if (machine.up && (including_retiring || !machine.retiring) && !refused_.contains(machine.name))
+      names.push_back(machine.name);
+  }
+  return names;
+}
+
+Names Placement::candidates(const Fleet& fleet) const {
+  const Names all = matching(fleet, false);
+  Names fit = without(all, [this](const std::string& name) { return unfit_.contains(name); });
+  if (!fit.empty()) return fit;
+  const Names rested =
+      without(all, [&](const std::string& name) { return standing_of(name, fleet).benched; });
+  return rested.empty() ? all : rested;
+}
+
+Names Placement::acceptable(const Fleet& fleet) const {
+  const std::size_t needed = machines_needed(fleet);
+  Names pool = faults_.without_suspects(matching(fleet, false), candidates(fleet));
+  if (needed > 1 && pool.size() < needed) pool = matching(fleet, needs_retiring(fleet));
+  const auto is_benched = [&](const std::string& name) { return standing_of(name, fleet).benched; };
+  Names fit =
+      without(pool, [&](const std::string& name) { return is_benched(name) && unfit_.contains(name); });
+  Names rested = wants_benched_ ? fit : without(pool, is_benched);
+  return !rested.empty() || needed > 1 ? rested : !fit.empty() ? fit : pool;
+}
+
+// The one that it had, or else the next by name. One that could not take over comes last.
+std::string Placement::spare_for(const std::string& machine, const Fleet& fleet) const {
+  const auto cost = [&](const Standing& other) {
+    const bool had = previous_.size() == 2 && previous_.back() == other.name;
+    return std::tuple(other.benched && !(had && wants_benched_), refused_.contains(other.name),
+                      unfit_.contains(other.name), !had, NaturalOrder()(other.name, machine));
+  };
+  const Standing* best = nullptr;
+  for (const Standing& other : fleet) {
+    if (!other.up || other.retiring || other.name == machine ||
+        (other.benched && unfit_.contains(other.name)))
+      continue;
+    if (best == nullptr || cost(other) < cost(*best)) best = &other;
+  }
+  return best == nullptr ? "" : best->name;
+}
+
+std::string Placement::describe_wait(const Fleet& fleet, const Names& wanted) const {
+  const std::size_t needed = machines_needed(fleet);
+  if (needed == 1 && !wanted.empty()) {
+    return wanted.size() < matching(fleet, false).size() && faults_.has_suspects()
+               ? "it failed on the machines that are free, and waits for another"
+               : "other jobs have its machines";
+  }
+  const std::string need =
+      needed > 1         ? fmt::format("it ran out of memory, and needs at least {} machines", needed)
+      : refused_.empty() ? "no machine is up that can take it"
+                         : "no machine is up whose nodes match the job's in build and arithmetic";
+  if (wanted.size() >= needed) return need + " to be free";
+  Names away;
+  for (const Standing& machine : fleet) {
+    if ((!machine.up || machine.benched) && !refused_.contains(machine.name) && away.size() < named_machines)
+      away.push_back(machine.name);
+  }
+  if (away.empty()) return need;
+  return fmt::format("{}; waiting for {} to return, or for `troth forget`", need, fmt::join(away, ", "));
+}
+
+void Placement::note_fit(const Names& machines) {
+  for (const std::string& name : machines) unfit_.erase(name);
+}
+
+bool Placement::note_no_memory(std::size_t working, const Fleet& fleet, Instant now) {
+  ran_out_at_ = now;
+  const bool more = working < machines_possible(fleet);
+  least_machines_ = more ? working + 1 : working;
+  return more;
+}
+
+bool Placement::needs_retiring(const Fleet& fleet) const {
+  const std::size_t needed = machines_needed(fleet);
+  return needed > 1 && matching(fleet, false).size() < needed;
+}
+
+std::size_t Placement::machines_possible(const Fleet& fleet) const {
+  const auto count = static_cast<std::size_t>(std::ranges::count_if(fleet, [this](const Standing& machine) {
+    return machine.down_since >= submitted_at_ - long_gone && !refused_.contains(machine.name);
+  }));
+  return most_ == 0 ? count : std::min<std::size_t>(count, most_);
+}
+
+std::size_t Placement::machines_needed(const Fleet& fleet) const {
+  return least_machines_ == 1 ? 1 : std::clamp<std::size_t>(machines_possible(fleet), 1, least_machines_);
+}
+
+}  // namespace troth::keeper

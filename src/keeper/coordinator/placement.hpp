@@ -1,0 +1,101 @@
+// Which machines a job's next attempt gets, and what the job holds while it waits. Nothing here touches a
+// clock.
+//
+// Invariants, by which every job ends once faults have stopped:
+// 1. A job waits only for jobs that run or are older, so no jobs wait for each other.
+// 2. A job that waits for anything else holds no machine and no later job for more than a minute.
+// 3. A machine on which a job has failed is tried again only when no other is left to try.
+#pragma once
+
+#include "keeper/coordinator/fault_record.hpp"
+#include "keeper/policy.hpp"
+
+namespace troth::keeper {
+
+// How a machine stands with the coordinator.
+struct Standing {
+  std::string name;
+  bool up = false;
+  bool benched = false;
+  bool retiring = false;
+  Instant down_since = Instant::max();
+};
+// Every machine of the cluster, in NaturalOrder.
+using Fleet = std::vector<Standing>;
+
+class Placement {
+ public:
+  // A job that needs something which is away keeps the others idle for this long, in case it is back at once.
+  static constexpr Duration longest_idle_claim = std::chrono::minutes(1);
+
+  // `most` is the job's --machines, or 0.
+  Placement(std::uint32_t most, bool needs_spare, Instant submitted_at)
+      : most_(most), needs_spare_(needs_spare), submitted_at_(submitted_at) {}
+
+  struct Choice {
+    Names machines;  // as in an Order; none if it cannot start
+    std::uint32_t working = 0;
+    std::string waiting;
+    bool holds_up_the_queue = false;  // later jobs should not take the machines that are free
+  };
+  // The job's claim is at `index`, or past the end. One that `has_run` makes do with the machines that are
+  // left.
+  [[nodiscard]] Choice choose(const Fleet& fleet, const std::vector<Claim>& claims, std::size_t index,
+                              bool has_run, Instant now);
+  // Between attempts.
+  [[nodiscard]] Claim claim() const;
+  // It claims nothing until it next chooses.
+  void step_aside() { aside_ = true; }
+
+  // Its next attempt should have these machines, in this order.
+  void prefer(Names machines, std::size_t working);
+  [[nodiscard]] bool has_preference() const { return !previous_.empty(); }
+  // Whether it takes machines that sit out, as it does to look for a checkpoint.
+  void want_benched(bool wanted) { wants_benched_ = wanted; }
+
+  // The machines by which the job is judged: if it fails on these, the fault is its own.
+  [[nodiscard]] Names candidates(const Fleet& fleet) const;
+  [[nodiscard]] FaultRecord& faults() { return faults_; }
+  // The machine cannot run the job for now.
+  void note_unfit(const std::string& machine) { unfit_.insert(machine); }
+  // The job has advanced on `machines`.
+  void note_fit(const Names& machines);
+
+  // The machine's nodes have another identity.
+  void refuse(const std::string& machine) { refused_.insert(machine); }
+  void forget_refusals() { refused_.clear(); }
+  [[nodiscard]] std::size_t count_refused() const { return refused_.size(); }
+  // Of all the machines that the job might wait for.
+  [[nodiscard]] bool refuses_all(const Fleet& fleet) const { return machines_possible(fleet) == 0; }
+
+  // An attempt on that many has run out of memory. Returns whether a later one may get more.
+  [[nodiscard]] bool note_no_memory(std::size_t working, const Fleet& fleet, Instant now);
+  // It does not fit on the machines that are up, unless it has some that are retiring.
+  [[nodiscard]] bool needs_retiring(const Fleet& fleet) const;
+
+ private:
+  // The machines that are up and not refused.
+  [[nodiscard]] Names matching(const Fleet& fleet, bool including_retiring) const;
+  // Those that it would take if no other job had any.
+  [[nodiscard]] Names acceptable(const Fleet& fleet) const;
+  [[nodiscard]] std::string spare_for(const std::string& machine, const Fleet& fleet) const;
+  [[nodiscard]] std::string describe_wait(const Fleet& fleet, const Names& wanted) const;
+  // Those that are away count if they may well return.
+  [[nodiscard]] std::size_t machines_possible(const Fleet& fleet) const;
+  [[nodiscard]] std::size_t machines_needed(const Fleet& fleet) const;
+
+  std::uint32_t most_;
+  bool needs_spare_;  // for checkpoint copies, when it runs on one machine
+  Instant submitted_at_;
+  Names previous_;
+  std::size_t previous_working_ = 0;
+  FaultRecord faults_;
+  std::set<std::string> refused_;
+  std::set<std::string> unfit_;
+  std::size_t least_machines_ = 1;  // it has run out of memory on fewer
+  Instant ran_out_at_;
+  bool wants_benched_ = false;
+  bool aside_ = false;
+};
+
+}  // namespace troth::keeper

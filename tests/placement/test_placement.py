@@ -1,0 +1,97 @@
+"""Jobs do not wait for each other, nor for machines that they cannot get."""
+
+import random
+
+from harness import ClusterTest, eventually
+
+
+def everywhere(option: str, machines: int) -> list[str]:
+    return [word for index in range(machines) for word in (option, f"m{index}")]
+
+
+class SweepTest(ClusterTest):
+    def test_jobs_that_crash_side_by_side_all_fail(self) -> None:
+        self.up(2)
+        self.submit_held()
+        jobs = [self.submit("--crash", options=("--machines", 1)) for _ in range(2)]
+        self.release()
+        eventually("they have failed", lambda: all(self.job(job)["state"] == "failed" for job in jobs))
+        self.wait(self.submit())
+
+    def test_every_job_of_a_generated_queue_ends_as_it_would_alone(self) -> None:
+        self.up(3)
+        self.submit_held()
+        dice = random.Random(1)
+        kinds = [[], ["--crash", "--rounds", "1"], everywhere("--no-start-on", 3), ["--dies-on", "m1", "--rounds", "1"], ["--fits-on", "2"]]
+        expected = {}
+        for kind in dice.sample(kinds * 3, 15):
+            machines = dice.choice((1, 1, 2, 3))
+            fails = kind in kinds[1:3] or (kind == kinds[4] and machines == 1)
+            expected[self.submit(*kind, options=("--machines", machines))] = "failed" if fails else "done"
+        self.release()
+        for job, state in expected.items():
+            self.wait(job, state)
+
+
+class ReturnTest(ClusterTest):
+    def test_after_down_and_up_a_job_goes_back_to_the_machines_with_its_checkpoint(self) -> None:
+        self.up(4)
+        first = self.submit_held(options=("--machines", 2))
+        job = self.submit_held(options=("--machines", 2))
+        self.await_checkpoint(job)
+        self.troth("cancel", first)
+        self.troth("down")
+        self.troth("up")
+        self.release()
+        self.assertGreater(self.wait(job)["restored_tasks"], 0)
+
+    def test_a_spare_of_another_build_does_not_fail_the_job(self) -> None:
+        self.up(3)
+        job = self.submit_held("--odd-machine", "m1", options=("--machines", 1))
+        self.await_checkpoint(job)
+        self.kill_machines("m0")
+        self.release()
+        self.assertEqual(self.wait(job)["result"], "hello")
+
+    def test_a_job_waits_for_the_only_machine_of_its_build_until_that_is_forgotten(self) -> None:
+        self.up(3)
+        job = self.submit_held("--odd-machine", "m0", options=("--machines", 1))
+        self.await_checkpoint(job)
+        self.kill_machines("m0")
+        eventually("it says why", lambda: "waiting for m0" in self.job(job).get("waiting", ""))
+        self.wait(self.submit())
+        self.troth("forget", "m0")
+        self.assertIn("is refused", self.wait(job, "failed")["error"])
+
+    def test_a_job_that_needs_a_retiring_machine_ends_there_first(self) -> None:
+        self.up(3)
+        job = self.submit_held("--fits-on", 3)
+        self.await_checkpoint(job)
+        with self.start("retire", "--dir", self.dir, "--timeout", 80, "m2") as retiring:
+            self.await_checkpoint(job, attempt=3)
+            self.assertTrue(self.machine("m2")["retiring"])
+            self.release()
+            self.assertEqual(self.wait(job)["machines"], 3)
+            self.assertEqual(retiring.communicate()[0], "m2 is retired\n")
+
+
+class ReportTest(ClusterTest):
+    def test_a_cancelled_job_reports_what_it_had(self) -> None:
+        self.up(2)
+        job = self.submit_held()
+        self.await_checkpoint(job)
+        self.troth("cancel", job)
+        report = self.wait(job, "cancelled")
+        self.assertEqual((report["machines"], report["cores"] > 0, report["start_seconds"] > 0), (2, True, True))
+
+    def test_start_seconds_outlasts_a_first_attempt_that_never_ran_and_a_coordinator(self) -> None:
+        self.up(2)
+        job = self.submit_held("--no-start-on", "m0")
+        self.await_checkpoint(job)
+        self.troth("down")
+        self.troth("up")
+        self.release()
+        report = self.wait(job)
+        self.assertAlmostEqual(
+            report["submitted_at"] + report["start_seconds"], report["history"][1]["running_at"], delta=1
+        )
