@@ -118,7 +118,7 @@ struct matrix {
 
 template <class Scalar>
 [[nodiscard]] matrix<Scalar> writable(matrix<Scalar>&& from) {
-  return {from.rows, from.columns, writable(std::move(from.elements))};
+  return {from.rows, from.columns, troth::writable(std::move(from.elements))};
 }
 
 }  // namespace troth

@@ -19,6 +19,8 @@ class future {
   future(future&& other) noexcept
       : cell_(std::exchange(other.cell_, nullptr)), decoded_(std::exchange(other.decoded_, nullptr)) {}
   future& operator=(future other) noexcept {
+    // As in `f = f`, after which what `co_await f` gave is still in place.
+    if (cell_ != nullptr && cell_ == other.cell_ && other.decoded_ == nullptr) return *this;
     std::swap(cell_, other.cell_);
     std::swap(decoded_, other.decoded_);
     return *this;

@@ -45,7 +45,7 @@ future<report> join_fragments(Fragment first);
 
 template <class T>
 future<report> report_of(const T& result) {
-  return join_fragments(fragment_of(result, {}));
+  return join_fragments(detail::fragment_of(result, {}));
 }
 
 // Where main() called run, which errors give as the place where the root was spawned.

@@ -101,13 +101,13 @@ class Spawner {
 
   static Future start(const hints* wishes, SourceLine where,
                       const Argument<std::remove_cvref_t<Parameters>>&... arguments) {
-    Parcel* parcel = build_parcel([&]([[maybe_unused]] auto& sink) { (arguments.write(sink), ...); });
+    Parcel* parcel = detail::build_parcel([&]([[maybe_unused]] auto& sink) { (arguments.write(sink), ...); });
     (arguments.let_go(), ...);
     return Access::adopt<Future>(detail::spawn(kind, parcel, wishes, where));
   }
 
   static Returned call(auto& arguments) {
-    return std::apply([](auto&... each) { return std::invoke(Function, pass<Parameters>(each)...); },
+    return std::apply([](auto&... each) { return std::invoke(Function, detail::pass<Parameters>(each)...); },
                       arguments);
   }
 
@@ -127,7 +127,7 @@ class Spawner {
         return_value(new_parcel({}));
       } else {
         Returned result = call(arguments);
-        finish_with(result);
+        detail::finish_with(result);
       }
     }
   }
@@ -145,8 +145,8 @@ auto as_free_function(Returned (Class::*)(Parameters...) const&) -> Returned (*)
 // Gives a null pointer to a function that is called as Function is.
 template <auto Function>
 constexpr auto signature_of() {
-  if constexpr (requires { as_free_function(Function); }) {
-    return decltype(as_free_function(Function)){};
+  if constexpr (requires { detail::as_free_function(Function); }) {
+    return decltype(detail::as_free_function(Function)){};
   } else if constexpr (requires { +Function; }) {
     return decltype(+Function){};
   } else {

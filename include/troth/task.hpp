@@ -16,7 +16,7 @@ void finish_with(T& result) {
   if constexpr (is_a<T, future>) {
     return_future(Access::take(result));
   } else {
-    return_value(encode_value(result, true));
+    return_value(detail::encode_value(result, true));
   }
 }
 

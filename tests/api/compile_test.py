@@ -28,6 +28,13 @@ struct Own : std::suspend_always {
     void unhandled_exception();
   };
 };
+struct Shape { virtual int sides() const; };
+struct Square : Shape {};
+template <> struct troth::value_traits<Shape> { static int save(const Shape&); static Shape load(int); };
+template <class Self> struct Mixin {};
+struct Mixed : Mixin<Mixed> {};
+long scaled(long, const Shape&);
+float to_float(long, long);
 troth::task<int> echo(int n) { co_return n; }
 template <class T> void take(T) {}
 template <class T> T give() { return {}; }
@@ -43,6 +50,10 @@ MISUSES = {
     "troth::spawn<give<Derived>>();": "cannot have a base class",
     "troth::spawn<give<Point>>();": "cannot have a C array",
     "Fine fine; troth::spawn<take<Refers>>(Refers{fine});": "cannot hold a reference",
+    "troth::spawn<take<const Shape&>>(Square());": "cannot stand for its base class",
+    "troth::spawn<take<const Mixin<Mixed>&>>(Mixed());": "cannot stand for its base class",
+    "troth::parallel_for<scaled>({0, 1}, Square());": "cannot stand for its base class",
+    "troth::parallel_reduce<[](long n) { return n; }, to_float>({0, 1});": "must fit one type",
     "troth::spawn<take<int>>();": "one argument for each parameter",
     "troth::spawn<take<long>>(troth::ready(1));": "does not fit its parameter",
     "troth::spawn<take<long>>({.priority = 1}, Fine());": "does not fit its parameter",

@@ -83,6 +83,9 @@ bool take_input(std::size_t index);
 using Decoder = std::shared_ptr<const void> (*)(Parcel&);
 const void* share_input(std::size_t index, std::size_t bytes, Decoder decoder);
 
+// Puts the thread in the floating-point mode in which every task starts.
+void reset_float_mode() noexcept;
+
 // How the running task ends. The first two take their argument.
 void return_value(Parcel* value);
 void return_future(Cell* cell);

@@ -3,6 +3,7 @@
 
 #include <bit>
 #include <cstring>
+#include <typeinfo>
 #include <utility>
 
 #include "troth/buffer.hpp"
@@ -140,28 +141,55 @@ class Writer : public Pass {
   Slice* slice_;
 };
 
+// A reader makes a T, which would lack what a derived class adds or overrides.
+template <class T>
+void refuse_derived([[maybe_unused]] const T& value) {
+  if constexpr (std::is_polymorphic_v<T> && !std::is_final_v<T>) {
+#ifdef __cpp_rtti
+    if (typeid(value) != typeid(T)) {
+      throw error(
+          "an object of a derived class was sent as its base class, so it would not arrive whole; send it as "
+          "its own class, or in a std::variant");
+    }
+#else
+    static_assert(misused<T>, "troth: without RTTI, a value with virtual functions must be of a final class");
+#endif
+  }
+}
+
+template <class Part, class Whole>
+bool lies_within(const Part& part, const Whole& whole) {
+  const auto address = [](const auto& of) { return reinterpret_cast<std::uintptr_t>(std::addressof(of)); };
+  return address(part) - address(whole) < sizeof whole;
+}
+
 template <class Sink, class T>
 void encode(Sink& sink, const T& value) {
   static_assert(alignof(T) <= most_alignment,
                 "troth: a value cannot be aligned to over 64 bytes; lower its alignas");
   if constexpr (Recursive<T>) {
-    if (sink.stack.is_low()) return sink.stack.grow_for([&] { encode(sink, value); });
+    if (sink.stack.is_low()) return sink.stack.grow_for([&] { detail::encode(sink, value); });
   }
   if constexpr (is_flat<T>()) {
     sink.bytes(std::addressof(value), sizeof value);
   } else if constexpr (Saved<T>) {
+    detail::refuse_derived(value);
+    const bool given_up = sink.given_up;
     const auto write = [&]<class Part>(const Part& part) {
       if constexpr (is_span<Part>) {
         sink.array(part);
       } else {
-        encode(sink, part);
+        // What the object only refers to may have other owners, who go on writing to it.
+        sink.given_up = given_up && detail::lies_within(part, value);
+        detail::encode(sink, part);
       }
     };
-    with_saved(value, [&](const auto&... part) { (write(part), ...); });
+    detail::with_saved(value, [&](const auto&... part) { (write(part), ...); });
+    sink.given_up = given_up;
   } else if constexpr (std::is_same_v<T, long double>) {
     sink.bytes(&value, long_double_bytes);
   } else if constexpr (Scalar<T>) {
-    encode(sink, std::array{value.real(), value.imag()});
+    detail::encode(sink, std::array{value.real(), value.imag()});
   } else if constexpr (is_a<T, future>) {
     sink.shared(Access::cell(value), Role::future);
   } else if constexpr (is_a<T, promise>) {
@@ -169,24 +197,25 @@ void encode(Sink& sink, const T& value) {
   } else if constexpr (is_a<T, buffer>) {
     sink.array(value);
   } else if constexpr (Sequence<T> || is_array<T>) {
-    using Element = typename T::value_type;
-    if constexpr (Sequence<T>) encode(sink, std::uint64_t{value.size()});
+    using Element = std::remove_cv_t<typename T::value_type>;
+    if constexpr (Sequence<T>) detail::encode(sink, std::uint64_t{value.size()});
     if constexpr (is_flat<Element>() && !std::is_same_v<Element, bool>) {
       sink.bytes(value.data(), value.size() * sizeof(Element));
     } else {
-      for (const auto& element : value) encode<Sink, Element>(sink, element);
+      for (const auto& element : value) detail::encode<Sink, Element>(sink, element);
     }
   } else if constexpr (Sorted<T>) {
-    encode(sink, std::uint64_t{value.size()});
-    for (const auto& element : value) encode(sink, element);
+    detail::encode(sink, std::uint64_t{value.size()});
+    for (const auto& element : value) detail::encode(sink, element);
   } else if constexpr (is_a<T, std::optional>) {
-    encode(sink, value.has_value());
-    if (value) encode(sink, *value);
+    detail::encode(sink, value.has_value());
+    if (value) detail::encode(sink, *value);
   } else if constexpr (is_a<T, std::variant>) {
-    encode(sink, static_cast<std::uint32_t>(value.index()));
-    std::visit([&](const auto& held) { encode(sink, held); }, value);
+    detail::encode(sink, static_cast<std::uint32_t>(value.index()));
+    std::visit([&](const auto& held) { detail::encode(sink, held); }, value);
   } else if constexpr (Tuple<T> || Struct<T>) {
-    with_members(value, [&](auto /*types*/, const auto&... member) { (encode(sink, member), ...); });
+    detail::with_members(value,
+                         [&](auto /*types*/, const auto&... member) { (detail::encode(sink, member), ...); });
   } else {
     refuse_type<T>();
   }
@@ -208,9 +237,9 @@ Parcel* encode_value(const T& value, bool given_up) {
   static_assert(!holds<Any<promise>, T>,
                 "troth: a value cannot hold a promise, because many may read it and only one may set it; "
                 "pass the promise as an argument");
-  return build_parcel([&](auto& sink) {
+  return detail::build_parcel([&](auto& sink) {
     sink.given_up = given_up;
-    encode(sink, value);
+    detail::encode(sink, value);
   });
 }
 
@@ -223,8 +252,8 @@ void let_go(T& given_up) {
 
 template <class T>
 Parcel* encode_given_up(T& value) {
-  Parcel* const parcel = encode_value(value, true);
-  let_go(value);
+  Parcel* const parcel = detail::encode_value(value, true);
+  detail::let_go(value);
   return parcel;
 }
 
@@ -313,7 +342,13 @@ class Reader {
 };
 
 template <class T>
-T decode(Reader& reader);
+T decode_exactly(Reader& reader);
+
+// A const T is written as a T, so it is read as one.
+template <class T>
+std::remove_cv_t<T> decode(Reader& reader) {
+  return decode_exactly<std::remove_cv_t<T>>(reader);
+}
 
 template <class T>
 T from_bytes(const std::byte* bytes) {
@@ -419,14 +454,14 @@ T decode_alternative(Reader& reader, std::size_t wanted) {
 
 // Braces decode members from left to right. Nothing is default-constructed, which would make a promise.
 template <class T>
-T decode(Reader& reader) {
+T decode_exactly(Reader& reader) {
   if constexpr (Recursive<T>) {
     if (reader.stack().is_low()) return decode_on_new_stack<T>(reader);
   }
   if constexpr (is_flat<T>()) {
     return from_bytes<T>(reader.take(sizeof(T)).data());
   } else if constexpr (Saved<T>) {
-    return load<T>(decode_saved<T>(reader));
+    return detail::load<T>(decode_saved<T>(reader));
   } else if constexpr (std::is_same_v<T, long double>) {
     T value = 0;
     std::memcpy(&value, reader.take(long_double_bytes).data(), long_double_bytes);

@@ -50,6 +50,9 @@ class FutureAwaiter : Reading {
     frame.promise().root->reading = this;
   }
 
+ protected:
+  [[nodiscard]] bool is_empty() const { return cell_ == nullptr; }
+
  private:
   static void take_value(Reading& reading, Parcel& value) noexcept {
     auto& self = static_cast<Derived&>(static_cast<FutureAwaiter&>(reading));
@@ -81,6 +84,7 @@ struct ReferenceAwaiter : FutureAwaiter<ReferenceAwaiter<T>> {
   ReferenceAwaiter(Cell* cell, Decoded*& slot) : FutureAwaiter<ReferenceAwaiter>(cell), kept(&slot) {}
 
   bool await_ready() {
+    if (this->is_empty()) return false;  // a future that was moved into a spawn still has its copy
     if (*kept != nullptr) result.value = &static_cast<DecodedAs<T>*>(*kept)->value;
     return *kept != nullptr;
   }

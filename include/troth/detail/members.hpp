@@ -235,6 +235,6 @@ struct ListTypes {
 };
 
 template <class T>
-using MemberTypes = decltype(with_members(std::declval<const T&>(), ListTypes{}));
+using MemberTypes = decltype(detail::with_members(std::declval<const T&>(), ListTypes{}));
 
 }  // namespace troth::detail

@@ -43,11 +43,32 @@ struct AnyChangeable {
   static constexpr bool passes = test<T>();
 };
 
-// A shared copy may outlive its value, so it must own no reference, and a hook's futures and buffers do.
+template <class T>
+concept HoldsReferences = holds<Any<future>, T> || holds<Any<buffer>, T>;
+
+// Moving it copies its futures or buffers, as it does if it has const members or declares a destructor.
+struct AnyCopiedByMoving {
+  template <class T>
+  static consteval bool test() {
+    if constexpr (is_a<T, std::pair>) {  // a map's key is const
+      return (std::is_const_v<typename T::first_type> &&
+              HoldsReferences<std::remove_cv_t<typename T::first_type>>) ||
+             (std::is_const_v<typename T::second_type> &&
+              HoldsReferences<std::remove_cv_t<typename T::second_type>>);
+    } else {
+      return HoldsReferences<T> && !std::is_nothrow_move_constructible_v<T>;
+    }
+  }
+  template <class T>
+  static constexpr bool passes = test<T>();
+};
+
+// A shared copy may outlive its value, so it must own no reference. A hook's futures and buffers do, and so
+// do copies of borrowed ones.
 template <class T>
 concept Shareable =
     (holds<AnyContainer, T> || sizeof(T) >= least_shared_bytes) && !holds<AnyChangeable, T> &&
-    !holds<Any<promise>, T> && !(holds<AnySaved, T> && (holds<Any<future>, T> || holds<Any<buffer>, T>));
+    !holds<Any<promise>, T> && !(holds<AnySaved, T> && HoldsReferences<T>)&&!holds<AnyCopiedByMoving, T>;
 
 template <class T>
 concept Viewable = Saved<T> && requires { typename value_traits<T>::view; };

@@ -35,12 +35,12 @@ Fragment fragment_of(const T& value, const Descent& descent);
 template <class T>
 void render(Fragment& out, const T& value, [[maybe_unused]] const Descent& descent, GrowingStack& stack) {
   if constexpr (Recursive<T>) {
-    if (stack.is_low()) return stack.grow_for([&] { render(out, value, descent, stack); });
+    if (stack.is_low()) return stack.grow_for([&] { detail::render(out, value, descent, stack); });
   }
   [[maybe_unused]] const char* separator = "";
   [[maybe_unused]] const auto item = [&](const auto& each) {
     out.text += std::exchange(separator, ", ");
-    render(out, each, descent, stack);
+    detail::render(out, each, descent, stack);
   };
   if constexpr (std::is_same_v<T, NoValue>) {
     return;
@@ -60,7 +60,7 @@ void render(Fragment& out, const T& value, [[maybe_unused]] const Descent& desce
     using Inner = Readable<typename T::value_type>;
     out.gaps.push_back(out.text.size());
     out.fillings.push_back(
-        troth::spawn<fragment_of<Inner>>(Access::recast<Inner>(value), descent.into(value)));
+        troth::spawn<detail::fragment_of<Inner>>(Access::recast<Inner>(value), descent.into(value)));
   } else if constexpr (is_a<T, std::optional>) {
     value ? item(*value) : item(std::string("none"));
   } else if constexpr (is_a<T, std::variant>) {
@@ -69,10 +69,10 @@ void render(Fragment& out, const T& value, [[maybe_unused]] const Descent& desce
     static_assert(misused<T>,
                   "troth: a type declared as_bytes has no text, so it cannot be in the job's result");
   } else if constexpr (Saved<T>) {
-    with_saved(value, [&](const auto&... part) { item(std::tie(part...)); });
+    detail::with_saved(value, [&](const auto&... part) { item(std::tie(part...)); });
   } else if constexpr (Tuple<T> || Struct<T>) {
     out.text += '{';
-    with_members(value, [&](auto /*types*/, const auto&... member) { (item(member), ...); });
+    detail::with_members(value, [&](auto /*types*/, const auto&... member) { (item(member), ...); });
     out.text += '}';
   } else {
     out.text += '[';
@@ -85,7 +85,7 @@ template <class T>
 Fragment fragment_of(const T& value, const Descent& descent) {
   Fragment made;
   GrowingStack stack;
-  render(made, value, descent, stack);
+  detail::render(made, value, descent, stack);
   return made;
 }
 

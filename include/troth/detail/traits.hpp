@@ -95,11 +95,11 @@ TypeList<std::remove_cv_t<Types>...> list_of(const std::variant<Types...>&);
 template <class T>
 consteval auto parts_of() {
   if constexpr (Saved<T>) {
-    return decltype(with_saved(std::declval<const T&>(), ListSaved{})){};
+    return decltype(detail::with_saved(std::declval<const T&>(), ListSaved{})){};
   } else if constexpr (Sequence<T> || Sorted<T> || is_array<T> || is_a<T, std::optional>) {
     return TypeList<std::remove_cv_t<typename T::value_type>>{};
   } else if constexpr (is_a<T, std::variant>) {
-    return decltype(list_of(std::declval<T>())){};
+    return decltype(detail::list_of(std::declval<T>())){};
   } else if constexpr (Tuple<T> || Struct<T>) {
     return MemberTypes<T>{};
   } else {
@@ -153,7 +153,8 @@ consteval bool is_flat() {
   } else if constexpr (Scalar<T>) {
     return !std::is_same_v<T, long double> && !std::is_same_v<T, std::complex<long double>>;
   } else if constexpr (is_array<T>) {
-    return std::tuple_size_v<T> > 0 && is_flat<typename T::value_type>();
+    return std::tuple_size_v<T> > 0 && std::is_trivially_copyable_v<T> &&
+           is_flat<std::remove_cv_t<typename T::value_type>>();
   } else if constexpr (Struct<T> && std::is_trivially_copyable_v<T> && std::is_default_constructible_v<T>) {
     return []<class... Members>(TypeList<Members...>) {
       return (is_flat<Members>() && ...) && (sizeof(Members) + ... + 0) == sizeof(T) &&
@@ -181,7 +182,7 @@ consteval bool is_dense() {
       }(typename DescriptionOf<T>::Types{});
     }
   } else if constexpr (is_array<T>) {
-    return std::tuple_size_v<T> > 0 && is_dense<typename T::value_type>();
+    return std::tuple_size_v<T> > 0 && is_dense<std::remove_cv_t<typename T::value_type>>();
   } else if constexpr (Scalar<T>) {
     return is_flat<T>();
   }
@@ -208,15 +209,15 @@ consteval bool is_plain() {
   } else if constexpr (is_array<T> || is_a<T, std::optional>) {
     return is_plain<typename T::value_type>();
   } else if constexpr (is_a<T, std::variant> || Tuple<T>) {
-    return are_plain(parts_of<T>());
+    return detail::are_plain(parts_of<T>());
   } else if constexpr (!Struct<T>) {
     return !std::is_class_v<T> && !std::is_union_v<T> && !std::is_pointer_v<T> &&
            !std::is_member_pointer_v<T>;
   } else if constexpr (obstacle_in<T>() == Obstacle::none) {
-    return are_plain(typename DescriptionOf<T>::Types{});
+    return detail::are_plain(typename DescriptionOf<T>::Types{});
   } else if constexpr (obstacle_in<T>() == Obstacle::array) {
     constexpr std::size_t count = braces_count<T>();
-    return count != 0 && are_plain(typename DescriptionOf<T, count>::Types{});
+    return count != 0 && detail::are_plain(typename DescriptionOf<T, count>::Types{});
   } else {
     return false;
   }
