@@ -38,7 +38,7 @@ file(GENERATE OUTPUT troth.pc CONTENT "Name: troth
 Description: ${PROJECT_DESCRIPTION}
 Version: ${PROJECT_VERSION}
 Cflags: -I\${pcfiledir}/${pc_includes} -I${Boost_INCLUDE_DIR} -std=c++20 -pthread $<JOIN:$<TARGET_PROPERTY:troth_flags,INTERFACE_COMPILE_OPTIONS>, >
-Libs: -L\${pcfiledir}/.. ${pc_libraries} -pthread -ldl -lrt $<JOIN:$<TARGET_PROPERTY:troth_flags,INTERFACE_LINK_OPTIONS>, >
+Libs: -L\${pcfiledir}/.. ${pc_libraries} -pthread -ldl -lrt $<JOIN:$<TARGET_PROPERTY:troth,INTERFACE_LINK_OPTIONS>, >
 ")
 install(FILES ${PROJECT_BINARY_DIR}/troth.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 

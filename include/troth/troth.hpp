@@ -8,6 +8,7 @@
 #include "troth/job.hpp"
 #include "troth/loops.hpp"
 #include "troth/prefetch.hpp"
+#include "troth/processor.hpp"
 #include "troth/promise.hpp"
 #include "troth/spawn.hpp"
 #include "troth/split.hpp"

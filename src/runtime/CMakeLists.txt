@@ -19,6 +19,10 @@ add_library(troth STATIC ${sources} $<TARGET_OBJECTS:troth_task_path>)
 add_library(troth::troth ALIAS troth)
 target_include_directories(troth PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_link_libraries(troth PUBLIC troth_flags PRIVATE troth_rma troth_memory)
+# The first two are for node/own_threads.cpp. With the others, shared C++ libraries use the program's record of
+# the exceptions that are in flight.
+target_link_options(troth INTERFACE -Wl,--wrap=pthread_create -Wl,--undefined=__wrap_pthread_create
+  -Wl,--export-dynamic-symbol=__cxa_get_globals -Wl,--export-dynamic-symbol=__cxa_get_globals_fast)
 if(TROTH_BACKTRACES)
   target_link_libraries(troth PRIVATE ${TROTH_BACKTRACE_LIBRARY})
   set_source_files_properties(node/crash.cpp PROPERTIES COMPILE_OPTIONS -idirafter${TROTH_BACKTRACE_HEADERS}

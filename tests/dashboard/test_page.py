@@ -58,7 +58,10 @@ class PageTest(WatchingTest):
         self.addCleanup(self.browser.close)
 
     def await_text(self, selector: str, *texts: str) -> None:
-        eventually(f"{selector} shows {texts}", lambda: all(text in self.browser.text(selector) for text in texts))
+        try:
+            eventually(f"{selector} shows {texts}", lambda: all(text in self.browser.text(selector) for text in texts))
+        except AssertionError as failure:
+            raise AssertionError(f"{failure}; it shows {self.browser.text(selector)!r}") from None
 
     def pixels(self, canvas: str, colour: str, top: int = 0, height: int = 0) -> int:
         return self.browser.run(COUNT_PIXELS, canvas, colour, top, height)

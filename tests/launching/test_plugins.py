@@ -40,6 +40,27 @@ class PluginTest(ClusterTest):
         with self.subTest("two libraries of one name"):
             self.assertEqual(self.wait(self.visit(f"{fine},{coarse}", "", coarse, ""))["result"], "3")
 
+    def test_a_variable_that_a_library_reads_must_agree(self) -> None:
+        library = self.install("a", "fine")
+        self.release()
+        self.up(1)
+        self.environment["THIRD_KERNEL"] = "quick"
+        self.up(2)
+        nodes = sum(machine["nodes"] for machine in self.status()["machines"])
+        error = self.wait(self.visit(*[library] * nodes), "failed")["error"]
+        self.assertRegex(error, r"\$THIRD_KERNEL for libthird.so is unset on m0 .* value \w+ on m1 .*--env")
+        pinned = ("--env", "THIRD_KERNEL=quick", "--", BUILT / "plugin_guest", self.release_file)
+        self.assertEqual(self.wait(self.troth("submit", *pinned, *[library] * nodes).strip())["result"], str(nodes))
+
+    def test_a_machine_is_refused_for_a_variable_that_is_read_at_the_start(self) -> None:
+        self.environment["OPEN"] = str(self.install("a", "fine"))
+        self.up(2)
+        self.environment["THIRD_START"] = "quick"
+        self.up(3)
+        report = self.wait(self.troth("submit", "--", BUILT / "process_guest", "end_thread").strip())
+        self.assertRegex(report["history"][0]["ended_because"], "m2 is refused.*THIRD_START")
+        self.assertEqual(report["machines"], 2)
+
     def test_a_copy_must_agree_with_the_checkpoints(self) -> None:
         self.environment["TROTH_CHECKPOINT_MS"] = "200"
         self.up()

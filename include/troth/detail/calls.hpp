@@ -40,7 +40,7 @@ struct TaskKind {
   bool forwards = false;  // it returns a future
 };
 
-// Called before main(). Every node runs one executable, so all number the kinds alike.
+// Called as the task's code is loaded; see runtime/task/task_kinds.hpp.
 std::uint32_t register_kind(const TaskKind& kind);
 
 void* allocate(std::size_t bytes);

@@ -35,12 +35,17 @@ std::string OpenedLibraries::conflict() const {
   for (const auto& [copy, use] : uses_) {
     const auto& [path, build] = copy;
     const std::string name = file_name(path);
-    const std::string place = fmt::format("{} has {} ({})", use.machine, path, build);
+    const bool is_variable = path.starts_with('$');
+    const std::string place = is_variable ? fmt::format("{} on {}", build, use.machine)
+                                          : fmt::format("{} has {} ({})", use.machine, path, build);
     const auto& other = first.try_emplace(ambiguous.contains(name) ? path : name, build, place).first->second;
-    if (other.first != build) {
-      return fmt::format("tasks opened copies of {} that may round differently: {}, and {}", name,
+    if (other.first == build) continue;
+    if (is_variable) {
+      return fmt::format("results may differ, since {} is {}, and {}; give it one value with --env", name,
                          other.second, place);
     }
+    return fmt::format("tasks opened copies of {} that may round differently: {}, and {}", name, other.second,
+                       place);
   }
   return "";
 }

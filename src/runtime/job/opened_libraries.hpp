@@ -11,6 +11,10 @@ namespace troth::runtime {
 
 class OpenedLibraries {
  public:
+  // In place of a path, for a variable that a library has read. Its `build` is then the variable's value.
+  static std::string variable_key(const std::string& library, const std::string& name) {
+    return '$' + name + " for " + library;
+  }
   // Copies that have one `build` round alike.
   void add(const std::string& path, const std::string& build, const std::string& machine);
   void merge(const OpenedLibraries& more);

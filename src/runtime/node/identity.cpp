@@ -5,13 +5,14 @@
 
 #include "runtime/node/libraries.hpp"
 #include "runtime/node/local_disk.hpp"
+#include "runtime/task/task_kinds.hpp"
 
 namespace troth::runtime {
 
 std::string identity() {
   const auto program = map_file("/proc/self/exe");
-  return fmt::format("program={:016x} {}", XXH3_64bits(program->data(), program->size()),
-                     library_fingerprint());
+  return fmt::format("program={:016x} {}{}", XXH3_64bits(program->data(), program->size()),
+                     library_fingerprint(), task_kinds_fingerprint());
 }
 
 }  // namespace troth::runtime

@@ -1,19 +1,25 @@
 #include "runtime/node/libraries.hpp"
 
 #include <dlfcn.h>
+#include <execinfo.h>
 #include <fmt/format.h>
 #include <gnu/libc-version.h>
 #include <link.h>
+#include <unwind.h>
 #include <xxhash.h>
 
 #include <atomic>
 #include <cmath>
+#include <cstring>
 #include <filesystem>
 #include <map>
 #include <mutex>
 #include <span>
 
 #include "launch/launch.hpp"
+#include "runtime/job/opened_libraries.hpp"
+#include "runtime/node/processor.hpp"
+#include "runtime/node/variable_reads.hpp"
 
 // Each is null unless the program has that library.
 // NOLINTBEGIN(readability-identifier-naming)
@@ -41,15 +47,25 @@ bool openmp_is_limited = false;
 // that are loaded later, and for the programs that tasks start.
 // NOLINTBEGIN(concurrency-mt-unsafe): this runs before main()
 [[gnu::constructor(101)]] void limit_library_threads() {
-  const auto unset = [](const char* name) { return std::getenv(name) == nullptr; };
-  if (unset("OPENBLAS_NUM_THREADS") && openblas_set_num_threads != nullptr) openblas_set_num_threads(1);
+  const auto unset = [](const char* name) { return variable(name) == nullptr; };
+  // A static OpenBLAS has yet to start, and then has no threads and must not be told anything.
+  if (unset("OPENBLAS_NUM_THREADS") && openblas_set_num_threads != nullptr && openblas_get_num_threads() > 1)
+    openblas_set_num_threads(1);
   if (unset("MKL_NUM_THREADS") && MKL_Set_Num_Threads != nullptr) MKL_Set_Num_Threads(1);
   if (unset("BLIS_NUM_THREADS") && bli_thread_set_num_threads != nullptr) bli_thread_set_num_threads(1);
   openmp_is_limited = unset("OMP_NUM_THREADS");
-  limit_openmp_threads();
   for (const char* name : launch::thread_count_variables) setenv(name, "1", 0);
+  limit_openmp_threads();
 }
 // NOLINTEND(concurrency-mt-unsafe)
+
+// The program has its own unwinder, and shared libraries use the system's. Each aborts if it meets the
+// other's exception before it has walked a stack itself.
+[[gnu::constructor(101)]] void prepare_unwinders() {
+  _Unwind_Backtrace([](_Unwind_Context*, void*) { return _URC_END_OF_STACK; }, nullptr);
+  void* frame = nullptr;
+  backtrace(&frame, 1);
+}
 
 std::string hash_of(const std::vector<double>& numbers) {
   return fmt::format("{:016x}", XXH3_64bits(numbers.data(), numbers.size() * sizeof(double)));
@@ -127,14 +143,14 @@ Libraries loaded_libraries() {
   return libraries;
 }
 
-const char* instruction_set() {
-  if (__builtin_cpu_supports("avx512f")) return "avx512";
-  if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma")) return "avx2";
-  return __builtin_cpu_supports("avx") ? "avx" : "sse";
-}
-
 bool has_fixed_kernels(std::string_view name) {
   return is_one_of(name, {"libgomp", "libomp", "libquadmath"});
+}
+
+// OpenBLAS names its kernels, and a user can pin them. What another library chooses cannot be seen.
+bool is_part_of_openblas(std::string_view name) {
+  return openblas_get_corename != nullptr &&
+         is_one_of(name, {"libopenblas", "libblas", "libcblas", "liblapack", "libtmglib", "libgfortran"});
 }
 
 // What the C library and OpenSSL open for character sets, names and ciphers, and what that needs in turn.
@@ -146,13 +162,59 @@ bool is_system_module(const std::filesystem::path& path) {
                     "libkeyutils.", "libldap", "liblber", "libsasl2."});
 }
 
+// These say where a process is, and not how it should compute.
+bool is_about_the_machine(std::string_view name) {
+  return is_one_of(name, {"HOST", "USER", "LOGNAME", "HOME", "PWD", "TERM", "DISPLAY", "LANG", "LC_", "TZ",
+                          "SSH_", "XDG_", "SLURM", "PMI", "OMPI_", "PBS_", "LSB_", "TMP", "TEMP"}) ||
+         name.ends_with("PATH") || name.ends_with("DIR") || name.ends_with("_VISIBLE_DEVICES");
+}
+
+// A site's own additions to every process, such as a profiler or a clock.
+bool is_preloaded(std::string_view library) {
+  const char* const preloaded = variable("LD_PRELOAD");
+  return preloaded != nullptr && std::string_view(preloaded).find(library) != std::string_view::npos;
+}
+
+// A value that is a path counts only as set. Others are hashed, since one may be a secret.
+std::string setting_of(const char* name) {
+  const char* const value = variable(name);
+  if (value == nullptr) return "unset";
+  return *value == '/' ? "a path" : fmt::format("value {:016x}", XXH3_64bits(value, std::strlen(value)));
+}
+
 struct Watch {
   std::mutex lock;
   std::uint64_t loads = 0;  // the loader's count, at the last look
   LibraryCopies seen;
   LibraryCopies at_start;
+  std::set<const char*> resolved;  // names, by their place in the list of reads
 
   void look() {
+    look_at_files();
+    look_at_variables();
+  }
+
+  // Whatever was loaded with the program is watched too, since it may read a variable at its first call.
+  void look_at_variables() {
+    each_variable_read([this](const void* caller, const char* name) {
+      Dl_info found{};
+      link_map* file = nullptr;
+      if (!resolved.insert(name).second || is_about_the_machine(name) ||
+          dladdr1(caller, &found, reinterpret_cast<void**>(&file), RTLD_DL_LINKMAP) == 0)
+        return;
+      Dl_info own{};
+      dladdr(&openmp_is_limited, &own);
+      const std::filesystem::path path(file->l_name);
+      const std::string library = path.filename();
+      if (library.empty() || found.dli_fbase == own.dli_fbase || is_plumbing(library) ||
+          is_system_module(path) || is_preloaded(library) || has_fixed_kernels(library) ||
+          is_part_of_openblas(library))
+        return;
+      seen.emplace(OpenedLibraries::variable_key(library, name), setting_of(name));
+    });
+  }
+
+  void look_at_files() {
     std::uint64_t loads_now = 0;
     dl_iterate_phdr(
         [](dl_phdr_info* library, std::size_t, void* count) {
@@ -167,7 +229,8 @@ struct Watch {
           const std::string name = path.filename();
           if (name.empty() || is_plumbing(name) || is_system_module(path)) return 0;
           std::string build = fmt::format("build {:016x}", hash_of(*library));
-          if (!has_fixed_kernels(name)) build += fmt::format(" on {}", instruction_set());
+          if (!has_fixed_kernels(name) && !runs_on_any_processor())
+            build += fmt::format(" on {}", instruction_set());
           static_cast<LibraryCopies*>(found)->emplace(path.string(), build);
           return 0;
         },
@@ -204,21 +267,24 @@ void limit_openmp_threads() {
 
 std::string library_fingerprint() {
   std::string words = fmt::format("glibc={} libm={}", gnu_get_libc_version(), sample_maths());
-  const bool openblas = openblas_get_corename != nullptr;
-  if (openblas)
+  if (openblas_get_corename != nullptr)
     words += fmt::format(" OPENBLAS_CORETYPE={} OPENBLAS_NUM_THREADS={}", openblas_get_corename(),
                          openblas_get_num_threads());
   if (dgemm_ != nullptr) words += " dgemm=" + sample_blas();
   bool may_dispatch = false;
   for (const auto& [name, hash] : loaded_libraries()) {
     words += fmt::format(" {}={:016x}", name, hash);
-    // OpenBLAS names its kernels, and a user can pin them. What another library chooses cannot be seen.
-    const bool part_of_openblas = openblas && is_one_of(name, {"libopenblas", "libblas", "libcblas",
-                                                               "liblapack", "libtmglib", "libgfortran"});
-    may_dispatch = may_dispatch || !(part_of_openblas || has_fixed_kernels(name));
+    may_dispatch = may_dispatch || !(is_part_of_openblas(name) || has_fixed_kernels(name));
   }
-  if (may_dispatch) words += fmt::format(" instructions={}", instruction_set());
-  return words;
+  // A machine whose variables differ can still be refused, where later the job could only fail.
+  if (const Watch* const watch = library_watch.load()) {
+    for (const auto& [key, setting] : watch->at_start) {
+      std::string word = key + '=' + setting;
+      std::ranges::replace(word, ' ', '_');
+      if (key.starts_with('$')) words += ' ' + word;
+    }
+  }
+  return words + processor_fingerprint(may_dispatch);
 }
 
 }  // namespace troth::runtime

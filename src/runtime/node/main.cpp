@@ -1,4 +1,5 @@
 // What troth::run does: makes this process a domain, alone or as its keeper directs.
+#include <cpuid.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/prctl.h>
@@ -18,6 +19,7 @@
 #include "runtime/node/process_host.hpp"
 #include "runtime/node/process_limits.hpp"
 #include "runtime/task/process_domain.hpp"
+#include "runtime/task/task_kinds.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -123,7 +125,8 @@ std::vector<pid_t> fork_nodes(const launch::Launch& launch, Domain& domain, Wake
   return nodes;
 }
 
-void run_domain(const launch::Launch& launch, const Attempt& attempt) {
+// Unless it `forks`, this process is every node.
+void run_domain(const launch::Launch& launch, const Attempt& attempt, bool forks) {
   if (launch.control_fd >= 0) (void)std::setvbuf(stdout, nullptr, _IOLBF, 0);
   Agent::Options options = agent_options(launch);
   options.compares_clocks = static_cast<bool>(attempt.write_trace);
@@ -141,8 +144,6 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt) {
     libraries = std::make_unique<LibraryCensus>(
         fmt::format("{} in attempt {}", launch.domains.at(launch.domain).machine, launch.attempt));
   }
-  // A forked node would lack the threads that main() has started, so then this process is every node.
-  const bool forks = !has_other_threads();
   const std::vector<pid_t> nodes =
       forks ? fork_nodes(launch, domain, wakeups, libraries.get()) : std::vector{getpid()};
 
@@ -168,9 +169,17 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt) {
 
 // Everything else is compiled for x86-64-v3, the program's own constructors included.
 [[gnu::constructor(101), gnu::target("arch=x86-64")]] void require_avx2() {
-  __builtin_cpu_init();
-  if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma") && __builtin_cpu_supports("bmi2"))
-    return;
+  // __builtin_cpu_supports() would make every program look as if it chose kernels; see processor.cpp.
+  unsigned eax = 0;
+  unsigned edx = 0;
+  unsigned unused = 0;
+  unsigned basic = 0;
+  unsigned extended = 0;
+  __cpuid(1, eax, unused, basic, edx);
+  __cpuid_count(7, 0, eax, extended, unused, edx);
+  constexpr unsigned basic_needs = bit_FMA | bit_OSXSAVE;
+  constexpr unsigned extended_needs = bit_AVX2 | bit_BMI2;
+  if ((basic & basic_needs) == basic_needs && (extended & extended_needs) == extended_needs) return;
   (void)std::fputs("troth: this processor lacks AVX2, FMA or BMI2, which every Troth program needs\n",
                    stderr);
   std::_Exit(1);
@@ -181,11 +190,14 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt) {
 
 int troth::detail::run_job(int argc, char** argv, Entry entry) {
   runtime::FloatMode::of_job = runtime::FloatMode::of_thread().without_flags();
+  const runtime::WithoutTraps without_traps;
+  runtime::close_task_kinds();
   try {
     reserve_standard_streams();
     launch::Launch launch = runtime::read_launch();
     runtime::fit_process_limits(launch);
-    runtime::run_domain(launch, runtime::attempt_of(launch, {argv + 1, argv + argc}, entry));
+    const bool forks = runtime::can_fork_nodes(launch);
+    runtime::run_domain(launch, runtime::attempt_of(launch, {argv + 1, argv + argc}, entry), forks);
     return 0;
   } catch (const std::exception& problem) {
     runtime::complain(problem.what());

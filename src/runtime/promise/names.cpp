@@ -70,8 +70,3 @@ std::string describe_briefly(std::uint32_t kind, Site site) {
 }
 
 }  // namespace troth::runtime
-
-std::uint32_t troth::detail::register_kind(const TaskKind& kind) {
-  runtime::task_kinds().push_back(kind);
-  return static_cast<std::uint32_t>(runtime::task_kinds().size() - 1);
-}

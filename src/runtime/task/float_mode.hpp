@@ -50,6 +50,32 @@ class FloatMode {
   std::uint16_t x87_ = 0x37f;
 };
 
+// The runtime's own arithmetic must not meet the traps that a program has turned on.
+class WithoutTraps {
+ public:
+  WithoutTraps() {
+    asm volatile("stmxcsr %0" : "=m"(before_));
+    if (has_traps()) [[unlikely]] {
+      load(before_ | masks);
+    }
+  }
+  ~WithoutTraps() {
+    if (has_traps()) [[unlikely]] {
+      load(before_);
+    }
+  }
+  WithoutTraps(const WithoutTraps&) = delete;
+  WithoutTraps& operator=(const WithoutTraps&) = delete;
+
+ private:
+  static constexpr std::uint32_t masks = 0x1f80;
+
+  [[nodiscard]] bool has_traps() const { return (before_ & masks) != masks; }
+  static void load(std::uint32_t mode) { asm volatile("ldmxcsr %0" : : "m"(mode) : "memory"); }
+
+  std::uint32_t before_ = 0;
+};
+
 inline constinit FloatMode FloatMode::of_job{};
 
 }  // namespace troth::runtime

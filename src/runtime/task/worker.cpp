@@ -242,8 +242,10 @@ void Worker::invoke(Task& task) {
       kinds_[task.spec.kind].invoke({task.arguments, task.inputs().data()});
     }
   } catch (...) {
+    const WithoutTraps without_traps;
     return_exception(std::current_exception());
   }
+  FloatMode().apply();
 }
 
 void Worker::drop_arguments(Task& task) {
@@ -261,12 +263,13 @@ void Worker::drop_arguments(Task& task) {
 void Worker::step_coroutine(Coroutine& coroutine) {
   coroutine.float_mode.apply();
   const Step step = step_frames(*coroutine.frame, coroutine.awaited);
+  if (!step.ended) coroutine.float_mode = FloatMode::of_thread();
+  FloatMode().apply();
   if (step.ended) {
     coroutine.frame = nullptr;
     return;
   }
   if (step.holds_thread_local) coroutine.worker = thread_number();
-  coroutine.float_mode = FloatMode::of_thread();
   if (recorder_.active()) recorder_.effect(coroutine.waiter.cell->address);
   coroutine.children = children_;
   coroutine.path_nanoseconds = meter_.path();

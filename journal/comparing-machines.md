@@ -1,5 +1,3 @@
-*This is of [the patch that did not land](../../experiments/scale-and-segments/README.md), and not of today's code. Commits that it names were on that line of work.*
-
 # Machines that would give other bits
 
 ## The problem

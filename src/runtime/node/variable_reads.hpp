@@ -1,0 +1,16 @@
+// The environment variables that code in this process has asked for. A library may choose its kernels by one,
+// and each machine's nodes have their own keeper's. Troth's getenv() replaces the C library's, to see them.
+#pragma once
+
+#include <functional>
+#include <string_view>
+
+namespace troth::runtime {
+
+// Calls visit(caller, name) for each place in the code that has asked, and each name that it gave.
+void each_variable_read(const std::function<void(const void*, const char*)>& visit);
+
+// As getenv(), but unrecorded.
+[[nodiscard]] char* variable(std::string_view name);
+
+}  // namespace troth::runtime

@@ -1,0 +1,53 @@
+#include "runtime/task/task_kinds.hpp"
+
+#include <dlfcn.h>
+#include <fmt/format.h>
+#include <link.h>
+#include <xxhash.h>
+
+#include <filesystem>
+#include <set>
+
+#include "runtime/promise/names.hpp"
+
+namespace troth::runtime {
+namespace {
+
+constinit std::optional<std::uint32_t> late_kind;
+
+void refuse_late_task(detail::Invocation /*call*/) {
+  throw error(
+      "a task was spawned by a library that was opened after troth::run began, so other nodes would lack it; "
+      "open the library in main");
+}
+
+}  // namespace
+
+void close_task_kinds() {
+  late_kind = detail::register_kind({&refuse_late_task, "(of a library opened late)"});
+}
+
+std::string task_kinds_fingerprint() {
+  std::set<const void*> files;
+  std::string order;
+  for (const detail::TaskKind& kind : task_kinds()) {
+    Dl_info found{};
+    link_map* file = nullptr;
+    const auto* const code = reinterpret_cast<const char*>(kind.invoke);
+    if (code == nullptr || dladdr1(code, &found, reinterpret_cast<void**>(&file), RTLD_DL_LINKMAP) == 0)
+      continue;
+    files.insert(file);
+    order += fmt::format("{}+{} ", std::filesystem::path(file->l_name).filename().string(),
+                         code - static_cast<const char*>(found.dli_fbase));
+  }
+  return files.size() > 1 ? fmt::format(" order_of_tasks={:016x}", XXH3_64bits(order.data(), order.size()))
+                          : "";
+}
+
+}  // namespace troth::runtime
+
+std::uint32_t troth::detail::register_kind(const TaskKind& kind) {
+  if (runtime::late_kind) return *runtime::late_kind;
+  runtime::task_kinds().push_back(kind);
+  return static_cast<std::uint32_t>(runtime::task_kinds().size() - 1);
+}

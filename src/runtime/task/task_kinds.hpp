@@ -1,0 +1,15 @@
+// Kinds of task are numbered in the order in which their code is loaded, and every node must number them
+// alike.
+#pragma once
+
+#include <string>
+
+namespace troth::runtime {
+
+// Call as the job starts. A task of a library that is opened later fails by name, since other nodes lack it.
+void close_task_kinds();
+
+// A word of the form " NAME=VALUE" for the order of the kinds, or nothing if they are all in one file.
+[[nodiscard]] std::string task_kinds_fingerprint();
+
+}  // namespace troth::runtime

@@ -1,0 +1,34 @@
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+
+# These are linked as libraries usually are, with the system's C++ library and unwinder.
+set_property(DIRECTORY PROPERTY LINK_LIBRARIES "")
+add_library(process_thrower MODULE thrower.cpp)
+foreach(factor 2 3)
+  add_library(process_library_${factor} MODULE library.cpp)
+  target_compile_definitions(process_library_${factor} PRIVATE FACTOR=${factor})
+endforeach()
+
+link_libraries(troth::troth)
+add_library(process_guest_code OBJECT guest.cpp)
+add_executable(process_guest $<TARGET_OBJECTS:process_guest_code>)
+add_executable(process_host $<TARGET_OBJECTS:process_guest_code>)
+set_target_properties(process_host PROPERTIES ENABLE_EXPORTS ON)
+
+add_executable(openmp_guest openmp_guest.cpp)
+target_link_libraries(openmp_guest PRIVATE gomp)
+
+find_library(TROTH_STATIC_OPENBLAS libopenblas.a)
+if(TROTH_STATIC_OPENBLAS)
+  add_executable(static_blas_guest ../launching/blas_guest.cpp)
+  target_link_libraries(static_blas_guest PRIVATE ${TROTH_STATIC_OPENBLAS})
+endif()
+
+find_package(Eigen3 3.4 REQUIRED NO_MODULE)
+foreach(way plain instructions estimates eigen_caches)
+  add_executable(dispatch_guest_${way} dispatch_guest.cpp)
+  target_compile_definitions(dispatch_guest_${way} PRIVATE WAY_${way})
+  target_link_libraries(dispatch_guest_${way} PRIVATE Eigen3::Eigen)
+endforeach()
+
+troth_cluster_test(process_test -m unittest -v test_process)

@@ -1,0 +1,90 @@
+"""Programs that use files, libraries, threads and the processor as programs without Troth do."""
+
+import array
+import os
+import shutil
+import subprocess
+import unittest
+from typing import Any
+
+from harness import BIN, ClusterTest
+
+BUILT = BIN.parent / "tests"
+GUEST = BUILT / "process_guest"
+HOST = BUILT / "process_host"  # the same, with Troth exported for its plug-ins
+DOUBLE, TRIPLE = BUILT / "libprocess_library_2.so", BUILT / "libprocess_library_3.so"
+
+
+class ProcessTest(ClusterTest):
+    def run_directly(self, *command: object, **variables: object) -> "subprocess.CompletedProcess[str]":
+        environment = {name: value for name, value in self.environment.items() if not name.endswith("_NUM_THREADS")}
+        environment |= {"TROTH_WORKERS": "1"} | {name: str(value) for name, value in variables.items()}
+        return subprocess.run(list(map(str, command)), env=environment, capture_output=True, text=True, timeout=90)
+
+    def printed(self, *command: object, **variables: object) -> str:
+        ended = self.run_directly(*command, **variables)
+        self.assertEqual(ended.returncode, 0, ended.stderr)
+        return ended.stdout.strip()
+
+    def run_job(self, *command: object) -> Any:
+        return self.wait(self.troth("submit", "--", *command).strip())
+
+    def test_nodes_do_not_move_each_others_place_in_a_file_that_main_opened(self) -> None:
+        table = self.scratch / "table"
+        table.write_bytes(array.array("q", range(1 << 16)).tobytes())
+        self.assertEqual(self.printed(GUEST, "table", table, TROTH_NODES=3), "0")
+        self.troth("up", "--nodes", 3, "--workers", 1)
+        self.assertEqual(self.run_job(GUEST, "table", table)["result"], "0")
+
+    def test_a_machine_that_numbers_its_tasks_otherwise_is_refused(self) -> None:
+        self.environment["OPEN"] = f"{DOUBLE} {TRIPLE}"
+        self.up(2)
+        self.environment["OPEN"] = f"{TRIPLE} {DOUBLE}"
+        self.up(3)
+        report = self.run_job(HOST, "scale", DOUBLE)
+        self.assertEqual((report["result"], report["machines"]), ("600", 2))
+        self.assertRegex(report["history"][0]["ended_because"], "m2 is refused.*order_of_tasks")
+
+    def test_a_task_of_a_library_that_a_task_opened_fails_by_name(self) -> None:
+        self.assertIn("open the library in main", self.run_directly(HOST, "scale", DOUBLE, TROTH_NODES=2).stderr)
+
+    def test_exceptions_cross_between_the_program_and_its_libraries(self) -> None:
+        for case in ("catch", "throw", "end_thread"):
+            with self.subTest(case):
+                self.assertEqual(self.printed(GUEST, case, BUILT / "libprocess_thrower.so"), "1")
+
+    def test_an_overflow_in_a_tasks_own_thread_names_the_task(self) -> None:
+        self.assertRegex(self.run_directly(GUEST, "overflow").stderr, "SIGSEGV.*overflow_a_thread")
+
+    def test_traps_never_fire_in_the_runtime(self) -> None:
+        self.up(2)
+        for case in ("traps", "traps_in_main"):
+            with self.subTest(case):
+                report = self.run_job(GUEST, case)
+                self.assertEqual((report["result"], report["attempts"]), ("50000", 1))
+
+    @unittest.skipUnless(len(os.sched_getaffinity(0)) > 1, "needs two cores")
+    def test_openmp_has_one_thread_in_a_tasks_own_thread(self) -> None:
+        self.assertEqual(self.printed(BUILT / "openmp_guest"), "1")
+        self.assertEqual(self.printed(BUILT / "openmp_guest", OMP_NUM_THREADS=2), "2")
+
+    @unittest.skipUnless((BUILT / "static_blas_guest").exists(), "needs OpenBLAS")
+    def test_a_static_openblas_starts_with_one_thread(self) -> None:
+        for _ in range(10):
+            self.assertEqual(self.printed(BUILT / "static_blas_guest"), "1")
+
+    @unittest.skipUnless(shutil.which("qemu-x86_64"), "needs QEMU")
+    def test_processors_are_compared_only_where_the_code_depends_on_them(self) -> None:
+        def identity(way: str, processor: str, **variables: object) -> set[str]:
+            program = BUILT / f"dispatch_guest_{way}"
+            return set(self.printed("qemu-x86_64", "-cpu", processor, program, "identity", **variables).split())
+
+        def words(way: str, **variables: object) -> set[str]:
+            return {word.split("=")[0] for word in identity(way, "Haswell", **variables)}
+
+        ways = {"instructions", "estimates", "eigen_caches"}
+        self.assertEqual(identity("plain", "Haswell"), identity("plain", "EPYC"))
+        self.assertNotEqual(identity("instructions", "Haswell"), identity("instructions", "EPYC"))
+        for way in ways:
+            self.assertEqual(words(way) & ways, {way})
+        self.assertFalse(words("estimates", TROTH_ANY_PROCESSOR=1) & ways)
