@@ -20,6 +20,21 @@ std::string heading(const std::string& cluster_id) {
   return fmt::format(" troth-catalog {} {}\n", format_version, cluster_id);
 }
 
+bool is_lone(const Copy& copy) { return copy.layout.holders.size() == 1; }
+
+std::optional<Copy> copy_in(const CheckedFile& file) {
+  const std::optional<json> contents = file.load();
+  return contents ? std::optional(contents->get<Copy>()) : std::nullopt;
+}
+
+std::optional<Copy> readable_copy_in(const CheckedFile& file) {
+  try {
+    return copy_in(file);
+  } catch (const std::system_error&) {
+    return std::nullopt;
+  }
+}
+
 }  // namespace
 
 std::optional<json> CheckedFile::load() const {
@@ -39,6 +54,38 @@ std::optional<json> CheckedFile::load() const {
 void CheckedFile::save(const json& contents) const {
   const std::string covered = heading(cluster_id_) + encode(contents);
   replace_whole_file(path_, checksum(covered) + covered);
+}
+
+std::optional<Copy> CopyFile::load() const {
+  std::optional<Copy> spare = readable_copy_in(spare_);
+  std::optional<Copy> copy = spare ? readable_copy_in(file_) : copy_in(file_);
+  return copy && (!spare || copy->table.version >= spare->table.version ||
+                  copy->layout.era > spare->layout.era)
+             ? std::move(copy)
+             : std::move(spare);
+}
+
+void CopyFile::save(const Copy& copy) const {
+  const json contents = copy;
+  // A spare must never stand in for a copy of a later era.
+  if (!is_lone(copy) && std::filesystem::remove(spare_.path())) sync_name(path());
+  file_.save(contents);
+  if (is_lone(copy)) spare_.save(contents);
+}
+
+bool CopyFile::mend(const Copy& copy) const {
+  const auto has_it = [&](const CheckedFile& file) {
+    const std::optional<Copy> stored = readable_copy_in(file);
+    return stored && stored->seat == copy.seat && stored->table.version >= copy.table.version;
+  };
+  if (has_it(file_) && (!is_lone(copy) || has_it(spare_))) return false;
+  make_durable_folder(path().parent_path());
+  save(copy);
+  return true;
+}
+
+bool CopyFile::exists() const {
+  return std::filesystem::exists(path()) || std::filesystem::exists(spare_.path());
 }
 
 }  // namespace troth::catalog

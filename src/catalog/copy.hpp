@@ -39,4 +39,26 @@ struct Copy {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Copy, layout, seat, table, damaged, checksummed)
 
+// A machine's Copy on its disk. One that no other machine shares is written twice, so that it outlives
+// damage.
+class CopyFile {
+ public:
+  CopyFile(const std::filesystem::path& path, const std::string& cluster_id)
+      : file_(path, cluster_id), spare_(path.string() + ".spare", cluster_id) {}
+
+  // As those of CheckedFile. The spare lacks at most a write that was never acknowledged.
+  [[nodiscard]] std::optional<Copy> load() const;
+  void save(const Copy& copy) const;
+
+  // Saves `copy` again unless the disk has it, sound. Returns whether it did.
+  bool mend(const Copy& copy) const;
+
+  [[nodiscard]] bool exists() const;
+  [[nodiscard]] const std::filesystem::path& path() const { return file_.path(); }
+
+ private:
+  CheckedFile file_;
+  CheckedFile spare_;
+};
+
 }  // namespace troth::catalog

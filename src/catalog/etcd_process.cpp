@@ -5,6 +5,7 @@
 
 #include "base/whole_file.hpp"
 #include "catalog/etcd_log.hpp"
+#include "catalog/etcd_version.hpp"
 #include "catalog/ports.hpp"
 
 namespace troth::catalog {
@@ -43,6 +44,27 @@ EtcdLauncher::EtcdLauncher(const security::Credentials& credentials, const Optio
       address_(options.address),
       credentials_(credentials) {}
 
+bool EtcdLauncher::is_full(std::uintmax_t freed) const {
+  std::error_code unknown;  // which gives the greatest figure
+  return fs::space(dir_, unknown).available < etcd_room_bytes - freed;
+}
+
+bool EtcdLauncher::available() const {
+  const bool has_log = std::ranges::any_of(keeper::list_folder(dir_), [](const fs::path& entry) {
+    return entry.filename().string().starts_with(data_dir_prefix);
+  });
+  return !refused_ && find_program(program_) && !is_full(has_log ? etcd_log_bytes : 0);
+}
+
+std::string EtcdLauncher::objection() const {
+  const std::optional<fs::path> program = approved_ ? std::nullopt : find_program(program_);
+  if (!program) return "";
+  std::string objection = objection_to_etcd(etcd_version(*program, dir_));
+  approved_ = objection.empty();
+  refused_ = !objection.empty();
+  return objection;
+}
+
 fs::path EtcdLauncher::data_dir(const std::string& seat) const { return dir_ / (data_dir_prefix + seat); }
 
 std::unique_ptr<ChildProcess> EtcdLauncher::run(const Holder& own, std::vector<std::string> flags) const {
@@ -73,6 +95,7 @@ std::unique_ptr<ChildProcess> EtcdLauncher::run(const Holder& own, std::vector<s
 
 std::unique_ptr<ChildProcess> EtcdLauncher::start(const Layout& layout, const Holder& own,
                                                   bool founder) const {
+  if (const std::string reason = objection(); !reason.empty()) throw std::runtime_error(reason);
   std::vector<std::string> members;
   members.reserve(layout.holders.size());
   for (const Holder& holder : layout.holders) members.push_back(holder.seat + "=https://" + holder.peer);

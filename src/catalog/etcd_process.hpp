@@ -16,6 +16,10 @@ namespace troth::catalog {
 inline constexpr const char* layout_key = "layout";
 inline constexpr const char* records_folder = "records/";
 
+// An etcd sets aside two log files of 64 MB.
+inline constexpr std::uintmax_t etcd_log_bytes = std::uintmax_t{128} << 20;
+inline constexpr std::uintmax_t etcd_room_bytes = std::uintmax_t{160} << 20;
+
 // The keys of `layout`'s era, with etcd's own revisions as versions.
 [[nodiscard]] EtcdStore::Place whole_era(const Layout& layout, const std::string& user,
                                          EtcdStore::Endpoints endpoints);
@@ -32,7 +36,13 @@ class EtcdLauncher {
  public:
   EtcdLauncher(const security::Credentials& credentials, const Options& options);
 
-  [[nodiscard]] bool available() const { return find_program(program_).has_value(); }
+  // Whether a new member could run: there is an etcd, with room, and objection() has found nothing.
+  [[nodiscard]] bool available() const;
+  // "", or why this etcd must not be a member. It runs the program, unless that has passed before.
+  [[nodiscard]] std::string objection() const;
+  // Whether the disk has too little room for a log, once `freed` bytes are given back.
+  [[nodiscard]] bool is_full(std::uintmax_t freed = 0) const;
+
   [[nodiscard]] std::filesystem::path data_dir(const std::string& seat) const;
 
   // Starts a member with an empty disk: one of the era's founders, or else a learner that has been added.
@@ -56,6 +66,8 @@ class EtcdLauncher {
   std::filesystem::path dir_;
   std::string address_;
   security::Credentials credentials_;
+  mutable std::atomic<bool> approved_ = false;
+  mutable std::atomic<bool> refused_ = false;
 };
 
 }  // namespace troth::catalog

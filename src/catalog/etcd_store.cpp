@@ -17,8 +17,8 @@ constexpr Duration min_patience = 200ms;
 constexpr Duration max_patience = 2s;
 constexpr Duration try_limit = 5s;
 constexpr Duration retry_pause = 20ms;
-// A long listing comes in pages, so that no try takes long enough to be sent again.
-constexpr int page_records = 256;
+// Up to 3.4.16 the gateway says this in place of any answer of over 4 MiB.
+constexpr std::string_view too_large = "larger than max";
 
 // The replies to one call's tries, each with the number of its endpoint.
 class Mailbox {
@@ -90,7 +90,8 @@ std::string end_of(const std::string& prefix) {
 }
 
 // With no `end`, for the one key. A `revision` of 0 is the latest.
-json range_request(const std::string& key, const std::string& end = "", std::int64_t revision = 0) {
+json range_request(const std::string& key, const std::string& end = "", std::int64_t revision = 0,
+                   int page_records = 0) {
   json range{{"key", to_base64(key.empty() ? std::string{'\0'} : key)}};
   if (!end.empty()) range.update({{"range_end", to_base64(end)}, {"limit", std::to_string(page_records)}});
   if (revision != 0) range["revision"] = std::to_string(revision);
@@ -141,6 +142,8 @@ bool EtcdStore::persist(const std::function<json()>& compose, const Accept& acce
     } catch (const std::exception& malformed) {
       reply = {.body = malformed.what()};
     }
+    if (!reply.ok && reply.body.find(too_large) != std::string::npos)
+      page_records_ = std::max(1, page_records_ / 2);
     if (reply.ok) favourite_ = choice = chosen;
     if (reply.ok || !reply.maybe_delivered) --unanswered;
     const std::scoped_lock lock(mutex_);
@@ -155,7 +158,9 @@ bool EtcdStore::persist(const std::function<json()>& compose, const Accept& acce
 }
 
 json EtcdStore::guards() const {
-  return place_.guard.empty() ? json::array() : json::array({has_revision(place_.guard, 0, "GREATER")});
+  const Condition least = place_.guard ? place_.guard() : Condition{};
+  if (least.version == absent) return json::array();
+  return json::array({has_revision(least.key, static_cast<std::int64_t>(least.version - 1), "GREATER")});
 }
 
 std::optional<std::string> EtcdStore::value_of(const json& pair) const {
@@ -168,7 +173,8 @@ std::optional<EtcdStore::Page> EtcdStore::read_page(const std::string& from, con
   bool whole = false;
   bool pinned = revision != 0;
   const auto compose = [&] {
-    return json{{"compare", guards()}, {"success", json::array({range_request(from, end, revision)})}};
+    return json{{"compare", guards()},
+                {"success", json::array({range_request(from, end, revision, page_records_)})}};
   };
   const auto accept = [&](const json& answer, const std::string& endpoint) {
     if (!answer.value("succeeded", false)) return false;
@@ -268,7 +274,7 @@ Outcome EtcdStore::write(const Transaction& transaction, Instant deadline) {
       const json pairs = pairs_in(answer);
       const json found = pairs.empty() ? json::object() : pairs.at(0);
       const std::string value = pairs.empty() ? "" : value_of(found).value();  // or ask another member
-      receipt.revision = std::max(receipt.revision, number_field(found, "mod_revision"));
+      receipt.revision = number_field(found, "mod_revision");  // lower, if the etcd is from a snapshot
       if (!value.starts_with(nonce)) return false;
       written = value.ends_with('+');
     }

@@ -31,7 +31,8 @@ class EtcdStore final : public Backend {
   struct Place {
     std::string records;   // put before every key
     std::string receipts;  // the same for receipts; no other live store may use it
-    std::string guard;     // "", or a key that must exist before anything is read or written
+    // Optional. A whole key of etcd's, and the least revision that it must have for anything to be done.
+    std::function<Condition()> guard;
     Version version_base = 0;
     Endpoints endpoints;
     bool may_be_bare = false;  // it may hold values that 0.2.0 wrote, with no checksum
@@ -81,6 +82,8 @@ class EtcdStore final : public Backend {
   const Place place_;
   std::atomic<std::size_t> favourite_ = 0;  // the endpoint to try, modulo their number
   std::atomic<Duration> usual_time_{};      // of a call that succeeds
+  // A long listing comes in pages, so that no try takes long enough to be sent again.
+  std::atomic<int> page_records_ = 256;
 
   mutable std::mutex mutex_;
   std::vector<Receipt> spare_receipts_;

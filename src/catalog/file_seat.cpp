@@ -50,6 +50,11 @@ void FileSeat::mirror(Version version, const std::vector<Write>& last_writes) {
   if (version != copy_.table.version) throw std::runtime_error("the mirror is at another version");
 }
 
+bool FileSeat::mend() {
+  const std::scoped_lock lock(mutex_);
+  return file_.mend(copy_);
+}
+
 void FileSeat::close() {
   const std::scoped_lock lock(mutex_);
   closed_ = true;

@@ -16,7 +16,7 @@ namespace troth::catalog {
 // Thread-safe. Throws if the disk fails.
 class FileSeat {
  public:
-  FileSeat(Copy copy, const CheckedFile& file, Peers& peers)
+  FileSeat(Copy copy, const CopyFile& file, Peers& peers)
       : file_(file), peers_(peers), token_(copy.layout.token), copy_(std::move(copy)) {}
 
   [[nodiscard]] const std::string& token() const { return token_; }
@@ -28,7 +28,10 @@ class FileSeat {
   // On the second.
   void mirror(Version version, const std::vector<Write>& last_writes);
 
-  // Once this returns, nothing more is answered or written.
+  // Writes the file again from memory if it is damaged, old or gone, and returns whether it did.
+  bool mend();
+
+  // Once this returns, nothing more is answered, and no record changes.
   void close();
 
  private:
@@ -36,7 +39,7 @@ class FileSeat {
   [[nodiscard]] bool confirm(Instant deadline);
   void save(const std::vector<Write>& writes);
 
-  const CheckedFile& file_;
+  const CopyFile& file_;
   Peers& peers_;
   const std::string token_;
 

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <future>
+
 #include "catalog/checked_value.hpp"
 #include "catalog/replica.hpp"
 
@@ -54,18 +56,63 @@ void fill_in(Copy& copy, const Copy& other) {
   });
 }
 
+// Damage to the structure of etcd's database can hide a write or a deletion, and no checksum shows that. But
+// `copies` came from equal logs, so each key is given the state that most have; among equals, the latest.
+void settle_differences(Copy& copy, const std::vector<Copy>& copies) {
+  std::map<std::string, std::map<Version, std::size_t>> votes;
+  for (const Copy& each : copies) {
+    if (each.layout.newer_than(copy.layout)) copy.layout = each.layout;
+    for (const auto& [key, record] : each.table.records) ++votes[key][record.version];
+  }
+  copy.table.records.clear();
+  for (const auto& [key, counts] : votes) {
+    std::size_t lacking = copies.size();
+    std::pair<std::size_t, Version> best;
+    for (const auto& [version, count] : counts) {
+      lacking -= count;
+      best = std::max(best, {count, version});
+    }
+    if (lacking > best.first) continue;
+    for (const Copy& each : copies) {
+      const auto found = each.table.records.find(key);
+      if (found != each.table.records.end() && found->second.version == best.second)
+        copy.table.records[key] = found->second;
+    }
+  }
+}
+
 // Goes on to an older copy only when every newer one was doubted and has failed again.
 Fetched fetch_newest(std::vector<Inventory> sealed, Peers& peers, bool overridden) {
   std::erase_if(sealed, [](const Inventory& each) { return each.era == 0; });
   std::ranges::stable_sort(sealed, std::greater(),
                            [](const Inventory& each) { return std::pair(each.progress(), !each.doubted); });
-  std::map<std::string, Answer> answers;  // by machine
-  const auto fetch = [&](const Inventory& each) -> const Answer& {
+  std::map<std::string, std::shared_future<Answer>> answers;  // by machine
+  const auto begin_fetch = [&](const Inventory& each) -> const std::shared_future<Answer>& {
     const auto [entry, is_new] = answers.try_emplace(each.offer.machine);
-    if (is_new)
-      entry->second = peers.ask(each.offer, "fetch", {{"offer", each.offer.seat}}, now() + fetch_limit);
+    if (is_new) {
+      entry->second = std::async(std::launch::async, [&peers, offer = each.offer] {
+        return peers.ask(offer, "fetch", {{"offer", offer.seat}}, now() + fetch_limit);
+      });
+    }
     return entry->second;
   };
+  const auto fetch = [&](const Inventory& each) -> const Answer& { return begin_fetch(each).get(); };
+  const auto whole_copies_like = [&](const Inventory& chosen, const Copy& copy) {
+    std::vector<Copy> copies{copy};
+    for (const Inventory& other : sealed) {
+      // The database of a damaged log may be ahead of it.
+      if (&other == &chosen || other.progress() != chosen.progress() || chosen.cut_short || other.cut_short ||
+          !fetch(other).value)
+        continue;
+      auto theirs = fetch(other).value->get<Copy>();
+      if (theirs.damaged.empty() && theirs.layout.token == copy.layout.token)
+        copies.push_back(std::move(theirs));
+    }
+    return copies;
+  };
+  for (const Inventory& each : sealed) {
+    if (each.progress() == sealed.front().progress()) begin_fetch(each);
+  }
   std::optional<std::pair<Inventory, Answer>> awaited;
   std::optional<Fetched> incomplete;
   for (const Inventory& each : sealed) {
@@ -77,7 +124,10 @@ Fetched fetch_newest(std::vector<Inventory> sealed, Peers& peers, bool overridde
         if (copy.damaged.empty()) break;
         if (const std::optional<json>& theirs = fetch(other).value) fill_in(copy, theirs->get<Copy>());
       }
-      if (copy.damaged.empty()) return {std::move(copy), each};
+      if (copy.damaged.empty()) {
+        settle_differences(copy, whole_copies_like(each, copy));
+        return {std::move(copy), each};
+      }
       if (!incomplete) incomplete = {std::move(copy), each};
       answer = {.error = "a record in etcd's database is damaged"};
     }
@@ -99,7 +149,12 @@ Table newest_table(const Handover& plan, const std::vector<Inventory>& sealed, P
   for (const Inventory& each : sealed) {
     const bool may_be_newer = each.cut_short && (each.reached.first == UINT64_MAX ||
                                                  std::pair(each.era, each.reached) > newest.progress());
-    if (each.era == 0 || may_be_newer || each.progress() > newest.progress())
+    const Holder* const seated = plan.old.find(each.offer.machine);
+    // One that a handover never reached has synced no write, and so has lost none.
+    if (seated != nullptr && each.unused_seats.contains(seated->seat)) continue;
+    const bool lost_its_log =
+        copy.layout.revision > 0 && each.progress() == std::pair(copy.layout.era, LogPosition());
+    if (each.era == 0 || may_be_newer || lost_its_log || each.progress() > newest.progress())
       empty_handed.push_back(each.offer.machine);
   }
   if (std::pair(copy.layout.era, copy.layout.revision) > std::pair(plan.old.era, plan.old.revision)) {
@@ -136,7 +191,8 @@ std::vector<Holder> choose_newcomers(const std::vector<View>& staying, const std
 }
 
 Layout hand_over(const Handover& plan, Peers& peers) {
-  const json seal{{"era", plan.old.era}};
+  const std::uint64_t last_era = std::max(plan.old.era, peers.rival_era());
+  const json seal{{"era", last_era}};
   std::vector<Inventory> joining;
   std::size_t index = 0;
   for (Answer& answer : peers.ask(plan.newcomers, "volunteer", seal, now() + step_limit)) {
@@ -145,12 +201,27 @@ Layout hand_over(const Handover& plan, Peers& peers) {
   }
   const auto sealed = json(demand_of_all(peers, plan.staying, "seal", seal)).get<std::vector<Inventory>>();
   const Table table = plan.old.era == 0 ? Table{} : newest_table(plan, sealed, peers);
+  if (plan.approve) plan.approve(table);
 
-  Layout next{.era = plan.old.era + 1, .token = security::random_hex(8), .holders = offers_in(sealed)};
+  Layout next{.era = last_era + 1,
+              .token = security::random_hex(8),
+              .holders = offers_in(sealed),
+              .last_alone = plan.old.last_alone,
+              .last_override = plan.old.last_override};
   std::ranges::copy(offers_in(joining), std::back_inserter(next.holders));
+  // Two of three are most of the old voters, as of any era that opens.
+  const bool back_to_files = joining.empty() && sealed.size() == min_etcd_members &&
+                             std::ranges::count(sealed, true, &Inventory::has_etcd) < 2;
+  if (back_to_files) next.holders.pop_back();
   next.etcd = next.holders.size() >= min_etcd_members;
+  if (plan.old.holders.size() == 1) next.last_alone = plan.old.holders.front();
+  if (const Holder* const present = next.find(next.last_alone.machine)) next.last_alone = *present;
+  if (const std::vector<Holder> voters = plan.old.voters(); plan.staying.size() < voters.size()) {
+    next.last_override = {next.token, plan.old.era, plan.old.revision};
+    std::ranges::transform(voters, std::back_inserter(next.last_override.voters), &Holder::machine);
+  }
   const json found{{"layout", next}, {"table", table}};
-  demand_of_all(peers, offers_in(sealed), "found", found);
+  demand_of_all(peers, back_to_files ? next.holders : offers_in(sealed), "found", found);
   demand_of_all(peers, offers_in(joining), "found", found);
   return next;
 }

@@ -7,10 +7,11 @@
 //
 // The old voters all stay on, so a later handover that starts from the old layout meets one that knows of the
 // new. Two handovers at once are safe, since a machine obeys only the last to seal it, and an era opens only
-// with most of the old voters.
+// with most of the old voters. (One of three is left out if too few can run etcd, which keeps both of those.)
 #pragma once
 
 #include "catalog/peers.hpp"
+#include "catalog/table.hpp"
 
 namespace troth::catalog {
 
@@ -27,6 +28,8 @@ struct Handover {
   std::vector<Holder> newcomers;
   bool optional = false;    // the old era works, so leave it alone unless every newcomer is ready
   bool overridden = false;  // the operator accepts the loss of writes
+  // Optional. It sees the records before any copy is replaced, and may throw.
+  std::function<void(const Table&)> approve;
 };
 
 // Returns the new layout. Throws std::runtime_error, with the reason, if it could not finish.

@@ -179,7 +179,7 @@ bool Healer::recruit(Layout& layout) {
 
   const std::string& machine = chosen.front().machine;
   recruited_[machine] = now();
-  if (!peers_.ask(chosen.front(), "greet", nullptr, now() + probe_limit).value) return false;
+  if (peers_.ask(chosen.front(), "examine", nullptr, now() + change_limit).value != json(true)) return false;
   const std::optional<View> fresh = peers_.view_of(machine, Peers::other_silence);
   if (!fresh) return false;
   Holder recruit = fresh->offer;

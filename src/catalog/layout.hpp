@@ -17,6 +17,7 @@
 #include <nlohmann/json.hpp>
 #include <string>
 #include <tuple>
+#include <utility>
 #include <vector>
 
 #include "base/clock.hpp"
@@ -42,12 +43,25 @@ struct Holder {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holder, machine, seat, contact, client, peer, voter, promoted)
 
+// An era that the operator had founded without some of the voters before it.
+struct Override {
+  std::string token;      // of that era
+  std::uint64_t era = 0;  // of the layout that it was founded from
+  std::uint64_t revision = 0;
+  std::vector<std::string> voters;  // of that layout, each of whom stayed or was given up
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Override, token, era, revision, voters)
+
 struct Layout {
   std::uint64_t era = 0;       // 0 before there is a catalog
   std::string token;           // tells apart two tries at founding the same era
   std::uint64_t revision = 0;  // grows as etcd's members change
   bool etcd = false;           // otherwise files, and the first holder answers
   std::vector<Holder> holders;
+  // These two are handed down from era to era.
+  Holder
+      last_alone;  // the last machine to be the only holder, whose disk of that time would answer by itself
+  Override last_override;
 
   [[nodiscard]] bool newer_than(const Layout& other) const {
     return std::tie(era, token, revision) > std::tie(other.era, other.token, other.revision);
@@ -67,15 +81,28 @@ struct Layout {
   // How many holders sync a write before it counts.
   [[nodiscard]] std::size_t quorum() const { return etcd ? voters().size() / 2 + 1 : holders.size(); }
 
+  // Whether `other` comes from an override by a machine that had fallen behind this layout, so far that
+  // the operator never gave up on most of its voters.
+  [[nodiscard]] bool is_bypassed_by(const Layout& other) const {
+    const Override& fork = other.last_override;
+    const auto unasked = [&](const Holder& voter) {
+      return std::ranges::count(fork.voters, voter.machine) == 0;
+    };
+    return !fork.token.empty() && fork.token != last_override.token &&
+           std::tie(era, revision) > std::tie(fork.era, fork.revision) &&
+           std::cmp_greater_equal(std::ranges::count_if(voters(), unasked), quorum());
+  }
+
   // Below every version given in this era, and above every version of an earlier one.
   [[nodiscard]] Version version_base() const { return era << 40U; }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Layout, era, token, revision, etcd, holders)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Layout, era, token, revision, etcd, holders, last_alone,
+                                                last_override)
 
 // What a machine says of itself in every message.
 struct View {
-  Holder offer;  // how it would appear in a layout, with the next seat that it will accept
-  bool has_etcd = false;
+  Holder offer;           // how it would appear in a layout, with the next seat that it will accept
+  bool has_etcd = false;  // in a version that will do, and room for it
   std::string seat;       // the one it has now, or ""
   bool starting = false;  // its etcd is new, and cannot be expected to answer yet
   bool working = false;   // its etcd has lately answered with a quorum behind it

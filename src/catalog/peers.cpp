@@ -30,9 +30,22 @@ Layout Peers::layout() const {
 void Peers::adopt(const Layout& layout) {
   const std::scoped_lock lock(mutex_);
   if (!layout.newer_than(layout_)) return;
+  if (is_rival(layout) || (layout_.is_bypassed_by(layout) && !own_view_().seat.empty())) {
+    if (layout.newer_than(rival_)) rival_ = layout;
+    return;
+  }
   layout_ = layout;
   pace_.quicken();
-  for (const Holder& holder : layout.holders) contacts_.try_emplace(holder.contact);
+  for (const Holder& holder : layout.holders) note_contact(holder.machine, holder.contact);
+}
+
+bool Peers::is_rival(const Layout& layout) const {
+  return rival_.era != 0 && layout.last_override.token == rival_.last_override.token;
+}
+
+std::uint64_t Peers::rival_era() const {
+  const std::scoped_lock lock(mutex_);
+  return rival_.era;
 }
 
 void Peers::introduce(const std::string& contact) {
@@ -41,9 +54,20 @@ void Peers::introduce(const std::string& contact) {
   pace_.quicken();
 }
 
-void Peers::remind(const std::string& contact) {
+void Peers::remind(const std::string& machine, const std::string& contact) {
   const std::scoped_lock lock(mutex_);
+  note_contact(machine, contact);
+}
+
+void Peers::note_contact(const std::string& machine, const std::string& contact) {
   contacts_.try_emplace(contact);
+  owners_[contact] = machine;
+}
+
+// If this cluster was restored from a backup, whoever answers where its machines used to be is the original.
+bool Peers::has_been_left(const std::string& contact) const {
+  const auto owner = owners_.find(contact);
+  return owner != owners_.end() && contact_of({.machine = owner->second, .contact = contact}) != contact;
 }
 
 std::map<std::string, std::string> Peers::contacts() const {
@@ -135,6 +159,11 @@ std::vector<std::string> Peers::due_greetings() {
     }
     if (!alive(holder.machine, holding ? holder_silence : other_silence)) ++missed;
   }
+  // With a disk from that time, it listens only for a moment before it takes itself to be alone.
+  if (const Holder& alone = layout_.last_alone; holding && !alone.machine.empty() &&
+                                                layout_.find(alone.machine) == nullptr &&
+                                                !alive(alone.machine, other_silence))
+    offer(contact_of(alone), holder_interval);
   // While one holder answers, it has the news and does the searching.
   bool searching =
       missed == layout_.holders.size() || (missed > 0 && (holding || contacts_.size() < 2 * few_contacts));
@@ -147,7 +176,8 @@ std::vector<std::string> Peers::due_greetings() {
     last_search_ = now();
     std::multimap<Instant, std::string> neglected;
     for (const auto& [contact, state] : contacts_) {
-      if (contact != own.contact && now() >= state.awaited_until) neglected.emplace(state.greeted, contact);
+      if (contact != own.contact && now() >= state.awaited_until && !has_been_left(contact))
+        neglected.emplace(state.greeted, contact);
     }
     std::size_t count = 0;
     for (auto next = neglected.begin(); next != neglected.end() && count < contacts_searched;
@@ -195,7 +225,7 @@ void Peers::absorb(const json& envelope) {
                       now()};
   const std::scoped_lock lock(mutex_);
   for (const json& contact : envelope.at("contacts")) contacts_.try_emplace(contact.get<std::string>());
-  contacts_.try_emplace(sender.view.offer.contact);
+  note_contact(sender.view.offer.machine, sender.view.offer.contact);
   Acquaintance& known = machines_[sender.view.offer.machine];
   if (known.process == sender.process && known.sequence > sender.sequence) return;
   if (known.refused || known.view != sender.view || sender.heard - known.heard > other_silence)
@@ -260,6 +290,8 @@ std::string Peers::answer(const std::string& request, const std::function<json(c
   try {
     const json message = decode(request);
     absorb(message);
+    if (const std::scoped_lock lock(mutex_); is_rival(message.at("layout").get<Layout>()))
+      throw std::runtime_error("the catalog has gone on elsewhere");
     const std::string own = own_view_().offer.machine;
     if (message.value("to", own) != own) throw std::runtime_error("this is " + own);
     return encode(envelope(act(message.at("payload"))));

@@ -4,7 +4,7 @@
 // spreads with any traffic. Holders greet each other twice a second, and other machines greet the
 // holders every two seconds. A machine that misses a holder also tries every contact that it has ever heard
 // of, slowly if they are many. An aloof machine that is no holder does neither, except when one of its own
-// calls has failed.
+// calls has failed. Holders also keep calling the last machine that held the catalog alone, while it is away.
 #pragma once
 
 #include <atomic>
@@ -37,11 +37,13 @@ class Peers {
   Peers(Network& network, Pace& pace, std::function<View()> own_view, std::function<std::string()> cluster);
 
   [[nodiscard]] Layout layout() const;
-  void adopt(const Layout& layout);  // if it is newer
+  // If it is newer, unless it bypassed an era that has a seat here, which must then be handed over past it.
+  void adopt(const Layout& layout);
+  [[nodiscard]] std::uint64_t rival_era() const;  // the last that was refused for that reason, or 0
 
-  void introduce(const std::string& contact);                         // greet it now
-  void remind(const std::string& contact);                            // greet it if a holder is missed
-  [[nodiscard]] std::map<std::string, std::string> contacts() const;  // by machine
+  void introduce(const std::string& contact);                           // greet it now
+  void remind(const std::string& machine, const std::string& contact);  // greet it if a holder is missed
+  [[nodiscard]] std::map<std::string, std::string> contacts() const;    // by machine
 
   // The machine's last view, unless that is older than `silence` or its process is known to be gone.
   [[nodiscard]] std::optional<View> view_of(const std::string& machine, Duration silence) const;
@@ -96,6 +98,9 @@ class Peers {
 
   // These require mutex_.
   [[nodiscard]] std::string contact_of(const Holder& holder) const;
+  void note_contact(const std::string& machine, const std::string& contact);
+  [[nodiscard]] bool has_been_left(const std::string& contact) const;
+  [[nodiscard]] bool is_rival(const Layout& layout) const;
   [[nodiscard]] bool alive(const std::string& machine, Duration silence) const;
 
   Network& network_;
@@ -109,9 +114,11 @@ class Peers {
   mutable std::mutex mutex_;
   std::uint64_t sequence_ = 0;
   Layout layout_;
+  Layout rival_;
   std::map<std::string, Acquaintance> machines_;
   std::map<std::string, Contact> contacts_;
-  std::set<std::string> introduced_;  // and not yet greeted
+  std::map<std::string, std::string> owners_;  // by contact, the machine that had it, where that is known
+  std::set<std::string> introduced_;           // and not yet greeted
   bool hurried_ = false;
   bool aloof_ = false;
   Instant last_search_;

@@ -13,13 +13,7 @@ constexpr Duration working_limit = 3500ms;
 // One failure may be a passing shortage of memory.
 constexpr int max_failed_recoveries = 3;
 
-// The etcd that reads a copy sets aside two log files of 64 MB.
-constexpr std::uintmax_t recovery_room_bytes = std::uintmax_t{160} << 20;
-
-bool is_full(const std::filesystem::path& dir) {
-  std::error_code unknown;  // which gives the greatest figure
-  return std::filesystem::space(dir, unknown).available < recovery_room_bytes;
-}
+constexpr std::size_t max_unused_seats = 1000;
 
 }  // namespace
 
@@ -29,6 +23,7 @@ Replica::Replica(const security::Credentials& credentials, const Options& option
       network_(network),
       peers_(peers),
       file_(options.dir / "records", credentials.cluster_id()),
+      offers_file_(options.dir / "offers", credentials.cluster_id()),
       launcher_(credentials, options),
       client_port_(options.address, options.ports),
       peer_port_(options.address, options.ports),
@@ -64,9 +59,39 @@ void Replica::note_trouble(const std::string& trouble) {
   if (!trouble.empty()) options_.log(trouble);
 }
 
-std::optional<Copy> Replica::load() const {
-  const std::optional<json> contents = file_.load();
-  return contents ? std::optional(contents->get<Copy>()) : std::nullopt;
+std::optional<Copy> Replica::load() const { return file_.load(); }
+
+void Replica::examine_etcd(bool thorough) {
+  if (const std::string objection = thorough ? launcher_.objection() : ""; !objection.empty())
+    options_.log(objection);
+  const bool available = launcher_.available();
+  const std::scoped_lock lock(state_mutex_);
+  view_.has_etcd = available;
+}
+
+void Replica::mend_file() {
+  try {
+    if (mend_ && mend_()) options_.log(path().string() + " was damaged or gone, and has been written again");
+  } catch (const std::exception& failure) {
+    note_trouble(failure.what());
+  }
+}
+
+void Replica::mend() {
+  const std::unique_lock lock(command_mutex_, std::try_to_lock);
+  if (lock) mend_file();
+}
+
+std::set<std::string> Replica::note_unused_offer() {
+  auto seats = offers_file_.load().value_or(json::array()).get<std::set<std::string>>();
+  if (seats.size() < max_unused_seats) seats.insert(view().offer.seat);
+  offers_file_.save(seats);
+  return seats;
+}
+
+Inventory Replica::volunteer(std::uint64_t era) {
+  replace_whole_file(options_.dir / "writable", "");
+  return seal(era);
 }
 
 void Replica::renew_offer() {
@@ -91,9 +116,13 @@ Inventory Replica::seal(std::uint64_t era) {
   if (peers_.layout().era > era) throw std::runtime_error("the catalog has already moved");
   vacate();
   renew_offer();
-  Inventory inventory{view().offer, launcher_.available()};
+  mend_file();
+  Inventory inventory{view().offer, view().has_etcd};
   const std::optional<Copy> copy = load();
-  if (!copy) return inventory;
+  if (!copy) {
+    inventory.unused_seats = note_unused_offer();
+    return inventory;
+  }
   inventory.doubted = failed_recoveries_ >= max_failed_recoveries;
   inventory.position = copy->layout.etcd ? read_log_position(launcher_.data_dir(copy->seat))
                                          : LogPosition{0, copy->table.version};
@@ -117,9 +146,9 @@ Copy Replica::fetch(const std::string& offer) {
     return recovered;
   } catch (const std::exception& failure) {
     // A full disk says nothing against the copy, which may have writes that no other has.
-    if (is_full(options_.dir)) {
+    if (launcher_.is_full()) {
       throw std::runtime_error(
-          fmt::format("{}; its disk needs {} MiB free", failure.what(), recovery_room_bytes >> 20));
+          fmt::format("{}; its disk needs {} MiB free", failure.what(), etcd_room_bytes >> 20));
     }
     ++failed_recoveries_;
     throw;
@@ -145,9 +174,13 @@ void Replica::take_seat(const Layout& layout, Table table, bool founder) {
   Copy copy{layout, own->seat, std::move(table), {}, true};
   std::shared_ptr<FileSeat> files;
   try {
+    mend_ = nullptr;
     file_.save(copy);
+    if (std::filesystem::remove(offers_file_.path())) sync_name(path());
     failed_recoveries_ = 0;
     if (layout.etcd) {
+      // Once etcd has the records, the file need only say where they are.
+      mend_ = [this, pointer = Copy{layout, own->seat, {}, {}, true}] { return file_.mend(pointer); };
       start_etcd_ = [this, layout, holder = *own, founder] {
         client_port_.lend();
         peer_port_.lend();
@@ -156,6 +189,7 @@ void Replica::take_seat(const Layout& layout, Table table, bool founder) {
       };
     } else {
       files = std::make_shared<FileSeat>(std::move(copy), file_, peers_);
+      mend_ = [files] { return files->mend(); };
     }
   } catch (...) {
     renew_offer();
@@ -192,10 +226,14 @@ void Replica::resume_alone() {
                              " is missing, old or damaged, and no other machine has a copy");
   }
   sync_name(path());  // the last process may have died between renaming the file and syncing its folder
+  const std::string seat = copy->seat;
+  const auto files = std::make_shared<FileSeat>(std::move(*copy), file_, peers_);
+  mend_ = [files] { return files->mend(); };
+  mend_file();
   const std::scoped_lock state_lock(state_mutex_);
-  view_.seat = copy->seat;
+  view_.seat = seat;
   view_.offer.seat = security::random_hex(8);
-  files_ = std::make_shared<FileSeat>(std::move(*copy), file_, peers_);
+  files_ = files;
 }
 
 bool Replica::check_seat() {
@@ -220,10 +258,15 @@ bool Replica::check_seat() {
   return true;
 }
 
-std::optional<LogPosition> Replica::find_damage_in_log(const std::string& seat) const {
+std::optional<LogPosition> Replica::find_damage_in_log(const std::string& seat) {
+  if (!view().working) return std::nullopt;
   try {
-    if (is_log_damaged(launcher_.data_dir(seat))) return read_log_position(launcher_.data_dir(seat));
-    return std::nullopt;
+    const std::filesystem::path folder = launcher_.data_dir(seat);
+    const LogPosition end = read_log_position(folder);
+    if (longest_log_.first != seat || longest_log_.second < end) longest_log_ = {seat, end};
+    const bool lacking =
+        end.second == 0 || end < longest_log_.second || !std::filesystem::exists(folder / "member/snap/db");
+    return lacking || is_log_damaged(folder) ? std::optional(end) : std::nullopt;
   } catch (const std::system_error&) {
     return std::nullopt;  // etcd deletes old files of its log as it goes
   }

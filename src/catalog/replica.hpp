@@ -23,11 +23,13 @@ struct Inventory {
   bool doubted = false;   // etcd has repeatedly failed to read the copy, so one more failure makes it missing
   bool cut_short = false;              // by damage, so the position is no proof that it held nothing newer
   LogPosition reached{UINT64_MAX, 0};  // if it is cut short: where it would have ended, if that can be told
+  std::set<std::string>
+      unused_seats;  // if it has no copy: those that it offered, and is known not to have taken
 
   [[nodiscard]] auto progress() const { return std::pair(era, position); }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Inventory, offer, has_etcd, era, position, doubted, cut_short,
-                                                reached)
+                                                reached, unused_seats)
 
 // Thread-safe. A command that is refused or fails throws.
 // Requires: the threads that call check_seat() live as long as the seat should.
@@ -47,10 +49,21 @@ class Replica {
 
   // None if there is no copy, or it is damaged.
   [[nodiscard]] std::optional<Copy> load() const;
+  [[nodiscard]] bool has_file() const { return file_.exists(); }
   [[nodiscard]] const std::filesystem::path& path() const { return file_.path(); }
+
+  // Brings View::has_etcd up to date. Only a `thorough` look, which is slow the first time, finds the
+  // version.
+  void examine_etcd(bool thorough);
+
+  // Writes the copy's file again, if the last seat left it here and it has been damaged or deleted.
+  void mend();
 
   // Gives up any seat, so that the copy cannot change. Refused if an era after `era` is known.
   [[nodiscard]] Inventory seal(std::uint64_t era);
+
+  // The same for a newcomer, which fails if the disk cannot be written.
+  [[nodiscard]] Inventory volunteer(std::uint64_t era);
 
   // The newest layout and records in the copy, while the `offer` that seal() made still stands.
   [[nodiscard]] Copy fetch(const std::string& offer);
@@ -69,8 +82,9 @@ class Replica {
   // Returns false, having done nothing, while a command is under way.
   [[nodiscard]] bool check_seat();
 
-  // Where the log of `seat` ends, if it ends in damage.
-  [[nodiscard]] std::optional<LogPosition> find_damage_in_log(const std::string& seat) const;
+  // Where the log of `seat` ends, if it ends in damage, or a file is gone, or it is shorter than it was.
+  // From one thread.
+  [[nodiscard]] std::optional<LogPosition> find_damage_in_log(const std::string& seat);
   // Does nothing if that is no longer its seat.
   void give_up_seat(const std::string& seat, const std::string& why);
 
@@ -81,11 +95,14 @@ class Replica {
   void take_seat(const Layout& layout, Table table, bool founder);
   void vacate();
   void renew_offer();
+  void mend_file();
+  [[nodiscard]] std::set<std::string> note_unused_offer();
 
   const Options& options_;
   Network& network_;
   Peers& peers_;
-  const CheckedFile file_;
+  const CopyFile file_;
+  const CheckedFile offers_file_;  // the seats offered since the last was taken
   const EtcdLauncher launcher_;
   const BoundPort client_port_;
   const BoundPort peer_port_;
@@ -94,6 +111,9 @@ class Replica {
   std::function<std::unique_ptr<ChildProcess>()> start_etcd_;  // set from taking a seat until it is called
   std::unique_ptr<ChildProcess> etcd_;
   int failed_recoveries_ = 0;
+  std::function<bool()> mend_;  // set by the last seat, and kept when that is given up
+
+  std::pair<std::string, LogPosition> longest_log_;  // and its seat
 
   mutable std::mutex state_mutex_;
   View view_;

@@ -1,5 +1,5 @@
-// Reads all that this machine's etcd has on its disk, now and then, so that damage is mended before it piles
-// up on several members or spreads in a snapshot.
+// Reads all that this machine has of the catalog on its disk, now and then, so that damage is mended before
+// it piles up on several members or spreads in a snapshot.
 #pragma once
 
 #include "catalog/router.hpp"
@@ -16,7 +16,8 @@ class Scrubber {
   void step();
 
  private:
-  static constexpr Duration period = 30s;  // or longer, so that it takes a hundredth of the time
+  static constexpr Duration period = 30s;      // or longer, so that it takes a hundredth of the time
+  static constexpr Duration file_period = 1s;  // likewise
 
   // A log that etcd has running is never read again, and only a new member gets a new one.
   void replace_damaged_log();
@@ -26,6 +27,7 @@ class Scrubber {
   Replica& replica_;
   Router& router_;
   Instant next_scrub_ = now() + period;
+  Instant next_mending_;
   std::string seat_;                   // whose log was last read
   std::optional<LogPosition> damage_;  // in that log
   Instant found_;

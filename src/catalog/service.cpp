@@ -3,12 +3,12 @@
 #include <fmt/format.h>
 #include <sys/file.h>
 
-#include <regex>
 #include <thread>
 
 #include "base/whole_file.hpp"
 #include "catalog/notebook.hpp"
 #include "catalog/scrubber.hpp"
+#include "catalog/site_catalog.hpp"
 #include "catalog/steward.hpp"
 
 namespace troth::catalog {
@@ -20,6 +20,7 @@ constexpr Duration other_tick = 1s;
 Options completed(Options options) {
   if (!options.log) options.log = [](const std::string&) {};
   if (!options.cluster) options.cluster = [] { return "any"; };
+  if (!options.may_create) options.may_create = [] { return true; };
   options.dir = std::filesystem::absolute(options.dir);
   return options;
 }
@@ -55,13 +56,13 @@ class OwnCatalog {
     if (const std::optional<Copy> copy = replica_.load()) peers_.adopt(copy->layout);
     const Notebook::Page remembered = notebook_.page();
     peers_.adopt(remembered.layout);
-    for (const auto& [machine, contact] : remembered.contacts) peers_.remind(contact);
+    for (const auto& [machine, contact] : remembered.contacts) peers_.remind(machine, contact);
     network.serve(port_.listen(), [this](const std::string& verb, const std::string& body) {
       return peers_.answer(body, [&](const json& question) { return act(verb, question); });
     });
     repeat([this] { peers_.greet(); });
     repeat([this] { steward_.step(); });
-    repeat([this] { remember(); });
+    repeat([this] { notebook_.update({port_.port(), peers_.layout(), peers_.contacts()}); });
     repeat([this] { scrubber_.step(); });
   }
 
@@ -98,10 +99,23 @@ class OwnCatalog {
     return health;
   }
 
-  void give_up_on(const std::vector<std::string>& lost) {
-    steward_.give_up_on(lost);
-    pace_.quicken();
-    peers_.tell(peers_.layout().holders, "give_up", lost);
+  std::string give_up_on(const std::vector<std::string>& lost, bool force) {
+    std::vector<Holder> holders = peers_.layout().holders;
+    const bool known = !holders.empty();
+    std::erase_if(holders, [&](const Holder& holder) {
+      return std::ranges::count(lost, holder.machine) > 0 &&
+             !peers_.view_of(holder.machine, Peers::other_silence);
+    });
+    if (known && holders.empty())
+      return "no other machine has the catalog; start one of those, or give a new cluster empty folders";
+    const json question{{"lost", lost}, {"force", force}};
+    for (const Answer& answer : peers_.ask(holders, "give_up", question, now() + Peers::holder_silence)) {
+      if (!answer.value || answer.value->get<std::string>().empty()) continue;
+      (void)peers_.ask(holders, "give_up", {{"lost", json::array()}, {"force", false}},
+                       now() + Peers::holder_silence);
+      return *answer.value;
+    }
+    return "";
   }
 
   void stop() {
@@ -116,26 +130,30 @@ class OwnCatalog {
   void repeat(std::function<void()> action) {
     threads_.emplace_back([this, action = std::move(action)] {
       while (!stopped_) {
-        action();
+        try {
+          action();
+        } catch (const std::exception& failure) {
+          replica_.note_trouble(failure.what());
+        }
         pace_.rest(replica_.view().seat.empty() ? other_tick : holder_tick);
       }
     });
-  }
-
-  void remember() {
-    try {
-      notebook_.update({port_.port(), peers_.layout(), peers_.contacts()});
-    } catch (const std::system_error& failure) {
-      replica_.note_trouble(failure.what());
-    }
   }
 
   json act(const std::string& verb, const json& question) {
     if (verb == "read") return router_.serve_read(question);
     if (verb == "write") return router_.serve_write(question);
     if (verb == "fetch") return replica_.fetch(question.at("offer"));
-    if (verb == "volunteer") replace_whole_file(options_.dir / "writable", "");
-    if (verb == "volunteer" || verb == "seal") return replica_.seal(question.at("era"));
+    if (verb == "volunteer") return replica_.volunteer(question.at("era"));
+    if (verb == "seal") return replica_.seal(question.at("era"));
+    if (verb == "examine") {
+      replica_.examine_etcd(true);
+      return replica_.view().has_etcd;
+    }
+    if (verb == "give_up") {
+      pace_.quicken();
+      return steward_.give_up_on(question.at("lost"), question.at("force"));
+    }
     if (verb == "found") {
       replica_.found(question.at("layout").get<Layout>(), question.at("table").get<Table>());
     } else if (verb == "enlist") {
@@ -143,9 +161,6 @@ class OwnCatalog {
     } else if (verb == "mirror") {
       replica_.mirror(question.at("token"), question.at("version"),
                       question.at("writes").get<std::vector<Write>>());
-    } else if (verb == "give_up") {
-      steward_.give_up_on(question.get<std::vector<std::string>>());
-      pace_.quicken();
     } else if (verb != "greet") {
       throw std::runtime_error("unknown request");
     }
@@ -167,30 +182,11 @@ class OwnCatalog {
   std::vector<std::thread> threads_;
 };
 
-EtcdStore::Place site_place(const security::Credentials& credentials, const Options& options) {
-  static const std::regex form("https://([A-Za-z0-9._-]+:[0-9]{1,5})/?");
-  std::vector<std::string> endpoints;
-  for (const std::string& url : options.site_etcd.endpoints) {
-    std::smatch parts;
-    if (!std::regex_match(url, parts, form)) {
-      throw std::runtime_error(
-          fmt::format("etcd's endpoint \"{}\" is not of the form https://host:port", url));
-    }
-    endpoints.push_back(parts[1]);
-  }
-  const std::string root = "/troth/" + credentials.cluster_id();
-  return {.records = root + "/records/",
-          .receipts = fmt::format("{}/receipts/{}/", root, options.machine),
-          .endpoints = [endpoints](bool) { return endpoints; },
-          .may_be_bare = true,
-          .log = options.log};
-}
-
 }  // namespace
 
 std::string last_era(const security::Credentials& credentials, const std::filesystem::path& dir) {
   Layout last;
-  for (const char* name : {"records", "peers"}) {
+  for (const char* name : {"records", "records.spare", "peers"}) {
     const std::optional<json> contents = CheckedFile(dir / name, credentials.cluster_id()).load();
     if (!contents) continue;
     if (const auto layout = contents->at("layout").get<Layout>(); layout.newer_than(last)) last = layout;
@@ -205,7 +201,7 @@ class Service::Parts {
         network(at_site() ? keeper::Tls(options.site_etcd.authority, options.site_etcd.client)
                           : keeper::Tls(credentials)) {
     if (at_site()) {
-      site = std::make_unique<EtcdStore>(network, site_place(credentials, options));
+      site = std::make_unique<SiteCatalog>(credentials, options, network);
     } else {
       own = std::make_unique<OwnCatalog>(credentials, options, network);
     }
@@ -215,7 +211,7 @@ class Service::Parts {
 
   const Options options;
   Network network;
-  std::unique_ptr<EtcdStore> site;  // exactly one of these two
+  std::unique_ptr<SiteCatalog> site;  // exactly one of these two
   std::unique_ptr<OwnCatalog> own;
 };
 
@@ -225,6 +221,8 @@ Service::Service(const security::Credentials& credentials, Options options)
 Service::~Service() { stop(); }
 
 Store& Service::store() { return parts_->own ? parts_->own->store() : *parts_->site; }
+
+Store& Service::unchecked_store() { return parts_->own ? parts_->own->store() : parts_->site->unchecked(); }
 
 std::string Service::contact() const { return parts_->own ? parts_->own->contact() : ""; }
 
@@ -244,17 +242,18 @@ void Service::set_allowance(Timeout allowance) {
   if (parts_->own) parts_->own->peers().set_allowance(allowance);
 }
 
-std::string Service::news() const { return parts_->own ? json(parts_->own->peers().layout()).dump() : ""; }
+std::string Service::news() const {
+  return parts_->own ? json(parts_->own->peers().layout()).dump() : parts_->site->news();
+}
 
 void Service::hear(const std::string& news) {
-  if (parts_->own && !news.empty()) parts_->own->peers().adopt(json::parse(news).get<Layout>());
+  if (news.empty()) return;
+  parts_->own ? parts_->own->peers().adopt(json::parse(news).get<Layout>()) : parts_->site->hear(news);
 }
 
 Health Service::health() const {
   if (parts_->own) return parts_->own->health();
-  const std::string failure = parts_->site->last_failure();
-  return {"site etcd", parts_->options.site_etcd.endpoints,
-          failure.empty() ? "" : "the site's etcd does not answer: " + failure};
+  return {"site etcd", parts_->options.site_etcd.endpoints, parts_->site->problem()};
 }
 
 bool Service::has_holder(const std::string& machine, const std::string& contact) const {
@@ -263,12 +262,12 @@ bool Service::has_holder(const std::string& machine, const std::string& contact)
   return holder != nullptr && holder->contact == contact;
 }
 
-void Service::give_up_on(const std::vector<std::string>& lost) {
-  if (parts_->own) parts_->own->give_up_on(lost);
+std::string Service::give_up_on(const std::vector<std::string>& lost, bool force) {
+  return parts_->own ? parts_->own->give_up_on(lost, force) : parts_->site->give_up_on(lost, force);
 }
 
 void Service::stop() {
-  if (parts_->own) parts_->own->stop();
+  parts_->own ? parts_->own->stop() : parts_->site->save();
   parts_->network.stop();
 }
 

@@ -51,12 +51,15 @@ struct Options {
   // until that many (or five) have been introduced, and then begins in its final form. So do not make
   // the exchange of contacts wait for the store.
   std::uint32_t expected_machines = 1;
+  std::function<bool()> may_create;  // optional; `create` waits while this says no
 
   std::string etcd_program = "etcd";  // a path, or a name to find on PATH
   SiteEtcd site_etcd;
   // Optional. The id of this machine's cluster, or "" while it has none. Services deal only with their own.
   std::function<std::string()> cluster;
   std::function<void(const std::string&)> log;  // optional; one line for each event; called from any thread
+  // Optional. "", or why the catalog must not go on from those records without the machines that were lost.
+  std::function<std::string(const std::vector<Record>&, const std::vector<std::string>& lost)> objection;
 };
 
 // For `troth status`.
@@ -73,7 +76,7 @@ struct Health {
 [[nodiscard]] std::string last_era(const security::Credentials& credentials,
                                    const std::filesystem::path& dir);
 
-// Every method may be called from any thread. Only those of store() block.
+// Every method may be called from any thread. Only those of the stores and give_up_on() wait for others.
 class Service {
  public:
   // Starts listening and returns at once. Throws std::runtime_error if the folder or a port is unusable.
@@ -86,6 +89,8 @@ class Service {
   Service& operator=(const Service&) = delete;
 
   [[nodiscard]] Store& store();
+  // The same, but a site's etcd answers here even if it has lost writes that this machine knows of.
+  [[nodiscard]] Store& unchecked_store();
 
   // Where other services reach this one. It stays the same across restarts if the port is free.
   [[nodiscard]] std::string contact() const;
@@ -111,8 +116,10 @@ class Service {
   [[nodiscard]] bool has_holder(const std::string& machine, const std::string& contact) const;
 
   // The operator's override: the `lost` machines' disks will never return, so rebuild without them.
-  // Writes that only they had are lost. Any live machine may be told.
-  void give_up_on(const std::vector<std::string>& lost);
+  // Writes that only they had are lost. Any live machine may be told. Without `force`, nothing is rebuilt
+  // against Options::objection, and a later call returns that; otherwise it returns "".
+  // A site's etcd is named by an endpoint, and is then taken as it is.
+  [[nodiscard]] std::string give_up_on(const std::vector<std::string>& lost, bool force);
 
   // Stops etcd and every thread. Calls on store(), running or later, return soon, and not with `ok`.
   void stop();

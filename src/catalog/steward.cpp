@@ -11,6 +11,7 @@ constexpr Duration checkup_interval = 1400ms;  // while all is well, since each 
 constexpr Duration founding_limit = 3s;        // for every holder of a new era to take its seat
 constexpr Duration inactivity_limit = 10s;  // after which an etcd whose machines all answer is founded anew
 constexpr Duration override_limit = 60s;
+constexpr Duration examination_limit = 5s;
 constexpr Duration min_handover_pause = 50ms;
 constexpr Duration max_handover_pause = 3s;
 
@@ -31,23 +32,19 @@ Steward::Steward(const Options& options, Network& network, Peers& peers, Replica
       network_(network),
       peers_(peers),
       replica_(replica),
-      may_create_(options.start == Start::create && !std::filesystem::exists(replica.path())) {}
+      may_create_(options.start == Start::create && !replica.has_file()) {}
 
 void Steward::step() {
-  try {
-    // In this order, so that the healer is never given a seat whose etcd has not been started.
-    const Layout layout = peers_.layout();
-    if (!replica_.check_seat()) return;
-    if (std::exchange(token_, layout.token) != layout.token) era_seen_ = era_active_ = now();
-    heal(layout);
-    if (now() < next_handover_) return;
-    if (layout.era == 0) {
-      consider_creating();
-    } else {
-      consider_handover(peers_.layout());
-    }
-  } catch (const std::exception& failure) {
-    replica_.note_trouble(failure.what());
+  // In this order, so that the healer is never given a seat whose etcd has not been started.
+  const Layout layout = peers_.layout();
+  if (!replica_.check_seat()) return;
+  if (std::exchange(token_, layout.token) != layout.token) era_seen_ = era_active_ = now();
+  heal(layout);
+  if (now() < next_handover_) return;
+  if (layout.era == 0) {
+    consider_creating();
+  } else {
+    consider_handover(peers_.layout());
   }
 }
 
@@ -67,7 +64,7 @@ void Steward::heal(const Layout& layout) {
 }
 
 void Steward::consider_creating() {
-  if (!may_create_) return;
+  if (!may_create_ || !options_.may_create()) return;
   const View own = replica_.view();
   const std::vector<View> others = peers_.outsiders({});
   if (others.size() + 1 < std::min<std::size_t>(options_.expected_machines, max_etcd_members)) return;
@@ -79,9 +76,8 @@ void Steward::consider_creating() {
   peers_.tell(waiting, "greet", nullptr);
 }
 
-Steward::Census Steward::count(const Layout& layout) const {
+Steward::Census Steward::count(const Layout& layout, const std::set<std::string>& lost) const {
   const bool holding = layout.find(options_.machine) != nullptr;
-  const std::set<std::string> lost = given_up();
   Census census;
   for (const Holder& holder : layout.voters()) {
     std::optional<View> view =
@@ -106,12 +102,15 @@ Steward::Census Steward::count(const Layout& layout) const {
 }
 
 bool Steward::broken(const Layout& layout, const Census& census) const {
-  const std::size_t expected = census.seated + (now() - era_seen_ < founding_limit ? census.pending : 0);
-  return expected < layout.quorum() || (layout.etcd && now() - era_active_ > inactivity_limit);
+  const std::size_t expected =
+      census.seated + (now() - era_seen_ < founding_limit + peers_.allowance() ? census.pending : 0);
+  return expected < layout.quorum() || peers_.rival_era() >= layout.era ||
+         (layout.etcd && now() - era_active_ > inactivity_limit + 2 * peers_.allowance());
 }
 
 void Steward::consider_handover(const Layout& layout) {
-  Census census = count(layout);
+  const Waiver waiver = given_up();
+  Census census = count(layout, waiver.lost);
   if (census.active || !census.silent.empty()) era_active_ = now();
   if (!census.silent.empty() || census.staying.empty() ||
       std::ranges::min(census.staying, {}, &Holder::machine).machine != options_.machine) {
@@ -133,16 +132,40 @@ void Steward::consider_handover(const Layout& layout) {
   for (const Answer& answer : peers_.ask(census.staying, "greet", nullptr, now() + Peers::holder_silence)) {
     if (!answer.value) return;
   }
-  census = count(layout);
+  census = count(layout, waiver.lost);
   if (peers_.layout().newer_than(layout) || (!growing && !broken(layout, census))) return;
-  run({.old = layout,
-       .staying = census.staying,
-       .newcomers = newcomers,
-       .optional = growing,
-       .overridden = std::ranges::any_of(given_up(), [&](const auto& name) { return layout.find(name); })});
+  const bool overridden =
+      std::ranges::any_of(waiver.lost, [&](const auto& name) { return layout.find(name); });
+  Handover plan{.old = layout,
+                .staying = census.staying,
+                .newcomers = newcomers,
+                .optional = growing,
+                .overridden = overridden};
+  if (overridden && !waiver.forced && options_.objection)
+    plan.approve = [&](const Table& table) { approve(table, waiver.lost); };
+  run(plan);
+}
+
+void Steward::approve(const Table& table, const std::set<std::string>& lost) {
+  const std::string objection = options_.objection(table.select("", true), {lost.begin(), lost.end()});
+  if (objection.empty()) return;
+  const std::scoped_lock lock(mutex_);
+  if (lost == given_up_.lost && !given_up_.forced) objection_ = objection;
+  throw std::runtime_error(objection);
+}
+
+bool Steward::confirm_etcd(const Handover& plan) {
+  std::vector<Holder> members = plan.staying;
+  std::ranges::copy(plan.newcomers, std::back_inserter(members));
+  if (plan.newcomers.empty() || members.size() < min_etcd_members) return true;
+  // Each answer brings its machine's view up to date, for the next plan.
+  return std::ranges::none_of(
+      peers_.ask(members, "examine", nullptr, now() + examination_limit),
+      [](const Answer& answer) { return answer.value && !answer.value->get<bool>(); });
 }
 
 void Steward::run(const Handover& plan) {
+  if (!confirm_etcd(plan)) return;
   // The pause grows while handovers keep coming, whether they fail or their eras do.
   if (now() - next_handover_ > max_handover_pause) handover_pause_ = {};
   handover_pause_ = std::clamp(2 * handover_pause_, min_handover_pause, max_handover_pause);
@@ -157,21 +180,26 @@ void Steward::run(const Handover& plan) {
   next_handover_ = now() + handover_pause_;
 }
 
-void Steward::give_up_on(const std::vector<std::string>& machines) {
-  std::set<std::string> all = given_up();
-  all.insert(machines.begin(), machines.end());
+std::string Steward::give_up_on(const std::vector<std::string>& machines, bool force) {
+  const Waiver before = given_up();
+  std::set<std::string> all(machines.begin(), machines.end());
+  if (!all.empty()) all.insert(before.lost.begin(), before.lost.end());
   const std::uint64_t era = peers_.layout().era;
   const std::scoped_lock lock(mutex_);
-  given_up_ = std::move(all);
+  const bool same = all == before.lost;
+  if (force || !same) objection_.clear();
+  // What was forced for some machines is not forced for more.
+  given_up_ = {std::move(all), force || (same && before.forced)};
   given_up_era_ = era;
   given_up_until_ = now() + override_limit;
+  return objection_;
 }
 
 // An override is for the trouble at hand, and must not excuse a later one.
-std::set<std::string> Steward::given_up() const {
+Steward::Waiver Steward::given_up() const {
   const std::uint64_t era = peers_.layout().era;
   const std::scoped_lock lock(mutex_);
-  return era == given_up_era_ && now() < given_up_until_ ? given_up_ : std::set<std::string>{};
+  return era == given_up_era_ && now() < given_up_until_ ? given_up_ : Waiver{};
 }
 
 std::string Steward::problem() const {
@@ -182,7 +210,10 @@ std::string Steward::problem() const {
     return fmt::format("{} is missing or damaged, and no machine with a copy has answered",
                        replica_.path().string());
   }
-  const Census census = count(layout);
+  const Census census = count(layout, given_up().lost);
+  if (census.views.empty())
+    return fmt::format("the catalog is waiting for {}, since no other machine has it",
+                       names_of(layout.voters()));
   if (census.seated < layout.quorum() && !census.silent.empty()) {
     return fmt::format("the catalog is waiting for {0}; if lost for good, run `troth forget {1}`",
                        fmt::join(census.silent, ", "), fmt::join(census.silent, " "));
@@ -197,8 +228,9 @@ std::string Steward::problem() const {
   if (layout.holders.size() == 2 && !others.empty() &&
       (std::ranges::any_of(census.views, lacks_etcd) || std::ranges::all_of(others, lacks_etcd))) {
     return fmt::format(
-        "too few machines have etcd, so the cluster stalls if either of {} is lost; install it",
-        names_of(layout.holders));
+        "too few machines have etcd (not 3.5.0 to 3.5.2) and {} MiB free for it, so the cluster stalls if "
+        "either of {} is lost",
+        etcd_room_bytes >> 20, names_of(layout.holders));
   }
   return "";
 }

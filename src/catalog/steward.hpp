@@ -10,11 +10,12 @@ class Steward {
  public:
   Steward(const Options& options, Network& network, Peers& peers, Replica& replica);
 
-  // Does what is due, which may take seconds. Call it often, from one thread.
+  // Does what is due, which may take seconds, and may throw. Call it often, from one thread.
   void step();
 
   // These may be called from any thread, and do not block.
-  void give_up_on(const std::vector<std::string>& machines);
+  // Returns "", or why a handover without just these machines has been refused. No machines withdraws it.
+  [[nodiscard]] std::string give_up_on(const std::vector<std::string>& machines, bool force);
   [[nodiscard]] std::string problem() const;
 
  private:
@@ -29,12 +30,21 @@ class Steward {
     bool active = false;      // some member works, or is starting
   };
 
-  [[nodiscard]] Census count(const Layout& layout) const;
+  // The operator's word.
+  struct Waiver {
+    std::set<std::string> lost;
+    bool forced = false;
+  };
+
+  [[nodiscard]] Census count(const Layout& layout, const std::set<std::string>& lost) const;
   [[nodiscard]] bool broken(const Layout& layout, const Census& census) const;
-  [[nodiscard]] std::set<std::string> given_up() const;
+  [[nodiscard]] Waiver given_up() const;
   void heal(const Layout& layout);
   void consider_creating();
   void consider_handover(const Layout& layout);
+  // Whether every machine that would be a member of a new etcd has just been found able to.
+  [[nodiscard]] bool confirm_etcd(const Handover& plan);
+  void approve(const Table& table, const std::set<std::string>& lost);
   void run(const Handover& plan);
 
   const Options& options_;
@@ -53,9 +63,10 @@ class Steward {
   Instant era_active_;  // when it was last seen to be active
 
   mutable std::mutex mutex_;
-  std::set<std::string> given_up_;
+  Waiver given_up_;
   std::uint64_t given_up_era_ = 0;
   Instant given_up_until_;
+  std::string objection_;  // to going on without given_up_
 };
 
 }  // namespace troth::catalog

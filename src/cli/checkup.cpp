@@ -11,6 +11,8 @@
 
 #include "base/limits.hpp"
 #include "catalog/child_process.hpp"
+#include "catalog/etcd_version.hpp"
+#include "catalog/site_catalog.hpp"
 
 namespace troth::cli {
 
@@ -170,30 +172,40 @@ void check_disk(std::vector<Finding>& findings, const fs::path& folder, const ke
                         size_text(2 * budget))));
 }
 
-std::string etcd_version(const fs::path& program) {
-  const keeper::Draft output(fs::temp_directory_path());
-  catalog::ChildProcess process({program, "--version"}, {}, output.path());
-  for (const Instant deadline = now() + 10s; process.running() && now() < deadline;)
-    std::this_thread::sleep_for(5ms);
-  const std::string text = read_whole_file(output.path());
-  std::smatch version;
-  return std::regex_search(text, version, std::regex(R"(etcd Version: (\S+))")) ? version[1].str()
-                                                                                : "unknown";
+Finding check_site_etcd(const keeper::Config& config) {
+  constexpr const char* remedy = "check --etcd-endpoints, --etcd-ca, --etcd-cert and --etcd-key";
+  try {
+    catalog::Network network(keeper::Tls(config.etcd_authority, {config.etcd_certificate, config.etcd_key}));
+    const catalog::SiteSurvey survey = catalog::survey_site(network, config.etcd_endpoints, now() + 5s);
+    const std::string& trouble = survey.objection.empty() ? survey.silence : survey.objection;
+    return judge(trouble.empty(), Grade::problem, "etcd",
+                 trouble.empty() ? "the site's own answers" : trouble, remedy);
+  } catch (const std::runtime_error& error) {
+    return {Grade::problem, "etcd", error.what(), remedy};
+  }
+}
+
+Finding check_checkpoint_dir(const fs::path& folder) {
+  try {
+    const keeper::Draft probe(nearest_existing(folder));
+    return {Grade::ok, "checkpoints", folder.string() + " can be written"};
+  } catch (const std::system_error& error) {
+    return {Grade::problem, "checkpoints", error.what(), "name another folder with --checkpoint-dir"};
+  }
 }
 
 Finding check_etcd(const keeper::Config& config, std::size_t machines) {
-  if (!config.etcd_endpoints.empty()) return {Grade::ok, "etcd", "the site's own is used"};
+  if (!config.etcd_endpoints.empty()) return check_site_etcd(config);
   const Grade otherwise = machines >= 3 ? Grade::problem : Grade::warning;
   constexpr const char* remedy =
       "three machines or more need etcd 3.4, or 3.5.3 to 3.5.x (Debian's etcd-server); --etcd says where it "
       "is";
   const std::optional<fs::path> program = catalog::find_program(config.etcd_program);
   if (!program) return {otherwise, "etcd", "not found", remedy};
-  const std::string version = etcd_version(*program);
-  // The first three releases of 3.5 can lose a committed write in a crash.
-  static const std::regex usable(R"(3\.4\..*|3\.5\.([3-9]|\d\d).*)");
-  return judge(std::regex_match(version, usable), otherwise, "etcd",
-               fmt::format("{}, version {}", program->string(), version), remedy);
+  const std::string version = catalog::etcd_version(*program, fs::temp_directory_path());
+  static const std::regex tested(R"(3\.[45]\..*)");
+  return judge(std::regex_match(version, tested) && catalog::objection_to_etcd(version).empty(), otherwise,
+               "etcd", fmt::format("{}, version {}", program->string(), version), remedy);
 }
 
 }  // namespace
@@ -205,6 +217,7 @@ std::vector<Finding> check_host(const fs::path& disk, const Json& settings, std:
   check_limits(findings, shape, machines);
   check_memory(findings, shape);
   check_disk(findings, nearest_existing(disk), shape);
+  if (!config.checkpoint_dir.empty()) findings.push_back(check_checkpoint_dir(config.checkpoint_dir));
   findings.push_back(check_etcd(config, machines));
   return findings;
 }

@@ -1,8 +1,5 @@
-// up, down, status, ready, keeper, credentials and forget.
+// up, status, ready, keeper, credentials and forget.
 #include <fmt/format.h>
-#include <fmt/ranges.h>
-
-#include <csignal>
 
 #include "cli/checkup.hpp"
 #include "cli/options.hpp"
@@ -32,63 +29,6 @@ void add_up(CLI::App& app) {
       throw std::runtime_error("--disk goes with --hosts; on this host the keepers use --dir");
     }
   });
-}
-
-// Returns the machines that were up and did not answer.
-Names stop_remote_keepers(const ClusterAddress& where) {
-  Client client = where.connect();
-  Json machines = client.try_call("status", {{"jobs", false}}, 0s).at("machines");
-  Names running;
-  for (Json& machine : machines) {
-    if (machine.at("state") == "up") running.push_back(machine.at("name"));
-    machine["state"] = "unknown";  // one that is cut off may still hear us
-  }
-  const auto failures = client.for_each_machine(
-      machines, [](const std::string&, keeper::Connection& keeper) { stop_keeper(keeper); });
-  for (const auto& [machine, failure] : failures) remark("troth: {} was not reached: {}\n", machine, failure);
-  std::erase_if(running, [&](const std::string& name) { return !failures.contains(name); });
-  return running;
-}
-
-// One that listens on another host's loopback cannot be called, but it shares its folder with this host.
-void stop_keepers_elsewhere(std::vector<fs::path> folders) {
-  const auto has_stopped = [](const fs::path& folder) { return !keeper::is_locked_elsewhere(folder); };
-  std::erase_if(folders, has_stopped);
-  for (const fs::path& folder : folders) keeper::replace_file(folder / keeper::stop_file, "");
-  for (const Instant deadline = keeper::now() + 60s; !folders.empty(); std::this_thread::sleep_for(50ms)) {
-    if (keeper::now() > deadline) {
-      throw std::runtime_error(fmt::format(
-          "the keeper of {} still runs on another host; run troth down there", folders.front().string()));
-    }
-    std::erase_if(folders, has_stopped);
-  }
-}
-
-void down(const ClusterAddress& where) {
-  const std::vector<fs::path> folders = keeper_folders(where.dir);
-  for (const fs::path& folder : folders) {
-    if (const std::optional<int> pid = keeper::running_keeper(folder)) ::kill(*pid, SIGCONT);
-  }
-  Names left;
-  try {
-    left = stop_remote_keepers(where);
-  } catch (const NotRunning& error) {
-    if (folders.empty()) remark("troth: {}\n", error.what());
-  } catch (const std::exception&) {
-    if (folders.empty()) throw;  // the keepers in this folder can be stopped without calling them
-  }
-  stop_keepers(folders);
-  stop_keepers_elsewhere(folders);
-  for (const fs::path& folder : folders) std::erase(left, folder.filename().string());
-  if (!left.empty()) throw std::runtime_error(fmt::format("{} may still be running", fmt::join(left, ", ")));
-}
-
-void add_down(CLI::App& app) {
-  const auto where = std::make_shared<ClusterAddress>();
-  CLI::App& command =
-      *app.add_subcommand("down", "Stop every machine of a cluster; its jobs and results stay on disk");
-  add_address_options(command, *where);
-  command.callback([where] { down(*where); });
 }
 
 void add_status(CLI::App& app) {
@@ -232,16 +172,20 @@ void add_forget(CLI::App& app) {
   command.add_option("machines", options->machines, "Their names")->required();
   command.add_flag("--force", options->force, "Even if they have the last copies of results or inputs");
   command.callback([options] {
-    options->where.connect().call("forget", {{"machines", options->machines}, {"force", options->force}},
-                                  60s);
+    Client client = options->where.connect();
+    for (const Instant deadline = keeper::now() + 60s;;) {
+      const Json answer = try_to_forget(client, options->machines, options->force, deadline - keeper::now());
+      if (!answer.contains("again")) return;
+      if (keeper::now() > deadline) throw std::runtime_error(answer["again"].get<std::string>());
+    }
   });
 }
 
 }  // namespace
 
 void add_cluster_commands(CLI::App& app) {
-  for (const auto add : {add_up, add_down, add_status, add_ready, add_keeper, add_credentials, add_forget,
-                         add_retire_command, add_rekey_command})
+  for (const auto add : {add_up, add_down_command, add_status, add_ready, add_keeper, add_credentials,
+                         add_forget, add_retire_command, add_rekey_command})
     add(app);
 }
 

@@ -121,8 +121,11 @@ void check_cluster(const fs::path& dir, std::vector<Finding>& findings) {
          {status.value("problem", ""), status.value("/catalog/problem"_json_pointer, "")}) {
       if (!problem.empty()) findings.push_back({Grade::problem, "cluster", problem, "see troth status"});
     }
-  } catch (const NoAnswer& error) {
+  } catch (const NotRunning& error) {
     findings.push_back({Grade::warning, "cluster", error.what(), "start it with troth up"});
+  } catch (const NoAnswer& error) {
+    findings.push_back(
+        {Grade::problem, "cluster", error.what(), "see troth status, on a machine of the cluster"});
   } catch (const std::runtime_error& error) {
     findings.push_back({Grade::problem, "cluster", error.what(), "check the folder that --dir names"});
   }

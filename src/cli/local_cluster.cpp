@@ -11,6 +11,7 @@
 #include <span>
 
 #include "cli/checkup.hpp"
+#include "cli/rekey.hpp"
 #include "control/process.hpp"
 
 namespace troth::cli {
@@ -61,6 +62,7 @@ bool await_exit(const keeper::Descriptor& process, Instant deadline) {
 }  // namespace
 
 security::Credentials credentials_in(const fs::path& dir) {
+  resume_rekey(dir);
   const fs::path secrets = dir / keeper::credentials_folder;
   return security::Credentials::exist_in(secrets) ? security::Credentials::load(secrets)
                                                   : security::Credentials::create(secrets);
@@ -211,6 +213,13 @@ void start_cluster(const ClusterOptions& options, int leash) {
     }
     throw;
   }
+}
+
+Json try_to_forget(Client& client, const Names& machines, bool force, Duration patience) {
+  // A keeper that is cut off sees a stalled catalog where the others have one that works.
+  const bool stalled = client.try_call("status", {{"jobs", false}, {"current", true}}, 1s).contains("again");
+  return client.try_call("forget", {{"machines", machines}, {"force", force}, {"may_rebuild", stalled}},
+                         stalled ? patience : std::min<Duration>(patience, 2s));
 }
 
 void stop_keepers(const std::vector<fs::path>& folders) {

@@ -27,7 +27,8 @@ struct ClusterOptions {
 // fails, it stops the ones that it started. With a `leash`, they stop when that descriptor reads end-of-file.
 void start_cluster(const ClusterOptions& options, int leash = -1);
 
-// Makes them if `dir` has none.
+// Makes them if `dir` has none. A change of them that was left unfinished is finished first, as far as it can
+// be.
 security::Credentials credentials_in(const fs::path& dir);
 
 // The `saved` settings of a keeper's folder, if any, with `settings` on top. Throws if they cannot apply to
@@ -47,6 +48,10 @@ std::string await_keeper(const fs::path& dir, int pid);
 // `meanwhile` may throw to end the wait.
 void await_machines(
     Client& client, std::uint32_t count, Duration patience, const std::function<void()>& meanwhile = [] {});
+
+// Asks the cluster to forget the machines, and returns as Client::try_call() does. A catalog is rebuilt
+// without them only if no keeper has one that works.
+[[nodiscard]] Json try_to_forget(Client& client, const Names& machines, bool force, Duration patience);
 
 // Ends the keepers that run in these folders, by force if they do not stop when asked.
 void stop_keepers(const std::vector<fs::path>& folders);

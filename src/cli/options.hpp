@@ -32,6 +32,7 @@ void add_dashboard_command(CLI::App& app);
 void add_host_commands(CLI::App& app);
 void add_job_commands(CLI::App& app);
 void add_rekey_command(CLI::App& app);
+void add_down_command(CLI::App& app);
 void add_retire_command(CLI::App& app);
 void add_run_command(CLI::App& app);
 

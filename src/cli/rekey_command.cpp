@@ -1,10 +1,7 @@
-// rekey: gives a running cluster new credentials.
-//
-// First every keeper writes them to its disk, and then all start again. Until that is done, DIR/rekey holds
-// both sets and the list of machines, so that the command can be repeated after any failure.
 #include <fmt/ranges.h>
 
 #include "cli/options.hpp"
+#include "cli/rekey.hpp"
 
 namespace troth::cli {
 
@@ -18,19 +15,27 @@ struct Options {
   bool force = false;
 };
 
-std::string listed(const std::map<std::string, std::string>& failures) {
+using Failures = std::map<std::string, std::string>;  // by machine
+
+std::string listed(const Failures& failures) {
   Names lines;
   for (const auto& [machine, failure] : failures) lines.push_back(fmt::format("{} ({})", machine, failure));
   return fmt::format("{}", fmt::join(lines, ", "));
 }
 
-// Returns the machines that are to get the new credentials.
-Json prepare(const Options& options, const fs::path& state) {
-  if (const std::optional<std::string> saved = keeper::read_text(state / "machines"))
-    return Json::parse(*saved);
+fs::path state_in(const fs::path& dir) { return dir / "rekey"; }
+bool is_unfinished(const fs::path& dir) { return fs::exists(state_in(dir) / "machines"); }
+
+void discard_state(const fs::path& dir) {
+  for (const char* name : {"machines", "old", "new"}) keeper::discard(state_in(dir) / name);
+  std::error_code in_use;
+  fs::remove(state_in(dir), in_use);
+}
+
+void begin_change(const Options& options) {
   Client client = options.where.connect();
   Json machines = Json::array();
-  std::map<std::string, std::string> absent;
+  Failures absent;
   const Json status = client.call("status", {{"jobs", false}, {"current", true}});
   for (const Json& machine : status.at("machines")) {
     if (machine.at("state") == "up") {
@@ -43,58 +48,140 @@ Json prepare(const Options& options, const fs::path& state) {
     throw std::runtime_error(fmt::format(
         "{} would be locked out; start or forget those machines first, or give --force", listed(absent)));
   }
-  keeper::discard(state);
+  const fs::path state = state_in(options.where.dir);
+  discard_state(options.where.dir);
   keeper::make_private_folder(state);
   const Credentials old = Credentials::load(options.where.dir / keeper::credentials_folder);
   Credentials::unpack(old.pack(), state / "old");
   old.create_successor(state / "new");
   replace_whole_file(state / "machines", machines.dump());
-  return machines;
 }
 
-void rekey(const Options& options) {
-  const fs::path state = options.where.dir / "rekey";
-  const Json machines = prepare(options, state);
-  const Credentials successor = Credentials::load(state / "new");
-  const keeper::Tls old_tls(Credentials::load(state / "old"));
-  const keeper::Tls new_tls(successor);
-  const auto ping = [](const std::string&, keeper::Connection& keeper) { keeper.call("ping"); };
-  const auto among = [&](const std::map<std::string, std::string>& names) {
+// The change that DIR/rekey describes.
+class Change {
+ public:
+  explicit Change(fs::path dir)
+      : dir_(std::move(dir)),
+        successor_(Credentials::load(state_in(dir_) / "new")),
+        old_tls_(Credentials::load(state_in(dir_) / "old")),
+        new_tls_(successor_),
+        machines_(Json::parse(read_whole_file(state_in(dir_) / "machines"))),
+        behind_(among(for_each_machine(new_tls_, machines_, ping))) {}
+
+  [[nodiscard]] std::size_t machines() const { return machines_.size(); }
+  [[nodiscard]] bool is_done() const { return behind_.empty(); }
+
+  // Since the change began, machines may have joined, moved, or been forgotten.
+  void update_machines() {
+    std::mutex mutex;
+    Json current;
+    for (const keeper::Tls& tls : {new_tls_, old_tls_}) {
+      (void)for_each_machine(tls, machines_, [&](const std::string&, keeper::Connection& keeper) {
+        const Json status = keeper.call("status", {{"jobs", false}, {"current", true}});
+        const std::lock_guard lock(mutex);
+        if (status.contains("term")) current = status.at("machines");
+      });
+    }
+    if (current.is_null()) return;
+    Json machines = Json::array();
+    for (Json machine : current) {
+      const auto is_same = [&](const Json& listed) { return listed.at("name") == machine.at("name"); };
+      if (machine.at("state") != "up" && std::ranges::none_of(machines_, is_same)) continue;
+      machine["state"] = "up";  // one with the other credentials seems down
+      machines.push_back(std::move(machine));
+    }
+    replace_whole_file(state_in(dir_) / "machines", machines.dump());
+    machines_ = std::move(machines);
+    behind_ = among(for_each_machine(new_tls_, machines_, ping));
+  }
+
+  // Returns the machines that have not taken the new credentials.
+  Failures distribute() {
+    return for_each_machine(old_tls_, behind_, [&](const std::string&, keeper::Connection& keeper) {
+      keeper.call("take_credentials", {{"credentials", successor_.pack()}});
+    });
+  }
+
+  // Restarts all but those `left_out`. Returns the machines that do not then answer to the new credentials.
+  Failures switch_over(Failures left_out) {
+    Credentials::unpack(successor_.pack(), dir_ / keeper::credentials_folder);
+    Json restarting = Json::array();
+    std::ranges::copy_if(behind_, std::back_inserter(restarting),
+                         [&](const Json& machine) { return !left_out.contains(machine.at("name")); });
+    (void)for_each_machine(old_tls_, restarting, [](const std::string&, keeper::Connection& keeper) {
+      stop_keeper(keeper, {{"restart", true}});
+    });
+    Failures failures = for_each_machine(new_tls_, restarting, ping);
+    for (const Instant deadline = keeper::now() + 30s; !failures.empty() && keeper::now() < deadline;) {
+      std::this_thread::sleep_for(100ms);
+      failures = for_each_machine(new_tls_, among(failures), ping);
+    }
+    // One may have been starting again already, at an earlier try's word.
+    failures.merge(std::move(left_out));
+    const Failures silent = for_each_machine(new_tls_, among(failures), ping);
+    std::erase_if(failures, [&](const auto& each) { return !silent.contains(each.first); });
+    return failures;
+  }
+
+ private:
+  static void ping(const std::string&, keeper::Connection& keeper) { keeper.call("ping"); }
+
+  [[nodiscard]] Json among(const Failures& names) const {
     Json some = Json::array();
-    std::ranges::copy_if(machines, std::back_inserter(some),
+    std::ranges::copy_if(machines_, std::back_inserter(some),
                          [&](const Json& machine) { return names.contains(machine.at("name")); });
     return some;
-  };
-  const auto require_none = [&](const std::map<std::string, std::string>& failures) {
-    if (failures.empty()) return;
-    if (options.force) return remark("troth: left out: {}\n", listed(failures));
+  }
+
+  const fs::path dir_;
+  const Credentials successor_;
+  const keeper::Tls old_tls_;
+  const keeper::Tls new_tls_;
+  Json machines_;
+  Json behind_;  // those that do not answer to the new credentials
+};
+
+void rekey(const Options& options) {
+  const fs::path& dir = options.where.dir;
+  std::optional<Change> change;
+  if (is_unfinished(dir)) {
+    change.emplace(dir).update_machines();
+    // The user may not know that an earlier change was never closed, and must get credentials that are new
+    // now.
+    if (change->is_done()) {
+      (void)change->switch_over({});
+      change.reset();
+    }
+  }
+  const bool repeated = change.has_value();
+  if (!repeated) {
+    begin_change(options);
+    change.emplace(dir);
+  }
+  Failures failures = change->distribute();
+  // A keeper that has the new set on its disk cannot start again among the old, so a second try goes on.
+  if (failures.empty() || repeated || options.force) failures = change->switch_over(failures);
+  if (!failures.empty() && !options.force) {
     throw std::runtime_error(
         fmt::format("the change is unfinished on {}; run troth rekey again once they run, or with --force",
                     listed(failures)));
-  };
-
-  const Json behind = among(for_each_machine(new_tls, machines, ping));
-  require_none(for_each_machine(old_tls, behind, [&](const std::string&, keeper::Connection& keeper) {
-    keeper.call("take_credentials", {{"credentials", successor.pack()}});
-  }));
-  Credentials::unpack(successor.pack(), options.where.dir / keeper::credentials_folder);
-  (void)for_each_machine(old_tls, behind, [](const std::string&, keeper::Connection& keeper) {
-    stop_keeper(keeper, {{"restart", true}});
-  });
-  auto failures = for_each_machine(new_tls, behind, ping);
-  for (const Instant deadline = keeper::now() + 30s; !failures.empty() && keeper::now() < deadline;) {
-    std::this_thread::sleep_for(100ms);
-    failures = for_each_machine(new_tls, among(failures), ping);
   }
-  require_none(failures);
-  keeper::discard(state);
+  if (!failures.empty()) remark("troth: left out: {}\n", listed(failures));
+  discard_state(dir);
 
   Client client = options.where.connect();
-  await_machines(client, static_cast<std::uint32_t>(machines.size() - failures.size()), 120s);
-  fmt::print("the new credentials are in {}\n", (options.where.dir / keeper::credentials_folder).string());
+  await_machines(client, static_cast<std::uint32_t>(change->machines() - failures.size()), 120s);
+  fmt::print("the new credentials are in {}\n", (dir / keeper::credentials_folder).string());
 }
 
 }  // namespace
+
+void resume_rekey(const fs::path& dir) {
+  if (!is_unfinished(dir)) return;
+  Change change(dir);
+  change.update_machines();
+  if (change.switch_over(change.distribute()).empty()) discard_state(dir);
+}
 
 void add_rekey_command(CLI::App& app) {
   const auto options = std::make_shared<Options>();

@@ -1,4 +1,6 @@
 // retire: takes machines out of a running cluster, with nothing lost.
+#include <fmt/ranges.h>
+
 #include "cli/options.hpp"
 #include "cli/output.hpp"
 #include "cli/remote_cluster.hpp"
@@ -22,6 +24,27 @@ class Retirement {
       : client_(client), machine_(std::move(machine)), deadline_(deadline) {}
 
   void run() {
+    // It is there from just before the keeper is stopped, so that the command can be repeated.
+    const fs::path note = client_.dir() / ("retiring-" + keeper::plain_name(machine_));
+    const Names noted = keeper::read_addresses(note);
+    if (noted.empty() || answers(noted.front())) stop(note);
+    drop_host(client_.dir(), machine_);
+    // The command may have been given no address but that machine's.
+    client_ = Client(client_.dir(), keeper::read_addresses(note));
+    forget();
+    keeper::discard(note);
+  }
+
+ private:
+  [[nodiscard]] bool answers(const std::string& address) const {
+    try {
+      return keeper::Connection(client_.tls(), address).call("ping").at("name") == machine_;
+    } catch (const keeper::NetworkError&) {
+      return false;
+    }
+  }
+
+  void stop(const fs::path& note) {
     // The coordinator keeps the machine out of use only for as long as it is asked to.
     std::string address;
     repeat([&] {
@@ -29,17 +52,25 @@ class Retirement {
       address = answer.value("address", "");
       return answer.value("again", answer.value("waiting", ""));
     });
+    Names addresses{address};
+    const Json status = client_.call("status", {{"jobs", false}});
+    for (const Json& machine : status.at("machines")) {
+      if (machine.at("state") == "up" && machine.at("name") != machine_)
+        addresses.push_back(machine.at("address"));
+    }
+    replace_whole_file(note, fmt::format("{}\n", fmt::join(addresses, "\n")));
     keeper::Connection keeper(client_.tls(), address);
     stop_keeper(keeper, {{"retire", true}});
-    drop_host(client_.dir(), machine_);
+  }
 
+  void forget() {
     deadline_ = now() + 60s;
     repeat([&]() -> std::string {
       const Json status = client_.try_call("status", {{"jobs", false}}, 0s);
       if (!status.contains("again") && status.at("problem").get<std::string>().empty() && !is_in(status))
         return "";
       try {
-        (void)client_.try_call("forget", {{"machines", {machine_}}}, 0s);
+        (void)try_to_forget(client_, {machine_}, false, 0s);
         return "the catalog is letting it go";
       } catch (const keeper::Refusal& refusal) {
         client_.try_another();
@@ -48,7 +79,6 @@ class Retirement {
     });
   }
 
- private:
   [[nodiscard]] bool is_in(const Json& status) const {
     return std::ranges::count(status.at("catalog").at("holders").get<Names>(), machine_) > 0 ||
            std::ranges::any_of(status.at("machines"),

@@ -15,6 +15,7 @@
 #include "base/linux.hpp"
 #include "keeper/membership/election.hpp"
 #include "keeper/membership/lineage.hpp"
+#include "keeper/membership/recall.hpp"
 #include "keeper/requests.hpp"
 
 namespace troth::keeper {
@@ -104,10 +105,15 @@ catalog::Options catalog_options(Machine& machine, bool founder) {
       .ports = {config.ports.first, config.ports.last},
       .start = founder ? catalog::Start::create : otherwise,
       .expected_machines = std::max(config.founding_machines, 1U),
+      .may_create = [&machine] { return machine.identity.is_founding(); },
       .etcd_program = config.etcd_program,
       .site_etcd = {config.etcd_endpoints, config.etcd_authority, {config.etcd_certificate, config.etcd_key}},
       .cluster = [&machine] { return machine.identity.id(); },
-      .log = [](const std::string& line) { log_line("catalog: " + line); }};
+      .log = [](const std::string& line) { log_line("catalog: " + line); },
+      .objection =
+          [](const std::vector<catalog::Record>& records, const Names& lost) {
+            return Coordinator::objection_to_forgetting(Coordinator::parse(records), lost);
+          }};
 }
 
 // In the same process, so that a service manager or a lease notices nothing. Returns only if that fails.
@@ -183,6 +189,7 @@ class Keeper {
     machine_.disk.tick();
     supervisor_.tick();
     if (coordinator_) coordinator_->tick();
+    if (coordinator_) recall_.tick();
     tree_.tick();
     metrics_.tick();
     machine_.caller.prune();
@@ -248,6 +255,7 @@ class Keeper {
   std::unique_ptr<Coordinator> coordinator_;
   Requests requests_;
   Election election_;
+  Recall recall_{machine_, tree_, catalog_};
   bool members_changed_ = false;
   Instant next_look_;
   std::string refusal_;  // why the cluster would not have this keeper
@@ -310,9 +318,10 @@ void run_keeper(const fs::path& dir, Config config, RunOptions options) {
   for (const fs::path& folder : {machine.work_dir(), dir / "logs", dir / catalog_folder})
     make_private_folder(folder);
   const bool founder = should_found(machine);
-  if (founder && !machine.uses_site_etcd()) machine.identity.adopt(security::random_hex(8));
+  machine.identity.note_started(founder && !machine.uses_site_etcd());
+  // With no --join, no other machine's command names this one.
+  if (config.founding_machines == 1 && config.join.empty()) machine.identity.draw();
   Keeper keeper(machine, credentials, founder);
-  machine.identity.note_started();
   if (options.until_stdin_closes) {
     in_background([&] {
       for (char ignored = 0; TEMP_FAILURE_RETRY(::read(STDIN_FILENO, &ignored, 1)) > 0;) {

@@ -8,6 +8,7 @@
 #include "control/acceptor.hpp"
 #include "dashboard/site.hpp"
 #include "keeper/leftovers.hpp"
+#include "keeper/membership/election.hpp"
 #include "keeper/membership/lineage.hpp"
 #include "keeper/membership/link_check.hpp"
 #include "keeper/store/log_folder.hpp"
@@ -75,6 +76,8 @@ bool Requests::answer(const std::shared_ptr<Connection>& connection, const Json&
   // With nobody to ask, a keeper whose disk is new can only wait for its cluster to call.
   if (type == "hello" && !machine_.joins_others() && !machine_.uses_site_etcd())
     machine_.identity.adopt(cluster);
+  if (type == "hello" && cluster.empty() && request.at("boot") != machine_.self.boot)
+    machine_.identity.draw();
   if (type == "rejoin") {
     const std::string own = machine_.identity.id();
     connection->send(recognizes(request, own, catalog_) ? Json{{"cluster", own}} : Json{{"foreign", true}});
@@ -129,6 +132,8 @@ Json Requests::compute(const Json& request) {
     if (request.contains("leader_hint")) machine_.leader_hint.deliver(request["leader_hint"]);
     return {{"name", machine_.self.name},
             {"boot", machine_.self.boot},
+            {"cluster", machine_.identity.id()},
+            {"peers", request.contains("wants_peers") ? known_peers(machine_) : Names()},
             {"term", machine_.loop.ask([&] { return tree_.version().term; })},
             {"hears_coordinator", machine_.loop.ask([&] { return tree_.hears_coordinator(); })}};
   }
@@ -180,9 +185,13 @@ Json Requests::forget(const Json& request) {
   }
   // A catalog that answers needs no rebuilding, and its coordinator may yet refuse.
   const bool stalled = catalog_.store().get(leader_key, 2s).status != catalog::Status::ok;
-  if (stalled) catalog_.give_up_on(request.at("machines"));
+  if (stalled && !request.value("may_rebuild", true)) return {{"again", "the catalog does not answer"}};
+  const auto give_up = [&] {
+    return catalog_.give_up_on(request.at("machines"), request.value("force", false));
+  };
+  if (const std::string objection = stalled ? give_up() : ""; !objection.empty()) throw Refusal(objection);
   Json answer = coordinate(request);
-  if (!stalled && answer.empty()) catalog_.give_up_on(request.at("machines"));
+  if (!stalled && answer.empty()) (void)give_up();
   return answer;
 }
 

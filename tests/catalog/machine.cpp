@@ -18,7 +18,7 @@ json serve(Service& service, const json& request) {
   if (verb == "list") return service.store().list(request.at("prefix"), timeout);
   if (verb == "commit") return service.store().commit(request.get<Transaction>(), timeout);
   if (verb == "introduce") service.introduce(request.at("contact"));
-  if (verb == "give_up_on") service.give_up_on(request.at("machines").get<std::vector<std::string>>());
+  if (verb == "give_up_on") (void)service.give_up_on(request.at("machines"), false);
   const Health health = service.health();
   return {{"backend", health.backend}, {"holders", health.holders}, {"problem", health.problem}};
 }

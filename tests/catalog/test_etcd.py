@@ -4,6 +4,7 @@ import os
 import random
 import shutil
 import signal
+import struct
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -22,6 +23,23 @@ def last_entry(log: Path) -> bytes:
             if record.startswith(b"\x08\x02"):
                 entry = record
     return entry
+
+
+def hide_from(database: Path, key: bytes) -> None:
+    """Lowers the count of each leaf page that has `key`, which drops it and the later entries of that page."""
+    contents = bytearray(database.read_bytes())
+    hidden = 0
+    for page in range(0, len(contents), 4096):
+        flags, count = struct.unpack_from("<HH", contents, page + 8)
+        for index in range(count if flags == 2 and key in contents[page : page + 4096] else 0):
+            entry = page + 16 * (index + 1)
+            is_bucket, offset, key_bytes, value_bytes = struct.unpack_from("<IIII", contents, entry)
+            if not is_bucket and key in contents[entry + offset : entry + offset + key_bytes + value_bytes]:
+                struct.pack_into("<H", contents, page + 10, index)
+                hidden += 1
+                break
+    assert hidden > 0
+    database.write_bytes(contents)
 
 
 def seats(machine: Machine) -> set[str]:
@@ -285,6 +303,26 @@ class WithoutAQuorum(ClusterTest):
         for machine in machines:
             machine.start("resume")
         self.assertEqual(machines[0].keys() - {"job 1"}, {"job 0"})  # etcd's database may have the torn write
+
+    def test_writes_that_one_database_hides_are_taken_from_the_others(self) -> None:
+        machines = self.start_cluster(3)
+        expected = {"job 0"}
+        for victim in machines:
+            self.wait_for_holders("etcd", machines)
+            key = f"job of {victim.name}"
+            expected.add(key)
+            victim.put(key)
+            others = {f"other {each}": f"after {victim.name}" * 20 for each in range(8)}
+            self.assertEqual(victim.commit({}, others, 30)["status"], Status.OK)
+            databases = [next(machine.dir.glob("etcd-*/member/snap/db")) for machine in machines]
+            mark = others["other 0"].encode()
+            wait_until(lambda: all(mark in each.read_bytes() for each in databases), "all have stored them")
+            time.sleep(0.5)  # for the rest of that commit to the database
+            self.kill_all()
+            hide_from(databases[machines.index(victim)], key.encode())
+            for machine in machines:
+                machine.start("resume")
+            self.assertEqual(machines[0].keys(), expected)
 
     def test_copies_that_could_not_be_read_for_a_while_are_tried_again(self) -> None:
         machines = self.start_cluster(3)

@@ -9,10 +9,10 @@ from cluster import ClusterTest, Machine, Status
 from history import Call, History
 
 
-def flip_a_bit(machine: Machine) -> None:
-    contents = bytearray((machine.dir / "records").read_bytes())
+def flip_a_bit(machine: Machine, name: str = "records") -> None:
+    contents = bytearray((machine.dir / name).read_bytes())
     contents[len(contents) // 2] ^= 1
-    (machine.dir / "records").write_bytes(contents)
+    (machine.dir / name).write_bytes(contents)
 
 
 class OneMachine(ClusterTest):
@@ -24,10 +24,21 @@ class OneMachine(ClusterTest):
                 only.start(start)
                 clients.wait_for_writes()
 
-    def test_a_damaged_file_is_never_taken_for_a_new_cluster(self) -> None:
+    def test_either_file_may_be_damaged_or_lost_and_is_mended(self) -> None:
+        (only,) = self.start_cluster(1)
+        only.put("job 1")
+        for name in ("records", "records.spare", "records"):
+            for spoil in (flip_a_bit, lambda machine, name: (machine.dir / name).unlink()):
+                only.kill()
+                spoil(only, name)
+                only.start("create")
+                self.assertEqual(only.keys(), {"job 0", "job 1"})
+
+    def test_two_damaged_files_are_never_taken_for_a_new_cluster(self) -> None:
         (only,) = self.start_cluster(1)
         only.kill()
         flip_a_bit(only)
+        flip_a_bit(only, "records.spare")
         only.start("create")
         self.assert_stalled(only, "damaged")
 

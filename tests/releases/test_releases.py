@@ -6,13 +6,13 @@ import json
 import pathlib
 import shutil
 import ssl
-import subprocess
 import tarfile
 import unittest
 
 from harness import eventually
 from isolation import isolate
 from record import ATTACHMENT, HOME, TEXTS, ReleaseCase
+from site_etcd import SiteEtcd
 
 HERE = pathlib.Path(__file__).resolve().parent
 HELD_SUM = str(3 * sum(range(1200)))  # what program.cpp gives
@@ -126,6 +126,12 @@ class ReleasesTest(ReleaseCase):
         self.wait("failed", "failed")
         self.assertEqual({job: self.wait(job)["result"] for job in TEXTS}, TEXTS)
 
+    def test_a_cluster_of_0_2_0_is_not_given_a_sites_empty_etcd(self) -> None:
+        self.unpack(HERE / "0.2.0/2.tar.xz")
+        self.assert_refused("catalog of its own", "up", "--dir", self.dir, *SiteEtcd(self, 7100).options)
+        self.troth("up")
+        self.assertEqual({job: self.wait(job)["result"] for job in TEXTS}, TEXTS)
+
     def edit_settings(self, machine: str, **changes: object) -> None:
         file = self.folder(machine) / "keeper.json"
         file.write_text(json.dumps({**json.loads(file.read_text()), **changes}))
@@ -161,30 +167,13 @@ class ReleasesTest(ReleaseCase):
         self.kill_machines("m1")
         self.restore_m1(old)
         self.edit_settings("m1", ports={"first": 20000, "last": 65000})
+        held = {file.relative_to(self.folder("m1")): file.read_bytes() for file in self.folder("m1").glob("kept/*/*")}
         self.assert_m1_rejoins()
-
-    def start_site_etcd(self, port: int) -> tuple[object, ...]:
-        """Returns the options that name it."""
-        keys, url = self.scratch / f"site-{port}", f"https://127.0.0.1:{port}"
-        self.succeed("credentials", keys)
-        authority, certificate, key = keys / "authority.pem", keys / "member.pem", keys / "member.key"
-        flags = {
-            "data-dir": self.scratch / f"data-{port}",
-            "listen-client-urls": url,
-            "advertise-client-urls": url,
-            "listen-peer-urls": f"http://127.0.0.1:{port + 1}",
-            "cert-file": certificate,
-            "key-file": key,
-            "trusted-ca-file": authority,
-        }
-        command = ["etcd", *(f"--{name}={value}" for name, value in flags.items())]
-        etcd = subprocess.Popen(command, env=self.environment, stderr=subprocess.DEVNULL)
-        self.addCleanup(etcd.wait)
-        self.addCleanup(etcd.kill)
-        return ("--etcd-endpoints", url, "--etcd-ca", authority, "--etcd-cert", certificate, "--etcd-key", key)
+        self.assertTrue(held)
+        self.assertEqual({name: (self.folder("m1") / "before-rejoining" / name).read_bytes() for name in held}, held)
 
     def test_clusters_in_two_sites_etcds_keep_apart(self) -> None:
-        ours, theirs = self.start_site_etcd(7100), self.start_site_etcd(7200)
+        ours, theirs = SiteEtcd(self, 7100).options, SiteEtcd(self, 7200).options
         self.up(2, *ours)
         job = self.submit()
         self.wait(job)

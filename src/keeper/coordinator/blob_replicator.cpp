@@ -189,14 +189,15 @@ void BlobReplicator::on_outcome(const Outcome& outcome, std::size_t wanted) {
   lost_hash_ = may_return || tried_version_ != leadership_.roster.version() ? "" : outcome.lost_hash;
   concluded_version_ = tried_version_;
   conditions_ = outcome.conditions;
-  complete_ = conditions_.size() == wanted;
+  const std::string shortfall = wanted > 1 ? leadership_.catalog_shortfall() : "";
+  complete_ = conditions_.size() == wanted && shortfall.empty();
   if (complete_) {
     charge_.copies = outcome.copies;
     problem_.clear();
     retry_at_ = {};
   } else {
     for (const Copy& copy : outcome.copies) hint(copy.machine);
-    problem_ = outcome.problem;
+    problem_ = conditions_.size() == wanted ? shortfall : outcome.problem;
     turn_ += max_candidates;
     retry_at_ = now() + (lost_hash_.empty() ? 1s : 30s);
   }

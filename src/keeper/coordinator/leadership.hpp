@@ -29,7 +29,16 @@ struct Leadership {
   // Whether a second copy must be on a second machine. That stays so while machines are down.
   [[nodiscard]] bool several_machines() const {
     const auto stays = [this](const std::string& holder) { return !roster.is_retiring(holder); };
-    return roster.count_staying() > 1 || std::ranges::count_if(catalog.health().holders, stays) > 1;
+    // The holders of a site's etcd are no machines of this cluster.
+    return roster.count_staying() > 1 ||
+           (!machine.uses_site_etcd() && std::ranges::count_if(catalog.health().holders, stays) > 1);
+  }
+
+  // "", or why a record would be on one machine only. While there are several, no copy then counts.
+  [[nodiscard]] std::string catalog_shortfall() const {
+    const catalog::Health health = catalog.health();
+    if (health.backend != "file") return "";
+    return "the catalog is on one machine only" + (health.problem.empty() ? "" : ": " + health.problem);
   }
 };
 

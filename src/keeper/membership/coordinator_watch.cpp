@@ -15,12 +15,16 @@ constexpr Timeout check_timeout = 3s;
 
 }  // namespace
 
-bool CoordinatorWatch::finds_unfit(const std::string& coordinator, const Names& witnesses,
+bool CoordinatorWatch::finds_unfit(std::uint64_t term, const std::string& coordinator, const Names& witnesses,
                                    Timeout allowance) {
+  if (std::exchange(term_, term) != term) {
+    check_.reset();
+    next_check_ = now() + check_period;
+  }
   if (check_ && !check_->over) return false;
   const std::shared_ptr<Check> last = std::exchange(check_, nullptr);
   if (last && last->unfit && last->coordinator == coordinator) return true;
-  if (next_check_ == Instant() || last) next_check_ = now() + check_period;
+  if (last) next_check_ = now() + check_period;
   if (now() < next_check_ || coordinator.empty() || witnesses.empty()) return false;
   check_ = std::make_shared<Check>();
   check_->coordinator = coordinator;

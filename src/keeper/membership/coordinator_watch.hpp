@@ -13,7 +13,9 @@ class CoordinatorWatch {
 
   // Starts a check if one is due. Returns true once the link to `coordinator` has been found broken twice,
   // and then by one of `witnesses` too. So one broken link, or a fault at this end, deposes nobody.
-  [[nodiscard]] bool finds_unfit(const std::string& coordinator, const Names& witnesses, Timeout allowance);
+  // The watch lasts for a `term`, since the fault may well break this keeper's link every few seconds.
+  [[nodiscard]] bool finds_unfit(std::uint64_t term, const std::string& coordinator, const Names& witnesses,
+                                 Timeout allowance);
 
  private:
   struct Check {
@@ -25,6 +27,7 @@ class CoordinatorWatch {
   const Machine& machine_;
   std::shared_ptr<Check> check_;
   Instant next_check_;
+  std::uint64_t term_ = 0;
 };
 
 }  // namespace troth::keeper

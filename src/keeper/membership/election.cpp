@@ -4,10 +4,10 @@
 
 #include <algorithm>
 
-#include "keeper/membership/coordinator_watch.hpp"
 #include "keeper/membership/ledger.hpp"
 #include "keeper/membership/lineage.hpp"
 #include "keeper/membership/link_check.hpp"
+#include "keeper/membership/recall.hpp"
 
 namespace troth::keeper {
 
@@ -39,7 +39,12 @@ void throw_if_expelled(const Json& answer) {
 }  // namespace
 
 Election::Election(Machine& machine, Tree& tree, catalog::Service& catalog, Reign reign)
-    : machine_(machine), tree_(tree), catalog_(catalog), reign_(std::move(reign)) {
+    : machine_(machine),
+      tree_(tree),
+      catalog_(catalog),
+      reign_(std::move(reign)),
+      allowance_(tree.allowance()) {
+  catalog_.set_allowance(2 * allowance_);
   for (const std::string& address : read_addresses(machine.dir() / guide_file)) {
     remote_ = true;
     set_guide(address, guide_patience);
@@ -130,9 +135,14 @@ bool Election::say_hello(const std::string& address, bool referred) {
   return true;
 }
 
+Names known_peers(const Machine& machine) {
+  Names addresses = read_addresses(machine.dir() / peers_file);
+  addresses.insert(addresses.end(), machine.config.join.begin(), machine.config.join.end());
+  return addresses;
+}
+
 Names Election::known_addresses() {
-  Names addresses = read_addresses(machine_.dir() / peers_file);
-  addresses.insert(addresses.end(), machine_.config.join.begin(), machine_.config.join.end());
+  Names addresses = known_peers(machine_);
   for (const std::string& own : own_addresses_) std::erase(addresses, own);
   std::ranges::shuffle(addresses, random_);
   return addresses;
@@ -140,15 +150,18 @@ Names Election::known_addresses() {
 
 void Election::run() {
   bool agreed = !machine_.uses_site_etcd();
+  const Instant began = now();
   for (;;) {
     try {
-      agreed = agreed || agree_with_site(machine_.identity, catalog_.store());
+      agreed = agreed || agree_with_site(machine_.identity, catalog_.unchecked_store());
       if (!agreed) {
         std::this_thread::sleep_for(50ms);
         continue;
       }
       // Both sides need each other's contact, whether or not this one can reach the catalog without.
-      if (!greeted_) greet();
+      if (!greeted_ && !has_leader_hint()) greet();
+      if (machine_.config.founding_machines == 1 && now() > began + Recall::listening_time)
+        machine_.identity.draw();
       if (machine_.identity
               .await(Timeout(50) +
                      std::chrono::ceil<Timeout>(share_of(std::min<Duration>((now() - lost_at_) / 2, 4s))))
@@ -187,17 +200,27 @@ void Election::spare_founders() {
 
 // Each search costs several handshakes, and a crowd's can starve the very election that they are waiting for.
 bool Election::give_way() {
-  if (members_ < crowd_size || overthrow_ || holds_catalog()) return true;
-  return !machine_.leader_hint.await(share_of(std::min<Duration>(300ms + 2 * (now() - lost_at_), 8s)));
+  if (!follows_hints()) return true;
+  // A large cluster's relays are few, and if they are late, all their children become such a crowd.
+  const Duration longest = allowance_ > 0ms && !remote_ ? 1500ms : 8s;
+  return !machine_.leader_hint.await(share_of(std::min<Duration>(300ms + 2 * (now() - lost_at_), longest)));
 }
 
 // Holders ask the catalog instead, since they must be ready to stand.
 void Election::follow_leader_hint() {
   const std::optional<Leader> leader = machine_.leader_hint.take();
-  if (!leader || leader->term < leader_.term || members_ < crowd_size || overthrow_ || holds_catalog())
-    return;
+  if (!leader || leader->term < leader_.term || !follows_hints()) return;
   set_guide(leader->address, hint_patience);
   guide_connection_.reset();
+}
+
+// Each further try of a keeper that has gone would cost a timeout, while the coordinator waits.
+bool Election::has_leader_hint() const { return follows_hints() && machine_.leader_hint.await({}); }
+
+bool Election::follows_hints() const {
+  // One that lost its place before it had heard of the catalog cannot ask that.
+  if (members_ > 0 && catalog_.health().backend.empty()) return true;
+  return members_ >= crowd_size && !overthrow_ && !holds_catalog();
 }
 
 bool Election::holds_catalog() const {
@@ -207,6 +230,7 @@ bool Election::holds_catalog() const {
 
 bool Election::read_leader() {
   const catalog::Lookup lookup = catalog_.store().get(leader_key, 500ms + allowance_);
+  if (!catalog_.health().backend.empty()) machine_.identity.note_founded();
   if (lookup.status != Status::ok) return false;
   const Leader leader =
       lookup.record.version == catalog::absent ? Leader{} : Json::parse(lookup.record.value).get<Leader>();
@@ -228,7 +252,7 @@ void Election::seek(bool current) {
     // Silence was already judged by a link that knows the load. Without that, be patient.
     const Timeout timeout = (silent_term_ == leader_.term ? hasty_timeout : usual_timeout) + allowance_;
     answer = attach(leader_.address, timeout, leader_.boot);
-    if (answer == Answer::followed) return;
+    if (answer == Answer::followed || has_leader_hint()) return;
     // Of a crowd, most need only wait for the election. Witnesses are for when none seems to be coming.
     const bool overdue = current && now() > lost_at_ + outsiders_delay;
     asked_witnesses = members_ < crowd_size || holds_catalog() || overdue || failures_ % 4 == 3;
@@ -324,7 +348,6 @@ void Election::follow(const std::shared_ptr<Connection>& parent, const std::stri
   failures_ = yields_left_ = 0;
   guide_.clear();
   cut_off_since_.reset();
-  CoordinatorWatch watch(machine_);
   std::future<Loss> link = std::async(std::launch::async, [&] { return tree_.follow_parent(parent); });
   // A coordinator that is cut off from the catalog can do nothing. Replace it if the catalog answers here.
   for (unsigned ailing = 0; link.wait_for(1s) != std::future_status::ready;) {
@@ -333,8 +356,9 @@ void Election::follow(const std::shared_ptr<Connection>& parent, const std::stri
     const bool watches = holds_catalog() || (catalog_.health().backend == "site etcd" && !remote_);
     const std::string coordinator = machine_.loop.ask(
         [&] { return tree_.rooted() ? tree_.presence_of(tree_.last_coordinator()).address : ""; });
+    const std::uint64_t term = machine_.loop.ask([&] { return tree_.version().term; });
     const bool unfit =
-        watches && watch.finds_unfit(coordinator, witness_addresses(), allowance_) && read_leader();
+        watches && watch_.finds_unfit(term, coordinator, witness_addresses(), allowance_) && read_leader();
     if (unfit) log_line("neither this keeper nor another can work with the coordinator at " + coordinator);
     if (ailing < 3 && !unfit) continue;
     overthrow_ = machine_.loop.ask([&] {
@@ -396,6 +420,8 @@ void Election::abstain(const std::string& reason) {
 }
 
 void Election::stand() {
+  if (machine_.uses_site_etcd() && !site_has_id(machine_.identity, catalog_.store()))
+    return std::this_thread::sleep_for(100ms);
   machine_.abstaining = false;
   remote_ = false;
   catalog_.set_aloof(false);

@@ -14,9 +14,13 @@
 #include <random>
 
 #include "catalog/service.hpp"
+#include "keeper/membership/coordinator_watch.hpp"
 #include "keeper/membership/tree.hpp"
 
 namespace troth::keeper {
+
+// The addresses of other keepers that this one's disk and settings name.
+[[nodiscard]] Names known_peers(const Machine& machine);
 
 class Election {
  public:
@@ -43,6 +47,8 @@ class Election {
   void follow_leader_hint();
   // Returns false if a leader hint cut that short.
   [[nodiscard]] bool give_way();
+  [[nodiscard]] bool has_leader_hint() const;  // that it would follow
+  [[nodiscard]] bool follows_hints() const;
   [[nodiscard]] bool holds_catalog() const;
   void spare_founders();
   void try_guide();
@@ -67,6 +73,7 @@ class Election {
   catalog::Service& catalog_;
   Reign reign_;
   std::minstd_rand random_{std::random_device()()};
+  CoordinatorWatch watch_{machine_};
   Leader leader_;
   catalog::Version leader_version_ = catalog::absent;
   std::uint64_t silent_term_ = 0;  // whose tree fell silent
@@ -85,7 +92,7 @@ class Election {
   Names own_addresses_{machine_.self.address};
   std::set<std::string> foreigners_;  // addresses at which another cluster has answered
   bool remote_ = false;               // as Tree::is_remote() last said
-  Timeout allowance_{};
+  Timeout allowance_;
   std::size_t members_ = 0;
   Instant lost_at_ = now();  // when it last had a place in the tree
   std::string news_;

@@ -1,5 +1,7 @@
 #include "keeper/membership/identity.hpp"
 
+#include "security/credentials.hpp"
+
 namespace troth::keeper {
 
 ClusterIdentity::ClusterIdentity(fs::path dir, Config config, Tls tls)
@@ -17,28 +19,41 @@ std::string ClusterIdentity::await(Timeout patience) {
 bool ClusterIdentity::adopt(const std::string& id) {
   if (id.empty()) return false;
   const std::lock_guard lock(mutex_);
-  if (config_.cluster == not_yet_joined) take(id);
+  // A founder of several makes no catalog before it has heard from them, and so from any that has one.
+  if (config_.cluster == not_yet_joined)
+    take(id, config_.founding_machines > 1 ? config_.founding_machines : 0);
   return config_.cluster == id;
 }
 
 void ClusterIdentity::catch_up(const std::string& id) {
   const std::lock_guard lock(mutex_);
-  take(id);
+  take(id, 0);
 }
 
-void ClusterIdentity::take(const std::string& id) {
+void ClusterIdentity::draw() {
+  const std::lock_guard lock(mutex_);
+  if (founding_ && config_.cluster == not_yet_joined)
+    take(security::random_hex(8), config_.founding_machines);
+}
+
+void ClusterIdentity::take(const std::string& id, std::uint32_t founding_machines) {
   Config joined = config_;
   joined.cluster = id;
+  joined.founding_machines = founding_machines;
   save_config(dir_, joined);
   config_ = joined;
-  tls_.set_cluster(id);
+  founding_ = founding_machines > 0;
+  if (id != not_yet_joined) tls_.set_cluster(id);
   adopted_.notify_all();
 }
 
-void ClusterIdentity::note_started() {
+void ClusterIdentity::note_started(bool founder) {
   const std::lock_guard lock(mutex_);
-  config_.founding_machines = 0;
-  save_config(dir_, config_);
+  take(config_.cluster, founder ? config_.founding_machines : 0);
+}
+
+void ClusterIdentity::note_founded() {
+  if (founding_) note_started(false);
 }
 
 bool has_namesake_at(const Tls& tls, const std::string& address, const std::string& name,

@@ -38,17 +38,25 @@ class ClusterIdentity {
   bool adopt(const std::string& id);
   // Replaces an inherited id with the one that the rest of the cluster inherited.
   void catch_up(const std::string& id);
-  // Saves the settings, as those of a keeper that must never found a cluster again.
-  void note_started();
+
+  // A founder draws the id only when it must, since until then a cluster that it has forgotten may call.
+  void draw();
+  // Whether this keeper has an id, and is still to make that cluster's catalog.
+  [[nodiscard]] bool is_founding() const { return founding_ && !id().empty(); }
+  // Saves the settings, and whether this keeper may go on to found a cluster, now or after a restart.
+  void note_started(bool founder);
+  // The catalog exists, so this keeper must never make one.
+  void note_founded();
 
  private:
-  void take(const std::string& id);  // with mutex_ held
+  void take(const std::string& id, std::uint32_t founding_machines);  // with mutex_ held
 
   const fs::path dir_;
   const Tls tls_;
   std::mutex mutex_;
   std::condition_variable adopted_;
   Config config_;  // guarded by mutex_
+  std::atomic<bool> founding_ = false;
 };
 
 // Whether a keeper of this cluster answers at `address` to `name`, with another boot than `boot`.

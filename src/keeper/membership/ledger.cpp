@@ -58,7 +58,8 @@ struct Ledger::State {
       }
       const catalog::Lookup lookup = store.get(leader_key, 2s);
       if (lookup.status != Status::ok) continue;
-      if (lookup.record.value != leadership.value) return false;
+      // A lower version is from a snapshot, which lacks what this coordinator remembers.
+      if (lookup.record.value != leadership.value || lookup.record.version < leadership.version) return false;
       leadership.version = lookup.record.version;
       if (transaction.writes.empty()) break;
     }

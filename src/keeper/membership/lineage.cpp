@@ -1,5 +1,7 @@
 #include "keeper/membership/lineage.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "keeper/membership/ledger.hpp"
@@ -25,6 +27,16 @@ std::set<std::string> some_kept_files(const fs::path& dir) {
   return names;
 }
 
+// Old versions left no proof of which cluster a disk belongs to, so a wrong guess must destroy nothing.
+void set_aside_files(const fs::path& dir) {
+  fs::path aside = dir / "before-rejoining";
+  if (fs::exists(aside)) aside /= security::random_hex(4);
+  const auto options = fs::copy_options::recursive | fs::copy_options::create_hard_links;
+  make_private_folder(aside);
+  for (const char* folder : {kept_folder, "catalog"}) fs::copy(dir / folder, aside / folder, options);
+  log_line(fmt::format("rejoining; what this keeper held is in {}, which may be deleted", aside.string()));
+}
+
 }  // namespace
 
 std::string inherited_id(const security::Credentials& credentials, const fs::path& catalog_dir) {
@@ -45,6 +57,10 @@ bool agree_with_site(ClusterIdentity& identity, catalog::Store& store) {
       "new cluster an empty folder");
 }
 
+bool site_has_id(const ClusterIdentity& identity, catalog::Store& store) {
+  return store.get(identity_key, 2 * catalog_patience).record.value == identity.id();
+}
+
 bool rejoin_through(const std::string& address, Machine& machine, const catalog::Service& catalog) {
   if (!machine.identity.id().starts_with(inherited_prefix)) return false;
   const std::set<std::string> files = some_kept_files(machine.dir());
@@ -60,7 +76,9 @@ bool rejoin_through(const std::string& address, Machine& machine, const catalog:
                                              {"address", machine.self.address},
                                              {"contact", contact},
                                              {"files", files}});
-    machine.identity.catch_up(answer.at("cluster"));
+    const std::string id = answer.at("cluster");
+    set_aside_files(machine.dir());
+    machine.identity.catch_up(id);
     return true;
   } catch (const NetworkError&) {
     return false;

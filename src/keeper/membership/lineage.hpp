@@ -16,6 +16,8 @@ namespace troth::keeper {
 // Takes the id that the site's etcd holds, drawing one if there is none. Returns false if that must be tried
 // again, and throws Expelled if the catalog is not this keeper's.
 [[nodiscard]] bool agree_with_site(ClusterIdentity& identity, catalog::Store& store);
+// Whether it still holds that id. An etcd that has lost it would list no job, and must not be believed.
+[[nodiscard]] bool site_has_id(const ClusterIdentity& identity, catalog::Store& store);
 
 // Asks the keeper at `address`, which has another id, whether this one merely missed an era of its cluster.
 // Returns whether it has now taken that id.

@@ -333,7 +333,7 @@ void Tree::tick() {
   }
   cut_off_ticks_ = rooted() ? 0 : cut_off_ticks_ + 1;
   if (parent_ && parent_->silence.tick(allowance())) parent_->loss = Loss::silent;
-  const bool cut_off = cut_off_ticks_ > cut_off_patience_ticks + 3 * allowance() / tick_period;
+  const bool cut_off = cut_off_ticks_ > cut_off_patience_ticks + 6 * allowance() / tick_period;
   if (parent_ && (parent_->loss == Loss::silent || cut_off)) leave_parent();
   if (root_ && !unsent_board_.empty()) send_down();
   send_up();

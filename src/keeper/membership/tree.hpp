@@ -75,7 +75,10 @@ class Tree {
   // Whether this keeper is below a relay, in a cluster that needs relays.
   [[nodiscard]] bool is_remote() const { return pulse_.path.size() > 2 && members_ > fan_out; }
   [[nodiscard]] std::size_t members() const { return members_; }
-  [[nodiscard]] Timeout allowance() const { return allowance_for(members_); }
+  // A cluster that is forming has the allowance of the size that it is meant to reach.
+  [[nodiscard]] Timeout allowance() const {
+    return allowance_for(std::max<std::size_t>(members_, machine_.config.founding_machines));
+  }
   [[nodiscard]] std::string last_coordinator() const {
     return last_rooted_pulse_.path.empty() ? "" : last_rooted_pulse_.path.front();
   }

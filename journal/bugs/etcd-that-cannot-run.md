@@ -1,0 +1,10 @@
+# The catalog moved to an etcd that could not run, and never came back
+
+**Found by** a model testing durability (full disks), and one testing histories (etcd gone from `PATH`).
+
+**Cause.** A machine was fit for etcd if the program had been there at its start, and three holders always meant etcd.
+
+**Fix.** Fitness includes 160 MiB of room, is kept current, and is asked of every member just before a move. Three holders of which at most one is fit go back to files on two, which are most of the old voters, as safety needs.
+Two are not most of four or five, so those still wait until enough are fit.
+
+**Tests.** `tests/keepers/test_founding.py`, `test_the_catalog_stays_in_files_while_its_disks_have_no_room_for_etcd`; `tests/catalog/test_moving.py`, `test_three_holders_of_which_two_have_lost_etcd_go_on_in_files`. It costs nothing.

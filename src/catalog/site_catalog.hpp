@@ -1,0 +1,67 @@
+// The catalog in an etcd that the site runs, which may come back empty or from a snapshot.
+//
+// Every commit also writes the record "progress/EPOCH". A keeper keeps the newest version of it that it has
+// written or heard of, its *mark*, on its disk, and every call is conditional on the etcd having reached
+// that. So an etcd that has gone back answers nothing, until it returns or the operator begins a new epoch in
+// it.
+#pragma once
+
+#include "catalog/copy.hpp"
+#include "catalog/etcd_store.hpp"
+#include "catalog/service.hpp"
+
+namespace troth::catalog {
+
+struct SiteSurvey {
+  std::string silence;    // "", or a sentence if no endpoint answers
+  std::string objection;  // "", or a sentence if one is of a version that must not be used
+};
+[[nodiscard]] SiteSurvey survey_site(Network& network, const std::vector<std::string>& urls,
+                                     Instant deadline);
+
+// Thread-safe.
+class SiteCatalog final : public Backend {
+ public:
+  // Throws std::runtime_error if an endpoint is malformed.
+  SiteCatalog(const security::Credentials& credentials, const Options& options, Network& network);
+
+  Listing read(const std::string& key, bool as_prefix, Instant deadline) override;
+  Outcome write(const Transaction& transaction, Instant deadline) override;
+
+  // As those of Service.
+  [[nodiscard]] Store& unchecked() { return unchecked_; }
+  [[nodiscard]] std::string news() const;
+  void hear(const std::string& news);
+  [[nodiscard]] std::string problem() const;
+  [[nodiscard]] std::string give_up_on(const std::vector<std::string>& lost, bool force);
+
+  // Writes the mark to the disk, if it is not there yet.
+  void save();
+
+ private:
+  using Mark = std::pair<std::uint64_t, Version>;  // an epoch, and the version of its record
+
+  [[nodiscard]] Mark mark() const;
+  void raise(Mark mark);
+  [[nodiscard]] std::optional<Mark> read_progress(Instant deadline);
+  // Whether calls may be sent. After one has failed, it finds out why.
+  [[nodiscard]] bool is_fit(Instant deadline);
+
+  const Options& options_;
+  Network& network_;
+  const CheckedFile file_;
+  EtcdStore unchecked_;
+  EtcdStore checked_;
+  std::atomic<bool> fit_ = false;
+  std::atomic<bool> version_known_ = false;
+  std::atomic<Instant> saved_at_{};
+
+  std::mutex saving_mutex_;  // taken before mutex_
+  Mark saved_;
+
+  mutable std::mutex mutex_;
+  Mark mark_;
+  std::string objection_;
+};
+
+}  // namespace troth::catalog

@@ -1,0 +1,106 @@
+// down: stops every keeper of a cluster, whether or not it has a coordinator.
+#include <fmt/ranges.h>
+
+#include <csignal>
+
+#include "cli/options.hpp"
+
+namespace troth::cli {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+// Without a coordinator a keeper lists only those that it has met since it started. But each remembers the
+// next few, so all that run are found by asking each for more.
+void add_unlisted(Client& client, Json& machines) {
+  const std::string answered = machines.at(0).at("address");
+  const std::string cluster = keeper::Connection(client.tls(), answered).call("ping").value("cluster", "");
+  std::set<std::string> seen;
+  std::set<std::string> listed;
+  for (const Json& machine : machines) listed.insert(machine.at("name").get<std::string>());
+  std::set<std::string> found;
+  for (const Json& machine : machines) found.insert(machine.at("address").get<std::string>());
+  std::ranges::copy(keeper::read_addresses(client.dir() / keeper::peers_file),
+                    std::inserter(found, found.end()));
+  for (std::mutex mutex; !found.empty();) {
+    Json unasked = Json::array();
+    for (const std::string& address : std::exchange(found, {})) {
+      if (seen.insert(address).second)
+        unasked.push_back({{"name", address}, {"address", address}, {"state", "unknown"}});
+    }
+    (void)client.for_each_machine(unasked, [&](const std::string& address, keeper::Connection& keeper) {
+      const Json answer = keeper.call("ping", {{"wants_peers", true}});
+      // An old address may be another cluster's by now.
+      if (const std::string theirs = answer.value("cluster", ""); !theirs.empty() && theirs != cluster)
+        return;
+      const std::lock_guard lock(mutex);
+      std::ranges::copy(answer.value("peers", Names()), std::inserter(found, found.end()));
+      if (listed.insert(answer.at("name").get<std::string>()).second)
+        machines.push_back({{"name", answer.at("name")}, {"address", address}, {"state", "up"}});
+    });
+  }
+}
+
+// Returns the machines that were up and did not answer.
+Names stop_remote_keepers(const ClusterAddress& where) {
+  Client client = where.connect();
+  const Json status = client.try_call("status", {{"jobs", false}}, 0s);
+  Json machines = status.at("machines");
+  if (status.contains("again")) add_unlisted(client, machines);
+  Names running;
+  for (Json& machine : machines) {
+    if (machine.at("state") == "up") running.push_back(machine.at("name"));
+    machine["state"] = "unknown";  // one that is cut off may still hear us
+  }
+  const auto failures = client.for_each_machine(
+      machines, [](const std::string&, keeper::Connection& keeper) { stop_keeper(keeper); });
+  for (const auto& [machine, failure] : failures) remark("troth: {} was not reached: {}\n", machine, failure);
+  std::erase_if(running, [&](const std::string& name) { return !failures.contains(name); });
+  return running;
+}
+
+// One that listens on another host's loopback cannot be called, but it shares its folder with this host.
+void stop_keepers_elsewhere(std::vector<fs::path> folders) {
+  const auto has_stopped = [](const fs::path& folder) { return !keeper::is_locked_elsewhere(folder); };
+  std::erase_if(folders, has_stopped);
+  for (const fs::path& folder : folders) keeper::replace_file(folder / keeper::stop_file, "");
+  for (const Instant deadline = keeper::now() + 60s; !folders.empty(); std::this_thread::sleep_for(50ms)) {
+    if (keeper::now() > deadline) {
+      throw std::runtime_error(fmt::format(
+          "the keeper of {} still runs on another host; run troth down there", folders.front().string()));
+    }
+    std::erase_if(folders, has_stopped);
+  }
+}
+
+void down(const ClusterAddress& where) {
+  const std::vector<fs::path> folders = keeper_folders(where.dir);
+  for (const fs::path& folder : folders) {
+    if (const std::optional<int> pid = keeper::running_keeper(folder)) ::kill(*pid, SIGCONT);
+  }
+  Names left;
+  try {
+    left = stop_remote_keepers(where);
+  } catch (const NotRunning& error) {
+    if (folders.empty()) remark("troth: {}\n", error.what());
+  } catch (const std::exception&) {
+    if (folders.empty()) throw;  // the keepers in this folder can be stopped without calling them
+  }
+  stop_keepers(folders);
+  stop_keepers_elsewhere(folders);
+  for (const fs::path& folder : folders) std::erase(left, folder.filename().string());
+  if (!left.empty()) throw std::runtime_error(fmt::format("{} may still be running", fmt::join(left, ", ")));
+}
+
+}  // namespace
+
+void add_down_command(CLI::App& app) {
+  const auto where = std::make_shared<ClusterAddress>();
+  CLI::App& command =
+      *app.add_subcommand("down", "Stop every machine of a cluster; its jobs and results stay on disk");
+  add_address_options(command, *where);
+  command.callback([where] { down(*where); });
+}
+
+}  // namespace troth::cli

@@ -1,0 +1,111 @@
+"""Moves of the catalog that are cut short, that must not begin, or that the operator asks of the wrong machine."""
+
+import os
+import shutil
+import signal
+
+from cluster import ClusterTest, Machine, wait_until
+
+
+class Moving(ClusterTest):
+    def test_a_move_that_never_reached_the_newcomers_needs_no_operator(self) -> None:
+        pair = self.start_cluster(2)
+        pair[1].kill()
+        newcomers = [self.add_machine() for _ in range(3)]
+        for machine in newcomers:
+            os.mkfifo(machine.dir / "records.new")  # so that it blocks as it is given the records
+            wait_until(lambda: machine.health()["backend"], f"{machine.name} has been heard")
+        pair[1].join(pair[0])
+        wait_until(lambda: all(each.health()["backend"] == "etcd" for each in pair), "the old holders have moved")
+        self.kill_all()
+        for machine in newcomers:
+            (machine.dir / "records.new").unlink()
+        pair[0].start("resume")
+        for machine in self.machines[1:]:
+            machine.join(pair[0])
+        self.assertEqual(pair[0].keys(), {"job 0"})
+
+    def test_an_etcd_that_can_lose_writes_is_not_used(self) -> None:
+        program = self.root / "etcd"
+        real = shutil.which("etcd")
+        program.write_text(f'#!/bin/sh\n[ "$1" = --version ] && echo "etcd Version: 3.5.1" || exec {real} "$@"\n')
+        program.chmod(0o700)
+        first, *_ = self.start_cluster(3, etcd=str(program))
+        self.assertEqual(first.health()["backend"], "mirror")
+        self.assertIn("3.5.0 to 3.5.2", first.health()["problem"])
+
+    def test_three_holders_of_which_two_have_lost_etcd_go_on_in_files(self) -> None:
+        first, *others = self.start_cluster(3)
+        self.wait_for_holders("etcd", self.machines)
+        logs = list(self.root.glob("m*/etcd-*/member/wal/*.wal"))
+        wait_until(lambda: all(b"job 0" in log.read_bytes() for log in logs), "every log has the write")
+        for machine in others:
+            machine.send(signal.SIGSTOP)
+        self.kill_all()
+        first.start("resume")
+        for machine in others:
+            machine.join(first, etcd="no-such-program")
+        self.assertEqual((first.keys(), first.health()["backend"]), ({"job 0"}, "mirror"))
+
+    def test_a_disk_from_when_it_was_alone_is_called_back(self) -> None:
+        (first,) = self.start_cluster(1)
+        wait_until((first.dir / "peers").exists, "it has noted its port")
+        first.back_up_disk()
+        others = [self.add_machine() for _ in range(4)]
+        self.wait_for_holders("etcd", self.machines)
+        first.kill()
+        self.wait_for_holders("etcd", others)
+        others[0].put("job 1")
+        first.restore_old_disk()
+        first.start("resume")
+        wait_until(lambda: first.keys() == {"job 0", "job 1"}, "it has caught up")
+
+    def test_an_override_on_a_machine_that_fell_behind_does_not_undo_the_others_writes(self) -> None:
+        *lost, stale = self.start_cluster(3)
+        self.wait_for_holders("etcd", self.machines)
+        self.assertEqual(stale.keys(), {"job 0"})
+        stale.kill()
+        heirs = [self.add_machine() for _ in range(3)]
+        for count, machine in enumerate(lost):
+            self.wait_for_holders("etcd", lost[count:] + heirs)
+            machine.kill()
+        self.wait_for_holders("etcd", heirs)
+        heirs[0].put("job 1")
+        for machine in heirs:
+            machine.send(signal.SIGSTOP)
+        stale.start("resume")
+
+        def has_gone_on_alone() -> bool:
+            stale.process.ask({"verb": "give_up_on", "machines": [machine.name for machine in lost]})
+            return bool(stale.list("job", 0.5).get("records"))
+
+        wait_until(has_gone_on_alone, "it answers")
+        for machine in heirs:
+            machine.send(signal.SIGCONT)
+        stale.process.ask({"verb": "introduce", "contact": heirs[0].process.contact})
+        wait_until(lambda: len(stale.health()["holders"]) > 1, "the sides have met")
+        for machine in (*heirs, stale):
+            self.assertEqual(machine.keys(), {"job 0", "job 1"})
+
+    def test_a_copy_that_runs_elsewhere_leaves_the_original_alone(self) -> None:
+        originals = self.start_cluster(2)
+        self.wait_for_holders("mirror", originals)
+        self.kill_all()
+        copies = [Machine(self.root, index) for index in (2, 3)]
+        self.machines += copies
+        for original, copy in zip(originals, copies):
+            shutil.copytree(original.dir, copy.dir)
+            copy.name = copy.options["name"] = original.name
+        copies[0].start("resume")
+        copies[1].join(copies[0])
+        for _ in range(2):  # which leaves the copy in a later era than the original will reach
+            copies[0].put("job of the copy")
+            copies[1].kill()
+            copies[1].join(copies[0])
+        copies[0].put("job of the copy")
+        originals[0].start("resume")
+        originals[1].join(originals[0])
+        originals[0].put("job 1")
+        copies[1].kill()
+        self.assert_stalled(copies[0], "waiting for m1")
+        self.assertEqual(originals[0].keys(), {"job 0", "job 1"})

@@ -1,0 +1,45 @@
+"""An etcd that a site might run, on fixed ports of loopback. So a test that uses it calls isolate() first."""
+
+import shutil
+import subprocess
+
+from harness import ClusterTest
+
+
+class SiteEtcd:
+    def __init__(self, test: ClusterTest, port: int) -> None:
+        self.test, self.port = test, port
+        self.keys, self.url = test.scratch / f"site-{port}", f"https://127.0.0.1:{port}"
+        test.succeed("credentials", self.keys)
+        self.authority = self.keys / "authority.pem"
+        self.certificate, self.key = self.keys / "member.pem", self.keys / "member.key"
+        self.files = ("--etcd-ca", self.authority, "--etcd-cert", self.certificate, "--etcd-key", self.key)
+        self.options = ("--etcd-endpoints", self.url, *self.files)
+        self.start()
+        test.addCleanup(self.stop)
+
+    def start(self, data: str = "data") -> None:
+        flags = {
+            "data-dir": self.keys / data,
+            "listen-client-urls": self.url,
+            "advertise-client-urls": self.url,
+            "listen-peer-urls": f"http://127.0.0.1:{self.port + 1}",
+            "cert-file": self.certificate,
+            "key-file": self.key,
+            "trusted-ca-file": self.authority,
+        }
+        command = ["etcd", *(f"--{name}={value}" for name, value in flags.items())]
+        self.process = subprocess.Popen(command, env=self.test.environment, stderr=subprocess.DEVNULL)
+
+    def stop(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+    def back_up(self, data: str) -> None:
+        self.stop()
+        shutil.copytree(self.keys / "data", self.keys / data)
+        self.start()
+
+    def restart(self, data: str) -> None:
+        self.stop()
+        self.start(data)

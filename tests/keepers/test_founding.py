@@ -1,0 +1,96 @@
+"""Founding and growing a cluster, with faults at each step. Its keepers have fixed ports."""
+
+import shutil
+import signal
+import unittest
+
+from harness import ClusterTest, eventually
+from isolation import isolate, shell
+
+FIRST = "127.0.0.1:7000"
+
+
+class FoundingTest(ClusterTest):
+    def keeper(self, index: int, machines: int = 3) -> None:
+        """The manual's command, which is the same on every machine."""
+        if not (self.dir / "credentials").exists():
+            self.succeed("credentials", self.dir / "credentials")
+        own = ("--dir", self.folder(f"m{index}"), "--name", f"m{index}", "--listen", f"127.0.0.1:{7000 + index}")
+        common = ("--credentials", self.dir / "credentials", "--machines", machines, "--join", FIRST)
+        self.succeed("keeper", *own, *common, "--workers", 1, "--detach")
+
+    def test_the_founder_may_restart_before_the_others_come(self) -> None:
+        for early in ((), (1,)):
+            self.keeper(0)
+            for index in early:
+                self.keeper(index)
+            self.troth("down")
+        for index in (2, 0, 1):
+            self.keeper(index)
+        self.troth("ready", "--machines", 3, "--timeout", 40)
+
+    def test_the_founder_may_be_told_a_smaller_number(self) -> None:
+        self.keeper(0)
+        self.troth("down")
+        self.keeper(0, machines=1)
+        self.troth("ready", "--machines", 1, "--timeout", 40)
+
+    def test_an_interrupted_up_is_finished_by_repeating_it(self) -> None:
+        for step in ("m0/keeper.json", "m0/address", "m2/keeper.json", "m0/catalog/records"):
+            with self.start("up", "--dir", self.dir, "--machines", 3, "--workers", 1) as up:
+                while not (self.dir / "machines" / step).exists() and up.poll() is None:
+                    pass
+                up.send_signal(signal.SIGINT)
+                up.communicate()
+            self.up(3)
+            self.troth("down")
+            shutil.rmtree(self.dir)
+
+    def test_the_founder_rejoins_with_an_empty_disk_and_its_first_command(self) -> None:
+        for count, founded_with in ((3, 3), (2, 2), (3, 1)):
+            for index in range(count):
+                self.keeper(index, founded_with)
+            self.troth("ready", "--machines", count)
+            job = self.submit()
+            self.wait(job)
+            self.kill_machines("m0")
+            shutil.rmtree(self.folder("m0"))
+            if count == 3:
+                eventually("it is missed", lambda: self.machine("m0")["state"] == "down")
+            self.keeper(0, founded_with)
+            self.succeed("ready", "--dir", self.folder("m0"), "--machines", count, "--timeout", 40)
+            self.assertEqual(self.succeed("result", "--dir", self.folder("m0"), job), "hello\n")
+            self.troth("down")
+            shutil.rmtree(self.dir)
+
+
+class GrowingTest(ClusterTest):
+    def test_no_job_is_accepted_while_the_catalog_is_on_one_of_two_machines(self) -> None:
+        self.up(1)
+        obstacle = self.folder("m1") / "catalog/writable.new"
+        obstacle.mkdir(parents=True)
+        (self.folder("m1") / "kept").mkdir()
+        (self.folder("m1") / "keeper.lock").touch()
+        self.up(2)
+        self.assert_refused("one machine only", "submit", "--dir", self.dir, "--timeout", 3, *self.scripted())
+        obstacle.rmdir()
+        self.wait(self.submit())
+        self.assertEqual(self.status()["catalog"]["holders"], ["m0", "m1"])
+
+    def test_the_catalog_stays_in_files_while_its_disks_have_no_room_for_etcd(self) -> None:
+        for name in ("m0", "m1"):
+            self.folder(name).mkdir(parents=True)
+            shell(f"mount -t tmpfs -o size=50m disk {self.folder(name)}")
+            self.addCleanup(shell, f"umount --lazy {self.folder(name)}")
+        self.up(2)
+        self.up(3)
+        self.wait(self.submit())
+        self.assertEqual(self.status()["catalog"]["backend"], "mirror")
+        for name in ("m0", "m1"):
+            shell(f"mount -o remount,size=600m {self.folder(name)}")
+        eventually("it moves", lambda: self.status()["catalog"]["backend"] == "etcd")
+
+
+if __name__ == "__main__":
+    isolate()
+    unittest.main(verbosity=2)

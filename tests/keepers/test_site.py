@@ -1,0 +1,131 @@
+"""A catalog in a site's etcd, which may come back empty or old."""
+
+import http.client
+import http.server
+import json
+import ssl
+import threading
+import unittest
+
+from harness import ClusterTest, eventually
+from isolation import isolate
+from site_etcd import SiteEtcd
+
+
+class SiteCase(ClusterTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.site = SiteEtcd(self, 7100)
+
+    def finish(self, text: str) -> str:
+        job = self.submit("--say", text)
+        self.wait(job)
+        return job
+
+
+class GoneBackTest(SiteCase):
+    def await_problem(self) -> None:
+        eventually("the loss is seen", lambda: "has lost writes" in self.status()["catalog"]["problem"])
+
+    def test_an_empty_etcd_is_waited_out(self) -> None:
+        self.up(3, *self.site.options)
+        job = self.finish("kept")
+        self.site.restart("empty")
+        self.await_problem()
+        self.assert_refused("no catalog of this cluster", "forget", "--dir", self.dir, "--force", self.site.url)
+        self.site.restart("data")
+        self.finish("later")
+        self.assertEqual(self.troth("result", job), "kept\n")
+
+    def test_a_snapshot_is_used_only_at_the_operators_word(self) -> None:
+        self.up(2, *self.site.options)
+        old = self.finish("old")
+        self.site.back_up("snapshot")
+        self.finish("lost")
+        self.site.restart("snapshot")
+        self.await_problem()
+        self.assert_refused("--force", "forget", "--dir", self.dir, self.site.url)
+        self.troth("forget", "--force", self.site.url)
+        new = self.finish("new")
+        self.assertEqual([job["id"] for job in self.status()["jobs"]], [old, new])
+
+    def test_a_snapshot_is_noticed_by_keepers_that_were_stopped(self) -> None:
+        self.up(1, *self.site.options)
+        self.site.back_up("snapshot")
+        job = self.finish("kept")
+        self.troth("down")
+        self.site.restart("snapshot")
+        self.succeed("keeper", "--dir", self.folder("m0"), "--detach")
+        self.await_problem()
+        self.site.restart("data")
+        self.assertEqual(self.wait(job)["result"], "kept")
+
+
+class EndpointTest(SiteCase):
+    def start_gateway(self, version: str) -> tuple[object, ...]:
+        """Stands before the etcd as the gateway of that version, which gives no answer of over 4 MiB."""
+        site = self.site
+        client = ssl.create_default_context(cafile=site.authority)
+        client.verify_flags &= ~ssl.VERIFY_X509_STRICT
+        client.load_cert_chain(site.certificate, site.key)
+
+        class Gateway(http.server.BaseHTTPRequestHandler):
+            protocol_version = "HTTP/1.1"
+
+            def do_POST(self) -> None:
+                etcd = http.client.HTTPSConnection("127.0.0.1", site.port, context=client)
+                etcd.request("POST", self.path, self.rfile.read(int(self.headers["Content-Length"])))
+                answer = etcd.getresponse()
+                status, body = answer.status, answer.read()
+                etcd.close()
+                if self.path.endswith("/status"):
+                    body = json.dumps({"version": version}).encode()
+                if len(body) > 4 << 20:
+                    status, body = 429, b'{"error": "grpc: received message larger than max", "code": 8}'
+                self.send_response(status)
+                self.send_header("Content-Length", str(len(body)))
+                self.end_headers()
+                self.wfile.write(body)
+
+            def log_message(self, *_: object) -> None:
+                pass
+
+        server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Gateway)
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.load_cert_chain(site.certificate, site.key)
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        self.addCleanup(server.server_close)
+        self.addCleanup(server.shutdown)
+        return ("--etcd-endpoints", f"https://127.0.0.1:{server.server_port}", *site.files)
+
+    def test_one_machine_with_several_endpoints_runs_jobs(self) -> None:
+        self.up(1, "--etcd-endpoints", f"{self.site.url},https://localhost:{self.site.port}", *self.site.files)
+        self.troth("submit", "--id", "job", "--timeout", 30, *self.scripted())
+        self.wait("job")
+
+    def test_a_gateway_that_cuts_answers_off_is_read_in_smaller_pages(self) -> None:
+        self.up(1, *self.start_gateway("3.4.16"))
+        self.submit_held()
+        for _ in range(18):
+            self.submit(*["x" * 100_000] * 2)
+        self.troth("down")
+        self.troth("up")
+        self.assertEqual(len(self.status()["jobs"]), 19)
+
+    def test_a_version_that_can_lose_writes_is_refused(self) -> None:
+        options = self.start_gateway("3.5.2")
+        self.succeed("keeper", "--dir", self.dir, "--machines", 1, "--detach", *options)
+        eventually("it says why", lambda: "3.5.2 can lose" in self.status()["catalog"]["problem"])
+        self.assertIsNone(self.status()["coordinator"])
+
+    def test_the_doctor_asks_the_etcd(self) -> None:
+        self.site.stop()
+        status, output, _ = self.attempt("doctor", *self.site.options)
+        self.assertEqual(status, 1)
+        self.assertRegex(output, "PROBLEM +etcd +the site's etcd does not answer")
+
+
+if __name__ == "__main__":
+    isolate()
+    unittest.main(verbosity=2)
