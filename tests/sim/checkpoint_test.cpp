@@ -304,6 +304,79 @@ TEST(Checkpoint, AReplayIgnoresThePaddingInABuffer) {
   expect_restores(often_restored(2), program_of<pass_on_stray_padding<Entry>>(2 * links, 2 * links + 1));
 }
 
+// Its members are private, so it is known only as bytes.
+class Opaque {
+ public:
+  constexpr explicit Opaque(Count number = 0) : number_(number) {}
+
+ private:
+  [[maybe_unused]] Count number_;
+  [[maybe_unused]] int small_ = 0;
+};
+
+// The compiler cannot say where its padding is.
+class Inscrutable {
+ public:
+  explicit Inscrutable(Count number = 0) : number_(number) {}
+
+ private:
+  [[maybe_unused]] Count number_;
+};
+
+}  // namespace
+}  // namespace troth::sim
+
+template <>
+struct troth::value_traits<troth::sim::Opaque> : troth::as_bytes {};
+template <>
+struct troth::value_traits<troth::sim::Inscrutable> : troth::as_bytes {};
+
+namespace troth::sim {
+namespace {
+
+TEST(Checkpoint, AReplayIgnoresThePaddingOfAClassThatIsKnownAsBytes) { expect_replays<Opaque>(); }
+
+template <class Carrier>
+Count first_of(Count number, const Carrier& /*unused*/) {
+  return number;
+}
+Count weight_of(const buffer<Entry>& row) { return static_cast<Count>(row[0].weight); }
+
+template <class Carrier>
+future<Count> pass_on(Count number) {
+  if constexpr (std::is_same_v<Carrier, Entry>) {
+    buffer<Entry> row(1);
+    row.mutable_data()[0] = {0, static_cast<double>(number)};
+    return spawn<weight_of>(std::move(row));
+  } else {
+    return spawn<first_of<Carrier>>(number, Carrier());
+  }
+}
+
+// It passes one reading of the clock on twice, and gives 1 if both came back the same.
+template <class Carrier>
+task<Count> pass_on_the_time(Arguments /*unused*/) {
+  const Count time = read_the_clock() % 1'000'000'007;
+  const Count first = co_await pass_on<Carrier>(time);
+  co_await chain({});
+  co_return first == co_await pass_on<Carrier>(time) ? 1 : 0;
+}
+
+template <class Carrier>
+void expect_no_mixture(Probe outcome) {
+  Settings settings = often_restored(2);
+  settings.faults.refuses_replays = true;
+  Program program = program_of<pass_on_the_time<Carrier>>(1, links + 3);
+  program.error = "pass_on_the_time";
+  EXPECT_GT(run_seeds(20, settings, program)[outcome], 5U);
+}
+
+TEST(Checkpoint, AReplayComparesWhatLiesBesidePadding) {
+  expect_no_mixture<Opaque>(Probe::expected_errors);
+  expect_no_mixture<Inscrutable>(Probe::refused_files);
+  expect_no_mixture<Entry>(Probe::refused_files);
+}
+
 TEST(Checkpoint, AReplayThatFillsABufferDifferentlyStartsTheJobAgain) {
   Settings settings = often_restored(2);
   settings.faults.refuses_replays = true;

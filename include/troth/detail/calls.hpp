@@ -86,6 +86,10 @@ const void* share_input(std::size_t index, std::size_t bytes, Decoder decoder);
 // Puts the thread in the floating-point mode in which every task starts.
 void reset_float_mode() noexcept;
 
+// A replay compares this entry of the parcel that is being written by `digest`, and not by its bytes.
+using BufferDigest = std::uint64_t (*)(const Slice&);
+void note_padded(const Slice& entry, BufferDigest digest);
+
 // How the running task ends. The first two take their argument.
 void return_value(Parcel* value);
 void return_future(Cell* cell);

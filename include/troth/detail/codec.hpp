@@ -9,6 +9,7 @@
 #include "troth/buffer.hpp"
 #include "troth/detail/calls.hpp"
 #include "troth/detail/decoded.hpp"
+#include "troth/detail/padding.hpp"
 #include "troth/detail/prefetch.hpp"
 #include "troth/detail/stack.hpp"
 #include "troth/detail/traits.hpp"
@@ -97,15 +98,21 @@ struct Measurer : Pass {
 class Writer : public Pass {
  public:
   explicit Writer(Parcel& into)
-      : padding_(into.padding),
+      : body_may_be_padded_(into.body_may_be_padded),
         body_(into.body),
         handle_(into.handles().data()),
         slice_(into.buffers().data()) {}
 
   template <class T>
   void bytes(const T* from, std::size_t size) {
-    if constexpr (holds<AnyAsBytes, T>) padding_ |= Parcel::in_body;
     if (size != 0) std::memcpy(body_, from, size);
+    if constexpr (holds<AnyAsBytes, T>) {
+      if constexpr (Masked<T>) {
+        clear_padding<T>({body_, size});
+      } else {
+        body_may_be_padded_ = true;
+      }
+    }
     body_ += size;
   }
   void shared(Cell* cell, Role role) {
@@ -122,20 +129,24 @@ class Writer : public Pass {
   }
   template <class T>
   void array(const buffer<T>& from) {
-    if constexpr (!is_dense<T>()) padding_ |= Parcel::in_buffers;
-    *slice_++ = Access::share(from, given_up);
+    add_buffer<T>(Access::share(from, given_up));
   }
   // As a buffer, so that its reader finds it aligned.
   template <class T, std::size_t Extent>
   void array(std::span<T, Extent> from) {
     buffer<std::remove_const_t<T>> copy(from.size());
     if (!from.empty()) std::memcpy(static_cast<void*>(copy.mutable_data()), from.data(), from.size_bytes());
-    if constexpr (!is_dense<std::remove_const_t<T>>()) padding_ |= Parcel::in_buffers;
-    *slice_++ = Access::share(copy, true);
+    add_buffer<std::remove_const_t<T>>(Access::share(copy, true));
   }
 
  private:
-  std::uint8_t& padding_;
+  template <class T>
+  void add_buffer(const Slice& slice) {
+    if constexpr (!is_dense<T>()) note_padded(*slice_, &Digest::of<T>);
+    *slice_++ = slice;
+  }
+
+  bool& body_may_be_padded_;
   std::byte* body_;
   Handle* handle_;
   Slice* slice_;

@@ -85,17 +85,15 @@ struct ParcelShape {
 // Handles and buffers lie in tables beside the body, so the runtime counts them without knowing any type.
 // A parcel holds one reference to each, and a value's parcel never changes once written.
 struct Parcel {
-  enum Padding : std::uint8_t { in_body = 1, in_buffers = 2 };
-
   std::atomic<std::uint32_t> references{1};
   std::uint32_t handle_count = 0;
   std::uint32_t buffer_count = 0;
   std::uint32_t body_bytes = 0;
-  std::uint32_t total_bytes = 0;  // body and buffers
-  bool failed = false;            // the body is an error message
-  std::uint8_t padding = 0;       // where its bytes may differ between equal values; known only to its writer
-  std::uint16_t maker_kind = 0;   // for those who watch the job
-  std::uint64_t maker = 0;        // the name of the task that wrote it
+  std::uint32_t total_bytes = 0;       // body and buffers
+  bool failed = false;                 // the body is an error message
+  bool body_may_be_padded = false;     // so it may differ between equal values; known only to its writer
+  std::uint16_t maker_kind = 0;        // for those who watch the job
+  std::uint64_t maker = 0;             // the name of the task that wrote it
   std::uint64_t path_nanoseconds = 0;  // the longest chain of work that led to it
   std::byte* body = nullptr;
   Block* backing = nullptr;  // holds the body, unless that follows the tables

@@ -243,7 +243,7 @@ void Loader::replay(ThreadContext& context) {
     // The program may well be right, so the job goes back to its root rather than fail.
     if (coroutine.outcome == Replayed::other_buffers) {
       throw DamagedFile(manifests.at(coroutine.part),
-                        describe(coroutine.spec) + " filled a buffer differently when it was replayed");
+                        describe(coroutine.spec) + " passed on other bytes when it was replayed");
     }
     loaded_.tasks.push_back(coroutine.task);
   }

@@ -130,8 +130,7 @@ std::uint64_t input_size(const std::string& name) {
 
 namespace detail {
 
-[[gnu::flatten]] void* allocate(std::size_t bytes) {
-  return Entered { } -> allocate(bytes); }
+[[gnu::flatten]] void* allocate(std::size_t bytes) { return Entered()->allocate(bytes); }
 
 [[gnu::flatten]] void deallocate(void* memory, std::size_t bytes) noexcept {
   on_any_thread([=](runtime::ThreadContext& context) { context.deallocate(memory, bytes); });
@@ -140,9 +139,9 @@ namespace detail {
 Block* new_block(std::size_t bytes) {
   if (bytes >= runtime::Budget::notable_bytes) {
     check_size(bytes);
-    Entered { } -> note_allocation(bytes); }
-  Block* const block = Entered {
-  } -> new_block(bytes);
+    Entered()->note_allocation(bytes);
+  }
+  Block* const block = Entered()->new_block(bytes);
   // A replay compares what a coroutine passes on, even the bytes that it never wrote.
   if (worker().is_recording()) std::memset(block->data(), 0, bytes);
   return block;
@@ -167,10 +166,12 @@ Slice share_snapshot(const Slice& original, Block*& latest) {
 [[gnu::flatten]] Parcel* new_parcel(const ParcelShape& shape) {
   if (shape.body_bytes + shape.buffer_bytes >= runtime::Budget::notable_bytes) {
     check_size(shape.body_bytes + shape.buffer_bytes);
-    if (shape.body_bytes >= runtime::Budget::notable_bytes) Entered {
-      } -> note_allocation(shape.body_bytes);
+    if (shape.body_bytes >= runtime::Budget::notable_bytes) Entered()->note_allocation(shape.body_bytes);
   }
-  return Entered { } -> new_parcel(shape); }
+  return Entered()->new_parcel(shape);
+}
+
+void note_padded(const Slice& entry, BufferDigest digest) { worker().note_padded(entry, digest); }
 
 void retain(Cell* cell) noexcept { Worker::retain(*cell); }
 [[gnu::flatten]] void release(Cell* cell) noexcept { release_anywhere(cell); }
@@ -183,19 +184,20 @@ void drop(Decoded* object) noexcept {
 }
 
 [[gnu::flatten]] Cell* spawn(std::uint32_t kind, Parcel* arguments, const hints* wishes, SourceLine where) {
-  return Entered { } -> spawn(kind, *arguments, wishes, where); }
+  return Entered()->spawn(kind, *arguments, wishes, where);
+}
 
 void prefetch_values(std::span<Cell* const> cells, const hints& wishes) {
-  Entered { } -> prefetch_values(cells, wishes); }
+  Entered()->prefetch_values(cells, wishes);
+}
 
-[[gnu::flatten]] Cell* new_ready(Parcel* value) {
-  return Entered { } -> new_ready(*value); }
+[[gnu::flatten]] Cell* new_ready(Parcel* value) { return Entered()->new_ready(*value); }
 
 [[gnu::flatten]] Cell* new_promise(std::string_view label, place home, SourceLine where) {
-  return Entered { } -> new_promise(label, home, where); }
+  return Entered()->new_promise(label, home, where);
+}
 
-[[gnu::flatten]] void set_promise(Cell* cell, Parcel* value) {
-  Entered { } -> set_promise(*cell, *value); }
+[[gnu::flatten]] void set_promise(Cell* cell, Parcel* value) { Entered()->set_promise(*cell, *value); }
 
 void refuse_second_set(Cell* cell) {
   const std::string message = (cell->origin != nullptr ? runtime::describe(*cell->origin) : "a promise") +
@@ -223,27 +225,23 @@ void rethrow(Parcel& failure) {
   throw runtime::PassedError(failure);
 }
 
-bool take_input(std::size_t index) {
-  return Entered { } -> take_input(index); }
+bool take_input(std::size_t index) { return Entered()->take_input(index); }
 
 const void* share_input(std::size_t index, std::size_t bytes, Decoder decoder) {
   return worker().share_input(index, bytes, decoder);
 }
 
-[[gnu::flatten]] void return_value(Parcel* value) {
-  Entered { } -> return_value(*value); }
-[[gnu::flatten]] void return_future(Cell* cell) {
-  Entered { } -> return_future(cell); }
-void return_exception(const std::exception_ptr& thrown) {
-  Entered { } -> return_exception(thrown); }
-[[gnu::flatten]] void* allocate_frame(std::size_t bytes) {
-  return Entered { } -> allocate_frame(bytes); }
+[[gnu::flatten]] void return_value(Parcel* value) { Entered()->return_value(*value); }
+[[gnu::flatten]] void return_future(Cell* cell) { Entered()->return_future(cell); }
+void return_exception(const std::exception_ptr& thrown) { Entered()->return_exception(thrown); }
+[[gnu::flatten]] void* allocate_frame(std::size_t bytes) { return Entered()->allocate_frame(bytes); }
 std::size_t frame_bytes(const void* frame) { return worker().frame_bytes(frame); }
 void begin_coroutine(Frame& root) { worker().begin_coroutine(root); }
 
 void suspend_on(Cell* cell) {
   if (cell == nullptr) refuse("an empty future was awaited");
-  Entered { } -> suspend_on(*cell); }
+  Entered()->suspend_on(*cell);
+}
 
 }  // namespace detail
 }  // namespace troth

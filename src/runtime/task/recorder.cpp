@@ -170,14 +170,16 @@ void Recorder::effect(const Address& address) {
 }
 
 void Recorder::effect(std::uint32_t kind, Parcel& parcel) {
-  const bool body_is_exact = (parcel.padding & Parcel::in_body) == 0;
-  history_->effects =
-      XXH3_64bits_withSeed(parcel.body, body_is_exact ? parcel.body_bytes : 0,
-                           history_->effects + kind + (std::uint64_t{parcel.total_bytes} << 32));
-  if ((parcel.padding & Parcel::in_buffers) == 0) {
-    for (const Slice& slice : parcel.buffers())
-      history_->buffers = XXH3_64bits_withSeed(slice.data, slice.size, history_->buffers);
+  history_->effects = child_name(history_->effects + (std::uint64_t{parcel.total_bytes} << 32), kind);
+  std::uint64_t& of_body = parcel.body_may_be_padded ? history_->buffers : history_->effects;
+  of_body = XXH3_64bits_withSeed(parcel.body, parcel.body_bytes, of_body);
+  auto padded = padded_.begin();
+  for (const Slice& slice : parcel.buffers()) {
+    const bool is_padded = padded != padded_.end() && padded->first == &slice;
+    history_->buffers = is_padded ? child_name(history_->buffers ^ (padded++)->second(slice), 0)
+                                  : XXH3_64bits_withSeed(slice.data, slice.size, history_->buffers);
   }
+  padded_.clear();
   for (const Handle& handle : parcel.handles())
     effect(handle.cell != nullptr ? handle.cell->address : Address{});
 }
@@ -237,6 +239,7 @@ Parcel& Recorder::begin_replay(History& history, Resolver& resolver) {
   saved_effects_ = std::exchange(history.effects, 0);
   saved_buffers_ = std::exchange(history.buffers, 0);
   diverged_ = false;
+  padded_.clear();
   Parcel* const arguments = next_value();
   if (unreadable_) std::rethrow_exception(unreadable_);
   if (arguments == nullptr) throw Malformed("a coroutine's history lacks its arguments");

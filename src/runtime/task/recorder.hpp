@@ -7,7 +7,7 @@ namespace troth::runtime {
 
 enum class Replayed : std::uint8_t {
   same,
-  other_buffers,  // only the contents of buffers differ, which may be bytes that the program never reads
+  other_buffers,  // only bytes differ that the program may never read: in buffers, or padding that is unknown
   different,
 };
 
@@ -22,10 +22,15 @@ class Recorder {
   void begin(Task& task);
   // Goes on with a history, from an await that gave `value`.
   void resume(History& history, Parcel& value);
-  void stop() { history_ = nullptr; }
+  void stop() {
+    history_ = nullptr;
+    padded_.clear();
+  }
   void discard(History& history);
 
   void effect(const Address& address);
+  // For each buffer in turn whose elements have padding, before the effect of its parcel.
+  void note_padded(const Slice& entry, detail::BufferDigest digest) { padded_.emplace_back(&entry, digest); }
   void effect(std::uint32_t kind, Parcel& parcel);
   // In a replay these two return what the first run saw, and made() takes `fresh`.
   Cell& made(Cell& fresh);
@@ -54,6 +59,7 @@ class Recorder {
   ThreadContext& context_;
   History* history_ = nullptr;
   ByteWriter scratch_;
+  std::vector<std::pair<const Slice*, detail::BufferDigest>> padded_;
 
   Resolver* resolver_ = nullptr;
   ByteReader unplayed_{{}};

@@ -100,6 +100,9 @@ class Worker : public Dataflow {
     prefetch_to_write(&cell);
     task_->coroutine->waiter = {nullptr, task_, &cell};
   }
+  void note_padded(const Slice& entry, detail::BufferDigest digest) {
+    if (recorder_.active()) recorder_.note_padded(entry, digest);
+  }
   // A fact about the cluster, which a replay must see unchanged.
   std::uint32_t observe(std::uint32_t fact) { return recorder_.active() ? recorder_.number(fact) : fact; }
   [[nodiscard]] std::uint32_t node() const { return node_; }
