@@ -13,9 +13,10 @@ class Checks {
   using Whole = hmatrix::Hierarchy<Layer<T>>;
 
   // How far the charges' potentials on their own cells exceed the load, which they can only by cancelling.
-  static troth::future<double> growth(const Whole& matrix, const Vectors<T>& x, const Vectors<T>& b) {
-    return troth::spawn<hmatrix::worst_ratio>(
-        matrix.for_each_panel([&](std::uint32_t k, const troth::hints& hints) {
+  static troth::future<double> growth(const Whole& matrix, const Vectors<T>& x, const Vectors<T>& b,
+                                      bool in_parts) {
+    return troth::spawn<worst_ratio>(
+        in_parts, matrix.for_each_panel([&](std::uint32_t k, const troth::hints& hints) {
           return troth::spawn<compare_with_load>(hints, matrix.op_of(k), matrix.rows_of(k).begin, x[k], b[k]);
         }));
   }
@@ -24,7 +25,7 @@ class Checks {
   // defect D. Near a resonance of a closed surface A^-1 magnifies it.
   template <class Inverse>
   static troth::future<double> quadrature_error(const Whole& matrix, const hmatrix::Boxes& boxes,
-                                                const Inverse& inverse, const Vectors<T>& x) {
+                                                const Inverse& inverse, const Vectors<T>& x, bool in_parts) {
     const Vectors<T> probes = matrix.for_each_panel([&](std::uint32_t k, const troth::hints& hints) {
       return troth::spawn<add_probe>(hints, matrix.op_of(k), boxes[0], matrix.rows_of(k).begin, x[k]);
     });
@@ -35,13 +36,24 @@ class Checks {
       defect.copies.push_back(troth::spawn<defect_of>({.team = machine}, copy));
     }
     const Vectors<T> loads = hmatrix::OperatorProduct<Defect>::start(defect, boxes, rough, probes);
-    return troth::spawn<compare_changes>(matrix, probes, troth::spawn<Inverse::solve>(inverse, loads, rough));
+    return troth::spawn<compare_changes>(matrix, probes, troth::spawn<Inverse::solve>(inverse, loads, rough),
+                                         in_parts);
   }
 
  private:
   using Defect = Layer<T, Integrals::defect>;
 
   static constexpr double rough = 3e-2;
+
+  // The two parts of a load count together, or one that is only rounding errors would be the worst.
+  static double worst_ratio(bool in_parts, const std::vector<Matrix<double>>& panels) {
+    if (!in_parts) return hmatrix::worst_ratio(panels);
+    const Matrix<double> norms = hmatrix::join_norms(panels);
+    const auto part = [&](Index which) {
+      return Matrix<double>::copy_of({&norms(0, which), 2, norms.columns / 2, 4});
+    };
+    return hmatrix::worst_ratio({part(0), part(1)});
+  }
 
   static Defect defect_of(const Layer<T>& layer) { return {layer.geometry, layer.wavenumber}; }
 
@@ -67,13 +79,13 @@ class Checks {
   }
 
   static troth::future<double> compare_changes(const Whole& matrix, const Vectors<T>& x,
-                                               const Vectors<T>& changes) {
+                                               const Vectors<T>& changes, bool in_parts) {
     if (changes.empty()) return troth::ready(std::numeric_limits<double>::infinity());
-    return troth::spawn<hmatrix::worst_ratio>(
-        matrix.for_each_panel([&](std::uint32_t k, const troth::hints& hints) {
-          return troth::spawn<compare_densities>(hints, matrix.op_of(k), matrix.rows_of(k).begin, changes[k],
-                                                 x[k]);
-        }));
+    return troth::spawn<worst_ratio>(in_parts,
+                                     matrix.for_each_panel([&](std::uint32_t k, const troth::hints& hints) {
+                                       return troth::spawn<compare_densities>(
+                                           hints, matrix.op_of(k), matrix.rows_of(k).begin, changes[k], x[k]);
+                                     }));
   }
 
   static Matrix<double> compare_densities(const Layer<T>& layer, std::uint32_t first, const Matrix<T>& change,

@@ -80,7 +80,7 @@ Matrix<Complex> order_loads(const hmatrix::Clusters& clusters, const Columns& lo
 }
 
 troth::future<Solution> start_system(const Problem& problem, const SystemPlan& plan) {
-  return problem.is_complex ? solve_system<Complex>(problem, plan) : solve_system<double>(problem, plan);
+  return plan.frequency != 0 ? solve_system<Complex>(problem, plan) : solve_system<double>(problem, plan);
 }
 
 void limit_size(const Options& options, std::size_t rows, std::size_t right_hand_sides) {
@@ -132,13 +132,15 @@ troth::future<troth::report> start_systems(const Options& options, const Inputs&
   limit_size(options, unknowns + receivers.size(), shape.right_hand_sides);
   check_wavelengths(options, geometry);
   const Load steady = options.seafloor != 0 ? Load::seafloor_potential : Load::unit_potential;
+  const bool in_parts = loads.is_complex && options.frequencies.empty();
   const Problem problem{.surface = inputs.surface,
                         .unknowns = unknowns,
                         .right_hand_sides = troth::ready(order_loads(clusters, loads)),
                         .load = options.frequencies.empty() ? steady : Load::falling_wave,
                         .receivers = troth::ready(receivers),
                         .receiver_count = static_cast<std::uint32_t>(receivers.size()),
-                        .is_complex = shape.is_complex,
+                        .in_parts = in_parts,
+                        .columns = static_cast<std::uint32_t>(shape.right_hand_sides * (in_parts ? 2 : 1)),
                         .method = options.method,
                         .settings = options.settings,
                         .patch_size = options.patch_size,

@@ -40,13 +40,16 @@ Complex default_load(Load load, const Layer<T>& layer, std::uint32_t row) {
   return {-cosine, sine};
 }
 
-Matrix<T> load_panel(const Layer<T>& layer, const Matrix<Complex>& given, Load load, hmatrix::Range rows) {
-  auto result = Matrix<T>::uninitialized(rows.size(), std::max<Index>(given.columns, 1));
+Matrix<T> load_panel(const Layer<T>& layer, const Matrix<Complex>& given, Load load, bool in_parts,
+                     hmatrix::Range rows) {
+  const Index parts = in_parts ? 2 : 1;
+  auto result = Matrix<T>::uninitialized(rows.size(), std::max<Index>(parts * given.columns, 1));
   const View<T> out = result.edit();
   for (Index j = 0; j < out.columns; ++j) {
-    for (std::uint32_t row = rows.begin; row < rows.end; ++row)
-      out(row - rows.begin, j) =
-          to_scalar<T>(given.columns == 0 ? default_load(load, layer, row) : given(row, j));
+    for (std::uint32_t row = rows.begin; row < rows.end; ++row) {
+      const Complex value = given.columns == 0 ? default_load(load, layer, row) : given(row, j / parts);
+      out(row - rows.begin, j) = j % parts == 0 ? to_scalar<T>(value) : value.imag();
+    }
   }
   return result;
 }
@@ -69,7 +72,7 @@ Work prepare(const Problem& problem, const SystemPlan& plan, const hmatrix::Sett
   }
   return {problem, plan, matrix, matrix.for_each_panel([&](std::uint32_t k, const troth::hints& hints) {
             return troth::spawn<load_panel>(hints, matrix.op_of(k), problem.right_hand_sides, problem.load,
-                                            matrix.rows_of(k));
+                                            problem.in_parts, matrix.rows_of(k));
           })};
 }
 
@@ -129,7 +132,7 @@ template <class Inverse>
 troth::future<double> quadrature_error(const Work& work, const hmatrix::Boxes& boxes, const Inverse& inverse,
                                        const Vectors<T>& x) {
   if (!work.problem.surface.has_triangles()) return troth::ready(0.0);
-  return Checks<T>::quadrature_error(work.matrix, boxes, inverse, x);
+  return Checks<T>::quadrature_error(work.matrix, boxes, inverse, x, work.problem.in_parts);
 }
 
 troth::future<Solution> finish(const Work& work, Solution solution, const Vectors<T>& x,
@@ -138,14 +141,21 @@ troth::future<Solution> finish(const Work& work, Solution solution, const Vector
   solution.densities = troth::spawn<to_densities>(problem.surface.clusters, problem.surface.geometry, x);
   if (problem.receiver_count != 0)
     solution.field = Receivers<T>::field(work.matrix, x, problem.receivers, problem.receiver_count);
-  return troth::spawn<accept>(problem, work.plan, solution, Checks<T>::growth(work.matrix, x, work.b),
-                              quadrature_error);
+  return troth::spawn<accept>(problem, work.plan, solution,
+                              Checks<T>::growth(work.matrix, x, work.b, problem.in_parts), quadrature_error);
 }
 
-troth::future<Solution> finish_hlu(const Work& work, const hmatrix::Boxes& boxes,
-                                   const troth::future<Census>& census,
-                                   const hmatrix::Factorization<Layer<T>>& first,
+// A system with its first factors.
+struct Factored {
+  Work work;
+  hmatrix::Factorization<Layer<T>> lu;
+  troth::future<Census> census;
+};
+
+troth::future<Solution> finish_hlu(Factored first, const hmatrix::Boxes& boxes,
                                    const hmatrix::Solved<Layer<T>>& solved) {
+  Work& work = first.work;
+  work.matrix = solved.lu.matrix;
   const auto& [x, quality] = solved.refined;
   const double tolerance = work.problem.settings.tolerance;
   if (!quality.meets(tolerance)) {
@@ -154,40 +164,54 @@ troth::future<Solution> finish_hlu(const Work& work, const hmatrix::Boxes& boxes
   }
   // Finer factors, if this load needed them, are not saved: another load might not, and would get other bits.
   const auto factors =
-      work.plan.save_to.empty() ? troth::future<troth::file>() : Archive::save(first, work.plan.save_to);
-  return finish(work, {.census = census, .factors = factors, .quality = quality}, x,
+      work.plan.save_to.empty() ? troth::future<troth::file>() : Archive::save(first.lu, work.plan.save_to);
+  return finish(work, {.census = first.census, .factors = factors, .quality = quality}, x,
                 quadrature_error(work, boxes, solved.lu, x));
 }
 
 bool is_solved(const Solution& /*solution*/) { return true; }
 
-troth::future<Solution> use_factors(const Work& work, const hmatrix::Factorization<Layer<T>>& lu) {
-  // Factors that were read have lost the tree that a census walks.
-  const bool counts = work.plan.take_census && work.plan.load_from.empty();
-  const troth::future<Census> census = counts ? CensusTaker<T>::start(lu) : troth::future<Census>();
-  auto solution = troth::spawn<finish_hlu>(work, work.matrix.boxes, census, lu, hmatrix::solve(lu, work.b));
-  hmatrix::Releaser<hmatrix::Policy<Layer<T>>>::start(lu.plan(), lu.factors,
-                                                      troth::spawn<is_solved>(solution));
+troth::future<Solution> follow_factors(const Factored& first, const hmatrix::Solved<Layer<T>>& solved) {
+  return troth::spawn<finish_hlu>({.team = solved.team}, first, first.work.matrix.boxes, solved);
+}
+
+troth::future<Solution> use_factors(troth::team team, const Factored& first) {
+  auto solution = troth::spawn<follow_factors>(first, hmatrix::solve(first.lu, first.work.b, team));
+  troth::spawn<hmatrix::Releaser<hmatrix::Policy<Layer<T>>>::start>(
+      {.team = team}, first.lu.plan(), first.lu.factors, troth::spawn<is_solved>(solution));
   return solution;
 }
 
-troth::future<Solution> solve_by_hlu(const Problem& problem, const SystemPlan& plan) {
+Factored with_census(const Work& work, const hmatrix::Factorization<Layer<T>>& lu) {
+  // Factors that were read have lost the tree that a census walks.
+  const bool counts = work.plan.take_census && work.plan.load_from.empty();
+  return {work, lu, counts ? CensusTaker<T>::start(lu) : troth::future<Census>()};
+}
+
+troth::future<Factored> start_factors(const Problem& problem, const SystemPlan& plan) {
   const Work work = prepare(problem, plan, problem.settings, Method::hlu);
   hmatrix::Accuracy accuracy = problem.settings.accuracy();
   accuracy.progress_before = static_cast<float>(plan.progress_before);
   accuracy.progress_a_row = static_cast<float>(share_of_factoring * plan.progress_share / problem.unknowns);
-  if (plan.load_from.empty()) return use_factors(work, hmatrix::factor(work.matrix, accuracy));
-  return troth::spawn<use_factors>(work, Archive::load(work.matrix, accuracy, plan.load_from));
+  if (plan.load_from.empty()) return troth::ready(with_census(work, hmatrix::factor(work.matrix, accuracy)));
+  return troth::spawn<with_census>(work, Archive::load(work.matrix, accuracy, plan.load_from));
 }
 
-troth::future<Solution> enter_team(troth::team team, const Problem& problem, const SystemPlan& plan) {
-  return troth::spawn<solve_by_hlu>({.team = team}, problem, plan);
+troth::future<Solution> solve_by_hlu(troth::team team, const Problem& problem, const SystemPlan& plan) {
+  return troth::spawn<use_factors>(team, troth::spawn<start_factors>({.team = team}, problem, plan));
 }
 
 troth::future<Solution> start_hlu(const Problem& problem, const SystemPlan& plan) {
-  if (problem.machines != 0) return enter_team(hmatrix::first_machines(problem.machines), problem, plan);
-  return troth::spawn<enter_team>(
-      hmatrix::choose_team(problem.unknowns, sizeof(T), problem.settings.tolerance), problem, plan);
+  if (problem.machines != 0)
+    return troth::spawn<solve_by_hlu>({.team = hmatrix::first_machines(problem.machines)}, troth::team{},
+                                      problem, plan);
+  const Whole matrix{
+      problem.settings.layout(problem.unknowns), plan.hints,
+      troth::spawn<layer_of>({.team = hmatrix::first_machines(1)}, problem.surface.geometry, plan.wavenumber),
+      problem.surface.boxes};
+  const hmatrix::Workload workload{problem.columns, !plan.save_to.empty() || !plan.load_from.empty()};
+  return troth::spawn<solve_by_hlu>(
+      hmatrix::Footprint<Layer<T>>::team_for(matrix, problem.settings.tolerance, workload), problem, plan);
 }
 
 struct Attempt {

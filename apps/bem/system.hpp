@@ -18,7 +18,9 @@ struct Problem {
   Load load = Load::unit_potential;
   troth::future<troth::buffer<Point>> receivers;  // Only if there are any.
   std::uint32_t receiver_count = 0;
-  bool is_complex = false;
+  // A real matrix solves the real and the imaginary part of each complex load as two columns.
+  bool in_parts = false;
+  std::uint32_t columns = 1;
   Method method = Method::hlu;
   hmatrix::Settings settings;
   std::uint32_t patch_size = 0;

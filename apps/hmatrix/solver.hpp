@@ -106,18 +106,25 @@ class KernelSolver {
                                {.local_sums = settings.panel_size, .shared_strip = usual_strip},
                                troth::spawn<Op::ordered>(kernel, shared, clusters),
                                boxes_of(clusters)};
-    const auto team = choose_team(unknowns, sizeof(T), settings.tolerance);
+    // Whether the factors will be saved is not known yet.
+    const auto team = Footprint<Op>::team_for(matrix, settings.tolerance, {.saves = true});
     return {troth::spawn<enter_team>(team, matrix, settings.accuracy(), file), clusters, team};
   }
 
-  static troth::future<Solution<T>> solve(troth::team team, const Factorization<Op>& lu,
+  static troth::future<Solution<T>> solve(troth::team team, Factorization<Op> lu,
                                           const troth::future<Clusters>& clusters, const Matrix<T>& b) {
     if (b.rows != lu.matrix.layout.tree.unknowns || b.columns == 0) {
       throw troth::error("the right-hand side is " + std::to_string(b.rows) + " by " +
                          std::to_string(b.columns) + ", but there are " +
                          std::to_string(lu.matrix.layout.tree.unknowns) + " points");
     }
-    return troth::spawn<solve_in_team>({.team = team}, lu, clusters, troth::ready(b));
+    if (Footprint<Op>::crowd_a_machine(b.rows, b.columns)) {
+      team = {};
+      lu.matrix.hints.fit_to_team();
+    }
+    return troth::spawn<solve_panels>(
+        team, lu, clusters,
+        troth::spawn<cut_into_panels>({.team = team}, lu.matrix, clusters, troth::ready(b)));
   }
 
   static troth::future<troth::file> save(troth::team team, const Factorization<Op>& lu,
@@ -137,13 +144,17 @@ class KernelSolver {
     return file.empty() ? troth::ready(factor(matrix, accuracy)) : Archive<Op>::load(matrix, accuracy, file);
   }
 
-  static troth::future<Solution<T>> solve_in_team(const Factorization<Op>& lu,
-                                                  const troth::future<Clusters>& clusters,
-                                                  const troth::future<Matrix<T>>& b) {
-    const Vectors<T> panels = lu.matrix.for_each_panel([&](std::uint32_t panel, const troth::hints& hints) {
-      return troth::spawn<take_rows>(hints, clusters, b, lu.matrix.rows_of(panel));
+  static Vectors<T> cut_into_panels(const Hierarchy<Op>& matrix, const troth::future<Clusters>& clusters,
+                                    const troth::future<Matrix<T>>& b) {
+    return matrix.for_each_panel([&](std::uint32_t panel, const troth::hints& hints) {
+      return troth::spawn<take_rows>(hints, clusters, b, matrix.rows_of(panel));
     });
-    return troth::spawn<accept>(clusters, lu.accuracy.tolerance, hmatrix::solve(lu, panels));
+  }
+
+  static troth::future<Solution<T>> solve_panels(troth::team team, const Factorization<Op>& lu,
+                                                 const troth::future<Clusters>& clusters,
+                                                 const Vectors<T>& b) {
+    return troth::spawn<accept>(clusters, lu.accuracy.tolerance, hmatrix::solve(lu, b, team));
   }
 
   static Matrix<T> take_rows(const Clusters& clusters, const Matrix<T>& b, Range rows) {

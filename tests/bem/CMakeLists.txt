@@ -5,7 +5,7 @@ target_compile_options(bem_numerics_test PRIVATE -O1)
 
 # Debian's interpreter has Debian's numpy and meshio, which another Python on the PATH may not.
 find_program(BEM_PYTHON python3 HINTS /usr/bin)
-foreach(group Accuracy Surfaces Files Refusals Reproducibility)
+foreach(group Accuracy Surfaces Files Refusals Memory Reproducibility)
   string(TOLOWER ${group} name)
   add_test(NAME bem_${name} COMMAND ${BEM_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/solver_test.py
                                     ${CMAKE_RUNTIME_OUTPUT_DIRECTORY} ${group})

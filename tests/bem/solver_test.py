@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -307,6 +308,29 @@ class Files(SolverCase):
         self.assert_refused(f"{job} {files[1]} {files[0]}", "another matrix")
         self.assert_refused("--seafloor 100 --out loads.npy/x", "cannot write files to loads.npy/x")
 
+    def test_laplace_factors_solve_real_and_complex_loads(self) -> None:
+        self.save(sphere(3))
+        # The second column's imaginary part is only noise, which alone would fail the quadrature's check.
+        loads = np.c_[1 + 1j * corners_of(sphere(3))[:, 0, 2], 1 + 1e-16j * np.random.default_rng(1).normal(size=512)]
+        np.save(self.folder / "loads.npy", loads)
+        np.savetxt(self.folder / "points.csv", [[0, 0, 0], [0, 3, 4]], delimiter=",", header="x,y,z")
+        real, complex_ = "surface.msh", "surface.msh --rhs loads.npy --receivers points.csv --max-quadrature-error 0.01"
+        for first, later in ((complex_, real), (real, complex_)):
+            self.solve(f"{first} --save-factors")
+            self.assertEqual(self.solve(f"{later} --factors factors.hlu")["digest"], self.solve(later)["digest"])
+        exact = np.linalg.solve(dense_matrix(corners_of(sphere(3))), loads)
+        self.assert_close(np.load(self.folder / "solution.npy"), exact, 1e-4)
+        np.testing.assert_allclose(np.load(self.folder / "field.npy")[:, 1], [1, 0.2], rtol=0.02)
+
+    def test_complex_laplace_factors_in_the_first_format_still_solve(self) -> None:
+        # Release e7665cb saved the file from this job.
+        np.save(self.folder / "loads.npy", np.arange(70) + 1j)
+        job = "--seafloor 70 --leaf-size 16 --rhs loads.npy"
+        shutil.copy(Path(__file__).with_name("format-1-complex.hlu"), self.folder / "old.hlu")
+        self.assert_close(self.densities(f"{job} --factors old.hlu"), self.densities(job), 1e-6)
+        # Factors that were misread would be made again, with more digits.
+        self.assertGreater(float(self.solve(f"{job} --factors old.hlu")["error"]), 1e-7)
+
     def test_the_picture_covers_the_matrix_once(self) -> None:
         self.solve("--seafloor 20000")
         covered = np.zeros((256, 256))
@@ -334,6 +358,16 @@ class Files(SolverCase):
         self.assertEqual(len(drawn.cell_data), 12)
         (field,) = drawn.cell_data["density_f3_300Hz_rhs2_imag"]
         np.testing.assert_array_equal(field, densities[2, :, 1].imag)
+
+
+class Memory(SolverCase):
+    def test_factors_that_outgrow_one_machine_use_more(self) -> None:
+        # Bodies that fill a volume have three times the factors of a seafloor with as many cells.
+        random = np.random.default_rng(1)
+        centres = np.mgrid[0:9, 0:9, 0:9].reshape(3, -1).T + random.uniform(0, 0.2, (729, 3))
+        self.save(loose_triangles((centres[:, None] + 0.3 * sphere(1).points).reshape(-1, 3)))
+        self.succeed(PROGRAMS / "troth", "run", "--machines", 6, "--nodes", 1, "--workers", 1, "--memory", "280M",
+                     "--", SOLVER, "surface.msh")
 
 
 class Reproducibility(SolverCase):

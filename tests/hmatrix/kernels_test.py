@@ -55,10 +55,13 @@ class Kernels(unittest.TestCase):
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
 
     def run_program(self, points: np.ndarray, matrix: np.ndarray, loads: np.ndarray,
-                    *arguments: object) -> subprocess.CompletedProcess[str]:
+                    *arguments: object, cluster: str = "") -> subprocess.CompletedProcess[str]:
         for name, array in (("points", points), ("matrix", matrix), ("loads", loads)):
             array.tofile(self.folder / name)
-        return subprocess.run([PROGRAM, *map(str, arguments)], cwd=self.folder, capture_output=True, text=True,
+        inputs = [f"--input={name}" for name in ("points", "matrix", "loads")]
+        start = [BUILD / "bin/troth", "run", "--nodes=1", "--workers=1", *inputs, *cluster.split(), "--"]
+        command = [*(start if cluster else []), PROGRAM, *map(str, arguments)]
+        return subprocess.run(command, cwd=self.folder, capture_output=True, text=True,
                               timeout=300, env={**os.environ, "TROTH_WORKERS": "2"})
 
     def check(self, points: np.ndarray, matrix: np.ndarray, tolerance: float, *options: object,
@@ -128,6 +131,18 @@ class Kernels(unittest.TestCase):
         for tolerance in (1e-2, 1e-4, 1e-6):
             with self.subTest(tolerance=tolerance):
                 self.check(points, radial("multiquadric", points, 0.1, 1e-5), tolerance, 32, 256)
+
+    def test_a_cluster_gives_the_same_bits_through_finer_factors_and_many_loads(self) -> None:
+        random = np.random.default_rng(9)
+        points = square(random, 1200)
+        system = points, radial("multiquadric", points, 0.1, 1e-5), random.normal(size=(300, 1200))
+        solutions = []
+        for cluster in ("", "--machines=3", "--machines=4 --memory=100M"):
+            done = self.run_program(*system, 1e-2, 32, 256, cluster=cluster)
+            self.assertEqual(done.returncode, 0, done.stderr)
+            solutions.append((self.folder / "x").read_bytes())
+            (self.folder / "x").unlink()
+        self.assertEqual(len(set(solutions)), 1)
 
     def test_narrow_periodic_and_scaled_kernels(self) -> None:
         for seed in SEEDS:

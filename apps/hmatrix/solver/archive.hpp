@@ -25,8 +25,7 @@ class Archive {
     const Factorization<Op> lu{matrix, accuracy, {}};
     const auto bytes =
         troth::input(name, 0, std::min<std::uint64_t>(sizeof(records::Header), troth::input_size(name)));
-    return troth::spawn<read_index>(lu, name,
-                                    troth::spawn<records::unpack_header>(name, bytes, fingerprint_of(lu)));
+    return troth::spawn<read_index>(lu, name, bytes, fingerprint_of(lu));
   }
 
  private:
@@ -70,12 +69,15 @@ class Archive {
                                1.0 * layout.low_rank_terms, accuracy.tolerance, 1.0 * accuracy.max_rank});
     std::uint64_t hash =
         records::checksum(std::as_bytes(boxes.span()), records::checksum(std::as_bytes(std::span(settings))));
+    std::uint64_t complex_hash = hash;
     std::vector<T> line(unknowns);
     for (const Direction direction : {Direction::diagonal, Direction::across}) {
       op.entries({{0, unknowns}, {0, unknowns}}).evaluate(0, 0, direction, {line.data(), unknowns, 1});
       hash = records::checksum(std::as_bytes(std::span(line)), hash);
+      const std::vector<Complex> complex_line(line.begin(), line.end());
+      complex_hash = records::checksum(std::as_bytes(std::span(complex_line)), complex_hash);
     }
-    return {hash, records::checksum(std::as_bytes(std::span(panels)), hash)};
+    return {hash, complex_hash, records::checksum(std::as_bytes(std::span(panels)), hash)};
   }
 
   static Listing record_of(const BlockId& id, const troth::future<Bytes>& record) {
@@ -131,11 +133,14 @@ class Archive {
   }
 
   static troth::future<Factorization<Op>> read_index(const Factorization<Op>& lu, const std::string& name,
-                                                     const records::Header& header) {
+                                                     const Bytes& start, records::Fingerprints fingerprints) {
+    const records::Header header = records::unpack_header(name, start, fingerprints);
+    const bool real_parts = !is_complex<T> && header.fingerprint == fingerprints.complex_outline;
     if (header.records > (troth::input_size(name) - sizeof header) / sizeof(records::Entry))
       records::refuse_damaged(name);
     return troth::spawn<load_blocks>(
-        lu, name, header, troth::input(name, sizeof header, header.records * sizeof(records::Entry)));
+        lu, name, header, real_parts,
+        troth::input(name, sizeof header, header.records * sizeof(records::Entry)));
   }
 
   // How far a walk down the tree has come in the file.
@@ -143,12 +148,13 @@ class Archive {
     std::string name;
     std::span<const records::Entry> rest;
     std::uint64_t offset;
+    bool real_parts;
   };
 
   static Factorization<Op> load_blocks(Factorization<Op> lu, const std::string& name,
-                                       const records::Header& header, const Bytes& bytes) {
+                                       const records::Header& header, bool real_parts, const Bytes& bytes) {
     const std::vector<records::Entry> index = records::unpack_index(name, header, bytes);
-    Cursor cursor{name, index, sizeof header + bytes.size()};
+    Cursor cursor{name, index, sizeof header + bytes.size(), real_parts};
     std::uint64_t size = cursor.offset;
     for (const records::Entry& entry : index) size += entry.bytes;
     if (size != troth::input_size(name)) records::refuse_damaged(name);
@@ -166,8 +172,8 @@ class Archive {
       const auto bytes = troth::input(cursor.name, cursor.offset, entry.bytes, at(plan, id));
       cursor.offset += entry.bytes;
       cursor.rest = cursor.rest.subspan(1);
-      return troth::spawn<unpack_block>(at(plan, id), cursor.name, entry, plan.tree().is_panel(id.rows), node,
-                                        bytes);
+      return troth::spawn<unpack_block>(at(plan, id), cursor.name, entry, cursor.real_parts,
+                                        plan.tree().is_panel(id.rows), node, bytes);
     }
     node.children.resize(4);
     for (std::uint32_t each = 0; each < 4; ++each) {
@@ -178,9 +184,9 @@ class Archive {
   }
 
   // A solve needs only the leaves of a block of one panel, so its children are not made again.
-  static Node<K> unpack_block(const std::string& name, const records::Entry& entry, bool is_panel,
-                              Node<K> node, const Bytes& bytes) {
-    records::Record<T> record = records::unpack<T>(name, entry, bytes);
+  static Node<K> unpack_block(const std::string& name, const records::Entry& entry, bool real_parts,
+                              bool is_panel, Node<K> node, const Bytes& bytes) {
+    records::Record<T> record = records::unpack<T>(name, entry, bytes, real_parts);
     Panels<K> matrices;
     for (Matrix<T>& matrix : record.matrices) matrices.push_back(troth::ready(std::move(matrix)));
     if (!is_panel)

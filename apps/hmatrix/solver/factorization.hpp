@@ -3,6 +3,7 @@
 #pragma once
 
 #include "hmatrix/lu.hpp"
+#include "hmatrix/solver/footprint.hpp"
 #include "hmatrix/solver/refine.hpp"
 
 namespace hmatrix {
@@ -46,29 +47,60 @@ template <Operator Op>
 struct Solved {
   Refined<typename Op::Scalar> refined;
   Factorization<Op> lu;  // The factors that gave it.
+  troth::team team;      // The share of the caller's team that they lie in.
 };
 
-// Where refinement does not converge, the factors are too rough for the matrix, and finer ones are made.
-template <Operator Op>
-troth::future<Solved<Op>> accept_or_refactor(const Factorization<Op>& lu,
-                                             const Vectors<typename Op::Scalar>& b, double tolerance,
-                                             const Refined<typename Op::Scalar>& refined) {
-  constexpr double finest = Settings::tolerances.least;
-  if (refined.quality.meets(tolerance) || lu.accuracy.tolerance < 2 * finest)
-    return troth::ready(Solved<Op>{refined, lu});
-  const Factorization<Op> finer =
-      factor(lu.matrix, {std::max(lu.accuracy.tolerance * 1e-3, finest), lu.accuracy.max_rank});
-  return troth::spawn<accept_or_refactor<Op>>(
-      finer, b, tolerance,
-      Refinement<Op, Factorization<Op>>::start(lu.matrix, finer, finer.accuracy.tolerance, tolerance, b));
-}
+namespace detail {
 
-// The caller checks the result's quality.
+// Where refinement does not converge, the factors are too rough for the matrix, and finer ones are made. They
+// are larger, so they get a team of their own.
 template <Operator Op>
-troth::future<Solved<Op>> solve(const Factorization<Op>& lu, const Vectors<typename Op::Scalar>& b) {
-  const double tolerance = lu.accuracy.tolerance;
-  return troth::spawn<accept_or_refactor<Op>>(
-      lu, b, tolerance, Refinement<Op, Factorization<Op>>::start(lu.matrix, lu, tolerance, tolerance, b));
+class Attempts {
+ public:
+  using T = typename Op::Scalar;
+
+  static troth::future<Solved<Op>> start(troth::team team, const Factorization<Op>& lu, double tolerance,
+                                         const Vectors<T>& b) {
+    return troth::spawn<judge>(lu, team, tolerance, b, b.front(),
+                               troth::spawn<refine>({.team = team}, lu, tolerance, b));
+  }
+
+ private:
+  static troth::future<Refined<T>> refine(const Factorization<Op>& lu, double tolerance,
+                                          const Vectors<T>& b) {
+    return Refinement<Op, Factorization<Op>>::start(lu.matrix, lu, lu.accuracy.tolerance, tolerance, b);
+  }
+
+  static troth::future<Solved<Op>> judge(const Factorization<Op>& lu, troth::team team, double tolerance,
+                                         const Vectors<T>& b, const Matrix<T>& panel,
+                                         const Refined<T>& refined) {
+    constexpr double finest = Settings::tolerances.least;
+    if (refined.quality.meets(tolerance) || lu.accuracy.tolerance < 2 * finest)
+      return troth::ready(Solved<Op>{refined, lu, team});
+    const Accuracy finer{std::max(lu.accuracy.tolerance * 1e-3, finest), lu.accuracy.max_rank};
+    return troth::spawn<start_again>(Footprint<Op>::team_for(lu.matrix, finer.tolerance, {panel.columns}),
+                                     lu.matrix, finer, tolerance, b);
+  }
+
+  static troth::future<Solved<Op>> start_again(troth::team team, const Hierarchy<Op>& matrix,
+                                               Accuracy accuracy, double tolerance, const Vectors<T>& b) {
+    return troth::spawn<start>(team, troth::spawn<factor_here>({.team = team}, matrix, accuracy), tolerance,
+                               b);
+  }
+
+  static Factorization<Op> factor_here(Hierarchy<Op> matrix, Accuracy accuracy) {
+    matrix.hints.fit_to_team();
+    return factor(matrix, accuracy);
+  }
+};
+
+}  // namespace detail
+
+// `team` is the share of the caller's that the factors were made in. The caller checks the result's quality.
+template <Operator Op>
+troth::future<Solved<Op>> solve(const Factorization<Op>& lu, const Vectors<typename Op::Scalar>& b,
+                                troth::team team = {}) {
+  return detail::Attempts<Op>::start(team, lu, lu.accuracy.tolerance, b);
 }
 
 }  // namespace hmatrix

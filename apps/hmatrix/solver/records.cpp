@@ -63,7 +63,10 @@ Header unpack_header(const std::string& name, const Bytes& bytes, Fingerprints f
   if (bytes.size() == sizeof header) std::memcpy(&header, bytes.data(), sizeof header);
   if (header.magic != Header{}.magic || header.version < '1' || header.version > Header{}.version)
     throw troth::user_error(name + ": this is not a file of factors");
-  if (header.fingerprint != (header.version == '1' ? fingerprints.outline : fingerprints.whole))
+  const bool matches = header.version == '1' ? header.fingerprint == fingerprints.outline ||
+                                                   header.fingerprint == fingerprints.complex_outline
+                                             : header.fingerprint == fingerprints.whole;
+  if (!matches)
     throw troth::user_error(name + ": these factors are of another matrix, or were made with other settings");
   return header;
 }
@@ -76,7 +79,7 @@ std::vector<Entry> unpack_index(const std::string& name, const Header& header, c
 }
 
 template <class T>
-Record<T> unpack(const std::string& name, const Entry& entry, const Bytes& bytes) {
+Record<T> unpack(const std::string& name, const Entry& entry, const Bytes& bytes, bool real_parts) {
   if (bytes.empty() || checksum(std::as_bytes(bytes.span())) != entry.checksum) refuse_damaged(name);
   Record<T> record;
   for (std::span rest = std::as_bytes(bytes.span()); !rest.empty();) {
@@ -85,8 +88,11 @@ Record<T> unpack(const std::string& name, const Entry& entry, const Bytes& bytes
     std::memcpy(&prefix, rest.data(), sizeof prefix);
     rest = rest.subspan(sizeof prefix);
     if (rest.size() < prefix.bytes) refuse_damaged(name);
-    troth::buffer<std::byte> entries(prefix.bytes);
-    std::ranges::copy(rest.first(prefix.bytes), entries.mutable_data());
+    troth::buffer<std::byte> entries(prefix.bytes / (real_parts ? 2 : 1));
+    const std::size_t run =
+        real_parts && !entries.empty() ? entries.size() / prefix.rows / prefix.columns : entries.size();
+    for (std::size_t at = 0; at < entries.size(); at += run)
+      std::ranges::copy(rest.subspan(2 * at, run), entries.mutable_data() + at);
     rest = rest.subspan(prefix.bytes);
     record.slots.push_back(prefix.slot);
     record.matrices.push_back(
@@ -97,7 +103,7 @@ Record<T> unpack(const std::string& name, const Entry& entry, const Bytes& bytes
 
 template Bytes pack(const std::vector<Slot>&, const std::vector<Matrix<double>>&);
 template Bytes pack(const std::vector<Slot>&, const std::vector<Matrix<Complex>>&);
-template Record<double> unpack(const std::string&, const Entry&, const Bytes&);
-template Record<Complex> unpack(const std::string&, const Entry&, const Bytes&);
+template Record<double> unpack(const std::string&, const Entry&, const Bytes&, bool);
+template Record<Complex> unpack(const std::string&, const Entry&, const Bytes&, bool);
 
 }  // namespace hmatrix::records

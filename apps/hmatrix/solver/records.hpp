@@ -16,6 +16,8 @@ using Bytes = troth::buffer<char>;
 // Of the matrix and the settings.
 struct Fingerprints {
   std::uint64_t outline;  // With only the diagonal and the first row. Files of version 1 have this one.
+  // Version 1 may also hold the factors of a real matrix as complex numbers, and then has this one.
+  std::uint64_t complex_outline;
   std::uint64_t whole;
 };
 
@@ -59,8 +61,9 @@ Bytes pack_index(Fingerprints fingerprints, const std::vector<Entry>& index);
 // These throw a troth::user_error that names the file if it is damaged or of another matrix.
 Header unpack_header(const std::string& name, const Bytes& bytes, Fingerprints fingerprints);
 std::vector<Entry> unpack_index(const std::string& name, const Header& header, const Bytes& bytes);
+// With `real_parts`, the record's numbers are complex and T is not.
 template <class T>
-Record<T> unpack(const std::string& name, const Entry& entry, const Bytes& bytes);
+Record<T> unpack(const std::string& name, const Entry& entry, const Bytes& bytes, bool real_parts);
 [[noreturn]] void refuse_damaged(const std::string& name);
 
 }  // namespace hmatrix::records

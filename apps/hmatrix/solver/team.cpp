@@ -1,10 +1,7 @@
 #include "hmatrix/solver/team.hpp"
 
-#include <bit>
 #include <chrono>
 #include <cmath>
-
-#include "hmatrix/solver/arithmetic.hpp"
 
 namespace hmatrix {
 namespace {
@@ -38,19 +35,10 @@ troth::future<troth::team> time_trip(Probe probe) {
   return troth::spawn<time_trip>(pinned_to(0), troth::spawn<echo>(pinned_to(1), probe));
 }
 
-// Fitted to the built-in seafloor, with room for the sums on their way and, in complex systems, for waves.
-double bytes_needed(std::uint32_t unknowns, std::size_t scalar_bytes, double tolerance) {
-  const double entries_a_row = 6.5 * std::bit_width(unknowns) * -std::ilogb(tolerance);
-  const double entry_bytes =
-      static_cast<double>(scalar_bytes) / (precision_for(tolerance) == Precision::single ? 2 : 1);
-  return (scalar_bytes == sizeof(double) ? 1.5 : 3) * entry_bytes * entries_a_row * unknowns;
-}
-
 }  // namespace
 
-troth::future<troth::team> choose_team(std::uint32_t unknowns, std::size_t scalar_bytes, double tolerance) {
-  const double shares =
-      bytes_needed(unknowns, scalar_bytes, tolerance) / static_cast<double>(troth::memory_bytes());
+troth::future<troth::team> choose_team(std::uint32_t unknowns, double bytes) {
+  const double shares = bytes / static_cast<double>(troth::memory_bytes());
   // Machines that share a matrix also hold copies of each other's blocks.
   const auto for_memory = static_cast<std::uint32_t>(shares <= 1 ? 1 : std::ceil(1.5 * shares));
   const std::uint32_t for_time =

@@ -14,8 +14,8 @@ inline troth::team first_machines(std::uint32_t count) {
 }
 
 // Times a few trips to the team's second machine, and gives the share of the team in which to factor a
-// matrix: as many machines as gain time, or as hold the factors if that is more.
-troth::future<troth::team> choose_team(std::uint32_t unknowns, std::size_t scalar_bytes, double tolerance);
+// matrix: as many machines as gain time, or as hold `bytes` if that is more.
+troth::future<troth::team> choose_team(std::uint32_t unknowns, double bytes);
 
 // Strips of L and W share a machine, and the chain of pivots crosses once a strip.
 inline constexpr std::uint32_t usual_strip = 4096;
