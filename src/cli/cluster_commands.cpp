@@ -42,7 +42,7 @@ void add_status(CLI::App& app) {
   command.add_flag("--json", options->json, "Print one JSON object");
   command.callback([options] {
     Client client = options->where.connect();
-    Json status = status_with_jobs(client, 3s);
+    Json status = status_with_jobs(client, 3s, options->json);
     status.erase("again");
     (options->json ? print_json : print_status)(status);
   });

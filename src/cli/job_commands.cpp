@@ -96,7 +96,7 @@ void run_trace(const Options& options) {
 
 void run_jobs(const Options& options) {
   Client client = options.where.connect();
-  const Json status = status_with_jobs(client, std::chrono::seconds(30));
+  const Json status = status_with_jobs(client, std::chrono::seconds(30), options.json);
   if (status.contains("again")) throw std::runtime_error(status["again"].get<std::string>());
   (options.json ? print_json : print_jobs)(status.at("jobs"));
 }

@@ -10,6 +10,7 @@
 
 #include "cli/output.hpp"
 #include "cli/standard_input.hpp"
+#include "keeper/coordinator/stored_job.hpp"
 #include "keeper/store/blob_store.hpp"
 #include "launch/file_names.hpp"
 
@@ -23,6 +24,9 @@ namespace {
 // Every node is given a checksum for each MiB of it.
 constexpr std::uint64_t max_input_bytes = std::uint64_t{256} << 30;
 constexpr std::uint64_t max_standard_input_bytes = std::uint64_t{2} << 30;
+// A list of jobs fetches results up to these sizes, the newest first.
+constexpr std::uint64_t max_listed_result_bytes = 1 << 20;
+constexpr std::uint64_t max_listed_bytes = 64 << 20;
 
 fs::path find_program(const std::string& name) {
   std::vector<fs::path> candidates{name};
@@ -87,12 +91,14 @@ std::map<std::string, std::string> environment_of(const Names& wishes) {
 }
 
 // The catalog has a short result's text, but only as JSON can hold it.
-void complete_result(Client& client, Json& job) {
+bool lacks_text(const Json& job) {
   constexpr const char* replacement_character = "\xef\xbf\xbd";
-  Json& result = job["result"];
-  if (!result.is_null() && result.get<std::string>().find(replacement_character) == std::string::npos) return;
-  result = fetch_result(client, job.at("id"), {}, job.at("life")).text;
-  const auto& text = result.get_ref<const std::string&>();
+  const Json& result = job.at("result");
+  return result.is_null() || result.get<std::string>().find(replacement_character) != std::string::npos;
+}
+
+void set_text(Json& job, const std::string& text) {
+  job["result"] = text;
   if (launch::is_utf8(text)) return;
   std::string encoded((text.size() + 2) / 3 * 4 + 1, '\0');
   encoded.resize(EVP_EncodeBlock(reinterpret_cast<unsigned char*>(encoded.data()),
@@ -157,28 +163,58 @@ std::string upload_elsewhere(Client& client, const Parcel& parcel, const std::st
   throw std::runtime_error(refusal);
 }
 
+std::optional<keeper::Unpacked> fetch_from(keeper::Connection& holder, const Json& summary,
+                                           const std::optional<fs::path>& folder) {
+  keeper::Draft draft(fs::temp_directory_path());
+  fs::permissions(draft.path(), fs::perms::owner_read | fs::perms::owner_write);
+  if (!download(holder, summary.at("result_blob"), [&](std::string_view bytes) { draft.append(bytes); }))
+    return std::nullopt;
+  return keeper::unpack_result(draft.path(), folder);
+}
+
 std::optional<keeper::Unpacked> fetch_from_holders(Client& client, const Json& summary,
                                                    const std::optional<fs::path>& folder) {
   const Json status = client.call("status", {{"jobs", false}});
   for (const Json& copy : summary.at("result_copies")) {
     for (const Json& machine : status.at("machines")) {
       if (machine.at("name") != copy.at("machine") || machine.at("state") == "down") continue;
-      keeper::Draft draft(fs::temp_directory_path());
-      fs::permissions(draft.path(), fs::perms::owner_read | fs::perms::owner_write);
       try {
         keeper::Connection holder(client.tls(), machine.at("address").get<std::string>());
-        if (!download(holder, summary.at("result_blob"),
-                      [&](std::string_view bytes) { draft.append(bytes); }))
-          continue;
+        if (auto result = fetch_from(holder, summary, folder)) return result;
       } catch (const keeper::NetworkError&) {
         continue;
       } catch (const keeper::Refusal&) {
         continue;
       }
-      return keeper::unpack_result(draft.path(), folder);
     }
   }
   return std::nullopt;
+}
+
+void complete_results(Client& client, Json& status) {
+  std::vector<Json*> wanting;
+  std::uint64_t total = 0;
+  for (auto job = status["jobs"].rbegin(); job != status["jobs"].rend(); ++job) {
+    if (job->at("state") != "done") continue;
+    (*job)["copies_share_file_system"] = copies_share_file_system(job->at("result_copies"));
+    const std::uint64_t bytes = job->at("result_blob").at("bytes");
+    if (lacks_text(*job) && bytes <= max_listed_result_bytes && (total += bytes) <= max_listed_bytes)
+      wanting.push_back(&*job);
+  }
+  for (const std::size_t copy : {0, 1}) {
+    std::map<std::string, std::vector<Json*>> by_holder;
+    for (Json* const job : wanting) {
+      if (lacks_text(*job)) by_holder[job->at("result_copies").at(copy).at("machine")].push_back(job);
+    }
+    Json holders = Json::array();
+    std::ranges::copy_if(status.at("machines"), std::back_inserter(holders),
+                         [&](const Json& machine) { return by_holder.contains(machine.at("name")); });
+    client.for_each_machine(holders, [&](const std::string& name, keeper::Connection& holder) {
+      for (Json* const job : by_holder.at(name)) {
+        if (const auto result = fetch_from(holder, *job, {})) set_text(*job, result->text);
+      }
+    });
+  }
 }
 
 }  // namespace
@@ -213,6 +249,8 @@ Parcel wrap(const JobOptions& options) {
     submission.inputs[input] = add(input);
   }
   submission.environment = environment_of(options.environment);
+  if (const std::string excess = keeper::excess_of(submission); !excess.empty())
+    throw std::runtime_error(excess);
   if (Json::parse(keeper::to_text(submission)) != Json(submission)) {
     throw std::runtime_error("a job's arguments, variables and file names must be UTF-8");
   }
@@ -277,7 +315,7 @@ Json await_job(Client& client, const std::string& job, std::optional<Duration> p
     if (now() > heard + 60s) throw NoAnswer(answer["again"].get<std::string>());
     if (!answer.contains("again") && keeper::has_ended(answer.at("state"))) {
       if (answer["state"] != "done") return answer;
-      complete_result(client, answer);
+      if (lacks_text(answer)) set_text(answer, fetch_result(client, job, {}, answer.at("life")).text);
       answer["copies_share_file_system"] = copies_share_file_system(answer.at("result_copies"));
       return answer;
     }
@@ -307,7 +345,7 @@ keeper::Unpacked fetch_result(Client& client, const std::string& job, const std:
   }
 }
 
-Json status_with_jobs(Client& client, Duration patience) {
+Json status_with_jobs(Client& client, Duration patience, bool with_results) {
   Json status = client.try_call("status", Json::object(), patience);
   for (Json after = status.value("more_after", Json()); !after.is_null();) {
     Json page = client.call("status", {{"after", after}});
@@ -315,6 +353,7 @@ Json status_with_jobs(Client& client, Duration patience) {
     after = page.value("more_after", Json());
   }
   for (const char* key : {"more_after", "try_others"}) status.erase(key);
+  if (with_results) complete_results(client, status);
   return status;
 }
 

@@ -40,7 +40,8 @@ void submit(Client& client, const Parcel& parcel, Duration patience);
 keeper::Unpacked fetch_result(Client& client, const std::string& job, const std::optional<fs::path>& folder,
                               std::string life = "");
 
-// What Client::try_call() gives for "status", with every page of the jobs.
-[[nodiscard]] Json status_with_jobs(Client& client, Duration patience);
+// What Client::try_call() gives for "status", with every page of the jobs. `with_results` fetches the texts
+// that the catalog does not have, as far as that is cheap.
+[[nodiscard]] Json status_with_jobs(Client& client, Duration patience, bool with_results);
 
 }  // namespace troth::cli

@@ -74,7 +74,11 @@ class QueueTest(ClusterTest):
         long_arguments = ("--say", "x" * 250_000)
         replies = self.queue_copies(blocker, [f"j{number}" for number in range(300)], long_arguments)
         self.assertTrue(all("is full" in reply["refused"] for reply in replies), replies[0].keys())
+        self.queue_copies(blocker, [f"k{number}" for number in range(1000)], ("--say", "x" * 500))
+        listed = [job["id"] for job in self.status()["jobs"]]
+        self.assertEqual((len(set(listed)), len(listed) > 260), (len(listed), True))
+        self.assertEqual(len(self.troth("jobs").splitlines()), len(listed) + 1)
         self.troth("cancel", "j0")
-        self.troth("delete", "j0")
+        self.troth("delete", "--all")
         accepted = self.queue_copies(blocker, ["j0"], long_arguments)[0]
         self.assertEqual(accepted["state"], "queued")

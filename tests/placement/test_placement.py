@@ -22,12 +22,13 @@ class SweepTest(ClusterTest):
         self.up(3)
         self.submit_held()
         dice = random.Random(1)
-        kinds = [[], ["--crash", "--rounds", "1"], everywhere("--no-start-on", 3), ["--dies-on", "m1", "--rounds", "1"], ["--fits-on", "2"]]
+        kinds = [[], ["--crash"], everywhere("--no-start-on", 3), ["--dies-on", "m1"], ["--fits-on", "2"]]
         expected = {}
         for kind in dice.sample(kinds * 3, 15):
             machines = dice.choice((1, 1, 2, 3))
             fails = kind in kinds[1:3] or (kind == kinds[4] and machines == 1)
-            expected[self.submit(*kind, options=("--machines", machines))] = "failed" if fails else "done"
+            job = self.submit(*kind, "--rounds", 1, options=("--machines", machines))
+            expected[job] = "failed" if fails else "done"
         self.release()
         for job, state in expected.items():
             self.wait(job, state)

@@ -11,7 +11,6 @@ using namespace std::chrono_literals;
 
 namespace {
 
-constexpr std::size_t max_submission_bytes = std::size_t{256} << 10;
 // Every coordinator reads all of the jobs before it does anything else.
 constexpr std::size_t max_jobs = 20000;
 constexpr std::size_t max_total_submission_bytes = std::size_t{64} << 20;
@@ -36,16 +35,12 @@ std::string describe_stranded(Names jobs, const Names& machines) {
 }  // namespace
 
 Coordinator::Stored Coordinator::parse(const std::vector<catalog::Record>& records) {
-  Stored stored;
+  Stored stored{read_jobs(records)};
   for (const catalog::Record& record : records) {
     if (record.key == members_key) stored.members = Json::parse(record.value);
     if (record.key == deletions_key) stored.deleted = Json::parse(record.value);
-    if (!record.key.starts_with(job_prefix)) continue;
-    stored.jobs.push_back(Json::parse(record.value));
-    JobRecord& job = stored.jobs.back();
-    if (job.life.empty()) job.life = name_life(earliest_reign, job.sequence);
-    stored.submission_bytes += to_text(job.submission).size();
   }
+  for (const JobRecord& job : stored.jobs) stored.submission_bytes += to_text(job.submission).size();
   return stored;
 }
 
@@ -83,11 +78,12 @@ Coordinator::Coordinator(Machine& machine, Tree& tree, catalog::Service& catalog
       on_deposed_(std::move(on_deposed)) {
   Json board = roster_.board();
   board[catalog_key] = catalog.news();  // those who join before the first tick may never get another board
+  for (const std::string& key : stored.stray_keys) ledger_.write(key, std::nullopt, [] {});
   for (JobRecord& record : stored.jobs) {
     const std::string id = record.submission.id;
     if (deleted_.lives.contains(record.life)) {
       submission_bytes_ -= to_text(record.submission).size();
-      ledger_.write(board_key(job_prefix, id), std::nullopt, [] {});
+      erase_job(ledger_, record, [] {});
       continue;
     }
     const std::uint64_t sequence = record.sequence;
@@ -319,10 +315,8 @@ bool Coordinator::admits(const Json& request, const Submission& submission, cons
 
 void Coordinator::submit(const Json& request, const Reply& reply) {
   const Submission submission = request.at("submission");
-  const std::size_t bytes = to_text(submission).size();
-  if (submission.command.empty() || bytes > max_submission_bytes) {
-    return reply(refusal("a job's arguments and input names may take up to 256 KiB"));
-  }
+  if (const std::string excess = excess_of(submission); !excess.empty()) return reply(refusal(excess));
+  if (submission.command.empty()) return reply(refusal("a job needs a program"));
   plain_name(submission.command.front());
   const auto known = jobs_.find(plain_name(submission.id));
   if (known == jobs_.end() ? !admits(request, submission, reply) : known->second->is_being_deleted()) return;
@@ -340,7 +334,7 @@ void Coordinator::submit(const Json& request, const Reply& reply) {
                                           .identity = resumption.identity},
                                 false);
     queue_[sequence] = active_[sequence] = job.get();
-    submission_bytes_ += bytes;
+    submission_bytes_ += to_text(submission).size();
   }
   Submission same = submission;
   same.lacks_standard_input =
@@ -365,7 +359,7 @@ void Coordinator::remove(Job& job, const Reply& reply) {
   deleted_.add(id, job.record().life, job.record().result.hash);
   deleted_.trim();
   ledger_.write(deletions_key, to_text(deleted_), [] {});
-  ledger_.write(board_key(job_prefix, id), std::nullopt, [this, id, reply] {
+  erase_job(ledger_, job.record(), [this, id, reply] {
     erase(id);
     asked_at_.erase(id);
     repairer_.note_unwanted();

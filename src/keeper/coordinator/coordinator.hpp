@@ -2,6 +2,7 @@
 #pragma once
 
 #include "keeper/coordinator/repairer.hpp"
+#include "keeper/coordinator/stored_job.hpp"
 
 namespace troth::keeper {
 
@@ -11,9 +12,8 @@ using Reply = std::function<void(Json)>;
 class Coordinator {
  public:
   // What the catalog holds. Parsing it takes long enough to be done off the loop, and may throw.
-  struct Stored {
+  struct Stored : StoredJobs {
     Json members;
-    std::vector<JobRecord> jobs;
     std::size_t submission_bytes = 0;
     Deletions deleted;
   };

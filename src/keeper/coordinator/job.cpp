@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "keeper/coordinator/efficiency.hpp"
+#include "keeper/coordinator/stored_job.hpp"
 
 namespace troth::keeper {
 
@@ -91,15 +92,15 @@ void Job::note_spent(const Tally& tally) {
 
 void Job::save(Action then) {
   ++writes_;
-  leadership_.ledger.write(board_key(job_prefix, record_.submission.id), to_text(with_report(record_)),
-                           lifetime_.bind([this, written = record_, then = std::move(then)] {
-                             --writes_;
-                             saved_ = written;
-                             accepted_ = true;
-                             if (ended() && report_.empty()) pack_report();
-                             if (then) then();
-                             leadership_.wake();
-                           }));
+  write_job(leadership_.ledger, with_report(record_), !accepted_,
+            lifetime_.bind([this, written = record_, then = std::move(then)] {
+              --writes_;
+              saved_ = written;
+              accepted_ = true;
+              if (ended() && report_.empty()) pack_report();
+              if (then) then();
+              leadership_.wake();
+            }));
 }
 
 void Job::pack_report() {

@@ -1,0 +1,80 @@
+#include "keeper/coordinator/stored_job.hpp"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "keeper/coordinator/lives.hpp"
+
+namespace troth::keeper {
+
+namespace {
+
+constexpr std::size_t max_argument_bytes = std::size_t{256} << 10;
+constexpr std::size_t piece_bytes = std::size_t{256} << 10;
+constexpr std::string_view piece_prefix = "submission/";
+
+std::string piece_key(const std::string& life, std::size_t index) {
+  return fmt::format("{}{}/{}", piece_prefix, life, index);
+}
+
+// 0 if the record can hold it.
+std::size_t count_pieces(const std::string& text) {
+  return text.size() <= piece_bytes ? 0 : (text.size() + piece_bytes - 1) / piece_bytes;
+}
+
+}  // namespace
+
+std::string excess_of(const Submission& submission) {
+  std::size_t bytes = 0;
+  std::set<std::string_view> arguments;
+  for (const std::string_view argument : submission.command) {
+    bytes += argument.size() + 1;
+    arguments.insert({argument, argument.substr(argument.find('=') + 1)});
+  }
+  for (const auto& [name, value] : submission.environment) bytes += name.size() + value.size() + 2;
+  for (const auto& [name, blob] : submission.inputs) bytes += arguments.contains(name) ? 0 : name.size() + 1;
+  return bytes > max_argument_bytes ? "a job's arguments, variables and input names may take up to 256 KiB"
+                                    : "";
+}
+
+StoredJobs read_jobs(const std::vector<catalog::Record>& records) {
+  std::map<std::string, std::string_view> pieces;
+  for (const catalog::Record& record : records) {
+    if (record.key.starts_with(piece_prefix)) pieces[record.key] = record.value;
+  }
+  StoredJobs stored;
+  for (const catalog::Record& record : records) {
+    if (!record.key.starts_with(job_prefix)) continue;
+    const Json fields = Json::parse(record.value);
+    JobRecord& job = stored.jobs.emplace_back(fields);
+    if (job.life.empty()) job.life = name_life(earliest_reign, job.sequence);
+    std::string text;
+    for (std::size_t index = 0; index < fields.value("pieces", std::size_t{0}); ++index) {
+      text += pieces.at(piece_key(job.life, index));
+      pieces.erase(piece_key(job.life, index));
+    }
+    if (!text.empty()) job.submission = Json::parse(text);
+  }
+  for (const auto& [key, piece] : pieces) stored.stray_keys.push_back(key);
+  return stored;
+}
+
+void write_job(Ledger& ledger, JobRecord record, bool is_new, Action then) {
+  const std::string text = to_text(record.submission);
+  const std::size_t pieces = count_pieces(text);
+  for (std::size_t index = 0; is_new && index < pieces; ++index)
+    ledger.write(piece_key(record.life, index), text.substr(index * piece_bytes, piece_bytes), [] {});
+  if (pieces > 0) record.submission = {.id = record.submission.id};
+  Json fields = record;
+  if (pieces > 0) fields["pieces"] = pieces;
+  ledger.write(board_key(job_prefix, record.submission.id), to_text(fields), std::move(then));
+}
+
+void erase_job(Ledger& ledger, const JobRecord& record, Action then) {
+  ledger.write(board_key(job_prefix, record.submission.id), std::nullopt, std::move(then));
+  for (std::size_t left = count_pieces(to_text(record.submission)); left > 0; --left)
+    ledger.write(piece_key(record.life, left - 1), std::nullopt, [] {});
+}
+
+}  // namespace troth::keeper

@@ -1,0 +1,24 @@
+// A job as the catalog holds it. A submission that names many files is too long for one record, and lies in
+// pieces beside it. Those are written before the record, and erased after it.
+#pragma once
+
+#include "control/records.hpp"
+#include "keeper/membership/ledger.hpp"
+
+namespace troth::keeper {
+
+// Why the submission is too large for any cluster, or "".
+[[nodiscard]] std::string excess_of(const Submission& submission);
+
+struct StoredJobs {
+  std::vector<JobRecord> jobs;
+  Names stray_keys;  // of pieces that have no record
+};
+// May throw.
+[[nodiscard]] StoredJobs read_jobs(const std::vector<catalog::Record>& records);
+
+// `is_new` says that it may not have been written before.
+void write_job(Ledger& ledger, JobRecord record, bool is_new, Action then);
+void erase_job(Ledger& ledger, const JobRecord& record, Action then);
+
+}  // namespace troth::keeper
