@@ -57,6 +57,7 @@ struct Cut {
   SharedVector<std::byte> overtaken;       // records of tasks that ran in the meantime
   SharedVector<Block*> overtaken_blocks;   // that those name, each with a reference
   SharedVector<Spill*> overtaken_spills;   // likewise
+  std::atomic<std::size_t> kept_bytes{0};  // about the size of all those
   std::atomic<bool> spoiled{false};        // one of those had no history
   std::atomic<bool> keeps_memory{false};   // from its arming until it is written or given up
   std::atomic<bool> unaffordable{false};   // a task needs that memory

@@ -79,6 +79,8 @@ void save_before_running(ThreadContext& context, Task& task, Epoch keep_through)
     if (!savable) cut.spoiled.store(true);
     std::byte* const room = cut.overtaken.extend(context, sizeof size + size);
     std::memcpy(room, &size, sizeof size);
+    cut.kept_bytes.fetch_add(size + (task.coroutine == nullptr ? task.arguments->total_bytes : 0),
+                             std::memory_order_relaxed);
     std::ranges::copy(record.bytes(), room + sizeof size);
     visit_named_blocks(task, [&](Block& block) {
       if (!cut.overtaken_blocks.empty() && cut.overtaken_blocks.items().back() == &block) return;
