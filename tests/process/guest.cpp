@@ -78,6 +78,10 @@ long overflow_a_thread() {
   return 0;
 }
 
+long run_command(const std::string& command) {
+  return std::system(command.c_str());  // NOLINT(concurrency-mt-unsafe,cert-env33-c)
+}
+
 // Every exception traps, and the tasks raise none, while they spawn, send and return.
 troth::future<long> count_exactly(long first, long end, const troth::buffer<char>& /*ballast*/) {
   feenableexcept(FE_ALL_EXCEPT);
@@ -98,6 +102,7 @@ troth::future<long> root(const Arguments& arguments) {
   if (name == "catch") return troth::spawn<catch_from>(arguments.at(1));
   if (name == "throw") return troth::spawn<throw_through>(arguments.at(1));
   if (name == "end_thread") return troth::spawn<end_a_thread>();
+  if (name == "command") return troth::spawn<run_command>(arguments.at(1));
   if (name == "overflow") return troth::spawn<overflow_a_thread>();
   return count_exactly(0, 50'000, {});
 }

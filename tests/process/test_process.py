@@ -56,6 +56,14 @@ class ProcessTest(ClusterTest):
     def test_an_overflow_in_a_tasks_own_thread_names_the_task(self) -> None:
         self.assertRegex(self.run_directly(GUEST, "overflow").stderr, "SIGSEGV.*overflow_a_thread")
 
+    def test_a_program_that_a_task_runs_leaves_the_trace_alone(self) -> None:
+        self.up()
+        job = self.troth("submit", "--trace", "--", GUEST, "command", f"TROTH_WORKERS=1 {BIN}/fib 3").strip()
+        self.assertEqual(self.wait(job)["result"], "0")
+        self.troth("trace", job, "--out", "trace.json")
+        trace = (self.scratch / "trace.json").read_text()
+        self.assertEqual(("run_command" in trace, "fib" in trace), (True, False))
+
     def test_traps_never_fire_in_the_runtime(self) -> None:
         self.up(2)
         for case in ("traps", "traps_in_main"):

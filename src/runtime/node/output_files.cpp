@@ -24,6 +24,8 @@ launch::TraceSink open_trace(const launch::Launch& launch, const Topology& topol
   for (const detail::TaskKind& kind : task_kinds()) header.kinds.emplace_back(kind.name);
 
   const auto file = std::make_shared<OpenFile>(path, O_WRONLY | O_CREAT | O_TRUNC | O_APPEND);
+  unsetenv(
+      "TROTH_TRACE");  // NOLINT(concurrency-mt-unsafe): a program that a task starts must not write there
   file->write_all(nlohmann::json(header).dump(-1, ' ', true, nlohmann::json::error_handler_t::replace) +
                   '\n');
   return [file, limit = static_cast<off_t>(launch.trace_bytes)](
