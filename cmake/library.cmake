@@ -14,12 +14,11 @@ endfunction()
 set(troth_libraries "")
 troth_collect_libraries(troth)
 
-# They may be linked into a shared library. The options keep what that would otherwise cost a program: calls can still
-# be inlined, and the current worker is still one load away.
+# They may be linked into a shared library. With the option, calls can still be inlined.
 set(troth_archives ${troth_libraries})
 list(REMOVE_ITEM troth_archives troth_flags)
 set_target_properties(${troth_archives} troth_task_path PROPERTIES POSITION_INDEPENDENT_CODE ON)
 set_property(TARGET ${troth_archives} troth_task_path APPEND
-             PROPERTY COMPILE_OPTIONS -fno-semantic-interposition -ftls-model=initial-exec)
+             PROPERTY COMPILE_OPTIONS -fno-semantic-interposition)
 
 target_include_directories(troth SYSTEM INTERFACE $<BUILD_INTERFACE:${Boost_INCLUDE_DIR}>)

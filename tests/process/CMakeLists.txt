@@ -9,7 +9,11 @@ foreach(factor 2 3)
   target_compile_definitions(process_library_${factor} PRIVATE FACTOR=${factor})
 endforeach()
 
+add_executable(process_opener opener.cpp)
+target_link_libraries(process_opener PRIVATE ${CMAKE_DL_LIBS})
+
 link_libraries(troth::troth)
+add_library(process_solver MODULE solver_library.cpp)
 add_library(process_guest_code OBJECT guest.cpp)
 add_executable(process_guest $<TARGET_OBJECTS:process_guest_code>)
 add_executable(process_host $<TARGET_OBJECTS:process_guest_code>)

@@ -64,6 +64,9 @@ class ProcessTest(ClusterTest):
         trace = (self.scratch / "trace.json").read_text()
         self.assertEqual(("run_command" in trace, "fib" in trace), (True, False))
 
+    def test_an_opened_solver_runs_and_its_coroutines_keep_their_thread_locals(self) -> None:
+        self.assertEqual(self.printed(BUILT / "process_opener", BUILT / "libprocess_solver.so", TROTH_WORKERS=4), "0")
+
     def test_traps_never_fire_in_the_runtime(self) -> None:
         self.up(2)
         for case in ("traps", "traps_in_main"):
