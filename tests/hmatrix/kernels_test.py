@@ -132,6 +132,22 @@ class Kernels(unittest.TestCase):
             with self.subTest(tolerance=tolerance):
                 self.check(points, radial("multiquadric", points, 0.1, 1e-5), tolerance, 32, 256)
 
+    def test_a_nugget_that_is_only_a_jitter(self) -> None:
+        for name, length, nugget in (("matern", 0.08, 1e-9), ("gaussian", 0.37, 1e-8)):
+            with self.subTest(name):
+                points = square(np.random.default_rng(10), 600, 3)
+                self.check(points, radial(name, points, length, nugget), 1e-3, 32, 256)
+
+    def test_rounding_in_the_residual_is_no_part_of_the_error(self) -> None:
+        # Whole numbers, so that the solution is known exactly. A dense solve misses the tolerance.
+        random = np.random.default_rng(11)
+        points = square(random, 600)
+        matrix = np.round(2.0**28 * radial("gaussian", points, 0.5, 0)) + 32 * np.eye(600)
+        exact = random.integers(-9, 10, 600)
+        done = self.run_program(points, matrix, matrix @ exact, 1e-10, 32, 256)
+        self.assertEqual(done.returncode, 0, done.stderr)
+        self.assertLess(np.linalg.norm(np.fromfile(self.folder / "x") - exact), 1e-10 * np.linalg.norm(exact))
+
     def test_a_cluster_gives_the_same_bits_through_finer_factors_and_many_loads(self) -> None:
         random = np.random.default_rng(9)
         points = square(random, 1200)

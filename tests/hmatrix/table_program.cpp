@@ -21,6 +21,12 @@ struct Table {
   }
 };
 
+struct SmoothTable : Table {
+  static constexpr bool smooth = true;
+};
+static_assert(hmatrix::is_smooth<hmatrix::KernelMatrix<SmoothTable>> &&
+              !hmatrix::is_smooth<hmatrix::KernelMatrix<Table>>);
+
 troth::report finish(const hmatrix::Solution<double>& solution, std::vector<troth::file> files) {
   Bytes bytes(solution.x.bytes.size());
   std::memcpy(bytes.mutable_data(), solution.x.bytes.data(), bytes.size());

@@ -2,9 +2,11 @@
 
 #include <array>
 #include <bit>
+#include <cmath>
 #include <cstdint>
 #include <cstring>
 #include <memory>
+#include <troth/processor.hpp>
 #include <vector>
 
 namespace hmatrix {
@@ -59,6 +61,18 @@ void transform(View<T> others, View<T> panel, Index first_row) {
   multiply(others, panel, saved, Store::add);
 }
 
+// high + low += factor * x. The rounding errors of the product and of the sum are found exactly.
+void add_closely(double* __restrict high, double* __restrict low, const double* __restrict x, double factor,
+                 Index count) {
+  for (Index i = 0; i < count; ++i) {
+    const double product = factor * x[i];
+    const double sum = high[i] + product;
+    const double added = sum - high[i];
+    low[i] += std::fma(factor, x[i], -product) + ((high[i] - (sum - added)) + (product - added));
+    high[i] = sum;
+  }
+}
+
 }  // namespace
 
 void* detail::push_scratch(std::size_t bytes) {
@@ -77,9 +91,7 @@ void* detail::push_scratch(std::size_t bytes) {
 void detail::pop_scratch() { --scratch_stack.depth; }
 
 const ProductKernels& detail::kernels() {
-  static const ProductKernels& chosen =
-      __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512vl") ? avx512_kernels
-                                                                               : avx2_kernels;
+  static const ProductKernels& chosen = troth::has_avx512() ? avx512_kernels : avx2_kernels;
   return chosen;
 }
 
@@ -93,6 +105,24 @@ Index largest_row(In<T> column) {
     best = std::max(best, (std::bit_cast<std::int64_t>(squared(column.data[i])) | row_bits) - i);
   }
   return best == 0 ? 0 : row_bits - (best & row_bits);
+}
+
+template <class T>
+void subtract_product_closely(View<T> high, View<T> low, In<T> a, In<T> b) {
+  const Scratch<T> turned(a.rows, 1);  // i times a column of `a`.
+  for (Index k = 0; k < a.columns; ++k) {
+    if constexpr (is_complex<T>) {
+      for (Index i = 0; i < a.rows; ++i) turned(i, 0) = {-a(i, k).imag(), a(i, k).real()};
+    }
+    for (Index j = 0; j < b.columns; ++j) {
+      const auto subtract = [&](const T* column, double factor) {
+        add_closely(reinterpret_cast<double*>(&high(0, j)), reinterpret_cast<double*>(&low(0, j)),
+                    reinterpret_cast<const double*>(column), -factor, a.rows * (is_complex<T> ? 2 : 1));
+      };
+      subtract(&a(0, k), std::real(b(k, j)));
+      if constexpr (is_complex<T>) subtract(turned.data, b(k, j).imag());
+    }
+  }
 }
 
 template <class T>
@@ -122,6 +152,8 @@ bool invert(View<T> a) {
 
 template Index largest_row<double>(In<double>);
 template Index largest_row<Complex>(In<Complex>);
+template void subtract_product_closely(View<double>, View<double>, In<double>, In<double>);
+template void subtract_product_closely(View<Complex>, View<Complex>, In<Complex>, In<Complex>);
 template bool invert(View<double>);
 template bool invert(View<Complex>);
 

@@ -163,6 +163,10 @@ double squared_norm(View<T> a) {
   return sum;
 }
 
+// high + low -= a b, with twice the digits of a double.
+template <class T>
+void subtract_product_closely(View<T> high, View<T> low, In<T> a, In<T> b);
+
 // The row of a column that has the largest magnitude. Requires: between 1 and 2^24 rows.
 template <class T>
 Index largest_row(In<T> column);

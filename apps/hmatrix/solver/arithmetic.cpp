@@ -3,6 +3,8 @@
 #include <boost/container/static_vector.hpp>
 #include <numeric>
 
+#include "hmatrix/numerics/pivot.hpp"
+
 namespace hmatrix {
 namespace {
 
@@ -104,11 +106,7 @@ void apply_piece(const Update& update, const Piece& piece, std::span<const Matri
   const View<T> y = rows_in(result, update.rows.begin, piece.rows);
   const View<const T> a = widen(matrices[piece.first]);
   if (piece.form == Form::projected) return multiply(y, a, widen(matrices[piece.first + 1]), Store::subtract);
-  if (piece.form == Form::pivot) {
-    const Scratch<T> before(y.rows, y.columns);
-    copy(before, y);
-    return update.transposed ? transpose_multiply(y, a, before) : multiply(y, a, before);
-  }
+  if (piece.form == Form::pivot) return apply_pivot(a, update.transposed, y);
   const Index first = piece.columns.begin - piece.operand_begin;
   const View<const T> x = piece.operand == Piece::kResult
                               ? View<const T>(result.row_range(first, piece.columns.size()))
@@ -159,19 +157,19 @@ Matrix<T> Arithmetic<T>::panel_of(const Entries<T>& entries, const Skeleton& ske
 template <class T>
 Matrix<T> Arithmetic<T>::add_dense(const Settings& settings, Block block, const Matrix& matrix, Terms terms,
                                    Matrices matrices, bool factorize) {
-  return Matrix::computed(matrix.precision, matrix.rows, matrix.columns, [&](View<T> result) {
-    matrix.copy_to(result);
-    add_terms(result, block, terms, matrices);
-    if (!factorize) return;
-    if (settings.progress_a_row != 0)
-      troth::progress(settings.progress_before +
-                      settings.progress_a_row * static_cast<float>(block.rows.end));
-    const Scratch<T> inverse(result.rows, result.rows);
-    transpose(inverse, result);
-    // Refinement's probes then never shrink on these rows, and more digits are tried.
-    if (!invert<T>(inverse)) fill(inverse, 0);
-    copy(result, inverse);
-  });
+  const auto add = [&](View<T> sum) {
+    matrix.copy_to(sum);
+    add_terms(sum, block, terms, matrices);
+  };
+  if (!factorize) return Matrix::computed(matrix.precision, matrix.rows, matrix.columns, add);
+  if (settings.progress_a_row != 0)
+    troth::progress(settings.progress_before + settings.progress_a_row * static_cast<float>(block.rows.end));
+  const Scratch<T> room(matrix.rows, matrix.columns + 1);
+  const Scratch<T> transposed(matrix.rows, matrix.columns);
+  add(room.column_range(0, matrix.columns));
+  transpose(transposed, room.column_range(0, matrix.columns));
+  return Matrix::copy_of(make_pivot<T>(transposed, matrix.precision == Precision::full, room),
+                         matrix.precision);
 }
 
 template <class T>
@@ -179,7 +177,11 @@ Matrix<T> Arithmetic<T>::solve_dense(Side side, const Matrix& pivot, const Matri
   if (side == Side::lower) return matrix;
   return Matrix::computed(matrix.precision, matrix.rows, matrix.columns, [&](View<T> result) {
     Widener<T> widen;
-    multiply_by_transpose(result, widen(matrix), widen(pivot));
+    if (pivot.columns == pivot.rows) return multiply_by_transpose(result, widen(matrix), widen(pivot));
+    const Scratch<T> columns(matrix.columns, matrix.rows);
+    transpose(columns, matrix.view());
+    apply_pivot<T>(pivot.view(), false, columns);
+    transpose(result, columns);
   });
 }
 

@@ -1,7 +1,7 @@
 // Floating-point arithmetic for the recursion, as the policy that hmatrix/kernels.hpp describes.
 //
-// A pivot is the transposed inverse of its diagonal leaf, found with partial pivoting. So the leaf's L is the
-// identity and its W is the whole leaf: half of the triangular solves vanish and the rest are products.
+// A pivot applies the transposed inverse of its diagonal leaf (see numerics/pivot.hpp). So the leaf's L is
+// the identity and its W is the whole leaf: half of the triangular solves vanish and the rest are products.
 #pragma once
 
 #include <array>
@@ -53,7 +53,7 @@ struct Arithmetic {
   static Matrix panel_of(const Entries<T>& entries, const Skeleton& skeleton, Factor factor,
                          Precision precision);
 
-  // A leaf that cannot be inverted gives a pivot of zeros.
+  // A leaf that cannot be inverted gives a pivot of zeros. Refinement's probes then never shrink on its rows.
   static Matrix add_dense(const Settings& settings, Block block, const Matrix& matrix, Terms terms,
                           Matrices matrices, bool factorize);
   static Matrix solve_dense(Side side, const Matrix& pivot, const Matrix& matrix);

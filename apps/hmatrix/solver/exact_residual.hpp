@@ -12,16 +12,19 @@ class ExactResidual {
  public:
   using T = typename Op::Scalar;
 
-  // b - A x, from every entry.
-  static Vectors<T> in_full(const Hierarchy<Op>& matrix, const Vectors<T>& x, const Vectors<T>& b) {
+  // b - A x, from every entry. All but the last `plain_columns` are summed with twice the digits. Otherwise
+  // the sums' rounding, times the matrix's condition, is an error that refinement can neither remove nor
+  // measure.
+  static Vectors<T> in_full(const Hierarchy<Op>& matrix, const Vectors<T>& x, const Vectors<T>& b,
+                            Index plain_columns) {
     return matrix.for_each_panel([&](std::uint32_t panel, const troth::hints& hints) {
-      troth::future<Matrix<T>> rest = b[panel];
+      auto rest = troth::spawn<start_sum>(hints, b[panel]);
       for (const Cluster columns : clusters_within(matrix.layout.tree, columns_per_task)) {
         rest = troth::spawn<subtract_product>(hints, matrix.op_of(panel), matrix.rows_of(panel),
                                               matrix.layout.tree.range(columns).begin,
-                                              panels_of(matrix, columns, x), rest);
+                                              panels_of(matrix, columns, x), plain_columns, rest);
       }
-      return rest;
+      return troth::spawn<end_sum>(hints, rest);
     });
   }
 
@@ -64,17 +67,26 @@ class ExactResidual {
     return {first, first + matrix.layout.tree.panels(cluster)};
   }
 
-  // Tiles, then panels, are summed apart, which keeps the rounding near that of the entries themselves.
-  static Matrix<T> subtract_product(const Op& op, Range rows, std::uint32_t first,
-                                    const std::vector<Matrix<T>>& x, const Matrix<T>& b) {
-    auto rest = Matrix<T>::copy_of(b.view());
-    const Scratch<T> sum(b.rows, b.columns);
+  struct Sum {
+    Matrix<T> high, low;
+  };
+
+  static Sum start_sum(const Matrix<T>& b) { return {b, Matrix<T>::zeros(b.rows, b.columns)}; }
+  static Matrix<T> end_sum(const Sum& sum) { return Arithmetic<T>::add(std::array{sum.high, sum.low}); }
+
+  static Sum subtract_product(const Op& op, Range rows, std::uint32_t first, const std::vector<Matrix<T>>& x,
+                              Index plain_columns, const Sum& before) {
+    Sum rest{Matrix<T>::copy_of(before.high.view()), Matrix<T>::copy_of(before.low.view())};
+    const Index plain = std::min<Index>(plain_columns, rest.high.columns);
+    const Index close = rest.high.columns - plain;
     for (const Matrix<T>& panel : x) {
-      fill(sum, 0);
       op.entries({rows, {first, first + panel.rows}}).for_each_tile([&](Index i, Index j, View<T> tile) {
-        multiply(sum.row_range(i, tile.rows), tile, panel.view().row_range(j, tile.columns), Store::add);
+        const View<T> high = rest.high.edit().row_range(i, tile.rows);
+        const View<const T> factors = panel.view().row_range(j, tile.columns);
+        subtract_product_closely<T>(high, rest.low.edit().row_range(i, tile.rows), tile,
+                                    factors.column_range(0, close));
+        multiply(high.column_range(close, plain), tile, factors.column_range(close, plain), Store::subtract);
       });
-      copy<T>(rest.edit(), sum, Store::subtract);
       first += panel.rows;
     }
     return rest;

@@ -42,7 +42,7 @@ class Refinement {
   // residual's are finer.
   static troth::future<Refined<T>> start(const Hierarchy<Op>& matrix, const Inverse& inverse,
                                          double roughness, double tolerance, const Vectors<T>& b) {
-    return troth::spawn<await_first>(Work{matrix, inverse, b, tolerance, roughness},
+    return troth::spawn<await_first>(Work{matrix, inverse, b, tolerance, roughness, precision_for(roughness)},
                                      troth::spawn<Inverse::solve>(inverse, b, tolerance));
   }
 
@@ -65,7 +65,8 @@ class Refinement {
     Vectors<T> b;
     double tolerance;
     double block_tolerance;
-    Vectors<T> x{};  // The probes are its last columns.
+    Precision precision;  // Of the inverse.
+    Vectors<T> x{};       // The probes are its last columns.
     Quality quality{};
     double last_correction = unknown;
     double last_probe = unknown;
@@ -91,8 +92,11 @@ class Refinement {
     });
     const bool exact = !is_smooth<Op> || matrix.layout.tree.unknowns <= most_always_exact ||
                        work.tolerance < 1000 * least_block_tolerance;
+    // A matrix that floats can invert is too well conditioned for the rounding of doubles to matter.
+    const Index plain_columns =
+        work.precision == Precision::single ? std::numeric_limits<Index>::max() : probes;
     const Vectors<T> residual =
-        exact ? ExactResidual<Op>::in_full(matrix, work.x, b)
+        exact ? ExactResidual<Op>::in_full(matrix, work.x, b, plain_columns)
               : OperatorProduct<Op>::start(matrix, boxes, work.block_tolerance, work.x, b);
     return troth::spawn<correct>(work,
                                  troth::spawn<Inverse::solve>(work.inverse, residual, correction_tolerance));
