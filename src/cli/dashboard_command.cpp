@@ -68,12 +68,19 @@ void serve(const dashboard::Site& site, const keeper::Descriptor& socket) {
 void run(const Options& options) {
   Client client = options.where.connect();
   std::timed_mutex asking;
+  Json latest;
+  Instant latest_at;
   const auto overview = [&] {
-    // Requests must not pile up behind one that is waiting for a silent machine.
-    const std::unique_lock turn(asking, 3s);
+    // Requests must not pile up behind one that is waiting for a silent machine, so they share its answer.
+    const Instant arrived = keeper::now();
+    const std::unique_lock turn(asking, 8s);
     if (!turn) throw std::runtime_error("the cluster is slow to answer");
     try {
-      return keeper::overview_text(client.try_call("overview", Json::object(), 1s));
+      if (latest_at < arrived) {
+        latest = client.try_call("overview", Json::object(), 1s);
+        latest_at = keeper::now();
+      }
+      return keeper::overview_text(latest);
     } catch (const keeper::Refusal& refusal) {
       throw std::runtime_error(
           fmt::format("the keepers may be older than this troth, and need a restart: {}", refusal.what()));

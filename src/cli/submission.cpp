@@ -165,11 +165,10 @@ std::string upload_elsewhere(Client& client, const Parcel& parcel, const std::st
 
 std::optional<keeper::Unpacked> fetch_from(keeper::Connection& holder, const Json& summary,
                                            const std::optional<fs::path>& folder) {
-  keeper::Draft draft(fs::temp_directory_path());
-  fs::permissions(draft.path(), fs::perms::owner_read | fs::perms::owner_write);
-  if (!download(holder, summary.at("result_blob"), [&](std::string_view bytes) { draft.append(bytes); }))
+  keeper::ResultReader reader(folder);
+  if (!download(holder, summary.at("result_blob"), [&](std::string_view bytes) { reader.append(bytes); }))
     return std::nullopt;
-  return keeper::unpack_result(draft.path(), folder);
+  return reader.publish();
 }
 
 std::optional<keeper::Unpacked> fetch_from_holders(Client& client, const Json& summary,

@@ -255,6 +255,8 @@ Json Requests::keep(const Json& request) {
     }
   } catch (const NoCopy& missing) {
     return {{"no_copy", missing.what()}};
+  } catch (const NetworkError& error) {
+    return {{"unreached", error.what()}};
   }
   return {{"paths", paths}};
 }

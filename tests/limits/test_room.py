@@ -21,6 +21,21 @@ class RoomTest(IsolatedCase):
             report = self.wait(self.submit("--repeat", 2_000_000, options=options))
             self.assertEqual({copy["machine"] for copy in report["result_copies"]}, roomy)
 
+    def test_a_result_needs_room_only_for_its_files(self) -> None:
+        self.up()
+        data = os.urandom(3_000_000)
+        (self.scratch / "mesh").write_bytes(data)
+        (self.scratch / "empty").touch()
+        job = self.submit("empty", "mesh")
+        self.wait(job)
+        (self.scratch / "out").mkdir()
+        for folder, size in (("tmp", "1m"), ("out", "4m")):
+            shell(f"mount -t tmpfs -o size={size} disk {self.scratch / folder}")
+            self.addCleanup(shell, f"umount --lazy {self.scratch / folder}")
+        self.assertEqual(self.troth("result", job, "--out", "out"), "hello\n")
+        files = {path.name: path.read_bytes() for path in (self.scratch / "out").iterdir()}
+        self.assertTrue(files == {"copy-of-empty": b"", "copy-of-mesh": data}, files.keys())
+
 
 if __name__ == "__main__":
     isolate()

@@ -209,3 +209,12 @@ class LastCopyTest(NightlyCase):
             self.release()
             self.assertEqual(retiring.communicate()[0], "m0 is retired\n")
         self.assertEqual(self.troth("result", "nightly"), "hello\n")
+
+    def test_no_result_counts_until_every_machine_has_checked_its_program(self) -> None:
+        self.up(3)
+        job = self.submit_held(options=("--no-checkpoints",))
+        eventually("it runs", lambda: any(each["running_at"] for each in self.job(job)["history"]))
+        silent = next(name for name in ("m1", "m2") if name != self.status()["coordinator"])
+        os.kill(self.machine(silent)["keeper_pid"], signal.SIGSTOP)
+        self.release()
+        self.assertEqual([attempt["machines"] for attempt in self.wait(job)["history"]], [3, 2])

@@ -96,3 +96,16 @@ class ReportTest(ClusterTest):
         self.assertAlmostEqual(
             report["submitted_at"] + report["start_seconds"], report["history"][1]["running_at"], delta=1
         )
+
+
+class TrialTest(ClusterTest):
+    def test_a_job_whose_checkpoint_does_not_fit_on_the_survivors_runs_there_from_its_root(self) -> None:
+        self.up(3)
+        job = self.submit_held("--fits-only-from-root")
+        eventually("it has come some way", lambda: self.job(job)["checkpoints"] > 5)
+        self.kill_machines(next(name for name in ("m1", "m2") if name != self.status()["coordinator"]))
+        self.await_checkpoint(job, attempt=3)
+        self.assertGreater(self.job(job)["tasks"], 3)  # so the old checkpoint stayed until then
+        self.release()
+        report = self.wait(job)
+        self.assertEqual((report["attempts"], report["machines"], report["restored_tasks"]), (3, 2, 0))

@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::size_t max_candidates = 8;
 constexpr Timeout call_timeout = 3s;
+constexpr Duration copy_patience = 4s;
 
 }  // namespace
 
@@ -58,7 +59,7 @@ std::optional<bool> BlobReplicator::survives_without(const Names& lost) const {
 }
 
 bool BlobReplicator::is_copying() const {
-  return busy_ && (problem_.empty() || now() > tried_at_ + max_candidates * call_timeout);
+  return busy() && (problem_.empty() || now() > try_->began + max_candidates * call_timeout);
 }
 
 void BlobReplicator::hint(const std::string& machine) {
@@ -101,10 +102,25 @@ std::vector<BlobReplicator::Candidate> BlobReplicator::candidates(const Names& h
   return result;
 }
 
+// A very thin link still carries heartbeats, and keeps a call alive for as long as the copy takes.
+void BlobReplicator::watch_try() {
+  if (!try_ || try_->candidates.empty()) return;
+  const std::string name = try_->candidates.at(try_->asking).member.name;
+  if (condition_of(name).empty()) {
+    log_line(fmt::format("job {}: its files are no longer being copied to {}", charge_.job, name));
+    std::exchange(try_, nullptr)->abandoned = true;
+  } else if (now() > try_->examined_at + copy_patience + 10 * leadership_.tree.allowance()) {
+    try_->examined_at = now();
+    leadership_.roster.examine(name);
+  }
+}
+
 void BlobReplicator::advance() {
-  if (busy_ || secure() || (now() < retry_at_ && tried_version_ == leadership_.roster.version())) return;
+  watch_try();
+  if (busy() || secure() || (now() < retry_at_ && tried_version_ == leadership_.roster.version())) return;
   Names known;
   for (const Copy& copy : charge_.copies) known.push_back(copy.machine);
+  if (known.empty() && charge_.is_result) known = charge_.hints;
   // A holder that is only slow to report would otherwise be replaced.
   if (std::ranges::any_of(known, [&](const std::string& name) {
         return !condition_of(name).empty() && !leadership_.roster.is_up(name);
@@ -127,24 +143,35 @@ void BlobReplicator::advance() {
                      {"stamp", leadership_.next_stamp()},
                      {"is_result", charge_.is_result},
                      {"copies", charge_.is_result && wanted == 1 ? 2 : 1}};
-  busy_ = true;
-  tried_at_ = now();
+  try_ = std::make_shared<Try>();
+  try_->candidates = candidates(having);
   tried_version_ = leadership_.roster.version();
-  in_background([caller = leadership_.machine.caller, candidates = candidates(having), request, wanted,
-                 then = lifetime_.bind([this, wanted](const Outcome& outcome) {
-                   on_outcome(outcome, wanted);
-                 })] { then(place(caller, candidates, request, wanted)); });
+  const auto doubt_sources = lifetime_.bind([this, having] {
+    for (const std::string& name : having) leadership_.roster.examine(name);
+  });
+  const auto then = lifetime_.bind([this, wanted, progress = try_](const Outcome& outcome) {
+    if (!progress->abandoned) on_outcome(outcome, wanted);
+  });
+  in_background([caller = leadership_.machine.caller, progress = try_, request, wanted, doubt_sources, then] {
+    then(place(caller, *progress, request, wanted, doubt_sources));
+  });
 }
 
-BlobReplicator::Outcome BlobReplicator::place(const Caller& caller, const std::vector<Candidate>& candidates,
-                                              const Json& request, std::size_t wanted) {
+BlobReplicator::Outcome BlobReplicator::place(const Caller& caller, Try& progress, const Json& request,
+                                              std::size_t wanted, const Action& doubt_sources) {
   Outcome outcome{.problem = "no second machine is up"};
   std::vector<Member> holders;
   std::string lost_hash;
   bool all_answered = true;
-  for (const Candidate& candidate : candidates) {
+  for (std::size_t index = 0; index < progress.candidates.size() && !progress.abandoned; ++index) {
+    const Candidate& candidate = progress.candidates[progress.asking = index];
     try {
       const Json answer = caller.call(candidate.member.address, "keep", request, call_timeout);
+      if (answer.contains("unreached")) {
+        // A source that takes no new connections still answers the coordinator, on an old one.
+        doubt_sources();
+        throw Refusal(answer["unreached"].get<std::string>());
+      }
       lost_hash = answer.value("no_copy", lost_hash);
       if (answer.contains("no_copy")) {
         outcome.lacking.push_back(candidate.member.name);
@@ -179,7 +206,7 @@ BlobReplicator::Outcome BlobReplicator::place(const Caller& caller, const std::v
 }
 
 void BlobReplicator::on_outcome(const Outcome& outcome, std::size_t wanted) {
-  busy_ = false;
+  try_.reset();
   for (const std::string& name : outcome.silent) leadership_.roster.examine(name);
   out_of_reach_since_ =
       outcome.copies.empty() ? std::optional(out_of_reach_since_.value_or(now())) : std::nullopt;
@@ -213,7 +240,7 @@ void BlobReplicator::on_outcome(const Outcome& outcome, std::size_t wanted) {
 
 void BlobReplicator::list_kept(const std::string& machine, Names& names) const {
   // The last other machine may yet stay.
-  if (!busy_ && secure() && conditions_.size() > 1 && !conditions_.contains(machine)) return;
+  if (!busy() && secure() && conditions_.size() > 1 && !conditions_.contains(machine)) return;
   for (const Blob& blob : charge_.blobs) names.push_back(kept_name(charge_.job, blob));
 }
 

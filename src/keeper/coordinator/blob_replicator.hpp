@@ -30,7 +30,7 @@ class BlobReplicator {
   // Whether a machine other than `lost` has the blobs, or is away and had them when last seen. None while
   // that is being found out.
   [[nodiscard]] std::optional<bool> survives_without(const Names& lost) const;
-  [[nodiscard]] bool busy() const { return busy_; }
+  [[nodiscard]] bool busy() const { return try_ != nullptr; }
   // A try is under way, and is the first or has lasted longer than one that fails.
   [[nodiscard]] bool is_copying() const;
   // The last try found not even one copy.
@@ -59,8 +59,18 @@ class BlobReplicator {
     Names lacking;
   };
 
-  static Outcome place(const Caller& caller, const std::vector<Candidate>& candidates, const Json& request,
-                       std::size_t wanted);
+  // The try that is under way. Its thread has it too.
+  struct Try {
+    std::vector<Candidate> candidates;
+    std::atomic<std::size_t> asking = 0;
+    std::atomic<bool> abandoned = false;
+    Instant began = now();
+    Instant examined_at = now();
+  };
+
+  static Outcome place(const Caller& caller, Try& progress, const Json& request, std::size_t wanted,
+                       const Action& doubt_sources);
+  void watch_try();
   [[nodiscard]] std::string condition_of(const std::string& machine) const;
   [[nodiscard]] bool is_confirmed(const std::string& machine) const;
   [[nodiscard]] std::vector<Candidate> candidates(const Names& having) const;
@@ -72,14 +82,13 @@ class BlobReplicator {
   Lifetime lifetime_;
   std::map<std::string, std::string> conditions_;  // of each holder, when its copy was confirmed
   bool complete_ = false;                          // there were as many as were wanted
-  bool busy_ = false;
+  std::shared_ptr<Try> try_;
   std::optional<Instant> out_of_reach_since_;
   std::string lost_hash_;
   std::string problem_;
   std::uint64_t tried_version_ = 0;      // of the roster, when the latest try began
   std::uint64_t concluded_version_ = 0;  // the same, for the latest that has ended
   std::size_t turn_ = 0;                 // how many machines the tries that failed have gone through
-  Instant tried_at_;
   Instant retry_at_;
 };
 

@@ -328,13 +328,13 @@ Json Job::summary(const std::string& held_up) const {
         "the program and inputs need two copies: " + inputs_->problem();
   }
   (current_ ? current_->progress : JobProgress(record_.checkpoint_effort)).describe(summary, now());
+  const Tally tally = current_ ? current_->tally : Tally();
+  summary.update({{"network_bytes", record_.earlier_network_bytes + tally.network_bytes},
+                  {"cpu_seconds", record_.earlier_cpu_seconds + tally.cpu_seconds}});
   if (!current_) return summary;
-  const Tally& tally = current_->tally;
   summary.update({{"tasks_waiting", tally.waiting},
                   {"tasks_ready", tally.ready},
                   {"memory_bytes", tally.memory_bytes},
-                  {"network_bytes", record_.earlier_network_bytes + tally.network_bytes},
-                  {"cpu_seconds", record_.earlier_cpu_seconds + tally.cpu_seconds},
                   {"cores", current_->run.cores()},
                   {"machines", current_->run.order().working}});
   if (!tally.note.empty()) summary["note"] = tally.note;

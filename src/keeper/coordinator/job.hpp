@@ -77,6 +77,8 @@ class Job {
   [[nodiscard]] bool leaves_out_holders() const;
   void bench(const Names& machines);
   void lay_out();
+  void examine_straggler(const std::string& machine, bool Share::*step);
+  [[nodiscard]] bool spares_checkpoint();
   bool awaits_checkpoint();
   bool check_identities();
   void settle_checkpoint();
@@ -100,6 +102,8 @@ class Job {
     std::string identity;       // "" until every machine has shown the same one
     Duration start_up{};
     bool restores = false;
+    bool on_trial = false;  // it began from the root, and the job's checkpoint is further on
+    Instant examined_at;
     double restored_seconds = 0;
     std::int64_t settled_epoch = -1;
     std::optional<Instant> complained_at;

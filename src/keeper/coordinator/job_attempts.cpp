@@ -120,6 +120,7 @@ void Job::begin_attempt(Placement::Choice choice) {
                            now(),
                            {.attempt = order.attempt, .committed = order.restore},
                            JobProgress(record_.checkpoint_effort)});
+  current_->on_trial = choice.from_root;
   record_.cores = current_->run.cores();
   waiting_ = "starting an attempt";
   log_line(
@@ -137,6 +138,7 @@ void Job::drive() {
   if (current_->domains == 0) return lay_out();
   if (current_->identity.empty() && !check_identities()) return;
   note_running();
+  if (now() > current_->began + straggler_patience) leadership_.roster.check_in_turn(run.order().machines);
   const std::string suspect = leadership_.roster.any_suspect();
   waiting_ = std::ranges::count(run.order().machines, suspect) > 0
                  ? "checking whether " + suspect + " is alive"
@@ -180,6 +182,9 @@ bool Job::handle_trouble() {
     complaints_.resize(std::min(complaints_.size(), remembered_complaints));
     leadership_.roster.sit_out(culprit, 10s);
     leadership_.roster.examine(culprit);
+    // One that is deaf complains of others too, and may have been spared.
+    leadership_.roster.examine(complaints[0].from);
+    leadership_.roster.examine(complaints[0].about);
     stop(fmt::format("{} cannot reach {}, so {} sits out", complaints[0].from, complaints[0].about, culprit));
   } else {
     return false;
@@ -256,7 +261,7 @@ void Job::handle_failed_start(const Run::Finding& finding) {
 // from its root. A checkpoint may lie unevenly, if it was made or loaded while a machine was away.
 void Job::handle_no_memory(const Verdict& verdict) {
   const std::size_t working = current_->run.order().working;
-  if (placement_.note_no_memory(working, leadership_.roster.fleet(), now())) {
+  if (placement_.note_no_memory(working, leadership_.roster.fleet(), now(), current_->restores)) {
     if (record_.checkpoint.attempt != record_.attempts) current_->domains = 0;  // keep the checkpoint's order
     return stop(fmt::format("on only {} of its machines, {}", working, verdict.text));
   }
@@ -270,10 +275,14 @@ void Job::lay_out() {
   const Run& run = current_->run;
   if (const std::string late = run.first_without(&Share::prepared, run.order().machines.size());
       !late.empty()) {
+    examine_straggler(late, &Share::prepared);
     return set_waiting("sending the program and inputs to " + late);
   }
-  const Layout layout = run.lay_out(security::random_hex(32));
-  if (layout.restore.empty() && run.order().restore.attempt > 0) {
+  Layout layout = run.lay_out(security::random_hex(32));
+  if (current_->on_trial) {
+    layout.restore.clear();
+    layout.spreads.clear();
+  } else if (layout.restore.empty() && run.order().restore.attempt > 0) {
     if (awaits_checkpoint()) return;
     log_line(fmt::format("job {}: a part of the checkpoint has no copy, so it starts from its root",
                          record_.submission.id));
@@ -290,6 +299,15 @@ void Job::lay_out() {
   }
   current_->domains = static_cast<std::uint32_t>(layout.domains.size());
   publish(layout_prefix, pack_layout(layout));
+}
+
+// A link that loses most packets, or is very thin, still carries heartbeats.
+void Job::examine_straggler(const std::string& machine, bool Share::*step) {
+  const Run& run = current_->run;
+  const Duration patience = straggler_patience + 10 * leadership_.tree.allowance();
+  if (now() < std::max(current_->began, current_->examined_at) + patience) return;
+  current_->examined_at = now();
+  if (2 * run.count_with(step) >= run.order().working) leadership_.roster.examine(machine);
 }
 
 bool Job::leaves_out_holders() const {
@@ -343,9 +361,10 @@ bool Job::check_identities() {
     if (now() < current_->began + straggler_patience) return false;
     if (run.count_with(&Share::started) == 0) {
       waiting_ = "the program has not yet called troth::run on any machine";
-    } else if (!std::exchange(current_->signal.started_somewhere, true)) {
-      publish(signal_prefix, current_->signal);
+      return false;
     }
+    examine_straggler(late, &Share::started);
+    if (!std::exchange(current_->signal.started_somewhere, true)) publish(signal_prefix, current_->signal);
     return false;
   }
   const Names identities = run.identities();
@@ -381,6 +400,23 @@ bool Job::check_identities() {
   return true;
 }
 
+// The job may yet run out of memory, or get its machines back, so its checkpoint stays until it is overtaken.
+bool Job::spares_checkpoint() {
+  if (!current_->on_trial) return false;
+  if (current_->tally.tasks >= record_.checkpoint_effort.tasks) {
+    current_->on_trial = false;
+    placement_.note_fits();
+    return false;
+  }
+  if (placement_.has_enough(leadership_.roster.fleet())) {
+    stop(stopped_to_grow);
+  } else {
+    current_->signal.abandoned_epoch = current_->settled_epoch;
+    publish(signal_prefix, current_->signal);
+  }
+  return true;
+}
+
 void Job::settle_checkpoint() {
   const Tally& tally = current_->tally;
   const Order& order = current_->run.order();
@@ -390,6 +426,7 @@ void Job::settle_checkpoint() {
   }
   if (tally.epoch <= current_->settled_epoch || !all_safe(tally, order.working)) return;
   current_->settled_epoch = tally.epoch;
+  if (spares_checkpoint()) return;
   record_.checkpoint = {order.attempt, tally.epoch, current_->domains, order.token};
   const bool is_recorded = record_.submission.machines > 0 || order.working <= most_recorded_machines;
   record_.checkpointed_on = is_recorded ? order.machines : Names();
@@ -451,7 +488,7 @@ void Job::stop(const std::string& reason) {
   last_failure_ = waiting_ = reason;
   note_spent(current_->tally);
   // The order that matters is the one in which the checkpoint was made.
-  if (current_->domains > 0 || !placement_.has_preference())
+  if ((current_->domains > 0 && !current_->on_trial) || !placement_.has_preference())
     placement_.prefer(current_->run.order().machines, current_->run.order().working);
   current_.reset();
   result_.reset();

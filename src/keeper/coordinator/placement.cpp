@@ -14,6 +14,8 @@ namespace {
 constexpr std::size_t named_machines = 4;  // in one message
 // No job waits for a machine that had been down for this long when it was submitted.
 constexpr Duration long_gone = 10min;
+// How long a job waits for a machine before it tries whether it fits without, from its root.
+constexpr Duration trial_delay = 30s;
 
 const Standing& standing_of(const std::string& name, const Fleet& fleet) {
   return *std::ranges::lower_bound(fleet, name, NaturalOrder(), &Standing::name);
@@ -33,7 +35,10 @@ Placement::Choice Placement::choose(const Fleet& fleet, const std::vector<Claim>
                                     bool has_run, Instant now) {
   const Names wanted = acceptable(fleet);
   const std::size_t most = most_ == 0 ? wanted.size() : std::min<std::size_t>(most_, wanted.size());
-  const std::size_t needed = has_run ? machines_needed(fleet) : std::max<std::size_t>(most, 1);
+  std::size_t needed = has_run ? machines_needed(fleet) : std::max<std::size_t>(most, 1);
+  const bool from_root =
+      wanted.size() < needed && wanted.size() >= least_from_root_ && now >= ran_out_at_ + trial_delay;
+  if (from_root) needed = wanted.size();
   Names free = unclaimed(wanted, claims, index, Yield::to_all);
   // The machine that holds a lone machine's second copy must take over from it, even if it is busy.
   if (needed == 1 && previous_.size() > previous_working_ && has(wanted, previous_.back()) &&
@@ -52,6 +57,7 @@ Placement::Choice Placement::choose(const Fleet& fleet, const std::vector<Claim>
   }
   aside_ = false;
   Choice choice{choose_machines(previous_, free, most)};
+  choice.from_root = from_root;
   choice.working = static_cast<std::uint32_t>(choice.machines.size());
   if (choice.working > 1 || !needs_spare_) return choice;
   if (const std::string spare = spare_for(choice.machines.front(), fleet); !spare.empty())
@@ -143,10 +149,11 @@ void Placement::note_fit(const Names& machines) {
   for (const std::string& name : machines) unfit_.erase(name);
 }
 
-bool Placement::note_no_memory(std::size_t working, const Fleet& fleet, Instant now) {
+bool Placement::note_no_memory(std::size_t working, const Fleet& fleet, Instant now, bool restored) {
   ran_out_at_ = now;
+  if (!restored) least_from_root_ = std::max(least_from_root_, working + 1);
   const bool more = working < machines_possible(fleet);
-  least_machines_ = more ? working + 1 : working;
+  least_machines_ = more ? std::max(least_machines_, working + 1) : working;
   return more;
 }
 

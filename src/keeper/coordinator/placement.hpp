@@ -36,6 +36,7 @@ class Placement {
     Names machines;  // as in an Order; none if it cannot start
     std::uint32_t working = 0;
     std::string waiting;
+    bool from_root = false;           // its checkpoint did not fit on so few, but the job itself may
     bool holds_up_the_queue = false;  // later jobs should not take the machines that are free
   };
   // The job's claim is at `index`, or past the end. One that `has_run` makes do with the machines that are
@@ -69,7 +70,13 @@ class Placement {
   [[nodiscard]] bool refuses_all(const Fleet& fleet) const { return machines_possible(fleet) == 0; }
 
   // An attempt on that many has run out of memory. Returns whether a later one may get more.
-  [[nodiscard]] bool note_no_memory(std::size_t working, const Fleet& fleet, Instant now);
+  [[nodiscard]] bool note_no_memory(std::size_t working, const Fleet& fleet, Instant now,
+                                    bool restored = false);
+  // It has come as far from its root as its checkpoint had, on fewer machines.
+  void note_fits() { least_machines_ = 1; }
+  [[nodiscard]] bool has_enough(const Fleet& fleet) const {
+    return acceptable(fleet).size() >= machines_needed(fleet);
+  }
   // It does not fit on the machines that are up, unless it has some that are retiring.
   [[nodiscard]] bool needs_retiring(const Fleet& fleet) const;
 
@@ -92,7 +99,8 @@ class Placement {
   FaultRecord faults_;
   std::set<std::string> refused_;
   std::set<std::string> unfit_;
-  std::size_t least_machines_ = 1;  // it has run out of memory on fewer
+  std::size_t least_machines_ = 1;   // it has run out of memory on fewer
+  std::size_t least_from_root_ = 1;  // the same, with no checkpoint to blame
   Instant ran_out_at_;
   bool wants_benched_ = false;
   bool aside_ = false;

@@ -16,9 +16,9 @@ void Repairer::advance() {
     const auto found = jobs_.find(id);
     if (found == jobs_.end()) return true;
     Job& job = *found->second;
-    if (job.repairing()) return false;
-    job.repair();  // which records the new copies
-    note_unwanted();
+    const bool has_concluded = !job.repairing();
+    job.repair();  // which records the new copies, or gives up a try that is stuck
+    if (has_concluded) note_unwanted();
     return !job.repairing();
   });
   if (!last_visited_) return;

@@ -16,6 +16,7 @@ constexpr Duration retirement_lease = 10s;
 constexpr Duration cold_start_patience = 5s;
 constexpr Timeout examination_timeout = 3s;
 constexpr Duration examination_period = 2s;
+constexpr Duration turn_period = 1s;
 constexpr Duration flapping_window = 20s;
 constexpr int max_examinations = 16;
 // A coordinator that has lost everyone needs its CPU to find out that it is deposed.
@@ -55,7 +56,7 @@ Roster::Roster(Machine& machine, Tree& tree, Ledger& ledger, const Json& saved, 
     entry.heard_at = tree.rooted_at();
     // Most will have reported by then. The last coordinator has been suspected already.
     const bool deposed = name == tree.last_coordinator();
-    probe(name, deposed ? 0ms : 300ms + 2 * allowance, (deposed ? 200ms : 1500ms) + allowance);
+    probe(name, deposed ? 0ms : 300ms + 3 * allowance, deposed ? 200ms + allowance : 1500ms + 3 * allowance);
   }
 }
 
@@ -75,7 +76,8 @@ void Roster::on_report(const Report& report) {
   if (name == deposed_) {
     // It may have been deposed for that very fault, if it missed this coordinator's first call too.
     entry.takes_no_calls = !restarted && entry.state == "down";
-    examine(std::exchange(deposed_, ""));
+    examine(name);
+    deposed_.clear();
   }
   const auto is_sound = [](const auto& each) {
     return each.second.state == "up" && !each.second.report.stalling;
@@ -107,12 +109,14 @@ void Roster::on_gone(const std::string& name, Absence absence) {
       std::ranges::count_if(entries_, is_examined) < max_examinations)
     examine(name);
   entries_[name].deadline = now() + rejoin_patience + 4 * allowance();
-  // Those who have only lost their relay are many, and will be back before long.
-  probe(name, loss == Loss::indirect ? allowance() / 2 : 0ms,
-        (loss == Loss::silent ? 600ms : 2000ms) + allowance());
+  // Those who have only lost their relay are many, and will be back before long. Nothing speaks against them,
+  // and the calls to them all begin together on a core that the job is using too.
+  if (loss == Loss::indirect) return probe(name, allowance() / 2, 2000ms + 3 * allowance());
+  probe(name, 0ms, (loss == Loss::silent ? 600ms : 2000ms) + 2 * allowance());
 }
 
 void Roster::probe(const std::string& name, Duration delay, Timeout timeout) {
+  entries_[name].probed_doubts = entries_[name].doubts;
   const auto still_suspect = [this, name, doubts = entries_[name].doubts] {
     const Entry* entry = find(name);
     return entry != nullptr && entry->doubts == doubts;
@@ -121,8 +125,11 @@ void Roster::probe(const std::string& name, Duration delay, Timeout timeout) {
     --probes_;
     if (!still_suspect()) return;
     if (!answered) return set_state(name, "down");
+    Entry& entry = entries_[name];
+    entry.probed_doubts.reset();
     // Its way back may lead past relays that have gone too, and each of those costs it a timeout.
-    if (entries_.size() > Tree::fan_out) entries_[name].deadline += rejoin_patience;
+    if (entries_.size() > Tree::fan_out)
+      entry.deadline = std::max(entry.deadline, now()) + rejoin_patience + 4 * allowance();
   });
   machine_.loop.after(delay, lifetime_.bind([=, this] {
     if (!still_suspect()) return;
@@ -138,7 +145,9 @@ void Roster::examine(const std::string& name) {
   if (found == entries_.end() || name == machine_.self.name || std::exchange(found->second.examining, true))
     return;
   in_background([&machine = machine_, address = found->second.report.member.address,
-                 timeout = examination_timeout + allowance(),
+                 yardstick = address_besides(name), timeout = examination_timeout + allowance(),
+                 scrutiny =
+                     found->second.takes_no_calls || name == deposed_ ? Scrutiny::strict : Scrutiny::thorough,
                  then = lifetime_.bind([this, name, boot = found->second.report.member.boot](bool answered) {
                    const Entry* entry = find(name);
                    if (entry != nullptr)
@@ -146,10 +155,40 @@ void Roster::examine(const std::string& name) {
                  })] {
     bool answered = true;  // if this keeper cannot even try
     const std::shared_ptr<void> ending(nullptr, [&](void*) { then(answered); });
-    for (int tries = 0; tries < 2; ++tries) {
-      if (can_reach(machine, address, timeout)) return;
-    }
-    answered = false;
+    LinkState state = try_link(machine, address, timeout, scrutiny);
+    if (state != LinkState::sound && state != LinkState::thin)
+      state = try_link(machine, address, timeout, scrutiny);
+    // Where every link is thin, nothing is gained by doing without this one.
+    answered =
+        state == LinkState::sound ||
+        (state == LinkState::thin &&
+         (yardstick.empty() || try_link(machine, yardstick, timeout, Scrutiny::strict) != LinkState::sound));
+  });
+}
+
+// Of each other machine that is up in turn, or "".
+std::string Roster::address_besides(const std::string& name) {
+  Names others = up(true);
+  std::erase_if(others,
+                [&](const std::string& other) { return other == name || other == machine_.self.name; });
+  return others.empty() ? "" : find(others[yardstick_turn_++ % others.size()])->report.member.address;
+}
+
+void Roster::check_in_turn(const Names& names) {
+  // In a large cluster a round would take too long to be of use.
+  if (allowance() > 0ms || !next_turn_ || now() < *next_turn_) return;
+  const std::string& name = names.at(turn_++ % names.size());
+  if (name == machine_.self.name || !is_up(name)) return;
+  next_turn_.reset();
+  in_background([&machine = machine_, address = find(name)->report.member.address,
+                 timeout = examination_timeout + allowance(),
+                 then = lifetime_.bind([this, name](bool is_thin) {
+                   next_turn_ = now() + turn_period;
+                   if (is_thin) examine(name);
+                 })] {
+    bool is_thin = false;
+    const std::shared_ptr<void> ending(nullptr, [&](void*) { then(is_thin); });
+    is_thin = try_link(machine, address, timeout, Scrutiny::routine) == LinkState::thin;
   });
 }
 
@@ -184,7 +223,9 @@ void Roster::tick() {
     on_change_();
   }
   for (const auto& [name, entry] : entries_) {
-    if (entry.state == "suspect" && now() > entry.deadline) set_state(name, "down");
+    // Among hundreds of suspects, its turn to be called may not have come.
+    if (entry.state == "suspect" && now() > entry.deadline && entry.probed_doubts != entry.doubts)
+      set_state(name, "down");
   }
 }
 

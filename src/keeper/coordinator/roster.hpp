@@ -20,7 +20,8 @@ class Roster {
     Instant down_since = Instant::max();
     Bench bench;
     std::uint64_t doubts = 0;
-    bool saved = false;  // in the catalog
+    std::optional<std::uint64_t> probed_doubts;  // `doubts`, while a call about them is due or under way
+    bool saved = false;                          // in the catalog
     // Of the last time that it was lost, by the Unix clock.
     double heard_at = 0;
     double given_up_at = 0;
@@ -49,8 +50,11 @@ class Roster {
   void on_gone(const std::string& name, Absence absence);
   void tick();
   void sit_out(const std::string& name, Duration least);
-  // Calls a machine that others have failed to reach, and goes on calling until it answers.
+  // Tests the link to a machine that others have failed to reach or wait for, and goes on until it passes.
   void examine(const std::string& name);
+  // Looks briefly at the link to the next of `names`, if a look is due, and examines it if it is thin. Such a
+  // link breaks nothing, so nobody complains while it slows a job to its pace.
+  void check_in_turn(const Names& names);
   // Keeps a machine from new work and new copies, for as long as this is repeated. It stays up.
   // It `lingers` if it must stay for more than the time that it takes to copy its files.
   void retire(const std::string& name, bool lingers);
@@ -81,6 +85,7 @@ class Roster {
   void probe(const std::string& name, Duration delay, Timeout timeout);
   void set_state(const std::string& name, const std::string& state);
   void conclude_examination(const std::string& name, bool answered);
+  [[nodiscard]] std::string address_besides(const std::string& name);
   void save();
   [[nodiscard]] Timeout allowance() const { return allowance_for(entries_.size()); }
 
@@ -96,8 +101,11 @@ class Roster {
   };
   std::map<std::string, Retirement> retiring_;
   std::uint64_t version_ = 1;
-  std::size_t probes_ = 0;  // under way
-  std::string deposed_;     // the last coordinator, until it has been examined
+  std::size_t probes_ = 0;                        // under way
+  std::optional<Instant> next_turn_ = Instant();  // none while a look is under way
+  std::size_t turn_ = 0;
+  std::size_t yardstick_turn_ = 0;
+  std::string deposed_;  // the last coordinator, until it has been examined
   bool saving_ = false;
   bool unsaved_ = false;
 };

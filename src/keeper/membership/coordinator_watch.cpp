@@ -31,7 +31,9 @@ bool CoordinatorWatch::finds_unfit(std::uint64_t term, const std::string& coordi
   in_background([&machine = machine_, check = check_, witnesses, timeout = check_timeout + allowance] {
     const std::shared_ptr<void> ending(nullptr, [&](void*) { check->over = true; });
     for (int tries = 0; tries < 2; ++tries) {
-      if (check_link(machine, check->coordinator, timeout) == LinkState::sound) return;
+      const LinkState state = check_link(machine, check->coordinator, timeout, Scrutiny::routine);
+      if (state == LinkState::sound) return;
+      if (state == LinkState::thin) break;  // which was no chance
     }
     check->unfit = std::ranges::any_of(witnesses, [&](const std::string& witness) {
       return confirms_break(machine, witness, check->coordinator, timeout);

@@ -1,6 +1,10 @@
 #include "keeper/membership/link_check.hpp"
 
+#include <sstream>
+
 namespace troth::keeper {
+
+using namespace std::chrono_literals;
 
 namespace {
 
@@ -9,46 +13,84 @@ constexpr std::size_t padding_bytes = 4000;  // more than fits in two packets of
 constexpr int rounds = 3;
 // Congestion loses a packet in hundreds. This many, of about fifteen, is a broken card or cable.
 constexpr std::uint32_t max_resent_packets = 3;
+// A timeout longer than this allows for stalls, in which TCP sends again what was never lost.
+constexpr Timeout short_timeout = 3s;
+constexpr Timeout resend_period = 200ms;
 
-// Echoes a few times and then asks. Returns whether the link lost little, and the answer has no fault to
-// tell.
-bool is_sound(const Machine& machine, const std::string& address, Timeout timeout,
-              const std::string& type = "echo", Json request = Json::object()) {
-  request.update({{"padding", std::string(padding_bytes, ' ')}, {"timeout_ms", timeout.count()}});
-  Connection other(machine.tls, address, timeout);
-  for (int round = 1; round <= rounds; ++round) {
-    const Json answer = other.call(round < rounds ? "echo" : type, request);
-    if (other.resent_packets() > max_resent_packets || !answer.value("sound", true)) return false;
+constexpr Duration prompt_echo = 30ms;  // one that is slower may have stood in a queue
+constexpr std::size_t bulk_bytes = 128 << 10;
+constexpr int bulk_rounds = 8;
+constexpr double busy_bytes_a_second = 1e6;
+
+// All that this machine has received and sent, on any interface.
+std::uint64_t traffic_bytes() {
+  constexpr int fields_between = 7;
+  std::istringstream table(read_text("/proc/self/net/dev").value_or(""));
+  std::uint64_t total = 0;
+  for (std::string line; std::getline(table, line);) {
+    std::istringstream fields(line.substr(line.find(':') + 1));
+    std::uint64_t count = 0;
+    for (int field = 0; fields >> count; ++field)
+      total += field == 0 || field == fields_between + 1 ? count : 0;
   }
-  return true;
+  return total;
+}
+
+// Whether a megabyte takes too long to echo. A full link is as slow as a thin one, but carries much else.
+// `theirs` is the other machine's traffic so far.
+bool is_thin(Connection& other, std::uint64_t theirs, Timeout timeout, Scrutiny scrutiny) {
+  const Json request{{"padding", std::string(bulk_bytes, ' ')}, {"timeout_ms", timeout.count()}};
+  const std::uint64_t own = traffic_bytes();
+  const Instant began = now();
+  other.set_timeout(3 * timeout);
+  for (int round = 0; round < bulk_rounds; ++round) {
+    const std::uint64_t traffic = other.call("echo", request).at("traffic");
+    const std::chrono::duration<double> taken = now() - began;
+    if (taken < timeout) continue;
+    const auto busiest = static_cast<double>(std::max(traffic - theirs, traffic_bytes() - own));
+    return scrutiny == Scrutiny::strict || busiest < busy_bytes_a_second * taken.count();
+  }
+  return false;
+}
+
+// Echoes a few times and then asks, which must find no fault either.
+LinkState test(const Machine& machine, const std::string& address, Timeout timeout, Scrutiny scrutiny,
+               const std::string& type, Json request) try {
+  request.update({{"padding", std::string(padding_bytes, ' ')}, {"timeout_ms", timeout.count()}});
+  const auto most_resent = max_resent_packets + std::max(timeout - short_timeout, 0ms) / resend_period;
+  Connection other(machine.tls, address, timeout);
+  Duration quickest = Duration::max();
+  Json answer;
+  for (int round = 1; round <= rounds; ++round) {
+    const Instant began = now();
+    answer = other.call(round < rounds ? "echo" : type, request);
+    quickest = std::min(quickest, now() - began);
+    if (other.resent_packets() > most_resent || !answer.value("sound", true)) return LinkState::broken;
+  }
+  const bool in_doubt =
+      scrutiny > Scrutiny::routine || (scrutiny == Scrutiny::routine && quickest > prompt_echo);
+  return in_doubt && is_thin(other, answer.at("traffic"), timeout, scrutiny) ? LinkState::thin
+                                                                             : LinkState::sound;
+} catch (const NetworkError& error) {
+  return error.cause() == NetworkError::Cause::silent ? LinkState::broken : LinkState::absent;
+} catch (const Refusal&) {
+  return LinkState::broken;
 }
 
 }  // namespace
 
-bool can_reach(const Machine& machine, const std::string& address, Timeout timeout) {
-  try {
-    return is_sound(machine, address, timeout);
-  } catch (const NetworkError&) {
-    return false;
-  }
+LinkState try_link(const Machine& machine, const std::string& address, Timeout timeout, Scrutiny scrutiny) {
+  return test(machine, address, timeout, scrutiny, "echo", Json::object());
 }
 
-LinkState check_link(const Machine& machine, const std::string& address, Timeout timeout) {
-  try {
-    return is_sound(machine, address, timeout, "call_back", {{"address", machine.self.address}})
-               ? LinkState::sound
-               : LinkState::broken;
-  } catch (const NetworkError& error) {
-    return error.cause() == NetworkError::Cause::silent ? LinkState::broken : LinkState::absent;
-  } catch (const Refusal&) {
-    return LinkState::broken;
-  }
+LinkState check_link(const Machine& machine, const std::string& address, Timeout timeout, Scrutiny scrutiny) {
+  return test(machine, address, timeout, scrutiny, "call_back", {{"address", machine.self.address}});
 }
 
 bool confirms_break(const Machine& machine, const std::string& witness, const std::string& accused,
                     Timeout timeout) {
   try {
-    return check_link(machine, witness, timeout) == LinkState::sound &&
+    return check_link(machine, witness, timeout, Scrutiny::thorough) == LinkState::sound &&
            !Connection(machine.tls, witness, timeout)
                 .call("check_link", {{"address", accused}, {"timeout_ms", timeout.count()}})
                 .at("sound");
@@ -72,7 +114,7 @@ bool is_cut_off(const Machine& machine, const Names& addresses, Timeout timeout)
         poll->states.insert(state);
         poll->changed.notify_one();
       });
-      state = check_link(machine, address, timeout);
+      state = check_link(machine, address, timeout, Scrutiny::brief);
     });
   }
   std::unique_lock lock(poll->mutex);
@@ -89,9 +131,12 @@ bool is_link_check(const std::string& type) {
 Json answer_link_check(const Machine& machine, const Json& request) {
   const Timeout timeout(request.at("timeout_ms").get<Timeout::rep>());
   Json answer{{"padding", request.value("padding", "")}};
-  if (request.at("type") == "call_back") answer["sound"] = can_reach(machine, request.at("address"), timeout);
+  if (request.at("type") == "call_back")
+    answer["sound"] = try_link(machine, request.at("address"), timeout, Scrutiny::brief) == LinkState::sound;
   if (request.at("type") == "check_link")
-    answer["sound"] = check_link(machine, request.at("address"), timeout) == LinkState::sound;
+    answer["sound"] =
+        check_link(machine, request.at("address"), timeout, Scrutiny::thorough) == LinkState::sound;
+  answer["traffic"] = traffic_bytes();
   return answer;
 }
 

@@ -8,16 +8,27 @@
 
 namespace troth::keeper {
 
-// Whether this keeper can open a connection to the other and exchange a few kilobytes, with few packets lost.
-// A failure of our own, such as a lack of descriptors, throws.
-[[nodiscard]] bool can_reach(const Machine& machine, const std::string& address, Timeout timeout);
-
 enum class LinkState {
-  sound,   // each can reach the other
-  broken,  // one cannot, or the other keeper is silent
+  sound,
+  broken,  // it loses many packets, or the other keeper is silent
+  thin,    // it carries no more than a few megabits a second
   absent,  // no keeper of this cluster is there
 };
-[[nodiscard]] LinkState check_link(const Machine& machine, const std::string& address, Timeout timeout);
+
+// Every check opens a connection and exchanges a few kilobytes. This says when it times a megabyte too.
+enum class Scrutiny {
+  brief,     // never
+  routine,   // if those were slow
+  thorough,  // always
+  strict,    // always, and other traffic is no excuse
+};
+
+// From this keeper to the other. A failure of our own, such as a lack of descriptors, throws.
+[[nodiscard]] LinkState try_link(const Machine& machine, const std::string& address, Timeout timeout,
+                                 Scrutiny scrutiny);
+// The same, and the other must be able to call back.
+[[nodiscard]] LinkState check_link(const Machine& machine, const std::string& address, Timeout timeout,
+                                   Scrutiny scrutiny);
 
 // Whether `witness` has a sound link to this keeper and a broken one to `accused`.
 [[nodiscard]] bool confirms_break(const Machine& machine, const std::string& witness,

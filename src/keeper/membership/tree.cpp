@@ -284,7 +284,7 @@ void Tree::send_pulse() {
   if (root_) {
     pulse_ = {.path = pulse_.path, .ailing = pulse_.ailing};
     for (const auto& [job, tally] : tallies()) {
-      pulse_.totals[job] = {tally.attempt, tally.tasks, tally.cpu_seconds};
+      pulse_.totals[job] = {tally.attempt, tally.tasks, tally.cpu_seconds, tally.network_bytes};
       pulse_.task_rate += tally.task_rate;
       pulse_.memory_bytes += tally.memory_bytes;
     }
@@ -343,7 +343,7 @@ void Tree::tick() {
 Tally Tree::last_total(const std::string& job) const {
   Tally tally;
   if (const auto total = last_rooted_pulse_.totals.find(job); total != last_rooted_pulse_.totals.end()) {
-    std::tie(tally.attempt, tally.tasks, tally.cpu_seconds) = total->second;
+    std::tie(tally.attempt, tally.tasks, tally.cpu_seconds, tally.network_bytes) = total->second;
   }
   return tally;
 }

@@ -91,7 +91,8 @@ class Tree {
     Names path;        // from the coordinator to the sender; empty if it is cut off
     unsigned age = 0;  // ticks for which some link of that path has been quiet
     bool ailing = false;
-    std::map<std::string, std::tuple<std::uint32_t, std::uint64_t, double>> totals;  // attempt, tasks, CPU
+    // By token: the attempt, its tasks, its CPU and its bytes.
+    std::map<std::string, std::tuple<std::uint32_t, std::uint64_t, double, std::uint64_t>> totals;
     double task_rate = 0;  // this and the next are of all jobs
     std::uint64_t memory_bytes = 0;
   };

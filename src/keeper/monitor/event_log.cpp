@@ -13,6 +13,7 @@ namespace {
 constexpr double span_seconds = 0.8;
 constexpr double longest_tick_seconds = 1;  // a longer gap between two loads is time in which nothing ran
 constexpr double crowd_seconds = 2;         // machines that do the same within this make one event
+constexpr std::size_t max_absences = 32;
 constexpr std::size_t max_subjects = 4;
 constexpr std::size_t max_text_bytes = 300;
 
@@ -76,7 +77,10 @@ void EventLog::note_signal(const std::string& id, const Signal& signal) {
 
 void EventLog::note_coordinator(const std::string& name, std::uint64_t term, double at) {
   if (std::exchange(term_, term) != term) add({at, "coordinator", {name}, 1, "became the coordinator"});
-  if (!has_begun()) since_ = at;
+  if (!has_begun()) since_ = heard_at_ = at;
+  if (at > heard_at_ + crowd_seconds) absences_.emplace_back(heard_at_, at);
+  if (absences_.size() > max_absences) absences_.erase(absences_.begin());
+  heard_at_ = at;
 }
 
 void EventLog::add(Event event) {
@@ -99,10 +103,15 @@ void EventLog::drop_an_event() {
   events_.erase(routine != older_half ? routine : events_.begin());
 }
 
-EventLog::Past EventLog::before(double time) const {
+EventLog::Past EventLog::before(double time, const Absences& absences) const {
+  Past past;
+  std::ranges::copy_if(events_, std::back_inserter(past.missed), [&](const Event& event) {
+    return std::ranges::any_of(
+        absences, [&](const auto& away) { return event.at > away.first && event.at < away.second; });
+  });
   // Keepers that started together differ by a moment, in which nothing happened.
-  if (!has_begun() || since_ > time - crowd_seconds) return {};
-  Past past{.since = since_};
+  if (!has_begun() || since_ > time - crowd_seconds) return past;
+  past.since = since_;
   std::ranges::copy_if(events_, std::back_inserter(past.events),
                        [&](const Event& event) { return event.at < time; });
   std::ranges::copy_if(spans_, std::back_inserter(past.spans),
@@ -110,7 +119,23 @@ EventLog::Past EventLog::before(double time) const {
   return past;
 }
 
+// On its return a keeper notes some of what it missed, but late.
+void EventLog::fill_absences(const std::vector<Event>& missed) {
+  for (const Event& event : missed) {
+    const auto away =
+        std::ranges::find_if(absences_, [&](const auto& each) { return event.at < each.second; });
+    if (away == absences_.end()) continue;
+    std::erase_if(events_, [&](const Event& own) {
+      return own.text == event.text && own.subjects == event.subjects && own.at > event.at - crowd_seconds &&
+             own.at < away->second + crowd_seconds;
+    });
+    events_.insert(std::ranges::upper_bound(events_, event.at, {}, &Event::at), event);
+    if (events_.size() > max_events) drop_an_event();
+  }
+}
+
 void EventLog::inherit(Past past) {
+  fill_absences(past.missed);
   if (past.since == 0 || past.since >= since_) return;
   std::erase_if(past.events, [&](const Event& event) { return event.at >= since_; });
   std::erase_if(past.spans, [&](const Span& span) { return span.to >= since_; });

@@ -33,19 +33,26 @@ class EventLog {
     std::string text;
   };
 
-  // What one keeper saw before another's log began. Of several, the longest is kept.
+  using Absences = std::vector<std::pair<double, double>>;  // from and to
+
+  // What one keeper saw before another's log began, and while that one was away. Of several, the longest is
+  // kept.
   struct Past {
     double since = 0;  // 0 if it saw nothing
     std::vector<Event> events;
     std::vector<Span> spans;
+    std::vector<Event> missed;
 
     void include(Past other) {
+      std::vector<Event> most = other.missed.size() > missed.size() ? other.missed : missed;
       if (other.since > 0 && (since == 0 || other.since < since)) *this = std::move(other);
+      missed = std::move(most);
     }
   };
 
   [[nodiscard]] double since() const { return since_; }
-  [[nodiscard]] Past before(double time) const;
+  [[nodiscard]] const Absences& absences() const { return absences_; }
+  [[nodiscard]] Past before(double time, const Absences& absences = {}) const;
   void inherit(Past past);
 
   // `value` is what the board now has under `key`, or null.
@@ -69,10 +76,13 @@ class EventLog {
   void note_order(const std::string& id, const Json* value, double at);
   void note_signal(const std::string& id, const Signal& signal);
   void add(Event event);
+  void fill_absences(const std::vector<Event>& missed);
   void drop_an_event();
   void merge_two_spans();
 
   double since_ = 0;
+  double heard_at_ = 0;
+  Absences absences_;
   std::uint64_t term_ = 0;
   std::map<std::string, Presence> members_;
   std::map<std::string, Job> jobs_;
@@ -82,6 +92,6 @@ class EventLog {
 };
 TROTH_JSON(EventLog::Event, at, kind, subjects, count, text)
 TROTH_JSON(EventLog::Span, from, to, tasks, memory_bytes, checkpoints)
-TROTH_JSON(EventLog::Past, since, events, spans)
+TROTH_JSON(EventLog::Past, since, events, spans, missed)
 
 }  // namespace troth::keeper

@@ -46,11 +46,11 @@ MetricsCollector::MetricsCollector(Loop& loop, Tree& tree, const Supervisor& sup
       query_(loop, tree, "activity",
              {.answer = [&](const Json&, Timeout, const auto& then) { then(supervisor.activity()); },
               .close = [](Activity& sum, const auto&) { sum.keep_hottest(relayed_promises); }}),
-      elders_(
-          loop, tree, "history",
-          {.answer = [this](const Json& since, Timeout, const auto& then) { then(event_log_.before(since)); },
-           .close = [](EventLog::Past&, const auto&) {},
-           .is_settled = {}}) {}
+      elders_(loop, tree, "history",
+              {.answer = [this](const Json& asked, Timeout,
+                                const auto& then) { then(event_log_.before(asked.at(0), asked.at(1))); },
+               .close = [](EventLog::Past&, const auto&) {},
+               .is_settled = {}}) {}
 
 void MetricsCollector::on_board(const Names& changed_keys) {
   const double at = unix_seconds();
@@ -76,7 +76,7 @@ void MetricsCollector::look(std::function<void(Json)> then) {
   lookers_.push_back(std::move(then));
   if (lookers_.size() > 1) return;
   if (std::exchange(asked_in_term_, tree_.version().term) != tree_.version().term) {
-    elders_.ask(event_log_.since(), 4 * survey_patience, {},
+    elders_.ask(Json::array({event_log_.since(), event_log_.absences()}), 4 * survey_patience, {},
                 [this](EventLog::Past past) { event_log_.inherit(std::move(past)); });
   }
   query_.ask(nullptr, survey_patience, {}, [this](const Activity& activity) {

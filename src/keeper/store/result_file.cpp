@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <climits>
-#include <fstream>
 #include <set>
 
 #include "launch/file_names.hpp"
@@ -11,15 +10,6 @@
 namespace troth::keeper {
 
 namespace {
-
-void copy_bytes(std::istream& from, std::uint64_t count, const Sink& sink) {
-  std::string chunk;
-  for (; count > 0; count -= chunk.size()) {
-    chunk.resize(std::min<std::uint64_t>(count, 1 << 20));
-    if (!from.read(chunk.data(), std::ssize(chunk))) throw std::runtime_error("the result is cut short");
-    sink(chunk);
-  }
-}
 
 // A program built with 0.2.0 or earlier could return two files of one name, or a name that is too long.
 fs::path distinct_name(const fs::path& wanted, std::set<fs::path>& taken) {
@@ -61,31 +51,82 @@ void pack_result(const std::string& job, const std::string& life, const Json& do
   }
 }
 
-Unpacked unpack_result(const fs::path& file, const std::optional<fs::path>& folder) {
-  std::ifstream stream(file, std::ios::binary);
-  std::string line;
-  std::getline(stream, line);
-  const Json header = Json::parse(line);
-  if (header.at("format") != format_version) {
-    throw std::runtime_error("the result was written by another version of Troth");
+ResultReader::~ResultReader() {
+  for (const fs::path& file : written_) discard(file);
+}
+
+void ResultReader::append(std::string_view bytes) try {
+  if (failure_) return;
+  if (!has_header_) {
+    const std::size_t end = bytes.find('\n');
+    line_ += bytes.substr(0, end);
+    if (end == std::string_view::npos) return;
+    bytes.remove_prefix(end + 1);
+    read_header();
   }
-  Unpacked result;
-  copy_bytes(stream, header.at("text_bytes"), [&](std::string_view bytes) { result.text += bytes; });
-  if (!folder) return result;
+  for (;;) {
+    const std::string_view some = bytes.substr(0, left_);
+    if (draft_) {
+      draft_->append(some);
+    } else {
+      result_.text += some;
+    }
+    bytes.remove_prefix(some.size());
+    left_ -= some.size();
+    if (left_ > 0 || written_.size() == sizes_.size()) return;
+    next_file();
+  }
+} catch (const std::exception&) {
+  failure_ = std::current_exception();
+}
+
+void ResultReader::read_header() {
+  const Json header = Json::parse(line_);
+  if (header.at("format") != format_version)
+    throw std::runtime_error("the result was written by another version of Troth");
+  has_header_ = true;
+  left_ = header.at("text_bytes");
+  if (!folder_) return;
   std::set<fs::path> taken;
   for (const Json& entry : header.at("files")) {
-    fs::path target = *folder;
+    fs::path target = *folder_;
     for (const fs::path& step : fs::path(launch::decode_name(entry.at("name"))).lexically_normal()) {
       target /= plain_name(step);
     }
-    target = distinct_name(target, taken);
-    fs::create_directories(target.parent_path());
-    Draft draft(target.parent_path());
-    copy_bytes(stream, entry.at("bytes"), [&](std::string_view bytes) { draft.append(bytes); });
-    draft.publish(target);
-    result.files.push_back(target);
+    if (target == *folder_) throw std::runtime_error("a file of the result has no name");
+    result_.files.push_back(distinct_name(target, taken));
+    sizes_.push_back(entry.at("bytes"));
   }
-  return result;
+}
+
+// A result may have more files than this process may keep open.
+void ResultReader::next_file() {
+  if (draft_) {
+    const fs::path whole = draft_->path().string() + "-whole";
+    draft_->publish(whole);
+    written_.push_back(whole);
+    draft_.reset();
+  }
+  if (written_.size() == sizes_.size()) return;
+  const fs::path folder = result_.files[written_.size()].parent_path();
+  fs::create_directories(folder);
+  draft_.emplace(folder);
+  left_ = sizes_[written_.size()];
+}
+
+Unpacked ResultReader::publish() {
+  if (failure_) std::rethrow_exception(failure_);
+  if (!has_header_ || left_ > 0) throw std::runtime_error("the result is cut short");
+  for (std::size_t index = 0; index < written_.size(); ++index)
+    fs::rename(written_[index], result_.files[index]);
+  written_.clear();
+  return std::move(result_);
+}
+
+Unpacked unpack_result(const fs::path& file, const std::optional<fs::path>& folder) {
+  ResultReader reader(folder);
+  read_chunks(file, [&](std::string_view bytes) { reader.append(bytes); });
+  return reader.publish();
 }
 
 }  // namespace troth::keeper

@@ -18,6 +18,38 @@ struct Unpacked {
   std::vector<fs::path> files;
 };
 
+// Takes a result apart as it arrives, so that it needs no room but its files' own. Those get their names only
+// at publish(), and are removed if it never comes.
+class ResultReader {
+ public:
+  // Without a `folder` it keeps only the text.
+  explicit ResultReader(std::optional<fs::path> folder) : folder_(std::move(folder)) {}
+  ~ResultReader();
+  ResultReader(const ResultReader&) = delete;
+  ResultReader& operator=(const ResultReader&) = delete;
+  ResultReader(ResultReader&&) = delete;
+  ResultReader& operator=(ResultReader&&) = delete;
+
+  // Throws nothing, since the bytes may yet turn out to be damaged. publish() throws what went wrong.
+  void append(std::string_view bytes);
+  // Requires: the bytes have passed their checksum.
+  [[nodiscard]] Unpacked publish();
+
+ private:
+  void read_header();
+  void next_file();
+
+  std::optional<fs::path> folder_;
+  std::string line_;
+  bool has_header_ = false;
+  std::vector<std::uint64_t> sizes_;  // of result_.files
+  std::vector<fs::path> written_;     // the same, under their passing names
+  std::optional<Draft> draft_;        // none while the text arrives
+  std::uint64_t left_ = 0;            // of the text or the draft
+  Unpacked result_;
+  std::exception_ptr failure_;
+};
+
 // Writes the result's files into `folder`, if one is given. The file must have passed its checksum.
 Unpacked unpack_result(const fs::path& file, const std::optional<fs::path>& folder);
 

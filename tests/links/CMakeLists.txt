@@ -1,0 +1,2 @@
+troth_cluster_test(links_thin test_links.py ThinLinkTest)
+troth_cluster_test(links_all_thin test_links.py ThinNetworkTest)

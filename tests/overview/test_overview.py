@@ -1,0 +1,48 @@
+"""What is shown of a cluster stays true while it has faults."""
+
+import os
+import signal
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import BIN, ClusterTest, eventually
+
+
+class OverviewTest(ClusterTest):
+    def test_several_scrapes_are_served_while_most_machines_are_silent(self) -> None:
+        self.up(3)
+        dashboard = self.start("dashboard", "--dir", self.dir)
+        self.addCleanup(dashboard.communicate)
+        self.addCleanup(dashboard.kill)
+        assert dashboard.stdout
+        site, token = dashboard.stdout.readline().strip().split("#")
+        status = self.status()
+        spared = next(each for each in status["machines"] if each["name"] != status["coordinator"])
+        for each in status["machines"]:
+            if each is not spared:
+                os.kill(each["keeper_pid"], signal.SIGSTOP)
+
+        def scrape(_: object = None) -> str:
+            request = urllib.request.Request(site + "metrics", headers={"Authorization": "Bearer " + token})
+            try:
+                with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as answer:
+                    return str(answer.read().decode())
+            except OSError as error:
+                return str(error)
+
+        def all_are_served() -> bool:
+            with ThreadPoolExecutor(6) as pool:
+                return all("troth_can_decide 0" in text for text in pool.map(scrape, range(6)))
+
+        eventually("six at once are served", all_are_served)
+
+    def test_a_jobs_network_bytes_outlast_the_coordinator(self) -> None:
+        self.up(3)
+        self.environment["TROTH_CHECKPOINT_MS"] = "500"
+        job = self.troth("submit", "--", BIN.parent / "tests/hoarder", 30, self.release_file).strip()
+        before = eventually("it has sent some", lambda: self.job(job)["network_bytes"])
+        for _ in range(3):  # by which time every keeper has heard
+            self.await_checkpoint(job)
+        self.kill_machines(self.status()["coordinator"])
+        after = eventually("there is a coordinator", lambda: self.job(job).get("life") and self.job(job))
+        self.assertGreaterEqual(after["network_bytes"], before)
