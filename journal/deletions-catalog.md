@@ -10,10 +10,11 @@ The rule: delete only on positive, current evidence, and only what Troth made.
 | `CopyFile::save` | `records.spare` | `records` is about to hold the same table, in an era with other holders. |
 | `CopyFile::mend` | A damaged or old `records` | It is replaced by the table in memory. A file of another cluster or version is left. |
 | `EtcdLauncher::recover` | `etcd-reader/` | It is this function's own copy. The log that it reads is never changed. |
+| `EtcdLauncher::is_full` | `trial/` | It has just made it. |
 | `ChildProcess` | The last run's `etcd.log` | It holds only messages. |
 | `EtcdStore::mend` | A damaged value | A sound one of the same revision is in hand, and the write is conditional on it. |
 | `run_keeper`, `Keeper::run` | `work/`, `stop` | The keeper holds the folder's lock, and [the folder is a keeper's](bugs/keeper-erases-folders.md). No attempt outlives its keeper. |
-| `Keeper::run` | Its own folder under `--checkpoint-dir` | It is empty, or the cluster was leased and has ended. |
+| `Keeper::run` | Its own folder under `--checkpoint-dir` | The kernel finds it empty, or the cluster was leased and has ended. |
 | `Election::keep_up` | `guide` | A hint, which the tree has just outdated. |
 | `rejoin_through` | Nothing, though its new cluster may release files | [Links to them are kept](bugs/upgraded-clusters-confused.md). |
 | `Credentials` | A draft, `.next`, `.old` | Its own names. The old set goes only once the new is in place and synced. |

@@ -6,4 +6,8 @@
 
 **Fix.** Without a coordinator it asks every keeper that it finds for the addresses on its disk, until there are no more, and leaves out any that now belong to another cluster.
 
-**Test.** `tests/keepers/test_commands.py`, `DownTest`. It costs nothing while there is a coordinator.
+A model testing histories then found the same on a coordinator that was cut off, which takes the majority for down. So unless a coordinator is shown to be current, any keeper that is silent makes the command fail.
+
+**Tests.** `tests/keepers/test_commands.py`, `DownTest`; `tests/keepers/test_cut_off.py`.
+
+**Cost.** `down` on a stalled cluster fails if a host is switched off, since that looks the same.

@@ -7,4 +7,6 @@
 **Fix.** Fitness includes 160 MiB of room, is kept current, and is asked of every member just before a move. Three holders of which at most one is fit go back to files on two, which are most of the old voters, as safety needs.
 Two are not most of four or five, so those still wait until enough are fit.
 
-**Tests.** `tests/keepers/test_founding.py`, `test_the_catalog_stays_in_files_while_its_disks_have_no_room_for_etcd`; `tests/catalog/test_moving.py`, `test_three_holders_of_which_two_have_lost_etcd_go_on_in_files`. It costs nothing.
+Likewise a mirror whose disk something else has filled stalled every write. It is now sealed, read, and replaced by a machine with room. A later handover from the old layout still needs the one that stayed, and so learns of the new.
+
+**Tests.** `tests/keepers/test_founding.py`, `test_a_mirror_whose_disk_fills_is_replaced` and `test_the_catalog_stays_in_files_while_its_disks_have_no_room_for_etcd`; `tests/catalog/test_moving.py`, `test_three_holders_of_which_two_have_lost_etcd_go_on_in_files`. It costs nothing.

@@ -6,6 +6,7 @@
 |---|---|---|
 | After an interrupted `rekey` and a restart, `up` and `rekey` each waited for the other | `up` ignored the unfinished change | `up` finishes it. A repeated `rekey` goes on past machines that do not answer, and then names them. |
 | A machine that joined between two tries kept the old credentials | The list of machines was saved once | It is brought up to date at each try |
+| Two `rekey`s from different folders left rival sets that neither could replace | They were of one generation | Such sets have an order, and a keeper refuses the lesser |
 | A kill between two renames left no credentials | Nothing looked at the new set beside them | Whoever next looks for them finishes the renaming |
 | A `retire` that was killed after the keeper stopped said "is down" when repeated | It kept no note | It notes the step in `--dir` |
 | `retire --connect X` of X could not forget it | It knew no other address | The note has them |
@@ -13,4 +14,4 @@
 Changing `DIR/credentials` first was rejected: `down` and `status` would then be locked out of the running keepers.
 A `rekey` that finds an earlier change complete makes a new one, since its user may be there because of a theft.
 
-**Tests.** `tests/keepers/test_commands.py`, `RepeatedTest`; `tests/security/security_test.cpp`, `AReplacementThatACrashCutShortIsFinished`. It costs nothing.
+**Tests.** `tests/keepers/test_commands.py`, `RepeatedTest`; `tests/security/security_test.cpp`, `AReplacementThatACrashCutShortIsFinished` and `RivalSuccessorsLeaveTheSameSetInEitherOrder`. It costs nothing.

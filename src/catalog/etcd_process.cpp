@@ -44,16 +44,26 @@ EtcdLauncher::EtcdLauncher(const security::Credentials& credentials, const Optio
       address_(options.address),
       credentials_(credentials) {}
 
-bool EtcdLauncher::is_full(std::uintmax_t freed) const {
-  std::error_code unknown;  // which gives the greatest figure
-  return fs::space(dir_, unknown).available < etcd_room_bytes - freed;
+bool EtcdLauncher::is_full() const {
+  const fs::path trial = dir_ / "trial";
+  int failure = 0;
+  try {
+    fs::create_directories(trial / "as/many/names/as/a/member/needs");
+    failure = ::posix_fallocate(OpenFile(trial / "log", O_WRONLY | O_CREAT).descriptor(), 0, etcd_room_bytes);
+  } catch (const std::system_error& error) {
+    failure = error.code().value();
+  }
+  keeper::discard(trial);
+  return failure != 0;
 }
 
 bool EtcdLauncher::available() const {
   const bool has_log = std::ranges::any_of(keeper::list_folder(dir_), [](const fs::path& entry) {
     return entry.filename().string().starts_with(data_dir_prefix);
   });
-  return !refused_ && find_program(program_) && !is_full(has_log ? etcd_log_bytes : 0);
+  std::error_code unknown;  // which gives the greatest figure
+  return !refused_ && find_program(program_) &&
+         fs::space(dir_, unknown).available >= etcd_room_bytes - (has_log ? etcd_log_bytes : 0);
 }
 
 std::string EtcdLauncher::objection() const {

@@ -40,8 +40,8 @@ class EtcdLauncher {
   [[nodiscard]] bool available() const;
   // "", or why this etcd must not be a member. It runs the program, unless that has passed before.
   [[nodiscard]] std::string objection() const;
-  // Whether the disk has too little room for a log, once `freed` bytes are given back.
-  [[nodiscard]] bool is_full(std::uintmax_t freed = 0) const;
+  // Whether the disk refuses what a log needs. It tries, since a quota shows in no figure.
+  [[nodiscard]] bool is_full() const;
 
   [[nodiscard]] std::filesystem::path data_dir(const std::string& seat) const;
 

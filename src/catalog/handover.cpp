@@ -14,6 +14,12 @@ namespace {
 constexpr Duration step_limit = 10s;
 constexpr Duration fetch_limit = 30s;
 
+// On top of those, since a limit that a large catalog cannot meet would fail in the same way for ever.
+Duration time_to_send(std::uintmax_t bytes) {
+  constexpr std::uintmax_t least_bytes_a_second = 100'000;
+  return std::chrono::seconds(bytes / least_bytes_a_second);
+}
+
 json demand(Answer answer, const Holder& holder) {
   if (!answer.value) {
     throw std::runtime_error(fmt::format("cannot move the catalog: {}: {}", holder.machine, answer.error));
@@ -22,9 +28,9 @@ json demand(Answer answer, const Holder& holder) {
 }
 
 std::vector<json> demand_of_all(Peers& peers, const std::vector<Holder>& holders, const std::string& verb,
-                                const json& question) {
+                                const json& question, Duration limit = step_limit) {
   std::vector<json> values;
-  for (Answer& answer : peers.ask(holders, verb, question, now() + step_limit)) {
+  for (Answer& answer : peers.ask(holders, verb, question, now() + limit)) {
     values.push_back(demand(std::move(answer), holders[values.size()]));
   }
   return values;
@@ -90,9 +96,11 @@ Fetched fetch_newest(std::vector<Inventory> sealed, Peers& peers, bool overridde
   const auto begin_fetch = [&](const Inventory& each) -> const std::shared_future<Answer>& {
     const auto [entry, is_new] = answers.try_emplace(each.offer.machine);
     if (is_new) {
-      entry->second = std::async(std::launch::async, [&peers, offer = each.offer] {
-        return peers.ask(offer, "fetch", {{"offer", offer.seat}}, now() + fetch_limit);
-      });
+      entry->second = std::async(
+          std::launch::async,
+          [&peers, offer = each.offer, limit = fetch_limit + time_to_send(each.bytes * sealed.size())] {
+            return peers.ask(offer, "fetch", {{"offer", offer.seat}}, now() + limit);
+          });
     }
     return entry->second;
   };
@@ -185,7 +193,7 @@ std::vector<Holder> choose_newcomers(const std::vector<View>& staying, const std
   if (etcd) wanted = possible >= max_etcd_members ? max_etcd_members : min_etcd_members;
   std::vector<Holder> chosen;
   for (const View& view : etcd ? able : candidates) {
-    if (staying.size() + chosen.size() < wanted) chosen.push_back(view.offer);
+    if (!view.full && staying.size() + chosen.size() < wanted) chosen.push_back(view.offer);
   }
   return chosen;
 }
@@ -203,16 +211,17 @@ Layout hand_over(const Handover& plan, Peers& peers) {
   const Table table = plan.old.era == 0 ? Table{} : newest_table(plan, sealed, peers);
   if (plan.approve) plan.approve(table);
 
+  std::vector<Holder> staying = offers_in(sealed);
+  std::erase_if(staying, [&](const Holder& holder) { return holder.machine == plan.leaving; });
+  if (joining.empty() && sealed.size() == min_etcd_members &&
+      std::ranges::count(sealed, true, &Inventory::has_etcd) < 2)
+    staying.pop_back();
   Layout next{.era = last_era + 1,
               .token = security::random_hex(8),
-              .holders = offers_in(sealed),
+              .holders = staying,
               .last_alone = plan.old.last_alone,
               .last_override = plan.old.last_override};
   std::ranges::copy(offers_in(joining), std::back_inserter(next.holders));
-  // Two of three are most of the old voters, as of any era that opens.
-  const bool back_to_files = joining.empty() && sealed.size() == min_etcd_members &&
-                             std::ranges::count(sealed, true, &Inventory::has_etcd) < 2;
-  if (back_to_files) next.holders.pop_back();
   next.etcd = next.holders.size() >= min_etcd_members;
   if (plan.old.holders.size() == 1) next.last_alone = plan.old.holders.front();
   if (const Holder* const present = next.find(next.last_alone.machine)) next.last_alone = *present;
@@ -220,9 +229,12 @@ Layout hand_over(const Handover& plan, Peers& peers) {
     next.last_override = {next.token, plan.old.era, plan.old.revision};
     std::ranges::transform(voters, std::back_inserter(next.last_override.voters), &Holder::machine);
   }
+  if (peers.rival_era() >= plan.old.era && peers.rival_era() != 0)
+    next.last_override = {next.token, last_era};
   const json found{{"layout", next}, {"table", table}};
-  demand_of_all(peers, back_to_files ? next.holders : offers_in(sealed), "found", found);
-  demand_of_all(peers, offers_in(joining), "found", found);
+  const Duration limit = step_limit + time_to_send(encode(found).size() * next.holders.size());
+  demand_of_all(peers, staying, "found", found, limit);
+  demand_of_all(peers, offers_in(joining), "found", found, limit);
   return next;
 }
 

@@ -7,7 +7,8 @@
 //
 // The old voters all stay on, so a later handover that starts from the old layout meets one that knows of the
 // new. Two handovers at once are safe, since a machine obeys only the last to seal it, and an era opens only
-// with most of the old voters. (One of three is left out if too few can run etcd, which keeps both of those.)
+// with most of the old voters. A voter is left out only on the way to files, which open only with both
+// holders: one of three if too few can run etcd, or a mirror whose disk is full.
 #pragma once
 
 #include "catalog/peers.hpp"
@@ -28,6 +29,7 @@ struct Handover {
   std::vector<Holder> newcomers;
   bool optional = false;    // the old era works, so leave it alone unless every newcomer is ready
   bool overridden = false;  // the operator accepts the loss of writes
+  std::string leaving;  // one of two mirrors, which is sealed and read, and gives its place to the newcomer
   // Optional. It sees the records before any copy is replaced, and may throw.
   std::function<void(const Table&)> approve;
 };

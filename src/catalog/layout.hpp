@@ -43,7 +43,8 @@ struct Holder {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holder, machine, seat, contact, client, peer, voter, promoted)
 
-// An era that the operator had founded without some of the voters before it.
+// An era that the operator had founded without some of the voters before it. Or one that was founded past a
+// rival, which names no voters and settles the matter.
 struct Override {
   std::string token;      // of that era
   std::uint64_t era = 0;  // of the layout that it was founded from
@@ -88,9 +89,16 @@ struct Layout {
     const auto unasked = [&](const Holder& voter) {
       return std::ranges::count(fork.voters, voter.machine) == 0;
     };
-    return !fork.token.empty() && fork.token != last_override.token &&
+    return !fork.voters.empty() && fork.token != last_override.token &&
            std::tie(era, revision) > std::tie(fork.era, fork.revision) &&
            std::cmp_greater_equal(std::ranges::count_if(voters(), unasked), quorum());
+  }
+
+  // Whether `other` is of the side that the operator gave up, whatever era that had reached.
+  [[nodiscard]] bool overrules(const Layout& other) const {
+    return std::tie(other.last_override.era, other.last_override.token) <
+               std::tie(last_override.era, last_override.token) &&
+           !other.is_bypassed_by(*this);
   }
 
   // Below every version given in this era, and above every version of an earlier one.
@@ -103,6 +111,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Layout, era, token, revision, et
 struct View {
   Holder offer;           // how it would appear in a layout, with the next seat that it will accept
   bool has_etcd = false;  // in a version that will do, and room for it
+  bool full = false;      // its disk has no room to write the records again
   std::string seat;       // the one it has now, or ""
   bool starting = false;  // its etcd is new, and cannot be expected to answer yet
   bool working = false;   // its etcd has lately answered with a quorum behind it
@@ -110,7 +119,7 @@ struct View {
 
   bool operator==(const View&) const = default;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(View, offer, has_etcd, seat, starting, working, trouble)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(View, offer, has_etcd, full, seat, starting, working, trouble)
 
 // MessagePack, because keys and values are any bytes.
 inline std::string encode(const json& message) {

@@ -61,12 +61,17 @@ void Replica::note_trouble(const std::string& trouble) {
 
 std::optional<Copy> Replica::load() const { return file_.load(); }
 
-void Replica::examine_etcd(bool thorough) {
+void Replica::examine(bool thorough) {
   if (const std::string objection = thorough ? launcher_.objection() : ""; !objection.empty())
     options_.log(objection);
   const bool available = launcher_.available();
+  std::error_code unknown;  // which gives the greatest figure
+  const std::uintmax_t bytes = std::filesystem::file_size(path(), unknown);
+  const std::uintmax_t needed = (unknown ? 0 : bytes) + max_transaction_bytes;
+  const bool full = std::filesystem::space(options_.dir, unknown).available < needed;
   const std::scoped_lock lock(state_mutex_);
   view_.has_etcd = available;
+  view_.full = full;
 }
 
 void Replica::mend_file() {
@@ -122,6 +127,11 @@ Inventory Replica::seal(std::uint64_t era) {
   if (!copy) {
     inventory.unused_seats = note_unused_offer();
     return inventory;
+  }
+  for (const auto& file : {path(), launcher_.data_dir(copy->seat) / "member/snap/db"}) {
+    std::error_code missing;
+    if (const std::uintmax_t bytes = std::filesystem::file_size(file, missing); !missing)
+      inventory.bytes += bytes;
   }
   inventory.doubted = failed_recoveries_ >= max_failed_recoveries;
   inventory.position = copy->layout.etcd ? read_log_position(launcher_.data_dir(copy->seat))

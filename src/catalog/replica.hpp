@@ -23,13 +23,14 @@ struct Inventory {
   bool doubted = false;   // etcd has repeatedly failed to read the copy, so one more failure makes it missing
   bool cut_short = false;              // by damage, so the position is no proof that it held nothing newer
   LogPosition reached{UINT64_MAX, 0};  // if it is cut short: where it would have ended, if that can be told
-  std::set<std::string>
-      unused_seats;  // if it has no copy: those that it offered, and is known not to have taken
+  std::uintmax_t bytes = 0;            // of its records on the disk
+  // If it has no copy: those that it offered, and is known not to have taken.
+  std::set<std::string> unused_seats;
 
   [[nodiscard]] auto progress() const { return std::pair(era, position); }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Inventory, offer, has_etcd, era, position, doubted, cut_short,
-                                                reached, unused_seats)
+                                                reached, bytes, unused_seats)
 
 // Thread-safe. A command that is refused or fails throws.
 // Requires: the threads that call check_seat() live as long as the seat should.
@@ -52,9 +53,9 @@ class Replica {
   [[nodiscard]] bool has_file() const { return file_.exists(); }
   [[nodiscard]] const std::filesystem::path& path() const { return file_.path(); }
 
-  // Brings View::has_etcd up to date. Only a `thorough` look, which is slow the first time, finds the
-  // version.
-  void examine_etcd(bool thorough);
+  // Brings View::has_etcd and View::full up to date. Only a `thorough` look, which is slow the first time,
+  // finds etcd's version.
+  void examine(bool thorough);
 
   // Writes the copy's file again, if the last seat left it here and it has been damaged or deleted.
   void mend();

@@ -13,7 +13,7 @@ constexpr Duration turn = 3s;
 void Scrubber::step() {
   if (damage_) replace_damaged_log();
   if (const Instant began = now(); began >= next_mending_) {
-    replica_.examine_etcd(false);
+    replica_.examine(false);
     replica_.mend();
     next_mending_ = now() + std::clamp(100 * (now() - began), file_period, period);
   }

@@ -147,7 +147,7 @@ class OwnCatalog {
     if (verb == "volunteer") return replica_.volunteer(question.at("era"));
     if (verb == "seal") return replica_.seal(question.at("era"));
     if (verb == "examine") {
-      replica_.examine_etcd(true);
+      replica_.examine(true);
       return replica_.view().has_etcd;
     }
     if (verb == "give_up") {

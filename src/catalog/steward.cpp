@@ -39,6 +39,7 @@ void Steward::step() {
   const Layout layout = peers_.layout();
   if (!replica_.check_seat()) return;
   if (std::exchange(token_, layout.token) != layout.token) era_seen_ = era_active_ = now();
+  withdraw_if_heard(layout);
   heal(layout);
   if (now() < next_handover_) return;
   if (layout.era == 0) {
@@ -117,8 +118,14 @@ void Steward::consider_handover(const Layout& layout) {
     return;
   }
   const std::vector<View> others = peers_.outsiders({.holders = layout.voters()});
-  const std::vector<Holder> newcomers = choose_newcomers(census.views, others);
-  const bool growing = !layout.etcd && !newcomers.empty() && census.seated == layout.holders.size();
+  std::vector<Holder> newcomers = choose_newcomers(census.views, others);
+  std::string leaving;
+  if (!layout.etcd && census.views.size() == 2 && std::ranges::count(census.views, true, &View::full) == 1) {
+    newcomers = choose_newcomers({View()}, others);
+    if (!newcomers.empty()) leaving = std::ranges::find(census.views, true, &View::full)->offer.machine;
+  }
+  const bool growing =
+      !layout.etcd && !newcomers.empty() && (census.seated == layout.holders.size() || !leaving.empty());
   if (!growing && !broken(layout, census)) return;
 
   if (layout.holders.size() == 1 && others.empty()) {
@@ -140,7 +147,8 @@ void Steward::consider_handover(const Layout& layout) {
                 .staying = census.staying,
                 .newcomers = newcomers,
                 .optional = growing,
-                .overridden = overridden};
+                .overridden = overridden,
+                .leaving = leaving};
   if (overridden && !waiver.forced && options_.objection)
     plan.approve = [&](const Table& table) { approve(table, waiver.lost); };
   run(plan);
@@ -157,7 +165,7 @@ void Steward::approve(const Table& table, const std::set<std::string>& lost) {
 bool Steward::confirm_etcd(const Handover& plan) {
   std::vector<Holder> members = plan.staying;
   std::ranges::copy(plan.newcomers, std::back_inserter(members));
-  if (plan.newcomers.empty() || members.size() < min_etcd_members) return true;
+  if (plan.newcomers.empty() || !plan.leaving.empty() || members.size() < min_etcd_members) return true;
   // Each answer brings its machine's view up to date, for the next plan.
   return std::ranges::none_of(
       peers_.ask(members, "examine", nullptr, now() + examination_limit),
@@ -184,22 +192,34 @@ std::string Steward::give_up_on(const std::vector<std::string>& machines, bool f
   const Waiver before = given_up();
   std::set<std::string> all(machines.begin(), machines.end());
   if (!all.empty()) all.insert(before.lost.begin(), before.lost.end());
-  const std::uint64_t era = peers_.layout().era;
+  const Layout layout = peers_.layout();
   const std::scoped_lock lock(mutex_);
   const bool same = all == before.lost;
   if (force || !same) objection_.clear();
   // What was forced for some machines is not forced for more.
   given_up_ = {std::move(all), force || (same && before.forced)};
-  given_up_era_ = era;
-  given_up_until_ = now() + override_limit;
+  given_up_in_ = layout;
+  given_up_at_ = now();
   return objection_;
 }
 
 // An override is for the trouble at hand, and must not excuse a later one.
 Steward::Waiver Steward::given_up() const {
-  const std::uint64_t era = peers_.layout().era;
+  const Layout layout = peers_.layout();
   const std::scoped_lock lock(mutex_);
-  return era == given_up_era_ && now() < given_up_until_ ? given_up_ : Waiver{};
+  return layout.holders == given_up_in_.holders && now() < given_up_at_ + override_limit ? given_up_
+                                                                                         : Waiver{};
+}
+
+// A machine that serves from its seat after the operator gave up on it was not lost.
+void Steward::withdraw_if_heard(const Layout& layout) {
+  const std::scoped_lock lock(mutex_);
+  const auto serves = [&](const Holder& holder) {
+    if (!given_up_.lost.contains(holder.machine)) return false;
+    const std::optional<View> view = peers_.view_of(holder.machine, now() - given_up_at_);
+    return view && view->seat == holder.seat;
+  };
+  if (std::ranges::any_of(layout.holders, serves)) given_up_ = {};
 }
 
 std::string Steward::problem() const {

@@ -39,6 +39,7 @@ class Steward {
   [[nodiscard]] Census count(const Layout& layout, const std::set<std::string>& lost) const;
   [[nodiscard]] bool broken(const Layout& layout, const Census& census) const;
   [[nodiscard]] Waiver given_up() const;
+  void withdraw_if_heard(const Layout& layout);
   void heal(const Layout& layout);
   void consider_creating();
   void consider_handover(const Layout& layout);
@@ -64,8 +65,8 @@ class Steward {
 
   mutable std::mutex mutex_;
   Waiver given_up_;
-  std::uint64_t given_up_era_ = 0;
-  Instant given_up_until_;
+  Layout given_up_in_;
+  Instant given_up_at_;
   std::string objection_;  // to going on without given_up_
 };
 

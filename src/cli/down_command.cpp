@@ -2,6 +2,7 @@
 #include <fmt/ranges.h>
 
 #include <csignal>
+#include <future>
 
 #include "cli/options.hpp"
 
@@ -12,8 +13,8 @@ using namespace std::chrono_literals;
 namespace {
 
 // Without a coordinator a keeper lists only those that it has met since it started. But each remembers the
-// next few, so all that run are found by asking each for more.
-void add_unlisted(Client& client, Json& machines) {
+// next few, so all that run are found by asking each for more. Returns the addresses that did not answer.
+Names add_unlisted(Client& client, Json& machines) {
   const std::string answered = machines.at(0).at("address");
   const std::string cluster = keeper::Connection(client.tls(), answered).call("ping").value("cluster", "");
   std::set<std::string> seen;
@@ -23,31 +24,49 @@ void add_unlisted(Client& client, Json& machines) {
   for (const Json& machine : machines) found.insert(machine.at("address").get<std::string>());
   std::ranges::copy(keeper::read_addresses(client.dir() / keeper::peers_file),
                     std::inserter(found, found.end()));
+  Names unanswered;
   for (std::mutex mutex; !found.empty();) {
     Json unasked = Json::array();
     for (const std::string& address : std::exchange(found, {})) {
       if (seen.insert(address).second)
         unasked.push_back({{"name", address}, {"address", address}, {"state", "unknown"}});
     }
-    (void)client.for_each_machine(unasked, [&](const std::string& address, keeper::Connection& keeper) {
-      const Json answer = keeper.call("ping", {{"wants_peers", true}});
-      // An old address may be another cluster's by now.
-      if (const std::string theirs = answer.value("cluster", ""); !theirs.empty() && theirs != cluster)
-        return;
-      const std::lock_guard lock(mutex);
-      std::ranges::copy(answer.value("peers", Names()), std::inserter(found, found.end()));
-      if (listed.insert(answer.at("name").get<std::string>()).second)
-        machines.push_back({{"name", answer.at("name")}, {"address", address}, {"state", "up"}});
-    });
+    const auto failures =
+        client.for_each_machine(unasked, [&](const std::string& address, keeper::Connection& keeper) {
+          const Json answer = keeper.call("ping", {{"wants_peers", true}});
+          // An old address may be another cluster's by now.
+          if (const std::string theirs = answer.value("cluster", ""); !theirs.empty() && theirs != cluster)
+            return;
+          const std::lock_guard lock(mutex);
+          std::ranges::copy(answer.value("peers", Names()), std::inserter(found, found.end()));
+          if (listed.insert(answer.at("name").get<std::string>()).second)
+            machines.push_back({{"name", answer.at("name")}, {"address", address}, {"state", "up"}});
+        });
+    for (const auto& [address, failure] : failures) unanswered.push_back(address);
+  }
+  return unanswered;
+}
+
+// Otherwise its host says that no keeper is there.
+bool is_silent(const keeper::Tls& tls, const std::string& address) {
+  try {
+    keeper::Connection(tls, address, 1s).call("ping");
+    return false;
+  } catch (const keeper::NetworkError& error) {
+    return error.cause() == keeper::NetworkError::Cause::silent;
   }
 }
 
-// Returns the machines that were up and did not answer.
+// Returns the machines that may be running and did not answer.
 Names stop_remote_keepers(const ClusterAddress& where) {
   Client client = where.connect();
   const Json status = client.try_call("status", {{"jobs", false}}, 0s);
   Json machines = status.at("machines");
-  if (status.contains("again")) add_unlisted(client, machines);
+  const Names unanswered = status.contains("again") ? add_unlisted(client, machines) : Names();
+  // Only a coordinator with a majority behind it knows which machines are really down.
+  const auto is_up = [](const Json& machine) { return machine.at("state") == "up"; };
+  const bool is_sure = !status.contains("again") && status.value("problem", "").empty() &&
+                       (std::ranges::all_of(machines, is_up) || has_current_coordinator(client, 0s));
   Names running;
   for (Json& machine : machines) {
     if (machine.at("state") == "up") running.push_back(machine.at("name"));
@@ -57,6 +76,21 @@ Names stop_remote_keepers(const ClusterAddress& where) {
       machines, [](const std::string&, keeper::Connection& keeper) { stop_keeper(keeper); });
   for (const auto& [machine, failure] : failures) remark("troth: {} was not reached: {}\n", machine, failure);
   std::erase_if(running, [&](const std::string& name) { return !failures.contains(name); });
+  if (is_sure) return running;
+  std::map<std::string, std::future<bool>> silences;  // by name, or else by address
+  std::set<std::string> asked;
+  const auto ask = [&](const std::string& name, const std::string& address) {
+    if (asked.insert(address).second)
+      silences[name] = std::async(std::launch::async, is_silent, std::cref(client.tls()), address);
+  };
+  for (const Json& machine : machines) {
+    const std::string name = machine.at("name");
+    if (failures.contains(name) && std::ranges::count(running, name) == 0) ask(name, machine.at("address"));
+  }
+  for (const std::string& address : unanswered) ask(address, address);
+  for (auto& [name, silence] : silences) {
+    if (silence.get()) running.push_back(name);
+  }
   return running;
 }
 

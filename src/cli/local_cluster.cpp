@@ -215,9 +215,13 @@ void start_cluster(const ClusterOptions& options, int leash) {
   }
 }
 
+bool has_current_coordinator(Client& client, Duration patience) {
+  return !client.try_call("status", {{"jobs", false}, {"current", true}}, patience).contains("again");
+}
+
 Json try_to_forget(Client& client, const Names& machines, bool force, Duration patience) {
   // A keeper that is cut off sees a stalled catalog where the others have one that works.
-  const bool stalled = client.try_call("status", {{"jobs", false}, {"current", true}}, 1s).contains("again");
+  const bool stalled = !has_current_coordinator(client, 1s);
   return client.try_call("forget", {{"machines", machines}, {"force", force}, {"may_rebuild", stalled}},
                          stalled ? patience : std::min<Duration>(patience, 2s));
 }

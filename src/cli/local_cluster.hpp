@@ -49,6 +49,9 @@ std::string await_keeper(const fs::path& dir, int pid);
 void await_machines(
     Client& client, std::uint32_t count, Duration patience, const std::function<void()>& meanwhile = [] {});
 
+// Whether some keeper shows, within about `patience`, that it coordinates with a working catalog.
+[[nodiscard]] bool has_current_coordinator(Client& client, Duration patience);
+
 // Asks the cluster to forget the machines, and returns as Client::try_call() does. A catalog is rebuilt
 // without them only if no keeper has one that works.
 [[nodiscard]] Json try_to_forget(Client& client, const Names& machines, bool force, Duration patience);

@@ -95,6 +95,24 @@ void refuse_clone(const Machine& machine) {
       machine.self.dir, machine.self.name, original));
 }
 
+// Clusters may share credentials, names and a --checkpoint-dir, but never a keeper's own folder.
+fs::path make_checkpoint_folder(const fs::path& dir, const Config& config,
+                                const security::Credentials& credentials) {
+  fs::path folder = dir / "checkpoints";
+  if (!config.checkpoint_dir.empty()) {
+    Checksum place;
+    place.add(fs::canonical(dir).string());
+    const fs::path earlier =
+        fs::path(config.checkpoint_dir) / fmt::format("troth-{}-{}", credentials.cluster_id(), config.name);
+    folder = fmt::format("{}-{:.8}", earlier.string(), place.blob().hash);
+    // That was its name under earlier versions.
+    if (std::error_code ignored; !config.last_address.empty() && !fs::exists(folder))
+      fs::rename(earlier, folder, ignored);
+  }
+  make_private_folder(folder);
+  return folder;
+}
+
 catalog::Options catalog_options(Machine& machine, bool founder) {
   const Config& config = machine.config;
   const catalog::Start otherwise = machine.joins_others() ? catalog::Start::join : catalog::Start::resume;
@@ -176,8 +194,11 @@ class Keeper {
     if (machine_.restarts) restart(machine_.dir(), leased);
     // Nobody will come back for what a leased cluster left outside its folder.
     const bool abandoned = leased && !machine_.config.leaves_checkpoints;
-    if (!machine_.config.checkpoint_dir.empty() && (abandoned || machine_.checkpoints.jobs().empty()))
-      discard(machine_.checkpoints.root());
+    if (!machine_.config.checkpoint_dir.empty()) {
+      std::error_code not_empty;
+      abandoned ? discard(machine_.checkpoints.root())
+                : (void)fs::remove(machine_.checkpoints.root(), not_empty);
+    }
     log_line("stopped");
     flush_log();
     if (!refusal_.empty()) fmt::print(stderr, "troth: {}\n", refusal_);
@@ -295,11 +316,7 @@ void run_keeper(const fs::path& dir, Config config, RunOptions options) {
   const std::string boot = security::random_hex(8);
   const std::string host =
       config.machines_on_host > 1 ? read_text("/proc/sys/kernel/random/boot_id").value_or("") : boot;
-  const fs::path checkpoints = config.checkpoint_dir.empty()
-                                   ? dir / "checkpoints"
-                                   : fs::path(config.checkpoint_dir) /
-                                         fmt::format("troth-{}-{}", credentials.cluster_id(), config.name);
-  make_private_folder(checkpoints);
+  const fs::path checkpoints = make_checkpoint_folder(dir, config, credentials);
   Config saved = config;
   saved.last_address = Endpoint{station.advertised_host, station.listener.port}.text();
   Machine machine{.self = {plain_name(config.name), saved.last_address, boot, dir, ::getpid(), shape.nodes,

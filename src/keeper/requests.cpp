@@ -146,7 +146,9 @@ Json Requests::compute(const Json& request) {
   if (type == "inquire_here")
     return on_loop([&](const Reply& reply) { why_query_.ask_here(request, reply); });
   if (type == "take_credentials") {
-    security::Credentials::unpack(request.at("credentials"), machine_.dir() / credentials_folder);
+    const std::string packed = request.at("credentials");
+    if (security::Credentials::unpack(packed, machine_.dir() / credentials_folder).pack() != packed)
+      throw Refusal("it has credentials from a later change");
     return Json::object();
   }
   if (type == "note_deletions") {
@@ -186,13 +188,10 @@ Json Requests::forget(const Json& request) {
   // A catalog that answers needs no rebuilding, and its coordinator may yet refuse.
   const bool stalled = catalog_.store().get(leader_key, 2s).status != catalog::Status::ok;
   if (stalled && !request.value("may_rebuild", true)) return {{"again", "the catalog does not answer"}};
-  const auto give_up = [&] {
-    return catalog_.give_up_on(request.at("machines"), request.value("force", false));
-  };
-  if (const std::string objection = stalled ? give_up() : ""; !objection.empty()) throw Refusal(objection);
-  Json answer = coordinate(request);
-  if (!stalled && answer.empty()) (void)give_up();
-  return answer;
+  const std::string objection =
+      stalled ? catalog_.give_up_on(request.at("machines"), request.value("force", false)) : "";
+  if (!objection.empty()) throw Refusal(objection);
+  return coordinate(request);
 }
 
 // A keeper may call itself by another name.

@@ -171,11 +171,12 @@ Credentials Credentials::unpack(const std::string& packed, const fs::path& folde
   Credentials credentials = load(folder);
   const Files present = read_files(folder);
   const std::uint64_t generation = verify_files(present).generation;
-  const bool rival =
-      generation == sent.generation && present.at("authority.pem") != files.at("authority.pem");
-  if (credentials.cluster_id() != sent.cluster_id || rival)
+  if (credentials.cluster_id() != sent.cluster_id)
     throw std::runtime_error(fmt::format("{} holds another cluster's credentials", folder.string()));
-  if (sent.generation > generation) replace(files, folder);
+  // Two changes that were begun at once must end with the same set everywhere.
+  if (std::tie(sent.generation, files.at("authority.pem")) >
+      std::tie(generation, present.at("authority.pem")))
+    replace(files, folder);
   return credentials;
 }
 

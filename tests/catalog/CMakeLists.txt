@@ -11,3 +11,6 @@ foreach(suite IN ITEMS files etcd.WithAQuorum etcd.WithoutAQuorum moving upkeep)
     ENVIRONMENT CATALOG_MACHINE=$<TARGET_FILE:catalog_machine>)
   troth_sanitize(catalog_${suite} catalog_machine)
 endforeach()
+
+troth_cluster_test(catalog_slow_link test_slow_link.py)
+set_property(TEST catalog_slow_link APPEND PROPERTY ENVIRONMENT CATALOG_MACHINE=$<TARGET_FILE:catalog_machine>)

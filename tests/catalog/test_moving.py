@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import time
 
 from cluster import ClusterTest, Machine, wait_until
 
@@ -83,9 +84,57 @@ class Moving(ClusterTest):
         for machine in heirs:
             machine.send(signal.SIGCONT)
         stale.process.ask({"verb": "introduce", "contact": heirs[0].process.contact})
-        wait_until(lambda: len(stale.health()["holders"]) > 1, "the sides have met")
+        wait_until(lambda: heirs[0].name in stale.health()["holders"], "the sides have met")
         for machine in (*heirs, stale):
             self.assertEqual(machine.keys(), {"job 0", "job 1"})
+
+    def test_a_forgotten_machine_that_had_reached_a_later_era_displaces_nothing(self) -> None:
+        lost, survivor = self.start_cluster(2)
+        survivor.back_up_disk()
+        for _ in range(3):
+            survivor.kill()
+            survivor.join(lost)
+            survivor.put("job 0")
+        self.kill_all()
+        survivor.restore_old_disk()
+        survivor.start("resume")
+        survivor.process.ask({"verb": "give_up_on", "machines": [lost.name]})
+        survivor.put("job 1")
+        lost.join(survivor)
+        self.wait_for_holders("mirror", self.machines)
+        self.assertEqual(lost.keys(), {"job 0", "job 1"})
+
+    def test_two_sides_that_each_gave_up_the_other_become_one(self) -> None:
+        pair = self.start_cluster(2)
+        self.kill_all()
+        for machine, other in (pair, reversed(pair)):
+            machine.start("resume")
+            machine.process.ask({"verb": "give_up_on", "machines": [other.name]})
+            machine.put(f"job of {machine.name}")
+            machine.kill()
+        pair[0].start("resume")
+        pair[1].join(pair[0])
+        self.wait_for_holders("mirror", pair)
+        pair[0].put("job 1")
+        self.assertEqual(pair[0].keys(), pair[1].keys())
+
+    def test_the_operators_word_does_not_outlast_the_trouble(self) -> None:
+        first, *others = self.start_cluster(3)
+        names = [machine.name for machine in others]
+        for replaced in (False, True):
+            self.wait_for_holders("etcd", self.machines)
+            first.process.ask({"verb": "give_up_on", "machines": names})
+            for machine in others if replaced else ():
+                machine.kill()
+                wait_until(lambda: machine.name not in first.health()["holders"], "it is removed")
+                machine.join(first)
+                self.wait_for_holders("etcd", self.machines)
+            time.sleep(2)  # in which the others are heard
+            for machine in others:
+                machine.send(signal.SIGSTOP)
+            self.assert_stalled(first, "waiting for m1, m2")
+            for machine in others:
+                machine.send(signal.SIGCONT)
 
     def test_a_copy_that_runs_elsewhere_leaves_the_original_alone(self) -> None:
         originals = self.start_cluster(2)

@@ -3,6 +3,7 @@
 import json
 import os
 import pathlib
+import shutil
 import unittest
 
 from harness import ClusterTest
@@ -23,6 +24,25 @@ class FolderTest(ClusterTest):
         self.dir.mkdir()
         self.dir.chmod(0o777)
         self.assert_refused("chmod o-w", "up", "--dir", self.dir)
+
+    def test_two_clusters_with_one_set_of_credentials_share_no_checkpoint_folder(self) -> None:
+        shared = self.scratch / "shared"
+        self.up(1, "--checkpoint-dir", shared)
+        shutil.copytree(self.dir / "credentials", self.scratch / "other/credentials")
+        self.succeed("up", "--dir", self.scratch / "other", "--checkpoint-dir", shared)
+        self.assertEqual(len(list(shared.iterdir())), 2)
+
+    def test_checkpoints_in_a_folder_of_an_earlier_version_are_resumed_from(self) -> None:
+        shared = self.scratch / "shared"
+        self.up(1, "--checkpoint-dir", shared)
+        job = self.submit_held()
+        self.await_checkpoint(job)
+        self.troth("down")
+        (folder,) = shared.iterdir()
+        folder.rename(folder.with_name(folder.name.rpartition("-")[0]))
+        self.troth("up")
+        self.release()
+        self.assertGreater(self.wait(job)["history"][-1]["checkpoint"], 0)
 
     def test_damaged_settings_are_mended(self) -> None:
         self.up(1)

@@ -77,11 +77,26 @@ class GrowingTest(ClusterTest):
         self.wait(self.submit())
         self.assertEqual(self.status()["catalog"]["holders"], ["m0", "m1"])
 
-    def test_the_catalog_stays_in_files_while_its_disks_have_no_room_for_etcd(self) -> None:
-        for name in ("m0", "m1"):
+    def give_small_disks(self, *names: str) -> None:
+        for name in names:
             self.folder(name).mkdir(parents=True)
             shell(f"mount -t tmpfs -o size=50m disk {self.folder(name)}")
             self.addCleanup(shell, f"umount --lazy {self.folder(name)}")
+
+    def test_a_mirror_whose_disk_fills_is_replaced(self) -> None:
+        self.give_small_disks("m0", "m1", "m2")
+        self.up(3)
+        job = self.submit()
+        self.wait(job)
+        full = self.status()["catalog"]["holders"][1]
+        with self.assertRaises(OSError):
+            (self.folder(full) / "ballast").write_bytes(bytes(60 << 20))
+        self.troth("submit", "--id", "next", "--timeout", 40, *self.scripted())
+        self.wait("next")
+        self.assertEqual(self.troth("result", job), "hello\n")
+
+    def test_the_catalog_stays_in_files_while_its_disks_have_no_room_for_etcd(self) -> None:
+        self.give_small_disks("m0", "m1")
         self.up(2)
         self.up(3)
         self.wait(self.submit())

@@ -100,6 +100,21 @@ TEST_F(Security, AReplacementThatACrashCutShortIsFinished) {
   EXPECT_FALSE(fs::exists(scratch / "ours.old"));
 }
 
+TEST_F(Security, RivalSuccessorsLeaveTheSameSetInEitherOrder) {
+  const Credentials other = Credentials::unpack(ours.pack(), scratch / "other");
+  std::vector<std::string> rivals;
+  for (const char* name : {"first", "second"}) {
+    ours.create_successor(scratch / name);
+    rivals.push_back(Credentials::load(scratch / name).pack());
+  }
+  for (std::size_t index = 0; index < 2; ++index) {
+    Credentials::unpack(rivals[index], ours.folder());
+    Credentials::unpack(rivals[1 - index], other.folder());
+  }
+  EXPECT_EQ(ours.pack(), other.pack());
+  EXPECT_EQ(std::ranges::count(rivals, ours.pack()), 1);
+}
+
 TEST_F(Security, DamageIsNamed) {
   replace_whole_file(ours.member().key, read_whole_file(theirs.member().key));
   EXPECT_NE(complaint_on_load().find("does not match"), std::string::npos);

@@ -435,8 +435,11 @@ void Election::stand() {
   const catalog::Outcome outcome = catalog_.store().put(leader_key, record.value, leader_version_, 2s);
   if (outcome.status != Status::ok) return;
   record.version = outcome.version;
-  const catalog::Listing listing = catalog_.store().list("", 20s);
-  if (listing.status != Status::ok) return abstain("the catalog could not be read");
+  const catalog::Listing listing = catalog_.store().list("", listing_limit_);
+  if (listing.status != Status::ok) {
+    if (read_leader()) listing_limit_ *= 2;  // otherwise the fault was not its size
+    return abstain("the catalog could not be read");
+  }
   log_line(fmt::format("coordinating, in term {}", term));
   try {
     reign_(record, listing.records);

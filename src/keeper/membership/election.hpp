@@ -82,6 +82,7 @@ class Election {
   Instant abstain_until_;
   std::optional<Instant> cut_off_since_;
   Duration cut_off_patience_ = std::chrono::seconds(30);
+  Timeout listing_limit_ = std::chrono::seconds(20);  // grows if a large catalog takes longer
   bool greeted_ = false;
   Instant opening_since_ = now();  // about when the catalog's first holders became known
   Instant greeted_at_;

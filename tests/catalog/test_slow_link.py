@@ -1,0 +1,24 @@
+"""A catalog that takes long to send. Run as a program, it first enters a network of its own."""
+
+import unittest
+
+from cluster import ClusterTest, wait_until
+from isolation import isolate, shell
+
+
+class SlowLink(ClusterTest):
+    def test_a_large_catalog_moves_however_long_that_takes(self) -> None:
+        (first,) = self.start_cluster(1)
+        for number in range(4):
+            first.put(f"large {number}", "x" * 500_000)
+        shell("ip link set lo mtu 1500")
+        shell("tc qdisc add dev lo root tbf rate 1400kbit burst 20k latency 200ms")  # 12 s for each of three trips
+        second = self.add_machine()
+        wait_until(lambda: first.health()["backend"] == "mirror", "the first has moved")
+        self.wait_for_holders("mirror", self.machines)
+        self.assertEqual(second.keys(), {"job 0"})
+
+
+if __name__ == "__main__":
+    isolate()
+    unittest.main(verbosity=2)
