@@ -102,6 +102,15 @@ class AccessTest(WatchingTest):
         eventually("it is told", lambda: "has no coordinator" in self.overview()["problem"])
         self.assertIn("troth_can_decide 0\n", get(self.url + "metrics", self.token)[1])
 
+    def test_the_history_has_a_job_that_began_as_soon_as_the_cluster_was_up(self) -> None:
+        for start in range(10):
+            self.up()
+            self.wait(job := self.submit())
+            self.open_dashboard()
+            events = self.overview()["history"]["events"]
+            self.assertIn([job], [event["subjects"] for event in events], f"at start {start}")
+            self.troth("down")
+
     def test_a_survey_reaches_machines_behind_relays(self) -> None:
         self.up(40)
         self.submit_held("--checkpoint-bytes", 1)

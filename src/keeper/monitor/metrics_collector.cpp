@@ -54,7 +54,8 @@ MetricsCollector::MetricsCollector(Loop& loop, Tree& tree, const Supervisor& sup
 
 void MetricsCollector::on_board(const Names& changed_keys) {
   const double at = unix_seconds();
-  if (event_log_.has_begun()) note_coordinator(at);  // an election comes before what it causes
+  // The first board is no news. After it, an election comes before what it causes.
+  if (std::exchange(has_board_, true)) note_coordinator(at);
   for (const std::string& key : changed_keys) event_log_.note_entry(key, tree_.find(key), at);
 }
 

@@ -30,6 +30,7 @@ class MetricsCollector {
   // A coordinator that has run for less long than other keepers asks them, once, what it missed.
   TreeQuery<EventLog::Past> elders_;
   std::uint64_t asked_in_term_ = 0;
+  bool has_board_ = false;
   EventLog event_log_;
   std::vector<std::function<void(Json)>> lookers_;
   Activity seen_;
