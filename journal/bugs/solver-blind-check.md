@@ -19,7 +19,15 @@ sites, and components that do not meet. Refinement's product sampled in the same
 **Test.** `tests/hmatrix/kernels_test.py`: six kernels on six kinds of points with random lengths, nuggets, tolerances and cuts, and the named cases. The old library fails 22
 of its cases. With `TROTH_TEST_SEEDS=12` (over 480 systems) none was wrong or refused.
 
-**Cost.** N² kernel calls for the factors and for each step, where it was N log N. All digests change. For `troth-bem`, about 1 ns for each real entry up to 65,536 unknowns, and 2% at 131,072.
+**Cost.** N² kernel calls for the factors and for each step, where it was N log N. All digests change. CPU seconds of single runs on a loaded machine:
+
+| | Before | After |
+|---|---|---|
+| `kriging 20000` | 6.5 | 16 |
+| `kriging 100000` | 50 | 506 |
+| `troth-bem --seafloor 65536`, the largest with exact residuals | 4.8 | 8.9 |
+| The same at 10 kHz | 13 | 29 |
+| `troth-bem --seafloor 131072` | 13.8 | 14.0 |
 
 **Not built.** More or random samples only move the limit: a lone entry is found by nothing but reading it. Reading far blocks in full only after a failed
 solve would save a third of the time, but saved factors would then be made again by every later job.

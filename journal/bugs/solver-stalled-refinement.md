@@ -14,6 +14,6 @@ correction bounds what is left. Otherwise the matrix is factored again with more
 **Test.** In `tests/hmatrix/kernels_test.py`, the singular leaves and `test_factors_that_hardly_correct_one_direction`. In `tests/bem/solver_test.py`, `test_a_face_that_is_there_twice_spoils_no_other_cell`.
 
 **Cost.** Four more columns: nothing measurable for the H-LU at the default tolerance. At 1e-2, and with `--method patches`, the probes need a second step: 10% and 47% more CPU time at 40,000 and
-131,072 unknowns. A job whose error stays between one and ten times its tolerance now fails.
+131,072 unknowns, and 72% for patches at 524,288. A job whose error stays between one and ten times its tolerance now fails.
 
 **Not built.** A flag from the failed inversion, or a limit on the all-row residual, would catch the zeroed leaf but not the stall, whose residual was 6e-6.

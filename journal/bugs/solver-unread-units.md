@@ -17,4 +17,4 @@ For right-hand sides, a magnitude beside an angle is refused, and so is a column
 **Cost.** Some files that were read rightly by luck now need an option. Receivers under pandas' header `0,1,2` need names.
 
 **Not built.** Obeying titles: "2 km grid" and "converted from feet" name units too, and a wrong guess is silent. Words are matched against lists, so a unit that is in none,
-in a title without the word "units", is still passed over. In a header every unknown word is refused.
+in a title that has neither "units:" nor a phrase like "depths in rods", is still passed over. In a header every unknown word is refused.

@@ -259,6 +259,7 @@ TEST(Readers, ARemarkThatDisagreesIsQuotedWhereverItIs) {
       {"Surveyed in the spring of 2026 from a small boat, with all positions in feet", "x,y,z (m)", 1},
       {"depths in fathoms", "x (m),y (m),depth (m)", -1},
       {"distances in nautical miles", "x,y,z", 1},
+      {"all lengths are in rods", "x,y,z", 1},
       {"units: smoots", "x,y,z", 1},
       {"z in units of 0.5 m", "x,y,z", 1},
       {"z in tenths of a metre", "x,y,z", 1},
@@ -290,8 +291,9 @@ TEST(Readers, ARemarkThatDisagreesIsQuotedWhereverItIs) {
 TEST(Readers, ARemarkThatAgreesOrIsAboutSomethingElseIsPassedOver) {
   for (const std::string remark :
        {"Hydrographic Survey Unit, M/V Ada", "all in metres", "z positive up", "negative below sea level",
-        "depths are negative", "missing value: -1", "no data for 2019", "see below", "heading 30 degrees",
-        "we sailed down the coast", "heights in m above MSL"})
+        "depths are negative", "missing value: -1", "no data for 2019", "see below",
+        "depths in this file are negative", "heading 30 degrees", "we sailed down the coast",
+        "heights in m above MSL"})
     EXPECT_TRUE(is_the_bay(soundings("# " + remark + "\nx,y,z", ",")));
   for (const std::string remark : {"M/V Ada, 2 km off the coast", "converted from metres", "depths in feet",
                                    "tide 2 m above datum", "positive down"})

@@ -30,7 +30,7 @@ constexpr std::string_view harmless_words =
 
 constexpr std::string_view plan_words =
     " coord coords coordinate coordinates position positions distance distances horizontal grid xy xyz all ";
-constexpr std::string_view before_unit_words = " in unit units uom are is ";
+constexpr std::string_view before_unit_words = " in unit units uom are is length lengths values ";
 // Lengths, angles, scales and directions that no option has.
 constexpr std::string_view other_unit_words =
     " mile miles mi nmi nm nautical inch inches chains furlongs cables kft micron microns micrometre "
@@ -187,7 +187,8 @@ Meaning meaning_of(std::string_view text) {
   std::vector<std::string> words = phrases_of(text);
   if (!words.empty() && (words[0] == "e" || words[0] == "n"))
     words[0] = words[0] == "e" ? "easting" : "northing";
-  bool declares = false;  // A unit that came next would be declared.
+  bool declares = false;           // A unit that came next would be declared.
+  bool after_quantity_in = false;  // As after "depths in", where any plural may be a unit.
   std::string previous;
   for (const std::string& word : words) {
     const auto* const axis = std::ranges::find_if(axis_words, [&](auto list) { return among(list, word); });
@@ -205,12 +206,15 @@ Meaning meaning_of(std::string_view text) {
       if (previous == "positive") meaning.unknown.pop_back();
     } else if (!among(harmless_words, word) && !parse_number(word)) {
       meaning.unknown.push_back(word);
+      meaning.says_other_unit =
+          meaning.says_other_unit || (after_quantity_in && word.ends_with('s') && word != "this");
     }
     meaning.says_height = meaning.says_height || word.starts_with("elev") || word.starts_with("height") ||
                           word.starts_with("altitude") || word == "alt" || word.starts_with("topo");
     meaning.says_plan = meaning.says_plan || among(plan_words, word) || axis < axis_words.begin() + 2;
     meaning.says_other_unit = meaning.says_other_unit || among(other_unit_words, word);
     meaning.says_no_data = meaning.says_no_data || among(no_data_words, word);
+    after_quantity_in = declares && word == "in";
     declares = among(before_unit_words, word) || among(depth_words, word) || among(plan_words, word) ||
                axis != axis_words.end();
     previous = word;
