@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <sstream>
 
+#include "keeper/coordinator/lives.hpp"
+
 namespace troth::cli {
 
 LogFile writer_of(const std::string& machine, const std::string& stem) {
@@ -31,11 +33,25 @@ void gather_files(Client& client, const std::string& job, const std::string& ext
   std::exception_ptr own_failure;
   // This refuses an unknown job. Logs are wanted most when there is no coordinator, so none is needed.
   const Json summary = client.try_call("wait", {{"job", job}, {"at_once", true}}, Duration());
-  const Json request{{"job", job},
-                     {"extension", extension},
-                     {"life", summary.value("life", "")},
-                     {"submitted_at", summary.value("submitted_at", 0.0)}};
-  const Json machines = client.try_call("status", {{"jobs", false}}, std::chrono::seconds(3)).at("machines");
+  Json request{{"job", job},
+               {"extension", extension},
+               {"life", summary.value("life", "")},
+               {"submitted_at", summary.value("submitted_at", 0.0)}};
+  Json machines = client.try_call("status", {{"jobs", false}}, std::chrono::seconds(3)).at("machines");
+  // Without one, a machine that was away may not know that its logs are a deleted job's. Another does.
+  if (!summary.contains("life")) {
+    keeper::Lives deleted;
+    const auto silent =
+        client.for_each_machine(machines, [&](const std::string&, keeper::Connection& keeper) {
+          const keeper::Lives theirs = keeper.call("deletions").at("lives");
+          const std::lock_guard lock(mutex);
+          deleted.add(theirs);
+        });
+    request["deleted"] = deleted;
+    for (Json& machine : machines) {
+      if (silent.contains(machine.at("name"))) machine["state"] = "down";
+    }
+  }
   const auto failures =
       client.for_each_machine(machines, [&](const std::string& machine, keeper::Connection& keeper) {
         for (Json piece = keeper.call("logs", request); piece.contains("file"); piece = keeper.reply()) {

@@ -197,8 +197,9 @@ void complete_results(Client& client, Json& status) {
     if (job->at("state") != "done") continue;
     (*job)["copies_share_file_system"] = copies_share_file_system(job->at("result_copies"));
     const std::uint64_t bytes = job->at("result_blob").at("bytes");
-    if (lacks_text(*job) && bytes <= max_listed_result_bytes && (total += bytes) <= max_listed_bytes)
-      wanting.push_back(&*job);
+    if (!lacks_text(*job) || bytes > max_listed_result_bytes || total + bytes > max_listed_bytes) continue;
+    total += bytes;
+    wanting.push_back(&*job);
   }
   for (const std::size_t copy : {0, 1}) {
     std::map<std::string, std::vector<Json*>> by_holder;

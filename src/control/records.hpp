@@ -303,9 +303,10 @@ struct Tally {
   // machine that changed relays is heard through both.
   std::vector<std::uint64_t> safe;
   std::int64_t failed_epoch = -1;
+  std::int64_t uncopied_epoch = -1;  // the latest that failed only when it was to be copied
 };
 TROTH_JSON(Tally, attempt, tasks, task_rate, waiting, ready, memory_bytes, network_bytes, cpu_seconds,
-           work_seconds, fraction, note, epoch, safe, failed_epoch)
+           work_seconds, fraction, note, epoch, safe, failed_epoch, uncopied_epoch)
 
 using Tallies = std::map<std::string, Tally>;  // by the attempt's token
 

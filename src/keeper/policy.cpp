@@ -256,6 +256,7 @@ void merge(Tally& into, const Tally& other) {
   into.fraction = std::max(into.fraction, other.fraction);
   if (into.note.empty()) into.note = other.note;
   into.failed_epoch = std::max(into.failed_epoch, other.failed_epoch);
+  into.uncopied_epoch = std::max(into.uncopied_epoch, other.uncopied_epoch);
   if (other.epoch > into.epoch) {
     into.epoch = other.epoch;
     into.safe.clear();

@@ -155,6 +155,7 @@ Json Requests::compute(const Json& request) {
     note_deletions(machine_.dir(), request.at("deleted"));
     return Json::object();
   }
+  if (type == "deletions") return {{"lives", read_deletions(machine_.dir() / deletions_file).lives}};
   if (type == "forget") return forget(request);
   if (!std::set<std::string>{"submit", "wait", "cancel", "lives", "delete", "retire", "status", "inquire"}
            .contains(type)) {
@@ -269,7 +270,9 @@ Json Requests::on_loop(const std::function<void(const Reply&)>& action) {
   try {
     if (future.wait_for(usual_timeout) == std::future_status::ready) return future.get();
   } catch (const std::future_error&) {
-    return {{"again", "the coordinator is changing, or cannot reach the catalog"}};
+    const std::string problem = catalog_.health().problem;
+    return {{"again", "the coordinator is changing, or cannot reach the catalog" +
+                          (problem.empty() ? "" : ": " + problem)}};
   }
   return {{"again", "the catalog does not answer"}};
 }
@@ -332,7 +335,8 @@ Json Requests::without_coordinator() const {
 
 void Requests::send_logs(Connection& client, const Json& request) {
   const fs::path folder = machine_.logs_of(request.at("job"));
-  if (holds_another_jobs_logs(folder, request.value("life", ""), request.value("submitted_at", 0.0)))
+  if (holds_another_jobs_logs(folder, request.value("life", ""), request.value("submitted_at", 0.0)) ||
+      request.value("deleted", Lives()).contains(life_of_logs(folder)))
     return client.send(Json::object());
   for (const fs::path& file : list_folder(folder)) {
     if (file.extension() != request.at("extension").get<std::string>()) continue;

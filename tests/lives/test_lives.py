@@ -162,6 +162,17 @@ class LeftoverTest(NightlyCase):
         self.troth("up")
         eventually("they are gone", lambda: not [*folder.glob("logs/*"), *folder.glob("kept/*/*")])
 
+    def test_a_deleted_jobs_logs_are_not_shown_when_there_is_no_coordinator(self) -> None:
+        self.up(3)
+        self.nightly()
+        self.assertTrue(list(self.folder("m0").glob("logs/nightly/*.log")))
+        shutil.copytree(self.folder("m0") / "logs/nightly", self.scratch / "logs")
+        self.troth("delete", "nightly")
+        self.kill_machines("m1", "m2")
+        eventually("nothing can be decided", lambda: self.status()["problem"])
+        shutil.copytree(self.scratch / "logs", self.folder("m0") / "logs/nightly")
+        self.assertEqual(self.attempt("logs", "--dir", self.dir, "nightly")[1], "")
+
     def test_a_catalog_that_never_heard_of_a_job_does_not_delete_its_result(self) -> None:
         self.up()
         first = self.submit()

@@ -102,7 +102,8 @@ class Job {
     std::string identity;       // "" until every machine has shown the same one
     Duration start_up{};
     bool restores = false;
-    bool on_trial = false;  // it began from the root, and the job's checkpoint is further on
+    bool on_trial = false;        // it began from the root, and the job's checkpoint is further on
+    bool failed_to_save = false;  // since its last checkpoint
     Instant examined_at;
     double restored_seconds = 0;
     std::int64_t settled_epoch = -1;

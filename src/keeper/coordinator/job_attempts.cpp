@@ -421,6 +421,11 @@ void Job::settle_checkpoint() {
   const Tally& tally = current_->tally;
   const Order& order = current_->run.order();
   if (tally.failed_epoch > current_->settled_epoch) {
+    // Only at the first failure does a new attempt lose little.
+    if (!std::exchange(current_->failed_to_save, true) && tally.uncopied_epoch == tally.failed_epoch &&
+        order.machines.size() > order.working &&
+        placement_.replace_spare(order.machines.front(), order.machines.back(), leadership_.roster.fleet()))
+      return stop(order.machines.back() + " takes no copy of a checkpoint");
     current_->signal.abandoned_epoch = current_->settled_epoch = tally.failed_epoch;
     publish(signal_prefix, current_->signal);
   }
@@ -440,6 +445,7 @@ void Job::settle_checkpoint() {
   record_.exits_since_checkpoint = 0;
   bench(placement_.faults().note_progress());
   placement_.note_fit(order.machines);
+  current_->failed_to_save = false;
   bad_files_.clear();
   false_starts_ = 0;
   ++record_.checkpoints;

@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 namespace {
 
 constexpr std::size_t named_machines = 4;  // in one message
+constexpr std::size_t most_spares_tried = 8;
 // No job waits for a machine that had been down for this long when it was submitted.
 constexpr Duration long_gone = 10min;
 // How long a job waits for a machine before it tries whether it fits without, from its root.
@@ -131,9 +132,9 @@ std::string Placement::describe_wait(const Fleet& fleet, const Names& wanted) co
                ? "it failed on the machines that are free, and waits for another"
                : "other jobs have its machines";
   }
-  const std::string need =
-      needed > 1         ? fmt::format("it ran out of memory, and needs at least {} machines", needed)
-      : refused_.empty() ? "no machine is up that can take it"
+  std::string need = needed > 1 ? fmt::format("it ran out of memory, and needs at least {} machines", needed)
+                     : refused_.empty()
+                         ? "no machine is up that can take it"
                          : "no machine is up whose nodes match the job's in build and arithmetic";
   if (wanted.size() >= needed) return need + " to be free";
   Names away;
@@ -143,6 +144,12 @@ std::string Placement::describe_wait(const Fleet& fleet, const Names& wanted) co
   }
   if (away.empty()) return need;
   return fmt::format("{}; waiting for {} to return, or for `troth forget`", need, fmt::join(away, ", "));
+}
+
+bool Placement::replace_spare(const std::string& machine, const std::string& spare, const Fleet& fleet) {
+  note_unfit(spare);
+  const std::string next = spare_for(machine, fleet);
+  return unfit_.size() <= most_spares_tried && !next.empty() && !unfit_.contains(next);
 }
 
 void Placement::note_fit(const Names& machines) {

@@ -59,6 +59,8 @@ class Placement {
   [[nodiscard]] FaultRecord& faults() { return faults_; }
   // The machine cannot run the job for now.
   void note_unfit(const std::string& machine) { unfit_.insert(machine); }
+  // The spare of `machine` takes no copies. Returns whether there is another that has not been tried.
+  [[nodiscard]] bool replace_spare(const std::string& machine, const std::string& spare, const Fleet& fleet);
   // The job has advanced on `machines`.
   void note_fit(const Names& machines);
 

@@ -20,9 +20,11 @@ std::string read_note(const fs::path& file) {
 
 }  // namespace
 
+std::string life_of_logs(const fs::path& folder) { return read_note(note_in(folder)); }
+
 bool holds_another_jobs_logs(const fs::path& folder, const std::string& life, double submitted_at) {
   if (life.empty()) return false;
-  if (const std::string noted = read_note(note_in(folder)); !noted.empty()) return noted != life;
+  if (const std::string noted = life_of_logs(folder); !noted.empty()) return noted != life;
   const std::string time = read_note(folder / "submitted_at");
   return !time.empty() && time != fmt::format("{:.6f}", submitted_at);
 }
@@ -31,12 +33,12 @@ void claim_log_folder(const fs::path& folder, const std::string& life, double su
   const std::lock_guard lock(claims);
   if (holds_another_jobs_logs(folder, life, submitted_at)) discard(folder);
   fs::create_directories(folder);
-  if (read_note(note_in(folder)) != life) replace_file(note_in(folder), life + "\n");
+  if (life_of_logs(folder) != life) replace_file(note_in(folder), life + "\n");
 }
 
 void drop_logs_if(const fs::path& folder, const std::function<bool(const std::string& life)>& is_deleted) {
   const std::lock_guard lock(claims);
-  const std::string life = read_note(note_in(folder));
+  const std::string life = life_of_logs(folder);
   if (std::error_code ignored; life.empty() && fs::exists(note_in(folder), ignored)) return;
   if (is_deleted(life)) discard(folder);
 }

@@ -9,6 +9,9 @@
 
 namespace troth::keeper {
 
+// "" if the folder notes none.
+[[nodiscard]] std::string life_of_logs(const fs::path& folder);
+
 // A `life` of "" is unknown, and fits any folder.
 [[nodiscard]] bool holds_another_jobs_logs(const fs::path& folder, const std::string& life,
                                            double submitted_at);

@@ -1,0 +1,54 @@
+"""Open bugs of the coordinator and the queue."""
+
+import contextlib
+import os
+import pathlib
+import signal
+import subprocess
+import time
+
+from harness import eventually
+from test_isolated import IsolatedCase
+
+ISOLATED = True
+
+
+class CoordinatorTest(IsolatedCase):
+    def test_twenty_killed_nodes_do_not_fail_a_correct_job(self) -> None:
+        self.up()
+        job = self.submit_held(options=("--no-checkpoints",))
+        killed: set[int] = set()
+        while len(killed) < 20:
+            pid = eventually("it runs", lambda: set(self.machine("m0")["node_pids"]) - killed).pop()
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+            killed.add(pid)
+        self.release()
+        self.wait(job)
+
+    def test_a_job_costs_no_more_for_the_ended_jobs_that_are_kept(self) -> None:
+        self.up()
+        counters = pathlib.Path(f"/proc/{self.machine('m0')['keeper_pid']}/io")
+
+        def written_for_a_job() -> int:
+            before = int(counters.read_text().split()[3])
+            self.wait(self.submit())
+            return int(counters.read_text().split()[3]) - before
+
+        alone = written_for_a_job()
+        for _ in range(20):
+            self.wait(self.submit("x" * 100_000))
+        self.assertLess(written_for_a_job(), 10 * alone, "the keeper's writes grew with the ended jobs")
+
+    def test_a_link_that_turns_lossy_under_a_running_job_is_left_out(self) -> None:
+        self.up_apart(4)
+        job = self.submit_held(options=("--no-checkpoints",))
+        eventually("it runs", lambda: any(each["running_at"] for each in self.job(job)["history"]))
+        lossy = self.bystanders()[-1]
+        rule = 'table ip t { chain c { type filter hook input priority 0; iifname "wire" %s drop; }; }'
+        nft = ["nsenter", f"--net=/run/netns/{lossy}", "nft", "-f", "-"]
+        subprocess.run(nft, input=rule % "numgen random mod 100 < 25", text=True, check=True)
+        deadline = time.monotonic() + 25
+        while not self.machine(lossy)["fault"]:
+            self.assertLess(time.monotonic(), deadline, "the lossy machine is still in use")
+            time.sleep(0.2)
