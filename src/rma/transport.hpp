@@ -45,6 +45,7 @@ struct Traffic {
   Duration round_trip{0};          // smoothed, over the peers in use; 0 until measured
   // The same for the least that each peer has shown, which tells how far away they are whatever the load.
   Duration least_round_trip{0};
+  std::uint64_t bytes_received = 0;
 };
 
 // One thread at a time. No call blocks.
@@ -58,7 +59,8 @@ class Driver {
   virtual void flush_all() = 0;
   // The same, and nothing that is queued waits out its patience.
   virtual void flush_without_patience() = 0;
-  // Reads, applies peers' chains, does the timed work and returns what happened. Call finish() next.
+  // Reads, applies peers' chains, does the timed work and returns what happened. Call finish() next, or
+  // poll() again, which adds to the same list.
   virtual std::span<const Completion> poll() = 0;
   // Says that poll()'s completions have been handled: counts their chains as finished, and flushes.
   virtual void finish() = 0;

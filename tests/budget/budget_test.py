@@ -110,7 +110,7 @@ class TwoWorkers(BudgetTest):
     shape = Limited(nodes=1, workers=2, transport="shm")
 
     def test_a_loop_of_small_spawns_waits_for_them_to_run(self) -> None:
-        self.assertEqual(self.result_of(self.shape, [PRESSURE, "small_spawns", 1, 600_000]).split()[0], "600000")
+        self.assert_fits("small_spawns", 1, 600_000)
 
     def test_a_checkpoint_that_would_keep_too_much_is_given_up(self) -> None:
         self.assertEqual(self.result_of(self.shape, [PRESSURE, "long_spawner", 2000, 100_000]).split()[0], "100000")

@@ -62,13 +62,18 @@ TEST(LargeCluster, TwoThousandPeersNeedFewDescriptorsAndLeaveLittleMemory) {
   if (child == 0) send_to_all(network);
   for (Peer self = 1; self < peers; ++self) network.start(self);
   std::vector<std::size_t> received(peers - 1);
+  std::size_t arrivals = 0;
   network.also = [&] {
-    for (std::size_t index = 0; index < received.size(); ++index)
+    arrivals = 0;
+    for (std::size_t index = 0; index < received.size(); ++index) {
       received[index] += std::exchange(network.nodes[index]->received, {}).size();
+      arrivals += received[index] + network.nodes[index]->region[0];
+    }
   };
-  for (const std::uint64_t round : {1, 2}) {
-    for (const auto& node : network.nodes)
-      ASSERT_TRUE(network.run_until([&] { return node->region[0] >= round; }));
+  // Peers take turns in any order, so one wait for each arrival keeps a slow machine from looking like a
+  // stall.
+  while (arrivals < (peers - 1) * 2 * (sends_each + 1)) {
+    ASSERT_TRUE(network.run_until([&, before = arrivals] { return arrivals > before; }));
   }
   int status = -1;
   ASSERT_TRUE(network.run_until([&] { return waitpid(child, &status, WNOHANG) == child; }));

@@ -89,7 +89,7 @@ struct Parcel {
   std::uint32_t handle_count = 0;
   std::uint32_t buffer_count = 0;
   std::uint32_t body_bytes = 0;
-  std::uint32_t total_bytes = 0;       // body and buffers
+  std::uint32_t total_bytes = 0;       // body, buffers and large tables
   bool failed = false;                 // the body is an error message
   bool body_may_be_padded = false;     // so it may differ between equal values; known only to its writer
   std::uint16_t maker_kind = 0;        // for those who watch the job

@@ -72,8 +72,9 @@ Instant Hub::next_deadline() const {
 }
 
 Traffic Hub::traffic() const {
-  return {bytes_sent_.load(relaxed), packets_sent_.load(relaxed), queued_bytes_.load(relaxed),
-          held_bytes_.load(relaxed), round_trip_.load(relaxed),   least_round_trip_.load(relaxed)};
+  return {bytes_sent_.load(relaxed),    packets_sent_.load(relaxed), queued_bytes_.load(relaxed),
+          held_bytes_.load(relaxed),    round_trip_.load(relaxed),   least_round_trip_.load(relaxed),
+          bytes_received_.load(relaxed)};
 }
 
 Lanes& Hub::lanes_to(Peer peer) {
@@ -128,7 +129,8 @@ void Hub::take_mail(Lane& lane, Instant now) {
   }
 }
 
-void Hub::note_heard(Lane& lane, Instant now) {
+void Hub::note_heard(Lane& lane, std::size_t bytes, Instant now) {
+  bytes_received_.fetch_add(bytes, relaxed);
   Inbox& inbox = lane.link.inbox;
   if (Connection* const connection = lane.link.connection()) {
     connection->heard.store(true, relaxed);

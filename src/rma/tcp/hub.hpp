@@ -41,7 +41,7 @@ class Hub final : public Transport, private Switchboard::Streams {
     }
   }
   // Requires, for these two: the lane's lock.
-  void note_heard(Lane& lane, Instant now);
+  void note_heard(Lane& lane, std::size_t bytes, Instant now);
   void note_written(Lane& lane, std::size_t bytes, Instant now);
   // Asks for a connection for the lane, if there is room to spare.
   void desire(Lane& lane);
@@ -89,6 +89,7 @@ class Hub final : public Transport, private Switchboard::Streams {
   std::atomic<std::uint32_t> recounting_{0};  // threads that are working out one of those three afresh
 
   alignas(64) std::atomic<std::uint64_t> bytes_sent_{0};
+  std::atomic<std::uint64_t> bytes_received_{0};
   std::atomic<std::uint64_t> packets_sent_{0};
   std::atomic<std::uint64_t> queued_bytes_{0};
   std::atomic<std::uint64_t> held_bytes_{0};

@@ -79,7 +79,7 @@ class TcpDriver final : public Driver {
     if ((events & EPOLLOUT) != 0) link.blocked = false;
     if (events != EPOLLOUT && link.connection() != nullptr) link.read(budget, scratch_, agent_, hub_.clock);
     const std::size_t advance = link.inbox.position() - start;
-    if (advance != 0) hub_.note_heard(lane, now);
+    if (advance != 0) hub_.note_heard(lane, advance, now);
     // Writing is left to finish(), so that the caller sees what has come first and its replies share the
     // write.
     hub_.use_and_unlock(lane, now, [] {});

@@ -50,11 +50,15 @@ void Budget::reclaim() {
 
 std::size_t Budget::firm() const {
   const std::size_t all = used();
-  return all - std::min(all, copies_.load(std::memory_order_relaxed));
+  const std::size_t copies = copies_.load(std::memory_order_relaxed);
+  return all - std::min(all, copies - std::min(copies, relayed_.load(std::memory_order_relaxed)));
 }
 
 void Budget::count_unfinished(std::int64_t tasks) {
-  const bool swamped = tasks > static_cast<std::int64_t>(limit_ / 8 / small_task_bytes);
+  const bool many = tasks > static_cast<std::int64_t>(limit_ / 8 / small_task_bytes);
+  const bool flooded = many && firm() > limit_ / 2;
+  if (flooded != is_flooded()) flooded_.store(flooded, std::memory_order_relaxed);
+  const bool swamped = many && !domain_.alone();
   if (swamped != is_swamped()) swamped_.store(swamped, std::memory_order_relaxed);
 }
 
@@ -80,6 +84,11 @@ void Budget::fail(std::size_t needed_bytes) {
 // The windows of up to eight senders fit between a home's ceiling and its limit, with half to spare.
 std::size_t Budget::shipping_window() const {
   return limit_ / 8 / std::clamp(domain_.attempt.topology.domains() - 1, 1U, 8U);
+}
+
+// The same for all of a home's peers, however many they are.
+std::size_t Budget::pushing_window() const {
+  return limit_ / 8 / std::max(domain_.attempt.topology.domains() - 1, 1U);
 }
 
 bool Budget::has_room_for_copy(std::size_t bytes) const {
@@ -108,7 +117,7 @@ bool Budget::fits(Need need) const {
 
 bool Budget::request(ThreadContext& context, Task& task, Need need) {
   // Inputs that are fetched again take their room much later, and so always reserve it.
-  if (!task.pins_on_wake && is_plentiful(need)) return true;
+  if (!task.pins_on_wake && need.use != Use::send && is_plentiful(need)) return true;
   task.reserved_bytes = static_cast<std::uint32_t>(std::min<std::size_t>(need.bytes, UINT32_MAX));
   TaskHeap& held = held_.at(static_cast<std::size_t>(need.use));
   const std::lock_guard hold(lock_);
@@ -120,6 +129,7 @@ bool Budget::request(ThreadContext& context, Task& task, Need need) {
   held.push(context, task, task.spec.ordinal);
   held_count_.fetch_add(1, std::memory_order_relaxed);
   if (task.blocked.load(std::memory_order_relaxed)) blocked_count_.fetch_add(1);
+  if (need.use == Use::send) sender_count_.fetch_add(1);
   return false;
 }
 
@@ -128,6 +138,7 @@ Task* Budget::let_go(TaskHeap& held, std::size_t index) {
   held_count_.fetch_sub(1, std::memory_order_relaxed);
   reserved_.fetch_add(task.reserved_bytes, std::memory_order_relaxed);
   if (!task.blocked.load(std::memory_order_relaxed)) return &task;
+  if (&held == &held_.at(static_cast<std::size_t>(Use::send))) sender_count_.fetch_sub(1);
   blocked_count_.fetch_sub(1);
   // Release: from here on the task is its worker's again.
   task.blocked.store(false, std::memory_order_release);

@@ -21,7 +21,7 @@ struct Need {
     consume,  // the task frees about as much when it ends
     produce,
     ship,  // it produces for a home in another domain; see budget/credit.hpp
-    send,  // it has made the arguments of a task for another domain, and needs only credit
+    send,  // it has made a value or a task's arguments for another domain, and needs only credit
   };
   Use use = Use::produce;
   std::size_t bytes = 0;
@@ -47,6 +47,9 @@ class Budget {
   // Every worker could take this much at once, so none need reserve it.
   [[nodiscard]] bool is_plentiful(Need need) const;
   [[nodiscard]] bool fits(Need need) const;
+  [[nodiscard]] bool is_under_ceiling_with(std::size_t bytes) const {
+    return firm() + reserved() + bytes <= ceiling();
+  }
   [[nodiscard]] bool has_room_for_copy(std::size_t bytes) const;
   // Whether a copy that has been sent already may land, now that others have been evicted for it.
   [[nodiscard]] bool has_room_for_arrival(std::size_t bytes) const {
@@ -55,8 +58,12 @@ class Budget {
   // Blocked tasks count as held too.
   [[nodiscard]] std::size_t held_tasks() const { return held_count_.load(std::memory_order_relaxed); }
   [[nodiscard]] std::uint32_t blocked_tasks() const { return blocked_count_.load(); }
+  // Those of them that wait for credit, which only another domain can give.
+  [[nodiscard]] std::uint32_t blocked_senders() const { return sender_count_.load(); }
   // Unfinished tasks take so much of the budget that a recursion should go depth first, whatever its hints.
   [[nodiscard]] bool is_swamped() const { return swamped_.load(std::memory_order_relaxed); }
+  // The same, and half of the budget is in use: no task should be less urgent than its parent.
+  [[nodiscard]] bool is_flooded() const { return flooded_.load(std::memory_order_relaxed); }
   // So much waits to be sent that tasks should spawn no more for other domains.
   [[nodiscard]] bool is_backlogged() const { return backlogged_.load(std::memory_order_relaxed); }
   // Ends the job.
@@ -84,6 +91,8 @@ class Budget {
   // What the transport holds outside the heap, for chains that are unsent or unacknowledged.
   void count_backlog(std::size_t bytes);
   void count_copies(std::int64_t bytes) { copies_.fetch_add(bytes, std::memory_order_relaxed); }
+  // Copies that a relay's windows keep, which evicting them would not free.
+  void count_relayed(std::int64_t bytes) { relayed_.fetch_add(bytes, std::memory_order_relaxed); }
   [[nodiscard]] bool ceiling_is_raised() const { return ceiling() != tight(); }
   void raise_ceiling();
   void restore_ceiling() { ceiling_.store(tight(), std::memory_order_relaxed); }
@@ -99,6 +108,8 @@ class Budget {
   }
   void note_granted(std::size_t bytes) { shipped_.fetch_sub(bytes, std::memory_order_relaxed); }
   [[nodiscard]] std::size_t shipping_window() const;
+  // Beyond this much that one domain has not granted, it is sent heads only, and pulls the rest.
+  [[nodiscard]] std::size_t pushing_window() const;
 
  private:
   [[nodiscard]] std::size_t ceiling() const { return ceiling_.load(std::memory_order_relaxed); }
@@ -110,6 +121,7 @@ class Budget {
   Domain& domain_;
   std::atomic<std::size_t> ceiling_;
   std::atomic<bool> swamped_{false};
+  std::atomic<bool> flooded_{false};
   std::atomic<bool> backlogged_{false};
   std::atomic<std::size_t> backlog_{0};
   std::atomic<bool> failed_{false};
@@ -117,8 +129,10 @@ class Budget {
   std::atomic<std::size_t> stranded_{0};  // free, but scattered over pages that are in use
   alignas(64) std::atomic<std::size_t> held_count_{0};
   std::atomic<std::uint32_t> blocked_count_{0};
+  std::atomic<std::uint32_t> sender_count_{0};
   alignas(64) std::atomic<std::size_t> reserved_{0};
   alignas(64) std::atomic<std::size_t> copies_{0};
+  std::atomic<std::size_t> relayed_{0};
   alignas(64) std::atomic<std::size_t> shipped_{0};
   alignas(64) SpinLock lock_;
   std::array<TaskHeap, 4> held_;  // by Need::Use

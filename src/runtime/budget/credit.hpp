@@ -1,7 +1,8 @@
 // Keeps other domains from flooding this one with the values that they set and the arguments of their spawns.
 //
 // Neither can be turned away, so the sender is held back instead. Notable ones count against its window. It
-// then *claims* them, and the receiver *grants* the claim once it has room for as much again.
+// then *claims* them, and the receiver *grants* the claim once it has room for more. One value may be of any
+// size, so a large one also waits at its sender until there is room for it; see promise/pulls.hpp.
 #pragma once
 
 #include "runtime/promise/messenger.hpp"

@@ -1,5 +1,7 @@
 #include "runtime/budget/reservation.hpp"
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 namespace troth::runtime {
 namespace {
 
@@ -32,7 +34,8 @@ std::size_t freed_bytes(Task& task) {
       bytes += cell.value_bytes.load(std::memory_order_relaxed);
     }
   }
-  return bytes + task.arguments->body_bytes;
+  const Parcel& arguments = *task.arguments;
+  return bytes + arguments.body_bytes + notable_table_bytes(arguments.handle_count, arguments.buffer_count);
 }
 
 Use use_of(const Domain& domain, Task& task, std::size_t output_bytes) {
@@ -68,8 +71,17 @@ class Patience {
 
 std::size_t foreign_input_bytes(Task& task) {
   std::size_t bytes = 0;
+  boost::unordered_flat_set<std::uint64_t> counted;  // values and buffers that several inputs may share
   for (const Waiter& waiter : task.awaited()) {
-    if (waiter.cell->away) bytes += waiter.cell->value_bytes.load(std::memory_order_relaxed);
+    const Cell& cell = *waiter.cell;
+    if (!cell.away || (cell.references.load(std::memory_order_acquire) & linked_bit) == 0) continue;
+    const Link& link = *cell.link;
+    const std::size_t own = link.own_bytes();
+    if (own >= least_named_bytes && !counted.insert(link.hash).second) continue;
+    const std::size_t lacked = std::min<std::size_t>(own, link.lacked_bytes.load(std::memory_order_relaxed));
+    const bool is_new =
+        lacked == 0 || counted.insert(link.lacked_name.load(std::memory_order_relaxed)).second;
+    bytes += is_new ? own : own - lacked;
   }
   return bytes;
 }
@@ -150,7 +162,7 @@ void Reservation::await_credit(Task& task) {
   std::atomic<bool>& ships = domain_.kinds[task.spec.kind].ships_arguments;
   if (!ships.load(std::memory_order_relaxed)) ships.store(true, std::memory_order_relaxed);
   const Need need{Use::send, 1};
-  if (!out_of_patience_ && !domain_.budget.fits(need)) block(task, need);
+  if (!domain_.budget.fits(need)) block(task, need);
 }
 
 void Reservation::pace_spawns(Task& task) {
@@ -175,7 +187,8 @@ void Reservation::block(Task& task, Need need) {
   context_.trim();
   for (Patience patience(domain_); task.blocked.load(std::memory_order_acquire);) {
     domain_.clock.sleep(nap);
-    if (!scheduler.is_starved(thread_)) {
+    // Only the stall breaker can tell that no credit will come.
+    if (need.use == Use::send || !scheduler.is_starved(thread_)) {
       patience.renew();
       continue;
     }
@@ -183,8 +196,7 @@ void Reservation::block(Task& task, Need need) {
     const bool hopeless = patience.has_run_out();
     out_of_patience_ = hopeless;
     budget.force([&](const Task& held, Use) {
-      const bool has_room =
-          need.use != Use::send && budget.firm() + budget.reserved() + need.bytes <= budget.limit();
+      const bool has_room = budget.firm() + budget.reserved() + need.bytes <= budget.limit();
       const bool goes = &held == &task && scheduler.is_starved(thread_) && (hopeless || has_room);
       if (goes) state.store(WorkerState::running);
       return goes;

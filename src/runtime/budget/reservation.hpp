@@ -37,7 +37,7 @@ class Reservation {
   }
   // Returns once the running task may allocate this much. Ends the job if it never may.
   void spend(Task& task, std::size_t bytes);
-  // Returns once the running task may send notable arguments to another domain; see credit.hpp.
+  // Returns once the running task may send a notable value or arguments to another domain; see credit.hpp.
   void await_credit(Task& task);
   // Returns once there is room for `spawns_at_once` more, or no other worker can make any.
   [[gnu::noinline]] void pace_spawns(Task& task);

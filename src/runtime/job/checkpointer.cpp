@@ -20,6 +20,9 @@ constexpr milliseconds first_interval{2000};
 constexpr std::int64_t cost_share = 30;
 constexpr std::int64_t lone_cost_share = 120;  // one machine fails less often than one of many does
 constexpr double least_busy_share = 0.25;
+// A cut that keeps one part in this many of the budget may hold running tasks up for this long.
+constexpr std::size_t hindering_share = 8;
+constexpr milliseconds longest_hindrance{1000};
 
 enum DrainSum : std::size_t { sent, landed, unsavable };
 enum SaveSum : std::size_t { costs, squared_costs };  // in microseconds of each core
@@ -60,6 +63,7 @@ void Checkpointer::arm(Epoch epoch, bool last_committed) {
   if (const std::uint64_t now = dealings(); std::exchange(dealings_at_arm_, now) != now) quiet_since_ = epoch;
   Cut& cut = domain_.cut;
   const std::lock_guard hold(cut.lock);
+  cut.kept_bytes.store(0);
   cut.spoiled.store(false);
   cut.unaffordable.store(false);
   cut.keeps_memory.store(true);
@@ -84,6 +88,7 @@ std::optional<Answer> Checkpointer::when_drained() {
     if (thread.state.load() == WorkerState::asleep) domain.scheduler.wake_all();
     return std::nullopt;
   }
+  if (domain.uplink.deferred_in.at(epoch_ % 2).load() != 0) return std::nullopt;
   // An offer counts as sent, and its thief may never come.
   balancer_.offers().take_back();
   std::uint64_t all_sent = 0;
@@ -190,17 +195,33 @@ void Checkpointer::settled(Epoch epoch, bool committed) {
 }
 
 Instant Checkpointer::next_deadline() const {
-  return salvage_ == Salvage::unasked ? std::max(next_, not_before_) : Instant::max();
+  return salvage_ == Salvage::unasked ? std::min(next_cut(), gives_up_at_) : Instant::max();
+}
+
+// A cut that waits for a long task keeps all that dies meanwhile, and its records grow by doubling.
+bool Checkpointer::is_unaffordable() const {
+  Cut& cut = domain_.cut;
+  const std::lock_guard hold(cut.lock);
+  const Budget& budget = domain_.budget;
+  const std::size_t growth = 2 * cut.overtaken.size();
+  return cut.unaffordable.load() ||
+         budget.firm() + growth > (growth > budget.limit() / 16 ? budget.tight() : budget.limit());
+}
+
+// The task that it waits for may be one of those that wait for its memory, here or as a sender.
+bool Checkpointer::is_in_the_way() const {
+  const Domain& domain = domain_;
+  return domain.cut.kept_bytes.load() >= domain.budget.limit() / hindering_share &&
+         (domain.budget.blocked_tasks() + domain.uplink.deferred() != 0 ||
+          domain.uplink.withholds_credit.load());
 }
 
 void Checkpointer::tend(Instant now) {
   if (salvage_ != Salvage::unasked) return tend_salvage();
-  // A cut that waits for a long task keeps all that dies meanwhile.
-  const Domain& domain = domain_;
-  if (stage() == Stage::draining &&
-      (domain.cut.unaffordable.load() || domain.budget.firm() > domain.budget.limit()))
-    give_up();
-  if (now < next_deadline()) return;
+  const bool drains = stage() == Stage::draining;
+  gives_up_at_ = drains && is_in_the_way() ? std::min(gives_up_at_, now + longest_hindrance) : Instant::max();
+  if (drains && (now >= gives_up_at_ || is_unaffordable())) give_up();
+  if (now < next_cut()) return;
   next_ = Instant::max();
   if (cancelled_.load()) return;
   wave_done_ = false;

@@ -49,6 +49,9 @@ class Checkpointer final : public Checkpoints {
 
   [[nodiscard]] std::uint64_t dealings() const;
   [[nodiscard]] bool has_dealt() const;
+  [[nodiscard]] Instant next_cut() const { return std::max(next_, not_before_); }
+  [[nodiscard]] bool is_unaffordable() const;
+  [[nodiscard]] bool is_in_the_way() const;
   void tend_salvage();
   void end_salvage(const SavedPart& part);
   void arm(Epoch epoch, bool last_committed);
@@ -74,6 +77,7 @@ class Checkpointer final : public Checkpoints {
   std::atomic<bool> cancelled_{false};
   Epoch epoch_ = 0;  // that is being saved
   Outcome outcome_;
+  Instant gives_up_at_ = Instant::max();
 
   std::uint64_t dealings_at_arm_ = 0;
   Epoch quiet_since_ = 0;  // they have been the same at every arming from this one on

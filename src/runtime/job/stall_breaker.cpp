@@ -8,15 +8,20 @@ namespace {
 
 constexpr std::size_t most_demands = 256;
 constexpr std::uint32_t highs_until_raise = 8;
+// A lack's low half is what the first reader that cannot run lacks. Each that can run before it takes off a
+// step.
 constexpr std::uint64_t unread = UINT32_MAX;
+constexpr std::uint64_t step = std::uint64_t{1} << 32;
+constexpr std::uint64_t most_steps = 16;
+constexpr std::uint64_t no_steps = 4 * most_steps * step;
 
-// What a reader lacks, its priority and its ordinal, and then the address that it waits for.
+// A lack, the reader's priority and its ordinal, and then the address that it waits for.
 using Demand = std::array<std::uint64_t, 5>;
 // A Rank and a domain.
 using Offer = std::array<std::uint64_t, 5>;
 
-std::uint64_t urgency_of(const Task& task) {
-  return static_cast<std::uint64_t>(task.spec.priority) ^ std::uint64_t{1} << 63;
+std::uint64_t urgency_of(std::int64_t priority) {
+  return static_cast<std::uint64_t>(priority) ^ std::uint64_t{1} << 63;
 }
 std::array<std::uint64_t, 2> words_of(const Address& address) {
   return std::bit_cast<std::array<std::uint64_t, 2>>(address);
@@ -30,6 +35,14 @@ const Task* readiest_reader(const Cell& cell) {
     if (task != nullptr && (best == nullptr || task->missing.load() < best->missing.load())) best = task;
   }
   return best;
+}
+
+// What a task is for: the first promise that it was given, or else its result.
+const Cell& output_of(const Task& task) {
+  for (const Handle& handle : task.arguments != nullptr ? task.arguments->handles() : std::span<Handle>()) {
+    if (handle.role == Role::promise && handle.cell != nullptr) return *handle.cell;
+  }
+  return *task.result;
 }
 
 template <class Record>
@@ -57,13 +70,19 @@ std::size_t certain_bytes(Task& task) {
 
 }  // namespace
 
-StallBreaker::StallBreaker(Worker& context, Waves& waves, std::function<bool()> is_idle)
-    : domain_(context.domain()), context_(context), waves_(waves), is_idle_(std::move(is_idle)) {
+StallBreaker::StallBreaker(Worker& context, Waves& waves, Pulls& pulls, std::function<bool()> is_idle)
+    : domain_(context.domain()),
+      context_(context),
+      waves_(waves),
+      pulls_(pulls),
+      is_idle_(std::move(is_idle)) {
   // Handles that linger keep memory at their homes, which this job cannot afford.
-  waves_.on(Inquiry::demand,
-            {[this](const Words&) { CopyCache(context_).hurry(); }, [this] { return demand(); }});
+  waves_.on(Inquiry::demand, {[this](const Words&) {
+                                CopyCache(context_).hurry();
+                                demanded_.clear();
+                              },
+                              [this] { return demand(); }});
   waves_.on(Inquiry::offer, {[this](const Words& question) {
-                               demanded_.clear();
                                for (const Demand& each : records_in<Demand>(question)) {
                                  demanded_.emplace(std::array{each[3], each[4]}, each[0]);
                                }
@@ -94,35 +113,57 @@ Answer StallBreaker::demand() const {
     const Task* const reader = cell.producer == nullptr ? readiest_reader(cell) : nullptr;
     if (reader == nullptr) return;
     const auto [first, second] = words_of(cell.address);
-    demands.push_back({reader->missing.load(), urgency_of(*reader), reader->spec.ordinal, first, second});
+    demands.push_back(
+        {lack_after(cell), urgency_of(reader->spec.priority), reader->spec.ordinal, first, second});
   });
   return {.items = best_of(std::move(demands))};
 }
 
-StallBreaker::Rank StallBreaker::rank(Task& task, Need::Use use) const {
-  std::uint64_t lacks = unread;
-  const auto consider = [&](const Cell& output) {
-    if (const Task* const reader = readiest_reader(output))
-      lacks = std::min<std::uint64_t>(lacks, reader->missing.load());
-    const auto found = demanded_.find(words_of(output.address));
-    if (found != demanded_.end()) lacks = std::min(lacks, found->second);
-  };
-  consider(*task.result);
-  for (const Handle& handle : task.arguments != nullptr ? task.arguments->handles() : std::span<Handle>()) {
-    if (handle.role == Role::promise && handle.cell != nullptr) consider(*handle.cell);
+std::uint64_t StallBreaker::lack_after(const Cell& output) const {
+  std::uint64_t least = UINT64_MAX;
+  const Cell* cell = &output;
+  for (std::uint64_t steps = 0;; ++steps) {
+    if (const auto found = demanded_.find(words_of(cell->address)); found != demanded_.end())
+      least = std::min(least, found->second - steps * step);
+    const Task* const reader = readiest_reader(*cell);
+    const std::uint64_t lacks = reader != nullptr ? reader->missing.load() : unread;
+    if (lacks != 1 || steps == most_steps) return std::min(least, no_steps - steps * step + lacks);
+    cell = &output_of(*reader);
   }
-  if (use == Need::Use::consume) lacks = 0;
+}
+
+std::uint64_t StallBreaker::lack_after(Task& task) const {
+  std::uint64_t least = lack_after(*task.result);
+  for (const Handle& handle : task.arguments != nullptr ? task.arguments->handles() : std::span<Handle>()) {
+    if (handle.role == Role::promise && handle.cell != nullptr)
+      least = std::min(least, lack_after(*handle.cell));
+  }
+  return least;
+}
+
+StallBreaker::Rank StallBreaker::rank(const Pulls::Landing& landing) const {
+  const Budget& budget = domain_.budget;
+  return {budget.firm() + landing.bytes > budget.limit() ? 1U : 0U,
+          landing.task != nullptr ? lack_after(*landing.task) : lack_after(*landing.cell),
+          urgency_of(landing.priority), landing.task != nullptr ? landing.task->spec.ordinal : 0};
+}
+
+StallBreaker::Rank StallBreaker::rank(Task& task, Need::Use use) const {
+  std::uint64_t lacks = use == Need::Use::consume ? 0 : lack_after(task);
+  // A send takes no room that its receiver does not give, and frees a worker that a better task may need.
+  if (use == Need::Use::send) lacks = std::min(lacks, no_steps + 1);
   const Budget& budget = domain_.budget;
   const bool too_large =
       budget.firm() + std::max<std::size_t>(certain_bytes(task), task.reserved_bytes) > budget.limit();
-  return {too_large ? 1U : 0U, lacks, urgency_of(task), task.spec.ordinal};
+  return {too_large ? 1U : 0U, lacks, urgency_of(task.spec.priority), task.spec.ordinal};
 }
 
 Answer StallBreaker::offer() {
   Budget& budget = domain_.budget;
-  if (budget.held_tasks() != 0) budget.reclaim();
+  if (budget.held_tasks() + domain_.uplink.deferred() != 0) budget.reclaim();
   Answer answer{{budget.firm()}};
   offered_ = nullptr;
+  offered_landing_.reset();
   if (!is_idle_()) return answer;
   Rank best{};
   budget.force([&](Task& task, Need::Use use) {
@@ -132,7 +173,14 @@ Answer StallBreaker::offer() {
     }
     return false;
   });
-  if (offered_ != nullptr) answer.items = {best[0], best[1], best[2], best[3], domain_.index};
+  pulls_.each_deferred([&](const Pulls::Landing& landing) {
+    if (const Rank own = rank(landing); (offered_ == nullptr && !offered_landing_) || own < best) {
+      best = own;
+      offered_landing_ = landing;
+    }
+  });
+  if (offered_ != nullptr || offered_landing_)
+    answer.items = {best[0], best[1], best[2], best[3], domain_.index};
   return answer;
 }
 
@@ -142,6 +190,14 @@ void StallBreaker::force(bool chosen, bool raise) {
   const bool holds = budget.held_tasks() != 0 || budget.firm() > budget.limit() / 2;
   if (holds && (raise || !budget.ceiling_is_raised())) budget.raise_ceiling();
   if (!chosen) return;
+  if (offered_landing_) {
+    const std::size_t needed = budget.firm() + offered_landing_->bytes;
+    bool is_deferred = false;
+    pulls_.each_deferred(
+        [&](const Pulls::Landing& each) { is_deferred |= each.number == offered_landing_->number; });
+    return is_deferred && needed > budget.limit() ? budget.fail(needed)
+                                                  : pulls_.force(context_, offered_landing_->number);
+  }
   Task* const task = budget.force([&](Task& held, Need::Use use) {
     if (&held != offered_) return false;
     if (use == Need::Use::send) return true;

@@ -1,12 +1,14 @@
 // Gets a job going that has gone quiet with tasks held back for memory.
 //
-// Running the wrong task uses up the last room, so only one task of the whole job is let go: the one whose
-// reader lacks the fewest other inputs. Domain 0 finds it with three waves. `demand` gathers what tasks are
-// waiting for, `offer` has each domain name its best, and `force` runs the winner. That is slow, so if the
-// job's live data keeps growing, or it keeps stalling, the producers' ceiling rises too.
+// Running the wrong task uses up the last room, so only one task of the whole job is let go: the one that
+// lets the most readers run in a row, and then leaves the next lacking the fewest other inputs. A deferred
+// pull competes as a task does. Domain 0 finds it with three waves. `demand` gathers what tasks are waiting
+// for, `offer` has each domain name its best, and `force` runs the winner. That is slow, so if the job's live
+// data keeps growing, or it keeps stalling, the producers' ceiling rises too.
 #pragma once
 
 #include "runtime/job/waves.hpp"
+#include "runtime/promise/pulls.hpp"
 #include "runtime/task/worker.hpp"
 
 namespace troth::runtime {
@@ -14,7 +16,7 @@ namespace troth::runtime {
 class StallBreaker {
  public:
   // `is_idle` says that no worker of this domain can run before the agent next acts.
-  StallBreaker(Worker& context, Waves& waves, std::function<bool()> is_idle);
+  StallBreaker(Worker& context, Waves& waves, Pulls& pulls, std::function<bool()> is_idle);
 
   // For domain 0. Requires: the job is quiet.
   void start(const std::function<void()>& done);
@@ -24,7 +26,11 @@ class StallBreaker {
   using Rank = std::array<std::uint64_t, 4>;
 
   [[nodiscard]] Answer demand() const;
+  // How far setting the promise would leave its readers from running. Smaller is better.
+  [[nodiscard]] std::uint64_t lack_after(const Cell& output) const;
+  [[nodiscard]] std::uint64_t lack_after(Task& task) const;
   [[nodiscard]] Rank rank(Task& task, Need::Use use) const;
+  [[nodiscard]] Rank rank(const Pulls::Landing& landing) const;
   Answer offer();
   void force(bool chosen, bool raise);
   bool should_raise(std::uint64_t firm_bytes);
@@ -32,9 +38,11 @@ class StallBreaker {
   Domain& domain_;
   Worker& context_;
   Waves& waves_;
+  Pulls& pulls_;
   std::function<bool()> is_idle_;
-  std::map<std::array<std::uint64_t, 2>, std::uint64_t> demanded_;  // by address: what its reader lacks
+  std::map<std::array<std::uint64_t, 2>, std::uint64_t> demanded_;  // lack_after(), by address
   const Task* offered_ = nullptr;
+  std::optional<Pulls::Landing> offered_landing_;  // in its place
 
   // Domain 0's, since the ceilings last rose.
   std::uint64_t highest_bytes_ = 0;

@@ -20,7 +20,7 @@ constexpr std::chrono::milliseconds checkpoint_respite{500};
 constexpr std::chrono::milliseconds writing_gap{5};
 constexpr std::size_t most_named = 6;
 
-enum IdleSum : std::size_t { sent, received, unfinished, held, blocked, draining, threw };
+enum IdleSum : std::size_t { sent, received, unfinished, held, blocked, draining, threw, finished };
 
 // What a domain did for its peers.
 struct Dealings {
@@ -76,7 +76,7 @@ Supervisor::Supervisor(Worker& context, Host& host, Messenger& messenger, Claims
       balancer_(balancer),
       waves_(waves),
       checkpoints_(checkpoints),
-      stall_breaker_(context, waves, [this] { return is_idle(); }),
+      stall_breaker_(context, waves, exchange.pulls(), [this] { return is_idle(); }),
       writer_(context_, host_) {
   waves_.on(Inquiry::idle, {.answer = [this] { return when_idle(); }});
   answer_for_errors(waves_, domain_);
@@ -85,8 +85,9 @@ Supervisor::Supervisor(Worker& context, Host& host, Messenger& messenger, Claims
   waves_.on(Inquiry::finishing, {.begin = [this](const Words&) {
               CopyCache(context_).hurry();
               messenger_.flush_without_patience();
-              checkpoints_.cancel();
             }});
+  waves_.on(Inquiry::work, {.answer = [this] { return work(); }});
+  waves_.on(Inquiry::cancel, {.begin = [this](const Words&) { checkpoints_.cancel(); }});
   // First only the domains that hold one of the program's own promises answer, and then all.
   const auto only_promises = std::make_shared<bool>();
   waves_.on(Inquiry::deadlock, {[=](const Words& question) { *only_promises = question.at(0) != 0; },
@@ -120,7 +121,11 @@ void Supervisor::start(std::uint64_t restored_tasks) {
   next_wave_ = {};
 }
 
-bool Supervisor::is_idle() const { return domain_.scheduler.is_at_rest(domain_.budget.blocked_tasks()); }
+// A worker that waits for this domain's own memory goes on by itself when ready tasks starve.
+bool Supervisor::is_idle() const {
+  const std::uint32_t blocked = domain_.budget.blocked_tasks();
+  return domain_.scheduler.is_at_rest(blocked, blocked != 0 && blocked == domain_.budget.blocked_senders());
+}
 
 std::optional<Answer> Supervisor::when_idle() {
   const Domain& domain = domain_;
@@ -129,10 +134,38 @@ std::optional<Answer> Supervisor::when_idle() {
   const bool idle = is_idle() && stage != Checkpoints::Stage::saving && exchange_.idle() &&
                     !balancer_.offers().any() && !room_is_coming && domain.failure_state.load() == 0;
   if (!idle) return std::nullopt;
+  const std::uint64_t deferred = domain.uplink.deferred();
   return Answer{{messenger_.sent(), messenger_.received(),
                  static_cast<std::uint64_t>(domain.total(&WorkerState::unfinished)),
-                 domain.budget.held_tasks(), domain.budget.blocked_tasks(),
+                 domain.budget.held_tasks() + deferred, domain.budget.blocked_tasks() + deferred,
                  stage == Checkpoints::Stage::draining ? 1U : 0U, domain.errors.any_thrown() ? 1U : 0U}};
+}
+
+Answer Supervisor::work() const {
+  Answer answer;
+  answer.sums[unfinished] = static_cast<std::uint64_t>(domain_.total(&WorkerState::unfinished));
+  answer.sums[finished] = static_cast<std::uint64_t>(domain_.total(&WorkerState::finished));
+  for (const Transit& transit : domain_.uplink.transits) {
+    for (const rma::Count& count : transit.sent) answer.sums[sent] += count.get();
+    for (const rma::Count& count : transit.landed) answer.sums[received] += count.get();
+  }
+  return answer;
+}
+
+// Tasks may outlast the root's value, as those that make a file's pieces do. A checkpoint that is under way
+// when the last has ended would only delay the result. Two waves that agree show that moment.
+void Supervisor::look_for_work(std::optional<Answer> before) {
+  waves_.ask(Inquiry::work, {}, [this, before = std::move(before)](const Answer& found) {
+    const bool seems_over = found.sums[unfinished] == 0 && found.sums[sent] == found.sums[received];
+    if (!seems_over) {
+      const Instant now = domain_.clock.now();
+      next_look_ = now + std::clamp<Duration>(now - result_at_, eager_gap, patient_gap);
+    } else if (!before || before->sums != found.sums) {
+      look_for_work(found);
+    } else {
+      waves_.ask(Inquiry::cancel, {}, [](const Answer&) {});
+    }
+  });
 }
 
 Answer Supervisor::totals() {
@@ -171,8 +204,14 @@ void Supervisor::tend(Instant now) {
     if (result_ != nullptr) {
       if (result_->failed) return domain_.fail(abridged(message_of(*result_), domain_.failure.size() - 1));
       waves_.ask(Inquiry::finishing, {}, [](const Answer&) {});
+      result_at_ = now;
+      if (domain_.attempt.checkpoints) next_look_ = now;
       if (next_wave_ != Instant::max()) next_wave_ = now;
     }
+  }
+  if (now >= next_look_) {
+    next_look_ = Instant::max();
+    if (!writer_.has_started()) look_for_work(std::nullopt);
   }
   if (now < next_wave_) return;
   next_wave_ = Instant::max();
@@ -222,6 +261,7 @@ void Supervisor::on_quiet(const Answer& answer) {
 }
 
 void Supervisor::start_writing() {
+  checkpoints_.cancel();
   writer_.start(*result_);
   path_ = Duration(result_->path_nanoseconds);
   if (!writer_.has_pieces_left()) return;

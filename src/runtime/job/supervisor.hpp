@@ -27,7 +27,7 @@ class Checkpoints {
 
   virtual ~Checkpoints() = default;
   [[nodiscard]] virtual Stage stage() const = 0;
-  // The job has its result, so a checkpoint is no longer worth finishing.
+  // The job's last task has ended, so a checkpoint is no longer worth finishing.
   virtual void cancel() = 0;
   // Frees what is being kept for a cut that has not drained, which then fails.
   virtual void give_up() = 0;
@@ -49,12 +49,14 @@ class Supervisor {
   void start(std::uint64_t restored_tasks);
 
   void tend(Instant now);
-  [[nodiscard]] Instant next_deadline() const { return next_wave_; }
+  [[nodiscard]] Instant next_deadline() const { return std::min(next_wave_, next_look_); }
   [[nodiscard]] bool finishing() const { return result_ != nullptr || writer_.has_started(); }
 
  private:
   [[nodiscard]] bool is_idle() const;
   std::optional<Answer> when_idle();
+  [[nodiscard]] Answer work() const;
+  void look_for_work(std::optional<Answer> before);
   Answer totals();
   void on_idle(const Answer& answer);
   void on_quiet(const Answer& answer);
@@ -79,6 +81,8 @@ class Supervisor {
   bool started_ = false;
   bool awaits_frees_ = false;  // the last pieces were dropped after the present waves began
   Instant started_at_;
+  Instant result_at_;
+  Instant next_look_ = Instant::max();  // for tasks that have outlasted the root's value
   Instant next_wave_ = Instant::max();
   std::optional<std::uint64_t> balanced_at_;  // the count of messages, if the last wave found none in flight
 };

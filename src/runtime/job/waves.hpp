@@ -11,6 +11,8 @@ enum class Inquiry : std::uint8_t {
   // The end of a job: job/supervisor.hpp.
   idle,
   finishing,
+  work,
+  cancel,
   totals,
   errors,
   deadlock,

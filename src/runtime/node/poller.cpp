@@ -63,6 +63,13 @@ bool Poller::drive() {
   return any;
 }
 
+void Poller::gather() {
+  if (domain_.has_failed()) return;
+  flow_.thread().polling.store(true);
+  driver_->poll();
+  driver_->flush();
+}
+
 void Poller::handle(const rma::Completion& completion) {
   using enum rma::Completion::Kind;
   if (completion.kind == sent) return on_receipt(flow_, completion.tag);

@@ -16,6 +16,8 @@ class Poller {
   void flush() { driver_->flush(); }
   // Returns true if anything came.
   bool drive();
+  // Applies and acknowledges what has come, and leaves its completions to the next drive().
+  void gather();
 
  private:
   void handle(const rma::Completion& completion);

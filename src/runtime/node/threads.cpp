@@ -11,6 +11,8 @@
 #include "runtime/node/crash.hpp"
 #include "runtime/node/libraries.hpp"
 #include "runtime/node/prefaulter.hpp"
+#include "runtime/node/spin_brake.hpp"
+#include "runtime/node/standby.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -90,13 +92,19 @@ void Threads::work(std::uint32_t thread) {
 void Threads::serve() {
   const rma::Transport* const transport = agent_->messenger().transport();
   Prefaulter prefaulter(domain_);
-  Dataflow flow(domain_, domain_.scheduler.workers() + 1);
-  std::optional<Poller> poller = agent_->make_poller(flow);
-  while (!wakeups_.shared().stopping.load()) {
+  Standby standby(domain_, *agent_, wakeups_.shared());
+  SpinBrake brake;
+  for (Duration waited{}; !wakeups_.shared().stopping.load();) {
     prefaulter.tend();
-    const auto [deadline, watches_network] = pool_.make_progress(poller);
-    wakeups_.await_agent_bell(deadline,
-                              transport != nullptr && watches_network ? transport->descriptor() : -1);
+    WorkerPool::Rest rest = pool_.make_progress(standby.begin_turn());
+    if (standby.end_turn()) continue;
+    const rma::Traffic traffic = agent_->messenger().traffic();
+    const Instant turn_ended = domain_.clock.now();
+    const Duration pause = brake.pause_after_turn(waited, traffic.bytes_sent + traffic.bytes_received);
+    if (pause != Duration{}) rest = {turn_ended + pause, false};
+    wakeups_.await_agent_bell(rest.deadline,
+                              transport != nullptr && rest.watches_network ? transport->descriptor() : -1);
+    waited = domain_.clock.now() - turn_ended;
   }
 }
 

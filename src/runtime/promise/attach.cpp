@@ -18,8 +18,9 @@ void join(rma::Chain& chain, WindowId window, std::uint64_t seed, const RemoteRe
               value_extent);
 }
 
-void join_home(rma::Chain& chain, Locator home, const Link::Attach& attach, const RemoteReader& me,
+void join_home(rma::Chain& chain, const Cell& proxy, const Link::Attach& attach, const RemoteReader& me,
                std::uint32_t direct_readers) {
+  const Locator home = proxy.locator;
   const WindowId window = WindowId::at_home(home);
   const rma::Result ordinal =
       chain.fetch_add(window[Field::attaches], attach.by_tree ? 0 : 1, home.generation);
@@ -29,6 +30,10 @@ void join_home(rma::Chain& chain, Locator home, const Link::Attach& attach, cons
     const auto served = chain.skip_if((ordinal & count_bits) < direct_readers);
     chain.answer({tag_of(Topic::redirect, me.subject)});
     chain.resume(served);
+  }
+  if (attach.may_be_dormant) {
+    const auto [first, second] = std::bit_cast<std::array<std::uint64_t, 2>>(proxy.address);
+    chain.notify({tag_of(Topic::wanted), {first, second}});
   }
   join(chain, window, attach.seed, me, ordinal);
 }
@@ -69,12 +74,13 @@ void post_attach(ThreadContext& context, Cell& proxy, std::optional<std::int64_t
   {
     const LockedLink link = directory.lock(proxy);
     if (source == nobody) source = link->wide ? directory.overlay().parent(home) : home;
-    attach = link->attach = {outlet.random(), priority.value_or(link->attach.priority), source, link->wide};
+    attach = link->attach = {outlet.random(), priority.value_or(link->attach.priority), source, link->wide,
+                             !link->offered};
   }
   const RemoteReader me{attach.priority, domain.cells.slot_of(proxy), domain.index};
   rma::Chain chain;
   if (source == home) {
-    join_home(chain, proxy.locator, attach, me, directory.overlay().direct_readers());
+    join_home(chain, proxy, attach, me, directory.overlay().direct_readers());
   } else {
     join_relay(chain, proxy, attach, me);
   }
@@ -111,6 +117,12 @@ void leave_source(ThreadContext& context, Cell& proxy, const Link::Attach& attac
   stop_using(chain, window);
   context.outlet().post(attach.source, chain,
                         {.priority = rma::control_priority, .patience = leave_patience});
+}
+
+void leave_refusing_relay(ThreadContext& context, const Cell& proxy, Peer relay) {
+  rma::Chain chain;
+  stop_using(chain, WindowId::at_relay(proxy.address, relay));
+  context.outlet().post(relay, chain, {.priority = rma::control_priority});
 }
 
 }  // namespace troth::runtime

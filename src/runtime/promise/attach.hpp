@@ -12,5 +12,7 @@ void attach_proxy(ThreadContext& context, Cell& proxy, std::int64_t priority);
 void attach_again(ThreadContext& context, Cell& proxy, Peer source);
 // For an attach that has its value. A relay keeps its window open until then.
 void leave_source(ThreadContext& context, Cell& proxy, const Link::Attach& attach);
+// The same for one that a relay has answered with no value, since it has no room for it.
+void leave_refusing_relay(ThreadContext& context, const Cell& proxy, Peer relay);
 
 }  // namespace troth::runtime

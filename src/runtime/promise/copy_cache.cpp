@@ -10,6 +10,9 @@ constexpr std::uint32_t tiny_bytes = 256;
 constexpr std::size_t most_tiny_copies = 2048;
 constexpr std::size_t budget_for_a_tiny_copy = std::size_t{64} << 10;
 
+// Of the copies that are next to go, so many are searched for one that nobody is reading.
+constexpr int longest_search = 32;
+
 std::uint32_t bytes_of(const Link& link) { return link.cell->value_bytes.load(std::memory_order_relaxed); }
 
 // Even a small copy is charged two pages, which bounds the size of the table.
@@ -55,14 +58,13 @@ LockedLink CopyCache::take(const Choose& choose) {
 }
 
 void CopyCache::count_copy(Link& link, std::uint32_t bytes) {
-  if (bytes < Budget::notable_bytes) bytes = 0;
   if (bytes != link.copy_bytes)
     domain_.budget.count_copies(std::int64_t{bytes} - std::exchange(link.copy_bytes, bytes));
 }
 
 void CopyCache::list_copy(Link& link) {
   if (link.listed || bytes_of(link) <= tiny_bytes || !link.cell->is_set()) return;
-  count_copy(link, bytes_of(link));
+  count_copy(link, link.own_bytes());
   // The newest copies were fetched furthest ahead of their readers.
   list(link, links_.copies, link.evicted);
 }
@@ -175,9 +177,10 @@ bool CopyCache::has_room_for(std::size_t bytes) {
 void CopyCache::make_room(std::size_t bytes) {
   LinkList& copies = links_.copies;
   const auto next_to_go = [&]() -> Link* {
-    const auto unread =
-        std::find_if(copies.rbegin(), copies.rend(), [](Link& link) { return !is_being_read(*link.cell); });
-    if (unread != copies.rend()) return &*unread;
+    auto link = copies.rbegin();
+    for (int step = 0; step < longest_search && link != copies.rend(); ++step, ++link) {
+      if (!is_being_read(*link->cell)) return &*link;
+    }
     // This frees nothing yet, but the budget learns that it is not to be had.
     return copies.empty() ? nullptr : &copies.back();
   };

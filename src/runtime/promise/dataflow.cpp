@@ -104,8 +104,11 @@ void Dataflow::note_shipped(Peer to, Parcel& parcel) {
   const std::size_t bytes = parcel.total_bytes - SharedBuffers(*this).bytes_sent_before(parcel, to);
   if (bytes < Budget::notable_bytes) return;
   domain().budget.note_shipped(bytes);
-  domain().uplink.unclaimed[to].fetch_add(bytes);
-  domain().uplink.all_unclaimed.fetch_add(bytes);
+  Uplink& uplink = domain().uplink;
+  uplink.ungranted[to].fetch_add(bytes);
+  uplink.all_unclaimed.fetch_add(bytes);
+  if (uplink.unclaimed[to].fetch_add(bytes) + bytes >= domain().budget.pushing_window() / 2)
+    uplink.claim_is_due.store(true);
 }
 
 void Dataflow::admit(Task& task, Epoch epoch) {
@@ -154,7 +157,9 @@ void Dataflow::make_ready(Task& task) {
 
 void Dataflow::want(Cell& cell, std::int64_t priority) { attach_proxy(*this, cell, priority); }
 
-void Dataflow::publish(Cell& cell, Parcel& value) { Publisher(*this).on_set(cell, value); }
+void Dataflow::publish(Cell& cell, Parcel* value) {
+  value != nullptr ? Publisher(*this).on_set(cell, *value) : Publisher(*this).refuse_at_relay(cell);
+}
 
 void Dataflow::set_away(Cell& cell, Parcel& value, Epoch epoch, std::int64_t priority) {
   note_shipped(cell.locator.domain, value);
@@ -199,7 +204,7 @@ bool Dataflow::announce(Cell& cell, std::size_t value_bytes) {
     waiters = cell.state.load();
     do {
       for (const Waiter* waiter = Cell::waiters_in(waiters); waiter != nullptr; waiter = waiter->next) {
-        if (waiter->task != nullptr && !waiter->task->pins_on_wake) continue;
+        if (waiter->task == nullptr || !waiter->task->pins_on_wake) continue;
         cell.wanted.store(true);
         return false;
       }
@@ -227,7 +232,7 @@ void Dataflow::wake(Cell& cell, std::uintptr_t waiters, Parcel* value) {
         make_ready(*task);
       }
     } else {
-      publish(cell, *value);
+      publish(cell, value);
     }
     waiter = next;
   }

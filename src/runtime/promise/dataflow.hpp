@@ -49,7 +49,7 @@ class Dataflow : public ThreadContext {
   // Gives a proxy a copy of its value, unless it has one. Takes `value`.
   [[gnu::noinline]] void fill(Cell& cell, Parcel& value, bool ends_attach);
   // Tells a proxy's tasks that its value exists, as if a copy had come and been evicted, and ends its attach.
-  // Returns false, having done nothing, if any waiter needs the copy itself.
+  // A relay's children are turned away. Returns false, having done nothing, if a task needs the copy itself.
   bool announce(Cell& cell, std::size_t value_bytes);
 
  protected:
@@ -67,7 +67,7 @@ class Dataflow : public ThreadContext {
  private:
   [[gnu::noinline]] void submit_away(Task& task, Epoch epoch);
   [[gnu::noinline]] void set_away(Cell& cell, Parcel& value, Epoch epoch, std::int64_t priority);
-  [[gnu::noinline]] void publish(Cell& cell, Parcel& value);
+  [[gnu::noinline]] void publish(Cell& cell, Parcel* value);
   void note_shipped(Peer to, Parcel& parcel);
   // `value` is null only if no waiter pins it.
   void wake(Cell& cell, std::uintptr_t waiters, Parcel* value);

@@ -11,6 +11,9 @@ constexpr std::chrono::milliseconds least_release_patience{20};
 constexpr std::chrono::milliseconds most_release_patience{250};
 constexpr std::chrono::milliseconds release_patience_each_peer{2};
 
+// Beside a handle's steps: its home has been offered.
+constexpr std::uint8_t offered_bit = 0x80;
+
 struct WireHandle {
   Address address;
   Locator locator;
@@ -66,10 +69,11 @@ void Directory::insert(Shard& shard, Link& link, Cell& cell, std::uint64_t hash)
   cell.link = &link;
   // Release: whoever sees the bit as it drops the last reference sees the link.
   cell.references.fetch_or(linked_bit, std::memory_order_release);
+  if (cell.away) link.offered = cell.address.creator == domain_.space;
   if (cell.away || domain_.alone()) return;
   if (!cell.locator) cell.locator = domain_.windows.own(domain_.cells.slot_of(cell));
   domain_.windows.occupy(cell.locator);
-  offer(link);
+  if (!context_.outlet().leaves_dormant || !cell.is_set()) offer(link);
 }
 
 void Directory::offer(Link& link) {
@@ -186,6 +190,7 @@ void Directory::write_handle(ByteWriter& out, Cell& cell, Shares& shares, Peer t
     const LockedLink link = lock(cell);
     if (share != 0) add_weight(*link, -share);
     if (!link->wide) steps = to != nobody ? link->spread.pass_to(to) : link->spread.pass_in_value();
+    if (link->offered) steps |= offered_bit;
   }
   out.put(WireHandle{cell.address, cell.locator});
   out.put(steps);
@@ -193,8 +198,10 @@ void Directory::write_handle(ByteWriter& out, Cell& cell, Shares& shares, Peer t
 
 Cell& Directory::read_handle(ByteReader& in, Shares& shares, std::uint32_t further) {
   const auto [address, locator] = in.get<WireHandle>();
-  const std::uint32_t steps = std::min<std::uint32_t>(in.get<std::uint8_t>() + further, Spread::wide);
+  const auto marks = in.get<std::uint8_t>();
+  const std::uint32_t steps = std::min<std::uint32_t>((marks & ~offered_bit) + further, Spread::wide);
   const LockedLink link = resolve(address, locator);
+  if (link->cell->away && (marks & offered_bit) != 0) link->offered = true;
   add_weight(*link, shares.next());
   // Only the first handle to come counts, so one that goes back and forth does not seem to spread.
   if (link->spread.steps() == 0 && address.creator != domain_.space) {
@@ -228,6 +235,11 @@ void Directory::on_release(const Message& message) {
   link->held = false;
   link.unlock();
   context_.release(cell);
+}
+
+void Directory::on_wanted(const Message& message) {
+  const LockedLink link = find(message.address());
+  if (link && !link->cell->away) offer(*link);
 }
 
 void Directory::on_relayed_release(const Message& message) {

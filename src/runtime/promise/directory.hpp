@@ -84,6 +84,7 @@ class Directory {
 
   // For the thread that dropped the last reference to a linked cell.
   void on_dropped(Cell& cell);
+  void on_wanted(const Message& message);
   void on_release(const Message& message);
   void on_relayed_release(const Message& message);
 

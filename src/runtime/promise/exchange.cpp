@@ -7,6 +7,9 @@
 namespace troth::runtime {
 namespace {
 
+// Less would save nothing beside the head, which has come already.
+constexpr std::size_t least_declined_bytes = inline_body_bytes;
+
 struct SetHeader {
   std::uint64_t seed;
   std::int64_t priority;
@@ -80,18 +83,23 @@ void Exchange::on_set(Dataflow& flow, Message& message) {
     link->setter = message.from;
     directory.count(*link, {.operations = 1});
   }
-  pulls_.receive(flow, message, value, header.priority, [&cell, &value, epoch, header](Dataflow& lander) {
-    lander.set(cell, value.failed ? lander.domain().errors.share(lander, value) : value, epoch,
-               header.priority);
-    lander.transit().landed.at(epoch % 2).add(1);
-    lander.release(cell);
-  });
+  pulls_.receive(flow, message, value, {.cell = &cell, .priority = header.priority, .epoch = epoch},
+                 [&cell, &value, epoch, header](Dataflow& lander) {
+                   lander.set(cell, value.failed ? lander.domain().errors.share(lander, value) : value, epoch,
+                              header.priority);
+                   lander.transit().landed.at(epoch % 2).add(1);
+                   lander.release(cell);
+                 });
 }
 
 void Exchange::on_value(Dataflow& flow, Message& message) {
   Domain& domain = flow.domain();
   Cell& proxy = attached_proxy(domain, message);
   const std::size_t head_bytes = message.in.rest().size();
+  if (head_bytes == 0) {
+    leave_refusing_relay(flow, proxy, message.from);
+    return on_redirect(flow, message);
+  }
   const auto header = message.in.get<ValueHeader>();
   domain.cut.enter(header.epoch);
   const auto [ordinal, progress, late, unused] = message.words;
@@ -100,6 +108,7 @@ void Exchange::on_value(Dataflow& flow, Message& message) {
   Directory directory(flow);
   LockedLink link = directory.lock(proxy);
   const Link::Attach attach = link->attach;
+  link->offered = true;
   directory.count(*link, {.operations = 1, .copies_received = 1});
   link.unlock();
   // Every seed that was lent is taken, whether or not the value is kept.
@@ -107,13 +116,19 @@ void Exchange::on_value(Dataflow& flow, Message& message) {
   const auto further = static_cast<std::uint32_t>(attach.by_tree ? Spread::wide : ordinal & count_bits);
   Parcel& value = directory.read_parcel(message.in, shares, further);
   domain.links.cache_size.note_fetched(link->hash, value.total_bytes);
+  const SharedBuffers::Presence shared = SharedBuffers(flow).presence(value);
+  link->known_bytes.store(shared.known_bytes, std::memory_order_relaxed);
+  link->lacked_bytes.store(shared.lacked_bytes, std::memory_order_relaxed);
+  link->lacked_name.store(shared.lacked_name, std::memory_order_relaxed);
   if (header.pulled == 0 && !message.head_only) {
     take_bulk(flow, value, message.in.rest(), message.block);
     return end_attach(flow, proxy, value, attach);
   }
 
   // A value that tasks are not about to read stays at its home while there is no room for it.
-  const bool declines = proxy.address != root_address && !CopyCache(flow).has_room_for(value.total_bytes);
+  const std::size_t needed = value.total_bytes - shared.known_bytes;
+  const bool declines = proxy.address != root_address && needed >= least_declined_bytes &&
+                        !CopyCache(flow).has_room_for(needed);
   if (end_attach_with_own_copy(proxy) || (declines && flow.announce(proxy, value.total_bytes))) {
     directory.lock(proxy)->evicted = declines;
     leave_source(flow, proxy, attach);
@@ -125,7 +140,7 @@ void Exchange::on_value(Dataflow& flow, Message& message) {
           ? Pulls::Source{message.from, WindowId::at_home(proxy.locator), proxy.locator.generation}
           : Pulls::Source{message.from, WindowId::at_relay(proxy.address, message.from), {}, progress};
   if (message.head_only) source.follow_head(head_bytes);
-  pulls_.start(flow, source, value, &proxy, attach.priority,
+  pulls_.start(flow, source, value, proxy, attach.priority,
                [&proxy, &value, attach](Dataflow& lander) { end_attach(lander, proxy, value, attach); });
 }
 
@@ -150,12 +165,18 @@ void Exchange::on_message(Dataflow& flow, Message& message) {
       return Directory(flow).on_release(message);
     case Topic::relayed_release:
       return Directory(flow).on_relayed_release(message);
+    case Topic::wanted:
+      return Directory(flow).on_wanted(message);
     case Topic::relay_opened:
       return on_relay_opened(flow, message);
     case Topic::relay_unused:
       return relays_.on_unused(static_cast<std::uint32_t>(message.subject));
     case Topic::vacated:
       return flow.domain().windows.take_back(flow, message.from, message.in.rest());
+    case Topic::surrendered:
+      return flow.domain().windows.on_surrendered(flow, message.from, message.in.rest());
+    case Topic::blank:
+      return flow.domain().windows.on_blank(flow, message.from, message.in.rest());
     case Topic::pulled:
     case Topic::progress:
       return pulls_.on_message(flow, message);
@@ -168,10 +189,11 @@ void Exchange::on_message(Dataflow& flow, Message& message) {
   }
 }
 
-void Exchange::tend(ThreadContext& context, Instant now) {
+void Exchange::tend(Dataflow& flow, Instant now) {
   tended_at_ = now;
-  relays_.tend(context, now);
-  CopyCache(context).tend(now);
+  relays_.tend(flow, now);
+  CopyCache(flow).tend(now);
+  pulls_.resume(flow);
 }
 
 bool Exchange::idle() const { return relays_.idle() && domain_.links.lingering_count.load() == 0; }

@@ -17,8 +17,9 @@ class Exchange {
   [[nodiscard]] std::uint64_t relays_opened() const { return relays_opened_.load(); }
   // For every topic from `set` to `landed`.
   void on_message(Dataflow& flow, Message& message);
-  // Ends what has lingered, and evicts what there is no room for. One thread at a time.
-  void tend(ThreadContext& context, Instant now);
+  // Ends what has lingered, evicts what there is no room for, and pulls what there now is. One thread at a
+  // time.
+  void tend(Dataflow& flow, Instant now);
   [[nodiscard]] bool idle() const;
   [[nodiscard]] Instant next_deadline() const;
 

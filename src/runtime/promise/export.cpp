@@ -20,7 +20,6 @@ std::uint64_t lend_bulk(ThreadContext& context, Parcel& parcel) {
   const Window window = domain.windows[WindowId::at_home(locator)];
   window.point(Field::bulk, &Export::create(context, {}, &parcel));
   window.point(Field::waiting, &holder);
-  domain.uplink.loans.fetch_add(1, std::memory_order_relaxed);
   return std::bit_cast<std::uint64_t>(locator);
 }
 
@@ -55,7 +54,9 @@ void send_image(ThreadContext& context, Peer to, Topic topic, Bytes head, Parcel
   bool pulled = bulk > pushed_bulk_bytes;
   if (bulk >= least_named_bytes) {
     const SharedBuffers shared(context);
-    pulled = pulled || shared.bytes_sent_before(*parcel, to) >= std::max(least_withheld_bytes, bulk / 2);
+    const Domain& domain = context.domain();
+    pulled = pulled || domain.uplink.ungranted[to].load() > domain.budget.pushing_window() ||
+             shared.bytes_sent_before(*parcel, to) >= std::max(least_withheld_bytes, bulk / 2);
     shared.note_sent(*parcel, to);
   }
   const std::uint64_t lent_at = pulled ? lend_bulk(context, *parcel) : 0;
@@ -84,7 +85,6 @@ void on_taken(ThreadContext& context, const Message& message) {
   window.pointer<Export>(Field::bulk)->destroy(context);
   domain.windows.vacate(context, locator);
   context.release(holder);
-  domain.uplink.loans.fetch_sub(1, std::memory_order_relaxed);
 }
 
 }  // namespace troth::runtime

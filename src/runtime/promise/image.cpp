@@ -16,7 +16,38 @@ struct Shape {
   std::uint64_t path_nanoseconds;
 };
 
+// A part of a pulled bulk that is this large is worth a fetch of its own, and smaller ones share a block of
+// at most the second size.
+constexpr std::size_t least_lone_part_bytes = std::size_t{256} << 10;
+constexpr std::size_t most_gathered_bytes = std::size_t{4} << 20;
+
 }  // namespace
+
+void separate_small_parts(ThreadContext& context, Parcel& parcel) {
+  if (parcel.buffer_count + (parcel.backing != nullptr ? 1 : 0) < 2) return;
+  const auto is_small = [](const Slice& slice) {
+    return slice.owner->size >= least_named_bytes && slice.size < slice.owner->size / 4 &&
+           slice.owner->listed.load(std::memory_order_relaxed) == nullptr;
+  };
+  std::map<const Block*, std::size_t> small_bytes;
+  visit_bulk(parcel, [&](std::size_t /*offset*/, const Slice& slice) {
+    if (is_small(slice)) small_bytes[slice.owner] += slice.size;
+  });
+  if (small_bytes.empty()) return;
+  // The large parts go too if they would keep much that is dead.
+  std::vector<bool> moves;
+  visit_bulk(parcel, [&](std::size_t /*offset*/, const Slice& slice) {
+    const auto found = small_bytes.find(slice.owner);
+    moves.push_back(found != small_bytes.end() && (is_small(slice) || found->second > slice.owner->size / 8));
+  });
+  auto move = moves.begin();
+  rebind_slices(parcel, [&](std::size_t /*offset*/, Slice& slice) {
+    if (!*move++) return;
+    Block* const own = context.new_block(slice.size);
+    std::memcpy(own->data(), slice.data, slice.size);
+    context.release(*std::exchange(slice, {own, own->data(), slice.size}).owner);
+  });
+}
 
 std::size_t unbound_bytes(Parcel& parcel) {
   std::size_t end = 0;
@@ -46,19 +77,31 @@ BulkRuns bind_unbound(ThreadContext& context, Parcel& parcel, const NamedBuffers
   visit_bulk(parcel, [&](std::size_t offset, const Slice& slice) {
     if (unfilled.contains(&slice)) runs.push_back({offset, slice.size, slice.data});
   });
-  const std::size_t own_runs = runs.size();
-  const std::size_t rest = unbound_bytes(parcel);
-  Block* const block = rest != 0 ? context.new_block(rest) : nullptr;
+  // Each part's start in its block, where a start of 0 begins the next block.
+  std::vector<std::size_t> block_sizes;
+  const auto start_of = [](std::size_t& end, std::size_t size) {
+    std::size_t start = round_up(end, bulk_alignment);
+    if (size >= least_lone_part_bytes || start + size > most_gathered_bytes) start = 0;
+    end = size >= least_lone_part_bytes ? most_gathered_bytes : start + size;
+    return start;
+  };
   std::size_t end = 0;
+  visit_bulk(parcel, [&](std::size_t /*offset*/, const Slice& slice) {
+    if (slice.owner != nullptr) return;
+    const std::size_t start = start_of(end, slice.size);
+    (start == 0 ? block_sizes.emplace_back() : block_sizes.back()) = start + slice.size;
+  });
+  auto block_size = block_sizes.begin();
+  Block* block = nullptr;
+  end = 0;
   bind_slices(parcel, [&](std::size_t offset, Slice& slice) {
-    const std::size_t start = round_up(end, bulk_alignment);
-    end = start + slice.size;
-    slice = {ThreadContext::retain(*block), block->data() + start, slice.size};
-    if (runs.size() == own_runs || round_up(runs.back().offset + runs.back().size, bulk_alignment) != offset)
+    const std::size_t start = start_of(end, slice.size);
+    block = start == 0 ? context.new_block(*block_size++) : ThreadContext::retain(*block);
+    slice = {block, block->data() + start, slice.size};
+    if (start == 0 || round_up(runs.back().offset + runs.back().size, bulk_alignment) != offset)
       runs.push_back({offset, 0, slice.data});
     runs.back().size = offset + slice.size - runs.back().offset;
   });
-  if (block != nullptr) context.release(*block);
   std::ranges::sort(runs, {}, &BulkRun::offset);
   return runs;
 }
@@ -82,6 +125,7 @@ void take_bulk(ThreadContext& context, Parcel& parcel, Bytes rest, Block* block)
     for (const BulkRun& run : bind_unbound(context, parcel, names))
       std::memcpy(run.into, start + run.offset, run.size);
   }
+  separate_small_parts(context, parcel);
   shared.list(parcel, names);
 }
 
@@ -123,7 +167,8 @@ Parcel& read_shape(ThreadContext& context, ByteReader& in) {
     total_bytes += slice.size;
   }
   if (total_bytes > detail::max_value_bytes) throw Malformed("a value is over the size limit");
-  parcel.total_bytes = static_cast<std::uint32_t>(total_bytes);
+  parcel.total_bytes =
+      total_bytes_of({shape.handles, shape.buffers, shape.body_bytes, total_bytes - shape.body_bytes});
   if (shape.body_bytes <= inline_body_bytes) std::ranges::copy(in.take(shape.body_bytes), parcel.body);
   return parcel;
 }

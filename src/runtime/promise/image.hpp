@@ -35,16 +35,24 @@ inline std::size_t bulk_bytes(Parcel& parcel) {
   return visit_bulk(parcel, [](std::size_t, const Slice&) {});
 }
 
+// As visit_bulk(), for a visitor that may point the slice at other bytes.
+template <class Visit>
+void rebind_slices(Parcel& parcel, const Visit& visit) {
+  bool is_body = parcel.body_bytes > inline_body_bytes;
+  visit_bulk(parcel, [&](std::size_t offset, Slice& slice) {
+    visit(offset, slice);
+    if (!std::exchange(is_body, false)) return;
+    parcel.backing = slice.owner;
+    parcel.body = slice.data;
+  });
+}
+
 // Calls bind(offset in the bulk, slice) for each part of the bulk that has no bytes yet, as after
 // read_head(). It gives the slice its bytes, and a reference to their owner.
 template <class Bind>
 void bind_slices(Parcel& parcel, const Bind& bind) {
-  bool is_body = parcel.body_bytes > inline_body_bytes;
-  visit_bulk(parcel, [&](std::size_t offset, Slice& slice) {
+  rebind_slices(parcel, [&](std::size_t offset, Slice& slice) {
     if (slice.owner == nullptr) bind(offset, slice);
-    if (!std::exchange(is_body, false)) return;
-    parcel.backing = slice.owner;
-    parcel.body = slice.data;
   });
 }
 
@@ -60,6 +68,9 @@ using BulkRuns = boost::container::small_vector<BulkRun, 1>;
 std::size_t unbound_bytes(Parcel& parcel);
 // Points those parts at new blocks, and returns what must be copied into them.
 BulkRuns bind_unbound(ThreadContext& context, Parcel& parcel, const NamedBuffers& names);
+// Copies each part that has landed in a block of over four times its size, which it would otherwise keep
+// alive. Requires: the bulk has all arrived, and nobody reads the parcel yet.
+void separate_small_parts(ThreadContext& context, Parcel& parcel);
 // Gives a parcel from read_head() its bulk, which ends `rest`. It is copied unless it lies aligned in
 // `block`, apart from shared buffers that are here already.
 void take_bulk(ThreadContext& context, Parcel& parcel, Bytes rest, Block* block);

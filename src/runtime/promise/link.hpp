@@ -30,7 +30,14 @@ struct Link : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost
     std::int64_t priority = 0;
     Peer source = nobody;  // the home or a relay
     bool by_tree = false;
+    bool may_be_dormant = false;
   };
+
+  // What a copy of a proxy's value adds to this domain's memory.
+  [[nodiscard]] std::uint32_t own_bytes() const {
+    const std::uint32_t bytes = cell->value_bytes.load(std::memory_order_relaxed);
+    return bytes - std::min(bytes, known_bytes.load(std::memory_order_relaxed));
+  }
 
   Cell* cell = nullptr;
   Link* next_in_bucket = nullptr;
@@ -45,12 +52,18 @@ struct Link : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost
   bool has_released = false;
   bool is_child = false;  // its parent in the tree counts it among its children
   bool evicted = false;   // at least once, so a copy is here again because it is being read
-  bool offered = false;   // a home's value goes to its window as soon as there is one
+  // A home's value goes to its window as soon as there is one. A proxy has this if it knows that of its home.
+  bool offered = false;
 
   Waiter waiter;  // on behalf of a window
   Attach attach;
   Peer setter = nobody;          // that sent the home its value
   std::uint32_t copy_bytes = 0;  // what the budget counts as evictable
+  // When the value's head last came: how much of its buffers was here already, and the largest named one that
+  // was not. These three are read without the lock.
+  std::atomic<std::uint32_t> known_bytes{0};
+  std::atomic<std::uint32_t> lacked_bytes{0};
+  std::atomic<std::uint64_t> lacked_name{0};  // a hash
 
   Instant lingers_until;
   Spread spread;

@@ -24,7 +24,9 @@ struct Uplink {
   std::span<Transit> transits;  // one for each WorkerState
   // By peer, and in all: notable bytes that were sent and have yet to be claimed; see budget/credit.hpp.
   std::span<std::atomic<std::uint64_t>> unclaimed;
+  std::span<std::atomic<std::uint64_t>> ungranted;  // by peer, claimed or not
   alignas(64) std::atomic<std::uint64_t> all_unclaimed{0};
+  std::atomic<bool> claim_is_due{false};  // for some peer
   SpinLock shared_port_lock;
   std::atomic<std::uint64_t> outlets{0};  // how many have drawn a random number
   // How long a chain may wait for company while no worker is idle. A lone packet can cost as much CPU as a
@@ -35,8 +37,12 @@ struct Uplink {
   std::atomic<std::int64_t> top_priority{0};
   std::atomic<bool> sealed{false};
   std::atomic<bool> slow{false};                   // round trips are long
-  alignas(64) std::atomic<std::int64_t> loans{0};  // exports that are kept only until a peer has them
+  alignas(64) std::atomic<std::int64_t> loans{0};  // exports that are kept only until their receipts come
+  // Tasks and sets whose bulks wait at their senders for room here, by the parity of their epoch.
+  std::array<std::atomic<std::uint32_t>, 2> deferred_in{};
+  std::atomic<bool> withholds_credit{false};
 
+  [[nodiscard]] std::uint32_t deferred() const { return deferred_in[0].load() + deferred_in[1].load(); }
   [[nodiscard]] bool has_posts() const;
   [[nodiscard]] std::uint64_t total(rma::Count rma::Port::*count) const;
 };
@@ -67,6 +73,7 @@ class Outlet final : public rma::Allocator {
 
   // Homes that this thread has made known to peers, each with a reference, until Publisher::catch_up().
   std::vector<Cell*> newly_shared;
+  bool leaves_dormant = false;  // those that have their values are not added to that for now
   // The parcel whose head this thread read last, and the buffers that it named.
   std::pair<const Parcel*, NamedBuffers> arriving;
 

@@ -3,6 +3,8 @@
 namespace troth::runtime {
 namespace {
 
+constexpr std::size_t most_published_at_once = 4096;
+
 struct ListNode {
   ListNode* next;
   RemoteReader reader;
@@ -28,8 +30,10 @@ void take_readers(ThreadContext& context, std::uint64_t list,
 }
 
 void Publisher::offer_all() {
-  std::vector<Cell*>& homes = context_.outlet().newly_shared;
-  while (!homes.empty()) {
+  Outlet& outlet = context_.outlet();
+  std::vector<Cell*>& homes = outlet.newly_shared;
+  for (std::size_t published = 0; !homes.empty(); ++published) {
+    outlet.leaves_dormant = published >= most_published_at_once;
     Cell& cell = *homes.back();
     homes.pop_back();
     // The waiter holds no reference. Whoever sets the cell has one, and a cell that is freed unset has no
@@ -37,6 +41,7 @@ void Publisher::offer_all() {
     if (!cell.add_waiter(cell.link->waiter)) publish_at_home(cell, *cell.value);
     context_.release(cell);
   }
+  outlet.leaves_dormant = false;
 }
 
 void Publisher::on_set(Cell& cell, Parcel& value) {
@@ -65,9 +70,23 @@ bool Publisher::publish_at_relay(Cell& proxy, Parcel& value, const NamedBuffers&
   if (!window[Field::copy].compare_exchange_strong(none, reinterpret_cast<std::uintptr_t>(&value)))
     return false;
   ThreadContext::retain(value);
+  domain_.budget.count_relayed(value.total_bytes);
   window[Field::progress].store(progress);
   publish(window, value, names, domain_.cut.epoch.load(), nobody, progress);
   return true;
+}
+
+void Publisher::refuse_at_relay(Cell& proxy) {
+  const Window window = domain_.windows[WindowId::at_relay(proxy.address, domain_.index)];
+  if (std::uint64_t none = 0; window[Field::copy].compare_exchange_strong(none, no_copy)) {
+    visit_readers(context_, window[Field::waiting].exchange(rma::closed_list),
+                  [&](const RemoteReader& reader) {
+                    rma::Chain chain;
+                    chain.notify({tag_of(Topic::value, reader.subject)});
+                    context_.outlet().post(reader.domain, chain, {.priority = rma::control_priority});
+                  });
+  }
+  window[Field::awaits].store(0);
 }
 
 void Publisher::publish(Window window, Parcel& value, const NamedBuffers& names, Epoch epoch, Peer setter,

@@ -4,6 +4,10 @@
 // A window waits on its cell as a task does, so a promise that no peer knows costs nothing here. Publishing
 // closes the window's list by one swap, and an attach joins the list by one atomic, so whichever comes second
 // sees the first: exactly one of them sends the value.
+//
+// Publishing a value shares the promises in it, and so on down. That stops after some thousands, or one
+// handle could triple the memory of a tree. The windows at that edge are *dormant*: their handles say so, and
+// whoever attaches to one also tells its home.
 #pragma once
 
 #include "runtime/promise/directory.hpp"
@@ -39,6 +43,8 @@ class Publisher {
   // For a relay, whose bulk is still arriving unless `progress` is UINT64_MAX. Returns false if the window
   // already has a value.
   bool publish_at_relay(Cell& proxy, Parcel& value, const NamedBuffers& names, std::uint64_t progress);
+  // For the waiter of a relay that has no room for the value. Until the window closes, children get no bytes.
+  void refuse_at_relay(Cell& proxy);
   // Takes the value out again. Requires: it has no reader left.
   void withdraw(Window window, Parcel& value);
   void free_exports(Window window);

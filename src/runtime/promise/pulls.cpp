@@ -10,17 +10,79 @@ namespace {
 constexpr std::uint64_t relayed_piece_bytes = std::uint64_t{256} << 10;
 constexpr std::size_t most_in_flight = 16;
 
+// Its promise cannot be set meanwhile, so those who wait for it stay.
+bool is_wanted_now(const Domain& domain, const Pulls::Landing& landing) {
+  if (domain.scheduler.ready_tasks() >= domain.scheduler.workers()) return false;
+  if (landing.task != nullptr) return landing.task->input_count == 0;
+  const Cell& cell = *landing.cell;
+  for (const Waiter* waiter = Cell::waiters_in(cell.state.load()); waiter != nullptr; waiter = waiter->next) {
+    if (waiter->task != nullptr && waiter->task->missing.load() == 1) return true;
+  }
+  return domain.windows[WindowId::at_home(cell.locator)][Field::waiting].load() != 0;
+}
+
+// One that nobody can use yet leaves room for two of its size that somebody can.
+bool has_room(const Domain& domain, const Pulls::Landing& landing) {
+  const Budget& budget = domain.budget;
+  const std::size_t taken = budget.firm() + budget.reserved();
+  if (landing.bytes < Budget::notable_bytes ||
+      (taken + landing.bytes <= budget.copy_ceiling() && taken + 3 * landing.bytes <= budget.limit()))
+    return true;
+  return taken + landing.bytes <= budget.limit() &&
+         (taken <= budget.limit() / 8 || is_wanted_now(domain, landing));
+}
+
 }  // namespace
 
-void Pulls::borrow(Dataflow& flow, const Message& message, Parcel& parcel, std::int64_t priority, Done done) {
+void Pulls::borrow(Dataflow& flow, const Message& message, Parcel& parcel, Landing landing, Done done) {
   const auto lent_at = std::bit_cast<Locator>(message.words[0]);
   const Source source{message.from, WindowId::at_home(lent_at), lent_at.generation};
-  start(flow, source, parcel, nullptr, priority, [source, lent_at, done = std::move(done)](Dataflow& lander) {
-    rma::Chain chain;
-    chain.notify({tag_of(Topic::taken), {std::bit_cast<std::uint64_t>(lent_at)}});
-    lander.outlet().post(source.peer, chain, {.priority = rma::control_priority});
-    done(lander);
-  });
+  SharedBuffers shared(flow);
+  landing.bytes = bulk_bytes(parcel) - shared.presence(parcel).known_bytes;
+  Pull pull{.source = source,
+            .parcel = &parcel,
+            .priority = landing.priority,
+            .names = shared.take_names(parcel),
+            .done = [source, lent_at, done = std::move(done)](Dataflow& lander) {
+              rma::Chain chain;
+              chain.notify({tag_of(Topic::taken), {std::bit_cast<std::uint64_t>(lent_at)}});
+              lander.outlet().post(source.peer, chain, {.priority = rma::control_priority});
+              done(lander);
+            }};
+  Domain& domain = flow.domain();
+  std::unique_lock hold(lock_);
+  if (has_room(domain, landing)) return begin(flow, hold, std::move(pull));
+  landing.number = ++last_id_;
+  deferred_.emplace(landing.priority, Deferred{landing, std::move(pull)});
+  domain.uplink.deferred_in.at(landing.epoch % 2).fetch_add(1);
+}
+
+bool Pulls::start_deferred(Dataflow& flow, const std::function<bool(const Landing&)>& picks) {
+  std::unique_lock hold(lock_);
+  const auto found =
+      std::ranges::find_if(deferred_, [&](const auto& entry) { return picks(entry.second.landing); });
+  if (found == deferred_.end()) return false;
+  Deferred chosen = std::move(deferred_.extract(found).mapped());
+  begin(flow, hold, std::move(chosen.pull));
+  flow.domain().uplink.deferred_in.at(chosen.landing.epoch % 2).fetch_sub(1);
+  Publisher(flow).catch_up();
+  return true;
+}
+
+void Pulls::resume(Dataflow& flow) {
+  const Domain& domain = flow.domain();
+  while (domain.uplink.deferred() != 0 &&
+         start_deferred(flow, [&](const Landing& landing) { return has_room(domain, landing); })) {
+  }
+}
+
+void Pulls::each_deferred(const std::function<void(const Landing&)>& visit) {
+  const std::lock_guard hold(lock_);
+  for (const auto& [priority, each] : deferred_) visit(each.landing);
+}
+
+void Pulls::force(Dataflow& flow, std::uint32_t number) {
+  start_deferred(flow, [&](const Landing& landing) { return landing.number == number; });
 }
 
 void Pulls::bind_shared(ThreadContext& context, std::uint32_t id, Pull& pull) {
@@ -37,23 +99,28 @@ void Pulls::bind_shared(ThreadContext& context, std::uint32_t id, Pull& pull) {
   }
 }
 
-void Pulls::start(Dataflow& flow, const Source& source, Parcel& parcel, Cell* proxy, std::int64_t priority,
+void Pulls::start(Dataflow& flow, const Source& source, Parcel& parcel, Cell& proxy, std::int64_t priority,
                   Done done) {
+  std::unique_lock hold(lock_);
+  begin(flow, hold,
+        {.source = source,
+         .parcel = &parcel,
+         .proxy = &proxy,
+         .priority = priority,
+         .names = SharedBuffers(flow).take_names(parcel),
+         .done = std::move(done)});
+}
+
+void Pulls::begin(Dataflow& flow, std::unique_lock<SpinLock>& hold, Pull fresh) {
+  Parcel& parcel = *fresh.parcel;
   const std::size_t size = bulk_bytes(parcel);
   if (size == 0) throw Malformed("a peer offers a bulk of nothing");
-  const bool may_be_relayed = proxy != nullptr && Directory(flow).overlay().has_relays();
-
-  std::unique_lock hold(lock_);
+  const bool may_be_relayed = fresh.proxy != nullptr && Directory(flow).overlay().has_relays();
   count_.fetch_add(1, std::memory_order_relaxed);
   const std::uint32_t id = ++last_id_;
-  Pull& pull = pulls_[id] = {.source = source,
-                             .parcel = &parcel,
-                             .proxy = proxy,
-                             .priority = priority,
-                             .size = size,
-                             .names = SharedBuffers(flow).take_names(parcel),
-                             .piece_bytes = may_be_relayed ? relayed_piece_bytes : size,
-                             .done = std::move(done)};
+  Pull& pull = pulls_[id] = std::move(fresh);
+  pull.size = size;
+  pull.piece_bytes = may_be_relayed ? relayed_piece_bytes : size;
   bind_shared(flow, id, pull);
   CopyCache(flow).make_room(unbound_bytes(parcel));
   NamedBuffers missing;
@@ -158,6 +225,7 @@ void Pulls::settle(Dataflow& flow, std::unique_lock<SpinLock>& hold, std::uint32
     const std::uint32_t next = whole.back();
     whole.pop_back();
     const Pull& pull = ended.emplace_back(std::move(pulls_.extract(next).mapped()));
+    separate_small_parts(flow, *pull.parcel);
     SharedBuffers(flow).list(*pull.parcel, pull.names);
     for (const NamedBuffer& named : pull.names) {
       if (const auto own = arriving_.find(named.name); own != arriving_.end() && own->second.pull == next)

@@ -6,6 +6,9 @@
 // came with the head, since naming a buffer itself would list bytes that it does not have yet.
 //
 // A shared buffer that is here, or that an earlier pull is bringing, is not fetched again.
+//
+// A task or a set cannot be declined as a copy can. If there is no room for its bulk it is *deferred*: the
+// bulk stays with the sender, until there is or the stall breaker chooses it.
 #pragma once
 
 #include <map>
@@ -38,6 +41,16 @@ class Pulls {
     }
   };
 
+  // A task, or else the set of a promise.
+  struct Landing {
+    Task* task = nullptr;
+    Cell* cell = nullptr;
+    std::int64_t priority = 0;
+    Epoch epoch = 0;
+    std::size_t bytes = 0;  // this and the number are for a deferred one
+    std::uint32_t number = 0;
+  };
+
   explicit Pulls(Relays& relays) : relays_(relays) {}
 
   [[nodiscard]] bool any() const { return count_.load(std::memory_order_relaxed) != 0; }
@@ -45,14 +58,19 @@ class Pulls {
   // Completes the parcel of a task or a set, whose head has just been read. `done` runs once its bulk is
   // here.
   template <class Then>
-  void receive(Dataflow& flow, Message& message, Parcel& parcel, std::int64_t priority, const Then& done) {
-    if (message.words[0] != 0) return borrow(flow, message, parcel, priority, done);
+  void receive(Dataflow& flow, Message& message, Parcel& parcel, const Landing& landing, const Then& done) {
+    if (message.words[0] != 0) return borrow(flow, message, parcel, landing, done);
     take_bulk(flow, parcel, message.in.rest(), message.block);
     done(flow);
   }
-  // `proxy` is null unless the parcel is its value.
-  void start(Dataflow& flow, const Source& source, Parcel& parcel, Cell* proxy, std::int64_t priority,
+  // For the value of a proxy, whose head has just been read.
+  void start(Dataflow& flow, const Source& source, Parcel& parcel, Cell& proxy, std::int64_t priority,
              Done done);
+  // Starts the deferred ones that now have room.
+  void resume(Dataflow& flow);
+  void each_deferred(const std::function<void(const Landing&)>& visit);
+  // Starts that one, with or without room, if it is still deferred.
+  void force(Dataflow& flow, std::uint32_t number);
   // The proxy's relay window has opened.
   void feed(ThreadContext& context, const Cell& proxy);
 
@@ -80,13 +98,22 @@ class Pulls {
     Done done;
   };
 
+  struct Deferred {
+    Landing landing;
+    Pull pull;
+  };
+
   struct Arriving {
     std::uint32_t pull;
     Slice slice;
   };
 
-  void borrow(Dataflow& flow, const Message& message, Parcel& parcel, std::int64_t priority, Done done);
-  // Ends the pull if it is whole, and those that waited only for it. It lets go of `hold`.
+  void borrow(Dataflow& flow, const Message& message, Parcel& parcel, Landing landing, Done done);
+  // Starts the first deferred one that `picks` accepts. Returns false if there is none.
+  bool start_deferred(Dataflow& flow, const std::function<bool(const Landing&)>& picks);
+  // These two let go of `hold`.
+  void begin(Dataflow& flow, std::unique_lock<SpinLock>& hold, Pull fresh);
+  // Ends the pull if it is whole, and those that waited only for it.
   void settle(Dataflow& flow, std::unique_lock<SpinLock>& hold, std::uint32_t id);
   // These require lock_.
   void bind_shared(ThreadContext& context, std::uint32_t id, Pull& pull);
@@ -99,6 +126,7 @@ class Pulls {
   SpinLock lock_;  // guards the rest
   std::map<std::uint32_t, Pull> pulls_;
   std::map<BufferName, Arriving> arriving_;
+  std::multimap<std::int64_t, Deferred> deferred_;  // by priority
   std::uint32_t last_id_ = 0;
 };
 

@@ -70,12 +70,13 @@ void Relays::close(ThreadContext& context, std::uint32_t slot) {
     // Its children have been served from a pull, or by a thread that has not quite finished.
     on_unused(slot);
   } else if (Cell* const proxy = window.pointer<Cell>(Field::proxy)) {
-    Parcel& copy = *window.pointer<Parcel>(Field::copy);
-    Publisher(context).withdraw(window, copy);
+    Parcel* const copy =
+        window[Field::copy].load() != no_copy ? window.pointer<Parcel>(Field::copy) : nullptr;
+    if (copy != nullptr) Publisher(context).withdraw(window, *copy);
     {
       Directory directory(context);
       const LockedLink link = directory.lock(*proxy);
-      const auto served = static_cast<std::uint32_t>(window[Field::attaches].load());
+      const auto served = static_cast<std::uint32_t>(copy != nullptr ? window[Field::attaches].load() : 0);
       directory.add_children(*link, static_cast<std::int32_t>(window[Field::children].load()));
       directory.count(*link, {.operations = 3 * served, .copies_sent = served});
       domain_.links.burden.relayed_copies.fetch_add(served, std::memory_order_relaxed);
@@ -84,7 +85,10 @@ void Relays::close(ThreadContext& context, std::uint32_t slot) {
          {Field::waiting, Field::source, Field::bulk, Field::lent, Field::attaches, Field::children,
           Field::progress, Field::followers, Field::proxy, Field::copy, Field::key})
       window[field].store(0);
-    context.release(copy);
+    if (copy != nullptr) {
+      domain_.budget.count_relayed(-std::int64_t{copy->total_bytes});
+      context.release(*copy);
+    }
     context.release(*proxy);
   }
   window[Field::users].fetch_sub(closing_bit);

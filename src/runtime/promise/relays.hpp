@@ -2,7 +2,7 @@
 //
 // The first child to attach claims the window, and its completion makes the window wait on a proxy. That is
 // the one attach that waits for this domain's own code. Later children are served by the agent. A window that
-// nobody has used for a while closes.
+// nobody has used for a while closes. A relay that has no room for the value sends its children further up.
 #pragma once
 
 #include <deque>

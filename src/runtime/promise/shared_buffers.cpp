@@ -34,6 +34,8 @@ BufferName name_of(ThreadContext& context, const Slice& slice) {
   return {context.name_of(*slice.owner), static_cast<std::uint64_t>(slice.data - slice.owner->data())};
 }
 
+std::uint64_t hash_of(const BufferName& name) { return child_name(hash_value(name.block), name.offset); }
+
 bool retain_if_alive(Block& block) {
   std::uint32_t count = block.references.load(std::memory_order_relaxed);
   while (count != 0 && !block.references.compare_exchange_weak(count, count + 1, std::memory_order_acquire)) {
@@ -91,14 +93,30 @@ NamedBuffers SharedBuffers::take_names(const Parcel& parcel) {
 }
 
 Listing*& SharedBuffers::bucket(const BufferName& name) const {
-  return table_.buckets
-      .items()[child_name(hash_value(name.block), name.offset) & (table_.buckets.size() - 1)];
+  return table_.buckets.items()[hash_of(name) & (table_.buckets.size() - 1)];
 }
 
 Listing* SharedBuffers::find(const BufferName& name) const {
   Listing* listing = table_.count != 0 ? bucket(name) : nullptr;
   while (listing != nullptr && listing->name != name) listing = listing->next_in_bucket;
   return listing;
+}
+
+SharedBuffers::Presence SharedBuffers::presence(Parcel& parcel) const {
+  const auto& [owner, names] = context_.outlet().arriving;
+  Presence found;
+  if (owner != &parcel || names.empty()) return found;
+  const std::lock_guard hold(table_.lock);
+  for (const auto& [index, is_shared, name] : names) {
+    const auto size = static_cast<std::uint32_t>(parcel.buffers()[index].size);
+    if (find(name) != nullptr || hash_of(name) == found.lacked_name) {
+      found.known_bytes += size;
+    } else if (size > found.lacked_bytes) {
+      found.lacked_bytes = size;
+      found.lacked_name = hash_of(name);
+    }
+  }
+  return found;
 }
 
 bool SharedBuffers::bind_known(Parcel& parcel, const NamedBuffers& names) {

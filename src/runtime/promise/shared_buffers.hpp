@@ -65,6 +65,14 @@ class SharedBuffers {
   void read_names(ByteReader& in, Parcel& parcel);
   NamedBuffers take_names(const Parcel& parcel);
 
+  struct Presence {
+    std::uint32_t known_bytes = 0;
+    std::uint32_t lacked_bytes = 0;  // this and the name are of the largest that is not here
+    std::uint64_t lacked_name = 0;
+  };
+  // Which of the named buffers of the parcel that this thread read last need no room of their own.
+  [[nodiscard]] Presence presence(Parcel& parcel) const;
+
   // Binds those of the parcel's buffers that are here already, and returns true if there are any.
   bool bind_known(Parcel& parcel, const NamedBuffers& names);
   // Requires: the parcel's bytes have all arrived.

@@ -65,7 +65,7 @@ Parcel* ThreadContext::new_bare_parcel(const detail::ParcelShape& shape) {
   parcel->handle_count = static_cast<std::uint32_t>(shape.handles);
   parcel->buffer_count = static_cast<std::uint32_t>(shape.buffers);
   parcel->body_bytes = static_cast<std::uint32_t>(shape.body_bytes);
-  parcel->total_bytes = static_cast<std::uint32_t>(shape.body_bytes + shape.buffer_bytes);
+  parcel->total_bytes = total_bytes_of(shape);
   parcel->body = reinterpret_cast<std::byte*>(parcel->buffers().data() + shape.buffers);
   return parcel;
 }
@@ -102,7 +102,7 @@ Cell& ThreadContext::take_cell() {
 Cell& ThreadContext::new_cell(DomainIndex home, std::uint32_t references) {
   Cell& cell = take_cell();
   if (home != domain_.index) {
-    cell.locator = domain_.windows.lease(home);
+    cell.locator = domain_.windows.lease(*this, home);
     if (!cell.locator) home = domain_.index;
   }
   cell.address = {domain_.attempt.space_of(home), domain_.space, domain_.cells.slot_of(cell),
@@ -199,6 +199,8 @@ bool ThreadContext::retain_for_checkpoint(Cell& cell) {
   if (set_in == 0 || set_in > cut.keep_through.load(std::memory_order_acquire)) return false;
   const std::lock_guard hold(cut.lock);
   if (set_in > cut.keep_through.load(std::memory_order_relaxed)) return false;
+  cut.kept_bytes.fetch_add(sizeof cell + cell.value_bytes.load(std::memory_order_relaxed),
+                           std::memory_order_relaxed);
   cell.next = std::exchange(cut.retained, &cell);
   return true;
 }

@@ -9,6 +9,18 @@ namespace troth::runtime {
 // is.
 inline constexpr std::size_t inline_body_bytes = 512;
 
+// What the tables of a parcel add to its size. Small ones are left out, like all small allocations.
+inline std::size_t notable_table_bytes(std::size_t handles, std::size_t buffers) {
+  const std::size_t bytes = handles * sizeof(Handle) + buffers * sizeof(Slice);
+  return bytes >= Budget::notable_bytes ? bytes : 0;
+}
+
+// As Parcel::total_bytes.
+inline std::uint32_t total_bytes_of(const detail::ParcelShape& shape) {
+  return static_cast<std::uint32_t>(std::min<std::size_t>(
+      shape.body_bytes + shape.buffer_bytes + notable_table_bytes(shape.handles, shape.buffers), UINT32_MAX));
+}
+
 class ThreadContext {
  public:
   explicit ThreadContext(Domain& domain) : domain_(domain), heap_(domain.heap), outlet_(*this) {}

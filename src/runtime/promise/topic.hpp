@@ -24,9 +24,12 @@ enum class Topic : std::uint8_t {
   recheck,          // the value came from the reader's own domain
   release,          // the weight at a home has reached zero
   relayed_release,  // weight on its way up the tree
+  wanted,           // a home that may be dormant has a reader
   relay_opened,
   relay_unused,
-  vacated,  // leased windows that may be used again
+  vacated,      // leased windows that may be used again
+  surrendered,  // pages of them that their holder can spare
+  blank,        // the same, once they have been emptied
   pulled,
   progress,     // a relay has more of a value
   taken,        // a pull has ended, so its source can go

@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include "memory/returned_pages.hpp"
 #include "runtime/promise/export.hpp"
 #include "runtime/promise/names.hpp"
 
@@ -13,6 +14,10 @@ constexpr std::uint32_t first_leased_slot = 1;
 constexpr std::uint32_t largest_lease = 1U << 20;
 constexpr std::uint32_t batch = 32;
 constexpr std::chrono::milliseconds batch_patience{20};
+constexpr std::size_t window_bytes = Windows::home_words * sizeof(Window::Word);
+constexpr std::uint32_t page_windows = memory::page_bytes / window_bytes;
+// The spare windows of all of a home's peers may take this share of its budget.
+constexpr std::size_t spare_share = 64;
 // A window on a list of vacated ones has no use for this word.
 constexpr Field next_vacated = Field::lent;
 
@@ -37,6 +42,16 @@ rma::Table table_of(std::span<Window::Word> words, std::size_t words_each,
   expose(Field::attaches, get | fetch_add);
   for (const auto& [field, verbs] : own_fields) expose(field, verbs);
   return table;
+}
+
+void send_pages(ThreadContext& context, DomainIndex to, Topic topic, Bytes pages) {
+  while (!pages.empty()) {
+    const Bytes some = pages.first(std::min(pages.size(), rma::inline_bytes));
+    rma::Chain chain;
+    chain.deliver({tag_of(topic)}, std::array{some});
+    context.outlet().post(to, chain, {.counted = false});
+    pages = pages.subspan(some.size());
+  }
 }
 
 }  // namespace
@@ -99,8 +114,7 @@ Locator Windows::locator_of(std::uint32_t slot) const {
 Locator Windows::own(std::uint32_t cell_slot) const { return locator_of(first_own_slot_ + cell_slot); }
 
 void Windows::occupy(Locator locator) {
-  if (locator.generation == 0)
-    resident_bytes_.fetch_add(home_words * sizeof(Window::Word), std::memory_order_relaxed);
+  if (locator.generation == 0) resident_bytes_.fetch_add(window_bytes, std::memory_order_relaxed);
 }
 
 void Windows::vacate(ThreadContext& context, Locator locator) {
@@ -134,28 +148,89 @@ void Windows::vacate(ThreadContext& context, Locator locator) {
   context.outlet().post(holder, chain, {.patience = batch_patience, .counted = false});
 }
 
-Locator Windows::lease(DomainIndex home) {
+Locator Windows::lease(ThreadContext& context, DomainIndex home) {
   Lease& lease = leases_[home];
   const std::lock_guard hold(lease.lock);
+  if (lease.reusable.empty() && !lease.blank.empty()) {
+    Locator next = lease.blank.items().back();
+    lease.blank.truncate(lease.blank.size() - 1);
+    for (std::uint32_t index = 0; index < page_windows; ++index, ++next.slot)
+      *lease.reusable.extend(context) = next;
+  }
   if (!lease.reusable.empty()) {
+    ++lease.in_use;
     const Locator locator = lease.reusable.items().back();
     lease.reusable.truncate(lease.reusable.size() - 1);
     return locator;
   }
   if (lease.fresh == lease_size_) return {};
+  ++lease.in_use;
   return {first_leased_slot + self_ * lease_size_ + lease.fresh++, static_cast<std::uint16_t>(home), 0};
+}
+
+std::vector<Locator> Windows::take_pages(ThreadContext& context, Lease& lease) {
+  SharedVector<Locator> spare = std::exchange(lease.reusable, {});
+  std::ranges::sort(spare.items(), {}, &Locator::slot);
+  std::vector<Locator> pages;
+  for (std::span<const Locator> rest = spare.items(); !rest.empty();) {
+    const Locator first = rest.front();
+    const bool is_page = first.slot % page_windows == 0 && rest.size() >= page_windows &&
+                         rest[page_windows - 1].slot == first.slot + page_windows - 1;
+    (is_page ? pages.emplace_back() : *lease.reusable.extend(context)) = first;
+    if (is_page) pages.back().generation = 0;
+    rest = rest.subspan(is_page ? page_windows : 1);
+  }
+  spare.free(context);
+  lease.searched_size = static_cast<std::uint32_t>(lease.reusable.size());
+  return pages;
 }
 
 void Windows::take_back(ThreadContext& context, DomainIndex home, std::span<const std::byte> locators) {
   const std::size_t count = locators.size() / sizeof(Locator);
+  const std::size_t allowed = std::max<std::size_t>(
+      4 * page_windows, context.domain().budget.limit() / spare_share / window_bytes / leases_.size());
+  Lease& lease = leases_[home];
+  std::unique_lock hold(lease.lock);
+  lease.searched_size = std::min<std::size_t>(lease.searched_size, lease.reusable.size());
+  std::memcpy(lease.reusable.extend(context, count), locators.data(), count * sizeof(Locator));
+  lease.in_use -= static_cast<std::uint32_t>(count);
+  // Windows that come back in any order make whole pages only towards the end, so searches get more frequent.
+  const std::size_t gained = lease.reusable.size() - lease.searched_size;
+  const std::size_t due =
+      std::max<std::size_t>(std::min(lease.searched_size, lease.in_use), lease.searched_size / 256);
+  if (lease.reusable.size() < allowed || gained < std::max<std::size_t>(due, page_windows)) return;
+  const std::vector<Locator> pages = take_pages(context, lease);
+  hold.unlock();
+  send_pages(context, home, Topic::surrendered, std::as_bytes(std::span(pages)));
+}
+
+void Windows::on_surrendered(ThreadContext& context, DomainIndex holder, std::span<const std::byte> pages) {
+  for (ByteReader in(pages); !in.rest().empty();) {
+    const std::uint32_t first = in.get<Locator>().slot;
+    const std::uint32_t start = first_leased_slot + holder * lease_size_;
+    if (first % page_windows != 0 || first < start || first - start + page_windows > lease_size_)
+      throw Malformed("a peer surrenders windows that are not its own");
+    for (std::uint32_t slot = first; slot < first + page_windows; ++slot) {
+      if (locator_of(slot).generation != 0)
+        resident_bytes_.fetch_sub(window_bytes, std::memory_order_relaxed);
+    }
+    memory::return_pages(
+        std::as_writable_bytes(homes_.subspan(first * home_words, page_windows * home_words)));
+  }
+  send_pages(context, holder, Topic::blank, pages);
+}
+
+void Windows::on_blank(ThreadContext& context, DomainIndex home, std::span<const std::byte> pages) {
   Lease& lease = leases_[home];
   const std::lock_guard hold(lease.lock);
-  std::memcpy(lease.reusable.extend(context, count), locators.data(), count * sizeof(Locator));
+  for (ByteReader in(pages); !in.rest().empty();) *lease.blank.extend(context) = in.get<Locator>();
 }
 
 void Windows::free_lists(ThreadContext& context) {
   for (Lease& lease : leases_) {
-    if (lease.fresh != 0) lease.reusable.free(context);
+    if (lease.fresh == 0) continue;
+    lease.reusable.free(context);
+    lease.blank.free(context);
   }
 }
 

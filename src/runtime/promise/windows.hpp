@@ -3,10 +3,12 @@
 //
 // A chain needs a place that already exists. So every domain holds a *lease* on a range of windows at every
 // other, for the promises that it makes with their homes there. A zeroed window is an unset promise, and
-// takes no memory until it is used. The home hands freed windows back in batches.
+// takes no memory until it is used. The home hands freed windows back in batches. A holder that has many to
+// spare *surrenders* whole pages of them, which the home gives to the system and then hands back blank.
 #pragma once
 
 #include <span>
+#include <vector>
 
 #include "rma/chain.hpp"
 #include "runtime/promise/cell.hpp"
@@ -44,6 +46,8 @@ enum class Field : std::uint8_t {
 };
 
 inline constexpr std::uint64_t closing_bit = std::uint64_t{1} << 62;
+// As Field::copy: the relay had no room for it.
+inline constexpr std::uint64_t no_copy = 1;
 inline constexpr std::uint64_t count_bits = UINT32_MAX;
 
 // Names a window within some domain.
@@ -101,10 +105,13 @@ class Windows {
 
   // What this domain and one peer have of each other's windows.
   struct alignas(64) Lease {
-    SpinLock lock;                   // guards the rest
-    std::uint32_t fresh = 0;         // how many of our range there we have ever used
-    SharedVector<Locator> reusable;  // ours there
-    std::uint32_t vacated = 0;       // a list of its windows here, which we have yet to hand back
+    SpinLock lock;                    // guards the rest
+    std::uint32_t fresh = 0;          // how many of our range there we have ever used
+    SharedVector<Locator> reusable;   // ours there
+    SharedVector<Locator> blank;      // the first of each page that the home has emptied
+    std::uint32_t in_use = 0;         // how many we have taken and not got back
+    std::uint32_t searched_size = 0;  // of `reusable`, which then had no whole page
+    std::uint32_t vacated = 0;        // a list of its windows here, which we have yet to hand back
     std::uint32_t vacated_count = 0;
   };
 
@@ -128,12 +135,17 @@ class Windows {
   void vacate(ThreadContext& context, Locator locator);
 
   // A window in another domain, or none if the whole lease is in use.
-  Locator lease(DomainIndex home);
+  Locator lease(ThreadContext& context, DomainIndex home);
   void take_back(ThreadContext& context, DomainIndex home, std::span<const std::byte> locators);
+  // For `surrendered` and `blank`.
+  void on_surrendered(ThreadContext& context, DomainIndex holder, std::span<const std::byte> pages);
+  void on_blank(ThreadContext& context, DomainIndex home, std::span<const std::byte> pages);
   void free_lists(ThreadContext& context);
 
  private:
   [[nodiscard]] Locator locator_of(std::uint32_t slot) const;
+  // Takes whole pages out of `reusable`, and returns the first window of each. Requires: the lease's lock.
+  static std::vector<Locator> take_pages(ThreadContext& context, Lease& lease);
 
   const DomainIndex self_;
   const std::span<Window::Word> homes_;

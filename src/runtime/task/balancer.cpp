@@ -58,13 +58,19 @@ Balancer::Written Balancer::write_offer(const Thief& thief, Instant now) {
   return whole ? Written::all : Written::some;
 }
 
-void Balancer::give(Peer thief, Offer what, std::uint32_t idle_workers) {
+void Balancer::give(Peer thief, Offer what, std::uint32_t idle_workers, std::uint64_t room_bytes) {
   StealPolicy policy(domain_, messenger_.traffic().round_trip);
   std::vector<Task*> taken;
+  const auto fits = [&](Task& task) {
+    const std::size_t bytes = task.arguments->total_bytes + Budget::small_task_bytes;
+    if (bytes > room_bytes) return false;
+    room_bytes -= bytes;
+    return true;
+  };
   if (what == Offer::batch) {
     open_offers_ = std::max<std::size_t>(open_offers_, 1);
-    taken = policy.take_batch(idle_workers, open_offers_-- + hungry_.size(), first_victim_++);
-  } else if (Task* const root = policy.take_team_root()) {
+    taken = policy.take_batch(idle_workers, open_offers_-- + hungry_.size(), first_victim_++, fits);
+  } else if (Task* const root = policy.take_team_root(fits)) {
     taken.push_back(root);
   }
 
@@ -82,6 +88,9 @@ void Balancer::accept(Lifeline& lifeline) {
   ByteWriter& out = messenger_.begin(Topic::steal);
   out.put(what);
   out.put(domain_.scheduler.idle_workers());
+  // Half, since it may ask another victim before these tasks have come.
+  const Budget& budget = domain_.budget;
+  out.put(std::uint64_t{(budget.tight() - std::min(budget.tight(), budget.firm())) / 2});
   if (written == Written::none) return messenger_.send_control(lifeline.peer);
   claim_offer(flow_, lifeline.peer, out.bytes(), written == Written::some);
 }
@@ -91,7 +100,10 @@ void Balancer::on_stealing(Message& message) {
   if (message.topic == Topic::hungry)
     return hungry_.push_back({message.from, message.in.get<std::uint32_t>()});
   const auto what = message.in.get<Offer>();
-  if (message.topic == Topic::steal) return give(message.from, what, message.in.get<std::uint32_t>());
+  if (message.topic == Topic::steal) {
+    const auto idle_workers = message.in.get<std::uint32_t>();
+    return give(message.from, what, idle_workers, message.in.get<std::uint64_t>());
+  }
   const auto lifeline = std::ranges::find(lifelines_, message.from, &Lifeline::peer);
   if (lifeline == lifelines_.end()) throw Malformed("an offer of tasks came unasked");
   lifeline->offer = what;

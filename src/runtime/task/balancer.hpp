@@ -49,7 +49,7 @@ class Balancer {
   Written write_offer(const Thief& thief, Instant now);
   Epoch let_go(std::span<Task* const> tasks);
   void accept(Lifeline& lifeline);
-  void give(Peer thief, Offer what, std::uint32_t idle_workers);
+  void give(Peer thief, Offer what, std::uint32_t idle_workers, std::uint64_t room_bytes);
 
   Dataflow& flow_;
   Domain& domain_;

@@ -164,9 +164,10 @@ Slice share_snapshot(const Slice& original, Block*& latest) {
 }
 
 [[gnu::flatten]] Parcel* new_parcel(const ParcelShape& shape) {
-  if (shape.body_bytes + shape.buffer_bytes >= runtime::Budget::notable_bytes) {
+  const std::size_t own_bytes = shape.body_bytes + runtime::notable_table_bytes(shape.handles, shape.buffers);
+  if (own_bytes + shape.buffer_bytes >= runtime::Budget::notable_bytes) {
     check_size(shape.body_bytes + shape.buffer_bytes);
-    if (shape.body_bytes >= runtime::Budget::notable_bytes) Entered()->note_allocation(shape.body_bytes);
+    if (own_bytes >= runtime::Budget::notable_bytes) Entered()->note_allocation(own_bytes);
   }
   return Entered()->new_parcel(shape);
 }

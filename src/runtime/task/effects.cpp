@@ -31,7 +31,12 @@ void Worker::derive(TaskSpec& spec, std::uint32_t kind, const hints* wishes, det
   spec.kind = kind;
   spec.site = site_of(where);
   spec.flags = 0;
-  if (wishes != nullptr) apply_hints(spec, *wishes);
+  if (wishes != nullptr) {
+    apply_hints(spec, *wishes);
+    // Among equals the newest runs first, so a recursion then goes depth first.
+    if (wishes->priority && domain().budget.is_flooded())
+      spec.priority = std::min(spec.priority, task_->spec.priority);
+  }
   if (spec.place.by != place::rule::anywhere) spec.flags |= TaskSpec::routed;
 }
 
@@ -118,8 +123,15 @@ Cell* Worker::new_promise(std::string_view label, place home, detail::SourceLine
   return &cell;
 }
 
+void Worker::await_credit_to_set(const Cell& cell, const Parcel& value) {
+  if (value.total_bytes >= Budget::notable_bytes && cell.away && !recorder_.replaying()) [[unlikely]] {
+    reservation_.await_credit(*task_);
+  }
+}
+
 void Worker::set_promise(Cell& cell, Parcel& value) {
   prefetch_to_write(&cell);
+  await_credit_to_set(cell, value);
   meter_.stamp(value);
   if (recorder_.active()) {
     recorder_.effect(cell.address);
@@ -145,6 +157,7 @@ void Worker::discard_outcome() {
 }
 
 void Worker::return_value(Parcel& value) {
+  await_credit_to_set(*task_->result, value);
   meter_.stamp(value);
   returned_value_ = &value;
 }

@@ -22,16 +22,23 @@ std::size_t Scheduler::ready_tasks() const {
 // The count of sleepers will not do: a worker that is woken may sleep again before its waker has counted it
 // off. And a worker is asleep just before its last look at the queues. But one that is at rest in both scans,
 // and has not come to rest anew, did nothing between them.
-bool Scheduler::is_at_rest(std::uint32_t blocked) const {
+bool Scheduler::is_at_rest(std::uint32_t blocked, bool may_starve) const {
   const auto all_rest = [&] {
     std::array<std::uint32_t, WorkerState::blocked + 1> threads_in{};
     for (const WorkerState& thread : worker_threads()) ++threads_in.at(thread.state.load());
     return threads_in[WorkerState::blocked] == blocked &&
            threads_in[WorkerState::asleep] == workers_ - blocked;
   };
+  const auto sleepers_have_nothing = [&] {
+    for (std::uint32_t thread = 0; thread < workers_; ++thread) {
+      if (threads_[thread].state.load() == WorkerState::asleep && has_task_for(thread)) return false;
+    }
+    return true;
+  };
   if (asleep_.load() + blocked < workers_) return false;
   const std::uint32_t rests = rests_.load();
-  return all_rest() && ready_tasks() == 0 && all_rest() && rests_.load() == rests;
+  const auto none_can_run = [&] { return may_starve ? sleepers_have_nothing() : ready_tasks() == 0; };
+  return all_rest() && none_can_run() && all_rest() && rests_.load() == rests;
 }
 
 std::int64_t Scheduler::top() const {
@@ -43,6 +50,10 @@ std::int64_t Scheduler::top() const {
 bool Scheduler::has_tied_task(std::uint32_t node) const {
   return std::ranges::any_of(threads_of(node),
                              [](const WorkerState& thread) { return thread.tied.top() != no_priority; });
+}
+
+bool Scheduler::has_task_for(std::uint32_t thread) const {
+  return top() != no_priority || has_tied_task(node_of(thread)) || bound_top(thread) != no_priority;
 }
 
 RunQueue& Scheduler::best_tied(std::uint32_t thread, std::uint32_t node) {
@@ -168,8 +179,7 @@ bool Scheduler::fall_asleep(std::uint32_t thread) {
   rests_.fetch_add(1);
   threads_[thread].state.store(WorkerState::asleep);
   searching_.fetch_sub(1);
-  if (top() == no_priority && !has_tied_task(node_of(thread)) && bound_top(thread) == no_priority)
-    return true;
+  if (!has_task_for(thread)) return true;
   claim_sleeper(thread);
   return false;
 }

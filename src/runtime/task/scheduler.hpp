@@ -54,8 +54,8 @@ struct WorkerState {
 
 class Scheduler {
  public:
-  // After the workers come the housekeeper and the progress thread, whose queues stay empty.
-  static constexpr std::uint32_t other_threads = 2;
+  // After the workers come the housekeeper, the progress thread and its standby, whose queues stay empty.
+  static constexpr std::uint32_t other_threads = 3;
 
   Scheduler(std::span<WorkerState> threads, std::uint32_t nodes, Signals& signals)
       : threads_(threads),
@@ -79,7 +79,8 @@ class Scheduler {
   [[nodiscard]] bool uses_priorities() const { return uses_priorities_.load(std::memory_order_relaxed); }
   [[nodiscard]] std::size_t ready_tasks() const;
   // No task is ready, `blocked` workers are blocked and the others sleep. Only the agent can change that.
-  [[nodiscard]] bool is_at_rest(std::uint32_t blocked) const;
+  // If they `may_starve`, tasks may be ready that only the blocked workers could run.
+  [[nodiscard]] bool is_at_rest(std::uint32_t blocked, bool may_starve) const;
   // The most urgent priority in any worker's queue, or no_priority.
   [[nodiscard]] std::int64_t top() const;
 
@@ -110,6 +111,7 @@ class Scheduler {
     return threads_.subspan(std::size_t{node} * per_node_, per_node_);
   }
   [[nodiscard]] bool has_tied_task(std::uint32_t node) const;
+  [[nodiscard]] bool has_task_for(std::uint32_t thread) const;
   [[nodiscard]] std::int64_t bound_top(std::uint32_t thread) const {
     return uses_bound_.load() ? threads_[thread].bound.top() : no_priority;
   }

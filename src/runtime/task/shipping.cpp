@@ -53,7 +53,8 @@ void ArrivedTask::land(Dataflow& flow) const {
 
 void on_task(Dataflow& flow, Pulls& pulls, Message& message) {
   const ArrivedTask arrived = read_task(flow, message.in, message.from);
-  pulls.receive(flow, message, *arrived.task.arguments, arrived.task.spec.priority,
+  pulls.receive(flow, message, *arrived.task.arguments,
+                {.task = &arrived.task, .priority = arrived.task.spec.priority, .epoch = arrived.epoch},
                 [arrived](Dataflow& lander) { arrived.land(lander); });
 }
 

@@ -115,9 +115,10 @@ std::size_t StealPolicy::count_team_roots() const {
   return roots;
 }
 
-Task* StealPolicy::take_team_root() {
+Task* StealPolicy::take_team_root(const std::function<bool(Task&)>& admits) {
   Task* taken = nullptr;
-  visit_team_roots([&](Task& root) { return taken == nullptr && (taken = &root) != nullptr; });
+  visit_team_roots(
+      [&](Task& root) { return taken == nullptr && admits(root) && (taken = &root) != nullptr; });
   return taken;
 }
 

@@ -28,7 +28,7 @@ class StealPolicy {
   // A *team root* was given a team within this machine, and has not begun to use it, so it can have another
   // instead. Nothing is cheaper to move for its work, since all that it spawns goes too.
   [[nodiscard]] std::size_t count_team_roots() const;
-  Task* take_team_root();
+  Task* take_team_root(const std::function<bool(Task&)>& admits);
 
  private:
   enum class Verdict : std::uint8_t {

@@ -135,6 +135,7 @@ class Worker : public Dataflow {
   [[gnu::noinline]] void fail_abandoned();
   [[gnu::noinline]] void forward_later(Task& task, Cell& source);
   [[noreturn, gnu::noinline]] void refuse_empty_input(std::uint32_t kind, Parcel& arguments);
+  void await_credit_to_set(const Cell& cell, const Parcel& value);
   void discard_outcome();
   Cell& made(Cell& fresh);
   void derive(TaskSpec& spec, std::uint32_t kind, const hints* wishes, detail::SourceLine where);

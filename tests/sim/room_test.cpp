@@ -1,0 +1,347 @@
+// Jobs that fit their budget only if what is charged is what is live, nothing arrives without room, and held
+// tasks resume in a good order.
+#include "scenario.hpp"
+
+namespace troth::sim {
+namespace {
+
+using Word = std::uint64_t;
+using Words = std::vector<future<Word>>;
+using Blocks = std::vector<future<Block>>;
+
+constexpr std::size_t kibibyte = 1 << 10;
+constexpr std::size_t mebibyte = 1 << 20;
+constexpr std::size_t budget_bytes = 32 * mebibyte;
+
+Settings cluster_of(std::uint32_t domains, std::uint32_t workers = 2) {
+  return {.domains = domains,
+          .shape = {1, workers},
+          .memory_bytes = budget_bytes,
+          .jitter = 5us,
+          .monitored = false};
+}
+
+// The simulator fails a job that runs out of memory, hangs or leaks.
+template <auto Root>
+Probes expect_result(const Settings& settings, Word result) {
+  Program program = program_of<Root>(result, 100'000);
+  program.counts_tasks = false;
+  return run_seeds(2, settings, program);
+}
+
+template <auto Root>
+void expect_fits(const Settings& settings, Word result) {
+  EXPECT_LE(expect_result<Root>(settings, result)[Probe::peak_heap_bytes], settings.memory_bytes / 8 * 9);
+}
+
+Word take_time(Word milliseconds) {
+  spend(milliseconds * 1ms);
+  return 0;
+}
+
+Word read_slowly(const Block& block, Word milliseconds) { return take_time(milliseconds) + word_of(block); }
+Word accumulate(Word sum, const Block& block) { return sum + read_slowly(block, 5); }
+
+Word read_all(const std::vector<Block>& blocks) {
+  Word sum = 0;
+  for (const Block& block : blocks) sum += word_of(block);
+  return sum;
+}
+
+// Live data on one machine, which is there when this returns.
+task<Blocks> ballast_on(Word machine, std::size_t bytes) {
+  Blocks blocks;
+  for (Word i = 0; i < bytes / mebibyte; ++i)
+    blocks.push_back(spawn<filled>(pinned_to(machine), mebibyte, Word{0}));
+  co_await spawn<read_all>(pinned_to(machine), blocks);
+  co_return blocks;
+}
+
+struct Sample {
+  Block field;
+  Block summary;
+};
+Sample sample(std::size_t bytes) { return {filled(bytes, 0), filled(64, 1)}; }
+Block summary_of(const Sample& whole) { return whole.summary; }
+
+template <std::size_t Bytes>
+task<Word> keep_summaries(Arguments /*unused*/) {
+  std::vector<Block> summaries;
+  for (Word i = 0; i < 2 * budget_bytes / Bytes; ++i)
+    summaries.push_back(co_await spawn<summary_of>(pinned_to(0), spawn<sample>(pinned_to(1), Bytes)));
+  co_return read_all(summaries);
+}
+
+TEST(Charge, ASmallBufferDoesNotKeepTheValueThatItCameIn) {
+  expect_result<keep_summaries<512 * kibibyte>>(cluster_of(2), 128);
+  expect_result<keep_summaries<2 * mebibyte>>(cluster_of(2), 32);
+}
+
+struct View {
+  Word number;
+  Block table;
+};
+View view_of(const Block& table, Word number) { return {number, table}; }
+Word read_views(const std::vector<View>& views) { return views.size() * word_of(views.back().table); }
+
+template <Word Reader>
+future<Word> read_views_of_a_table(const Arguments& /*unused*/) {
+  const future<Block> table = spawn<filled>(pinned_to(0), 15 * mebibyte, Word{1});
+  std::vector<future<View>> views;
+  for (Word i = 1; i <= 3; ++i) views.push_back(spawn<view_of>(pinned_to(i), table, i));
+  return spawn<read_views>(pinned_to(Reader), views);
+}
+
+TEST(Charge, ABufferThatInputsShareCountsOnce) {
+  expect_fits<read_views_of_a_table<0>>(cluster_of(5), 3);
+  expect_fits<read_views_of_a_table<4>>(cluster_of(5), 3);
+}
+
+constexpr Word list_length = 10'000;
+Words list_of(future<Word> entry) { return {list_length, entry}; }
+Word count_slowly(Word sum, const Words& list) { return sum + take_time(20) + list.size() / list_length; }
+
+future<Word> count_lists(const Arguments& /*unused*/) {
+  const future<Word> entry = ready<Word>(1);
+  future<Word> sum = ready<Word>(0);
+  for (Word i = 0; i < 500; ++i) sum = spawn<count_slowly>(sum, spawn<list_of>(entry));
+  return sum;
+}
+
+TEST(Charge, TheFuturesInAValueCount) { expect_fits<count_lists>(cluster_of(1), 500); }
+
+task<Word> read_small_values_and_make_a_large_one(Arguments /*unused*/) {
+  Blocks kept;
+  for (Word round = 0; round < 50; ++round) {
+    Words words;
+    for (Word i = 0; i < 200; ++i) {
+      kept.push_back(spawn<filled>(pinned_to(1 + i % 4), std::size_t{4000}, Word{1}));
+      words.push_back(spawn<word_of>(pinned_to(0), kept.back()));
+    }
+    co_await spawn<add_up>(pinned_to(0), words);
+  }
+  co_return co_await spawn<word_of>(pinned_to(0), spawn<filled>(pinned_to(0), 10 * mebibyte, Word{7}));
+}
+
+TEST(Charge, SmallCopiesAreEvictedToMakeRoom) {
+  expect_result<read_small_values_and_make_a_large_one>(cluster_of(5), 7);
+}
+
+Word same(Word word) { return word; }
+
+future<Word> place_a_burst() {
+  Words words;
+  for (Word i = 0; i < 10'000; ++i) words.push_back(spawn<same>(pinned_to(0), Word{1}));
+  return spawn<add_up>({.pinned = true}, words);
+}
+
+// Each peer has two turns, so that the second uses the pages that the first gave back.
+task<Word> take_turns_at_bursts(Arguments /*unused*/) {
+  Word sum = 0;
+  for (Word turn = 0; turn < 30; ++turn) {
+    sum += co_await spawn<place_a_burst>(pinned_to(1 + turn % 15));
+    co_await spawn<take_time>(Word{100});
+  }
+  co_return sum + co_await spawn<word_of>(pinned_to(0), spawn<filled>(pinned_to(0), 8 * mebibyte, Word{0}));
+}
+
+TEST(Charge, TheWindowsOfFreedPromisesGoBack) {
+  Settings settings = cluster_of(16, 1);
+  settings.memory_bytes = 16 * mebibyte;
+  expect_result<take_turns_at_bursts>(settings, 300'000);
+}
+
+struct Tree {
+  future<Tree> left;
+  future<Tree> right;
+};
+future<Tree> tree_of(Word depth) {
+  return ready(depth == 0 ? Tree() : Tree{tree_of(depth - 1), tree_of(depth - 1)});
+}
+
+// Down both edges, of which at least one is beyond what was published with the top.
+task<Word> measure_edges(future<Tree> top) {
+  Word depth = 0;
+  for (const auto side : {&Tree::left, &Tree::right}) {
+    for (future<Tree> tree = top; tree.valid(); ++depth) tree = future<Tree>((co_await tree).*side);
+  }
+  co_return depth;
+}
+
+future<Word> read_little_of_a_tree(const Arguments& /*unused*/) {
+  return spawn<measure_edges>(pinned_to(1), tree_of(16));
+}
+
+TEST(Charge, OneHandleDoesNotPublishAWholeTree) {
+  Settings settings = cluster_of(2);
+  settings.memory_bytes = 40 * mebibyte;
+  expect_fits<read_little_of_a_tree>(settings, 34);
+}
+
+future<Word> read_each(const Blocks& blocks) {
+  Words words;
+  for (const future<Block>& block : blocks) words.push_back(spawn<word_of>({.pinned = true}, block));
+  return spawn<add_up>(words);
+}
+
+future<Word> all_read_all(const Arguments& /*unused*/) {
+  Blocks blocks;
+  for (Word i = 0; i < 24; ++i) blocks.push_back(spawn<filled>(pinned_to(i), 2 * mebibyte, Word{1}));
+  Words sums;
+  for (Word i = 0; i < machines(); ++i) sums.push_back(spawn<read_each>(pinned_to(i), blocks));
+  return spawn<add_up>(sums);
+}
+
+TEST(Arrival, ARelayWithoutRoomSendsItsChildrenOn) {
+  Settings settings = cluster_of(40, 1);
+  settings.memory_bytes = 16 * mebibyte;
+  expect_fits<all_read_all>(settings, Word{24} * 40);
+}
+
+void set_block(promise<Block> duty, std::size_t bytes) { duty.set_value(filled(bytes, 1)); }
+
+template <Word Values, std::size_t Bytes>
+future<Word> gather(const Arguments& /*unused*/) {
+  future<Word> sum = ready<Word>(0);
+  for (Word i = 0; i < Values; ++i) {
+    promise<Block> duty;
+    sum = spawn<accumulate>(pinned_to(0), sum, duty.get_future());
+    spawn<set_block>(pinned_to(machines() - 1 - i % (machines() - 1)), std::move(duty), Bytes);
+  }
+  return sum;
+}
+
+TEST(Arrival, ManySendersWaitForOneHome) {
+  Settings settings = cluster_of(13, 1);
+  expect_fits<gather<48, 4 * mebibyte>>(settings, 48);
+  settings.checkpoints = true;
+  settings.checkpoint_interval = 5ms;
+  expect_result<gather<48, 4 * mebibyte>>(settings, 48);
+}
+
+TEST(Arrival, TheWindowsOfManySendersDoNotAddUpPastTheBudget) {
+  expect_fits<gather<1000, 128 * kibibyte>>(cluster_of(100, 1), 1000);
+}
+
+Word read_when(const Block& block, Word /*gate*/) { return read_slowly(block, 100); }
+
+task<Word> queue_beside_a_full_thief(Arguments /*unused*/) {
+  const Blocks ballast = co_await ballast_on(1, 23 * mebibyte);
+  promise<Word> gate;
+  Words words;
+  for (Word i = 0; i < 112; ++i)
+    words.push_back(spawn<read_when>(filled(256 * kibibyte, 1), gate.get_future()));
+  gate.set_value(0);
+  co_return co_await spawn<add_up>(words);
+}
+
+TEST(Arrival, AThiefTakesOnlyWhatItHasRoomFor) { expect_fits<queue_beside_a_full_thief>(cluster_of(2), 112); }
+
+task<Word> send_what_was_made_before(Arguments /*unused*/) {
+  const Blocks ballast = co_await ballast_on(1, 20 * mebibyte);
+  std::vector<Block> blocks;
+  for (Word i = 0; i < 80; ++i) blocks.push_back(filled(256 * kibibyte, 1));
+  Words words;
+  for (Block& block : blocks) words.push_back(spawn<read_slowly>(pinned_to(1), std::move(block), Word{50}));
+  co_return co_await spawn<add_up>(words);
+}
+
+TEST(Arrival, ASenderWithMemoryToSpareWaitsForCredit) {
+  expect_fits<send_what_was_made_before>(cluster_of(2), 80);
+}
+
+// It leaves a task ready on its own machine, where every worker is in such a loop.
+future<Word> send_in_a_loop(Word blocks, std::size_t bytes, Word first_milliseconds) {
+  spend(10ms);
+  Words words{spawn<same>({.pinned = true}, Word{0})};
+  for (Word i = 0; i < blocks; ++i)
+    words.push_back(spawn<read_slowly>(pinned_to(1), filled(bytes, 1), i == 0 ? first_milliseconds : 0));
+  return spawn<add_up>(words);
+}
+
+template <Word Blocks, std::size_t Bytes, Word FirstMilliseconds>
+future<Word> send_from_both_workers(const Arguments& /*unused*/) {
+  return spawn<add_up>(Words{spawn<send_in_a_loop>(pinned_to(0), Blocks, Bytes, FirstMilliseconds),
+                             spawn<send_in_a_loop>(pinned_to(0), Blocks, Bytes, FirstMilliseconds)});
+}
+
+TEST(Arrival, ALoopWaitsForASlowConsumer) {
+  Settings settings = cluster_of(2);
+  settings.memory_bytes = 8 * mebibyte;
+  expect_fits<send_from_both_workers<12, mebibyte, 12'000>>(settings, 24);
+}
+
+TEST(Stall, ACutThatWaitsForASendingLoopIsGivenUp) {
+  Settings settings = cluster_of(2);
+  settings.checkpoints = true;
+  settings.checkpoint_interval = 5ms;
+  const Probes probes = expect_result<send_from_both_workers<400, 64 * kibibyte, 0>>(settings, 800);
+  EXPECT_LT(probes[Probe::simulated_us], probes[Probe::runs] * (3s / 1us));
+}
+
+Block keep(Block block) { return block; }
+
+// Returns 1 if the small blocks did not wait for the long task.
+task<Word> send_small_blocks_after_a_large_one(Arguments /*unused*/) {
+  const future<Block> table = spawn<keep>(pinned_to(1), filled(budget_bytes / 4, 1));
+  co_await spawn<word_of>(pinned_to(1), table);
+  const future<Word> other = spawn<take_time>(pinned_to(0), Word{2000});
+  const Instant began = Timeline::current().now();
+  Words words;
+  for (Word i = 0; i < 50; ++i) words.push_back(spawn<word_of>(pinned_to(1), filled(8 * kibibyte, 1)));
+  co_await spawn<add_up>(pinned_to(0), words);
+  const bool was_quick = Timeline::current().now() - began < 1s;
+  co_return co_await other + (was_quick ? 1 : 0);
+}
+
+TEST(Stall, CreditComesBackAfterOneLargeValue) {
+  expect_result<send_small_blocks_after_a_large_one>(cluster_of(2, 3), 1);
+}
+
+future<Block> prepare() { return spawn<keep>(spawn<keep>(spawn<filled>(mebibyte, Word{1}))); }
+
+future<Word> add_up_a_pipeline(const Arguments& /*unused*/) {
+  future<Word> sum = ready<Word>(0);
+  for (Word i = 0; i < 200; ++i) sum = spawn<accumulate>(sum, spawn<prepare>());
+  return sum;
+}
+
+TEST(Order, TheBlockThatIsNeededIsFoundThroughSeveralStages) {
+  expect_fits<add_up_a_pipeline>(cluster_of(1), 200);
+}
+
+future<Word> count_leaves(std::int64_t level) {
+  if (level == 9) return ready<Word>(1);
+  Words parts;
+  for (int i = 0; i < 4; ++i) parts.push_back(spawn<count_leaves>({.priority = level + 1}, level + 1));
+  return spawn<add_up>(parts);
+}
+
+future<Word> count_coarse_first(const Arguments& /*unused*/) { return count_leaves(0); }
+
+TEST(Order, PrioritiesDoNotUnfoldARecursionPastTheBudget) {
+  expect_result<count_coarse_first>(cluster_of(1), Word{1} << 18);
+}
+
+future<Word> go_on(Word steps) {
+  spend(1ms);
+  return steps == 0 ? ready<Word>(0) : spawn<go_on>(pinned_to(steps), steps - 1);
+}
+
+Word leave_work_behind(const Arguments& /*unused*/) {
+  spawn<go_on>(Word{200});
+  return 1;
+}
+
+TEST(Checkpoint, TheyGoOnUntilTheLastTaskAndNotTheRootsValue) {
+  Settings settings = cluster_of(3);
+  settings.checkpoints = true;
+  settings.checkpoint_interval = 10ms;
+  settings.faults.ended_attempts = 3;
+  const Probes probes = run_seeds(10, settings, program_of<leave_work_behind>(1, 202));
+  EXPECT_GT(probes[Probe::commits], 5 * probes[Probe::runs]);
+  EXPECT_GT(probes[Probe::restored_tasks], 10 * probes[Probe::runs]);
+}
+
+}  // namespace
+}  // namespace troth::sim
