@@ -166,7 +166,7 @@ void Reservation::await_credit(Task& task) {
 }
 
 void Reservation::pace_spawns(Task& task) {
-  const Need need{Use::consume, spawns_at_once * Budget::small_task_bytes};
+  const Need need{Use::produce, spawns_at_once * Budget::small_task_bytes};
   if (!out_of_patience_ && !domain_.budget.fits(need)) block(task, need);
 }
 
