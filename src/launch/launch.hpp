@@ -8,7 +8,8 @@
 // The two then exchange one JSON object a line over `control_fd`. A node exits when it reads end-of-file.
 //
 // Node to keeper, by "type":
-//   started      {pids: [one for each node], identity}  identity: build and numerical fingerprint
+//   started      {pids: [one for each node], identity, input_position}  identity: build and numerical
+//                fingerprint. The position is where main() left the standard input.
 //   progress     {tasks, waiting, ready, memory_bytes, network_bytes, work_seconds, fraction, note,
 //                 nodes, hot}  `fraction` is the most given to troth::progress here, or -1. It is sent
 //                twice a second, from the agent, so it is also the sign of life. `note` is "" or
@@ -30,13 +31,14 @@
 //   crashed      {task, promise, signal, status, remark, node, backtrace}  a task died of a fault signal, or
 //                with `signal` 0 it called exit(status). `promise` describes its result, and `remark` the
 //                thread if that was no worker. `task` is the same in every attempt. See backtrace.hpp.
-//   failed       {error}              the job's own error, which another attempt would only repeat
-//   done         {text_file, files: [{name, path}], tasks, restored_tasks, leaked_promises, network_bytes,
-//                 network_packets, peak_heap_bytes, workers, run_seconds, work_seconds, path_seconds,
-//                 network_seconds, bytes_read, functions: [{name, seconds}]}
+//   failed       {error, no_memory}   the job's own error, which another attempt would only repeat
+//   unwritten    {error}              this machine's disk did not take the result
+//   done         {text_file, text_blob, files: [{name, path, blob}], tasks, restored_tasks, leaked_promises,
+//                 network_bytes, network_packets, peak_heap_bytes, workers, run_seconds, work_seconds,
+//                 path_seconds, network_seconds, bytes_read, functions: [{name, seconds}]}
 //                 from domain 0, with totals over the attempt.
 //                The files are in result_dir and are not synced; file_names.hpp has the form of a name.
-//                `tasks` counts the finished run,
+//                A blob is the {hash, bytes} of what was written to one. `tasks` counts the finished run,
 //                of which `restored_tasks` had been run before the checkpoint that this attempt began from.
 //   answer       {id, ...}            the reply to an `ask`
 // Keeper to node:

@@ -22,7 +22,12 @@ void ResultWriter::start(Parcel& result) {
   report& decoded = report_.emplace(detail::decode_value<report>(result));
   for (std::size_t file = 0; file < decoded.files.size(); ++file) {
     for (future<buffer<char>>& piece : std::exchange(decoded.files[file].pieces, {})) {
-      if (piece.valid()) unfetched_.push_back({file, detail::Access::take(piece)});
+      if (piece.valid()) {
+        unfetched_.push_back({file, detail::Access::take(piece)});
+      } else {
+        context_.domain().fail("a piece of the result's file '" + decoded.files[file].name +
+                               "' is an empty future");
+      }
     }
   }
 }
@@ -75,6 +80,7 @@ void ResultWriter::begin_files() {
 }
 
 void ResultWriter::finish(const Totals& totals) {
+  if (context_.domain().has_failed()) return;
   host_.in_background([this, totals] {
     begin_files();
     host_.finished(*report_, totals);

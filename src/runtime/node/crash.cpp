@@ -23,6 +23,8 @@ namespace troth::runtime {
 namespace {
 
 constexpr std::array fault_signals{SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT};
+// A task can bring these on itself too. They are left alone if the program handles or ignores them.
+constexpr std::array other_deadly_signals{SIGPIPE, SIGXFSZ, SIGTRAP, SIGSYS};
 constexpr unsigned demangling_seconds = 10;
 
 // A thread inherits its name, so a worker's name with its slot in `workers` marks all that it starts.
@@ -246,12 +248,13 @@ void report_fault(const Suspect& suspect, const siginfo_t& info, mcontext_t& mac
 
 void on_fault(int signal, siginfo_t* info, void* context) {
   // A signal from another process is not the task's doing.
-  const bool own = info->si_code > 0 || info->si_pid == getpid();
+  // Nor is the end of a direct run's reader, as in `program | head`.
+  const bool own = (info->si_code > 0 || info->si_pid == getpid()) && (signal != SIGPIPE || keeper_fd >= 0);
   if (const Suspect suspect = find_suspect(); own && suspect.task != nullptr)
     report_fault(suspect, *info, static_cast<ucontext_t*>(context)->uc_mcontext);
   sigaction(signal, &earlier_actions[signal], nullptr);
   // A real fault happens again on return, for a debugger or sanitizer to see.
-  if (info->si_code <= 0) (void)raise(signal);
+  if (info->si_code <= 0 || std::ranges::count(other_deadly_signals, signal) > 0) (void)raise(signal);
 }
 
 // A task that ends its process, as Fortran's STOP does, leaves the job without a result.
@@ -276,6 +279,10 @@ void report_crashes(int control_fd) {
   action.sa_sigaction = on_fault;
   action.sa_flags = SA_SIGINFO | SA_ONSTACK;
   for (const int signal : fault_signals) sigaction(signal, &action, &earlier_actions[signal]);
+  for (const int signal : other_deadly_signals) {
+    sigaction(signal, nullptr, &earlier_actions[signal]);
+    if (earlier_actions[signal].sa_handler == SIG_DFL) sigaction(signal, &action, nullptr);
+  }
   on_exit(on_exit_call, nullptr);
   (void)std::at_quick_exit([] { on_exit_call(0, nullptr); });
 }

@@ -127,7 +127,7 @@ std::vector<pid_t> fork_nodes(const launch::Launch& launch, Domain& domain, Wake
 
 // Unless it `forks`, this process is every node.
 void run_domain(const launch::Launch& launch, const Attempt& attempt, bool forks) {
-  if (launch.control_fd >= 0) (void)std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  prepare_standard_streams(launch);
   Agent::Options options = agent_options(launch);
   options.compares_clocks = static_cast<bool>(attempt.write_trace);
   const Topology::Shape shape = attempt.topology.shape(launch.domain);

@@ -1,5 +1,7 @@
 #include "runtime/node/output_files.hpp"
 
+#include <iostream>
+
 #include "base/clock.hpp"
 #include "base/whole_file.hpp"
 #include "runtime/promise/names.hpp"
@@ -38,6 +40,23 @@ launch::TraceSink open_trace(const launch::Launch& launch, const Topology& topol
 
 void complain(std::string_view text) noexcept {
   (void)std::fprintf(stderr, "troth: %.*s\n", static_cast<int>(text.size()), text.data());
+}
+
+void prepare_standard_streams(const launch::Launch& launch) {
+  const bool has_keeper = launch.control_fd >= 0;
+  // This only asks. Streams that are in step with C's have no buffers of their own.
+  const bool buffered = !std::ios::sync_with_stdio(true);
+  const auto unbuffer = [](auto&... streams) { ((streams << std::unitbuf << std::flush), ...); };
+  // A forked node would print again what main() left in a buffer, and ends without flushing its own.
+  if (buffered && (has_keeper || launch.domains.at(launch.domain).nodes > 1))
+    unbuffer(std::cout, std::clog, std::wcout, std::wclog);
+  if (!has_keeper) return;
+  (void)std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  (void)std::setvbuf(stderr, nullptr, _IONBF, 0);
+  if (launch.domain == 0 || !launch.inputs.contains(launch::standard_input)) return;
+  (void)std::fflush(stdin);
+  if (std::streambuf* const input = std::cin.rdbuf(); buffered && input != nullptr && input->in_avail() > 0)
+    input->pubseekpos(input->pubseekoff(0, std::ios::cur));
 }
 
 void write_to_own_log(const launch::Launch& launch, std::uint32_t node) {

@@ -7,7 +7,6 @@
 #include <unistd.h>
 
 #include <climits>
-#include <fstream>
 #include <set>
 
 #include "base/linux.hpp"
@@ -23,13 +22,6 @@ namespace troth::runtime {
 namespace {
 
 constexpr std::chrono::milliseconds progress_interval{500};
-
-// Tasks may still be running, so nothing is unwound.
-[[noreturn]] void leave(std::string_view complaint) {
-  (void)std::fflush(stdout);
-  if (!complaint.empty()) complain(complaint);
-  end_process(1);
-}
 
 std::string name_problem(const report& result) {
   std::set<std::string_view> names;
@@ -62,26 +54,26 @@ nlohmann::json busiest_functions(const std::vector<std::uint64_t>& profile) {
   return functions;
 }
 
-// The fault is this machine's and not the job's, so the attempt ends as if the node were lost.
-[[noreturn]] void leave_unwritten(const std::system_error& problem) {
-  leave(fmt::format("cannot write the result: {}", problem.what()));
-}
-
-void write_file(const std::filesystem::path& path, std::ios::openmode mode, Bytes bytes) {
-  std::ofstream out(path, std::ios::binary | mode);
-  out.write(reinterpret_cast<const char*>(bytes.data()), std::ssize(bytes));
-  out.close();
-  if (!out) leave_unwritten({errno, std::generic_category(), path.string()});
-}
-
 }  // namespace
 
 ProcessHost::ProcessHost(const launch::Launch& launch, Domain& domain, LibraryCensus* libraries)
-    : launch_(launch), domain_(domain), libraries_(libraries), inspector_(domain) {}
+    : launch_(launch),
+      domain_(domain),
+      libraries_(libraries),
+      inspector_(domain),
+      files_(launch.result_dir, !has_keeper()) {}
 
 ProcessHost::~ProcessHost() {
   if (background_.joinable()) background_.join();
   if (listener_.joinable()) listener_.join();
+}
+
+// Tasks may still be running, so nothing is unwound.
+void ProcessHost::leave(std::string_view complaint) {
+  if (!has_keeper()) files_.abandon();
+  (void)std::fflush(stdout);
+  if (!complaint.empty()) complain(complaint);
+  end_process(1);
 }
 
 void ProcessHost::tell(const nlohmann::json& message) {
@@ -96,7 +88,12 @@ void ProcessHost::tell(const nlohmann::json& message) {
 
 void ProcessHost::watch(Threads& threads, const std::vector<pid_t>& nodes, const std::string& identity) {
   threads_ = &threads;
-  if (has_keeper()) tell({{"type", "started"}, {"pids", nodes}, {"identity", identity}});
+  if (has_keeper()) {
+    tell({{"type", "started"},
+          {"pids", nodes},
+          {"identity", identity},
+          {"input_position", lseek(STDIN_FILENO, 0, SEEK_CUR)}});
+  }
   if (has_keeper() || nodes.size() > 1) listener_ = std::thread([this, nodes] { listen(nodes); });
 }
 
@@ -169,86 +166,99 @@ void ProcessHost::tell_progress() {
         {"hot", inspector_.hot_promises()}});
 }
 
-std::filesystem::path ProcessHost::result_path(const report& result, std::size_t file) const {
-  if (!has_keeper()) return std::filesystem::path(launch_.result_dir) / result.files[file].name;
-  return std::filesystem::path(launch_.result_dir) / fmt::format("file-{}", file);
+void ProcessHost::write_result(const std::function<void()>& step) {
+  if (refused_result_) return;
+  try {
+    step();
+  } catch (const std::system_error& problem) {
+    constexpr std::array disks_faults{ENOSPC, EDQUOT, EIO, EROFS};
+    if (has_keeper() && std::ranges::count(disks_faults, problem.code().value()) > 0)
+      tell({{"type", "unwritten"}, {"error", problem.what()}});
+    leave(fmt::format("cannot write the result: {}", problem.what()));
+  }
 }
 
 void ProcessHost::begin_result(const report& result) {
   const std::string problem = name_problem(result);
   refused_result_ = !problem.empty();
   if (refused_result_) return failed(problem);
-  for (std::size_t file = 0; file < result.files.size(); ++file)
-    write_file(result_path(result, file), std::ios::trunc, std::as_bytes(result.files[file].bytes.span()));
+  write_result([&] {
+    for (std::size_t index = 0; const file& output : result.files) {
+      files_.begin(has_keeper() ? fmt::format("file-{}", index++) : output.name,
+                   std::as_bytes(output.bytes.span()));
+    }
+  });
 }
 
-void ProcessHost::append_to_result(const report& result, std::size_t file, Bytes piece) {
-  if (!refused_result_) write_file(result_path(result, file), std::ios::app, piece);
+void ProcessHost::append_to_result(const report& /*result*/, std::size_t file, Bytes piece) {
+  write_result([&] { files_.append(file, piece); });
 }
 
 void ProcessHost::finished(const report& result, const Totals& totals) {
+  write_result([&] {
+    if (has_keeper()) return tell_done(result, totals);
+    files_.publish();
+    const UnreadErrors& unread = totals.unread_errors;
+    for (const std::string& error : unread.first) complain("no task read this error: " + error);
+    if (unread.count > unread.first.size())
+      complain(fmt::format("{} errors in all were not read", unread.count));
+    if (totals.leaked_promises != 0) complain(fmt::format("{} promises leaked", totals.leaked_promises));
+    print_text(result.text);
+    ended_.store(true);
+    threads_->stop();
+  });
+}
+
+void ProcessHost::tell_done(const report& result, const Totals& totals) {
   const UnreadErrors& unread = totals.unread_errors;
-  if (refused_result_) return;
-  try {
-    if (!has_keeper()) {
-      for (const std::string& error : unread.first) complain("no task read this error: " + error);
-      if (unread.count > unread.first.size())
-        complain(fmt::format("{} errors in all were not read", unread.count));
-      if (totals.leaked_promises != 0) complain(fmt::format("{} promises leaked", totals.leaked_promises));
-      print_text(result.text);
-      ended_.store(true);
-      return threads_->stop();
-    }
-    write_file(std::filesystem::path(launch_.result_dir) / "text", std::ios::trunc,
-               std::as_bytes(std::span(result.text)));
-    nlohmann::json files = nlohmann::json::array();
-    for (const file& output : result.files) {
-      files.push_back({{"name", launch::encode_name(output.name)},
-                       {"path", result_path(result, files.size()).filename()}});
-    }
-    (void)std::fflush(stdout);
-    std::uint64_t workers = 0;
-    for (const launch::Domain& each : launch_.domains) workers += std::uint64_t{each.nodes} * each.workers;
-    const auto seconds = [](Duration time) { return std::chrono::duration<double>(time).count(); };
-    tell({{"type", "done"},
-          {"text_file", "text"},
-          {"files", files},
-          {"tasks", totals.tasks},
-          {"restored_tasks", totals.restored_tasks},
-          {"leaked_promises", totals.leaked_promises},
-          {"unread_errors", {{"count", unread.count}, {"first", unread.first}}},
-          {"network_bytes", totals.network_bytes},
-          {"network_packets", totals.network_packets},
-          {"peak_heap_bytes", totals.peak_heap_bytes},
-          {"stolen_tasks", totals.stolen_tasks},
-          {"most_home_copies_sent", totals.burden.home.copies_sent},
-          {"most_home_operations", totals.burden.home.operations},
-          {"most_relay_copies_sent", totals.burden.relay.copies_sent},
-          {"most_relay_operations", totals.burden.relay.operations},
-          {"most_copies_received", totals.burden.relay.copies_received},
-          {"relayed_copies", totals.burden.relayed_copies},
-          {"bytes_read", totals.profile.at(0)},
-          {"functions", busiest_functions(totals.profile)},
-          {"remote_operations",
-           {{"atomics", totals.operations.atomics},
-            {"puts", totals.operations.puts},
-            {"gets", totals.operations.gets},
-            {"messages", totals.operations.messages}}},
-          {"workers", workers},
-          {"run_seconds", seconds(totals.run)},
-          {"work_seconds", seconds(totals.work)},
-          {"path_seconds", seconds(totals.path)},
-          {"network_seconds", seconds(totals.network)}});
-  } catch (const std::system_error& problem) {
-    leave_unwritten(problem);
+  files_.begin("text", std::as_bytes(std::span(result.text)));
+  nlohmann::json files = nlohmann::json::array();
+  for (const file& output : result.files) {
+    files.push_back({{"name", launch::encode_name(output.name)},
+                     {"path", files_.name_of(files.size())},
+                     {"blob", files_.blob_of(files.size())}});
   }
+  (void)std::fflush(stdout);
+  std::uint64_t workers = 0;
+  for (const launch::Domain& each : launch_.domains) workers += std::uint64_t{each.nodes} * each.workers;
+  const auto seconds = [](Duration time) { return std::chrono::duration<double>(time).count(); };
+  tell({{"type", "done"},
+        {"text_file", "text"},
+        {"text_blob", files_.blob_of(files.size())},
+        {"files", files},
+        {"tasks", totals.tasks},
+        {"restored_tasks", totals.restored_tasks},
+        {"leaked_promises", totals.leaked_promises},
+        {"unread_errors", {{"count", unread.count}, {"first", unread.first}}},
+        {"network_bytes", totals.network_bytes},
+        {"network_packets", totals.network_packets},
+        {"peak_heap_bytes", totals.peak_heap_bytes},
+        {"stolen_tasks", totals.stolen_tasks},
+        {"most_home_copies_sent", totals.burden.home.copies_sent},
+        {"most_home_operations", totals.burden.home.operations},
+        {"most_relay_copies_sent", totals.burden.relay.copies_sent},
+        {"most_relay_operations", totals.burden.relay.operations},
+        {"most_copies_received", totals.burden.relay.copies_received},
+        {"relayed_copies", totals.burden.relayed_copies},
+        {"bytes_read", totals.profile.at(0)},
+        {"functions", busiest_functions(totals.profile)},
+        {"remote_operations",
+         {{"atomics", totals.operations.atomics},
+          {"puts", totals.operations.puts},
+          {"gets", totals.operations.gets},
+          {"messages", totals.operations.messages}}},
+        {"workers", workers},
+        {"run_seconds", seconds(totals.run)},
+        {"work_seconds", seconds(totals.work)},
+        {"path_seconds", seconds(totals.path)},
+        {"network_seconds", seconds(totals.network)}});
 }
 
 void ProcessHost::failed(std::string_view cause) {
   if (reported_failure_.exchange(true)) return;
   const std::string error = std::string(cause) + (domain_.budget.has_failed() ? memory_census(domain_) : "");
   if (!has_keeper()) leave(error);
-  tell({{"type", "failed"}, {"error", error}});
+  tell({{"type", "failed"}, {"error", error}, {"no_memory", domain_.budget.has_failed()}});
 }
 
 void ProcessHost::tell_part(const char* type, Epoch epoch, const SavedPart& part) {

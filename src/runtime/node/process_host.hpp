@@ -9,6 +9,7 @@
 #include "runtime/node/inspector.hpp"
 #include "runtime/node/library_census.hpp"
 #include "runtime/node/local_disk.hpp"
+#include "runtime/node/result_files.hpp"
 #include "runtime/node/threads.hpp"
 
 namespace troth::runtime {
@@ -50,13 +51,17 @@ class ProcessHost final : public Host {
   void obey(const nlohmann::json& order);
   void tell_part(const char* type, Epoch epoch, const SavedPart& part);
   void tell_progress();
-  [[nodiscard]] std::filesystem::path result_path(const report& result, std::size_t file) const;
+  [[noreturn]] void leave(std::string_view complaint);
+  // A failure is this machine's and not the job's, so the attempt then ends as if the node were lost.
+  void write_result(const std::function<void()>& step);
+  void tell_done(const report& result, const Totals& totals);
 
   const launch::Launch& launch_;
   Domain& domain_;
   LibraryCensus* libraries_;
   Threads* threads_ = nullptr;
   Inspector inspector_;  // the listener's
+  ResultFiles files_;    // the background's
   std::mutex telling_;
   HelperThreads helpers_;  // the background's
   std::thread background_;
