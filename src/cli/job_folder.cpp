@@ -40,7 +40,9 @@ fs::path make_job_folder(const fs::path& parent, const std::string& name) {
 
 std::vector<fs::path> keep_outcome(const fs::path& folder, Client& client, const Json& job) {
   const auto keep = [&](const char* name, const std::string& text) {
-    keeper::replace_file(folder / name, text);
+    keeper::Draft draft(folder);
+    draft.append(text);
+    draft.publish(folder / name);
     sync_file(folder / name);
   };
   if (job.at("state") == "done") {
@@ -60,14 +62,14 @@ void offer_file(const fs::path& file, const fs::path& out) {
   keeper::Draft draft(out);
   fs::remove(draft.path());
   link_or_copy(file, draft.path());
-  draft.publish(target);
+  draft.publish_private(target);  // with the mode that the file has
   remark("wrote {}{}\n", target.string(),
          replaces ? fmt::format(", replacing another; this job's stays in {}", file.string()) : "");
 }
 
-OutputFollower::OutputFollower(fs::path cluster, std::string job, fs::path job_folder)
+OutputFollower::OutputFollower(fs::path cluster, Names jobs, fs::path job_folder)
     : cluster_(std::move(cluster)),
-      job_(std::move(job)),
+      jobs_(std::move(jobs)),
       job_folder_(std::move(job_folder)),
       repeater_(std::in_place, follow_interval, [this] { look(false); }) {}
 
@@ -78,8 +80,10 @@ OutputFollower::~OutputFollower() {
 
 void OutputFollower::look(bool last) {
   for (const fs::path& machine : keeper_folders(cluster_)) {
-    for (const fs::path& file : keeper::list_folder(machine / "logs" / job_)) {
-      if (file.extension() == ".log") copy_news(file, machine.filename(), last);
+    for (const std::string& job : jobs_) {
+      for (const fs::path& file : keeper::list_folder(machine / "logs" / job)) {
+        if (file.extension() == ".log") copy_news(file, machine.filename(), last);
+      }
     }
   }
 }

@@ -27,7 +27,7 @@ void offer_file(const fs::path& file, const fs::path& out);
 class OutputFollower {
  public:
   // `cluster` holds this host's keepers' folders.
-  OutputFollower(fs::path cluster, std::string job, fs::path job_folder);
+  OutputFollower(fs::path cluster, Names jobs, fs::path job_folder);
   ~OutputFollower();
   OutputFollower(const OutputFollower&) = delete;
   OutputFollower& operator=(const OutputFollower&) = delete;
@@ -42,7 +42,7 @@ class OutputFollower {
   void copy_news(const fs::path& file, const std::string& machine, bool last);
 
   const fs::path cluster_;
-  const std::string job_;
+  const Names jobs_;
   const fs::path job_folder_;
   std::map<fs::path, Log> logs_;
   std::optional<Repeater> repeater_;

@@ -12,7 +12,7 @@
 
 #include "base/linux.hpp"
 #include "cli/local_cluster.hpp"
-#include "cli/stored_results.hpp"
+#include "cli/submission.hpp"
 
 namespace troth::cli {
 
@@ -20,15 +20,31 @@ namespace {
 
 constexpr const char* temporary_prefix = "troth-run-";
 
-// Removes everything under `path` but `spared`, and returns whether nothing was spared.
-bool prune(const fs::path& path, const std::set<fs::path>& spared) {
-  if (spared.contains(path)) return false;
-  bool empty = true;
-  if (!spared.empty() && fs::is_directory(fs::symlink_status(path))) {
-    for (const fs::path& entry : keeper::list_folder(path)) empty = prune(entry, spared) && empty;
-  }
-  if (empty) keeper::discard(path);
-  return empty;
+// Removes everything under `path` but `spared`.
+void prune(const fs::path& path, const std::set<fs::path>& spared) {
+  const auto next = spared.lower_bound(path);
+  if (next == spared.end() || std::ranges::mismatch(path, *next).in1 != path.end())
+    return keeper::discard(path);
+  if (*next == path) return;
+  for (const fs::path& entry : keeper::list_folder(path)) prune(entry, spared);
+  ::rmdir(path.c_str());  // the spared files may be another host's
+}
+
+// A result begins with its header, which a program does not. Throws if the file cannot be read.
+bool may_be_result(const fs::path& file) {
+  constexpr std::string_view header = R"({"files":[)";
+  std::string start(header.size(), '\0');
+  if (::read(keeper::Descriptor(file, O_RDONLY).get(), start.data(), start.size()) < 0)
+    keeper::throw_errno("cannot read " + file.string());
+  return start == header;
+}
+
+bool is_held_by(const fs::path& keeper_folder, int leash) {
+  const std::optional<int> pid = keeper::running_keeper(keeper_folder);
+  struct stat own {};
+  struct stat its {};
+  return pid && ::fstat(leash, &own) == 0 && ::stat(fmt::format("/proc/{}/fd/0", *pid).c_str(), &its) == 0 &&
+         own.st_dev == its.st_dev && own.st_ino == its.st_ino;
 }
 
 // Its owner holds a lock on this file. Only this host's locks are sure to show on a shared file system.
@@ -37,8 +53,16 @@ fs::path mark_of(const fs::path& dir) { return dir / ("lease-" + boost::asio::ip
 // The user may not have been given a result yet.
 void clear_abandoned(const fs::path& dir) {
   stop_keepers(keeper_folders(dir));
-  const std::vector<fs::path> results = stored_results(dir);
-  prune(dir, {results.begin(), results.end()});
+  std::set<fs::path> results;
+  try {
+    for (const fs::path& machine : keeper::read_folder(dir / "machines")) {
+      for (const fs::path& node : keeper::read_folder(machine / keeper::kept_folder))
+        std::ranges::copy_if(keeper::read_folder(node), std::inserter(results, results.end()), may_be_result);
+    }
+  } catch (const std::system_error&) {
+    return;  // the next lease on this host looks again
+  }
+  prune(dir, results);
 }
 
 // For a command that was killed together with its sweeper, as by a power cut.
@@ -56,7 +80,8 @@ void clear_abandoned_in(const fs::path& parent) {
 
 }  // namespace
 
-Lease::Lease(fs::path dir, const fs::path& parent) : dir_(std::move(dir)) {
+Lease::Lease(fs::path dir, const fs::path& parent, fs::path farewell)
+    : dir_(std::move(dir)), farewell_(std::move(farewell)) {
   std::array<int, 2> ends{};
   if (::pipe2(ends.data(), O_CLOEXEC) != 0) keeper::throw_errno("cannot make a pipe");
   leash_ = keeper::Descriptor(ends[0]);
@@ -78,13 +103,18 @@ Lease::Lease(fs::path dir, const fs::path& parent) : dir_(std::move(dir)) {
 }
 
 Lease::~Lease() {
-  stop_keepers(keeper_folders(dir_));
+  std::vector<fs::path> folders = keeper_folders(dir_);
+  // In a folder that the user named, another command may have been quicker to start its own.
+  if (sweeper_.get() < 0)
+    std::erase_if(folders, [&](const fs::path& folder) { return !is_held_by(folder, leash_.get()); });
+  stop_keepers(folders);
   if (sweeper_.get() < 0) return;
+  bid_farewell();
   mark_ = {};
-  if (spares_results_) {
-    clear_abandoned(dir_);
+  if (spared_) {
+    prune(dir_, *spared_);
   } else {
-    prune(dir_, spared_);
+    clear_abandoned(dir_);
   }
   // Dismisses the sweeper, and waits until it has gone.
   char word = 0;
@@ -110,13 +140,44 @@ void Lease::start_sweeper() {
   const bool dismissed = TEMP_FAILURE_RETRY(::read(STDIN_FILENO, &word, 1)) > 0;
   // The second round catches a keeper that was only starting.
   for (int round = 0; round < 2 && !dismissed; ++round, ::sleep(1)) clear_abandoned(dir_);
+  if (!dismissed) bid_farewell();
   ::_exit(0);
+}
+
+void Lease::bid_farewell() const {
+  if (!farewell_.empty()) ::close(::open(farewell_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR));
+}
+
+Json await_delivery(Client& client, const std::string& id) {
+  try {
+    return await_job(client, id, std::nullopt);
+  } catch (const Interrupted&) {
+    throw;
+  } catch (const std::exception&) {
+    try {
+      point_to_result(client.try_call("wait", {{"job", id}, {"at_once", true}}, std::chrono::seconds(2)));
+    } catch (const std::exception&) {
+      remark(
+          "troth: if the job was done, `troth result --dir FOLDER {}` reads its result on the machines that "
+          "kept it, where FOLDER is --dir, --disk or TMPDIR\n",
+          id);
+    }
+    throw;
+  }
 }
 
 Names result_paths(const Json& job) {
   Names paths;
   for (const Json& copy : job.at("result_copies")) paths.push_back(copy.at("path"));
   return paths;
+}
+
+void point_to_result(const Json& job) {
+  for (const Json& copy : job.at("result_copies")) {
+    const fs::path keeper = fs::path(copy.at("path")).parent_path().parent_path().parent_path();
+    remark("troth: to get the result, run on {}: troth result --dir {} {}\n",
+           copy.at("machine").get<std::string>(), keeper.string(), job.at("id").get<std::string>());
+  }
 }
 
 }  // namespace troth::cli

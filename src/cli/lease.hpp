@@ -12,8 +12,9 @@ namespace troth::cli {
 // killed too, the next lease on this host does so.
 class Lease {
  public:
-  // With an empty `dir` it makes a temporary one, in `parent` or else where the system keeps them.
-  explicit Lease(fs::path dir, const fs::path& parent = {});
+  // With an empty `dir` it makes a temporary one, in `parent` or else where the system keeps them. The file
+  // `farewell`, if named, is made when that folder's keepers have stopped for good.
+  explicit Lease(fs::path dir, const fs::path& parent = {}, fs::path farewell = {});
   ~Lease();
   Lease(const Lease&) = delete;
   Lease& operator=(const Lease&) = delete;
@@ -23,24 +24,29 @@ class Lease {
   [[nodiscard]] const fs::path& dir() const { return dir_; }
   [[nodiscard]] int leash() const { return leash_.get(); }
 
-  // These files stay when a temporary folder is removed.
-  void spare(const Names& files) { spared_.insert(files.begin(), files.end()); }
-  // So do all results, for a command that ends before the user has them.
-  void spare_results() { spares_results_ = true; }
+  // Only these files stay when a temporary folder is removed. Until this is called, every result does.
+  void spare_only(const Names& files) { spared_.emplace(files.begin(), files.end()); }
 
  private:
   void start_sweeper();
+  void bid_farewell() const;
 
   fs::path dir_;
+  fs::path farewell_;
   keeper::Descriptor leash_;
   keeper::Descriptor hold_;
   keeper::Descriptor mark_;
   keeper::Descriptor sweeper_;  // a socket to it
-  std::set<fs::path> spared_;
-  bool spares_results_ = false;
+  std::optional<std::set<fs::path>> spared_;
 };
+
+// Returns the ended job. If its result cannot be taken over, this says where that stays, and throws.
+[[nodiscard]] Json await_delivery(Client& client, const std::string& id);
 
 // Where an ended job's result is, on the machines that hold it.
 [[nodiscard]] Names result_paths(const Json& job);
+
+// Says how to read a done job's result once its cluster has gone.
+void point_to_result(const Json& job);
 
 }  // namespace troth::cli

@@ -13,6 +13,7 @@ int main(int argc, char** argv) {
   (void)std::signal(SIGPIPE, SIG_IGN);
   troth::reserve_standard_streams();
 
+  command_line().assign(argv, argv + argc);
   CLI::App app("Runs Troth programs on a cluster.", "troth");
   app.set_version_flag("--version", "troth " TROTH_VERSION);
   app.require_subcommand(1);

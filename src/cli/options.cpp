@@ -25,6 +25,11 @@ CLI::Option* add_path_setting(CLI::App& command, Json& settings, const std::stri
 
 }  // namespace
 
+Names& command_line() {
+  static Names words;
+  return words;
+}
+
 void add_address_options(CLI::App& command, ClusterAddress& where) {
   command.add_option("--dir", where.dir, "The cluster's folder, or any of its keepers'")->required();
   command.add_option("--connect", where.addresses, "Keepers to try first, as HOST:PORT")
@@ -96,7 +101,13 @@ void add_job_options(CLI::App& command, JobOptions& options) {
                    "Read the standard input to its end for the program, even if it is not a file");
   command.add_flag("--no-checkpoints", options.no_checkpoints, "Restart from the root after a failure");
   command.add_flag("--trace", options.trace, "Record a trace for 'troth trace'");
-  command.add_option("program", options.command, "After --, the program and its arguments")->required();
+  // The parser takes [a,b] for two values, so it only counts these words, and they are taken as given.
+  const auto take_words = [&command, &options](const Names& /*parsed*/) {
+    const auto count = std::ranges::count(command.parse_order(), command.get_option("program"));
+    options.command.assign(command_line().end() - count, command_line().end());
+  };
+  command.add_option_function<Names>("program", take_words, "After --, the program and its arguments")
+      ->required();
   command.positionals_at_end();
 }
 

@@ -19,6 +19,9 @@ struct ClusterAddress {
   [[nodiscard]] Client connect() const { return Client(dir, addresses); }
 };
 
+// The words of this command, which main() sets before it parses them.
+[[nodiscard]] Names& command_line();
+
 void add_address_options(CLI::App& command, ClusterAddress& where);
 // Each option that is given becomes the field of keeper::Config that it sets.
 void add_machine_options(CLI::App& command, Json& settings);

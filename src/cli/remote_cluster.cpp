@@ -53,8 +53,10 @@ struct Arrival {
 // One `up`, from the hosts' first answers until their keepers listen.
 class Launch {
  public:
-  Launch(const Plan& plan, const security::Credentials& credentials, bool founded)
-      : plan_(plan), order_{.credentials = credentials.pack()}, founded_(founded) {}
+  Launch(const Plan& plan, const security::Credentials& credentials, bool founded, bool needs_all)
+      : plan_(plan), order_{.credentials = credentials.pack()}, founded_(founded), needs_all_(needs_all) {}
+
+  [[nodiscard]] bool has_failures() const { return !failures_.empty(); }
 
   void meet(SshSession& session) {
     tolerate([&] {
@@ -65,8 +67,9 @@ class Launch {
   }
 
   // Returns the addresses of all that run.
-  Names start() {
+  Names start(bool for_good) {
     founded_ = founded_ || std::ranges::any_of(arrivals_, &Arrival::has_disk);
+    for_good_ = for_good;
     // One that remembers the cluster goes first, so that those with empty disks join it.
     std::ranges::stable_partition(arrivals_, &Arrival::has_disk);
     for (const Arrival& arrival : arrivals_) {
@@ -98,7 +101,9 @@ class Launch {
     order_.join.assign(addresses_.begin(),
                        addresses_.begin() + std::min(std::ssize(addresses_), max_join_addresses));
     order_.founding_machines = !founded_ && addresses_.empty() ? plan_.hosts.size() : 0;
-    session.send(order_);
+    Json message = order_;
+    message["keep"] = for_good_;
+    session.send(message);
   }
 
   void await(SshSession& session) {
@@ -111,7 +116,7 @@ class Launch {
     } catch (const Interrupted&) {
       throw;
     } catch (const std::runtime_error& error) {
-      if (!founded_) throw;
+      if (!founded_ || needs_all_) throw;
       failures_.emplace_back(error.what());
     }
   }
@@ -121,6 +126,8 @@ class Launch {
   const Plan& plan_;
   HostOrder order_;
   bool founded_;
+  bool needs_all_;
+  bool for_good_ = false;
   std::vector<Arrival> arrivals_;
   Names addresses_;
   Names failures_;
@@ -155,24 +162,32 @@ RemoteCluster::RemoteCluster(const ClusterOptions& options, Life life) {
          {"life", life},
          {"folder", life == Life::temporary ? fs::path(plan.disk) : disk / "hosts" / session.host().name}});
   }
-  Launch launch(plan, credentials, fs::exists(dir / hosts_file));
-  for (SshSession& session : *sessions_) launch.meet(session);
-  const Names addresses = launch.start();
-  write_peers(dir, addresses);
-  // From here on a cluster that has run before stays up, since it may be waiting for `troth forget`.
-  const auto keep = [&] {
-    replace_whole_file(dir / hosts_file, Json(plan).dump(2) + "\n");
-    for (SshSession& session : *sessions_) session.send({{"keep", true}});
-  };
   const bool founded = fs::exists(dir / hosts_file);
-  if (founded) keep();
+  Launch launch(plan, credentials, founded, life != Life::lasting);
+  for (SshSession& session : *sessions_) launch.meet(session);
+  const auto save_plan = [&] { replace_whole_file(dir / hosts_file, Json(plan).dump(2) + "\n"); };
+  // A cluster that has run before stays up whatever follows, since it may be waiting for `troth forget`.
+  if (founded) save_plan();
+  const Names addresses = launch.start(founded);
+  if (founded) {
+    // A host that ssh did not reach may be running all the same.
+    Names peers = addresses;
+    if (launch.has_failures()) {
+      std::ranges::copy_if(keeper::read_addresses(dir / keeper::peers_file), std::back_inserter(peers),
+                           [&](const std::string& peer) { return std::ranges::count(addresses, peer) == 0; });
+    }
+    write_peers(dir, peers);
+  }
   launch.report_failures();
-  Client client(dir);
+  Client client(dir, addresses);
   await_machines(client, static_cast<std::uint32_t>(addresses.size()), 60s);
-  if (!founded) keep();
+  if (founded) return;
+  save_plan();
+  for (SshSession& session : *sessions_) session.send({{"keep", true}});
+  write_peers(dir, addresses);  // only now can a job come
 }
 
-void RemoteCluster::spare(const Names& files) {
+void RemoteCluster::spare_only(const Names& files) {
   for (SshSession& session : *sessions_) session.send({{"spare", files}});
 }
 
@@ -202,17 +217,19 @@ void serve_launch(const Json& greeting) {
   if (!order || !order->contains("name")) return;
   const auto undo = [&, was_there = fs::exists(folder)] {
     stop_keepers({folder});
-    if (!was_there) keeper::discard(folder);
+    if (!was_there && keeper::read_folder(folder / keeper::kept_folder).empty()) keeper::discard(folder);
   };
   try {
+    // Whoever owns the folders above could put another in this one's place.
+    if (life != Life::temporary) keeper::make_private_folder(folder.parent_path().parent_path());
     tell_launcher({{"address", start_host(folder, *order, ssh_hint(), lease ? lease->leash() : -1)}});
-    if (!hear_launcher()) return undo();
+    if (!order->value("keep", false) && !hear_launcher()) return undo();
   } catch (const std::exception&) {
     undo();
     throw;
   }
   while (const std::optional<Json> message = hear_launcher()) {
-    if (lease) lease->spare(message->value("spare", Names{}));
+    if (lease && message->contains("spare")) lease->spare_only(message->at("spare"));
   }
 }
 

@@ -3,7 +3,8 @@
 //   here: DIR/credentials, DIR/hosts.json, DIR/peers      on each host: DISK/hosts/NAME/, where DISK is DIR
 //
 // A session has three rounds. The host says what it has; it starts its keeper; and it is told that the whole
-// cluster came up. If the session ends before that, the host undoes what it did.
+// cluster came up. If the session ends before that, the host undoes what it did. A keeper that joins a
+// cluster which has run before may hold its jobs at once, so there nothing is undone.
 #pragma once
 
 #include "cli/local_cluster.hpp"
@@ -29,8 +30,8 @@ class RemoteCluster {
   // One that has run before comes up without those that fail, and then this throws.
   RemoteCluster(const ClusterOptions& options, Life life);
 
-  // Keeps these files when the folders are removed.
-  void spare(const Names& files);
+  // Keeps only these files when the folders are removed, where it would keep every result.
+  void spare_only(const Names& files);
 
  private:
   std::optional<SshSessions> sessions_;

@@ -1,7 +1,9 @@
 #include "cli/resume.hpp"
 
 #include <sys/file.h>
+#include <sys/stat.h>
 
+#include "cli/job_fingerprint.hpp"
 #include "cli/output.hpp"
 #include "keeper/store/checkpoint_store.hpp"
 
@@ -14,6 +16,28 @@ using keeper::Resumption;
 using keeper::SavedPart;
 
 constexpr const char* lock_file = "lock";
+constexpr const char* job_file = "job";
+constexpr const char* never_read = "never read";
+constexpr int tries_to_read = 10;
+
+struct RunNote {
+  std::string job;
+  std::string input;  // its hash, "" for an empty one, or `never_read`
+};
+TROTH_JSON(RunNote, job, input)
+
+std::string input_of(const keeper::Submission& submission) {
+  // Such a job fails at its first read, before any checkpoint of that counts.
+  if (submission.lacks_standard_input) return never_read;
+  const auto sent = submission.inputs.find(launch::standard_input);
+  return sent == submission.inputs.end() || sent->second.bytes == 0 ? "" : sent->second.hash;
+}
+
+// None if no job was submitted. Throws if that cannot be told.
+std::optional<RunNote> note_of(const fs::path& run) {
+  const std::optional<std::string> text = keeper::read_if_present(run / job_file);
+  return text ? std::optional(Json::parse(*text).get<RunNote>()) : std::nullopt;
+}
 
 // What one keeper had of a job.
 struct Holding {
@@ -32,8 +56,9 @@ struct Found {
 };
 
 std::vector<fs::path> stores_in(const fs::path& run) {
-  std::vector<fs::path> stores = keeper::list_folder(run);
-  std::erase(stores, run / lock_file);
+  std::vector<fs::path> stores = keeper::read_folder(run);
+  std::erase_if(stores,
+                [](const fs::path& store) { return !store.filename().string().starts_with("troth-"); });
   std::ranges::sort(stores);
   return stores;
 }
@@ -68,22 +93,43 @@ void deal_out(const Found& found, const std::vector<fs::path>& stores, const std
       fs::create_directories(store.files_of(job));
       for (const auto& [name, bytes] : part.files) {
         const fs::path file = store.files_of(job) / name;
-        if (!fs::exists(file)) link_or_copy(held.files / name, file);
+        fs::remove(file);  // an earlier try may have left half of it
+        link_or_copy(held.files / name, file);
       }
       store.adopt(job, part, found.resumption);
     }
   }
 }
 
-// The runs of the same job as `own` that no command holds, each with this process's lock on it.
-std::map<fs::path, keeper::Descriptor> abandoned_beside(const fs::path& own) {
-  std::map<fs::path, keeper::Descriptor> abandoned;
-  for (const fs::path& run : keeper::list_folder(own.parent_path())) {
-    if (run == own) continue;
-    keeper::Descriptor lock(::open((run / lock_file).c_str(), O_RDWR | O_CLOEXEC));
+// Throws if that cannot be told.
+bool has_checkpoint(const fs::path& run) {
+  const std::optional<RunNote> note = note_of(run);
+  return note && std::ranges::any_of(stores_in(run), [&](const fs::path& store) {
+           return fs::exists(store / note->job / "committed");
+         });
+}
+
+struct Abandoned {
+  keeper::Descriptor lock;  // this process's
+  std::string job;
+};
+
+// The runs beside `own` that no command holds, but for those that had another standard input.
+std::map<fs::path, Abandoned> abandoned_beside(const fs::path& own) {
+  const std::string input = note_of(own).value_or(RunNote{}).input;
+  std::map<fs::path, Abandoned> abandoned;
+  for (const fs::path& run : keeper::read_folder(own.parent_path())) {
+    if (run == own || !fs::exists(run / lock_file)) continue;
+    keeper::Descriptor lock(run / lock_file, O_RDWR);
     // Where the file system has no locks, the worst is that a twin job loses a checkpoint.
-    if (lock.get() < 0 || (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK)) continue;
-    abandoned[run] = std::move(lock);
+    if (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) continue;
+    try {
+      const std::optional<RunNote> note = note_of(run);
+      if (!note || note->input == input || note->input == never_read)
+        abandoned[run] = {std::move(lock), note.value_or(RunNote{}).job};
+    } catch (const Json::exception&) {
+      continue;  // nothing shows whose it is
+    }
   }
   return abandoned;
 }
@@ -94,38 +140,64 @@ void remove_run(const fs::path& run, keeper::Descriptor& lock) {
   keeper::discard(run);
 }
 
+std::optional<Resumption> take_over(const fs::path& own, const std::string& job) {
+  auto abandoned = abandoned_beside(own);
+  std::vector<Holding> holdings;
+  for (const auto& [run, held] : abandoned) {
+    for (const fs::path& store : held.job.empty() ? std::vector<fs::path>() : stores_in(run))
+      holdings.push_back({store, held.job});
+  }
+  const std::optional<Found> found = newest_checkpoint(holdings);
+  if (found) {
+    deal_out(*found, stores_in(own), job);
+    remark("troth: resuming from the checkpoint of an earlier allocation; to start afresh, delete {}\n",
+           own.parent_path().string());
+    // The job may fail only because this allocation is too small, so its source stays until the job is done.
+    for (const auto& [domain, held] : found->parts) abandoned.erase(held.run);
+  }
+  for (auto& [run, held] : abandoned) {
+    if (found || !has_checkpoint(run)) {
+      remove_run(run, held.lock);
+    } else {
+      remark("troth: the checkpoint in {} is not whole, so the job starts from its root\n", run.string());
+    }
+  }
+  return found ? std::optional(found->resumption) : std::nullopt;
+}
+
 }  // namespace
 
-fs::path LastingCheckpoints::folder_for(const fs::path& root, const keeper::Submission& submission) {
-  keeper::Checksum fingerprint;
-  fingerprint.add(keeper::to_text(
-      Json::array({submission.command, submission.program, submission.inputs, submission.environment})));
-  return root / ("troth-" + fingerprint.blob().hash) / submission.id;
+fs::path LastingCheckpoints::folder_for(const fs::path& root, const Parcel& parcel) {
+  return root / ("troth-" + fingerprint_of(parcel)) / parcel.submission.id;
 }
 
 LastingCheckpoints::LastingCheckpoints(fs::path folder) : folder_(std::move(folder)) {
+  keeper::make_private_folder(folder_.parent_path());
   keeper::make_private_folder(folder_);
   lock_ = keeper::Descriptor(folder_ / lock_file, O_RDWR | O_CREAT);
   ::flock(lock_.get(), LOCK_SH);
 }
 
 LastingCheckpoints::~LastingCheckpoints() {
-  const auto has_checkpoint = [&](const fs::path& store) {
-    return CheckpointStore(store).committed(folder_.filename()).has_value();
-  };
-  if (ending_.empty()) {
-    // Only the last to leave can tell that there is nothing to resume.
-    lock_ = keeper::Descriptor(::open((folder_ / lock_file).c_str(), O_RDWR | O_CLOEXEC));
-    if (::flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) return;
-    if (std::ranges::any_of(stores_in(folder_), has_checkpoint)) {
-      remark("troth: the same command will resume from the checkpoint in {}\n", folder_.string());
-      return;
+  try {
+    if (ending_.empty()) {
+      // Only the last to leave can tell that there is nothing to resume.
+      lock_ = keeper::Descriptor(::open((folder_ / lock_file).c_str(), O_RDWR | O_CLOEXEC));
+      if (::flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) return;
+      if (has_checkpoint(folder_)) {
+        remark("troth: the same command will resume from the checkpoint in {}\n", folder_.string());
+        return;
+      }
     }
+    // Of a step's tasks, the first to get here does this.
+    if ((ending_ == "done" || ending_ == "cancelled") && note_of(folder_)) {
+      for (auto& [run, held] : abandoned_beside(folder_)) remove_run(run, held.lock);
+    }
+  } catch (const std::exception& error) {
+    remark("troth: checkpoints may remain in {}: {}\n", folder_.parent_path().string(), error.what());
+    if (ending_.empty()) return;
   }
   remove_run(folder_, lock_);
-  if (ending_ == "done" || ending_ == "cancelled") {
-    for (auto& [run, lock] : abandoned_beside(folder_)) remove_run(run, lock);
-  }
   ::rmdir(folder_.parent_path().c_str());
 }
 
@@ -134,20 +206,24 @@ Json LastingCheckpoints::settings() const {
 }
 
 void LastingCheckpoints::adopt(Parcel& parcel) const {
-  auto abandoned = abandoned_beside(folder_);
-  std::vector<Holding> holdings;
-  for (const auto& [run, lock] : abandoned) {
-    for (const fs::path& store : stores_in(run)) holdings.push_back({store, run.filename()});
+  keeper::Submission& submission = parcel.submission;
+  // Whether a pipe is already seen to be empty is a matter of timing, which must not decide what resumes.
+  if (struct stat input{}; ::fstat(STDIN_FILENO, &input) == 0 &&
+                           (S_ISFIFO(input.st_mode) || S_ISSOCK(input.st_mode)) &&
+                           !submission.inputs.contains(launch::standard_input))
+    submission.lacks_standard_input = true;
+  replace_whole_file(folder_ / job_file, keeper::to_text(RunNote{submission.id, input_of(submission)}));
+  for (int tries = 1;; ++tries, std::this_thread::sleep_for(std::chrono::seconds(1))) {
+    check_interrupt();
+    try {
+      parcel.resumption = take_over(folder_, submission.id);
+      return;
+    } catch (const std::system_error& error) {
+      if (tries < tries_to_read) continue;
+      remark("troth: the job starts from its root, and leaves earlier checkpoints alone: {}\n", error.what());
+      return;
+    }
   }
-  if (const std::optional<Found> found = newest_checkpoint(holdings)) {
-    deal_out(*found, stores_in(folder_), parcel.submission.id);
-    parcel.resumption = found->resumption;
-    remark("troth: resuming from the checkpoint of an earlier allocation; to start afresh, delete {}\n",
-           folder_.parent_path().string());
-    // The job may fail only because this allocation is too small, so its source stays until the job is done.
-    for (const auto& [domain, held] : found->parts) abandoned.erase(held.run);
-  }
-  for (auto& [run, lock] : abandoned) remove_run(run, lock);
 }
 
 }  // namespace troth::cli

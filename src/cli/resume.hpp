@@ -1,9 +1,11 @@
 // Checkpoints that outlive a cluster, so that a job whose allocation ends goes on in the next one.
 //
-//   ROOT/troth-FINGERPRINT/RUN/    the --checkpoint-dir of one cluster's keepers
+//   ROOT/troth-FINGERPRINT/RUN/       the --checkpoint-dir of one cluster's keepers
+//   ROOT/troth-FINGERPRINT/RUN/job    the id of the job that they ran last, and what standard input it had
 //
-// The fingerprint covers the program, its arguments, inputs and environment. The commands that run a cluster
-// hold a lock on its RUN, so a RUN without one has been abandoned.
+// job_fingerprint.hpp says what the fingerprint covers. A pipe is read only once the keepers run, so the
+// standard input is not part of it. The commands that run a cluster hold a lock on its RUN, so a RUN without
+// one has been abandoned.
 #pragma once
 
 #include "cli/submission.hpp"
@@ -13,7 +15,7 @@ namespace troth::cli {
 class LastingCheckpoints {
  public:
   // The RUN for this job.
-  [[nodiscard]] static fs::path folder_for(const fs::path& root, const keeper::Submission& submission);
+  [[nodiscard]] static fs::path folder_for(const fs::path& root, const Parcel& parcel);
 
   // Makes the folder if need be, and holds it.
   explicit LastingCheckpoints(fs::path folder);
@@ -26,7 +28,7 @@ class LastingCheckpoints {
   [[nodiscard]] Json settings() const;
 
   // Gives the running keepers the newest whole checkpoint of an abandoned run of the same job, if there is
-  // one, and notes it in the parcel. Then removes the other abandoned runs.
+  // one, and notes it in the parcel. Then removes the abandoned runs that this one makes needless.
   void adopt(Parcel& parcel) const;
 
   // `state` is that of the ended job.

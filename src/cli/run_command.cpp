@@ -10,6 +10,7 @@
 #include "cli/remote_cluster.hpp"
 #include "cli/resume.hpp"
 #include "cli/slurm.hpp"
+#include "cli/standard_input.hpp"
 #include "cli/trace.hpp"
 
 namespace troth::cli {
@@ -52,11 +53,7 @@ int report(const Options& options, Client& client, const Json& job, const fs::pa
     try_to([&] { remark("{}\n", write_trace(client, job, {}, out / (id + ".trace.json"))); });
   int status = 1;
   if (try_to([&] { status = print_outcome(job, options.json); }) && written) return status;
-  for (const Json& copy : job.at("result_copies")) {
-    const fs::path keeper = fs::path(copy.at("path")).parent_path().parent_path().parent_path();
-    remark("troth: to get the result, run on {}: troth result --dir {} {}\n",
-           copy.at("machine").get<std::string>(), keeper.string(), id);
-  }
+  point_to_result(job);
   return 1;
 }
 
@@ -68,15 +65,14 @@ void give_up(Client& client, const std::string& id) {
 // A cluster of this host or of --hosts.
 class OwnCluster {
  public:
-  OwnCluster(const Options& options, const keeper::Submission& submission, bool in_slurm)
+  OwnCluster(const Options& options, const Parcel& parcel, bool in_slurm)
       : lease_(options.cluster.dir, is_remote(options.cluster) ? "" : options.cluster.disk) {
     ClusterOptions cluster = options.cluster;
     const bool temporary = cluster.dir.empty();
     cluster.dir = lease_.dir();
     const fs::path root = cluster.settings.value("checkpoint_dir", "");
     if (in_slurm && temporary && !root.empty() && !is_in_memory(root))
-      cluster.settings.update(
-          checkpoints_.emplace(LastingCheckpoints::folder_for(root, submission)).settings());
+      cluster.settings.update(checkpoints_.emplace(LastingCheckpoints::folder_for(root, parcel)).settings());
     if (is_remote(cluster)) {
       hosts_.emplace(cluster, temporary ? RemoteCluster::Life::temporary : RemoteCluster::Life::leased);
     } else {
@@ -90,22 +86,20 @@ class OwnCluster {
   Json run(Client& client, Parcel& parcel, const fs::path& job_folder) {
     const std::string id = parcel.submission.id;
     std::optional<OutputFollower> output;
-    if (!job_folder.empty()) output.emplace(dir(), id, job_folder);
+    if (!job_folder.empty()) output.emplace(dir(), Names{id}, job_folder);
     if (checkpoints_) checkpoints_->adopt(parcel);
     submit(client, parcel, std::chrono::minutes(1));
     try {
-      Json job = await_job(client, id, std::nullopt);
+      Json job = await_delivery(client, id);
+      if (lacked_standard_input(job)) return job;  // and another follows
       if (checkpoints_) checkpoints_->note_ended(job.at("state"));
-      lease_.spare(result_paths(job));
-      if (hosts_) hosts_->spare(result_paths(job));
+      lease_.spare_only(result_paths(job));
+      if (hosts_) hosts_->spare_only(result_paths(job));
       return job;
     } catch (const Interrupted&) {
       forget_interrupt();
       if (!checkpoints_) give_up(client, id);
       if (!output) try_to([&] { print_logs(client, id, stderr); });
-      throw;
-    } catch (const std::exception&) {
-      lease_.spare_results();
       throw;
     }
   }
@@ -127,16 +121,13 @@ int run(Options& options) {
   Parcel parcel = wrap(options.job);
   if (!options.out.empty()) require_writable(options.out);
   if (in_slurm) export_slurm_limits();
-  OwnCluster cluster(options, parcel.submission, in_slurm);
+  OwnCluster cluster(options, parcel, in_slurm);
   const fs::path job_folder = in_slurm ? make_slurm_job_folder(options.out, options.cluster.dir) : "";
   Client client(cluster.dir());
   Json job = cluster.run(client, parcel, job_folder);
   // As in a direct run, a pipe or terminal is read only for a program that wants it.
   if (lacked_standard_input(job)) {
-    if (::isatty(STDIN_FILENO) != 0)
-      remark("troth: the program reads its standard input; end it with Ctrl-D\n");
-    options.job.reads_standard_input = true;
-    parcel = wrap(options.job);
+    parcel = wrap_with_input(options.job, parcel);
     job = cluster.run(client, parcel, job_folder);
   }
   return report(options, client, job, job_folder);

@@ -25,6 +25,7 @@ namespace {
 
 constexpr Duration meeting_limit = 120s;
 constexpr Duration stall_check_interval = 5s;
+constexpr unsigned most_revivals = 10;
 constexpr std::string_view interactive_step = "4294967290";
 
 std::string variable(const char* name, const char* otherwise = "") {
@@ -83,10 +84,19 @@ Variables missing_memory_limit() {
   return {};
 }
 
-// Requires: no other thread runs yet.
+// Requires: no other thread uses the environment.
 void export_all(const Variables& variables) {
   for (const auto& [name, value] : variables)
     ::setenv(name.c_str(), value.c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
+}
+
+// srun gives every task the standard input, and stalls it for all unless each reads it.
+void discard_standard_input() {
+  keeper::in_background([] {
+    std::array<char, 65536> chunk{};
+    while (TEMP_FAILURE_RETRY(::read(STDIN_FILENO, chunk.data(), chunk.size())) > 0) {
+    }
+  });
 }
 
 // What the first task has decided.
@@ -94,10 +104,11 @@ struct Plan {
   std::string job;
   std::string job_folder;
   std::string checkpoints;  // "" unless they outlive the allocation
+  Names nodes;              // by task
   Variables limits;
   HostOrder order;
 };
-TROTH_JSON(Plan, job, job_folder, checkpoints, limits, order)
+TROTH_JSON(Plan, job, job_folder, checkpoints, nodes, limits, order)
 
 class Task {
  public:
@@ -106,26 +117,25 @@ class Task {
         cluster_(cluster),
         out_(std::move(out)),
         meeting_(fs::absolute(cluster.dir / ("troth-slurm-" + step.id)), step.task),
-        lease_("", cluster.disk) {}
+        lease_("", cluster.disk, meeting_.folder() / Meeting::farewell_of(step.task)) {}
 
   int run(const JobOptions& job, const Reporter& report) {
     int status = 0;
     try {
       start(job);
-      status = see_through(report);
+      status = see_through(job, report);
     } catch (const Finished&) {
       status = 0;  // srun exits with the worst status, which is the reporter's
     } catch (const std::exception&) {
       if (!meeting_.is_finished()) {
         // Once the job is in, the others can do without this task.
         if (!submitted_) meeting_.finish(Json::object());
-        lease_.spare_results();
         throw;
       }
     }
     const Json outcome = meeting_.read("finished").value_or(Json::object());
     if (checkpoints_) checkpoints_->note_ended(outcome.value("state", ""));
-    lease_.spare(outcome.value("copies", Names{}));
+    if (outcome.contains("copies")) lease_.spare_only(outcome["copies"]);
     return status;
   }
 
@@ -136,33 +146,34 @@ class Task {
     // Whether the first task sees this file tells whether the nodes share that folder.
     std::optional<keeper::Draft> probe;
     if (const fs::path root = checkpoint_root(); !root.empty()) {
-      keeper::make_private_folder(root);
+      make_durable_folder(root);
       probe.emplace(root);
     }
     meeting_.arrive({{"node", step_.node}, {"hint", hint}, {"probe", probe ? probe->path() : ""}});
     if (step_.task == 0) return found_cluster(job, hint, deadline);
+    discard_standard_input();
     plan_ = meeting_.await("plan", deadline);
     (void)start_machine(hint);
     (void)meeting_.await("job", Instant::max());
     submitted_ = true;
   }
 
-  void found_cluster(JobOptions job, const std::string& hint, Instant deadline) {
+  void found_cluster(const JobOptions& job, const std::string& hint, Instant deadline) {
     plan_.order = {.settings = cluster_.settings, .founding_machines = step_.tasks};
+    plan_.nodes = {step_.node};
     bool shared = true;
     for (std::uint32_t task = 1; task < step_.tasks; ++task) {
       const Json note = meeting_.await(Meeting::note_of(task), deadline);
+      plan_.nodes.push_back(note.at("node"));
       plan_.order.hints.push_back(note.at("hint"));
       shared = shared && fs::exists(note.at("probe").get<std::string>());
     }
     plan_.order.hints.push_back(hint);
     require_settings_for_many(cluster_.settings);
-    // srun has already taken these bytes from whoever else might have read them.
-    if (standard_input_kind() == InputKind::waiting) job.reads_standard_input = true;
-    Parcel parcel = wrap(job);
+    Parcel& parcel = parcel_.emplace(wrap(job));
     plan_.job = parcel.submission.id;
     if (shared && parcel.submission.checkpoints)
-      plan_.checkpoints = LastingCheckpoints::folder_for(checkpoint_root(), parcel.submission);
+      plan_.checkpoints = LastingCheckpoints::folder_for(checkpoint_root(), parcel);
     plan_.limits = missing_memory_limit();
     plan_.order.credentials = credentials_in(meeting_.folder()).pack();
     require_fit(lease_.dir(), cluster_.settings, step_.tasks);
@@ -176,10 +187,14 @@ class Task {
       if (meeting_.is_finished()) throw Finished();
     });
     write_peers(meeting_.folder(), keeper_addresses(client));
-    if (checkpoints_) checkpoints_->adopt(parcel);
-    submit(client, parcel, 60s);
+    hand_in(client);
+  }
+
+  void hand_in(Client& client) {
+    if (checkpoints_) checkpoints_->adopt(*parcel_);
+    submit(client, *parcel_, 60s);
     submitted_ = true;
-    meeting_.post("job", plan_.job);
+    meeting_.post("job", parcel_->submission.id);
   }
 
   // Returns the keeper's address.
@@ -189,8 +204,27 @@ class Task {
     order.name = step_.node;
     if (!plan_.checkpoints.empty()) order.settings.update(checkpoints_.emplace(plan_.checkpoints).settings());
     std::string address = start_host(keeper_folder(), order, hint, lease_.leash());
-    output_.emplace(lease_.dir(), plan_.job, plan_.job_folder);
+    output_.emplace(lease_.dir(), Names{plan_.job, id_with_input(plan_.job)}, plan_.job_folder);
+    keeper_pid_ = keeper::running_keeper(keeper_folder()).value_or(0);
+    reviver_.emplace(1s, [this] { revive_keeper(); });
     return address;
+  }
+
+  // Nobody else would, and the others may be unable to go on without it. One that was told to stop stays so.
+  void revive_keeper() {
+    int status = 0;
+    if (keeper_pid_ == 0 || ::waitpid(keeper_pid_, &status, WNOHANG) != keeper_pid_) return;
+    keeper_pid_ = 0;
+    try {
+      if (WIFSIGNALED(status) && ++revivals_ <= most_revivals) {
+        remark("troth: the keeper of {} {}, and starts again\n", step_.node, keeper::describe_exit(status));
+        keeper_pid_ = start_keeper(keeper_folder(), lease_.leash());
+      } else {
+        meeting_.post(Meeting::farewell_of(step_.task), Json::object());
+      }
+    } catch (const std::runtime_error& error) {
+      remark("troth: {}\n", error.what());
+    }
   }
 
   [[nodiscard]] fs::path keeper_folder() const { return lease_.dir() / "machines" / step_.node; }
@@ -199,21 +233,21 @@ class Task {
   }
 
   // A catalog without a majority, as of two machines or without etcd, waits for its holders. Slurm never
-  // gives back a node that it has taken from a job, so that wait would not end.
-  void forget_removed_nodes() {
+  // gives back a node that it has taken from a job, nor starts a task again, so that wait would not end.
+  void forget_lost_nodes() {
     try {
       Client client(keeper_folder());
       if (client.try_call("status", {{"jobs", false}}, 0s).value("problem", "").empty()) return;
       const Names allocated = allocated_nodes();
-      if (std::ranges::count(allocated, step_.node) == 0) return;
-      Names removed;
-      for (std::uint32_t task = 0; task < step_.tasks; ++task) {
-        const std::optional<Json> note = meeting_.read(Meeting::note_of(task));
-        if (note && std::ranges::count(allocated, note->at("node").get<std::string>()) == 0)
-          removed.push_back(note->at("node"));
+      const bool slurm_answers = std::ranges::count(allocated, step_.node) > 0;
+      Names lost;
+      for (std::uint32_t task = 0; task < plan_.nodes.size(); ++task) {
+        if ((slurm_answers && std::ranges::count(allocated, plan_.nodes[task]) == 0) ||
+            meeting_.has(Meeting::farewell_of(task)))
+          lost.push_back(plan_.nodes[task]);
       }
-      if (removed.empty()) return;
-      (void)client.try_call("forget", {{"machines", removed}, {"force", true}}, 0s);
+      if (lost.empty()) return;
+      (void)client.try_call("forget", {{"machines", lost}, {"force", true}}, 0s);
     } catch (const std::runtime_error&) {
       return;  // the next look tries again
     }
@@ -231,10 +265,7 @@ class Task {
 
   // Later tasks ask less often, so that a thousand of them are no load on the coordinator.
   void await_turn(Client& client) {
-    std::set<std::string> earlier;
-    for (std::uint32_t task = 0; task < step_.task; ++task) {
-      if (const auto note = meeting_.read(Meeting::note_of(task))) earlier.insert(note->at("node"));
-    }
+    const std::set<std::string> earlier(plan_.nodes.begin(), plan_.nodes.begin() + step_.task);
     const auto goes_first = [&](const Json& machine) {
       return machine.at("state") == "up" && earlier.contains(machine.at("name"));
     };
@@ -244,14 +275,21 @@ class Task {
     }
   }
 
-  int see_through(const Reporter& report) {
+  int see_through(const JobOptions& options, const Reporter& report) {
     // A few tasks are enough to watch, and a thousand would be a load on Slurm.
     constexpr std::uint32_t watchers = 3;
     std::optional<Repeater> watch;
-    if (step_.task < watchers) watch.emplace(stall_check_interval, [this] { forget_removed_nodes(); });
+    if (step_.task < watchers) watch.emplace(stall_check_interval, [this] { forget_lost_nodes(); });
     Client client(meeting_.folder());
     await_turn(client);
-    const Json job = await_job(client, plan_.job, std::nullopt);
+    Json job = await_delivery(client, meeting_.await("job", Instant::max()));
+    // As in a direct run, a pipe is read only for a program that wants it. Only the first task has it.
+    if (parcel_ && lacked_standard_input(job)) {
+      submitted_ = false;
+      parcel_ = wrap_with_input(options, *parcel_);
+      hand_in(client);
+      job = await_delivery(client, parcel_->submission.id);
+    }
     // This keeper may hold a copy that the reporter is fetching. If that task dies, report after all.
     if (!meeting_.claim_report()) {
       for (const Instant deadline = now() + meeting_limit; now() < deadline;) meeting_.pause();
@@ -270,7 +308,11 @@ class Task {
   Lease lease_;
   std::optional<OutputFollower> output_;
   Plan plan_;
+  std::optional<Parcel> parcel_;  // the first task's
   bool submitted_ = false;
+  int keeper_pid_ = 0;  // this and the next are the reviver's
+  unsigned revivals_ = 0;
+  std::optional<Repeater> reviver_;  // last, so that it stops first
 };
 
 }  // namespace

@@ -34,11 +34,15 @@ void Meeting::post(const std::string& name, const Json& note) const {
   keeper::replace_file(folder_ / name, note.dump());
 }
 
-std::optional<Json> Meeting::read(const std::string& name) const {
+bool Meeting::has(const std::string& name) const {
   // Listing the folder first makes NFS forget that the note was missing.
   std::error_code ignored;
   (void)fs::directory_iterator(folder_, ignored);
-  const std::optional<std::string> text = keeper::read_text(folder_ / name);
+  return fs::exists(folder_ / name, ignored);
+}
+
+std::optional<Json> Meeting::read(const std::string& name) const {
+  const std::optional<std::string> text = has(name) ? keeper::read_text(folder_ / name) : std::nullopt;
   return text ? std::optional(Json::parse(*text)) : std::nullopt;
 }
 
@@ -70,7 +74,10 @@ void Meeting::finish(const Json& outcome) {
   if (!is_finished()) post("finished", outcome);
 }
 
-bool Meeting::is_finished() const { return read("finished") || !fs::exists(folder_ / own_); }
+bool Meeting::is_finished() const {
+  std::error_code unknown;
+  return read("finished") || (!fs::exists(folder_ / own_, unknown) && !unknown);
+}
 
 bool Meeting::anyone_left() const {
   return std::ranges::any_of(keeper::list_folder(folder_), [](const fs::path& note) {

@@ -1,4 +1,4 @@
-// The folder in which the tasks of a step meet. It holds notes, each written once, and it is also a cluster's
+// The folder in which the tasks of a step meet. It holds notes, and it is also a cluster's
 // folder for `troth status`.
 #pragma once
 
@@ -18,11 +18,14 @@ class Meeting {
   Meeting& operator=(const Meeting&) = delete;
 
   [[nodiscard]] static std::string note_of(std::uint32_t task) { return fmt::format("task-{}", task); }
+  // Says that the task's keeper will never run again.
+  [[nodiscard]] static std::string farewell_of(std::uint32_t task) { return fmt::format("gone-{}", task); }
   [[nodiscard]] const fs::path& folder() const { return folder_; }
 
   void arrive(const Json& details) const { post(own_, details); }
   void post(const std::string& name, const Json& note) const;
   [[nodiscard]] std::optional<Json> read(const std::string& name) const;
+  [[nodiscard]] bool has(const std::string& name) const;
   [[nodiscard]] Json await(const std::string& name, Instant deadline) const;
 
   // Throws Finished or Interrupted.

@@ -34,7 +34,6 @@ std::shared_ptr<keeper::Draft> copy_standard_input(std::uint64_t most_bytes) {
   if (is_file) require_within_limit(std::max<off_t>(input.st_size - start, 0));
 
   auto copy = std::make_shared<keeper::Draft>(fs::temp_directory_path());
-  fs::permissions(copy->path(), fs::perms::owner_read | fs::perms::owner_write);
   std::array<char, 65536> chunk{};
   for (off_t copied = 0;; check_interrupt()) {
     constexpr int look_up_after_ms = 100;
@@ -46,6 +45,14 @@ std::shared_ptr<keeper::Draft> copy_standard_input(std::uint64_t most_bytes) {
     require_within_limit(copied += count);
     copy->append({chunk.data(), static_cast<std::size_t>(count)});
   }
+}
+
+Parcel wrap_with_input(JobOptions options, const Parcel& first) {
+  if (::isatty(STDIN_FILENO) != 0)
+    remark("troth: the program reads its standard input; end it with Ctrl-D\n");
+  options.reads_standard_input = true;
+  options.id = id_with_input(first.submission.id);
+  return wrap(options);
 }
 
 }  // namespace troth::cli

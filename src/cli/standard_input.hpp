@@ -1,7 +1,7 @@
 // What a job gets of this command's standard input.
 #pragma once
 
-#include "cli/client.hpp"
+#include "cli/submission.hpp"
 
 namespace troth::cli {
 
@@ -16,5 +16,11 @@ enum class InputKind {
 
 // The rest of the standard input, in a temporary file. Throws if it has over `most_bytes`.
 [[nodiscard]] std::shared_ptr<keeper::Draft> copy_standard_input(std::uint64_t most_bytes);
+
+// The id of the job that follows one which turned out to read its standard input.
+[[nodiscard]] inline std::string id_with_input(const std::string& id) { return id + "-input"; }
+
+// Reads the standard input to its end, and wraps that job.
+[[nodiscard]] Parcel wrap_with_input(JobOptions options, const Parcel& first);
 
 }  // namespace troth::cli

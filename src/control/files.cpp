@@ -1,6 +1,7 @@
 #include "control/files.hpp"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 #include <xxhash.h>
 
@@ -10,10 +11,30 @@
 
 namespace troth::keeper {
 
+namespace {
+
+// The mask can be read only by setting it, so that is done before any thread starts.
+const mode_t usual_mode = []() noexcept {
+  const mode_t mask = ::umask(0);
+  ::umask(mask);
+  return 0666 & ~mask;
+}();
+
+std::vector<fs::path> list_folder(const fs::path& folder, std::error_code& error) {
+  std::vector<fs::path> entries;
+  for (fs::directory_iterator entry(folder, error); !error && entry != fs::directory_iterator();
+       entry.increment(error)) {
+    entries.push_back(entry->path());
+  }
+  return entries;
+}
+
+}  // namespace
+
 void throw_errno(const std::string& what) { throw std::system_error(errno, std::generic_category(), what); }
 
-Descriptor::Descriptor(const fs::path& path, int flags)
-    : number_(::open(path.c_str(), flags | O_CLOEXEC, 0666)) {
+Descriptor::Descriptor(const fs::path& path, int flags, mode_t mode)
+    : number_(::open(path.c_str(), flags | O_CLOEXEC, mode)) {
   if (number_ < 0) throw_errno("cannot open " + path.string());
 }
 
@@ -41,7 +62,8 @@ Blob Checksum::blob() const {
 }
 
 Draft::Draft(const fs::path& folder)
-    : path_(folder / (".draft-" + security::random_hex(8))), file_(path_, O_WRONLY | O_CREAT | O_EXCL) {}
+    : path_(folder / (".draft-" + security::random_hex(8))),
+      file_(path_, O_WRONLY | O_CREAT | O_EXCL, S_IRUSR | S_IWUSR) {}
 
 Draft::~Draft() { discard(path_); }
 
@@ -51,9 +73,18 @@ void Draft::append(std::string_view bytes) {
 }
 
 void Draft::publish(const fs::path& target) {
-  // Linux will not run a program that is open for writing.
-  if (::close(file_.release()) != 0) throw_errno("cannot write " + target.string());
+  ::fchmod(file_.get(), usual_mode);  // which a file system with no modes may refuse
+  publish_private(target);
+}
+
+void Draft::publish_private(const fs::path& target) {
+  close();  // Linux will not run a program that is open for writing
   fs::rename(path_, target);
+}
+
+void Draft::close() {
+  if (file_.get() >= 0 && ::close(file_.release()) != 0)
+    throw_errno("cannot write to " + path_.parent_path().string());
 }
 
 void read_chunks(const fs::path& path, const Sink& sink) {
@@ -83,20 +114,35 @@ std::optional<std::string> read_text(const fs::path& path) {
   }
 }
 
+bool means_absence(const std::error_code& error) {
+  return error == std::errc::no_such_file_or_directory || error == std::errc::not_a_directory;
+}
+
+std::optional<std::string> read_if_present(const fs::path& path) {
+  try {
+    return read_whole_file(path);
+  } catch (const std::system_error& error) {
+    if (!means_absence(error.code())) throw;
+    return std::nullopt;
+  }
+}
+
+std::vector<fs::path> read_folder(const fs::path& folder) {
+  std::error_code error;
+  std::vector<fs::path> entries = list_folder(folder, error);
+  if (error && !means_absence(error)) throw std::system_error(error, "cannot list " + folder.string());
+  return entries;
+}
+
 void replace_file(const fs::path& path, std::string_view content) {
   Draft draft(path.parent_path());
   draft.append(content);
-  draft.publish(path);
+  draft.publish_private(path);
 }
 
 std::vector<fs::path> list_folder(const fs::path& folder) {
-  std::vector<fs::path> entries;
-  std::error_code error;
-  for (fs::directory_iterator entry(folder, error); !error && entry != fs::directory_iterator();
-       entry.increment(error)) {
-    entries.push_back(entry->path());
-  }
-  return entries;
+  std::error_code ignored;
+  return list_folder(folder, ignored);
 }
 
 void discard(const fs::path& path) {

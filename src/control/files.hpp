@@ -22,7 +22,7 @@ class Descriptor {
  public:
   Descriptor() = default;
   explicit Descriptor(int number) : number_(number) {}
-  Descriptor(const fs::path& path, int flags);
+  Descriptor(const fs::path& path, int flags, mode_t mode = 0666);
   ~Descriptor();
   Descriptor(Descriptor&& other) noexcept : number_(other.release()) {}
   Descriptor& operator=(Descriptor&& other) noexcept {
@@ -59,7 +59,7 @@ class Checksum {
   std::unique_ptr<State> state_;
 };
 
-// A file under a temporary name, which is removed unless it is published.
+// A file under a temporary name, which is removed unless it is published. Only its owner can open it.
 class Draft {
  public:
   explicit Draft(const fs::path& folder);
@@ -72,7 +72,11 @@ class Draft {
   void append(std::string_view bytes);
   [[nodiscard]] Blob blob() const { return checksum_.blob(); }
   [[nodiscard]] const fs::path& path() const { return path_; }
+  // Gives the file the mode that any new file of this user's has.
   void publish(const fs::path& target);
+  void publish_private(const fs::path& target);
+  // No more can be appended after this.
+  void close();
 
  private:
   fs::path path_;
@@ -82,12 +86,19 @@ class Draft {
 
 void read_chunks(const fs::path& path, const Sink& sink);
 [[nodiscard]] Blob identify(const fs::path& path);
+// None after any error.
 [[nodiscard]] std::optional<std::string> read_text(const fs::path& path);
 
-// Readers see the old content or the new. Unlike replace_whole_file(), it syncs nothing.
+// These two take only "no such file" for absence, and throw at any other error. Whatever deletes because of
+// what it does not find needs them.
+[[nodiscard]] std::optional<std::string> read_if_present(const fs::path& path);
+[[nodiscard]] std::vector<fs::path> read_folder(const fs::path& folder);
+[[nodiscard]] bool means_absence(const std::error_code& error);
+
+// Readers see the old content or the new, which is private. Unlike replace_whole_file(), it syncs nothing.
 void replace_file(const fs::path& path, std::string_view content);
 
-// The entries of a folder, or none if it is missing.
+// The entries of a folder, as far as they can be read.
 [[nodiscard]] std::vector<fs::path> list_folder(const fs::path& folder);
 
 // Removes a file or a tree, as far as it can.

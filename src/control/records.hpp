@@ -209,7 +209,7 @@ enum class Trouble {
   failed,       // another attempt would only repeat it
   no_memory,    // as it would on these machines, from this checkpoint
   crashed,      // `subject` is the task
-  no_start,     // the program ended without ever acting as a node, or `subject` says it is still trying
+  no_start,     // the program ended without ever acting as a node, or is far later than elsewhere
   no_input,     // the program or an input could not be fetched
   bad_part,     // a checkpoint file was damaged, and has been deleted
   unfit,        // this machine cannot run the job now, as when its disk is full
@@ -217,8 +217,6 @@ enum class Trouble {
   stalled,      // a node is stopped or silent
   unreachable,  // `subject` is the machine that does not answer
 };
-
-inline constexpr const char* start_timed_out = "timed out";
 
 struct Verdict {
   Trouble trouble = Trouble::none;

@@ -22,8 +22,7 @@ using namespace std::chrono_literals;
 
 namespace {
 
-// A stopped or killed node is seen far sooner. This catches an agent that hangs, and a program that is no
-// node.
+// A stopped or killed node is seen far sooner. This catches an agent that hangs.
 constexpr Duration node_patience = 60s;
 constexpr Duration unreachable_repeat_gap = 5s;
 constexpr Duration slow_node_patience = 30s;
@@ -45,6 +44,15 @@ Names partners_of(const Order& order, std::size_t position, std::vector<std::uin
   Names partners;
   for (const std::uint32_t other : chosen) partners.push_back(address_of(order.machines[other]));
   return partners;
+}
+
+std::string checked_text(const fs::path& file, const Json& done) {
+  std::string text = read_whole_file(file);
+  Checksum checksum;
+  checksum.add(text);
+  if (checksum.blob().hash != done.value("text_blob", checksum.blob()).hash)
+    throw std::runtime_error(file.string() + " changed on the disk after it was written");
+  return text;
 }
 
 bool outranks(const Verdict& verdict, const Verdict& other) {
@@ -82,13 +90,21 @@ Attempt::Attempt(Machine& machine, Order order, std::size_t position, const Addr
   const std::string relay = position == 0 ? "" : address_of(order_.machines[(position - 1) / relay_fan_out]);
   Names sources;
   for (const std::string& holder : order_.holders) sources.push_back(address_of(holder));
-  in_background([&machine, order = order_, working = position < order_.working, relay, sources,
-                 then = lifetime_.bind([this](auto prepared) { on_prepared(std::move(prepared)); })] {
+  const bool working = position < order_.working;
+  // The janitor keeps the board's order, so this cannot come after a later attempt's, or after the job's end.
+  machine.janitor.post([&machine, order = order_, working, relay, sources, over = over_,
+                        then = lifetime_.bind([this](auto prepared) { on_prepared(std::move(prepared)); })] {
+    if (*over) return;
     // Whoever lets go of the folder last deletes it.
     const auto release = [&machine](Prepared* prepared) {
       machine.janitor.post([folder = std::unique_ptr<Prepared>(prepared)->folder] { discard(folder); });
     };
-    then(std::shared_ptr<Prepared>(new Prepared(prepare(machine, order, working, relay, sources)), release));
+    const std::shared_ptr<Prepared> prepared(new Prepared(take_stock(machine, order, working)), release);
+    if (!working || prepared->verdict.trouble != Trouble::none) return then(prepared);
+    in_background([&machine, submission = order.submission, relay, sources, over, prepared, then] {
+      fetch_files(machine, submission, relay, sources, *over, *prepared);
+      then(prepared);
+    });
   });
 }
 
@@ -119,7 +135,7 @@ void Attempt::follow_layout(const Json& packed) {
   if (!share_.prepared || layout_.attempt != 0 || packed.at("attempt") != order_.attempt) return;
   layout_ = unpack_layout(packed, order_, prepared_->parts);
   const Layout& layout = layout_;
-  copier_.emplace(machine_, order_.submission.id, order_.attempt,
+  copier_.emplace(machine_, order_.submission.id, order_.token,
                   partners_of(order_, position_, layout.partners.at(position_), address_of_),
                   layout.partners.at(position_).size());
   for (const DomainSlot& slot : slots_in(layout, machine_)) domains_.push_back({.slot = slot});
@@ -204,8 +220,8 @@ void Attempt::on_message(Domain& domain, const Json& message) {
   const std::string type = message.at("type");
   if (salvage_) {
     if (type == "salvaged") on_salvaged(domain, message);
-  } else if (prepared_->unsent_input_was_read()) {
-    complain({Trouble::failed, unsent_input_error});
+  } else if (Verdict verdict = prepared_->input.verdict(); verdict.trouble != Trouble::none) {
+    complain(std::move(verdict));
   } else if (type == "started") {
     on_started(domain, message);
   } else if (type == "progress") {
@@ -228,9 +244,12 @@ void Attempt::on_message(Domain& domain, const Json& message) {
     on_crashed(domain, message);
   } else if (type == "failed") {
     const std::string error = message.at("error");
-    const Trouble own =
-        error.find("out of memory") != std::string::npos ? Trouble::no_memory : Trouble::failed;
+    // Programs of earlier releases give only the runtime's words.
+    const bool no_memory = message.value("no_memory", error.starts_with("out of memory: live data needs"));
+    const Trouble own = no_memory ? Trouble::no_memory : Trouble::failed;
     complain({domain.started ? own : Trouble::no_start, error});
+  } else if (type == "unwritten") {
+    complain({Trouble::unfit, "cannot write the result: " + message.at("error").get<std::string>()});
   } else if (type == "done") {
     on_done(message);
   } else if (type == "answer") {
@@ -259,6 +278,8 @@ void Attempt::on_started(Domain& domain, const Json& message) {
   domain.started = true;
   domain.pids = message.at("pids").get<std::vector<int>>();
   sampler_.add_domain(domain.pids, domain.slot.first_node);
+  if (message.contains("input_position") && domain.slot.domain != 0)
+    prepared_->input.freeze(domain.slot.domain, message["input_position"]);
   const std::string identity = to_text(message.at("identity"));
   if (share_.identity.empty()) share_.identity = identity;
   if (identity != share_.identity) {
@@ -277,7 +298,7 @@ void Attempt::on_started(Domain& domain, const Json& message) {
   share_.started = true;
   events_.on_share();
   // Some of these lost their other copy with the machine whose loss began this attempt.
-  if (!loaded.empty()) copier_->secure(std::move(loaded), [](const std::string&) {});
+  if (!loaded.empty()) copier_->secure(std::move(loaded), [](const std::string&, bool) {});
 }
 
 // A node repeats this every few seconds. Once proves little: the other may be starting, or short of a core.
@@ -328,9 +349,9 @@ void Attempt::on_done(const Json& message) {
       const Blob result =
           machine.blobs.add([&](const Sink& sink) { pack_result(job, life, message, folder, sink); });
       Json figures = message;
-      for (const char* key : {"type", "text_file", "files"}) figures.erase(key);
+      for (const char* key : {"type", "text_file", "text_blob", "files"}) figures.erase(key);
       const fs::path text = folder / message.at("text_file").get<std::string>();
-      if (fs::file_size(text) <= max_inline_text_bytes) figures["result"] = read_text(text).value();
+      if (fs::file_size(text) <= max_inline_text_bytes) figures["result"] = checked_text(text, message);
       figures["result_files"] = message.value("files", Json::array()).size();
       then(result, figures, "");
     } catch (const std::exception& error) {
@@ -342,7 +363,8 @@ void Attempt::on_done(const Json& message) {
 void Attempt::on_exit(Domain& domain, int status) {
   domain.exited = true;
   if (salvage_) return on_salvaged(domain, {{"files", Json::array()}});
-  if (prepared_->unsent_input_was_read()) return complain({Trouble::failed, unsent_input_error});
+  if (Verdict verdict = prepared_->input.verdict(); verdict.trouble != Trouble::none)
+    return complain(std::move(verdict));
   const std::string output = prepared_->output->last_line(domain.slot.first_node);
   const std::string ending = describe_exit(status) + (output.empty() ? "" : "; its last output: " + output);
   std::error_code ignored;
@@ -376,33 +398,38 @@ void Attempt::report(Verdict verdict) {
   events_.on_share();
 }
 
+std::function<Verdict()> Attempt::auditor(Occasion occasion) const {
+  return [&machine = machine_, submission = order_.submission, prepared = prepared_, occasion] {
+    if (prepared && prepared->output && occasion != Occasion::checkpoint) prepared->output->flush();
+    return prepared ? audit_files(machine, submission, *prepared, occasion) : Verdict{};
+  };
+}
+
 // `then` runs whatever is found, and after that has been reported.
 void Attempt::audit(Occasion occasion, const Action& then) {
   if (position_ >= order_.working) return then();
-  // Nodes check their inputs as they read them, except for standard input, and except in older programs.
-  const bool inputs_too =
-      occasion == Occasion::failure || order_.submission.inputs.contains(launch::standard_input);
   ++audits_;
-  in_background([&machine = machine_, submission = order_.submission, inputs_too,
-                 output = occasion == Occasion::checkpoint ? nullptr : prepared_->output,
-                 conclude = lifetime_.bind([this, then](const Verdict& verdict) {
-                   report(verdict);
-                   if (--audits_ == 0) report(held_);
-                   then();
-                 })] {
-    if (output) output->flush();
-    conclude(audit_files(machine, submission, inputs_too));
-  });
+  in_background([audit = auditor(occasion), conclude = lifetime_.bind([this, then](const Verdict& verdict) {
+    report(verdict);
+    if (--audits_ == 0) report(held_);
+    then();
+  })] { conclude(audit()); });
 }
 
+// main() may take any time before it calls troth::run, but not much longer here than it took elsewhere.
 void Attempt::tick() {
+  if (!signal_.started_somewhere && std::ranges::none_of(domains_, &Domain::started)) {
+    if (!domains_.empty()) ++ticks_in_main_;
+    return;
+  }
   for (Domain& domain : domains_) {
     if (!domain.process || ++domain.quiet_ticks < node_patience / tick_period) continue;
     if (domain.started)
       return complain({Trouble::stalled, fmt::format("node {} is silent", domain.slot.first_node)});
-    return complain({Trouble::no_start,
-                     order_.submission.command.front() + " did not start as a Troth program within a minute",
-                     start_timed_out});
+    if (domain.quiet_ticks > ticks_in_main_) {
+      return complain({Trouble::no_start, order_.submission.command.front() +
+                                              " has not called troth::run, long after it did elsewhere"});
+    }
   }
 }
 

@@ -62,7 +62,6 @@ class Attempt {
     std::map<std::uint32_t, std::uint32_t> awaited;  // domains, with their first nodes
     std::function<void(Json)> then;
   };
-  enum class Occasion { checkpoint, result, failure };
   struct Salvage {
     std::set<std::uint32_t> awaited;  // domains
     std::vector<SavedPart> parts;
@@ -96,6 +95,12 @@ class Attempt {
   void report(Verdict verdict);
   // Checks the files again. Unless it is for a checkpoint, the logs are complete by `then` too.
   void audit(Occasion occasion, const Action& then);
+  // Does the checking, off the loop.
+  [[nodiscard]] std::function<Verdict()> auditor(Occasion occasion) const;
+  // Whether nothing that this machine has done in the attempt may count.
+  [[nodiscard]] bool spoiled() const {
+    return share_.verdict.trouble == Trouble::damaged || share_.verdict.trouble == Trouble::failed;
+  }
   [[nodiscard]] SavedPart part_of(const Domain& domain, const Json& message) const;
   [[nodiscard]] std::vector<SavedPart> parts_to_load(const Domain& domain) const;
 
@@ -121,8 +126,9 @@ class Attempt {
   std::optional<Salvage> salvage_;
   bool copying_ = false;
   bool probing_ = false;
-  unsigned audits_ = 0;  // under way
-  Verdict held_;         // until they are over
+  unsigned ticks_in_main_ = 0;  // before any domain of the attempt had started
+  unsigned audits_ = 0;         // under way
+  Verdict held_;                // until they are over
   bool done_ = false;
   std::uint64_t next_question_ = 1;
   std::map<std::uint64_t, Question> questions_;

@@ -38,7 +38,7 @@ void Attempt::fetch_shared_parts() {
     start_domains();
   });
   Json request{{"job", order_.submission.id},
-               {"attempt", order_.attempt},
+               {"attempt", order_.token},
                {"checkpoint", order_.restore},
                {"address", machine_.self.address}};
   in_background([caller = machine_.caller, sources, request, conclude]() mutable {
@@ -78,17 +78,17 @@ void Attempt::copy_parts() {
   if (copying_ || uncopied_.empty()) return;
   copying_ = true;
   const auto batch = uncopied_.extract(uncopied_.begin());
-  copier_->secure(batch.mapped(), lifetime_.bind([this, epoch = batch.key(),
-                                                  count = batch.mapped().size()](const std::string& error) {
+  copier_->secure(batch.mapped(), lifetime_.bind([this, epoch = batch.key(), count = batch.mapped().size()](
+                                                     const std::string& error, bool damage) {
     copying_ = false;
+    if (damage) complain({Trouble::bad_part, error});  // the next attempt loads the other copy
     copied_.erase(copied_.begin(), copied_.lower_bound(epoch));
     if (error.empty()) copied_[epoch] += count;
     if (!error.empty()) {
       on_checkpoint_end(epoch, error);
     } else if (copied_[epoch] == domains_.size()) {
       audit(Occasion::checkpoint, [this, epoch] {
-        if (share_.verdict.trouble != Trouble::damaged && epoch > checkpoint_.epoch)
-          on_checkpoint_end(epoch, "");
+        if (!spoiled() && epoch > checkpoint_.epoch) on_checkpoint_end(epoch, "");
       });
     }
     copy_parts();
@@ -108,8 +108,7 @@ void Attempt::on_checkpoint_end(std::int64_t epoch, const std::string& error) {
 }
 
 bool Attempt::salvage(const Checkpoint& restore, const Action& then) {
-  if (restore.token != order_.token || restore != signal_.committed || signal_.finishing ||
-      share_.verdict.trouble == Trouble::damaged)
+  if (restore.token != order_.token || restore != signal_.committed || signal_.finishing || spoiled())
     return false;
   salvage_ = {.then = lifetime_.bind(then)};
   for (const Domain& domain : domains_) {
@@ -133,11 +132,15 @@ void Attempt::on_salvaged(const Domain& domain, const Json& message) {
 
 void Attempt::keep_salvage() {
   if (!salvage_->then) return;
-  in_background([&store = machine_.checkpoints, job = order_.submission.id, attempt = order_.attempt,
-                 salvage = std::exchange(*salvage_, {})]() mutable {
+  in_background([&store = machine_.checkpoints, job = order_.submission.id, token = order_.token,
+                 audit = auditor(Occasion::checkpoint), salvage = std::exchange(*salvage_, {})]() mutable {
     try {
-      for (SavedPart& part : salvage.parts) store.measure(job, part);
-      if (!salvage.parts.empty()) store.add(job, attempt, salvage.parts);
+      if (!salvage.parts.empty()) {
+        store.measure(job, salvage.parts);
+        if (const Verdict verdict = audit(); verdict.trouble != Trouble::none)
+          throw std::runtime_error(verdict.text);
+        store.add(job, token, salvage.parts);
+      }
     } catch (const std::exception& error) {
       log_line(fmt::format("job {}: the work since its checkpoint was not kept: {}", job, error.what()));
     }

@@ -7,7 +7,7 @@ namespace troth::keeper {
 struct CheckpointCopier::State {
   Machine& machine;
   std::string job;
-  std::uint32_t attempt;
+  std::string token;
   Names partners;
   std::size_t wanted;
 
@@ -16,10 +16,8 @@ struct CheckpointCopier::State {
   bool cancelled = false;
 
   void secure(std::vector<SavedPart> parts) {
-    for (SavedPart& part : parts) {
-      if (part.attempt == attempt) machine.checkpoints.measure(job, part);
-    }
-    machine.checkpoints.add(job, attempt, parts);
+    if (parts.front().token == token) machine.checkpoints.measure(job, parts);
+    machine.checkpoints.add(job, token, parts);
     std::size_t made = 0;
     std::string refusal;
     for (std::size_t next = 0; next < partners.size() && made < wanted; ++next) {
@@ -55,13 +53,13 @@ struct CheckpointCopier::State {
       if (cancelled) return;
       current = partner;
     }
-    machine.checkpoints.send(*partner, job, attempt, parts, wanted);
+    machine.checkpoints.send(*partner, job, token, parts, wanted);
   }
 };
 
-CheckpointCopier::CheckpointCopier(Machine& machine, std::string job, std::uint32_t attempt, Names partners,
+CheckpointCopier::CheckpointCopier(Machine& machine, std::string job, std::string token, Names partners,
                                    std::size_t wanted)
-    : state_(new State{machine, std::move(job), attempt, std::move(partners), wanted}) {}
+    : state_(new State{machine, std::move(job), std::move(token), std::move(partners), wanted}) {}
 
 CheckpointCopier::~CheckpointCopier() {
   const std::lock_guard lock(state_->mutex);
@@ -69,13 +67,13 @@ CheckpointCopier::~CheckpointCopier() {
   if (const auto connection = state_->current.lock()) connection->interrupt();
 }
 
-void CheckpointCopier::secure(std::vector<SavedPart> parts, std::function<void(std::string)> then) {
+void CheckpointCopier::secure(std::vector<SavedPart> parts, Then then) {
   queue_.post([state = state_, parts = std::move(parts), then = std::move(then)] {
     try {
       state->secure(parts);
-      then("");
+      then("", false);
     } catch (const std::exception& error) {
-      then(error.what());
+      then(error.what(), dynamic_cast<const DamagedFile*>(&error) != nullptr);
     }
   });
 }

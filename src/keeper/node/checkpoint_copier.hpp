@@ -9,8 +9,7 @@ class CheckpointCopier {
  public:
   // `partners` are the addresses to try, best first. `wanted` of them get a copy, or at least one if others
   // refuse. With none wanted, this machine's is enough.
-  CheckpointCopier(Machine& machine, std::string job, std::uint32_t attempt, Names partners,
-                   std::size_t wanted);
+  CheckpointCopier(Machine& machine, std::string job, std::string token, Names partners, std::size_t wanted);
   // Breaks off a copy that is under way.
   ~CheckpointCopier();
   CheckpointCopier(const CheckpointCopier&) = delete;
@@ -18,8 +17,11 @@ class CheckpointCopier {
   CheckpointCopier(CheckpointCopier&&) = delete;
   CheckpointCopier& operator=(CheckpointCopier&&) = delete;
 
-  // Records the parts here and on the partners. Calls `then` from its thread, with "" or what went wrong.
-  void secure(std::vector<SavedPart> parts, std::function<void(std::string)> then);
+  // `error` is "" or what went wrong. After `damage`, no later checkpoint of this attempt could be whole.
+  using Then = std::function<void(std::string error, bool damage)>;
+
+  // Records the parts, which are of one attempt, here and on the partners. Calls `then` from its thread.
+  void secure(std::vector<SavedPart> parts, Then then);
 
  private:
   struct State;

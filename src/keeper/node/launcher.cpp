@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include <fstream>
+#include <thread>
 
 #include "control/process.hpp"
 #include "keeper/store/log_folder.hpp"
@@ -12,6 +13,9 @@
 namespace troth::keeper {
 
 namespace {
+
+constexpr unsigned audit_tries = 10;
+constexpr std::chrono::milliseconds audit_retry_pause{200};
 
 launch::InputChecksums checksums_of(const fs::path& path, const Blob& blob) {
   launch::InputChecksums checksums{.bytes = blob.bytes};
@@ -29,17 +33,44 @@ launch::InputChecksums checksums_of(const fs::path& path, const Blob& blob) {
   return checksums;
 }
 
-void fetch_files(Machine& machine, const Submission& submission, const std::string& relay,
-                 const Names& sources, Prepared& prepared) {
-  // Run through a link, the nodes have the program's name in ps.
-  fs::create_directories(prepared.folder / "bin");
-  prepared.program = prepared.folder / "bin" / plain_name(submission.command.at(0));
-  fs::create_symlink(machine.blobs.obtain(submission.program, relay, sources), prepared.program);
-  for (const auto& [name, blob] : submission.inputs) {
-    const fs::path path = machine.blobs.obtain(blob, relay, sources);
-    prepared.inputs[name] = path;
-    prepared.input_checksums[path] = checksums_of(path, blob);
+void attempt_step(Prepared& prepared, const Action& step) {
+  try {
+    step();
+  } catch (const NoCopy&) {
+    prepared.verdict = {Trouble::no_input, "no machine had the program and inputs"};
+  } catch (const std::exception& error) {
+    prepared.verdict = {Trouble::unfit, error.what()};
   }
+}
+
+void open_listeners(const Machine& machine, Prepared& prepared) {
+  const Ports ports = machine.config.ports;
+  try {
+    prepared.listeners =
+        listen_on_several(machine.listen_host, ports, machine.shape.domains, machine.etcd_ports);
+  } catch (const std::system_error& error) {
+    // Ports that others hold may come free, but a range that is too short stays so.
+    const std::size_t needed = std::size_t{machine.config.machines_on_host} * (machine.shape.domains + 1) +
+                               machine.etcd_ports.size();
+    if (ports.first == 0 || ports.last + 1U >= ports.first + needed) throw;
+    prepared.verdict = {Trouble::no_start,
+                        fmt::format("{}; give --ports a range of at least {}", error.what(), needed)};
+  }
+}
+
+// The name of the first that is not what the nodes were given, or "". Throws std::system_error.
+std::string first_damaged(BlobStore& blobs, const Submission& submission, const Prepared& prepared,
+                          Occasion occasion) {
+  const auto is_intact = [&](const Blob& blob) {
+    return blobs.is_intact(blob, prepared.obtained.at(blob.hash));
+  };
+  if (!is_intact(submission.program)) return submission.command.front();
+  // Nodes check their inputs as they read them, except for standard input, and except in older programs.
+  if (occasion != Occasion::failure && !submission.inputs.contains(launch::standard_input)) return "";
+  for (const auto& [name, blob] : submission.inputs) {
+    if (!is_intact(blob)) return name;
+  }
+  return "";
 }
 
 std::vector<launch::Part> parts_for(const Layout& layout, const Machine& machine, const Prepared& prepared) {
@@ -68,48 +99,64 @@ std::vector<launch::Part> parts_for(const Layout& layout, const Machine& machine
 
 }  // namespace
 
-Prepared prepare(Machine& machine, const Order& order, bool working, const std::string& relay,
-                 const Names& sources) {
+Prepared take_stock(Machine& machine, const Order& order, bool working) {
   const std::string& job = order.submission.id;
-  Prepared prepared{.folder = machine.work_dir() / fmt::format("{}.{}", job, order.attempt)};
-  try {
-    if (working) {
-      fetch_files(machine, order.submission, relay, sources, prepared);
-      for (const char* name : {"output", "result", "scratch"}) fs::create_directories(prepared.folder / name);
-      if (order.submission.lacks_standard_input) {
-        replace_file(prepared.folder / "stdin", "\n");
-        prepared.stand_in_input = Descriptor(prepared.folder / "stdin", O_RDONLY);
-      }
-      claim_log_folder(machine.logs_of(job), order.life, order.submitted_at);
-      prepared.output =
-          std::make_shared<OutputCapture>(prepared.folder / "output", machine.logs_of(job), order.attempt);
-      prepared.trace_bytes = room_for_trace(machine.logs_of(job), machine.shape.domains);
-      prepared.listeners = listen_on_several(machine.listen_host, machine.config.ports, machine.shape.domains,
-                                             machine.etcd_ports);
-    }
-    for (SavedPart& part : machine.checkpoints.begin_attempt(job, order.attempt, order.restore))
+  Prepared prepared{.folder = machine.work_dir() /
+                              fmt::format("{}.{}.{}", job, order.attempt, security::random_hex(4))};
+  attempt_step(prepared, [&] {
+    for (SavedPart& part : machine.checkpoints.begin_attempt(job, order.token, order.restore))
       (part.base_epoch == 0 ? prepared.parts : prepared.salvaged).push_back(std::move(part));
-  } catch (const NoCopy&) {
-    prepared.verdict = {Trouble::no_input, "no machine had the program and inputs"};
-  } catch (const std::exception& error) {
-    prepared.verdict = {Trouble::unfit, error.what()};
-  }
+    if (!working) return;
+    for (const char* name : {"bin", "output", "result", "scratch"})
+      fs::create_directories(prepared.folder / name);
+    claim_log_folder(machine.logs_of(job), order.life, order.submitted_at);
+    prepared.output =
+        std::make_shared<OutputCapture>(prepared.folder / "output", machine.logs_of(job), order.attempt);
+    prepared.trace_bytes = room_for_trace(machine.logs_of(job), machine.shape.domains);
+  });
   return prepared;
 }
 
-Verdict audit_files(Machine& machine, const Submission& submission, bool inputs_too) {
-  const auto damaged = [](const std::string& name) {
-    return Verdict{Trouble::damaged, fmt::format("its copy of {} was damaged or deleted", name)};
+void fetch_files(Machine& machine, const Submission& submission, const std::string& relay,
+                 const Names& sources, const std::atomic<bool>& over, Prepared& prepared) {
+  const auto obtain = [&](const Blob& blob) {
+    if (over) throw std::runtime_error("the attempt is over");
+    fs::path path = machine.blobs.obtain(blob, relay, sources);
+    prepared.obtained.try_emplace(blob.hash, fingerprint(path).value_or(Fingerprint{}));
+    return path;
   };
-  try {
-    if (!machine.blobs.is_intact(submission.program)) return damaged(submission.command.front());
+  attempt_step(prepared, [&] {
+    const fs::path program = obtain(submission.program);
+    fs::permissions(program, fs::perms::owner_all);  // which a backup may not have kept
+    // Run through a link, the nodes have the program's name in ps.
+    prepared.program = prepared.folder / "bin" / plain_name(submission.command.at(0));
+    fs::create_symlink(program, prepared.program);
     for (const auto& [name, blob] : submission.inputs) {
-      if (inputs_too && !machine.blobs.is_intact(blob)) return damaged(name);
+      const fs::path path = obtain(blob);
+      prepared.inputs[name] = path;
+      prepared.input_checksums[path] = checksums_of(path, blob);
     }
-  } catch (const std::system_error& error) {
-    log_line(error.what());  // such as a lack of descriptors, which says nothing against the files
+    if (submission.lacks_standard_input) prepared.input.use_stand_in();
+    if (const auto sent = prepared.inputs.find(launch::standard_input); sent != prepared.inputs.end())
+      prepared.input.use_file(sent->second);
+    if (!over) open_listeners(machine, prepared);
+  });
+}
+
+Verdict audit_files(Machine& machine, const Submission& submission, const Prepared& prepared,
+                    Occasion occasion) {
+  for (unsigned tries = 1;; ++tries, std::this_thread::sleep_for(audit_retry_pause)) {
+    try {
+      const std::string name = first_damaged(machine.blobs, submission, prepared, occasion);
+      if (name.empty()) return prepared.input.verdict();
+      return {Trouble::damaged, fmt::format("its copy of {} was damaged or deleted", name)};
+    } catch (const std::system_error& error) {
+      // That is then the likely cause of the failure, which must be able to end the job.
+      if (occasion == Occasion::failure && error.code() == std::errc::too_many_files_open) return {};
+      if (tries == audit_tries)
+        return {Trouble::damaged, fmt::format("its copies could not be checked: {}", error.what())};
+    }
   }
-  return {};
 }
 
 std::vector<DomainSlot> slots_in(const Layout& layout, const Machine& machine) {
@@ -159,9 +206,7 @@ Started Launcher::start(std::size_t local, const DomainSlot& slot) {
   Descriptor control(ends[0]);
   const Descriptor nodes_end(ends[1]);
   const Descriptor listener = std::move(prepared_->listeners.at(local).socket);
-  const auto sent = prepared_->inputs.find(launch::standard_input);
-  const Descriptor own_input(sent != prepared_->inputs.end() ? sent->second : "/dev/null", O_RDONLY);
-  const Descriptor& input = submission_.lacks_standard_input ? prepared_->stand_in_input : own_input;
+  const int input = prepared_->input.open_for(slot.domain);
   const Descriptor log(prepared_->output->add(slot.first_node), O_WRONLY);
   for (std::uint32_t node = 1; node < slot.nodes; ++node) prepared_->output->add(slot.first_node + node);
 
@@ -169,7 +214,7 @@ Started Launcher::start(std::size_t local, const DomainSlot& slot) {
                 .arguments = submission_.command,
                 .environment = submission_.environment,
                 .directory = prepared_->folder / "scratch",
-                .descriptors = {input.get(), log.get(), log.get(), nodes_end.get(), listener.get()}};
+                .descriptors = {input, log.get(), log.get(), nodes_end.get(), listener.get()}};
   for (const char* name : launch::thread_count_variables) request.environment.try_emplace(name, "1");
   request.environment[launch::launch_variable] = launch_file;
   if (submission_.trace)

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "keeper/machine.hpp"
+#include "keeper/node/job_input.hpp"
 #include "keeper/node/output_capture.hpp"
 
 namespace troth::keeper {
@@ -11,24 +12,30 @@ struct Prepared {
   fs::path program;
   std::map<std::string, std::string> inputs;
   std::map<std::string, launch::InputChecksums> input_checksums;
-  // The standard input of a job that was sent without its own. All domains share its position.
-  Descriptor stand_in_input;
+  std::map<std::string, Fingerprint> obtained;  // by hash: the very files that the nodes are given
+  JobInput input;
   std::vector<Listener> listeners;  // one for each domain
   std::vector<SavedPart> parts;     // of the checkpoint to restore, held here
   std::vector<SavedPart> salvaged;  // newer versions of some of them
   std::shared_ptr<OutputCapture> output;
   std::uint64_t trace_bytes = 0;  // for each domain
   Verdict verdict;
-
-  [[nodiscard]] bool unsent_input_was_read() const { return ::lseek(stand_in_input.get(), 0, SEEK_CUR) > 0; }
 };
 
-// Fetches the program and inputs, from `relay` if it can, and takes stock of the checkpoint.
-[[nodiscard]] Prepared prepare(Machine& machine, const Order& order, bool working, const std::string& relay,
-                               const Names& sources);
+// The two steps of preparing. A failure of either is in the verdict.
+// The first makes the job's logs and checkpoints this attempt's, so it must come in the order of attempts.
+[[nodiscard]] Prepared take_stock(Machine& machine, const Order& order, bool working);
+// The second fetches the program and inputs, from `relay` if it can. It may outlast the attempt, and so it
+// touches only the cache and the attempt's own folder.
+void fetch_files(Machine& machine, const Submission& submission, const std::string& relay,
+                 const Names& sources, const std::atomic<bool>& over, Prepared& prepared);
 
-// Reads the program again, and perhaps the inputs. Gives Trouble::damaged if one is not what was submitted.
-[[nodiscard]] Verdict audit_files(Machine& machine, const Submission& submission, bool inputs_too);
+enum class Occasion { checkpoint, result, failure };
+
+// Reads the program again, and perhaps the inputs. Gives Trouble::damaged unless they are surely what was
+// submitted, and Trouble::failed if the standard input was misused.
+[[nodiscard]] Verdict audit_files(Machine& machine, const Submission& submission, const Prepared& prepared,
+                                  Occasion occasion);
 
 // One of this machine's domains.
 struct DomainSlot {

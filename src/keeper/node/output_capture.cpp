@@ -157,8 +157,9 @@ class OutputCapture::Pump {
 
   void append(const Stream& stream, std::string_view bytes) {
     try {
-      const fs::path path = logs_ / stream.name;
-      write_all(Descriptor(path, O_WRONLY | O_CREAT | O_APPEND).get(), bytes, path);
+      const int flags = O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC;
+      const Descriptor log(::openat(folder_.get(), stream.name.c_str(), flags, 0666));
+      write_all(log.get(), bytes, stream.name);
     } catch (const std::system_error&) {
       cut_ = true;  // a full disk costs the output, and not the job
     }
@@ -166,6 +167,8 @@ class OutputCapture::Pump {
 
   const fs::path pipes_;
   const fs::path logs_;
+  // A later job with this id has another folder of the same name.
+  const Descriptor folder_{logs_, O_PATH | O_DIRECTORY};
   const std::uint32_t attempt_;
   const Descriptor events_{::epoll_create1(EPOLL_CLOEXEC)};
   const Descriptor closed_{::eventfd(0, EFD_CLOEXEC)};

@@ -42,7 +42,9 @@ void Supervisor::follow(const std::string& id) {
     return;
   }
   Job& job = jobs_[id];
+  if (job.share && job.share->share().started) job.identity = job.share->share().identity;
   if (order->at("token") != job.token) {
+    note_committed(id, order->at("restore"));
     if (job.share) retire(id, order->at("restore"));
     if (job.salvaging) return;
     begin(job, *order);
@@ -53,15 +55,21 @@ void Supervisor::follow(const std::string& id) {
   if (const Json* entry = tree_.find(board_key(signal_prefix, id))) {
     const Signal signal = *entry;
     if (job.share) job.share->follow(signal);
-    if (machine_.config.leaves_checkpoints && job.share && job.share->share().started && signal.started &&
-        signal.attempt == signal.committed.attempt) {
-      machine_.janitor.post([&store = machine_.checkpoints, id,
-                             noted = Resumption{signal.committed, job.share->share().identity}] {
-        store.note_committed(id, noted);
-      });
-    }
+    note_committed(id, signal.committed);
     machine_.janitor.post([&machine = machine_, id, signal] { machine.checkpoints.collect(id, signal); });
   }
+}
+
+// An attempt may stop just as it commits, and then only the next order says so. That one's start deletes the
+// older checkpoint, which a later cluster would otherwise look for.
+void Supervisor::note_committed(const std::string& id, const Checkpoint& checkpoint) {
+  const Job& job = jobs_.at(id);
+  if (!machine_.config.leaves_checkpoints || job.identity.empty() || checkpoint.token.empty() ||
+      checkpoint.token != job.token)
+    return;
+  machine_.janitor.post([&store = machine_.checkpoints, id, noted = Resumption{checkpoint, job.identity}] {
+    store.note_committed(id, noted);
+  });
 }
 
 void Supervisor::retire(const std::string& id, const Checkpoint& restore) {

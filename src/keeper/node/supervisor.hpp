@@ -19,12 +19,14 @@ class Supervisor {
  private:
   struct Job {
     std::string token;
+    std::string identity;  // of the nodes that it last started here
     std::set<std::string> blobs;
     std::unique_ptr<Attempt> share;
     std::unique_ptr<Attempt> salvaging;  // the last share, which the next must wait for
   };
 
   void follow(const std::string& id);
+  void note_committed(const std::string& id, const Checkpoint& checkpoint);
   void retire(const std::string& id, const Checkpoint& restore);
   void begin(Job& job, Order order);
   void send_report();

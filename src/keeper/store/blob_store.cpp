@@ -15,16 +15,33 @@ using namespace std::chrono_literals;
 
 namespace {
 
-constexpr std::uint64_t cache_budget_bytes = std::uint64_t{1} << 30;
 constexpr std::uint64_t catalog_room_bytes = std::uint64_t{32} << 20;
 constexpr Duration recheck_period = 6h;
+constexpr Duration least_doubt_period = 2s;
+constexpr Duration longest_upload = 7 * 24h;
 constexpr std::size_t passed_chunk_bytes = std::size_t{256} << 10;
 
-std::optional<std::array<std::int64_t, 4>> fingerprint(const fs::path& path) {
-  struct stat status {};
-  if (::stat(path.c_str(), &status) != 0) return std::nullopt;
-  return {{static_cast<std::int64_t>(status.st_ino), status.st_size, status.st_mtim.tv_sec,
-           status.st_mtim.tv_nsec}};
+class DamagedCopy : public Refusal {
+ public:
+  using Refusal::Refusal;
+};
+
+// False, too, if the check meets a read error.
+bool surely(const std::function<bool()>& check) {
+  try {
+    return check();
+  } catch (const std::system_error&) {
+    return false;
+  }
+}
+
+// Some file systems refuse a link between folders, and some make a symbolic one.
+bool hard_link(const fs::path& file, const fs::path& name) {
+  return ::link(file.c_str(), name.c_str()) == 0 && fs::is_regular_file(fs::symlink_status(name));
+}
+
+bool is_hash(const std::string& name) {
+  return name.size() == 32 && name.find_first_not_of("0123456789abcdef") == std::string::npos;
 }
 
 std::string hash_of_kept(const fs::path& path) {
@@ -34,6 +51,16 @@ std::string hash_of_kept(const fs::path& path) {
 
 }  // namespace
 
+std::optional<Fingerprint> fingerprint(const fs::path& path) {
+  struct stat status {};
+  if (::stat(path.c_str(), &status) != 0) {
+    if (means_absence({errno, std::generic_category()})) return std::nullopt;
+    throw_errno("cannot look at " + path.string());
+  }
+  return {{static_cast<std::int64_t>(status.st_ino), status.st_size, status.st_mtim.tv_sec,
+           status.st_mtim.tv_nsec}};
+}
+
 bool download(Connection& source, const Blob& blob, const Sink& sink, bool expected) {
   if (!source.call("fetch", {{"blob", blob}, {"expected", expected}}).value("found", false)) return false;
   Checksum checksum;
@@ -41,20 +68,20 @@ bool download(Connection& source, const Blob& blob, const Sink& sink, bool expec
     checksum.add(bytes);
     sink(bytes);
   });
-  if (checksum.blob().hash != blob.hash) throw Refusal("the copy is damaged");
+  if (checksum.blob().hash != blob.hash) throw DamagedCopy("the copy is damaged");
   return true;
 }
 
-BlobStore::BlobStore(const fs::path& dir, Tls tls, DiskWatch& disk)
-    : cache_(dir / "cache"), kept_(dir / kept_folder), tls_(std::move(tls)), disk_(disk) {
+BlobStore::BlobStore(const fs::path& dir, Tls tls, DiskWatch& disk, CacheBudget budget)
+    : cache_(dir / "cache"), kept_(dir / kept_folder), tls_(std::move(tls)), disk_(disk), budget_(budget) {
   make_private_folder(cache_);
   make_private_folder(kept_);
-  for (const fs::path& node : list_folder(kept_)) {
-    for (const fs::path& file : list_folder(node)) stamps_[file] = {};
+  for (const fs::path& node : read_folder(kept_)) {
+    for (const fs::path& file : read_folder(node)) stamps_[file] = {};
   }
   keeps_files_ = !stamps_.empty();
   for (const fs::path& file : list_folder(cache_)) {
-    if (file.filename().string().starts_with('.')) discard(file);
+    if (file.filename().string().starts_with(".draft-")) discard(file);
   }
 }
 
@@ -79,8 +106,8 @@ bool BlobStore::verify(const fs::path& path, const std::string& hash) {
   try {
     sound = identify(path).hash == hash;
   } catch (const std::system_error& error) {
-    // Running out of descriptors says nothing about the file.
-    if (error.code() != std::errc::io_error && error.code() != std::errc::no_such_file_or_directory) throw;
+    distrust(path);
+    if (!means_absence(error.code())) throw;
   }
   const std::lock_guard lock(mutex_);
   if (sound) {
@@ -91,7 +118,10 @@ bool BlobStore::verify(const fs::path& path, const std::string& hash) {
   return sound;
 }
 
-bool BlobStore::is_intact(const Blob& blob) { return verify(cache_ / plain_name(blob.hash), blob.hash); }
+bool BlobStore::is_intact(const Blob& blob, const Fingerprint& obtained) {
+  const fs::path path = cache_ / plain_name(blob.hash);
+  return verify(path, blob.hash) && fingerprint(path) == obtained;
+}
 
 bool BlobStore::is_synced(const fs::path& path) {
   const std::lock_guard lock(mutex_);
@@ -112,9 +142,10 @@ void BlobStore::remember(const fs::path& path, const std::string& hash) {
 }
 
 void BlobStore::distrust(const fs::path& path) {
-  const auto seen = fingerprint(path);
+  std::optional<Fingerprint> seen;
+  if (!surely([&] { return (seen = fingerprint(path)).has_value(); })) return;
   const std::lock_guard lock(mutex_);
-  if (seen) verified_.erase(*seen);
+  verified_.erase(*seen);
 }
 
 void BlobStore::condemn(const fs::path& path) {
@@ -122,6 +153,8 @@ void BlobStore::condemn(const fs::path& path) {
   discard(path);
   const std::lock_guard lock(mutex_);
   stamps_.erase(path);
+  doubted_.erase(path);
+  unsynced_.erase(path);
   keeps_files_ = !stamps_.empty();
 }
 
@@ -134,20 +167,51 @@ std::vector<fs::path> BlobStore::copies_of(const Blob& blob) {
   return paths;
 }
 
-std::optional<fs::path> BlobStore::find(const Blob& blob) {
-  if (fs::path cached = cache_ / plain_name(blob.hash); is_sound(cached, blob.hash)) {
+BlobStore::Search BlobStore::search(const Blob& blob) {
+  Search result;
+  std::set<std::optional<Fingerprint>> tried;
+  const auto is_good = [&](const fs::path& path) {
+    try {
+      if (tried.insert(fingerprint(path)).second && is_sound(path, blob.hash)) result.path = path;
+    } catch (const std::system_error&) {
+      result.error = std::current_exception();
+    }
+    return result.path.has_value();
+  };
+  if (is_good(cache_ / plain_name(blob.hash))) {
     const std::lock_guard lock(mutex_);
     last_used_[blob.hash] = now();
-    return cached;
+    return result;
   }
-  std::set<std::optional<Fingerprint>> tried;
   for (const fs::path& path : copies_of(blob)) {
-    if (tried.insert(fingerprint(path)).second && is_sound(path, blob.hash)) return path;
+    if (is_good(path)) break;
   }
-  return std::nullopt;
+  return result;
 }
 
+std::optional<fs::path> BlobStore::find(const Blob& blob) { return search(blob).path; }
+
 Blob BlobStore::add(const std::function<void(const Sink&)>& fill, const std::optional<Blob>& expected) {
+  if (!expected) return admit(fill, expected);
+  {
+    const std::lock_guard lock(mutex_);
+    ++uploads_;
+    uploaded_.insert(expected->hash);
+  }
+  const std::shared_ptr<void> ending(nullptr, [&](void*) {
+    const std::lock_guard lock(mutex_);
+    --uploads_;
+    upload_ended_ = now();
+  });
+  return admit(fill, expected);
+}
+
+void BlobStore::note_wanted(const Blob& blob) {
+  const std::lock_guard lock(mutex_);
+  uploaded_.erase(blob.hash);
+}
+
+Blob BlobStore::admit(const std::function<void(const Sink&)>& fill, const std::optional<Blob>& expected) {
   fs::create_directories(cache_);
   Draft draft(cache_);
   fill([&](std::string_view bytes) { draft.append(bytes); });
@@ -158,14 +222,21 @@ Blob BlobStore::add(const std::function<void(const Sink&)>& fill, const std::opt
 
 Blob BlobStore::admit(Draft& draft) {
   Blob blob = draft.blob();
+  const fs::path path = cache_ / blob.hash;
   fs::permissions(draft.path(), fs::perms::owner_all);
   {
     const std::lock_guard lock(mutex_);
     last_used_[blob.hash] = now();
   }
-  draft.publish(cache_ / blob.hash);
-  remember(cache_ / blob.hash, blob.hash);
-  return blob;
+  for (;;) {
+    const auto seen = fingerprint(path);
+    if (surely([&] { return verify(path, blob.hash); })) return blob;
+    const std::lock_guard lock(admitting_);
+    if (fingerprint(path) != seen) continue;
+    draft.publish_private(path);
+    remember(path, blob.hash);
+    return blob;
+  }
 }
 
 bool BlobStore::fetch_from(const std::string& address, const Blob& blob, bool expected) {
@@ -201,8 +272,10 @@ void BlobStore::fetch(const Blob& blob, const std::string& relay, const Names& s
     const std::string address = addresses[next];
     try {
       if (fetch_from(address, blob, address == relay)) return;
-    } catch (const Refusal&) {
+    } catch (const DamagedCopy&) {
       continue;
+    } catch (const Refusal& refusal) {
+      unanswered = refusal.what();  // as when it cannot read its copy just now
     } catch (const NetworkError& error) {
       unanswered = error.what();
       if (next < sources_count && error.cause() == NetworkError::Cause::closed) addresses.push_back(address);
@@ -222,24 +295,34 @@ fs::path BlobStore::obtain(const Blob& blob, const std::string& relay, const Nam
     fetching_.erase(blob.hash);
     arrived_.notify_all();
   });
+  note_wanted(blob);
   fs::path cached = cache_ / blob.hash;
-  while (const std::optional<fs::path> found = find(blob)) {
-    if (!verify(*found, blob.hash)) continue;
-    if (*found != cached) add([&](const Sink& sink) { read_chunks(*found, sink); }, blob);
+  Search here = search(blob);
+  for (; here.path; here = search(blob)) {
+    const fs::path& found = *here.path;
+    if (!surely([&] { return verify(found, blob.hash); })) continue;
+    if (found != cached) admit([&](const Sink& sink) { read_chunks(found, sink); }, blob);
     return cached;
   }
-  fetch(blob, relay, sources);
+  try {
+    fetch(blob, relay, sources);
+  } catch (const NoCopy&) {
+    here.throw_if_unsure();
+    throw;
+  }
   return cached;
 }
 
 void BlobStore::serve(Connection& client, const Json& request) {
   const Blob blob = request.at("blob");
-  std::optional<fs::path> path;
+  Search here;
+  const std::optional<fs::path>& path = here.path;
   std::shared_ptr<Arrival> arrival;
+  note_wanted(blob);
   client.send(client.keep_alive([&]() -> Json {
     // The asker may have heard of an attempt before this machine did.
     const Instant patience = now() + 2s;
-    while (!(path = find(blob)) && request.value("expected", false)) {
+    while (!(here = search(blob)).path && request.value("expected", false)) {
       std::unique_lock lock(mutex_);
       if (arrivals_.contains(blob.hash)) arrival = arrivals_[blob.hash];
       if (arrival) break;
@@ -247,6 +330,7 @@ void BlobStore::serve(Connection& client, const Json& request) {
       arrived_.wait_for(lock, 20ms);
       if (now() > patience + 1min) break;
     }
+    if (!arrival) here.throw_if_unsure();
     return {{"found", path || arrival}};
   }));
   if (arrival) return pass_on(client, blob, *arrival);
@@ -279,48 +363,73 @@ fs::path BlobStore::keep(const std::string& job, const Blob& blob, unsigned node
   const fs::path folder = kept_ / ("node" + std::to_string(node));
   fs::path path = folder / plain_name(kept_name(job, blob));
   std::unique_lock keeping(keeping_);
-  const bool present = is_sound(path, blob.hash);
-  if (!present) {
+  std::unique_lock lock(mutex_);
+  const bool unsynced = unsynced_.contains(path);
+  lock.unlock();
+  if (unsynced || !surely([&] { return is_sound(path, blob.hash); })) {
     keeping.unlock();
     const fs::path cached = obtain(blob, "", sources);
     keeping.lock();
     make_private_folder(folder);
-    discard(path);
-    if (node == 0) {
-      fs::create_hard_link(cached, path);
-    } else {
-      Draft draft(cache_);
-      read_chunks(cached, [&](std::string_view bytes) { draft.append(bytes); });
-      if (draft.blob().hash != blob.hash) throw std::runtime_error(cached.string() + " is damaged");
-      draft.publish(path);
-      remember(path, blob.hash);
-    }
+    place_copy(cached, blob, node == 0 && !unsynced, path);
+  } else if (!is_synced(path)) {
+    sync_kept(path, blob);
   }
-  const bool synced = present && is_synced(path);
-  try {
-    if (!synced) {
-      const std::shared_ptr<void> pending = disk_.expect_sync(blob.bytes);
-      OpenFile(path, O_RDONLY).sync();
-      sync_name(path);
-    }
-  } catch (const std::system_error&) {
-    // After a failed sync Linux marks the pages clean, so a second one would succeed and prove nothing.
-    condemn(path);
-    drop_cached(blob);
-    throw;
-  }
-  // The cached file may be old, and Linux forgets a failed write once it has evicted the file. So read it
-  // again.
-  if (!present && !verify(path, blob.hash)) {
-    condemn(path);
-    drop_cached(blob);
-    keeping.unlock();
-    return keep(job, blob, node, stamp, sources);
-  }
-  const std::lock_guard lock(mutex_);
+  lock.lock();
   stamps_[path] = std::max(stamps_[path], stamp);
+  doubted_.erase(path);
+  uploaded_.erase(blob.hash);
   keeps_files_ = true;
   return path;
+}
+
+// Whatever had the name stays until this copy is on the disk and has been read back.
+void BlobStore::place_copy(const fs::path& cached, const Blob& blob, bool may_link, const fs::path& target) {
+  Draft link(cache_);
+  fs::remove(link.path());
+  std::optional<Draft> copy;
+  if (!may_link || !hard_link(cached, link.path())) {
+    if (blob.bytes > catalog_room_bytes) require_room(blob.bytes);
+    copy.emplace(cache_);
+    read_chunks(cached, [&](std::string_view bytes) { copy->append(bytes); });
+    copy->close();
+  }
+  Draft& draft = copy ? *copy : link;
+  const std::shared_ptr<void> pending = disk_.expect_sync(blob.bytes);
+  const OpenFile file(draft.path(), O_RDONLY);
+  try {
+    file.sync();
+  } catch (const std::system_error&) {
+    // After a failed sync Linux marks the pages clean, so a second one would succeed and prove nothing.
+    if (!copy) drop_cached(blob);
+    throw;
+  }
+  // The cached file may be old, and Linux forgets a failed write once it has evicted the file.
+  if (!verify(draft.path(), blob.hash)) throw std::runtime_error(cached.string() + " is damaged");
+  draft.publish_private(target);
+  {
+    const std::lock_guard lock(mutex_);
+    stamps_.try_emplace(target);
+    keeps_files_ = true;
+    unsynced_.insert(target);
+  }
+  sync_name(target);
+  const std::lock_guard lock(mutex_);
+  unsynced_.erase(target);
+}
+
+// For a file that an earlier keeper left.
+void BlobStore::sync_kept(const fs::path& path, const Blob& blob) {
+  const std::shared_ptr<void> pending = disk_.expect_sync(blob.bytes);
+  const OpenFile file(path, O_RDONLY);
+  try {
+    file.sync();
+  } catch (const std::system_error&) {
+    const std::lock_guard lock(mutex_);
+    unsynced_.insert(path);
+    throw;
+  }
+  sync_name(path);
 }
 
 void BlobStore::release_all_but(const std::set<std::string>& names, Stamp stamp) {
@@ -339,18 +448,31 @@ void BlobStore::scrub(const std::set<std::string>& in_use) {
   std::unique_lock lock(mutex_);
   const std::map<fs::path, Stamp> kept = stamps_;
   lock.unlock();
-  for (const auto& [path, stamp] : kept) {
-    if (is_sound(path, hash_of_kept(path))) continue;
-    const std::lock_guard keeping(keeping_);
-    lock.lock();
-    const bool still_kept = stamps_.contains(path);
-    lock.unlock();
-    if (!still_kept || is_sound(path, hash_of_kept(path))) continue;
-    log_line(path.string() + " is missing or damaged");
-    condemn(path);
-    ++damage_;
-  }
+  for (const auto& [path, stamp] : kept) scrub_kept(path);
   trim_cache(in_use);
+}
+
+// A file in doubt is read again now and then, since the fault may be the cable's or the server's.
+void BlobStore::scrub_kept(const fs::path& path) {
+  const auto reads_right = [&] { return surely([&] { return is_sound(path, hash_of_kept(path)); }); };
+  std::unique_lock lock(mutex_);
+  const auto doubt = doubted_.find(path);
+  const bool was_doubted = doubt != doubted_.end();
+  if (was_doubted && now() < doubt->second) return;
+  lock.unlock();
+  const Instant began = now();
+  if (reads_right()) {
+    lock.lock();
+    damage_ += doubted_.erase(path);  // so that the coordinator looks again
+    return;
+  }
+  const Instant next = now() + std::max<Duration>(least_doubt_period, 20 * (now() - began));
+  const std::lock_guard keeping(keeping_);
+  if (!was_doubted && reads_right()) return;  // it was being replaced
+  lock.lock();
+  if (!stamps_.contains(path) || !doubted_.insert_or_assign(path, next).second) return;
+  log_line(path.string() + " is missing or damaged, or cannot be read");
+  ++damage_;
 }
 
 void BlobStore::trim_cache(const std::set<std::string>& in_use) {
@@ -362,21 +484,26 @@ void BlobStore::trim_cache(const std::set<std::string>& in_use) {
   std::vector<Entry> entries;
   for (const fs::path& path : list_folder(cache_)) {
     const std::string hash = path.filename();
-    const auto seen = fingerprint(path);
-    if (!seen || hash.starts_with('.') || in_use.contains(hash)) continue;
+    std::error_code error;
+    const std::uint64_t bytes = fs::file_size(path, error);
+    if (error || !is_hash(hash) || in_use.contains(hash)) continue;
     const std::lock_guard lock(mutex_);
-    entries.push_back(
-        {last_used_.try_emplace(hash, now()).first->second, static_cast<std::uint64_t>((*seen)[1]), path});
+    const Instant used = last_used_.try_emplace(hash, now()).first->second;
+    const bool more_follow = uploads_ > 0 || now() < upload_ended_ + budget_.grace;
+    if (more_follow && uploaded_.contains(hash) && now() < used + longest_upload) continue;
+    entries.push_back({used, bytes, path});
   }
   std::ranges::sort(entries, std::greater(), &Entry::used);
   std::uint64_t total = 0;
   for (const Entry& entry : entries) {
     total += entry.bytes;
-    // A recent one may be an upload whose job is still to come.
-    if (now() - entry.used < (total > cache_budget_bytes ? Duration(5min) : Duration(24h))) continue;
+    std::unique_lock lock(mutex_);
+    const std::string hash = entry.path.filename();
+    if (now() - last_used_[hash] < (total > budget_.bytes ? budget_.grace : Duration(24h))) continue;
+    last_used_.erase(hash);
+    uploaded_.erase(hash);
+    lock.unlock();
     condemn(entry.path);
-    const std::lock_guard lock(mutex_);
-    last_used_.erase(entry.path.filename());
   }
 }
 

@@ -5,9 +5,11 @@
 //
 // Invariants:
 // 1. A file is checksummed whenever it is used: obtained for an attempt, made a kept copy, or fetched.
-// Between
-//    uses, a kept file is checksummed at the keeper's start, when it has changed, and every few hours.
-// 2. A kept file is released only by a request with a later stamp than the one that kept it.
+//    Between uses, a kept file is checksummed at the keeper's start, when it has changed, and every few
+//    hours.
+// 2. A kept file goes only by a request with a later stamp than the one that kept it, or when a synced and
+//    checked copy takes its name. One that reads wrongly, or not at all, is reported and stays.
+// 3. A sound cached file is never replaced, so its Fingerprint lasts while an attempt uses it.
 //
 // Every method may block, and may be called from any thread.
 #pragma once
@@ -37,17 +39,32 @@ class NoCopy : public std::runtime_error {
 // With `expected`, it waits a little for a keeper that is about to have it.
 bool download(Connection& source, const Blob& blob, const Sink& sink, bool expected = false);
 
+// Inode, size, and time of the last write.
+using Fingerprint = std::array<std::int64_t, 4>;
+
+// None if there is no such file. Throws std::system_error if that cannot be told.
+[[nodiscard]] std::optional<Fingerprint> fingerprint(const fs::path& path);
+
+// Beyond `bytes`, a cached file goes once it has been unused for `grace`.
+struct CacheBudget {
+  std::uint64_t bytes = std::uint64_t{1} << 30;
+  Duration grace = std::chrono::minutes(5);
+};
+
 class BlobStore {
  public:
-  BlobStore(const fs::path& dir, Tls tls, DiskWatch& disk);
+  BlobStore(const fs::path& dir, Tls tls, DiskWatch& disk, CacheBudget budget = {});
 
+  // A sound copy that can be read now.
   [[nodiscard]] std::optional<fs::path> find(const Blob& blob);
-  // Adds what `fill` writes. Throws if that is not `expected`.
+  // Adds what `fill` writes. Throws if that is not `expected`, which makes it an upload: that stays for as
+  // long as others follow it, since its job comes only after the last.
   Blob add(const std::function<void(const Sink&)>& fill, const std::optional<Blob>& expected = {});
   // Returns the blob's path in the cache, having fetched it from `relay` (which may be "") or `sources`.
   fs::path obtain(const Blob& blob, const std::string& relay, const Names& sources);
-  // Reads the cached copy again. If it is damaged or gone, the next obtain() replaces it.
-  [[nodiscard]] bool is_intact(const Blob& blob);
+  // Whether the cached copy is still the file that had this fingerprint, and reads right. If it is damaged or
+  // gone, the next obtain() replaces it. Throws std::system_error if it cannot be read.
+  [[nodiscard]] bool is_intact(const Blob& blob, const Fingerprint& obtained);
   // Throws Refusal if a file of this size would take the room that the catalog needs.
   void require_room(std::uint64_t bytes) const;
   // The other end of download(). An `expected` blob is passed on while it is still arriving.
@@ -58,18 +75,24 @@ class BlobStore {
   void release_all_but(const std::set<std::string>& names, Stamp stamp);
   void drop_cached(const Blob& blob);
 
-  // Deletes damaged kept files, and cached ones that are old and not `in_use`.
+  // Counts the kept files that are newly in doubt, and deletes cached ones that are old and not `in_use`.
   void scrub(const std::set<std::string>& in_use);
   [[nodiscard]] std::uint64_t damage() const { return damage_; }
   [[nodiscard]] bool keeps_files() const { return keeps_files_; }
 
  private:
-  // Inode, size, and time of the last write.
-  using Fingerprint = std::array<std::int64_t, 4>;
-
   struct Verified {
     std::string hash;
     Instant at;
+  };
+
+  struct Search {
+    std::optional<fs::path> path;
+    std::exception_ptr error;  // of a copy that could not be read, and may be sound
+
+    void throw_if_unsure() const {
+      if (!path && error) std::rethrow_exception(error);
+    }
   };
 
   // A blob that is being fetched. Guarded by mutex_, except for `file`.
@@ -80,16 +103,23 @@ class BlobStore {
   };
 
   void pass_on(Connection& client, const Blob& blob, const Arrival& arrival);
-  // Trusts a recent checksum of a file that has not changed since. verify() reads the file regardless.
+  // Trusts a recent checksum of a file that has not changed since. verify() reads the file regardless. Both
+  // throw std::system_error if it cannot be read.
   [[nodiscard]] bool is_sound(const fs::path& path, const std::string& hash);
   [[nodiscard]] bool verify(const fs::path& path, const std::string& hash);
   [[nodiscard]] bool is_synced(const fs::path& path);
   [[nodiscard]] std::vector<fs::path> copies_of(const Blob& blob);
+  [[nodiscard]] Search search(const Blob& blob);
+  void place_copy(const fs::path& cached, const Blob& blob, bool may_link, const fs::path& target);
+  void sync_kept(const fs::path& path, const Blob& blob);
+  void scrub_kept(const fs::path& path);
+  void note_wanted(const Blob& blob);
   void condemn(const fs::path& path);
   void remember(const fs::path& path, const std::string& hash);
   void distrust(const fs::path& path);
   void fetch(const Blob& blob, const std::string& relay, const Names& sources);
   [[nodiscard]] bool fetch_from(const std::string& address, const Blob& blob, bool expected);
+  Blob admit(const std::function<void(const Sink&)>& fill, const std::optional<Blob>& expected);
   Blob admit(Draft& draft);
   void trim_cache(const std::set<std::string>& in_use);
 
@@ -97,15 +127,22 @@ class BlobStore {
   const fs::path kept_;
   const Tls tls_;
   DiskWatch& disk_;
+  const CacheBudget budget_;
   std::atomic<std::uint64_t> damage_ = 0;
   std::atomic<bool> keeps_files_ = false;
 
-  std::mutex keeping_;  // held while kept files are made or removed; taken before mutex_
+  std::mutex keeping_;    // held while kept files are made or removed; taken before mutex_
+  std::mutex admitting_;  // held while a file takes its name in the cache
   std::mutex mutex_;
   std::condition_variable arrived_;
   std::map<fs::path, Stamp> stamps_;          // every kept file; zero until this process has synced it
   std::map<Fingerprint, Verified> verified_;  // so the hard links of many jobs share one entry
+  std::map<fs::path, Instant> doubted_;       // kept files, and when to read each again
+  std::set<fs::path> unsynced_;               // kept files whose sync failed
   std::map<std::string, Instant> last_used_;
+  std::set<std::string> uploaded_;  // and not yet wanted by a job
+  unsigned uploads_ = 0;            // under way
+  Instant upload_ended_;
   std::set<std::string> fetching_;
   std::map<std::string, std::shared_ptr<Arrival>> arrivals_;
 };

@@ -11,6 +11,9 @@ namespace troth::keeper {
 
 namespace {
 
+// The coordinator waits longer after each, and about 13 s in all.
+constexpr unsigned tries_to_read = 7;
+
 std::set<std::string> names_in(const std::vector<SavedPart>& parts) {
   std::set<std::string> names;
   for (const SavedPart& part : parts) {
@@ -53,7 +56,9 @@ fs::path CheckpointStore::index_of(const std::string& job, const SavedPart& part
 
 bool CheckpointStore::has_file(const std::string& job, const std::string& name, std::uint64_t bytes) const {
   std::error_code error;
-  return fs::file_size(files_of(job) / plain_name(name), error) == bytes && !error;
+  const std::uint64_t size = fs::file_size(files_of(job) / plain_name(name), error);
+  if (error && !means_absence(error)) throw std::system_error(error, "cannot look at " + name);
+  return !error && size == bytes;
 }
 
 bool CheckpointStore::is_whole(const std::string& job, const SavedPart& part) const {
@@ -63,41 +68,57 @@ bool CheckpointStore::is_whole(const std::string& job, const SavedPart& part) co
 
 std::vector<SavedPart> CheckpointStore::load(const std::string& job) const {
   std::vector<SavedPart> parts;
-  for (const fs::path& index : list_folder(root_ / job / "parts")) {
+  for (const fs::path& index : read_folder(root_ / job / "parts")) {
+    const std::string text = read_if_present(index).value_or("");
     try {
-      const SavedPart part = decode_index(read_text(index).value_or(""));
-      if (part.format != format_version || index != index_of(job, part))
-        throw std::invalid_argument("misplaced");
+      const SavedPart part = decode_index(text);
+      if (part.format != format_version || index != index_of(job, part)) continue;
       for (const auto& [name, bytes] : part.files) plain_name(name);
       parts.push_back(part);
     } catch (const std::exception&) {
-      discard(index);  // damaged, or torn by a power loss
+      continue;  // damaged, or torn by a power loss
     }
   }
   return parts;
 }
 
-std::vector<SavedPart> CheckpointStore::begin_attempt(const std::string& job, std::uint32_t attempt,
+std::vector<SavedPart> CheckpointStore::begin_attempt(const std::string& job, const std::string& token,
                                                       const Checkpoint& restore) {
   const std::lock_guard lock(mutex_);
-  if (attempt < attempts_[job]) throw std::runtime_error("the attempt is over");
-  attempts_[job] = attempt;
+  tokens_[job] = token;
   fs::create_directories(files_of(job));
   fs::create_directories(root_ / job / "parts");
+  try {
+    std::vector<SavedPart> whole = keep_only(job, restore);
+    failed_reads_.erase(job);
+    return whole;
+  } catch (const std::system_error&) {
+    if (++failed_reads_[job] <= tries_to_read) throw;
+    return {};  // the fault is not one that passes, so the job must do without this machine's parts
+  }
+}
+
+std::vector<SavedPart> CheckpointStore::keep_only(const std::string& job, const Checkpoint& restore) {
   std::vector<SavedPart> whole;
-  for (SavedPart& part : load(job)) {
+  std::set<fs::path> needed;
+  for (SavedPart& part : restore.attempt == 0 ? std::vector<SavedPart>() : load(job)) {
     const std::int64_t epoch = part.base_epoch != 0 ? part.base_epoch : part.epoch;
-    if (part.token == restore.token && epoch == restore.epoch && is_whole(job, part)) {
-      whole.push_back(std::move(part));
-    } else {
-      discard(index_of(job, part));
+    if (part.token != restore.token || epoch != restore.epoch || !is_whole(job, part)) continue;
+    needed.insert(index_of(job, part));
+    for (const auto& [name, bytes] : part.files) needed.insert(files_of(job) / name);
+    whole.push_back(std::move(part));
+  }
+  for (const fs::path& folder : {root_ / job / "parts", files_of(job)}) {
+    for (const fs::path& file : read_folder(folder)) {
+      if (!needed.contains(file)) discard(file);
     }
   }
-  const std::set<std::string> needed = names_in(whole);
-  for (const fs::path& file : list_folder(files_of(job))) {
-    if (!needed.contains(file.filename())) discard(file);
-  }
   return whole;
+}
+
+void CheckpointStore::require_current(const std::string& job, const std::string& token) const {
+  if (const auto current = tokens_.find(job); current == tokens_.end() || current->second != token)
+    throw std::runtime_error("the attempt is over");
 }
 
 SavedPart CheckpointStore::find(const std::string& job, const Checkpoint& checkpoint,
@@ -106,16 +127,24 @@ SavedPart CheckpointStore::find(const std::string& job, const Checkpoint& checkp
       index_of(job, {.attempt = checkpoint.attempt, .epoch = checkpoint.epoch, .domain = domain})));
 }
 
-void CheckpointStore::measure(const std::string& job, SavedPart& part) const {
-  for (auto& [name, bytes] : part.files) bytes = fs::file_size(files_of(job) / plain_name(name));
+void CheckpointStore::measure(const std::string& job, std::vector<SavedPart>& parts) {
+  const std::lock_guard lock(mutex_);
+  std::map<std::string, std::uint64_t> known;
+  for (SavedPart& earlier : load(job)) known.merge(earlier.files);
+  for (SavedPart& part : parts) {
+    for (auto& [name, bytes] : part.files) {
+      const auto old = known.find(name);
+      bytes = old != known.end() ? old->second : fs::file_size(files_of(job) / plain_name(name));
+      if (old != known.end() && !has_file(job, name, bytes))
+        throw DamagedFile(fmt::format("checkpoint file {} was cut or deleted", name));
+    }
+  }
 }
 
-void CheckpointStore::add(const std::string& job, std::uint32_t attempt,
+void CheckpointStore::add(const std::string& job, const std::string& token,
                           const std::vector<SavedPart>& parts) {
   const std::lock_guard lock(mutex_);
-  if (const auto current = attempts_.find(job); current == attempts_.end() || current->second != attempt) {
-    throw std::runtime_error("the attempt is over");
-  }
+  require_current(job, token);
   for (const SavedPart& part : parts) {
     if (!is_whole(job, part)) throw std::runtime_error("a file of the checkpoint is missing");
     replace_file(index_of(job, part), encode_index(part));
@@ -149,7 +178,7 @@ void CheckpointStore::note_committed(const std::string& job, const Resumption& r
 
 std::optional<Resumption> CheckpointStore::committed(const std::string& job) const {
   try {
-    return Json::parse(read_text(root_ / job / "committed").value_or("")).get<Resumption>();
+    return Json::parse(read_if_present(root_ / job / "committed").value_or("")).get<Resumption>();
   } catch (const Json::exception&) {
     return std::nullopt;
   }
@@ -166,7 +195,7 @@ std::vector<SavedPart> CheckpointStore::parts_of(const std::string& job, const C
 
 void CheckpointStore::adopt(const std::string& job, const SavedPart& part, const Resumption& resumption) {
   fs::create_directories(index_of(job, part).parent_path());
-  replace_file(index_of(job, part), to_text(part));
+  replace_file(index_of(job, part), encode_index(part));
   note_committed(job, resumption);
 }
 
@@ -179,7 +208,8 @@ void CheckpointStore::condemn(const std::string& job, const SavedPart& part, con
 void CheckpointStore::remove(const std::string& job) {
   {
     const std::lock_guard lock(mutex_);
-    attempts_.erase(job);
+    tokens_.erase(job);
+    failed_reads_.erase(job);
   }
   // A dying node or a late copy may still be writing. Under another name, the folder gets no new files.
   const fs::path doomed = root_ / ("." + security::random_hex(8));
@@ -188,10 +218,10 @@ void CheckpointStore::remove(const std::string& job) {
   discard(error ? root_ / job : doomed);
 }
 
-void CheckpointStore::send(Connection& receiver, const std::string& job, std::uint32_t attempt,
+void CheckpointStore::send(Connection& receiver, const std::string& job, const std::string& token,
                            const std::vector<SavedPart>& parts, std::size_t receivers) const {
   const Names lacking =
-      receiver.call("copy", {{"job", job}, {"attempt", attempt}, {"parts", parts}}).at("lacking");
+      receiver.call("copy", {{"job", job}, {"attempt", token}, {"parts", parts}}).at("lacking");
   std::uint64_t bytes = 0;
   for (const std::string& name : lacking) bytes += fs::file_size(files_of(job) / plain_name(name));
   if (receivers > 0) receiver.pace(launch::copy_pace(bytes * receivers));
@@ -206,6 +236,7 @@ void CheckpointStore::send(Connection& receiver, const std::string& job, std::ui
 void CheckpointStore::receive(Connection& sender, const Json& request) {
   const std::string job = plain_name(request.at("job"));
   const std::vector<SavedPart> parts = request.at("parts");
+  const std::string token = request.at("attempt");
   std::set<std::string> lacking;
   std::uint64_t lacking_bytes = 0;
   for (const SavedPart& part : parts) {
@@ -220,9 +251,12 @@ void CheckpointStore::receive(Connection& sender, const Json& request) {
     const std::uint64_t bytes = sender.receive().at("bytes");
     Draft draft(files_of(job));
     sender.receive_bytes(bytes, [&](std::string_view chunk) { draft.append(chunk); });
-    draft.publish(files_of(job) / name);
+    draft.close();
+    const std::lock_guard lock(mutex_);
+    require_current(job, token);
+    draft.publish_private(files_of(job) / name);
   }
-  add(job, request.at("attempt"), parts);
+  add(job, token, parts);
   sender.send(Json::object());
 }
 

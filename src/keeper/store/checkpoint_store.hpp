@@ -5,7 +5,8 @@
 //   JOB/committed                   the latest checkpoint that this machine knows to be committed
 //
 // Nothing is synced. A checkpoint only saves time, and nodes check each file that they load.
-// Every method may block, and may be called from any thread.
+// A read error is thrown, and deletes nothing. An attempt is known by its token, since the number recurs when
+// a job's id is used again. Every method may block, and may be called from any thread.
 #pragma once
 
 #include <mutex>
@@ -31,6 +32,12 @@ struct SavedPart {
 TROTH_JSON(SavedPart, format, attempt, epoch, domain, token, machine, manifest, files, base_epoch,
            memory_bytes)
 
+// A file that an earlier part has, and a new one needs too, is gone or has another size.
+class DamagedFile : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
 class CheckpointStore {
  public:
   explicit CheckpointStore(fs::path root) : root_(std::move(root)) {}
@@ -39,19 +46,19 @@ class CheckpointStore {
   [[nodiscard]] const fs::path& root() const { return root_; }
   [[nodiscard]] Names jobs() const;
 
-  // Deletes all but `restore` and what was salvaged since, refuses earlier attempts from now on, and returns
-  // the parts that are whole.
-  std::vector<SavedPart> begin_attempt(const std::string& job, std::uint32_t attempt,
+  // Deletes all but `restore` and what was salvaged since, refuses other attempts from now on, and returns
+  // the parts that are whole. Requires: attempts begin in their order.
+  std::vector<SavedPart> begin_attempt(const std::string& job, const std::string& token,
                                        const Checkpoint& restore);
 
   // The part of `checkpoint` that `domain` saved. Throws if it is not here.
   [[nodiscard]] SavedPart find(const std::string& job, const Checkpoint& checkpoint,
                                std::uint32_t domain) const;
 
-  // Fills in the sizes of the files of a part that a node here wrote.
-  void measure(const std::string& job, SavedPart& part) const;
-  // Records parts whose files are here. Throws if one is not, or if `attempt` is over.
-  void add(const std::string& job, std::uint32_t attempt, const std::vector<SavedPart>& parts);
+  // Fills in the sizes of the files of parts that a node here wrote. Throws DamagedFile.
+  void measure(const std::string& job, std::vector<SavedPart>& parts);
+  // Records parts whose files are here. Throws if one is not, or if the attempt is over.
+  void add(const std::string& job, const std::string& token, const std::vector<SavedPart>& parts);
 
   // Deletes the parts that can no longer be restored, and the files that only they need.
   void collect(const std::string& job, const Signal& signal);
@@ -68,7 +75,7 @@ class CheckpointStore {
 
   // Gives the other machine the parts, sending only the files that it lacks. It is one of `receivers` in
   // turn, and with 0 the copy is not paced.
-  void send(Connection& receiver, const std::string& job, std::uint32_t attempt,
+  void send(Connection& receiver, const std::string& job, const std::string& token,
             const std::vector<SavedPart>& parts, std::size_t receivers) const;
   void receive(Connection& sender, const Json& request);
 
@@ -77,10 +84,13 @@ class CheckpointStore {
   [[nodiscard]] bool has_file(const std::string& job, const std::string& name, std::uint64_t bytes) const;
   [[nodiscard]] bool is_whole(const std::string& job, const SavedPart& part) const;
   [[nodiscard]] std::vector<SavedPart> load(const std::string& job) const;
+  std::vector<SavedPart> keep_only(const std::string& job, const Checkpoint& restore);
+  void require_current(const std::string& job, const std::string& token) const;
 
   const fs::path root_;
-  std::mutex mutex_;  // held while the set of parts changes
-  std::map<std::string, std::uint32_t> attempts_;
+  std::mutex mutex_;                           // held while the set of parts changes
+  std::map<std::string, std::string> tokens_;  // of each job's current attempt
+  std::map<std::string, unsigned> failed_reads_;
 };
 
 }  // namespace troth::keeper
