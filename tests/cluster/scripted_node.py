@@ -109,7 +109,7 @@ class Domain:
         while self.round < options.rounds or (options.until and not os.path.exists(options.until)):
             self.listen(ROUND_SECONDS)
             self.round += 1
-            if self.launch["checkpoint_dir"]:
+            if self.launch["checkpoint_dir"] and options.saves_only_in_attempt in (0, self.launch["attempt"]):
                 self.beacon.with_suffix(".new").write_text(str(self.round))
                 self.beacon.with_suffix(".new").rename(self.beacon)
                 self.save()
@@ -148,6 +148,7 @@ class Domain:
             sys.exit("cannot load a library")
         if self.machine == self.options.stops_in_main and self.launch["attempt"] == 1:
             os.kill(os.getpid(), signal.SIGSTOP)
+        time.sleep(1000 if self.machine == self.options.hangs_in_main else self.options.main_seconds)
         odd = self.machine == self.options.odd_machine
         self.send("started", pids=[os.getpid()], identity="odd" if odd else "usual")
         if "TROTH_TRACE" in os.environ:
@@ -175,12 +176,15 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=0)
     parser.add_argument("--until", help="go on until this path exists")
     parser.add_argument("--checkpoint-bytes", type=int, default=300_000)
+    parser.add_argument("--saves-only-in-attempt", type=int, default=0)
     parser.add_argument("--fail")
     parser.add_argument("--crash", action="store_true")
     parser.add_argument("--cut", nargs=2, help="the first machine cannot reach the second")
     for fault in ("--no-start-on", "--dies-on", "--crashes-on"):
         parser.add_argument(fault, action="append", default=[], metavar="MACHINE")
     parser.add_argument("--stops-in-main", metavar="MACHINE", help="in the first attempt")
+    parser.add_argument("--hangs-in-main", metavar="MACHINE")
+    parser.add_argument("--main-seconds", type=float, default=0, help="how long it takes before it starts")
     parser.add_argument("--fits-on", type=int, default=0, help="on fewer machines it runs out of memory")
     parser.add_argument("--fits-only-from-root", action="store_true")
     parser.add_argument("--print-mib", type=int, default=0)

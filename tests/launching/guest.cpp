@@ -22,6 +22,8 @@ std::future<long> answer;
 report say(std::string text) { return {.text = std::move(text), .files = {}}; }
 report say_number(long number) { return say(std::to_string(number)); }
 
+report say_after(long /*first*/, std::string text) { return say(std::move(text)); }
+
 report with_files(const std::vector<std::string>& names) {
   report made = say("files");
   for (std::string name : names) {
@@ -88,6 +90,12 @@ future<report> root(std::vector<std::string> arguments) {
   if (what == "leave") return number(troth::spawn<leaves>(arguments.at(1)));
   if (what == "children") return number(troth::spawn<outlives_children>());
   if (what == "hold") return number(troth::spawn<hold>(arguments.at(1), 0));
+  if (what == "seeded") {
+    const char* const variable = secure_getenv(arguments.at(2).c_str());
+    const std::string seed = variable != nullptr ? variable : std::to_string(sum_of_input);
+    return troth::spawn<say_after>(troth::spawn<hold>(arguments.at(1), 0), "seed " + seed);
+  }
+  if (what == "long") return troth::ready(say(std::string(3'000'000, 'x')));
   if (what == "pool")
     return number(troth::spawn<asks_mains_thread>({.place = troth::on_node(1), .pinned = true}));
   if (what == "variable") {
@@ -105,7 +113,8 @@ int main(int argc, char** argv) {
     std::cerr << "unknown option --mistyped\nRun with --help for more information.\n";
     return 2;
   }
-  for (long number = 0; what == "sum" && std::cin >> number;) sum_of_input += number;
+  const bool reads = what == "sum" || std::string(argv[argc - 1]) == "input";
+  for (long number = 0; reads && std::cin >> number;) sum_of_input += number;
   if (what == "pool")
     answer =
         std::async(std::launch::async, [asked = question.get_future()]() mutable { return asked.get() * 7; });

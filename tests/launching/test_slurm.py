@@ -3,6 +3,8 @@
 import json
 import os
 import pathlib
+import random
+import shlex
 import shutil
 import subprocess
 import tempfile
@@ -10,6 +12,7 @@ import unittest
 from typing import Any
 
 from harness import BIN, PATIENCE_SECONDS, eventually
+from words import awkward_words, echoed
 
 LAB = pathlib.Path(__file__).resolve().with_name("slurm-lab")
 SRUN = "srun --ntasks-per-node=1 --no-kill --kill-on-bad-exit=0 --wait=0"
@@ -49,9 +52,9 @@ class SlurmTest(unittest.TestCase):
     def step(self, job: str, options: str = "--nodes=3") -> "subprocess.CompletedProcess[str]":
         return self.ada(f"{SRUN} {options} troth run --json {job}")
 
-    def batch(self, job: str, options: str = "--nodes=3") -> str:
+    def batch(self, job: str, options: str = "--nodes=3", start: str = SRUN) -> str:
         """Submits the script of docs/launching.md, and returns Slurm's id for it."""
-        script = f"#!/bin/sh\nexport TROTH_CHECKPOINT_MS=200\n{SRUN} troth run --json {job}\n"
+        script = f"#!/bin/sh\nexport TROTH_CHECKPOINT_MS=200\n{start} troth run --json {job}\n"
         (self.home / "job.sh").write_text(script)
         flags = "--parsable --exclusive --mem=0 --no-kill --open-mode=append --output=out"
         return self.ada(f"sbatch {flags} {options} job.sh").stdout.strip()
@@ -206,3 +209,76 @@ class LossesTest(SlurmTest):
         self.assertEqual((self.home / "out").read_text().count("holding on"), 1)
         self.await_end()
         self.assertEqual(list((self.home / "saved").iterdir()), [])
+
+
+class InputTest(SlurmTest):
+    def test_arguments_arrive_as_they_were_given(self) -> None:
+        words = ["echo", *awkward_words(random.Random(1))]
+        step = self.step(f"-- errand {shlex.join(words)}")
+        self.assertEqual(json.loads(step.stdout)["result"], echoed(words), step.stderr)
+
+    def test_a_pipe_reaches_the_program_however_late_or_long(self) -> None:
+        for producer, total in (("sleep 4; echo 20 22", 42), ("sleep 4", 0), ("seq 1000000", 500000500000)):
+            step = self.ada(f"({producer}) | {SRUN} --nodes=3 troth run -- guest sum")
+            self.assertEqual((step.returncode, step.stdout), (0, f"{total}\n"), step.stderr)
+
+
+class ResumeTest(SlurmTest):
+    def preempt(self, job: str, options: str, start: str) -> None:
+        before = set(self.home.glob("saved/*/*/*/*/committed"))
+        number = self.batch(job, options, start)
+        eventually("it commits", lambda: set(self.home.glob("saved/*/*/*/*/committed")) - before)
+        self.ada(f"scancel {number}").check_returncode()
+        self.await_end()
+
+    def finish(self, job: str, options: str, start: str) -> tuple[str, bool]:
+        """Returns the result, and whether the job resumed."""
+        number = self.batch(job, options, start)
+        self.await_end()
+        (path,) = [*self.home.glob(f"troth-{number}/report.json"), *self.home.glob(f"troth-{number}[._]*/report.json")]
+        report = json.loads(path.read_text())
+        return report["result"], report["restored_tasks"] > 0
+
+    def test_a_job_resumes_only_with_the_same_variables(self) -> None:
+        for name, flag in (("SLURM_ARRAY_TASK_ID", "--array="), ("SEED", "--export=ALL,SEED=")):
+            job = f"--checkpoint-dir saved -- guest seeded /home/ada/release {name}"
+            self.preempt(job, f"--nodes=2 {flag}1", SRUN)
+            self.release()
+            self.assertEqual(self.finish(job, f"--nodes=2 {flag}2", SRUN), ("seed 2", False))
+            self.assertEqual(self.finish(job, f"--nodes=1 {flag}1", f"SSH_TTY=/dev/pts/9 {SRUN}"), ("seed 1", True))
+            (self.home / "release").rmdir()
+
+    def test_a_job_resumes_only_with_the_same_standard_input(self) -> None:
+        job = "--checkpoint-dir saved -- guest seeded /home/ada/release input"
+        self.preempt(job, "--nodes=1", "")
+        self.preempt(job, "--nodes=1", f"echo 5 | {SRUN}")
+        self.release()
+        self.assertEqual(self.finish(job, "--nodes=1", "echo 7 |"), ("seed 7", False))
+        self.assertEqual(self.finish(job, "--nodes=2", f"echo 5 | {SRUN}"), ("seed 5", True))
+        self.assertEqual(self.finish(job, "--nodes=1", SRUN), ("seed 0", True))
+
+    def test_a_checkpoint_that_cannot_be_read_stays(self) -> None:
+        job = f"--checkpoint-dir saved {HOLD}"
+        self.preempt(job, "--nodes=1", "")
+        (note,) = self.home.glob("saved/*/*/*/*/committed")
+        note.chmod(0)
+        self.preempt(job, "--nodes=1", "")
+        self.assertTrue(note.exists())
+
+
+class TasksTest(SlurmTest):
+    def kill_on_second_node(self, choose: str) -> None:
+        self.batch(HOLD, "--nodes=2")
+        self.await_checkpoint()
+        machines = json.loads(self.ada("troth status --json --dir troth-slurm-*").stdout)["machines"]
+        (keeper,) = (machine["keeper_pid"] for machine in machines if machine["name"] == "n2")
+        self.lab("sh", "ada", "n2", "kill -9 " + choose.format(keeper)).check_returncode()
+        self.release()
+        self.assertEqual(self.report("troth-1.0")["result"], "42")
+        self.await_end()
+
+    def test_a_killed_keeper_is_started_again(self) -> None:
+        self.kill_on_second_node("{}")
+
+    def test_a_killed_task_is_not_waited_for(self) -> None:
+        self.kill_on_second_node("$(ps -o ppid= {})")

@@ -3,6 +3,7 @@
 import json
 import os
 import pathlib
+import random
 import shutil
 import signal
 import socket
@@ -10,6 +11,7 @@ import subprocess
 import unittest
 
 from harness import BIN, ClusterTest, eventually
+from words import awkward_words, echoed
 
 SSHD = pathlib.Path("/usr/sbin/sshd")
 ADDRESSES = {"alpha": "127.0.0.2", "beta": "127.0.0.3", "gamma": "127.0.0.4", "closed": "127.0.0.5"}
@@ -133,6 +135,52 @@ class SshTest(ClusterTest):
         self.hosts.write_text(good + "closed\n")
         self.assert_refused("closed: ssh: connect to host", "up", "--dir", self.dir, *self.options)
         self.wait(self.submit())
+
+    def test_arguments_arrive_as_they_were_given(self) -> None:
+        words = ["echo", *awkward_words(random.Random(2))]
+        report = self.succeed("run", *self.options, "--json", "--", BIN.parent / "tests/errand", *words)
+        self.assertEqual(json.loads(report)["result"], echoed(words))
+
+    def test_an_interrupted_up_keeps_what_its_new_hosts_hold(self) -> None:
+        self.hosts.write_text("alpha slots=1\n")
+        self.troth("up", *self.options)
+        self.hosts.write_text("alpha slots=1\nbeta slots=1\ngamma slots=1\n")
+        (self.dir / "hosts/gamma").mkdir()
+        os.mkfifo(self.dir / "hosts/gamma/keeper.log")  # its keeper starts only when this is read
+        command = self.start("up", "--dir", self.dir, *self.options)
+        self.troth("ready", "--machines", 2)
+        copies = [pathlib.Path(copy["path"]) for copy in self.wait(self.submit())["result_copies"]]
+        command.send_signal(signal.SIGINT)
+        with open(self.dir / "hosts/gamma/keeper.log"):
+            command.communicate()
+        self.assertEqual([copy.exists() for copy in copies], [True, True])
+        self.assertEqual(self.machine("beta")["state"], "up")
+
+    def test_run_keeps_a_result_that_it_cannot_fetch(self) -> None:
+        hosts_folder = self.scratch / "tmp"
+        command = subprocess.run(
+            ["prlimit", "--fsize=1000000", "env", "--ignore-signal=XFSZ", BIN / "troth", "run", *self.options]
+            + ["--", BIN.parent / "tests/guest", "long"],
+            env=self.environment,
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            text=True,
+            check=False,
+        )
+        self.assertEqual(command.returncode, 1)
+        self.assert_nothing_runs()
+        self.assertEqual(len(list(hosts_folder.glob("*/machines/*/kept/*/*"))), 2)
+        advice = command.stderr.partition(": troth result ")[2].splitlines()[0]
+        self.assertEqual(self.succeed("result", *advice.split()), "x" * 3_000_000 + "\n")
+
+    def test_a_refused_run_leaves_a_running_cluster_as_it_was(self) -> None:
+        self.troth("up", *self.options)
+        self.kill_machines("gamma")
+        peers = (self.dir / "peers").read_text()
+        self.assert_refused("has a running cluster", "run", "--dir", self.dir, *self.scripted())
+        self.assertEqual((self.dir / "peers").read_text(), peers)
+        self.troth("down")
+        self.assert_nothing_runs()
 
     def test_paths_stay_text(self) -> None:
         odd = self.scratch / 'it\'s $(touch marker) `touch marker`; "x"'

@@ -1,0 +1,16 @@
+# A job under Slurm resumed from another job's checkpoint
+
+- **Found by:** a model testing the operator's tools.
+- **How it showed:** A job of an array was done with its sibling's answer. A job with piped input took the checkpoint of one with
+  none, and lost its own.
+- **Cause:** The fingerprint had only `--env` and `TROTH_*`, though a job sees the whole environment. And it was made before a
+  pipe had been read, under an id that the real job did not have.
+- **Fix:** The fingerprint covers the user and every variable but those that describe the allocation or the login. One of Slurm's
+  counts after all if the program's bytes or arguments name it (cli/job_fingerprint.cpp). Each run notes its latest job's id and
+  standard input, and is adopted only by a job with that input, or by any if it never read one.
+- **Test:** tests/launching/test_slurm.py, `ResumeTest`.
+- **Cost:** A job whose environment differs in a variable that it does not use starts from its root. Checkpoints that earlier
+  versions left are not adopted.
+- **Tried:** Counting only the variables that a program names misses shared libraries and built names. Putting the input in the
+  fingerprint needs a second cluster once a pipe has been read. Whether srun's pipe is empty yet is a race, so a pipe always
+  counts as unread at first.
