@@ -82,7 +82,12 @@ class Change {
         if (status.contains("term")) current = status.at("machines");
       });
     }
-    if (current.is_null()) return;
+    try {
+      if (current.is_null())
+        current = Client(dir_).call("status", {{"jobs", false}, {"current", true}}, 0s).at("machines");
+    } catch (const std::runtime_error&) {
+      return;  // no keeper knows better than the list
+    }
     Json machines = Json::array();
     for (Json machine : current) {
       const auto is_same = [&](const Json& listed) { return listed.at("name") == machine.at("name"); };

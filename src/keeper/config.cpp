@@ -64,7 +64,7 @@ std::optional<Json> load_versioned(const fs::path& file) {
 }
 
 std::optional<Json> load_config(const fs::path& dir) {
-  const std::optional<Json> spare = load_spare_config(dir);
+  std::optional<Json> spare = load_spare_config(dir);
   Json saved = Json::parse(read_text(dir / config_file).value_or(""), nullptr, false);
   if (!spare) {
     if (!fs::exists(dir / config_file)) refuse_if_in_use(dir);
@@ -78,7 +78,8 @@ std::optional<Json> load_config(const fs::path& dir) {
   security::require_own(dir / config_file);
   // The user may edit the rest, but who this machine is never changes.
   const std::string cluster = spare->at("cluster");
-  if (cluster.empty() || cluster == not_yet_joined || saved["cluster"] == "") return saved;
+  if (cluster.empty() || cluster == not_yet_joined || saved["cluster"].get<std::string>().empty())
+    return saved;
   for (const char* field : {"format", "name", "cluster", "founding_machines"})
     saved[field] = spare->at(field);
   return saved;

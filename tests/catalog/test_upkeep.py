@@ -44,7 +44,7 @@ class Upkeep(ClusterTest):
         machines = self.start_cluster(3)
         self.wait_for_holders("etcd", machines)
         old_seats = seats(machines[0])
-        shutil.rmtree(next(machines[0].dir.glob("etcd-*/member/wal")))
+        next(machines[0].dir.glob("etcd-*/member/wal/*.wal")).unlink()
         wait_until(lambda: seats(machines[0]) - old_seats, "it has a new member")
 
     def test_a_disk_without_its_log_counts_as_empty(self) -> None:

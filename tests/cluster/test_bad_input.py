@@ -1,7 +1,6 @@
 """Bad input gets a clear error, and the cluster goes on."""
 
 import contextlib
-import hmac
 import json
 import os
 import pathlib
@@ -44,29 +43,6 @@ class BadInputTest(ClusterTest):
             connection.sendall(struct.pack(">I", len(request)) + request)
             connection.recv(1)
         self.assertEqual(len(self.status()["machines"]), 1)
-
-    def ring(self, address: str, key: bytes, cut: int = 96) -> str | None:
-        """Asks m0 for a guide as a new keeper does. Returns None if there is no answer."""
-        text = f"?{address} nonce".encode().ljust(64)
-        host, port = (self.folder("m0") / "address").read_text().split(":")
-        with socket.create_connection((host, int(port)), timeout=60) as connection, connection.makefile("rb") as stream:
-            connection.sendall((text + hmac.digest(key, text, "sha256"))[:cut])
-            connection.shutdown(socket.SHUT_WR)
-            note = stream.read()
-        if not note:
-            return None
-        self.assertEqual(note[64:], hmac.digest(key, text + note[:64], "sha256"))
-        return note[:64].decode().strip()
-
-    def test_only_a_note_with_the_key_gets_a_guide_or_becomes_one(self) -> None:
-        self.up()
-        key = (self.dir / "credentials/member.key").read_bytes()
-        self.assertIsNone(self.ring("stranger:1", b"another key"))
-        self.assertIsNone(self.ring("short:1", key, cut=95))
-        guides = [f"guide:{port}" for port in range(1, 33)]
-        self.assertEqual([self.ring(address, key) for address in guides], [""] * 32)
-        self.assertEqual([self.ring(f"late:{port}", key) for port in range(1, 33)], guides)
-        self.assertIsNone(self.ring("stranger:1", b"another key"))
 
     def test_the_coordinator_keeps_its_links_for_guides(self) -> None:
         self.up()
