@@ -213,7 +213,7 @@ class LastCopyTest(NightlyCase):
         self.nightly()
         blocker = self.submit_held(options=("--no-checkpoints", "--machines", 1))
         eventually("it runs", lambda: self.machine("m0")["jobs"] == [blocker])
-        with self.start("retire", "--dir", self.dir, "m0") as retiring:
+        with self.start("retire", "--dir", self.dir, "--timeout", 80, "m0") as retiring:
             eventually("it is retiring", lambda: self.machine("m0")["retiring"])
             for report in (self.wait(self.submit("--rounds", 3)), self.job("nightly")):
                 self.assertEqual(sorted(copy["machine"] for copy in report["result_copies"]), ["m0", "m1"])

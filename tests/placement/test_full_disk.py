@@ -3,7 +3,7 @@
 import contextlib
 import unittest
 
-from isolation import isolate
+from isolation import isolate, shell
 from test_isolated import IsolatedCase
 from test_placement import everywhere
 
@@ -28,6 +28,14 @@ class FullDiskTest(IsolatedCase):
         (self.folder("m1") / "checkpoints" / "one").write_text("a file, where the job's folder should go")
         report = self.wait(self.submit("--rounds", 2, options=("--machines", 1, "--id", "one")))
         self.assertLessEqual(report["attempts"], 2)
+
+    def test_a_job_of_one_machine_has_checkpoints_though_its_first_spare_has_no_room(self) -> None:
+        self.up_apart(3)
+        folder = self.folder("m1") / "checkpoints"
+        shell(f"mount -t tmpfs -o size=1m,mode=700 disk {folder}")
+        self.addCleanup(shell, f"umount --lazy {folder}")
+        report = self.wait(self.submit("--rounds", 5, "--checkpoint-bytes", 3_000_000, options=("--machines", 1)))
+        self.assertGreater(report["checkpoints"], 0)
 
 
 if __name__ == "__main__":

@@ -85,6 +85,7 @@ void Attempt::copy_parts() {
     copied_.erase(copied_.begin(), copied_.lower_bound(epoch));
     if (error.empty()) copied_[epoch] += count;
     if (!error.empty()) {
+      checkpoint_.uncopied_epoch = std::max(checkpoint_.uncopied_epoch, epoch);
       on_checkpoint_end(epoch, error);
     } else if (copied_[epoch] == domains_.size()) {
       audit(Occasion::checkpoint, [this, epoch] {
