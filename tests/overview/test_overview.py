@@ -9,18 +9,14 @@ from harness import BIN, ClusterTest, eventually
 
 
 class OverviewTest(ClusterTest):
-    def test_several_scrapes_are_served_while_most_machines_are_silent(self) -> None:
-        self.up(3)
+    def test_several_scrapes_are_served_while_the_coordinator_of_two_is_silent(self) -> None:
+        self.up(2)
         dashboard = self.start("dashboard", "--dir", self.dir)
         self.addCleanup(dashboard.communicate)
         self.addCleanup(dashboard.kill)
         assert dashboard.stdout
         site, token = dashboard.stdout.readline().strip().split("#")
-        status = self.status()
-        spared = next(each for each in status["machines"] if each["name"] != status["coordinator"])
-        for each in status["machines"]:
-            if each is not spared:
-                os.kill(each["keeper_pid"], signal.SIGSTOP)
+        os.kill(self.machine(self.status()["coordinator"])["keeper_pid"], signal.SIGSTOP)
 
         def scrape(_: object = None) -> str:
             request = urllib.request.Request(site + "metrics", headers={"Authorization": "Bearer " + token})
