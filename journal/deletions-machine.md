@@ -29,5 +29,6 @@ not yet damage, and an undo is not evidence. `read_folder`, `read_if_present` an
 | `LastingCheckpoints`, its own run | The run | The job has ended, or no keeper has a `committed` file |
 | `LastingCheckpoints`, other runs | Runs of the same job and input | They are unlocked, and the job is done or cancelled, or a whole checkpoint was adopted, or they never committed |
 
-`condemn` is the one deletion with no replacement in hand. A part that is offered and cannot be loaded must stop being offered,
-or the job would never leave it, and it holds only work that can be done again.
+`condemn` is the one deletion with no replacement in hand. It follows a failed checksum, or the eighth read error in a row. A part
+that is offered and cannot be loaded must stop being offered, or the job would never leave it, and it holds only work that can be
+done again.

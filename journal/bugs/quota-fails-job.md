@@ -5,5 +5,6 @@
 - **Cause:** The keeper judged a full disk by statvfs's free bytes.
 - **Fix:** A node whose write of the result fails with ENOSPC, EDQUOT, EIO or EROFS says so, and the machine counts as unfit for
   now.
+  New files and attempts also leave the catalog 64 inodes.
 - **Test:** tests/attempts/test_full_disk.py.
 - **Cost:** Nothing.

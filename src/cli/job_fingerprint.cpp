@@ -33,10 +33,10 @@ bool matches(const std::string& name, Patterns patterns) {
                              [&](const char* pattern) { return ::fnmatch(pattern, name.c_str(), 0) == 0; });
 }
 
-// As a site's prolog may set for a scratch folder.
+// As a site's prolog may set for a scratch folder. A short id could be in a path by chance.
 bool is_allocations_folder(const std::string& name, const std::string& value) {
   const char* const job = ::secure_getenv("SLURM_JOB_ID");
-  const std::regex number("[0-9]+");
+  const std::regex number("[0-9]{4,}");
   return job != nullptr && value.starts_with('/') && name != "PWD" &&
          std::find(std::sregex_token_iterator(value.begin(), value.end(), number), {}, job) !=
              std::sregex_token_iterator() &&

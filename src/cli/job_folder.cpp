@@ -89,7 +89,8 @@ void OutputFollower::look(bool last) {
 }
 
 void OutputFollower::copy_news(const fs::path& file, const std::string& machine, bool last) {
-  Log& log = logs_[file];
+  // A log may be renamed for more nodes, which changes only its last number.
+  Log& log = logs_[file.native().substr(0, file.native().rfind('-'))];
   std::ifstream stream(file, std::ios::binary | std::ios::ate);
   const std::streamoff size = stream.tellg();
   if (size < 0) return;

@@ -56,11 +56,13 @@ class Launch {
   Launch(const Plan& plan, const security::Credentials& credentials, bool founded, bool needs_all)
       : plan_(plan), order_{.credentials = credentials.pack()}, founded_(founded), needs_all_(needs_all) {}
 
+  [[nodiscard]] const Names& retired() const { return retired_; }
   [[nodiscard]] bool has_failures() const { return !failures_.empty(); }
 
-  void meet(SshSession& session) {
+  void meet(SshSession& session, bool revives_retired) {
     tolerate([&] {
       const Json answer = session.receive();
+      if (answer.value("retired", false) && !revives_retired) return retired_.push_back(session.host().name);
       order_.hints.push_back(answer.at("hint"));
       arrivals_.push_back({&session, answer.at("address"), answer.at("has_disk")});
     });
@@ -130,6 +132,7 @@ class Launch {
   bool for_good_ = false;
   std::vector<Arrival> arrivals_;
   Names addresses_;
+  Names retired_;
   Names failures_;
 };
 
@@ -149,7 +152,7 @@ void drop_host(const fs::path& dir, const std::string& name) {
 
 RemoteCluster::RemoteCluster(const ClusterOptions& options, Life life) {
   const fs::path dir = fs::absolute(options.dir).lexically_normal();
-  const Plan plan = make_plan(dir, options);
+  Plan plan = make_plan(dir, options);
   keeper::make_private_folder(dir);
   const keeper::Descriptor lock = keeper::lock_folder(dir);
   const security::Credentials credentials = credentials_in(dir);
@@ -164,7 +167,10 @@ RemoteCluster::RemoteCluster(const ClusterOptions& options, Life life) {
   }
   const bool founded = fs::exists(dir / hosts_file);
   Launch launch(plan, credentials, founded, life != Life::lasting);
-  for (SshSession& session : *sessions_) launch.meet(session);
+  // A host that was retired through another folder is still listed here. Only --hosts brings one back.
+  for (SshSession& session : *sessions_) launch.meet(session, !options.hosts.empty());
+  std::erase_if(plan.hosts,
+                [&](const HostEntry& host) { return std::ranges::count(launch.retired(), host.name) > 0; });
   const auto save_plan = [&] { replace_whole_file(dir / hosts_file, Json(plan).dump(2) + "\n"); };
   // A cluster that has run before stays up whatever follows, since it may be waiting for `troth forget`.
   if (founded) save_plan();
@@ -210,8 +216,10 @@ void serve_launch(const Json& greeting) {
   const bool has_disk = fs::exists(folder / keeper::config_file);
   const Names running =
       keeper::running_keeper(folder) ? keeper::read_addresses(folder / keeper::address_file) : Names{};
-  tell_launcher(
-      {{"hint", ssh_hint()}, {"has_disk", has_disk}, {"address", running.empty() ? "" : running.front()}});
+  tell_launcher({{"hint", ssh_hint()},
+                 {"has_disk", has_disk},
+                 {"retired", fs::exists(folder / keeper::retired_file)},
+                 {"address", running.empty() ? "" : running.front()}});
 
   const std::optional<Json> order = hear_launcher();
   if (!order || !order->contains("name")) return;

@@ -100,6 +100,20 @@ void read_chunks(const fs::path& path, const Sink& sink) {
   }
 }
 
+void consume_chunks(const fs::path& path, const Sink& sink) {
+  constexpr off_t step_bytes = off_t{8} << 20;
+  const Descriptor file(path, O_WRONLY);
+  off_t taken = 0;
+  off_t freed = 0;
+  read_chunks(path, [&](std::string_view bytes) {
+    sink(bytes);
+    taken += std::ssize(bytes);
+    for (; freed + step_bytes <= taken; freed += step_bytes)
+      ::fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, freed, step_bytes);
+  });
+  discard(path);
+}
+
 Blob identify(const fs::path& path) {
   Checksum checksum;
   read_chunks(path, [&](std::string_view bytes) { checksum.add(bytes); });

@@ -85,6 +85,8 @@ class Draft {
 };
 
 void read_chunks(const fs::path& path, const Sink& sink);
+// The same, but gives the disk back the room of what it has read, where the file system can.
+void consume_chunks(const fs::path& path, const Sink& sink);
 [[nodiscard]] Blob identify(const fs::path& path);
 // None after any error.
 [[nodiscard]] std::optional<std::string> read_text(const fs::path& path);

@@ -26,7 +26,8 @@
 //   checkpoint_failed {epoch, error}  such as a full disk
 //   salvaged     the same, as the reply to `salvage`, with no files if that failed
 //   restored     {tasks}  from domain 0: every domain has resumed, and the checkpoint had finished `tasks`
-//   restore_failed {file, error}      a file is missing or corrupt: use its other copy, or else the root
+//   restore_failed {file, error, unreadable}  a file is missing or corrupt: use its other copy, or else the
+//                root. If it was only `unreadable`, that may pass.
 //   unreachable  {domain}             that domain has not answered this one for too long
 //   crashed      {task, promise, signal, status, remark, node, backtrace}  a task died of a fault signal, or
 //                with `signal` 0 it called exit(status). `promise` describes its result, and `remark` the
@@ -150,9 +151,12 @@ struct TraceHeader {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TraceHeader, version, domain, parent, first_node, nodes,
                                                 workers, wall_clock_lead, limit_bytes, kinds)
 
-// The name of a node's log. It reads as a range of nodes, as those of older versions are.
+// The name of the log of the nodes that share a process, which is usually one.
+inline std::string log_name(std::uint32_t attempt, std::uint32_t first, std::uint32_t last) {
+  return std::to_string(attempt) + "-" + std::to_string(first) + "-" + std::to_string(last) + ".log";
+}
 inline std::string log_name(std::uint32_t attempt, std::uint32_t node) {
-  return std::to_string(attempt) + "-" + std::to_string(node) + "-" + std::to_string(node) + ".log";
+  return log_name(attempt, node, node);
 }
 
 }  // namespace troth::launch

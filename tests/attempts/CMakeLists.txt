@@ -4,7 +4,7 @@ add_executable(errand errand.cpp)
 target_link_libraries(errand PRIVATE troth::troth)
 set_target_properties(errand PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
-foreach(suite IN ITEMS Request Output Verdict Check Life SlowMain LateMain)
+foreach(suite IN ITEMS Request Output Verdict Check Life Sync SlowMain LateMain)
   troth_cluster_test(attempts_${suite} -m unittest -v test_attempts.${suite}Test)
 endforeach()
 troth_cluster_test(attempts_full_disk test_full_disk.py)

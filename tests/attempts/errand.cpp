@@ -57,6 +57,12 @@ Bytes row(int index, int bad) {
   return text;
 }
 
+Bytes mebibyte() {
+  Bytes bytes(1 << 20);
+  std::fill_n(bytes.mutable_data(), bytes.size(), 'x');
+  return bytes;
+}
+
 report table(int bad) {
   troth::file file{.name = "table", .bytes = {}};
   for (int index = 0; index < 8; ++index) file.pieces.push_back(troth::spawn<row>(index, bad));
@@ -104,6 +110,12 @@ troth::task<report> root(std::vector<std::string> arguments) {
     made.files.front().pieces.at(3) = {};
     co_return made;
   }
+  if (what == "mebibytes") {
+    troth::file file{.name = "large", .bytes = {}};
+    for (int left = std::stoi(arguments.at(1)); left > 0; --left)
+      file.pieces.push_back(troth::spawn<mebibyte>());
+    co_return report{.text = "large", .files = {std::move(file)}};
+  }
   if (what == "many-files") {
     report made = say("many");
     for (int left = std::stoi(arguments.at(1)); left > 0; --left)
@@ -130,6 +142,7 @@ troth::task<report> root(std::vector<std::string> arguments) {
 int main(int argc, char** argv) {
   const std::vector<std::string> words(argv, argv + argc);
   if (words.back() == "untied") std::ios::sync_with_stdio(false);
+  if (words.back() == "threaded") std::thread(pause).detach();
   if (words.at(1) == "print") std::cout << "from main\n";
   // A header, after which the rest of a small input is in a buffer.
   if (long header = 0; words.at(1) == "sum-elsewhere" || words.at(1) == "header") std::cin >> header;

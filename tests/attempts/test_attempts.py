@@ -4,8 +4,10 @@ import json
 import os
 import pathlib
 import random
+import shutil
 import signal
 import subprocess
+import unittest
 from typing import Any
 
 from harness import BIN, PATIENCE_SECONDS, ClusterTest, eventually
@@ -101,6 +103,12 @@ class OutputTest(ErrandTest):
     def test_an_empty_future_among_a_files_pieces_fails_the_job(self) -> None:
         self.up(2)
         self.assertIn("'table' is an empty future", self.wait(self.errand("table-with-gap"), "failed")["error"])
+
+    def test_nodes_that_share_a_process_share_a_log(self) -> None:
+        self.troth("up", "--nodes", 2, *SMALL)
+        job = self.errand("print", "threaded")
+        self.wait(job)
+        eventually("node 1 has them", lambda: self.troth("logs", job, "--node", 1).count("block ") == 20)
 
     def test_the_users_files_have_the_usual_mode(self) -> None:
         for command in ((ERRAND,), (BIN / "troth", "run", *SMALL, "--", ERRAND)):
@@ -198,6 +206,14 @@ class CheckTest(ErrandTest):
         self.await_checkpoint(job)
         self.await_checkpoint(job)
         self.troth("down")
+        copies = self.dir.glob(f"machines/*/checkpoints/{job}/files/*-d0.values")
+        self.assertEqual({copy.stat().st_size for copy in copies}, {300_000})
+
+    def test_a_read_error_in_a_restore_does_not_cost_the_checkpoint(self) -> None:
+        self.up()
+        job = self.submit_held("--cannot-read-in-attempt", 2)
+        self.await_checkpoint(job)
+        self.troth("down")
         self.release()
         self.troth("up")
         self.assertGreater(self.wait(job)["restored_tasks"], 0)
@@ -252,6 +268,22 @@ class LifeTest(ErrandTest):
         report = self.wait(job)
         self.assertEqual((report["result"], report["attempts"]), ("1", 1))
         self.assertIn("still here", self.troth("logs", job))
+
+
+@unittest.skipUnless(shutil.which("strace"), "needs strace")
+class SyncTest(ClusterTest):
+    def test_the_checkpoints_of_a_job_that_is_a_minute_old_are_synced(self) -> None:
+        self.up()
+        self.troth("down")
+        calls = self.scratch / "calls"
+        tracer = ["strace", "-f", "--seccomp-bpf", "-y", "-e", "trace=fsync", "-o", calls]
+        keeper = subprocess.Popen([*tracer, BIN / "troth", "keeper", "--dir", self.folder("m0")], env=self.environment)
+        self.addCleanup(keeper.wait)
+        self.addCleanup(self.clean_up)
+        eventually("it listens", lambda: self.attempt("ready", "--dir", self.dir, "--machines", 1)[0] == 0)
+        job = self.submit_held()
+        for synced in ("files/a1-d0.values>", "files/a1-d0-e", "parts/1-", "files>", "parts>"):
+            eventually(f"{synced} is synced", lambda: f"checkpoints/{job}/{synced}" in calls.read_text())
 
 
 class SlowMainTest(ClusterTest):

@@ -70,6 +70,9 @@ class Domain:
             self.round = self.restored = int(part["manifest"].split("-e")[1].split(".")[0])
             if part["domain"] != self.index:
                 continue
+            if self.launch["attempt"] == self.options.cannot_read_in_attempt:
+                self.send("restore_failed", file=part["manifest"], error="I/O error", unreadable=True)
+                self.idle()
             saved, values, digest = json.loads((self.folder / part["manifest"]).read_text())
             assert saved == self.round
             if hashlib.sha256((self.folder / values).read_bytes()).hexdigest() != digest:
@@ -177,6 +180,7 @@ def main() -> None:
     parser.add_argument("--until", help="go on until this path exists")
     parser.add_argument("--checkpoint-bytes", type=int, default=300_000)
     parser.add_argument("--saves-only-in-attempt", type=int, default=0)
+    parser.add_argument("--cannot-read-in-attempt", type=int)
     parser.add_argument("--fail")
     parser.add_argument("--crash", action="store_true")
     parser.add_argument("--cut", nargs=2, help="the first machine cannot reach the second")

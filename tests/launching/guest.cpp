@@ -95,7 +95,6 @@ future<report> root(std::vector<std::string> arguments) {
     const std::string seed = variable != nullptr ? variable : std::to_string(sum_of_input);
     return troth::spawn<say_after>(troth::spawn<hold>(arguments.at(1), 0), "seed " + seed);
   }
-  if (what == "long") return troth::ready(say(std::string(3'000'000, 'x')));
   if (what == "pool")
     return number(troth::spawn<asks_mains_thread>({.place = troth::on_node(1), .pinned = true}));
   if (what == "variable") {

@@ -157,21 +157,35 @@ class SshTest(ClusterTest):
         self.assertEqual(self.machine("beta")["state"], "up")
 
     def test_run_keeps_a_result_that_it_cannot_fetch(self) -> None:
-        hosts_folder = self.scratch / "tmp"
-        command = subprocess.run(
-            ["prlimit", "--fsize=1000000", "env", "--ignore-signal=XFSZ", BIN / "troth", "run", *self.options]
-            + ["--", BIN.parent / "tests/guest", "long"],
-            env=self.environment,
-            stdin=subprocess.DEVNULL,
-            capture_output=True,
-            text=True,
-            check=False,
-        )
-        self.assertEqual(command.returncode, 1)
+        hosts = self.scratch / "tmp"
+        held = self.scripted("--until", self.release_file, "--repeat", 1000)
+        command = self.start("run", *self.options, *held)
+        eventually("the job saves", lambda: list(hosts.glob("*/machines/*/checkpoints/*/parts/*")))
+        command.send_signal(signal.SIGSTOP)
+        self.release()
+        keeper = next(hosts.glob("*/machines/this"))
+        (job,) = json.loads(self.succeed("jobs", "--json", "--dir", keeper))
+        report = json.loads(self.succeed("wait", "--json", "--dir", keeper, job["id"]))
+        # For as long as the command tries, both copies read wrongly.
+        copies = {pathlib.Path(copy["path"]) for copy in report["result_copies"]}
+        content = min(copies).read_bytes()
+        machines = json.loads(self.succeed("status", "--json", "--dir", keeper))["machines"]
+        keepers = [machine["keeper_pid"] for machine in machines]
+        for pid in keepers:
+            os.kill(pid, signal.SIGSTOP)  # or one copy would be mended from the other
+        for copy in [*copies, *hosts.glob(f"*/machines/*/cache/{min(copies).suffix[1:]}")]:
+            copy.write_bytes(content[:-1] + b"?")
+        for pid in keepers:
+            os.kill(pid, signal.SIGCONT)
+        command.send_signal(signal.SIGCONT)
+        errors = command.communicate()[1]
+        self.assertEqual(command.returncode, 1, errors)
         self.assert_nothing_runs()
-        self.assertEqual(len(list(hosts_folder.glob("*/machines/*/kept/*/*"))), 2)
-        advice = command.stderr.partition(": troth result ")[2].splitlines()[0]
-        self.assertEqual(self.succeed("result", *advice.split()), "x" * 3_000_000 + "\n")
+        for copy in copies:
+            self.assertTrue(copy.exists())
+            copy.write_bytes(content)
+        advice = errors.partition(": troth result ")[2].splitlines()[0]
+        self.assertEqual(self.succeed("result", *advice.split()), "hello" * 1000 + "\n")
 
     def test_a_refused_run_leaves_a_running_cluster_as_it_was(self) -> None:
         self.troth("up", *self.options)
@@ -181,6 +195,12 @@ class SshTest(ClusterTest):
         self.assertEqual((self.dir / "peers").read_text(), peers)
         self.troth("down")
         self.assert_nothing_runs()
+
+    def test_a_host_that_was_retired_through_another_folder_stays_out(self) -> None:
+        self.troth("up", *self.options)
+        self.succeed("retire", "--dir", self.dir / "hosts/alpha", "gamma")
+        self.troth("up")
+        self.assertEqual({machine["name"] for machine in self.status()["machines"]}, {"alpha", "beta"})
 
     def test_paths_stay_text(self) -> None:
         odd = self.scratch / 'it\'s $(touch marker) `touch marker`; "x"'

@@ -278,6 +278,11 @@ void Attempt::on_started(Domain& domain, const Json& message) {
   domain.started = true;
   domain.pids = message.at("pids").get<std::vector<int>>();
   sampler_.add_domain(domain.pids, domain.slot.first_node);
+  if (domain.pids.size() < domain.slot.nodes) {
+    machine_.janitor.post([output = prepared_->output, slot = domain.slot] {
+      output->widen(slot.first_node, slot.first_node + slot.nodes - 1);
+    });
+  }
   if (message.contains("input_position") && domain.slot.domain != 0)
     prepared_->input.freeze(domain.slot.domain, message["input_position"]);
   const std::string identity = to_text(message.at("identity"));
@@ -298,7 +303,7 @@ void Attempt::on_started(Domain& domain, const Json& message) {
   share_.started = true;
   events_.on_share();
   // Some of these lost their other copy with the machine whose loss began this attempt.
-  if (!loaded.empty()) copier_->secure(std::move(loaded), [](const std::string&, bool) {});
+  if (!loaded.empty()) copier_->secure(std::move(loaded), false, [](const std::string&, bool) {});
 }
 
 // A node repeats this every few seconds. Once proves little: the other may be starting, or short of a core.
@@ -346,13 +351,13 @@ void Attempt::on_done(const Json& message) {
                  message, then] {
     try {
       const fs::path folder = prepared->folder / "result";
-      const Blob result =
-          machine.blobs.add([&](const Sink& sink) { pack_result(job, life, message, folder, sink); });
       Json figures = message;
       for (const char* key : {"type", "text_file", "text_blob", "files"}) figures.erase(key);
       const fs::path text = folder / message.at("text_file").get<std::string>();
       if (fs::file_size(text) <= max_inline_text_bytes) figures["result"] = checked_text(text, message);
       figures["result_files"] = message.value("files", Json::array()).size();
+      const Blob result =
+          machine.blobs.add([&](const Sink& sink) { pack_result(job, life, message, folder, sink); });
       then(result, figures, "");
     } catch (const std::exception& error) {
       then(Blob{}, Json(), std::string(error.what()));

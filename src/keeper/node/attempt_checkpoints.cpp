@@ -10,6 +10,9 @@ namespace troth::keeper {
 
 // A salvage holds up the next attempt, for no longer than this or half of the time that it could save.
 constexpr std::chrono::seconds longest_salvage{3};
+// A job this young loses less by starting over than a power cut costs anyway, so it does not wait for the
+// disk.
+constexpr double unsynced_seconds = 60;
 
 std::vector<SavedPart> Attempt::parts_to_load(const Domain& domain) const {
   std::vector<SavedPart> parts;
@@ -78,8 +81,9 @@ void Attempt::copy_parts() {
   if (copying_ || uncopied_.empty()) return;
   copying_ = true;
   const auto batch = uncopied_.extract(uncopied_.begin());
-  copier_->secure(batch.mapped(), lifetime_.bind([this, epoch = batch.key(), count = batch.mapped().size()](
-                                                     const std::string& error, bool damage) {
+  const bool durably = unix_seconds() > order_.submitted_at + unsynced_seconds;
+  const auto then = [this, epoch = batch.key(), count = batch.mapped().size()](const std::string& error,
+                                                                               bool damage) {
     copying_ = false;
     if (damage) complain({Trouble::bad_part, error});  // the next attempt loads the other copy
     copied_.erase(copied_.begin(), copied_.lower_bound(epoch));
@@ -93,7 +97,8 @@ void Attempt::copy_parts() {
       });
     }
     copy_parts();
-  }));
+  };
+  copier_->secure(batch.mapped(), durably, lifetime_.bind(then));
 }
 
 void Attempt::on_checkpoint_end(std::int64_t epoch, const std::string& error) {
@@ -156,16 +161,17 @@ void Attempt::on_restore_failed(const Domain& domain, const Json& message) {
   std::ranges::copy(prepared_->salvaged, std::back_inserter(parts));
   const auto lacks_file = [&](const SavedPart& part) { return !part.files.contains(file); };
   if (!std::ranges::all_of(parts, lacks_file)) std::erase_if(parts, lacks_file);
-  const Verdict verdict{Trouble::bad_part,
-                        fmt::format("checkpoint file {}: {}", file, message.value("error", ""))};
-  in_background(
-      [&machine = machine_, job = order_.submission.id, parts, file, then = lifetime_.bind([this, verdict] {
-        done_ = false;
-        complain(verdict);
-      })] {
-        for (const SavedPart& part : parts) machine.checkpoints.condemn(job, part, file);
-        then();
-      });
+  const auto then = lifetime_.bind([this, text = fmt::format("checkpoint file {}: {}", file,
+                                                             message.value("error", ""))](Trouble trouble) {
+    done_ = false;
+    complain({trouble, text});
+  });
+  in_background([&store = machine_.checkpoints, job = order_.submission.id, parts, file, then,
+                 unreadable = message.value("unreadable", false)] {
+    if (unreadable && store.forgives_read_error(job)) return then(Trouble::unfit);
+    for (const SavedPart& part : parts) store.condemn(job, part, file);
+    then(Trouble::bad_part);
+  });
 }
 
 }  // namespace troth::keeper

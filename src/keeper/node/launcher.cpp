@@ -107,6 +107,7 @@ Prepared take_stock(Machine& machine, const Order& order, bool working) {
     for (SavedPart& part : machine.checkpoints.begin_attempt(job, order.token, order.restore))
       (part.base_epoch == 0 ? prepared.parts : prepared.salvaged).push_back(std::move(part));
     if (!working) return;
+    machine.blobs.require_inodes();
     for (const char* name : {"bin", "output", "result", "scratch"})
       fs::create_directories(prepared.folder / name);
     claim_log_folder(machine.logs_of(job), order.life, order.submitted_at);

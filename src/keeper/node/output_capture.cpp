@@ -50,6 +50,15 @@ class OutputCapture::Pump {
     return path;
   }
 
+  void widen(std::uint32_t node, std::uint32_t last) {
+    const std::lock_guard writing(writing_);
+    std::unique_lock reading(reading_);
+    Stream& stream = streams_.at(node);
+    reading.unlock();
+    const std::string before = std::exchange(stream.name, launch::log_name(attempt_, node, last));
+    ::renameat(folder_.get(), before.c_str(), folder_.get(), stream.name.c_str());
+  }
+
   std::string tail(std::uint32_t node) {
     const std::lock_guard lock(reading_);
     const auto found = streams_.find(node);
@@ -192,6 +201,8 @@ OutputCapture::OutputCapture(fs::path pipes, fs::path logs, std::uint32_t attemp
 OutputCapture::~OutputCapture() { pump_->close(); }
 
 fs::path OutputCapture::add(std::uint32_t node) { return pump_->add(node); }
+
+void OutputCapture::widen(std::uint32_t node, std::uint32_t last) { pump_->widen(node, last); }
 
 std::string OutputCapture::tail(std::uint32_t node) { return pump_->tail(node); }
 

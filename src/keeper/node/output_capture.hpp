@@ -25,6 +25,9 @@ class OutputCapture {
   // Makes the node's pipe, and returns its path. Throws std::system_error.
   fs::path add(std::uint32_t node);
 
+  // Renames the node's log, since the nodes up to `last` turn out to share its process.
+  void widen(std::uint32_t node, std::uint32_t last);
+
   // These never wait for the disk. The tail is a few kilobytes, and the line the last that is not empty.
   [[nodiscard]] std::string tail(std::uint32_t node);
   [[nodiscard]] std::string last_line(std::uint32_t node);

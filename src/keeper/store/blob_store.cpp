@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -16,6 +17,7 @@ using namespace std::chrono_literals;
 namespace {
 
 constexpr std::uint64_t catalog_room_bytes = std::uint64_t{32} << 20;
+constexpr std::uint64_t catalog_room_files = 64;
 constexpr Duration recheck_period = 6h;
 constexpr Duration least_doubt_period = 2s;
 constexpr Duration longest_upload = 7 * 24h;
@@ -132,6 +134,14 @@ bool BlobStore::is_synced(const fs::path& path) {
 void BlobStore::require_room(std::uint64_t bytes) const {
   if (fs::space(cache_.parent_path()).available < bytes + catalog_room_bytes)
     throw Refusal("the disk is full");
+  require_inodes();
+}
+
+void BlobStore::require_inodes() const {
+  struct statvfs disk {};
+  if (::statvfs(cache_.parent_path().c_str(), &disk) == 0 && disk.f_files > 0 &&
+      disk.f_favail < catalog_room_files)
+    throw Refusal("the disk is full: it has no inodes to spare");
 }
 
 void BlobStore::remember(const fs::path& path, const std::string& hash) {

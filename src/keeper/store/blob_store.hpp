@@ -67,6 +67,8 @@ class BlobStore {
   [[nodiscard]] bool is_intact(const Blob& blob, const Fingerprint& obtained);
   // Throws Refusal if a file of this size would take the room that the catalog needs.
   void require_room(std::uint64_t bytes) const;
+  // The part of that which holds for files of any size.
+  void require_inodes() const;
   // The other end of download(). An `expected` blob is passed on while it is still arriving.
   void serve(Connection& client, const Json& request);
 

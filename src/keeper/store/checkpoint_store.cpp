@@ -89,9 +89,7 @@ std::vector<SavedPart> CheckpointStore::begin_attempt(const std::string& job, co
   fs::create_directories(files_of(job));
   fs::create_directories(root_ / job / "parts");
   try {
-    std::vector<SavedPart> whole = keep_only(job, restore);
-    failed_reads_.erase(job);
-    return whole;
+    return keep_only(job, restore);
   } catch (const std::system_error&) {
     if (++failed_reads_[job] <= tries_to_read) throw;
     return {};  // the fault is not one that passes, so the job must do without this machine's parts
@@ -131,6 +129,7 @@ void CheckpointStore::measure(const std::string& job, std::vector<SavedPart>& pa
   const std::lock_guard lock(mutex_);
   std::map<std::string, std::uint64_t> known;
   for (SavedPart& earlier : load(job)) known.merge(earlier.files);
+  failed_reads_.erase(job);
   for (SavedPart& part : parts) {
     for (auto& [name, bytes] : part.files) {
       const auto old = known.find(name);
@@ -149,6 +148,13 @@ void CheckpointStore::add(const std::string& job, const std::string& token,
     if (!is_whole(job, part)) throw std::runtime_error("a file of the checkpoint is missing");
     replace_file(index_of(job, part), encode_index(part));
   }
+}
+
+void CheckpointStore::sync(const std::string& job, const std::vector<SavedPart>& parts) const {
+  for (const std::string& name : names_in(parts)) OpenFile(files_of(job) / name, O_RDONLY).sync();
+  for (const SavedPart& part : parts) OpenFile(index_of(job, part), O_RDONLY).sync();
+  for (const fs::path& folder : {files_of(job), root_ / job / "parts", root_ / job, root_})
+    OpenFile(folder, O_RDONLY | O_DIRECTORY).sync();
 }
 
 void CheckpointStore::collect(const std::string& job, const Signal& signal) {
@@ -197,6 +203,11 @@ void CheckpointStore::adopt(const std::string& job, const SavedPart& part, const
   fs::create_directories(index_of(job, part).parent_path());
   replace_file(index_of(job, part), encode_index(part));
   note_committed(job, resumption);
+}
+
+bool CheckpointStore::forgives_read_error(const std::string& job) {
+  const std::lock_guard lock(mutex_);
+  return ++failed_reads_[job] <= tries_to_read;
 }
 
 void CheckpointStore::condemn(const std::string& job, const SavedPart& part, const std::string& file) {

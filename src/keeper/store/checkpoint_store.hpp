@@ -4,7 +4,7 @@
 //   JOB/parts/ATTEMPT-EPOCH-DOMAIN  which files one part needs; written only once they are all here
 //   JOB/committed                   the latest checkpoint that this machine knows to be committed
 //
-// Nothing is synced. A checkpoint only saves time, and nodes check each file that they load.
+// Only sync() waits for the disk. A checkpoint only saves time, and nodes check each file that they load.
 // A read error is thrown, and deletes nothing. An attempt is known by its token, since the number recurs when
 // a job's id is used again. Every method may block, and may be called from any thread.
 #pragma once
@@ -60,6 +60,9 @@ class CheckpointStore {
   // Records parts whose files are here. Throws if one is not, or if the attempt is over.
   void add(const std::string& job, const std::string& token, const std::vector<SavedPart>& parts);
 
+  // Makes parts that have been added outlast a power cut.
+  void sync(const std::string& job, const std::vector<SavedPart>& parts) const;
+
   // Deletes the parts that can no longer be restored, and the files that only they need.
   void collect(const std::string& job, const Signal& signal);
 
@@ -69,6 +72,8 @@ class CheckpointStore {
   [[nodiscard]] std::vector<SavedPart> parts_of(const std::string& job, const Checkpoint& checkpoint) const;
   void adopt(const std::string& job, const SavedPart& part, const Resumption& resumption);
 
+  // Counts a node's read error, and says whether there have been so few that the fault may yet pass.
+  [[nodiscard]] bool forgives_read_error(const std::string& job);
   // Forgets a part that a node could not load, and deletes `file` if the part has it.
   void condemn(const std::string& job, const SavedPart& part, const std::string& file);
   void remove(const std::string& job);
@@ -88,9 +93,9 @@ class CheckpointStore {
   void require_current(const std::string& job, const std::string& token) const;
 
   const fs::path root_;
-  std::mutex mutex_;                           // held while the set of parts changes
-  std::map<std::string, std::string> tokens_;  // of each job's current attempt
-  std::map<std::string, unsigned> failed_reads_;
+  std::mutex mutex_;                              // held while the set of parts changes
+  std::map<std::string, std::string> tokens_;     // of each job's current attempt
+  std::map<std::string, unsigned> failed_reads_;  // since the job last saved a part here
 };
 
 }  // namespace troth::keeper

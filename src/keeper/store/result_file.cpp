@@ -41,7 +41,7 @@ void pack_result(const std::string& job, const std::string& life, const Json& do
   sink(to_text(header) + "\n");
   for (const auto& [piece, stated] : pieces) {
     Checksum checksum;
-    read_chunks(piece, [&](std::string_view bytes) {
+    (stated.hash.empty() ? read_chunks : consume_chunks)(piece, [&](std::string_view bytes) {
       checksum.add(bytes);
       sink(bytes);
     });

@@ -81,6 +81,10 @@ class Host {
   // In domain 0, once every domain has resumed from a checkpoint that had finished this many tasks.
   virtual void restored(std::uint64_t /*tasks*/) {}
   virtual void restore_failed(const std::string& file, std::string_view error) = 0;
+  // The same, where a system call failed and nothing is known against the file.
+  virtual void restore_unreadable(const std::string& file, std::string_view error) {
+    restore_failed(file, error);
+  }
 
   // Those that this domain's tasks have opened so far, and those of the parts that it loaded. Any thread may
   // call these.

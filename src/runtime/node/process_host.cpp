@@ -285,6 +285,10 @@ void ProcessHost::restore_failed(const std::string& file, std::string_view error
   tell({{"type", "restore_failed"}, {"file", file}, {"error", error}});
 }
 
+void ProcessHost::restore_unreadable(const std::string& file, std::string_view error) {
+  tell({{"type", "restore_failed"}, {"file", file}, {"error", error}, {"unreadable", true}});
+}
+
 void ProcessHost::in_background(std::function<void()> work) {
   background_ = std::thread([this, work = std::move(work), before = std::move(background_)]() mutable {
     if (before.joinable()) before.join();

@@ -35,6 +35,7 @@ class ProcessHost final : public Host {
   void save_failed(Epoch epoch, std::string_view error) override;
   void restored(std::uint64_t tasks) override;
   void restore_failed(const std::string& file, std::string_view error) override;
+  void restore_unreadable(const std::string& file, std::string_view error) override;
   OpenedLibraries opened_libraries() override {
     return libraries_ != nullptr ? libraries_->take() : OpenedLibraries{};
   }
