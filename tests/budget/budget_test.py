@@ -147,8 +147,7 @@ class Machines(BudgetTest):
         self.assert_tenfold_fits(["arguments", "arguments_in_a_loop"], 1000 * KIB)
 
     def test_places_do_not_make_a_recursion_unfold_all_at_once(self) -> None:
-        leaves = 1 << 20
-        self.assertEqual(self.result_of(self.shape, [PRESSURE, "placed_recursion", 1, leaves]).split()[0], str(leaves))
+        self.assert_fits("placed_recursion", 1, 1 << 20)
 
     def test_a_result_may_be_larger_than_a_machine(self) -> None:
         pieces = 3 * BUDGET // MIB
