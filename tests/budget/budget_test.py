@@ -64,6 +64,9 @@ class OneWorker(BudgetTest):
     def test_ten_times_the_budget_passes_through(self) -> None:
         self.assert_tenfold_fits(ORDERS, 2 * MIB)
 
+    def test_a_loop_stands_aside_for_its_consumers(self) -> None:
+        self.assert_tenfold_fits(["one_loop"], 512 * KIB)
+
     def test_live_data_may_nearly_fill_the_budget(self) -> None:
         self.assert_fits("all_live", 64 * KIB, 940)
 

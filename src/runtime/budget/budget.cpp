@@ -56,7 +56,9 @@ std::size_t Budget::firm() const {
 
 void Budget::count_unfinished(std::int64_t tasks) {
   const bool many = tasks > static_cast<std::int64_t>(limit_ / 8 / small_task_bytes);
-  const bool flooded = many && firm() > limit_ / 2;
+  const bool half_full = firm() > limit_ / 2;
+  if (half_full != is_half_full()) half_full_.store(half_full, std::memory_order_relaxed);
+  const bool flooded = many && half_full;
   if (flooded != is_flooded()) flooded_.store(flooded, std::memory_order_relaxed);
   const bool swamped = many && !domain_.alone();
   if (swamped != is_swamped()) swamped_.store(swamped, std::memory_order_relaxed);

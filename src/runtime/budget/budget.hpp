@@ -62,7 +62,9 @@ class Budget {
   [[nodiscard]] std::uint32_t blocked_senders() const { return sender_count_.load(); }
   // Unfinished tasks take so much of the budget that a recursion should go depth first, whatever its hints.
   [[nodiscard]] bool is_swamped() const { return swamped_.load(std::memory_order_relaxed); }
-  // The same, and half of the budget is in use: no task should be less urgent than its parent.
+  // As of the last tick.
+  [[nodiscard]] bool is_half_full() const { return half_full_.load(std::memory_order_relaxed); }
+  // Swamped, and half of the budget is in use: no task should be less urgent than its parent.
   [[nodiscard]] bool is_flooded() const { return flooded_.load(std::memory_order_relaxed); }
   // So much waits to be sent that tasks should spawn no more for other domains.
   [[nodiscard]] bool is_backlogged() const { return backlogged_.load(std::memory_order_relaxed); }
@@ -121,6 +123,7 @@ class Budget {
   Domain& domain_;
   std::atomic<std::size_t> ceiling_;
   std::atomic<bool> swamped_{false};
+  std::atomic<bool> half_full_{false};
   std::atomic<bool> flooded_{false};
   std::atomic<bool> backlogged_{false};
   std::atomic<std::size_t> backlog_{0};

@@ -39,8 +39,9 @@ std::size_t freed_bytes(Task& task) {
 }
 
 Use use_of(const Domain& domain, Task& task, std::size_t output_bytes) {
-  if (output_bytes < Budget::notable_bytes) return Use::consume;
-  if (ships(task) || domain.kinds[task.spec.kind].ships_arguments.load(std::memory_order_relaxed))
+  if (output_bytes < Reservation::least_foreseen_bytes) return Use::consume;
+  if (output_bytes >= Budget::notable_bytes &&
+      (ships(task) || domain.kinds[task.spec.kind].ships_arguments.load(std::memory_order_relaxed)))
     return Use::ship;
   return output_bytes <= freed_bytes(task) ? Use::consume : Use::produce;
 }
@@ -98,7 +99,10 @@ bool Reservation::admit(Task& task) {
     return true;
   }
   const std::size_t expected = expected_bytes(task);
-  if (expected < Budget::notable_bytes || domain_.budget.is_plentiful({Use::ship, expected})) return true;
+  const Budget& budget = domain_.budget;
+  const bool is_small = expected < Budget::notable_bytes;
+  if (is_small && (expected < least_foreseen_bytes || !budget.is_half_full())) return true;
+  if (budget.is_plentiful({is_small ? Use::produce : Use::ship, expected})) return true;
   return request(task, {use_of(domain_, task, expected), expected});
 }
 
@@ -176,15 +180,24 @@ void Reservation::await_transport() const {
 }
 
 void Reservation::block(Task& task, Need need) {
-  Budget& budget = domain_.budget;
   give_back();
+  for (bool may_stand_aside = true; !wait_for(task, need, may_stand_aside);)
+    may_stand_aside = stand_aside_(need);
+}
+
+bool Reservation::wait_for(Task& task, Need need, bool may_stand_aside) {
+  Budget& budget = domain_.budget;
   task.blocked.store(true, std::memory_order_relaxed);
-  if (request(task, need)) return task.blocked.store(false, std::memory_order_relaxed);
+  if (request(task, need)) {
+    task.blocked.store(false, std::memory_order_relaxed);
+    return true;
+  }
 
   Scheduler& scheduler = domain_.scheduler;
   std::atomic<std::uint32_t>& state = scheduler.threads()[thread_].state;
   scheduler.block(thread_);
   context_.trim();
+  bool stands_aside = false;
   for (Patience patience(domain_); task.blocked.load(std::memory_order_acquire);) {
     domain_.clock.sleep(nap);
     // Only the stall breaker can tell that no credit will come.
@@ -192,18 +205,23 @@ void Reservation::block(Task& task, Need need) {
       patience.renew();
       continue;
     }
-    // The ready tasks may be the consumers, so a worker must get to them. The lock lets only one go.
+    // The ready tasks may be the consumers, so a worker must get to them: by going on, or else by standing
+    // aside while they still have room. The lock lets only one go.
     const bool hopeless = patience.has_run_out();
     out_of_patience_ = hopeless;
     budget.force([&](const Task& held, Use) {
-      const bool has_room = budget.firm() + budget.reserved() + need.bytes <= budget.limit();
-      const bool goes = &held == &task && scheduler.is_starved(thread_) && (hopeless || has_room);
+      if (&held != &task || !scheduler.is_starved(thread_)) return false;
+      const std::size_t after = budget.firm() + budget.reserved() + need.bytes;
+      stands_aside = may_stand_aside && after + std::max(3 * need.bytes, budget.limit() / 8) > budget.limit();
+      const bool goes = stands_aside || hopeless || after <= budget.limit();
       if (goes) state.store(WorkerState::running);
       return goes;
     });
   }
   state.store(WorkerState::running);
   unspent_bytes_ = std::exchange(task.reserved_bytes, 0);
+  if (stands_aside) give_back();
+  return !stands_aside;
 }
 
 void Reservation::await_eviction(std::size_t bytes) {

@@ -13,8 +13,14 @@ class Reservation {
   // A loop of small spawns asks the budget for this many at a time.
   static constexpr std::uint32_t spawns_at_once = 1024;
 
-  Reservation(ThreadContext& context, std::uint32_t thread)
-      : context_(context), domain_(context.domain()), thread_(thread) {}
+  // Smaller values cost less than the task and the cell that go with them.
+  static constexpr std::size_t least_foreseen_bytes = 256;
+
+  // Runs ready tasks in the blocked one's place until the need fits. Returns false if it ran none.
+  using StandAside = std::function<bool(Need)>;
+
+  Reservation(ThreadContext& context, std::uint32_t thread, StandAside stand_aside)
+      : context_(context), domain_(context.domain()), thread_(thread), stand_aside_(std::move(stand_aside)) {}
 
   // Call before a task starts or resumes. Returns false if the budget has kept it.
   bool begin(Task& task) {
@@ -37,6 +43,12 @@ class Reservation {
   }
   // Returns once the running task may allocate this much. Ends the job if it never may.
   void spend(Task& task, std::size_t bytes);
+  // A value that was too small to ask for. Later tasks of the kind are held back for it all the same.
+  void note_value(const Task& task, const Parcel& value) {
+    if (value.total_bytes < least_foreseen_bytes || value.total_bytes >= Budget::notable_bytes) return;
+    allocated_bytes_ += value.total_bytes;
+    learn(task.spec.kind);
+  }
   // Returns once the running task may send a notable value or arguments to another domain; see credit.hpp.
   void await_credit(Task& task);
   // Returns once there is room for `spawns_at_once` more, or no other worker can make any.
@@ -56,11 +68,14 @@ class Reservation {
   void settle(std::uint32_t kind);
   void learn(std::uint32_t kind);
   void block(Task& task, Need need);
+  // Returns false, with nothing reserved, if the task is to stand aside.
+  bool wait_for(Task& task, Need need, bool may_stand_aside);
   void await_eviction(std::size_t bytes);
 
   ThreadContext& context_;
   Domain& domain_;
   const std::uint32_t thread_;
+  const StandAside stand_aside_;
   std::size_t allocated_bytes_ = 0;  // by the running segment
   bool out_of_patience_ = false;     // it has waited in vain, while ready tasks had no worker
   std::size_t unspent_bytes_ = 0;

@@ -123,15 +123,15 @@ Cell* Worker::new_promise(std::string_view label, place home, detail::SourceLine
   return &cell;
 }
 
-void Worker::await_credit_to_set(const Cell& cell, const Parcel& value) {
-  if (value.total_bytes >= Budget::notable_bytes && cell.away && !recorder_.replaying()) [[unlikely]] {
-    reservation_.await_credit(*task_);
-  }
+void Worker::budget_for_set(const Cell& cell, const Parcel& value) {
+  if (value.total_bytes < Reservation::least_foreseen_bytes || recorder_.replaying()) return;
+  reservation_.note_value(*task_, value);
+  if (value.total_bytes >= Budget::notable_bytes && cell.away) reservation_.await_credit(*task_);
 }
 
 void Worker::set_promise(Cell& cell, Parcel& value) {
   prefetch_to_write(&cell);
-  await_credit_to_set(cell, value);
+  budget_for_set(cell, value);
   meter_.stamp(value);
   if (recorder_.active()) {
     recorder_.effect(cell.address);
@@ -157,7 +157,7 @@ void Worker::discard_outcome() {
 }
 
 void Worker::return_value(Parcel& value) {
-  await_credit_to_set(*task_->result, value);
+  budget_for_set(*task_->result, value);
   meter_.stamp(value);
   returned_value_ = &value;
 }

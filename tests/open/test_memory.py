@@ -1,0 +1,33 @@
+"""Open bugs in what a job keeps, and in what it can resume from."""
+
+import os
+import signal
+
+from harness import BIN, ClusterTest, eventually
+
+PROGRAM = BIN.parent / "tests/memory_cases"
+
+
+class MemoryTest(ClusterTest):
+    def assert_fits(self, case: str) -> None:
+        self.troth("up", "--nodes", 1, "--workers", 1, "--memory", "64M")
+        job = self.troth("submit", "--", PROGRAM, case).strip()
+        self.attempt("wait", "--dir", self.dir, job, "--timeout", 60)
+        report = self.job(job)
+        self.assertEqual(report["state"], "done", report.get("error"))
+
+    def test_dropped_cycles_of_futures_are_freed(self) -> None:
+        self.assert_fits("cycles")
+
+    def test_coroutines_consume_what_the_only_workers_loop_makes(self) -> None:
+        self.assert_fits("coroutines")
+
+    def test_a_coroutine_that_copies_padding_into_a_buffer_of_char_resumes(self) -> None:
+        self.environment["TROTH_CHECKPOINT_MS"] = "100"
+        self.troth("up", "--nodes", 1, "--workers", 1)
+        job = self.troth("submit", "--", PROGRAM, "padding", self.release_file).strip()
+        eventually("five checkpoints", lambda: self.job(job)["checkpoints"] >= 5)
+        os.kill(self.machine("m0")["node_pids"][0], signal.SIGKILL)
+        self.await_checkpoint(job, 2)
+        self.release()
+        self.assertGreater(self.wait(job)["restored_tasks"], 0, "it started again from its root")
