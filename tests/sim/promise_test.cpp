@@ -63,8 +63,8 @@ Word read_variant(const Variant& variant) { return word_of(variant.table); }
 // Each is asked for while the ones before it are still arriving.
 future<Word> read_in_turn(const std::vector<future<Variant>>& variants) {
   std::vector<future<Word>> words;
-  for (Word turn = 0; turn < variants.size(); ++turn) {
-    words.push_back(spawn<read_variant>({.pinned = true}, variants[(this_node() + turn) % variants.size()]));
+  for (const future<Variant>& variant : variants) {
+    words.push_back(spawn<read_variant>({.pinned = true}, variant));
     spend(1ms);
   }
   return spawn<add_up>(words);
