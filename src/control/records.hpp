@@ -104,7 +104,8 @@ struct JobRecord {
   std::string state = "queued";  // or running, done, failed, cancelled
   std::string error;
   std::uint32_t attempts = 0;
-  std::uint32_t cores = 0;  // of the latest
+  std::uint32_t cores = 0;  // this and the next are of the latest
+  std::uint64_t peak_bytes = 0;
   Checkpoint checkpoint;
   Names checkpointed_on;                 // that attempt's machines, unless it takes all of a large cluster
   std::uint32_t checkpoint_working = 0;  // how many of them ran nodes
@@ -126,7 +127,7 @@ struct JobRecord {
   Json history = Json::array();  // see History
 };
 TROTH_JSON(JobRecord, format, submission, life, sequence, submitted_at, state, error, attempts, cores,
-           checkpoint, checkpointed_on, checkpoint_working, checkpoint_seconds, checkpoint_at,
+           peak_bytes, checkpoint, checkpointed_on, checkpoint_working, checkpoint_seconds, checkpoint_at,
            checkpoint_effort, earlier_network_bytes, checkpoints, identity, crashes, exits_since_checkpoint,
            earlier_tasks, earlier_cpu_seconds, copies, lacking, result, start_seconds, figures, history)
 
@@ -291,6 +292,7 @@ struct Tally {
   std::uint64_t waiting = 0;
   std::uint64_t ready = 0;
   std::uint64_t memory_bytes = 0;
+  std::uint64_t peak_bytes = 0;  // resident, at the least
   std::uint64_t network_bytes = 0;
   double cpu_seconds = 0;
   double work_seconds = 0;
@@ -303,8 +305,8 @@ struct Tally {
   std::int64_t failed_epoch = -1;
   std::int64_t uncopied_epoch = -1;  // the latest that failed only when it was to be copied
 };
-TROTH_JSON(Tally, attempt, tasks, task_rate, waiting, ready, memory_bytes, network_bytes, cpu_seconds,
-           work_seconds, fraction, note, epoch, safe, failed_epoch, uncopied_epoch)
+TROTH_JSON(Tally, attempt, tasks, task_rate, waiting, ready, memory_bytes, peak_bytes, network_bytes,
+           cpu_seconds, work_seconds, fraction, note, epoch, safe, failed_epoch, uncopied_epoch)
 
 using Tallies = std::map<std::string, Tally>;  // by the attempt's token
 

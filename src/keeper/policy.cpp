@@ -250,6 +250,7 @@ void merge(Tally& into, const Tally& other) {
   into.waiting += other.waiting;
   into.ready += other.ready;
   into.memory_bytes += other.memory_bytes;
+  into.peak_bytes += other.peak_bytes;
   into.network_bytes += other.network_bytes;
   into.cpu_seconds += other.cpu_seconds;
   into.work_seconds += other.work_seconds;

@@ -80,10 +80,13 @@ class ReportTest(ClusterTest):
     def test_a_cancelled_job_reports_what_it_had(self) -> None:
         self.up(2)
         job = self.submit_held()
+        eventually("it has been measured", lambda: self.job(job)["cpu_seconds"])
         self.await_checkpoint(job)
         self.troth("cancel", job)
         report = self.wait(job, "cancelled")
-        self.assertEqual((report["machines"], report["cores"] > 0, report["start_seconds"] > 0), (2, True, True))
+        self.assertEqual(report["machines"], 2)
+        for key in ("cores", "start_seconds", "peak_bytes"):
+            self.assertGreater(report[key], 0, key)
 
     def test_start_seconds_outlasts_a_first_attempt_that_never_ran_and_a_coordinator(self) -> None:
         self.up(2)

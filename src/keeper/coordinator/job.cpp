@@ -32,6 +32,7 @@ std::string describe_blob(const Submission& submission, const std::string& hash)
 // A machine that is lost drops out of the sums before its attempt stops, but what it spent stays spent.
 Tally with_spent_of(const Tally& earlier, Tally tally) {
   tally.tasks = std::max(tally.tasks, earlier.tasks);
+  tally.peak_bytes = std::max(tally.peak_bytes, earlier.peak_bytes);
   tally.network_bytes = std::max(tally.network_bytes, earlier.network_bytes);
   tally.cpu_seconds = std::max(tally.cpu_seconds, earlier.cpu_seconds);
   tally.work_seconds = std::max(tally.work_seconds, earlier.work_seconds);
@@ -83,6 +84,7 @@ Job::Job(Leadership& leadership, JobRecord record, bool accepted)
 
 // `tally` is the last of an attempt that is over.
 void Job::note_spent(const Tally& tally) {
+  record_.peak_bytes = tally.peak_bytes;
   record_.earlier_tasks += tally.tasks;
   record_.earlier_cpu_seconds += tally.cpu_seconds;
   record_.earlier_network_bytes += tally.network_bytes;
@@ -234,6 +236,7 @@ void Job::end(const std::string& state, const std::string& error) {
         {"cpu_seconds", record_.earlier_cpu_seconds},
         {"network_bytes", record_.earlier_network_bytes},
         {"cores", record_.cores},
+        {"peak_bytes", record_.peak_bytes},
         {"machines", record_.history.empty() ? Json(0) : record_.history.back().at("machines")},
         {"start_seconds", record_.start_seconds < 0 ? Json() : Json(record_.start_seconds)}};
     record_.copies.clear();

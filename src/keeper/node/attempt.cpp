@@ -443,7 +443,9 @@ Tally Attempt::tally() const {
   for (const Domain& domain : domains_) merge(total, domain.progress);
   if (total.note.empty() && prepared_ && prepared_->output && prepared_->output->was_cut())
     total.note = fmt::format("what its tasks print on {} has been cut", machine_.self.name);
-  total.cpu_seconds = sampler_.usage().cpu_seconds;
+  const Usage usage = sampler_.usage();
+  total.cpu_seconds = usage.cpu_seconds;
+  total.peak_bytes = usage.private_bytes + usage.least_shared_bytes;
   return total;
 }
 
