@@ -7,15 +7,17 @@
 **Cause.** The cluster's id was read once a process, and nothing else tied a call to the data that earlier calls had seen. A receipt's revision was only ever raised.
 
 **Fix.** `SiteCatalog`: every commit also writes a progress record. Each keeper keeps the newest version of it that it has written or heard of on its disk, and every read and write is conditional on that, inside etcd's transaction.
-An etcd that has gone back answers nothing, `status` says so, and the cluster goes on by itself if the data returns. `troth forget --force URL` accepts a snapshot, by starting a new epoch of that record; the coordinator then finds
+An etcd that has gone back answers nothing, `status` says so, and the cluster goes on by itself if the data returns. A coordinator keeps a copy of the records, and writes back what a snapshot lacks, if every machine follows it and so none can have succeeded it. The write that unblocks the others comes last, so it may take many transactions.
+Failing that, `troth forget --force URL` accepts a snapshot, by starting a new epoch of that record; the coordinator then finds
 its own record older than it left it, and is elected anew from what is there. A keeper also checks the id before each election.
 
 **Rejected.**
 - etcd's own revision as the mark: other clients and `--bump-revision` raise it.
 - Going on from a snapshot without being asked: an old volume that is mounted for a minute would fork the catalog.
 - Stopping the keepers: the fault may pass.
-- Writing the lost records back from the coordinator's memory: it may have been deposed without knowing, and the writes do not fit one transaction.
+- Always waiting for the operator, which was the first version: it stalled a running cluster that had lost nothing.
+- Filling an empty etcd: it is most likely the wrong one.
 
 **Tests.** `tests/keepers/test_site.py`, `GoneBackTest`.
 
-**Cost.** One more key in each transaction, and a synced file on the coordinator after each (on the others, every 5 s at most). A restored etcd needs one command.
+**Cost.** One more key in each transaction, and a synced file on the coordinator after each (on the others, every 5 s at most). The coordinator holds the records twice. An etcd that is restored under a stopped cluster needs one command.

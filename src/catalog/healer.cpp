@@ -60,19 +60,15 @@ void Healer::load_records() {
     throw std::runtime_error(replica_.path().string() + " is missing or damaged");
   }
   Transaction batch{.conditions = {{layout_key, absent}}};
-  std::size_t bytes = 0;
   const auto flush = [&] {
     const bool written = store_.write(batch, now() + 5 * change_limit).status == Status::ok;
     batch.writes.clear();
-    bytes = 0;
     return written;
   };
   for (const auto& [key, record] : copy->table.records) {
-    const std::size_t size = key.size() + record.value.size();
-    const bool full = bytes + size > max_transaction_bytes || batch.writes.size() == max_transaction_keys;
-    if (full && !flush()) return;
-    batch.writes.push_back({records_folder + key, record.value});
-    bytes += size;
+    Write write{records_folder + key, record.value};
+    if (!has_room_for(batch, write) && !flush()) return;
+    batch.writes.push_back(std::move(write));
   }
   batch.writes.push_back({layout_key, encode(copy->layout)});
   flush();

@@ -121,6 +121,11 @@ class Service {
   // A site's etcd is named by an endpoint, and is then taken as it is.
   [[nodiscard]] std::string give_up_on(const std::vector<std::string>& lost, bool force);
 
+  // Says that these are all the records, and that from now on only this machine writes. If a site's etcd then
+  // comes back from a snapshot, what it lacks is written again, provided that `is_sole_writer` still agrees.
+  // No function ends that.
+  void vouch_for(const std::vector<Record>& records, std::function<bool()> is_sole_writer);
+
   // Stops etcd and every thread. Calls on store(), running or later, return soon, and not with `ok`.
   void stop();
 

@@ -15,7 +15,8 @@ constexpr std::string_view progress_prefix = "progress/";
 constexpr std::string_view no_answer = "the site's etcd does not answer: ";
 constexpr Duration hearsay_interval = 5s;  // between a keeper's saves of what the coordinator has saved
 constexpr Duration override_limit = 2s;
-constexpr Duration version_limit = 300ms;  // which an endpoint that is silent costs once
+constexpr Duration write_back_limit = 30s;  // for each step
+constexpr Duration version_limit = 300ms;   // which an endpoint that is silent costs once
 constexpr Duration unfit_pause = 200ms;
 
 std::string progress_key(std::uint64_t epoch) { return fmt::format("{}{}", progress_prefix, epoch); }
@@ -114,10 +115,51 @@ std::optional<SiteCatalog::Mark> SiteCatalog::read_progress(Instant deadline) {
   return newest;
 }
 
+void SiteCatalog::vouch_for(const std::vector<Record>& records, std::function<bool()> is_sole_writer) {
+  const std::scoped_lock lock(vouching_mutex_);
+  vouched_ = {};
+  for (const Record& record : records) vouched_.records[record.key] = record;
+  is_sole_writer_ = std::move(is_sole_writer);
+}
+
+bool SiteCatalog::write_back(Mark progress) {
+  const std::unique_lock lock(vouching_mutex_, std::try_to_lock);
+  if (!lock || !is_sole_writer_ || !is_sole_writer_()) return false;
+  const Listing found = unchecked_.read("", true, now() + write_back_limit);
+  std::map<std::string, std::optional<std::string>> changes;
+  for (const auto& [key, record] : vouched_.records) changes[key] = record.value;
+  for (const Record& record : found.records) {
+    if (record.key.starts_with(progress_prefix)) continue;
+    if (changes[record.key] == record.value) changes.erase(record.key);
+  }
+  // With nothing in common, not even the cluster's id, it is no snapshot of this catalog.
+  if (std::ranges::all_of(vouched_.records, [&](const auto& each) { return changes.contains(each.first); }))
+    return false;
+
+  // No write may land in another etcd than the one that was read, or after the last.
+  const std::string last = progress_key(mark().first + 1);
+  Transaction batch{.conditions = {{progress_key(progress.first), progress.second}, {last, absent}}};
+  const auto flush = [&] {
+    const Status status = unchecked_.write(batch, now() + write_back_limit).status;
+    batch.writes.clear();
+    return status == Status::ok;
+  };
+  for (auto& [key, value] : changes) {
+    Write write{key, std::move(value)};
+    if (!has_room_for(batch, write) && !flush()) return false;
+    batch.writes.push_back(std::move(write));
+  }
+  batch.writes.push_back({last, ""});
+  if (!flush()) return false;
+  options_.log("the site's etcd had lost writes, which have been made again");
+  return true;
+}
+
 bool SiteCatalog::is_fit(Instant deadline) {
   if (fit_) return true;
   const Mark known = mark();
   const std::optional<Mark> progress = read_progress(deadline);
+  if (progress && *progress < known && write_back(*progress)) return false;  // the next call finds it fit
   std::string objection;
   if (progress && *progress < known) {
     objection = fmt::format(
@@ -156,6 +198,7 @@ Outcome SiteCatalog::write(const Transaction& transaction, Instant deadline) {
   marked.writes.push_back({progress_key(epoch), ""});
   const Outcome outcome = checked_.write(marked, deadline);
   if (outcome.status == Status::ok) {
+    if (const std::scoped_lock lock(vouching_mutex_); is_sole_writer_) vouched_.apply(transaction.writes);
     raise({epoch, outcome.version});
     save();
   } else if (outcome.status != Status::conflict) {

@@ -2,8 +2,8 @@
 //
 // Every commit also writes the record "progress/EPOCH". A keeper keeps the newest version of it that it has
 // written or heard of, its *mark*, on its disk, and every call is conditional on the etcd having reached
-// that. So an etcd that has gone back answers nothing, until it returns or the operator begins a new epoch in
-// it.
+// that. So an etcd that has gone back answers nothing, until it returns or a new epoch is begun in it: by a
+// coordinator that has written back all that it lacks, or by the operator.
 #pragma once
 
 #include "catalog/copy.hpp"
@@ -34,6 +34,7 @@ class SiteCatalog final : public Backend {
   void hear(const std::string& news);
   [[nodiscard]] std::string problem() const;
   [[nodiscard]] std::string give_up_on(const std::vector<std::string>& lost, bool force);
+  void vouch_for(const std::vector<Record>& records, std::function<bool()> is_sole_writer);
 
   // Writes the mark to the disk, if it is not there yet.
   void save();
@@ -46,6 +47,8 @@ class SiteCatalog final : public Backend {
   [[nodiscard]] std::optional<Mark> read_progress(Instant deadline);
   // Whether calls may be sent. After one has failed, it finds out why.
   [[nodiscard]] bool is_fit(Instant deadline);
+  // Makes the etcd, which has got to `progress`, equal to vouched_. Returns whether it did.
+  bool write_back(Mark progress);
 
   const Options& options_;
   Network& network_;
@@ -55,6 +58,10 @@ class SiteCatalog final : public Backend {
   std::atomic<bool> fit_ = false;
   std::atomic<bool> version_known_ = false;
   std::atomic<Instant> saved_at_{};
+
+  std::mutex vouching_mutex_;  // taken before the others
+  Table vouched_;
+  std::function<bool()> is_sole_writer_;
 
   std::mutex saving_mutex_;  // taken before mutex_
   Mark saved_;

@@ -44,6 +44,15 @@ std::vector<Record> Table::select(const std::string& key, bool as_prefix) const 
   return selected;
 }
 
+bool has_room_for(const Transaction& transaction, const Write& write) {
+  const auto size_of = [](const Write& each) {
+    return each.key.size() + (each.value ? each.value->size() : 0);
+  };
+  std::size_t bytes = size_of(write);
+  for (const Write& each : transaction.writes) bytes += size_of(each);
+  return bytes <= max_transaction_bytes && transaction.writes.size() < max_transaction_keys;
+}
+
 Lookup Backend::get(const std::string& key, Timeout timeout) {
   Listing listing = read(key, false, now() + timeout);
   return {listing.status, listing.records.empty() ? Record{key, "", absent} : std::move(listing.records[0])};

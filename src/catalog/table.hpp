@@ -25,6 +25,9 @@ struct Table {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Table, version, records)
 
+// Whether one more write keeps a transaction within the limits of store.hpp.
+[[nodiscard]] bool has_room_for(const Transaction& transaction, const Write& write);
+
 // A store whose two kinds of read are one, and that counts time by deadlines.
 class Backend : public Store {
  public:

@@ -37,11 +37,27 @@ class GoneBackTest(SiteCase):
         self.finish("later")
         self.assertEqual(self.troth("result", job), "kept\n")
 
-    def test_a_snapshot_is_used_only_at_the_operators_word(self) -> None:
+    def test_a_running_cluster_writes_back_what_a_snapshot_lacks(self) -> None:
         self.up(2, *self.site.options)
+        deleted = self.finish("deleted")
+        self.site.back_up("snapshot")
+        self.troth("delete", deleted)
+        jobs = [self.finish("kept")]
+        for data in ("snapshot", "data"):
+            self.site.restart(data)
+            jobs.append(self.finish("kept"))
+        self.troth("down")
+        self.troth("up")
+        self.assertEqual([(job["id"], job["result"]) for job in self.status()["jobs"]], [(job, "kept") for job in jobs])
+
+    def test_otherwise_a_snapshot_is_used_only_at_the_operators_word(self) -> None:
+        self.up(3, *self.site.options)
         old = self.finish("old")
         self.site.back_up("snapshot")
         self.finish("lost")
+        away = next(name for name in ("m1", "m2") if name != self.status()["coordinator"])
+        self.kill_machines(away)
+        eventually("it is missed", lambda: self.machine(away)["state"] == "down")
         self.site.restart("snapshot")
         self.await_problem()
         self.assert_refused("--force", "forget", "--dir", self.dir, self.site.url)

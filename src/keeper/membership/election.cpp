@@ -419,6 +419,14 @@ void Election::abstain(const std::string& reason) {
   abstain_until_ = now() + abstention;
 }
 
+// Then no other keeper can have been elected meanwhile.
+bool Election::is_followed_by_all(std::uint64_t term) const {
+  const auto& board = tree_.board().get_ref<const Json::object_t&>();
+  return tree_.rooted() && tree_.version().term == term && std::ranges::all_of(board, [](const auto& entry) {
+           return !entry.first.starts_with(member_prefix) || entry.second.at("state") == "up";
+         });
+}
+
 void Election::stand() {
   if (machine_.uses_site_etcd() && !site_has_id(machine_.identity, catalog_.store()))
     return std::this_thread::sleep_for(100ms);
@@ -441,6 +449,9 @@ void Election::stand() {
     return abstain("the catalog could not be read");
   }
   log_line(fmt::format("coordinating, in term {}", term));
+  catalog_.vouch_for(listing.records,
+                     [this, term] { return machine_.loop.ask([&] { return is_followed_by_all(term); }); });
+  const std::shared_ptr<void> ending(nullptr, [this](void*) { catalog_.vouch_for({}, nullptr); });
   try {
     reign_(record, listing.records);
   } catch (const Json::exception& damage) {
