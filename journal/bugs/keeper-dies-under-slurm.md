@@ -7,3 +7,6 @@
   sweeper leaves a note, and the others forget that machine.
 - **Test:** tests/launching/test_slurm.py, `TasksTest`.
 - **Cost:** Nothing.
+- **Tried:** At first the others asked only while the catalog was stalled. Under load, 20 runs of 24 then hung: one `forget`
+  freed the catalog but did not reach the new coordinator, which waited for a second machine. They now ask for as long as the
+  lost machine is listed.

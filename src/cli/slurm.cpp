@@ -237,11 +237,19 @@ class Task {
   void forget_lost_nodes() {
     try {
       Client client(keeper_folder());
-      if (client.try_call("status", {{"jobs", false}}, 0s).value("problem", "").empty()) return;
+      const Json status = client.try_call("status", {{"jobs", false}}, 0s);
+      const bool stalled = !status.value("problem", "").empty();
+      // One request may free the catalog and go no further, and the job would then wait for a second machine.
+      Names down;
+      for (const Json& machine : status.value("machines", Json::array())) {
+        if (machine.at("state") == "down") down.push_back(machine.at("name"));
+      }
+      if (!stalled && down.empty()) return;
       const Names allocated = allocated_nodes();
       const bool slurm_answers = std::ranges::count(allocated, step_.node) > 0;
       Names lost;
       for (std::uint32_t task = 0; task < plan_.nodes.size(); ++task) {
+        if (!stalled && std::ranges::count(down, plan_.nodes[task]) == 0) continue;
         if ((slurm_answers && std::ranges::count(allocated, plan_.nodes[task]) == 0) ||
             meeting_.has(Meeting::farewell_of(task)))
           lost.push_back(plan_.nodes[task]);
