@@ -298,6 +298,21 @@ TEST(Stall, CreditComesBackAfterOneLargeValue) {
   expect_result<send_small_blocks_after_a_large_one>(cluster_of(2, 3), 1);
 }
 
+// Returns 1 if a large task whose input comes later did not wait for the long task.
+task<Word> send_a_large_task_that_must_wait(Arguments /*unused*/) {
+  const Blocks ballast = co_await ballast_on(1, budget_bytes / 4);
+  const future<Word> other = spawn<take_time>(pinned_to(0), Word{5000});
+  const Instant began = Timeline::current().now();
+  co_await spawn<read_when>(pinned_to(1), filled(budget_bytes / 5 * 2, 1),
+                            spawn<same>(pinned_to(0), Word{0}));
+  const bool was_quick = Timeline::current().now() - began < 2s;
+  co_return co_await other + (was_quick ? 1 : 0);
+}
+
+TEST(Stall, ALargeTaskThatFitsDoesNotWaitForTheJobToBeQuiet) {
+  expect_result<send_a_large_task_that_must_wait>(cluster_of(2, 3), 1);
+}
+
 future<Block> prepare() { return spawn<keep>(spawn<keep>(spawn<filled>(mebibyte, Word{1}))); }
 
 future<Word> add_up_a_pipeline(const Arguments& /*unused*/) {

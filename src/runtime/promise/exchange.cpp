@@ -10,6 +10,8 @@ namespace {
 // Less would save nothing beside the head, which has come already.
 constexpr std::size_t least_declined_bytes = inline_body_bytes;
 
+constexpr std::chrono::milliseconds deferred_interval{100};
+
 struct SetHeader {
   std::uint64_t seed;
   std::int64_t priority;
@@ -200,7 +202,7 @@ bool Exchange::idle() const { return relays_.idle() && domain_.links.lingering_c
 
 // One wakeup serves all that have become due since the last.
 Instant Exchange::next_deadline() const {
-  if (idle()) return Instant::max();
+  if (idle()) return domain_.uplink.deferred() != 0 ? tended_at_ + deferred_interval : Instant::max();
   return domain_.links.hurried.load() ? tended_at_ : tended_at_ + CopyCache::linger_time;
 }
 

@@ -9,6 +9,7 @@ namespace {
 // Where a value may be relayed, it comes in pieces of this size.
 constexpr std::uint64_t relayed_piece_bytes = std::uint64_t{256} << 10;
 constexpr std::size_t most_in_flight = 16;
+constexpr std::chrono::seconds longest_courtesy{1};
 
 // Its promise cannot be set meanwhile, so those who wait for it stay.
 bool is_wanted_now(const Domain& domain, const Pulls::Landing& landing) {
@@ -21,12 +22,15 @@ bool is_wanted_now(const Domain& domain, const Pulls::Landing& landing) {
   return domain.windows[WindowId::at_home(cell.locator)][Field::waiting].load() != 0;
 }
 
-// One that nobody can use yet leaves room for two of its size that somebody can.
+// One that nobody can use yet leaves room for two of its size that somebody can. It keeps checkpoints and
+// credit waiting, so after a while it needs only to stay under the producers' ceiling.
 bool has_room(const Domain& domain, const Pulls::Landing& landing) {
   const Budget& budget = domain.budget;
   const std::size_t taken = budget.firm() + budget.reserved();
   if (landing.bytes < Budget::notable_bytes ||
       (taken + landing.bytes <= budget.copy_ceiling() && taken + 3 * landing.bytes <= budget.limit()))
+    return true;
+  if (taken + landing.bytes <= budget.tight() && domain.clock.now() >= landing.came_at + longest_courtesy)
     return true;
   return taken + landing.bytes <= budget.limit() &&
          (taken <= budget.limit() / 8 || is_wanted_now(domain, landing));
@@ -39,6 +43,7 @@ void Pulls::borrow(Dataflow& flow, const Message& message, Parcel& parcel, Landi
   const Source source{message.from, WindowId::at_home(lent_at), lent_at.generation};
   SharedBuffers shared(flow);
   landing.bytes = bulk_bytes(parcel) - shared.presence(parcel).known_bytes;
+  landing.came_at = flow.domain().clock.now();
   Pull pull{.source = source,
             .parcel = &parcel,
             .priority = landing.priority,

@@ -47,7 +47,8 @@ class Pulls {
     Cell* cell = nullptr;
     std::int64_t priority = 0;
     Epoch epoch = 0;
-    std::size_t bytes = 0;  // this and the number are for a deferred one
+    std::size_t bytes = 0;  // this and the rest are for a deferred one
+    Instant came_at{};
     std::uint32_t number = 0;
   };
 
