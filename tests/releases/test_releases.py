@@ -55,6 +55,7 @@ class ReleasesTest(ReleaseCase):
                 now = self.job(then["id"])
                 # Copies may be moving, if a holder was slow to start.
                 self.assertEqual(len(now["result_copies"]), len(then["result_copies"]))
+                then["result"] = TEXTS.get(then["id"])  # those versions left a long one out of the list
                 lasting = then.keys() - {"result_copies", "note"}
                 self.assertEqual({key: now[key] for key in lasting}, {key: then[key] for key in lasting})
                 self.assertEqual(self.wait(then["id"], then["state"])["result"], TEXTS.get(then["id"]))
