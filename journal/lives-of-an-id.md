@@ -23,5 +23,5 @@ since the ticket, the request is refused. If the ticket is older than that, the 
 **Limits.** Inputs, and results that earlier versions wrote, name no life, and are still released because a confirmed coordinator does not list them.
 Beyond 1,024 reigns the oldest are forgotten, which only leaves their stray files in place. A folder read by itself knows only what its keeper heard.
 
-**Costs.** `submit` takes one more round trip and one more write to the catalog, `cancel` and `wait` one each. Every answer about an ended job waits for a write,
+**Costs.** `submit` takes one more round trip and one more write to the catalog, `cancel` and `wait` a read each. Every answer about an ended job waits for a read,
 so a coordinator with no majority, as on two machines with one down, no longer gives out results. `troth down` and `troth result` still read them.

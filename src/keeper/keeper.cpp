@@ -129,8 +129,8 @@ catalog::Options catalog_options(Machine& machine, bool founder) {
       .cluster = [&machine] { return machine.identity.id(); },
       .log = [](const std::string& line) { log_line("catalog: " + line); },
       .objection =
-          [](const std::vector<catalog::Record>& records, const Names& lost) {
-            return Coordinator::objection_to_forgetting(Coordinator::parse(records), lost);
+          [&machine](const std::vector<catalog::Record>& records, const Names& lost) {
+            return Coordinator::objection_to_forgetting(Coordinator::parse(records), lost, machine);
           }};
 }
 

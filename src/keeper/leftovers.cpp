@@ -34,17 +34,25 @@ std::optional<std::string> life_of_result(const fs::path& file) {
   return life.is_string() ? life.get<std::string>() : "";
 }
 
-std::set<std::string> unknown_results(const fs::path& dir, const Lives& known,
-                                      const std::set<std::string>& wanted) {
+std::set<std::string> kept_names(const fs::path& dir) {
   std::set<std::string> names;
+  for (const fs::path& node : list_folder(dir / kept_folder)) {
+    for (const fs::path& file : list_folder(node)) names.insert(file.filename());
+  }
+  return names;
+}
+
+std::map<std::string, std::string> unknown_results(const fs::path& dir, const Lives& known,
+                                                   const std::set<std::string>& wanted) {
+  std::map<std::string, std::string> names;
   for (const fs::path& node : list_folder(dir / kept_folder)) {
     for (const fs::path& file : list_folder(node)) {
       if (wanted.contains(file.filename())) continue;
       try {
         const std::string life = life_of_result(file).value_or("");
-        if (!life.empty() && !known.contains(life)) names.insert(file.filename());
+        if (!life.empty() && !known.contains(life)) names[file.filename()] = life;
       } catch (const std::system_error&) {
-        names.insert(file.filename());
+        names.try_emplace(file.filename());
       }
     }
   }

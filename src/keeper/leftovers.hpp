@@ -15,10 +15,13 @@ inline constexpr const char* deletions_file = "deleted";
 // input. Throws std::system_error if the file cannot be read.
 [[nodiscard]] std::optional<std::string> life_of_result(const fs::path& file);
 
-// The names of the results in the keeper's folder `dir`, other than `wanted`, that may belong to a job which
-// is not `known`. A catalog that never heard of a job cannot say that it is deleted.
-[[nodiscard]] std::set<std::string> unknown_results(const fs::path& dir, const Lives& known,
-                                                    const std::set<std::string>& wanted);
+[[nodiscard]] std::set<std::string> kept_names(const fs::path& dir);
+
+// The names, with their lives if they can be read, of the results in the keeper's folder `dir`, other than
+// `wanted`, that may belong to a job which is not `known`. A catalog that never heard of a job cannot say
+// that it is deleted.
+[[nodiscard]] std::map<std::string, std::string> unknown_results(const fs::path& dir, const Lives& known,
+                                                                 const std::set<std::string>& wanted);
 
 // Removes those jobs' logs from `dir`, and adds them to its deletions_file. May be repeated, in any order.
 void note_deletions(const fs::path& dir, const Deletions& deleted);

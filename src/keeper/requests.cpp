@@ -155,6 +155,7 @@ Json Requests::compute(const Json& request) {
     note_deletions(machine_.dir(), request.at("deleted"));
     return Json::object();
   }
+  if (type == "kept_names") return {{"names", kept_names(machine_.dir())}};
   if (type == "deletions") return {{"lives", read_deletions(machine_.dir() / deletions_file).lives}};
   if (type == "forget") return forget(request);
   if (!std::set<std::string>{"submit", "wait", "cancel", "lives", "delete", "retire", "status", "inquire"}
@@ -165,14 +166,16 @@ Json Requests::compute(const Json& request) {
 }
 
 Json Requests::release(const Json& request) {
+  std::map<std::string, std::string> unknown;
   // Stamps are not on the disk, so only a request that was meant for this very process can be ordered.
   if (request.contains("wanted") && request.at("boot") == machine_.self.boot) {
     std::set<std::string> spared = request["wanted"];
-    spared.merge(unknown_results(machine_.dir(), request.at("known"), spared));
+    unknown = unknown_results(machine_.dir(), request.at("known"), spared);
+    for (const auto& [name, life] : unknown) spared.insert(name);
     machine_.blobs.release_all_but(spared, request.at("stamp"));
   }
   if (request.contains("deleted")) note_deletions(machine_.dir(), request["deleted"]);
-  return Json::object();
+  return {{"unknown", unknown}};
 }
 
 Json Requests::forget(const Json& request) {

@@ -1,8 +1,10 @@
 """A copy goes to whichever machine has room for it."""
 
+import contextlib
 import os
 import unittest
 
+from harness import eventually
 from isolation import isolate, shell
 from test_isolated import IsolatedCase
 
@@ -13,13 +15,39 @@ class RoomTest(IsolatedCase):
         coordinator = self.status()["coordinator"]
         roomy = {"m0", "m1" if coordinator == "m0" else coordinator}
         for name in set(self.names) - roomy:
-            disk = os.statvfs(self.folder(name))
-            used = (disk.f_blocks - disk.f_bavail) * disk.f_frsize
-            shell(f"mount -o remount,size={used + (36 << 20)} {self.folder(name)}")
+            self.leave_room(name, 36 << 20)
         for number in range(6):
             options = ("--id", f"job{number}", "--machines", 1, "--no-checkpoints")
             report = self.wait(self.submit("--repeat", 2_000_000, options=options))
             self.assertEqual({copy["machine"] for copy in report["result_copies"]}, roomy)
+
+    def leave_room(self, name: str, room: int) -> None:
+        disk = os.statvfs(self.folder(name))
+        used = (disk.f_blocks - disk.f_bavail) * disk.f_frsize
+        shell(f"mount -o remount,size={used + room} {self.folder(name)}")
+
+    def test_a_result_is_given_while_one_of_two_disks_is_full(self) -> None:
+        self.up_apart(2)
+        job = self.submit()
+        self.wait(job)
+        with contextlib.suppress(OSError), open(self.folder("m1") / "filler", "wb", buffering=0) as filler:
+            self.leave_room("m1", 1 << 20)
+            while True:
+                filler.write(bytes(4096))
+        self.assertEqual(self.troth("result", job), "hello\n")
+
+    def test_new_results_reach_the_last_other_machine_while_its_retirement_waits_for_room(self) -> None:
+        self.up_apart(2)
+        self.wait(self.submit("--repeat", 8_000_000))
+        eventually("the result's drafts are gone", lambda: not list(self.folder("m0").glob("work/*")))
+        self.leave_room("m0", 36 << 20)
+        retiring = self.start("retire", "--dir", self.dir, "m1")
+        self.addCleanup(retiring.communicate)
+        self.addCleanup(retiring.kill)
+        eventually("it is retiring", lambda: self.machine("m1")["retiring"])
+        job = self.submit()
+        blob = self.wait(job)["result_blob"]["hash"]
+        self.assertTrue((self.folder("m1") / f"kept/node0/{job}.{blob}").exists())
 
     def test_a_result_needs_room_only_for_its_files(self) -> None:
         self.up()

@@ -190,6 +190,14 @@ class LeftoverTest(NightlyCase):
         self.troth("down")
         self.assertEqual(self.troth("result", "nightly"), "monday\n")
 
+        self.troth("up")
+        noted = (self.folder("m0") / "deleted").read_text()
+        self.nightly("--fail", "no", state="failed")
+        eventually("it is noted", lambda: (self.folder("m0") / "deleted").read_text() != noted)
+        self.troth("down")
+        self.assert_refused("was deleted", "result", "--dir", self.dir, "nightly")
+        self.assertTrue(list(self.folder("m0").glob("kept/*/nightly.*")))
+
 
 class LastCopyTest(NightlyCase):
     def test_forget_does_not_count_a_holder_that_came_back_empty(self) -> None:
@@ -229,3 +237,12 @@ class LastCopyTest(NightlyCase):
         os.kill(self.machine(silent)["keeper_pid"], signal.SIGSTOP)
         self.release()
         self.assertEqual([attempt["machines"] for attempt in self.wait(job)["history"]], [3, 2])
+
+    def test_a_forget_that_would_be_refused_later_does_not_replace_the_catalog(self) -> None:
+        self.up(2)
+        self.nightly()
+        self.troth("down")
+        shutil.rmtree(self.folder("m0") / "kept")
+        self.succeed("keeper", "--dir", self.folder("m0"), "--detach")
+        self.assert_refused("last copies", "forget", "--dir", self.dir, "m1")
+        self.assertIsNone(self.status()["coordinator"])

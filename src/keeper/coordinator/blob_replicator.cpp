@@ -32,13 +32,22 @@ bool BlobReplicator::is_confirmed(const std::string& machine) const {
          leadership_.roster.is_up(machine);
 }
 
+// The last other machine may yet stay, so it gets a copy of all that is new for as long as it is up.
+bool BlobReplicator::is_leaving(const std::string& machine) const {
+  const Roster& roster = leadership_.roster;
+  return roster.is_leaving(machine) && (!charge_.copies.empty() || roster.count_staying() > 1);
+}
+
 std::size_t BlobReplicator::machines_wanted() const {
-  return leadership_.several_machines() || leadership_.roster.has_lingering() ? 2 : 1;
+  const Roster& roster = leadership_.roster;
+  if (leadership_.several_machines() || roster.has_lingering()) return 2;
+  const auto is_up = [](const auto& each) { return each.second.state == "up"; };
+  return charge_.copies.empty() && std::ranges::count_if(roster.entries(), is_up) > 1 ? 2 : 1;
 }
 
 bool BlobReplicator::secure() const {
   const auto counts = [&](const auto& holder) {
-    return is_confirmed(holder.first) && !leadership_.roster.is_leaving(holder.first);
+    return is_confirmed(holder.first) && !is_leaving(holder.first);
   };
   return complete_ && std::ranges::all_of(conditions_, counts) &&
          (conditions_.size() > 1 || machines_wanted() == 1);
@@ -87,7 +96,7 @@ std::vector<BlobReplicator::Candidate> BlobReplicator::candidates(const Names& h
                                                            names.size()));
   std::erase_if(names, [&](const std::string& name) { return std::ranges::count(having, name) > 0; });
   names.insert(names.begin(), having.begin(), having.end());
-  std::erase_if(names, [&](const std::string& name) { return leadership_.roster.is_leaving(name); });
+  std::erase_if(names, [&](const std::string& name) { return is_leaving(name); });
   names.resize(std::min(names.size(), having.size() + max_candidates));
 
   std::vector<Candidate> result;
@@ -127,6 +136,9 @@ void BlobReplicator::advance() {
       }))
     return;
   known.insert(known.end(), charge_.hints.begin(), charge_.hints.end());
+  for (const auto& [name, entry] : leadership_.roster.entries()) {
+    if (is_leaving(name)) known.push_back(name);
+  }
   Names having;
   Names sources;
   for (const std::string& name : known) {

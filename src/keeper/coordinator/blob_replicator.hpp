@@ -71,6 +71,7 @@ class BlobReplicator {
   static Outcome place(const Caller& caller, Try& progress, const Json& request, std::size_t wanted,
                        const Action& doubt_sources);
   void watch_try();
+  [[nodiscard]] bool is_leaving(const std::string& machine) const;
   [[nodiscard]] std::string condition_of(const std::string& machine) const;
   [[nodiscard]] bool is_confirmed(const std::string& machine) const;
   [[nodiscard]] std::vector<Candidate> candidates(const Names& having) const;

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "keeper/leftovers.hpp"
+
 namespace troth::keeper {
 
 using namespace std::chrono_literals;
@@ -44,13 +46,35 @@ Coordinator::Stored Coordinator::parse(const std::vector<catalog::Record>& recor
   return stored;
 }
 
-std::string Coordinator::objection_to_forgetting(const Stored& stored, const Names& machines) {
+std::string Coordinator::objection_to_forgetting(const Stored& stored, const Names& machines,
+                                                 const Machine& asker) {
+  // The catalog is about to be replaced, so a copy counts only if its machine says that it is there.
+  std::map<std::string, std::set<std::string>> kept{{asker.self.name, kept_names(asker.dir())}};
+  const auto kept_on = [&](const std::string& name) -> const std::set<std::string>& {
+    const auto [entry, is_new] = kept.try_emplace(name);
+    try {
+      if (is_new)
+        entry->second =
+            asker.caller.call(stored.members.at("addresses").at(name), "kept_names", Json::object(), 1500ms)
+                .at("names");
+    } catch (const std::exception& error) {
+      log_line(fmt::format("cannot ask {} what it keeps: {}", name, error.what()));
+    }
+    return entry->second;
+  };
   const auto goes = [&](const Copy& copy) { return std::ranges::count(machines, copy.machine) > 0; };
   Names stranded;
   for (const JobRecord& job : stored.jobs) {
     const auto stays = [&](const Copy& copy) {
-      return !goes(copy) && std::ranges::count(job.lacking, copy.machine) == 0 &&
-             (stored.members.is_null() || stored.members.at("addresses").contains(copy.machine));
+      const auto has = [&](const Blob& blob) {
+        return kept_on(copy.machine).contains(kept_name(job.submission.id, blob));
+      };
+      if (goes(copy)) return false;
+      return has_ended(job.state) ? has(job.result)
+                                  : has(job.submission.program) &&
+                                        std::ranges::all_of(job.submission.inputs, [&](const auto& input) {
+                                          return has(input.second);
+                                        });
     };
     if (std::ranges::any_of(job.copies, goes) && std::ranges::none_of(job.copies, stays))
       stranded.push_back(job.submission.id);
@@ -206,7 +230,7 @@ void Coordinator::handle(const Json& request, const Reply& reply) {
   const std::string life = request.value("life", "");
   Job* const job = find_job(id, life);
   if (job == nullptr) {
-    if (life.empty()) return reply_if_current(refusal("there is no job " + id), reply);
+    if (life.empty()) return reply_from_catalog(refusal("there is no job " + id), reply);
     return reply_if_current(type == "delete" ? Json::object() : refusal("job " + id + " has been deleted"),
                             reply);
   }
@@ -215,7 +239,7 @@ void Coordinator::handle(const Json& request, const Reply& reply) {
     job->cancel();
     active_[job->record().sequence] = job;
   }
-  if (job->ended() || request.value("current", false)) return reply_if_current(summary_of(*job), reply);
+  if (job->ended() || request.value("current", false)) return reply_from_catalog(summary_of(*job), reply);
   if (request.value("at_once", false)) return reply(summary_of(*job));
   waiters_.push_back({id, job->record().life, true, now(), reply});
   advancer_.request();
@@ -284,10 +308,22 @@ void Coordinator::retire(const std::string& machine, const Reply& reply) {
 }
 
 // A newer coordinator may know better, even of a job that has ended, since it may have deleted that. A client
-// that gets no reply asks elsewhere. A catalog in one file can have no other coordinator, and may be full.
+// that gets no reply asks elsewhere.
 void Coordinator::reply_if_current(const Json& answer, const Reply& reply) {
-  if (!leadership_.is_ailing()) return ledger_.confirm([reply, answer] { reply(answer); });
-  if (leadership_.catalog.health().backend == "file" && answer.contains("state")) reply(answer);
+  if (!leadership_.is_ailing()) ledger_.confirm([reply, answer] { reply(answer); });
+}
+
+// A catalog in one file can have no other coordinator.
+void Coordinator::reply_from_catalog(const Json& answer, const Reply& reply) {
+  const bool ailing = leadership_.is_ailing();
+  if (ailing && leadership_.catalog.health().backend == "file") return reply(answer);
+  in_background([&store = leadership_.catalog.store(), term = leadership_.stamp.term,
+                 boot = leadership_.machine.self.boot, ailing, answer, reply] {
+    const catalog::Lookup lookup = store.get(leader_key, ailing ? 500ms : 3000ms);
+    if (lookup.status != catalog::Status::ok || lookup.record.version == catalog::absent) return;
+    if (const Leader leader = Json::parse(lookup.record.value); leader.term == term && leader.boot == boot)
+      reply(answer);
+  });
 }
 
 // A request that was given up can still arrive, when its job has already come and gone. So a client first

@@ -18,8 +18,10 @@ class Coordinator {
     Deletions deleted;
   };
   [[nodiscard]] static Stored parse(const std::vector<catalog::Record>& records);
-  // Why forgetting `machines` would lose something, as far as records show; or "". For any thread.
-  [[nodiscard]] static std::string objection_to_forgetting(const Stored& stored, const Names& machines);
+  // Why forgetting `machines` would lose something, as far as records and the other machines' folders show;
+  // or "". For any thread.
+  [[nodiscard]] static std::string objection_to_forgetting(const Stored& stored, const Names& machines,
+                                                           const Machine& asker);
 
   Coordinator(Machine& machine, Tree& tree, catalog::Service& catalog, const catalog::Record& leadership,
               Stored stored, Action on_deposed);
@@ -66,6 +68,8 @@ class Coordinator {
   // Answers with what must still happen before the machine can go.
   void retire(const std::string& machine, const Reply& reply);
   void reply_if_current(const Json& answer, const Reply& reply);
+  // The same for what the catalog has already, which needs no write, and so no room on a disk.
+  void reply_from_catalog(const Json& answer, const Reply& reply);
   void remove(Job& job, const Reply& reply);
   [[nodiscard]] std::vector<Claim> claims() const;
   [[nodiscard]] std::size_t count_free() const;

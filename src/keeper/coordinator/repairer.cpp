@@ -43,10 +43,18 @@ void Repairer::tick() {
 void Repairer::release_files() {
   if (releasing_ || leadership_.is_ailing()) return;
   ticks_since_release_ = 0;
+  note_superseded();
   std::vector<Release> releases = due_releases();
   if (releases.empty()) return;
   releasing_ = true;
   leadership_.ledger.confirm([this, releases = std::move(releases)] { send(releases); });
+}
+
+// The files of such a job stay, but a stopped cluster must not give them for the later job's.
+void Repairer::note_superseded() {
+  for (const auto& [life, id] : lost_) {
+    if (jobs_.contains(id) || std::ranges::count(deleted_.latest_ids, id) > 0) superseded_.insert(life);
+  }
 }
 
 // Machines take turns, since in a busy cluster all are always due.
@@ -62,7 +70,12 @@ std::vector<Repairer::Release> Repairer::due_releases() {
     Told& told = told_[name];
     if (told.boot != member.boot) told = {member.boot};
     Json request{{"boot", member.boot}};
-    if (std::exchange(told.deletions, deleted_.count) != deleted_.count) request["deleted"] = deleted_;
+    if (const std::uint64_t count = deleted_.count + superseded_.size();
+        std::exchange(told.deletions, count) != count) {
+      Deletions gone = deleted_;
+      for (const std::string& life : superseded_) gone.lives.add(life);
+      request["deleted"] = gone;
+    }
     if (entry.report.keeps_files && std::exchange(told.version, version_) != version_) {
       Names wanted;
       for (const auto& [id, job] : jobs_) job->list_kept(name, wanted);
@@ -80,21 +93,28 @@ std::vector<Repairer::Release> Repairer::due_releases() {
 }
 
 void Repairer::send(const std::vector<Release>& releases) {
-  const auto conclude = lifetime_.bind([this](const Names& failed) {
-    for (const std::string& machine : failed) told_.erase(machine);
-    releasing_ = false;
-  });
+  const auto conclude =
+      lifetime_.bind([this](const Names& failed, const std::map<std::string, std::string>& unknown) {
+        for (const auto& [name, life] : unknown) {
+          if (!life.empty()) lost_[life] = name.substr(0, name.rfind('.'));
+        }
+        for (const std::string& machine : failed) told_.erase(machine);
+        releasing_ = false;
+      });
   in_background([caller = leadership_.machine.caller, releases, conclude] {
     Names failed;
+    std::map<std::string, std::string> unknown;
     for (const Release& release : releases) {
       try {
-        caller.call(release.address, "release", release.request);
+        unknown.merge(caller.call(release.address, "release", release.request)
+                          .at("unknown")
+                          .get<std::map<std::string, std::string>>());
       } catch (const std::exception& error) {
         log_line(std::string("cannot release old files: ") + error.what());
         failed.push_back(release.machine);
       }
     }
-    conclude(failed);
+    conclude(failed, unknown);
   });
 }
 

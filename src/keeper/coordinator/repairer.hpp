@@ -39,6 +39,7 @@ class Repairer {
   };
 
   [[nodiscard]] std::vector<Release> due_releases();
+  void note_superseded();
   void send(const std::vector<Release>& releases);
 
   Leadership& leadership_;
@@ -48,6 +49,9 @@ class Repairer {
   std::optional<std::string> last_visited_ = "";  // none between rounds
   std::set<std::string> busy_;
   std::map<std::string, Told> told_;
+  std::map<std::string, std::string>
+      lost_;  // by life: the ids of jobs that the catalog lacks, and whose results remain
+  std::set<std::string> superseded_;  // those lives whose id another job has had since
   std::string last_told_;
   std::uint64_t version_ = 1;  // grows when some kept files are no longer wanted
   bool releasing_ = false;

@@ -1,0 +1,8 @@
+# With one of two disks full, no result could be read
+
+- **Found by** a model that tried to break this round's fixes.
+- **Showed as** `result` and `wait` failed for a done job, with both machines up. New with [confirmed answers](cut-off-answers.md).
+- **Cause.** The coordinator proved that it was current by a write.
+- **Fix.** For what the catalog already has, it reads the leader's record.
+- **Test.** tests/limits/test_room.py, `test_a_result_is_given_while_one_of_two_disks_is_full`.
+- **Cost.** None; it saves a write.
