@@ -7,6 +7,9 @@ The rule: delete only on positive, current evidence, and only what Troth made.
 | `Replica::take_seat`, as a founder | The old `records`, and every other `etcd-*/` | The new table is synced first. It came from the newest copy of every voter, or of those left after a `forget` that [was not refused](bugs/refused-forget.md). |
 | The same, as a learner | The same | A working quorum has just added this member, and [a stale side cannot](bugs/forget-through-a-stale-machine.md). |
 | The same | `offers` | The seat is about to be used. |
+| `Replica::drop` | The `records` of a mirror whose disk is full | Both holders of a later era have just synced the records, or been heard in their seats. |
+| `SiteCatalog::disown` | Progress records in a site's etcd | It lacks a confirmed write. They hold no data, and the erasure is conditional on it being that etcd. |
+| `SiteCatalog::write_back` | Records that a snapshot brought back | The coordinator, which every machine follows, had erased them. |
 | `CopyFile::save` | `records.spare` | `records` is about to hold the same table, in an era with other holders. |
 | `CopyFile::mend` | A damaged or old `records` | It is replaced by the table in memory. A file of another cluster or version is left. |
 | `EtcdLauncher::recover` | `etcd-reader/` | It is this function's own copy. The log that it reads is never changed. |

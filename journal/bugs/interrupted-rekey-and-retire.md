@@ -12,6 +12,7 @@
 | `retire --connect X` of X could not forget it | It knew no other address | The note has them |
 
 Changing `DIR/credentials` first was rejected: `down` and `status` would then be locked out of the running keepers.
-A `rekey` that finds an earlier change complete makes a new one, since its user may be there because of a theft.
+A `rekey` that finishes an earlier change then always makes a new one, since its user may be there because of a theft. At first it did so only if every machine answered, and a model reviewing the fix
+showed `--force` changing nothing. It also showed an old note making a later `retire` skip the stop, so that now asks the cluster whether the machine runs.
 
 **Tests.** `tests/keepers/test_commands.py`, `RepeatedTest`; `tests/security/security_test.cpp`, `AReplacementThatACrashCutShortIsFinished` and `RivalSuccessorsLeaveTheSameSetInEitherOrder`. It costs nothing.

@@ -21,3 +21,6 @@ its own record older than it left it, and is elected anew from what is there. A 
 **Tests.** `tests/keepers/test_site.py`, `GoneBackTest`.
 
 **Cost.** One more key in each transaction, and a synced file on the coordinator after each (on the others, every 5 s at most). The coordinator holds the records twice. An etcd that is restored under a stopped cluster needs one command.
+
+**A second find.** The first version had one progress record for all writers. A model reviewing it let a keeper with an old mark boot first, and its writes carried that record past the others' marks.
+Each process now has a record of its own, so a mark shows descent and not only height; one small key is left for each process that has coordinated. A keeper that sees the loss erases those records, which stops the keepers that cannot see it. `LaggardTest` shows it.

@@ -235,6 +235,10 @@ Layout hand_over(const Handover& plan, Peers& peers) {
   const Duration limit = step_limit + time_to_send(encode(found).size() * next.holders.size());
   demand_of_all(peers, staying, "found", found, limit);
   demand_of_all(peers, offers_in(joining), "found", found, limit);
+  for (const Holder& holder : offers_in(sealed)) {
+    if (holder.machine == plan.leaving)
+      (void)peers.ask(holder, "dismiss", {{"offer", holder.seat}}, now() + step_limit);
+  }
   return next;
 }
 

@@ -29,9 +29,9 @@ Layout Peers::layout() const {
 
 void Peers::adopt(const Layout& layout) {
   const std::scoped_lock lock(mutex_);
-  has_served_ = has_served_ || !own_view_().seat.empty();
   if (!layout.newer_than(layout_)) return;
-  if (is_rival(layout) || layout_.overrules(layout) || (layout_.is_bypassed_by(layout) && has_served_)) {
+  if (is_rival(layout) || layout_.overrules(layout) ||
+      (layout_.is_bypassed_by(layout) && layout_.find(own_view_().offer.machine) != nullptr)) {
     if (layout.newer_than(rival_)) rival_ = layout;
     return;
   }

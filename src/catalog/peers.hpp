@@ -37,8 +37,8 @@ class Peers {
   Peers(Network& network, Pace& pace, std::function<View()> own_view, std::function<std::string()> cluster);
 
   [[nodiscard]] Layout layout() const;
-  // If it is newer, unless it was given up, or bypassed an era that was served here. The catalog must then be
-  // handed over past it.
+  // If it is newer, unless it was given up, or bypassed an era that this machine holds. The catalog must then
+  // be handed over past it.
   void adopt(const Layout& layout);
   [[nodiscard]] std::uint64_t rival_era() const;  // the last that was refused for that reason, or 0
 
@@ -116,7 +116,6 @@ class Peers {
   std::uint64_t sequence_ = 0;
   Layout layout_;
   Layout rival_;
-  bool has_served_ = false;  // from a seat, in this process, so that layout_ is more than a memory
   std::map<std::string, Acquaintance> machines_;
   std::map<std::string, Contact> contacts_;
   std::map<std::string, std::string> owners_;  // by contact, the machine that had it, where that is known

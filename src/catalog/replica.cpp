@@ -84,7 +84,31 @@ void Replica::mend_file() {
 
 void Replica::mend() {
   const std::unique_lock lock(command_mutex_, std::try_to_lock);
-  if (lock) mend_file();
+  if (!lock) return;
+  drop_if_replaced();
+  mend_file();
+}
+
+// A full disk cannot note the new layout, so after a restart its copy would pass for one of the last era.
+void Replica::drop_if_replaced() {
+  const Layout layout = peers_.layout();
+  if (!view().full || layout.etcd || layout.holders.size() < 2 || layout.find(options_.machine) != nullptr)
+    return;
+  const auto is_seated = [&](const Holder& holder) {
+    const std::optional<View> theirs = peers_.view_of(holder.machine, Peers::other_silence);
+    return theirs && theirs->seat == holder.seat;
+  };
+  if (std::ranges::all_of(layout.holders, is_seated)) drop();
+}
+
+void Replica::dismiss(const std::string& offer) {
+  const std::scoped_lock lock(command_mutex_);
+  if (offer == view().offer.seat) drop();
+}
+
+void Replica::drop() {
+  mend_ = nullptr;
+  if (std::filesystem::remove(path())) sync_name(path());
 }
 
 std::set<std::string> Replica::note_unused_offer() {

@@ -73,6 +73,9 @@ class Replica {
   void found(const Layout& layout, Table table);
   void enlist(const Layout& layout);
 
+  // Deletes the copy, which two others now have, if the `offer` that seal() made still stands.
+  void dismiss(const std::string& offer);
+
   // As the second holder of files.
   void mirror(const std::string& token, Version version, const std::vector<Write>& last_writes);
 
@@ -97,6 +100,8 @@ class Replica {
   void vacate();
   void renew_offer();
   void mend_file();
+  void drop_if_replaced();  // in case dismiss() never comes
+  void drop();
   [[nodiscard]] std::set<std::string> note_unused_offer();
 
   const Options& options_;

@@ -156,6 +156,8 @@ class OwnCatalog {
     }
     if (verb == "found") {
       replica_.found(question.at("layout").get<Layout>(), question.at("table").get<Table>());
+    } else if (verb == "dismiss") {
+      replica_.dismiss(question.at("offer"));
     } else if (verb == "enlist") {
       replica_.enlist(question.get<Layout>());
     } else if (verb == "mirror") {

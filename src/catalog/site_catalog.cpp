@@ -19,8 +19,6 @@ constexpr Duration write_back_limit = 30s;  // for each step
 constexpr Duration version_limit = 300ms;   // which an endpoint that is silent costs once
 constexpr Duration unfit_pause = 200ms;
 
-std::string progress_key(std::uint64_t epoch) { return fmt::format("{}{}", progress_prefix, epoch); }
-
 std::vector<std::string> parse_endpoints(const std::vector<std::string>& urls) {
   static const std::regex form("https://([A-Za-z0-9._-]+:[0-9]{1,5})/?");
   std::vector<std::string> endpoints;
@@ -76,8 +74,8 @@ SiteCatalog::SiteCatalog(const security::Credentials& credentials, const Options
       unchecked_(network, site_place(credentials, options, "unchecked-", {})),
       checked_(network, site_place(credentials, options, "",
                                    [this, root = root_of(credentials)] {
-                                     const auto [epoch, version] = mark();
-                                     return Condition{root + "/records/" + progress_key(epoch), version};
+                                     const Mark least = mark();
+                                     return Condition{root + "/records/" + least.key(), least.version};
                                    })),
       saved_(file_.load().value_or(Mark{}).get<Mark>()),
       mark_(saved_) {}
@@ -87,15 +85,15 @@ SiteCatalog::Mark SiteCatalog::mark() const {
   return mark_;
 }
 
-void SiteCatalog::raise(Mark mark) {
+void SiteCatalog::raise(const Mark& mark) {
   const std::scoped_lock lock(mutex_);
-  mark_ = std::max(mark_, mark);
+  if (mark.order() > mark_.order()) mark_ = mark;
 }
 
 void SiteCatalog::save() {
   const std::scoped_lock lock(saving_mutex_);
   const Mark newest = mark();
-  if (newest == saved_) return;
+  if (newest.order() == saved_.order()) return;
   saved_at_ = now();
   try {
     make_durable_folder(options_.dir);
@@ -106,13 +104,52 @@ void SiteCatalog::save() {
   }
 }
 
-std::optional<SiteCatalog::Mark> SiteCatalog::read_progress(Instant deadline) {
+std::string SiteCatalog::Mark::key() const { return fmt::format("{}{}/{}", progress_prefix, epoch, writer); }
+
+std::optional<SiteCatalog::Progress> SiteCatalog::read_progress(Instant deadline) {
   const Listing listing = unchecked_.read(std::string(progress_prefix), true, deadline);
   if (listing.status != Status::ok) return std::nullopt;
-  Mark newest;
-  for (const Record& record : listing.records)
-    newest = std::max(newest, Mark(std::stoull(record.key.substr(progress_prefix.size())), record.version));
-  return newest;
+  Progress progress;
+  for (const Record& record : listing.records) {
+    progress.push_back({std::stoull(record.key.substr(progress_prefix.size())), record.version,
+                        record.key.substr(record.key.rfind('/') + 1)});
+  }
+  std::ranges::sort(progress, std::greater(), &Mark::order);
+  return progress;
+}
+
+bool SiteCatalog::has_lost_writes(const Progress& progress, const Progress& marks) {
+  const auto lacks = [&](const Mark& known) {
+    return known.version != absent && std::ranges::none_of(progress, [&](const Mark& found) {
+             return found.epoch > known.epoch ||
+                    (found.key() == known.key() && found.version >= known.version);
+           });
+  };
+  return std::ranges::any_of(marks, lacks);
+}
+
+SiteCatalog::Progress SiteCatalog::known_marks() const {
+  const std::scoped_lock lock(mutex_);
+  return {mark_, heard_};
+}
+
+std::string SiteCatalog::next_epoch_key(const Progress& progress) const {
+  const std::scoped_lock lock(mutex_);
+  return Mark{std::max({mark_.epoch, heard_.epoch, progress.empty() ? 0 : progress.front().epoch}) + 1,
+              absent, writer_}
+      .key();
+}
+
+void SiteCatalog::disown(const Progress& progress, Instant deadline) {
+  Transaction erasure;
+  for (const Mark& found : progress) {
+    if (erasure.writes.size() == max_transaction_keys) break;
+    erasure.writes.push_back({found.key(), std::nullopt});
+  }
+  if (erasure.writes.empty()) return;
+  // It must not land in the etcd that has lost nothing, should that return just now.
+  erasure.conditions = {{progress.front().key(), progress.front().version}};
+  (void)unchecked_.write(erasure, deadline);
 }
 
 void SiteCatalog::vouch_for(const std::vector<Record>& records, std::function<bool()> is_sole_writer) {
@@ -122,7 +159,7 @@ void SiteCatalog::vouch_for(const std::vector<Record>& records, std::function<bo
   is_sole_writer_ = std::move(is_sole_writer);
 }
 
-bool SiteCatalog::write_back(Mark progress) {
+bool SiteCatalog::write_back(const Progress& progress) {
   const std::unique_lock lock(vouching_mutex_, std::try_to_lock);
   if (!lock || !is_sole_writer_ || !is_sole_writer_()) return false;
   const Listing found = unchecked_.read("", true, now() + write_back_limit);
@@ -137,8 +174,9 @@ bool SiteCatalog::write_back(Mark progress) {
     return false;
 
   // No write may land in another etcd than the one that was read, or after the last.
-  const std::string last = progress_key(mark().first + 1);
-  Transaction batch{.conditions = {{progress_key(progress.first), progress.second}, {last, absent}}};
+  const std::string last = next_epoch_key(progress);
+  Transaction batch{.conditions = {{last, absent}}};
+  if (!progress.empty()) batch.conditions.push_back({progress.front().key(), progress.front().version});
   const auto flush = [&] {
     const Status status = unchecked_.write(batch, now() + write_back_limit).status;
     batch.writes.clear();
@@ -157,11 +195,12 @@ bool SiteCatalog::write_back(Mark progress) {
 
 bool SiteCatalog::is_fit(Instant deadline) {
   if (fit_) return true;
-  const Mark known = mark();
-  const std::optional<Mark> progress = read_progress(deadline);
-  if (progress && *progress < known && write_back(*progress)) return false;  // the next call finds it fit
+  const Progress known = known_marks();  // before the read, which must not be blamed for a later one
+  const std::optional<Progress> progress = read_progress(deadline);
   std::string objection;
-  if (progress && *progress < known) {
+  if (progress && has_lost_writes(*progress, known)) {
+    if (write_back(*progress)) return false;  // the next call finds it fit
+    disown(*progress, deadline);
     objection = fmt::format(
         "the site's etcd has lost writes; bring its data back, or go on without them with `troth forget "
         "--force {}`",
@@ -178,7 +217,7 @@ bool SiteCatalog::is_fit(Instant deadline) {
   }
   if (!objection.empty()) std::this_thread::sleep_until(std::min(deadline, now() + unfit_pause));
   if (!progress || !objection.empty()) return false;
-  raise(*progress);
+  if (!progress->empty()) raise(progress->front());
   return fit_ = true;
 }
 
@@ -193,13 +232,14 @@ Listing SiteCatalog::read(const std::string& key, bool as_prefix, Instant deadli
 
 Outcome SiteCatalog::write(const Transaction& transaction, Instant deadline) {
   if (!is_fit(deadline)) return {};
-  const std::uint64_t epoch = mark().first;
+  Mark own{mark().epoch, absent, writer_};
   Transaction marked = transaction;
-  marked.writes.push_back({progress_key(epoch), ""});
+  marked.writes.push_back({own.key(), ""});
   const Outcome outcome = checked_.write(marked, deadline);
   if (outcome.status == Status::ok) {
     if (const std::scoped_lock lock(vouching_mutex_); is_sole_writer_) vouched_.apply(transaction.writes);
-    raise({epoch, outcome.version});
+    own.version = outcome.version;
+    raise(own);
     save();
   } else if (outcome.status != Status::conflict) {
     fit_ = false;
@@ -210,7 +250,12 @@ Outcome SiteCatalog::write(const Transaction& transaction, Instant deadline) {
 std::string SiteCatalog::news() const { return json(mark()).dump(); }
 
 void SiteCatalog::hear(const std::string& news) {
-  raise(json::parse(news).get<Mark>());
+  const auto heard = json::parse(news).get<Mark>();
+  if (fit_ || mark().version == absent) {
+    raise(heard);
+  } else if (const std::scoped_lock lock(mutex_); heard.order() > heard_.order()) {
+    heard_ = heard;
+  }
   if (now() > saved_at_.load() + hearsay_interval) save();
 }
 
@@ -223,13 +268,13 @@ std::string SiteCatalog::problem() const {
 std::string SiteCatalog::give_up_on(const std::vector<std::string>& lost, bool force) {
   if (std::ranges::find_first_of(lost, options_.site_etcd.endpoints) == lost.end()) return "";
   const Instant deadline = now() + override_limit;
-  const Mark known = mark();
-  const std::optional<Mark> progress = read_progress(deadline);
-  if (!progress || *progress >= known) return "";
+  const Progress known = known_marks();
+  const std::optional<Progress> progress = read_progress(deadline);
+  if (!progress || !has_lost_writes(*progress, known)) return "";
   if (!force) return "the site's etcd lacks writes that were confirmed; give --force to lose them";
-  if (*progress == Mark{} && unchecked_.read("", true, deadline).records.empty())
+  if (progress->empty() && unchecked_.read("", true, deadline).records.empty())
     return "the site's etcd has no catalog of this cluster; restore one, or give a new cluster empty folders";
-  (void)unchecked_.write({.writes = {{progress_key(known.first + 1), ""}}}, deadline);
+  (void)unchecked_.write({.writes = {{next_epoch_key(*progress), ""}}}, deadline);
   return "";
 }
 

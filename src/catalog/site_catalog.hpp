@@ -1,9 +1,9 @@
 // The catalog in an etcd that the site runs, which may come back empty or from a snapshot.
 //
-// Every commit also writes the record "progress/EPOCH". A keeper keeps the newest version of it that it has
-// written or heard of, its *mark*, on its disk, and every call is conditional on the etcd having reached
-// that. So an etcd that has gone back answers nothing, until it returns or a new epoch is begun in it: by a
-// coordinator that has written back all that it lacks, or by the operator.
+// Every commit also writes the record "progress/EPOCH/WRITER", which no other process writes. A keeper keeps
+// the newest of those that it has written or heard of, its *mark*, on its disk, and every call is conditional
+// on the etcd having it. So an etcd that has gone back answers nothing, until it returns or a new epoch is
+// begun in it: by a coordinator that has written back all that it lacks, or by the operator.
 #pragma once
 
 #include "catalog/copy.hpp"
@@ -40,18 +40,33 @@ class SiteCatalog final : public Backend {
   void save();
 
  private:
-  using Mark = std::pair<std::uint64_t, Version>;  // an epoch, and the version of its record
+  struct Mark {
+    std::uint64_t epoch = 0;
+    Version version = absent;
+    std::string writer;
+
+    [[nodiscard]] std::string key() const;
+    [[nodiscard]] auto order() const { return std::pair(epoch, version); }
+    NLOHMANN_DEFINE_TYPE_INTRUSIVE(Mark, epoch, version, writer)
+  };
+  using Progress = std::vector<Mark>;  // all that an etcd has, the newest first
 
   [[nodiscard]] Mark mark() const;
-  void raise(Mark mark);
-  [[nodiscard]] std::optional<Mark> read_progress(Instant deadline);
+  void raise(const Mark& mark);
+  [[nodiscard]] std::optional<Progress> read_progress(Instant deadline);
+  [[nodiscard]] Progress known_marks() const;
+  [[nodiscard]] static bool has_lost_writes(const Progress& progress, const Progress& marks);
+  [[nodiscard]] std::string next_epoch_key(const Progress& progress) const;
   // Whether calls may be sent. After one has failed, it finds out why.
   [[nodiscard]] bool is_fit(Instant deadline);
   // Makes the etcd, which has got to `progress`, equal to vouched_. Returns whether it did.
-  bool write_back(Mark progress);
+  bool write_back(const Progress& progress);
+  // Erases the others' marks from it, so that keepers that do not know of the loss stop too.
+  void disown(const Progress& progress, Instant deadline);
 
   const Options& options_;
   Network& network_;
+  const std::string writer_ = security::random_hex(8);
   const CheckedFile file_;
   EtcdStore unchecked_;
   EtcdStore checked_;
@@ -68,6 +83,7 @@ class SiteCatalog final : public Backend {
 
   mutable std::mutex mutex_;
   Mark mark_;
+  Mark heard_;  // while mark_ was in doubt, which it must then not replace
   std::string objection_;
 };
 

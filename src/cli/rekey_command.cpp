@@ -69,7 +69,6 @@ class Change {
         behind_(among(for_each_machine(new_tls_, machines_, ping))) {}
 
   [[nodiscard]] std::size_t machines() const { return machines_.size(); }
-  [[nodiscard]] bool is_done() const { return behind_.empty(); }
 
   // Since the change began, machines may have joined, moved, or been forgotten.
   void update_machines() {
@@ -146,36 +145,32 @@ class Change {
   Json behind_;  // those that do not answer to the new credentials
 };
 
-void rekey(const Options& options) {
-  const fs::path& dir = options.where.dir;
-  std::optional<Change> change;
-  if (is_unfinished(dir)) {
-    change.emplace(dir).update_machines();
-    // The user may not know that an earlier change was never closed, and must get credentials that are new
-    // now.
-    if (change->is_done()) {
-      (void)change->switch_over({});
-      change.reset();
-    }
-  }
-  const bool repeated = change.has_value();
-  if (!repeated) {
-    begin_change(options);
-    change.emplace(dir);
-  }
-  Failures failures = change->distribute();
+void finish(Change& change, const Options& options, bool repeated) {
+  Failures failures = change.distribute();
   // A keeper that has the new set on its disk cannot start again among the old, so a second try goes on.
-  if (failures.empty() || repeated || options.force) failures = change->switch_over(failures);
+  if (failures.empty() || repeated || options.force) failures = change.switch_over(failures);
   if (!failures.empty() && !options.force) {
     throw std::runtime_error(
         fmt::format("the change is unfinished on {}; run troth rekey again once they run, or with --force",
                     listed(failures)));
   }
   if (!failures.empty()) remark("troth: left out: {}\n", listed(failures));
-  discard_state(dir);
-
+  discard_state(options.where.dir);
   Client client = options.where.connect();
-  await_machines(client, static_cast<std::uint32_t>(change->machines() - failures.size()), 120s);
+  await_machines(client, static_cast<std::uint32_t>(change.machines() - failures.size()), 120s);
+}
+
+void rekey(const Options& options) {
+  const fs::path& dir = options.where.dir;
+  // The user may not know that an earlier change was never closed, and its set may have been stolen since.
+  if (is_unfinished(dir)) {
+    Change earlier(dir);
+    earlier.update_machines();
+    finish(earlier, options, true);
+  }
+  begin_change(options);
+  Change change(dir);
+  finish(change, options, false);
   fmt::print("the new credentials are in {}\n", (dir / keeper::credentials_folder).string());
 }
 

@@ -27,7 +27,7 @@ class Retirement {
     // It is there from just before the keeper is stopped, so that the command can be repeated.
     const fs::path note = client_.dir() / ("retiring-" + keeper::plain_name(machine_));
     const Names noted = keeper::read_addresses(note);
-    if (noted.empty() || answers(noted.front())) stop(note);
+    if (noted.empty() || is_running(noted)) stop(note);
     drop_host(client_.dir(), machine_);
     // The command may have been given no address but that machine's.
     client_ = Client(client_.dir(), keeper::read_addresses(note));
@@ -36,6 +36,15 @@ class Retirement {
   }
 
  private:
+  // It may have joined anew, elsewhere, since the note was made.
+  [[nodiscard]] bool is_running(const Names& noted) const {
+    if (answers(noted.front())) return true;
+    const Json status = Client(client_.dir(), noted).try_call("status", {{"jobs", false}}, 0s);
+    return std::ranges::any_of(status.value("machines", Json::array()), [&](const Json& machine) {
+      return machine.at("name") == machine_ && answers(machine.at("address"));
+    });
+  }
+
   [[nodiscard]] bool answers(const std::string& address) const {
     try {
       return keeper::Connection(client_.tls(), address).call("ping").at("name") == machine_;

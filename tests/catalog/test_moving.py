@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import time
+from collections.abc import Callable
 
 from cluster import ClusterTest, Machine, wait_until
 
@@ -62,6 +63,12 @@ class Moving(ClusterTest):
         wait_until(lambda: first.keys() == {"job 0", "job 1"}, "it has caught up")
 
     def test_an_override_on_a_machine_that_fell_behind_does_not_undo_the_others_writes(self) -> None:
+        self.override_behind_the_others(lambda each: each.send(signal.SIGSTOP), lambda each: each.send(signal.SIGCONT))
+
+    def test_nor_does_it_if_they_were_off(self) -> None:
+        self.override_behind_the_others(lambda _: self.kill_all(), lambda each: each.start("resume"))
+
+    def override_behind_the_others(self, leave: Callable[[Machine], None], back: Callable[[Machine], None]) -> None:
         *lost, stale = self.start_cluster(3)
         self.wait_for_holders("etcd", self.machines)
         self.assertEqual(stale.keys(), {"job 0"})
@@ -73,7 +80,7 @@ class Moving(ClusterTest):
         self.wait_for_holders("etcd", heirs)
         heirs[0].put("job 1")
         for machine in heirs:
-            machine.send(signal.SIGSTOP)
+            leave(machine)
         stale.start("resume")
 
         def has_gone_on_alone() -> bool:
@@ -82,7 +89,7 @@ class Moving(ClusterTest):
 
         wait_until(has_gone_on_alone, "it answers")
         for machine in heirs:
-            machine.send(signal.SIGCONT)
+            back(machine)
         stale.process.ask({"verb": "introduce", "contact": heirs[0].process.contact})
         wait_until(lambda: heirs[0].name in stale.health()["holders"], "the sides have met")
         for machine in (*heirs, stale):

@@ -3,7 +3,7 @@ troth_cluster_test(keepers_other_accounts -m unittest -v test_folders.OtherAccou
 troth_cluster_test(keepers_founding test_founding.py FoundingTest)
 troth_cluster_test(keepers_growing test_founding.py GrowingTest)
 troth_cluster_test(keepers_site_gone_back test_site.py GoneBackTest)
-troth_cluster_test(keepers_site_endpoints test_site.py EndpointTest)
+troth_cluster_test(keepers_site_endpoints test_site.py EndpointTest LaggardTest)
 troth_cluster_test(keepers_forget_and_down -m unittest -v test_commands.ForgetTest test_commands.DownTest)
 troth_cluster_test(keepers_repeated_commands -m unittest -v test_commands.RepeatedTest)
 troth_cluster_test(keepers_cut_off test_cut_off.py)

@@ -91,6 +91,23 @@ class RepeatedTest(ClusterTest):
         self.troth("rekey")
         self.assertEqual(len(self.authorities()), 1)
 
+    def test_a_forced_rekey_is_new_although_an_earlier_one_was_never_closed(self) -> None:
+        self.up(3)
+        self.cut_rekey_short()
+        self.troth("down")
+        self.troth("up")
+        self.kill_machines("m2")
+        stolen = (self.folder("m2") / "credentials/authority.pem").read_bytes()
+        eventually("m2 is left behind", lambda: self.status()["catalog"]["holders"] == ["m0", "m1"])
+        self.troth("rekey", "--force")
+        self.assertNotEqual((self.folder("m0") / "credentials/authority.pem").read_bytes(), stolen)
+
+    def test_the_note_of_an_old_retirement_does_not_hinder_a_new_one(self) -> None:
+        self.up(2)
+        (self.dir / "retiring-m1").write_text("127.0.0.1:1\n")
+        self.troth("retire", "m1")
+        self.assertEqual(len(self.status()["machines"]), 1)
+
     def kill_once(self, command: "subprocess.Popen[str]", file: pathlib.Path) -> None:
         with command:
             while not file.exists() and command.poll() is None:

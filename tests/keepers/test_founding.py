@@ -93,6 +93,7 @@ class GrowingTest(ClusterTest):
             (self.folder(full) / "ballast").write_bytes(bytes(60 << 20))
         self.troth("submit", "--id", "next", "--timeout", 40, *self.scripted())
         self.wait("next")
+        eventually("its stale copy is gone", lambda: not (self.folder(full) / "catalog/records").exists())
         self.assertEqual(self.troth("result", job), "hello\n")
 
     def test_the_catalog_stays_in_files_while_its_disks_have_no_room_for_etcd(self) -> None:

@@ -77,6 +77,24 @@ class GoneBackTest(SiteCase):
         self.assertEqual(self.wait(job)["result"], "kept")
 
 
+class LaggardTest(SiteCase):
+    def test_a_keeper_that_knows_no_better_does_not_make_the_others_accept_a_snapshot(self) -> None:
+        self.up(2, *self.site.options)
+        self.troth("down")
+        self.site.back_up("snapshot")
+        self.succeed("keeper", "--dir", self.folder("m0"), "--detach")
+        self.troth("ready", "--machines", 1)
+        self.troth("down")
+        self.site.restart("snapshot")
+        for _ in range(3):  # each election writes, and takes the etcd past where it had been
+            self.troth("down")
+            self.succeed("keeper", "--dir", self.folder("m1"), "--detach")
+            self.troth("ready", "--machines", 1)
+        self.succeed("keeper", "--dir", self.folder("m0"), "--detach")
+        log = self.folder("m1") / "keeper.log"
+        eventually("both wait", lambda: "has lost writes" in log.read_text())
+
+
 class EndpointTest(SiteCase):
     def start_gateway(self, version: str) -> tuple[object, ...]:
         """Stands before the etcd as the gateway of that version, which gives no answer of over 4 MiB."""
