@@ -7,6 +7,8 @@ A checkpoint, which a loaded host gives the job time for, adds 1 MiB. With one e
 
 **Fix.** A domain uses huge pages only if four of them fit in the 32nd by which resident memory may pass the budget, which is from 256 MiB up.
 
+The search of the program for kernels that depend on the processor makes all of its code resident, which takes most of this margin unless it gives those pages back.
+
 **Test.** That one, and `test_live_data_may_nearly_fill_the_budget_beside_checkpoints`.
 
 **Cost.** More page faults under budgets of less than 256 MiB.
