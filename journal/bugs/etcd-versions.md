@@ -10,3 +10,5 @@ Running the program at every keeper's start was rejected, since a thousand stand
 **Tests.** `tests/catalog/test_moving.py`, `test_an_etcd_that_can_lose_writes_is_not_used`; `tests/keepers/test_site.py`, `EndpointTest`. They use the installed etcd behind a script or a proxy that acts as those releases do, and the releases themselves were not run.
 
 **Cost.** One round of calls and one short process when an era of etcd is first founded.
+
+The first version parsed with `std::regex`. ThreadSanitizer showed two threads that compiled one racing in the standard library's locale, so it now compares strings.

@@ -181,6 +181,9 @@ void start_cluster(const ClusterOptions& options, int leash) {
   std::ranges::stable_partition(
       stopped, [](const fs::path& folder) { return fs::exists(folder / keeper::config_file); });
 
+  const bool has_run = std::ranges::any_of(
+      stopped, [](const fs::path& folder) { return fs::exists(folder / keeper::peers_file); });
+  bool all_listen = false;
   std::vector<int> pids;
   try {
     const auto prepare = [&, &machines = machines, &settings = settings](const fs::path& folder) {
@@ -204,9 +207,12 @@ void start_cluster(const ClusterOptions& options, int leash) {
       if (addresses.empty()) addresses.push_back(await_keeper(batch.front(), pids.back()));
     }
     for (std::size_t index = 0; index < stopped.size(); ++index) await_keeper(stopped[index], pids[index]);
+    all_listen = true;
     Client client(dir);
     await_machines(client, machines - retired, 60s);
-  } catch (const std::exception&) {
+  } catch (const std::exception& failure) {
+    // A cluster that has run before stays up, since it may be waiting for `troth forget`.
+    if (all_listen && has_run && leash < 0 && dynamic_cast<const Interrupted*>(&failure) == nullptr) throw;
     stop_keepers(stopped);
     for (const int pid : pids) {
       if (::waitpid(pid, nullptr, WNOHANG) == 0) ::kill(pid, SIGKILL);  // it had not yet taken its folder

@@ -24,7 +24,8 @@ struct ClusterOptions {
 };
 
 // Starts whichever of the cluster's machines are not running, and returns when all have joined. If that
-// fails, it stops the ones that it started. With a `leash`, they stop when that descriptor reads end-of-file.
+// fails, it stops the ones that it started, unless they all run and the cluster is not new.
+// With a `leash`, they stop when that descriptor reads end-of-file.
 void start_cluster(const ClusterOptions& options, int leash = -1);
 
 // Makes them if `dir` has none. A change of them that was left unfinished is finished first, as far as it can

@@ -336,8 +336,7 @@ void run_keeper(const fs::path& dir, Config config, RunOptions options) {
     make_private_folder(folder);
   const bool founder = should_found(machine);
   machine.identity.note_started(founder && !machine.uses_site_etcd());
-  // With no --join, no other machine's command names this one.
-  if (config.founding_machines == 1 && config.join.empty()) machine.identity.draw();
+  if (config.founding_machines == 1) machine.identity.draw();
   Keeper keeper(machine, credentials, founder);
   if (options.until_stdin_closes) {
     in_background([&] {

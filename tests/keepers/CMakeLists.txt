@@ -8,3 +8,4 @@ troth_cluster_test(keepers_forget_and_down -m unittest -v test_commands.ForgetTe
 troth_cluster_test(keepers_repeated_commands -m unittest -v test_commands.RepeatedTest)
 troth_cluster_test(keepers_cut_off test_cut_off.py)
 troth_cluster_test(keepers_joining -m unittest -v test_joining)
+troth_cluster_test(keepers_stalled_up -m unittest -v test_commands.StalledUpTest)

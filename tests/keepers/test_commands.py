@@ -42,6 +42,17 @@ class ForgetTest(ClusterTest):
         self.assert_refused("no other machine has the catalog", "forget", "--dir", self.dir, *holders)
 
 
+class StalledUpTest(ClusterTest):
+    def test_a_cluster_that_waits_for_the_operator_stays_up(self) -> None:
+        self.up(2)
+        eventually("it has noted its peer", (self.folder("m0") / "peers").exists)
+        self.troth("down")
+        (self.folder("m1") / "retired").touch()  # as a retirement leaves it, if the power then fails
+        self.assert_refused("troth forget m1", "up", "--dir", self.dir)
+        self.troth("forget", "m1")
+        self.wait(self.submit())
+
+
 class DownTest(ClusterTest):
     def test_keepers_without_a_coordinator_are_all_stopped(self) -> None:
         self.up(5)

@@ -63,6 +63,17 @@ class FoundingTest(ClusterTest):
             self.troth("down")
             shutil.rmtree(self.dir)
 
+    def test_the_founder_rejoins_although_a_new_machine_greets_it_first(self) -> None:
+        for index in range(3):
+            self.keeper(index)
+        self.troth("ready", "--machines", 3)
+        self.kill_machines("m0")
+        shutil.rmtree(self.folder("m0"))
+        eventually("it is missed", lambda: self.machine("m0")["state"] == "down")
+        for index in (3, 0, 4):
+            self.keeper(index)
+        self.succeed("ready", "--dir", self.folder("m1"), "--machines", 5, "--timeout", 40)
+
 
 class GrowingTest(ClusterTest):
     def test_no_job_is_accepted_while_the_catalog_is_on_one_of_two_machines(self) -> None:

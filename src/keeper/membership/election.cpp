@@ -7,7 +7,6 @@
 #include "keeper/membership/ledger.hpp"
 #include "keeper/membership/lineage.hpp"
 #include "keeper/membership/link_check.hpp"
-#include "keeper/membership/recall.hpp"
 
 namespace troth::keeper {
 
@@ -150,7 +149,6 @@ Names Election::known_addresses() {
 
 void Election::run() {
   bool agreed = !machine_.uses_site_etcd();
-  const Instant began = now();
   for (;;) {
     try {
       agreed = agreed || agree_with_site(machine_.identity, catalog_.unchecked_store());
@@ -160,8 +158,7 @@ void Election::run() {
       }
       // Both sides need each other's contact, whether or not this one can reach the catalog without.
       if (!greeted_ && !has_leader_hint()) greet();
-      if (machine_.config.founding_machines == 1 && now() > began + Recall::listening_time)
-        machine_.identity.draw();
+      if (machine_.config.founding_machines == 1) machine_.identity.draw();
       if (machine_.identity
               .await(Timeout(50) +
                      std::chrono::ceil<Timeout>(share_of(std::min<Duration>((now() - lost_at_) / 2, 4s))))

@@ -4,6 +4,12 @@
 
 namespace troth::keeper {
 
+namespace {
+
+constexpr std::chrono::seconds listening_time{2};
+
+}  // namespace
+
 ClusterIdentity::ClusterIdentity(fs::path dir, Config config, Tls tls)
     : dir_(std::move(dir)), tls_(std::move(tls)), config_(std::move(config)) {
   if (config_.cluster != not_yet_joined) tls_.set_cluster(config_.cluster);
@@ -32,7 +38,10 @@ void ClusterIdentity::catch_up(const std::string& id) {
 
 void ClusterIdentity::draw() {
   const std::lock_guard lock(mutex_);
-  if (founding_ && config_.cluster == not_yet_joined)
+  // With no --join, no other machine's command names this one, and so no Recall can come.
+  const bool has_listened =
+      config_.join.empty() || std::chrono::steady_clock::now() > began_ + listening_time;
+  if (has_listened && founding_ && config_.cluster == not_yet_joined)
     take(security::random_hex(8), config_.founding_machines);
 }
 

@@ -40,6 +40,7 @@ class ClusterIdentity {
   void catch_up(const std::string& id);
 
   // A founder draws the id only when it must, since until then a cluster that it has forgotten may call.
+  // It does nothing until that cluster has had time to.
   void draw();
   // Whether this keeper has an id, and is still to make that cluster's catalog.
   [[nodiscard]] bool is_founding() const { return founding_ && !id().empty(); }
@@ -53,6 +54,7 @@ class ClusterIdentity {
 
   const fs::path dir_;
   const Tls tls_;
+  const std::chrono::steady_clock::time_point began_ = std::chrono::steady_clock::now();
   std::mutex mutex_;
   std::condition_variable adopted_;
   Config config_;  // guarded by mutex_

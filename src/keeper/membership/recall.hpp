@@ -12,9 +12,6 @@ namespace troth::keeper {
 // For the loop's thread.
 class Recall {
  public:
-  // How long a founder that needs no other machine listens for this, before it begins a cluster.
-  static constexpr std::chrono::seconds listening_time{2};
-
   Recall(Machine& machine, Tree& tree, catalog::Service& catalog)
       : machine_(machine), tree_(tree), catalog_(catalog) {}
 
