@@ -53,6 +53,7 @@ void Replays::run_on(Worker& worker) {
     } catch (const DamagedFile& damage) {
       if (damaged_.exchange(true)) break;
       damage_.part = coroutine.part;
+      damage_.unreadable = damage.unreadable();
       std::string_view(damage.file()).copy(damage_.file.data(), damage_.file.size() - 1);
       std::string_view(damage.what()).copy(damage_.why.data(), damage_.why.size() - 1);
     }
@@ -80,7 +81,7 @@ std::span<const Replays::Suspended> Replays::run(ThreadContext& context,
   }
   if (damaged_.load())
     throw DamagedFile(damage_.file[0] != 0 ? damage_.file.data() : manifests.at(damage_.part),
-                      damage_.why.data());
+                      damage_.why.data(), damage_.unreadable);
   return domain.has_failed() ? std::span<Suspended>() : suspended_.items();
 }
 

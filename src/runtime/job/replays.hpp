@@ -40,6 +40,7 @@ class Replays final : private Errand {
  private:
   struct Damage {
     std::uint32_t part = 0;
+    bool unreadable = false;
     std::array<char, 256> file{};
     std::array<char, 1024> why{};
   };

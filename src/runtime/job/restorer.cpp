@@ -66,6 +66,7 @@ void Restorer::load(const std::vector<PartToLoad>& parts) {
 void Restorer::tend() {
   if (!restoring_ || stage_.load() != Stage::loaded || domain_.has_failed()) return;
   stage_.store(Stage::reported);
+  if (damage_ && damage_->unreadable()) return host_.restore_unreadable(damage_->file(), damage_->what());
   if (damage_) return host_.restore_failed(damage_->file(), damage_->what());
   if (domain_.index == 0) supervisor_.hold_root();
   for (const Address& address : std::exchange(loader_.loaded().wide, {})) claims_.widen(address);
