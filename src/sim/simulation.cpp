@@ -151,21 +151,19 @@ class AttemptRun {
   }
 
   // An attach is known by the tag of the value that it asks for, and names its promise by the reader's proxy.
-  Sighting sight(rma::Peer from, rma::Peer to, const rma::Notice& notice, rma::Bytes head) {
+  Sighting sight(rma::Peer from, rma::Peer to, const rma::Notice& notice) {
     Sighting seen{from, to, runtime::topic_in(notice.tag), runtime::subject_in(notice.tag)};
     if (seen.topic == Topic::value) {
       seen.is_attach = notice.words[0].is_result;
       seen.about = machines_[seen.is_attach ? from : to]->domain().cells.touched()[seen.subject].address;
     } else if (seen.topic == Topic::release || seen.topic == Topic::relayed_release) {
       seen.about = std::bit_cast<runtime::Address>(std::array{notice.words[0].value, notice.words[1].value});
-    } else if (seen.topic == Topic::locate || seen.topic == Topic::located) {
-      seen.about = runtime::ByteReader(head).get<runtime::Address>();
     }
     return seen;
   }
 
   Duration tap(rma::Peer from, rma::Peer to, const rma::Notice& notice, rma::Bytes head) {
-    const Sighting seen = sight(from, to, notice, head);
+    const Sighting seen = sight(from, to, notice);
     if (seen.topic == Topic::redirect) ++job_.probes[Probe::redirects];
     if (seen.topic == Topic::recheck) ++job_.probes[Probe::rechecks];
     if (seen.topic == Topic::progress) ++job_.probes[Probe::pipelined_waits];
@@ -173,7 +171,19 @@ class AttemptRun {
         seen.about->home != attempt_.space_of(from)) {
       ++job_.probes[Probe::relayed_values];
     }
-    return job_.program.watch ? job_.program.watch(seen) : Duration{};
+    if (!job_.program.watch) return {};
+    const bool lists = seen.topic == Topic::locate || seen.topic == Topic::located;
+    return lists ? watch_claims(seen, runtime::ByteReader(head)) : job_.program.watch(seen);
+  }
+
+  // Each promise of a batch is seen by itself.
+  Duration watch_claims(Sighting seen, runtime::ByteReader batch) const {
+    Duration delay{};
+    for (; batch.rest().size() > sizeof(runtime::Address); batch.get<std::uint64_t>()) {
+      seen.about = batch.get<runtime::Address>();
+      delay = std::max(delay, job_.program.watch(seen));
+    }
+    return delay;
   }
 
   void step() {

@@ -571,6 +571,38 @@ TEST(Checkpoint, ARestoreDoesNotSendEveryReaderToTheHome) {
   EXPECT_GT(run_seeds(2, settings, program)[Probe::restores], 0U);
 }
 
+constexpr Count claimed_values = 5000;
+
+future<Count> add_up_after(const std::vector<future<Count>>& terms, Count /*gate*/) {
+  return spawn<add_up>(terms);
+}
+
+future<Count> hold_many_futures(const Arguments& /*unused*/) {
+  future<Count> gate = ready<Count>(0);
+  for (Count i = 0; i < links; ++i) gate = spawn<next_slowly>(pinned_to(0), gate);
+  std::vector<future<Count>> ones;
+  for (Count i = 0; i < claimed_values; ++i) ones.push_back(ready<Count>(1));
+  return spawn<add_up_after>(pinned_to(1), ones, gate);
+}
+
+TEST(Checkpoint, AHomeIsClaimedFromInBatchesThatWaitForAReceipt) {
+  Program program = program_of<hold_many_futures>(claimed_values, links + 3);
+  Count unanswered = 0;
+  program.watch = [&](const Sighting& seen) {
+    if (seen.topic == Topic::locate && seen.to == 0) ++unanswered;
+    if (seen.topic == Topic::located && seen.from == 0) --unanswered;
+    expect(unanswered < claimed_values / 2, "a home was sent all of a holder's claims at once");
+    return 0ns;
+  };
+  const Settings settings{.domains = 2,
+                          .monitored = false,
+                          .checkpoints = true,
+                          .checkpoint_interval = 20ms,
+                          .faults = {.ended_attempts = 1},
+                          .most_commits_before_end = 2};
+  EXPECT_GT(run_seeds(8, settings, program)[Probe::restores], 0U);
+}
+
 constexpr Count turns = 200;
 constexpr std::size_t state_bytes = std::size_t{4} << 20;
 

@@ -1,5 +1,7 @@
 #include "runtime/job/disk_blocks.hpp"
 
+#include <bit>
+
 namespace troth::runtime {
 namespace {
 
@@ -9,16 +11,24 @@ constexpr std::chrono::microseconds nap{200};
 }  // namespace
 
 void DiskBlocks::add(ThreadContext& context, const BlockName& name, std::uint32_t id, const DataFile& file,
-                     RecordPlace place) {
+                     RecordPlace place, std::size_t bytes) {
   while (files_.size() <= id) *files_.extend(context) = {};
   if (File& own = files_.items()[id]; own.records == 0) {
     own = {.seed = file.seed, .bytes = file.bytes, .records = file.records, .spill = file.spill};
     file.name.copy(own.name.data(), own.name.size() - 1);
   }
-  *entries_.extend(context) = {.name = name, .offset = place.offset, .index = place.index, .file = id};
+  *entries_.extend(context) = {.name = name,
+                               .offset = place.offset,
+                               .size_bits = static_cast<std::uint8_t>(std::bit_width(bytes)),
+                               .index = place.index,
+                               .file = id};
 }
 
-void DiskBlocks::sort(const std::function<Block*(const BlockName&)>& in_memory) {
+void DiskBlocks::sort(ThreadContext& context, const std::function<Block*(const BlockName&)>& in_memory) {
+  for (File& file : files_.items()) {
+    if (file.spill.serial != 0) *spills_.extend(context) = &file;
+  }
+  std::ranges::stable_sort(spills_.items(), {}, &File::spill);
   // A data file's copy comes first, since the next checkpoint can keep that.
   std::ranges::sort(entries_.items(), {}, [&](const Entry& entry) {
     return std::tuple(entry.name, is_spilled(entry), std::uint32_t{entry.file});
@@ -44,11 +54,19 @@ Block& DiskBlocks::read(ThreadContext& context, const Entry& entry) const {
   return block;
 }
 
-Block& DiskBlocks::find(ThreadContext& context, const BlockName& name) {
+DiskBlocks::Entry& DiskBlocks::entry_of(const BlockName& name) const {
   const auto found = std::ranges::lower_bound(entries_.items(), name, {}, &Entry::name);
   if (found == entries_.items().end() || found->name != name)
     throw Malformed("it names a block that no file has");
-  Entry& entry = *found;
+  return *found;
+}
+
+std::size_t DiskBlocks::rough_size(const BlockName& name) const {
+  return std::size_t{1} << entry_of(name).size_bits;
+}
+
+Block& DiskBlocks::find(ThreadContext& context, const BlockName& name) {
+  Entry& entry = entry_of(name);
   std::unique_lock hold(lock_);
   // There may be no room for two.
   while (entry.is_being_read != 0) {
@@ -58,6 +76,7 @@ Block& DiskBlocks::find(ThreadContext& context, const BlockName& name) {
   }
   if (entry.block != nullptr) return *ThreadContext::retain(*entry.block);
 
+  sweep_before(context, std::size_t{1} << entry.size_bits);
   entry.is_being_read = 1;
   const Entry wanted = entry;
   hold.unlock();
@@ -76,11 +95,11 @@ Block& DiskBlocks::find(ThreadContext& context, const BlockName& name) {
   // Other replays may want the same block for as long as this one keeps it.
   *borrowed_.extend(context) = &entry;
   borrowed_bytes_ += block->size;
-  if (borrowed_bytes_ >= next_sweep_bytes_) drop_unused(context);
   return *block;
 }
 
-void DiskBlocks::drop_unused(ThreadContext& context) {
+void DiskBlocks::sweep_before(ThreadContext& context, std::size_t bytes) {
+  if (borrowed_bytes_ + bytes < next_sweep_bytes_) return;
   const auto dropped = std::ranges::remove_if(borrowed_.items(), [&](Entry* entry) {
     if (entry->block->references.load() != 1) return false;
     borrowed_bytes_ -= entry->block->size;
@@ -91,20 +110,21 @@ void DiskBlocks::drop_unused(ThreadContext& context) {
   next_sweep_bytes_ = borrowed_bytes_ + std::max(least_sweep_bytes, borrowed_bytes_ / 16);
 }
 
-void DiskBlocks::sweep(ThreadContext& context) {
+void DiskBlocks::sweep(ThreadContext& context, std::size_t bytes) {
   const std::lock_guard hold(lock_);
-  drop_unused(context);
+  sweep_before(context, bytes);
 }
 
 Spill& DiskBlocks::spill(ThreadContext& context, const BlockName& name) {
   const std::lock_guard hold(lock_);
-  const auto found = std::ranges::find(files_.items(), name, &File::spill);
-  if (found == files_.items().end()) throw Malformed("it names a history that no file has");
+  const auto named = std::ranges::equal_range(spills_.items(), name, {}, &File::spill);
+  if (named.empty()) throw Malformed("it names a history that no file has");
+  File* const found = named.front();
   Spills all(context);
   if (found->adopted != nullptr) return all.retain(*found->adopted);
   const RecordFile records = found->record_file();
   found->adopted = blaming(records.name, [&] { return &all.adopt(name, records); });
-  found->adopted->saved_file = static_cast<std::uint32_t>(found - files_.items().begin());
+  found->adopted->saved_file = static_cast<std::uint32_t>(found - files_.items().data());
   return *found->adopted;
 }
 
@@ -113,6 +133,7 @@ void DiskBlocks::clear(ThreadContext& context) {
     if (entry.block != nullptr) context.release(*entry.block);
   }
   files_.free(context);
+  spills_.free(context);
   entries_.free(context);
   borrowed_.free(context);
 }

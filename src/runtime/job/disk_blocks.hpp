@@ -14,15 +14,17 @@ class DiskBlocks {
  public:
   // One thread at a time, and then sort(). `id` is as SavedAt::file.
   void add(ThreadContext& context, const BlockName& name, std::uint32_t id, const DataFile& file,
-           RecordPlace place);
+           RecordPlace place, std::size_t bytes);
   // `in_memory` returns a block of that name with a reference, or null.
-  void sort(const std::function<Block*(const BlockName&)>& in_memory);
+  void sort(ThreadContext& context, const std::function<Block*(const BlockName&)>& in_memory);
 
+  // Up to twice the block's size. Throws Malformed.
+  [[nodiscard]] std::size_t rough_size(const BlockName& name) const;
   // These return a reference, and throw Malformed or DamagedFile.
   Block& find(ThreadContext& context, const BlockName& name);
   Spill& spill(ThreadContext& context, const BlockName& name);
-  // Drops the blocks of spills that nobody else holds.
-  void sweep(ThreadContext& context);
+  // Drops the blocks of spills that nobody else holds, if that is worth while before `bytes` are allocated.
+  void sweep(ThreadContext& context, std::size_t bytes);
   void clear(ThreadContext& context);
 
  private:
@@ -39,7 +41,8 @@ class DiskBlocks {
   struct Entry {
     BlockName name;
     Block* block = nullptr;  // with a reference
-    std::uint64_t offset = 0;
+    std::uint64_t offset : 56 = 0;
+    std::uint64_t size_bits : 8 = 0;
     std::uint32_t index = 0;
     std::uint32_t file : 31 = 0;
     std::uint32_t is_being_read : 1 = 0;
@@ -48,12 +51,14 @@ class DiskBlocks {
   [[nodiscard]] bool is_spilled(const Entry& entry) const {
     return files_.items()[entry.file].spill.serial != 0;
   }
+  [[nodiscard]] Entry& entry_of(const BlockName& name) const;
   Block& read(ThreadContext& context, const Entry& entry) const;
   // Requires: lock_.
-  void drop_unused(ThreadContext& context);
+  void sweep_before(ThreadContext& context, std::size_t bytes);
 
-  SpinLock lock_;             // guards what changes after sort()
-  SharedVector<File> files_;  // by id
+  SpinLock lock_;               // guards what changes after sort()
+  SharedVector<File> files_;    // by id
+  SharedVector<File*> spills_;  // by name
   SharedVector<Entry> entries_;
   SharedVector<Entry*> borrowed_;  // those of spills that are in memory
   std::size_t borrowed_bytes_ = 0;

@@ -1,9 +1,26 @@
 #include "runtime/job/loader.hpp"
 
+#include <bit>
+
 namespace troth::runtime {
 namespace {
 
 constexpr std::size_t least_deferred_bytes = std::size_t{256} << 10;
+// A long record may be mostly handles, of promises that have no record of their own.
+constexpr std::size_t record_bytes_each_cell = 256;
+
+bool has(const std::vector<Shards>& homes, const Address& address) {
+  return std::ranges::any_of(homes, [&](const Shards& shards) { return shards.has(address); });
+}
+
+// Reads the rest of a record, and checks all of it.
+Bytes read_rest(RecordReader& in, ByteWriter& room) {
+  room.clear();
+  const std::size_t size = in.left();
+  in.read({room.extend(size), size});
+  in.end();
+  return room.bytes();
+}
 
 }  // namespace
 
@@ -11,7 +28,9 @@ class Loader::ThreadResolver final : public Resolver {
  public:
   ThreadResolver(ThreadContext& context, const Loader& loader) : context_(context), loader_(loader) {}
 
-  Cell& cell(const Address& address) override { return loader_.replays_->cell(context_, address); }
+  Cell& cell(const Address& address) override {
+    return loader_.loaded_.cells->resolve_live(context_, address);
+  }
   Block& block(const BlockName& name) override {
     Block* const block = loader_.in_memory(name);
     return block != nullptr ? *block : loader_.replays_->blocks().find(context_, name);
@@ -22,20 +41,46 @@ class Loader::ThreadResolver final : public Resolver {
   const Loader& loader_;
 };
 
-// A task may run anywhere, but a value must be at its home.
+// One of a value or a task, as far as its kinds agree.
+struct Loader::Record {
+  Record(RecordKind of_kind, Bytes bytes, SavedAt at) : kind(of_kind), saved(at), in(bytes) {
+    addresses.push_back(in.get<Address>());
+    block_names = in.take(in.get<std::uint64_t>() * sizeof(BlockName));
+    if (kind != RecordKind::shared_value) return;
+    for (auto left = in.get<std::uint64_t>(); left != 0; --left) addresses.push_back(in.get<Address>());
+  }
+
+  [[nodiscard]] std::vector<BlockName> blocks() const {
+    std::vector<BlockName> names;
+    for (ByteReader list(block_names); !list.rest().empty();) names.push_back(list.get<BlockName>());
+    return names;
+  }
+
+  RecordKind kind;
+  SavedAt saved;
+  ByteReader in;  // the rest
+  boost::container::small_vector<Address, 1> addresses;
+  Bytes block_names;
+};
+
+// A value must be at its home. A task whose result has its home in another part may be anywhere.
 bool Loader::Part::takes(RecordKind kind, const Address& address) const {
-  if (kind != RecordKind::value) return shard_of(address) % source.shares == source.share;
-  return source.shares == 1 ||
-         std::ranges::any_of(homes, [&](const Shards& own) { return own.has(address); });
+  if (kind != RecordKind::shared_value && source.shares == 1) return true;
+  if (kind == RecordKind::shared_value || has(all_homes, address)) return has(homes, address);
+  return shard_of(address) % source.shares == source.share;
 }
 
 void Loader::read_manifest(Part& part, bool first) {
   const auto& [name, share, shares] = part.source;
   Manifest manifest =
       blaming(name, [&] { return Manifest::read(*domain_.attempt.disk, part.source.manifest); });
+  // The deal goes on from one space to the next, or the first share would get the odd shard of each.
+  std::uint32_t turn = share;
   for (const Shards& whole : manifest.homes) {
-    if (const Shards own = whole.share(share, shares); own.bits != 0) part.homes.push_back(own);
+    if (const Shards own = whole.share(turn, shares); own.bits != 0) part.homes.push_back(own);
+    turn = (turn + shares - std::popcount(whole.bits) % shares) % shares;
   }
+  part.all_homes = std::move(manifest.homes);
   loaded_.homes.insert(loaded_.homes.end(), part.homes.begin(), part.homes.end());
   loaded_.wide.insert(loaded_.wide.end(), manifest.wide.begin(), manifest.wide.end());
   for (DataFile& file : manifest.files) {
@@ -67,12 +112,12 @@ void Loader::in_parallel(std::size_t count, const std::function<void(std::size_t
 }
 
 void Loader::read(const std::vector<PartToLoad>& parts) {
-  for (const PartToLoad& source : parts) parts_.push_back({source, {}});
+  for (const PartToLoad& source : parts) parts_.push_back({source, {}, {}});
   for (Part& part : parts_) read_manifest(part, &part == &parts_.front());
   archive_.last_committed_file = archive_.last_file;
   ThreadContext context(domain_);
-  replays_ = context.create<Replays>();
-  for (const Shards& shards : loaded_.homes) replays_->add_home(context, shards);
+  loaded_.cells = &RestoredCells::create(context, loaded_.homes);
+  replays_ = new (context.allocate(sizeof(Replays))) Replays(*loaded_.cells);
 
   // Of a part that is shared out, the records must first say which blocks they need.
   const auto is_whole = [](const File& file) { return file.part->source.shares == 1; };
@@ -96,7 +141,8 @@ void Loader::read_file(File& file, bool reads_records,
                        const std::function<bool(const BlockName&)>& wants_block) {
   const DataFile& data = archive_.files.at(file.id);
   ThreadContext context(domain_);
-  ByteWriter record;
+  ByteWriter room;
+  file.taken.resize(data.is_spill() ? 0 : data.records);
   blaming(data.name, [&] {
     RecordReader in(*domain_.attempt.disk, data);
     for (std::uint32_t index = 0; index < data.records; ++index) {
@@ -109,7 +155,8 @@ void Loader::read_file(File& file, bool reads_records,
       const auto kind = in.get<RecordKind>();
       if (kind == RecordKind::block) {
         const auto name = in.get<BlockName>();
-        const bool is_deferred = data.is_spill() || in.left() >= least_deferred_bytes;
+        const std::size_t bytes = in.left();
+        const bool is_deferred = data.is_spill() || bytes >= least_deferred_bytes;
         if (!is_deferred && wants_block(name)) {
           Block& block = read_block_contents(context, in, name);
           block.saved = {file.id, index};
@@ -119,20 +166,18 @@ void Loader::read_file(File& file, bool reads_records,
         // Even a block that is never wanted is checked, since a damaged name would hide it.
         in.end();
         const std::lock_guard hold(lock_);
-        if (is_deferred && reads_records) replays_->blocks().add(context, name, file.id, data, place);
+        if (is_deferred && reads_records) replays_->blocks().add(context, name, file.id, data, place, bytes);
         continue;
       }
-      record.clear();
-      record.put(kind);
-      const std::size_t size = in.left();
-      in.read({record.extend(size), size});
-      in.end();
-      ByteReader head(record.bytes().subspan(sizeof kind));
-      if (!reads_records || !file.part->takes(kind, head.get<Address>())) continue;
-      file.records.put(index);
-      file.records.put_all(record.bytes());
-      if (file.part->source.shares == 1) continue;
-      for (const BlockName& name : head.get_all<std::vector<BlockName>>()) file.needed.push_back(name);
+      const Record record(kind, read_rest(in, room), {});
+      if (!reads_records || !std::ranges::any_of(record.addresses, [&](const Address& address) {
+            return file.part->takes(kind, address);
+          }))
+        continue;
+      file.taken.at(index) = true;
+      file.cells += record.addresses.size() + room.size() / record_bytes_each_cell;
+      file.has_coroutines = file.has_coroutines || kind == RecordKind::coroutine;
+      if (file.part->source.shares != 1) std::ranges::copy(record.blocks(), std::back_inserter(file.needed));
     }
   });
 }
@@ -150,63 +195,90 @@ Block* Loader::in_memory(const BlockName& name) const {
 
 void Loader::rebuild() {
   ThreadContext context(domain_);
-  replays_->blocks().sort([this](const BlockName& name) { return in_memory(name); });
-  rebuild_records(true);
-  replay(context);
-  rebuild_records(false);
+  replays_->blocks().sort(context, [this](const BlockName& name) { return in_memory(name); });
+  std::size_t cells = 0;
+  for (const File& file : files_) cells += file.cells;
+  loaded_.cells->expect(context, cells);
+  if (std::ranges::any_of(files_, &File::has_coroutines)) {
+    each_record([this](Worker& worker, Resolver& resolver, Record& record, File& file) {
+      if (record.kind == RecordKind::coroutine)
+        return rebuild_coroutine(worker, resolver, record, *file.part);
+      // So that replays find them. A proxy would go again at once.
+      for (const Address& address : record.addresses) {
+        if (has(file.part->homes, address)) worker.release(resolver.cell(address));
+      }
+    });
+    replay(context);
+    loaded_.cells->keep_linked(context);
+  }
+  each_record([this](Worker& worker, Resolver& resolver, Record& record, File& file) {
+    if (record.kind == RecordKind::coroutine) return;
+    if (record.kind != RecordKind::task) return rebuild_value(worker, resolver, record, *file.part);
+    const auto spec = record.in.get<TaskSpec>();
+    Task& task = worker.new_task(spec, read_saved(worker, record.in, resolver));
+    task.result = &resolver.cell(record.addresses.front());
+    task.saved = record.saved;
+    file.tasks.push_back(&task);
+  });
   if (domain_.has_failed()) return;
   for (const File& file : std::exchange(files_, {})) {
-    loaded_.values.insert(loaded_.values.end(), file.values.begin(), file.values.end());
-    loaded_.tasks.insert(loaded_.tasks.end(), file.tasks.begin(), file.tasks.end());
+    std::ranges::copy(
+        file.tasks, std::back_inserter(file.part->source.shares == 1 ? loaded_.tasks : loaded_.spread_tasks));
   }
   for (const auto& [name, block] : std::exchange(in_memory_, {})) context.release(*block);
   std::exchange(replays_, nullptr)->destroy(context);
 }
 
-void Loader::rebuild_records(bool coroutines) {
-  in_parallel(files_.size(), [&](std::size_t index) {
-    File& file = files_[index];
+void Loader::each_record(const Rebuild& rebuild) {
+  in_parallel(files_.size(), [&](std::size_t number) {
+    File& file = files_[number];
+    if (file.cells == 0) return;
     // None of this touches the state of the thread that the worker is made for.
     Worker worker(domain_, domain_.scheduler.workers());
     ThreadResolver resolver(worker, *this);
-    blaming(archive_.files.at(file.id).name, [&] {
-      for (ByteReader in(file.records.bytes()); !in.rest().empty() && !domain_.has_failed();) {
-        const SavedAt saved{file.id, in.get<std::uint32_t>()};
-        const Bytes record = in.take(in.get<std::uint64_t>());
-        if ((ByteReader(record).get<RecordKind>() == RecordKind::coroutine) == coroutines)
-          rebuild_record(worker, resolver, record, saved, file);
+    const DataFile& data = archive_.files.at(file.id);
+    ByteWriter room;
+    blaming(data.name, [&] {
+      RecordReader in(*domain_.attempt.disk, data);
+      for (std::uint32_t index = 0; index < data.records && !domain_.has_failed(); ++index) {
+        in.begin();
+        if (!file.taken[index]) {
+          in.skip();
+          continue;
+        }
+        const auto kind = in.get<RecordKind>();
+        Record record(kind, read_rest(in, room), {file.id, index});
+        rebuild(worker, resolver, record, file);
       }
     });
-    if (!coroutines) file.records = {};
   });
 }
 
-void Loader::rebuild_record(Worker& worker, Resolver& resolver, Bytes record, SavedAt saved, File& file) {
-  ByteReader in(record);
-  const auto kind = in.get<RecordKind>();
-  Cell& cell = resolver.cell(in.get<Address>());
-  if (kind == RecordKind::coroutine) {
-    const auto blocks = in.get_all<std::vector<BlockName>>();
-    const Replays::Suspended suspended{
-        in.get<TaskSpec>(),         &cell,
-        worker.create<Coroutine>(), saved,
-        in.get<std::uint32_t>(),    static_cast<std::uint32_t>(file.part - parts_.data())};
-    restore_history(worker, resolver, in, blocks, suspended.coroutine->history);
-    const std::lock_guard hold(lock_);
-    return replays_->add(worker, suspended);
-  }
-  in.take(in.get<std::uint64_t>() * sizeof(BlockName));
-  if (kind == RecordKind::value) {
-    worker.set(cell, read_saved(worker, in, resolver), domain_.cut.epoch.load(), 0);
-    cell.saved = saved;
+void Loader::rebuild_value(Worker& worker, Resolver& resolver, Record& record, const Part& part) const {
+  const auto is_taken = [&](const Address& address) { return part.takes(record.kind, address); };
+  // If two domains kept one record, a third that came to load both their parts would find it twice.
+  const bool keeps_record = std::ranges::all_of(record.addresses, is_taken);
+  Parcel& value = read_saved(worker, record.in, resolver);
+  for (const Address& address : record.addresses) {
+    if (!is_taken(address)) continue;
+    Cell& cell = resolver.cell(address);
+    worker.set(cell, *ThreadContext::retain(value), domain_.cut.epoch.load(), 0);
+    if (keeps_record) cell.saved = record.saved;
     cell.has_extras = true;
-    return file.values.push_back(&cell);
+    worker.release(cell);
   }
-  const auto spec = in.get<TaskSpec>();
-  Task& task = worker.new_task(spec, read_saved(worker, in, resolver));
-  task.result = &cell;
-  task.saved = saved;
-  file.tasks.push_back(&task);
+  worker.release(value);
+}
+
+void Loader::rebuild_coroutine(Worker& worker, Resolver& resolver, Record& record, const Part& part) {
+  ByteReader& in = record.in;
+  const Replays::Suspended suspended{
+      in.get<TaskSpec>(),         &resolver.cell(record.addresses.front()),
+      worker.create<Coroutine>(), record.saved,
+      in.get<std::uint32_t>(),    static_cast<std::uint32_t>(&part - parts_.data())};
+  restore_history(worker, resolver, in, record.blocks(), suspended.coroutine->history);
+  const std::lock_guard hold(lock_);
+  replays_->add(worker, suspended);
 }
 
 void Loader::restore_history(ThreadContext& context, Resolver& resolver, ByteReader& in,
@@ -247,7 +319,7 @@ void Loader::replay(ThreadContext& context) {
     }
     loaded_.tasks.push_back(coroutine.task);
   }
-  replays_->blocks().sweep(context);
+  replays_->blocks().sweep(context, domain_.budget.limit());
 }
 
 }  // namespace troth::runtime

@@ -1,7 +1,8 @@
 // Rebuilds a domain's values and tasks from its parts of a checkpoint, and has its coroutines replayed. It
 // runs off the agent's thread, which goes on answering meanwhile. Every byte is checked as it is read.
 //
-// A replay makes its coroutine's buffers a second time, so large blocks are read only after that.
+// A replay makes its coroutine's buffers a second time, so large blocks are read only after that. Records
+// would take as much memory as what they stand for, so they are not kept, but read again for each step.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -17,8 +18,9 @@ class Loader {
     std::vector<Shards> homes;
     std::vector<Address> wide;
     std::vector<Holding> logical_machines;
-    std::vector<Cell*> values;  // each with a reference
+    RestoredCells* cells = nullptr;
     std::vector<Task*> tasks;
+    std::vector<Task*> spread_tasks;  // of parts that were shared out
   };
 
   Loader(Domain& domain, Host& host, Archive& archive) : domain_(domain), host_(host), archive_(archive) {}
@@ -31,20 +33,24 @@ class Loader {
  private:
   struct Part {
     PartToLoad source;
+    std::vector<Shards> all_homes;
     std::vector<Shards> homes;  // of this domain's share
 
     [[nodiscard]] bool takes(RecordKind kind, const Address& address) const;
   };
   class ThreadResolver;
+  struct Record;
   // Each is read, and then rebuilt, by one thread.
   struct File {
     std::uint32_t id;
     const Part* part;
-    ByteWriter records{};  // each as its index, its size and its bytes
+    std::vector<bool> taken{};  // for each record: it is of a value or task of this domain's
+    std::size_t cells = 0;      // about how many those name
+    bool has_coroutines = false;
     std::vector<BlockName> needed{};
-    std::vector<Cell*> values{};
     std::vector<Task*> tasks{};
   };
+  using Rebuild = std::function<void(Worker&, Resolver&, Record&, File&)>;
 
   void read_manifest(Part& part, bool first);
   void in_parallel(std::size_t count, const std::function<void(std::size_t)>& work);
@@ -52,8 +58,9 @@ class Loader {
   void keep_in_memory(ThreadContext& context, const BlockName& name, Block& block);
   // With a reference, or null.
   Block* in_memory(const BlockName& name) const;
-  void rebuild_records(bool coroutines);
-  void rebuild_record(Worker& worker, Resolver& resolver, Bytes record, SavedAt saved, File& file);
+  void each_record(const Rebuild& rebuild);
+  void rebuild_value(Worker& worker, Resolver& resolver, Record& record, const Part& part) const;
+  void rebuild_coroutine(Worker& worker, Resolver& resolver, Record& record, const Part& part);
   void restore_history(ThreadContext& context, Resolver& resolver, ByteReader& in,
                        const std::vector<BlockName>& blocks, History& history);
   void replay(ThreadContext& context);

@@ -3,39 +3,61 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <set>
 
-#include "runtime/promise/claims.hpp"
-
 namespace troth::runtime {
 namespace {
 
 constexpr std::chrono::microseconds nap{500};
+// Beyond this share of the budget, replays that allocate take turns.
+constexpr std::size_t common_share = 8;
 
-class HistoryResolver final : public Resolver {
+}  // namespace
+
+// Serves one replay.
+class Replays::HistoryResolver final : public Resolver {
  public:
   HistoryResolver(ThreadContext& context, Replays& replays, const History& history)
       : context_(context), replays_(replays) {
     for (Block* const block : history.blocks()) in_memory_.emplace(context.name_of(*block), block);
   }
+  ~HistoryResolver() override {
+    if (!has_turn_) return;
+    context_.trim();
+    replays_.turn_is_taken_.store(false);
+  }
+  HistoryResolver(const HistoryResolver&) = delete;
+  HistoryResolver& operator=(const HistoryResolver&) = delete;
 
-  Cell& cell(const Address& address) override { return replays_.cell(context_, address); }
+  Cell& cell(const Address& address) override { return replays_.cells_.resolve(context_, address); }
   Block& block(const BlockName& name) override {
-    const auto found = in_memory_.find(name);
-    return found != in_memory_.end() ? *ThreadContext::retain(*found->second)
-                                     : replays_.blocks().find(context_, name);
+    if (const auto found = in_memory_.find(name); found != in_memory_.end())
+      return *ThreadContext::retain(*found->second);
+    if (const std::size_t bytes = replays_.blocks_.rough_size(name); bytes >= Budget::notable_bytes)
+      await_turn(bytes);
+    return replays_.blocks_.find(context_, name);
+  }
+  void make_room(std::size_t bytes) override {
+    await_turn(bytes);
+    replays_.blocks_.sweep(context_, bytes);
   }
 
  private:
+  // What coroutines held one after the other in the first run may not fit together. A turn lasts to the end
+  // of the replay, since two that had each got halfway could wait for each other.
+  void await_turn(std::size_t bytes) {
+    const Domain& domain = context_.domain();
+    const Budget& budget = domain.budget;
+    while (!has_turn_ && !domain.has_failed() &&
+           budget.used() + bytes * domain.scheduler.workers() > budget.limit() / common_share) {
+      has_turn_ = !replays_.turn_is_taken_.exchange(true);
+      if (!has_turn_) domain.clock.sleep(nap);
+    }
+  }
+
   ThreadContext& context_;
   Replays& replays_;
   boost::unordered_flat_map<BlockName, Block*> in_memory_;
+  bool has_turn_ = false;
 };
-
-}  // namespace
-
-Cell& Replays::cell(ThreadContext& context, const Address& address) const {
-  const bool here = std::ranges::any_of(homes_.items(), [&](const Shards& own) { return own.has(address); });
-  return resolve_saved(context, address, here);
-}
 
 void Replays::replay(Worker& worker, Suspended& coroutine) {
   HistoryResolver resolver(worker, *this, coroutine.coroutine->history);
@@ -87,7 +109,6 @@ std::span<const Replays::Suspended> Replays::run(ThreadContext& context,
 
 void Replays::destroy(ThreadContext& context) {
   blocks_.clear(context);
-  homes_.free(context);
   suspended_.free(context);
   context.deallocate(this, sizeof *this);
 }

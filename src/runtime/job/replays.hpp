@@ -6,6 +6,7 @@
 #pragma once
 
 #include "runtime/job/disk_blocks.hpp"
+#include "runtime/promise/restored_cells.hpp"
 #include "runtime/task/worker.hpp"
 
 namespace troth::runtime {
@@ -24,12 +25,11 @@ class Replays final : private Errand {
     Replayed outcome = Replayed::same;
   };
 
+  explicit Replays(RestoredCells& cells) : cells_(cells) {}
+
   DiskBlocks& blocks() { return blocks_; }
-  // These two are for one thread at a time.
-  void add_home(ThreadContext& context, const Shards& shards) { *homes_.extend(context) = shards; }
+  // One thread at a time.
   void add(ThreadContext& context, const Suspended& coroutine) { *suspended_.extend(context) = coroutine; }
-  // Finds or makes the cell of a saved address, and returns it with a reference.
-  Cell& cell(ThreadContext& context, const Address& address) const;
 
   // Returns the coroutines once all have been replayed, or none if the job has failed. A DamagedFile that no
   // file is known for names the manifest of the coroutine's part.
@@ -38,6 +38,7 @@ class Replays final : private Errand {
   void destroy(ThreadContext& context);
 
  private:
+  class HistoryResolver;
   struct Damage {
     std::uint32_t part = 0;
     bool unreadable = false;
@@ -48,10 +49,11 @@ class Replays final : private Errand {
   void run_on(Worker& worker) override;
   void replay(Worker& worker, Suspended& coroutine);
 
+  RestoredCells& cells_;
   DiskBlocks blocks_;
-  SharedVector<Shards> homes_;
   SharedVector<Suspended> suspended_;
   std::atomic<std::uint32_t> busy_workers_{0};
+  std::atomic<bool> turn_is_taken_{false};
   std::atomic<bool> damaged_{false};
   Damage damage_;  // written by whoever raised that
 };

@@ -68,6 +68,7 @@ void Restorer::tend() {
   stage_.store(Stage::reported);
   if (damage_ && damage_->unreadable()) return host_.restore_unreadable(damage_->file(), damage_->what());
   if (damage_) return host_.restore_failed(damage_->file(), damage_->what());
+  claims_.take(*loader_.loaded().cells);
   if (domain_.index == 0) supervisor_.hold_root();
   for (const Address& address : std::exchange(loader_.loaded().wide, {})) claims_.widen(address);
 }
@@ -114,20 +115,29 @@ void Restorer::begin_everywhere() {
 
 void Restorer::begin() {
   claims_.end();
-  for (Cell* const cell : std::exchange(loader_.loaded().values, {})) context_.release(*cell);
   for (Task* const task : std::exchange(loader_.loaded().tasks, {})) {
     if (task->coroutine != nullptr) {
       context_.resume_replayed(*task);
     } else {
-      // Replaying its parent has made that the promise's holder, which diagnoses would then name.
-      for (const Handle& handle : task->arguments->handles()) {
-        if (handle.role == Role::promise && handle.cell != nullptr) task->hold(*handle.cell->origin);
-      }
       context_.route(*task);
-      context_.submit(*task, domain_.cut.epoch.load());
+      submit(*task);
     }
   }
+  // Their part was shared out since no one domain had room for it, and their places may all have one heir.
+  for (Task* const task : std::exchange(loader_.loaded().spread_tasks, {})) {
+    context_.route(*task);
+    if (std::exchange(task->start_domain, domain_.index) != domain_.index) task->node = any_node;
+    submit(*task);
+  }
   restoring_ = false;
+}
+
+void Restorer::submit(Task& task) {
+  // Replaying its parent has made that the promise's holder, which diagnoses would then name.
+  for (const Handle& handle : task.arguments->handles()) {
+    if (handle.role == Role::promise && handle.cell != nullptr) task.hold(*handle.cell->origin);
+  }
+  context_.submit(task, domain_.cut.epoch.load());
 }
 
 }  // namespace troth::runtime

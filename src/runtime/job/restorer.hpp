@@ -42,6 +42,7 @@ class Restorer {
   void wait_for_claims(bool first, std::optional<std::uint64_t> balanced_at);
   void begin_everywhere();
   void begin();
+  void submit(Task& task);
 
   Domain& domain_;
   Worker& context_;

@@ -82,19 +82,57 @@ void Saver::save_spill(Spill& spill) {
   live_bytes_[spill.saved_file] = spill.bytes;
 }
 
+// The cells have one parcel. A record that they all are in will do, even if others in it have died.
+void Saver::save_value(std::span<Cell* const> cells) {
+  Parcel& value = *cells.front()->value;
+  visit_named_blocks(value, [&](Block& block) { save_block(open_values_, block); });
+  memory_bytes_ += (cells.size() - 1) * sizeof(Cell);
+  const SavedAt old = cells.front()->saved;
+  const auto is_in_old = [&](const Cell* cell) {
+    return cell->saved.file == old.file && cell->saved.record == old.record;
+  };
+  if (std::ranges::all_of(cells, is_in_old) &&
+      keep(old, record_bytes(value) + (cells.size() - 1) * sizeof(Address)))
+    return;
+  write_value_record(context_, scratch_, cells);
+  const SavedAt saved = add(open_values_, scratch_.bytes(), nullptr);
+  for (Cell* const cell : cells) {
+    cell->saved = saved;
+    cell->has_extras = true;
+  }
+}
+
 // Each loop's cache misses overlap.
 void Saver::scan_values() {
   for (const Cell* const cell : found_values_) prefetch<2>(cell->value);
   for (const Cell* const cell : found_values_)
     visit_named_blocks(*cell->value, [](Block& block) { prefetch(&block); });
   for (Cell* const cell : found_values_) {
-    visit_named_blocks(*cell->value, [&](Block& block) { save_block(open_values_, block); });
-    if (keep(cell->saved, record_bytes(*cell->value))) continue;
-    write_value_record(context_, scratch_, *cell);
-    cell->saved = add(open_values_, scratch_.bytes(), nullptr);
-    cell->has_extras = true;
+    // Every cell of the cut keeps its reference until the scan has ended.
+    const bool is_alone = cell->value->references.load(std::memory_order_relaxed) == 1;
+    is_alone ? save_value({&cell, 1}) : sharing_.push_back(cell);
   }
   found_values_.clear();
+}
+
+void Saver::scan_shared_values() {
+  std::ranges::sort(sharing_, {}, [](Cell* cell) { return std::pair(cell->value, cell); });
+  std::vector<std::span<Cell*>> groups;
+  for (std::span<Cell*> rest = sharing_; !rest.empty(); rest = rest.subspan(groups.back().size()))
+    groups.emplace_back(rest.begin(), std::ranges::upper_bound(rest, rest.front()->value, {}, &Cell::value));
+  // By slot and not by where the parcel lies, so that the file is the same in every run of a seed.
+  std::ranges::sort(groups, {}, [](std::span<Cell*> group) { return group.front(); });
+  for (const std::span<Cell*> group : groups) {
+    save_value(group);
+    limit_copies();
+  }
+  sharing_ = {};
+}
+
+void Saver::limit_copies() {
+  if (unwritten_bytes_ <= context_.domain().budget.limit() / copies_share) return;
+  for (NewFile& file : new_files_) write_records(file);
+  unwritten_bytes_ = 0;
 }
 
 bool Saver::scan_task(Cell& cell) {
@@ -102,6 +140,7 @@ bool Saver::scan_task(Cell& cell) {
   const Epoch stamp = cell.task_epoch.load(std::memory_order_acquire);
   if (stamp == 0 || stamp > epoch_) return true;
   Task& task = *cell.producer;
+  has_coroutines_ = has_coroutines_ || task.coroutine != nullptr;
   // A history's blocks outlive the records of its task.
   visit_named_blocks(
       task, [&](Block& block) { save_block(task.coroutine != nullptr ? open_values_ : open_tasks_, block); });
@@ -122,27 +161,35 @@ void Saver::scan_overtaken() {
   for (Block* const block : cut.overtaken_blocks.items()) save_block(open_tasks_, *block);
   for (Spill* const spill : cut.overtaken_spills.items()) save_spill(*spill);
   for (ByteReader in(cut.overtaken.items()); !in.rest().empty();) {
-    add(open_tasks_, in.take(in.get<std::uint64_t>()), nullptr);
+    const Bytes record = in.take(in.get<std::uint64_t>());
+    has_coroutines_ = has_coroutines_ || ByteReader(record).get<RecordKind>() == RecordKind::coroutine;
+    add(open_tasks_, record, nullptr);
   }
 }
 
 bool Saver::scan() {
   for (auto& [id, file] : archive_.files) std::ranges::fill(file.live, 0);
+  Spills(context_).seal();
   Domain& domain = context_.domain();
+  const std::size_t firm = domain.budget.firm();
+  std::size_t newer_bytes = 0;
   bool savable = true;
   domain.cells.each([&](Cell& cell) {
     // Neither stamp can newly fall within the cut, and a value that is in it cannot be freed.
     const Epoch set_in = cell.value_epoch.load(std::memory_order_acquire);
     if (set_in != 0 && set_in <= epoch_) found_values_.push_back(&cell);
+    if (set_in > epoch_) newer_bytes += sizeof cell + cell.value_bytes.load(std::memory_order_relaxed);
     if (found_values_.size() == values_at_once) scan_values();
     const Epoch stamp = cell.task_epoch.load(std::memory_order_acquire);
     if (stamp != 0 && stamp <= epoch_) savable = scan_task(cell) && savable;
-    if (unwritten_bytes_ <= domain.budget.limit() / copies_share) return;
-    for (NewFile& file : new_files_) write_records(file);
-    unwritten_bytes_ = 0;
+    limit_copies();
   });
   scan_values();
+  scan_shared_values();
   scan_overtaken();
+  // No record says what a coroutine holds, which its replay will hold again.
+  if (has_coroutines_)
+    memory_bytes_ = std::max<std::uint64_t>(memory_bytes_, firm - std::min(firm, newer_bytes));
   return savable && !domain.cut.spoiled.load();
 }
 

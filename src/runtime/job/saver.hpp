@@ -46,7 +46,10 @@ class Saver {
   SavedAt add(NewFile*& open, Bytes record, Block* block);
   void save_block(NewFile*& open, Block& block);
   void save_spill(Spill& spill);
+  void save_value(std::span<Cell* const> cells);
   void scan_values();
+  void scan_shared_values();
+  void limit_copies();
   bool scan_task(Cell& cell);
   void scan_overtaken();
   void write_records(NewFile& file);
@@ -58,10 +61,12 @@ class Saver {
   const Epoch epoch_;
   ByteWriter scratch_;
   std::vector<Cell*> found_values_;  // and not yet looked into
+  std::vector<Cell*> sharing_;       // whose parcels other cells may have too
   std::deque<NewFile> new_files_;
   std::vector<Spill*> new_spills_;   // each with a reference
   std::size_t unwritten_bytes_ = 0;  // of copies
   std::uint64_t memory_bytes_ = 0;
+  bool has_coroutines_ = false;
   // Tasks die sooner than values, so they go in files of their own.
   NewFile* open_values_ = nullptr;
   NewFile* open_tasks_ = nullptr;

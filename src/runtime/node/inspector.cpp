@@ -195,6 +195,12 @@ std::optional<CellSight> Inspector::find(const Address& address) const {
     const LockedLink link = Directory::find(domain_.links, address);
     found = peek_.cell(link ? link->cell : nullptr);
   }
+  // A restored promise that no peer knows has no link, and is not in the slot that its address names.
+  if (!found && address != root_address && address.creator >> 16 != domain_.attempt.number) {
+    domain_.cells.each([&](const Cell& cell) {
+      if (const auto seen = peek_.cell(&cell); seen && seen->address == address) found = seen;
+    });
+  }
   return found && found->address == address ? found : std::nullopt;
 }
 

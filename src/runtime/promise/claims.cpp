@@ -1,10 +1,19 @@
 #include "runtime/promise/claims.hpp"
 
-#include <set>
-
 #include "runtime/promise/publisher.hpp"
 
 namespace troth::runtime {
+namespace {
+
+// A message lists addresses, each with a share of weight or a Locator. Answers end with whether they are
+// also the receipt for a batch, since a relay may not know all its answers yet.
+constexpr std::size_t entry_bytes = sizeof(Address) + sizeof(std::uint64_t);
+// The batches of all of a home's peers take this share of its budget.
+constexpr std::size_t batches_share = 256;
+constexpr std::size_t least_batch = 16;
+constexpr std::size_t largest_batch = 1024;
+
+}  // namespace
 
 std::vector<Shards> Claims::own_spaces() const {
   std::vector<Shards> spaces = inherited_.inherited_by(domain_.index);
@@ -12,14 +21,11 @@ std::vector<Shards> Claims::own_spaces() const {
   return spaces;
 }
 
-Cell& resolve_saved(ThreadContext& context, const Address& address, bool here) {
-  Cell& cell = *Directory(context).resolve(address, {}, !here)->cell;
+Cell& Claims::resolve(ThreadContext& context, const Address& address) const {
+  if (restored_ != nullptr) return restored_->resolve(context, address);
+  Cell& cell = *Directory(context).resolve(address, {}, inherited_.heir_of(address) != domain_.index)->cell;
   Publisher(context).catch_up();
   return cell;
-}
-
-Cell& Claims::resolve(ThreadContext& context, const Address& address) const {
-  return resolve_saved(context, address, inherited_.heir_of(address) == domain_.index);
 }
 
 std::vector<Address> Claims::wide_proxies() const {
@@ -38,73 +44,111 @@ void Claims::widen(const Address& address) {
   if (link && link->cell->away && directory.overlay().is_large()) link->wide = true;
 }
 
+Claims::Outbox& Claims::outbox_to(Peer peer) {
+  due_.insert(peer);
+  return outboxes_[peer];
+}
+
 void Claims::claim(Cell& proxy) {
   Directory directory(context_);
   Peer to = heir_of(proxy.address);
-  const std::uint64_t share = context_.outlet().random();
-  {
-    const LockedLink link = directory.lock(proxy);
-    if (link->wide) {
-      if (!relayed_.try_emplace(&proxy).second) return;
-      ThreadContext::retain(proxy);
-      to = directory.overlay().parent(to);
-    }
-    directory.add_weight(*link, -share);
+  if (directory.lock(proxy)->wide) {
+    if (!relayed_.try_emplace(&proxy).second) return;
+    to = directory.overlay().parent(to);
   }
-  ByteWriter& out = messenger_.begin(Topic::locate);
-  out.put(proxy.address);
-  out.put(share);
-  messenger_.send_control(to);
+  outbox_to(to).claims.push_back(&proxy);
 }
 
-// Nothing runs or is dropped meanwhile, so the cells need no references.
 void Claims::claim_all() {
-  std::vector<Cell*> proxies;
+  const std::size_t first = proxies_.size();  // a child's claim may have come already
   Directory(context_).each([&](const Link& link) {
-    if (link.cell->away && link.cell->references.load() != linked_bit) proxies.push_back(link.cell);
+    if (link.cell->away && retain_if_used(*link.cell)) proxies_.push_back(link.cell);
   });
-  for (Cell* const proxy : proxies) claim(*proxy);
+  for (std::size_t index = first; index < proxies_.size(); ++index) claim(*proxies_[index]);
+  send_all();
 }
 
-void Claims::tell(Peer claimant, const Cell& cell) {
-  ByteWriter& out = messenger_.begin(Topic::located);
-  out.put(cell.address);
-  out.put(cell.locator);
-  messenger_.send_control(claimant);
-}
-
-void Claims::on_message(Message& message) {
+void Claims::send_claims(Peer to, Outbox& outbox) {
+  const std::size_t fair = domain_.budget.limit() / batches_share / domain_.attempt.topology.domains();
   Directory directory(context_);
-  Cell& cell = resolve(context_, message.in.get<Address>());
-  if (message.topic == Topic::located) {
-    directory.lock(cell)->cell->locator = message.in.get<Locator>();
-    if (const auto relayed = relayed_.find(&cell); relayed != relayed_.end()) {
-      for (const Peer child : std::exchange(relayed->second, {})) tell(child, cell);
-    }
-    return context_.release(cell);
+  ByteWriter& out = messenger_.begin(Topic::locate);
+  for (std::size_t room = std::clamp(fair / entry_bytes, least_batch, largest_batch);
+       room != 0 && !outbox.claims.empty(); --room, outbox.claims.pop_front()) {
+    Cell& proxy = *outbox.claims.front();
+    const std::uint64_t share = context_.outlet().random();
+    directory.add_weight(*directory.lock(proxy), -share);
+    out.put(proxy.address);
+    out.put(share);
   }
+  messenger_.send_control(to);
+  outbox.awaits_receipt = true;
+}
+
+void Claims::send_all() {
+  for (const Peer to : std::exchange(due_, {})) {
+    Outbox& outbox = outboxes_.at(to);
+    if (!outbox.awaits_receipt && !outbox.claims.empty()) send_claims(to, outbox);
+    if (!outbox.owes_receipt && outbox.answers.empty()) continue;
+    ByteWriter& out = messenger_.begin(Topic::located);
+    for (const Cell* const cell : std::exchange(outbox.answers, {})) {
+      out.put(cell->address);
+      out.put(cell->locator);
+    }
+    out.put(std::uint8_t{std::exchange(outbox.owes_receipt, false)});
+    messenger_.send_control(to);
+  }
+}
+
+// A home is then held by its weight.
+void Claims::on_claim(Peer claimant, Cell& cell, std::uint64_t share) {
+  Directory directory(context_);
   {
     const LockedLink link = directory.lock(cell);
-    directory.add_weight(*link, message.in.get<std::uint64_t>());
+    directory.add_weight(*link, share);
     // Weight that came up the tree goes on up it.
     if (cell.away) link->wide = true;
   }
-  if (cell.away) claim(cell);
-  cell.locator ? tell(message.from, cell) : relayed_.at(&cell).push_back(message.from);
-  context_.release(cell);
+  if (cell.away && !relayed_.contains(&cell)) {
+    ThreadContext::retain(*proxies_.emplace_back(&cell));
+    claim(cell);
+  }
+  cell.locator ? outbox_to(claimant).answers.push_back(&cell) : relayed_.at(&cell).push_back(claimant);
+}
+
+void Claims::on_answer(Cell& proxy, Locator home) {
+  Directory(context_).lock(proxy)->cell->locator = home;
+  const auto relayed = relayed_.find(&proxy);
+  if (relayed == relayed_.end()) return;
+  for (const Peer child : std::exchange(relayed->second, {})) outbox_to(child).answers.push_back(&proxy);
+}
+
+void Claims::on_message(Message& message) {
+  ByteReader& in = message.in;
+  const bool claims = message.topic == Topic::locate;
+  while (in.rest().size() >= entry_bytes) {
+    Cell& cell = resolve(context_, in.get<Address>());
+    claims ? on_claim(message.from, cell, in.get<std::uint64_t>()) : on_answer(cell, in.get<Locator>());
+    context_.release(cell);
+  }
+  if (claims) {
+    outbox_to(message.from).owes_receipt = true;
+  } else if (in.get<std::uint8_t>() != 0) {
+    outbox_to(message.from).awaits_receipt = false;
+  }
+  send_all();
 }
 
 void Claims::settle() {
   std::set<Space> in_use;
+  restored_->each([&](const Cell& cell) { in_use.insert(cell.address.home); });
   std::vector<Link*> unclaimed;
   Directory directory(context_);
   directory.each([&](Link& link) {
     if (link.cell->away) return;
     in_use.insert(link.cell->address.home);
-    // A promise that is not set keeps its link, by which a diagnosis finds it.
+    // A promise that is not set keeps its link, by which a diagnosis finds it quickly.
     if (!link.held && link.stale_drops == 0 && link.cell->is_set()) unclaimed.push_back(&link);
   });
-  // These would take about twice the memory that they did before the restore.
   for (Link* const link : unclaimed) directory.make_private(*link);
   // Every promise that is left now has a cell at its home, so a space with none need never be saved again.
   inherited_.forget(domain_.index, [&](Space space) { return !in_use.contains(space); });
@@ -117,7 +161,10 @@ void Claims::end() {
     if (!link.cell->away) directory.offer(link);
   });
   Publisher(context_).catch_up();
-  for (const auto& [proxy, children] : std::exchange(relayed_, {})) context_.release(*proxy);
+  outboxes_.clear();
+  relayed_.clear();
+  for (Cell* const proxy : std::exchange(proxies_, {})) context_.release(*proxy);
+  std::exchange(restored_, nullptr)->destroy(context_);
 }
 
 }  // namespace troth::runtime

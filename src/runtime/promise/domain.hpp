@@ -64,16 +64,6 @@ struct Cut {
   std::atomic<std::int32_t> unsavable{0};  // live coroutines whose history was dropped
 };
 
-// What the histories of all coroutines share; see task/history.hpp.
-struct Histories {
-  std::atomic<std::size_t> bytes{0};  // in memory
-  std::atomic<int> charged{0};        // how many have a part in that
-  std::atomic<std::uint64_t> spilled_bytes{0};
-  std::atomic<std::uint32_t> last_spill{0};
-  SpinLock lock;
-  Spill* newest_spill = nullptr;
-};
-
 // What has been seen of one kind of task. Races between writers only lose a sample.
 struct KindRecord {
   static constexpr std::size_t depths = 64;

@@ -31,7 +31,7 @@ RecordFile RecordFile::named(std::string name, Instant now) {
 }
 
 RecordWriter::RecordWriter(Disk& disk, RecordFile file) : disk_(disk), file_(std::move(file)) {
-  staged_.append(std::as_bytes(std::span(tag)));
+  if (file_.bytes == 0) staged_.append(std::as_bytes(std::span(tag)));
 }
 
 void RecordWriter::add(Bytes head, Bytes bulk) {
@@ -48,9 +48,10 @@ void RecordWriter::emit(Bytes bytes) {
     const Bytes some = bytes.first(std::min(bytes.size(), step_bytes));
     bytes = bytes.subspan(some.size());
     XXH3_64bits_update(&checksum_, some.data(), some.size());
-    if (some.size() < step_bytes) staged_.append(some);
-    if (some.size() == step_bytes || staged_.size() >= step_bytes) write_staged();
-    if (some.size() < step_bytes) continue;
+    const bool is_staged = some.size() < unbuffered_bytes;
+    if (is_staged) staged_.append(some);
+    if (!is_staged || staged_.size() >= unbuffered_bytes) write_staged();
+    if (is_staged) continue;
     disk_.append(file_.name, some);
     file_.bytes += some.size();
   }

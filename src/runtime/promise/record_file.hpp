@@ -1,4 +1,4 @@
-// A file of checked records, which never changes once it is written.
+// A file of checked records, which never change once they are written.
 //
 // It is a version tag, and then for each record its size with a check of its own, its bytes and their
 // checksum. The file's seed and the record's index seed both, so neither one record nor one file can pass for
@@ -29,6 +29,7 @@ struct RecordPlace {
 
 class RecordWriter {
  public:
+  // It goes on after the records that `file` has.
   RecordWriter(Disk& disk, RecordFile file);
 
   // Both parts make one record. A large `bulk` is written from where it lies.

@@ -15,9 +15,10 @@ inline constexpr std::size_t copied_slice_bytes = 256;
 // The others go on with the address of their promise, the names of their blocks, and what the comment says.
 enum class RecordKind : std::uint8_t {
   block,
-  value,      // a saved image
-  task,       // a TaskSpec and the saved image of its arguments
-  coroutine,  // a TaskSpec, its node and a history
+  value,         // a saved image
+  task,          // a TaskSpec and the saved image of its arguments
+  coroutine,     // a TaskSpec, its node and a history
+  shared_value,  // the addresses of other promises that have the same value, and its saved image
 };
 
 // Finds or makes what an image names, and returns it with a reference. Both may throw Malformed.
@@ -26,6 +27,8 @@ class Resolver {
   virtual ~Resolver() = default;
   virtual Cell& cell(const Address& address) = 0;
   virtual Block& block(const BlockName& name) = 0;
+  // Before a replay allocates this much. It may wait.
+  virtual void make_room(std::size_t /*bytes*/) {}
 };
 
 // Calls visit(block) for each slice that the parcel's image only names.

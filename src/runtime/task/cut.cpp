@@ -19,9 +19,13 @@ void begin_record(ThreadContext& context, ByteWriter& out, RecordKind kind, cons
 
 }  // namespace
 
-void write_value_record(ThreadContext& context, ByteWriter& out, const Cell& cell) {
-  begin_record(context, out, RecordKind::value, cell.address, *cell.value);
-  write_saved(context, out, *cell.value);
+void write_value_record(ThreadContext& context, ByteWriter& out, std::span<Cell* const> cells) {
+  const Cell& first = *cells.front();
+  begin_record(context, out, cells.size() == 1 ? RecordKind::value : RecordKind::shared_value, first.address,
+               *first.value);
+  if (cells.size() != 1) out.put(std::uint64_t{cells.size() - 1});
+  for (const Cell* const other : cells.subspan(1)) out.put(other->address);
+  write_saved(context, out, *first.value);
 }
 
 bool write_task_record(ThreadContext& context, ByteWriter& out, Task& task) {

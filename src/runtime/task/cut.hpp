@@ -22,9 +22,9 @@ inline std::span<Spill*> spills_of(const Task& task) {
   return task.coroutine != nullptr ? task.coroutine->history.spills() : std::span<Spill*>();
 }
 
-// These replace `out` with a record. The second returns false for a coroutine that has lost its history, and
-// requires that the task cannot start or resume meanwhile.
-void write_value_record(ThreadContext& context, ByteWriter& out, const Cell& cell);
+// These replace `out` with a record. The first is for cells that have one parcel. The second returns false
+// for a coroutine that has lost its history, and requires that the task cannot start or resume meanwhile.
+void write_value_record(ThreadContext& context, ByteWriter& out, std::span<Cell* const> cells);
 bool write_task_record(ThreadContext& context, ByteWriter& out, Task& task);
 
 // Ends the keeping of a cut, and frees what was kept for it.

@@ -21,7 +21,8 @@ void apply_hints(TaskSpec& spec, const hints& wishes) {
 }  // namespace
 
 void Worker::note_allocation(std::size_t bytes) {
-  if (task_ != nullptr && !recorder_.replaying()) reservation_.spend(*task_, bytes);
+  if (recorder_.replaying()) return recorder_.make_room_to_replay(bytes);
+  if (task_ != nullptr) reservation_.spend(*task_, bytes);
 }
 
 // Turns a copy of the running task's spec into its next child's.

@@ -4,6 +4,7 @@
 // blocks and their older events move to *spills* on the disk; see spill.hpp.
 #pragma once
 
+#include <boost/intrusive/set.hpp>
 #include <cstdint>
 
 #include "runtime/promise/cell.hpp"
@@ -11,7 +12,33 @@
 
 namespace troth::runtime {
 
-struct Spill;
+struct Spill : boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::normal_link>> {
+  struct Number {
+    using type = std::uint32_t;
+    type operator()(const Spill& spill) const { return spill.number; }
+  };
+
+  BlockName name;
+  std::uint64_t seed = 0;
+  std::uint64_t bytes = 0;  // these two grow until it is sealed
+  std::uint32_t records = 0;
+  std::uint32_t number = 0;      // in this domain; see Block::spilled_in
+  std::uint32_t saved_file = 0;  // the saver's: as SavedAt::file
+  std::uint32_t references = 1;  // this and the next are guarded by Histories::lock
+  bool is_being_written = false;
+};
+
+// What the histories of all of a domain's coroutines share.
+struct Histories {
+  std::atomic<std::size_t> bytes{0};  // in memory
+  std::atomic<int> charged{0};        // how many have a part in that
+  std::atomic<std::uint64_t> spilled_bytes{0};
+  SpinLock lock;  // guards the rest
+  boost::intrusive::set<Spill, boost::intrusive::key_of_value<Spill::Number>> spills;
+  std::uint32_t last_spill = 0;
+  std::uint32_t last_sealed = 0;
+  std::array<Spill*, 8> open{};  // that small writes go on with, and that have no reference for it
+};
 
 struct History {
   enum class Event : std::uint32_t {

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <bit>
+#include <ranges>
 
 #include "runtime/promise/names.hpp"
 
@@ -11,8 +12,10 @@ namespace {
 
 using Event = History::Event;
 
-// Histories take from the domain's allowance in steps of this, so short ones never touch the shared count.
-constexpr std::size_t charge_bytes = std::size_t{64} << 10;
+// Histories take from the domain's allowance in steps that grow with them, so the shortest never touch the
+// shared count.
+constexpr std::size_t least_charge_bytes = 1024;
+constexpr std::size_t most_charge_bytes = std::size_t{64} << 10;
 constexpr std::size_t share_of_budget = 16;
 // Every checkpoint writes the events that are in memory anew, whereas it writes a block only once.
 constexpr std::size_t most_event_bytes = std::size_t{8} << 20;
@@ -54,8 +57,7 @@ void Recorder::set_charge(History::Store& store, std::size_t bytes) {
 void Recorder::free_events(History& history) {
   if (History::Store* const store = std::exchange(history.store, nullptr)) {
     for (Block* const block : store->blocks.items()) context_.release(*block);
-    // The newest are the quickest to find.
-    for (std::size_t i = store->spills.size(); i-- > 0;) Spills(context_).release(*store->spills.items()[i]);
+    for (Spill* const spill : store->spills.items()) Spills(context_).release(*spill);
     set_charge(*store, 0);
     store->blocks.free(context_);
     store->spills.free(context_);
@@ -75,7 +77,8 @@ void Recorder::discard(History& history) {
 inline bool Recorder::make_room() {
   if (history_ == nullptr) return false;
   const std::size_t charged = history_->store != nullptr ? history_->store->charged_bytes : 0;
-  if (bytes_in_memory(*history_) >= charged + charge_bytes) charge_or_spill();
+  const std::size_t step = std::clamp(charged / 4, least_charge_bytes, most_charge_bytes);
+  if (bytes_in_memory(*history_) >= charged + step) charge_or_spill();
   return history_ != nullptr;
 }
 
@@ -85,7 +88,7 @@ void Recorder::charge_or_spill() {
   const std::size_t size = bytes_in_memory(history);
   set_charge(store(), size);
   const std::size_t allowance = domain.budget.limit() / share_of_budget;
-  // One that has less than its share would only make many small files.
+  // One that has less than its share would only make many small writes.
   const bool too_much =
       domain.histories.bytes.load() > allowance && 2 * size * domain.histories.charged.load() >= allowance;
   if (!too_much && history.events.size() < most_event_bytes) return;
@@ -99,11 +102,11 @@ void Recorder::charge_or_spill() {
   }
 }
 
-// Leaves under `charge_bytes` in memory.
+// Leaves under `least_charge_bytes` in memory.
 void Recorder::spill() {
   History::Store& own = store();
   SharedVector<std::byte>& events = history_->events;
-  if (events.size() >= charge_bytes) {
+  if (events.size() >= least_charge_bytes) {
     Block& chunk = *context_.new_block(events.size());
     std::ranges::copy(events.items(), chunk.data());
     events.free(context_);
@@ -114,23 +117,19 @@ void Recorder::spill() {
   // By name and not by address, so that the file is the same in every run of a seed.
   std::map<BlockName, Block*> by_name;
   for (Block* const block : own.blocks.items()) by_name.emplace(context_.name_of(*block), block);
+  const auto keep = [&](Spill& spill) {
+    const auto newest_first = std::views::reverse(own.spills.items());
+    if (std::ranges::find(newest_first, &spill) != newest_first.end()) return spills.release(spill);
+    *own.spills.extend(context_) = &spill;
+  };
   std::vector<Block*> unwritten;
   for (const auto& [name, block] : by_name) {
     Spill* const found = spills.holding(*block);
-    if (found == nullptr) {
-      unwritten.push_back(block);
-    } else if (std::ranges::count(own.spills.items(), found) != 0) {
-      spills.release(*found);
-    } else {
-      *own.spills.extend(context_) = found;
-    }
+    found != nullptr ? keep(*found) : unwritten.push_back(block);
   }
-  if (!unwritten.empty()) {
-    Spill& written = spills.write(unwritten);
-    *own.spills.extend(context_) = &written;
-  }
+  if (!unwritten.empty()) keep(spills.write(unwritten));
   for (Block* const block : own.blocks.items()) context_.release(*block);
-  own.blocks.truncate(0);
+  own.blocks.free(context_);
   own.block_bytes = 0;
 }
 

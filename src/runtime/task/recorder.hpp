@@ -40,6 +40,7 @@ class Recorder {
   Parcel& begin_replay(History& history, Resolver& resolver);
   // The next value, with a reference; or null where the history ends.
   Parcel* next_value();
+  void make_room_to_replay(std::size_t bytes) { resolver_->make_room(bytes); }
   // Says whether the replay used the whole history and had the same effects.
   Replayed end_replay();
 

@@ -1,22 +1,12 @@
-// A file of blocks that histories no longer keep in memory. Each block is written once, and a checkpoint
-// takes the whole file by giving it a second name. The first is the domain's own, and goes with the last
-// reference, so the file outlasts a checkpoint that the keeper abandons.
+// A file of blocks that histories no longer keep in memory. Each block is written once, and small writes of
+// many histories share a file. A checkpoint *seals* the file, and takes it whole by giving it a second name.
+// The first is the domain's own, and goes with the last reference, so the file outlasts a checkpoint that the
+// keeper abandons.
 #pragma once
 
 #include "runtime/promise/saved_image.hpp"
 
 namespace troth::runtime {
-
-struct Spill {
-  BlockName name;
-  std::uint64_t seed = 0;
-  std::uint64_t bytes = 0;
-  std::uint32_t records = 0;
-  std::uint32_t number = 0;      // in this domain; see Block::spilled_in
-  std::uint32_t saved_file = 0;  // the saver's: as SavedAt::file
-  std::uint32_t references = 1;  // this and the link are guarded by Histories::lock
-  Spill* older = nullptr;
-};
 
 class Spills {
  public:
@@ -31,11 +21,16 @@ class Spills {
   Spill* holding(const Block& block);
   Spill& retain(Spill& spill);
   void release(Spill& spill);
+  // Once it returns, no spill that existed before will change.
+  void seal();
 
   [[nodiscard]] std::string file_name(std::uint32_t number) const;
 
  private:
-  Spill& add(std::uint32_t number, const BlockName& name, const RecordFile& file);
+  Spill& add(const BlockName& name);
+  // Returns a spill with a reference, that only the caller may write until it calls end_writing().
+  Spill& begin_writing(bool shares);
+  void end_writing(Spill& spill, bool takes_more);
 
   ThreadContext& context_;
   Histories& all_;

@@ -1,0 +1,49 @@
+// Finds cells by their saved addresses, during a restore. A Link for each would take as much memory again as
+// a small value does, so those whose home is here are chained through Cell::next instead.
+//
+// It lies in the domain's heap, so any thread of any node may use it.
+#pragma once
+
+#include <functional>
+
+#include "runtime/promise/homes.hpp"
+#include "runtime/promise/thread_context.hpp"
+
+namespace troth::runtime {
+
+class RestoredCells {
+ public:
+  static RestoredCells& create(ThreadContext& context, std::span<const Shards> homes);
+  // Call it once, before the first cell is sought. More cells than that only take longer to find.
+  void expect(ThreadContext& context, std::size_t count);
+  // Gives up the reference that it has to each of its cells.
+  void destroy(ThreadContext& context);
+
+  // These two find or make the cell, and return it with a reference. One that the first makes is linked, and
+  // goes with its last reference: a history names many promises that have died.
+  Cell& resolve(ThreadContext& context, const Address& address) const;
+  // One that this makes for a home is kept. Requires: the same promise has no linked cell that is not kept.
+  Cell& resolve_live(ThreadContext& context, const Address& address);
+  // Keeps the homes that resolve() has made, and that are still in use.
+  void keep_linked(ThreadContext& context);
+  void each(const std::function<void(Cell&)>& visit) const;
+
+ private:
+  using Bucket = std::atomic<Cell*>;
+
+  [[nodiscard]] bool is_home(const Address& address) const;
+  [[nodiscard]] Bucket& bucket_of(const Address& address) const {
+    return buckets_[hash_of(address) % buckets_.size()];
+  }
+  [[nodiscard]] Cell* find(const Address& address) const;
+  // Returns the cell that is kept for its address, which is another if one came first.
+  Cell& keep(Cell& cell);
+
+  SharedVector<Shards> homes_;
+  std::span<Bucket> buckets_;
+};
+
+// Gives a linked cell a reference, unless it has none. Requires: its link's lock.
+bool retain_if_used(Cell& cell);
+
+}  // namespace troth::runtime

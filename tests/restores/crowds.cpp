@@ -1,0 +1,198 @@
+// Jobs with very much to save or restore. Each waits at its fullest until RELEASE_FILE exists.
+// Usage: crowds CASE RELEASE_FILE COUNT
+#include <algorithm>
+#include <filesystem>
+#include <map>
+#include <numeric>
+#include <thread>
+#include <troth/troth.hpp>
+
+namespace {
+
+using namespace std::chrono_literals;
+using troth::future;
+using troth::spawn;
+using troth::task;
+using Block = troth::buffer<long>;
+using List = std::vector<future<long>>;
+
+constexpr std::size_t kibibyte = 1024 / sizeof(long);
+constexpr std::size_t mebibyte = 1024 * kibibyte;
+const troth::hints here{.pinned = true};
+const troth::hints last{.priority = 1, .pinned = true};
+
+troth::hints on(long machine) { return {.place = troth::on_machine(machine), .pinned = true}; }
+
+future<long> gate(const std::string& path) {
+  std::this_thread::sleep_for(20ms);
+  return std::filesystem::exists(path) ? troth::ready(0L) : spawn<gate>(last, path);
+}
+
+long add(const std::vector<long>& terms) { return std::accumulate(terms.begin(), terms.end(), 0L); }
+long plus(long left, long right) { return left + right; }
+
+Block filled(std::size_t words, long word) {
+  Block block(words);
+  std::fill_n(block.mutable_data(), words, word);
+  return block;
+}
+
+struct Job {
+  std::string release_file;
+  future<long> open;
+  long count;
+
+  // The test waits for this, and then for a checkpoint.
+  void announce() const { std::filesystem::create_directory(release_file + ".full"); }
+};
+
+task<long> read_and_drop(Block row, Block table, std::size_t words, troth::promise<long> arrived,
+                         future<long> open) {
+  long sum = row[0] * table[0];
+  for (int step = 0; step < 12; ++step) sum += (co_await spawn<filled>(words, 1L))[0];
+  arrived.set_value(0);
+  co_return sum + co_await open;
+}
+
+// Only one of the values is ever alive. The table is shared.
+template <std::size_t Words, std::size_t TableWords>
+task<long> histories(Job job) {
+  const Block table = filled(TableWords, 1);
+  List all;
+  for (long i = 0; i < job.count; ++i) {
+    troth::promise<long> arrived;
+    const future<long> arrival = arrived.get_future();
+    all.push_back(spawn<read_and_drop>(filled(kibibyte, 1), table, Words, std::move(arrived), job.open));
+    co_await arrival;
+  }
+  job.announce();
+  co_return co_await spawn<add>(all);
+}
+
+task<long> long_history(Job job) {
+  long sum = 0;
+  for (long i = 0; i < job.count; ++i) sum += (co_await spawn<filled>(mebibyte, 1L))[0];
+  job.announce();
+  co_return sum + co_await job.open;
+}
+
+List ones(long count) {
+  List made;
+  for (long i = 0; i < count; ++i) made.push_back(troth::ready(1L));
+  return made;
+}
+
+future<long> add_list(const List& terms) { return spawn<add>(terms); }
+
+// In thousands.
+task<long> small_values(Job job) {
+  std::vector<future<List>> lists;
+  for (long i = 0; i < job.count; ++i) {
+    lists.push_back(spawn<ones>(1000L));
+    co_await future<List>(lists.back());
+  }
+  job.announce();
+  long sum = co_await job.open;
+  for (future<List>& list : lists) sum += co_await spawn<add_list>(std::move(list));
+  co_return sum;
+}
+
+task<long> small_tasks(Job job) {
+  future<long> sum = job.open;
+  for (long i = 0; i < job.count; ++i) sum = spawn<plus>(sum, 1L);
+  job.announce();
+  co_return co_await sum;
+}
+
+future<List> pass_on(future<List> list) { return list; }
+future<long> first_of(const List& list) { return list.front(); }
+long after(const List& /*list*/) { return 0; }
+
+task<long> forwarded(Job job) {
+  const future<List> only = spawn<ones>(10'000L);
+  std::vector<future<List>> same;
+  for (long i = 0; i < job.count; ++i) {
+    same.push_back(spawn<pass_on>(only));
+    co_await spawn<after>(same.back());
+  }
+  job.announce();
+  long sum = co_await job.open;
+  for (const future<List>& list : same) sum += co_await spawn<first_of>(list);
+  co_return sum;
+}
+
+task<long> use_a_temporary(troth::promise<long> done, future<long> open) {
+  long sum = 0;
+  {
+    std::vector<Block> work;
+    for (int i = 0; i < 40; ++i) work.push_back(filled(mebibyte, 1));
+    std::this_thread::sleep_for(300ms);
+    sum = work.back()[0];
+  }
+  done.set_value(0);
+  co_return sum + co_await open;
+}
+
+task<long> temporaries(Job job) {
+  List all;
+  for (long i = 0; i < job.count; ++i) {
+    troth::promise<long> done;
+    const future<long> turn = done.get_future();
+    all.push_back(spawn<use_a_temporary>(std::move(done), job.open));
+    co_await turn;
+  }
+  job.announce();
+  co_return co_await spawn<add>(all);
+}
+
+task<long> hold_a_block(troth::promise<long> arrived, future<long> open) {
+  const Block block = filled(mebibyte, 1);
+  arrived.set_value(0);
+  co_await open;
+  co_return block[0];
+}
+
+long use(const Block& block, long /*gate*/) { return block[0]; }
+
+future<long> wait_with_a_block(troth::promise<long> arrived, future<long> open) {
+  arrived.set_value(0);
+  return spawn<use>(filled(mebibyte, 1), open);
+}
+
+template <auto Hold>
+task<long> blocks(Job job) {
+  List all;
+  List arrivals;
+  for (long i = 0; i < job.count; ++i) {
+    troth::promise<long> arrived;
+    arrivals.push_back(arrived.get_future());
+    all.push_back(spawn<Hold>(on(i % troth::machines()), std::move(arrived), job.open));
+  }
+  co_await spawn<add>(arrivals);
+  job.announce();
+  co_return co_await spawn<add>(all);
+}
+
+template <auto Case>
+future<long> start(const Job& job) {
+  return spawn<Case>(here, job);
+}
+
+future<long> root(const std::vector<std::string>& arguments) {
+  const std::map<std::string, future<long> (*)(const Job&)> cases{
+      {"short_histories", start<histories<4 * kibibyte, 1>>},
+      {"shared_table", start<histories<kibibyte / 2, 128 * kibibyte>>},
+      {"long_history", start<long_history>},
+      {"small_values", start<small_values>},
+      {"small_tasks", start<small_tasks>},
+      {"forwarded", start<forwarded>},
+      {"temporaries", start<temporaries>},
+      {"held_blocks", start<blocks<hold_a_block>>},
+      {"passed_blocks", start<blocks<wait_with_a_block>>}};
+  return cases.at(arguments.at(0))(
+      {arguments.at(1), spawn<gate>(last, arguments.at(1)), std::stol(arguments.at(2))});
+}
+
+}  // namespace
+
+int main(int argc, char** argv) { return troth::run<root>(argc, argv); }

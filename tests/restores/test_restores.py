@@ -1,0 +1,89 @@
+"""A job that fits its budget also fits it with its histories, and while it is restored."""
+
+import os
+import pathlib
+import signal
+from typing import Any
+
+from harness import BIN, ClusterTest, eventually
+
+CROWDS = BIN.parent / "tests" / "crowds"
+MIB = 1 << 20
+
+
+class CrowdTest(ClusterTest):
+    def saved_at_its_fullest(self, case: str, count: int) -> str:
+        self.environment["TROTH_CHECKPOINT_MS"] = "500"
+        job = self.troth("submit", "--", CROWDS, case, self.release_file, count).strip()
+        full = pathlib.Path(f"{self.release_file}.full")
+        eventually("it is full", lambda: full.exists() or self.job(job)["state"] == "failed")
+        self.assertTrue(full.exists(), self.job(job))
+        # The first may have been cut earlier.
+        self.await_checkpoint(job)
+        self.await_checkpoint(job)
+        return job
+
+    def resumed(self, job: str, result: int) -> Any:
+        self.await_checkpoint(job, 2)
+        self.release()
+        report = self.wait(job)
+        self.assertEqual((report["result"], report["attempts"]), (str(result), 2), report["history"])
+        self.assertGreater(report["restored_tasks"], 0)
+        return report
+
+    def resumed_after_a_kill(self, job: str, result: int) -> Any:
+        os.kill(self.machine("m0")["node_pids"][0], signal.SIGKILL)
+        return self.resumed(job, result)
+
+
+class HistoryTest(CrowdTest):
+    def test_many_short_histories_go_to_the_disk(self) -> None:
+        self.up(1, "--memory", "64M")
+        self.resumed_after_a_kill(self.saved_at_its_fullest("short_histories", 2000), 13 * 2000)
+
+    def test_histories_share_their_files(self) -> None:
+        self.up(1, "--memory", "64M")
+        job = self.saved_at_its_fullest("shared_table", 3000)
+        files = sum(len(names) for _, _, names in os.walk(self.folder("m0") / "checkpoints"))
+        self.assertLess(files, 500)
+        self.resumed_after_a_kill(job, 13 * 3000)
+
+    def test_a_history_of_many_budgets_does_not_stop_checkpoints(self) -> None:
+        self.up(1, "--memory", "64M")
+        self.resumed_after_a_kill(self.saved_at_its_fullest("long_history", 1600), 1600)
+
+
+class MemoryTest(CrowdTest):
+    def assert_fits_again(self, case: str, count: int, result: int, workers: int = 1) -> None:
+        self.troth("up", "--machines", 1, "--nodes", 1, "--workers", workers, "--memory", "64M")
+        report = self.resumed_after_a_kill(self.saved_at_its_fullest(case, count), result)
+        self.assertLess(report["peak_heap_bytes"], 64 * MIB)
+        # The program, its stacks and its buffers for files lie outside the budget.
+        self.assertLess(report["peak_bytes"], (64 + 24) * MIB)
+
+    def test_small_values(self) -> None:
+        self.assert_fits_again("small_values", 220, 220_000)
+
+    def test_small_tasks(self) -> None:
+        self.assert_fits_again("small_tasks", 100_000, 100_000)
+
+    def test_promises_that_share_a_forwarded_value(self) -> None:
+        self.assert_fits_again("forwarded", 1000, 1000)
+
+    def test_coroutines_whose_temporaries_took_turns(self) -> None:
+        self.assert_fits_again("temporaries", 4, 4, workers=4)
+
+
+class LossTest(CrowdTest):
+    def assert_shared_out(self, case: str) -> None:
+        """Each machine is over half full, so no one survivor has room for what the lost one held."""
+        self.up(6, "--memory", "128M")
+        job = self.saved_at_its_fullest(case, 6 * 72)
+        self.kill_machines("m4")
+        self.resumed(job, 6 * 72)
+
+    def test_what_coroutines_hold_is_shared_out(self) -> None:
+        self.assert_shared_out("held_blocks")
+
+    def test_the_arguments_of_placed_tasks_are_shared_out(self) -> None:
+        self.assert_shared_out("passed_blocks")
