@@ -3,8 +3,11 @@
 import http.client
 import http.server
 import json
+import os
+import signal
 import ssl
 import threading
+import time
 import unittest
 
 from harness import ClusterTest, eventually
@@ -93,6 +96,17 @@ class LaggardTest(SiteCase):
         self.succeed("keeper", "--dir", self.folder("m0"), "--detach")
         log = self.folder("m1") / "keeper.log"
         eventually("both wait", lambda: "has lost writes" in log.read_text())
+
+    def test_a_paused_machine_does_not_hold_up_those_that_restart(self) -> None:
+        self.up(3, *self.site.options)
+        os.kill(self.machine("m0")["keeper_pid"], signal.SIGSTOP)
+        eventually("it is given up", lambda: self.machine("m0")["state"] == "down")
+        self.kill_machines("m1", "m2")
+        began = time.monotonic()
+        for name in ("m1", "m2"):
+            self.succeed("keeper", "--dir", self.folder(name), "--detach")
+        self.succeed("ready", "--dir", self.folder("m1"), "--machines", 2)
+        self.assertLess(time.monotonic() - began, 40)
 
 
 class EndpointTest(SiteCase):

@@ -31,6 +31,11 @@ constexpr Duration abstention = 5s;
 constexpr unsigned max_yields = 2;  // times that a newcomer leaves a link of the coordinator's to a guide
 constexpr const char* guide_file = "guide";  // the address of the relay that this keeper was last under
 
+// One that returns to a site's etcd finds its cluster there, so a silent peer must not hold it up.
+bool needs_greeting(const Machine& machine) {
+  return !machine.uses_site_etcd() || machine.config.cluster == not_yet_joined;
+}
+
 void throw_if_expelled(const Json& answer) {
   if (answer.contains("expelled")) throw Expelled(answer["expelled"].get<std::string>());
 }
@@ -109,7 +114,8 @@ bool Election::greet_guide_from(const std::string& address) {
 }
 
 bool Election::say_hello(const std::string& address, bool referred) {
-  const Timeout timeout = members_ == 0 ? first_hello_timeout : later_hello_timeout + 2 * allowance_;
+  const Timeout timeout =
+      members_ == 0 && needs_greeting(machine_) ? first_hello_timeout : later_hello_timeout + 2 * allowance_;
   auto other = std::make_shared<Connection>(machine_.tls, address, timeout);
   const Json answer = other->call("hello", {{"name", machine_.self.name},
                                             {"boot", machine_.self.boot},
@@ -143,6 +149,8 @@ Names known_peers(const Machine& machine) {
 Names Election::known_addresses() {
   Names addresses = known_peers(machine_);
   for (const std::string& own : own_addresses_) std::erase(addresses, own);
+  std::ranges::sort(addresses);
+  addresses.erase(std::unique(addresses.begin(), addresses.end()), addresses.end());
   std::ranges::shuffle(addresses, random_);
   return addresses;
 }
@@ -256,8 +264,11 @@ void Election::seek(bool current) {
     if (answer != Answer::busy && asked_witnesses && attach_elsewhere(timeout)) return;
   }
   ++failures_;
+  // With a site's etcd no keeper is a holder, and each try of a silent coordinator takes seconds.
+  const bool site_overdue =
+      machine_.uses_site_etcd() && current && asked_witnesses && now() > lost_at_ + outsiders_delay;
   const bool eligible =
-      holds_catalog() || leader_.boot == machine_.self.boot ||
+      site_overdue || holds_catalog() || leader_.boot == machine_.self.boot ||
       (asked_witnesses && (members_ < crowd_size ? failures_ > outsiders_failures : current));
   if (answer != Answer::busy && eligible) {
     if (may_stand(answer == Answer::silent)) return stand();
