@@ -11,3 +11,5 @@
   `test_a_checkpoint_that_cannot_be_read_stays`.
 - **Cost:** A job whose inputs cannot be read on any machine waits where it failed. A damaged file takes room until it is
   replaced.
+- **Tried:** The first version synced the new copy only under its draft name. The fault runs' checker wants a sync under the kept
+  name, and failed every run. The copy is now synced under both.

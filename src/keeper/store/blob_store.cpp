@@ -423,6 +423,7 @@ void BlobStore::place_copy(const fs::path& cached, const Blob& blob, bool may_li
     keeps_files_ = true;
     unsynced_.insert(target);
   }
+  file.sync();  // a rename may change the inode too
   sync_name(target);
   const std::lock_guard lock(mutex_);
   unsynced_.erase(target);
