@@ -10,6 +10,7 @@ memory, outside the budget, until they were rebuilt.
 **Fix.** `RestoredCells` finds homes by a hash table that is chained through the cells themselves, at about 4 bytes each. A cell gets a link
 when a peer claims it. Records are checked in a first pass, which notes a bit for each, and are read again to be rebuilt.
 A sorted array was considered first, but promises with no record of their own are met only during the rebuilding.
+Leaving the job's result without a link too broke `why`, which starts from it; an existing test caught that.
 Skipping records by their unchecked kind in the later pass would lose a value to one flipped bit, hence the bits.
 
 **Tests.** `tests/restores`, `test_small_values` and `test_small_tasks`.

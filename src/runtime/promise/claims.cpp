@@ -22,8 +22,10 @@ std::vector<Shards> Claims::own_spaces() const {
 }
 
 Cell& Claims::resolve(ThreadContext& context, const Address& address) const {
-  if (restored_ != nullptr) return restored_->resolve(context, address);
-  Cell& cell = *Directory(context).resolve(address, {}, inherited_.heir_of(address) != domain_.index)->cell;
+  Directory directory(context);
+  Cell& cell = restored_ != nullptr
+                   ? *directory.lock(restored_->resolve(context, address))->cell
+                   : *directory.resolve(address, {}, inherited_.heir_of(address) != domain_.index)->cell;
   Publisher(context).catch_up();
   return cell;
 }

@@ -26,7 +26,7 @@ class Claims {
   void assign(Shards shards, DomainIndex domain) { inherited_.assign(shards, domain); }
   void forget_spaces() { inherited_.clear(); }
   [[nodiscard]] std::vector<Shards> own_spaces() const;
-  // Finds or makes the cell of a saved address, and returns it with a reference.
+  // Finds or makes the cell of a saved address, and returns it linked, with a reference.
   Cell& resolve(ThreadContext& context, const Address& address) const;
 
   // For a checkpoint: the proxies that go by the tree. A restore gives each to widen().
