@@ -52,6 +52,7 @@ void ResultWriter::tend() {
       const Parcel& value = *fetched_.front().cell->value;
       if (value.failed) return domain.fail(abridged(message_of(value), domain.failure.size() - 1));
       largest_piece_bytes_ = std::max<std::size_t>({largest_piece_bytes_, value.total_bytes, 1});
+      path_ = std::max(path_, Duration(value.path_nanoseconds));
       writing_.push_back(fetched_.front());
     }
     if (!writing_.empty()) {
@@ -79,7 +80,8 @@ void ResultWriter::begin_files() {
   if (!std::exchange(has_begun_, true)) host_.begin_result(*report_);
 }
 
-void ResultWriter::finish(const Totals& totals) {
+void ResultWriter::finish(Totals totals) {
+  totals.path = std::max(totals.path, path_);
   if (context_.domain().has_failed()) return;
   host_.in_background([this, totals] {
     begin_files();

@@ -25,7 +25,7 @@ class ResultWriter {
     return !unfetched_.empty() || !fetched_.empty() || !writing_.empty();
   }
   // Requires: no pieces are left.
-  void finish(const Totals& totals);
+  void finish(Totals totals);
 
  private:
   struct Piece {
@@ -45,6 +45,7 @@ class ResultWriter {
   std::atomic<bool> is_busy_{false};  // the background has `writing_` and `has_begun_`
   bool has_begun_ = false;
   std::size_t largest_piece_bytes_ = 0;
+  Duration path_{};  // the longest chain of work that led to a piece
 };
 
 }  // namespace troth::runtime

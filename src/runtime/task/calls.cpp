@@ -222,7 +222,7 @@ void expect_large_copy(void* memory, std::size_t bytes) noexcept {
 }
 
 void rethrow(Parcel& failure) {
-  worker().domain().errors.note_caught(worker(), runtime::message_of(failure), 1);
+  worker().domain().errors.note_caught(worker(), failure, 1);
   throw runtime::PassedError(failure);
 }
 

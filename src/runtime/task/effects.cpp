@@ -175,7 +175,7 @@ void Worker::return_exception(const std::exception_ptr& thrown) {
     std::rethrow_exception(thrown);
   } catch (const PassedError& passed) {
     returned_value_ = retain(passed.failure());
-    return domain().errors.note_caught(*this, message_of(*returned_value_), -1);
+    return domain().errors.note_caught(*this, *returned_value_, -1);
   } catch (const user_error& for_user) {
     message = for_user.what();
   } catch (const std::exception& own) {
@@ -184,7 +184,8 @@ void Worker::return_exception(const std::exception_ptr& thrown) {
     message = "an exception that is no std::exception; thrown for " + describe(task_->spec);
   }
   returned_value_ = new_failure(message);
-  domain().errors.note_thrown(*this, message);
+  meter_.stamp(*returned_value_);
+  domain().errors.note_thrown(*this, *returned_value_);
 }
 
 }  // namespace troth::runtime

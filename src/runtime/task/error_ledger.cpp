@@ -13,7 +13,9 @@ namespace {
 constexpr std::size_t most_entries = 4096;
 constexpr std::size_t kept_bytes = 440;
 
-std::uint64_t id_of(std::string_view message) { return XXH3_64bits(message.data(), message.size()) | 1; }
+std::uint64_t id_of(const Parcel& failure) {
+  return XXH3_64bits_withSeed(failure.body, failure.body_bytes, failure.maker) | 1;
+}
 
 bool continues_a_character(char byte) { return (static_cast<unsigned char>(byte) & 0xc0) == 0x80; }
 
@@ -40,9 +42,9 @@ ErrorLedger::Entry& ErrorLedger::entry_of(ThreadContext& context, std::uint64_t 
   return *settled = {{id}};
 }
 
-void ErrorLedger::note_thrown(ThreadContext& context, std::string_view message) {
-  const std::uint64_t id = id_of(message);
-  Parcel* text = context.new_failure(abridged(message, kept_bytes));
+void ErrorLedger::note_thrown(ThreadContext& context, const Parcel& failure) {
+  const std::uint64_t id = id_of(failure);
+  Parcel* text = context.new_failure(abridged(message_of(failure), kept_bytes));
   {
     const std::lock_guard hold(lock_);
     Entry& entry = entry_of(context, id);
@@ -53,17 +55,26 @@ void ErrorLedger::note_thrown(ThreadContext& context, std::string_view message) 
   if (text != nullptr) context.release(*text);
 }
 
-void ErrorLedger::note_caught(ThreadContext& context, std::string_view message, int change) {
-  const std::uint64_t id = id_of(message);
+void ErrorLedger::note_caught(ThreadContext& context, const Parcel& failure, int change) {
+  const std::uint64_t id = id_of(failure);
   const std::lock_guard hold(lock_);
-  entry_of(context, id).caught += change;
+  (id == dropped_.id ? dropped_ : entry_of(context, id)).caught += change;
+}
+
+void ErrorLedger::note_dropped(ThreadContext& context, const Parcel& failure) {
+  Entry entry{{id_of(failure)}, context.new_failure(abridged(message_of(failure), kept_bytes))};
+  {
+    const std::lock_guard hold(lock_);
+    if (dropped_.text == nullptr || dropped_.caught > 0) std::swap(dropped_, entry);
+  }
+  if (entry.text != nullptr) context.release(*entry.text);
 }
 
 Parcel& ErrorLedger::share(ThreadContext& context, Parcel& failure) {
   if (failure.backing == nullptr) return failure;
   const std::lock_guard hold(lock_);
   for (Parcel*& known : arrived_) {
-    if (known != nullptr && message_of(*known) == message_of(failure)) {
+    if (known != nullptr && known->maker == failure.maker && message_of(*known) == message_of(failure)) {
       context.release(failure);
       return *ThreadContext::retain(*known);
     }
@@ -92,7 +103,8 @@ std::string ErrorLedger::first_uncaught() const {
   for (const Counts& error : counts()) {
     if (error.thrown != 0 && error.caught <= 0) return text_of(error.id);
   }
-  return "";
+  const std::lock_guard hold(lock_);
+  return dropped_.text != nullptr && dropped_.caught <= 0 ? std::string(message_of(*dropped_.text)) : "";
 }
 
 void ErrorLedger::free(ThreadContext& context) {
@@ -101,6 +113,7 @@ void ErrorLedger::free(ThreadContext& context) {
     if (entry.text != nullptr) context.release(*entry.text);
   }
   entries_.free(context);
+  if (dropped_.text != nullptr) context.release(*std::exchange(dropped_, {}).text);
   for (Parcel*& known : arrived_) {
     if (known != nullptr) context.release(*std::exchange(known, nullptr));
   }

@@ -1,5 +1,6 @@
 // Which exceptions a domain's tasks have thrown and caught. It is only for telling the user: no result
-// depends on it, and it is not saved. An error is known by a hash of its message, which names the promise.
+// depends on it, and it is not saved. An error is known by a hash of its message and of the task that threw
+// it.
 #pragma once
 
 #include <array>
@@ -29,8 +30,10 @@ class ErrorLedger {
     std::int64_t caught = 0;  // awaits that threw it, less those whose task then ended with it
   };
 
-  void note_thrown(ThreadContext& context, std::string_view message);
-  void note_caught(ThreadContext& context, std::string_view message, int change);
+  void note_thrown(ThreadContext& context, const detail::Parcel& failure);
+  void note_caught(ThreadContext& context, const detail::Parcel& failure, int change);
+  // For a promise that was dropped unset while it had a future. It is no exception, so it is never counted.
+  void note_dropped(ThreadContext& context, const detail::Parcel& failure);
   // Takes a failure that has come from another domain, and returns an equal one. Many tasks there may pass on
   // one long error, and their results then share a copy here as they did there.
   detail::Parcel& share(ThreadContext& context, detail::Parcel& failure);
@@ -52,6 +55,7 @@ class ErrorLedger {
 
   mutable SpinLock lock_;
   SharedVector<Entry> entries_;
+  Entry dropped_;                             // the first that has not been caught here
   std::array<detail::Parcel*, 8> arrived_{};  // the latest first
   std::atomic<bool> any_thrown_{false};
 };

@@ -6,6 +6,8 @@ namespace troth::runtime {
 namespace {
 
 constexpr std::size_t flush_records = 2048;
+// A job may crash or be cancelled at any moment, so a trace is never further behind than this much work.
+constexpr std::int64_t flush_nanoseconds = 1'000'000;
 // Shorter tasks are mostly bookkeeping, of which machines get very different shares.
 constexpr std::uint64_t long_nanoseconds = 30'000;
 
@@ -23,6 +25,7 @@ void Meter::start_clock(const Task& task) {
   ready_at_ = task.ready_at;
   causes_.reset();
   bytes_read_ = 0;
+  if (usual_ == 0 || usual_ >= flush_nanoseconds) flush();
   began_ = domain_.clock.now();
 }
 
@@ -74,7 +77,8 @@ void Meter::stop_clock() {
                       .queued_us = ready_at_ != 0 ? static_cast<std::uint32_t>(std::max(0, queued)) : 0,
                       .kind = kind_number_,
                       .seat = static_cast<std::uint16_t>(thread_number_)});
-  if (records_.size() >= flush_records) flush();
+  const std::int64_t behind = start + records_.back().duration - records_.front().start;
+  if (records_.size() >= flush_records || behind >= flush_nanoseconds) flush();
 }
 
 void Meter::flush() {

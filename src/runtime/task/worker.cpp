@@ -364,6 +364,11 @@ void Worker::fail_abandoned() {
           threw ? retain(*returned_value_)
                 : new_failure(describe(*cell->origin) + " was dropped without being set, by task " +
                               std::string(kinds_[task_->spec.kind].name));
+      if (!threw) {
+        meter_.stamp(*why);
+        const bool has_future = cell->references.load(std::memory_order_relaxed) != 1;
+        if (has_future) domain().errors.note_dropped(*this, *why);
+      }
       set(*cell, *why, epoch_, task_->spec.priority);
     }
     release(*cell);

@@ -1,0 +1,18 @@
+# An error did not say which task had thrown it
+
+**Found by** models testing the client, the reports and traces.
+
+**How it showed.** Five unread `user_error`s were not reported if a sixth with the same words was caught. A trace's critical path stopped at a
+task that threw. And a promise that was dropped unset, which doomed its job, was in no `note` until the job ended.
+
+**Cause.** A failure's parcel had no maker and no path, so the ledger paired throws and catches by their text alone. Dropped promises never reached it.
+
+**Fix.** Failures are stamped like values, and are known by their text and maker. The ledger also keeps the first promise that was dropped while it had a future, for the note only.
+
+**Tests.** `tests/reporting`.
+
+**Cost.** None on a path without errors.
+
+**Left**, in `tests/open/test_errors.py`, and neither was attempted:
+- A ledger has 4,096 entries, and one that was caught on another machine never settles. An exact count in bounded memory needs catches to be sent to the thrower.
+- A doomed job runs on. A task passes on its *first* failed input, so the error that the job ends with is known only when the earlier inputs are.

@@ -1,0 +1,88 @@
+// Jobs whose errors, critical paths and traces are easy to report wrongly.
+// Usage: mishaps CASE RELEASE_FILE
+#include <filesystem>
+#include <map>
+#include <thread>
+#include <troth/troth.hpp>
+
+namespace {
+
+using namespace std::chrono_literals;
+using troth::future;
+using troth::report;
+using troth::spawn;
+using troth::task;
+
+long step(long count) {
+  std::this_thread::sleep_for(10ms);
+  return count + 1;
+}
+
+future<long> chain() {
+  future<long> count = troth::ready(0L);
+  for (int i = 0; i < 50; ++i) count = spawn<step>(count);
+  return count;
+}
+
+// It keeps its worker from ever resting.
+long hold(const std::string& release_file, long count) {
+  std::filesystem::create_directory(release_file + ".held");
+  while (!std::filesystem::exists(release_file)) std::this_thread::sleep_for(10ms);
+  return count;
+}
+
+long plus(long left, long right) { return left + right; }
+long refuse(long /*after*/) { throw troth::user_error("a cell is inverted"); }
+long fail(long number) { throw std::runtime_error(number < 0 ? "the unread one" : "a caught one"); }
+report nothing(long /*after*/) { return {}; }
+troth::buffer<char> piece(long /*after*/) { return troth::buffer<char>(1); }
+
+task<long> catch_error(future<long> failing) {
+  try {
+    co_return co_await failing;
+  } catch (const troth::error&) {
+    co_return 1;
+  }
+}
+
+future<long> alike(const std::string& /*release_file*/) {
+  for (long i = 0; i < 5; ++i) spawn<refuse>(i);
+  return spawn<catch_error>(spawn<refuse>(5L));
+}
+
+future<long> catch_elsewhere(const std::string& /*release_file*/) {
+  future<long> sum = troth::ready(0L);
+  for (long i = 0; i < 5000; ++i) {
+    sum = spawn<plus>(sum, spawn<catch_error>({.place = troth::on_machine(1), .pinned = true},
+                                              spawn<fail>({.pinned = true}, i)));
+  }
+  spawn<fail>({.pinned = true}, spawn<plus>(sum, -10'000L));
+  return sum;
+}
+
+future<long> drop_a_promise(const std::string& release_file) {
+  troth::promise<long> dropped({.label = "corner"});
+  return spawn<plus>(dropped.get_future(), spawn<hold>(release_file, 0L));
+}
+
+future<long> held_chain(const std::string& release_file) { return spawn<hold>(release_file, chain()); }
+future<long> failed_chain(const std::string& /*release_file*/) { return spawn<refuse>(chain()); }
+
+future<report> root(const std::vector<std::string>& arguments) {
+  if (arguments.at(0) == "piece") {
+    report result;
+    result.files.push_back({.name = "file", .pieces = {spawn<piece>(chain())}});
+    return troth::ready(std::move(result));
+  }
+  const std::map<std::string, future<long> (*)(const std::string&)> cases{
+      {"alike", alike},
+      {"catch_elsewhere", catch_elsewhere},
+      {"drop_a_promise", drop_a_promise},
+      {"held_chain", held_chain},
+      {"failed_chain", failed_chain}};
+  return spawn<nothing>(cases.at(arguments.at(0))(arguments.at(1)));
+}
+
+}  // namespace
+
+int main(int argc, char** argv) { return troth::run<root>(argc, argv); }

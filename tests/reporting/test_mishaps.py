@@ -1,0 +1,44 @@
+"""What a job's report, note and trace say of errors, pieces and tasks that never rested."""
+
+import json
+import pathlib
+from typing import Any
+
+from harness import BIN, ClusterTest, eventually
+
+MISHAPS = BIN.parent / "tests" / "mishaps"
+
+
+class MishapTest(ClusterTest):
+    def begin(self, case: str) -> str:
+        self.up()
+        return self.troth("submit", "--trace", "--", MISHAPS, case, self.release_file).strip()
+
+    def traced_tasks(self, job: str) -> list[Any]:
+        out = pathlib.Path(self.scratch) / "trace.json"
+        self.troth("trace", job, "--out", out)
+        return [event for event in json.loads(out.read_text())["traceEvents"] if event["ph"] == "X"]
+
+    def test_a_caught_error_does_not_hide_others_with_the_same_words(self) -> None:
+        self.assertEqual(self.wait(self.begin("alike"))["unread_errors"]["count"], 5)
+
+    def test_a_dropped_promise_is_shown_while_the_job_runs(self) -> None:
+        job = self.begin("drop_a_promise")
+        eventually("the note names it", lambda: "corner" in self.job(job)["note"])
+        self.release()
+        self.assertIn("corner", self.wait(job, "failed")["error"])
+
+    def test_the_critical_path_includes_what_led_to_a_piece(self) -> None:
+        self.assertGreaterEqual(self.wait(self.begin("piece"))["path_seconds"], 0.5)
+
+    def test_the_critical_path_passes_through_a_task_that_threw(self) -> None:
+        job = self.begin("failed_chain")
+        self.wait(job, "failed")
+        self.assertGreaterEqual(sum(task["cat"] == "critical" for task in self.traced_tasks(job)), 50)
+
+    def test_the_trace_of_a_cancelled_job_has_the_tasks_that_ended(self) -> None:
+        job = self.begin("held_chain")
+        eventually("the chain has ended", pathlib.Path(f"{self.release_file}.held").exists)
+        self.troth("cancel", job)
+        self.wait(job, "cancelled")
+        self.assertGreaterEqual(sum("step" in task["name"] for task in self.traced_tasks(job)), 50)
