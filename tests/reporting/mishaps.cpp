@@ -65,6 +65,37 @@ future<long> drop_a_promise(const std::string& release_file) {
   return spawn<plus>(dropped.get_future(), spawn<hold>(release_file, 0L));
 }
 
+task<long> wrap(int levels) {
+  if (levels == 0) throw std::runtime_error("negative depth");
+  const future<long> below = spawn<wrap>(levels - 1);
+  try {
+    co_return co_await below;
+  } catch (const troth::error& cause) {
+    throw std::runtime_error(std::string("while refining the mesh: ") + cause.what());
+  }
+}
+
+struct Box {
+  troth::buffer<char> data;
+  std::vector<future<Box>> neighbours;
+};
+
+Box child_of(future<Box> parent) { return {troth::buffer<char>(1 << 20), {std::move(parent)}}; }
+long count_one(const Box& /*child*/) { return 1; }
+
+task<long> link_to_parents() {
+  long count = 0;
+  while (count < 1000) {
+    troth::promise<Box> parent;
+    const future<Box> child = spawn<child_of>(parent.get_future());
+    parent.set_value(Box{{}, {child}});
+    count += co_await spawn<count_one>(child);
+  }
+  co_return count;
+}
+
+future<long> wrapped(const std::string& /*release_file*/) { return spawn<wrap>(200); }
+future<long> cycles(const std::string& /*release_file*/) { return spawn<link_to_parents>(); }
 future<long> held_chain(const std::string& release_file) { return spawn<hold>(release_file, chain()); }
 future<long> failed_chain(const std::string& /*release_file*/) { return spawn<refuse>(chain()); }
 
@@ -76,6 +107,8 @@ future<report> root(const std::vector<std::string>& arguments) {
   }
   const std::map<std::string, future<long> (*)(const std::string&)> cases{
       {"alike", alike},
+      {"wrapped", wrapped},
+      {"cycles", cycles},
       {"catch_elsewhere", catch_elsewhere},
       {"drop_a_promise", drop_a_promise},
       {"held_chain", held_chain},

@@ -11,7 +11,7 @@ MISHAPS = BIN.parent / "tests" / "mishaps"
 
 class MishapTest(ClusterTest):
     def begin(self, case: str) -> str:
-        self.up()
+        self.up(1, "--memory", "64M")
         return self.troth("submit", "--trace", "--", MISHAPS, case, self.release_file).strip()
 
     def traced_tasks(self, job: str) -> list[Any]:
@@ -21,6 +21,12 @@ class MishapTest(ClusterTest):
 
     def test_a_caught_error_does_not_hide_others_with_the_same_words(self) -> None:
         self.assertEqual(self.wait(self.begin("alike"))["unread_errors"]["count"], 5)
+
+    def test_an_error_that_grew_on_its_way_up_keeps_its_first_cause(self) -> None:
+        self.assertIn("negative depth; thrown for", self.wait(self.begin("wrapped"), "failed")["error"])
+
+    def test_running_out_of_memory_points_to_cycles_that_a_small_promise_closes(self) -> None:
+        self.assertIn("form a cycle", self.wait(self.begin("cycles"), "failed")["error"])
 
     def test_a_dropped_promise_is_shown_while_the_job_runs(self) -> None:
         job = self.begin("drop_a_promise")

@@ -15,7 +15,7 @@ struct Group {
   std::string name;
   std::size_t values = 0;
   std::size_t bytes = 0;
-  bool may_cycle = false;  // only a promise that the program made can close a cycle
+  bool may_cycle = false;  // the promise that closes it may be small, or in another domain
 };
 
 }  // namespace
@@ -36,7 +36,7 @@ std::string memory_census(const Domain& domain) {
           origin ? "such as " + describe(*origin) : "made by task " + std::string(task_kinds().at(kind).name);
     }
     group.bytes += size->bytes;
-    group.may_cycle = group.may_cycle || (origin && size->holds_futures);
+    group.may_cycle = group.may_cycle || size->holds_futures;
   });
   std::vector<Group> largest;
   for (const auto& [key, group] : groups) {

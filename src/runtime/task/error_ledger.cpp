@@ -19,9 +19,7 @@ std::uint64_t id_of(const Parcel& failure) {
 
 bool continues_a_character(char byte) { return (static_cast<unsigned char>(byte) & 0xc0) == 0x80; }
 
-}  // namespace
-
-std::string abridged(std::string_view message, std::size_t bytes) {
+std::string without_middle(std::string_view message, std::size_t bytes) {
   constexpr std::size_t mark_bytes = 40;
   if (message.size() <= bytes) return std::string(message);
   std::size_t from = (bytes - mark_bytes) / 2;
@@ -29,6 +27,18 @@ std::string abridged(std::string_view message, std::size_t bytes) {
   while (from > 0 && continues_a_character(message[from])) --from;
   while (to < message.size() && continues_a_character(message[to])) ++to;
   return fmt::format("{} [{} bytes left out] {}", message.substr(0, from), to - from, message.substr(to));
+}
+
+}  // namespace
+
+// Each task that wraps an error adds words at both ends, so the first cause lies before the first mention of
+// a task.
+std::string abridged(std::string_view message, std::size_t bytes) {
+  constexpr std::string_view mention = "; thrown for ";
+  const std::size_t first = message.find(mention);
+  if (message.size() <= bytes || first == message.rfind(mention)) return without_middle(message, bytes);
+  const std::string cause = without_middle(message.substr(0, first), bytes / 2);
+  return cause + without_middle(message.substr(first), bytes - cause.size());
 }
 
 ErrorLedger::Entry& ErrorLedger::entry_of(ThreadContext& context, std::uint64_t id) {
