@@ -14,3 +14,5 @@
 - **Tried:** Counting only the variables that a program names misses shared libraries and built names. Putting the input in the
   fingerprint needs a second cluster once a pipe has been read. Whether srun's pipe is empty yet is a race, so a pipe always
   counts as unread at first.
+- **Tried:** A model testing the fix got a wrong answer through `WINDOW`, which was dropped even when the program named it. Such
+  variables now count when named. It also found that counting the array's size kept one element, submitted anew, from resuming.

@@ -1,14 +1,11 @@
-# Tasks read the standard input at positions that depended on placement
+# Tasks read the standard input at positions that depend on placement (open)
 
-- **Found by:** the project's own manual, which admitted it.
-- **How it showed:** A task other than the root read from wherever its machine's position happened to be.
-- **Cause:** Each domain opens the input for itself.
-- **Fix:** A node says where `main` left the position, and drops what the C and C++ streams had read ahead. The keeper shares the
-  description, and fails the job by name if it moves in any domain but the root's, before a checkpoint or result counts. `pread`,
-  `mmap` and opening `/dev/stdin` use no shared position and still work.
-- **Test:** tests/attempts/test_attempts.py, `test_only_main_and_the_root_may_move_through_the_standard_input`.
-- **Cost:** A program in which one task other than the root read the whole input, against the manual's advice, now fails if that
-  task runs on another machine.
-- **Tried:** One position for all machines would need a remote read behind descriptor 0, and the order of two readers would still
-  be the schedule's. What remains: tasks that share the root's process share its position, as they would a global variable, and a
-  restore does not bring that back. They are not deterministic tasks.
+- **Found by:** the project's own manual, which admits it.
+- **How it shows:** two tasks on two machines each read the whole input, where in a direct run the second finds it used up.
+- **Cause:** each domain opens the input for itself.
+- **Tried, and undone:** the keeper shared each domain's description, and failed the job by name if its position moved after
+  `main` in any domain but the first. A model testing that found that it failed programs which follow the manual: the root is
+  not pinned, so it is stolen in about one job of 200 on six machines, and after a loss it is replayed anywhere. That was worse
+  than a wrong answer from tasks that are not deterministic.
+- **Left to try:** have the coordinator fail a job whose position moved in more than one domain.
+- **Test:** tests/open/test_machine.py.

@@ -11,21 +11,21 @@ namespace {
 using Patterns = std::initializer_list<const char*>;
 
 // These tell apart the jobs of an array, and the tasks of a step that each run a job.
-constexpr Patterns always_counted{"SLURM_ARRAY_TASK_*", "SLURM_PROCID"};
+constexpr Patterns always_counted{"SLURM_ARRAY_TASK_ID", "SLURM_PROCID"};
 
-// Troth's own code names these, so that finding them in a program says nothing.
-constexpr Patterns allotment{"SLURM_MEM_PER_*", "SLURM_CPUS_PER_TASK", "SLURM_CPUS_ON_NODE",
-                             "SLURMD_NODENAME"};
+// Troth's own code or the C++ library names these, so that finding them in a program says nothing.
+constexpr Patterns allotment{
+    "SLURM_MEM_PER_*", "SLURM_CPUS_PER_TASK", "SLURM_CPUS_ON_NODE", "SLURMD_NODENAME", "TMPDIR", "TERM", "_"};
 
 // clang-format off
 constexpr Patterns circumstances{
     // Set for each allocation or node.
     "SRUN_*", "SBATCH_*", "SALLOC_*", "PMI_*", "PMIX_*", "OMPI_MCA_*", "PRTE_MCA_*", "HYDRA_*", "I_MPI_HYDRA_*",
-    "*_VISIBLE_DEVICES", "GPU_DEVICE_ORDINAL", "ZE_AFFINITY_MASK", "ENVIRONMENT", "HOST", "HOSTNAME", "TMPDIR",
+    "*_VISIBLE_DEVICES", "GPU_DEVICE_ORDINAL", "ZE_AFFINITY_MASK", "ENVIRONMENT", "HOST", "HOSTNAME",
     // Set for each login or shell.
-    "SSH_*", "XDG_SESSION_*", "XDG_RUNTIME_DIR", "DBUS_*", "KRB5CCNAME", "DISPLAY", "XAUTHORITY", "TERM", "TERM_*",
+    "SSH_*", "XDG_SESSION_*", "XDG_RUNTIME_DIR", "DBUS_*", "KRB5CCNAME", "DISPLAY", "XAUTHORITY", "TERM_*",
     "COLORTERM", "LS_COLORS", "COLUMNS", "LINES", "TMUX*", "STY", "WINDOW", "WINDOWID", "VSCODE_*", "GPG_TTY",
-    "MOTD_SHOWN", "SHLVL", "OLDPWD", "_"};
+    "MOTD_SHOWN", "SHLVL", "OLDPWD"};
 // clang-format on
 
 bool matches(const std::string& name, Patterns patterns) {
@@ -51,7 +51,12 @@ std::string fingerprint_of(const Parcel& parcel) {
       read_whole_file(parcel.files.at(submission.program.hash)) + keeper::to_text(submission.command);
   const auto counts = [&](const std::string& name, const std::string& value) {
     if (matches(name, always_counted)) return true;
-    if (matches(name, allotment) || matches(name, circumstances)) return false;
+    if (matches(name, allotment)) return false;
+    // These are common words, so only the end of a string names one.
+    if (matches(name, circumstances))
+      return words.find(name + '\0') != std::string::npos || words.find(name + '"') != std::string::npos;
+    // A compiler may store a short name in pieces of eight bytes, so for an id the first is enough.
+    if (matches(name, {"SLURM_*ID"})) return words.find(name.substr(0, 8)) != std::string::npos;
     // A program that names one of these, as for a seed, makes it its own.
     return !(name.starts_with("SLURM") || is_allocations_folder(name, value)) ||
            words.find(name) != std::string::npos;

@@ -158,7 +158,7 @@ class Task {
     submitted_ = true;
   }
 
-  void found_cluster(const JobOptions& job, const std::string& hint, Instant deadline) {
+  void found_cluster(JobOptions job, const std::string& hint, Instant deadline) {
     plan_.order = {.settings = cluster_.settings, .founding_machines = step_.tasks};
     plan_.nodes = {step_.node};
     bool shared = true;
@@ -170,6 +170,8 @@ class Task {
     }
     plan_.order.hints.push_back(hint);
     require_settings_for_many(cluster_.settings);
+    // What has come already goes with the job, which then outlives this task.
+    if (standard_input_kind() == InputKind::waiting) job.reads_standard_input = true;
     Parcel& parcel = parcel_.emplace(wrap(job));
     plan_.job = parcel.submission.id;
     if (shared && parcel.submission.checkpoints)

@@ -8,8 +8,7 @@
 // The two then exchange one JSON object a line over `control_fd`. A node exits when it reads end-of-file.
 //
 // Node to keeper, by "type":
-//   started      {pids: [one for each node], identity, input_position}  identity: build and numerical
-//                fingerprint. The position is where main() left the standard input.
+//   started      {pids: [one for each node], identity}  identity: build and numerical fingerprint
 //   progress     {tasks, waiting, ready, memory_bytes, network_bytes, work_seconds, fraction, note,
 //                 nodes, hot}  `fraction` is the most given to troth::progress here, or -1. It is sent
 //                twice a second, from the agent, so it is also the sign of life. `note` is "" or

@@ -95,6 +95,10 @@ troth::task<report> root(std::vector<std::string> arguments) {
     co_return say_number(sum_of_input());
   }
   if (what.starts_with("sum-elsewhere")) co_return say_number(co_await troth::spawn<sum_of_input>(second));
+  if (what == "sum-twice") {
+    const long here = co_await troth::spawn<sum_of_input>(first);
+    co_return say_number(here + co_await troth::spawn<sum_of_input>(second));
+  }
   if (what == "sum-between") {
     const std::string& gate = arguments.at(1);
     co_return say_number(
@@ -144,7 +148,5 @@ int main(int argc, char** argv) {
   if (words.back() == "untied") std::ios::sync_with_stdio(false);
   if (words.back() == "threaded") std::thread(pause).detach();
   if (words.at(1) == "print") std::cout << "from main\n";
-  // A header, after which the rest of a small input is in a buffer.
-  if (long header = 0; words.at(1) == "sum-elsewhere" || words.at(1) == "header") std::cin >> header;
   return troth::run<root>(argc, argv);
 }

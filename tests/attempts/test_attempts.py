@@ -74,13 +74,6 @@ class RequestTest(ErrandTest):
         job = self.errand("sum-elsewhere-only", input="1 2 3\n")
         self.assertIn("standard input, which was not sent", self.wait(job, "failed")["error"])
 
-    def test_only_main_and_the_root_may_move_through_the_standard_input(self) -> None:
-        self.up(2)
-        for streams in ("tied", "untied"):
-            job = self.errand_reading("9 1 2 3\n", "sum-elsewhere", streams)
-            self.assertIn("read it in main() or in the root", self.wait(job, "failed")["error"])
-            self.wait(self.errand_reading("9 1 2 3\n", "header", streams))
-
 
 class OutputTest(ErrandTest):
     def test_what_is_printed_through_buffered_streams_appears_once(self) -> None:

@@ -240,7 +240,8 @@ class ResumeTest(SlurmTest):
         return report["result"], report["restored_tasks"] > 0
 
     def test_a_job_resumes_only_with_the_same_variables(self) -> None:
-        for name, flag in (("SLURM_ARRAY_TASK_ID", "--array="), ("SEED", "--export=ALL,SEED=")):
+        exported = [(name, f"--export=ALL,{name}=") for name in ("SEED", "WINDOW")]
+        for name, flag in (("SLURM_ARRAY_TASK_ID", "--array="), *exported):
             job = f"--checkpoint-dir saved -- guest seeded /home/ada/release {name}"
             self.preempt(job, f"--nodes=2 {flag}1", SRUN)
             self.release()

@@ -283,8 +283,6 @@ void Attempt::on_started(Domain& domain, const Json& message) {
       output->widen(slot.first_node, slot.first_node + slot.nodes - 1);
     });
   }
-  if (message.contains("input_position") && domain.slot.domain != 0)
-    prepared_->input.freeze(domain.slot.domain, message["input_position"]);
   const std::string identity = to_text(message.at("identity"));
   if (share_.identity.empty()) share_.identity = identity;
   if (identity != share_.identity) {

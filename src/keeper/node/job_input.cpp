@@ -20,21 +20,9 @@ int JobInput::open_for(std::uint32_t domain) {
   return opened_.try_emplace(domain, std::move(opened)).first->second.get();
 }
 
-void JobInput::freeze(std::uint32_t domain, std::int64_t position) {
-  const std::lock_guard lock(*mutex_);
-  if (!file_.empty() && position >= 0) frozen_[opened_.at(domain).get()] = position;
-}
-
 Verdict JobInput::verdict() const {
   if (int left = 0; stand_in_.get() >= 0 && ::ioctl(stand_in_.get(), FIONREAD, &left) == 0 && left == 0)
     return {Trouble::failed, unsent_input_error};
-  const std::lock_guard lock(*mutex_);
-  for (const auto& [descriptor, position] : frozen_) {
-    if (::lseek(descriptor, 0, SEEK_CUR) == position) continue;
-    return {Trouble::failed,
-            "a task other than the root read the standard input, where each machine has its own position; "
-            "read it in main() or in the root"};
-  }
   return {};
 }
 

@@ -17,11 +17,8 @@ class JobInput {
 
   // A descriptor that lasts as long as this does. Throws std::system_error.
   [[nodiscard]] int open_for(std::uint32_t domain);
-  // Each domain has its own position, so what a task reads there would depend on where it and others ran.
-  // From now on that domain's must stay where main() left it.
-  void freeze(std::uint32_t domain, std::int64_t position);
 
-  // Trouble::failed if the stand-in was read, or a frozen position has moved.
+  // Trouble::failed if the stand-in was read.
   [[nodiscard]] Verdict verdict() const;
 
  private:
@@ -29,7 +26,6 @@ class JobInput {
   Descriptor stand_in_;
   std::unique_ptr<std::mutex> mutex_ = std::make_unique<std::mutex>();
   std::map<std::uint32_t, Descriptor> opened_;
-  std::map<int, std::int64_t> frozen_;  // by descriptor
 };
 
 }  // namespace troth::keeper

@@ -53,10 +53,6 @@ void prepare_standard_streams(const launch::Launch& launch) {
   if (!has_keeper) return;
   (void)std::setvbuf(stdout, nullptr, _IOLBF, 0);
   (void)std::setvbuf(stderr, nullptr, _IONBF, 0);
-  if (launch.domain == 0 || !launch.inputs.contains(launch::standard_input)) return;
-  (void)std::fflush(stdin);
-  if (std::streambuf* const input = std::cin.rdbuf(); buffered && input != nullptr && input->in_avail() > 0)
-    input->pubseekpos(input->pubseekoff(0, std::ios::cur));
 }
 
 void write_to_own_log(const launch::Launch& launch, std::uint32_t node) {

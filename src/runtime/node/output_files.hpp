@@ -13,8 +13,8 @@ launch::TraceSink open_trace(const launch::Launch& launch, const Topology& topol
 // Prints a line on stderr, or nothing if its disk is full.
 void complain(std::string_view text) noexcept;
 
-// The keeper ends a node without notice, so under one no stream may hold back what was printed. Nor may it
-// read ahead in the standard input, whose position the keeper watches. Requires: no node is forked yet.
+// The keeper ends a node without notice, so under one no stream may hold back what was printed.
+// Requires: no node is forked yet.
 void prepare_standard_streams(const launch::Launch& launch);
 
 // Points stdout and stderr of a forked node at its own log.

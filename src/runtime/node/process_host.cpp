@@ -89,10 +89,7 @@ void ProcessHost::tell(const nlohmann::json& message) {
 void ProcessHost::watch(Threads& threads, const std::vector<pid_t>& nodes, const std::string& identity) {
   threads_ = &threads;
   if (has_keeper()) {
-    tell({{"type", "started"},
-          {"pids", nodes},
-          {"identity", identity},
-          {"input_position", lseek(STDIN_FILENO, 0, SEEK_CUR)}});
+    tell({{"type", "started"}, {"pids", nodes}, {"identity", identity}});
   }
   if (has_keeper() || nodes.size() > 1) listener_ = std::thread([this, nodes] { listen(nodes); });
 }
