@@ -56,7 +56,8 @@ std::string fingerprint_of(const Parcel& parcel) {
     if (matches(name, circumstances))
       return words.find(name + '\0') != std::string::npos || words.find(name + '"') != std::string::npos;
     // A compiler may store a short name in pieces of eight bytes, so for an id the first is enough.
-    if (matches(name, {"SLURM_*ID"})) return words.find(name.substr(0, 8)) != std::string::npos;
+    if (name.size() < 16 && matches(name, {"SLURM_*ID"}))
+      return words.find(name.substr(0, 8)) != std::string::npos;
     // A program that names one of these, as for a seed, makes it its own.
     return !(name.starts_with("SLURM") || is_allocations_folder(name, value)) ||
            words.find(name) != std::string::npos;
