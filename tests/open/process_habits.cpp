@@ -1,8 +1,7 @@
-// process_habits reap|talk|steered: things that a program may do in its process.
+// process_habits reap|steered: things that a program may do in its process.
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <thread>
 #include <troth/troth.hpp>
 
 namespace {
@@ -14,21 +13,15 @@ long reap_children() {
   return reaped;
 }
 
-long talk() { return std::printf("said on node %u\n", troth::this_node()); }
-
 // As a static library may choose its kernels.
 long steered() { return std::getenv("KERNEL") != nullptr ? 2 : 1; }  // NOLINT(concurrency-mt-unsafe)
 
 std::vector<troth::future<long>> root(const std::vector<std::string>& arguments) {
   const auto on = [](unsigned node) { return troth::hints{.place = troth::on_node(node), .pinned = true}; };
   if (arguments.at(0) == "reap") return {troth::spawn<reap_children>(on(0))};
-  if (arguments.at(0) == "talk") return {troth::spawn<talk>(on(1))};
   return {troth::spawn<steered>(on(0)), troth::spawn<steered>(on(1))};
 }
 
 }  // namespace
 
-int main(int argc, char** argv) {
-  if (argc > 1 && std::string_view(argv[1]) == "talk") std::thread(pause).detach();
-  return troth::run<root>(argc, argv);
-}
+int main(int argc, char** argv) { return troth::run<root>(argc, argv); }

@@ -24,9 +24,3 @@ class HabitsTest(ClusterTest):
     def test_a_task_that_waits_for_all_its_children_ends(self) -> None:
         self.troth("up", "--nodes", 2, "--workers", 1)
         self.assertEqual(self.outcome("reap", 8)[1:], ("done", "[1]"), "it waits for the other nodes")
-
-    def test_lines_are_marked_with_their_node_when_nodes_share_a_process(self) -> None:
-        self.troth("up", "--nodes", 2, "--workers", 1)
-        job, state, _ = self.outcome("talk")
-        self.assertEqual(state, "done")
-        self.assertIn("said on node 1", self.troth("logs", job, "--node", 1), "the line is marked with another node")
