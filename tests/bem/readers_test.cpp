@@ -263,6 +263,30 @@ TEST(Readers, ARemarkThatDisagreesIsQuotedWhereverItIs) {
       {"units: smoots", "x,y,z", 1},
       {"z in units of 0.5 m", "x,y,z", 1},
       {"z in tenths of a metre", "x,y,z", 1},
+      {"scale_factor = 0.1", "x,y,z", 1},
+      {"z scaled by 100", "x (m),y (m),z (m)", 1},
+      {"z x 10", "x,y,z", 1},
+      {"z = depth * -1", "x,y,z", 1},
+      {"z values divided by 10", "x,y,z", 1},
+      {"vertical exaggeration 10", "x,y,z", 1},
+      {"add_offset: 500", "x,y,z", 1},
+      {"1 unit = 10 m", "x,y,z", 1},
+      {"depths in 0.1 m", "x,y,depth", -1},
+      {"depths in 1/10 m", "x,y,depth", -1},
+      {"Koordinaten in Kilometern", "x,y,z", 1},
+      {"depth in dbar", "x,y,depth", -1},
+      {"x, y in rod", "x,y,z", 1},
+      {"EPSG:2263", "x,y,z", 1},
+      {"z [in]", "x,y,z", 1},
+      {"z (kilofeet)", "x,y,z", 1},
+      {"+ve down", "x,y,z", 1},
+      {"positive = deeper", "x,y,z", 1},
+      {"z increases with depth", "x,y,z", 1},
+      {"sign of z is reversed", "x,y,z", 1},
+      {"-7 = land", "x,y,z", 1},
+      {"-7 means no sounding", "x,y,z", 1},
+      {"NaN = -7", "x,y,z", 1},
+      {"bad values are -7", "x,y,z", 1},
       {"x is positive west", "x,y,z", 1},
       {"z positive up", "x,y,depth", -1},
       {"depths are negative", "x,y,depth", -1},
@@ -282,6 +306,8 @@ TEST(Readers, ARemarkThatDisagreesIsQuotedWhereverItIs) {
   for (const std::string& file :
        {grid + "# all in mm", "# all in mm\n" + gmsh2, gmsh4 + "$Comments\nall in mm\n$EndComments\n"})
     EXPECT_THAT(refusal(file), HasSubstr("\"all in mm\" names a unit")) << file;
+  for (const std::string remark : {"# profondeurs en décimètres", "# profundidad en centímetros"})
+    EXPECT_THAT(refusal(soundings(remark + "\nx,y,z", ",")), HasSubstr("names a unit"));
   EXPECT_THAT(refusal("# lon and lat in degrees\nx y z\n5 60 -1\n9 60 -1\n5 63 -1\n"),
               HasSubstr("names a unit"));
   EXPECT_THAT(refusal(soundings("x y z\nrod rod m", " ")), HasSubstr("\"rod rod m\""));
@@ -289,11 +315,28 @@ TEST(Readers, ARemarkThatDisagreesIsQuotedWhereverItIs) {
 }
 
 TEST(Readers, ARemarkThatAgreesOrIsAboutSomethingElseIsPassedOver) {
-  for (const std::string remark :
-       {"Hydrographic Survey Unit, M/V Ada", "all in metres", "z positive up", "negative below sea level",
-        "depths are negative", "missing value: -1", "no data for 2019", "see below",
-        "depths in this file are negative", "heading 30 degrees", "we sailed down the coast",
-        "heights in m above MSL"})
+  for (const std::string remark : {"Hydrographic Survey Unit, M/V Ada",
+                                   "all in metres",
+                                   "z positive up",
+                                   "negative below sea level",
+                                   "depths are negative",
+                                   "missing value: -1",
+                                   "no data for 2019",
+                                   "see below",
+                                   "depths in this file are negative",
+                                   "heading 30 degrees",
+                                   "we sailed down the coast",
+                                   "heights in m above MSL",
+                                   "Scale 1:50000",
+                                   "EPSG:32631",
+                                   "Soundings in Norway",
+                                   "Soundings in Monterey Bay",
+                                   "depths in the bay",
+                                   "scale_factor = 1.0",
+                                   "add_offset: 0",
+                                   "100 x 100 grid",
+                                   "*** Survey 7 ***",
+                                   "land is near line 3"})
     EXPECT_TRUE(is_the_bay(soundings("# " + remark + "\nx,y,z", ",")));
   for (const std::string remark : {"M/V Ada, 2 km off the coast", "converted from metres", "depths in feet",
                                    "tide 2 m above datum", "positive down"})

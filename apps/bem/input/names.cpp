@@ -38,7 +38,8 @@ constexpr std::string_view other_unit_words =
     "arcsec arcseconds arcmin arcminutes gon faden fuss fu\xC3\x9F pieds pies brasses brazas vadem favner "
     "seemeilen tenths hundredths thousandths hundreds thousands multiplied multiply westing southing ";
 constexpr std::string_view no_data_words =
-    " nodata missing fill fillvalue null void blank blanked dummy invalid ";
+    " nodata missing fill fillvalue null void blank blanked dummy invalid nan land flag flagged unknown bad "
+    "undefined empty mask masked no none nil absent sentinel ";
 
 struct UnitWords {
   std::string_view words;
@@ -69,40 +70,46 @@ void add_once(std::vector<T>& list, const T& item) {
 // Joins the words that mean something only together.
 std::vector<std::string> phrases_of(std::string_view text) {
   std::string spaced = " ";
-  for (const std::string& word : words_of(boost::replace_all_copy(std::string(text), "\xC2\xB0", " deg ")))
-    spaced += word + ' ';
-  for (const auto& [from, to] :
-       std::initializer_list<std::pair<const char*, const char*>>{{" foot ", " ft "},
-                                                                  {" feet ", " ft "},
-                                                                  {" us survey ft ", " ftus "},
-                                                                  {" survey ft ", " ftus "},
-                                                                  {" us ft ", " ftus "},
-                                                                  {" ft us ", " ftus "},
-                                                                  {" international ft ", " ft "},
-                                                                  {" intl ft ", " ft "},
-                                                                  {" deg e ", " deg east "},
-                                                                  {" deg n ", " deg north "},
-                                                                  {" downwards ", " down "},
-                                                                  {" downward ", " down "},
-                                                                  {" upwards ", " up "},
-                                                                  {" upward ", " up "},
-                                                                  {" no data ", " nodata "},
-                                                                  {" na value ", " nodata "},
-                                                                  {" neg ", " negative "},
-                                                                  {" positive west ", " westing "},
-                                                                  {" west positive ", " westing "},
-                                                                  {" positive south ", " southing "},
-                                                                  {" south positive ", " southing "},
-                                                                  {" negative below ", " positive up "},
-                                                                  {" negative above ", " positive down "},
-                                                                  {" positive below ", " positive down "},
-                                                                  {" positive above ", " positive up "},
-                                                                  {" negative down ", " positive up "},
-                                                                  {" negative up ", " positive down "},
-                                                                  // Lowest astronomical tide.
-                                                                  {" below lat ", " below "},
-                                                                  {" m lat ", " m "},
-                                                                  {" depth lat ", " depth "}}) {
+  std::string spelt(text);
+  for (const auto& [from, to] : {std::pair("\xC2\xB0", " deg "), {"+ve", " positive"}, {" -ve", " negative"}})
+    boost::replace_all(spelt, from, to);
+  for (const std::string& word : words_of(spelt)) spaced += word + ' ';
+  for (const auto& [from, to] : std::initializer_list<std::pair<const char*, const char*>>{
+           {" foot ", " ft "},
+           {" feet ", " ft "},
+           {" us survey ft ", " ftus "},
+           {" survey ft ", " ftus "},
+           {" us ft ", " ftus "},
+           {" ft us ", " ftus "},
+           {" international ft ", " ft "},
+           {" intl ft ", " ft "},
+           {" deg e ", " deg east "},
+           {" deg n ", " deg north "},
+           {" downwards ", " down "},
+           {" downward ", " down "},
+           {" upwards ", " up "},
+           {" upward ", " up "},
+           {" no data ", " nodata "},
+           {" na value ", " nodata "},
+           {" na n ", " nodata "},
+           {" neg ", " negative "},
+           {" positive deeper ", " positive down "},
+           {" increases with depth ", " positive down "},
+           {" increasing with depth ", " positive down "},
+           {" positive west ", " westing "},
+           {" west positive ", " westing "},
+           {" positive south ", " southing "},
+           {" south positive ", " southing "},
+           {" negative below ", " positive up "},
+           {" negative above ", " positive down "},
+           {" positive below ", " positive down "},
+           {" positive above ", " positive up "},
+           {" negative down ", " positive up "},
+           {" negative up ", " positive down "},
+           // Lowest astronomical tide.
+           {" below lat ", " below "},
+           {" m lat ", " m "},
+           {" depth lat ", " depth "}}) {
     boost::replace_all(spaced, from, to);
   }
   return words_of(spaced);
@@ -188,7 +195,7 @@ Meaning meaning_of(std::string_view text) {
   if (!words.empty() && (words[0] == "e" || words[0] == "n"))
     words[0] = words[0] == "e" ? "easting" : "northing";
   bool declares = false;           // A unit that came next would be declared.
-  bool after_quantity_in = false;  // As after "depths in", where any plural may be a unit.
+  bool after_quantity_in = false;  // As after "depths in", where any word may be a unit.
   std::string previous;
   for (const std::string& word : words) {
     const auto* const axis = std::ranges::find_if(axis_words, [&](auto list) { return among(list, word); });
@@ -206,8 +213,11 @@ Meaning meaning_of(std::string_view text) {
       if (previous == "positive") meaning.unknown.pop_back();
     } else if (!among(harmless_words, word) && !parse_number(word)) {
       meaning.unknown.push_back(word);
+      // A place has a capital.
+      const bool may_be_unit =
+          word.ends_with('s') || (word == words.back() && text.find(word) != std::string_view::npos);
       meaning.says_other_unit =
-          meaning.says_other_unit || (after_quantity_in && word.ends_with('s') && word != "this");
+          meaning.says_other_unit || (after_quantity_in && may_be_unit && word != "this");
     }
     meaning.says_height = meaning.says_height || word.starts_with("elev") || word.starts_with("height") ||
                           word.starts_with("altitude") || word == "alt" || word.starts_with("topo");

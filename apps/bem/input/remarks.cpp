@@ -13,6 +13,37 @@ bool has_letters(std::string_view text) {
   return std::ranges::any_of(lower_case(text), [](char c) { return c >= 'a' && c <= 'z'; });
 }
 
+bool matches(const Line& line, const std::regex& pattern) {
+  return std::regex_search(line.text.substr(0, longest_remark), pattern);
+}
+
+// A factor other than 1, an offset other than 0, or a length in a spelling that no option has.
+bool rescales(const Line& line) {
+  static const std::regex pattern(
+      R"((factor|scaled|scaling|exaggerat[a-z]+|divided)[ =:a-z]{1,8}(?!1(\.0*)?([^0-9.,]|$))-?[0-9]|)"
+      R"((offset|shifted)[ =:a-z]{1,8}-?[0.,]*[1-9]|)"
+      R"(\b([xyz]|depths?|elevations?|heights?) *([*/]| x | times ) *-?[0-9]|)"
+      R"(\bunit *= *[0-9]|\bin (0[.,]|1/)[0-9]+ *[a-z]|[(\[]in[)\]]|[a-z]feet|)"
+      R"((kilo|[cz]ent[^ ]{1,2}|mil[^ ]{1,2}|d[^ ]{1,2}[cz][^ ]{1,2})m(?!et(er|re)s?\b)[^ ]{1,2}te?r)",
+      std::regex::icase);
+  return matches(line, pattern);
+}
+
+// Many systems are in feet. These are degrees, the UTM zones of the usual datums, Mercator and the British
+// grid.
+bool names_other_system(const Line& line) {
+  static const std::regex pattern(
+      R"(epsg[ :_=]*(?!(4326|4258|4269|32[67][0-6][0-9]|2(30|58)[23][0-9]|269[0-2][0-9]|283[45][0-9]|3857|3395|27700)\b)[0-9])",
+      std::regex::icase);
+  return matches(line, pattern);
+}
+
+bool reverses_sign(const Line& line) {
+  static const std::regex change(R"(\b(reversed|inverted|flipped|negated)\b)", std::regex::icase);
+  static const std::regex subject(R"(\b(signs?|z|depths?|heights?|elevations?|values)\b)", std::regex::icase);
+  return matches(line, change) && matches(line, subject);
+}
+
 // A remark may be about the plan, the heights or both. One that only mentions a unit, as "Grid of 2 km" does,
 // gives way to a header. One that declares it gives way only to the user.
 bool agrees(const Meaning& meaning, const Unit& unit, const Remarks::Choice& plan,
@@ -50,7 +81,8 @@ void Remarks::check_units(const Choice& plan, const Choice& height, bool may_be_
   if (plan.by == By::user && height.by == By::user) return;
   const char* const options = kind_ == Kind::mesh ? "--units" : "--units and --height-units";
   for (const auto& [line, meaning] : remarks_) {
-    if (meaning.says_other_unit) refuse(line, "names a unit or a scale that is not understood", options);
+    if (meaning.says_other_unit || rescales(line) || (plan.by == By::nobody && names_other_system(line)))
+      refuse(line, "names a unit or a scale that is not understood", options);
     for (const Unit& unit : meaning.units) {
       if (unit.is_degrees() ? may_be_degrees && plan.by == By::nobody && plan.unit != unit
                             : !agrees(meaning, unit, plan, height)) {
@@ -65,7 +97,9 @@ void Remarks::check_units(const Choice& plan, const Choice& height, bool may_be_
 
 void Remarks::check_sign(Vertical used) const {
   for (const auto& [line, meaning] : remarks_) {
-    if (meaning.declared_sign == Vertical::unstated || meaning.declared_sign == used) continue;
+    const bool fits =
+        meaning.declared_sign == Vertical::unstated ? !reverses_sign(line) : meaning.declared_sign == used;
+    if (fits) continue;
     refuse(line,
            fmt::format("names a sign, but z would be read as positive {}",
                        used == Vertical::depth ? "down" : "up"),
