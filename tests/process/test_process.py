@@ -84,6 +84,9 @@ class ProcessTest(ClusterTest):
         for _ in range(10):
             self.assertEqual(self.printed(BUILT / "static_blas_guest"), "1")
 
+    def test_comparing_machines_leaves_unused_code_out_of_memory(self) -> None:
+        self.assertLess(int(self.printed(BUILT / "bulky_guest")), 8 << 20)
+
     @unittest.skipUnless(shutil.which("qemu-x86_64"), "needs QEMU")
     def test_processors_are_compared_only_where_the_code_depends_on_them(self) -> None:
         def identity(way: str, processor: str, **variables: object) -> set[str]:

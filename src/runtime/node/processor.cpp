@@ -13,9 +13,10 @@
 #include <cstdint>
 #include <span>
 #include <string>
-#include <utility>
+#include <system_error>
 #include <vector>
 
+#include "runtime/node/local_disk.hpp"
 #include "troth/processor.hpp"
 
 // Each is null unless the program has it.
@@ -56,28 +57,54 @@ std::string vendor() {
   return {reinterpret_cast<const char*>(words.data()), 12};
 }
 
-// The loaded segments of the file that Troth is linked into, and of the program if that is another.
-std::vector<std::string_view> own_segments(bool only_code) {
-  struct Search {
-    std::uint32_t flags;
-    bool is_first = true;
-    std::vector<std::string_view> found{};
-  } search{only_code ? PF_R | PF_X : std::uint32_t{PF_R}};
+struct Segment {
+  std::uintptr_t address;  // where it is loaded
+  bool is_code;
+  Bytes bytes;
+  std::shared_ptr<const Bytes> file;
+};
+using Segments = std::vector<Segment>;
+
+// Reading loaded code would keep all of it resident, so its file is mapped again for the search. This is null
+// if the name has ceased to mean that file.
+std::shared_ptr<const Bytes> file_of(const dl_phdr_info& loaded) {
+  try {
+    const auto file = map_file(*loaded.dlpi_name != 0 ? loaded.dlpi_name : "/proc/self/exe");
+    const Bytes headers = std::as_bytes(std::span(loaded.dlpi_phdr, loaded.dlpi_phnum));
+    const Bytes stored = file->subspan(std::min(file->size(), sizeof(ElfW(Ehdr))));
+    return std::ranges::equal(headers, stored.first(std::min(headers.size(), stored.size()))) ? file
+                                                                                              : nullptr;
+  } catch (const std::system_error&) {
+    return nullptr;
+  }
+}
+
+// The constant segments of the file that Troth is linked into, and of the program if that is another.
+Segments own_segments() {
+  std::vector<dl_phdr_info> files;
   dl_iterate_phdr(
       [](dl_phdr_info* file, std::size_t, void* state) {
-        auto& [flags, is_first, found] = *static_cast<Search*>(state);
+        auto& found = *static_cast<std::vector<dl_phdr_info>*>(state);
         const auto here = reinterpret_cast<std::uintptr_t>(&saved_registers) - file->dlpi_addr;
-        const std::span segments(file->dlpi_phdr, file->dlpi_phnum);
         const auto has_troth = [here](const auto& each) { return here - each.p_vaddr < each.p_filesz; };
-        if (!std::exchange(is_first, false) && std::ranges::none_of(segments, has_troth)) return 0;
-        for (const auto& each : segments) {
-          if (each.p_type == PT_LOAD && (each.p_flags & (flags | PF_W)) == flags)
-            found.emplace_back(reinterpret_cast<const char*>(file->dlpi_addr + each.p_vaddr), each.p_filesz);
-        }
+        if (found.empty() || std::ranges::any_of(std::span(file->dlpi_phdr, file->dlpi_phnum), has_troth))
+          found.push_back(*file);
         return 0;
       },
-      &search);
-  return search.found;
+      &files);
+  Segments segments;
+  for (const dl_phdr_info& loaded : files) {
+    const auto file = file_of(loaded);
+    for (const auto& each : std::span(loaded.dlpi_phdr, loaded.dlpi_phnum)) {
+      if (each.p_type != PT_LOAD || (each.p_flags & (PF_R | PF_W)) != PF_R) continue;
+      const std::uintptr_t address = loaded.dlpi_addr + each.p_vaddr;
+      const bool is_stored = file != nullptr && each.p_offset + each.p_filesz <= file->size();
+      const Bytes bytes = is_stored ? file->subspan(each.p_offset, each.p_filesz)
+                                    : Bytes(reinterpret_cast<const std::byte*>(address), each.p_filesz);
+      segments.push_back({address, (each.p_flags & PF_X) != 0, bytes, file});
+    }
+  }
+  return segments;
 }
 
 // Four bytes of the program that end at `address`, and the two around them.
@@ -93,13 +120,15 @@ struct Window {
 };
 
 // Whether accept() takes any window whose byte 0 is `last`.
-[[gnu::no_sanitize_address]] bool occurs(bool only_code, std::uint8_t last, bool (*accept)(const Window&)) {
-  for (const std::string_view segment : own_segments(only_code)) {
-    const auto* const begin = reinterpret_cast<const volatile std::uint8_t*>(segment.data());
-    const auto* const end = begin + segment.size();
+[[gnu::no_sanitize_address]] bool occurs(const Segments& program, bool only_code, std::uint8_t last,
+                                         bool (*accept)(const Window&)) {
+  for (const Segment& segment : program) {
+    if (only_code && !segment.is_code) continue;
+    const auto* const begin = reinterpret_cast<const volatile std::uint8_t*>(segment.bytes.data());
+    const auto* const end = begin + segment.bytes.size();
     for (const volatile std::uint8_t* at = begin + 4; at + 1 < end; ++at) {
       if (*at == last &&
-          accept({reinterpret_cast<std::uintptr_t>(at), {at[-4], at[-3], at[-2], at[-1], last, at[1]}}))
+          accept({segment.address + (at - begin), {at[-4], at[-3], at[-2], at[-1], last, at[1]}}))
         return true;
     }
   }
@@ -107,8 +136,8 @@ struct Window {
 }
 
 // No code may use AVX-512 before it has run XGETBV, which is 0F 01 D0. Troth and OpenSSL run it too.
-bool asks_for_instructions() {
-  return occurs(true, 0xd0, [](const Window& at) {
+bool asks_for_instructions(const Segments& program) {
+  return occurs(program, true, 0xd0, [](const Window& at) {
     // The same bytes are a sum that follows an operation with the constant 15.
     const bool is_constant = at[-4] == 0x83 || at[-4] == 0xc1 || at[-4] == 0x6b;
     return at[-1] == 0x01 && at[-2] == 0x0f && !is_constant && !at.is_in(&saved_registers, 96) &&
@@ -119,7 +148,7 @@ bool asks_for_instructions() {
 [[gnu::noinline]] __m128 estimate(__m128 x) { return _mm_rcp_ps(_mm_rsqrt_ps(x)); }
 
 // VRSQRT and VRCP between registers, after either length of prefix.
-bool uses_estimates() {
+bool uses_estimates(const Segments& program) {
   const auto is_estimate = [](const Window& at) {
     const bool has_prefix = at[-2] == 0xc5 || (at[-3] == 0xc4 && (at[-2] & 0x5f) == 0x41);
     const bool is_packed = (at[-1] & 0x7b) == 0x78;
@@ -128,7 +157,7 @@ bool uses_estimates() {
     return has_prefix && at[1] >= 0xc0 && at[1] != 0xff && (is_packed || is_scalar) &&
            !at.is_in(&estimate, 256);
   };
-  return occurs(true, 0x52, is_estimate) || occurs(true, 0x53, is_estimate);
+  return occurs(program, true, 0x52, is_estimate) || occurs(program, true, 0x53, is_estimate);
 }
 
 std::string sample_estimates() {
@@ -138,13 +167,13 @@ std::string sample_estimates() {
   return fmt::format("{:016x}", XXH3_64bits(results.data(), results.size() * sizeof(float)));
 }
 
-std::string eigen_blocking() {
+std::string eigen_blocking(const Segments& program) {
   if (&eigen_cache_sizes == nullptr) return "";
   std::array<std::ptrdiff_t, 3> sizes = eigen_cache_sizes;
   if (sizes[0] == 0) {
     // Unless EIGEN_NO_CPUID is defined, it knows the vendor "AMDisbetter!", and will ask for the caches.
     // The letters are subtracted, or this test would hold them too.
-    const bool asks = occurs(false, 't', [](const Window& at) {
+    const bool asks = occurs(program, false, 't', [](const Window& at) {
       return at[0] - at[-3] == 't' - 's' && at[0] - at[-2] == 't' - 'b' && at[0] - at[-1] == 't' - 'e';
     });
     if (!asks) return "";
@@ -167,9 +196,10 @@ bool runs_on_any_processor() { return secure_getenv("TROTH_ANY_PROCESSOR") != nu
 
 std::string processor_fingerprint(bool libraries_dispatch) {
   if (runs_on_any_processor()) return "";
-  std::string words = eigen_blocking();
-  if (libraries_dispatch || asks_for_instructions()) words += " instructions=" + instruction_set();
-  if (libraries_dispatch || uses_estimates()) words += " estimates=" + sample_estimates();
+  const Segments program = own_segments();
+  std::string words = eigen_blocking(program);
+  if (libraries_dispatch || asks_for_instructions(program)) words += " instructions=" + instruction_set();
+  if (libraries_dispatch || uses_estimates(program)) words += " estimates=" + sample_estimates();
   return words;
 }
 
