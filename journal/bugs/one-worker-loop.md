@@ -1,16 +1,32 @@
-# A loop that made more than the budget failed on a node of one worker
+# A loop that makes more than the budget fails on a node of one worker
 
-**Found by** the models that built the budget, and then admitted in the manual.
+**Still open.** The test is in `tests/open/test_memory.py`.
 
-**Cause.** The loop's consumers were ready, but the only worker was blocked inside the loop's allocation. It went on while there was room, and then failed the job. Several loops could do the same to several workers.
+**Found by** the models that built the budget.
 
-**Fix.** Near the limit, a worker that starves ready tasks *stands aside*. A new thread, with a Worker of its own for the same slot, runs them until the need fits, while the first waits for it.
-The slot keeps the blocked segment's epoch, so a checkpoint still waits for that segment.
+**Cause.** The loop's consumers are ready, but the only worker is blocked inside the loop's allocation. It goes on while there is room, and then fails the job with "out of memory". Several loops can do the same to several workers.
 
-Running them on the blocked task's own stack would have changed its `thread_local` variables under it. A spare worker for each node would have changed every count of workers.
+## The fix that was undone
 
-**Still open.** A stand-in runs no coroutine, since a frame may keep the address of a variable of that short-lived thread.
+Near the limit, the blocked worker let a new thread run ready tasks in its place (`experiments/stand-in.patch`). A model that reviewed it found two worse bugs, in jobs that fitted and had been right:
 
-**Tests.** `Order.TheOnlyWorkerStandsAsideForItsLoopsConsumers` and `test_a_loop_stands_aside_for_its_consumers`.
+| Program, on one worker | With the stand-in |
+|---|---|
+| Tasks share static scratch space | A wrong answer: a consumer overwrote it in the middle of the loop's allocation |
+| A task allocates while it holds a lock that its consumers take | A hang |
 
-**Cost.** A thread's start for each eighth of the budget that such a loop makes. A task that allocates while it holds a lock which a ready task wants would now hang there, where it used to go on into the last eighth.
+A node of one worker runs one task at a time. That is how a program uses a library that is not thread-safe.
+
+**Tests.** `test_no_task_runs_inside_anothers_allocation` and `test_a_task_may_allocate_while_it_holds_a_lock`.
+
+## Why no other way of running them is sound
+
+Only the consumers can free the memory, and they must run before the loop's task ends. The runtime cannot see what state the two share.
+
+| Way | Why not |
+|---|---|
+| A stand-in only when the job would otherwise fail | It turns an error into a wrong answer. |
+| On the blocked task's own stack | The same, and it changes `thread_local` variables too. |
+| In a forked copy of the node | The copy has the half-written scratch space and the held lock, and what tasks leave in the process is lost. |
+
+What remains is to move set values to the disk and back, which the runtime does not do. It was not attempted.

@@ -56,7 +56,6 @@ class Machine final : private runtime::Signals, private runtime::Host, private r
 
   void wake_worker(std::uint32_t thread, std::atomic<std::uint32_t>& state) override;
   void wake_agent() override;
-  void run_aside(runtime::Worker& /*worker*/, const std::function<void()>& work) override { work(); }
 
   void finished(const report& result, const runtime::Totals& totals) override {
     around_.keeper.ended({false, result.text, totals});

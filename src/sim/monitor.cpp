@@ -104,7 +104,6 @@ void Monitor::check(const Machine& machine) {
 
   boost::container::small_vector<const Task*, 16> running;
   for (const auto& worker : machine.workers()) {
-    if (worker->stands_aside()) return;
     if (worker->running() != nullptr) running.push_back(worker->running());
     if (worker->successor() == nullptr) continue;
     running.push_back(worker->successor());

@@ -64,8 +64,11 @@ class OneWorker(BudgetTest):
     def test_ten_times_the_budget_passes_through(self) -> None:
         self.assert_tenfold_fits(ORDERS, 2 * MIB)
 
-    def test_a_loop_stands_aside_for_its_consumers(self) -> None:
-        self.assert_tenfold_fits(["one_loop"], 512 * KIB)
+    def test_no_task_runs_inside_anothers_allocation(self) -> None:
+        self.assert_fits("scratch", 512 * KIB, 118)
+
+    def test_a_task_may_allocate_while_it_holds_a_lock(self) -> None:
+        self.assert_fits("locked_scratch", 512 * KIB, 118)
 
     def test_live_data_may_nearly_fill_the_budget(self) -> None:
         self.assert_fits("all_live", 64 * KIB, 940)

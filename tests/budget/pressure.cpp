@@ -3,6 +3,7 @@
 // machine's first node ever had resident.
 #include <algorithm>
 #include <map>
+#include <mutex>
 #include <numeric>
 #include <thread>
 #include <troth/troth.hpp>
@@ -142,6 +143,30 @@ future<Count> one_loop(Load load) {
   future<Count> read = troth::ready<Count>(0);
   for (Count index = 0; index < load.values; ++index) {
     read = spawn<consume>(on(0), std::move(read), troth::ready(produce(load.bytes, index)), index);
+  }
+  return read;
+}
+
+// What the tasks of a node with one worker may share, since they run one at a time.
+Count scratch = 0;
+std::mutex scratch_lock;
+
+Count consume_with_scratch(Count before, const Value& value, Count index) {
+  const std::lock_guard hold(scratch_lock);
+  scratch = index;
+  return consume(before, value, scratch);
+}
+
+template <bool Locks>
+future<Count> loop_with_scratch(Load load) {
+  future<Count> read = troth::ready<Count>(0);
+  for (Count index = 0; index < load.values; ++index) {
+    std::unique_lock hold(scratch_lock, std::defer_lock);
+    if (Locks) hold.lock();
+    scratch = index;
+    Value value(load.bytes / sizeof(Count));
+    std::fill_n(value.mutable_data(), value.size(), scratch);
+    read = spawn<consume_with_scratch>(std::move(read), troth::ready(std::move(value)), index);
   }
   return read;
 }
@@ -295,6 +320,8 @@ future<std::string> root(const std::vector<std::string>& arguments) {
                                                              {"many_consumers", many_consumers},
                                                              {"awaited", awaited},
                                                              {"one_loop", one_loop},
+                                                             {"scratch", loop_with_scratch<false>},
+                                                             {"locked_scratch", loop_with_scratch<true>},
                                                              {"three_inputs", three_inputs},
                                                              {"all_live", all_live},
                                                              {"small_values", small_values},

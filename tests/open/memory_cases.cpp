@@ -1,5 +1,5 @@
 // Jobs whose live data is small, and whose garbage is several times a budget of 64 MiB.
-// Usage: memory_cases cycles | coroutines | padding RELEASE_FILE
+// Usage: memory_cases cycles | loop | padding RELEASE_FILE
 #include <cstring>
 #include <filesystem>
 #include <random>
@@ -32,13 +32,12 @@ troth::task<int> cycles() {
   co_return count;
 }
 
-troth::task<int> consume(future<Block> block) { co_return (co_await block).empty() ? 0 : 1; }
-int add(int left, int right) { return left + right; }
+int consume(int count, const Block& block) { return block.empty() ? count : count + 1; }
 
-future<int> coroutines() {
+future<int> loop() {
   future<int> count = troth::ready(0);
   for (int index = 0; index < blocks; ++index)
-    count = spawn<add>(count, spawn<consume>(troth::ready(Block(block_bytes))));
+    count = spawn<consume>(count, troth::ready(Block(block_bytes)));
   return count;
 }
 
@@ -75,7 +74,7 @@ troth::task<int> padding(std::string release_file) {
 
 future<int> root(const std::vector<std::string>& arguments) {
   if (arguments.at(0) == "padding") return spawn<padding>(arguments.at(1));
-  return arguments.at(0) == "cycles" ? spawn<cycles>() : spawn<coroutines>();
+  return arguments.at(0) == "cycles" ? spawn<cycles>() : spawn<loop>();
 }
 
 }  // namespace

@@ -19,8 +19,8 @@ class MemoryTest(ClusterTest):
     def test_dropped_cycles_of_futures_are_freed(self) -> None:
         self.assert_fits("cycles")
 
-    def test_coroutines_consume_what_the_only_workers_loop_makes(self) -> None:
-        self.assert_fits("coroutines")
+    def test_the_only_workers_loop_may_make_more_than_the_budget(self) -> None:
+        self.assert_fits("loop")
 
     def test_a_coroutine_that_copies_padding_into_a_buffer_of_char_resumes(self) -> None:
         self.environment["TROTH_CHECKPOINT_MS"] = "100"

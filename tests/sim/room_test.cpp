@@ -338,27 +338,6 @@ TEST(Order, PrioritiesDoNotUnfoldARecursionPastTheBudget) {
   expect_result<count_coarse_first>(cluster_of(1), Word{1} << 18);
 }
 
-// The consumers are ready on the loop's own machine, where no other worker can run them.
-template <Word Blocks, std::size_t Bytes>
-future<Word> make_in_one_loop(const Arguments& /*unused*/) {
-  future<Word> sum = ready<Word>(0);
-  for (Word i = 0; i < Blocks; ++i) {
-    spend(10us);
-    sum = spawn<add_up>(Words{sum, spawn<word_of>(filled(Bytes, 1))});
-  }
-  return sum;
-}
-
-TEST(Order, TheOnlyWorkerStandsAsideForItsLoopsConsumers) {
-  Settings settings = cluster_of(1, 1);
-  expect_fits<make_in_one_loop<200, mebibyte>>(settings, 200);
-  expect_fits<make_in_one_loop<100'000, kibibyte>>(settings, 100'000);
-  settings.checkpoints = true;
-  settings.checkpoint_interval = 100us;
-  settings.faults.ended_attempts = 2;
-  run_seeds(10, settings, program_of<make_in_one_loop<200, mebibyte>>(200, 401));
-}
-
 Word add_quickly(Word sum, const Block& block) { return sum + word_of(block); }
 Block make_small() {
   spend(20us);

@@ -180,24 +180,15 @@ void Reservation::await_transport() const {
 }
 
 void Reservation::block(Task& task, Need need) {
-  give_back();
-  for (bool may_stand_aside = true; !wait_for(task, need, may_stand_aside);)
-    may_stand_aside = stand_aside_(need);
-}
-
-bool Reservation::wait_for(Task& task, Need need, bool may_stand_aside) {
   Budget& budget = domain_.budget;
+  give_back();
   task.blocked.store(true, std::memory_order_relaxed);
-  if (request(task, need)) {
-    task.blocked.store(false, std::memory_order_relaxed);
-    return true;
-  }
+  if (request(task, need)) return task.blocked.store(false, std::memory_order_relaxed);
 
   Scheduler& scheduler = domain_.scheduler;
   std::atomic<std::uint32_t>& state = scheduler.threads()[thread_].state;
   scheduler.block(thread_);
   context_.trim();
-  bool stands_aside = false;
   for (Patience patience(domain_); task.blocked.load(std::memory_order_acquire);) {
     domain_.clock.sleep(nap);
     // Only the stall breaker can tell that no credit will come.
@@ -205,23 +196,18 @@ bool Reservation::wait_for(Task& task, Need need, bool may_stand_aside) {
       patience.renew();
       continue;
     }
-    // The ready tasks may be the consumers, so a worker must get to them: by going on, or else by standing
-    // aside while they still have room. The lock lets only one go.
+    // The ready tasks may be the consumers, so a worker must get to them. The lock lets only one go.
     const bool hopeless = patience.has_run_out();
     out_of_patience_ = hopeless;
     budget.force([&](const Task& held, Use) {
-      if (&held != &task || !scheduler.is_starved(thread_)) return false;
-      const std::size_t after = budget.firm() + budget.reserved() + need.bytes;
-      stands_aside = may_stand_aside && after + std::max(3 * need.bytes, budget.limit() / 8) > budget.limit();
-      const bool goes = stands_aside || hopeless || after <= budget.limit();
+      const bool has_room = budget.firm() + budget.reserved() + need.bytes <= budget.limit();
+      const bool goes = &held == &task && scheduler.is_starved(thread_) && (hopeless || has_room);
       if (goes) state.store(WorkerState::running);
       return goes;
     });
   }
   state.store(WorkerState::running);
   unspent_bytes_ = std::exchange(task.reserved_bytes, 0);
-  if (stands_aside) give_back();
-  return !stands_aside;
 }
 
 void Reservation::await_eviction(std::size_t bytes) {

@@ -16,11 +16,8 @@ class Reservation {
   // Smaller values cost less than the task and the cell that go with them.
   static constexpr std::size_t least_foreseen_bytes = 256;
 
-  // Runs ready tasks in the blocked one's place until the need fits. Returns false if it ran none.
-  using StandAside = std::function<bool(Need)>;
-
-  Reservation(ThreadContext& context, std::uint32_t thread, StandAside stand_aside)
-      : context_(context), domain_(context.domain()), thread_(thread), stand_aside_(std::move(stand_aside)) {}
+  Reservation(ThreadContext& context, std::uint32_t thread)
+      : context_(context), domain_(context.domain()), thread_(thread) {}
 
   // Call before a task starts or resumes. Returns false if the budget has kept it.
   bool begin(Task& task) {
@@ -68,14 +65,11 @@ class Reservation {
   void settle(std::uint32_t kind);
   void learn(std::uint32_t kind);
   void block(Task& task, Need need);
-  // Returns false, with nothing reserved, if the task is to stand aside.
-  bool wait_for(Task& task, Need need, bool may_stand_aside);
   void await_eviction(std::size_t bytes);
 
   ThreadContext& context_;
   Domain& domain_;
   const std::uint32_t thread_;
-  const StandAside stand_aside_;
   std::size_t allocated_bytes_ = 0;  // by the running segment
   bool out_of_patience_ = false;     // it has waited in vain, while ready tasks had no worker
   std::size_t unspent_bytes_ = 0;

@@ -23,19 +23,6 @@ void futex(std::atomic<std::uint32_t>& word, int operation, std::uint32_t value)
   syscall(SYS_futex, &word, operation, value, nullptr, nullptr, 0);
 }
 
-// Makes the calling thread fit to run a worker's tasks.
-class TaskThread {
- public:
-  explicit TaskThread(Worker& worker) : scope_(worker) {
-    _mm_setcsr(default_float_mode);
-    limit_openmp_threads();
-  }
-
- private:
-  const CrashStack crash_stack_;
-  const Worker::Scope scope_;
-};
-
 }  // namespace
 
 Wakeups::Wakeups()
@@ -53,18 +40,6 @@ void Wakeups::wake_worker(std::uint32_t /*thread*/, std::atomic<std::uint32_t>& 
 
 void Wakeups::wake_agent() {
   if (!shared_->agent_rung.exchange(true)) eventfd_write(agent_bell_, 1);
-}
-
-void Wakeups::run_aside(Worker& worker, const std::function<void()>& work) {
-  try {
-    std::thread([&] {
-      const TaskThread fit(worker);
-      work();
-    }).join();
-  } catch (const std::system_error&) {
-    // The blocked task must not see this, or it could make a value of it. It goes on as if nothing were
-    // ready.
-  }
 }
 
 void Wakeups::await_agent_bell(Instant deadline, int descriptor) {
@@ -101,9 +76,12 @@ void Threads::relax(Instant /*since*/, Instant /*until*/) { _mm_pause(); }
 void Threads::prepare_to_sleep() { (void)std::fflush(stdout); }
 
 void Threads::work(std::uint32_t thread) {
+  _mm_setcsr(default_float_mode);
+  const CrashStack crash_stack;
   Worker worker(domain_, thread);
-  const TaskThread fit(worker);
+  const Worker::Scope scope(worker);
   const WorkerMark mark(worker);
+  limit_openmp_threads();
   WorkerPool::Own own = pool_.enrol(worker, thread);
   std::atomic<std::uint32_t>& state = worker.thread().state;
   while (pool_.work(own)) {

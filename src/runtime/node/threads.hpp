@@ -17,7 +17,6 @@ class Wakeups final : public Signals {
 
   void wake_worker(std::uint32_t thread, std::atomic<std::uint32_t>& state) override;
   void wake_agent() override;
-  void run_aside(Worker& worker, const std::function<void()>& work) override;
   // For the progress thread: returns at `deadline`, after wake_agent(), or once `descriptor` is readable.
   void await_agent_bell(Instant deadline, int descriptor);
 

@@ -4,14 +4,10 @@
 // and then looks for sleepers. Both orders are sequentially consistent, so one of them sees the other.
 #pragma once
 
-#include <functional>
-
 #include "runtime/task/kept_spawns.hpp"
 #include "runtime/task/run_queue.hpp"
 
 namespace troth::runtime {
-
-class Worker;
 
 // How threads are woken. The simulator supplies its own.
 class Signals {
@@ -19,8 +15,6 @@ class Signals {
   virtual ~Signals() = default;
   virtual void wake_worker(std::uint32_t thread, std::atomic<std::uint32_t>& state) = 0;
   virtual void wake_agent() = 0;
-  // Calls `work` on a new thread that is fit to run the worker's tasks, and waits for it. It may do nothing.
-  virtual void run_aside(Worker& /*worker*/, const std::function<void()>& /*work*/) {}
 };
 
 // A count that one thread changes and others read.

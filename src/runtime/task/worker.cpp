@@ -1,8 +1,6 @@
 // A task's life on a worker, from the queue to its result. What it does in between is in effects.cpp.
 #include "runtime/task/worker.hpp"
 
-#include <ranges>
-
 #include "runtime/promise/names.hpp"
 #include "runtime/task/cut.hpp"
 #include "runtime/task/frames.hpp"
@@ -17,8 +15,6 @@ constexpr std::chrono::microseconds survey_interval_each_worker{8};
 constexpr std::uint32_t long_task_nanoseconds = 1000;
 constexpr std::size_t most_prefetched = 32;  // inputs or handles
 constexpr std::size_t prefetched_lines = 8;  // of a buffer, after which the processor sees the stream
-
-constexpr std::uint32_t deepest_stand_in = 16;
 
 struct ErrandTask : Task {
   Errand* errand = nullptr;
@@ -45,7 +41,7 @@ Worker::Worker(Domain& domain, std::uint32_t thread)
       node_(domain.scheduler.node_of(thread)),
       kinds_(task_kinds()),
       meter_(domain, thread),
-      reservation_(*this, thread, [this](Need need) { return stand_aside(need); }),
+      reservation_(*this, thread),
       recorder_(*this) {}
 
 void Worker::follow_epoch() {
@@ -54,51 +50,9 @@ void Worker::follow_epoch() {
     return;
   }
   epoch_ = now;
-  // The thread's epoch is that of the blocked segment.
-  if (depth_ != 0) return;
-  thread().finished_before_cut.set(thread().finished.get() - std::exchange(finished_ahead_, 0));
+  thread().finished_before_cut.set(thread().finished.get());
   // Release: whoever sees the new epoch here sees every effect of the old one.
   thread().epoch.store(now, std::memory_order_release);
-}
-
-// On another thread, since the blocked task may be using this one's variables.
-bool Worker::stand_aside(Need need) {
-  if (depth_ == deepest_stand_in) return false;
-  submit_kept();
-  stands_aside_ = true;
-  bool ran_any = false;
-  {
-    Worker other(domain(), thread_number());
-    domain().signals.run_aside(other, [&] { ran_any = other.stand_in(*this, need); });
-  }
-  thread().task.store(task_, std::memory_order_relaxed);
-  stands_aside_ = false;
-  return ran_any;
-}
-
-// It runs no coroutine, whose frame could outlast this thread's variables.
-bool Worker::stand_in(Worker& blocked, Need need) {
-  const Scope scope(*this);
-  depth_ = blocked.depth_ + 1;
-  std::vector<Task*> coroutines;
-  bool ran_any = false;
-  while (!domain().budget.fits(need) && !domain().has_failed()) {
-    Task* const task = find();
-    if (task == nullptr) break;
-    if (kinds_[task->spec.kind].coroutine) {
-      coroutines.push_back(task);
-      continue;
-    }
-    const std::int64_t finished = thread().finished.get();
-    run(*task);
-    const std::int64_t deeper = std::exchange(finished_ahead_, 0);
-    blocked.finished_ahead_ += epoch_ != blocked.epoch_ ? thread().finished.get() - finished : deeper;
-    ran_any = true;
-  }
-  share_successor();
-  for (Task* const task : std::views::reverse(coroutines)) enqueue(*task);
-  flush_trace();
-  return ran_any;
 }
 
 bool Worker::survey_is_due() {

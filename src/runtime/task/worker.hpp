@@ -47,8 +47,6 @@ class Worker : public Dataflow {
   using Dataflow::thread_number;
   static Worker* current() { return current_; }
   [[nodiscard]] bool is_recording() const { return recorder_.active(); }
-  // Its task waits for memory, while another thread runs tasks in its place.
-  [[nodiscard]] bool stands_aside() const { return stands_aside_; }
   [[nodiscard]] const Task* running() const { return task_; }
 
   // Takes a ready task, or returns null.
@@ -111,8 +109,6 @@ class Worker : public Dataflow {
 
  private:
   void follow_epoch();
-  bool stand_aside(Need need);
-  bool stand_in(Worker& blocked, Need need);
   [[gnu::noinline]] void run_errand(Task& task);
   bool survey_is_due();
   [[gnu::noinline]] Task* find_anywhere();
@@ -150,9 +146,6 @@ class Worker : public Dataflow {
   const std::span<const detail::TaskKind> kinds_;
   const FloatMode float_mode_ = FloatMode::of_job;
   Epoch epoch_ = 1;
-  bool stands_aside_ = false;
-  std::uint32_t depth_ = 0;          // how many stand aside for it
-  std::int64_t finished_ahead_ = 0;  // by a stand-in, in a newer epoch than `epoch_`
   Instant next_survey_;
   Meter meter_;
   Reservation reservation_;
