@@ -7,7 +7,7 @@
 **Cause.** In both cases the machine knows no other address, and nobody called it: a cluster stops calling a machine once it has been replaced.
 
 **Fix.** The cluster calls. The coordinator greets the first `--join` address twice a second while that machine is down, and a founder draws its id only when a machine without one greets it. If it has `--join` it first listens for two seconds. (At first only a founder of one did, and a model reviewing the fix let another emptied machine win the race.)
-The catalog's holders greet the last machine that held it alone five times a second while it is away, which is within its half second.
+The catalog's holders greet the last machine that held it alone ten times a second while it is away, which is within its half second.
 
 **What is left.** If every other machine is off or cut off at that moment, no disk or message can tell the machine that it is not alone. See [the catalog's limits](../catalog-limits.md).
 

@@ -134,6 +134,18 @@ bool Peers::aloof() const {
   return aloof_ && layout_.find(own) == nullptr;
 }
 
+bool Peers::misses_last_alone(const std::string& own) const {
+  const std::string& alone = layout_.last_alone.machine;
+  return !alone.empty() && alone != own && layout_.find(own) != nullptr &&
+         !alive(alone, layout_.find(alone) != nullptr ? holder_silence : other_silence);
+}
+
+bool Peers::is_calling() const {
+  const std::string own = own_view_().offer.machine;
+  const std::scoped_lock lock(mutex_);
+  return misses_last_alone(own);
+}
+
 std::vector<std::string> Peers::due_greetings() {
   const Holder own = own_view_().offer;
   const std::scoped_lock lock(mutex_);
@@ -160,11 +172,7 @@ std::vector<std::string> Peers::due_greetings() {
     }
     if (!alive(holder.machine, holding ? holder_silence : other_silence)) ++missed;
   }
-  // With a disk from that time, it listens only for a moment before it takes itself to be alone.
-  if (const Holder& alone = layout_.last_alone; holding && !alone.machine.empty() &&
-                                                layout_.find(alone.machine) == nullptr &&
-                                                !alive(alone.machine, other_silence))
-    offer(contact_of(alone), holder_interval);
+  if (misses_last_alone(own.machine)) offer(contact_of(layout_.last_alone), calling_interval / 2);
   // While one holder answers, it has the news and does the searching.
   bool searching =
       missed == layout_.holders.size() || (missed > 0 && (holding || contacts_.size() < 2 * few_contacts));

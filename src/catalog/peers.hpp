@@ -33,6 +33,10 @@ class Peers {
   static constexpr Duration holder_silence = 1500ms;
   static constexpr Duration other_silence = 5s;
 
+  // The last machine to hold the catalog alone listens only for a moment, if it returns with a disk of that
+  // time.
+  static constexpr Duration calling_interval = 100ms;
+
   // Any news quickens `pace`. `own_view` and `cluster` must not block, or call this object.
   Peers(Network& network, Pace& pace, std::function<View()> own_view, std::function<std::string()> cluster);
 
@@ -57,6 +61,8 @@ class Peers {
 
   // Sends the greetings that are due. Call it often.
   void greet();
+  // Whether one is due every `calling_interval`.
+  [[nodiscard]] bool is_calling() const;
 
   // Something failed, so greet the holders now.
   void hurry();
@@ -101,6 +107,7 @@ class Peers {
   [[nodiscard]] std::string contact_of(const Holder& holder) const;
   void note_contact(const std::string& machine, const std::string& contact);
   [[nodiscard]] bool has_been_left(const std::string& contact) const;
+  [[nodiscard]] bool misses_last_alone(const std::string& own) const;
   [[nodiscard]] bool is_rival(const Layout& layout) const;
   [[nodiscard]] bool alive(const std::string& machine, Duration silence) const;
 

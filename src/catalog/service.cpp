@@ -60,7 +60,7 @@ class OwnCatalog {
     network.serve(port_.listen(), [this](const std::string& verb, const std::string& body) {
       return peers_.answer(body, [&](const json& question) { return act(verb, question); });
     });
-    repeat([this] { peers_.greet(); });
+    repeat([this] { peers_.greet(); }, [this] { return peers_.is_calling(); });
     repeat([this] { steward_.step(); });
     repeat([this] { notebook_.update({port_.port(), peers_.layout(), peers_.contacts()}); });
     repeat([this] { scrubber_.step(); });
@@ -127,15 +127,17 @@ class OwnCatalog {
   }
 
  private:
-  void repeat(std::function<void()> action) {
-    threads_.emplace_back([this, action = std::move(action)] {
+  void repeat(
+      std::function<void()> action, std::function<bool()> is_urgent = [] { return false; }) {
+    threads_.emplace_back([this, action = std::move(action), is_urgent = std::move(is_urgent)] {
       while (!stopped_) {
         try {
           action();
         } catch (const std::exception& failure) {
           replica_.note_trouble(failure.what());
         }
-        pace_.rest(replica_.view().seat.empty() ? other_tick : holder_tick);
+        const Duration usual_tick = replica_.view().seat.empty() ? other_tick : holder_tick;
+        pace_.rest(is_urgent() ? Peers::calling_interval : usual_tick);
       }
     });
   }

@@ -1,12 +1,14 @@
 """Moves of the catalog that are cut short, that must not begin, or that the operator asks of the wrong machine."""
 
+import itertools
 import os
 import shutil
 import signal
+import socket
 import time
 from collections.abc import Callable
 
-from cluster import ClusterTest, Machine, wait_until
+from cluster import PATIENCE_SECONDS, ClusterTest, Machine, wait_until
 
 
 class Moving(ClusterTest):
@@ -61,6 +63,22 @@ class Moving(ClusterTest):
         first.restore_old_disk()
         first.start("resume")
         wait_until(lambda: first.keys() == {"job 0", "job 1"}, "it has caught up")
+
+    def test_it_is_called_several_times_while_it_would_listen(self) -> None:
+        (first,) = self.start_cluster(1)
+        self.add_machine()
+        self.wait_for_holders("mirror", self.machines)
+        first.kill()
+        host, port = first.process.contact.split(":")
+        calls: list[float] = []
+        with socket.create_server((host, int(port))) as listener:
+            listener.settimeout(PATIENCE_SECONDS)
+            began = time.monotonic()
+            while sum(call > began + 4 for call in calls) < 8:  # by when the news of its loss is old
+                listener.accept()[0].close()
+                calls.append(time.monotonic())
+        gaps = [later - earlier for earlier, later in itertools.pairwise(calls[-8:])]
+        self.assertLess(min(gaps), 0.25, "it listens for only half a second")
 
     def test_an_override_on_a_machine_that_fell_behind_does_not_undo_the_others_writes(self) -> None:
         self.override_behind_the_others(lambda each: each.send(signal.SIGSTOP), lambda each: each.send(signal.SIGCONT))
