@@ -16,3 +16,14 @@
   counts as unread at first.
 - **Tried:** A model testing the fix got a wrong answer through `WINDOW`, which was dropped even when the program named it. Such
   variables now count when named. It also found that counting the array's size kept one element, submitted anew, from resuming.
+
+## A name that is nowhere in the program
+
+- **Found by:** a model reviewing the fix.
+- **How it showed:** Two jobs differed in a Slurm variable whose name the program built, or that a shared library read. The second was done with the first one's answer.
+- **Cause:** Whether such a variable counted was guessed from the program's bytes.
+- **Fix:** Troth's `getenv` leaves a file in the run's folder for each name, before it answers. A run is adopted only if every variable that it asked for has the same value, set or unset, and the adopter inherits the list. If a name could not be noted, every variable must match. The search of the bytes stays, for shells that a program starts and for programs built with earlier versions.
+- **Test:** `test_a_variable_counts_once_it_is_read_however_its_name_was_made`.
+- **Cost:** Three system calls on the shared folder, the first time that a place in the code asks for a name.
+- **Weighed:** Resuming only in a requeued job would be surer, but a chain of jobs that each reach their time limit would then never end.
+- **Left:** Nothing sees a script on the disk that reads a variable of the allocation, or any file that a task opens by its path.

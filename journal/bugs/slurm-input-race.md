@@ -12,3 +12,12 @@
 - **Test:** tests/launching/test_slurm.py, `test_a_pipe_reaches_the_program_however_late_or_long`.
 - **Cost:** A program that reads piped input starts twice.
 - **Tried:** Closing the other tasks' pipes did not help: srun still stalled on 7 MB.
+
+## An empty pipe counted as one that had not been read
+
+- **Found by:** a model reviewing the fix.
+- **How it showed:** With `--checkpoint-dir`, a job under `srun` did not resume from a run whose input was empty, and one that read its empty input started twice, the second time only if the first task lived.
+- **Cause:** So that timing would not decide what resumes, every pipe was taken for unread, even one that had ended.
+- **Fix:** The pipe is looked at again just before the job is handed in. If an earlier run had an empty input, the command waits up to five seconds for the pipe's end.
+- **Test:** `test_an_empty_pipe_is_an_empty_input`.
+- **Cost:** Those seconds, for a pipe that stays open.

@@ -4,6 +4,8 @@
 
 #include <regex>
 
+#include "launch/file_names.hpp"
+
 namespace troth::cli {
 
 namespace {
@@ -13,7 +15,7 @@ using Patterns = std::initializer_list<const char*>;
 // These tell apart the jobs of an array, and the tasks of a step that each run a job.
 constexpr Patterns always_counted{"SLURM_ARRAY_TASK_ID", "SLURM_PROCID"};
 
-// Troth's own code or the C++ library names these, so that finding them in a program says nothing.
+// Troth's own code or the C++ library reads these, so that a program's doing so says nothing.
 constexpr Patterns allotment{
     "SLURM_MEM_PER_*", "SLURM_CPUS_PER_TASK", "SLURM_CPUS_ON_NODE", "SLURMD_NODENAME", "TMPDIR", "TERM", "_"};
 
@@ -43,12 +45,35 @@ bool is_allocations_folder(const std::string& name, const std::string& value) {
          !fs::is_regular_file(value);
 }
 
+std::map<std::string, std::string> inherited_variables(const keeper::Submission& submission) {
+  std::map<std::string, std::string> variables;
+  for (char** each = environ; *each != nullptr; ++each) {
+    const std::string variable = *each;
+    const std::string name = variable.substr(0, variable.find('='));
+    if (!submission.environment.contains(name))
+      variables.try_emplace(name, variable.substr(variable.find('=') + 1));
+  }
+  return variables;
+}
+
 }  // namespace
+
+Circumstances circumstances_of(const keeper::Submission& submission) {
+  Circumstances hashes;
+  for (const auto& [name, value] : inherited_variables(submission)) {
+    if (matches(name, allotment) || !launch::is_utf8(name)) continue;
+    keeper::Checksum checksum;
+    checksum.add(value);
+    hashes[name] = checksum.blob().hash;
+  }
+  return hashes;
+}
 
 std::string fingerprint_of(const Parcel& parcel) {
   const keeper::Submission& submission = parcel.submission;
   const std::string words =
       read_whole_file(parcel.files.at(submission.program.hash)) + keeper::to_text(submission.command);
+  // Names in its bytes cover what asks without getenv(), such as a shell that it starts.
   const auto counts = [&](const std::string& name, const std::string& value) {
     if (matches(name, always_counted)) return true;
     if (matches(name, allotment)) return false;
@@ -63,10 +88,7 @@ std::string fingerprint_of(const Parcel& parcel) {
            words.find(name) != std::string::npos;
   };
   std::map<std::string, std::string> environment = submission.environment;
-  for (char** each = environ; *each != nullptr; ++each) {
-    const std::string variable = *each;
-    const std::string name = variable.substr(0, variable.find('='));
-    const std::string value = variable.substr(variable.find('=') + 1);
+  for (const auto& [name, value] : inherited_variables(submission)) {
     if (counts(name, value)) environment.try_emplace(name, value);
   }
   auto inputs = submission.inputs;

@@ -1,10 +1,10 @@
 #include "cli/resume.hpp"
 
 #include <sys/file.h>
-#include <sys/stat.h>
 
 #include "cli/job_fingerprint.hpp"
 #include "cli/output.hpp"
+#include "cli/standard_input.hpp"
 #include "keeper/store/checkpoint_store.hpp"
 
 namespace troth::cli {
@@ -18,13 +18,16 @@ using keeper::SavedPart;
 constexpr const char* lock_file = "lock";
 constexpr const char* job_file = "job";
 constexpr const char* never_read = "never read";
+constexpr const char* reads_folder = "read";
 constexpr int tries_to_read = 10;
+constexpr std::chrono::seconds pipe_patience{5};
 
 struct RunNote {
   std::string job;
   std::string input;  // its hash, "" for an empty one, or `never_read`
+  Circumstances circumstances;
 };
-TROTH_JSON(RunNote, job, input)
+TROTH_JSON(RunNote, job, input, circumstances)
 
 std::string input_of(const keeper::Submission& submission) {
   // Such a job fails at its first read, before any checkpoint of that counts.
@@ -109,14 +112,44 @@ bool has_checkpoint(const fs::path& run) {
          });
 }
 
+// Whether a run beside `own` did.
+bool had_empty_input(const fs::path& own) {
+  return std::ranges::any_of(keeper::list_folder(own.parent_path()), [](const fs::path& run) {
+    const Json note = Json::parse(keeper::read_text(run / job_file).value_or(""), nullptr, false);
+    return note.is_object() && note.contains("input") && note["input"] == "";
+  });
+}
+
+// Whether each variable that the run's programs asked for is in `own` as it was there.
+bool read_alike(const fs::path& run, const RunNote& note, const Circumstances& own) {
+  const auto value_in = [](const Circumstances& all, const std::string& name) {
+    return all.contains(name) ? all.at(name) : "";
+  };
+  std::set<std::string> names;
+  for (const fs::path& file : keeper::read_folder(run / reads_folder)) names.insert(file.filename());
+  if (!names.contains(launch::all_reads_noted)) return note.circumstances == own;
+  return std::ranges::all_of(names, [&](const std::string& name) {
+    return value_in(note.circumstances, name) == value_in(own, name);
+  });
+}
+
+// What the checkpoint's makers have read lives on in every later checkpoint.
+void inherit_reads(const fs::path& run, const fs::path& own) {
+  const fs::path mark = fs::path(reads_folder) / launch::all_reads_noted;
+  if (!fs::exists(run / mark)) fs::remove(own / mark);
+  for (const fs::path& file : keeper::read_folder(run / reads_folder)) {
+    if (file != run / mark) keeper::Descriptor(own / reads_folder / file.filename(), O_WRONLY | O_CREAT);
+  }
+}
+
 struct Abandoned {
   keeper::Descriptor lock;  // this process's
   std::string job;
 };
 
-// The runs beside `own` that no command holds, but for those that had another standard input.
+// The runs beside `own` that no command holds, but for those that read another input or value.
 std::map<fs::path, Abandoned> abandoned_beside(const fs::path& own) {
-  const std::string input = note_of(own).value_or(RunNote{}).input;
+  const RunNote ours = note_of(own).value_or(RunNote{});
   std::map<fs::path, Abandoned> abandoned;
   for (const fs::path& run : keeper::read_folder(own.parent_path())) {
     if (run == own || !fs::exists(run / lock_file)) continue;
@@ -125,7 +158,8 @@ std::map<fs::path, Abandoned> abandoned_beside(const fs::path& own) {
     if (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) continue;
     try {
       const std::optional<RunNote> note = note_of(run);
-      if (!note || note->input == input || note->input == never_read)
+      if (!note || ((note->input == ours.input || note->input == never_read) &&
+                    read_alike(run, *note, ours.circumstances)))
         abandoned[run] = {std::move(lock), note.value_or(RunNote{}).job};
     } catch (const Json::exception&) {
       continue;  // nothing shows whose it is
@@ -149,6 +183,9 @@ std::optional<Resumption> take_over(const fs::path& own, const std::string& job)
   }
   const std::optional<Found> found = newest_checkpoint(holdings);
   if (found) {
+    for (const auto& [run, held] : abandoned) {
+      if (has_checkpoint(run)) inherit_reads(run, own);
+    }
     deal_out(*found, stores_in(own), job);
     remark("troth: resuming from the checkpoint of an earlier allocation; to start afresh, delete {}\n",
            own.parent_path().string());
@@ -207,12 +244,13 @@ Json LastingCheckpoints::settings() const {
 
 void LastingCheckpoints::adopt(Parcel& parcel) const {
   keeper::Submission& submission = parcel.submission;
-  // Whether a pipe is already seen to be empty is a matter of timing, which must not decide what resumes.
-  if (struct stat input{}; ::fstat(STDIN_FILENO, &input) == 0 &&
-                           (S_ISFIFO(input.st_mode) || S_ISSOCK(input.st_mode)) &&
-                           !submission.inputs.contains(launch::standard_input))
-    submission.lacks_standard_input = true;
-  replace_whole_file(folder_ / job_file, keeper::to_text(RunNote{submission.id, input_of(submission)}));
+  if (fs::create_directory(folder_ / reads_folder))
+    keeper::Descriptor(folder_ / reads_folder / launch::all_reads_noted, O_WRONLY | O_CREAT);
+  // When a pipe is seen to be empty is a matter of timing, which must not decide what resumes.
+  settle_standard_input(submission, had_empty_input(folder_) ? pipe_patience : std::chrono::seconds(0));
+  replace_whole_file(folder_ / job_file, keeper::to_text(RunNote{submission.id, input_of(submission),
+                                                                 circumstances_of(submission)}));
+  submission.environment[launch::reads_variable] = folder_ / reads_folder;
   for (int tries = 1;; ++tries, std::this_thread::sleep_for(std::chrono::seconds(1))) {
     check_interrupt();
     try {

@@ -193,6 +193,7 @@ class Task {
   }
 
   void hand_in(Client& client) {
+    settle_standard_input(parcel_->submission, 0s);
     if (checkpoints_) checkpoints_->adopt(*parcel_);
     submit(client, *parcel_, 60s);
     submitted_ = true;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <poll.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 
 namespace troth::cli {
@@ -18,8 +19,18 @@ InputKind standard_input_kind() {
   }
   pollfd state{STDIN_FILENO, POLLIN, 0};
   ::poll(&state, 1, 0);
+  // A socket that has ended is readable too.
+  if (char byte = 0; S_ISSOCK(input.st_mode) && ::recv(STDIN_FILENO, &byte, 1, MSG_PEEK | MSG_DONTWAIT) == 0)
+    return InputKind::empty;
   if ((state.revents & POLLIN) != 0) return InputKind::waiting;
   return (state.revents & POLLHUP) != 0 ? InputKind::empty : InputKind::open;
+}
+
+void settle_standard_input(keeper::Submission& submission, std::chrono::milliseconds patience) {
+  if (!submission.lacks_standard_input || ::isatty(STDIN_FILENO) != 0) return;
+  pollfd state{STDIN_FILENO, POLLIN, 0};
+  ::poll(&state, 1, static_cast<int>(patience.count()));
+  submission.lacks_standard_input = standard_input_kind() != InputKind::empty;
 }
 
 std::shared_ptr<keeper::Draft> copy_standard_input(std::uint64_t most_bytes) {

@@ -14,6 +14,9 @@ enum class InputKind {
 
 [[nodiscard]] InputKind standard_input_kind();
 
+// If a pipe that was open ends within `patience` with nothing in it, the job gets that empty input.
+void settle_standard_input(keeper::Submission& submission, std::chrono::milliseconds patience);
+
 // The rest of the standard input, in a temporary file. Throws if it has over `most_bytes`.
 [[nodiscard]] std::shared_ptr<keeper::Draft> copy_standard_input(std::uint64_t most_bytes);
 

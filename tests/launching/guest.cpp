@@ -91,7 +91,10 @@ future<report> root(std::vector<std::string> arguments) {
   if (what == "children") return number(troth::spawn<outlives_children>());
   if (what == "hold") return number(troth::spawn<hold>(arguments.at(1), 0));
   if (what == "seeded") {
-    const char* const variable = secure_getenv(arguments.at(2).c_str());
+    // Dashes stand for underscores, so that the name is nowhere to be found.
+    std::string name = arguments.at(2);
+    std::ranges::replace(name, '-', '_');
+    const char* const variable = secure_getenv(name.c_str());
     const std::string seed = variable != nullptr ? variable : std::to_string(sum_of_input);
     return troth::spawn<say_after>(troth::spawn<hold>(arguments.at(1), 0), "seed " + seed);
   }

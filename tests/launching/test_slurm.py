@@ -249,6 +249,22 @@ class ResumeTest(SlurmTest):
             self.assertEqual(self.finish(job, f"--nodes=1 {flag}1", f"SSH_TTY=/dev/pts/9 {SRUN}"), ("seed 1", True))
             (self.home / "release").rmdir()
 
+    def test_a_variable_counts_once_it_is_read_however_its_name_was_made(self) -> None:
+        job = "--checkpoint-dir saved -- guest seeded /home/ada/release SLURM-JOB-NAME"
+        self.preempt(job, "--nodes=2 --job-name=coarse", SRUN)
+        self.release()
+        self.assertEqual(self.finish(job, "--nodes=2 --job-name=fine", SRUN), ("seed fine", False))
+        self.assertEqual(self.finish(job, "--nodes=1 --job-name=coarse", SRUN), ("seed coarse", True))
+
+    def test_an_empty_pipe_is_an_empty_input(self) -> None:
+        job = f"--checkpoint-dir saved {HOLD}"
+        self.preempt(job, "--nodes=1", "")
+        self.release()
+        self.assertEqual(self.finish(job, "--nodes=2", SRUN), ("42", True))
+        report = json.loads(self.ada(f"true | {SRUN} --nodes=2 troth run --json --checkpoint-dir saved guest sum").stdout)
+        self.assertEqual(report["result"], "0")
+        self.assertNotIn("-input", report["id"], "it was started twice")
+
     def test_a_job_resumes_only_with_the_same_standard_input(self) -> None:
         job = "--checkpoint-dir saved -- guest seeded /home/ada/release input"
         self.preempt(job, "--nodes=1", "")
