@@ -3,6 +3,7 @@
 - **Found by** a model testing the clients.
 - **Showed as** `result: null` for a done job in `jobs --json` and `status --json`.
 - **Cause.** The catalog holds only short texts, and only `wait` fetched the rest.
-- **Fix.** Both fetch it from a holder, with its checksum. A text can be checked only with its whole result, which may be terabytes, so a list fetches results of up to 1 MiB and 64 MiB in all. Larger ones are still null there, as the manual now says.
-- **Test.** tests/limits/test_limits.py, `test_lists_of_jobs_have_a_long_result`.
-- **Cost.** Those two commands read up to 64 MiB more.
+- **Fix.** Both ask a holder for the text alone. The record keeps the text's own checksum, so the holder need not read the result's files. For a program that states none, it checks the whole result.
+- **Tried.** At first a list fetched whole results, up to 1 MiB each and 64 MiB in all, and larger ones stayed null.
+- **Test.** tests/limits/test_limits.py, the three with `list` in their names.
+- **Cost.** Those two commands fetch every long text, and reports gain `result_text_blob`.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "keeper/config.hpp"
 #include "keeper/leftovers.hpp"
 
 namespace troth::cli {
@@ -35,6 +36,13 @@ void collect(const fs::path& folder, int depth, Found& found) {
   }
 }
 
+// "" if its keeper's settings do not say.
+std::string cluster_of(const fs::path& copy) {
+  const fs::path file = copy.parent_path().parent_path().parent_path() / keeper::config_file;
+  const Json settings = Json::parse(keeper::read_text(file).value_or(""), nullptr, false);
+  return settings.is_object() ? settings.value("cluster", "") : "";
+}
+
 bool is_sound(const fs::path& copy) {
   try {
     return copy.extension() == "." + keeper::identify(copy).hash;
@@ -62,11 +70,13 @@ std::optional<keeper::Unpacked> read_stored_result(const fs::path& dir, const st
   if (found.results.empty()) return std::nullopt;
   for (const fs::path& folder : found.keepers) {
     const keeper::Deletions deleted = keeper::read_deletions(folder / keeper::deletions_file);
+    const std::optional<keeper::StandingResults> standing = keeper::read_standing(folder);
     std::erase_if(found.results, [&](const auto& each) {
-      const std::string name = each.first.filename();
-      return each.second.empty()
-                 ? std::ranges::count(deleted.old_results, name.substr(name.rfind('.') + 1)) > 0
-                 : deleted.lives.contains(each.second);
+      const auto& [file, life] = each;
+      const std::string hash = file.extension().string().erase(0, 1);
+      if (std::ranges::count(deleted.old_results, hash) > 0) return true;
+      if (!life.empty()) return !keeper::is_early(life) && deleted.lives.contains(life);
+      return standing && !standing->results.contains(hash) && cluster_of(file) == standing->cluster;
     });
   }
   std::vector<fs::path> copies;

@@ -24,9 +24,6 @@ namespace {
 // Every node is given a checksum for each MiB of it.
 constexpr std::uint64_t max_input_bytes = std::uint64_t{256} << 30;
 constexpr std::uint64_t max_standard_input_bytes = std::uint64_t{2} << 30;
-// A list of jobs fetches results up to these sizes, the newest first.
-constexpr std::uint64_t max_listed_result_bytes = 1 << 20;
-constexpr std::uint64_t max_listed_bytes = 64 << 20;
 
 fs::path find_program(const std::string& name) {
   std::vector<fs::path> candidates{name};
@@ -190,16 +187,23 @@ std::optional<keeper::Unpacked> fetch_from_holders(Client& client, const Json& s
   return std::nullopt;
 }
 
+// Without the result's files, which may be terabytes.
+void fetch_text(keeper::Connection& holder, Json& job) {
+  const Json answer = holder.call(
+      "result_text",
+      {{"blob", job.at("result_blob")}, {"text_hash", job.value("result_text_blob", keeper::Blob()).hash}});
+  if (!answer.contains("bytes")) return;
+  std::string text;
+  holder.receive_bytes(answer["bytes"], [&](std::string_view bytes) { text += bytes; });
+  set_text(job, text);
+}
+
 void complete_results(Client& client, Json& status) {
   std::vector<Json*> wanting;
-  std::uint64_t total = 0;
-  for (auto job = status["jobs"].rbegin(); job != status["jobs"].rend(); ++job) {
-    if (job->at("state") != "done") continue;
-    (*job)["copies_share_file_system"] = copies_share_file_system(job->at("result_copies"));
-    const std::uint64_t bytes = job->at("result_blob").at("bytes");
-    if (!lacks_text(*job) || bytes > max_listed_result_bytes || total + bytes > max_listed_bytes) continue;
-    total += bytes;
-    wanting.push_back(&*job);
+  for (Json& job : status["jobs"]) {
+    if (job.at("state") != "done") continue;
+    job["copies_share_file_system"] = copies_share_file_system(job.at("result_copies"));
+    wanting.push_back(&job);
   }
   for (const std::size_t copy : {0, 1}) {
     std::map<std::string, std::vector<Json*>> by_holder;
@@ -210,9 +214,7 @@ void complete_results(Client& client, Json& status) {
     std::ranges::copy_if(status.at("machines"), std::back_inserter(holders),
                          [&](const Json& machine) { return by_holder.contains(machine.at("name")); });
     client.for_each_machine(holders, [&](const std::string& name, keeper::Connection& holder) {
-      for (Json* const job : by_holder.at(name)) {
-        if (const auto result = fetch_from(holder, *job, {})) set_text(*job, result->text);
-      }
+      for (Json* const job : by_holder.at(name)) fetch_text(holder, *job);
     });
   }
 }

@@ -11,10 +11,20 @@ namespace troth::keeper {
 
 namespace {
 
+constexpr const char* standing_file = "standing";
+
 std::string with_checksum(const std::string& line) {
   Checksum checksum;
   checksum.add(line);
   return line + "\n" + checksum.blob().hash + "\n";
+}
+
+// Null if the file is missing or damaged.
+Json read_checked(const fs::path& file) {
+  if (!fs::is_regular_file(file)) return nullptr;
+  const std::string text = read_whole_file(file);
+  const std::string line = text.substr(0, text.find('\n'));
+  return text == with_checksum(line) ? Json::parse(line) : Json();
 }
 
 }  // namespace
@@ -32,14 +42,6 @@ std::optional<std::string> life_of_result(const fs::path& file) {
     return std::nullopt;
   const Json life = header.value("life", Json());
   return life.is_string() ? life.get<std::string>() : "";
-}
-
-std::set<std::string> kept_names(const fs::path& dir) {
-  std::set<std::string> names;
-  for (const fs::path& node : list_folder(dir / kept_folder)) {
-    for (const fs::path& file : list_folder(node)) names.insert(file.filename());
-  }
-  return names;
 }
 
 std::map<std::string, std::string> unknown_results(const fs::path& dir, const Lives& known,
@@ -79,10 +81,18 @@ void note_deletions(const fs::path& dir, const Deletions& deleted) {
 }
 
 Deletions read_deletions(const fs::path& file) {
-  if (!fs::is_regular_file(file)) return {};
-  const std::string text = read_whole_file(file);
-  const std::string line = text.substr(0, text.find('\n'));
-  return text == with_checksum(line) ? Json::parse(line).get<Deletions>() : Deletions();
+  const Json noted = read_checked(file);
+  return noted.is_null() ? Deletions() : noted.get<Deletions>();
+}
+
+void note_standing(const fs::path& dir, const StandingResults& standing) {
+  if (read_checked(dir / standing_file) != Json(standing))
+    replace_whole_file(dir / standing_file, with_checksum(to_text(standing)));
+}
+
+std::optional<StandingResults> read_standing(const fs::path& dir) {
+  const Json noted = read_checked(dir / standing_file);
+  return noted.is_null() ? std::nullopt : std::optional(noted.get<StandingResults>());
 }
 
 }  // namespace troth::keeper

@@ -15,8 +15,6 @@ inline constexpr const char* deletions_file = "deleted";
 // input. Throws std::system_error if the file cannot be read.
 [[nodiscard]] std::optional<std::string> life_of_result(const fs::path& file);
 
-[[nodiscard]] std::set<std::string> kept_names(const fs::path& dir);
-
 // The names, with their lives if they can be read, of the results in the keeper's folder `dir`, other than
 // `wanted`, that may belong to a job which is not `known`. A catalog that never heard of a job cannot say
 // that it is deleted.
@@ -28,5 +26,16 @@ void note_deletions(const fs::path& dir, const Deletions& deleted);
 
 // None if the file is missing or damaged.
 [[nodiscard]] Deletions read_deletions(const fs::path& file);
+
+// Earlier versions recorded no deletions. So a folder also notes the hashes of those of their results that
+// are still in the catalog.
+struct StandingResults {
+  std::string cluster;
+  std::set<std::string> results;
+};
+TROTH_JSON(StandingResults, cluster, results)
+
+void note_standing(const fs::path& dir, const StandingResults& standing);
+[[nodiscard]] std::optional<StandingResults> read_standing(const fs::path& dir);
 
 }  // namespace troth::keeper

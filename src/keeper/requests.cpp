@@ -12,6 +12,7 @@
 #include "keeper/membership/lineage.hpp"
 #include "keeper/membership/link_check.hpp"
 #include "keeper/store/log_folder.hpp"
+#include "keeper/store/result_file.hpp"
 
 namespace troth::keeper {
 
@@ -110,6 +111,8 @@ bool Requests::answer(const std::shared_ptr<Connection>& connection, const Json&
     connection->send(Json::object());
   } else if (type == "copy") {
     machine_.checkpoints.receive(*connection, request);
+  } else if (type == "result_text") {
+    send_result_text(*connection, request);
   } else if (type == "logs") {
     send_logs(*connection, request);
   } else if (type == "stop") {
@@ -155,7 +158,7 @@ Json Requests::compute(const Json& request) {
     note_deletions(machine_.dir(), request.at("deleted"));
     return Json::object();
   }
-  if (type == "kept_names") return {{"names", kept_names(machine_.dir())}};
+  if (type == "sound_among") return {{"names", machine_.blobs.sound_among(request.at("names"))}};
   if (type == "deletions") return {{"lives", read_deletions(machine_.dir() / deletions_file).lives}};
   if (type == "forget") return forget(request);
   if (!std::set<std::string>{"submit", "wait", "cancel", "lives", "delete", "retire", "status", "inquire"}
@@ -175,6 +178,8 @@ Json Requests::release(const Json& request) {
     machine_.blobs.release_all_but(spared, request.at("stamp"));
   }
   if (request.contains("deleted")) note_deletions(machine_.dir(), request["deleted"]);
+  if (request.contains("standing"))
+    note_standing(machine_.dir(), {machine_.identity.id(), request["standing"]});
   return {{"unknown", unknown}};
 }
 
@@ -247,8 +252,14 @@ Json Requests::keep(const Json& request) {
   Names sources = request.at("sources");
   std::erase(sources, machine_.self.address);
   Names paths(std::min(request.at("copies").get<unsigned>(), 2U));
+  const std::vector<Blob> blobs = request.at("blobs");
+  if (request.value("reread", false)) {
+    std::set<std::string> names;
+    for (const Blob& blob : blobs) names.insert(kept_name(request.at("job"), blob));
+    (void)machine_.blobs.sound_among(names);  // the others are no longer trusted
+  }
   try {
-    for (const Blob& blob : request.at("blobs").get<std::vector<Blob>>()) {
+    for (const Blob& blob : blobs) {
       for (unsigned node = 0; node < paths.size(); ++node) {
         const std::string path =
             machine_.blobs.keep(request.at("job"), blob, node, request.at("stamp"), sources);
@@ -334,6 +345,17 @@ Json Requests::without_coordinator() const {
     }
   }
   return answer;
+}
+
+void Requests::send_result_text(Connection& client, const Json& request) {
+  std::optional<std::string> text;
+  client.send(client.keep_alive([&]() -> Json {
+    const Blob whole = request.at("blob");
+    if (const auto file = machine_.blobs.find(whole))
+      text = read_result_text(*file, whole, request.at("text_hash"));
+    return text ? Json{{"bytes", text->size()}} : Json::object();
+  }));
+  if (text) client.send_bytes(*text);
 }
 
 void Requests::send_logs(Connection& client, const Json& request) {

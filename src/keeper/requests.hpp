@@ -41,6 +41,7 @@ class Requests {
   [[nodiscard]] Json coordinate(const Json& request);
   [[nodiscard]] Json without_coordinator() const;
   [[nodiscard]] Json on_loop(const std::function<void(const Reply&)>& action);
+  void send_result_text(Connection& client, const Json& request);
   void send_logs(Connection& client, const Json& request);
 
   Machine& machine_;

@@ -33,6 +33,17 @@ def cpu_seconds(pid: int) -> float:
     return time.clock_gettime(~pid << 3 | 2)  # Linux's number for that process's CPU clock
 
 
+def decay(file: pathlib.Path) -> None:
+    """Changes the last byte as a disk would, leaving the file's size and time."""
+    before = file.stat()
+    with file.open("r+b") as stream:
+        stream.seek(-1, os.SEEK_END)
+        last = stream.read()[0]
+        stream.seek(-1, os.SEEK_END)
+        stream.write(bytes([last ^ 1]))
+    os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
 class ClusterTest(unittest.TestCase):
     def run(self, result: Any = None) -> Any:
         """Deletes the scratch folder, unless the test failed and its logs are wanted."""

@@ -4,13 +4,14 @@ import http.client
 import http.server
 import json
 import os
+import pathlib
 import signal
 import ssl
 import threading
 import time
 import unittest
 
-from harness import ClusterTest, eventually
+from harness import ClusterTest, decay, eventually
 from isolation import isolate
 from site_etcd import SiteEtcd
 
@@ -107,6 +108,22 @@ class LaggardTest(SiteCase):
             self.succeed("keeper", "--dir", self.folder(name), "--detach")
         self.succeed("ready", "--dir", self.folder("m1"), "--machines", 2)
         self.assertLess(time.monotonic() - began, 40)
+
+
+class LastCopyTest(SiteCase):
+    def test_forget_has_the_last_copy_read_while_the_catalog_answers(self) -> None:
+        self.up(2, *self.site.options)
+        job = self.finish("kept")
+        stays = self.status()["coordinator"]
+        copies = {copy["machine"]: pathlib.Path(copy["path"]) for copy in self.wait(job)["result_copies"]}
+        (lost,) = copies.keys() - {stays}
+        self.kill_machines(lost)
+        eventually("it is missed", lambda: "lacks a copy" in self.job(job)["note"])
+        decay(copies[stays])
+        self.assert_refused("last copies", "forget", "--dir", self.dir, lost)
+        decay(copies[stays])  # which mends it
+        eventually("a sound copy counts", lambda: self.attempt("forget", "--dir", self.dir, lost)[0] == 0)
+        self.assertEqual(self.troth("result", job), "kept\n")
 
 
 class EndpointTest(SiteCase):

@@ -2,10 +2,11 @@
 
 import json
 import os
+import pathlib
 import shutil
 import subprocess
 
-from harness import BIN, ClusterTest
+from harness import BIN, ClusterTest, decay
 
 
 class LimitTest(ClusterTest):
@@ -46,6 +47,20 @@ class LimitTest(ClusterTest):
         self.wait(job)
         for listed in (self.job(job), json.loads(self.troth("jobs", "--json"))[0]):
             self.assertEqual(listed["result"], "hello" * 1000)
+
+    def test_a_list_has_the_long_text_of_a_result_over_a_mebibyte(self) -> None:
+        self.up()
+        (self.scratch / "mesh").write_bytes(bytes(2 << 20))  # the result has a copy of it
+        text = self.wait(self.submit("--repeat", 1000, "mesh"))["result"]
+        self.assertEqual(len(text), 5000)
+        self.assertEqual([job["result"] for job in json.loads(self.troth("jobs", "--json"))], [text])
+
+    def test_a_listed_text_is_checked(self) -> None:
+        self.up(2)
+        text = "hello" * 1000
+        job = self.troth("submit", "--env", f"LONG={text}", "--", BIN.parent / "tests/guest", "variable", "LONG").strip()
+        decay(pathlib.Path(self.wait(job)["result_copies"][0]["path"]))
+        self.assertEqual(self.job(job)["result"], text)
 
     def test_copies_on_one_machine_share_a_file_system_that_the_client_cannot_see(self) -> None:
         self.up()

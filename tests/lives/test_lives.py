@@ -12,7 +12,7 @@ import struct
 import threading
 from typing import Any, Iterator
 
-from harness import ClusterTest, eventually
+from harness import ClusterTest, decay, eventually
 from test_bad_input import read_frame
 
 
@@ -246,3 +246,12 @@ class LastCopyTest(NightlyCase):
         self.succeed("keeper", "--dir", self.folder("m0"), "--detach")
         self.assert_refused("last copies", "forget", "--dir", self.dir, "m1")
         self.assertIsNone(self.status()["coordinator"])
+
+    def test_forget_does_not_count_a_damaged_copy(self) -> None:
+        self.up(2)
+        copies = {copy["machine"]: pathlib.Path(copy["path"]) for copy in self.nightly()["result_copies"]}
+        self.kill_machines("m1")
+        decay(copies["m0"])
+        self.assert_refused("last copies", "forget", "--dir", self.dir, "m1")
+        self.troth("up")
+        self.assertEqual(self.troth("result", "nightly"), "hello\n")

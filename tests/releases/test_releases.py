@@ -24,6 +24,16 @@ def checksum(data: bytes) -> bytes:
     return b"%016x" % function(data, ctypes.c_size_t(len(data)))
 
 
+def blob_hash(data: bytes) -> str:
+    class Halves(ctypes.Structure):
+        _fields_ = (("low", ctypes.c_uint64), ("high", ctypes.c_uint64))
+
+    function = ctypes.CDLL("libxxhash.so.0").XXH3_128bits
+    function.restype = Halves
+    halves = function(data, ctypes.c_size_t(len(data)))
+    return f"{halves.high:016x}{halves.low:016x}"
+
+
 class ReleasesTest(ReleaseCase):
     def give_credentials(self) -> None:
         """No key is kept in the repository. So the cluster gets new ones, and its files their cluster's id."""
@@ -101,6 +111,42 @@ class ReleasesTest(ReleaseCase):
 
     def test_e7665cb_with_its_catalog_in_etcd(self) -> None:
         self.assert_opens(HERE / "e7665cb/3.tar.xz", HELD_SUM)
+
+    def test_a_result_that_an_earlier_version_deleted_is_not_read_from_a_machine_that_was_away(self) -> None:
+        self.unpack(HERE / "e7665cb/1.tar.xz")
+        away, stranger = self.dir / "away", self.dir / "stranger"
+        for keeper, job in ((away, "gone"), (stranger, "theirs")):
+            # What that version kept for a job of this id, which is not in the catalog.
+            source = next(self.folder("m0").glob("kept/*/short.*"))
+            content = source.read_bytes().replace(b'"short"', json.dumps(job).encode())
+            (keeper / "kept/node0").mkdir(parents=True)
+            (keeper / "kept/node0" / f"{job}.{blob_hash(content)}").write_bytes(content)
+        self.troth("up")
+        shutil.copy(self.folder("m0") / "keeper.json", away)
+        (stranger / "keeper.json").write_text('{"cluster": "another"}')
+        eventually("it has heard what stands", (self.folder("m0") / "standing").exists)
+        self.troth("down")
+        self.assert_refused("was deleted", "result", "--dir", self.dir, "gone")
+        for job in ("short", "theirs"):
+            self.assertEqual(self.troth("result", job), TEXTS["short"] + "\n")
+
+    def test_a_job_that_an_earlier_version_gave_a_deleted_jobs_place_is_kept(self) -> None:
+        self.unpack(HERE / "e7665cb/1.tar.xz")
+        self.troth("up")
+        self.troth("delete", "short")
+        self.troth("down")
+        # As if the second job had been deleted, and that version had then taken `long` as the second.
+        for file in self.folder("m0").glob("catalog/records*"):
+            before = file.read_bytes()[16:]
+            covered = before.replace(b"[[1,1]]", b"[[1,2]]")
+            self.assertNotEqual(covered, before)
+            file.write_bytes(checksum(covered) + covered)
+        self.troth("up")
+        self.assertEqual(self.wait("long")["result"], TEXTS["long"])
+        self.troth("delete", "long")
+        self.troth("down")
+        self.troth("up")
+        self.assertEqual(self.job("long"), {})
 
     def test_two_upgraded_clusters_with_one_set_of_credentials_keep_apart(self) -> None:
         self.unpack(HERE / "0.2.0/3.tar.xz")

@@ -53,7 +53,7 @@ bool BlobReplicator::secure() const {
          (conditions_.size() > 1 || machines_wanted() == 1);
 }
 
-std::optional<bool> BlobReplicator::survives_without(const Names& lost) const {
+std::optional<bool> BlobReplicator::survives_without(const Names& lost) {
   const Roster& roster = leadership_.roster;
   const auto goes = [&](const Copy& copy) { return std::ranges::count(lost, copy.machine) > 0; };
   const auto may_return = [&](const Copy& copy) {
@@ -61,10 +61,12 @@ std::optional<bool> BlobReplicator::survives_without(const Names& lost) const {
     return !goes(copy) && entry != nullptr && entry->state == "down" &&
            std::ranges::count(charge_.lacking, copy.machine) == 0;
   };
-  if (std::ranges::none_of(charge_.copies, goes) || std::ranges::any_of(charge_.copies, may_return) ||
-      std::ranges::any_of(conditions_, [&](const auto& holder) { return is_confirmed(holder.first); }))
+  if (std::ranges::none_of(charge_.copies, goes) || std::ranges::any_of(charge_.copies, may_return))
     return true;
-  return concluded_version_ == roster.version() ? std::optional(false) : std::nullopt;
+  if (reread_version_ == roster.version() && !must_reread_)
+    return std::ranges::any_of(conditions_, [&](const auto& holder) { return is_confirmed(holder.first); });
+  if (!std::exchange(must_reread_, true)) retry_at_ = {};
+  return std::nullopt;
 }
 
 bool BlobReplicator::is_copying() const {
@@ -154,9 +156,11 @@ void BlobReplicator::advance() {
                      {"sources", sources},
                      {"stamp", leadership_.next_stamp()},
                      {"is_result", charge_.is_result},
+                     {"reread", must_reread_},
                      {"copies", charge_.is_result && wanted == 1 ? 2 : 1}};
   try_ = std::make_shared<Try>();
   try_->candidates = candidates(having);
+  try_->rereads = must_reread_;
   tried_version_ = leadership_.roster.version();
   const auto doubt_sources = lifetime_.bind([this, having] {
     for (const std::string& name : having) leadership_.roster.examine(name);
@@ -218,7 +222,10 @@ BlobReplicator::Outcome BlobReplicator::place(const Caller& caller, Try& progres
 }
 
 void BlobReplicator::on_outcome(const Outcome& outcome, std::size_t wanted) {
-  try_.reset();
+  if (std::exchange(try_, nullptr)->rereads) {
+    must_reread_ = false;
+    reread_version_ = tried_version_;
+  }
   for (const std::string& name : outcome.silent) leadership_.roster.examine(name);
   out_of_reach_since_ =
       outcome.copies.empty() ? std::optional(out_of_reach_since_.value_or(now())) : std::nullopt;
@@ -226,7 +233,6 @@ void BlobReplicator::on_outcome(const Outcome& outcome, std::size_t wanted) {
     return leadership_.roster.find(copy.machine) != nullptr && !leadership_.roster.is_up(copy.machine);
   });
   lost_hash_ = may_return || tried_version_ != leadership_.roster.version() ? "" : outcome.lost_hash;
-  concluded_version_ = tried_version_;
   conditions_ = outcome.conditions;
   const std::string shortfall = wanted > 1 ? leadership_.catalog_shortfall() : "";
   complete_ = conditions_.size() == wanted && shortfall.empty();
@@ -238,7 +244,7 @@ void BlobReplicator::on_outcome(const Outcome& outcome, std::size_t wanted) {
     for (const Copy& copy : outcome.copies) hint(copy.machine);
     problem_ = conditions_.size() == wanted ? shortfall : outcome.problem;
     turn_ += max_candidates;
-    retry_at_ = now() + (lost_hash_.empty() ? 1s : 30s);
+    retry_at_ = now() + (lost_hash_.empty() || must_reread_ ? 1s : 30s);
   }
   Names lacking;
   for (const Copy& copy : charge_.copies) {

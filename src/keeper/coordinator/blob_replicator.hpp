@@ -28,8 +28,8 @@ class BlobReplicator {
   // Every copy has been synced and then confirmed, and nothing has happened to its machine since.
   [[nodiscard]] bool secure() const;
   // Whether a machine other than `lost` has the blobs, or is away and had them when last seen. None while
-  // that is being found out.
-  [[nodiscard]] std::optional<bool> survives_without(const Names& lost) const;
+  // that is being found out, for which the next try has the copies read from their disks.
+  [[nodiscard]] std::optional<bool> survives_without(const Names& lost);
   [[nodiscard]] bool busy() const { return try_ != nullptr; }
   // A try is under way, and is the first or has lasted longer than one that fails.
   [[nodiscard]] bool is_copying() const;
@@ -62,6 +62,7 @@ class BlobReplicator {
   // The try that is under way. Its thread has it too.
   struct Try {
     std::vector<Candidate> candidates;
+    bool rereads = false;
     std::atomic<std::size_t> asking = 0;
     std::atomic<bool> abandoned = false;
     Instant began = now();
@@ -87,9 +88,10 @@ class BlobReplicator {
   std::optional<Instant> out_of_reach_since_;
   std::string lost_hash_;
   std::string problem_;
-  std::uint64_t tried_version_ = 0;      // of the roster, when the latest try began
-  std::uint64_t concluded_version_ = 0;  // the same, for the latest that has ended
-  std::size_t turn_ = 0;                 // how many machines the tries that failed have gone through
+  bool must_reread_ = false;
+  std::uint64_t tried_version_ = 0;   // of the roster, when the latest try began
+  std::uint64_t reread_version_ = 0;  // the same, for the latest that has reread the copies
+  std::size_t turn_ = 0;              // how many machines the tries that failed have gone through
   Instant retry_at_;
 };
 

@@ -24,6 +24,12 @@ Json refusal(const std::string& why) { return {{"refused", why}}; }
 
 Json unended(const std::string& id) { return refusal("job " + id + " has not ended; cancel it first"); }
 
+std::set<std::string> kept_names_of(const JobRecord& job) {
+  std::set<std::string> names;
+  for (const Blob& blob : kept_blobs(job)) names.insert(kept_name(job.submission.id, blob));
+  return names;
+}
+
 std::string describe_stranded(Names jobs, const Names& machines) {
   const std::size_t count = jobs.size();
   jobs.resize(std::min(count, named_jobs));
@@ -47,34 +53,33 @@ Coordinator::Stored Coordinator::parse(const std::vector<catalog::Record>& recor
 }
 
 std::string Coordinator::objection_to_forgetting(const Stored& stored, const Names& machines,
-                                                 const Machine& asker) {
-  // The catalog is about to be replaced, so a copy counts only if its machine says that it is there.
-  std::map<std::string, std::set<std::string>> kept{{asker.self.name, kept_names(asker.dir())}};
-  const auto kept_on = [&](const std::string& name) -> const std::set<std::string>& {
-    const auto [entry, is_new] = kept.try_emplace(name);
-    try {
-      if (is_new)
-        entry->second =
-            asker.caller.call(stored.members.at("addresses").at(name), "kept_names", Json::object(), 1500ms)
-                .at("names");
-    } catch (const std::exception& error) {
-      log_line(fmt::format("cannot ask {} what it keeps: {}", name, error.what()));
-    }
-    return entry->second;
-  };
+                                                 Machine& asker) {
   const auto goes = [&](const Copy& copy) { return std::ranges::count(machines, copy.machine) > 0; };
+  // The catalog is about to be replaced, so a copy counts only if its machine has just read it.
+  std::map<std::string, std::set<std::string>> sound;
+  for (const JobRecord& job : stored.jobs) {
+    if (std::ranges::none_of(job.copies, goes)) continue;
+    for (const Copy& copy : job.copies) {
+      if (!goes(copy)) sound[copy.machine].merge(kept_names_of(job));
+    }
+  }
+  for (auto& [machine, names] : sound) {
+    const std::set<std::string> wanted = std::exchange(names, {});
+    try {
+      names = machine == asker.self.name
+                  ? asker.blobs.sound_among(wanted)
+                  : asker.caller
+                        .call(stored.members.at("addresses").at(machine), "sound_among", {{"names", wanted}})
+                        .at("names")
+                        .get<std::set<std::string>>();
+    } catch (const std::exception& error) {
+      log_line(fmt::format("cannot ask {} what it keeps: {}", machine, error.what()));
+    }
+  }
   Names stranded;
   for (const JobRecord& job : stored.jobs) {
     const auto stays = [&](const Copy& copy) {
-      const auto has = [&](const Blob& blob) {
-        return kept_on(copy.machine).contains(kept_name(job.submission.id, blob));
-      };
-      if (goes(copy)) return false;
-      return has_ended(job.state) ? has(job.result)
-                                  : has(job.submission.program) &&
-                                        std::ranges::all_of(job.submission.inputs, [&](const auto& input) {
-                                          return has(input.second);
-                                        });
+      return !goes(copy) && std::ranges::includes(sound[copy.machine], kept_names_of(job));
     };
     if (std::ranges::any_of(job.copies, goes) && std::ranges::none_of(job.copies, stays))
       stranded.push_back(job.submission.id);
@@ -105,6 +110,7 @@ Coordinator::Coordinator(Machine& machine, Tree& tree, catalog::Service& catalog
   for (const std::string& key : stored.stray_keys) ledger_.write(key, std::nullopt, [] {});
   for (JobRecord& record : stored.jobs) {
     const std::string id = record.submission.id;
+    if (record.life.empty()) record.life = name_early_life(record.sequence, deleted_.lives);
     if (deleted_.lives.contains(record.life)) {
       submission_bytes_ -= to_text(record.submission).size();
       erase_job(ledger_, record, [] {});
@@ -276,12 +282,14 @@ void Coordinator::forget(const Names& machines, bool force, const Reply& reply) 
     if (roster_.is_up(name)) return reply(refusal(name + " is up; stop its keeper first"));
   }
   Names stranded;
+  std::string unsure;
   for (const auto& [id, job] : jobs_) {
-    const std::optional<bool> survives = job->survives_without(machines);
-    if (!survives && !force) return reply({{"again", "the copies of job " + id + " are being checked"}});
+    const std::optional<bool> survives = force ? true : job->survives_without(machines);
+    if (!survives) unsure = id;
     if (survives == false) stranded.push_back(id);
   }
-  if (!stranded.empty() && !force) return reply(refusal(describe_stranded(stranded, machines)));
+  if (!unsure.empty()) return reply({{"again", "the copies of job " + unsure + " are being checked"}});
+  if (!stranded.empty()) return reply(refusal(describe_stranded(stranded, machines)));
   for (const std::string& name : machines) roster_.forget(name);
   ledger_.confirm([reply] { reply(Json::object()); });
 }

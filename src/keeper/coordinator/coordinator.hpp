@@ -21,7 +21,7 @@ class Coordinator {
   // Why forgetting `machines` would lose something, as far as records and the other machines' folders show;
   // or "". For any thread.
   [[nodiscard]] static std::string objection_to_forgetting(const Stored& stored, const Names& machines,
-                                                           const Machine& asker);
+                                                           Machine& asker);
 
   Coordinator(Machine& machine, Tree& tree, catalog::Service& catalog, const catalog::Record& leadership,
               Stored stored, Action on_deposed);

@@ -14,12 +14,6 @@ using namespace std::chrono_literals;
 
 namespace {
 
-std::vector<Blob> blobs_of(const Submission& submission) {
-  std::vector<Blob> blobs{submission.program};
-  for (const auto& [name, blob] : submission.inputs) blobs.push_back(blob);
-  return blobs;
-}
-
 std::string describe_blob(const Submission& submission, const std::string& hash) {
   for (const auto& [name, blob] : submission.inputs) {
     if (blob.hash == hash)
@@ -60,9 +54,8 @@ Job::Job(Leadership& leadership, JobRecord record, bool accepted)
     pack_report();
     return;
   }
-  inputs_.emplace(
-      leadership,
-      BlobReplicator::Charge{id, blobs_of(record_.submission), false, record_.copies, {}, record_.lacking});
+  inputs_.emplace(leadership, BlobReplicator::Charge{
+                                  id, kept_blobs(record_), false, record_.copies, {}, record_.lacking});
   std::string stopped_because;
   placement_.prefer(record_.checkpointed_on, record_.checkpoint_working);
   // An attempt that the last coordinator ran is over, but its machines have the checkpoint.
@@ -264,13 +257,11 @@ void Job::list_kept(const std::string& machine, Names& names) const {
   if (result_) result_->list_kept(machine, names);
   // The catalog must never name a copy that has been released.
   if (std::ranges::count(saved_.copies, machine, &Copy::machine) == 0) return;
-  for (const Blob& blob : ended() ? std::vector{saved_.result} : blobs_of(saved_.submission)) {
-    names.push_back(kept_name(saved_.submission.id, blob));
-  }
+  for (const Blob& blob : kept_blobs(saved_)) names.push_back(kept_name(saved_.submission.id, blob));
 }
 
-std::optional<bool> Job::survives_without(const Names& lost) const {
-  const std::optional<BlobReplicator>& files = has_ended(record_.state) ? result_ : inputs_;
+std::optional<bool> Job::survives_without(const Names& lost) {
+  std::optional<BlobReplicator>& files = has_ended(record_.state) ? result_ : inputs_;
   return !accepted_ || deleting_ || !files ? true : files->survives_without(lost);
 }
 

@@ -50,7 +50,7 @@ class Job {
   [[nodiscard]] std::string need_of_files(const std::string& machine) const;
   [[nodiscard]] std::string need_of_work(const std::string& machine) const;
   // As for BlobReplicator, of its result or else its inputs.
-  [[nodiscard]] std::optional<bool> survives_without(const Names& lost) const;
+  [[nodiscard]] std::optional<bool> survives_without(const Names& lost);
   // That of an ended job lacks its figures and history, which summary() has.
   [[nodiscard]] const JobRecord& record() const { return saved_; }
   [[nodiscard]] double ended_at() const { return ended_at_; }

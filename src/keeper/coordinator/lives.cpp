@@ -12,6 +12,7 @@ namespace troth::keeper {
 
 namespace {
 
+constexpr const char* earliest_reign = "0";
 constexpr std::size_t remembered_reigns = 1024;
 constexpr std::size_t remembered_old_results = 1024;
 constexpr std::size_t remembered_ids = 128;
@@ -45,6 +46,14 @@ std::string name_life(const std::string& reign, std::uint64_t sequence) {
   return fmt::format("{}-{}", reign, sequence);
 }
 
+bool is_early(const std::string& life) { return split(life).first == earliest_reign; }
+
+// An earlier version may have run since the upgrade, and given a deleted job's place to another.
+std::string name_early_life(std::uint64_t sequence, const Lives& deleted) {
+  while (deleted.contains(name_life(earliest_reign, sequence))) sequence += std::uint64_t{1} << 32;
+  return name_life(earliest_reign, sequence);
+}
+
 void Lives::add(const std::string& life) {
   const auto [reign, number] = split(life);
   add_run(runs[reign], number, number);
@@ -66,7 +75,7 @@ bool Lives::contains(const std::string& life) const {
 
 void Deletions::add(const std::string& id, const std::string& life, const std::string& result) {
   lives.add(life);
-  if (!result.empty() && split(life).first == earliest_reign) old_results.push_back(result);
+  if (!result.empty() && is_early(life)) old_results.push_back(result);
   ++count;
   latest_ids.push_back(id);
 }

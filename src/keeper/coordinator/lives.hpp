@@ -12,7 +12,8 @@ namespace troth::keeper {
 // Later terms sort later.
 [[nodiscard]] std::string name_reign(std::uint64_t term);
 [[nodiscard]] std::string name_life(const std::string& reign, std::uint64_t sequence);
-inline constexpr const char* earliest_reign = "0";
+// Whether it is of reign 0. Other clusters have the same.
+[[nodiscard]] bool is_early(const std::string& life);
 
 struct Lives {
   std::map<std::string, std::map<std::uint64_t, std::uint64_t>> runs;  // by reign: the first number, the last
@@ -22,6 +23,9 @@ struct Lives {
   [[nodiscard]] bool contains(const std::string& life) const;
 };
 TROTH_JSON(Lives, runs)
+
+// For a record that names no life.
+[[nodiscard]] std::string name_early_life(std::uint64_t sequence, const Lives& deleted);
 
 // The jobs that are known to have been deleted. The catalog has this, and every keeper's folder a copy.
 struct Deletions {

@@ -57,6 +57,15 @@ void Repairer::note_superseded() {
   }
 }
 
+Names Repairer::standing_results() const {
+  Names hashes;
+  for (const auto& [id, job] : jobs_) {
+    const JobRecord& record = job->record();
+    if (record.state == "done" && is_early(record.life)) hashes.push_back(record.result.hash);
+  }
+  return hashes;
+}
+
 // Machines take turns, since in a busy cluster all are always due.
 std::vector<Repairer::Release> Repairer::due_releases() {
   const Roster::Entries& entries = leadership_.roster.entries();
@@ -68,8 +77,11 @@ std::vector<Repairer::Release> Repairer::due_releases() {
     const Member& member = entry.report.member;
     if (entry.state != "up") continue;
     Told& told = told_[name];
-    if (told.boot != member.boot) told = {member.boot};
     Json request{{"boot", member.boot}};
+    if (told.boot != member.boot) {
+      told = {member.boot};
+      request["standing"] = standing_results();
+    }
     if (const std::uint64_t count = deleted_.count + superseded_.size();
         std::exchange(told.deletions, count) != count) {
       Deletions gone = deleted_;

@@ -39,6 +39,7 @@ class Repairer {
   };
 
   [[nodiscard]] std::vector<Release> due_releases();
+  [[nodiscard]] Names standing_results() const;
   void note_superseded();
   void send(const std::vector<Release>& releases);
 

@@ -4,8 +4,6 @@
 
 #include <set>
 
-#include "keeper/coordinator/lives.hpp"
-
 namespace troth::keeper {
 
 namespace {
@@ -38,6 +36,13 @@ std::string excess_of(const Submission& submission) {
                                     : "";
 }
 
+std::vector<Blob> kept_blobs(const JobRecord& record) {
+  if (has_ended(record.state)) return {record.result};
+  std::vector<Blob> blobs{record.submission.program};
+  for (const auto& [name, blob] : record.submission.inputs) blobs.push_back(blob);
+  return blobs;
+}
+
 StoredJobs read_jobs(const std::vector<catalog::Record>& records) {
   std::map<std::string, std::string_view> pieces;
   for (const catalog::Record& record : records) {
@@ -48,7 +53,6 @@ StoredJobs read_jobs(const std::vector<catalog::Record>& records) {
     if (!record.key.starts_with(job_prefix)) continue;
     const Json fields = Json::parse(record.value);
     JobRecord& job = stored.jobs.emplace_back(fields);
-    if (job.life.empty()) job.life = name_life(earliest_reign, job.sequence);
     std::string text;
     for (std::size_t index = 0; index < fields.value("pieces", std::size_t{0}); ++index) {
       text += pieces.at(piece_key(job.life, index));

@@ -10,9 +10,12 @@ namespace troth::keeper {
 // Why the submission is too large for any cluster, or "".
 [[nodiscard]] std::string excess_of(const Submission& submission);
 
+// What its `copies` hold: the result once it has ended, and until then the program and inputs.
+[[nodiscard]] std::vector<Blob> kept_blobs(const JobRecord& record);
+
 struct StoredJobs {
-  std::vector<JobRecord> jobs;
-  Names stray_keys;  // of pieces that have no record
+  std::vector<JobRecord> jobs;  // one that an earlier version wrote has no life
+  Names stray_keys;             // of pieces that have no record
 };
 // May throw.
 [[nodiscard]] StoredJobs read_jobs(const std::vector<catalog::Record>& records);

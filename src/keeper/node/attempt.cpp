@@ -353,6 +353,7 @@ void Attempt::on_done(const Json& message) {
       for (const char* key : {"type", "text_file", "text_blob", "files"}) figures.erase(key);
       const fs::path text = folder / message.at("text_file").get<std::string>();
       if (fs::file_size(text) <= max_inline_text_bytes) figures["result"] = checked_text(text, message);
+      if (message.contains("text_blob")) figures["result_text_blob"] = message["text_blob"];
       figures["result_files"] = message.value("files", Json::array()).size();
       const Blob result =
           machine.blobs.add([&](const Sink& sink) { pack_result(job, life, message, folder, sink); });

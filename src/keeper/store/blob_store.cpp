@@ -42,6 +42,11 @@ bool hard_link(const fs::path& file, const fs::path& name) {
   return ::link(file.c_str(), name.c_str()) == 0 && fs::is_regular_file(fs::symlink_status(name));
 }
 
+// Decay is on the disk, and the page cache would hide it.
+void evict(const fs::path& path) {
+  ::posix_fadvise(Descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC)).get(), 0, 0, POSIX_FADV_DONTNEED);
+}
+
 bool is_hash(const std::string& name) {
   return name.size() == 32 && name.find_first_not_of("0123456789abcdef") == std::string::npos;
 }
@@ -95,9 +100,7 @@ bool BlobStore::is_sound(const fs::path& path, const std::string& hash) {
   const bool matches = known != verified_.end() && known->second.hash == hash;
   if (matches && now() < known->second.at + recheck_period) return true;
   lock.unlock();
-  // Decay is on the disk, and the page cache would hide it.
-  if (matches)
-    ::posix_fadvise(Descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC)).get(), 0, 0, POSIX_FADV_DONTNEED);
+  if (matches) evict(path);
   return verify(path, hash);
 }
 
@@ -441,6 +444,22 @@ void BlobStore::sync_kept(const fs::path& path, const Blob& blob) {
     throw;
   }
   sync_name(path);
+}
+
+std::set<std::string> BlobStore::sound_among(const std::set<std::string>& names) {
+  std::set<std::string> sound;
+  std::set<std::optional<Fingerprint>> read;  // many jobs may have links to one program
+  for (const fs::path& node : list_folder(kept_)) {
+    for (const fs::path& path : list_folder(node)) {
+      const auto reads_right = [&] {
+        if (!read.insert(fingerprint(path)).second) return is_sound(path, hash_of_kept(path));
+        evict(path);
+        return verify(path, hash_of_kept(path));
+      };
+      if (names.contains(path.filename()) && surely(reads_right)) sound.insert(path.filename());
+    }
+  }
+  return sound;
 }
 
 void BlobStore::release_all_but(const std::set<std::string>& names, Stamp stamp) {

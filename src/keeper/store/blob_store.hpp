@@ -74,6 +74,8 @@ class BlobStore {
 
   // Makes one durable copy for `node` of this machine, and returns its path.
   fs::path keep(const std::string& job, const Blob& blob, unsigned node, Stamp stamp, const Names& sources);
+  // Those of these kept names that have a file which reads right from the disk now.
+  [[nodiscard]] std::set<std::string> sound_among(const std::set<std::string>& names);
   void release_all_but(const std::set<std::string>& names, Stamp stamp);
   void drop_cached(const Blob& blob);
 

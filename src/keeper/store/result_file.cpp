@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <climits>
+#include <fstream>
 #include <set>
 
 #include "launch/file_names.hpp"
@@ -121,6 +122,23 @@ Unpacked ResultReader::publish() {
     fs::rename(written_[index], result_.files[index]);
   written_.clear();
   return std::move(result_);
+}
+
+std::optional<std::string> read_result_text(const fs::path& file, const Blob& whole,
+                                            const std::string& text_hash) {
+  if (text_hash.empty())
+    return identify(file).hash == whole.hash ? std::optional(unpack_result(file, {}).text) : std::nullopt;
+  std::ifstream stream(file, std::ios::binary);
+  std::string line;
+  std::getline(stream, line);
+  const Json header = Json::parse(line, nullptr, false);
+  const Json bytes = header.is_object() ? header.value("text_bytes", Json()) : Json();
+  if (!bytes.is_number_unsigned() || bytes > whole.bytes) return std::nullopt;
+  std::string text(bytes.get<std::size_t>(), '\0');
+  stream.read(text.data(), std::ssize(text));
+  Checksum checksum;
+  checksum.add(text);
+  return checksum.blob().hash == text_hash ? std::optional(std::move(text)) : std::nullopt;
 }
 
 Unpacked unpack_result(const fs::path& file, const std::optional<fs::path>& folder) {

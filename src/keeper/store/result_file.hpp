@@ -50,6 +50,11 @@ class ResultReader {
   std::exception_ptr failure_;
 };
 
+// Checks the text against `text_hash`, or if that is "", the whole file against `whole`. None if it is
+// damaged.
+[[nodiscard]] std::optional<std::string> read_result_text(const fs::path& file, const Blob& whole,
+                                                          const std::string& text_hash);
+
 // Writes the result's files into `folder`, if one is given. The file must have passed its checksum.
 Unpacked unpack_result(const fs::path& file, const std::optional<fs::path>& folder);
 
