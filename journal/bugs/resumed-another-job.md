@@ -26,4 +26,5 @@
 - **Test:** `test_a_variable_counts_once_it_is_read_however_its_name_was_made`.
 - **Cost:** Three system calls on the shared folder, the first time that a place in the code asks for a name.
 - **Weighed:** Resuming only in a requeued job would be surer, but a chain of jobs that each reach their time limit would then never end.
+- **Tried:** The search also counted words such as `DISPLAY` and `HOST`, and pieces of short names. A model testing the operator's tools found those words in every program, so that no job resumed from another login. They now count only as `$NAME`.
 - **Left:** Nothing sees a script on the disk that reads a variable of the allocation, or any file that a task opens by its path.

@@ -7,7 +7,7 @@
 **Cause.** The cluster's id was read once a process, and nothing else tied a call to the data that earlier calls had seen. A receipt's revision was only ever raised.
 
 **Fix.** `SiteCatalog`: every commit also writes a progress record. Each keeper keeps the newest version of it that it has written or heard of on its disk, and every read and write is conditional on that, inside etcd's transaction.
-An etcd that has gone back answers nothing, `status` says so, and the cluster goes on by itself if the data returns. A coordinator keeps a copy of the records, and writes back what a snapshot lacks, if every machine follows it and so none can have succeeded it. The write that unblocks the others comes last, so it may take many transactions.
+An etcd that has gone back answers nothing, `status` says so, and the cluster goes on by itself if the data returns. A coordinator keeps a copy of the records, and writes back what a snapshot lacks, if [no machine has heard of a successor](stale-write-back.md). The write that unblocks the others comes last, so it may take many transactions.
 Failing that, `troth forget --force URL` accepts a snapshot, by starting a new epoch of that record; the coordinator then finds
 its own record older than it left it, and is elected anew from what is there. A keeper also checks the id before each election.
 

@@ -270,8 +270,8 @@ std::string Service::give_up_on(const std::vector<std::string>& lost, bool force
   return parts_->own ? parts_->own->give_up_on(lost, force) : parts_->site->give_up_on(lost, force);
 }
 
-void Service::vouch_for(const std::vector<Record>& records, std::function<bool()> is_sole_writer) {
-  if (parts_->site) parts_->site->vouch_for(records, std::move(is_sole_writer));
+void Service::vouch_for(const std::vector<Record>& records, Canvass canvass) {
+  if (parts_->site) parts_->site->vouch_for(records, std::move(canvass));
 }
 
 void Service::stop() {

@@ -63,6 +63,9 @@ struct Options {
 };
 
 // For `troth status`.
+// Asks every other machine for its news(), now. None if one of them does not answer.
+using Canvass = std::function<std::optional<std::vector<std::string>>()>;
+
 struct Health {
   std::string backend;                 // "file", "mirror", "etcd", "site etcd", or "" before it is known
   std::vector<std::string> holders;    // the machines that have the records
@@ -122,9 +125,9 @@ class Service {
   [[nodiscard]] std::string give_up_on(const std::vector<std::string>& lost, bool force);
 
   // Says that these are all the records, and that from now on only this machine writes. If a site's etcd then
-  // comes back from a snapshot, what it lacks is written again, provided that `is_sole_writer` still agrees.
-  // No function ends that.
-  void vouch_for(const std::vector<Record>& records, std::function<bool()> is_sole_writer);
+  // comes back from a snapshot, what it lacks is written again, provided that no other machine has heard of
+  // a later writer. No function ends that.
+  void vouch_for(const std::vector<Record>& records, Canvass canvass);
 
   // Stops etcd and every thread. Calls on store(), running or later, return soon, and not with `ok`.
   void stop();

@@ -152,21 +152,33 @@ void SiteCatalog::disown(const Progress& progress, Instant deadline) {
   (void)unchecked_.write(erasure, deadline);
 }
 
-void SiteCatalog::vouch_for(const std::vector<Record>& records, std::function<bool()> is_sole_writer) {
+void SiteCatalog::vouch_for(const std::vector<Record>& records, Canvass canvass) {
   const std::scoped_lock lock(vouching_mutex_);
   vouched_ = {};
   for (const Record& record : records) vouched_.records[record.key] = record;
-  is_sole_writer_ = std::move(is_sole_writer);
+  canvass_ = std::move(canvass);
+}
+
+bool SiteCatalog::is_last_writer() const {
+  std::optional<std::vector<std::string>> all = canvass_ ? canvass_() : std::nullopt;
+  if (!all) return false;
+  all->push_back(news());
+  return std::ranges::all_of(
+      *all, [this](const std::string& news) { return json::parse(news).get<Mark>().writer == writer_; });
 }
 
 bool SiteCatalog::write_back(const Progress& progress) {
   const std::unique_lock lock(vouching_mutex_, std::try_to_lock);
-  if (!lock || !is_sole_writer_ || !is_sole_writer_()) return false;
+  if (!lock || !is_last_writer()) return false;
   const Listing found = unchecked_.read("", true, now() + write_back_limit);
   std::map<std::string, std::optional<std::string>> changes;
   for (const auto& [key, record] : vouched_.records) changes[key] = record.value;
   for (const Record& record : found.records) {
-    if (record.key.starts_with(progress_prefix)) continue;
+    if (record.key.starts_with(progress_prefix)) {
+      if (std::ranges::count(progress, record.version, &Mark::version) == 0)
+        return false;  // another has written
+      continue;
+    }
     if (changes[record.key] == record.value) changes.erase(record.key);
   }
   // With nothing in common, not even the cluster's id, it is no snapshot of this catalog.
@@ -237,7 +249,7 @@ Outcome SiteCatalog::write(const Transaction& transaction, Instant deadline) {
   marked.writes.push_back({own.key(), ""});
   const Outcome outcome = checked_.write(marked, deadline);
   if (outcome.status == Status::ok) {
-    if (const std::scoped_lock lock(vouching_mutex_); is_sole_writer_) vouched_.apply(transaction.writes);
+    if (const std::scoped_lock lock(vouching_mutex_); canvass_) vouched_.apply(transaction.writes);
     own.version = outcome.version;
     raise(own);
     save();
@@ -247,7 +259,9 @@ Outcome SiteCatalog::write(const Transaction& transaction, Instant deadline) {
   return outcome;
 }
 
-std::string SiteCatalog::news() const { return json(mark()).dump(); }
+std::string SiteCatalog::news() const {
+  return json(std::ranges::max(known_marks(), {}, &Mark::order)).dump();
+}
 
 void SiteCatalog::hear(const std::string& news) {
   const auto heard = json::parse(news).get<Mark>();

@@ -34,7 +34,7 @@ class SiteCatalog final : public Backend {
   void hear(const std::string& news);
   [[nodiscard]] std::string problem() const;
   [[nodiscard]] std::string give_up_on(const std::vector<std::string>& lost, bool force);
-  void vouch_for(const std::vector<Record>& records, std::function<bool()> is_sole_writer);
+  void vouch_for(const std::vector<Record>& records, Canvass canvass);
 
   // Writes the mark to the disk, if it is not there yet.
   void save();
@@ -59,6 +59,8 @@ class SiteCatalog final : public Backend {
   [[nodiscard]] std::string next_epoch_key(const Progress& progress) const;
   // Whether calls may be sent. After one has failed, it finds out why.
   [[nodiscard]] bool is_fit(Instant deadline);
+  // Whether the newest write that any machine knows of is this one's. Requires vouching_mutex_.
+  [[nodiscard]] bool is_last_writer() const;
   // Makes the etcd, which has got to `progress`, equal to vouched_. Returns whether it did.
   bool write_back(const Progress& progress);
   // Erases the others' marks from it, so that keepers that do not know of the loss stop too.
@@ -76,7 +78,7 @@ class SiteCatalog final : public Backend {
 
   std::mutex vouching_mutex_;  // taken before the others
   Table vouched_;
-  std::function<bool()> is_sole_writer_;
+  Canvass canvass_;
 
   std::mutex saving_mutex_;  // taken before mutex_
   Mark saved_;

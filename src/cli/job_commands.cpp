@@ -98,6 +98,8 @@ void run_jobs(const Options& options) {
   Client client = options.where.connect();
   const Json status = status_with_jobs(client, std::chrono::seconds(30), options.json);
   if (status.contains("again")) throw std::runtime_error(status["again"].get<std::string>());
+  if (const std::string problem = status.value("problem", ""); !problem.empty())
+    remark("troth: this list may be out of date, since {}\n", problem);
   (options.json ? print_json : print_jobs)(status.at("jobs"));
 }
 

@@ -77,12 +77,9 @@ std::string fingerprint_of(const Parcel& parcel) {
   const auto counts = [&](const std::string& name, const std::string& value) {
     if (matches(name, always_counted)) return true;
     if (matches(name, allotment)) return false;
-    // These are common words, so only the end of a string names one.
+    // These are common words, so only a shell's way of naming one counts.
     if (matches(name, circumstances))
-      return words.find(name + '\0') != std::string::npos || words.find(name + '"') != std::string::npos;
-    // A compiler may store a short name in pieces of eight bytes, so for an id the first is enough.
-    if (name.size() < 16 && matches(name, {"SLURM_*ID"}))
-      return words.find(name.substr(0, 8)) != std::string::npos;
+      return words.find('$' + name) != std::string::npos || words.find("${" + name) != std::string::npos;
     // A program that names one of these, as for a seed, makes it its own.
     return !(name.starts_with("SLURM") || is_allocations_folder(name, value)) ||
            words.find(name) != std::string::npos;

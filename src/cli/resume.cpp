@@ -116,7 +116,7 @@ bool has_checkpoint(const fs::path& run) {
 bool had_empty_input(const fs::path& own) {
   return std::ranges::any_of(keeper::list_folder(own.parent_path()), [](const fs::path& run) {
     const Json note = Json::parse(keeper::read_text(run / job_file).value_or(""), nullptr, false);
-    return note.is_object() && note.contains("input") && note["input"] == "";
+    return note.is_object() && note.value("input", Json()) == Json("");
   });
 }
 

@@ -137,6 +137,7 @@ Json Requests::compute(const Json& request) {
             {"boot", machine_.self.boot},
             {"cluster", machine_.identity.id()},
             {"peers", request.contains("wants_peers") ? known_peers(machine_) : Names()},
+            {"catalog", request.contains("wants_catalog") ? catalog_.news() : ""},
             {"term", machine_.loop.ask([&] { return tree_.version().term; })},
             {"hears_coordinator", machine_.loop.ask([&] { return tree_.hears_coordinator(); })}};
   }

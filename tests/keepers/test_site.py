@@ -5,6 +5,7 @@ import http.server
 import json
 import os
 import pathlib
+import shutil
 import signal
 import ssl
 import threading
@@ -108,6 +109,65 @@ class LaggardTest(SiteCase):
             self.succeed("keeper", "--dir", self.folder(name), "--detach")
         self.succeed("ready", "--dir", self.folder("m1"), "--machines", 2)
         self.assertLess(time.monotonic() - began, 40)
+
+
+class WriteBackTest(SiteCase):
+    def start_keeper(self, name: str) -> None:
+        self.succeed("keeper", "--dir", self.folder(name), "--detach")
+
+    def test_a_coordinator_that_slept_through_its_successor_writes_nothing_back(self) -> None:
+        self.up(3, *self.site.options)
+        self.site.back_up("snapshot")
+        self.finish("old")
+        first = self.machine(self.status()["coordinator"])
+        others = [name for name in ("m0", "m1", "m2") if name != first["name"]]
+        os.kill(first["keeper_pid"], signal.SIGSTOP)
+        eventually("another coordinates", lambda: self.status()["coordinator"] in others)
+        job = self.finish("confirmed")
+        self.kill_machines(*others)
+        self.site.restart("snapshot")
+        os.kill(first["keeper_pid"], signal.SIGCONT)
+        for name in others:
+            self.start_keeper(name)
+        log = self.folder(first["name"]) / "keeper.log"
+        eventually("it has judged the etcd", lambda: "lost writes" in log.read_text())
+        time.sleep(5)  # in which the others would come to follow it
+        self.assertNotIn("made again", log.read_text())
+        self.site.restart("data")
+        self.assertEqual(self.wait(job)["result"], "confirmed")
+
+    def test_a_keeper_that_restarted_meanwhile_does_not_prevent_it(self) -> None:
+        self.up(2, *self.site.options)
+        self.site.back_up("snapshot")
+        job = self.finish("kept")
+        other = next(each for each in self.status()["machines"] if each["name"] != self.status()["coordinator"])
+        self.site.stop()
+        os.kill(other["keeper_pid"], signal.SIGTERM)
+        eventually("it has stopped", lambda: other["keeper_pid"] not in self.processes())
+        self.start_keeper(other["name"])
+        self.site.start("snapshot")
+        eventually("the catalog answers", lambda: self.attempt("result", "--dir", self.dir, job)[1] == "kept\n")
+
+    def test_a_snapshot_from_while_a_job_ran_does_not_cost_its_result(self) -> None:
+        self.up(1, *self.site.options)
+        spent = self.finish("spent")
+        job = self.submit_held("--say", "precious")
+        self.await_checkpoint(job)
+        self.site.back_up("snapshot")
+        self.release()
+        self.wait(job)
+        eventually("its program is released", lambda: len(list(self.folder("m0").glob(f"kept/*/{job}.*"))) == 2)
+        self.troth("down")
+        shutil.rmtree(self.folder("m0") / "cache")
+        self.site.restart("snapshot")
+        self.start_keeper("m0")
+        eventually("the loss is seen", lambda: "has lost writes" in self.status()["catalog"]["problem"])
+        self.troth("forget", "--force", self.site.url)
+        self.wait(job, "failed")
+        self.troth("delete", spent)
+        eventually("files are released", lambda: not list(self.folder("m0").glob(f"kept/*/{spent}.*")))
+        self.troth("down")
+        self.assertEqual(self.troth("result", job), "precious\n")
 
 
 class LastCopyTest(SiteCase):

@@ -246,7 +246,8 @@ class ResumeTest(SlurmTest):
             self.preempt(job, f"--nodes=2 {flag}1", SRUN)
             self.release()
             self.assertEqual(self.finish(job, f"--nodes=2 {flag}2", SRUN), ("seed 2", False))
-            self.assertEqual(self.finish(job, f"--nodes=1 {flag}1", f"SSH_TTY=/dev/pts/9 {SRUN}"), ("seed 1", True))
+            login = "SSH_TTY=/dev/pts/9 DISPLAY=localhost:11.0 HOST=login2"
+            self.assertEqual(self.finish(job, f"--nodes=1 {flag}1", f"{login} {SRUN}"), ("seed 1", True))
             (self.home / "release").rmdir()
 
     def test_a_variable_counts_once_it_is_read_however_its_name_was_made(self) -> None:
@@ -261,7 +262,7 @@ class ResumeTest(SlurmTest):
         self.preempt(job, "--nodes=1", "")
         self.release()
         self.assertEqual(self.finish(job, "--nodes=2", SRUN), ("42", True))
-        report = json.loads(self.ada(f"true | {SRUN} --nodes=2 troth run --json --checkpoint-dir saved guest sum").stdout)
+        report = json.loads(self.step("--checkpoint-dir saved -- guest sum", "--nodes=2").stdout)
         self.assertEqual(report["result"], "0")
         self.assertNotIn("-input", report["id"], "it was started twice")
 

@@ -58,7 +58,8 @@ class LimitTest(ClusterTest):
     def test_a_listed_text_is_checked(self) -> None:
         self.up(2)
         text = "hello" * 1000
-        job = self.troth("submit", "--env", f"LONG={text}", "--", BIN.parent / "tests/guest", "variable", "LONG").strip()
+        guest = BIN.parent / "tests/guest"
+        job = self.troth("submit", "--env", f"LONG={text}", "--", guest, "variable", "LONG").strip()
         decay(pathlib.Path(self.wait(job)["result_copies"][0]["path"]))
         self.assertEqual(self.job(job)["result"], text)
 

@@ -9,6 +9,7 @@ import signal
 import socket
 import ssl
 import struct
+import subprocess
 import threading
 from typing import Any, Iterator
 
@@ -172,6 +173,26 @@ class LeftoverTest(NightlyCase):
         eventually("nothing can be decided", lambda: self.status()["problem"])
         shutil.copytree(self.scratch / "logs", self.folder("m0") / "logs/nightly")
         self.assertEqual(self.attempt("logs", "--dir", self.dir, "nightly")[1], "")
+
+    def test_a_job_that_overtakes_a_release_is_not_taken_for_a_lost_one(self) -> None:
+        self.up(6)
+        slow = next(self.machine(name) for name in ("m2", "m3") if name != self.status()["coordinator"])
+        pauses = 'for _ in 1 2 3 4 5 6 7 8; do sleep 1; kill -STOP $0; sleep 1.2; kill -CONT $0; done'
+        jobs = []
+        with subprocess.Popen(["sh", "-c", pauses, str(slow["keeper_pid"])], env=self.environment) as pausing:
+            while pausing.poll() is None:
+                jobs.append(self.submit(options=("--machines", 1, "--no-checkpoints")))
+                self.wait(jobs[-1])
+        self.troth("down")
+        self.assertEqual([job for job in jobs if self.attempt("result", "--dir", self.dir, job)[0] != 0], [])
+
+    def test_a_list_from_a_coordinator_without_its_catalog_says_that_it_may_be_old(self) -> None:
+        self.up(2)
+        self.nightly()
+        self.assertEqual(self.attempt("jobs", "--dir", self.dir)[2], "")
+        self.kill_machines(*{"m0", "m1"} - {self.status()["coordinator"]})
+        eventually("nothing can be decided", lambda: self.status()["problem"])
+        self.assertIn("may be out of date", self.attempt("jobs", "--dir", self.dir, "--json")[2])
 
     def test_a_catalog_that_never_heard_of_a_job_does_not_delete_its_result(self) -> None:
         self.up()

@@ -52,6 +52,11 @@ void Repairer::release_files() {
 
 // The files of such a job stay, but a stopped cluster must not give them for the later job's.
 void Repairer::note_superseded() {
+  // A job that was accepted while a release was on its way is unknown to that release.
+  std::erase_if(lost_, [this](const auto& each) {
+    const auto& [life, id] = each;
+    return deleted_.lives.contains(life) || (jobs_.contains(id) && jobs_.at(id)->record().life == life);
+  });
   for (const auto& [life, id] : lost_) {
     if (jobs_.contains(id) || std::ranges::count(deleted_.latest_ids, id) > 0) superseded_.insert(life);
   }
@@ -99,7 +104,10 @@ std::vector<Repairer::Release> Repairer::due_releases() {
   }
   if (releases.empty()) return releases;
   Lives known = deleted_.lives;
-  for (const auto& [id, job] : jobs_) known.add(job->record().life);
+  // A catalog that has gone back may have a job and yet never have heard of its result.
+  for (const auto& [id, job] : jobs_) {
+    if (job->record().state == "done" || job->record().state == "cancelled") known.add(job->record().life);
+  }
   for (const Json text = known; Release & release : releases) release.request["known"] = text;
   return releases;
 }

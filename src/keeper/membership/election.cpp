@@ -427,12 +427,23 @@ void Election::abstain(const std::string& reason) {
   abstain_until_ = now() + abstention;
 }
 
-// Then no other keeper can have been elected meanwhile.
-bool Election::is_followed_by_all(std::uint64_t term) const {
-  const auto& board = tree_.board().get_ref<const Json::object_t&>();
-  return tree_.rooted() && tree_.version().term == term && std::ranges::all_of(board, [](const auto& entry) {
-           return !entry.first.starts_with(member_prefix) || entry.second.at("state") == "up";
-         });
+// The board may be long out of date, as after a pause, so it gives only the addresses.
+std::optional<Names> Election::canvass(std::uint64_t term) const {
+  const Json board = machine_.loop.ask(
+      [&] { return tree_.rooted() && tree_.version().term == term ? tree_.board() : Json(); });
+  if (board.is_null()) return std::nullopt;
+  Names news;
+  for (const auto& [key, member] : board.items()) {
+    if (!key.starts_with(member_prefix) || key == board_key(member_prefix, machine_.self.name)) continue;
+    try {
+      const Json answer = machine_.caller.call(member.at("address"), "ping", {{"wants_catalog", true}}, 1s);
+      if (board_key(member_prefix, answer.at("name")) != key) return std::nullopt;
+      news.push_back(answer.at("catalog"));
+    } catch (const std::exception&) {
+      return std::nullopt;
+    }
+  }
+  return news;
 }
 
 void Election::stand() {
@@ -457,8 +468,7 @@ void Election::stand() {
     return abstain("the catalog could not be read");
   }
   log_line(fmt::format("coordinating, in term {}", term));
-  catalog_.vouch_for(listing.records,
-                     [this, term] { return machine_.loop.ask([&] { return is_followed_by_all(term); }); });
+  catalog_.vouch_for(listing.records, [this, term] { return canvass(term); });
   const std::shared_ptr<void> ending(nullptr, [this](void*) { catalog_.vouch_for({}, nullptr); });
   try {
     reign_(record, listing.records);
