@@ -8,6 +8,7 @@ import pathlib
 import shutil
 import signal
 import ssl
+import subprocess
 import threading
 import time
 import unittest
@@ -121,17 +122,23 @@ class WriteBackTest(SiteCase):
         self.finish("old")
         first = self.machine(self.status()["coordinator"])
         others = [name for name in ("m0", "m1", "m2") if name != first["name"]]
+        # It freezes with a call to the etcd under way, and does not hear its followers leave.
+        self.site.process.send_signal(signal.SIGSTOP)
+        time.sleep(1.2)
         os.kill(first["keeper_pid"], signal.SIGSTOP)
+        port = first["address"].split(":")[1]
+        drops = f"tcp dport {port} drop; tcp sport {port} drop;"
+        table = "table ip t { chain c { type filter hook input priority 0; %s }; }" % drops
+        subprocess.run(["nft", table], check=True)
+        self.site.process.send_signal(signal.SIGCONT)
         eventually("another coordinates", lambda: self.status()["coordinator"] in others)
         job = self.finish("confirmed")
-        self.kill_machines(*others)
         self.site.restart("snapshot")
+        eventually("the loss is seen", lambda: "has lost writes" in self.status()["catalog"]["problem"])
         os.kill(first["keeper_pid"], signal.SIGCONT)
-        for name in others:
-            self.start_keeper(name)
         log = self.folder(first["name"]) / "keeper.log"
         eventually("it has judged the etcd", lambda: "lost writes" in log.read_text())
-        time.sleep(5)  # in which the others would come to follow it
+        subprocess.run(["nft", "delete table ip t"], check=True)
         self.assertNotIn("made again", log.read_text())
         self.site.restart("data")
         self.assertEqual(self.wait(job)["result"], "confirmed")
