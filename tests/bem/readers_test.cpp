@@ -477,6 +477,15 @@ TEST(RightHandSides, PartsArePairedAndLabelsSkipped) {
   EXPECT_THAT(refusal(sides, "imag\n1\n3\n"), HasSubstr("no column is its real part"));
 }
 
+TEST(RightHandSides, AColumnOfNumbersInAnotherSpellingIsNoRemark) {
+  for (const char* cell : {"(0.25)", "-0.25 Pa", "\"(1,-2.5)\"", "-0.25 + 2.0im", "\"-1,000.25\"",
+                           "np.float64(2)", "+.5 Pa", "p=3", "EUR 2.50"}) {
+    EXPECT_THAT(refusal(sides, fmt::format("p,q\n7,{0}\n8,{0}\n", cell)), HasSubstr("line 2")) << cell;
+  }
+  EXPECT_EQ(sides("p,q\n7.0,station 4\n8,c7\n"), (Values{7, 8}));
+  EXPECT_EQ(sides("p,q\n7.0,−3\n8,−4\n"), (Values{7, 8, -3, -4}));
+}
+
 TEST(RightHandSides, TablesGiveColumns) {
   EXPECT_EQ(sides("1.5\n2\n"), (Values{1.5, 2}));
   EXPECT_EQ(sides("Potentials\r\na;b\r\n1,5;3\r\n2;4\r\n"), (Values{1.5, 2, 3, 4}));

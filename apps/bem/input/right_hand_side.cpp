@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <regex>
 
 #include "bem/input/load_columns.hpp"
 
@@ -40,13 +41,19 @@ void refuse_row_numbers(const Source& source, const Table& table, const Columns&
               "a header, or say what each column is with --rhs-columns");
 }
 
+// As "(0.25)", "-3 Pa" and "np.float64(2)" do, and the labels "c7" and "station 4" do not.
+bool holds_a_number(std::string_view cell) {
+  static const std::regex number(R"(^[^a-z]*[0-9]|[(=] *[-+.]*[0-9]|[0-9][.,][0-9])", std::regex::icase);
+  cell = cell.substr(0, 200);
+  return is_value(cell) || std::regex_search(cell.begin(), cell.end(), number);
+}
+
 // Remarks and names, under a header. A column with even one number in it is data, however damaged.
 void drop_text_columns(const Table& table, std::vector<LoadColumns>& loads) {
   std::erase_if(loads, [&](const LoadColumns& load) {
     if (load.imaginary || loads.size() == 1 || means_no_data(table.field(load.real))) return false;
     for (Table rows = table; rows.next_row();) {
-      if (rows.field(load.real).find_first_of("0123456789") == 0 || is_value(rows.field(load.real)))
-        return false;
+      if (holds_a_number(rows.field(load.real))) return false;
     }
     return true;
   });
