@@ -307,20 +307,40 @@ TEST(Checkpoint, AReplayIgnoresThePaddingInABuffer) {
 // Its members are private, so it is known only as bytes.
 class Opaque {
  public:
-  constexpr explicit Opaque(Count number = 0) : number_(number) {}
+  Opaque() = default;
 
  private:
-  [[maybe_unused]] Count number_;
+  [[maybe_unused]] Count number_ = 0;
   [[maybe_unused]] int small_ = 0;
 };
 
-// The compiler cannot say where its padding is.
+// No constant expression can look into it.
 class Inscrutable {
  public:
   explicit Inscrutable(Count number = 0) : number_(number) {}
 
+  [[nodiscard]] Count number() const { return number_; }
+
  private:
-  [[maybe_unused]] Count number_;
+  Count number_;
+  [[maybe_unused]] unsigned flag_ : 1 = 0;
+};
+
+// In each of these the last four bytes are padding.
+struct Large {
+  std::array<double, 200> weights;
+  Opaque last;
+};
+struct Row {
+  double weights[200];  // NOLINT(*-c-arrays)
+  std::optional<int> column;
+  int small;
+};
+
+// The program never reads its last four bytes, but nothing says so.
+struct Spare {
+  int used;
+  int unused;
 };
 
 }  // namespace
@@ -330,11 +350,45 @@ template <>
 struct troth::value_traits<troth::sim::Opaque> : troth::as_bytes {};
 template <>
 struct troth::value_traits<troth::sim::Inscrutable> : troth::as_bytes {};
+template <>
+struct troth::value_traits<troth::sim::Spare> : troth::as_bytes {};
 
 namespace troth::sim {
 namespace {
 
 TEST(Checkpoint, AReplayIgnoresThePaddingOfAClassThatIsKnownAsBytes) { expect_replays<Opaque>(); }
+
+TEST(Checkpoint, AReplayIgnoresThePaddingOfAClassWithNoConstantConstructor) { expect_replays<Inscrutable>(); }
+
+TEST(Checkpoint, AReplayIgnoresThePaddingOfALargeValue) { expect_replays<Large>(); }
+
+// It also writes a parcel that is refused, and so never passed on.
+task<Count> pass_on_stray_rows(Arguments /*unused*/) {
+  Count total = 0;
+  for (Count i = 0; i < links; ++i) {
+    buffer<Row> rows(1);
+    const auto stray = static_cast<std::uint32_t>(read_the_clock());
+    std::memcpy(reinterpret_cast<char*>(rows.mutable_data() + 1) - sizeof stray, &stray, sizeof stray);
+    try {
+      spawn<[](const buffer<Entry>&, Count) {}>(buffer<Entry>(1), future<Count>());
+    } catch (const error&) {
+      total += 1;
+    }
+    total += co_await spawn<next>(spawn<ignore<buffer<Row>>>(std::move(rows)));
+  }
+  co_return total;
+}
+
+TEST(Checkpoint, AReplayIgnoresThePaddingBesideAnArray) {
+  expect_restores(often_restored(2), program_of<pass_on_stray_rows>(3 * links, 2 * links + 1));
+}
+
+TEST(Checkpoint, UnusedMembersOfAClassThatIsKnownAsBytesNeverFailAJob) {
+  Settings settings = often_restored(2);
+  settings.faults.refuses_replays = true;
+  const Program program = program_of<pass_on_stray_bits<Spare>>(2 * links, 2 * links + 1);
+  EXPECT_GT(run_seeds(20, settings, program)[Probe::refused_files], 0U);
+}
 
 template <class Carrier>
 Count first_of(Count number, const Carrier& /*unused*/) {
@@ -348,6 +402,8 @@ future<Count> pass_on(Count number) {
     buffer<Entry> row(1);
     row.mutable_data()[0] = {0, static_cast<double>(number)};
     return spawn<weight_of>(std::move(row));
+  } else if constexpr (std::is_same_v<Carrier, Inscrutable>) {
+    return spawn<&Inscrutable::number>(Inscrutable(number));
   } else {
     return spawn<first_of<Carrier>>(number, Carrier());
   }

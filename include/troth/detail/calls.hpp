@@ -86,9 +86,11 @@ const void* share_input(std::size_t index, std::size_t bytes, Decoder decoder);
 // Puts the thread in the floating-point mode in which every task starts.
 void reset_float_mode() noexcept;
 
-// A replay compares this entry of the parcel that is being written by `digest`, and not by its bytes.
-using BufferDigest = std::uint64_t (*)(const Slice&);
-void note_padded(const Slice& entry, BufferDigest digest);
+// A replay compares `part` of a parcel that is being written by digest(elements, bytes), and not by its
+// bytes. It is a stretch of the body, or an entry in the table of buffers.
+using Digester = std::uint64_t (*)(const void*, std::size_t);
+void note_padded(Parcel& parcel, std::span<const std::byte> part, const void* elements, std::size_t bytes,
+                 Digester digest);
 
 // How the running task ends. The first two take their argument.
 void return_value(Parcel* value);

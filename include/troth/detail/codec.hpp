@@ -98,21 +98,12 @@ struct Measurer : Pass {
 class Writer : public Pass {
  public:
   explicit Writer(Parcel& into)
-      : body_may_be_padded_(into.body_may_be_padded),
-        body_(into.body),
-        handle_(into.handles().data()),
-        slice_(into.buffers().data()) {}
+      : parcel_(into), body_(into.body), handle_(into.handles().data()), slice_(into.buffers().data()) {}
 
   template <class T>
   void bytes(const T* from, std::size_t size) {
     if (size != 0) std::memcpy(body_, from, size);
-    if constexpr (holds<AnyAsBytes, T>) {
-      if constexpr (Masked<T>) {
-        clear_padding<T>({body_, size});
-      } else {
-        body_may_be_padded_ = true;
-      }
-    }
+    if constexpr (holds<AnyAsBytes, T>) note_padded(parcel_, {body_, size}, from, size, &Digest::of<T>);
     body_ += size;
   }
   void shared(Cell* cell, Role role) {
@@ -142,11 +133,12 @@ class Writer : public Pass {
  private:
   template <class T>
   void add_buffer(const Slice& slice) {
-    if constexpr (!is_dense<T>()) note_padded(*slice_, &Digest::of<T>);
+    if constexpr (!is_dense<T>())
+      note_padded(parcel_, std::as_bytes(std::span(slice_, 1)), slice.data, slice.size, &Digest::of<T>);
     *slice_++ = slice;
   }
 
-  bool& body_may_be_padded_;
+  Parcel& parcel_;
   std::byte* body_;
   Handle* handle_;
   Slice* slice_;

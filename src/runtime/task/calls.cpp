@@ -172,7 +172,10 @@ Slice share_snapshot(const Slice& original, Block*& latest) {
   return Entered()->new_parcel(shape);
 }
 
-void note_padded(const Slice& entry, BufferDigest digest) { worker().note_padded(entry, digest); }
+void note_padded(Parcel& parcel, std::span<const std::byte> part, const void* elements, std::size_t bytes,
+                 Digester digest) {
+  if (worker().is_recording()) worker().note_padded(parcel, part, digest(elements, bytes));
+}
 
 void retain(Cell* cell) noexcept { Worker::retain(*cell); }
 [[gnu::flatten]] void release(Cell* cell) noexcept { release_anywhere(cell); }

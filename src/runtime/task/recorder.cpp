@@ -168,17 +168,45 @@ void Recorder::effect(const Address& address) {
   history_->effects = child_name(child_name(history_->effects ^ words[0], 0) ^ words[1], 0);
 }
 
+void Recorder::forget_padded(const Parcel& parcel) {
+  std::erase_if(padded_, [&](const auto& note) { return note.first == &parcel; });
+}
+
+void Recorder::note_padded(Parcel& parcel, Bytes part, std::uint64_t digest) {
+  // An earlier parcel at this address may have been refused, and so have had no effect.
+  if (!std::exchange(parcel.has_padded_parts, true)) forget_padded(parcel);
+  padded_.emplace_back(&parcel, part);
+  history_->buffers = child_name(history_->buffers ^ digest, 0);
+}
+
 void Recorder::effect(std::uint32_t kind, Parcel& parcel) {
   history_->effects = child_name(history_->effects + (std::uint64_t{parcel.total_bytes} << 32), kind);
-  std::uint64_t& of_body = parcel.body_may_be_padded ? history_->buffers : history_->effects;
-  of_body = XXH3_64bits_withSeed(parcel.body, parcel.body_bytes, of_body);
-  auto padded = padded_.begin();
-  for (const Slice& slice : parcel.buffers()) {
-    const bool is_padded = padded != padded_.end() && padded->first == &slice;
-    history_->buffers = is_padded ? child_name(history_->buffers ^ (padded++)->second(slice), 0)
-                                  : XXH3_64bits_withSeed(slice.data, slice.size, history_->buffers);
+  // Each of these hashes what lies before a place, and has not been hashed or passed over.
+  const std::byte* byte = parcel.body;
+  const auto hash_body = [&](const std::byte* end) {
+    history_->effects = XXH3_64bits_withSeed(byte, end - byte, history_->effects);
+  };
+  const Slice* slice = parcel.buffers().data();
+  const auto hash_buffers = [&](const Slice* end) {
+    for (; slice != end; ++slice)
+      history_->buffers = XXH3_64bits_withSeed(slice->data, slice->size, history_->buffers);
+  };
+  if (parcel.has_padded_parts) {
+    const Bytes table = std::as_bytes(parcel.buffers());
+    for (const auto& [owner, part] : padded_) {
+      if (owner != &parcel) continue;
+      if (part.data() >= table.data() && part.data() < table.data() + table.size()) {
+        hash_buffers(reinterpret_cast<const Slice*>(part.data()));
+        ++slice;
+      } else {
+        hash_body(part.data());
+        byte = part.data() + part.size();
+      }
+    }
+    forget_padded(parcel);
   }
-  padded_.clear();
+  hash_body(parcel.body + parcel.body_bytes);
+  hash_buffers(parcel.buffers().data() + parcel.buffer_count);
   for (const Handle& handle : parcel.handles())
     effect(handle.cell != nullptr ? handle.cell->address : Address{});
 }

@@ -7,7 +7,7 @@ namespace troth::runtime {
 
 enum class Replayed : std::uint8_t {
   same,
-  other_buffers,  // only bytes differ that the program may never read: in buffers, or padding that is unknown
+  other_buffers,  // only bytes differ that the program may never read: in buffers, or in `as_bytes` types
   different,
 };
 
@@ -29,8 +29,8 @@ class Recorder {
   void discard(History& history);
 
   void effect(const Address& address);
-  // For each buffer in turn whose elements have padding, before the effect of its parcel.
-  void note_padded(const Slice& entry, detail::BufferDigest digest) { padded_.emplace_back(&entry, digest); }
+  // For each part in turn that may have padding, before the effect of its parcel.
+  void note_padded(Parcel& parcel, Bytes part, std::uint64_t digest);
   void effect(std::uint32_t kind, Parcel& parcel);
   // In a replay these two return what the first run saw, and made() takes `fresh`.
   Cell& made(Cell& fresh);
@@ -45,6 +45,7 @@ class Recorder {
   Replayed end_replay();
 
  private:
+  void forget_padded(const Parcel& parcel);
   std::byte* begin_event(History::Event event, std::size_t bytes);
   void record(History::Event event, Bytes payload);
   void record_value(Parcel& value);
@@ -60,7 +61,7 @@ class Recorder {
   ThreadContext& context_;
   History* history_ = nullptr;
   ByteWriter scratch_;
-  std::vector<std::pair<const Slice*, detail::BufferDigest>> padded_;
+  std::vector<std::pair<const Parcel*, Bytes>> padded_;
 
   Resolver* resolver_ = nullptr;
   ByteReader unplayed_{{}};

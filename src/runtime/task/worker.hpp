@@ -100,8 +100,8 @@ class Worker : public Dataflow {
     prefetch_to_write(&cell);
     task_->coroutine->waiter = {nullptr, task_, &cell};
   }
-  void note_padded(const Slice& entry, detail::BufferDigest digest) {
-    if (recorder_.active()) recorder_.note_padded(entry, digest);
+  void note_padded(Parcel& parcel, Bytes part, std::uint64_t digest) {
+    recorder_.note_padded(parcel, part, digest);
   }
   // A fact about the cluster, which a replay must see unchanged.
   std::uint32_t observe(std::uint32_t fact) { return recorder_.active() ? recorder_.number(fact) : fact; }
