@@ -54,7 +54,7 @@ template <class T>
 struct LoopArgument {
   // NOLINTBEGIN(*-explicit-constructor)
   LoopArgument(future<T> given) : value(std::move(given)) {}
-  LoopArgument(const T& given) : value(troth::ready<T>(given)) {}
+  LoopArgument(const T& given) : value(troth::ready<T>(given)) { detail::refuse_slicing<T, const T&>(); }
   template <std::convertible_to<T> Other>
     requires(!std::is_same_v<std::remove_cvref_t<Other>, T> || !std::is_reference_v<Other>)
   LoopArgument(Other&& given) : value(troth::ready<T>(detail::convert<T>(std::forward<Other>(given)))) {}
@@ -87,7 +87,7 @@ future<Total> halve(index_range range, SourceLine where, const future<Shared>&..
 }
 
 template <auto Body, class Result, class Index, class... Shared>
-struct Loop {
+struct [[gnu::visibility("hidden")]] Loop {
   static_assert(!is_a<Result, task>, "troth: the body of a loop must be a plain function, not a coroutine");
   using Total = std::conditional_t<std::is_void_v<Result>, NoValue, std::vector<Readable<Result>>>;
 
@@ -139,6 +139,37 @@ consteval bool takes_its_result(Result (*)(Left, Right)) {
          std::is_same_v<Plain, std::remove_cvref_t<Right>>;
 }
 
+// Converts to the numbers that hold every Total, or else to those that do not.
+template <class Total, bool Holds>
+struct AnyNumber {
+  template <class To>
+    requires(std::is_arithmetic_v<To> && widens<Total, To>() == Holds)
+  operator To() const {  // NOLINT(*-explicit-constructor)
+    __builtin_unreachable();
+  }
+};
+
+template <class Result, class... Parameters>
+consteval bool takes_a_number(Result (*)(Parameters...)) {
+  return (std::is_arithmetic_v<std::remove_cvref_t<Parameters>> || ...);
+}
+
+// Either operand may be the total of many terms. Braces fit no parameter whose type is deduced, so they never
+// instantiate a generic function with a probe.
+template <auto Combine, class Total>
+consteval bool narrows_an_operand() {
+  if constexpr (std::is_arithmetic_v<Total>) {
+    using Wide = AnyNumber<Total, true>;
+    using Narrow = AnyNumber<Total, false>;
+    return (
+               requires { Combine({Narrow{}}, Total{}); } && !requires { Combine({Wide{}}, Total{}); }) ||
+           (
+               requires { Combine(Total{}, {Narrow{}}); } && !requires { Combine(Total{}, {Wide{}}); });
+  } else {
+    return std::is_class_v<Total> && requires { requires detail::takes_a_number(decltype(+Combine){}); };
+  }
+}
+
 // The type that holds both a term and what two are combined to.
 template <auto Combine, class Term>
 struct TotalOf {
@@ -148,10 +179,14 @@ struct TotalOf {
       ((widens<Term, Type>() && widens<Combined<Combine, Type>, Type>()) ||
        requires { requires detail::takes_its_result(decltype(+Combine){}); }),
       "troth: the terms of a reduction and what combines them must fit one type; return the same from both");
+  static_assert(
+      !narrows_an_operand<Combine, Type>(),
+      "troth: what combines a reduction's terms also combines their totals, so each of its parameters "
+      "must hold a total; give it two parameters of the type that it and the terms return");
 };
 
 template <auto Term, auto Combine, class Result, class Index, class... Shared>
-struct Reduction {
+struct [[gnu::visibility("hidden")]] Reduction {
   static_assert(!is_a<Result, task> && !is_a<Result, future>,
                 "troth: the term of a reduction must be a plain function that returns a value");
   using Total = typename TotalOf<Combine, Result>::Type;
@@ -187,7 +222,7 @@ Reduction<Term, Combine, std::remove_cv_t<Result>, Index, std::remove_cvref_t<Pa
     Result (*)(Index, Parameters...));
 
 template <auto Combine, class T>
-future<T> combine_all(std::span<const future<T>> terms, SourceLine where) {
+[[gnu::visibility("hidden")]] future<T> combine_all(std::span<const future<T>> terms, SourceLine where) {
   if (terms.size() == 1) return terms[0];
   future<T> left = detail::combine_all<Combine>(terms.first(terms.size() / 2), where);
   return troth::spawn<Combine>(std::move(left),
@@ -208,8 +243,8 @@ inline constexpr decltype(detail::reduction_for<Term, Combine>(
 
 // Combines the values of futures, in the same order.
 template <auto Combine, class T>
-future<T> reduce_futures(const std::vector<future<T>>& terms,
-                         detail::SourceLine where = detail::SourceLine::here()) {
+[[gnu::visibility("hidden")]] future<T> reduce_futures(
+    const std::vector<future<T>>& terms, detail::SourceLine where = detail::SourceLine::here()) {
   if (terms.empty()) throw error("a reduction needs at least one term");
   return detail::combine_all<Combine>(std::span(terms), where);
 }

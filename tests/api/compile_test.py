@@ -9,6 +9,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 BORROWED = "a pointer or view cannot be a value"
+NARROW = "each of its parameters must hold a total"
 PREAMBLE = """
 #include <deque>
 #include <unordered_map>
@@ -35,6 +36,11 @@ template <class Self> struct Mixin {};
 struct Mixed : Mixin<Mixed> {};
 long scaled(long, const Shape&);
 float to_float(long, long);
+long add_ints(int, int);
+long add_one_int(long, const int&);
+int larger(int, int);
+struct Sum { double total, error; Sum(double); operator double() const; };
+Sum add_to(Sum, double);
 troth::task<int> echo(int n) { co_return n; }
 template <class T> void take(T) {}
 template <class T> T give() { return {}; }
@@ -54,6 +60,15 @@ MISUSES = {
     "troth::spawn<take<const Mixin<Mixed>&>>(Mixed());": "cannot stand for its base class",
     "troth::parallel_for<scaled>({0, 1}, Square());": "cannot stand for its base class",
     "troth::parallel_reduce<[](long n) { return n; }, to_float>({0, 1});": "must fit one type",
+    "Square square; troth::spawn<take<const Shape&>>(std::cref(square));": "cannot stand for its base class",
+    "Mixed mixed; troth::spawn<take<const Mixin<Mixed>&>>(std::cref(mixed));": "cannot stand for its base class",
+    "Mixed m; Mixin<Mixed>& base = m; troth::spawn<take<Mixin<Mixed>>>(base);": "cannot stand for its base class",
+    "troth::parallel_reduce<[](int n) { return n; }, add_ints>({0, 1});": NARROW,
+    "troth::parallel_reduce<[](int n) { return n; }, add_one_int>({0, 1});": NARROW,
+    "troth::parallel_reduce<[](long n) { return n; }, larger>({0, 1});": NARROW,
+    "troth::parallel_reduce<[](long n) { return n; }, std::plus<int>{}>({0, 1});": NARROW,
+    "troth::parallel_reduce<[](long n) { return n; }, [](auto a, bool b) { return a + b; }>({0, 1});": NARROW,
+    "troth::parallel_reduce<[](long n) { return Sum(n); }, add_to>({0, 1});": NARROW,
     "troth::spawn<take<int>>();": "one argument for each parameter",
     "troth::spawn<take<long>>(troth::ready(1));": "does not fit its parameter",
     "troth::spawn<take<long>>({.priority = 1}, Fine());": "does not fit its parameter",

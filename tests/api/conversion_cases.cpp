@@ -83,6 +83,7 @@ CASE(a_reduction_is_as_wide_as_what_combines_its_terms) {
   expect_equal<long>(co_await troth::parallel_reduce<itself, add>({0, 100000}), 4999950000);
   constexpr auto plus = [](auto left, auto right) { return left + right; };
   expect_equal<long>(co_await troth::parallel_reduce<is_odd, plus>({0, 1000}), 500);
+  expect_equal<long>(co_await troth::parallel_reduce<itself, std::plus<long>{}>({0, 100000}), 4999950000);
   expect_equal<double>(co_await troth::parallel_reduce<tenth, add_doubles>({0, 3}), 3 * double{0.1F});
 }
 
@@ -135,6 +136,27 @@ CASE(an_object_is_never_sent_as_its_base_class) {
   expect_mentions(refusal_of([&] { spawn<&Kernel::at>(base, 3); }), {"derived class"});
   expect_mentions(refusal_of([&] { (void)ready<Kernel>(shifted); }), {"derived class"});
   expect_mentions(refusal_of([&] { promise<Kernel>().set_value(shifted); }), {"derived class"});
+}
+
+struct Holder {
+  Shifted held;
+  operator const Kernel&() const { return held; }  // NOLINT(*-explicit-constructor)
+};
+struct Recipe {
+  operator Shifted() const { return Shifted(2); }  // NOLINT(*-explicit-constructor)
+};
+
+long kernel_at(long r, const Kernel& kernel) { return kernel.at(r); }
+
+CASE(what_converts_to_a_derived_object_is_not_sent_as_its_base_class) {
+  const Kernel plain(2);
+  expect_equal(co_await spawn<kernel_at>(3, std::cref(plain)), 6);
+  const Holder holder{Shifted(2)};
+  const Kernel& base = holder;
+  expect_mentions(refusal_of([&] { spawn<kernel_at>(3, std::cref(base)); }), {"derived class"});
+  expect_mentions(refusal_of([&] { spawn<kernel_at>(3, holder); }), {"derived class"});
+  expect_mentions(refusal_of([&] { spawn<kernel_at>(3, Recipe()); }), {"derived class"});
+  expect_mentions(refusal_of([&] { troth::parallel_for<kernel_at>({0, 1}, holder); }), {"derived class"});
 }
 
 long inches_of(Length length) { return length.inches; }

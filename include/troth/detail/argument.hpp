@@ -16,23 +16,42 @@ struct FuturesFor<std::vector<T>> {
   using Type = std::vector<future<T>>;
 };
 
-// Whether Base is a template of the class that derives from it, and so may cast itself to that.
-template <class Base, class Derived>
-inline constexpr bool is_template_of = false;
-template <template <class...> class Base, class... Arguments, class Derived>
-inline constexpr bool is_template_of<Base<Arguments...>, Derived> =
-    (std::is_same_v<Arguments, Derived> || ...);
+template <class Base, class Whole>
+concept IsPartOf = std::is_class_v<Whole> && sizeof(Whole) != 0 && std::is_base_of_v<Base, Whole> &&
+                   !std::is_same_v<Base, Whole>;
+
+// Whether Base is a template of a class that derives from it, and so may cast itself to that. One that is
+// empty is of no other use, whatever a Given is known to be.
+template <class Base, class Given>
+inline constexpr bool may_hide_its_class = false;
+template <template <class...> class Base, class... Arguments, class Given>
+  requires(std::is_empty_v<Base<Arguments...>> || IsPartOf<Base<Arguments...>, Given>)
+inline constexpr bool may_hide_its_class<Base<Arguments...>, Given> =
+    (IsPartOf<Base<Arguments...>, Arguments> || ...);
+
+template <class T, class Given>
+void refuse_slicing() {
+  using Plain = std::remove_cvref_t<std::unwrap_ref_decay_t<Given>>;
+  constexpr bool is_derived = IsPartOf<T, Plain>;
+  constexpr bool refers = is_derived || std::is_convertible_v<Given, const volatile T&>;
+  static_assert(!(is_derived && std::is_polymorphic_v<T>)&&!(refers && may_hide_its_class<T, Plain>),
+                "troth: an object of a derived class cannot stand for its base class, because only the base "
+                "would arrive; have the task take the derived class, a template parameter or a std::variant");
+}
 
 // Converts as a plain call does, which takes no explicit constructor.
 template <class T, class Given>
 T convert(Given&& given) {
-  using Plain = std::remove_cvref_t<Given>;
-  static_assert(!std::is_base_of_v<T, Plain> || std::is_same_v<T, Plain> ||
-                    !(std::is_polymorphic_v<T> || is_template_of<T, Plain>),
-                "troth: an object of a derived class cannot stand for its base class, because only the base "
-                "would arrive; have the task take the derived class, a template parameter or a std::variant");
-  // NOLINTNEXTLINE(*-narrowing-conversions): the program's own
-  return std::forward<Given>(given);
+  detail::refuse_slicing<T, Given>();
+  if constexpr (std::is_polymorphic_v<T> && std::is_copy_constructible_v<T> &&
+                !std::is_same_v<std::remove_cvref_t<Given>, T> && std::is_convertible_v<Given, const T&>) {
+    const T& whole = std::forward<Given>(given);
+    detail::refuse_derived(whole);
+    return whole;
+  } else {
+    // NOLINTNEXTLINE(*-narrowing-conversions): the program's own
+    return std::forward<Given>(given);
+  }
 }
 
 // It refers to the caller's objects, so it lives no longer than the call to spawn.
@@ -47,6 +66,7 @@ class Argument {
   // NOLINTBEGIN(*-explicit-constructor): these are the conversions that spawn accepts
   Argument(const T& value) : value_(&value) {
     static_assert(!holds<Any<promise>, T>, "troth: pass a promise, or what holds one, with std::move");
+    detail::refuse_slicing<T, const T&>();
   }
   Argument(T&& value) : value_(&value), movable_(&value) {}
   Argument(const future<T>& input) : input_(&input), passing_(Passing::future) {}
