@@ -46,8 +46,10 @@ void check_argument() {
       "future of exactly its type");
 }
 
+// It is hidden, as is whatever else calls a function of the program's, so that the loader never gives one
+// library the task of another that has a function of the same name.
 template <auto Function, class Returned, class... Parameters>
-class Spawner {
+class [[gnu::visibility("hidden")]] Spawner {
   static_assert(!std::is_reference_v<Returned>, "troth: a task must return a value, not a reference");
   static_assert(((!std::is_lvalue_reference_v<Parameters> ||
                   std::is_const_v<std::remove_reference_t<Parameters>>)&&...),

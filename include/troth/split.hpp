@@ -7,7 +7,7 @@ namespace troth {
 namespace detail {
 
 template <auto Function, class Returned, class Results, class... Parameters>
-struct Splitter {
+struct [[gnu::visibility("hidden")]] Splitter {
   static_assert(misused<Returned>,
                 "troth: spawn_split needs a function that returns a std::tuple or a std::pair");
 };
@@ -15,7 +15,7 @@ struct Splitter {
 template <auto Function, class Returned, template <class...> class Tuple, class... Results,
           class... Parameters>
   requires detail::Tuple<Tuple<Results...>>
-struct Splitter<Function, Returned, Tuple<Results...>, Parameters...> {
+struct [[gnu::visibility("hidden")]] Splitter<Function, Returned, Tuple<Results...>, Parameters...> {
   using Futures = std::tuple<future<Results>...>;
 
   Futures operator()(Argument<std::remove_cvref_t<Parameters>>... arguments,

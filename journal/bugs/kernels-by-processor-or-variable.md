@@ -11,3 +11,9 @@
 **Test.** `test_processors_are_compared_only_where_the_code_depends_on_them` in tests/process/test_process.py. The variables are in tests/launching/test_plugins.py.
 
 Libraries in `LD_PRELOAD` are left out of the comparison of variables, since a site's profiler or clock shim would otherwise cost it machines. A preloaded BLAS is still sampled.
+
+A model reviewing the fix found that variables about the machine were known by their first or last letters, which let `TEMPLATE_KERNEL`, `HOST_ARCH` and `THIRD_CODEPATH` escape.
+They are now listed in full, and a name that ends in `PATH` or `DIR` is passed over only while its value is a path. The test is `test_only_variables_about_the_machine_may_differ`.
+
+A static library's reads cannot be told from the program's own, and a program may rightly want a setting of its machine. So these are compared only if the name belongs to a numerical library, or speaks of kernels or instructions.
+The test is `test_the_programs_own_variables_must_agree_if_they_name_kernels`. Other names still escape; see tests/open/test_process_habits.py.

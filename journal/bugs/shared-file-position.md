@@ -6,8 +6,22 @@
 
 **Cause.** A forked node shares each open file description with its siblings, but has its own copy of the lock.
 
-**Fix.** A program that has any descriptor of its own open runs all the nodes of a machine in one process, as one with threads does.
+**The first fix was wrong.** It ran all of a machine's nodes in one process if any descriptor was open, even an inherited one. A model reviewing it got wrong answers from a program with static scratch and one worker in each node.
 
-**Test.** `test_nodes_do_not_move_each_others_place_in_a_file_that_main_opened` in tests/process/test_process.py.
+**Fix.** Each descriptor is treated by its kind.
 
-Opening each file again in each node would mend this case, but not a pipe, a socket to a database or a device.
+| Descriptor | Nodes |
+|---|---|
+| A file or folder that is read | Each opens it again, at the same place. The first keeps the original, and the locks on it. |
+| A file that is written at its end | They share the place, as a log needs. One that seeks gets its own first, as a table needs. |
+| An appended file, anything else that is only written, a copy of a standard stream, `/dev/null` and its kin | They share it. |
+| A socket, a pipe that is read, another device, or a file that cannot be opened again | They are one process. If each was to have one worker, the machine has only one node, and says so. |
+
+A log and a table that is yet to be filled look the same until the first seek, so the linker sends seeks through Troth.
+For the last kind, workers could have taken turns in one process. But a task that waits for memory must then either give up its turn, and its scratch with it, or hang.
+
+**Tests.** `test_nodes_do_not_move_each_others_place_in_a_file_that_main_opened` and the two after it, in tests/process/test_process.py.
+
+**Cost.** A program that has a socket open and one worker in each node uses one core of each machine.
+
+**Limits.** A seek made inside a shared library is not seen, so it must not be on a file that is written at its end. A log that is open for reading too, is not empty and does not append is taken for a table.

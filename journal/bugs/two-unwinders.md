@@ -11,3 +11,6 @@
 **Test.** `test_exceptions_cross_between_the_program_and_its_libraries` in tests/process/test_process.py.
 
 The first plan was to link libgcc dynamically, which would have broken the promise that a machine needs only the C library. The first form of the test passed without the fix, because its program exported all its symbols.
+
+A model reviewing the fix found that a program linked with `g++ -static` aborted before `main`. GCC then leaves out the index of the unwinding tables, and registers them in a constructor that runs after Troth's.
+Programs are now linked with `--eh-frame-hdr`. The test is `test_a_wholly_static_program_runs` in tests/linking/test_compilers.py.

@@ -11,8 +11,13 @@ InputKind standard_input_kind() {
   struct stat input {};
   struct stat nothing {};
   if (::fstat(STDIN_FILENO, &input) != 0) return InputKind::empty;
-  if (S_ISREG(input.st_mode))
-    return ::lseek(STDIN_FILENO, 0, SEEK_CUR) < input.st_size ? InputKind::file : InputKind::empty;
+  if (S_ISREG(input.st_mode)) {
+    // A file in /proc has contents and no size.
+    const off_t start = ::lseek(STDIN_FILENO, 0, SEEK_CUR);
+    char first = 0;
+    return start < input.st_size || ::pread(STDIN_FILENO, &first, 1, start) > 0 ? InputKind::file
+                                                                                : InputKind::empty;
+  }
   if (S_ISCHR(input.st_mode)) {
     const bool null = ::stat("/dev/null", &nothing) == 0 && input.st_rdev == nothing.st_rdev;
     return null ? InputKind::empty : InputKind::open;

@@ -19,10 +19,16 @@ add_library(troth STATIC ${sources} $<TARGET_OBJECTS:troth_task_path>)
 add_library(troth::troth ALIAS troth)
 target_include_directories(troth PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_link_libraries(troth PUBLIC troth_flags PRIVATE troth_rma troth_memory)
-# The first two are for node/own_threads.cpp. With the others, shared C++ libraries use the program's record of
-# the exceptions that are in flight.
-target_link_options(troth INTERFACE -Wl,--wrap=pthread_create -Wl,--undefined=__wrap_pthread_create
+# See node/own_threads.cpp and node/wrapped_calls.cpp.
+set(wrapped pthread_create lseek lseek64 fseek fseeko fseeko64 rewind wait waitpid wait3 wait4 waitid
+            _ZNSt8ios_base15sync_with_stdioEb)
+list(TRANSFORM wrapped PREPEND -Wl,--wrap=)
+target_link_options(troth INTERFACE ${wrapped} -Wl,--undefined=__wrap_pthread_create -Wl,--undefined=__wrap_lseek)
+# Shared C++ libraries use the program's record of the exceptions that are in flight.
+target_link_options(troth INTERFACE
   -Wl,--export-dynamic-symbol=__cxa_get_globals -Wl,--export-dynamic-symbol=__cxa_get_globals_fast)
+# Troth walks a stack before main(). With -static, GCC leaves out the table that this needs so early.
+target_link_options(troth INTERFACE -Wl,--eh-frame-hdr)
 if(TROTH_BACKTRACES)
   target_link_libraries(troth PRIVATE ${TROTH_BACKTRACE_LIBRARY})
   set_source_files_properties(node/crash.cpp PROPERTIES COMPILE_OPTIONS -idirafter${TROTH_BACKTRACE_HEADERS}

@@ -36,6 +36,12 @@ long sum_of(std::istream& numbers) {
 
 long sum_of_input() { return sum_of(std::cin); }
 
+long number_of_input() {
+  long number = 0;
+  std::cin >> number;
+  return number;
+}
+
 // Passes the number on, with checkpoints, until the gate opens.
 future<long> hold(const std::string& gate, long number) {
   if (std::filesystem::exists(gate)) return troth::ready(number);
@@ -74,6 +80,11 @@ void print(long index) {
   const std::lock_guard hold(mutex);
   std::cout << "block " << index << '\n';
   std::clog << "remark " << index << '\n';
+}
+
+void untie_and_print() {
+  std::ios::sync_with_stdio(false);
+  print(0);
 }
 
 long raises(int signal) { return std::raise(signal); }
@@ -126,6 +137,16 @@ troth::task<report> root(std::vector<std::string> arguments) {
       made.files.push_back({std::to_string(left), {}});
     co_return made;
   }
+  if (what == "sum-after-header") {
+    const troth::hints next_node{.place = troth::on_node(1), .pinned = true};
+    const long one = co_await troth::spawn<number_of_input>({.place = troth::on_node(0), .pinned = true});
+    co_return say_number(one + co_await troth::spawn<number_of_input>(next_node));
+  }
+  if (what == "print-untied") {
+    co_await troth::spawn<untie_and_print>({.place = troth::on_node(1), .pinned = true});
+    untie_and_print();
+    co_return say("printed");
+  }
   if (what == "print") {
     co_await troth::parallel_for<print>({0, 20});
     co_return say("printed");
@@ -148,5 +169,6 @@ int main(int argc, char** argv) {
   if (words.back() == "untied") std::ios::sync_with_stdio(false);
   if (words.back() == "threaded") std::thread(pause).detach();
   if (words.at(1) == "print") std::cout << "from main\n";
+  if (words.at(1).ends_with("-after-header")) number_of_input();
   return troth::run<root>(argc, argv);
 }

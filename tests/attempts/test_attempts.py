@@ -74,8 +74,32 @@ class RequestTest(ErrandTest):
         job = self.errand("sum-elsewhere-only", input="1 2 3\n")
         self.assertIn("standard input, which was not sent", self.wait(job, "failed")["error"])
 
+    def test_only_one_node_may_read_the_standard_input_after_main(self) -> None:
+        self.troth("up", "--machines", 2, "--nodes", 2, "--workers", 1)
+        for streams in ("tied", "untied"):
+            for case in ("sum-twice", "sum-after-header"):
+                job = self.errand_reading("9 1 2 3\n", case, streams)
+                self.assertIn("read it in main() or in the root", self.wait(job, "failed")["error"])
+            job = self.errand_reading("9 1 2 3\n", "sum-elsewhere-after-header", streams)
+            self.assertEqual(self.wait(job)["result"], "6")
+
+    def test_a_standard_input_that_claims_no_size_is_sent(self) -> None:
+        self.up()
+        source = pathlib.Path("/proc/sys/kernel/pid_max")
+        with source.open() as number:
+            job = self.errand("sum-elsewhere", stdin=number)
+        self.assertEqual(self.wait(job)["result"], source.read_text().strip())
+
 
 class OutputTest(ErrandTest):
+    def test_what_a_task_prints_after_it_has_untied_the_streams_appears(self) -> None:
+        self.environment["TROTH_NODES"] = "2"
+        direct = self.call(ERRAND, "print-untied")
+        run = self.call(BIN / "troth", "run", "--nodes", 2, *SMALL, "--", ERRAND, "print-untied")
+        for ran in (direct, run):
+            text = ran.stdout + ran.stderr
+            self.assertEqual([text.count(words) for words in ("block ", "remark ")], [2, 2], text)
+
     def test_what_is_printed_through_buffered_streams_appears_once(self) -> None:
         self.environment["TROTH_NODES"] = "2"
         direct = self.call(ERRAND, "print", "untied")

@@ -52,6 +52,25 @@ class PluginTest(ClusterTest):
         pinned = ("--env", "THIRD_KERNEL=quick", "--", BUILT / "plugin_guest", self.release_file)
         self.assertEqual(self.wait(self.troth("submit", *pinned, *[library] * nodes).strip())["result"], str(nodes))
 
+    def test_only_variables_about_the_machine_may_differ(self) -> None:
+        library = self.install("a", "fine")
+        self.release()
+        steering = {"TEMPLATE_KERNEL": "quick", "HOST_ARCH": "quick", "THIRD_CODEPATH": "quick"}
+        self.up(1)
+        self.environment |= steering | {"HOSTNAME": "second", "THIRD_DIR": "/opt/third"}
+        self.up(2)
+        nodes = sum(machine["nodes"] for machine in self.status()["machines"])
+
+        def visit(free: str) -> str:
+            pinned = [word for name in steering if name != free for word in ("--env", f"{name}=")]
+            guest = (BUILT / "plugin_guest", self.release_file, *[library] * nodes)
+            return self.troth("submit", *pinned, "--", *guest).strip()
+
+        for name in steering:
+            with self.subTest(name):
+                self.assertIn(f"${name} for libthird.so", self.wait(visit(name), "failed")["error"])
+        self.wait(visit(""))
+
     def test_a_machine_is_refused_for_a_variable_that_is_read_at_the_start(self) -> None:
         self.environment["OPEN"] = str(self.install("a", "fine"))
         self.up(2)

@@ -20,6 +20,7 @@ add_executable(process_host $<TARGET_OBJECTS:process_guest_code>)
 set_target_properties(process_host PROPERTIES ENABLE_EXPORTS ON)
 
 add_executable(bulky_guest bulky_guest.cpp)
+add_executable(descriptor_guest descriptor_guest.cpp)
 
 add_executable(openmp_guest openmp_guest.cpp)
 target_link_libraries(openmp_guest PRIVATE gomp)

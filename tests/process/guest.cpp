@@ -1,6 +1,8 @@
 // process_guest CASE [FILE]: uses its process as ordinary programs do. main() opens the libraries in $OPEN.
 #include <dlfcn.h>
 #include <pthread.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include <cfenv>
 #include <fstream>
@@ -82,6 +84,31 @@ long run_command(const std::string& command) {
   return std::system(command.c_str());  // NOLINT(concurrency-mt-unsafe,cert-env33-c)
 }
 
+long reap_children() {
+  const auto reap_with = [](int (*call)()) {
+    if (fork() == 0) _exit(usleep(20'000));
+    long reaped = 0;
+    while (call() >= 0) ++reaped;
+    return errno == ECHILD ? reaped : -1;
+  };
+  static siginfo_t child;
+  return reap_with([] { return wait(nullptr); }) + reap_with([] { return waitpid(-1, nullptr, 0); }) +
+         reap_with([] { return wait4(0, nullptr, 0, nullptr); }) +
+         reap_with([] { return waitid(P_ALL, 0, &child, WEXITED); });
+}
+
+// As a static library may choose its kernels, and as a program may want a setting of the machine's.
+long read_variable(const std::string& name) {
+  return std::getenv(name.c_str()) != nullptr ? 1 : 0;  // NOLINT(concurrency-mt-unsafe)
+}
+
+troth::future<long> read_everywhere(const std::string& name) {
+  const auto read = [&](unsigned machine) {
+    return troth::spawn<read_variable>({.place = troth::on_machine(machine), .pinned = true}, name);
+  };
+  return troth::spawn<add>(read(0), read(1));
+}
+
 // Every exception traps, and the tasks raise none, while they spawn, send and return.
 troth::future<long> count_exactly(long first, long end, const troth::buffer<char>& /*ballast*/) {
   feenableexcept(FE_ALL_EXCEPT);
@@ -99,10 +126,12 @@ troth::future<long> root(const Arguments& arguments) {
   const std::string& name = arguments.at(0);
   if (name == "table") return troth::parallel_reduce<is_misread, add>({0, 300'000});
   if (name == "scale") return scale_everywhere(arguments.at(1));
+  if (name == "variable") return read_everywhere(arguments.at(1));
   if (name == "catch") return troth::spawn<catch_from>(arguments.at(1));
   if (name == "throw") return troth::spawn<throw_through>(arguments.at(1));
   if (name == "end_thread") return troth::spawn<end_a_thread>();
   if (name == "command") return troth::spawn<run_command>(arguments.at(1));
+  if (name == "reap") return troth::spawn<reap_children>({.place = troth::on_node(0), .pinned = true});
   if (name == "overflow") return troth::spawn<overflow_a_thread>();
   return count_exactly(0, 50'000, {});
 }

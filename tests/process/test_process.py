@@ -1,6 +1,7 @@
 """Programs that use files, libraries, threads and the processor as programs without Troth do."""
 
 import array
+import json
 import os
 import shutil
 import subprocess
@@ -12,6 +13,7 @@ from harness import BIN, ClusterTest
 BUILT = BIN.parent / "tests"
 GUEST = BUILT / "process_guest"
 HOST = BUILT / "process_host"  # the same, with Troth exported for its plug-ins
+DESCRIPTORS = BUILT / "descriptor_guest"
 DOUBLE, TRIPLE = BUILT / "libprocess_library_2.so", BUILT / "libprocess_library_3.so"
 
 
@@ -35,6 +37,54 @@ class ProcessTest(ClusterTest):
         self.assertEqual(self.printed(GUEST, "table", table, TROTH_NODES=3), "0")
         self.troth("up", "--nodes", 3, "--workers", 1)
         self.assertEqual(self.run_job(GUEST, "table", table)["result"], "0")
+
+    def test_nodes_keep_their_static_scratch_whatever_files_are_open(self) -> None:
+        def outcome(*command: object) -> Any:
+            return json.loads(self.printed(*command, TROTH_NODES=3))
+
+        file = self.scratch / "file"
+        with self.subTest("inherited"):
+            script = f"exec {DESCRIPTORS} none 3<{DESCRIPTORS} 4>>{file} 5</dev/urandom 6<{self.scratch}"
+            self.assertEqual(outcome("sh", "-c", script), [0, 3])
+        with self.subTest("pipe"):
+            self.assertEqual(outcome(DESCRIPTORS, "pipe"), [0, 3])
+        with self.subTest("log"):
+            self.assertEqual(outcome(DESCRIPTORS, "log", file), [0, 3])
+            self.assertEqual(sorted(map(int, file.read_text().split())), list(range(300)))
+        for case in ("fill", "fill_c"):
+            with self.subTest(case):
+                self.assertEqual(outcome(DESCRIPTORS, case, file), [0, 3])
+                self.assertEqual(file.read_bytes(), array.array("q", range(300)).tobytes())
+
+    def test_a_socket_has_one_process_and_static_scratch_has_one_task(self) -> None:
+        self.assertEqual(json.loads(self.printed(DESCRIPTORS, "socket", TROTH_NODES=3)), [0, 1])
+        self.troth("up", "--machines", 2, "--nodes", 3, "--workers", 1)
+        self.assertEqual(json.loads(self.run_job(DESCRIPTORS, "socket")["result"]), [0, 2])
+
+    def test_plugins_of_one_file_name_are_not_taken_for_each_other(self) -> None:
+        def copy(library: object, folder: str) -> str:
+            (self.scratch / folder).mkdir()
+            return str(shutil.copy(str(library), self.scratch / folder / "libscale.so"))
+
+        double, triple, last = copy(DOUBLE, "a"), copy(TRIPLE, "b"), copy(DOUBLE, "c")
+        self.environment["OPEN"] = f"{double} {triple} {last}"
+        self.up(2)
+        self.environment["OPEN"] = f"{triple} {double} {last}"
+        self.up(3)
+        report = self.run_job(HOST, "scale", double)
+        self.assertEqual((report["result"], report["machines"]), ("600", 2))
+
+    def test_the_programs_own_variables_must_agree_if_they_name_kernels(self) -> None:
+        self.up(1)
+        self.environment |= {"MKL_CBWR": "AVX2", "KERNEL": "quick", "DATABASE": "nearest"}
+        self.up(2)
+        for name in ("MKL_CBWR", "KERNEL"):
+            job = self.troth("submit", "--", GUEST, "variable", name).strip()
+            self.assertIn(f"${name} for the program", self.wait(job, "failed")["error"])
+        self.assertEqual(self.run_job(GUEST, "variable", "DATABASE")["result"], "1")
+
+    def test_a_task_that_waits_for_all_its_children_ends(self) -> None:
+        self.assertEqual(self.printed(GUEST, "reap", TROTH_NODES=2), "4")
 
     def test_a_machine_that_numbers_its_tasks_otherwise_is_refused(self) -> None:
         self.environment["OPEN"] = f"{DOUBLE} {TRIPLE}"

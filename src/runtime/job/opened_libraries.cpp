@@ -7,12 +7,20 @@
 namespace troth::runtime {
 namespace {
 
+constexpr const char* input_key = "<standard input>";
+
 std::string file_name(const std::string& path) { return path.substr(path.rfind('/') + 1); }
 
 }  // namespace
 
 void OpenedLibraries::add(const std::string& path, const std::string& build, const std::string& machine) {
   uses_.try_emplace({path, build}, Use{machine});
+}
+
+void OpenedLibraries::add_reader_of_input(const std::string& process) { add(input_key, process, ""); }
+
+void OpenedLibraries::forget_readers_of_input() {
+  std::erase_if(uses_, [](const auto& use) { return use.first.first == input_key; });
 }
 
 void OpenedLibraries::merge(const OpenedLibraries& more) {
@@ -40,6 +48,12 @@ std::string OpenedLibraries::conflict() const {
                                           : fmt::format("{} has {} ({})", use.machine, path, build);
     const auto& other = first.try_emplace(ambiguous.contains(name) ? path : name, build, place).first->second;
     if (other.first == build) continue;
+    if (path == input_key) {
+      return fmt::format(
+          "tasks read the standard input in {} and in {}, and each has its own place in it; read it in "
+          "main() or in the root",
+          other.first, build);
+    }
     if (is_variable) {
       return fmt::format("results may differ, since {} is {}, and {}; give it one value with --env", name,
                          other.second, place);

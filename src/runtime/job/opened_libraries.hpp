@@ -17,6 +17,9 @@ class OpenedLibraries {
   }
   // Copies that have one `build` round alike.
   void add(const std::string& path, const std::string& build, const std::string& machine);
+  // Each process has its own place in the standard input, so two that read it conflict.
+  void add_reader_of_input(const std::string& process);
+  void forget_readers_of_input();
   void merge(const OpenedLibraries& more);
   // For one machine's list. Two files of one name there are two libraries, and not two copies of one.
   void mark_namesakes();

@@ -12,7 +12,7 @@ namespace troth::runtime {
 std::string identity() {
   const auto program = map_file("/proc/self/exe");
   return fmt::format("program={:016x} {}{}", XXH3_64bits(program->data(), program->size()),
-                     library_fingerprint(), task_kinds_fingerprint());
+                     library_fingerprint(), task_kinds_fingerprint(library_addresses()));
 }
 
 }  // namespace troth::runtime

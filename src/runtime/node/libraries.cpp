@@ -8,17 +8,18 @@
 #include <unwind.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cmath>
 #include <cstring>
 #include <filesystem>
-#include <map>
 #include <mutex>
 #include <span>
 
 #include "launch/launch.hpp"
 #include "runtime/job/opened_libraries.hpp"
 #include "runtime/node/processor.hpp"
+#include "runtime/node/variable_names.hpp"
 #include "runtime/node/variable_reads.hpp"
 
 // Each is null unless the program has that library.
@@ -129,28 +130,39 @@ std::uint64_t hash_of(const dl_phdr_info& library) {
   return hash;
 }
 
-using Libraries = std::map<std::string, std::uint64_t>;
+struct Library {
+  std::filesystem::path path;
+  std::uint64_t hash;
+  std::uintptr_t address;
 
-Libraries loaded_libraries() {
-  Libraries libraries;
+  std::string name() const { return path.filename(); }
+};
+
+// By name, and those of one name by their contents, so the order is the same on machines that agree.
+std::vector<Library> loaded_libraries() {
+  std::vector<Library> libraries;
   dl_iterate_phdr(
       [](dl_phdr_info* library, std::size_t, void* found) {
-        const std::string name = std::filesystem::path(library->dlpi_name).filename();
-        if (!name.empty() && !is_plumbing(name)) (*static_cast<Libraries*>(found))[name] = hash_of(*library);
+        const std::filesystem::path path(library->dlpi_name);
+        if (!path.empty() && !is_plumbing(path.filename().string()))
+          static_cast<std::vector<Library>*>(found)->push_back({path, hash_of(*library), library->dlpi_addr});
         return 0;
       },
       &libraries);
+  std::ranges::sort(libraries, {},
+                    [](const Library& each) { return std::tuple(each.name(), each.hash, each.path); });
   return libraries;
 }
 
 bool has_fixed_kernels(std::string_view name) {
-  return is_one_of(name, {"libgomp", "libomp", "libquadmath"});
+  return is_one_of(name, {"libgomp.", "libgomp-", "libomp.", "libomp-", "libquadmath"});
 }
 
 // OpenBLAS names its kernels, and a user can pin them. What another library chooses cannot be seen.
 bool is_part_of_openblas(std::string_view name) {
   return openblas_get_corename != nullptr &&
-         is_one_of(name, {"libopenblas", "libblas", "libcblas", "liblapack", "libtmglib", "libgfortran"});
+         is_one_of(name, {"libopenblas", "libblas.", "libblas64.", "libcblas", "liblapack", "libtmglib",
+                          "libgfortran"});
 }
 
 // What the C library and OpenSSL open for character sets, names and ciphers, and what that needs in turn.
@@ -162,24 +174,10 @@ bool is_system_module(const std::filesystem::path& path) {
                     "libkeyutils.", "libldap", "liblber", "libsasl2."});
 }
 
-// These say where a process is, and not how it should compute.
-bool is_about_the_machine(std::string_view name) {
-  return is_one_of(name, {"HOST", "USER", "LOGNAME", "HOME", "PWD", "TERM", "DISPLAY", "LANG", "LC_", "TZ",
-                          "SSH_", "XDG_", "SLURM", "PMI", "OMPI_", "PBS_", "LSB_", "TMP", "TEMP"}) ||
-         name.ends_with("PATH") || name.ends_with("DIR") || name.ends_with("_VISIBLE_DEVICES");
-}
-
 // A site's own additions to every process, such as a profiler or a clock.
 bool is_preloaded(std::string_view library) {
   const char* const preloaded = variable("LD_PRELOAD");
   return preloaded != nullptr && std::string_view(preloaded).find(library) != std::string_view::npos;
-}
-
-// A value that is a path counts only as set. Others are hashed, since one may be a secret.
-std::string setting_of(const char* name) {
-  const char* const value = variable(name);
-  if (value == nullptr) return "unset";
-  return *value == '/' ? "a path" : fmt::format("value {:016x}", XXH3_64bits(value, std::strlen(value)));
 }
 
 struct Watch {
@@ -206,11 +204,14 @@ struct Watch {
       dladdr(&openmp_is_limited, &own);
       const std::filesystem::path path(file->l_name);
       const std::string library = path.filename();
-      if (library.empty() || found.dli_fbase == own.dli_fbase || is_plumbing(library) ||
-          is_system_module(path) || is_preloaded(library) || has_fixed_kernels(library) ||
-          is_part_of_openblas(library))
+      // The program may well want a setting of the machine's, and its static libraries cannot be told from
+      // it.
+      const bool is_own = library.empty() || found.dli_fbase == own.dli_fbase;
+      if (is_own ? !names_kernels(name)
+                 : is_plumbing(library) || is_system_module(path) || is_preloaded(library) ||
+                       has_fixed_kernels(library) || is_part_of_openblas(library))
         return;
-      seen.emplace(OpenedLibraries::variable_key(library, name), setting_of(name));
+      seen.emplace(OpenedLibraries::variable_key(is_own ? "the program" : library, name), setting_of(name));
     });
   }
 
@@ -265,6 +266,12 @@ void limit_openmp_threads() {
   if (openmp_is_limited && omp_set_num_threads != nullptr) omp_set_num_threads(1);
 }
 
+std::vector<std::uintptr_t> library_addresses() {
+  std::vector<std::uintptr_t> addresses;
+  std::ranges::transform(loaded_libraries(), std::back_inserter(addresses), &Library::address);
+  return addresses;
+}
+
 std::string library_fingerprint() {
   std::string words = fmt::format("glibc={} libm={}", gnu_get_libc_version(), sample_maths());
   if (openblas_get_corename != nullptr)
@@ -272,8 +279,9 @@ std::string library_fingerprint() {
                          openblas_get_num_threads());
   if (dgemm_ != nullptr) words += " dgemm=" + sample_blas();
   bool may_dispatch = false;
-  for (const auto& [name, hash] : loaded_libraries()) {
-    words += fmt::format(" {}={:016x}", name, hash);
+  for (const Library& library : loaded_libraries()) {
+    const std::string name = library.name();
+    words += fmt::format(" {}={:016x}", name, library.hash);
     may_dispatch = may_dispatch || !(is_part_of_openblas(name) || has_fixed_kernels(name));
   }
   // A machine whose variables differ can still be refused, where later the job could only fail.

@@ -2,9 +2,11 @@
 // which kernels they choose for the processor.
 #pragma once
 
+#include <cstdint>
 #include <set>
 #include <string>
 #include <utility>
+#include <vector>
 
 namespace troth::runtime {
 
@@ -14,6 +16,9 @@ void limit_openmp_threads();
 
 // Words of the form NAME=VALUE, which are the same on two machines if the libraries there round alike.
 [[nodiscard]] std::string library_fingerprint();
+
+// Where each of those libraries is loaded, in an order that machines with the same words agree on.
+[[nodiscard]] std::vector<std::uintptr_t> library_addresses();
 
 using LibraryCopies = std::set<std::pair<std::string, std::string>>;  // each a path and a build
 

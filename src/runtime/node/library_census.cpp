@@ -8,6 +8,7 @@
 #include <system_error>
 
 #include "runtime/node/libraries.hpp"
+#include "runtime/node/open_files.hpp"
 #include "runtime/node/output_files.hpp"
 
 namespace troth::runtime {
@@ -66,12 +67,15 @@ void LibraryCensus::serve(int socket) {
 OpenedLibraries LibraryCensus::of_this_process() const {
   OpenedLibraries libraries;
   for (const auto& [path, build] : libraries_opened_since()) libraries.add(path, build, machine_);
+  if (has_read_standard_input())
+    libraries.add_reader_of_input(fmt::format("process {} of {}", getpid(), machine_));
   return libraries;
 }
 
 void LibraryCensus::inherit(const OpenedLibraries& earlier) {
   const std::lock_guard hold(lock_);
   inherited_.merge(earlier);
+  inherited_.forget_readers_of_input();  // a replay reads it again, wherever that runs
 }
 
 OpenedLibraries LibraryCensus::take() {

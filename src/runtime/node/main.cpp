@@ -13,8 +13,10 @@
 #include "base/limits.hpp"
 #include "base/standard_streams.hpp"
 #include "rma/tcp/tcp.hpp"
+#include "runtime/node/children.hpp"
 #include "runtime/node/crash.hpp"
 #include "runtime/node/identity.hpp"
+#include "runtime/node/open_files.hpp"
 #include "runtime/node/output_files.hpp"
 #include "runtime/node/process_host.hpp"
 #include "runtime/node/process_limits.hpp"
@@ -96,9 +98,31 @@ Agent::Options agent_options(const launch::Launch& launch) {
   return options;
 }
 
+// How the nodes of a domain lie in processes.
+struct Processes {
+  OpenFiles files;
+  bool forks = true;          // or else this process is every node
+  bool has_one_node = false;  // as has every domain that was to have several, of one worker each
+
+  explicit Processes(launch::Launch& launch) : files(launch) {
+    forks = !has_other_threads();
+    if (!forks || files.indivisible() < 0) return;
+    forks = false;
+    // A program that is given one worker in each node may count on having no other in its process.
+    for (launch::Domain& domain : launch.domains) {
+      if (domain.workers == 1 && std::exchange(domain.nodes, 1) > 1) has_one_node = true;
+    }
+    if (!has_one_node || launch.domain != 0) return;
+    complain(
+        fmt::format("nodes cannot share descriptor {}, so each machine has one; close it before troth::run, "
+                    "or give a node several workers",
+                    files.indivisible()));
+  }
+};
+
 // Returns the process of every node, this one first.
 std::vector<pid_t> fork_nodes(const launch::Launch& launch, Domain& domain, Wakeups& wakeups,
-                              LibraryCensus* libraries) {
+                              LibraryCensus* libraries, const OpenFiles& files) {
   std::vector<pid_t> nodes{getpid()};
   (void)std::fflush(nullptr);
   for (std::uint32_t node = 1; node < launch.domains.at(launch.domain).nodes; ++node) {
@@ -115,6 +139,7 @@ std::vector<pid_t> fork_nodes(const launch::Launch& launch, Domain& domain, Wake
     close(launch.listener_fd);
     note_node_process();
     write_to_own_log(launch, domain.attempt.topology.node_number({domain.index, node}));
+    files.separate();
     Threads threads(domain, wakeups, nullptr, launch.crowded);
     threads.start_workers(node);
     if (libraries != nullptr) libraries->serve(census_socket);
@@ -122,11 +147,12 @@ std::vector<pid_t> fork_nodes(const launch::Launch& launch, Domain& domain, Wake
     (void)std::fflush(nullptr);
     std::_Exit(0);
   }
+  hide_nodes_from_waits(nodes);
   return nodes;
 }
 
-// Unless it `forks`, this process is every node.
-void run_domain(const launch::Launch& launch, const Attempt& attempt, bool forks) {
+void run_domain(const launch::Launch& launch, const Attempt& attempt, const Processes& processes) {
+  const bool forks = processes.forks;
   prepare_standard_streams(launch);
   Agent::Options options = agent_options(launch);
   options.compares_clocks = static_cast<bool>(attempt.write_trace);
@@ -145,9 +171,10 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt, bool forks
         fmt::format("{} in attempt {}", launch.domains.at(launch.domain).machine, launch.attempt));
   }
   const std::vector<pid_t> nodes =
-      forks ? fork_nodes(launch, domain, wakeups, libraries.get()) : std::vector{getpid()};
+      forks ? fork_nodes(launch, domain, wakeups, libraries.get(), processes.files) : std::vector{getpid()};
 
-  const std::string own_identity = launch.control_fd >= 0 ? identity() : "";
+  const char* const reshaped = processes.has_one_node ? " nodes=joined" : "";
+  const std::string own_identity = launch.control_fd >= 0 ? identity() + reshaped : "";
   const MakeTransport make_transport = [&](const rma::Endpoint& endpoint) {
     rma::TcpOptions tcp{.listener = launch.listener_fd,
                         .key = launch.key,
@@ -195,9 +222,9 @@ int troth::detail::run_job(int argc, char** argv, Entry entry) {
   try {
     reserve_standard_streams();
     launch::Launch launch = runtime::read_launch();
+    const runtime::Processes processes(launch);
     runtime::fit_process_limits(launch);
-    const bool forks = runtime::can_fork_nodes(launch);
-    runtime::run_domain(launch, runtime::attempt_of(launch, {argv + 1, argv + argc}, entry), forks);
+    runtime::run_domain(launch, runtime::attempt_of(launch, {argv + 1, argv + argc}, entry), processes);
     return 0;
   } catch (const std::exception& problem) {
     runtime::complain(problem.what());

@@ -8,6 +8,11 @@
 #include "runtime/promise/overlay.hpp"
 
 namespace troth::runtime {
+namespace {
+
+constinit bool must_not_buffer = false;
+
+}  // namespace
 
 launch::TraceSink open_trace(const launch::Launch& launch, const Topology& topology) {
   const char* const path = std::getenv("TROTH_TRACE");  // NOLINT(concurrency-mt-unsafe)
@@ -42,14 +47,17 @@ void complain(std::string_view text) noexcept {
   (void)std::fprintf(stderr, "troth: %.*s\n", static_cast<int>(text.size()), text.data());
 }
 
+void note_untied_streams() {
+  const auto unbuffer = [](auto&... streams) { ((streams << std::unitbuf << std::flush), ...); };
+  if (must_not_buffer) unbuffer(std::cout, std::clog, std::wcout, std::wclog);
+}
+
 void prepare_standard_streams(const launch::Launch& launch) {
   const bool has_keeper = launch.control_fd >= 0;
-  // This only asks. Streams that are in step with C's have no buffers of their own.
-  const bool buffered = !std::ios::sync_with_stdio(true);
-  const auto unbuffer = [](auto&... streams) { ((streams << std::unitbuf << std::flush), ...); };
   // A forked node would print again what main() left in a buffer, and ends without flushing its own.
-  if (buffered && (has_keeper || launch.domains.at(launch.domain).nodes > 1))
-    unbuffer(std::cout, std::clog, std::wcout, std::wclog);
+  must_not_buffer = has_keeper || launch.domains.at(launch.domain).nodes > 1;
+  // This only asks. Streams that are in step with C's have no buffers of their own.
+  if (!std::ios::sync_with_stdio(true)) note_untied_streams();
   if (!has_keeper) return;
   (void)std::setvbuf(stdout, nullptr, _IOLBF, 0);
   (void)std::setvbuf(stderr, nullptr, _IONBF, 0);

@@ -17,6 +17,9 @@ void complain(std::string_view text) noexcept;
 // Requires: no node is forked yet.
 void prepare_standard_streams(const launch::Launch& launch);
 
+// Call it when the C++ streams have been given buffers of their own.
+void note_untied_streams();
+
 // Points stdout and stderr of a forked node at its own log.
 void write_to_own_log(const launch::Launch& launch, std::uint32_t node);
 

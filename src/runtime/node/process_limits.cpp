@@ -1,6 +1,5 @@
 #include "runtime/node/process_limits.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <pthread.h>
 #include <sys/resource.h>
@@ -86,16 +85,8 @@ void fit_process_limits(launch::Launch& launch) {
   fit_address_space(launch, set_thread_stacks());
 }
 
-bool can_fork_nodes(const launch::Launch& launch) {
-  using Listing = std::filesystem::directory_iterator;
-  if (std::distance(Listing("/proc/self/task"), {}) > 1) return false;
-  const std::vector<std::filesystem::path> listed(Listing("/proc/self/fd"), {});
-  return std::ranges::none_of(listed, [&](const std::filesystem::path& entry) {
-    const int descriptor = std::stoi(entry.filename());
-    return descriptor > STDERR_FILENO && descriptor != launch.control_fd &&
-           descriptor != launch.listener_fd &&
-           fcntl(descriptor, F_GETFD) >= 0;  // the listing's own is closed by now
-  });
+bool has_other_threads() {
+  return std::distance(std::filesystem::directory_iterator("/proc/self/task"), {}) > 1;
 }
 
 }  // namespace troth::runtime

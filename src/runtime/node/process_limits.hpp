@@ -9,8 +9,7 @@ namespace troth::runtime {
 // leaves. Throws if the limits cannot hold the domain. Requires: no other thread of Troth's runs yet.
 void fit_process_limits(launch::Launch& launch);
 
-// A forked node would lack the threads that main() has started, and would share its open files with nodes
-// that the program's locks do not reach. Requires: Troth has opened none of its own.
-[[nodiscard]] bool can_fork_nodes(const launch::Launch& launch);
+// A forked node would lack the threads that main() has started.
+[[nodiscard]] bool has_other_threads();
 
 }  // namespace troth::runtime

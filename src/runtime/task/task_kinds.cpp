@@ -5,6 +5,7 @@
 #include <link.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <set>
 
@@ -27,7 +28,7 @@ void close_task_kinds() {
   late_kind = detail::register_kind({&refuse_late_task, "(of a library opened late)"});
 }
 
-std::string task_kinds_fingerprint() {
+std::string task_kinds_fingerprint(const std::vector<std::uintptr_t>& libraries) {
   std::set<const void*> files;
   std::string order;
   for (const detail::TaskKind& kind : task_kinds()) {
@@ -37,7 +38,8 @@ std::string task_kinds_fingerprint() {
     if (code == nullptr || dladdr1(code, &found, reinterpret_cast<void**>(&file), RTLD_DL_LINKMAP) == 0)
       continue;
     files.insert(file);
-    order += fmt::format("{}+{} ", std::filesystem::path(file->l_name).filename().string(),
+    order += fmt::format("{}#{}+{} ", std::filesystem::path(file->l_name).filename().string(),
+                         std::ranges::find(libraries, file->l_addr) - libraries.begin(),
                          code - static_cast<const char*>(found.dli_fbase));
   }
   return files.size() > 1 ? fmt::format(" order_of_tasks={:016x}", XXH3_64bits(order.data(), order.size()))

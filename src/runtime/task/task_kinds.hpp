@@ -2,7 +2,9 @@
 // alike.
 #pragma once
 
+#include <cstdint>
 #include <string>
+#include <vector>
 
 namespace troth::runtime {
 
@@ -10,6 +12,8 @@ namespace troth::runtime {
 void close_task_kinds();
 
 // A word of the form " NAME=VALUE" for the order of the kinds, or nothing if they are all in one file.
-[[nodiscard]] std::string task_kinds_fingerprint();
+// A library is known by its name and its place among `libraries`, which are addresses, since two may have one
+// name.
+[[nodiscard]] std::string task_kinds_fingerprint(const std::vector<std::uintptr_t>& libraries);
 
 }  // namespace troth::runtime

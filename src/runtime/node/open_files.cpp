@@ -1,0 +1,131 @@
+#include "runtime/node/open_files.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <iostream>
+#include <map>
+#include <mutex>
+
+namespace troth::runtime {
+namespace {
+
+enum class Use : std::uint8_t { shared, read, written_at_end, indivisible };
+
+std::pair<dev_t, ino_t> file_of(int descriptor) {
+  struct stat file {};
+  fstat(descriptor, &file);
+  return {file.st_dev, file.st_ino};
+}
+
+std::string path_of(int descriptor) { return fmt::format("/proc/self/fd/{}", descriptor); }
+
+// To open the file and close it would drop this process's locks on it.
+bool can_open_again(int descriptor, int mode) {
+  const int rights = (mode != O_WRONLY ? R_OK : 0) | (mode != O_RDONLY ? W_OK : 0);
+  return faccessat(AT_FDCWD, path_of(descriptor).c_str(), rights, AT_EACCESS) == 0;
+}
+
+Use use_of(int descriptor) {
+  const int flags = fcntl(descriptor, F_GETFL);
+  const int mode = flags & O_ACCMODE;
+  struct stat file {};
+  if (flags < 0 || (flags & O_PATH) != 0 || fstat(descriptor, &file) != 0) return Use::shared;
+  if (S_ISREG(file.st_mode) || S_ISDIR(file.st_mode) || S_ISBLK(file.st_mode)) {
+    const bool appends = (flags & O_APPEND) != 0;
+    if (mode == O_WRONLY && appends) return Use::shared;
+    if (!can_open_again(descriptor, mode)) return Use::indivisible;
+    const bool has_nothing_to_read = mode == O_WRONLY || (mode == O_RDWR && !appends && file.st_size == 0);
+    return has_nothing_to_read && lseek(descriptor, 0, SEEK_CUR) == file.st_size ? Use::written_at_end
+                                                                                 : Use::read;
+  }
+  constexpr unsigned memory_devices = 1;  // such as /dev/null and /dev/urandom
+  const bool is_standard =
+      std::ranges::any_of(std::array{STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO},
+                          [&](int stream) { return file_of(stream) == file_of(descriptor); });
+  const bool has_no_state = S_ISCHR(file.st_mode) && major(file.st_rdev) == memory_devices;
+  return mode == O_WRONLY || is_standard || has_no_state ? Use::shared : Use::indivisible;
+}
+
+// Gives the descriptor a description of its own, at the same place.
+bool open_again(int descriptor) {
+  constexpr int lasting = O_ACCMODE | O_APPEND | O_NONBLOCK | O_SYNC | O_DIRECT | O_NOATIME;
+  const int own = open(path_of(descriptor).c_str(), (fcntl(descriptor, F_GETFL) & lasting) | O_CLOEXEC);
+  if (own < 0) return false;
+  lseek(own, lseek(descriptor, 0, SEEK_CUR), SEEK_SET);
+  dup3(own, descriptor, (fcntl(descriptor, F_GETFD) & FD_CLOEXEC) != 0 ? O_CLOEXEC : 0);
+  close(own);
+  return true;
+}
+
+struct SharedEnd {
+  std::pair<dev_t, ino_t> file;  // the program may close it, and use the number again
+  std::mutex lock{};
+  bool is_shared = true;
+};
+
+// By descriptor. It is null in the first node, whose descriptions hold the program's locks on files.
+std::map<int, SharedEnd>* shared_ends = nullptr;
+
+constinit off_t input_after_main = -1;
+
+// What the streams have read ahead is given back, so that the next read of any kind moves the position.
+void mark_standard_input() {
+  (void)std::fflush(stdin);
+  std::streambuf* const input = std::cin.rdbuf();
+  if (!std::ios::sync_with_stdio(true) && input != nullptr && input->in_avail() > 0)
+    input->pubseekpos(input->pubseekoff(0, std::ios::cur));
+  input_after_main = lseek(STDIN_FILENO, 0, SEEK_CUR);
+}
+
+}  // namespace
+
+OpenFiles::OpenFiles(const launch::Launch& launch) {
+  if (launch.inputs.contains(launch::standard_input)) mark_standard_input();
+  if (input_after_main >= 0) read_.push_back(STDIN_FILENO);
+  (void)std::fflush(nullptr);
+  // The listing's own descriptor is closed by the time that it is looked at.
+  const std::vector<std::filesystem::path> listed(std::filesystem::directory_iterator("/proc/self/fd"), {});
+  for (const std::filesystem::path& entry : listed) {
+    const int descriptor = std::stoi(entry.filename());
+    if (descriptor <= STDERR_FILENO || descriptor == launch.control_fd || descriptor == launch.listener_fd)
+      continue;
+    const Use use = use_of(descriptor);
+    if (use == Use::read) read_.push_back(descriptor);
+    if (use == Use::written_at_end) written_at_end_.push_back(descriptor);
+    if (use == Use::indivisible) indivisible_ = descriptor;
+  }
+}
+
+void OpenFiles::separate() const {
+  for (const int descriptor : read_) {
+    if (open_again(descriptor)) continue;
+    const int cause = errno;
+    throw std::system_error(cause, std::generic_category(),
+                            "a node cannot open " + path_of(descriptor) + " again");
+  }
+  shared_ends = new std::map<int, SharedEnd>;
+  for (const int descriptor : written_at_end_) (*shared_ends)[descriptor].file = file_of(descriptor);
+}
+
+bool prepare_to_seek(int descriptor, off_t offset, int whence, std::FILE* stream) {
+  if (shared_ends == nullptr || (whence != SEEK_SET && offset == 0)) return true;
+  const auto found = shared_ends->find(descriptor);
+  if (found == shared_ends->end()) return true;
+  if (stream != nullptr && std::fflush(stream) != 0) return false;
+  SharedEnd& end = found->second;
+  const std::lock_guard hold(end.lock);
+  end.is_shared = end.is_shared && file_of(descriptor) == end.file && !open_again(descriptor);
+  return !end.is_shared;
+}
+
+bool has_read_standard_input() {
+  return input_after_main >= 0 && lseek(STDIN_FILENO, 0, SEEK_CUR) != input_after_main;
+}
+
+}  // namespace troth::runtime

@@ -1,0 +1,34 @@
+// The descriptors that a program has open when its nodes are forked. Nodes would share a place in each, but
+// not the program's locks on it.
+#pragma once
+
+#include <vector>
+
+#include "launch/launch.hpp"
+
+namespace troth::runtime {
+
+class OpenFiles {
+ public:
+  // Requires: Troth has opened none of its own.
+  explicit OpenFiles(const launch::Launch& launch);
+
+  // A descriptor that cannot serve two processes, such as a socket whose replies either might take, or -1.
+  [[nodiscard]] int indivisible() const { return indivisible_; }
+  // For a forked node, before it starts threads. It gets its own place in each file that needs one.
+  void separate() const;
+
+ private:
+  std::vector<int> read_;
+  std::vector<int> written_at_end_;
+  int indivisible_ = -1;
+};
+
+// Nodes that write at the end of a file share their place, as in a log, until one seeks. Call this before any
+// seek. Returns false, with errno set, if the node needs its own place and cannot have one.
+[[nodiscard]] bool prepare_to_seek(int descriptor, off_t offset, int whence, std::FILE* stream);
+
+// Whether this process has read from a standard input that was sent with the job, since main().
+[[nodiscard]] bool has_read_standard_input();
+
+}  // namespace troth::runtime

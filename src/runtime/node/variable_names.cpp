@@ -1,0 +1,48 @@
+#include "runtime/node/variable_names.hpp"
+
+#include <fmt/format.h>
+#include <fnmatch.h>
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "runtime/node/variable_reads.hpp"
+
+namespace troth::runtime {
+namespace {
+
+bool fits(const char* name, std::initializer_list<const char*> patterns) {
+  return std::ranges::any_of(patterns,
+                             [&](const char* each) { return fnmatch(each, name, FNM_EXTMATCH) == 0; });
+}
+
+}  // namespace
+
+bool is_about_the_machine(const char* name) {
+  // A library may cut its sums by the number of cores.
+  if (fits(name, {"SLURM_*CPUS_*"})) return false;
+  return fits(
+      name, {"@(HOST|HOSTNAME|USER|USERNAME|LOGNAME|HOME|PWD|OLDPWD|TERM|DISPLAY|TZ|TMP|TEMP|TMPDIR|PATH)",
+             "@(LANG|LANGUAGE)", "LC_@(ALL|COLLATE|CTYPE|MESSAGES|MONETARY|NUMERIC|TIME)",
+             "SSH_@(AUTH_SOCK|CLIENT|CONNECTION|TTY)", "XDG_*", "*_VISIBLE_DEVICES", "SLURM?(D)_*", "PMIX_*",
+             "PMI_@(FD|ID|JOBID|PORT|RANK|SIZE)", "OMPI_@(COMM_WORLD_*|UNIVERSE_SIZE|MCA_ess*|MCA_orte_*)",
+             "PBS_@(ENVIRONMENT|JOB*|MOMPORT|NODE*|O_*|QUEUE|TASKNUM|VNODENUM)", "LSB_@(*HOST*|JOB*|QUEUE)"});
+}
+
+bool names_kernels(const char* name) {
+  return fits(name, {"@(MKL|BLIS|FFTW|IPP|DNNL|ONEDNN|LIBXSMM|SLEEF)_*",
+                     "?(*_)@(KERNEL|KERNELS|CODEPATH|DISPATCH|SIMD|ISA|FMA|AVX*([0-9]))?(_*)",
+                     "?(*_)CPU_@(CAPABILITY|DISABLE|FEATURES)"});
+}
+
+std::string setting_of(const char* name) {
+  const char* const set = variable(name);
+  const std::string_view value = set != nullptr ? set : "";
+  const bool is_place = value.empty() || value == "." || value.find('/') != std::string_view::npos;
+  if (is_place && fits(name, {"*PATH", "*DIR", "*_DIRS", "*_HOME"})) return "a path or unset";
+  if (set == nullptr) return "unset";
+  return value.starts_with('/') ? "a path"
+                                : fmt::format("value {:016x}", XXH3_64bits(value.data(), value.size()));
+}
+
+}  // namespace troth::runtime

@@ -1,0 +1,72 @@
+// descriptor_guest CASE [FILE]: tasks use what main() has opened, and keep static scratch, as a program may
+// that has one worker in each node. It prints how many tasks went wrong, and how many processes ran them.
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+#include <mutex>
+#include <thread>
+#include <troth/troth.hpp>
+
+namespace {
+
+std::string what;
+std::ofstream output;
+std::FILE* c_output = nullptr;
+std::array<int, 2> ends{};
+std::mutex lock;
+
+void pause_briefly() { std::this_thread::sleep_for(std::chrono::microseconds(200)); }
+
+bool use_descriptor(long index) {
+  const std::lock_guard hold(lock);
+  if (what == "log") return static_cast<bool>(output << index << '\n' << std::flush);
+  if (what == "pipe") return write(ends[1], "", 1) == 1;
+  if (what == "fill") {
+    output.seekp(index * long{sizeof index});
+    pause_briefly();
+    return static_cast<bool>(output.write(reinterpret_cast<char*>(&index), sizeof index).flush());
+  }
+  if (what == "fill_c") {
+    if (std::fseek(c_output, index * long{sizeof index}, SEEK_SET) != 0) return false;
+    pause_briefly();
+    return std::fwrite(&index, sizeof index, 1, c_output) == 1 && std::fflush(c_output) == 0;
+  }
+  if (what != "socket") return true;
+  long reply = -1;
+  if (write(ends[0], &index, sizeof index) < 0) return false;
+  std::this_thread::sleep_for(std::chrono::microseconds(index % 3 * 300));
+  return read(ends[1], &reply, sizeof reply) > 0 && reply == index;
+}
+
+// Its process, or 0 if it went wrong.
+pid_t work(long index) {
+  static volatile long scratch = 0;
+  scratch = index;
+  const bool used = use_descriptor(index);
+  pause_briefly();
+  return used && scratch == index ? getpid() : 0;
+}
+
+std::array<long, 2> summarize(const std::vector<pid_t>& processes) {
+  return {std::ranges::count(processes, 0), std::ssize(std::set(processes.begin(), processes.end()))};
+}
+
+auto root(const std::vector<std::string>& /*arguments*/) {
+  std::vector<troth::future<pid_t>> results(300);
+  for (unsigned index = 0; index < results.size(); ++index)
+    results[index] = troth::spawn<work>({.place = troth::on_node(index), .pinned = true}, index);
+  return troth::spawn<summarize>(results);
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  what = argv[1];
+  if (what == "log" || what == "fill") output.open(argv[2]);
+  if (what == "fill_c") c_output = std::fopen(argv[2], "w+");
+  if (what == "socket") socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data());
+  if (what == "pipe") ends[1] = fileno(popen("cat >/dev/null", "w"));  // NOLINT(cert-env33-c)
+  return troth::run<root>(argc, argv);
+}
