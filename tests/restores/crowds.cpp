@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <filesystem>
 #include <map>
+#include <mutex>
 #include <numeric>
 #include <thread>
 #include <troth/troth.hpp>
@@ -133,16 +134,39 @@ task<long> use_a_temporary(troth::promise<long> done, future<long> open) {
   co_return sum + co_await open;
 }
 
-task<long> temporaries(Job job) {
+// One at a time, beside other live data.
+template <auto Use, std::size_t OtherWords>
+task<long> in_turn(Job job) {
+  std::vector<future<Block>> other;
+  for (std::size_t words = 0; words < OtherWords; words += 64 * kibibyte)
+    other.push_back(spawn<filled>(64 * kibibyte, 1L));
   List all;
   for (long i = 0; i < job.count; ++i) {
     troth::promise<long> done;
     const future<long> turn = done.get_future();
-    all.push_back(spawn<use_a_temporary>(std::move(done), job.open));
+    all.push_back(spawn<Use>(std::move(done), job.open));
     co_await turn;
   }
   job.announce();
   co_return co_await spawn<add>(all);
+}
+
+Block fill_under_a_lock() {
+  static std::mutex library;
+  const std::lock_guard hold(library);
+  Block block = filled(mebibyte, 1);
+  std::this_thread::sleep_for(10ms);
+  return block;
+}
+
+task<long> use_a_lock(troth::promise<long> done, future<long> open) {
+  long one = 1;
+  for (int i = 0; i < 4; ++i) {
+    one *= fill_under_a_lock()[0];
+    std::this_thread::sleep_for(2ms);
+  }
+  done.set_value(0);
+  co_return one + co_await open;
 }
 
 task<long> hold_a_block(troth::promise<long> arrived, future<long> open) {
@@ -186,7 +210,8 @@ future<long> root(const std::vector<std::string>& arguments) {
       {"small_values", start<small_values>},
       {"small_tasks", start<small_tasks>},
       {"forwarded", start<forwarded>},
-      {"temporaries", start<temporaries>},
+      {"temporaries", start<in_turn<use_a_temporary, 0>>},
+      {"locks", start<in_turn<use_a_lock, 16 * mebibyte>>},
       {"held_blocks", start<blocks<hold_a_block>>},
       {"passed_blocks", start<blocks<wait_with_a_block>>}};
   return cases.at(arguments.at(0))(

@@ -61,10 +61,6 @@ DiskBlocks::Entry& DiskBlocks::entry_of(const BlockName& name) const {
   return *found;
 }
 
-std::size_t DiskBlocks::rough_size(const BlockName& name) const {
-  return std::size_t{1} << entry_of(name).size_bits;
-}
-
 Block& DiskBlocks::find(ThreadContext& context, const BlockName& name) {
   Entry& entry = entry_of(name);
   std::unique_lock hold(lock_);

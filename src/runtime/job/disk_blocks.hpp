@@ -18,8 +18,6 @@ class DiskBlocks {
   // `in_memory` returns a block of that name with a reference, or null.
   void sort(ThreadContext& context, const std::function<Block*(const BlockName&)>& in_memory);
 
-  // Up to twice the block's size. Throws Malformed.
-  [[nodiscard]] std::size_t rough_size(const BlockName& name) const;
   // These return a reference, and throw Malformed or DamagedFile.
   Block& find(ThreadContext& context, const BlockName& name);
   Spill& spill(ThreadContext& context, const BlockName& name);

@@ -285,6 +285,7 @@ void Loader::restore_history(ThreadContext& context, Resolver& resolver, ByteRea
                              const std::vector<BlockName>& blocks, History& history) {
   history.effects = in.get<std::uint64_t>();
   history.buffers = in.get<std::uint64_t>();
+  history.taken_bytes = in.get<std::uint64_t>();
   const auto chunks = in.get_all<std::vector<BlockName>>();
   const auto spills = in.get_all<std::vector<BlockName>>();
   if (!in.rest().empty()) std::ranges::copy(in.rest(), history.events.extend(context, in.rest().size()));

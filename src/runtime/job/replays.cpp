@@ -7,8 +7,6 @@ namespace troth::runtime {
 namespace {
 
 constexpr std::chrono::microseconds nap{500};
-// Beyond this share of the budget, replays that allocate take turns.
-constexpr std::size_t common_share = 8;
 
 }  // namespace
 
@@ -18,11 +16,12 @@ class Replays::HistoryResolver final : public Resolver {
   HistoryResolver(ThreadContext& context, Replays& replays, const History& history)
       : context_(context), replays_(replays) {
     for (Block* const block : history.blocks()) in_memory_.emplace(context.name_of(*block), block);
+    await_room(std::min<std::size_t>(history.taken_bytes, context.domain().budget.limit()));
   }
   ~HistoryResolver() override {
-    if (!has_turn_) return;
+    if (reserved_bytes_ == 0) return;
     context_.trim();
-    replays_.turn_is_taken_.store(false);
+    replays_.reserved_bytes_.fetch_sub(reserved_bytes_);
   }
   HistoryResolver(const HistoryResolver&) = delete;
   HistoryResolver& operator=(const HistoryResolver&) = delete;
@@ -31,32 +30,30 @@ class Replays::HistoryResolver final : public Resolver {
   Block& block(const BlockName& name) override {
     if (const auto found = in_memory_.find(name); found != in_memory_.end())
       return *ThreadContext::retain(*found->second);
-    if (const std::size_t bytes = replays_.blocks_.rough_size(name); bytes >= Budget::notable_bytes)
-      await_turn(bytes);
     return replays_.blocks_.find(context_, name);
   }
-  void make_room(std::size_t bytes) override {
-    await_turn(bytes);
-    replays_.blocks_.sweep(context_, bytes);
-  }
+  void make_room(std::size_t bytes) override { replays_.blocks_.sweep(context_, bytes); }
 
  private:
-  // What coroutines held one after the other in the first run may not fit together. A turn lasts to the end
-  // of the replay, since two that had each got halfway could wait for each other.
-  void await_turn(std::size_t bytes) {
+  // What coroutines held one after the other in the first run may not fit together. A replay waits only
+  // before it starts, since later it may hold a lock of the program's that another wants.
+  void await_room(std::size_t bytes) {
     const Domain& domain = context_.domain();
-    const Budget& budget = domain.budget;
-    while (!has_turn_ && !domain.has_failed() &&
-           budget.used() + bytes * domain.scheduler.workers() > budget.limit() / common_share) {
-      has_turn_ = !replays_.turn_is_taken_.exchange(true);
-      if (!has_turn_) domain.clock.sleep(nap);
+    std::atomic<std::size_t>& all = replays_.reserved_bytes_;
+    while (reserved_bytes_ != bytes && !domain.has_failed()) {
+      std::size_t others = all.load();
+      if (others != 0 && domain.budget.used() + others + bytes > domain.budget.tight()) {
+        domain.clock.sleep(nap);
+      } else if (all.compare_exchange_strong(others, others + bytes)) {
+        reserved_bytes_ = bytes;
+      }
     }
   }
 
   ThreadContext& context_;
   Replays& replays_;
   boost::unordered_flat_map<BlockName, Block*> in_memory_;
-  bool has_turn_ = false;
+  std::size_t reserved_bytes_ = 0;
 };
 
 void Replays::replay(Worker& worker, Suspended& coroutine) {

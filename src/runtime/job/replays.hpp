@@ -53,7 +53,7 @@ class Replays final : private Errand {
   DiskBlocks blocks_;
   SharedVector<Suspended> suspended_;
   std::atomic<std::uint32_t> busy_workers_{0};
-  std::atomic<bool> turn_is_taken_{false};
+  std::atomic<std::size_t> reserved_bytes_{0};  // for the replays under way
   std::atomic<bool> damaged_{false};
   Damage damage_;  // written by whoever raised that
 };

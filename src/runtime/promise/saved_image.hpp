@@ -27,7 +27,7 @@ class Resolver {
   virtual ~Resolver() = default;
   virtual Cell& cell(const Address& address) = 0;
   virtual Block& block(const BlockName& name) = 0;
-  // Before a replay allocates this much. It may wait.
+  // Before a replay allocates this much.
   virtual void make_room(std::size_t /*bytes*/) {}
 };
 

@@ -40,6 +40,7 @@ bool write_task_record(ThreadContext& context, ByteWriter& out, Task& task) {
   out.put(task.node);
   out.put(history.effects);
   out.put(history.buffers);
+  out.put(history.taken_bytes);
   out.put_all(history.chunks());
   out.put(std::uint64_t{history.spills().size()});
   for (const Spill* const spill : history.spills()) out.put(spill->name);

@@ -22,6 +22,7 @@ void apply_hints(TaskSpec& spec, const hints& wishes) {
 
 void Worker::note_allocation(std::size_t bytes) {
   if (recorder_.replaying()) return recorder_.make_room_to_replay(bytes);
+  recorder_.note_taken(bytes);
   if (task_ != nullptr) reservation_.spend(*task_, bytes);
 }
 

@@ -110,6 +110,7 @@ void Recorder::spill() {
     Block& chunk = *context_.new_block(events.size());
     std::ranges::copy(events.items(), chunk.data());
     events.free(context_);
+    note_taken(chunk.size);
     *own.blocks.extend(context_) = &chunk;
     *own.chunks.extend(context_) = context_.name_of(chunk);
   }
@@ -154,6 +155,7 @@ void Recorder::record_value(Parcel& value) {
   scratch_.clear();
   write_saved(context_, scratch_, value);
   record(Event::value, scratch_.bytes());
+  note_taken(value.total_bytes);
   visit_named_blocks(value, [&](Block& block) {
     History::Store& own = store();
     if (!own.blocks.empty() && own.blocks.items().back() == &block) return;
