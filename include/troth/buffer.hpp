@@ -115,7 +115,8 @@ template <class T>
   using State = typename buffer<T>::State;
   buffer<T> given = std::move(from);
   if (given.empty() || given.state() == State::fresh || given.state() == State::exposed) return given;
-  if (given.state() != State::borrowed && given.slice_.owner->is_exclusive()) {
+  if (given.state() != State::borrowed &&
+      (given.slice_.owner->is_exclusive() || detail::take_from_cache(*given.slice_.owner))) {
     given.slice_.owner->renew();
     given.set(given.state() == State::frozen ? State::fresh : State::exposed);
     return given;

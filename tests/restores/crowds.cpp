@@ -169,6 +169,23 @@ task<long> use_a_lock(troth::promise<long> done, future<long> open) {
   co_return one + co_await open;
 }
 
+task<long> update(Block state, Job job) {
+  state = troth::writable(std::move(state));
+  ++state.mutable_data()[0];
+  job.announce();
+  co_return co_await job.open + state[0];
+}
+
+task<long> update_an_input(Job job) {
+  const future<long> updated = spawn<update>(spawn<filled>(job.count * mebibyte, 1L), job);
+  co_return co_await updated;
+}
+
+task<long> update_an_awaited_value(Job job) {
+  Block state = co_await spawn<filled>(job.count * mebibyte, 1L);
+  co_return co_await update(std::move(state), job);
+}
+
 task<long> hold_a_block(troth::promise<long> arrived, future<long> open) {
   const Block block = filled(mebibyte, 1);
   arrived.set_value(0);
@@ -212,6 +229,8 @@ future<long> root(const std::vector<std::string>& arguments) {
       {"forwarded", start<forwarded>},
       {"temporaries", start<in_turn<use_a_temporary, 0>>},
       {"locks", start<in_turn<use_a_lock, 16 * mebibyte>>},
+      {"updated_input", start<update_an_input>},
+      {"updated_value", start<update_an_awaited_value>},
       {"held_blocks", start<blocks<hold_a_block>>},
       {"passed_blocks", start<blocks<wait_with_a_block>>}};
   return cases.at(arguments.at(0))(

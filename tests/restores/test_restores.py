@@ -76,6 +76,12 @@ class MemoryTest(CrowdTest):
     def test_coroutines_that_allocate_under_a_lock(self) -> None:
         self.assert_fits_again("locks", 4, 4, workers=4)
 
+    def test_a_coroutine_that_updates_its_input_in_place(self) -> None:
+        self.assert_fits_again("updated_input", 40, 2)
+
+    def test_a_coroutine_that_updates_an_awaited_value_in_place(self) -> None:
+        self.assert_fits_again("updated_value", 40, 2)
+
 
 class LossTest(CrowdTest):
     def assert_shared_out(self, case: str) -> None:

@@ -48,6 +48,8 @@ void deallocate(void* memory, std::size_t bytes) noexcept;
 Block* new_block(std::size_t bytes);
 // Returns a new reference to a copy of `original`. That is `latest`, which is first replaced if it differs.
 Slice share_snapshot(const Slice& original, Block*& latest);
+// For a block that is not exclusive. Returns true if only a restore's cache shared it, and has let it go.
+bool take_from_cache(Block& block);
 Parcel* new_parcel(const ParcelShape& shape);
 void retain(Cell* cell) noexcept;
 void release(Cell* cell) noexcept;

@@ -1,6 +1,7 @@
 #include "runtime/job/disk_blocks.hpp"
 
 #include <bit>
+#include <ranges>
 
 namespace troth::runtime {
 namespace {
@@ -109,6 +110,19 @@ void DiskBlocks::sweep_before(ThreadContext& context, std::size_t bytes) {
 void DiskBlocks::sweep(ThreadContext& context, std::size_t bytes) {
   const std::lock_guard hold(lock_);
   sweep_before(context, bytes);
+}
+
+void DiskBlocks::uncache(ThreadContext& context, Block& block) {
+  const std::lock_guard hold(lock_);
+  if (block.references.load() != 2) return;
+  const auto newest_first = std::views::reverse(borrowed_.items());
+  const auto found = std::ranges::find(newest_first, &block, &Entry::block);
+  if (found == newest_first.end()) return;
+  std::exchange(*found, newest_first.front())->block = nullptr;
+  borrowed_.truncate(borrowed_.size() - 1);
+  borrowed_bytes_ -= block.size;
+  next_sweep_bytes_ -= std::min(next_sweep_bytes_, block.size);
+  context.release(block);
 }
 
 Spill& DiskBlocks::spill(ThreadContext& context, const BlockName& name) {

@@ -23,6 +23,8 @@ class DiskBlocks {
   Spill& spill(ThreadContext& context, const BlockName& name);
   // Drops the blocks of spills that nobody else holds, if that is worth while before `bytes` are allocated.
   void sweep(ThreadContext& context, std::size_t bytes);
+  // Drops a spill's block if the caller is its only other holder.
+  void uncache(ThreadContext& context, Block& block);
   void clear(ThreadContext& context);
 
  private:

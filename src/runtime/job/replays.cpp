@@ -33,6 +33,7 @@ class Replays::HistoryResolver final : public Resolver {
     return replays_.blocks_.find(context_, name);
   }
   void make_room(std::size_t bytes) override { replays_.blocks_.sweep(context_, bytes); }
+  void uncache(Block& block) override { replays_.blocks_.uncache(context_, block); }
 
  private:
   // What coroutines held one after the other in the first run may not fit together. A replay waits only

@@ -29,6 +29,8 @@ class Resolver {
   virtual Block& block(const BlockName& name) = 0;
   // Before a replay allocates this much.
   virtual void make_room(std::size_t /*bytes*/) {}
+  // A replay would write to this block in place, if it were its only holder.
+  virtual void uncache(Block& /*block*/) {}
 };
 
 // Calls visit(block) for each slice that the parcel's image only names.

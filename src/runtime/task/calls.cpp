@@ -163,6 +163,11 @@ Slice share_snapshot(const Slice& original, Block*& latest) {
   return {snapshot, snapshot->data(), original.size};
 }
 
+bool take_from_cache(Block& block) {
+  if (Worker::current() != nullptr) Entered()->uncache(block);
+  return block.is_exclusive();
+}
+
 [[gnu::flatten]] Parcel* new_parcel(const ParcelShape& shape) {
   const std::size_t own_bytes = shape.body_bytes + runtime::notable_table_bytes(shape.handles, shape.buffers);
   if (own_bytes + shape.buffer_bytes >= runtime::Budget::notable_bytes) {

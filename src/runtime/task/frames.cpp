@@ -15,10 +15,13 @@ bool holds_thread_local(const detail::Frame* frame) {
 
 }  // namespace
 
-// Helpers are entered and left by this loop, so neither their number nor their depth uses stack.
-Step step_frames(detail::Frame& root, detail::Parcel* awaited) {
+void give_awaited(detail::Frame& root, detail::Parcel* awaited) {
   if (detail::Reading* const waiting = std::exchange(root.reading, nullptr))
     waiting->take(*waiting, *awaited);
+}
+
+// Helpers are entered and left by this loop, so neither their number nor their depth uses stack.
+Step step_frames(detail::Frame& root) {
   Step step;
   while (root.reading == nullptr) {
     const detail::Frame& running = *root.innermost;

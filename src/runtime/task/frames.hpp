@@ -15,7 +15,9 @@ struct Step {
   bool holds_thread_local = false;
 };
 
-// Runs the task until it awaits a future or ends. `awaited` is the value of its last await, if any.
-Step step_frames(detail::Frame& root, detail::Parcel* awaited);
+// Decodes the value of the task's last await, if it has had one. The parcel is then no longer needed.
+void give_awaited(detail::Frame& root, detail::Parcel* awaited);
+// Runs the task from there until it awaits a future or ends.
+Step step_frames(detail::Frame& root);
 
 }  // namespace troth::runtime

@@ -44,6 +44,7 @@ class Recorder {
   // The next value, with a reference; or null where the history ends.
   Parcel* next_value();
   void make_room_to_replay(std::size_t bytes) { resolver_->make_room(bytes); }
+  void uncache(Block& block) { resolver_->uncache(block); }
   // Says whether the replay used the whole history and had the same effects.
   Replayed end_replay();
 

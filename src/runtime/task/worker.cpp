@@ -262,7 +262,11 @@ void Worker::drop_arguments(Task& task) {
 // Runs one segment. If the coroutine is not done after it, `waiter` has what it awaits.
 void Worker::step_coroutine(Coroutine& coroutine) {
   coroutine.float_mode.apply();
-  const Step step = step_frames(*coroutine.frame, coroutine.awaited);
+  give_awaited(*coroutine.frame, coroutine.awaited);
+  // In the first run the segment could drop the value, and so free its memory or write to it.
+  if (recorder_.replaying() && coroutine.awaited != nullptr)
+    detail::release(std::exchange(coroutine.awaited, nullptr));
+  const Step step = step_frames(*coroutine.frame);
   if (!step.ended) coroutine.float_mode = FloatMode::of_thread();
   FloatMode().apply();
   if (step.ended) {
@@ -442,7 +446,6 @@ std::pair<Task*, Replayed> Worker::replay(const TaskSpec& spec, Cell& result, Co
     coroutine.awaited = recorder_.next_value();
     if (coroutine.awaited == nullptr) break;
     step_coroutine(coroutine);
-    release(*std::exchange(coroutine.awaited, nullptr));
   }
   task_ = nullptr;
   const Replayed outcome = recorder_.end_replay();

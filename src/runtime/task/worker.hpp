@@ -73,6 +73,9 @@ class Worker : public Dataflow {
 
   // The API, for the running task; see troth/detail/calls.hpp.
   [[gnu::noinline]] void note_allocation(std::size_t bytes);
+  void uncache(Block& block) {
+    if (recorder_.replaying()) recorder_.uncache(block);
+  }
   Cell* spawn(std::uint32_t kind, Parcel& arguments, const hints* wishes, detail::SourceLine where);
   void prefetch_values(std::span<Cell* const> cells, const hints& wishes);
   Cell* new_ready(Parcel& value);
