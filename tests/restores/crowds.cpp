@@ -186,6 +186,20 @@ task<long> update_an_awaited_value(Job job) {
   co_return co_await update(std::move(state), job);
 }
 
+task<void> set_all(std::vector<troth::promise<long>> duties, Job job) {
+  job.announce();
+  const long one = co_await job.open + 1;
+  for (troth::promise<long>& duty : duties) duty.set_value(one);
+}
+
+task<long> handed_on(Job job) {
+  std::vector<troth::promise<long>> duties(job.count);
+  List terms;
+  for (troth::promise<long>& duty : duties) terms.push_back(duty.get_future());
+  spawn<set_all>(std::move(duties), job);
+  co_return co_await spawn<add>(terms);
+}
+
 task<long> hold_a_block(troth::promise<long> arrived, future<long> open) {
   const Block block = filled(mebibyte, 1);
   arrived.set_value(0);
@@ -231,6 +245,7 @@ future<long> root(const std::vector<std::string>& arguments) {
       {"locks", start<in_turn<use_a_lock, 16 * mebibyte>>},
       {"updated_input", start<update_an_input>},
       {"updated_value", start<update_an_awaited_value>},
+      {"handed_on", start<handed_on>},
       {"held_blocks", start<blocks<hold_a_block>>},
       {"passed_blocks", start<blocks<wait_with_a_block>>}};
   return cases.at(arguments.at(0))(

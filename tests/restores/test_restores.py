@@ -83,6 +83,20 @@ class MemoryTest(CrowdTest):
         self.assert_fits_again("updated_value", 40, 2)
 
 
+class ThreadTest(CrowdTest):
+    """Workers of one process replay side by side. These also run under the sanitizers."""
+
+    def assert_resumes(self, case: str, count: int, result: int) -> None:
+        self.troth("up", "--machines", 1, "--nodes", 1, "--workers", 4, "--memory", "64M")
+        self.resumed_after_a_kill(self.saved_at_its_fullest(case, count), result)
+
+    def test_two_replays_meet_the_same_promises(self) -> None:
+        self.assert_resumes("handed_on", 20_000, 20_000)
+
+    def test_replays_share_a_spilled_table(self) -> None:
+        self.assert_resumes("shared_table", 200, 13 * 200)
+
+
 class LossTest(CrowdTest):
     def assert_shared_out(self, case: str) -> None:
         """Each machine is over half full, so no one survivor has room for what the lost one held."""

@@ -122,15 +122,21 @@ Cell& ThreadContext::new_cell(const Address& address, bool away) {
 
 void ThreadContext::set_origin(Cell& cell, std::uint64_t name, std::uint32_t maker, Site site,
                                std::string_view label) {
-  if (cell.origin != nullptr) return;
   label = label.substr(0, Origin::longest_label);
-  auto* const origin = static_cast<Origin*>(allocate(offsetof(Origin, label) + label.size()));
+  const std::size_t bytes = offsetof(Origin, label) + label.size();
+  auto* const origin = static_cast<Origin*>(allocate(bytes));
   origin->holder = nullptr;
   origin->holder_name = 0;
   origin->name = name;
   origin->maker = maker;
   origin->site = site;
   origin->label_size = static_cast<std::uint32_t>(label.copy(origin->label.data(), label.size()));
+  // The replays of a promise's maker and of the coroutine that was given it may both be here.
+  std::unique_lock hold(cell.lock);
+  if (cell.origin != nullptr) {
+    hold.unlock();
+    return deallocate(origin, bytes);
+  }
   cell.origin = origin;
   cell.has_extras = true;
 }

@@ -85,9 +85,10 @@ struct alignas(64) Task {
   Parcel*& value_for(Waiter& waiter) {
     return coroutine != nullptr ? coroutine->awaited : inputs()[&waiter - waiters().data()];
   }
+  // Several replays may do this at once.
   void hold(Origin& promise) const {
-    promise.holder = this;
-    promise.holder_name = spec.name;
+    std::atomic_ref(promise.holder).store(this, std::memory_order_relaxed);
+    std::atomic_ref(promise.holder_name).store(spec.name, std::memory_order_relaxed);
   }
   [[nodiscard]] std::uint32_t only_worker() const {
     return coroutine != nullptr ? coroutine->worker : any_worker;
