@@ -118,6 +118,18 @@ class TwoWorkers(BudgetTest):
     def test_a_loop_of_small_spawns_waits_for_them_to_run(self) -> None:
         self.assert_fits("small_spawns", 1, 600_000)
 
+    def test_a_loop_that_also_makes_values_waits_for_its_spawns(self) -> None:
+        self.assert_fits("spawns_and_values", 1, 600_000)
+
+    def test_steps_that_each_spawn_the_next_wait_for_their_work(self) -> None:
+        self.assert_fits("steps_ahead", 1, 600_000)
+
+    def test_producers_of_many_small_values_are_held_back(self) -> None:
+        self.assert_fits("lists", 200, 400)
+
+    def test_producers_of_many_small_buffers_are_held_back(self) -> None:
+        self.assert_fits("small_buffers", 4000, 600)
+
     def test_a_checkpoint_that_would_keep_too_much_is_given_up(self) -> None:
         self.assertEqual(self.result_of(self.shape, [PRESSURE, "long_spawner", 2000, 100_000]).split()[0], "100000")
 

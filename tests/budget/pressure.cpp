@@ -211,6 +211,37 @@ future<Count> grow_list(Load load, future<List> list, Count length) {
 
 future<Count> small_values(Load load) { return spawn<grow_list>(load, future<List>(), 0); }
 
+constexpr std::size_t parts = 2000;
+
+List make_list(std::size_t bytes) {
+  List head;
+  for (std::size_t part = 0; part < parts; ++part)
+    head = {std::vector<char>(bytes), troth::ready(std::move(head))};
+  return head;
+}
+
+// Too few for their table to be worth asking the budget for.
+std::vector<Value> make_buffers(std::size_t bytes) {
+  std::vector<Value> buffers;
+  for (Count index = 0; index < 100; ++index) buffers.push_back(produce(bytes, index));
+  return buffers;
+}
+
+template <class Whole>
+Count count_slowly(Count before, const Whole& /*whole*/) {
+  std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  return before + 1;
+}
+
+// Each producer makes much, in small parts.
+template <auto Make>
+future<Count> in_small_parts(Load load) {
+  future<Count> read = troth::ready<Count>(0);
+  for (Count index = 0; index < load.values; ++index)
+    read = spawn<count_slowly<decltype(Make(0))>>(std::move(read), spawn<Make>(load.bytes));
+  return read;
+}
+
 future<Count> pass_one(std::size_t bytes, Count index) {
   return spawn<consume>(on(0), 0, produce(bytes, index), index);
 }
@@ -279,6 +310,26 @@ future<Count> small_spawns(Load load) {
   return troth::ready(load.values);
 }
 
+Count count_briefly(Count before, Count more) {
+  spin_briefly();
+  return before + more;
+}
+
+// The spawns are every second promise that the loop makes.
+future<Count> spawns_and_values(Load load) {
+  future<Count> count = troth::ready<Count>(0);
+  for (Count index = 0; index < load.values; ++index)
+    count = spawn<count_briefly>(std::move(count), troth::ready<Count>(1));
+  return count;
+}
+
+future<Count> take_steps(Count steps, future<Count> count) {
+  return steps == 0 ? count : spawn<take_steps>(steps - 1, spawn<count_briefly>(std::move(count), 1));
+}
+
+// Each step spawns its work and the next step, which does not wait for that work.
+future<Count> steps_ahead(Load load) { return spawn<take_steps>(load.values, troth::ready<Count>(0)); }
+
 void read_list(const List& /*list*/) {}
 
 // A checkpoint waits for it, and meanwhile keeps every task and value of the old epoch that it spawns.
@@ -325,6 +376,10 @@ future<std::string> root(const std::vector<std::string>& arguments) {
                                                              {"three_inputs", three_inputs},
                                                              {"all_live", all_live},
                                                              {"small_values", small_values},
+                                                             {"lists", in_small_parts<make_list>},
+                                                             {"small_buffers", in_small_parts<make_buffers>},
+                                                             {"spawns_and_values", spawns_and_values},
+                                                             {"steps_ahead", steps_ahead},
                                                              {"arguments", as_arguments},
                                                              {"arguments_in_a_loop", arguments_in_a_loop},
                                                              {"after_promises", after_promises},

@@ -144,11 +144,23 @@ void Reservation::learn(std::uint32_t kind) {
   }
 }
 
+std::size_t Reservation::unasked_bytes(Parcel& value) {
+  if (value.total_bytes < Budget::notable_bytes) return value.total_bytes;
+  std::size_t bytes = value.body_bytes < Budget::notable_bytes ? value.body_bytes : 0;
+  for (const Slice& slice : value.buffers()) bytes += slice.size < Budget::notable_bytes ? slice.size : 0;
+  return bytes >= least_foreseen_bytes ? bytes : 0;
+}
+
+void Reservation::foresee(const Task& task, std::size_t bytes) {
+  if (bytes == 0) return;
+  allocated_bytes_ += bytes;
+  learn(task.spec.kind);
+}
+
 void Reservation::spend(Task& task, std::size_t bytes) {
   Budget& budget = domain_.budget;
   if (bytes > budget.limit()) context_.run_out(bytes);
-  allocated_bytes_ += bytes;
-  learn(task.spec.kind);
+  foresee(task, bytes);
   if (spent_bytes_ != 0) budget.give_back(std::exchange(spent_bytes_, 0));
   if (bytes > unspent_bytes_ && budget.is_plentiful({Use::ship, bytes})) return;
 
@@ -169,7 +181,9 @@ void Reservation::await_credit(Task& task) {
   if (!domain_.budget.fits(need)) block(task, need);
 }
 
-void Reservation::pace_spawns(Task& task) {
+void Reservation::pace_spawns(Task& task, std::uint32_t children) {
+  // Tasks that each spawn a few, and then the next, are a loop too.
+  if (children < spawns_at_once && !domain_.budget.is_flooded()) return;
   const Need need{Use::produce, spawns_at_once * Budget::small_task_bytes};
   if (!out_of_patience_ && !domain_.budget.fits(need)) block(task, need);
 }

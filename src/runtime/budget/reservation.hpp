@@ -13,7 +13,7 @@ class Reservation {
   // A loop of small spawns asks the budget for this many at a time.
   static constexpr std::uint32_t spawns_at_once = 1024;
 
-  // Smaller values cost less than the task and the cell that go with them.
+  // One smaller value costs less than the task that made it, so these count only in numbers.
   static constexpr std::size_t least_foreseen_bytes = 256;
 
   Reservation(ThreadContext& context, std::uint32_t thread)
@@ -21,7 +21,7 @@ class Reservation {
 
   // Call before a task starts or resumes. Returns false if the budget has kept it.
   bool begin(Task& task) {
-    allocated_bytes_ = 0;
+    allocated_bytes_ = tiny_bytes_ = 0;
     out_of_patience_ = false;
     return (task.reserved_bytes == 0 && expected_bytes(task) == 0) || admit(task);
   }
@@ -40,16 +40,20 @@ class Reservation {
   }
   // Returns once the running task may allocate this much. Ends the job if it never may.
   void spend(Task& task, std::size_t bytes);
-  // A value that was too small to ask for. Later tasks of the kind are held back for it all the same.
-  void note_value(const Task& task, const Parcel& value) {
-    if (value.total_bytes < least_foreseen_bytes || value.total_bytes >= Budget::notable_bytes) return;
-    allocated_bytes_ += value.total_bytes;
-    learn(task.spec.kind);
+  // Later tasks of the kind are held back for the parts of this value that were too small to ask for.
+  void note_value(const Task& task, Parcel& value) {
+    if (value.total_bytes >= least_foreseen_bytes) return foresee(task, unasked_bytes(value));
+    tiny_bytes_ += value.total_bytes + sizeof(Parcel) + sizeof(Cell);
+    if (tiny_bytes_ >= Budget::notable_bytes) foresee(task, std::exchange(tiny_bytes_, 0));
   }
   // Returns once the running task may send a notable value or arguments to another domain; see credit.hpp.
   void await_credit(Task& task);
-  // Returns once there is room for `spawns_at_once` more, or no other worker can make any.
-  [[gnu::noinline]] void pace_spawns(Task& task);
+  // Now and then it waits until there is room for `spawns_at_once` more, or no other worker can make any.
+  void note_spawn(Task& task, std::uint32_t children) {
+    if (++spawns_ % spawns_at_once == 0) [[unlikely]] {
+      pace_spawns(task, children);
+    }
+  }
   // Returns once the transport has caught up. That needs no task to run, here or elsewhere.
   [[gnu::noinline]] void await_transport() const;
 
@@ -59,6 +63,9 @@ class Reservation {
                ? 0
                : domain_.kinds[task.spec.kind].output_bytes.load(std::memory_order_relaxed);
   }
+  static std::size_t unasked_bytes(Parcel& value);
+  void foresee(const Task& task, std::size_t bytes);
+  [[gnu::noinline]] void pace_spawns(Task& task, std::uint32_t children);
   bool admit(Task& task);
   bool request(Task& task, Need need);
   void give_back();
@@ -71,6 +78,8 @@ class Reservation {
   Domain& domain_;
   const std::uint32_t thread_;
   std::size_t allocated_bytes_ = 0;  // by the running segment
+  std::size_t tiny_bytes_ = 0;       // of its values, and not yet in that
+  std::uint32_t spawns_ = 0;         // by all of this worker's tasks
   bool out_of_patience_ = false;     // it has waited in vain, while ready tasks had no worker
   std::size_t unspent_bytes_ = 0;
   std::size_t spent_bytes_ = 0;  // still reserved, since the heap counts them only a moment later

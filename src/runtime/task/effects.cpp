@@ -73,9 +73,7 @@ Cell* Worker::spawn(std::uint32_t kind, Parcel& arguments, const hints* wishes, 
     if (domain().budget.is_backlogged()) reservation_.await_transport();
     if (arguments.total_bytes >= Budget::notable_bytes) reservation_.await_credit(*task_);
   }
-  if (children_ % Reservation::spawns_at_once == 0) [[unlikely]] {
-    reservation_.pace_spawns(*task_);
-  }
+  reservation_.note_spawn(*task_, children_);
   Cell& result = made(new_cell(child.start_domain, 2));
   placer_.note_result(child, result);
   child.result = &result;
@@ -108,6 +106,7 @@ Cell* Worker::new_ready(Parcel& value) {
     release(value);
     return &cell;
   }
+  reservation_.note_value(*task_, value);
   // Nobody can be waiting yet, so plain stores do.
   cell.value = &value;
   cell.value_bytes.store(static_cast<std::uint32_t>(value.total_bytes), std::memory_order_relaxed);
@@ -125,8 +124,8 @@ Cell* Worker::new_promise(std::string_view label, place home, detail::SourceLine
   return &cell;
 }
 
-void Worker::budget_for_set(const Cell& cell, const Parcel& value) {
-  if (value.total_bytes < Reservation::least_foreseen_bytes || recorder_.replaying()) return;
+void Worker::budget_for_set(const Cell& cell, Parcel& value) {
+  if (recorder_.replaying()) return;
   reservation_.note_value(*task_, value);
   if (value.total_bytes >= Budget::notable_bytes && cell.away) reservation_.await_credit(*task_);
 }

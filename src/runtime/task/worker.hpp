@@ -138,7 +138,7 @@ class Worker : public Dataflow {
   [[gnu::noinline]] void fail_abandoned();
   [[gnu::noinline]] void forward_later(Task& task, Cell& source);
   [[noreturn, gnu::noinline]] void refuse_empty_input(std::uint32_t kind, Parcel& arguments);
-  void budget_for_set(const Cell& cell, const Parcel& value);
+  void budget_for_set(const Cell& cell, Parcel& value);
   void discard_outcome();
   Cell& made(Cell& fresh);
   void derive(TaskSpec& spec, std::uint32_t kind, const hints* wishes, detail::SourceLine where);
