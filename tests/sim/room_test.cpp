@@ -250,6 +250,41 @@ TEST(Arrival, ASenderWithMemoryToSpareWaitsForCredit) {
   expect_fits<send_what_was_made_before>(cluster_of(2), 80);
 }
 
+Block copy_of(const Block& block) { return filled(block.size() * sizeof(Word), word_of(block)); }
+
+hints on_own_node(Word node) { return {.place = on_node(node), .pinned = true}; }
+
+// It waits for credit, while the readers that would earn it are tied to its node.
+future<Word> send_and_read_back() {
+  Words words;
+  for (Word i = 0; i < 100; ++i)
+    words.push_back(spawn<word_of>(on_own_node(0), spawn<copy_of>(pinned_to(1), filled(mebibyte, 1))));
+  return spawn<add_up>(words);
+}
+
+// It waits for memory, and has nothing else to run.
+future<Word> make_for_another_machine() {
+  Words words;
+  for (Word i = 0; i < 100; ++i) {
+    spend(1ms);
+    words.push_back(spawn<word_of>(pinned_to(1), spawn<copy_of>(pinned_to(1), ready(filled(mebibyte, 1)))));
+  }
+  return spawn<add_up>(words);
+}
+
+future<Word> wait_for_credit_and_for_memory(const Arguments& /*unused*/) {
+  return spawn<add_up>(
+      Words{spawn<send_and_read_back>(on_own_node(0)), spawn<make_for_another_machine>(on_own_node(1))});
+}
+
+TEST(Stall, IsSeenWhenOneWorkerWaitsForCreditAndAnotherForMemory) {
+  Settings settings = cluster_of(2);
+  settings.shape = {2, 1};
+  Program program = program_of<wait_for_credit_and_for_memory>(200, 406);
+  program.error = "out of memory";
+  run_seeds(5, settings, program);
+}
+
 // It leaves a task ready on its own machine, where every worker is in such a loop.
 future<Word> send_in_a_loop(Word blocks, std::size_t bytes, Word first_milliseconds) {
   spend(10ms);

@@ -131,7 +131,6 @@ bool Budget::request(ThreadContext& context, Task& task, Need need) {
   held.push(context, task, task.spec.ordinal);
   held_count_.fetch_add(1, std::memory_order_relaxed);
   if (task.blocked.load(std::memory_order_relaxed)) blocked_count_.fetch_add(1);
-  if (need.use == Use::send) sender_count_.fetch_add(1);
   return false;
 }
 
@@ -140,7 +139,6 @@ Task* Budget::let_go(TaskHeap& held, std::size_t index) {
   held_count_.fetch_sub(1, std::memory_order_relaxed);
   reserved_.fetch_add(task.reserved_bytes, std::memory_order_relaxed);
   if (!task.blocked.load(std::memory_order_relaxed)) return &task;
-  if (&held == &held_.at(static_cast<std::size_t>(Use::send))) sender_count_.fetch_sub(1);
   blocked_count_.fetch_sub(1);
   // Release: from here on the task is its worker's again.
   task.blocked.store(false, std::memory_order_release);

@@ -58,8 +58,6 @@ class Budget {
   // Blocked tasks count as held too.
   [[nodiscard]] std::size_t held_tasks() const { return held_count_.load(std::memory_order_relaxed); }
   [[nodiscard]] std::uint32_t blocked_tasks() const { return blocked_count_.load(); }
-  // Those of them that wait for credit, which only another domain can give.
-  [[nodiscard]] std::uint32_t blocked_senders() const { return sender_count_.load(); }
   // Unfinished tasks take so much of the budget that a recursion should go depth first, whatever its hints.
   [[nodiscard]] bool is_swamped() const { return swamped_.load(std::memory_order_relaxed); }
   // As of the last tick.
@@ -132,7 +130,6 @@ class Budget {
   std::atomic<std::size_t> stranded_{0};  // free, but scattered over pages that are in use
   alignas(64) std::atomic<std::size_t> held_count_{0};
   std::atomic<std::uint32_t> blocked_count_{0};
-  std::atomic<std::uint32_t> sender_count_{0};
   alignas(64) std::atomic<std::size_t> reserved_{0};
   alignas(64) std::atomic<std::size_t> copies_{0};
   std::atomic<std::size_t> relayed_{0};

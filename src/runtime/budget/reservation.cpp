@@ -201,6 +201,7 @@ void Reservation::block(Task& task, Need need) {
 
   Scheduler& scheduler = domain_.scheduler;
   std::atomic<std::uint32_t>& state = scheduler.threads()[thread_].state;
+  scheduler.threads()[thread_].awaits_credit.store(need.use == Use::send);
   scheduler.block(thread_);
   context_.trim();
   for (Patience patience(domain_); task.blocked.load(std::memory_order_acquire);) {

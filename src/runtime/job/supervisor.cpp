@@ -121,11 +121,7 @@ void Supervisor::start(std::uint64_t restored_tasks) {
   next_wave_ = {};
 }
 
-// A worker that waits for this domain's own memory goes on by itself when ready tasks starve.
-bool Supervisor::is_idle() const {
-  const std::uint32_t blocked = domain_.budget.blocked_tasks();
-  return domain_.scheduler.is_at_rest(blocked, blocked != 0 && blocked == domain_.budget.blocked_senders());
-}
+bool Supervisor::is_idle() const { return domain_.scheduler.is_at_rest(domain_.budget.blocked_tasks()); }
 
 std::optional<Answer> Supervisor::when_idle() {
   const Domain& domain = domain_;

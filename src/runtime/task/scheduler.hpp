@@ -36,6 +36,7 @@ struct WorkerState {
   RunQueue tied;   // for tasks that may not leave the node
   RunQueue bound;  // for those that only this worker may run
   alignas(64) std::atomic<std::uint32_t> state{running};
+  std::atomic<bool> awaits_credit{false};  // if it is blocked: only another domain can let it go on
   alignas(64) KeptSpawns kept;
   std::atomic<Epoch> epoch{1};             // nothing that it runs from now on is older
   std::atomic<const Task*> task{nullptr};  // the last that it took up, which may have ended
@@ -78,9 +79,10 @@ class Scheduler {
   [[nodiscard]] bool is_starved(std::uint32_t thread) const;
   [[nodiscard]] bool uses_priorities() const { return uses_priorities_.load(std::memory_order_relaxed); }
   [[nodiscard]] std::size_t ready_tasks() const;
-  // No task is ready, `blocked` workers are blocked and the others sleep. Only the agent can change that.
-  // If they `may_starve`, tasks may be ready that only the blocked workers could run.
-  [[nodiscard]] bool is_at_rest(std::uint32_t blocked, bool may_starve) const;
+  // `blocked` workers are blocked and the others sleep, and only the agent can change that. A task may be
+  // ready only if all that could run it wait for credit: one that waits for memory goes on when it is
+  // starved.
+  [[nodiscard]] bool is_at_rest(std::uint32_t blocked) const;
   // The most urgent priority in any worker's queue, or no_priority.
   [[nodiscard]] std::int64_t top() const;
 
