@@ -99,7 +99,8 @@ class Client:
 
     def cancel(self, job: Job, name: str) -> None:
         self.record.add("cancelling", job=" ".join(job.arguments()))
-        self.cluster.troth("cancel", name, via=self.via)
+        answer = self.cluster.troth("cancel", name, via=self.via)
+        self.record.add("cancel ended", code=answer.returncode, error=answer.stderr[-300:])
 
     def delete(self, job: Job, name: str) -> None:
         deleted = eventually(lambda: self.cluster.troth("delete", name, via=self.via).returncode == 0)

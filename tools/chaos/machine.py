@@ -232,9 +232,9 @@ class Machine:
         (self.disk / "filler").unlink(missing_ok=True)
 
     def files(self, under: str) -> list[Path]:
-        return sorted(
-            Path(folder, name) for folder, _, names in os.walk(self.folder / under) for name in names
-        )
+        """Without the named pipes that carry a running node's output."""
+        paths = (Path(folder, name) for folder, _, names in os.walk(self.folder / under) for name in names)
+        return sorted(path for path in paths if not path.is_fifo())
 
     def set_link(self, state: str) -> None:
         if self.site.isolated:
