@@ -10,6 +10,8 @@ namespace {
 constexpr Timeout probe_limit = 1s;
 constexpr Timeout change_limit = 2s;
 constexpr Duration suspicion_limit = 1s;
+// Less than Peers::holder_silence, since TCP keeps a link silent for a while after it has mended.
+constexpr Duration doubtful_silence = 1s;
 constexpr Duration recruiting_pause = 2s;  // for one machine, in case its etcd cannot run
 constexpr std::string_view url_scheme = "https://";
 
@@ -85,6 +87,18 @@ bool Healer::in_charge(const Layout& layout) const {
   });
 }
 
+bool may_remove_a_holder(const std::string& machine, const Peers& peers) {
+  const Layout layout = peers.layout();
+  if (!layout.etcd || layout.find(machine) == nullptr) return false;
+  const auto is_doubtful = [&](const Holder& holder) {
+    const std::optional<View> view = peers.view_of(holder.machine, doubtful_silence);
+    return !view || (view->seat == holder.seat && !view->working && !view->starting);
+  };
+  // The first is in charge, and tells of its doubts while it can be heard.
+  const Holder& first = *std::ranges::min_element(layout.holders, {}, &Holder::machine);
+  return first.machine == machine ? std::ranges::any_of(layout.holders, is_doubtful) : is_doubtful(first);
+}
+
 bool Healer::lost(const Holder& holder) {
   if (peers_.refuses_connections(holder.machine)) return true;
   std::optional<View> view = peers_.view_of(holder.machine, Peers::holder_silence);
@@ -137,7 +151,10 @@ bool Healer::remove_lost(const Layout& layout, const Members& members) {
   for (const Holder& holder : layout.holders) {
     if (!members.contains(holder.peer) || !lost(holder)) continue;
     const Member& member = members.at(holder.peer);
-    if ((member.learner || can_spare_a_voter) && change("remove", {{"ID", member.id}})) {
+    if (!member.learner && !can_spare_a_voter) continue;
+    // The holder may be heard again before the layout shows the change.
+    if (!member.learner) replica_.note_doubt(change_limit + probe_limit);
+    if (change("remove", {{"ID", member.id}})) {
       options_.log(fmt::format("removed the catalog's member on {}", holder.machine));
       return true;
     }

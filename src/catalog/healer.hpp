@@ -55,4 +55,7 @@ class Healer {
   std::map<std::string, Instant> recruited_;  // by machine, when last
 };
 
+// Whether `machine` has reason to think that a healer will soon remove a holder.
+[[nodiscard]] bool may_remove_a_holder(const std::string& machine, const Peers& peers);
+
 }  // namespace troth::catalog

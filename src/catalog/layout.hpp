@@ -115,11 +115,13 @@ struct View {
   std::string seat;       // the one it has now, or ""
   bool starting = false;  // its etcd is new, and cannot be expected to answer yet
   bool working = false;   // its etcd has lately answered with a quorum behind it
+  bool doubts = false;    // a holder may be about to be removed, or just have been
   std::string trouble;    // why its last seat failed, or its last handover
 
   bool operator==(const View&) const = default;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(View, offer, has_etcd, full, seat, starting, working, trouble)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(View, offer, has_etcd, full, seat, starting, working, doubts,
+                                                trouble)
 
 // MessagePack, because keys and values are any bytes.
 inline std::string encode(const json& message) {

@@ -37,6 +37,7 @@ View Replica::view() const {
   View view = view_;
   view.starting = worked_ < seated_ && now() - seated_ < starting_limit;
   view.working = worked_ >= seated_ && now() - worked_ < working_limit && !view.seat.empty();
+  view.doubts = now() < doubts_until_;
   return view;
 }
 
@@ -49,6 +50,11 @@ void Replica::note_working() {
   const std::scoped_lock lock(state_mutex_);
   worked_ = now();
   view_.trouble.clear();
+}
+
+void Replica::note_doubt(Duration time) {
+  const std::scoped_lock lock(state_mutex_);
+  doubts_until_ = std::max(doubts_until_, now() + time);
 }
 
 void Replica::note_trouble(const std::string& trouble) {

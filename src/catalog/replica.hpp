@@ -46,6 +46,7 @@ class Replica {
     return {client_port_.port(), peer_port_.port()};
   }
   void note_working();
+  void note_doubt(Duration time);
   void note_trouble(const std::string& trouble);
 
   // None if there is no copy, or it is damaged.
@@ -126,6 +127,7 @@ class Replica {
   std::shared_ptr<FileSeat> files_;
   Instant seated_;
   Instant worked_;
+  Instant doubts_until_;
 };
 
 }  // namespace troth::catalog

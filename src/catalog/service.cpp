@@ -62,6 +62,11 @@ class OwnCatalog {
     });
     repeat([this] { peers_.greet(); }, [this] { return peers_.is_calling(); });
     repeat([this] { steward_.step(); });
+    repeat([this] {
+      if (!may_remove_a_holder(options_.machine, peers_)) return;
+      if (!replica_.view().doubts) pace_.quicken();
+      replica_.note_doubt(2 * holder_tick);
+    });
     repeat([this] { notebook_.update({port_.port(), peers_.layout(), peers_.contacts()}); });
     repeat([this] { scrubber_.step(); });
   }
@@ -93,6 +98,7 @@ class OwnCatalog {
       views.push_back(view.value_or(View{.has_etcd = layout.etcd}));
     }
     health.healing = !health.restarted.empty() || !std::ranges::all_of(layout.holders, &Holder::promoted) ||
+                     std::ranges::any_of(views, &View::doubts) ||
                      !choose_newcomers(views, peers_.outsiders(layout)).empty();
     if (layout.era != 0) health.backend = layout.holders.size() == 1 ? "file" : "mirror";
     if (layout.etcd) health.backend = "etcd";

@@ -71,7 +71,7 @@ struct Health {
   std::vector<std::string> holders;    // the machines that have the records
   std::string problem;                 // "" or a sentence, such as which machine's disk is awaited
   std::vector<std::string> restarted;  // those holders that do not serve, and are about to be replaced
-  bool healing = false;                // there are some, or a machine is about to become a holder
+  bool healing = false;                // there are some, or a machine is about to join or leave the holders
 };
 
 // Names the last era that a service's folder knows of, or is "". No other catalog has an era of that name,

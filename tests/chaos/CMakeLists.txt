@@ -34,7 +34,8 @@ chaos_test(chaos_damage garbled:2 input_decays program_decays checkpoints_decay 
 #   hermits:511, full_disks_in_handover:1: the catalog's copy on a full disk was given up for good.
 #   catalog_decays:4: damage in etcd's logs was never repaired, and piled up until no majority was sound.
 #   random:31119: a job was handed without end to the machine that had its checkpoint, and that it avoided.
+#   doubt_before_removal:1, hermits_cancelled:107: a holder was removed just after `status` had called the catalog whole.
 chaos_test(chaos_found random:21 random:24 random:53 forget:1 full_disk:5 random:4 random:9 reused_id:1-2
            random:9202 random:9204 places:104 places:110 catalog_heals_in_job:1 delete_past_minority:1
            hermits_cancelled:107 delete_all_past_minority:1 down_and_up:401 hermits:511
-           full_disks_in_handover:1 catalog_decays:4 random:31119)
+           full_disks_in_handover:1 catalog_decays:4 random:31119 doubt_before_removal:1)

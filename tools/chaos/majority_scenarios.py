@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import time
 from pathlib import Path
 
 from clients import Client
@@ -203,3 +204,40 @@ def play_saturated_links(stage: Stage) -> None:
         stage.cluster.disturbed.add(machine)
         machine.throttle(40)
     expect_no_eviction(stage, stage.job("hlu"))
+
+
+@scenario(3, needs_root=True)
+def play_doubt_before_removal(stage: Stage) -> None:
+    """A holder is cut off. `status` stops calling the catalog whole well before that holder is removed."""
+    victim = next(machine for machine in stage.machines[1:] if machine is not stage.cluster.coordinator())
+    stage.inject(stage.faults.isolate, victim)
+    whole_at = time.monotonic()
+
+    def is_removed() -> bool:
+        nonlocal whole_at
+        asked, catalog = time.monotonic(), stage.cluster.status().get("catalog", {})
+        if len(catalog.get("holders", [])) == 3 and not catalog["healing"]:
+            whole_at = asked
+        return len(catalog.get("holders", [])) == 2
+
+    stage.expect("G7.heals", eventually(is_removed, pause=0.02), f"{victim.name} was never removed")
+    notice = time.monotonic() - whole_at
+    stage.expect("G7.heals", notice > 0.5, f"the catalog was called whole {notice:.2f} s before it lost a holder")
+
+
+@scenario(3, needs_root=True)
+def play_whole_after_broken_link(stage: Stage) -> None:
+    """A link mends just as a holder is to be replaced. Once `status` calls the catalog whole, it stays so."""
+    first, *others = stage.machines  # the first by name replaces the others
+
+    def break_link(other: Machine) -> None:
+        stage.faults.partition([[first], [other]])
+
+    for seconds in (1.4, 1.8, 2.2, 2.6, 3.0, 3.4):
+        stage.inject(break_link, stage.rng.choice(others))
+        time.sleep(seconds)
+        stage.cluster.heal()
+        stage.cluster.settle()
+        shrinks = eventually(lambda: stage.cluster.status() and len(stage.cluster.holders()) < 3, 2.5, 0.05)
+        stage.expect("G7.heals", not shrinks, f"after a break of {seconds} s it lost a holder once it was whole")
+        stage.cluster.settle()
