@@ -39,12 +39,6 @@ class BudgetTest(JobTest):
             self.assertGreater(resident, value_bytes)
             self.assertLess(resident, BUDGET + PROCESS_BYTES + PEER_BYTES * (self.shape.domains - 1))
 
-    def assert_nearly_fits(self, case: str, value_bytes: int, values: int) -> None:
-        """Free pages go back to the system only once the heap has more than the budget resident."""
-        reads, resident = map(int, self.result_of(self.shape, [PRESSURE, case, value_bytes, values]).split())
-        self.assertEqual(reads, values)
-        self.assertLess(resident, 1.25 * BUDGET)
-
     def assert_tenfold_fits(self, cases: list[str], value_bytes: int) -> None:
         for case in cases:
             self.assert_fits(case, value_bytes, 10 * BUDGET // value_bytes)
@@ -89,10 +83,10 @@ class OneWorker(BudgetTest):
         self.needed_by("small_values", KIB, 10**9)
 
     def test_freed_promises_make_room_for_a_value(self) -> None:
-        self.assert_nearly_fits("after_promises", 56 * MIB, 1)
+        self.assert_fits("after_promises", 56 * MIB, 1)
 
     def test_holes_between_values_go_back_to_the_system(self) -> None:
-        self.assert_nearly_fits("shifting", 40 * MIB, 5)
+        self.assert_fits("shifting", 40 * MIB, 5)
 
     def test_the_error_names_what_holds_the_memory(self) -> None:
         outcome = self.run_job(self.shape, [PRESSURE, "cycles", MIB, 1])

@@ -24,7 +24,10 @@ std::size_t Budget::used() const {
          stranded_.load(std::memory_order_relaxed) + backlog_.load(std::memory_order_relaxed);
 }
 
-std::size_t Budget::resident_limit() const { return limit_ + std::max(limit_ / 32, least_slack_bytes); }
+std::size_t Budget::resident_limit() const {
+  const std::size_t live = domain_.heap.used_bytes() + domain_.cells.resident_bytes();
+  return std::max(limit_, std::min(live, limit_) + std::max(limit_ / 32, least_slack_bytes));
+}
 
 bool Budget::has_excess_pages() const {
   return stranded_.load(std::memory_order_relaxed) != 0 ||
