@@ -258,7 +258,7 @@ class WithoutAQuorum(ClusterTest):
                 log.write(junk)
 
     def stop_with_a_long_write_in_every_log(self) -> list[Machine]:
-        """It is their last entry. A catalog that follows it with a write of its own is made anew."""
+        """It is their last entry. A start in which another comes after it must survive damage too, and is made anew."""
         for _ in range(10):
             machines = self.start_cluster(3)
             self.wait_for_holders("etcd", machines)
@@ -268,6 +268,11 @@ class WithoutAQuorum(ClusterTest):
             self.kill_all()
             if all(b"job 1" in last_entry(log) for log in logs):
                 return machines
+            self.spoil_write(machines[:1], "job 1", lambda place: (place, b"wrong"))
+            for machine in machines:
+                machine.start("resume")
+            self.assertEqual(machines[0].keys(), {"job 0", "job 1"})
+            self.kill_all()
             for folder in self.root.iterdir():
                 shutil.rmtree(folder)
         self.fail("the catalog keeps writing")

@@ -78,7 +78,9 @@ class QueueTest(ClusterTest):
         listed = [job["id"] for job in self.status()["jobs"]]
         self.assertEqual((len(set(listed)), len(listed) > 260), (len(listed), True))
         self.assertEqual(len(self.troth("jobs").splitlines()), len(listed) + 1)
-        self.troth("cancel", "j0")
-        self.troth("delete", "--all")
-        accepted = self.queue_copies(blocker, ["j0"], long_arguments)[0]
-        self.assertEqual(accepted["state"], "queued")
+        for which in ("j0", "--all"):
+            self.assertIn("is full", self.queue_copies(blocker, ["extra"], long_arguments)[0]["refused"])
+            self.troth("cancel", "j0")
+            self.troth("delete", which)
+            accepted = self.queue_copies(blocker, ["j0"], long_arguments)[0]
+            self.assertEqual(accepted["state"], "queued")

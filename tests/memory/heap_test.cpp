@@ -205,13 +205,18 @@ double churn(std::initializer_list<Sizes> phases, double mortal_share) {
 
 TEST(Heap, PeakStaysNearLiveBytesWhenBlocksDieAtRandom) { EXPECT_LT(churn({{kib, 150 * kib}}, 1), 1.15); }
 
-TEST(Heap, MemoryIsReusedAsSizesShift) {
+void expect_peaks_as_sizes_shift(double oldest_die, double any_die) {
   const std::initializer_list<Sizes> phases = {
       {kib, 150 * kib}, {kib, 4 * kib}, {8 * kib, 30 * kib}, {60 * kib, 150 * kib}, {256, kib}};
-  EXPECT_LT(churn(phases, 0.02), 1.55);
+  EXPECT_LT(churn(phases, 0.02), oldest_die);
   // Small survivors, scattered at random, leave no holes for larger blocks until most of them have died.
-  EXPECT_LT(churn(phases, 1), 1.8);
+  EXPECT_LT(churn(phases, 1), any_die);
 }
+
+TEST(Heap, MemoryIsReusedAsSizesShift) { expect_peaks_as_sizes_shift(1.55, 1.8); }
+
+// The bounds from before medium blocks were stashed. tests/open runs it.
+TEST(Heap, DISABLED_StashesAddNothingToThePeakAsSizesShift) { expect_peaks_as_sizes_shift(1.45, 1.7); }
 
 TEST(Heap, SmallBlocksMakeRoomForLargeOnesBeforeItGrows) {
   Fixture fixture(4 * gib);

@@ -1,4 +1,4 @@
-troth_python_test(model_promise models_test.py Models.test_a_promise_between_three_domains)
+troth_python_test(model_promise models_test.py Models.test_a_promise_between_four_domains)
 troth_python_test(model_cell models_test.py Models.test_a_cell_inside_a_domain)
 troth_python_test(model_cut models_test.py Models.test_the_cut_of_a_checkpoint)
 troth_python_test(model_nested models_test.py Models.test_a_future_inside_a_value)

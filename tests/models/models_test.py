@@ -17,7 +17,7 @@ def search(verifier: Path, fault: str) -> str:
 
 
 class Models(unittest.TestCase):
-    def check(self, name: str) -> None:
+    def check(self, name: str, least_states: int) -> None:
         model = RUNTIME / name
         with tempfile.TemporaryDirectory() as folder:
             shutil.copy(model, folder)
@@ -28,7 +28,9 @@ class Models(unittest.TestCase):
             report = search(verifier, "0")
             self.assertIn("errors: 0", report)
             self.assertNotRegex(report, "Search not completed|depth too small|out of memory")
-            print(f"{name}: {re.findall('([0-9.e+]+) states, stored', report)[0]} states, no error")
+            states = float(re.findall("([0-9.e+]+) states, stored", report)[0])
+            print(f"{name}: {states:.0f} states, no error")
+            self.assertGreater(states, least_states, "the model covers less than it did")
 
             faults = re.findall(r"^#define FAULT_(\w+) (\d+)", model.read_text(), re.MULTILINE)
             self.assertTrue(faults)
@@ -41,26 +43,26 @@ class Models(unittest.TestCase):
                     self.assertNotRegex(found[0], r"flying<|era<|invalid array")
                     print(f"  {fault}: {found[0].removeprefix('pan:1: ')[:90]}")
 
-    def test_a_promise_between_three_domains(self) -> None:
-        self.check("promise/models/attach.pml")
+    def test_a_promise_between_four_domains(self) -> None:
+        self.check("promise/models/attach.pml", 15_000_000)
 
     def test_a_future_inside_a_value(self) -> None:
-        self.check("promise/models/nested.pml")
+        self.check("promise/models/nested.pml", 250_000)
 
     def test_a_relay(self) -> None:
-        self.check("promise/models/relay.pml")
+        self.check("promise/models/relay.pml", 1_500_000)
 
     def test_offers_and_the_end_of_a_job(self) -> None:
-        self.check("task/models/steal.pml")
+        self.check("task/models/steal.pml", 5_300_000)
 
     def test_epochs_on_chains(self) -> None:
-        self.check("job/models/epoch.pml")
+        self.check("job/models/epoch.pml", 6_100_000)
 
     def test_a_cell_inside_a_domain(self) -> None:
-        self.check("promise/models/cell.pml")
+        self.check("promise/models/cell.pml", 3_800_000)
 
     def test_the_cut_of_a_checkpoint(self) -> None:
-        self.check("job/models/cut.pml")
+        self.check("job/models/cut.pml", 500_000)
 
 
 if __name__ == "__main__":

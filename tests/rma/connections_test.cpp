@@ -51,6 +51,29 @@ TEST(Connections, CrossedDialsLeaveOneConnection) {
   }
 }
 
+TEST(Connections, AHalfReceivedSendKeepsOneBufferThroughResetsAndGivesItBack) {
+  Relayed relayed(1);
+  Network& network = relayed.network;
+  Node& target = *network.nodes[1];
+  const Payload payload = pattern(4 << 20, 1);
+  network.nodes[0]->send(1, payload);
+  ASSERT_TRUE(network.run_until([&] { return target.allocator.buffers != 0; }));
+  for (int round = 0; round < 3; ++round) {
+    Proxy& proxy = relayed.proxies[1];
+    proxy.step_bytes = 1000;
+    for (Proxy& each : relayed.proxies) each.reset();
+    std::size_t moved = 0;
+    for (Proxy& each : relayed.proxies) each.watch = [&](Payload& bytes) { moved += bytes.size(); };
+    ASSERT_TRUE(network.run_until([&] { return moved > 40'000; }));
+    for (Proxy& each : relayed.proxies) each.watch = [](Payload&) {};
+    EXPECT_EQ(target.allocator.buffers, 1);
+  }
+  relayed.proxies[1].step_bytes = 100'000;
+  ASSERT_TRUE(network.run_until([&] { return !target.received.empty(); }));
+  EXPECT_TRUE(target.received.size() == 1 && target.received[0] == payload);
+  EXPECT_EQ(target.allocator.buffers, 0);
+}
+
 TEST(Connections, ThoseDialledAheadAreThereBeforeAnyChain) {
   Network network(4);
   TcpOptions options = network.options();

@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <iostream>
 
 #include "network.hpp"
 
@@ -13,14 +14,21 @@ namespace {
 
 constexpr Peer peers = 2000;
 constexpr std::size_t sends_each = 100;
+constexpr Duration longest_wait = TROTH_SLOWDOWN * 30s;  // for one peer
 
 std::size_t allocated_bytes() {
   const auto heap = mallinfo2();
   return heap.uordblks + heap.hblkhd;
 }
 
+Duration cpu_time(clockid_t clock) {
+  timespec time{};
+  EXPECT_EQ(clock_gettime(clock, &time), 0);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
 // Runs in a child process with 1,024 descriptors. Sends 100 kB to every peer, twice over.
-[[noreturn]] void send_to_all(Network& network) {
+[[noreturn]] void send_to_all(Network& network, std::size_t tls_bytes) {
   const TcpOptions options = network.options();
   network.ports.resize(1);
   const rlimit usual{1024, 1024};
@@ -44,12 +52,15 @@ std::size_t allocated_bytes() {
   if (!sender.unreachable.empty()) _exit(2);
   network.step = 10ms;
   network.run_for(1s);
-  // Three eighths of the descriptors are dialled connections, and OpenSSL keeps state for each.
-  constexpr std::size_t tls_bytes = 384 * (16 << 10);
-  _exit(allocated_bytes() - before < (4 << 20) + tls_bytes ? 0 : 3);
+  const std::size_t kept = allocated_bytes() - before;
+  if (kept >= (4 << 20) + tls_bytes) {
+    std::cerr << "it keeps too much: " << kept << " bytes\n";
+    _exit(3);
+  }
+  _exit(0);
 }
 
-TEST(LargeCluster, TwoThousandPeersNeedFewDescriptorsAndLeaveLittleMemory) {
+void serve_all(std::size_t tls_bytes) {
   // This process plays every other peer.
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
@@ -59,7 +70,7 @@ TEST(LargeCluster, TwoThousandPeersNeedFewDescriptorsAndLeaveLittleMemory) {
 
   Network network(peers);
   const pid_t child = fork();
-  if (child == 0) send_to_all(network);
+  if (child == 0) send_to_all(network, tls_bytes);
   for (Peer self = 1; self < peers; ++self) network.start(self);
   std::vector<std::size_t> received(peers - 1);
   std::size_t arrivals = 0;
@@ -70,10 +81,20 @@ TEST(LargeCluster, TwoThousandPeersNeedFewDescriptorsAndLeaveLittleMemory) {
       arrivals += received[index] + network.nodes[index]->region[0];
     }
   };
-  // Peers take turns in any order, so one wait for each arrival keeps a slow machine from looking like a
-  // stall.
-  while (arrivals < (peers - 1) * 2 * (sends_each + 1)) {
-    ASSERT_TRUE(network.run_until([&, before = arrivals] { return arrivals > before; }));
+  clockid_t childs_clock{};
+  ASSERT_EQ(clock_getcpuclockid(child, &childs_clock), 0);
+  for (const std::uint64_t round : {1, 2}) {
+    for (const auto& node : network.nodes) {
+      // Both processes spin, so on an idle machine each one's CPU time is the real time. A peer's turn may
+      // come last, and on a loaded machine only the time in which both ran counts against it.
+      const Duration own = cpu_time(CLOCK_PROCESS_CPUTIME_ID);
+      const Duration childs = cpu_time(childs_clock);
+      while (node->region[0] < round) {
+        ASSERT_LT(std::min(cpu_time(CLOCK_PROCESS_CPUTIME_ID) - own, cpu_time(childs_clock) - childs),
+                  longest_wait);
+        ASSERT_TRUE(network.run_until([&, before = arrivals] { return arrivals > before; }));
+      }
+    }
   }
   int status = -1;
   ASSERT_TRUE(network.run_until([&] { return waitpid(child, &status, WNOHANG) == child; }));
@@ -81,6 +102,12 @@ TEST(LargeCluster, TwoThousandPeersNeedFewDescriptorsAndLeaveLittleMemory) {
   EXPECT_EQ(std::ranges::count(received, 2 * sends_each), peers - 1);
   EXPECT_TRUE(std::ranges::all_of(network.nodes, [](const auto& node) { return node->region[0] == 2; }));
 }
+
+// Three eighths of the descriptors are dialled connections, and OpenSSL keeps state for each.
+TEST(LargeCluster, TwoThousandPeersNeedFewDescriptorsAndLeaveLittleMemory) { serve_all(384 * (16 << 10)); }
+
+// The bound from before connections were encrypted. tests/open runs it.
+TEST(LargeCluster, DISABLED_TwoThousandPeersLeaveFourMebibytes) { serve_all(0); }
 
 // Two peers of a large cluster. The target runs only when a test lets it.
 class FirstContact : public testing::Test {

@@ -16,8 +16,11 @@ constexpr std::size_t pulled_bytes = std::size_t{3} << 20;
 // for a gate as well, so that its copy can be evicted.
 Word read_after(const Block& block, Word /*gate*/) { return word_of(block); }
 
+// On plain verbs a read takes more trips, each of which may be very late.
+Duration gate_time() { return on_plain_verbs() ? 200ms : 5ms; }
+
 Word pass_time() {
-  spend(5ms);
+  spend(gate_time());
   return 0;
 }
 
@@ -46,10 +49,10 @@ TEST(PromiseTrap, ARelayIsFreedOrEvictedWithAChildBeneathItOrOnItsWay) {
   settings.network.longest_delay = very_late;
   settings.faults.squeezes = 3 * relay_domains;
   // About one seed in eight evicts a copy, and which ones do depends on the executable.
+  if (on_plain_verbs()) settings.fault_window = 400ms;
   const Probes probes = run_seeds(96, settings, program_of<read_in_waves>(61, 3 * 61 + 3));
   EXPECT_GT(probes[Probe::relayed_values], 0U);
-  // The times above are chosen for whole chains.
-  EXPECT_TRUE(probes[Probe::evictions] > 0 || on_plain_verbs());
+  EXPECT_GT(probes[Probe::evictions], 0U);
 }
 
 struct Variant {
@@ -89,6 +92,25 @@ TEST(PromiseTrap, AValueNamesABufferThatARelayIsStillPulling) {
   Settings settings = unruly(table_domains + 1);
   settings.network.bytes_per_nanosecond = 0.25;
   EXPECT_GT(run_seeds(10, settings, program)[Probe::relayed_values], 0U);
+}
+
+constexpr Word visits = 100;
+
+Word ignore(const std::vector<future<Word>>& /*handles*/) { return 1; }
+
+// Each visit brings the only handle that its domain has, at about the time when the last is dropped.
+future<Word> visit_often(const Arguments& /*unused*/) {
+  const std::vector handles{spawn<pass_time>(pinned_to(0))};
+  std::vector<future<Word>> ends;
+  for (Word visit = 0; visit < visits; ++visit) {
+    spend(30us);
+    ends.push_back(spawn<ignore>(pinned_to(1), handles));
+  }
+  return spawn<add_up>(ends);
+}
+
+TEST(PromiseTrap, AHandleArrivesJustAsTheLastIsDropped) {
+  EXPECT_EQ(run_seeds(500, unruly(2), program_of<visit_often>(visits, visits + 3))[Probe::runs], 500U);
 }
 
 constexpr Word batch = 200;

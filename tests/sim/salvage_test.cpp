@@ -57,7 +57,7 @@ TEST(SalvageTrap, ATaskOrAReleaseCrossesJustAsAnAttemptEnds) {
   settings.commit_time = 300us;
   settings.faults = {.ended_attempts = 10, .abandon_one_in = 4};
   settings.most_commits_before_end = 3;
-  const Probes probes = run_seeds(200, settings, program<3, 6, 400'000>());
+  const Probes probes = run_seeds(400, settings, program<3, 6, 400'000>());
   EXPECT_GT(probes[Probe::salvaged_parts], probes[Probe::runs]);
 }
 

@@ -1,15 +1,28 @@
 """Scenarios for G8: a fault that passes fails no job, and one half-broken machine stalls no other."""
 
+import contextlib
 import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from typing import Iterator
 
 from clients import Client
 from faults import Fault
 from machine import Machine
 from spread_scenarios import harass
 from stage import Stage, scenario
+
+REPLACEMENT_SECONDS = 30  # the most that docs/operations.md gives for leaving a machine out
+JOB_SECONDS = 15
+
+
+@contextlib.contextmanager
+def in_time(stage: Stage, what: str, seconds: float) -> Iterator[None]:
+    began = time.monotonic()
+    yield
+    took = time.monotonic() - began
+    stage.expect("G8.in-time", took <= seconds, f"{what} took {took:.0f} s, and may take {seconds}")
 
 
 def half_break(stage: Stage, fault: Fault) -> None:
@@ -20,12 +33,14 @@ def half_break(stage: Stage, fault: Fault) -> None:
     victim = coordinator if stage.seed % 2 else stage.rng.choice(others)
     stage.client = Client(stage.cluster, next(machine for machine in others if machine is not victim))
     stage.inject(fault, victim)
-    stage.finish(name, "G8.advances")
+    with in_time(stage, "the running job", REPLACEMENT_SECONDS + JOB_SECONDS):
+        stage.finish(name, "G8.advances")
     job = stage.job("scan", 10, input_bytes=1 << 20)
     stage.client.announce(job)
-    name = stage.client.offer(job)
-    if stage.expect("G8.advances", bool(name), "a new job was not accepted within the default timeout"):
-        stage.finish(name, "G8.advances")
+    with in_time(stage, "a new job", REPLACEMENT_SECONDS):
+        name = stage.client.offer(job)
+        if stage.expect("G8.advances", bool(name), "a new job was not accepted within the default timeout"):
+            stage.finish(name, "G8.advances")
 
 
 @scenario(3, 4, 5, needs_root=True)

@@ -1,8 +1,9 @@
-/* One promise, its window, and two other domains that may read it. Each atomic is one step, and so is whatever is
+/* One promise, its window, and three other domains that may read it. Each atomic is one step, and so is whatever is
  * done under a shard's lock. cell.pml has the races inside a proxy.
  *
  * The promise is set by a task at its home, or by domain 2, before or after the home first shares it. Domain 1 may
- * hand its handle back to the home. Each copy may be evicted once. Nothing orders the chains.
+ * hand its handle back to the home, and domain 3 may drop its own unread. Each copy may be evicted once.
+ * Nothing orders the chains.
  *
  * A share of weight is a bit that both ends toggle, so a false zero cannot occur.
  */
@@ -15,8 +16,8 @@
 #define FAULT_RECHECK_IGNORED 7      /* the setter's domain is taken to have its copy still */
 
 #define flag(d) (1 << (d))
-#define RETURNED 8 /* shares */
-#define OF_SET 16
+#define RETURNED 16 /* shares */
+#define OF_SET 32
 #define CLOSED 128
 #define VALUE 1 /* answers */
 #define RECHECK 2
@@ -28,11 +29,11 @@ byte references, waiting;
 bit is_set, window_waits, held, source, freed;
 
 /* By domain. */
-byte weight[3], handles[3], answer[3];
-bit has_copy[3], attached[3], asking[3];
+byte weight[4], handles[4], answer[4];
+bit has_copy[4], attached[4], asking[4];
 
 /* In flight. */
-byte release[3], notices;
+byte release[4], notices;
 bit set_sent, returned;
 
 /* For the checks and the bounds. */
@@ -54,7 +55,7 @@ inline drop() {
   d_step { assert(!freed); references--; last = (references == 0) };
   d_step {
     if
-    :: last -> assert(!freed && references == 0 && handles[1] + handles[2] == 0); freed = 1 /* G3 */
+    :: last -> assert(!freed && references == 0 && handles[1] + handles[2] + handles[3] == 0); freed = 1 /* G3 */
     :: else
     fi;
     last = 0
@@ -68,6 +69,7 @@ inline publish() {
   d_step {
     answer[1] = (list & flag(1) -> VALUE : answer[1]);
     answer[2] = (list & flag(2) -> (setter == 2 -> RECHECK : VALUE) : answer[2]);
+    answer[3] = (list & flag(3) -> VALUE : answer[3]);
     list = 0
   }
 }
@@ -86,6 +88,7 @@ proctype Maker() {
   bit last;
   d_step { add_weight(flag(1)); weight[1] = flag(1); handles[1] = 1 };
   d_step { add_weight(flag(2)); weight[2] = flag(2); handles[2] = 1 };
+  d_step { add_weight(flag(3)); weight[3] = flag(3); handles[3] = 1 };
   if
   :: d_step { !is_set -> window_waits = 1 }
   :: is_set && fault != FAULT_SET_NOT_PUBLISHED -> publish()
@@ -150,6 +153,7 @@ proctype Task(byte d) {
      od;
      skip
   :: d_step { d == 1 -> weight[d] = weight[d] ^ RETURNED; returned = 1 }
+  :: d == 3
   fi;
   atomic { handles[d]--; done++ }
 }
@@ -199,9 +203,10 @@ init {
     :: setter = 2; references = 1
     fi;
     run Maker(); run Setter(); run Returned(); run Notice();
-    run Task(1); run Attach(1); run Proxy(1); run Task(2); run Attach(2); run Proxy(2)
+    run Task(1); run Attach(1); run Proxy(1); run Task(2); run Attach(2); run Proxy(2);
+    run Task(3); run Attach(3); run Proxy(3)
   };
   timeout;
-  assert(done == 2 && !attached[1] && !attached[2]); /* G2 */
-  assert(freed)                                      /* G3 */
+  assert(done == 3 && !attached[1] && !attached[2] && !attached[3]); /* G2 */
+  assert(freed)                                                      /* G3 */
 }

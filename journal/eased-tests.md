@@ -1,0 +1,31 @@
+# Tests that were eased, and what became of them
+
+"Open" means that the strict form is in tests/open/test_eased.py and fails, while the eased one stands guard.
+
+## Before e7665cb
+
+| | What was eased | Now |
+|---|---|---|
+| K47 | `after_promises` and `shifting` allowed 1.25 times the budget. `small_spawns` and `placed_recursion` checked no memory. | Restored: all four have the usual bound. The first two [found a bug](bugs/free-pages-over-budget.md). |
+| K48 | 2,000 peers may keep 6 MiB more. | Open. They keep 8.2 MiB, against the old bound of 4, now that 384 connections have TLS state. |
+| K48 | The test that a half-received send gives its buffer back was dropped. | Replaced by `AHalfReceivedSendKeepsOneBufferThroughResetsAndGivesItBack`, beside the test of sealing. The old test destroyed the transport, which still gives nothing back: it ends only with its domain's heap. |
+| K49 | The model of attach shrank from 6.8 million states to 308,041. | Replaced, since the protocol is another: three readers, and 15.4 million states. The third may drop its handle unread; while it could not, one planted fault went unnoticed. Every model now has a least number of states. Still, nothing checks that the models match the code, and they assume sequential consistency. |
+| K50 | A failed job exits by the system call, past ThreadSanitizer's check for leaked threads. | Open. That path joins nothing, since tasks may still run. Races still stop it, as CI sets `halt_on_error`. |
+| K51 | Fault scenarios allowed 150 s for anything. | Beside a half-broken machine, a running job now has 45 s and a new one 30 s. Open for `thin_link:1`, where a new job took 53 s. Other waits keep 150 s. |
+| K51 | Scenarios wait for the catalog to heal before the next fault. | Kept. Without it two disks are wiped together, which is `test_the_catalog_outlives_two_of_three_wiped_disks` in tests/open. Two new scenarios check that the signal they wait for is true, and [it was not](bugs/whole-before-removal.md). |
+| K52 | A catalog test repeats its setup up to ten times. | Replaced. The setup needs a write to be the logs' last, and under load a late copy of an earlier write follows it in a quarter of starts. Such a start must now survive damage before it is made anew. No assertion is retried. |
+| K52 | An eviction check was waived on plain verbs. | Restored. On plain verbs no copy had arrived while memory was squeezed, so there the squeezes and the readers' gate last longer. |
+| K52 | Three planted faults went unnoticed until their tests were retuned. | Nothing to restore: each change kept the old runs and added more. Each fault's patch names its trap. |
+| K53 | The bounds of `MemoryIsReusedAsSizesShift` rose from 1.45 and 1.7. | Open. They hold only with no stashes of medium blocks (1.373 and 1.650), which [costs](heap.md) five times the time under contention. A depth of 1 gives 1.414 and 1.700, and today's 1.499 and 1.767. |
+| K53 | 32 catalog writers fail on etcd 3.4.16 on a starved host. | The test still has 32 writers, and CI runs it on 3.4.23. It was not tried again on 3.4.16. |
+
+## Since e7665cb
+
+| Test | What was eased | Now |
+|---|---|---|
+| tests/rma/large_cluster_test.cpp | Any arrival renewed the 30 s for which it waits for one peer. | Replaced: 30 s for each peer again, counted in the CPU time that both processes have had. Under a sanitizer it is 90 s. Some arrival must also come in every 30 s of real time. |
+| tests/sim/check-plants | 32,000 seeds, and a seed that failed without a fault was only printed. | Restored to 2,000, and such a seed fails the check. The four faults that seeds find most rarely have named traps; one trap is new, and one has twice the seeds. |
+| tests/cluster/test_queue.py | It lost deleting by name on a full cluster. | Restored, beside `--all`. |
+| tests/bem/solver_test.py | Residuals under 1e-14 count as 1e-14 when two are compared. | Kept. Only the tolerance of 1e-9 gets there, where the solver says 1e-15 and the reference, whose own rounding is larger, 3e-15. |
+
+The other changes to existing tests add checks, move them, or follow a fix that changed the right answer.

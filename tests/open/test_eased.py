@@ -1,0 +1,34 @@
+"""The strict forms of tests that were eased. journal/eased-tests.md names the looser ones that stand guard."""
+
+import subprocess
+import tempfile
+import unittest
+
+from harness import BIN
+
+
+def output_of(*command: object) -> str:
+    words = [str(word) for word in command]
+    return subprocess.run(words, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True).stdout
+
+
+class EasedTest(unittest.TestCase):
+    def assert_passes(self, program: str, case: str) -> None:
+        output = output_of(BIN.parent / "tests" / program, "--gtest_also_run_disabled_tests", f"--gtest_filter={case}")
+        self.assertTrue("[  PASSED  ] 1 test" in output, output)
+
+    def test_stashes_add_nothing_to_the_heaps_peak_as_sizes_shift(self) -> None:
+        self.assert_passes("heap_test", "Heap.DISABLED_StashesAddNothingToThePeakAsSizesShift")
+
+    def test_two_thousand_peers_leave_four_mebibytes(self) -> None:
+        self.assert_passes("rma_test", "LargeCluster.DISABLED_TwoThousandPeersLeaveFourMebibytes")
+
+    def test_a_failed_job_ends_where_a_sanitizer_makes_its_last_checks(self) -> None:
+        output = output_of(BIN.parent / "tests/exit_hook")
+        self.assertIn("it fails", output)
+        self.assertIn("the hook ran", output, "it ended by the system call")
+
+    def test_a_new_job_ends_in_time_beside_a_coordinator_on_a_thin_link(self) -> None:
+        with tempfile.TemporaryDirectory() as logs:
+            output = output_of(BIN / "troth-chaos", "--out", logs, "thin_link:1")
+        self.assertTrue(" 0 failed" in output, output)
