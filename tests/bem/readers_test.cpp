@@ -277,6 +277,15 @@ TEST(Readers, ARemarkThatDisagreesIsQuotedWhereverItIs) {
       {"depth in dbar", "x,y,depth", -1},
       {"x, y in rod", "x,y,z", 1},
       {"EPSG:2263", "x,y,z", 1},
+      {"scale_factor = 1e-2", "x,y,z", 1},
+      {"scale factor: 1/100", "x,y,z", 1},
+      {"scale factor .01", "x,y,z", 1},
+      {"z scale = 0.01", "x,y,z", 1},
+      {"multiplier 0.1", "x,y,z", 1},
+      {"+to_meter=0.3048", "x,y,z", 1},
+      {"EPSG code 2263", "x,y,z", 1},
+      {"AUTHORITY['EPSG','2263']", "x,y,z", 1},
+      {"EPSG:32631+6360", "x,y,z", 1},
       {"z [in]", "x,y,z", 1},
       {"z (kilofeet)", "x,y,z", 1},
       {"+ve down", "x,y,z", 1},
@@ -328,6 +337,11 @@ TEST(Readers, ARemarkThatAgreesOrIsAboutSomethingElseIsPassedOver) {
                                    "we sailed down the coast",
                                    "heights in m above MSL",
                                    "Scale 1:50000",
+                                   "Scale: 1:50000",
+                                   "values in csv",
+                                   "UTC offset 2",
+                                   "Line No. -7",
+                                   "EPSG:32631+5714",
                                    "EPSG:32631",
                                    "Soundings in Norway",
                                    "Soundings in Monterey Bay",
@@ -479,7 +493,7 @@ TEST(RightHandSides, PartsArePairedAndLabelsSkipped) {
 
 TEST(RightHandSides, AColumnOfNumbersInAnotherSpellingIsNoRemark) {
   for (const char* cell : {"(0.25)", "-0.25 Pa", "\"(1,-2.5)\"", "-0.25 + 2.0im", "\"-1,000.25\"",
-                           "np.float64(2)", "+.5 Pa", "p=3", "EUR 2.50"}) {
+                           "np.float64(2)", "+.5 Pa", "p=3", "array([3])", "Decimal('3')", "EUR 2.50"}) {
     EXPECT_THAT(refusal(sides, fmt::format("p,q\n7,{0}\n8,{0}\n", cell)), HasSubstr("line 2")) << cell;
   }
   EXPECT_EQ(sides("p,q\n7.0,station 4\n8,c7\n"), (Values{7, 8}));

@@ -39,7 +39,7 @@ constexpr std::string_view other_unit_words =
     "seemeilen tenths hundredths thousandths hundreds thousands multiplied multiply westing southing ";
 constexpr std::string_view no_data_words =
     " nodata missing fill fillvalue null void blank blanked dummy invalid nan land flag flagged unknown bad "
-    "undefined empty mask masked no none nil absent sentinel ";
+    "undefined empty mask masked none nil absent sentinel ";
 
 struct UnitWords {
   std::string_view words;
@@ -92,6 +92,9 @@ std::vector<std::string> phrases_of(std::string_view text) {
            {" no data ", " nodata "},
            {" na value ", " nodata "},
            {" na n ", " nodata "},
+           {" no sounding ", " nodata "},
+           {" no value ", " nodata "},
+           {" no echo ", " nodata "},
            {" neg ", " negative "},
            {" positive deeper ", " positive down "},
            {" increases with depth ", " positive down "},
@@ -217,7 +220,8 @@ Meaning meaning_of(std::string_view text) {
       const bool may_be_unit =
           word.ends_with('s') || (word == words.back() && text.find(word) != std::string_view::npos);
       meaning.says_other_unit =
-          meaning.says_other_unit || (after_quantity_in && may_be_unit && word != "this");
+          meaning.says_other_unit ||
+          (after_quantity_in && may_be_unit && !among(" this csv ascii text columns rows order ", word));
     }
     meaning.says_height = meaning.says_height || word.starts_with("elev") || word.starts_with("height") ||
                           word.starts_with("altitude") || word == "alt" || word.starts_with("topo");

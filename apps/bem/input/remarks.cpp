@@ -20,8 +20,9 @@ bool matches(const Line& line, const std::regex& pattern) {
 // A factor other than 1, an offset other than 0, or a length in a spelling that no option has.
 bool rescales(const Line& line) {
   static const std::regex pattern(
-      R"((factor|scaled|scaling|exaggerat[a-z]+|divided)[ =:a-z]{1,8}(?!1(\.0*)?([^0-9.,]|$))-?[0-9]|)"
-      R"((offset|shifted)[ =:a-z]{1,8}-?[0.,]*[1-9]|)"
+      R"(((factor|scaled|scaling|multiplier|to_meter|exaggerat[a-z]+|divided)[ =:a-z]{1,8}|scale *[=:] *))"
+      R"((?!1(\.0*)?([^0-9.,e/]|$))-?\.?[0-9]|)"
+      R"(^(?!.*\b(utc|gmt|time|clock)[ _]offset).*(offset|shifted)[ =:a-z]{1,8}-?[0.,]*[1-9]|)"
       R"(\b([xyz]|depths?|elevations?|heights?) *([*/]| x | times ) *-?[0-9]|)"
       R"(\bunit *= *[0-9]|\bin (0[.,]|1/)[0-9]+ *[a-z]|[(\[]in[)\]]|[a-z]feet|)"
       R"((kilo|[cz]ent[^ ]{1,2}|mil[^ ]{1,2}|d[^ ]{1,2}[cz][^ ]{1,2})m(?!et(er|re)s?\b)[^ ]{1,2}te?r)",
@@ -29,11 +30,12 @@ bool rescales(const Line& line) {
   return matches(line, pattern);
 }
 
-// Many systems are in feet. These are degrees, the UTM zones of the usual datums, Mercator and the British
-// grid.
+// Many systems are in feet. These are heights in metres, and then degrees, the UTM zones of the usual datums,
+// Mercator and the British grid.
 bool names_other_system(const Line& line) {
   static const std::regex pattern(
-      R"(epsg[ :_=]*(?!(4326|4258|4269|32[67][0-6][0-9]|2(30|58)[23][0-9]|269[0-2][0-9]|283[45][0-9]|3857|3395|27700)\b)[0-9])",
+      R"(epsg[^0-9]{0,8}([0-9]+ *\+ *(?!(5703|5714|3855|5773)\b)|)"
+      R"((?!(4326|4258|4269|32[67][0-6][0-9]|2(30|58)[23][0-9]|269[0-2][0-9]|283[45][0-9]|3857|3395|27700)\b))[0-9])",
       std::regex::icase);
   return matches(line, pattern);
 }

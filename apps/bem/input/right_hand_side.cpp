@@ -43,7 +43,7 @@ void refuse_row_numbers(const Source& source, const Table& table, const Columns&
 
 // As "(0.25)", "-3 Pa" and "np.float64(2)" do, and the labels "c7" and "station 4" do not.
 bool holds_a_number(std::string_view cell) {
-  static const std::regex number(R"(^[^a-z]*[0-9]|[(=] *[-+.]*[0-9]|[0-9][.,][0-9])", std::regex::icase);
+  static const std::regex number(R"(^[^a-z]*[0-9]|[(=][-+.\[' "]*[0-9]|[0-9][.,][0-9])", std::regex::icase);
   cell = cell.substr(0, 200);
   return is_value(cell) || std::regex_search(cell.begin(), cell.end(), number);
 }
