@@ -161,15 +161,27 @@ class Machines(BudgetTest):
     def test_places_do_not_make_a_recursion_unfold_all_at_once(self) -> None:
         self.assert_fits("placed_recursion", 1, 1 << 20)
 
-    def test_a_result_may_be_larger_than_a_machine(self) -> None:
-        pieces = 3 * BUDGET // MIB
+    def assert_writes_three_budgets(self, header_bytes: int, piece_bytes: int) -> None:
+        pieces = 3 * BUDGET // piece_bytes
         out = self.folder / "out"
-        words = [TROTH, "run", *self.shape.options(), "--out", out, "--", BUILD / "tests/pieces", MIB, pieces]
-        subprocess.run([str(word) for word in words], capture_output=True, check=True, timeout=TIME_LIMIT_SECONDS)
+        program = [BUILD / "tests/pieces", header_bytes, piece_bytes, pieces]
+        words = [TROTH, "run", *self.shape.options(), "--out", out, "--", *program]
+        run = subprocess.run([str(word) for word in words], capture_output=True, text=True, timeout=TIME_LIMIT_SECONDS)
+        self.assertEqual(run.returncode, 0, run.stderr)
         with (out / "pieces.bin").open("rb") as file:
+            self.assertTrue(file.read(header_bytes) == b"h" * header_bytes)
             for index in range(pieces):
-                self.assertTrue(file.read(MIB) == bytes([index]) * MIB, index)
+                self.assertTrue(file.read(piece_bytes) == bytes([index % 256]) * piece_bytes, index)
             self.assertEqual(file.read(), b"")
+
+    def test_a_result_may_be_larger_than_a_machine(self) -> None:
+        self.assert_writes_three_budgets(MIB, MIB)
+
+    def test_a_large_result_may_begin_with_a_short_piece(self) -> None:
+        self.assert_writes_three_budgets(128, 2 * MIB)
+
+    def test_a_large_result_may_have_many_small_pieces(self) -> None:
+        self.assert_writes_three_budgets(0, 16 * KIB)
 
     def test_a_cache_that_barely_holds_one_tasks_inputs(self) -> None:
         self.assert_fits("three_inputs", 20 * MIB, 6, reads_each=3)

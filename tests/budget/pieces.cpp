@@ -1,4 +1,4 @@
-// Returns a file in pieces that are spread over all machines. Usage: pieces PIECE_BYTES PIECES
+// Returns a file in pieces that are spread over all machines. Usage: pieces HEADER_BYTES PIECE_BYTES PIECES
 #include <algorithm>
 #include <troth/troth.hpp>
 
@@ -12,9 +12,10 @@ troth::buffer<char> piece(std::size_t bytes, std::size_t index) {
 
 troth::report root(const std::vector<std::string>& arguments) {
   troth::file file{"pieces.bin"};
-  for (std::size_t index = 0; index < std::stoul(arguments.at(1)); ++index) {
+  file.pieces.push_back(troth::spawn<piece>(std::stoul(arguments.at(0)), std::size_t{'h'}));
+  for (std::size_t index = 0; index < std::stoul(arguments.at(2)); ++index) {
     file.pieces.push_back(troth::spawn<piece>({.place = troth::on_machine(index), .pinned = true},
-                                              std::stoul(arguments.at(0)), index));
+                                              std::stoul(arguments.at(1)), index));
   }
   return {"made", {file}};
 }

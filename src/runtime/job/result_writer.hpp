@@ -1,10 +1,12 @@
 // Writes a job's result in the background, in domain 0. The pieces of its files are fetched a few ahead of
 // the disk and dropped once written, so they may add up to far more than one value or one machine can hold.
+// Their homes are first asked for their sizes, since one piece says nothing of the next.
 #pragma once
 
 #include <deque>
 
 #include "runtime/job/host.hpp"
+#include "runtime/job/waves.hpp"
 #include "runtime/task/worker.hpp"
 
 namespace troth::runtime {
@@ -12,7 +14,7 @@ namespace troth::runtime {
 class ResultWriter {
  public:
   // `context` is the agent's, and so are all calls.
-  ResultWriter(Worker& context, Host& host) : context_(context), host_(host) {}
+  ResultWriter(Worker& context, Host& host, Waves& waves);
   ~ResultWriter();
   ResultWriter(const ResultWriter&) = delete;
   ResultWriter& operator=(const ResultWriter&) = delete;
@@ -22,7 +24,7 @@ class ResultWriter {
   void start(Parcel& result);
   void tend();
   [[nodiscard]] bool has_pieces_left() const {
-    return !unfetched_.empty() || !fetched_.empty() || !writing_.empty();
+    return !unmeasured_.empty() || !unfetched_.empty() || !fetched_.empty() || !writing_.empty();
   }
   // Requires: no pieces are left.
   void finish(Totals totals);
@@ -31,21 +33,27 @@ class ResultWriter {
   struct Piece {
     std::size_t file;
     Cell* cell;  // with a reference
+    std::size_t bytes = 0;
   };
 
+  void measure();
+  [[nodiscard]] bool has_room_for(const Piece& piece) const;
   void fetch(Piece piece);
   void begin_files();
 
   Worker& context_;
   Host& host_;
+  Waves& waves_;
   std::optional<report> report_;
+  std::deque<Piece> unmeasured_;
   std::deque<Piece> unfetched_;
   std::deque<Piece> fetched_;  // each cell is a copy whose home is here, and may not be set yet
   std::vector<Piece> writing_;
   std::atomic<bool> is_busy_{false};  // the background has `writing_` and `has_begun_`
   bool has_begun_ = false;
-  std::size_t largest_piece_bytes_ = 0;
-  Duration path_{};  // the longest chain of work that led to a piece
+  bool is_measuring_ = false;
+  std::size_t bytes_in_window_ = 0;  // of `fetched_` and `writing_`
+  Duration path_{};                  // the longest chain of work that led to a piece
 };
 
 }  // namespace troth::runtime

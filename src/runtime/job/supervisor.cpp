@@ -77,7 +77,7 @@ Supervisor::Supervisor(Worker& context, Host& host, Messenger& messenger, Claims
       waves_(waves),
       checkpoints_(checkpoints),
       stall_breaker_(context, waves, exchange.pulls(), [this] { return is_idle(); }),
-      writer_(context_, host_) {
+      writer_(context_, host_, waves) {
   waves_.on(Inquiry::idle, {.answer = [this] { return when_idle(); }});
   answer_for_errors(waves_, domain_);
   waves_.on(Inquiry::give_up, {.begin = [this](const Words&) { checkpoints_.give_up(); }});

@@ -17,6 +17,8 @@ enum class Inquiry : std::uint8_t {
   errors,
   deadlock,
   give_up,
+  // The pieces of a result: job/result_writer.hpp.
+  sizes,
   // A stall for memory: job/stall_breaker.hpp.
   demand,
   offer,
