@@ -124,6 +124,13 @@ class TwoWorkers(BudgetTest):
     def test_producers_of_many_small_buffers_are_held_back(self) -> None:
         self.assert_fits("small_buffers", 4000, 600)
 
+    def test_a_producer_is_not_held_under_a_lock_that_its_consumers_want(self) -> None:
+        self.assert_fits("locked_allocations", MIB, 300)
+
+    def test_a_loop_under_its_consumers_lock_ends_or_fails(self) -> None:
+        self.assert_fits("locked_loop", MIB, 58)
+        self.needed_by("locked_loop", MIB, 100)
+
     def test_a_checkpoint_that_would_keep_too_much_is_given_up(self) -> None:
         self.assertEqual(self.result_of(self.shape, [PRESSURE, "long_spawner", 2000, 100_000]).split()[0], "100000")
 

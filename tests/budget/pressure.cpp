@@ -171,6 +171,29 @@ future<Count> loop_with_scratch(Load load) {
   return read;
 }
 
+std::mutex library;
+
+Count consume_under_lock(Count before, const Value& value, Count index) {
+  const Count read = consume(before, value, index);
+  std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  const std::lock_guard hold(library);
+  return read;
+}
+
+// It holds the lock that its consumers take, for each allocation or else throughout.
+template <bool Throughout>
+future<Count> locked_loop(Load load) {
+  future<Count> read = troth::ready<Count>(0);
+  std::unique_lock hold(library, std::defer_lock);
+  for (Count index = 0; index < load.values; ++index) {
+    if (!hold) hold.lock();
+    Value value = produce(load.bytes, index);
+    if (!Throughout) hold.unlock();
+    read = spawn<consume_under_lock>(std::move(read), std::move(value), index);
+  }
+  return read;
+}
+
 Count read_three(const Value& first, const Value& second, const Value& third, std::array<Count, 3> indexes) {
   check(first, indexes[0]);
   check(second, indexes[1]);
@@ -371,6 +394,8 @@ future<std::string> root(const std::vector<std::string>& arguments) {
                                                              {"many_consumers", many_consumers},
                                                              {"awaited", awaited},
                                                              {"one_loop", one_loop},
+                                                             {"locked_allocations", locked_loop<false>},
+                                                             {"locked_loop", locked_loop<true>},
                                                              {"scratch", loop_with_scratch<false>},
                                                              {"locked_scratch", loop_with_scratch<true>},
                                                              {"three_inputs", three_inputs},

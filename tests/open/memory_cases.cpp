@@ -1,5 +1,6 @@
 // Jobs whose live data is small, and whose garbage is several times a budget of 64 MiB.
-// Usage: memory_cases cycles | loop | padding RELEASE_FILE
+// Usage: memory_cases cycles | loop | spin_lock | padding RELEASE_FILE
+#include <atomic>
 #include <cstring>
 #include <filesystem>
 #include <random>
@@ -41,6 +42,26 @@ future<int> loop() {
   return count;
 }
 
+std::atomic_flag library;
+
+int consume_under_lock(int count, const Block& block) {
+  std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  while (library.test_and_set()) std::this_thread::yield();
+  library.clear();
+  return consume(count, block);
+}
+
+future<int> spin_lock() {
+  future<int> count = troth::ready(0);
+  for (int index = 0; index < blocks / 3; ++index) {
+    while (library.test_and_set()) std::this_thread::yield();
+    Block block(block_bytes);
+    library.clear();
+    count = spawn<consume_under_lock>(count, std::move(block));
+  }
+  return count;
+}
+
 struct Entry {
   int column;
   double weight;
@@ -74,6 +95,7 @@ troth::task<int> padding(std::string release_file) {
 
 future<int> root(const std::vector<std::string>& arguments) {
   if (arguments.at(0) == "padding") return spawn<padding>(arguments.at(1));
+  if (arguments.at(0) == "spin_lock") return spawn<spin_lock>();
   return arguments.at(0) == "cycles" ? spawn<cycles>() : spawn<loop>();
 }
 

@@ -22,6 +22,12 @@ class MemoryTest(ClusterTest):
     def test_the_only_workers_loop_may_make_more_than_the_budget(self) -> None:
         self.assert_fits("loop")
 
+    def test_a_producer_is_not_held_under_a_spin_lock(self) -> None:
+        self.troth("up", "--nodes", 1, "--workers", 2, "--memory", "64M")
+        job = self.troth("submit", "--", PROGRAM, "spin_lock").strip()
+        self.attempt("wait", "--dir", self.dir, job, "--timeout", 15)
+        self.assertEqual(self.job(job)["state"], "done", "it waits under the lock")
+
     def test_a_coroutine_that_copies_padding_into_a_buffer_of_char_resumes(self) -> None:
         self.environment["TROTH_CHECKPOINT_MS"] = "100"
         self.troth("up", "--nodes", 1, "--workers", 1)

@@ -2,6 +2,8 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "runtime/budget/lock_waiters.hpp"
+
 namespace troth::runtime {
 namespace {
 
@@ -10,6 +12,7 @@ using Use = Need::Use;
 // How long an allocation that cannot fit waits while nothing else in the domain runs.
 constexpr std::chrono::seconds longest_standstill{1};
 constexpr std::chrono::microseconds nap{200};
+constexpr std::chrono::milliseconds lock_interval{400};
 
 bool ships(Task& task) {
   const auto is_foreign_promise = [](const Handle& handle) {
@@ -49,22 +52,43 @@ Use use_of(const Domain& domain, Task& task, std::size_t output_bytes) {
 // Gives up when memory has neither been freed nor had a chance to be for too long.
 class Patience {
  public:
-  explicit Patience(const Domain& domain) : domain_(domain), since_(domain.clock.now()) {}
+  Patience(const Domain& domain, WorkerState& own)
+      : domain_(domain), own_(own), since_(domain.clock.now()), locks_seen_at_(since_) {}
+  ~Patience() {
+    if (holds_a_wanted_lock()) own_.lock_waiters.store(0);
+  }
+  Patience(const Patience&) = delete;
+  Patience& operator=(const Patience&) = delete;
 
   void renew() { since_ = domain_.clock.now(); }
+  void look_at_locks(Duration interval) {
+    const Instant now = domain_.clock.now();
+    if (now - locks_seen_at_ < interval) return;
+    locks_seen_at_ = now;
+    lock_waiters_ = count_lock_waiters();
+    own_.lock_waiters.store(lock_waiters_);
+  }
+  [[nodiscard]] bool holds_a_wanted_lock() const { return lock_waiters_ != 0; }
+  // A worker that waits for a blocked task's mutex only seems to run.
+  [[nodiscard]] bool any_worker_runs() const {
+    std::int64_t running = 0;
+    for (const WorkerState& thread : domain_.scheduler.worker_threads())
+      running += thread.state.load() == WorkerState::running ? 1 : -std::int64_t{thread.lock_waiters.load()};
+    return running > 0;
+  }
   bool has_run_out() {
     const std::size_t used = domain_.budget.used();
     const Instant now = domain_.clock.now();
-    const auto runs = [](const WorkerState& thread) { return thread.state.load() == WorkerState::running; };
-    if (used < std::exchange(used_, used) || std::ranges::any_of(domain_.scheduler.worker_threads(), runs)) {
-      since_ = now;
-    }
+    if (used < std::exchange(used_, used) || any_worker_runs()) since_ = now;
     return now - since_ > longest_standstill;
   }
 
  private:
   const Domain& domain_;
+  WorkerState& own_;
   Instant since_;
+  Instant locks_seen_at_;
+  std::uint32_t lock_waiters_ = 0;
   std::size_t used_ = 0;
 };
 
@@ -188,6 +212,10 @@ void Reservation::pace_spawns(Task& task, std::uint32_t children) {
   if (!out_of_patience_ && !domain_.budget.fits(need)) block(task, need);
 }
 
+void Reservation::reserve_ahead(Task& task) {
+  if (unspent_bytes_ < locked_bytes_) block(task, {Use::produce, locked_bytes_});
+}
+
 void Reservation::await_transport() const {
   while (domain_.budget.is_backlogged() && !domain_.has_failed() && !domain_.uplink.sealed.load())
     domain_.clock.sleep(nap);
@@ -200,14 +228,19 @@ void Reservation::block(Task& task, Need need) {
   if (request(task, need)) return task.blocked.store(false, std::memory_order_relaxed);
 
   Scheduler& scheduler = domain_.scheduler;
-  std::atomic<std::uint32_t>& state = scheduler.threads()[thread_].state;
-  scheduler.threads()[thread_].awaits_credit.store(need.use == Use::send);
+  WorkerState& own = scheduler.threads()[thread_];
+  own.awaits_credit.store(need.use == Use::send);
   scheduler.block(thread_);
   context_.trim();
-  for (Patience patience(domain_); task.blocked.load(std::memory_order_acquire);) {
+  const bool sends = need.use == Use::send;
+  const bool went_on_before = !sends && locked_bytes_ != 0;
+  for (Patience patience(domain_, own); task.blocked.load(std::memory_order_acquire);) {
     domain_.clock.sleep(nap);
-    // Only the stall breaker can tell that no credit will come.
-    if (need.use == Use::send || !scheduler.is_starved(thread_)) {
+    patience.look_at_locks(went_on_before ? Duration(nap) : Duration(lock_interval));
+    // Only the stall breaker can tell that no credit will come, but it takes a lock's waiter for a busy
+    // worker.
+    const bool locks_out = patience.holds_a_wanted_lock();
+    if (!locks_out && (sends || !scheduler.is_starved(thread_))) {
       patience.renew();
       continue;
     }
@@ -216,23 +249,28 @@ void Reservation::block(Task& task, Need need) {
     out_of_patience_ = hopeless;
     budget.force([&](const Task& held, Use) {
       const bool has_room = budget.firm() + budget.reserved() + need.bytes <= budget.limit();
-      const bool goes = &held == &task && scheduler.is_starved(thread_) && (hopeless || has_room);
-      if (goes) state.store(WorkerState::running);
-      return goes;
+      if (&held != &task) return false;
+      const bool goes = locks_out ? hopeless || (went_on_before && has_room && !patience.any_worker_runs())
+                                  : scheduler.is_starved(thread_) && (hopeless || has_room);
+      if (!goes) return false;
+      own.state.store(WorkerState::running);
+      if (locks_out && !sends) locked_bytes_ = need.bytes;
+      return true;
     });
   }
-  state.store(WorkerState::running);
+  own.state.store(WorkerState::running);
   unspent_bytes_ = std::exchange(task.reserved_bytes, 0);
 }
 
 void Reservation::await_eviction(std::size_t bytes) {
   const Budget& budget = domain_.budget;
-  std::atomic<std::uint32_t>& state = domain_.scheduler.threads()[thread_].state;
+  WorkerState& own = domain_.scheduler.threads()[thread_];
   context_.trim();
   domain_.scheduler.block(thread_);
   bool hopeless = false;
-  for (Patience patience(domain_); !hopeless && budget.used() + bytes > budget.limit();) {
+  for (Patience patience(domain_, own); !hopeless && budget.used() + bytes > budget.limit();) {
     domain_.clock.sleep(nap);
+    patience.look_at_locks(lock_interval);
     hopeless = patience.has_run_out();
     if (hopeless && domain_.cut.keeps_memory.load()) {
       domain_.cut.unaffordable.store(true);
@@ -241,7 +279,7 @@ void Reservation::await_eviction(std::size_t bytes) {
       hopeless = false;
     }
   }
-  state.store(WorkerState::running);
+  own.state.store(WorkerState::running);
   if (hopeless) context_.run_out(budget.used() + bytes);
 }
 

@@ -21,7 +21,7 @@ class Reservation {
 
   // Call before a task starts or resumes. Returns false if the budget has kept it.
   bool begin(Task& task) {
-    allocated_bytes_ = tiny_bytes_ = 0;
+    allocated_bytes_ = tiny_bytes_ = locked_bytes_ = 0;
     out_of_patience_ = false;
     return (task.reserved_bytes == 0 && expected_bytes(task) == 0) || admit(task);
   }
@@ -48,8 +48,16 @@ class Reservation {
   }
   // Returns once the running task may send a notable value or arguments to another domain; see credit.hpp.
   void await_credit(Task& task);
+  // A task that had to allocate without room, since it held a mutex that others wanted, waits for its next
+  // allocation here instead, where it is likely to have let go.
+  void wait_outside_lock(Task& task) {
+    if (locked_bytes_ != 0) [[unlikely]] {
+      reserve_ahead(task);
+    }
+  }
   // Now and then it waits until there is room for `spawns_at_once` more, or no other worker can make any.
   void note_spawn(Task& task, std::uint32_t children) {
+    wait_outside_lock(task);
     if (++spawns_ % spawns_at_once == 0) [[unlikely]] {
       pace_spawns(task, children);
     }
@@ -66,6 +74,7 @@ class Reservation {
   static std::size_t unasked_bytes(Parcel& value);
   void foresee(const Task& task, std::size_t bytes);
   [[gnu::noinline]] void pace_spawns(Task& task, std::uint32_t children);
+  [[gnu::noinline]] void reserve_ahead(Task& task);
   bool admit(Task& task);
   bool request(Task& task, Need need);
   void give_back();
@@ -79,6 +88,7 @@ class Reservation {
   const std::uint32_t thread_;
   std::size_t allocated_bytes_ = 0;  // by the running segment
   std::size_t tiny_bytes_ = 0;       // of its values, and not yet in that
+  std::size_t locked_bytes_ = 0;     // the last that it took without room; see wait_outside_lock()
   std::uint32_t spawns_ = 0;         // by all of this worker's tasks
   bool out_of_patience_ = false;     // it has waited in vain, while ready tasks had no worker
   std::size_t unspent_bytes_ = 0;

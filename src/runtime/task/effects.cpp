@@ -138,7 +138,9 @@ void Worker::set_promise(Cell& cell, Parcel& value) {
     recorder_.effect(cell.address);
     recorder_.effect(0, value);
   }
-  recorder_.replaying() ? release(value) : set(cell, value, epoch_, task_->spec.priority);
+  if (recorder_.replaying()) return release(value);
+  set(cell, value, epoch_, task_->spec.priority);
+  reservation_.wait_outside_lock(*task_);
 }
 
 void Worker::drop(detail::Decoded& object) {

@@ -36,7 +36,8 @@ struct WorkerState {
   RunQueue tied;   // for tasks that may not leave the node
   RunQueue bound;  // for those that only this worker may run
   alignas(64) std::atomic<std::uint32_t> state{running};
-  std::atomic<bool> awaits_credit{false};  // if it is blocked: only another domain can let it go on
+  std::atomic<bool> awaits_credit{false};      // if it is blocked: only another domain can let it go on
+  std::atomic<std::uint32_t> lock_waiters{0};  // if it is blocked: threads that want a mutex of its task's
   alignas(64) KeptSpawns kept;
   std::atomic<Epoch> epoch{1};             // nothing that it runs from now on is older
   std::atomic<const Task*> task{nullptr};  // the last that it took up, which may have ended

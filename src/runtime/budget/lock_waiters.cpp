@@ -1,0 +1,46 @@
+#include "runtime/budget/lock_waiters.hpp"
+
+#include <pthread.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <fstream>
+#include <map>
+#include <vector>
+
+namespace troth::runtime {
+namespace {
+
+// The holder of the mutex on which a thread sleeps, or else 0.
+pid_t holder_awaited_by(const std::filesystem::path& thread) {
+  long call = 0;
+  std::uintptr_t address = 0;
+  std::ifstream(thread / "syscall") >> call >> std::hex >> address;
+  if (call != SYS_futex) return 0;
+  // The kernel copies it, since the word may be no mutex, and may have been unmapped since.
+  pthread_mutex_t mutex{};
+  const iovec to{&mutex, sizeof mutex};
+  const iovec from{reinterpret_cast<void*>(address), sizeof mutex};  // NOLINT(*-no-int-to-ptr)
+  process_vm_readv(getpid(), &to, 1, &from, 1, 0);
+  constexpr int contended = 2;
+  return mutex.__data.__lock == contended ? mutex.__data.__owner : 0;
+}
+
+}  // namespace
+
+std::uint32_t count_lock_waiters() {
+  std::multimap<pid_t, pid_t> waiters;  // by holder
+  std::error_code failed;
+  for (std::filesystem::directory_iterator thread("/proc/self/task", failed), end; thread != end;
+       thread.increment(failed))
+    waiters.emplace(holder_awaited_by(*thread), std::stoi(thread->path().filename()));
+  std::vector<pid_t> chain{gettid()};
+  for (std::size_t next = 0; next < chain.size(); ++next) {
+    while (const auto waiter = waiters.extract(chain[next])) chain.push_back(waiter.mapped());
+  }
+  return static_cast<std::uint32_t>(chain.size() - 1);
+}
+
+}  // namespace troth::runtime
