@@ -4,10 +4,12 @@
 
 **Cause.** All values were loaded before any coroutine was replayed.
 
-**Fix.** Blocks of 256 KiB or more are only checked and indexed at first. Coroutines are replayed, which drops what they had passed on, and then values and tasks read their blocks.
+**Fix.** Blocks of 4 KiB or more are only checked and indexed at first. Coroutines are replayed, which drops what they had passed on, and then values and tasks read their blocks.
+
+The bound was 256 KiB at first. A model testing the core then sent a job to its root with 85 MiB of values of 128 KiB, made after its root had read and dropped 80 MiB. Blocks under 4 KiB still come before the replays.
 
 A coroutine that both keeps a buffer and has passed it on still has two copies after a restore.
 
-**Test.** `test_a_replay_does_not_need_room_for_a_second_copy_of_what_it_made`.
+**Tests.** `test_a_replay_does_not_need_room_for_a_second_copy_of_what_it_made` and `test_small_buffers_that_came_after_a_large_one`.
 
-**Cost.** A restore reads large blocks twice. Without the first reading, damage to a block's name would be blamed on the file of the value that names it.
+**Cost.** A restore reads those blocks twice, and opens a file for each. Without the first reading, damage to a block's name would be blamed on the file of the value that names it.

@@ -202,6 +202,15 @@ task<long> handed_on(Job job) {
   co_return co_await spawn<add>(terms);
 }
 
+// In MiB. The input is gone before the first part is made.
+task<long> parts_after_an_input(Job job) {
+  const long one = (co_await spawn<filled>(job.count * mebibyte, 1L))[0];
+  std::vector<future<Block>> parts;
+  for (long i = 0; i < job.count * 128; ++i) parts.push_back(troth::ready(filled(8 * kibibyte, one)));
+  job.announce();
+  co_return co_await job.open + (co_await parts.back())[0];
+}
+
 task<long> hold_a_block(troth::promise<long> arrived, future<long> open) {
   const Block block = filled(mebibyte, 1);
   arrived.set_value(0);
@@ -249,6 +258,7 @@ future<long> root(const std::vector<std::string>& arguments) {
       {"updated_input", start<update_an_input>},
       {"updated_value", start<update_an_awaited_value>},
       {"handed_on", start<handed_on>},
+      {"parts", start<parts_after_an_input>},
       {"held_blocks", start<blocks<hold_a_block>>},
       {"passed_blocks", start<blocks<wait_with_a_block>>}};
   return cases.at(arguments.at(0))({arguments.at(1), {}, std::stol(arguments.at(2))});

@@ -73,6 +73,9 @@ class MemoryTest(CrowdTest):
     def test_coroutines_whose_temporaries_took_turns(self) -> None:
         self.assert_fits_again("temporaries", 4, 4, workers=4)
 
+    def test_small_buffers_that_came_after_a_large_one(self) -> None:
+        self.assert_fits_again("parts", 40, 1)
+
     def test_coroutines_that_allocate_under_a_lock(self) -> None:
         self.assert_fits_again("locks", 4, 4, workers=4)
 

@@ -5,7 +5,9 @@
 namespace troth::runtime {
 namespace {
 
-constexpr std::size_t least_deferred_bytes = std::size_t{256} << 10;
+// Such blocks are read after the replays, which may need their room. The index of smaller ones would itself
+// take too much of the budget.
+constexpr std::size_t least_deferred_bytes = Budget::notable_bytes;
 // A long record may be mostly handles, of promises that have no record of their own.
 constexpr std::size_t record_bytes_each_cell = 256;
 
