@@ -273,6 +273,16 @@ TEST(Promise, AWakerThatIsPreemptedDoesNotLookLikeADeadlock) {
   EXPECT_EQ(run_seeds(5000, settings, program)[Probe::runs], 5000U);
 }
 
+TEST(HotValue, AHomeSendsAtMostSixteenCopiesInAClusterOfAnySize) {
+  for (const std::uint32_t domains : {17, 18, 40, 64, 65}) {
+    run_seeds(1, 1, [domains](std::uint64_t seed) {
+      const Probes run = simulate({.seed = seed, .domains = domains}, hot_program({.bytes = 4096}));
+      expect(hot_counts().copies_sent <= 16, "a domain sent more than 16 copies");
+      return run;
+    });
+  }
+}
+
 class HotValueTest : public testing::TestWithParam<std::tuple<Order, std::uint32_t>> {};
 
 TEST_P(HotValueTest, NoDomainSendsOrServesMuch) {

@@ -53,11 +53,9 @@ class Overlay {
     return ((rank - 1) / radix + root) % domains_;
   }
 
-  // How many readers a home serves itself before it sends the rest to the tree. A relay that does not read
-  // the value is a wasted copy, which in a small cluster costs more than the tree saves.
-  [[nodiscard]] std::uint32_t direct_readers() const {
-    return !has_relays() ? UINT32_MAX : is_large() ? radix : 2 * radix;
-  }
+  // How many readers a home serves itself before it sends the rest to the tree. With its children in the
+  // tree, it then sends at most twice the radix.
+  [[nodiscard]] std::uint32_t direct_readers() const { return has_relays() ? radix : UINT32_MAX; }
   [[nodiscard]] bool has_relays() const { return domains_ > 2 * radix + 1; }
 
   // In a large cluster, even turning every reader away would swamp the home. So the holders of a handle that
