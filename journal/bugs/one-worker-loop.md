@@ -4,7 +4,7 @@
 
 **Found by** the models that built the budget.
 
-**Cause.** The loop's consumers are ready, but the only worker is blocked inside the loop's allocation. It goes on while there is room, and then fails the job with "out of memory". Several loops can do the same to several workers.
+**Cause.** The loop's consumers are ready, but the only worker is blocked inside the loop's allocation. It goes on while there is room, and then fails the job with "out of memory". Several loops can do the same to several workers, also while they wait to send to a machine whose results only their own can read.
 
 ## The fix that was undone
 

@@ -17,5 +17,5 @@ which is early enough since its tasks have ended their segments. Spills are in a
 **Cost.** A coroutine with over 1 KiB of history makes a few updates to a shared counter (not measured). A shared file stays until
 the last history in it has ended, so a long-lived coroutine can keep up to 1 MiB of others' dead bytes for each of its writes.
 
-**Left.** A history that the disk refuses is dropped for good, and checkpoints wait for its coroutine to end. Keeping it in memory instead
+**Left**, in `tests/open/test_histories.py`. A history that the disk refuses is dropped for good, and checkpoints wait for its coroutine to end. Keeping it in memory instead
 would let a checkpoint fail a job that fits, and a frame cannot be saved in any other form. A restore needs 40 bytes for each spilled block.

@@ -1,0 +1,23 @@
+"""A coroutine can be saved only as all that it has awaited."""
+
+import time
+
+from harness import BIN, ClusterTest, eventually
+from isolation import shell
+
+ISOLATED = True
+
+
+class HistoryTest(ClusterTest):
+    def test_checkpoints_go_on_when_a_history_outgrows_a_quarter_of_the_disk(self) -> None:
+        self.folder("m0").mkdir(parents=True)
+        shell(f"mount -t tmpfs -o mode=700,size=600m disk {self.folder('m0')}")
+        self.addCleanup(shell, f"umount --lazy {self.folder('m0')}")
+        self.environment["TROTH_CHECKPOINT_MS"] = "100"
+        self.up(1, "--memory", "64M")
+        job = self.troth("submit", "--", BIN.parent / "tests/crowds", "long_history", self.release_file, 200).strip()
+        eventually("it has awaited all", self.release_file.with_name(f"{self.release_file.name}.full").exists)
+        before = self.job(job)["checkpoints"]
+        time.sleep(5)
+        # One may have been under way.
+        self.assertGreater(self.job(job)["checkpoints"], before + 1, "checkpoints have stopped")
