@@ -110,7 +110,11 @@ future<Word> visit_often(const Arguments& /*unused*/) {
 }
 
 TEST(PromiseTrap, AHandleArrivesJustAsTheLastIsDropped) {
-  EXPECT_EQ(run_seeds(500, unruly(2), program_of<visit_often>(visits, visits + 3))[Probe::runs], 500U);
+  Settings settings = unruly(2);
+  for (const Preemption preemption : {Preemption{8, 500us}, Preemption{64, 2ms}, Preemption{16, 100us}}) {
+    settings.preemption = preemption;
+    EXPECT_EQ(run_seeds(500, settings, program_of<visit_often>(visits, visits + 3))[Probe::runs], 500U);
+  }
 }
 
 constexpr Word batch = 200;
