@@ -6,7 +6,11 @@ troth_test(rma_test
           send_log_test.cpp large_cluster_test.cpp lanes_test.cpp threads_test.cpp
   LIBRARIES rma_test_support)
 # Under ThreadSanitizer one round of the large cluster takes 20 s of CPU.
-target_compile_definitions(rma_test PRIVATE TROTH_SLOWDOWN=$<IF:$<BOOL:${TROTH_SANITIZE}>,3,1>)
+set(slowdown 1)
+if(TROTH_SANITIZE)
+  set(slowdown 3)
+endif()
+target_compile_definitions(rma_test PRIVATE TROTH_SLOWDOWN=${slowdown})
 
 add_executable(net-bench bench.cpp slow_link.cpp)
 target_link_libraries(net-bench PRIVATE rma_test_support)
