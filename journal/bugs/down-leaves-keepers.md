@@ -11,3 +11,5 @@ A model testing histories then found the same on a coordinator that was cut off,
 **Tests.** `tests/keepers/test_commands.py`, `DownTest`; `tests/keepers/test_cut_off.py`.
 
 **Cost.** `down` on a stalled cluster fails if a host is switched off, since that looks the same.
+
+**A third find,** by a model testing the operator's tools: with one keeper's folder as `--dir`, a command that reached no keeper at all took that folder for the whole cluster. It now fails unless the host of each peer that the folder knows refuses the connection. `test_so_it_does_if_it_reaches_none` shows it.

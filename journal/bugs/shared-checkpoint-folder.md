@@ -8,4 +8,6 @@
 
 **Tests.** `tests/keepers/test_folders.py`: `test_two_clusters_with_one_set_of_credentials_share_no_checkpoint_folder`, `test_checkpoints_in_a_folder_of_an_earlier_version_are_resumed_from`.
 
-**Cost.** A keeper whose own folder is moved leaves its checkpoints under `--checkpoint-dir` behind.
+**A second find.** A model testing the operator's tools moved a cluster's folder, and its job started from the root. A keeper now notes where its folder was, and takes its checkpoints along if no keeper is there any more. `test_checkpoints_follow_a_folder_that_is_moved` shows it.
+
+**Cost.** A copy of a keeper's folder, made beside the original, has no checkpoints under `--checkpoint-dir`.

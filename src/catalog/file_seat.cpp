@@ -18,27 +18,33 @@ bool FileSeat::confirm(Instant deadline) {
     if (!peers_.ask(copy_.layout.holders[1], "mirror", question, deadline).value) return false;
   }
   unconfirmed_.clear();
+  confirmed_ = {};
   return true;
 }
 
-void FileSeat::save(const std::vector<Write>& writes) {
+Table FileSeat::save(const std::vector<Write>& writes) {
   Copy next = copy_;
   next.table.apply(writes);
   file_.save(next);
-  copy_ = std::move(next);
+  return std::exchange(copy_, std::move(next)).table;
 }
 
 Listing FileSeat::read(const std::string& key, bool as_prefix, Instant deadline) {
   const auto lock = lock_by(mutex_, deadline);
-  if (!lock || !confirm(deadline)) return {};
-  return {Status::ok, copy_.table.select(key, as_prefix)};
+  if (!lock) return {};
+  if (confirm(deadline)) return {Status::ok, copy_.table.select(key, as_prefix)};
+  // A mirror whose disk is full cannot take the last write, which has then not happened yet.
+  if (closed_ || unconfirmed_.empty() || now() >= deadline) return {};
+  const json question{{"token", token_}, {"version", confirmed_.version}};
+  if (peers_.ask(copy_.layout.holders[1], "is_at", question, deadline).value != json(true)) return {};
+  return {Status::ok, confirmed_.select(key, as_prefix)};
 }
 
 Outcome FileSeat::write(const Transaction& transaction, Instant deadline) {
   const auto lock = lock_by(mutex_, deadline);
   if (!lock || !confirm(deadline)) return {};
   if (!copy_.table.allows(transaction.conditions)) return {Status::conflict};
-  save(transaction.writes);
+  confirmed_ = save(transaction.writes);
   unconfirmed_ = transaction.writes;
   return confirm(deadline) ? Outcome{Status::ok, copy_.table.version} : Outcome{Status::unknown};
 }
@@ -48,6 +54,11 @@ void FileSeat::mirror(Version version, const std::vector<Write>& last_writes) {
   if (closed_) throw std::runtime_error("the era is over");
   if (version == copy_.table.version + 1) save(last_writes);
   if (version != copy_.table.version) throw std::runtime_error("the mirror is at another version");
+}
+
+bool FileSeat::is_at(Version version) {
+  const std::scoped_lock lock(mutex_);
+  return !closed_ && version == copy_.table.version;
 }
 
 bool FileSeat::mend() {

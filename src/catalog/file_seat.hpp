@@ -2,7 +2,8 @@
 //
 // Invariants:
 // 1. The first holder answers only when the mirror has just confirmed that it is in this era and has synced
-//    every write. So whatever anyone has seen is on both disks, and either disk alone can found the next era.
+//    every write that the answer shows. So whatever anyone has seen is on both disks, and either disk alone
+//    can found the next era.
 // 2. The mirror is never ahead, and at most one write behind.
 #pragma once
 
@@ -27,6 +28,7 @@ class FileSeat {
 
   // On the second.
   void mirror(Version version, const std::vector<Write>& last_writes);
+  [[nodiscard]] bool is_at(Version version);
 
   // Writes the file again from memory if it is damaged, old or gone, and returns whether it did.
   bool mend();
@@ -37,7 +39,7 @@ class FileSeat {
  private:
   // These require mutex_.
   [[nodiscard]] bool confirm(Instant deadline);
-  void save(const std::vector<Write>& writes);
+  Table save(const std::vector<Write>& writes);  // returns the table that it replaced
 
   const CopyFile& file_;
   Peers& peers_;
@@ -47,6 +49,7 @@ class FileSeat {
   bool closed_ = false;
   Copy copy_;
   std::vector<Write> unconfirmed_;
+  Table confirmed_;  // as it was before those, while there are any
 };
 
 }  // namespace troth::catalog

@@ -154,6 +154,10 @@ class OwnCatalog {
     if (verb == "fetch") return replica_.fetch(question.at("offer"));
     if (verb == "volunteer") return replica_.volunteer(question.at("era"));
     if (verb == "seal") return replica_.seal(question.at("era"));
+    if (verb == "is_at") {
+      const std::shared_ptr<FileSeat> seat = replica_.file_seat(question.at("token"));
+      return seat && seat->is_at(question.at("version"));
+    }
     if (verb == "examine") {
       replica_.examine(true);
       return replica_.view().has_etcd;

@@ -94,6 +94,22 @@ Names stop_remote_keepers(const ClusterAddress& where) {
   return running;
 }
 
+// Those that a keeper's folder knows of, unless their hosts say that nothing listens there.
+Names peers_that_may_run(const fs::path& dir) {
+  Names peers = keeper::read_addresses(dir / keeper::peers_file);
+  if (peers.empty()) return {};
+  const Client client(dir);
+  std::erase_if(peers, [&](const std::string& address) {
+    try {
+      keeper::Connection(client.tls(), address, 1s).call("ping");
+      return false;
+    } catch (const keeper::NetworkError& error) {
+      return error.refused() || error.cause() == keeper::NetworkError::Cause::foreign;
+    }
+  });
+  return peers;
+}
+
 // One that listens on another host's loopback cannot be called, but it shares its folder with this host.
 void stop_keepers_elsewhere(std::vector<fs::path> folders) {
   const auto has_stopped = [](const fs::path& folder) { return !keeper::is_locked_elsewhere(folder); };
@@ -114,15 +130,18 @@ void down(const ClusterAddress& where) {
     if (const std::optional<int> pid = keeper::running_keeper(folder)) ::kill(*pid, SIGCONT);
   }
   Names left;
+  bool reached = true;
   try {
     left = stop_remote_keepers(where);
   } catch (const NotRunning& error) {
     if (folders.empty()) remark("troth: {}\n", error.what());
   } catch (const std::exception&) {
     if (folders.empty()) throw;  // the keepers in this folder can be stopped without calling them
+    reached = false;
   }
   stop_keepers(folders);
   stop_keepers_elsewhere(folders);
+  if (!reached) left = peers_that_may_run(where.dir);
   for (const fs::path& folder : folders) std::erase(left, folder.filename().string());
   if (!left.empty()) throw std::runtime_error(fmt::format("{} may still be running", fmt::join(left, ", ")));
 }

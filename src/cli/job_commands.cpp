@@ -75,7 +75,7 @@ void run_cancel(const Options& options) {
   const Json found = summary_of(client, options.job);
   std::string state = found.at("state");
   for (const Instant deadline = keeper::now() + std::chrono::seconds(30); !keeper::has_ended(state);) {
-    const Json job = client.call("cancel", {{"job", options.job}, {"life", found.at("life")}});
+    const Json job = client.call("cancel", {{"job", options.job}, {"life", found.value("life", "")}});
     state = job.at("state");
     if (keeper::now() > deadline)
       throw std::runtime_error("the job is not yet cancelled: " + describe_progress(job));

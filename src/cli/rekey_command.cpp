@@ -48,6 +48,15 @@ void begin_change(const Options& options) {
     throw std::runtime_error(fmt::format(
         "{} would be locked out; start or forget those machines first, or give --force", listed(absent)));
   }
+  // Once one machine has the new set, the change can only go on.
+  const Failures unable = client.for_each_machine(
+      machines,
+      [](const std::string&, keeper::Connection& keeper) { keeper.call("has_room_for_credentials"); });
+  if (!unable.empty() && !options.force) {
+    throw std::runtime_error(
+        fmt::format("{} cannot take new credentials, so nothing was changed; mend that, or give --force",
+                    listed(unable)));
+  }
   const fs::path state = state_in(options.where.dir);
   discard_state(options.where.dir);
   keeper::make_private_folder(state);

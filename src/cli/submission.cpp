@@ -317,7 +317,7 @@ Json await_job(Client& client, const std::string& job, std::optional<Duration> p
     if (now() > heard + 60s) throw NoAnswer(answer["again"].get<std::string>());
     if (!answer.contains("again") && keeper::has_ended(answer.at("state"))) {
       if (answer["state"] != "done") return answer;
-      if (lacks_text(answer)) set_text(answer, fetch_result(client, job, {}, answer.at("life")).text);
+      if (lacks_text(answer)) set_text(answer, fetch_result(client, job, {}, answer.value("life", "")).text);
       answer["copies_share_file_system"] = copies_share_file_system(answer.at("result_copies"));
       return answer;
     }
@@ -334,7 +334,7 @@ keeper::Unpacked fetch_result(Client& client, const std::string& job, const std:
   // A copy that has just been lost is soon made again, elsewhere.
   for (const Instant deadline = now() + 10s;; std::this_thread::sleep_for(200ms)) {
     const Json summary = client.call("wait", {{"job", job}, {"life", life}, {"current", true}});
-    life = summary.at("life");
+    life = summary.value("life", "");
     if (summary.at("state") != "done") {
       const std::string error = summary.at("error");
       throw std::runtime_error(fmt::format("job {} has no result: its state is {}{}", job,

@@ -20,6 +20,7 @@ struct Config {
   Ports ports;
   std::uint16_t last_port = 0;
   std::string last_address;  // where this folder's keeper last listened
+  std::string last_dir;      // and where the folder then was
 
   std::uint32_t nodes = 0;  // 0 fills the machine, here and in the next two
   std::uint32_t workers = 0;
@@ -36,8 +37,9 @@ struct Config {
   std::string etcd_key;
 };
 TROTH_JSON(Config, format, name, join, cluster, founding_machines, listen, advertise, subnet, ports,
-           last_port, last_address, nodes, workers, memory_bytes, tcp, machines_on_host, checkpoint_dir,
-           leaves_checkpoints, etcd_program, etcd_endpoints, etcd_authority, etcd_certificate, etcd_key)
+           last_port, last_address, last_dir, nodes, workers, memory_bytes, tcp, machines_on_host,
+           checkpoint_dir, leaves_checkpoints, etcd_program, etcd_endpoints, etcd_authority, etcd_certificate,
+           etcd_key)
 
 // A value of Config::cluster, and how it begins in a cluster that 0.1.0 or 0.2.0 founded (see lineage.hpp).
 inline constexpr const char* not_yet_joined = "none";

@@ -100,14 +100,21 @@ fs::path make_checkpoint_folder(const fs::path& dir, const Config& config,
                                 const security::Credentials& credentials) {
   fs::path folder = dir / "checkpoints";
   if (!config.checkpoint_dir.empty()) {
-    Checksum place;
-    place.add(fs::canonical(dir).string());
     const fs::path earlier =
         fs::path(config.checkpoint_dir) / fmt::format("troth-{}-{}", credentials.cluster_id(), config.name);
-    folder = fmt::format("{}-{:.8}", earlier.string(), place.blob().hash);
-    // That was its name under earlier versions.
-    if (std::error_code ignored; !config.last_address.empty() && !fs::exists(folder))
-      fs::rename(earlier, folder, ignored);
+    const auto folder_for = [&](const std::string& keepers) {
+      Checksum place;
+      place.add(keepers);
+      return fs::path(fmt::format("{}-{:.8}", earlier.string(), place.blob().hash));
+    };
+    folder = folder_for(fs::canonical(dir));
+    std::error_code ignored;
+    // A copy of a keeper leaves the original its checkpoints.
+    const bool has_moved =
+        !config.last_dir.empty() && !fs::exists(fs::path(config.last_dir) / config_file, ignored);
+    // `earlier` was its name under earlier versions.
+    if (!config.last_address.empty() && !fs::exists(folder))
+      fs::rename(has_moved ? folder_for(config.last_dir) : earlier, folder, ignored);
   }
   make_private_folder(folder);
   return folder;
@@ -319,6 +326,7 @@ void run_keeper(const fs::path& dir, Config config, RunOptions options) {
   const fs::path checkpoints = make_checkpoint_folder(dir, config, credentials);
   Config saved = config;
   saved.last_address = Endpoint{station.advertised_host, station.listener.port}.text();
+  saved.last_dir = fs::canonical(dir);
   Machine machine{.self = {plain_name(config.name), saved.last_address, boot, dir, ::getpid(), shape.nodes,
                            shape.workers, shape.cores, host},
                   .config = config,

@@ -149,6 +149,13 @@ Json Requests::compute(const Json& request) {
   if (type == "release") return release(request);
   if (type == "inquire_here")
     return on_loop([&](const Reply& reply) { why_query_.ask_here(request, reply); });
+  if (type == "has_room_for_credentials") {
+    const fs::path trial = machine_.dir() / ("credentials.trial-" + security::random_hex(4));
+    const std::shared_ptr<void> ending(nullptr, [&](void*) { discard(trial); });
+    const auto own = security::Credentials::load(machine_.dir() / credentials_folder);
+    own.create_successor(trial / credentials_folder);
+    return Json::object();
+  }
   if (type == "take_credentials") {
     const std::string packed = request.at("credentials");
     if (security::Credentials::unpack(packed, machine_.dir() / credentials_folder).pack() != packed)

@@ -44,6 +44,18 @@ class FolderTest(ClusterTest):
         self.release()
         self.assertGreater(self.wait(job)["history"][-1]["checkpoint"], 0)
 
+    def test_checkpoints_follow_a_folder_that_is_moved(self) -> None:
+        shared = self.scratch / "shared"
+        self.up(1, "--checkpoint-dir", shared)
+        job = self.submit_held()
+        self.await_checkpoint(job)
+        self.troth("down")
+        self.dir = self.dir.rename(self.scratch / "moved")
+        self.troth("up")
+        self.release()
+        self.assertGreater(self.wait(job)["history"][-1]["checkpoint"], 0)
+        self.assertEqual(len(list(shared.iterdir())), 1)
+
     def test_damaged_settings_are_mended(self) -> None:
         self.up(1)
         job = self.submit()

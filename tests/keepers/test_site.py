@@ -122,6 +122,7 @@ class WriteBackTest(SiteCase):
         self.finish("old")
         first = self.machine(self.status()["coordinator"])
         others = [name for name in ("m0", "m1", "m2") if name != first["name"]]
+        pids = [self.machine(name)["keeper_pid"] for name in others]
         # It freezes with a call to the etcd under way, and does not hear its followers leave.
         self.site.process.send_signal(signal.SIGSTOP)
         time.sleep(1.2)
@@ -135,10 +136,14 @@ class WriteBackTest(SiteCase):
         job = self.finish("confirmed")
         self.site.restart("snapshot")
         eventually("the loss is seen", lambda: "has lost writes" in self.status()["catalog"]["problem"])
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
         os.kill(first["keeper_pid"], signal.SIGCONT)
         log = self.folder(first["name"]) / "keeper.log"
         eventually("it has judged the etcd", lambda: "lost writes" in log.read_text())
         subprocess.run(["nft", "delete table ip t"], check=True)
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
         self.assertNotIn("made again", log.read_text())
         self.site.restart("data")
         self.assertEqual(self.wait(job)["result"], "confirmed")

@@ -26,15 +26,29 @@ class RoomTest(IsolatedCase):
         used = (disk.f_blocks - disk.f_bavail) * disk.f_frsize
         shell(f"mount -o remount,size={used + room} {self.folder(name)}")
 
+    def fill(self, name: str) -> None:
+        with contextlib.suppress(OSError), open(self.folder(name) / "filler", "wb", buffering=0) as filler:
+            self.leave_room(name, 1 << 20)
+            while True:
+                filler.write(bytes(4096))
+
     def test_a_result_is_given_while_one_of_two_disks_is_full(self) -> None:
         self.up_apart(2)
         job = self.submit()
         self.wait(job)
-        with contextlib.suppress(OSError), open(self.folder("m1") / "filler", "wb", buffering=0) as filler:
-            self.leave_room("m1", 1 << 20)
-            while True:
-                filler.write(bytes(4096))
+        self.fill("m1")
         self.assertEqual(self.troth("result", job), "hello\n")
+        self.attempt("submit", "--dir", self.dir, "--timeout", 3, *self.scripted())  # a write that m1 cannot take
+        self.assertEqual(self.troth("result", job), "hello\n")
+
+    def test_a_full_disk_stops_a_rekey_before_it_begins(self) -> None:
+        self.up_apart(3)
+        keys = [folder / "credentials/authority.key" for folder in (self.dir, *map(self.folder, self.names))]
+        before = keys[0].read_bytes()
+        self.fill("m1")
+        self.assert_refused("m1", "rekey", "--dir", self.dir)
+        self.assertEqual({key.read_bytes() for key in keys}, {before})
+        self.assertEqual(list(self.dir.glob("machines/*/credentials.*")), [])
 
     def test_new_results_reach_the_last_other_machine_while_its_retirement_waits_for_room(self) -> None:
         self.up_apart(2)
