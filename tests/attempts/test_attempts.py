@@ -289,7 +289,7 @@ class LifeTest(ErrandTest):
 
 @unittest.skipUnless(shutil.which("strace"), "needs strace")
 class SyncTest(ClusterTest):
-    def test_the_checkpoints_of_a_job_that_is_a_minute_old_are_synced(self) -> None:
+    def test_a_checkpoint_is_synced_before_it_commits(self) -> None:
         self.up()
         self.troth("down")
         calls = self.scratch / "calls"
@@ -299,8 +299,9 @@ class SyncTest(ClusterTest):
         self.addCleanup(self.clean_up)
         eventually("it listens", lambda: self.attempt("ready", "--dir", self.dir, "--machines", 1)[0] == 0)
         job = self.submit_held()
+        eventually("a checkpoint commits", lambda: self.job(job).get("checkpoints"))
         for synced in ("files/a1-d0.values>", "files/a1-d0-e", "parts/1-", "files>", "parts>"):
-            eventually(f"{synced} is synced", lambda: f"checkpoints/{job}/{synced}" in calls.read_text())
+            self.assertIn(f"checkpoints/{job}/{synced}", calls.read_text())
 
 
 class SlowMainTest(ClusterTest):

@@ -301,7 +301,7 @@ void Attempt::on_started(Domain& domain, const Json& message) {
   share_.started = true;
   events_.on_share();
   // Some of these lost their other copy with the machine whose loss began this attempt.
-  if (!loaded.empty()) copier_->secure(std::move(loaded), false, [](const std::string&, bool) {});
+  if (!loaded.empty()) copier_->secure(std::move(loaded), [](const std::string&, bool) {});
 }
 
 // A node repeats this every few seconds. Once proves little: the other may be starting, or short of a core.

@@ -10,9 +10,6 @@ namespace troth::keeper {
 
 // A salvage holds up the next attempt, for no longer than this or half of the time that it could save.
 constexpr std::chrono::seconds longest_salvage{3};
-// A job this young loses less by starting over than a power cut costs anyway, so it does not wait for the
-// disk.
-constexpr double unsynced_seconds = 60;
 
 std::vector<SavedPart> Attempt::parts_to_load(const Domain& domain) const {
   std::vector<SavedPart> parts;
@@ -81,7 +78,6 @@ void Attempt::copy_parts() {
   if (copying_ || uncopied_.empty()) return;
   copying_ = true;
   const auto batch = uncopied_.extract(uncopied_.begin());
-  const bool durably = unix_seconds() > order_.submitted_at + unsynced_seconds;
   const auto then = [this, epoch = batch.key(), count = batch.mapped().size()](const std::string& error,
                                                                                bool damage) {
     copying_ = false;
@@ -98,7 +94,7 @@ void Attempt::copy_parts() {
     }
     copy_parts();
   };
-  copier_->secure(batch.mapped(), durably, lifetime_.bind(then));
+  copier_->secure(batch.mapped(), lifetime_.bind(then));
 }
 
 void Attempt::on_checkpoint_end(std::int64_t epoch, const std::string& error) {

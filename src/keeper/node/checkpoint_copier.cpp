@@ -15,7 +15,7 @@ struct CheckpointCopier::State {
   std::weak_ptr<Connection> current;
   bool cancelled = false;
 
-  void secure(std::vector<SavedPart> parts, bool durably) {
+  void secure(std::vector<SavedPart> parts) {
     if (parts.front().token == token) machine.checkpoints.measure(job, parts);
     machine.checkpoints.add(job, token, parts);
     std::size_t made = 0;
@@ -32,7 +32,7 @@ struct CheckpointCopier::State {
       }
     }
     if (made == 0 && wanted != 0) throw std::runtime_error("no second machine took a copy: " + refusal);
-    if (durably) machine.checkpoints.sync(job, parts);
+    machine.checkpoints.sync(job, parts);
   }
 
   // Damage on the way breaks the connection. The next one carries only the files that have not arrived.
@@ -68,10 +68,10 @@ CheckpointCopier::~CheckpointCopier() {
   if (const auto connection = state_->current.lock()) connection->interrupt();
 }
 
-void CheckpointCopier::secure(std::vector<SavedPart> parts, bool durably, Then then) {
-  queue_.post([state = state_, parts = std::move(parts), durably, then = std::move(then)] {
+void CheckpointCopier::secure(std::vector<SavedPart> parts, Then then) {
+  queue_.post([state = state_, parts = std::move(parts), then = std::move(then)] {
     try {
-      state->secure(parts, durably);
+      state->secure(parts);
       then("", false);
     } catch (const std::exception& error) {
       then(error.what(), dynamic_cast<const DamagedFile*>(&error) != nullptr);

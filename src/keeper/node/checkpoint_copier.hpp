@@ -21,8 +21,8 @@ class CheckpointCopier {
   using Then = std::function<void(std::string error, bool damage)>;
 
   // Records the parts, which are of one attempt, here and on the partners. Calls `then` from its thread.
-  // If `durably`, they are on this machine's disk by then.
-  void secure(std::vector<SavedPart> parts, bool durably, Then then);
+  // They are on this machine's disk by then.
+  void secure(std::vector<SavedPart> parts, Then then);
 
  private:
   struct State;
