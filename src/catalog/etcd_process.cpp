@@ -84,6 +84,7 @@ std::unique_ptr<ChildProcess> EtcdLauncher::run(const Holder& own, std::vector<s
   make_durable_folder(data_dir(own.seat));
   fs::permissions(data_dir(own.seat), fs::perms::owner_all);
   const security::CertificateFiles identity = credentials_.issue(address_, dir_);
+  for (const fs::path& file : {identity.certificate, identity.key}) issued_[file] = read_whole_file(file);
   flags.insert(flags.begin(), program->string());
   for (const char* side : {"", "peer-"}) {
     flags.push_back(fmt::format("--{}cert-file={}", side, identity.certificate.string()));
@@ -123,6 +124,16 @@ std::unique_ptr<ChildProcess> EtcdLauncher::start(const Layout& layout, const Ho
               // Nobody reads history.
               "--auto-compaction-mode=periodic", "--auto-compaction-retention=30s", "--snapshot-count=2000",
               "--max-snapshots=2", "--max-wals=2"});
+}
+
+bool EtcdLauncher::mend_identity() const {
+  bool mended = false;
+  for (const auto& [file, contents] : issued_) {
+    if (keeper::read_text(file) == contents) continue;
+    replace_whole_file(file, contents);
+    mended = true;
+  }
+  return mended;
 }
 
 std::string EtcdLauncher::last_words() const {

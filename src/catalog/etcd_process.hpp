@@ -49,6 +49,10 @@ class EtcdLauncher {
   [[nodiscard]] std::unique_ptr<ChildProcess> start(const Layout& layout, const Holder& own,
                                                     bool founder) const;
 
+  // etcd reads its certificate and key at every handshake. Writes them again if they are damaged or gone, and
+  // returns whether it did. Requires: no member is being started or recovered.
+  bool mend_identity() const;
+
   // The last thing that etcd printed.
   [[nodiscard]] std::string last_words() const;
 
@@ -66,6 +70,7 @@ class EtcdLauncher {
   std::filesystem::path dir_;
   std::string address_;
   security::Credentials credentials_;
+  mutable std::map<std::filesystem::path, std::string> issued_;  // with their contents
   mutable std::atomic<bool> approved_ = false;
   mutable std::atomic<bool> refused_ = false;
 };

@@ -83,6 +83,8 @@ void Replica::examine(bool thorough) {
 void Replica::mend_file() {
   try {
     if (mend_ && mend_()) options_.log(path().string() + " was damaged or gone, and has been written again");
+    if (etcd_ && launcher_.mend_identity())
+      options_.log("etcd's certificate was damaged or gone, and has been written again");
   } catch (const std::exception& failure) {
     note_trouble(failure.what());
   }

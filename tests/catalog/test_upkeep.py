@@ -40,6 +40,14 @@ class Upkeep(ClusterTest):
             machine.start("resume")
         self.assertEqual(machines[0].keys(), {"job 0"})
 
+    def test_members_whose_keys_are_damaged_still_take_a_newcomer(self) -> None:
+        machines = self.start_cluster(3)
+        self.wait_for_holders("etcd", machines)
+        (machines[0].dir / "host.key").write_text("damaged")
+        (machines[1].dir / "host.pem").unlink()
+        machines[2].kill()
+        self.wait_for_holders("etcd", [*machines[:2], self.add_machine()])
+
     def test_a_member_whose_log_is_deleted_is_replaced(self) -> None:
         machines = self.start_cluster(3)
         self.wait_for_holders("etcd", machines)
