@@ -21,6 +21,22 @@ class BadMachineTest(ClusterTest):
         self.up(2)
         self.assertEqual(self.wait(self.submit("--no-start-on", "m0", options=("--machines", 1)))["attempts"], 2)
 
+    def test_a_job_waits_for_the_only_machine_that_can_start_it_to_reboot(self) -> None:
+        self.up(3)
+        job = self.submit_held("--no-start-on", "m0", "--no-start-on", "m1")
+        eventually("a checkpoint commits", lambda: self.job(job).get("checkpoints"))
+        before = self.job(job)["attempts"]
+        self.kill_machines("m2")
+
+        def has_tried_the_rest() -> bool:
+            report = self.job(job)
+            return report.get("attempts", 0) > before + 6 or report.get("state") == "failed"
+
+        eventually("the rest have been tried", has_tried_the_rest)
+        self.troth("up")
+        self.release()
+        self.wait(job)
+
     def test_a_program_that_starts_nowhere_fails_and_no_machine_sits_out(self) -> None:
         self.up(3)
         bad = [word for name in ("m0", "m1", "m2") for word in ("--no-start-on", name)]

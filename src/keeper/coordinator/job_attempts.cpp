@@ -253,7 +253,13 @@ void Job::handle_failed_start(const Run::Finding& finding) {
     if (each.verdict.trouble == Trouble::no_start) machines.push_back(each.machine);
   }
   const std::string reason = fmt::format("on {}, {}", finding.machine, finding.verdict.text);
-  if (placement_.faults().note_failed_start(machines, candidates())) return end("failed", reason);
+  if (placement_.faults().note_failed_start(machines, candidates())) {
+    // A program that has run is not to blame, and the machine that ran it may only be rebooting.
+    if (record_.start_seconds < 0 || !placement_.misses_sound_machine(leadership_.roster.fleet(), now()))
+      return end("failed", reason);
+    not_before_ = now() + back_off(false_starts_++);
+    placement_.step_aside();
+  }
   stop(reason);
 }
 

@@ -97,6 +97,13 @@ Names Placement::candidates(const Fleet& fleet) const {
   return rested.empty() ? all : rested;
 }
 
+bool Placement::misses_sound_machine(const Fleet& fleet, Instant now) const {
+  return std::ranges::any_of(fleet, [&](const Standing& machine) {
+    return !machine.up && machine.down_since >= now - long_gone && !refused_.contains(machine.name) &&
+           !faults_.is_suspect(machine.name);
+  });
+}
+
 Names Placement::acceptable(const Fleet& fleet) const {
   const std::size_t needed = machines_needed(fleet);
   Names pool = faults_.without_suspects(matching(fleet, false), candidates(fleet));

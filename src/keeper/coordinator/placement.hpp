@@ -56,6 +56,8 @@ class Placement {
 
   // The machines by which the job is judged: if it fails on these, the fault is its own.
   [[nodiscard]] Names candidates(const Fleet& fleet) const;
+  // Whether a machine on which the job has not failed has lately gone down, and may well return.
+  [[nodiscard]] bool misses_sound_machine(const Fleet& fleet, Instant now) const;
   [[nodiscard]] FaultRecord& faults() { return faults_; }
   // The machine cannot run the job for now.
   void note_unfit(const std::string& machine) { unfit_.insert(machine); }
