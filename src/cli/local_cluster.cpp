@@ -64,8 +64,10 @@ bool await_exit(const keeper::Descriptor& process, Instant deadline) {
 security::Credentials credentials_in(const fs::path& dir) {
   resume_rekey(dir);
   const fs::path secrets = dir / keeper::credentials_folder;
-  return security::Credentials::exist_in(secrets) ? security::Credentials::load(secrets)
-                                                  : security::Credentials::create(secrets);
+  if (!security::Credentials::exist_in(secrets)) return security::Credentials::create(secrets);
+  security::Credentials credentials = security::Credentials::load(secrets);
+  credentials.provide_for_scraper();
+  return credentials;
 }
 
 Config merge_settings(const fs::path& folder, const std::optional<Json>& saved, const Json& settings,

@@ -141,6 +141,7 @@ class Connection::Socket {
 
   void set_timeout(Timeout timeout) { timeout_ = timeout; }
   [[nodiscard]] const std::string& peer() const { return peer_; }
+  SSL* session() { return tls_.native_handle(); }
   int descriptor() { return tls_.next_layer().native_handle(); }
 
   void write(std::string_view bytes) {
@@ -297,10 +298,13 @@ Connection::Connection(const Tls& tls, const std::string& address, Timeout timeo
   socket_->dial(on_connected);
 }
 
-Connection::Connection(const Tls& tls, Descriptor accepted)
+Connection::Connection(const Tls& tls, Descriptor accepted, Admit admit)
     : tls_(tls), socket_(std::make_unique<Socket>(tls, "the caller", 2 * usual_timeout)) {
+  if (admit == Admit::scraper_too) security::admit_scraper(socket_->session());
   socket_->adopt(std::move(accepted));
 }
+
+bool Connection::is_from_member() const { return security::is_member(socket_->session()); }
 
 Connection::~Connection() = default;
 

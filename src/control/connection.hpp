@@ -73,7 +73,8 @@ class Connection {
   // `on_connected` is called before the handshake, and gives the timeout from then on.
   Connection(const Tls& tls, const std::string& address, Timeout timeout = usual_timeout,
              const std::function<Timeout()>& on_connected = {});
-  Connection(const Tls& tls, Descriptor accepted);
+  enum class Admit { members, scraper_too };
+  Connection(const Tls& tls, Descriptor accepted, Admit admit = Admit::members);
   ~Connection();
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
@@ -101,6 +102,8 @@ class Connection {
   void set_stuck_predicate(std::function<bool()> is_stuck) { is_stuck_ = std::move(is_stuck); }
   [[nodiscard]] Json keep_alive(const std::function<Json()>& work);
 
+  // Otherwise the caller is a scraper, which may only look.
+  [[nodiscard]] bool is_from_member() const;
   // Waits for the caller's first bytes, and says whether they begin an HTTP request in place of a frame.
   [[nodiscard]] bool is_http();
   // Returns at least one byte.

@@ -309,6 +309,7 @@ void run_keeper(const fs::path& dir, Config config, RunOptions options) {
   const Descriptor lock = lock_folder(dir);
   discard(dir / stop_file);
   const auto credentials = security::Credentials::load(dir / credentials_folder);
+  if (config.machines_on_host == 1) credentials.provide_for_scraper();  // stand-ins use the cluster's folder
   const Station station = open_station(config);
   // A new folder is marked as a keeper's before anything is made in it that a keeper would delete.
   if (!fs::exists(dir / config_file)) save_config(dir, config);

@@ -33,10 +33,13 @@ void Requests::serve(Descriptor socket) {
   try {
     if (machine_.join_probe.answer(socket, [this](const std::string& address) { return guide_for(address); }))
       return;
-    const auto connection = std::make_shared<Connection>(machine_.tls, std::move(socket));
+    const auto connection =
+        std::make_shared<Connection>(machine_.tls, std::move(socket), Connection::Admit::scraper_too);
     connection->set_timeout(bulk_timeout);
     connection->set_stuck_predicate([this] { return !machine_.disk.fault().empty(); });
     if (connection->is_http()) return serve_dashboard(*connection);
+    if (!connection->is_from_member())
+      return connection->send({{"refused", "the scraper's certificate only lets it look"}});
     try {
       while (answer(connection, connection->receive())) {
       }
@@ -51,7 +54,8 @@ void Requests::serve(Descriptor socket) {
   }
 }
 
-// The caller has shown the cluster's certificate. It need not know who coordinates, so this keeper asks.
+// The caller has shown one of the cluster's certificates. It need not know who coordinates, so this keeper
+// asks.
 void Requests::serve_dashboard(Connection& caller) {
   const auto find_overview = [this] {
     Json answer = overview();

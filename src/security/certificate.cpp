@@ -110,6 +110,15 @@ Identity make_member(const Identity& authority, const std::string& address) {
   return draft.sign(parse_certificate(authority.certificate).get(), parse_key(authority.key).get());
 }
 
+Identity make_scraper(const Identity& authority) {
+  Draft draft("troth scraper");
+  draft.extend(NID_basic_constraints, "critical,CA:FALSE");
+  draft.extend(NID_key_usage, "critical,digitalSignature");
+  // A private purpose would need a registered number, since Go cannot parse those that are made of UUIDs.
+  draft.extend(NID_ext_key_usage, "emailProtection");
+  return draft.sign(parse_certificate(authority.certificate).get(), parse_key(authority.key).get());
+}
+
 void verify(const Identity& identity, const std::string& authority) {
   const Certificate certificate = parse_certificate(identity.certificate);
   check(X509_check_private_key(certificate.get(), parse_key(identity.key).get()) == 1,

@@ -17,6 +17,9 @@ struct Identity {
 // For both ends of a connection, at "localhost", 127.0.0.1 and the IP `address`.
 [[nodiscard]] Identity make_member(const Identity& authority, const std::string& address);
 
+// For a scraper. Its purpose is neither a client's nor a server's, so every ordinary check refuses it.
+[[nodiscard]] Identity make_scraper(const Identity& authority);
+
 // Checks that the key is the certificate's, and that `authority` signed it.
 void verify(const Identity& identity, const std::string& authority);
 

@@ -89,9 +89,16 @@ bool install(const Files& files, const fs::path& folder) {
   return true;
 }
 
+void add_scraper(const Files& files, const fs::path& folder) {
+  const Identity scraper = make_scraper(identity_in(files, "authority"));
+  replace_whole_file(folder / "scraper.pem", scraper.certificate);
+  replace_whole_file(folder / "scraper.key", scraper.key);
+}
+
 void create_in(const Files& files, const fs::path& folder) {
   if (!install(files, folder))
     throw std::runtime_error(fmt::format("cannot make credentials in {}: it is not empty", folder.string()));
+  add_scraper(files, folder);
 }
 
 // Puts the new set in place, if a replacement has got as far as moving the old one away.
@@ -183,6 +190,20 @@ Credentials Credentials::unpack(const std::string& packed, const fs::path& folde
 fs::path Credentials::authority_file() const { return folder_ / "authority.pem"; }
 
 CertificateFiles Credentials::member() const { return {folder_ / "member.pem", folder_ / "member.key"}; }
+
+void Credentials::provide_for_scraper() const {
+  const Files files = read_files(folder_);
+  try {
+    verify({read_whole_file(folder_ / "scraper.pem"), read_whole_file(folder_ / "scraper.key")},
+           files.at("authority.pem"));
+  } catch (const std::runtime_error&) {
+    try {
+      add_scraper(files, folder_);
+    } catch (const std::system_error&) {
+      return;  // a cluster must start without them, as on a full disk
+    }
+  }
+}
 
 CertificateFiles Credentials::issue(const std::string& address, const fs::path& folder) const {
   const Identity issued = make_member(identity_in(read_files(folder_), "authority"), address);

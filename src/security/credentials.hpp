@@ -48,6 +48,10 @@ class Credentials {
   // The certificate that keepers and clients show. It is valid for "localhost" and 127.0.0.1.
   [[nodiscard]] CertificateFiles member() const;
 
+  // Adds scraper.pem and scraper.key, unless they are there and sound. They let their holder see a keeper's
+  // dashboard and metrics, and nothing more. New credentials have them, and pack() leaves them out.
+  void provide_for_scraper() const;
+
   // Writes a certificate that is valid for the IP `address` into `folder`, for programs that check
   // addresses, as etcd does.
   [[nodiscard]] CertificateFiles issue(const std::string& address, const std::filesystem::path& folder) const;

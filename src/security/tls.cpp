@@ -1,5 +1,7 @@
 #include "security/tls.hpp"
 
+#include <openssl/x509v3.h>
+
 #include <boost/asio/buffer.hpp>
 #include <boost/asio/error.hpp>
 #include <stdexcept>
@@ -35,6 +37,20 @@ ssl::context make_tls_context(const std::filesystem::path& authority, const Cert
   (void)context.use_private_key(boost::asio::buffer(read_whole_file(own.key)), ssl::context::pem, failure);
   check(own.key);
   return context;
+}
+
+void admit_scraper(SSL* server) {
+  // The other checks, of the signature among them, go on after this one has been waived.
+  SSL_set_verify(server, SSL_get_verify_mode(server), [](int passed, X509_STORE_CTX* check) -> int {
+    return passed == 1 || (X509_STORE_CTX_get_error(check) == X509_V_ERR_INVALID_PURPOSE &&
+                           X509_STORE_CTX_get_error_depth(check) == 0 &&
+                           X509_get_extended_key_usage(X509_STORE_CTX_get_current_cert(check)) == XKU_SMIME);
+  });
+}
+
+bool is_member(const SSL* server) {
+  X509* const shown = SSL_get0_peer_certificate(server);
+  return shown != nullptr && X509_check_purpose(shown, X509_PURPOSE_SSL_CLIENT, 0) == 1;
 }
 
 void expect_host(SSL* client, const std::string& host) {

@@ -16,6 +16,11 @@ namespace troth::security {
 [[nodiscard]] boost::asio::ssl::context make_tls_context(const std::filesystem::path& authority,
                                                          const CertificateFiles& own);
 
+// Makes a server accept the scraper's certificate too. It must then ask is_member() before it trusts the
+// caller.
+void admit_scraper(SSL* server);
+[[nodiscard]] bool is_member(const SSL* server);
+
 // Makes a client ask for `host`, as servers behind a proxy need, and accept only a certificate for it.
 void expect_host(SSL* client, const std::string& host);
 

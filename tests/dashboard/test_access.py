@@ -4,6 +4,8 @@ import json
 import pathlib
 import socket
 import ssl
+import struct
+import subprocess
 
 from harness import eventually
 from watching import WatchingTest, get
@@ -65,6 +67,39 @@ class AccessTest(WatchingTest):
             self.assertIn('troth_machines{state="up"} 2\n', get(url + "metrics", tls=member)[1])
             self.assertIn("<title>Troth</title>", get(url, tls=member)[1])
             self.assertRaises(OSError, get, url + "metrics", tls=stranger)
+
+    def test_the_scrapers_certificate_opens_the_metrics_and_nothing_else(self) -> None:
+        self.up(3)
+        self.troth("down")
+        credentials = self.dir / "credentials"
+        (credentials / "scraper.key").unlink()  # as earlier versions left it
+        self.troth("up")
+        self.succeed("credentials", self.scratch / "other")
+        scraper, foreign = (ssl.create_default_context(cafile=credentials / "authority.pem") for _ in range(2))
+        for context, folder in ((scraper, credentials), (foreign, self.scratch / "other")):
+            context.load_cert_chain(folder / "scraper.pem", folder / "scraper.key")
+        address = self.machine("m0")["address"]
+        self.assertIn('troth_machines{state="up"} 3\n', get(f"https://{address}/metrics", tls=scraper)[1])
+        self.assertRaises(OSError, get, f"https://{address}/metrics", tls=foreign)
+
+        def ask(port: int, request: bytes) -> bytes:
+            with scraper.wrap_socket(socket.create_connection(("127.0.0.1", port)), server_hostname="localhost") as link:
+                link.sendall(request)
+                return link.recv(4096)
+
+        body = b'{"type": "stop", "format": 1}'
+        frame = struct.pack(">I", len(body)) + body
+        port = int(address.split(":")[1])
+        self.assertIn(b"only lets it look", ask(port, frame))
+        # The others are the catalog's, and its etcd's two.
+        pid = self.machine("m0")["keeper_pid"]
+        owners = [pid, *subprocess.check_output(["pgrep", "--parent", str(pid)], text=True).split()]
+        listeners = subprocess.check_output(["ss", "-Hltnp"], text=True).splitlines()
+        own = [line for line in listeners if any(f"pid={owner}," in line for owner in owners)]
+        others = {int(line.split()[3].split(":")[1]) for line in own} - {port}
+        self.assertEqual(len(others), 3)
+        for other in others:
+            self.assertRaises(OSError, ask, other, b"GET /version HTTP/1.1\r\nHost: localhost\r\n\r\n")
 
     def test_bad_requests_are_refused_and_hold_nobody_up(self) -> None:
         self.up()

@@ -27,8 +27,8 @@ class PrometheusTest(WatchingTest):
             "scheme": "https",
             "tls_config": {
                 "ca_file": str(credentials / "authority.pem"),
-                "cert_file": str(credentials / "member.pem"),
-                "key_file": str(credentials / "member.key"),
+                "cert_file": str(credentials / "scraper.pem"),
+                "key_file": str(credentials / "scraper.key"),
                 "server_name": "localhost",
             },
             "static_configs": [{"targets": [self.machine(self.survivor)["address"]]}],

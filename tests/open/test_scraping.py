@@ -1,18 +1,9 @@
-"""What the two ways of scraping in docs/monitoring.md give away."""
+"""What scraping `troth dashboard` gives away."""
 
-import contextlib
 import http.server
-import json
 import pathlib
-import re
-import socket
-import ssl
-import struct
 import sys
 import threading
-
-from harness import SCRIPTED_NODE
-from test_bad_input import read_frame
 
 ROOT = pathlib.Path(__file__).resolve().parents[2]
 sys.path.append(str(ROOT / "tests/dashboard"))
@@ -54,32 +45,3 @@ class ScrapingTest(WatchingTest):
         if all(get(self.url + path) == answer for path, answer in public.items()):
             get(self.url + "metrics", token)
         self.assertFalse(token in "".join(heard), "another listener passed for the dashboard, and was sent its token")
-
-    def scrapers_link(self) -> ssl.SSLSocket:
-        """A connection to the keeper, with only the files that the manual gives to Prometheus."""
-        files = dict(re.findall(r"(\w+)_file: c/(\S+)", (ROOT / "docs/monitoring.md").read_text()))
-        context = ssl.create_default_context(cafile=self.dir / files["ca"])
-        context.load_cert_chain(self.dir / files["cert"], self.dir / files["key"])
-        host, port = self.machine("m0")["address"].split(":")
-        return context.wrap_socket(socket.create_connection((host, int(port))), server_hostname="localhost")
-
-    def test_the_files_that_scrape_a_keeper_cannot_submit_a_job(self) -> None:
-        self.up()
-        held = self.submit_held()  # so that the cluster has a program
-        blob = self.job(held)["input_copies"][0]["path"][-32:]
-        submission = {
-            "id": "scrapers",
-            "command": [SCRIPTED_NODE.name, "--meet", str(self.scratch), "--say", "from the scraper"],
-            "program": {"hash": blob, "bytes": SCRIPTED_NODE.stat().st_size},
-            "machines": 1,
-        }
-        body = json.dumps({"type": "submit", "format": 1, "submission": submission}).encode()
-        with self.scrapers_link() as link, link.makefile("rb") as stream, contextlib.suppress(OSError):
-            reply = {}
-            while "refused" not in reply and reply.get("state") in (None, "submitting"):
-                if "working" not in reply:
-                    link.sendall(struct.pack(">I", len(body)) + body)
-                reply = read_frame(stream)
-        self.release()
-        results = [self.wait(job["id"])["result"] for job in self.status()["jobs"]]
-        self.assertNotIn("from the scraper", results, "the scraper's credential ran a job")
