@@ -6,3 +6,17 @@
 - **Fix.** A check also times a megabyte. The coordinator examines a machine that lags at a start or a copy, the sources of a failed fetch and both ends of a complaint, and looks at one link of a running job each second. A copy to a machine that is given up is abandoned. A thin machine is put out only if another's link is sound, since the first version would have given up a whole slow network. In large clusters a suspect is not given up before it has been called.
 - **Test.** tests/links/test_links.py.
 - **Cost.** A few kilobytes a second while a job runs. A link that turns lossy under a running job, or thin among over 64 machines, is still found only when something breaks or an attempt starts.
+
+## A fetch from the thin machine outlasted it
+
+- **Found by** a model that put time limits on the fault scenarios.
+- **Showed as** an attempt on three sound machines took 22 s to fetch a megabyte.
+- **Cause.** A machine fetches each file once at a time, and the last attempt's fetch from the thin relay went on.
+- **Fix.** A fetch whose attempt is over stops when another waits for the same file and would not use that source. Otherwise it goes on, so that a large input does not start again at each attempt.
+- **Test.** tests/attempts/blob_store_test.cpp, `AFetchForAnAttemptThatIsOverGivesWayToOneFromAnotherSource`.
+
+## The verdict on a thin coordinator was dropped
+
+- **Found by** a model that ran the tests on a loaded host, where `test_a_coordinator_on_a_thin_link_is_replaced` failed 2 runs of 20.
+- **Cause.** A holder takes about twenty seconds to find the coordinator unfit, and then needs one read of the catalog. If etcd's leader was on the same thin link, that read often timed out, and the holder began again.
+- **Fix.** The verdict stands for twenty seconds, or until it has been acted on.

@@ -70,17 +70,29 @@ void run_logs(const Options& options) {
   print_logs(client, options.job, stdout, options.filter.nodes);
 }
 
+// The coordinator tells every machine too, or releases the files, in its own time. Returns the failures.
+std::map<std::string, std::string> tell_machines(Client& client, const keeper::Deletions& deleted) {
+  const Json machines = client.call("status", {{"jobs", false}}).at("machines");
+  return client.for_each_machine(machines, [&](const std::string&, keeper::Connection& keeper) {
+    keeper.call("note_deletions", {{"deleted", deleted}});
+  });
+}
+
 void run_cancel(const Options& options) {
   Client client = options.where.connect();
-  const Json found = summary_of(client, options.job);
-  std::string state = found.at("state");
-  for (const Instant deadline = keeper::now() + std::chrono::seconds(30); !keeper::has_ended(state);) {
-    const Json job = client.call("cancel", {{"job", options.job}, {"life", found.value("life", "")}});
-    state = job.at("state");
+  Json job = summary_of(client, options.job);
+  const Json request{{"job", options.job}, {"life", job.value("life", "")}};
+  for (const Instant deadline = keeper::now() + std::chrono::seconds(30);
+       !keeper::has_ended(job.at("state"));) {
+    job = client.call("cancel", request);
     if (keeper::now() > deadline)
       throw std::runtime_error("the job is not yet cancelled: " + describe_progress(job));
   }
-  if (state != "cancelled") remark("troth: job {} had already ended as {}\n", options.job, state);
+  // A stopped cluster would give out a result that was still being copied.
+  if (job.contains("discarded_result"))
+    tell_machines(client, {.old_results = {job["discarded_result"].get<std::string>()}});
+  if (const std::string state = job.at("state"); state != "cancelled")
+    remark("troth: job {} had already ended as {}\n", options.job, state);
 }
 
 void run_why(const Options& options) {
@@ -113,13 +125,7 @@ void run_delete(const Options& options) {
     client.call("delete", each);
     deleted.add(each.at("job"), each.at("life"), each.at("result"));
   }
-  // The coordinator tells every machine too, in its own time.
-  const Json machines = client.call("status", {{"jobs", false}}).at("machines");
-  const auto failures =
-      client.for_each_machine(machines, [&](const std::string&, keeper::Connection& keeper) {
-        keeper.call("note_deletions", {{"deleted", deleted}});
-      });
-  for (const auto& [machine, failure] : failures)
+  for (const auto& [machine, failure] : tell_machines(client, deleted))
     remark("troth: logs remain on {} for now: {}\n", machine, failure);
 }
 

@@ -156,8 +156,7 @@ Json Requests::compute(const Json& request) {
   if (type == "has_room_for_credentials") {
     const fs::path trial = machine_.dir() / ("credentials.trial-" + security::random_hex(4));
     const std::shared_ptr<void> ending(nullptr, [&](void*) { discard(trial); });
-    const auto own = security::Credentials::load(machine_.dir() / credentials_folder);
-    own.create_successor(trial / credentials_folder);
+    security::Credentials::create(trial / credentials_folder);
     return Json::object();
   }
   if (type == "take_credentials") {

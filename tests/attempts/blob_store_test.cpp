@@ -1,7 +1,11 @@
 #include "keeper/store/blob_store.hpp"
 
+#include <sys/socket.h>
 #include <sys/stat.h>
 
+#include <future>
+
+#include "control/addresses.hpp"
 #include "scratch_folder.hpp"
 
 namespace troth::keeper {
@@ -66,6 +70,31 @@ TEST_F(Blobs, AnUploadStaysWhileOthersFollowIt) {
   EXPECT_TRUE(store.find(first) && store.find(second));
   store.scrub({});
   EXPECT_FALSE(store.find(first) || store.find(second));
+}
+
+TEST_F(Blobs, AFetchForAnAttemptThatIsOverGivesWayToOneFromAnotherSource) {
+  const Blob blob = blob_of(std::string(std::size_t{1} << 20, 'x'));
+  const Listener listener = listen_on("127.0.0.1", {});
+  std::atomic<bool> over = false;
+  auto earlier = std::async(std::launch::async, [&] {
+    store.obtain(blob, Endpoint{"127.0.0.1", listener.port}.text(), {}, over);
+  });
+  Connection thin(tls, Descriptor(::accept(listener.socket.get(), nullptr, nullptr)));
+  (void)thin.receive();
+  thin.send({{"found", true}});
+  over = true;
+  auto later = std::async(std::launch::async, [&] { store.obtain(blob, "", {}); });
+  try {
+    const std::string kibibyte(1024, 'x');
+    for (int sent = 0; sent < 1024; ++sent) {
+      if (later.wait_for(std::chrono::milliseconds(20)) == std::future_status::ready) break;
+      thin.send_bytes(kibibyte);
+    }
+  } catch (const NetworkError&) {
+    SUCCEED() << "it has hung up";
+  }
+  EXPECT_THROW(later.get(), NoCopy);
+  EXPECT_THROW(earlier.get(), std::runtime_error);
 }
 
 TEST_F(Blobs, TheCacheLosesOnlyItsOwnFiles) {

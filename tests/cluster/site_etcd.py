@@ -7,16 +7,24 @@ from harness import ClusterTest
 
 
 class SiteEtcd:
-    def __init__(self, test: ClusterTest, port: int) -> None:
+    def __init__(self, test: ClusterTest, port: int, host: str = "127.0.0.1") -> None:
         self.test, self.port = test, port
-        self.keys, self.url = test.scratch / f"site-{port}", f"https://127.0.0.1:{port}"
+        self.keys, self.url = test.scratch / f"site-{port}", f"https://{host}:{port}"
         test.succeed("credentials", self.keys)
         self.authority = self.keys / "authority.pem"
         self.certificate, self.key = self.keys / "member.pem", self.keys / "member.key"
+        if host != "127.0.0.1":
+            self.certify(host)
         self.files = ("--etcd-ca", self.authority, "--etcd-cert", self.certificate, "--etcd-key", self.key)
         self.options = ("--etcd-endpoints", self.url, *self.files)
         self.start()
         test.addCleanup(self.stop)
+
+    def certify(self, host: str) -> None:
+        signer = ("-CA", self.authority, "-CAkey", self.keys / "authority.key")
+        names = ("-config", "/dev/null", "-subj", "/CN=site", "-addext", f"subjectAltName=IP:{host},IP:127.0.0.1")
+        files = ("-key", self.key, "-out", self.certificate)
+        subprocess.run(["openssl", "req", "-x509", *files, *signer, *names], check=True)
 
     def start(self, data: str = "data") -> None:
         flags = {

@@ -20,12 +20,17 @@ NOBODY = "02:00:00:00:00:01"
 
 
 class IsolatedCase(ClusterTest):
+    def keeper_options(self) -> tuple[object, ...]:
+        """Further ones for up_apart(), which has made the switch by then."""
+        return ()
+
     def up_apart(self, count: int, disk: str = "600m") -> None:
         self.names = [f"m{index}" for index in range(count)]
         shell("ip link add switch up type bridge")
         self.addCleanup(shell, "ip link delete switch")
         shell("ip address add 10.0.0.254/24 dev switch")
         self.succeed("credentials", self.scratch / "secret")
+        options = self.keeper_options()
         for name in self.names:
             self.folder(name).mkdir(parents=True)
             shell(f"mount -t tmpfs -o size={disk} disk {self.folder(name)}")
@@ -63,6 +68,7 @@ class IsolatedCase(ClusterTest):
                     "--workers",
                     "1",
                     "--detach",
+                    *map(str, options),
                 ],
                 env=self.environment,
                 stdout=subprocess.DEVNULL,

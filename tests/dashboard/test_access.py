@@ -83,7 +83,8 @@ class AccessTest(WatchingTest):
         self.assertRaises(OSError, get, f"https://{address}/metrics", tls=foreign)
 
         def ask(port: int, request: bytes) -> bytes:
-            with scraper.wrap_socket(socket.create_connection(("127.0.0.1", port)), server_hostname="localhost") as link:
+            plain = socket.create_connection(("127.0.0.1", port))
+            with scraper.wrap_socket(plain, server_hostname="localhost") as link:
                 link.sendall(request)
                 return link.recv(4096)
 

@@ -1,11 +1,14 @@
 """Commands that reach only the smaller side of a partition."""
 
 import subprocess
+import threading
+import time
 import unittest
 
 import test_isolated
 from harness import BIN, eventually
 from isolation import isolate
+from site_etcd import SiteEtcd
 
 
 class CutOffTest(test_isolated.IsolatedCase):
@@ -32,6 +35,40 @@ class CutOffTest(test_isolated.IsolatedCase):
         self.kill_machines("m0")
         self.split(["m0"])
         self.assert_down_fails("m0")
+
+
+class SiteCutOffTest(test_isolated.IsolatedCase):
+    """The machine that is cut off still reaches the site's etcd, and the clients."""
+
+    def keeper_options(self) -> tuple[object, ...]:
+        return SiteEtcd(self, 7100, "10.0.0.254").options
+
+    def test_a_coordinator_is_replaced_though_clients_keep_it_writing(self) -> None:
+        self.up_apart(4)
+        old = self.status()["coordinator"]
+        rest = self.split([old])
+        over = threading.Event()
+
+        def use() -> None:
+            while not over.wait(0.1):
+                self.attempt("delete", "--dir", self.dir, "--connect", f"{self.host(old)}:7000", "absent")
+
+        user = threading.Thread(target=use)
+        user.start()
+        self.addCleanup(user.join)
+        self.addCleanup(over.set)
+        logs = [self.folder(name) / "keeper.log" for name in rest]
+        eventually("another coordinates", lambda: any("coordinating, in term" in log.read_text() for log in logs))
+
+    def test_another_machine_does_not_seize_the_lead(self) -> None:
+        self.up_apart(4)
+        alone = self.bystanders()[0]
+        peers = self.folder(alone) / "peers"
+        eventually("it knows the others", lambda: peers.exists() and peers.read_text().count(":") == 3)
+        term = self.status()["term"]
+        self.split([alone])
+        time.sleep(12)
+        self.assertNotIn(f"in term {term + 1}", (self.folder(alone) / "keeper.log").read_text())
 
 
 if __name__ == "__main__":

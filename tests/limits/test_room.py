@@ -41,6 +41,19 @@ class RoomTest(IsolatedCase):
         self.attempt("submit", "--dir", self.dir, "--timeout", 3, *self.scripted())  # a write that m1 cannot take
         self.assertEqual(self.troth("result", job), "hello\n")
 
+    def test_a_stopped_cluster_gives_no_result_for_a_job_that_was_cancelled_with_one_copy(self) -> None:
+        self.up_apart(2)
+        self.wait(self.submit())
+        self.leave_room("m1", 36 << 20)
+        job = self.submit("--repeat", 2_000_000, options=("--no-checkpoints",))
+        eventually("it waits", lambda: "the result needs two copies" in self.job(job)["waiting"])
+        (copy,) = (file for file in self.folder("m0").glob(f"kept/*/{job}.*") if file.stat().st_size > 10_000_000)
+        content = copy.read_bytes()
+        self.troth("cancel", job)
+        self.troth("down")
+        copy.write_bytes(content)  # if it was released in time
+        self.assert_refused("was deleted", "result", "--dir", self.dir, job)
+
     def test_a_full_disk_stops_a_rekey_before_it_begins(self) -> None:
         self.up_apart(3)
         keys = [folder / "credentials/authority.key" for folder in (self.dir, *map(self.folder, self.names))]

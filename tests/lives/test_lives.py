@@ -194,6 +194,16 @@ class LeftoverTest(NightlyCase):
         eventually("nothing can be decided", lambda: self.status()["problem"])
         self.assertIn("may be out of date", self.attempt("jobs", "--dir", self.dir, "--json")[2])
 
+    def test_logs_that_a_power_loss_emptied_go_with_their_job(self) -> None:
+        self.up()
+        self.nightly()
+        self.troth("down")
+        for file in self.folder("m0").glob("logs/nightly/*"):
+            file.write_bytes(b"")
+        self.troth("up")
+        self.troth("delete", "nightly")
+        self.assertEqual(list(self.folder("m0").glob("logs/*")), [])
+
     def test_a_catalog_that_never_heard_of_a_job_does_not_delete_its_result(self) -> None:
         self.up()
         first = self.submit()

@@ -232,6 +232,8 @@ void Job::end(const std::string& state, const std::string& error) {
         {"peak_bytes", record_.peak_bytes},
         {"machines", record_.history.empty() ? Json(0) : record_.history.back().at("machines")},
         {"start_seconds", record_.start_seconds < 0 ? Json() : Json(record_.start_seconds)}};
+    if (state == "cancelled" && !record_.result.hash.empty())
+      record_.figures["discarded_result"] = record_.result.hash;
     record_.copies.clear();
     record_.result = {};
   }

@@ -30,7 +30,7 @@ TROTH_JSON(Lives, runs)
 // The jobs that are known to have been deleted. The catalog has this, and every keeper's folder a copy.
 struct Deletions {
   Lives lives;
-  Names old_results;  // hashes, for results whose files name no life
+  Names old_results;  // hashes, for results whose files name no life, or whose job was cancelled
   std::uint64_t count = 0;
   Names latest_ids;
 

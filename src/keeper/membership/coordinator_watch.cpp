@@ -11,6 +11,7 @@ using namespace std::chrono_literals;
 namespace {
 
 constexpr Duration check_period = 5s;
+constexpr Duration verdict_life = 20s;
 constexpr Timeout check_timeout = 3s;
 
 }  // namespace
@@ -20,10 +21,15 @@ bool CoordinatorWatch::finds_unfit(std::uint64_t term, const std::string& coordi
   if (std::exchange(term_, term) != term) {
     check_.reset();
     next_check_ = now() + check_period;
+    unfit_until_ = {};
   }
+  if (now() < unfit_until_) return true;
   if (check_ && !check_->over) return false;
   const std::shared_ptr<Check> last = std::exchange(check_, nullptr);
-  if (last && last->unfit && last->coordinator == coordinator) return true;
+  if (last && last->unfit && last->coordinator == coordinator) {
+    unfit_until_ = now() + verdict_life;
+    return true;
+  }
   if (last) next_check_ = now() + check_period;
   if (now() < next_check_ || coordinator.empty() || witnesses.empty()) return false;
   check_ = std::make_shared<Check>();

@@ -16,6 +16,9 @@ class CoordinatorWatch {
   // The watch lasts for a `term`, since the fault may well break this keeper's link every few seconds.
   [[nodiscard]] bool finds_unfit(std::uint64_t term, const std::string& coordinator, const Names& witnesses,
                                  Timeout allowance);
+  // Until this, or for a while, the verdict stands: the same fault may keep the catalog from answering at
+  // once.
+  void note_acted() { unfit_until_ = {}; }
 
  private:
   struct Check {
@@ -27,6 +30,7 @@ class CoordinatorWatch {
   const Machine& machine_;
   std::shared_ptr<Check> check_;
   Instant next_check_;
+  Instant unfit_until_;
   std::uint64_t term_ = 0;
 };
 

@@ -21,6 +21,7 @@ constexpr Timeout first_hello_timeout = 2 * usual_timeout;
 constexpr Timeout later_hello_timeout = 2s;
 constexpr std::size_t witnesses = 3;
 constexpr unsigned max_relay_hops = 4;
+constexpr unsigned max_claims = 20;
 // Keepers that hold no part of the catalog stand only after this many tries, to spare it a crowd.
 constexpr unsigned outsiders_failures = 10;
 constexpr Duration outsiders_delay = 3s;  // or this long, if the catalog answers them
@@ -369,6 +370,7 @@ void Election::follow(const std::shared_ptr<Connection>& parent, const std::stri
         watches && watch_.finds_unfit(term, coordinator, witness_addresses(), allowance_) && read_leader();
     if (unfit) log_line("neither this keeper nor another can work with the coordinator at " + coordinator);
     if (ailing < 3 && !unfit) continue;
+    watch_.note_acted();
     overthrow_ = machine_.loop.ask([&] {
       tree_.leave_parent();
       return tree_.version().term == leader_.term;
@@ -409,7 +411,7 @@ bool Election::may_stand(bool leader_is_silent) {
   if (now() < abstain_until_ || !machine_.disk.fault().empty()) return false;
   // If no other has taken over by now, they are no better.
   if (machine_.stalls.is_stalling() && now() < lost_at_ + 2 * abstention) return false;
-  if (!leader_is_silent || catalog_.health().holders.size() == 1) return true;
+  if (!leader_is_silent || catalog_.health().backend == "file") return true;
   // A keeper whose own links are broken hears the same silence, and may still reach the catalog.
   if (!is_cut_off(machine_, witness_addresses(), hasty_timeout * 4 + allowance_)) return true;
   if (!cut_off_since_) cut_off_since_ = now();
@@ -459,7 +461,15 @@ void Election::stand() {
   catalog::Record record{
       leader_key,
       to_text(Leader{.term = term, .machine = self.name, .boot = self.boot, .address = self.address})};
-  const catalog::Outcome outcome = catalog_.store().put(leader_key, record.value, leader_version_, 2s);
+  const auto claim = [&] { return catalog_.store().put(leader_key, record.value, leader_version_, 2s); };
+  catalog::Outcome outcome = claim();
+  // Each of the coordinator's writes changes the version of its record.
+  for (unsigned tries = 1; outcome.status == Status::conflict && tries < max_claims; ++tries) {
+    if (const Leader rival = leader_;
+        !read_leader() || leader_.term != rival.term || leader_.boot != rival.boot)
+      return;
+    outcome = claim();
+  }
   if (outcome.status != Status::ok) return;
   record.version = outcome.version;
   const catalog::Listing listing = catalog_.store().list("", listing_limit_);

@@ -122,7 +122,7 @@ void fetch_files(Machine& machine, const Submission& submission, const std::stri
                  const Names& sources, const std::atomic<bool>& over, Prepared& prepared) {
   const auto obtain = [&](const Blob& blob) {
     if (over) throw std::runtime_error("the attempt is over");
-    fs::path path = machine.blobs.obtain(blob, relay, sources);
+    fs::path path = machine.blobs.obtain(blob, relay, sources, over);
     prepared.obtained.try_emplace(blob.hash, fingerprint(path).value_or(Fingerprint{}));
     return path;
   };

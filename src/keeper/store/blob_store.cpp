@@ -252,11 +252,12 @@ Blob BlobStore::admit(Draft& draft) {
   }
 }
 
-bool BlobStore::fetch_from(const std::string& address, const Blob& blob, bool expected) {
+bool BlobStore::fetch_from(const std::string& address, const Blob& blob, bool expected,
+                           const std::atomic<bool>& over) {
   Connection source(tls_, address, expected ? 2 * usual_timeout : usual_timeout);
   fs::create_directories(cache_);
   Draft draft(cache_);
-  const auto arrival = std::make_shared<Arrival>(Arrival{Descriptor(draft.path(), O_RDONLY)});
+  const auto arrival = std::make_shared<Arrival>(Arrival{Descriptor(draft.path(), O_RDONLY), address});
   const std::shared_ptr<void> ending(nullptr, [&](void*) {
     const std::lock_guard lock(mutex_);
     arrival->over = true;
@@ -266,6 +267,7 @@ bool BlobStore::fetch_from(const std::string& address, const Blob& blob, bool ex
   const auto append = [&](std::string_view bytes) {
     draft.append(bytes);
     const std::lock_guard lock(mutex_);
+    if (over && arrival->holds_up_another) throw std::runtime_error("the attempt is over");
     arrival->bytes += bytes.size();
     arrivals_[blob.hash] = arrival;
     arrived_.notify_all();
@@ -275,7 +277,8 @@ bool BlobStore::fetch_from(const std::string& address, const Blob& blob, bool ex
   return true;
 }
 
-void BlobStore::fetch(const Blob& blob, const std::string& relay, const Names& sources) {
+void BlobStore::fetch(const Blob& blob, const std::string& relay, const Names& sources,
+                      const std::atomic<bool>& over) {
   require_room(blob.bytes);
   Names addresses = sources;
   if (!relay.empty()) addresses.insert(addresses.begin(), relay);
@@ -284,7 +287,7 @@ void BlobStore::fetch(const Blob& blob, const std::string& relay, const Names& s
   for (std::size_t next = 0, sources_count = addresses.size(); next < addresses.size(); ++next) {
     const std::string address = addresses[next];
     try {
-      if (fetch_from(address, blob, address == relay)) return;
+      if (fetch_from(address, blob, address == relay, over)) return;
     } catch (const DamagedCopy&) {
       continue;
     } catch (const Refusal& refusal) {
@@ -298,10 +301,18 @@ void BlobStore::fetch(const Blob& blob, const std::string& relay, const Names& s
   throw NetworkError(NetworkError::Cause::silent, unanswered);
 }
 
-fs::path BlobStore::obtain(const Blob& blob, const std::string& relay, const Names& sources) {
+fs::path BlobStore::obtain(const Blob& blob, const std::string& relay, const Names& sources,
+                           const std::atomic<bool>& over) {
   {
     std::unique_lock lock(mutex_);
-    arrived_.wait(lock, [&] { return fetching_.insert(blob.hash).second; });
+    arrived_.wait(lock, [&] {
+      if (const auto found = arrivals_.find(blob.hash); found != arrivals_.end()) {
+        Arrival& earlier = *found->second;
+        if (earlier.source != relay && std::ranges::count(sources, earlier.source) == 0)
+          earlier.holds_up_another = true;
+      }
+      return fetching_.insert(blob.hash).second;
+    });
   }
   const std::shared_ptr<void> turn(nullptr, [&](void*) {
     const std::lock_guard lock(mutex_);
@@ -318,7 +329,7 @@ fs::path BlobStore::obtain(const Blob& blob, const std::string& relay, const Nam
     return cached;
   }
   try {
-    fetch(blob, relay, sources);
+    fetch(blob, relay, sources, over);
   } catch (const NoCopy&) {
     here.throw_if_unsure();
     throw;

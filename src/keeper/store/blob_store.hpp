@@ -61,7 +61,9 @@ class BlobStore {
   // long as others follow it, since its job comes only after the last.
   Blob add(const std::function<void(const Sink&)>& fill, const std::optional<Blob>& expected = {});
   // Returns the blob's path in the cache, having fetched it from `relay` (which may be "") or `sources`.
-  fs::path obtain(const Blob& blob, const std::string& relay, const Names& sources);
+  // Once it is `over`, it gives way to a caller who would not use its source, which may be a slow one.
+  fs::path obtain(const Blob& blob, const std::string& relay, const Names& sources,
+                  const std::atomic<bool>& over = false);
   // Whether the cached copy is still the file that had this fingerprint, and reads right. If it is damaged or
   // gone, the next obtain() replaces it. Throws std::system_error if it cannot be read.
   [[nodiscard]] bool is_intact(const Blob& blob, const Fingerprint& obtained);
@@ -99,9 +101,11 @@ class BlobStore {
     }
   };
 
-  // A blob that is being fetched. Guarded by mutex_, except for `file`.
+  // A blob that is being fetched. Guarded by mutex_, except for `file` and `source`.
   struct Arrival {
     Descriptor file;
+    std::string source;
+    bool holds_up_another = false;
     std::uint64_t bytes = 0;
     bool over = false;
   };
@@ -121,8 +125,9 @@ class BlobStore {
   void condemn(const fs::path& path);
   void remember(const fs::path& path, const std::string& hash);
   void distrust(const fs::path& path);
-  void fetch(const Blob& blob, const std::string& relay, const Names& sources);
-  [[nodiscard]] bool fetch_from(const std::string& address, const Blob& blob, bool expected);
+  void fetch(const Blob& blob, const std::string& relay, const Names& sources, const std::atomic<bool>& over);
+  [[nodiscard]] bool fetch_from(const std::string& address, const Blob& blob, bool expected,
+                                const std::atomic<bool>& over);
   Blob admit(const std::function<void(const Sink&)>& fill, const std::optional<Blob>& expected);
   Blob admit(Draft& draft);
   void trim_cache(const std::set<std::string>& in_use);

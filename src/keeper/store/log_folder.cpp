@@ -39,7 +39,12 @@ void claim_log_folder(const fs::path& folder, const std::string& life, double su
 void drop_logs_if(const fs::path& folder, const std::function<bool(const std::string& life)>& is_deleted) {
   const std::lock_guard lock(claims);
   const std::string life = life_of_logs(folder);
-  if (std::error_code ignored; life.empty() && fs::exists(note_in(folder), ignored)) return;
+  if (std::error_code ignored; life.empty() && fs::exists(note_in(folder), ignored)) {
+    // A power loss can leave the note and the logs as empty files.
+    const auto is_empty = [&](const fs::path& file) { return fs::is_empty(file, ignored); };
+    if (is_empty(note_in(folder)) && std::ranges::all_of(list_folder(folder), is_empty)) discard(folder);
+    return;
+  }
   if (is_deleted(life)) discard(folder);
 }
 
