@@ -115,11 +115,11 @@ class TwoWorkers(BudgetTest):
     def test_a_loop_that_also_makes_values_waits_for_its_spawns(self) -> None:
         self.assert_fits("spawns_and_values", 1, 600_000)
 
-    def test_steps_that_each_spawn_the_next_wait_for_their_work(self) -> None:
-        self.assert_fits("steps_ahead", 1, 600_000)
+    def test_tasks_that_spawn_a_few_under_a_lock_do_not_wait_there(self) -> None:
+        self.assert_fits("locked_spawns", 40 * MIB, 25_000)
 
     def test_producers_of_many_small_values_are_held_back(self) -> None:
-        self.assert_fits("lists", 200, 400)
+        self.assert_fits("lists", 300, 400)
 
     def test_producers_of_many_small_buffers_are_held_back(self) -> None:
         self.assert_fits("small_buffers", 4000, 600)

@@ -5,6 +5,7 @@
 #include <map>
 #include <mutex>
 #include <numeric>
+#include <shared_mutex>
 #include <thread>
 #include <troth/troth.hpp>
 
@@ -353,6 +354,32 @@ future<Count> take_steps(Count steps, future<Count> count) {
 // Each step spawns its work and the next step, which does not wait for that work.
 future<Count> steps_ahead(Load load) { return spawn<take_steps>(load.values, troth::ready<Count>(0)); }
 
+std::vector<future<Count>> spawn_a_hundred(const future<Count>& gate) {
+  static std::shared_mutex table;
+  std::vector<future<Count>> counts;
+  while (counts.size() < 100) {
+    const std::lock_guard hold(table);
+    counts.push_back(spawn<count_briefly>(gate, 1));
+  }
+  return counts;
+}
+
+// Its tasks flood a budget that other live data has half filled.
+troth::task<Count> flood(Load load) {
+  std::vector<Value> live;
+  while (live.size() < load.bytes >> 20) live.push_back(produce(1 << 20, 0));
+  troth::promise<Count> gate;
+  std::vector<future<std::vector<future<Count>>>> groups;
+  while (groups.size() < load.values / 100) groups.push_back(spawn<spawn_a_hundred>(gate.get_future()));
+  for (const auto& group : groups) co_await group;
+  gate.set_value(0);
+  Count count = 0;
+  for (const auto& group : groups) count += co_await spawn<add>(co_await group);
+  co_return count;
+}
+
+future<Count> locked_spawns(Load load) { return spawn<flood>(load); }
+
 void read_list(const List& /*list*/) {}
 
 // A checkpoint waits for it, and meanwhile keeps every task and value of the old epoch that it spawns.
@@ -405,6 +432,7 @@ future<std::string> root(const std::vector<std::string>& arguments) {
                                                              {"small_buffers", in_small_parts<make_buffers>},
                                                              {"spawns_and_values", spawns_and_values},
                                                              {"steps_ahead", steps_ahead},
+                                                             {"locked_spawns", locked_spawns},
                                                              {"arguments", as_arguments},
                                                              {"arguments_in_a_loop", arguments_in_a_loop},
                                                              {"after_promises", after_promises},

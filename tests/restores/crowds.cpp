@@ -43,8 +43,6 @@ struct Job {
   future<long> open;
   long count;
 
-  // While it polls the job is never quiet, so producers that are held at 3/4 of the budget stay held.
-  [[nodiscard]] future<long> start_gate() const { return spawn<gate>(last, release_file); }
   // The test waits for this, and then for a checkpoint.
   void announce() const { std::filesystem::create_directory(release_file + ".full"); }
 };
@@ -95,7 +93,7 @@ task<long> small_values(Job job) {
     co_await future<List>(lists.back());
   }
   job.announce();
-  long sum = co_await job.start_gate();
+  long sum = co_await job.open;
   for (future<List>& list : lists) sum += co_await spawn<add_list>(std::move(list));
   co_return sum;
 }
@@ -239,18 +237,17 @@ task<long> blocks(Job job) {
   co_return co_await spawn<add>(all);
 }
 
-template <auto Case, bool WithGate = true>
-future<long> start(Job job) {
-  if (WithGate) job.open = job.start_gate();
+template <auto Case>
+future<long> start(const Job& job) {
   return spawn<Case>(here, job);
 }
 
 future<long> root(const std::vector<std::string>& arguments) {
-  const std::map<std::string, future<long> (*)(Job)> cases{
+  const std::map<std::string, future<long> (*)(const Job&)> cases{
       {"short_histories", start<histories<4 * kibibyte, 1>>},
       {"shared_table", start<histories<kibibyte / 2, 128 * kibibyte>>},
       {"long_history", start<long_history>},
-      {"small_values", start<small_values, false>},
+      {"small_values", start<small_values>},
       {"small_tasks", start<small_tasks>},
       {"forwarded", start<forwarded>},
       {"temporaries", start<in_turn<use_a_temporary, 0>>},
@@ -261,7 +258,8 @@ future<long> root(const std::vector<std::string>& arguments) {
       {"parts", start<parts_after_an_input>},
       {"held_blocks", start<blocks<hold_a_block>>},
       {"passed_blocks", start<blocks<wait_with_a_block>>}};
-  return cases.at(arguments.at(0))({arguments.at(1), {}, std::stol(arguments.at(2))});
+  return cases.at(arguments.at(0))(
+      {arguments.at(1), spawn<gate>(last, arguments.at(1)), std::stol(arguments.at(2))});
 }
 
 }  // namespace

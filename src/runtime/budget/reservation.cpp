@@ -206,8 +206,8 @@ void Reservation::await_credit(Task& task) {
 }
 
 void Reservation::pace_spawns(Task& task, std::uint32_t children) {
-  // Tasks that each spawn a few, and then the next, are a loop too.
-  if (children < spawns_at_once && !domain_.budget.is_flooded()) return;
+  // A task that spawns a few does not wait, since it may hold a lock that the others want.
+  if (children < spawns_at_once) return;
   const Need need{Use::produce, spawns_at_once * Budget::small_task_bytes};
   if (!out_of_patience_ && !domain_.budget.fits(need)) block(task, need);
 }

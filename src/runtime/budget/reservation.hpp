@@ -13,7 +13,7 @@ class Reservation {
   // A loop of small spawns asks the budget for this many at a time.
   static constexpr std::uint32_t spawns_at_once = 1024;
 
-  // One smaller value costs less than the task that made it, so these count only in numbers.
+  // One smaller value costs less than the task that made it.
   static constexpr std::size_t least_foreseen_bytes = 256;
 
   Reservation(ThreadContext& context, std::uint32_t thread)
@@ -21,7 +21,7 @@ class Reservation {
 
   // Call before a task starts or resumes. Returns false if the budget has kept it.
   bool begin(Task& task) {
-    allocated_bytes_ = tiny_bytes_ = locked_bytes_ = 0;
+    allocated_bytes_ = locked_bytes_ = 0;
     out_of_patience_ = false;
     return (task.reserved_bytes == 0 && expected_bytes(task) == 0) || admit(task);
   }
@@ -42,9 +42,7 @@ class Reservation {
   void spend(Task& task, std::size_t bytes);
   // Later tasks of the kind are held back for the parts of this value that were too small to ask for.
   void note_value(const Task& task, Parcel& value) {
-    if (value.total_bytes >= least_foreseen_bytes) return foresee(task, unasked_bytes(value));
-    tiny_bytes_ += value.total_bytes + sizeof(Parcel) + sizeof(Cell);
-    if (tiny_bytes_ >= Budget::notable_bytes) foresee(task, std::exchange(tiny_bytes_, 0));
+    if (value.total_bytes >= least_foreseen_bytes) foresee(task, unasked_bytes(value));
   }
   // Returns once the running task may send a notable value or arguments to another domain; see credit.hpp.
   void await_credit(Task& task);
@@ -87,7 +85,6 @@ class Reservation {
   Domain& domain_;
   const std::uint32_t thread_;
   std::size_t allocated_bytes_ = 0;  // by the running segment
-  std::size_t tiny_bytes_ = 0;       // of its values, and not yet in that
   std::size_t locked_bytes_ = 0;     // the last that it took without room; see wait_outside_lock()
   std::uint32_t spawns_ = 0;         // by all of this worker's tasks
   bool out_of_patience_ = false;     // it has waited in vain, while ready tasks had no worker
