@@ -127,6 +127,9 @@ class TwoWorkers(BudgetTest):
     def test_a_producer_is_not_held_under_a_lock_that_its_consumers_want(self) -> None:
         self.assert_fits("locked_allocations", MIB, 300)
 
+    def test_a_loop_waits_though_a_thread_of_its_own_wants_its_lock(self) -> None:
+        self.assert_fits("watched_loop", MIB, 100)
+
     def test_a_loop_under_its_consumers_lock_ends_or_fails(self) -> None:
         self.assert_fits("locked_loop", MIB, 58)
         self.needed_by("locked_loop", MIB, 100)

@@ -195,6 +195,22 @@ future<Count> locked_loop(Load load) {
   return read;
 }
 
+Count start_late() {
+  std::this_thread::sleep_for(std::chrono::seconds(9));
+  return 0;
+}
+
+// Only a thread of its own wants the lock, while its consumers take long to begin.
+future<Count> watched_loop(Load load) {
+  future<Count> read = spawn<start_late>();
+  std::jthread watcher;
+  const std::lock_guard hold(library);
+  watcher = std::jthread([] { const std::lock_guard look(library); });
+  for (Count index = 0; index < load.values; ++index)
+    read = spawn<consume>(std::move(read), produce(load.bytes, index), index);
+  return read;
+}
+
 Count read_three(const Value& first, const Value& second, const Value& third, std::array<Count, 3> indexes) {
   check(first, indexes[0]);
   check(second, indexes[1]);
@@ -421,6 +437,7 @@ future<std::string> root(const std::vector<std::string>& arguments) {
                                                              {"many_consumers", many_consumers},
                                                              {"awaited", awaited},
                                                              {"one_loop", one_loop},
+                                                             {"watched_loop", watched_loop},
                                                              {"locked_allocations", locked_loop<false>},
                                                              {"locked_loop", locked_loop<true>},
                                                              {"scratch", loop_with_scratch<false>},

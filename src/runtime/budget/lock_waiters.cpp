@@ -5,13 +5,27 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <fstream>
 #include <map>
+#include <mutex>
+#include <set>
 #include <vector>
 
 namespace troth::runtime {
 namespace {
+
+struct WorkerThreads {
+  std::mutex lock;
+  std::set<pid_t> ids;
+};
+
+// Never destroyed, since workers may outlast `main`.
+WorkerThreads& worker_threads() {
+  static auto* const all = new WorkerThreads;
+  return *all;
+}
 
 // The holder of the mutex on which a thread sleeps, or else 0.
 pid_t holder_awaited_by(const std::filesystem::path& thread) {
@@ -30,6 +44,11 @@ pid_t holder_awaited_by(const std::filesystem::path& thread) {
 
 }  // namespace
 
+void note_worker_thread() {
+  const std::lock_guard hold(worker_threads().lock);
+  worker_threads().ids.insert(gettid());
+}
+
 std::uint32_t count_lock_waiters() {
   std::multimap<pid_t, pid_t> waiters;  // by holder
   std::error_code failed;
@@ -40,7 +59,9 @@ std::uint32_t count_lock_waiters() {
   for (std::size_t next = 0; next < chain.size(); ++next) {
     while (const auto waiter = waiters.extract(chain[next])) chain.push_back(waiter.mapped());
   }
-  return static_cast<std::uint32_t>(chain.size() - 1);
+  const std::lock_guard hold(worker_threads().lock);
+  const auto is_worker = [](pid_t id) { return worker_threads().ids.contains(id); };
+  return static_cast<std::uint32_t>(std::count_if(chain.begin() + 1, chain.end(), is_worker));
 }
 
 }  // namespace troth::runtime

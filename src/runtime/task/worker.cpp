@@ -1,6 +1,7 @@
 // A task's life on a worker, from the queue to its result. What it does in between is in effects.cpp.
 #include "runtime/task/worker.hpp"
 
+#include "runtime/budget/lock_waiters.hpp"
 #include "runtime/promise/names.hpp"
 #include "runtime/task/cut.hpp"
 #include "runtime/task/frames.hpp"
@@ -42,7 +43,9 @@ Worker::Worker(Domain& domain, std::uint32_t thread)
       kinds_(task_kinds()),
       meter_(domain, thread),
       reservation_(*this, thread),
-      recorder_(*this) {}
+      recorder_(*this) {
+  note_worker_thread();
+}
 
 void Worker::follow_epoch() {
   const Epoch now = domain().cut.epoch.load(std::memory_order_acquire);
