@@ -163,8 +163,11 @@ bool SiteCatalog::is_last_writer() const {
   std::optional<std::vector<std::string>> all = canvass_ ? canvass_() : std::nullopt;
   if (!all) return false;
   all->push_back(news());
-  return std::ranges::all_of(
-      *all, [this](const std::string& news) { return json::parse(news).get<Mark>().writer == writer_; });
+  // A mark that is in doubt may be from another branch of the etcd's history, however low it is.
+  return std::ranges::all_of(*all, [this](const std::string& text) {
+    const json news = json::parse(text);
+    return news.at("writer") == writer_ && news.at("latest_writer") == writer_;
+  });
 }
 
 bool SiteCatalog::write_back(const Progress& progress) {
@@ -260,7 +263,10 @@ Outcome SiteCatalog::write(const Transaction& transaction, Instant deadline) {
 }
 
 std::string SiteCatalog::news() const {
-  return json(std::ranges::max(known_marks(), {}, &Mark::order)).dump();
+  const Progress known = known_marks();
+  json news = known.front();
+  news["latest_writer"] = std::ranges::max(known, {}, &Mark::order).writer;
+  return news.dump();
 }
 
 void SiteCatalog::hear(const std::string& news) {
