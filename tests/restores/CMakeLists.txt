@@ -4,6 +4,7 @@ set_target_properties(crowds PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINAR
 
 troth_cluster_test(restores_histories -m unittest -v test_restores.HistoryTest)
 troth_cluster_test(restores_memory -m unittest -v test_restores.MemoryTest)
+troth_cluster_test(restores_tables -m unittest -v test_restores.TableTest)
 troth_cluster_test(restores_loss -m unittest -v test_restores.LossTest)
 troth_cluster_test(restores_threads -m unittest -v test_restores.ThreadTest)
 troth_sanitize(restores_threads crowds troth-cli)

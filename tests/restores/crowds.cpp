@@ -186,6 +186,58 @@ task<long> update_an_awaited_value(Job job) {
   co_return co_await update(std::move(state), job);
 }
 
+using Table = std::vector<Block>;
+
+Table table_of(long mebibytes, std::size_t part_words) {
+  Table table;
+  while (table.size() * part_words < mebibytes * mebibyte) table.push_back(filled(part_words, 1));
+  return table;
+}
+
+long look_up(const Table& table) { return table.back()[0]; }
+
+task<long> keep_table(Table table, future<Table> same, troth::promise<long> arrived, future<long> open) {
+  const long before = co_await spawn<look_up>(here, same);
+  arrived.set_value(0);
+  co_await open;
+  co_return before + co_await spawn<look_up>(here, same) + look_up(table);
+}
+
+task<long> await_table(future<Table> table, troth::promise<long> arrived, future<long> open) {
+  co_return co_await keep_table(co_await table, table, std::move(arrived), open);
+}
+
+enum class Way : std::uint8_t { awaited, input, argument };
+
+// On each machine, a coroutine keeps the table and tasks read it. PartWords is 0 for a table of one part.
+template <Way How, std::size_t PartWords>
+task<long> kept_table(Job job) {
+  const future<Table> table =
+      spawn<table_of>(on(0), job.count, PartWords != 0 ? PartWords : job.count * mebibyte);
+  List all;
+  for (long machine = 0; machine < troth::machines(); ++machine) {
+    troth::promise<long> arrived;
+    const future<long> arrival = arrived.get_future();
+    if constexpr (How == Way::awaited) {
+      all.push_back(spawn<await_table>(on(machine), table, std::move(arrived), job.open));
+    } else if constexpr (How == Way::input) {
+      all.push_back(spawn<keep_table>(on(machine), table, table, std::move(arrived), job.open));
+    } else {
+      all.push_back(spawn<keep_table>(on(machine), co_await table, table, std::move(arrived), job.open));
+    }
+    co_await arrival;
+  }
+  job.announce();
+  co_return co_await spawn<add>(all);
+}
+
+task<long> update_later(Job job) {
+  Block state = co_await spawn<filled>(here, job.count * mebibyte, 1L);
+  job.announce();
+  co_await job.open;
+  co_return co_await update(std::move(state), job);
+}
+
 task<void> set_all(std::vector<troth::promise<long>> duties, Job job) {
   job.announce();
   const long one = co_await job.open + 1;
@@ -254,6 +306,11 @@ future<long> root(const std::vector<std::string>& arguments) {
       {"locks", start<in_turn<use_a_lock, 16 * mebibyte>>},
       {"updated_input", start<update_an_input>},
       {"updated_value", start<update_an_awaited_value>},
+      {"updated_later", start<update_later>},
+      {"awaited_table", start<kept_table<Way::awaited, 0>>},
+      {"passed_table", start<kept_table<Way::argument, 0>>},
+      {"awaited_tiles", start<kept_table<Way::awaited, 32 * kibibyte>>},
+      {"input_tiles", start<kept_table<Way::input, 128 * kibibyte>>},
       {"handed_on", start<handed_on>},
       {"parts", start<parts_after_an_input>},
       {"held_blocks", start<blocks<hold_a_block>>},

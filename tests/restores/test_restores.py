@@ -23,11 +23,11 @@ class CrowdTest(ClusterTest):
         self.await_checkpoint(job)
         return job
 
-    def resumed(self, job: str, result: int) -> Any:
-        self.await_checkpoint(job, 2)
+    def resumed(self, job: str, result: int, attempts: int = 2) -> Any:
+        self.await_checkpoint(job, attempts)
         self.release()
         report = self.wait(job)
-        self.assertEqual((report["result"], report["attempts"]), (str(result), 2), report["history"])
+        self.assertEqual((report["result"], report["attempts"]), (str(result), attempts), report["history"])
         self.assertGreater(report["restored_tasks"], 0)
         return report
 
@@ -84,6 +84,50 @@ class MemoryTest(CrowdTest):
 
     def test_a_coroutine_that_updates_an_awaited_value_in_place(self) -> None:
         self.assert_fits_again("updated_value", 40, 2)
+
+
+class TableTest(CrowdTest):
+    """A table takes over half of the budget. On each machine, a coroutine keeps it and tasks read it."""
+
+    def assert_held_once(self, case: str, result: int) -> None:
+        self.up(2, "--memory", "64M")
+        self.resumed_after_a_kill(self.saved_at_its_fullest(case, 36), result)
+
+    def test_an_awaited_table(self) -> None:
+        self.assert_held_once("awaited_table", 6)
+
+    def test_a_table_that_came_as_an_argument(self) -> None:
+        self.assert_held_once("passed_table", 6)
+
+    def test_an_awaited_table_of_small_parts(self) -> None:
+        self.assert_held_once("awaited_tiles", 6)
+
+    def test_a_table_of_parts_that_came_as_an_input(self) -> None:
+        self.assert_held_once("input_tiles", 6)
+
+    def assert_taken_over(self, case: str) -> None:
+        self.up(3, "--memory", "64M")
+        job = self.saved_at_its_fullest(case, 36)
+        self.kill_machines("m2")
+        self.resumed(job, 9)
+
+    def test_a_survivor_takes_over_a_coroutine_that_keeps_the_table(self) -> None:
+        self.assert_taken_over("awaited_table")
+
+    def test_a_survivor_takes_over_a_coroutine_that_keeps_small_parts(self) -> None:
+        self.assert_taken_over("awaited_tiles")
+
+    def test_a_survivor_takes_over_the_home_of_small_parts_and_saves_them_again(self) -> None:
+        self.up(3, "--memory", "64M")
+        job = self.saved_at_its_fullest("awaited_tiles", 36)
+        self.kill_machines("m0")
+        self.await_checkpoint(job, 2)
+        self.await_checkpoint(job, 2)
+        os.kill(self.machine("m1")["node_pids"][0], signal.SIGKILL)
+        self.resumed(job, 9, attempts=3)
+
+    def test_a_restored_buffer_that_others_could_have_shared_is_updated_in_place(self) -> None:
+        self.assert_held_once("updated_later", 2)
 
 
 class ThreadTest(CrowdTest):

@@ -48,7 +48,7 @@ void deallocate(void* memory, std::size_t bytes) noexcept;
 Block* new_block(std::size_t bytes);
 // Returns a new reference to a copy of `original`. That is `latest`, which is first replaced if it differs.
 Slice share_snapshot(const Slice& original, Block*& latest);
-// For a block that is not exclusive. Returns true if only a restore's cache shared it, and has let it go.
+// For a block that is not exclusive. Returns true if only the runtime's tables had it, and have let it go.
 bool take_from_cache(Block& block);
 Parcel* new_parcel(const ParcelShape& shape);
 void retain(Cell* cell) noexcept;

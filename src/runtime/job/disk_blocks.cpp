@@ -49,8 +49,7 @@ Block& DiskBlocks::read(ThreadContext& context, const Entry& entry) const {
     return &read_block_contents(context, in, entry.name);
   });
   if (file.adopted != nullptr) block.spilled_in.store(file.adopted->number, std::memory_order_relaxed);
-  if (is_spilled(entry)) return block;
-  block.saved = {entry.file, entry.index};
+  if (!is_spilled(entry)) block.saved = {entry.file, entry.index};
   if (!context.domain().alone()) SharedBuffers(context).list(block);
   return block;
 }

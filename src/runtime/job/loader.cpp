@@ -258,9 +258,14 @@ void Loader::each_record(const Rebuild& rebuild) {
 
 void Loader::rebuild_value(Worker& worker, Resolver& resolver, Record& record, const Part& part) const {
   const auto is_taken = [&](const Address& address) { return part.takes(record.kind, address); };
-  // If two domains kept one record, a third that came to load both their parts would find it twice.
-  const bool keeps_record = std::ranges::all_of(record.addresses, is_taken);
-  Parcel& value = read_saved(worker, record.in, resolver);
+  Parcel& value = read_saved_head(worker, record.in, resolver);
+  const bool shares_with_replay = std::ranges::any_of(record.addresses, [&](const Address& address) {
+    return SharedBuffers(worker).bind_aliases(address, value);
+  });
+  read_saved_bulk(worker, record.in, resolver, value);
+  // If two domains kept one record, a third that came to load both their parts would find it twice. And a
+  // replay's blocks may not be those that the record names.
+  const bool keeps_record = std::ranges::all_of(record.addresses, is_taken) && !shares_with_replay;
   for (const Address& address : record.addresses) {
     if (!is_taken(address)) continue;
     Cell& cell = resolver.cell(address);

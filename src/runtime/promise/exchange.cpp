@@ -118,6 +118,7 @@ void Exchange::on_value(Dataflow& flow, Message& message) {
   const auto further = static_cast<std::uint32_t>(attach.by_tree ? Spread::wide : ordinal & count_bits);
   Parcel& value = directory.read_parcel(message.in, shares, further);
   domain.links.cache_size.note_fetched(link->hash, value.total_bytes);
+  SharedBuffers(flow).use_aliases(proxy.address, value);
   const SharedBuffers::Presence shared = SharedBuffers(flow).presence(value);
   link->known_bytes.store(shared.known_bytes, std::memory_order_relaxed);
   link->lacked_bytes.store(shared.lacked_bytes, std::memory_order_relaxed);

@@ -115,8 +115,9 @@ void take_bulk(ThreadContext& context, Parcel& parcel, Bytes rest, Block* block)
   const NamedBuffers names = shared.take_names(parcel);
   // The rest must not keep a block that holds a second copy of a shared buffer.
   const bool is_split =
-      shared.bind_known(parcel, names) ||
-      std::ranges::any_of(names, [&](const NamedBuffer& named) { return named.gets_own_block(parcel); });
+      shared.bind_known(parcel, names) || std::ranges::any_of(names, [&](const NamedBuffer& named) {
+        return named.is_shared != 0 && named.gets_own_block(parcel);
+      });
   if (!is_split && block != nullptr && reinterpret_cast<std::uintptr_t>(start) % bulk_alignment == 0) {
     bind_slices(parcel, [&](std::size_t offset, Slice& slice) {
       slice = {ThreadContext::retain(*block), block->data() + (start - block->data()) + offset, slice.size};

@@ -11,9 +11,12 @@ void write_saved(ThreadContext& context, ByteWriter& out, Parcel& parcel) {
   });
 }
 
-Parcel& read_saved(ThreadContext& context, ByteReader& in, Resolver& resolver) {
-  Parcel& parcel = read_head(context, in, [&]() -> Cell& { return resolver.cell(in.get<Address>()); });
-  bind_slices(parcel, [&](std::size_t /*offset*/, Slice& slice) {
+Parcel& read_saved_head(ThreadContext& context, ByteReader& in, Resolver& resolver) {
+  return read_head(context, in, [&]() -> Cell& { return resolver.cell(in.get<Address>()); });
+}
+
+void read_saved_bulk(ThreadContext& context, ByteReader& in, Resolver& resolver, Parcel& parcel) {
+  rebind_slices(parcel, [&](std::size_t /*offset*/, Slice& slice) {
     if (slice.size <= copied_slice_bytes) {
       const Bytes bytes = in.take(slice.size);
       slice.owner = context.new_block(slice.size);
@@ -21,12 +24,19 @@ Parcel& read_saved(ThreadContext& context, ByteReader& in, Resolver& resolver) {
       std::ranges::copy(bytes, slice.data);
       return;
     }
-    Block& block = resolver.block(in.get<BlockName>());
+    const auto name = in.get<BlockName>();
     const auto offset = in.get<std::uint64_t>();
+    if (slice.owner != nullptr) return;
+    Block& block = resolver.block(name);
     if (offset > block.size || slice.size > block.size - offset)
       throw Malformed("a buffer lies outside its block");
     slice = {&block, block.data() + offset, slice.size};
   });
+}
+
+Parcel& read_saved(ThreadContext& context, ByteReader& in, Resolver& resolver) {
+  Parcel& parcel = read_saved_head(context, in, resolver);
+  read_saved_bulk(context, in, resolver, parcel);
   return parcel;
 }
 

@@ -44,6 +44,9 @@ void visit_named_blocks(Parcel& parcel, const Visit& visit) {
 
 void write_saved(ThreadContext& context, ByteWriter& out, Parcel& parcel);
 Parcel& read_saved(ThreadContext& context, ByteReader& in, Resolver& resolver);
+// Its two halves. A buffer that is only named may be bound between them, and its block is then not read.
+Parcel& read_saved_head(ThreadContext& context, ByteReader& in, Resolver& resolver);
+void read_saved_bulk(ThreadContext& context, ByteReader& in, Resolver& resolver, Parcel& parcel);
 
 void write_block_record(RecordWriter& out, const BlockName& name, Bytes contents);
 // Requires: `in` has been read as far as the block's name, which is `name`. It ends the record.

@@ -1,5 +1,7 @@
 #include "runtime/promise/shared_buffers.hpp"
 
+#include <bit>
+
 #include "runtime/promise/names.hpp"
 #include "runtime/promise/thread_context.hpp"
 
@@ -28,10 +30,19 @@ BufferName name_of(ThreadContext& context, const Slice& slice) {
   const Listing* listing = slice.owner->listed.load(std::memory_order_acquire);
   for (int steps = 0; listing != nullptr && steps < longest_search;
        ++steps, listing = listing->next_of_block) {
-    if (listing->slice.data == slice.data) return listing->name;
+    if (listing->slice.data == slice.data && !listing->name.is_alias()) return listing->name;
   }
   if (slice.size == slice.owner->size) return {context.name_of(*slice.owner), BufferName::whole};
   return {context.name_of(*slice.owner), static_cast<std::uint64_t>(slice.data - slice.owner->data())};
+}
+
+NamedBuffers aliases_of(const Address& promise, Parcel& value) {
+  NamedBuffers aliases;
+  for (std::uint32_t index = 0; index < value.buffer_count; ++index) {
+    if (value.buffers()[index].size >= least_named_bytes)
+      aliases.push_back({index, 0, {std::bit_cast<BlockName>(promise), BufferName::alias_bit | index}});
+  }
+  return aliases;
 }
 
 std::uint64_t hash_of(const BufferName& name) { return child_name(hash_value(name.block), name.offset); }
@@ -170,9 +181,48 @@ void SharedBuffers::list(Block& block) {
   add({context_.name_of(block), BufferName::whole}, {&block, block.data(), block.size});
 }
 
+void SharedBuffers::list_aliases(const Address& promise, Parcel& value) {
+  if (!may_have_names(value)) return;
+  table_.has_had_aliases.store(true);
+  list(value, aliases_of(promise, value));
+}
+
+bool SharedBuffers::bind_aliases(const Address& promise, Parcel& value) {
+  return table_.has_had_aliases.load() && bind_known(value, aliases_of(promise, value));
+}
+
+void SharedBuffers::use_aliases(const Address& promise, Parcel& value) {
+  auto& [owner, names] = context_.outlet().arriving;
+  if (owner != &value || !table_.has_had_aliases.load()) return;
+  const NamedBuffers aliases = aliases_of(promise, value);
+  const std::lock_guard hold(table_.lock);
+  for (const NamedBuffer& alias : aliases) {
+    const Listing* const kept = find(alias.name);
+    if (kept == nullptr) continue;
+    // A name that came with the value stays, since a relay passes it on.
+    const auto named = std::ranges::lower_bound(names, alias.index, {}, &NamedBuffer::index);
+    if (named != names.end() && named->index == alias.index) {
+      add(named->name, kept->slice);
+    } else {
+      names.insert(named, alias);
+    }
+  }
+}
+
 void SharedBuffers::unlist(Block& block) {
   const std::lock_guard hold(table_.lock);
-  for (Listing* listing = block.listed.load(std::memory_order_relaxed); listing != nullptr; --table_.count) {
+  remove(block);
+}
+
+void SharedBuffers::make_exclusive(Block& block) {
+  if (block.references.load(std::memory_order_relaxed) != 1) return;
+  // An arrival takes its reference under this lock.
+  const std::lock_guard hold(table_.lock);
+  if (block.references.load(std::memory_order_acquire) == 1) remove(block);
+}
+
+void SharedBuffers::remove(Block& block) {
+  for (Listing* listing = block.listed.exchange(nullptr); listing != nullptr; --table_.count) {
     Listing** link = &bucket(listing->name);
     while (*link != listing) link = &(*link)->next_in_bucket;
     *link = listing->next_in_bucket;

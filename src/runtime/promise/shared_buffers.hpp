@@ -7,6 +7,9 @@
 //
 // A large buffer that is the whole of its block gets a block of the same name wherever it arrives. So the
 // copies in different parts of a checkpoint are known to be one, and do not multiply from restore to restore.
+//
+// Other buffers lose their names in a checkpoint. Those that a replay was given are listed under an *alias*,
+// made of their promise's address, so that the promise's value is not fetched or loaded beside them.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
@@ -27,10 +30,12 @@ inline constexpr std::size_t least_lasting_name_bytes = std::size_t{64} << 10;
 // It stays the same wherever the buffer is passed on to.
 struct BufferName {
   static constexpr std::uint64_t whole = UINT64_MAX;
+  static constexpr std::uint64_t alias_bit = std::uint64_t{1} << 63;
 
   BlockName block;
   std::uint64_t offset = 0;
 
+  [[nodiscard]] bool is_alias() const { return offset != whole && (offset & alias_bit) != 0; }
   friend auto operator<=>(const BufferName&, const BufferName&) = default;
 };
 
@@ -40,8 +45,7 @@ struct NamedBuffer {
   BufferName name;
 
   [[nodiscard]] bool gets_own_block(Parcel& parcel) const {
-    return is_shared != 0 && name.offset == BufferName::whole &&
-           parcel.buffers()[index].size >= least_lasting_name_bytes;
+    return name.offset == BufferName::whole && parcel.buffers()[index].size >= least_lasting_name_bytes;
   }
 };
 using NamedBuffers = boost::container::small_vector<NamedBuffer, 2>;
@@ -51,6 +55,7 @@ struct BufferTable {
   SpinLock lock;
   SharedVector<detail::Listing*> buckets;  // none, or a power of two
   std::size_t count = 0;
+  std::atomic<bool> has_had_aliases{false};
 };
 
 class SharedBuffers {
@@ -81,6 +86,15 @@ class SharedBuffers {
   void list(Block& block);
   // Requires: the block has no references.
   void unlist(Block& block);
+  // Unlists it if the caller has its only reference.
+  void make_exclusive(Block& block);
+
+  // For a promise's value, as a history had it.
+  void list_aliases(const Address& promise, Parcel& value);
+  // As bind_known(), for a promise's saved value.
+  bool bind_aliases(const Address& promise, Parcel& value);
+  // For the value that this thread read last. Those of its buffers that have aliases here become known.
+  void use_aliases(const Address& promise, Parcel& value);
 
   // How much of the parcel `to` has been sent before, and so is likely to have.
   [[nodiscard]] std::size_t bytes_sent_before(Parcel& parcel, DomainIndex to) const;
@@ -92,6 +106,7 @@ class SharedBuffers {
   [[nodiscard]] detail::Listing* find(const BufferName& name) const;
   void grow();
   void add(const BufferName& name, const Slice& slice);
+  void remove(Block& block);
 
   ThreadContext& context_;
   BufferTable& table_;

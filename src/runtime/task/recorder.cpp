@@ -269,18 +269,23 @@ Parcel& Recorder::begin_replay(History& history, Resolver& resolver) {
   saved_buffers_ = std::exchange(history.buffers, 0);
   diverged_ = false;
   padded_.clear();
-  Parcel* const arguments = next_value();
+  Parcel* const arguments = next_value(nullptr);
   if (unreadable_) std::rethrow_exception(unreadable_);
   if (arguments == nullptr) throw Malformed("a coroutine's history lacks its arguments");
   return *arguments;
 }
 
-Parcel* Recorder::next_value() {
+Parcel* Recorder::next_value(const Cell* promise) {
   if (diverged_ || !has_unplayed()) return nullptr;
   const std::optional<Bytes> saved = next_event(Event::value);
   if (!saved) return nullptr;
   ByteReader image(*saved);
-  return &read_saved(context_, image, *resolver_);
+  if (promise == nullptr) return &read_saved(context_, image, *resolver_);
+  Parcel& value = read_saved_head(context_, image, *resolver_);
+  SharedBuffers(context_).bind_aliases(promise->address, value);
+  read_saved_bulk(context_, image, *resolver_, value);
+  SharedBuffers(context_).list_aliases(promise->address, value);
+  return &value;
 }
 
 Replayed Recorder::end_replay() {

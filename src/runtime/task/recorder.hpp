@@ -41,8 +41,8 @@ class Recorder {
 
   // Starts to play a restored history, and returns the task's arguments. Its inputs are the first values.
   Parcel& begin_replay(History& history, Resolver& resolver);
-  // The next value, with a reference; or null where the history ends.
-  Parcel* next_value();
+  // The next value, with a reference; or null where the history ends. `promise` is null for the arguments.
+  Parcel* next_value(const Cell* promise);
   void make_room_to_replay(std::size_t bytes) { resolver_->make_room(bytes); }
   void uncache(Block& block) { resolver_->uncache(block); }
   // Says whether the replay used the whole history and had the same effects.

@@ -436,8 +436,9 @@ std::pair<Task*, Replayed> Worker::replay(const TaskSpec& spec, Cell& result, Co
   task.result = &result;
   task.coroutine = &coroutine;
   task.node = node_;
-  for (Parcel*& input : task.inputs()) {
-    input = recorder_.next_value();
+  for (Waiter& waiter : task.waiters()) {
+    Parcel*& input = task.inputs()[&waiter - task.waiters().data()];
+    input = recorder_.next_value(waiter.cell);
     if (input == nullptr) throw Malformed("a coroutine's history lacks its inputs");
   }
   enter(task);
@@ -446,7 +447,7 @@ std::pair<Task*, Replayed> Worker::replay(const TaskSpec& spec, Cell& result, Co
   release(*std::exchange(task.arguments, nullptr));
   if (coroutine.frame != nullptr) step_coroutine(coroutine);
   while (coroutine.frame != nullptr) {
-    coroutine.awaited = recorder_.next_value();
+    coroutine.awaited = recorder_.next_value(coroutine.waiter.cell);
     if (coroutine.awaited == nullptr) break;
     step_coroutine(coroutine);
   }

@@ -75,6 +75,7 @@ class Worker : public Dataflow {
   [[gnu::noinline]] void note_allocation(std::size_t bytes);
   void uncache(Block& block) {
     if (recorder_.replaying()) recorder_.uncache(block);
+    SharedBuffers(*this).make_exclusive(block);
   }
   Cell* spawn(std::uint32_t kind, Parcel& arguments, const hints* wishes, detail::SourceLine where);
   void prefetch_values(std::span<Cell* const> cells, const hints& wishes);
