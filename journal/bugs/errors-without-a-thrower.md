@@ -13,6 +13,5 @@ task that threw. And a promise that was dropped unset, which doomed its job, was
 
 **Cost.** None on a path without errors.
 
-**Left**, in `tests/open/test_errors.py`, and neither was attempted:
-- A ledger has 4,096 entries, and one that was caught on another machine never settles. An exact count in bounded memory needs catches to be sent to the thrower.
+**Left**, in `tests/open/test_errors.py`, and not attempted:
 - A doomed job runs on. A task passes on its *first* failed input, so the error that the job ends with is known only when the earlier inputs are.

@@ -50,14 +50,41 @@ future<long> alike(const std::string& /*release_file*/) {
   return spawn<catch_error>(spawn<refuse>(5L));
 }
 
-future<long> catch_elsewhere(const std::string& /*release_file*/) {
+future<long> catch_on_next_machine(long count) {
   future<long> sum = troth::ready(0L);
-  for (long i = 0; i < 5000; ++i) {
+  for (long i = 0; i < count; ++i) {
     sum = spawn<plus>(sum, spawn<catch_error>({.place = troth::on_machine(1), .pinned = true},
                                               spawn<fail>({.pinned = true}, i)));
   }
+  return sum;
+}
+
+future<long> catch_elsewhere(const std::string& /*release_file*/) {
+  future<long> sum = catch_on_next_machine(5000);
   spawn<fail>({.pinned = true}, spawn<plus>(sum, -10'000L));
   return sum;
+}
+
+task<long> catch_in_rounds() {
+  long sum = 0;
+  for (int round = 0; round < 200; ++round) sum += co_await catch_on_next_machine(100);
+  spawn<fail>({.pinned = true}, -1L);
+  co_return sum;
+}
+
+// On one worker, all are thrown before any is caught.
+task<long> catch_late() {
+  std::vector<future<long>> failures;
+  for (long i = 0; i < 5000; ++i) failures.push_back(spawn<fail>(i));
+  spawn<fail>({.priority = 1}, -1L);
+  long sum = co_await spawn<plus>({.priority = 2}, 0L, 0L);
+  for (const future<long>& failure : failures) sum += co_await catch_error(failure);
+  co_return sum;
+}
+
+template <auto Case>
+future<long> start(const std::string& /*release_file*/) {
+  return spawn<Case>({.pinned = true});
 }
 
 future<long> drop_a_promise(const std::string& release_file) {
@@ -110,6 +137,8 @@ future<report> root(const std::vector<std::string>& arguments) {
       {"wrapped", wrapped},
       {"cycles", cycles},
       {"catch_elsewhere", catch_elsewhere},
+      {"catch_in_rounds", start<catch_in_rounds>},
+      {"catch_late", start<catch_late>},
       {"drop_a_promise", drop_a_promise},
       {"held_chain", held_chain},
       {"failed_chain", failed_chain}};

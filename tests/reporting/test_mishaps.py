@@ -22,6 +22,25 @@ class MishapTest(ClusterTest):
     def test_a_caught_error_does_not_hide_others_with_the_same_words(self) -> None:
         self.assertEqual(self.wait(self.begin("alike"))["unread_errors"]["count"], 5)
 
+    def unread_errors(self, case: str, machines: int, *options: object) -> Any:
+        self.up(machines, *options)
+        return self.wait(self.troth("submit", "--", MISHAPS, case, self.release_file).strip())["unread_errors"]
+
+    def assert_one_is_shown(self, unread: Any) -> None:
+        self.assertEqual((unread["count"], ["the unread one" in text for text in unread["first"]]), (1, [True]))
+
+    def test_an_unread_error_is_shown_after_thousands_were_caught_on_another_machine(self) -> None:
+        self.assert_one_is_shown(self.unread_errors("catch_elsewhere", 2))
+
+    def test_errors_that_another_machine_catches_never_fill_the_ledger(self) -> None:
+        self.assert_one_is_shown(self.unread_errors("catch_in_rounds", 2, "--memory", "256M"))
+
+    def test_an_unread_error_is_shown_among_thousands_that_are_caught_later(self) -> None:
+        self.assert_one_is_shown(self.unread_errors("catch_late", 1, "--memory", "256M"))
+
+    def test_an_unread_error_that_finds_the_ledger_full_is_counted(self) -> None:
+        self.assertEqual(self.unread_errors("catch_late", 1, "--memory", "64M")["count"], 1)
+
     def test_an_error_that_grew_on_its_way_up_keeps_its_first_cause(self) -> None:
         self.assertIn("negative depth; thrown for", self.wait(self.begin("wrapped"), "failed")["error"])
 

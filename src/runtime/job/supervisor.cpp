@@ -7,7 +7,6 @@
 #include <set>
 #include <sstream>
 
-#include "runtime/job/unread_errors.hpp"
 #include "runtime/promise/copy_cache.hpp"
 
 namespace troth::runtime {
@@ -77,9 +76,9 @@ Supervisor::Supervisor(Worker& context, Host& host, Messenger& messenger, Claims
       waves_(waves),
       checkpoints_(checkpoints),
       stall_breaker_(context, waves, exchange.pulls(), [this] { return is_idle(); }),
-      writer_(context_, host_, waves) {
+      writer_(context_, host_, waves),
+      error_rounds_(context, messenger, waves) {
   waves_.on(Inquiry::idle, {.answer = [this] { return when_idle(); }});
-  answer_for_errors(waves_, domain_);
   waves_.on(Inquiry::give_up, {.begin = [this](const Words&) { checkpoints_.give_up(); }});
   waves_.on(Inquiry::totals, {.answer = [this] { return totals(); }});
   waves_.on(Inquiry::finishing, {.begin = [this](const Words&) {
@@ -253,7 +252,7 @@ void Supervisor::on_quiet(const Answer& answer) {
     return writer_.tend();
   }
   if (answer.sums[threw] == 0) return finish({});
-  find_unread_errors(waves_, [this](const UnreadErrors& unread) { finish(unread); });
+  error_rounds_.find_unread([this](const UnreadErrors& unread) { finish(unread); });
 }
 
 void Supervisor::start_writing() {

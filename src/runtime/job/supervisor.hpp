@@ -8,6 +8,7 @@
 #include "runtime/job/host.hpp"
 #include "runtime/job/result_writer.hpp"
 #include "runtime/job/stall_breaker.hpp"
+#include "runtime/job/unread_errors.hpp"
 #include "runtime/job/waves.hpp"
 #include "runtime/promise/claims.hpp"
 #include "runtime/promise/exchange.hpp"
@@ -49,6 +50,7 @@ class Supervisor {
   void start(std::uint64_t restored_tasks);
 
   void tend(Instant now);
+  ErrorRounds& error_rounds() { return error_rounds_; }
   [[nodiscard]] Instant next_deadline() const { return std::min(next_wave_, next_look_); }
   [[nodiscard]] bool finishing() const { return result_ != nullptr || writer_.has_started(); }
 
@@ -74,6 +76,7 @@ class Supervisor {
   Checkpoints& checkpoints_;
   StallBreaker stall_breaker_;
   ResultWriter writer_;
+  ErrorRounds error_rounds_;
   Duration path_{};
   Cell* root_ = nullptr;
   Parcel* result_ = nullptr;

@@ -1,76 +1,94 @@
 #include "runtime/job/unread_errors.hpp"
 
-#include <bit>
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <sstream>
 
 namespace troth::runtime {
 namespace {
 
-using Counts = ErrorLedger::Counts;
+using Catches = ErrorLedger::Catches;
 
 constexpr std::size_t most_shown = 3;
+constexpr std::size_t catches_worth_a_round = 1024;
 
-// An empty question asks for the counts. Otherwise it lists the errors whose messages are wanted.
-Answer answer_from(const ErrorLedger& ledger, const Words& question) {
-  Answer answer;
-  for (const std::uint64_t id : question) {
-    if (const std::string text = ledger.text_of(id); !text.empty()) answer.lines += text + '\0';
-  }
-  if (!question.empty()) return answer;
-  for (const Counts& counts : ledger.counts()) {
-    const auto words = std::bit_cast<std::array<std::uint64_t, 3>>(counts);
-    answer.items.insert(answer.items.end(), words.begin(), words.end());
-  }
-  return answer;
-}
+enum Sum : std::size_t { settled, uncaught, untracked_throws, untracked_catches };
 
-std::vector<Counts> merged(const Words& ledgers) {
-  std::vector<Counts> all;
-  boost::unordered_flat_map<std::uint64_t, std::size_t> positions;
-  for (ByteReader in(std::as_bytes(std::span(ledgers))); !in.rest().empty();) {
-    const auto more = in.get<Counts>();
-    const auto [position, is_new] = positions.emplace(more.id, all.size());
-    Counts& sum = is_new ? all.emplace_back(Counts{more.id}) : all[position->second];
-    sum.thrown += more.thrown;
-    sum.caught += more.caught;
-  }
+std::vector<Catches> catches_in(const Words& words) {
+  std::vector<Catches> all;
+  for (std::size_t i = 0; i < words.size(); i += 2)
+    all.push_back({words[i], static_cast<std::int64_t>(words.at(i + 1))});
   return all;
 }
 
+std::int64_t sum_of(const Answer& answer, Sum sum) { return static_cast<std::int64_t>(answer.sums.at(sum)); }
+
 }  // namespace
 
-void answer_for_errors(Waves& waves, const Domain& domain) {
-  const auto asked = std::make_shared<Words>();
-  waves.on(Inquiry::errors, {[asked](const Words& question) { *asked = question; },
-                             [asked, &domain] { return answer_from(domain.errors, *asked); }});
+ErrorRounds::ErrorRounds(ThreadContext& context, Messenger& messenger, Waves& waves)
+    : context_(context), ledger_(context.domain().errors), messenger_(messenger), waves_(waves) {
+  waves_.on(Inquiry::catches, {.answer = [this] {
+              has_asked_ = false;
+              Answer answer;
+              for (const auto& [id, count] : ledger_.take_foreign_catches(context_))
+                answer.items.insert(answer.items.end(), {id, static_cast<std::uint64_t>(count)});
+              return answer;
+            }});
+  const auto answer = [this] {
+    const ErrorLedger::Sums sums = ledger_.sums();
+    Answer own{{static_cast<std::uint64_t>(settled_), static_cast<std::uint64_t>(sums.uncaught),
+                static_cast<std::uint64_t>(sums.untracked_throws),
+                static_cast<std::uint64_t>(sums.untracked_catches)}};
+    for (const std::string& text : ledger_.uncaught(most_shown)) own.lines += text + '\0';
+    return own;
+  };
+  waves_.on(Inquiry::errors,
+            {[this](const Words& catches) { settled_ = ledger_.settle(catches_in(catches)); }, answer});
 }
 
-void find_unread_errors(Waves& waves, const std::function<void(UnreadErrors)>& done) {
-  waves.ask(Inquiry::errors, {}, [&waves, done](const Answer& ledgers) {
-    std::int64_t unread = 0;
-    std::int64_t untracked = 0;  // thrown less caught, among those that a full ledger could not pair
-    std::int64_t untracked_catches = 0;
-    Words shown;
-    for (const Counts& error : merged(ledgers.items)) {
-      if (error.id == ErrorLedger::overflow) untracked_catches = error.caught;
-      if (error.id == ErrorLedger::overflow || error.thrown == 0) {
-        untracked += error.thrown - error.caught;
-      } else if (error.caught <= 0) {
-        unread += error.thrown;
-        if (shown.size() < most_shown) shown.push_back(error.id);
-      }
-    }
-    const std::int64_t count = unread + std::max(untracked, -untracked_catches);
-    if (count <= 0 || shown.empty()) return done({});
-    waves.ask(Inquiry::errors, shown, [done, count](const Answer& texts) {
-      UnreadErrors found{static_cast<std::uint64_t>(count)};
-      std::istringstream in(texts.lines);
-      for (std::string text; found.first.size() < most_shown && std::getline(in, text, '\0');)
-        found.first.push_back(text);
-      done(found);
-    });
+void ErrorRounds::tend() {
+  if (ledger_.foreign_errors() < catches_worth_a_round || std::exchange(has_asked_, true)) return;
+  if (context_.domain().index == 0) return start_round();
+  messenger_.begin(Topic::catches);
+  messenger_.send_control(0);
+}
+
+void ErrorRounds::find_unread(std::function<void(UnreadErrors)> done) {
+  done_ = std::move(done);
+  start_round();
+}
+
+void ErrorRounds::start_round() {
+  wants_round_ = std::exchange(is_in_round_, true);
+  if (wants_round_) return;
+  waves_.ask(Inquiry::catches, {}, [this, done = std::exchange(done_, {})](const Answer& gathered) {
+    hand_out(gathered.items, done);
   });
+}
+
+void ErrorRounds::hand_out(const Words& catches, const std::function<void(UnreadErrors)>& done) {
+  for (const Catches& each : catches_in(catches)) unmatched_catches_ += each.count;
+  waves_.ask(Inquiry::errors, catches, [this, done](const Answer& ledgers) {
+    unmatched_catches_ -= sum_of(ledgers, settled);
+    is_in_round_ = false;
+    if (done) return done(unread_in(ledgers));
+    if (wants_round_) start_round();
+  });
+}
+
+UnreadErrors ErrorRounds::unread_in(const Answer& ledgers) const {
+  // A catch that no ledger paired may be of an untracked throw. One that a full ledger only counted may be of
+  // any throw.
+  const std::int64_t untracked =
+      sum_of(ledgers, untracked_throws) - std::max<std::int64_t>(unmatched_catches_, 0);
+  const std::int64_t count =
+      sum_of(ledgers, uncaught) + std::max<std::int64_t>(untracked, 0) - sum_of(ledgers, untracked_catches);
+  if (count <= 0) return {};
+  UnreadErrors found{static_cast<std::uint64_t>(count)};
+  std::istringstream in(ledgers.lines);
+  for (std::string text; found.first.size() < most_shown && std::getline(in, text, '\0');)
+    found.first.push_back(text);
+  if (found.first.empty())
+    found.first.emplace_back("its message was not kept, since too many errors were uncaught at once");
+  return found;
 }
 
 }  // namespace troth::runtime

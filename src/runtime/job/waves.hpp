@@ -14,9 +14,11 @@ enum class Inquiry : std::uint8_t {
   work,
   cancel,
   totals,
-  errors,
   deadlock,
   give_up,
+  // Errors that no task read: job/unread_errors.hpp.
+  catches,
+  errors,
   // The pieces of a result: job/result_writer.hpp.
   sizes,
   // A stall for memory: job/stall_breaker.hpp.

@@ -75,6 +75,7 @@ void Agent::step(bool by_worker) {
     next_tick_ = now + tick;
     release_last_spawns();
     budget_watch_.tend(now);
+    if (restorer_.done()) supervisor_.error_rounds().tend();
     domain.network_bytes.set(static_cast<std::int64_t>(messenger_.traffic().bytes_sent));
   }
   // Before the waves, since a domain with an open offer is not idle.
@@ -154,6 +155,8 @@ void Agent::on_message(Message& message) {
     case Topic::probe:
     case Topic::echo:
       return survey_.on_message(message);
+    case Topic::catches:
+      return supervisor_.error_rounds().start_round();
     case Topic::clock:
       return clocks_.on_message(message);
     default:

@@ -47,6 +47,7 @@ enum class Topic : std::uint8_t {
   standing,
   question,
   answer,
+  catches,  // a domain has many of other domains' errors
   clock,
   probe,
   echo,

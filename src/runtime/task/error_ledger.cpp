@@ -10,7 +10,9 @@
 namespace troth::runtime {
 namespace {
 
-constexpr std::size_t most_entries = 4096;
+constexpr std::size_t least_capacity = 4096;
+// So the ledger takes at most a fiftieth of a budget of over 128 MiB.
+constexpr std::size_t budget_each_entry = std::size_t{32} << 10;
 constexpr std::size_t kept_bytes = 440;
 
 std::uint64_t id_of(const Parcel& failure) {
@@ -41,15 +43,39 @@ std::string abridged(std::string_view message, std::size_t bytes) {
   return cause + without_middle(message.substr(first), bytes - cause.size());
 }
 
-ErrorLedger::Entry& ErrorLedger::entry_of(ThreadContext& context, std::uint64_t id) {
-  const std::span<Entry> entries = entries_.items();
-  if (const auto found = std::ranges::find(entries, id, &Entry::id); found != entries.end()) return *found;
-  if (entries.size() < most_entries || id == overflow) return *entries_.extend(context) = {{id}};
-  const auto settled = std::ranges::find_if(
-      entries, [](const Entry& entry) { return entry.text != nullptr && entry.caught > 0; });
-  if (settled == entries.end()) return entry_of(context, overflow);
-  context.release(*settled->text);
-  return *settled = {{id}};
+ErrorLedger::Index<ErrorLedger::Age>& ErrorLedger::queue_of(const Entry& entry) {
+  return entry.thrown == 0 ? foreign_ : entry.caught > 0 ? caught_ : uncaught_;
+}
+
+ErrorLedger::Entry* ErrorLedger::entry_of(ThreadContext& context, std::uint64_t id) {
+  if (const auto found = entries_.find(id); found != entries_.end()) return &*found;
+  if (entries_.size() >= std::max(least_capacity, context.domain().budget.limit() / budget_each_entry)) {
+    if (caught_.empty()) return nullptr;
+    erase(context, *caught_.begin());
+  }
+  Entry& entry = *context.create<Entry>();
+  entry.id = id;
+  entry.serial = ++last_serial_;
+  entries_.insert(entry);
+  foreign_.push_back(entry);
+  return &entry;
+}
+
+void ErrorLedger::add(Entry& entry, std::int64_t thrown, std::int64_t caught) {
+  queue_of(entry).erase(entry.serial);
+  if (entry.caught <= 0) sums_.uncaught -= entry.thrown;
+  entry.thrown += thrown;
+  entry.caught += caught;
+  if (entry.caught <= 0) sums_.uncaught += entry.thrown;
+  queue_of(entry).insert(entry);
+  foreign_errors_.store(foreign_.size(), std::memory_order_relaxed);
+}
+
+void ErrorLedger::erase(ThreadContext& context, Entry& entry) {
+  entries_.erase(entry.id);
+  queue_of(entry).erase(entry.serial);
+  if (entry.text != nullptr) context.release(*entry.text);
+  context.deallocate(&entry, sizeof entry);
 }
 
 void ErrorLedger::note_thrown(ThreadContext& context, const Parcel& failure) {
@@ -57,9 +83,12 @@ void ErrorLedger::note_thrown(ThreadContext& context, const Parcel& failure) {
   Parcel* text = context.new_failure(abridged(message_of(failure), kept_bytes));
   {
     const std::lock_guard hold(lock_);
-    Entry& entry = entry_of(context, id);
-    ++entry.thrown;
-    if (entry.id != overflow) std::swap(entry.text, text);
+    if (Entry* const entry = entry_of(context, id)) {
+      std::swap(entry->text, text);
+      add(*entry, 1, 0);
+    } else {
+      ++sums_.untracked_throws;
+    }
   }
   any_thrown_.store(true);
   if (text != nullptr) context.release(*text);
@@ -68,16 +97,27 @@ void ErrorLedger::note_thrown(ThreadContext& context, const Parcel& failure) {
 void ErrorLedger::note_caught(ThreadContext& context, const Parcel& failure, int change) {
   const std::uint64_t id = id_of(failure);
   const std::lock_guard hold(lock_);
-  (id == dropped_.id ? dropped_ : entry_of(context, id)).caught += change;
+  if (id == dropped_.id) {
+    dropped_.caught += change;
+  } else if (Entry* const entry = entry_of(context, id)) {
+    add(*entry, 0, change);
+  } else {
+    sums_.untracked_catches += change;
+  }
 }
 
 void ErrorLedger::note_dropped(ThreadContext& context, const Parcel& failure) {
-  Entry entry{{id_of(failure)}, context.new_failure(abridged(message_of(failure), kept_bytes))};
+  const std::uint64_t id = id_of(failure);
+  Parcel* text = context.new_failure(abridged(message_of(failure), kept_bytes));
   {
     const std::lock_guard hold(lock_);
-    if (dropped_.text == nullptr || dropped_.caught > 0) std::swap(dropped_, entry);
+    if (dropped_.text == nullptr || dropped_.caught > 0) {
+      dropped_.id = id;
+      dropped_.caught = 0;
+      std::swap(dropped_.text, text);
+    }
   }
-  if (entry.text != nullptr) context.release(*entry.text);
+  if (text != nullptr) context.release(*text);
 }
 
 Parcel& ErrorLedger::share(ThreadContext& context, Parcel& failure) {
@@ -96,34 +136,53 @@ Parcel& ErrorLedger::share(ThreadContext& context, Parcel& failure) {
   return failure;
 }
 
-std::vector<ErrorLedger::Counts> ErrorLedger::counts() const {
+std::vector<ErrorLedger::Catches> ErrorLedger::take_foreign_catches(ThreadContext& context) {
+  std::vector<Catches> taken;
   const std::lock_guard hold(lock_);
-  return {entries_.items().begin(), entries_.items().end()};
+  while (!foreign_.empty()) {
+    Entry& entry = *foreign_.begin();
+    if (entry.caught != 0) taken.push_back({entry.id, entry.caught});
+    erase(context, entry);
+  }
+  foreign_errors_.store(0, std::memory_order_relaxed);
+  return taken;
 }
 
-std::string ErrorLedger::text_of(std::uint64_t id) const {
+std::int64_t ErrorLedger::settle(std::span<const Catches> all) {
+  std::int64_t own = 0;
   const std::lock_guard hold(lock_);
-  for (const Entry& entry : entries_.items()) {
-    if (entry.id == id && entry.text != nullptr) return std::string(message_of(*entry.text));
+  for (const auto& [id, count] : all) {
+    const auto found = entries_.find(id);
+    if (found == entries_.end() || found->thrown == 0) continue;
+    add(*found, 0, count);
+    own += count;
   }
-  return "";
+  return own;
+}
+
+ErrorLedger::Sums ErrorLedger::sums() const {
+  const std::lock_guard hold(lock_);
+  return sums_;
+}
+
+std::vector<std::string> ErrorLedger::uncaught(std::size_t most) const {
+  std::vector<std::string> texts;
+  const std::lock_guard hold(lock_);
+  for (auto entry = uncaught_.begin(); entry != uncaught_.end() && texts.size() < most; ++entry)
+    texts.emplace_back(message_of(*entry->text));
+  return texts;
 }
 
 std::string ErrorLedger::first_uncaught() const {
-  for (const Counts& error : counts()) {
-    if (error.thrown != 0 && error.caught <= 0) return text_of(error.id);
-  }
+  if (const std::vector<std::string> texts = uncaught(1); !texts.empty()) return texts.front();
   const std::lock_guard hold(lock_);
   return dropped_.text != nullptr && dropped_.caught <= 0 ? std::string(message_of(*dropped_.text)) : "";
 }
 
 void ErrorLedger::free(ThreadContext& context) {
   const std::lock_guard hold(lock_);
-  for (const Entry& entry : entries_.items()) {
-    if (entry.text != nullptr) context.release(*entry.text);
-  }
-  entries_.free(context);
-  if (dropped_.text != nullptr) context.release(*std::exchange(dropped_, {}).text);
+  while (!entries_.empty()) erase(context, *entries_.begin());
+  if (dropped_.text != nullptr) context.release(*std::exchange(dropped_.text, nullptr));
   for (Parcel*& known : arrived_) {
     if (known != nullptr) context.release(*std::exchange(known, nullptr));
   }

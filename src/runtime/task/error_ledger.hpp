@@ -1,15 +1,19 @@
 // Which exceptions a domain's tasks have thrown and caught. It is only for telling the user: no result
 // depends on it, and it is not saved. An error is known by a hash of its message and of the task that threw
 // it.
+//
+// The ledger grows with the budget. When it is full it forgets the oldest error that has been caught, or else
+// only counts the new one. Catches of other domains' errors are taken to them; see job/unread_errors.hpp.
 #pragma once
 
 #include <array>
 #include <atomic>
+#include <boost/intrusive/set.hpp>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "base/spin_lock.hpp"
-#include "runtime/promise/shared_vector.hpp"
 #include "troth/detail/parcel.hpp"
 
 namespace troth::runtime {
@@ -21,13 +25,14 @@ std::string abridged(std::string_view message, std::size_t bytes);
 
 class ErrorLedger {
  public:
-  // The entry of all the errors that found the ledger full.
-  static constexpr std::uint64_t overflow = 0;
-
-  struct Counts {
-    std::uint64_t id = overflow;
-    std::int64_t thrown = 0;
-    std::int64_t caught = 0;  // awaits that threw it, less those whose task then ended with it
+  struct Catches {
+    std::uint64_t id = 0;
+    std::int64_t count = 0;  // awaits that threw it, less those whose task then ended with it
+  };
+  struct Sums {
+    std::int64_t uncaught = 0;
+    std::int64_t untracked_throws = 0;  // these two found the ledger full
+    std::int64_t untracked_catches = 0;
   };
 
   void note_thrown(ThreadContext& context, const detail::Parcel& failure);
@@ -39,24 +44,60 @@ class ErrorLedger {
   detail::Parcel& share(ThreadContext& context, detail::Parcel& failure);
 
   [[nodiscard]] bool any_thrown() const { return any_thrown_.load(); }
-  [[nodiscard]] std::vector<Counts> counts() const;
-  // These give "" unless this domain threw it.
-  [[nodiscard]] std::string text_of(std::uint64_t id) const;
+  // How many errors have been caught here that this domain did not throw, or has forgotten.
+  [[nodiscard]] std::size_t foreign_errors() const { return foreign_errors_.load(std::memory_order_relaxed); }
+  std::vector<Catches> take_foreign_catches(ThreadContext& context);
+  // Returns how many of these catches were of this domain's errors.
+  std::int64_t settle(std::span<const Catches> all);
+
+  [[nodiscard]] Sums sums() const;
+  // The messages of the oldest that this domain threw, and that it does not know to be caught.
+  [[nodiscard]] std::vector<std::string> uncaught(std::size_t most) const;
+  // The first of those, or else a dropped promise's, or else "".
   [[nodiscard]] std::string first_uncaught() const;
   void free(ThreadContext& context);
 
  private:
-  struct Entry : Counts {
+  template <class Tag>
+  using Hook = boost::intrusive::set_base_hook<boost::intrusive::tag<Tag>,
+                                               boost::intrusive::link_mode<boost::intrusive::normal_link>>;
+  struct Id;
+  struct Age;
+  struct Entry : Hook<Id>, Hook<Age> {
+    std::uint64_t id = 0;
+    std::uint64_t serial = 0;
+    std::int64_t thrown = 0;
+    std::int64_t caught = 0;
     detail::Parcel* text = nullptr;
   };
+  struct Id {
+    using type = std::uint64_t;
+    type operator()(const Entry& entry) const { return entry.id; }
+  };
+  struct Age {
+    using type = std::uint64_t;
+    type operator()(const Entry& entry) const { return entry.serial; }
+  };
+  template <class Key>
+  using Index = boost::intrusive::set<Entry, boost::intrusive::base_hook<Hook<Key>>,
+                                      boost::intrusive::key_of_value<Key>>;
 
-  // Requires: the lock.
-  Entry& entry_of(ThreadContext& context, std::uint64_t id);
+  // These require the lock. The first returns null if the ledger is full.
+  Entry* entry_of(ThreadContext& context, std::uint64_t id);
+  Index<Age>& queue_of(const Entry& entry);
+  void add(Entry& entry, std::int64_t thrown, std::int64_t caught);
+  void erase(ThreadContext& context, Entry& entry);
 
   mutable SpinLock lock_;
-  SharedVector<Entry> entries_;
+  Index<Id> entries_;
+  Index<Age> uncaught_;  // each entry is in one of these three
+  Index<Age> caught_;
+  Index<Age> foreign_;
+  std::uint64_t last_serial_ = 0;
+  Sums sums_;
   Entry dropped_;                             // the first that has not been caught here
   std::array<detail::Parcel*, 8> arrived_{};  // the latest first
+  std::atomic<std::size_t> foreign_errors_{0};
   std::atomic<bool> any_thrown_{false};
 };
 

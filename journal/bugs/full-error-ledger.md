@@ -1,0 +1,15 @@
+# An unread error went missing among thousands that were caught
+
+**Found by** a model testing the reports. After 5,000 errors were caught on another machine, the one that no task read was not reported. With more, caught errors were shown in its place.
+
+**Cause.** A domain's ledger had 4,096 entries, and freed one only when the error was caught in that domain. Errors that were caught later filled it too. An error that found it full was counted, but the count was dropped if no message went with it.
+
+**Fix.** A domain with 1,024 catches of other domains' errors asks for two waves, which take them to the throwers. The same two end the job. The ledger has an entry for every 32 KiB of the budget, and is a tree, not a list. A count with no message is reported.
+
+**Rejected.** A larger ledger alone only moves the failure. Writing it to the disk would be exact, but would merge files on the thread that keeps the network alive.
+
+**Tests.** `tests/reporting`: the three `test_an_unread_error_*`, and `test_errors_that_another_machine_catches_never_fill_the_ledger`.
+
+**Cost.** Up to a fiftieth of a budget of over 128 MiB, in a job that throws that many errors.
+
+**Limit.** Errors that are thrown while the ledger is full of uncaught ones lose their messages. Repeated catches may then make the count too low.
