@@ -166,7 +166,7 @@ consteval bool narrows_an_operand() {
            (
                requires { Combine(Total{}, {Narrow{}}); } && !requires { Combine(Total{}, {Wide{}}); });
   } else {
-    return std::is_class_v<Total> && requires { requires detail::takes_a_number(decltype(+Combine){}); };
+    return !std::is_enum_v<Total> && requires { requires detail::takes_a_number(decltype(+Combine){}); };
   }
 }
 

@@ -20,10 +20,9 @@ add_library(troth::troth ALIAS troth)
 target_include_directories(troth PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_link_libraries(troth PUBLIC troth_flags PRIVATE troth_rma troth_memory)
 # See node/own_threads.cpp and node/wrapped_calls.cpp.
-set(wrapped pthread_create lseek lseek64 fseek fseeko fseeko64 rewind wait waitpid wait3 wait4 waitid
-            _ZNSt8ios_base15sync_with_stdioEb)
+set(wrapped pthread_create fseeko64 fsetpos64 _ZNSt8ios_base15sync_with_stdioEb)
 list(TRANSFORM wrapped PREPEND -Wl,--wrap=)
-target_link_options(troth INTERFACE ${wrapped} -Wl,--undefined=__wrap_pthread_create -Wl,--undefined=__wrap_lseek)
+target_link_options(troth INTERFACE ${wrapped} -Wl,--undefined=__wrap_pthread_create -Wl,--undefined=__wrap_fseeko64)
 # Shared C++ libraries use the program's record of the exceptions that are in flight.
 target_link_options(troth INTERFACE
   -Wl,--export-dynamic-symbol=__cxa_get_globals -Wl,--export-dynamic-symbol=__cxa_get_globals_fast)

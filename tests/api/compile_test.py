@@ -41,6 +41,7 @@ long add_one_int(long, const int&);
 int larger(int, int);
 struct Sum { double total, error; Sum(double); operator double() const; };
 Sum add_to(Sum, double);
+__int128 add_wide(__int128, long);
 troth::task<int> echo(int n) { co_return n; }
 template <class T> void take(T) {}
 template <class T> T give() { return {}; }
@@ -69,6 +70,7 @@ MISUSES = {
     "troth::parallel_reduce<[](long n) { return n; }, std::plus<int>{}>({0, 1});": NARROW,
     "troth::parallel_reduce<[](long n) { return n; }, [](auto a, bool b) { return a + b; }>({0, 1});": NARROW,
     "troth::parallel_reduce<[](long n) { return Sum(n); }, add_to>({0, 1});": NARROW,
+    "troth::parallel_reduce<[](long n) { return __int128{n}; }, add_wide>({0, 1});": NARROW,
     "troth::spawn<take<int>>();": "one argument for each parameter",
     "troth::spawn<take<long>>(troth::ready(1));": "does not fit its parameter",
     "troth::spawn<take<long>>({.priority = 1}, Fine());": "does not fit its parameter",

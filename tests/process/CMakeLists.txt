@@ -4,6 +4,7 @@ set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 # These are linked as libraries usually are, with the system's C++ library and unwinder.
 set_property(DIRECTORY PROPERTY LINK_LIBRARIES "")
 add_library(process_thrower MODULE thrower.cpp)
+add_library(process_seeker SHARED seeker.cpp)
 foreach(factor 2 3)
   add_library(process_library_${factor} MODULE library.cpp)
   target_compile_definitions(process_library_${factor} PRIVATE FACTOR=${factor})
@@ -20,7 +21,8 @@ add_executable(process_host $<TARGET_OBJECTS:process_guest_code>)
 set_target_properties(process_host PROPERTIES ENABLE_EXPORTS ON)
 
 add_executable(bulky_guest bulky_guest.cpp)
-add_executable(descriptor_guest descriptor_guest.cpp)
+add_executable(descriptor_guest descriptor_guest.cpp names.cpp)
+target_link_libraries(descriptor_guest PRIVATE process_seeker)
 
 add_executable(openmp_guest openmp_guest.cpp)
 target_link_libraries(openmp_guest PRIVATE gomp)

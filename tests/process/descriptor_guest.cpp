@@ -9,6 +9,10 @@
 #include <thread>
 #include <troth/troth.hpp>
 
+extern "C" bool seek_descriptor(std::FILE* file, long place);
+extern "C" bool seek_stream(std::FILE* file, long place);
+extern int wait, wait4;
+
 namespace {
 
 std::string what;
@@ -19,6 +23,15 @@ std::mutex lock;
 
 void pause_briefly() { std::this_thread::sleep_for(std::chrono::microseconds(200)); }
 
+bool seek(long place) {
+  if (what == "fill_lseek") return seek_descriptor(c_output, place);
+  if (what == "fill_fseek") return seek_stream(c_output, place);
+  if (what == "fill_fseeko64") return fseeko64(c_output, place, SEEK_SET) == 0;
+  std::fpos_t position{};
+  position.__pos = place;
+  return std::fsetpos(c_output, &position) == 0;
+}
+
 bool use_descriptor(long index) {
   const std::lock_guard hold(lock);
   if (what == "log") return static_cast<bool>(output << index << '\n' << std::flush);
@@ -28,8 +41,10 @@ bool use_descriptor(long index) {
     pause_briefly();
     return static_cast<bool>(output.write(reinterpret_cast<char*>(&index), sizeof index).flush());
   }
-  if (what == "fill_c") {
-    if (std::fseek(c_output, index * long{sizeof index}, SEEK_SET) != 0) return false;
+  if (what == "names") return wait * wait4 == 42;
+  if (what == "journal") return std::fprintf(c_output, "%ld\n", index) > 0 && std::fflush(c_output) == 0;
+  if (what.starts_with("fill_")) {
+    if (!seek(index * long{sizeof index})) return false;
     pause_briefly();
     return std::fwrite(&index, sizeof index, 1, c_output) == 1 && std::fflush(c_output) == 0;
   }
@@ -65,7 +80,9 @@ auto root(const std::vector<std::string>& /*arguments*/) {
 int main(int argc, char** argv) {
   what = argv[1];
   if (what == "log" || what == "fill") output.open(argv[2]);
-  if (what == "fill_c") c_output = std::fopen(argv[2], "w+");
+  if (what.starts_with("fill_")) c_output = std::fopen(argv[2], "w");
+  if (what == "journal") c_output = std::fopen(argv[2], "w+");
+  if (what == "journal" && std::fputs("-1\n", c_output) < 0) return 1;
   if (what == "socket") socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data());
   if (what == "pipe") ends[1] = fileno(popen("cat >/dev/null", "w"));  // NOLINT(cert-env33-c)
   return troth::run<root>(argc, argv);

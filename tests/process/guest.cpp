@@ -88,13 +88,14 @@ long reap_children() {
   const auto reap_with = [](int (*call)()) {
     if (fork() == 0) _exit(usleep(20'000));
     long reaped = 0;
-    while (call() >= 0) ++reaped;
+    for (int ended = call(); ended >= 0; ended = call()) reaped += ended > 0 ? 1 : 0;
     return errno == ECHILD ? reaped : -1;
   };
   static siginfo_t child;
   return reap_with([] { return wait(nullptr); }) + reap_with([] { return waitpid(-1, nullptr, 0); }) +
          reap_with([] { return wait4(0, nullptr, 0, nullptr); }) +
-         reap_with([] { return waitid(P_ALL, 0, &child, WEXITED); });
+         reap_with([] { return waitid(P_ALL, 0, &child, WEXITED) == 0 ? child.si_pid : -1; }) +
+         reap_with([] { return waitpid(-1, nullptr, WNOHANG); });
 }
 
 // As a static library may choose its kernels, and as a program may want a setting of the machine's.

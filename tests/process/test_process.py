@@ -51,7 +51,10 @@ class ProcessTest(ClusterTest):
         with self.subTest("log"):
             self.assertEqual(outcome(DESCRIPTORS, "log", file), [0, 3])
             self.assertEqual(sorted(map(int, file.read_text().split())), list(range(300)))
-        for case in ("fill", "fill_c"):
+        with self.subTest("a log that may also be read"):
+            self.assertEqual(outcome(DESCRIPTORS, "journal", file)[0], 0)
+            self.assertEqual(sorted(map(int, file.read_text().split())), list(range(-1, 300)))
+        for case in ("fill", "fill_lseek", "fill_fseek", "fill_fseeko64", "fill_fsetpos"):
             with self.subTest(case):
                 self.assertEqual(outcome(DESCRIPTORS, case, file), [0, 3])
                 self.assertEqual(file.read_bytes(), array.array("q", range(300)).tobytes())
@@ -84,7 +87,10 @@ class ProcessTest(ClusterTest):
         self.assertEqual(self.run_job(GUEST, "variable", "DATABASE")["result"], "1")
 
     def test_a_task_that_waits_for_all_its_children_ends(self) -> None:
-        self.assertEqual(self.printed(GUEST, "reap", TROTH_NODES=2), "4")
+        self.assertEqual(self.printed(GUEST, "reap", TROTH_NODES=2), "5")
+
+    def test_a_program_keeps_its_globals_that_are_named_as_calls(self) -> None:
+        self.assertEqual(json.loads(self.printed(DESCRIPTORS, "names")), [0, 1])
 
     def test_a_machine_that_numbers_its_tasks_otherwise_is_refused(self) -> None:
         self.environment["OPEN"] = f"{DOUBLE} {TRIPLE}"

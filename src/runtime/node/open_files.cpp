@@ -1,7 +1,6 @@
 #include "runtime/node/open_files.hpp"
 
 #include <fcntl.h>
-#include <fmt/format.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
@@ -9,21 +8,13 @@
 #include <algorithm>
 #include <filesystem>
 #include <iostream>
-#include <map>
-#include <mutex>
+
+#include "runtime/node/seeks.hpp"
 
 namespace troth::runtime {
 namespace {
 
 enum class Use : std::uint8_t { shared, read, written_at_end, indivisible };
-
-std::pair<dev_t, ino_t> file_of(int descriptor) {
-  struct stat file {};
-  fstat(descriptor, &file);
-  return {file.st_dev, file.st_ino};
-}
-
-std::string path_of(int descriptor) { return fmt::format("/proc/self/fd/{}", descriptor); }
 
 // To open the file and close it would drop this process's locks on it.
 bool can_open_again(int descriptor, int mode) {
@@ -40,9 +31,9 @@ Use use_of(int descriptor) {
     const bool appends = (flags & O_APPEND) != 0;
     if (mode == O_WRONLY && appends) return Use::shared;
     if (!can_open_again(descriptor, mode)) return Use::indivisible;
-    const bool has_nothing_to_read = mode == O_WRONLY || (mode == O_RDWR && !appends && file.st_size == 0);
-    return has_nothing_to_read && lseek(descriptor, 0, SEEK_CUR) == file.st_size ? Use::written_at_end
-                                                                                 : Use::read;
+    if (mode == O_RDONLY || appends || lseek(descriptor, 0, SEEK_CUR) != file.st_size) return Use::read;
+    // Not every seek can be seen, and one that was missed in a file that is also read would change a result.
+    return mode == O_WRONLY ? Use::written_at_end : Use::indivisible;
   }
   constexpr unsigned memory_devices = 1;  // such as /dev/null and /dev/urandom
   const bool is_standard =
@@ -51,26 +42,6 @@ Use use_of(int descriptor) {
   const bool has_no_state = S_ISCHR(file.st_mode) && major(file.st_rdev) == memory_devices;
   return mode == O_WRONLY || is_standard || has_no_state ? Use::shared : Use::indivisible;
 }
-
-// Gives the descriptor a description of its own, at the same place.
-bool open_again(int descriptor) {
-  constexpr int lasting = O_ACCMODE | O_APPEND | O_NONBLOCK | O_SYNC | O_DIRECT | O_NOATIME;
-  const int own = open(path_of(descriptor).c_str(), (fcntl(descriptor, F_GETFL) & lasting) | O_CLOEXEC);
-  if (own < 0) return false;
-  lseek(own, lseek(descriptor, 0, SEEK_CUR), SEEK_SET);
-  dup3(own, descriptor, (fcntl(descriptor, F_GETFD) & FD_CLOEXEC) != 0 ? O_CLOEXEC : 0);
-  close(own);
-  return true;
-}
-
-struct SharedEnd {
-  std::pair<dev_t, ino_t> file;  // the program may close it, and use the number again
-  std::mutex lock{};
-  bool is_shared = true;
-};
-
-// By descriptor. It is null in the first node, whose descriptions hold the program's locks on files.
-std::map<int, SharedEnd>* shared_ends = nullptr;
 
 constinit off_t input_after_main = -1;
 
@@ -109,19 +80,7 @@ void OpenFiles::separate() const {
     throw std::system_error(cause, std::generic_category(),
                             "a node cannot open " + path_of(descriptor) + " again");
   }
-  shared_ends = new std::map<int, SharedEnd>;
-  for (const int descriptor : written_at_end_) (*shared_ends)[descriptor].file = file_of(descriptor);
-}
-
-bool prepare_to_seek(int descriptor, off_t offset, int whence, std::FILE* stream) {
-  if (shared_ends == nullptr || (whence != SEEK_SET && offset == 0)) return true;
-  const auto found = shared_ends->find(descriptor);
-  if (found == shared_ends->end()) return true;
-  if (stream != nullptr && std::fflush(stream) != 0) return false;
-  SharedEnd& end = found->second;
-  const std::lock_guard hold(end.lock);
-  end.is_shared = end.is_shared && file_of(descriptor) == end.file && !open_again(descriptor);
-  return !end.is_shared;
+  open_again_at_first_seek(written_at_end_);
 }
 
 bool has_read_standard_input() {

@@ -24,10 +24,6 @@ class OpenFiles {
   int indivisible_ = -1;
 };
 
-// Nodes that write at the end of a file share their place, as in a log, until one seeks. Call this before any
-// seek. Returns false, with errno set, if the node needs its own place and cannot have one.
-[[nodiscard]] bool prepare_to_seek(int descriptor, off_t offset, int whence, std::FILE* stream);
-
 // Whether this process has read from a standard input that was sent with the job, since main().
 [[nodiscard]] bool has_read_standard_input();
 

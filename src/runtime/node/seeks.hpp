@@ -1,0 +1,30 @@
+// A log and a table that is yet to be filled look alike: each is written at its end. So nodes share their
+// place in such a file, as a log needs, until one seeks. Troth's lseek() and its kin then give that node its
+// own.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdio>
+#include <string>
+#include <utility>
+#include <vector>
+
+namespace troth::runtime {
+
+// The same for two descriptors of one file.
+[[nodiscard]] std::pair<dev_t, ino_t> file_of(int descriptor);
+[[nodiscard]] std::string path_of(int descriptor);
+
+// Gives the descriptor a description of its own, at the same place. Returns false, with errno set, if it
+// cannot.
+[[nodiscard]] bool open_again(int descriptor);
+
+// For a forked node, before it starts threads. The first node keeps its descriptions, which hold the
+// program's locks on files.
+void open_again_at_first_seek(const std::vector<int>& descriptors);
+
+// Returns false, with errno set, if the node needs its own place and cannot have one.
+[[nodiscard]] bool prepare_to_seek(std::FILE* stream, off_t offset, int whence);
+
+}  // namespace troth::runtime

@@ -1,0 +1,10 @@
+// A shared library that moves about in a file.
+#include <unistd.h>
+
+#include <cstdio>
+
+extern "C" bool seek_descriptor(std::FILE* file, long place) {
+  return lseek(fileno(file), place, SEEK_SET) == place;
+}
+
+extern "C" bool seek_stream(std::FILE* file, long place) { return std::fseek(file, place, SEEK_SET) == 0; }
