@@ -149,9 +149,9 @@ struct AnyNumber {
   }
 };
 
-template <class Result, class... Parameters>
-consteval bool takes_a_number(Result (*)(Parameters...)) {
-  return (std::is_arithmetic_v<std::remove_cvref_t<Parameters>> || ...);
+template <class Result, class Left, class Right, class... Defaulted>
+consteval bool takes_a_number(Result (*)(Left, Right, Defaulted...)) {
+  return std::is_arithmetic_v<std::remove_cvref_t<Left>> || std::is_arithmetic_v<std::remove_cvref_t<Right>>;
 }
 
 // Either operand may be the total of many terms. Braces fit no parameter whose type is deduced, so they never

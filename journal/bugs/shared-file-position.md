@@ -13,16 +13,16 @@
 | Descriptor | Nodes |
 |---|---|
 | A file or folder that is read | Each opens it again, at the same place. The first keeps the original, and the locks on it. |
-| A file that is only written, at its end | They share the place, as a log needs. One that seeks gets its own first, as a table needs. |
+| A file that is only written | With several workers each, they are one process. With one, they share the place, as a log needs, and one that seeks gets its own first, as a table needs. |
 | An appended file, anything else that is only written, a copy of a standard stream, `/dev/null` and its kin | They share it. |
-| A socket, a pipe that is read, another device, a file that is open both ways at its end, or one that cannot be opened again | They are one process. If each was to have one worker, the machine has only one node, and says so. |
+| A socket, a pipe that is read, another device, a file that is open both ways and does not append, or one that cannot be opened again | They are one process. If each was to have one worker, the machine has only one node, and says so. |
 
 A log and a table that is yet to be filled look the same until the first seek, so Troth replaces `lseek` and its kin.
-A model testing this found that a log opened with `w+` was taken for a table, and lost lines, and that `--wrap` saw no seek in a shared library.
+A model testing this found that a log opened with `w+` or `r+` was taken for a table, and lost lines, that flushing every stream hung if a thread of `main`'s was reading one, and that `--wrap` saw no seek in a shared library.
 For the last kind, workers could have taken turns in one process. But a task that waits for memory must then either give up its turn, and its scratch with it, or hang.
 
 **Tests.** `test_nodes_do_not_move_each_others_place_in_a_file_that_main_opened` and the two after it, in tests/process/test_process.py.
 
 **Cost.** A program that has a descriptor of the last kind and one worker in each node uses one core of each machine.
 
-**Limit.** A shared library's `fseeko64` or `fsetpos64` is not seen, so it must not be on a file that is only written, at its end.
+**Limit.** Nodes of one worker do not see a shared library's `fseeko64` or `fsetpos64` on a file that is only written. The test is in tests/open/test_process_habits.py.

@@ -13,5 +13,5 @@
 - **Test:** `test_only_one_node_may_read_the_standard_input_after_main` in tests/attempts/test_attempts.py.
 - **Cost:** a job fails if tasks on two nodes each rewind the input and read it, against the manual's advice.
 - **Still open:** a task that reads after a restore starts where `main` left off, even if a saved task had read on. To count
-  earlier attempts would fail a root that rightly reads again as it is replayed. A direct run with several nodes is not checked.
+  earlier attempts would fail a root that rightly reads again as it is replayed. A direct run with several nodes is not checked, nor a program whose `main` has started a thread, which may be the reader.
   The test is in tests/open/test_process_habits.py.

@@ -11,8 +11,8 @@
 **Test.** `test_a_task_that_waits_for_all_its_children_ends` in tests/process/test_process.py.
 
 The first form used the linker's `--wrap`. A model testing it found that this also captured a program's own global named `wait`, and gave a wrong answer. The functions are now weak, so the program's name wins
-(`test_a_program_keeps_its_globals_that_are_named_as_calls`). It also found that polling with `WNOHANG` still never ended.
+(`test_a_program_keeps_its_globals_that_are_named_as_calls`). It also found that polling with `WNOHANG` still never ended, and that a wait which polled in its turn was deaf to signals.
 
 Nodes could be made by `clone` with no exit signal, which `wait` passes over. But that skips the handlers of `pthread_atfork`, and debuggers take such a child for a thread.
 
-**Cost.** Such a wait looks every 2 ms, and a signal does not interrupt it.
+**Cost.** Such a wait first reads a list for each thread. If another thread then takes the last child, it waits for the nodes as before.

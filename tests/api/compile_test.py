@@ -127,6 +127,8 @@ class Compiler(unittest.TestCase):
 
     def test_proper_use_compiles(self) -> None:
         self.assertEqual(errors_of("troth::spawn<take<Fine>>(troth::spawn<give<Fine>>());"), [])
+        weighted = "[](Fine left, Fine, double = 1) { return left; }"
+        self.assertEqual(errors_of(f"troth::parallel_reduce<[](long) {{ return Fine(); }}, {weighted}>({{0, 1}});"), [])
 
     def test_the_first_error_says_what_is_wrong(self) -> None:
         with ThreadPoolExecutor(2) as pool:

@@ -39,3 +39,9 @@ class HabitsTest(ClusterTest):
                 os.kill(pid, signal.SIGKILL)
         self.release()
         self.assertIn(self.result_of(job), ([], [12]), "the standard input was read twice")
+
+    def test_a_shared_library_that_seeks_with_fseeko64_has_its_own_place(self) -> None:
+        table = self.scratch / "table"
+        environment = self.environment | {"TROTH_NODES": "3", "TROTH_WORKERS": "1"}
+        subprocess.run([PROGRAM, "fill", table], env=environment, capture_output=True, check=True, timeout=90)
+        self.assertEqual(table.read_text(), "0123456789", "written at another node's place")

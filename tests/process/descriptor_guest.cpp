@@ -42,7 +42,8 @@ bool use_descriptor(long index) {
     return static_cast<bool>(output.write(reinterpret_cast<char*>(&index), sizeof index).flush());
   }
   if (what == "names") return wait * wait4 == 42;
-  if (what == "journal") return std::fprintf(c_output, "%ld\n", index) > 0 && std::fflush(c_output) == 0;
+  if (what == "journal" || what == "overwrite")
+    return std::fprintf(c_output, "%ld\n", index) > 0 && std::fflush(c_output) == 0;
   if (what.starts_with("fill_")) {
     if (!seek(index * long{sizeof index})) return false;
     pause_briefly();
@@ -64,6 +65,14 @@ pid_t work(long index) {
   return used && scratch == index ? getpid() : 0;
 }
 
+// Returns once a thread that will never get its line holds the stream's lock.
+void start_listening() {
+  socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data());
+  std::FILE* const stream = fdopen(ends[0], "r");
+  std::thread([stream] { (void)std::fgetc(stream); }).detach();
+  for (; ftrylockfile(stream) == 0; pause_briefly()) funlockfile(stream);
+}
+
 std::array<long, 2> summarize(const std::vector<pid_t>& processes) {
   return {std::ranges::count(processes, 0), std::ssize(std::set(processes.begin(), processes.end()))};
 }
@@ -83,6 +92,8 @@ int main(int argc, char** argv) {
   if (what.starts_with("fill_")) c_output = std::fopen(argv[2], "w");
   if (what == "journal") c_output = std::fopen(argv[2], "w+");
   if (what == "journal" && std::fputs("-1\n", c_output) < 0) return 1;
+  if (what == "overwrite") c_output = std::fopen(argv[2], "r+");
+  if (what == "listen") start_listening();
   if (what == "socket") socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data());
   if (what == "pipe") ends[1] = fileno(popen("cat >/dev/null", "w"));  // NOLINT(cert-env33-c)
   return troth::run<root>(argc, argv);

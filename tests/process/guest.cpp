@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <cfenv>
+#include <csignal>
 #include <fstream>
 #include <mutex>
 #include <sstream>
@@ -98,6 +99,20 @@ long reap_children() {
          reap_with([] { return waitpid(-1, nullptr, WNOHANG); });
 }
 
+long interrupt_a_wait() {
+  const pid_t child = fork();
+  if (child == 0) _exit(static_cast<int>(sleep(30)));
+  struct sigaction ignore {};
+  ignore.sa_handler = [](int) {};
+  sigaction(SIGUSR1, &ignore, nullptr);
+  const std::jthread signaller([waiter = pthread_self()](const std::stop_token& stop) {
+    while (!stop.stop_requested() && usleep(10'000) == 0) pthread_kill(waiter, SIGUSR1);
+  });
+  const bool interrupted = wait(nullptr) < 0 && errno == EINTR;
+  kill(child, SIGKILL);
+  return interrupted ? 1 : 0;
+}
+
 // As a static library may choose its kernels, and as a program may want a setting of the machine's.
 long read_variable(const std::string& name) {
   return std::getenv(name.c_str()) != nullptr ? 1 : 0;  // NOLINT(concurrency-mt-unsafe)
@@ -133,6 +148,8 @@ troth::future<long> root(const Arguments& arguments) {
   if (name == "end_thread") return troth::spawn<end_a_thread>();
   if (name == "command") return troth::spawn<run_command>(arguments.at(1));
   if (name == "reap") return troth::spawn<reap_children>({.place = troth::on_node(0), .pinned = true});
+  if (name == "interrupt")
+    return troth::spawn<interrupt_a_wait>({.place = troth::on_node(0), .pinned = true});
   if (name == "overflow") return troth::spawn<overflow_a_thread>();
   return count_exactly(0, 50'000, {});
 }

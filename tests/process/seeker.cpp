@@ -8,3 +8,7 @@ extern "C" bool seek_descriptor(std::FILE* file, long place) {
 }
 
 extern "C" bool seek_stream(std::FILE* file, long place) { return std::fseek(file, place, SEEK_SET) == 0; }
+
+extern "C" bool seek_large_stream(std::FILE* file, long place) {
+  return fseeko64(file, place, SEEK_SET) == 0;
+}

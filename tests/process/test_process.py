@@ -54,6 +54,10 @@ class ProcessTest(ClusterTest):
         with self.subTest("a log that may also be read"):
             self.assertEqual(outcome(DESCRIPTORS, "journal", file)[0], 0)
             self.assertEqual(sorted(map(int, file.read_text().split())), list(range(-1, 300)))
+        with self.subTest("a file that is written over"):
+            file.write_text("old\n")
+            self.assertEqual(outcome(DESCRIPTORS, "overwrite", file)[0], 0)
+            self.assertEqual(sorted(map(int, file.read_text().split())), list(range(300)))
         for case in ("fill", "fill_lseek", "fill_fseek", "fill_fseeko64", "fill_fsetpos"):
             with self.subTest(case):
                 self.assertEqual(outcome(DESCRIPTORS, case, file), [0, 3])
@@ -88,6 +92,12 @@ class ProcessTest(ClusterTest):
 
     def test_a_task_that_waits_for_all_its_children_ends(self) -> None:
         self.assertEqual(self.printed(GUEST, "reap", TROTH_NODES=2), "5")
+
+    def test_a_signal_interrupts_a_wait_for_any_child(self) -> None:
+        self.assertEqual(self.printed(GUEST, "interrupt", TROTH_NODES=2), "1")
+
+    def test_a_job_starts_while_a_thread_of_mains_waits_for_a_stream(self) -> None:
+        self.assertEqual(json.loads(self.printed(DESCRIPTORS, "listen")), [0, 1])
 
     def test_a_program_keeps_its_globals_that_are_named_as_calls(self) -> None:
         self.assertEqual(json.loads(self.printed(DESCRIPTORS, "names")), [0, 1])

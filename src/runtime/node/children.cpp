@@ -10,8 +10,7 @@
 
 #include <algorithm>
 #include <array>
-#include <thread>
-#include <utility>
+#include <string_view>
 
 #include "runtime/node/replaced_calls.hpp"
 
@@ -58,13 +57,11 @@ bool has_own_child() {
 template <class Wait>
 pid_t wait_for_own_child(bool any_child, int options, const Wait& wait) {
   if (!any_child || all_nodes == nullptr || all_nodes->front() != getpid()) return wait(options);
-  for (const int before = errno;; std::this_thread::sleep_for(std::chrono::milliseconds(2))) {
-    if (const pid_t ended = wait(options | WNOHANG); ended != 0) return ended;
-    const bool may_wait = has_own_child();
-    errno = may_wait ? before : ECHILD;
-    if (!may_wait) return -1;
-    if ((options & WNOHANG) != 0) return 0;
-  }
+  if (const pid_t ended = wait(options | WNOHANG); ended != 0) return ended;
+  const int before = errno;
+  const bool may_wait = has_own_child();
+  errno = may_wait ? before : ECHILD;
+  return may_wait ? wait(options) : -1;
 }
 
 pid_t wait_for(pid_t child, int* status, int options, rusage* usage) {

@@ -101,13 +101,16 @@ Agent::Options agent_options(const launch::Launch& launch) {
 // How the nodes of a domain lie in processes.
 struct Processes {
   OpenFiles files;
-  bool forks = true;          // or else this process is every node
+  bool forks = false;         // or else this process is every node
   bool has_one_node = false;  // as has every domain that was to have several, of one worker each
 
-  explicit Processes(launch::Launch& launch) : files(launch) {
-    forks = !has_other_threads();
-    if (!forks || files.indivisible() < 0) return;
-    forks = false;
+  explicit Processes(launch::Launch& launch) {
+    if (has_other_threads()) return;
+    files = OpenFiles(launch);
+    // Workers that share a process lose nothing by being more, and then no seek need be seen.
+    const bool has_one_worker = launch.domains.at(launch.domain).workers == 1;
+    forks = files.indivisible() < 0 && (has_one_worker || !files.has_written_file());
+    if (files.indivisible() < 0) return;
     // A program that is given one worker in each node may count on having no other in its process.
     for (launch::Domain& domain : launch.domains) {
       if (domain.workers == 1 && std::exchange(domain.nodes, 1) > 1) has_one_node = true;

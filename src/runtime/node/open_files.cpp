@@ -14,7 +14,7 @@
 namespace troth::runtime {
 namespace {
 
-enum class Use : std::uint8_t { shared, read, written_at_end, indivisible };
+enum class Use : std::uint8_t { shared, read, written, indivisible };
 
 // To open the file and close it would drop this process's locks on it.
 bool can_open_again(int descriptor, int mode) {
@@ -31,9 +31,9 @@ Use use_of(int descriptor) {
     const bool appends = (flags & O_APPEND) != 0;
     if (mode == O_WRONLY && appends) return Use::shared;
     if (!can_open_again(descriptor, mode)) return Use::indivisible;
-    if (mode == O_RDONLY || appends || lseek(descriptor, 0, SEEK_CUR) != file.st_size) return Use::read;
+    if (mode == O_RDONLY || appends) return Use::read;
     // Not every seek can be seen, and one that was missed in a file that is also read would change a result.
-    return mode == O_WRONLY ? Use::written_at_end : Use::indivisible;
+    return mode == O_WRONLY ? Use::written : Use::indivisible;
   }
   constexpr unsigned memory_devices = 1;  // such as /dev/null and /dev/urandom
   const bool is_standard =
@@ -59,7 +59,6 @@ void mark_standard_input() {
 OpenFiles::OpenFiles(const launch::Launch& launch) {
   if (launch.inputs.contains(launch::standard_input)) mark_standard_input();
   if (input_after_main >= 0) read_.push_back(STDIN_FILENO);
-  (void)std::fflush(nullptr);
   // The listing's own descriptor is closed by the time that it is looked at.
   const std::vector<std::filesystem::path> listed(std::filesystem::directory_iterator("/proc/self/fd"), {});
   for (const std::filesystem::path& entry : listed) {
@@ -68,7 +67,7 @@ OpenFiles::OpenFiles(const launch::Launch& launch) {
       continue;
     const Use use = use_of(descriptor);
     if (use == Use::read) read_.push_back(descriptor);
-    if (use == Use::written_at_end) written_at_end_.push_back(descriptor);
+    if (use == Use::written) written_.push_back(descriptor);
     if (use == Use::indivisible) indivisible_ = descriptor;
   }
 }
@@ -80,7 +79,7 @@ void OpenFiles::separate() const {
     throw std::system_error(cause, std::generic_category(),
                             "a node cannot open " + path_of(descriptor) + " again");
   }
-  open_again_at_first_seek(written_at_end_);
+  open_again_at_first_seek(written_);
 }
 
 bool has_read_standard_input() {

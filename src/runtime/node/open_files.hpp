@@ -10,17 +10,19 @@ namespace troth::runtime {
 
 class OpenFiles {
  public:
-  // Requires: Troth has opened none of its own.
+  OpenFiles() = default;
+  // Requires: Troth has opened none of its own, and no other thread runs.
   explicit OpenFiles(const launch::Launch& launch);
 
   // A descriptor that cannot serve two processes, such as a socket whose replies either might take, or -1.
   [[nodiscard]] int indivisible() const { return indivisible_; }
+  [[nodiscard]] bool has_written_file() const { return !written_.empty(); }
   // For a forked node, before it starts threads. It gets its own place in each file that needs one.
   void separate() const;
 
  private:
   std::vector<int> read_;
-  std::vector<int> written_at_end_;
+  std::vector<int> written_;
   int indivisible_ = -1;
 };
 

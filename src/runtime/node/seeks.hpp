@@ -1,4 +1,4 @@
-// A log and a table that is yet to be filled look alike: each is written at its end. So nodes share their
+// A log and a table that is yet to be filled look alike: each is only written. So nodes share their
 // place in such a file, as a log needs, until one seeks. Troth's lseek() and its kin then give that node its
 // own.
 #pragma once
