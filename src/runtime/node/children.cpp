@@ -10,6 +10,8 @@
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
+#include <cstddef>
 #include <string_view>
 
 #include "runtime/node/replaced_calls.hpp"
