@@ -55,7 +55,7 @@ std::uint32_t count_lock_waiters() {
   for (std::filesystem::directory_iterator thread("/proc/self/task", failed), end; thread != end;
        thread.increment(failed))
     waiters.emplace(holder_awaited_by(*thread), std::stoi(thread->path().filename()));
-  std::vector<pid_t> chain{gettid()};
+  std::vector<pid_t> chain{static_cast<pid_t>(syscall(SYS_gettid))};
   for (std::size_t next = 0; next < chain.size(); ++next) {
     while (const auto waiter = waiters.extract(chain[next])) chain.push_back(waiter.mapped());
   }
