@@ -16,6 +16,9 @@
 namespace troth::runtime {
 namespace {
 
+// glibc 2.28 has no gettid.
+pid_t thread_id() { return static_cast<pid_t>(syscall(SYS_gettid)); }
+
 struct WorkerThreads {
   std::mutex lock;
   std::set<pid_t> ids;
@@ -46,7 +49,7 @@ pid_t holder_awaited_by(const std::filesystem::path& thread) {
 
 void note_worker_thread() {
   const std::lock_guard hold(worker_threads().lock);
-  worker_threads().ids.insert(gettid());
+  worker_threads().ids.insert(thread_id());
 }
 
 std::uint32_t count_lock_waiters() {
@@ -55,7 +58,7 @@ std::uint32_t count_lock_waiters() {
   for (std::filesystem::directory_iterator thread("/proc/self/task", failed), end; thread != end;
        thread.increment(failed))
     waiters.emplace(holder_awaited_by(*thread), std::stoi(thread->path().filename()));
-  std::vector<pid_t> chain{static_cast<pid_t>(syscall(SYS_gettid))};
+  std::vector<pid_t> chain{thread_id()};
   for (std::size_t next = 0; next < chain.size(); ++next) {
     while (const auto waiter = waiters.extract(chain[next])) chain.push_back(waiter.mapped());
   }
