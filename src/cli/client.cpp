@@ -200,14 +200,15 @@ Json Client::call(const std::string& type, const Json& request, Duration patienc
   return answer;
 }
 
-void stop_keeper(Connection& keeper, const Json& manner) {
+std::string stop_keeper(Connection& keeper, const Json& manner) {
   try {
     keeper.set_timeout(keeper::bulk_timeout);
-    keeper.call("stop", manner);
+    if (const Json answer = keeper.call("stop", manner); answer.contains("waiting")) return answer["waiting"];
     (void)keeper.receive();
   } catch (const NetworkError& error) {
     if (error.cause() != NetworkError::Cause::closed) throw;
   }
+  return "";
 }
 
 std::map<std::string, std::string> for_each_machine(const keeper::Tls& tls, const Json& machines,

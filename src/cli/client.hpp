@@ -57,8 +57,9 @@ using Visit = std::function<void(const std::string& name, keeper::Connection&)>;
 std::map<std::string, std::string> for_each_machine(const keeper::Tls& tls, const Json& machines,
                                                     const Visit& visit);
 
-// Returns once the keeper has gone. `manner` may have "retire" or "restart".
-void stop_keeper(keeper::Connection& keeper, const Json& manner = Json::object());
+// Returns "" once the keeper has gone. `manner` may have "restart", or "retire", to which the keeper may
+// answer with why it stays.
+std::string stop_keeper(keeper::Connection& keeper, const Json& manner = Json::object());
 
 class Client {
  public:

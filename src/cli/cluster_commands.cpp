@@ -92,8 +92,12 @@ keeper::Config configure(const fs::path& dir, const KeeperOptions& options) {
         fmt::format("{} has no keeper's settings; give --join to join a cluster, or --machines to found one",
                     dir.string()));
   }
-  if (fs::exists(dir / keeper::retired_file))
-    throw std::runtime_error(dir.string() + " is the folder of a retired machine; delete it to join anew");
+  // The folder may have the last copy of the catalog, if a holder was lost before the retirement had ended.
+  if (const fs::path mark = dir / keeper::retired_file; fs::exists(mark)) {
+    throw std::runtime_error(
+        fmt::format("{} is the folder of a retired machine; to use it again, delete only the file {}",
+                    dir.string(), mark.string()));
+  }
   if (keeper::running_keeper(dir) || keeper::is_locked_elsewhere(dir))
     throw std::runtime_error("a keeper is already running in " + dir.string());
   keeper::Config config = merge_settings(dir, saved, options.settings, options.machines);

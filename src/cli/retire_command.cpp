@@ -55,12 +55,14 @@ class Retirement {
 
   void stop(const fs::path& note) {
     // The coordinator keeps the machine out of use only for as long as it is asked to.
-    std::string address;
     repeat([&] {
       const Json answer = client_.try_call("retire", {{"machine", machine_}}, 2s);
-      address = answer.value("address", "");
-      return answer.value("again", answer.value("waiting", ""));
+      const std::string waiting = answer.value("again", answer.value("waiting", ""));
+      return waiting.empty() ? stop_at(answer.at("address"), note) : waiting;
     });
+  }
+
+  [[nodiscard]] std::string stop_at(const std::string& address, const fs::path& note) {
     Names addresses{address};
     const Json status = client_.call("status", {{"jobs", false}});
     for (const Json& machine : status.at("machines")) {
@@ -69,7 +71,7 @@ class Retirement {
     }
     replace_whole_file(note, fmt::format("{}\n", fmt::join(addresses, "\n")));
     keeper::Connection keeper(client_.tls(), address);
-    stop_keeper(keeper, {{"retire", true}});
+    return stop_keeper(keeper, {{"retire", true}});
   }
 
   void forget() {

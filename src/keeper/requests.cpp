@@ -120,7 +120,10 @@ bool Requests::answer(const std::shared_ptr<Connection>& connection, const Json&
   } else if (type == "logs") {
     send_logs(*connection, request);
   } else if (type == "stop") {
-    if (request.value("retire", false)) replace_whole_file(machine_.dir() / retired_file, "");
+    if (const std::string waiting = request.value("retire", false) ? mark_retired() : ""; !waiting.empty()) {
+      connection->send({{"waiting", waiting}});
+      return true;
+    }
     machine_.restarts = request.value("restart", false);
     // The connection closes when the process exits, which is how the client knows.
     machine_.loop.stop();
@@ -131,6 +134,27 @@ bool Requests::answer(const std::shared_ptr<Connection>& connection, const Json&
     if (type == "status") ::malloc_trim(0);
   }
   return true;
+}
+
+// The client may have stood still since the coordinator let this machine go, and so may the disk. So the last
+// step is to ask again.
+std::string Requests::mark_retired() {
+  replace_whole_file(machine_.dir() / retired_file, "");
+  std::string waiting;
+  try {
+    const Json request{{"type", "retire"}, {"machine", machine_.self.name}};
+    Json answer = coordinate(request);
+    if (answer.contains("redirect"))
+      answer = Connection(machine_.tls, answer["redirect"].get<std::string>()).call("retire", request);
+    waiting = answer.value("waiting", answer.value("again", "the coordinator has not let it go"));
+  } catch (const std::exception& error) {
+    waiting = error.what();
+  }
+  if (!waiting.empty()) {
+    discard(machine_.dir() / retired_file);
+    sync_name(machine_.dir() / retired_file);
+  }
+  return waiting;
 }
 
 Json Requests::compute(const Json& request) {

@@ -40,6 +40,8 @@ class Requests {
   [[nodiscard]] Json forget(const Json& request);
   [[nodiscard]] Json coordinate(const Json& request);
   [[nodiscard]] Json without_coordinator() const;
+  // Returns "", or why the keeper must go on for now.
+  [[nodiscard]] std::string mark_retired();
   [[nodiscard]] Json on_loop(const std::function<void(const Reply&)>& action);
   void send_result_text(Connection& client, const Json& request);
   void send_logs(Connection& client, const Json& request);

@@ -34,7 +34,7 @@ class NightlyCase(ClusterTest):
         eventually("they are down", lambda: all(self.machine(name)["state"] == "down" for name in names))
 
 
-class RequestTest(NightlyCase):
+class CallerCase(NightlyCase):
     def context(self, side: Any) -> ssl.SSLContext:
         context = ssl.SSLContext(side)
         context.check_hostname = False
@@ -51,6 +51,8 @@ class RequestTest(NightlyCase):
                 pass
             return reply
 
+
+class RequestTest(CallerCase):
     @contextlib.contextmanager
     def recording(self, requests: list[Any]) -> Iterator[str]:
         """An address that passes a command's requests on to the coordinator, and notes them."""

@@ -40,6 +40,22 @@ std::string describe_stranded(Names jobs, const Names& machines) {
       fmt::join(machines, ", "));
 }
 
+// "", or why the others could not go on if `machine` stopped now. One that departs may be up and yet be as
+// good as gone, and any machine may become a holder, so all go one at a time.
+std::string need_of_cluster(const Leadership& leadership, const std::string& machine) {
+  const Roster& roster = leadership.roster;
+  if (!roster.departing().empty() && roster.departing() != machine)
+    return roster.departing() + " is being retired first";
+  const Names holders = leadership.machine.uses_site_etcd() ? Names() : leadership.catalog.health().holders;
+  for (const std::string& holder : holders) {
+    if (!roster.is_up(holder)) return holder + ", which holds the catalog, does not answer";
+  }
+  if (std::ranges::count(holders, machine) > 0 && !leadership.catalog_shortfall().empty())
+    return leadership.catalog_shortfall();
+  const auto is_another = [&](const std::string& name) { return name != machine; };
+  return std::ranges::any_of(roster.up(true), is_another) ? "" : "no machine that stays is up";
+}
+
 }  // namespace
 
 Coordinator::Stored Coordinator::parse(const std::vector<catalog::Record>& records) {
@@ -304,14 +320,12 @@ void Coordinator::retire(const std::string& machine, const Reply& reply) {
   for (const auto& [id, job] : jobs_) {
     if (waiting.empty()) waiting = job->need_of_work(machine);
   }
-  for (const std::string& holder : leadership_.catalog.health().holders) {
-    if (waiting.empty() && roster_.find(holder) != nullptr && !roster_.is_up(holder))
-      waiting = holder + ", which holds the catalog, does not answer";
-  }
+  if (waiting.empty()) waiting = need_of_cluster(leadership_, machine);
   roster_.retire(machine, !waiting.empty());
   for (const auto& [id, job] : jobs_) {
     if (waiting.empty()) waiting = job->need_of_files(machine);
   }
+  if (waiting.empty() && !roster_.let_go(machine)) waiting = "its turn to stop is being recorded";
   reply_if_current({{"waiting", waiting}, {"address", entry->report.member.address}}, reply);
 }
 

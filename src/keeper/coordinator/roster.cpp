@@ -36,6 +36,8 @@ Roster::Roster(Machine& machine, Tree& tree, Ledger& ledger, const Json& saved, 
       lifetime_(machine.loop),
       deposed_(tree.last_coordinator()) {
   Json addresses = saved.is_null() ? Json::object() : saved.at("addresses");
+  if (const std::string name = saved.is_null() ? "" : saved.value("departing", ""); !name.empty())
+    departure_ = {name, now() + retirement_lease, true};
   const Timeout allowance = allowance_for(addresses.size());
   for (const auto& [name, address] : addresses.items()) {
     // The old board says who was alive a moment ago, and lacks those who had only just joined. Without one,
@@ -218,6 +220,10 @@ void Roster::set_state(const std::string& name, const std::string& state) {
 }
 
 void Roster::tick() {
+  if (now() > departure_.until) {
+    departure_ = {};
+    save();
+  }
   if (std::erase_if(retiring_, [](const auto& each) { return now() > each.second.until; }) > 0) {
     ++version_;
     on_change_();
@@ -242,6 +248,12 @@ void Roster::retire(const std::string& name, bool lingers) {
   on_change_();
 }
 
+bool Roster::let_go(const std::string& name) {
+  departure_.until = now() + retirement_lease;
+  if (std::exchange(departure_.name, name) != name) save();
+  return departure_.saved;
+}
+
 bool Roster::is_retiring(const std::string& name) const { return retiring_.contains(name); }
 
 bool Roster::is_leaving(const std::string& name) const {
@@ -254,6 +266,7 @@ bool Roster::has_lingering() const {
 
 void Roster::forget(const std::string& name) {
   retiring_.erase(name);
+  if (departure_.name == name) departure_ = {};
   entries_.erase(name);
   ++version_;
   tree_.publish(board_key(member_prefix, name), nullptr);
@@ -267,12 +280,13 @@ void Roster::save() {
   if (std::exchange(saving_, true)) return;
   Json addresses = Json::object();
   for (const auto& [name, entry] : entries_) addresses[name] = entry.report.member.address;
-  ledger_.write(members_key, to_text({{"format", format_version}, {"addresses", addresses}}),
-                [this, addresses] {
-                  for (auto& [name, entry] : entries_) entry.saved = entry.saved || addresses.contains(name);
-                  saving_ = false;
-                  if (unsaved_) save();
-                });
+  const Json members{{"format", format_version}, {"addresses", addresses}, {"departing", departure_.name}};
+  ledger_.write(members_key, to_text(members), [this, addresses, departing = departure_.name] {
+    departure_.saved = !departing.empty() && departing == departure_.name;
+    for (auto& [name, entry] : entries_) entry.saved = entry.saved || addresses.contains(name);
+    saving_ = false;
+    if (unsaved_) save();
+  });
 }
 
 const Roster::Entry* Roster::find(const std::string& name) const {

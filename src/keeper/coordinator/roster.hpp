@@ -58,6 +58,9 @@ class Roster {
   // Keeps a machine from new work and new copies, for as long as this is repeated. It stays up.
   // It `lingers` if it must stay for more than the time that it takes to copy its files.
   void retire(const std::string& name, bool lingers);
+  // Gives a retiring machine the turn to stop, until it is forgotten or this is no longer repeated. Returns
+  // whether a later coordinator would know that. Requires: no other machine is departing().
+  [[nodiscard]] bool let_go(const std::string& name);
   // Requires: the machine is not up.
   void forget(const std::string& name);
 
@@ -68,6 +71,8 @@ class Roster {
   // It is retiring, and its copies no longer count. While it lingers they do, unless two other machines stay.
   [[nodiscard]] bool is_leaving(const std::string& name) const;
   [[nodiscard]] bool has_lingering() const;
+  // The machine that may stop at any moment, or "".
+  [[nodiscard]] const std::string& departing() const { return departure_.name; }
   // How many machines there are, up or not, that are not retiring.
   [[nodiscard]] std::size_t count_staying() const { return entries_.size() - retiring_.size(); }
   // Leaves out those that are retiring.
@@ -100,6 +105,12 @@ class Roster {
     bool lingers = false;
   };
   std::map<std::string, Retirement> retiring_;
+  struct Departure {
+    std::string name;
+    Instant until = Instant::max();
+    bool saved = false;
+  };
+  Departure departure_;
   std::uint64_t version_ = 1;
   std::size_t probes_ = 0;                        // under way
   std::optional<Instant> next_turn_ = Instant();  // none while a look is under way
