@@ -9,6 +9,7 @@
 #include "cli/options.hpp"
 #include "cli/remote_cluster.hpp"
 #include "cli/slurm.hpp"
+#include "cli/unlisted.hpp"
 
 namespace troth::cli {
 
@@ -107,12 +108,12 @@ void check_cluster(const fs::path& dir, std::vector<Finding>& findings) {
   try {
     Client client(dir);
     const Json status = client.try_call("status", {{"jobs", false}}, 3s);
+    const Json machines = every_machine(client, status);
     const auto failures = client.for_each_machine(
-        status.at("machines"), [](const std::string&, keeper::Connection& keeper) { keeper.call("ping"); });
+        machines, [](const std::string&, keeper::Connection& keeper) { keeper.call("ping"); });
     findings.push_back(
         {Grade::ok, "cluster",
-         fmt::format("{} of {} machines answer", status.at("machines").size() - failures.size(),
-                     status.at("machines").size())});
+         fmt::format("{} of {} machines answer", machines.size() - failures.size(), machines.size())});
     for (const auto& [machine, failure] : failures) {
       findings.push_back({Grade::problem, "cluster", fmt::format("{}: {}", machine, failure),
                           "restart it with troth up, or give up on it with troth forget"});

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <sstream>
 
+#include "cli/unlisted.hpp"
 #include "keeper/coordinator/lives.hpp"
 
 namespace troth::cli {
@@ -37,7 +38,8 @@ void gather_files(Client& client, const std::string& job, const std::string& ext
                {"extension", extension},
                {"life", summary.value("life", "")},
                {"submitted_at", summary.value("submitted_at", 0.0)}};
-  Json machines = client.try_call("status", {{"jobs", false}}, std::chrono::seconds(3)).at("machines");
+  const Json status = client.try_call("status", {{"jobs", false}}, std::chrono::seconds(3));
+  Json machines = every_machine(client, status);
   // Without one, a machine that was away may not know that its logs are a deleted job's. Another does.
   if (!summary.contains("life")) {
     keeper::Lives deleted;
@@ -68,6 +70,9 @@ void gather_files(Client& client, const std::string& job, const std::string& ext
       });
   if (own_failure) std::rethrow_exception(own_failure);
   for (const auto& [machine, failure] : failures) remark("troth: nothing from {}: {}\n", machine, failure);
+  // Some that are down may be remembered by none that answered.
+  if (machines.size() > status.at("machines").size())
+    remark("troth: no coordinator has listed the machines, so others that are down may be missing too\n");
 }
 
 void print_logs(Client& client, const std::string& job, std::FILE* output,

@@ -176,6 +176,18 @@ class LeftoverTest(NightlyCase):
         shutil.copytree(self.scratch / "logs", self.folder("m0") / "logs/nightly")
         self.assertEqual(self.attempt("logs", "--dir", self.dir, "nightly")[1], "")
 
+    def test_logs_after_a_restart_with_no_coordinator_come_from_all_that_run_and_name_the_rest(self) -> None:
+        self.up(3)
+        self.nightly()
+        absent = self.machine("m0")["address"]
+        self.troth("down")
+        for name in ("m1", "m2"):
+            self.succeed("keeper", "--dir", self.folder(name), "--detach")
+        status, output, errors = self.attempt("logs", "--dir", self.folder("m2"), "nightly")
+        self.assertEqual((status, {line.split()[0] for line in output.splitlines()}), (0, {"[m1", "[m2"}))
+        self.assertIn(f"nothing from {absent}", errors)
+        self.assertIn("2 of 3 machines answer", self.attempt("doctor", "--dir", self.folder("m2"))[1])
+
     def test_a_job_that_overtakes_a_release_is_not_taken_for_a_lost_one(self) -> None:
         self.up(6)
         slow = next(self.machine(name) for name in ("m2", "m3") if name != self.status()["coordinator"])
