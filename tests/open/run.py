@@ -6,6 +6,7 @@ import importlib
 import os
 import pathlib
 import re
+import shutil
 import sys
 import unittest
 
@@ -40,6 +41,10 @@ def main() -> int:
     if result.errors or not all(re.search(symptom, message_of(text)) for _, text in result.failures):
         print(f"This is not the known bug, whose failure matches: {symptom}")
         return 1
+    # Nobody wants the logs of a failure that was expected, and its files can take a gigabyte.
+    for test, _ in result.failures:
+        if scratch := getattr(getattr(test, "test_case", test), "scratch", None):
+            shutil.rmtree(scratch, ignore_errors=True)
     print("The known bug showed." if result.failures else "The known bug did not show in this run.")
     return 0
 

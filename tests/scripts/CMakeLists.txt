@@ -1,0 +1,1 @@
+troth_python_test(scripts test_scripts.py)
