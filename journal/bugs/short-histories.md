@@ -10,12 +10,11 @@ each spilled its few own bytes at once, and spills were found by walking a list.
 
 **Fix.** Histories are charged from 1 KiB, in steps of a quarter of their size. Writes under 256 KiB go on with one of up to eight open
 files, to 1 MiB. A writer has its file to itself, so no worker waits for another's write. A checkpoint seals all files before its scan,
-which is early enough since its tasks have ended their segments. Spills are in a tree by number. Only the limit of a quarter of the disk's room is left.
+which is early enough since its tasks have ended their segments. Spills are in a tree by number. The limit of a quarter of the disk's room [went later](history-quarter.md).
 
 **Tests.** `tests/restores`, `HistoryTest`.
 
 **Cost.** A coroutine with over 1 KiB of history makes a few updates to a shared counter (not measured). A shared file stays until
 the last history in it has ended, so a long-lived coroutine can keep up to 1 MiB of others' dead bytes for each of its writes.
 
-**Left**, in `tests/open/test_histories.py`. A history that the disk refuses is dropped for good, and checkpoints wait for its coroutine to end. Keeping it in memory instead
-would let a checkpoint fail a job that fits, and a frame cannot be saved in any other form. A restore needs 40 bytes for each spilled block.
+**Left.** A restore needs 40 bytes for each spilled block.

@@ -13,6 +13,7 @@
 #include "keeper/membership/link_check.hpp"
 #include "keeper/store/log_folder.hpp"
 #include "keeper/store/result_file.hpp"
+#include "launch/result_room.hpp"
 
 namespace troth::keeper {
 
@@ -306,6 +307,13 @@ Json Requests::keep(const Json& request) {
     return {{"no_copy", missing.what()}};
   } catch (const NetworkError& error) {
     return {{"unreached", error.what()}};
+  } catch (const Refusal&) {
+    // The coordinator will ask again.
+    if (request.at("is_result")) {
+      launch::make_room_for_result(machine_.dir(), blobs.front().bytes,
+                                   machine_.checkpoints.files_of(plain_name(request.at("job"))));
+    }
+    throw;
   }
   return {{"paths", paths}};
 }

@@ -9,14 +9,15 @@ ISOLATED = True
 
 
 class HistoryTest(ClusterTest):
-    def test_checkpoints_go_on_when_a_history_outgrows_a_quarter_of_the_disk(self) -> None:
+    def test_checkpoints_go_on_once_a_disk_that_refused_a_long_history_has_room(self) -> None:
         self.folder("m0").mkdir(parents=True)
-        shell(f"mount -t tmpfs -o mode=700,size=600m disk {self.folder('m0')}")
+        shell(f"mount -t tmpfs -o mode=700,size=200m disk {self.folder('m0')}")
         self.addCleanup(shell, f"umount --lazy {self.folder('m0')}")
         self.environment["TROTH_CHECKPOINT_MS"] = "100"
         self.up(1, "--memory", "64M")
         job = self.troth("submit", "--", BIN.parent / "tests/crowds", "long_history", self.release_file, 200).strip()
         eventually("it has awaited all", self.release_file.with_name(f"{self.release_file.name}.full").exists)
+        shell(f"mount -o remount,size=1000m disk {self.folder('m0')}")
         before = self.job(job)["checkpoints"]
         time.sleep(5)
         # One may have been under way.

@@ -294,6 +294,10 @@ future<long> start(const Job& job) {
   return spawn<Case>(here, job);
 }
 
+Job job_of(const std::vector<std::string>& arguments) {
+  return {arguments.at(1), spawn<gate>(last, arguments.at(1)), std::stol(arguments.at(2))};
+}
+
 future<long> root(const std::vector<std::string>& arguments) {
   const std::map<std::string, future<long> (*)(const Job&)> cases{
       {"short_histories", start<histories<4 * kibibyte, 1>>},
@@ -315,10 +319,22 @@ future<long> root(const std::vector<std::string>& arguments) {
       {"parts", start<parts_after_an_input>},
       {"held_blocks", start<blocks<hold_a_block>>},
       {"passed_blocks", start<blocks<wait_with_a_block>>}};
-  return cases.at(arguments.at(0))(
-      {arguments.at(1), spawn<gate>(last, arguments.at(1)), std::stol(arguments.at(2))});
+  return cases.at(arguments.at(0))(job_of(arguments));
+}
+
+// The file has half as many mebibytes again as the history.
+task<troth::report> history_and_file(std::vector<std::string> arguments) {
+  const long count = co_await start<long_history>(job_of(arguments));
+  troth::buffer<char> piece(std::size_t{1} << 20);
+  std::fill_n(piece.mutable_data(), piece.size(), 'x');
+  troth::file file{.name = "large", .bytes = {}};
+  file.pieces.assign(count * 3 / 2, troth::ready(piece));
+  co_return troth::report{.text = "large", .files = {std::move(file)}};
 }
 
 }  // namespace
 
-int main(int argc, char** argv) { return troth::run<root>(argc, argv); }
+int main(int argc, char** argv) {
+  const bool has_file = argc > 1 && std::string_view(argv[1]) == "history_and_file";
+  return has_file ? troth::run<history_and_file>(argc, argv) : troth::run<root>(argc, argv);
+}

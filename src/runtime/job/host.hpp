@@ -68,6 +68,8 @@ class Host {
 
   // The job's end, in domain 0 and in the background: each file is begun with its own bytes, its pieces are
   // appended, and then the job has finished.
+  // Before each step, it is told how many bytes are known to be still unwritten.
+  virtual void expect_result(std::uint64_t /*bytes*/) {}
   virtual void begin_result(const report& /*result*/) {}
   virtual void append_to_result(const report& /*result*/, std::size_t /*file*/, Bytes /*piece*/) {}
   virtual void finished(const report& result, const Totals& totals) = 0;

@@ -43,7 +43,9 @@ ResultWriter::~ResultWriter() {
 void ResultWriter::start(Parcel& result) {
   const Worker::Scope scope(context_);
   report& decoded = report_.emplace(detail::decode_value<report>(result));
+  own_bytes_ = decoded.text.size();
   for (std::size_t file = 0; file < decoded.files.size(); ++file) {
+    own_bytes_ += decoded.files[file].bytes.size();
     for (future<buffer<char>>& piece : std::exchange(decoded.files[file].pieces, {})) {
       if (piece.valid()) {
         unmeasured_.push_back({file, detail::Access::take(piece)});
@@ -67,8 +69,10 @@ void ResultWriter::measure() {
   waves_.ask(Inquiry::sizes, addresses, [this, count](const Answer& sizes) {
     for (std::size_t i = 0; i < sizes.items.size(); i += 2)
       unmeasured_.at(sizes.items[i]).bytes = sizes.items.at(i + 1);
-    for (std::size_t left = count; left != 0; --left, unmeasured_.pop_front())
+    for (std::size_t left = count; left != 0; --left, unmeasured_.pop_front()) {
       unfetched_.push_back(unmeasured_.front());
+      unfetched_bytes_ += unmeasured_.front().bytes;
+    }
     is_measuring_ = false;
   });
 }
@@ -91,6 +95,7 @@ void ResultWriter::fetch(Piece piece) {
   Task& task = context_.new_task({.kind = forward_kind}, *arguments);
   task.result = &context_.new_cell(domain.index, 2);
   fetched_.push_back({piece.file, task.result, piece.bytes});
+  unfetched_bytes_ -= piece.bytes;
   bytes_in_window_ += piece.bytes;
   context_.admit(task, domain.cut.epoch.load());
 }
@@ -111,8 +116,8 @@ void ResultWriter::tend() {
     }
     if (!writing_.empty()) {
       is_busy_.store(true);
-      host_.in_background([this] {
-        begin_files();
+      host_.in_background([this, bytes = bytes_in_window_ + unfetched_bytes_] {
+        prepare_files(bytes);
         for (const Piece& piece : writing_) {
           const Slice& bytes = piece.cell->value->buffers().front();
           host_.append_to_result(*report_, piece.file, {bytes.data, bytes.size});
@@ -126,7 +131,8 @@ void ResultWriter::tend() {
     fetch(unfetched_.front());
 }
 
-void ResultWriter::begin_files() {
+void ResultWriter::prepare_files(std::uint64_t piece_bytes) {
+  host_.expect_result(piece_bytes + (has_begun_ ? report_->text.size() : own_bytes_));
   if (!std::exchange(has_begun_, true)) host_.begin_result(*report_);
 }
 
@@ -134,7 +140,7 @@ void ResultWriter::finish(Totals totals) {
   totals.path = std::max(totals.path, path_);
   if (context_.domain().has_failed()) return;
   host_.in_background([this, totals] {
-    begin_files();
+    prepare_files(0);
     host_.finished(*report_, totals);
   });
 }

@@ -39,7 +39,7 @@ class ResultWriter {
   void measure();
   [[nodiscard]] bool has_room_for(const Piece& piece) const;
   void fetch(Piece piece);
-  void begin_files();
+  void prepare_files(std::uint64_t piece_bytes);
 
   Worker& context_;
   Host& host_;
@@ -52,6 +52,8 @@ class ResultWriter {
   std::atomic<bool> is_busy_{false};  // the background has `writing_` and `has_begun_`
   bool has_begun_ = false;
   bool is_measuring_ = false;
+  std::uint64_t own_bytes_ = 0;  // of the report, apart from its pieces
+  std::uint64_t unfetched_bytes_ = 0;
   std::size_t bytes_in_window_ = 0;  // of `fetched_` and `writing_`
   Duration path_{};                  // the longest chain of work that led to a piece
 };

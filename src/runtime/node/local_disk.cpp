@@ -20,7 +20,7 @@ std::shared_ptr<const Bytes> map_file(const std::filesystem::path& path) {
 }
 
 void LocalDisk::append(const std::string& name, Bytes bytes) {
-  if (spare_bytes_ != 0 && free_bytes() < spare_bytes_ + bytes.size()) {
+  if (spare_bytes_ != 0 && room() < bytes.size()) {
     throw std::system_error(ENOSPC, std::generic_category(), "cannot write " + (folder_ / name).string());
   }
   OpenFile(folder_ / name, O_WRONLY | O_CREAT | O_APPEND)

@@ -21,8 +21,8 @@ class LocalDisk final : public Disk {
   std::size_t read(const std::string& name, std::uint64_t offset, std::span<std::byte> into) override;
   void link(const std::string& name, const std::string& new_name) override;
   void remove(const std::string& name) override;
-  [[nodiscard]] std::uint64_t free_bytes() const override {
-    return std::filesystem::space(folder_).available;
+  [[nodiscard]] std::uint64_t room() const override {
+    return std::max<std::uint64_t>(std::filesystem::space(folder_).available, spare_bytes_) - spare_bytes_;
   }
 
  private:

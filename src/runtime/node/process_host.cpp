@@ -13,6 +13,7 @@
 #include "base/standard_streams.hpp"
 #include "launch/backtrace.hpp"
 #include "launch/file_names.hpp"
+#include "launch/result_room.hpp"
 #include "runtime/node/crash.hpp"
 #include "runtime/node/libraries.hpp"
 #include "runtime/node/memory_census.hpp"
@@ -173,6 +174,11 @@ void ProcessHost::write_result(const std::function<void()>& step) {
       tell({{"type", "unwritten"}, {"error", problem.what()}});
     leave(fmt::format("cannot write the result: {}", problem.what()));
   }
+}
+
+void ProcessHost::expect_result(std::uint64_t bytes) {
+  if (domain_.attempt.checkpoints)
+    launch::make_room_for_result(launch_.result_dir, bytes, launch_.checkpoint_dir);
 }
 
 void ProcessHost::begin_result(const report& result) {

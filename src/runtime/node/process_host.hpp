@@ -25,6 +25,7 @@ class ProcessHost final : public Host {
   // Starts the thread that talks to the keeper, and that ends the process if one of the other nodes dies.
   void watch(Threads& threads, const std::vector<pid_t>& nodes, const std::string& identity);
 
+  void expect_result(std::uint64_t bytes) override;
   void begin_result(const report& result) override;
   void append_to_result(const report& result, std::size_t file, Bytes piece) override;
   void finished(const report& result, const Totals& totals) override;

@@ -18,7 +18,8 @@ class Disk {
   // Gives a file a second name, which outlasts the removal of the first.
   virtual void link(const std::string& name, const std::string& new_name) = 0;
   virtual void remove(const std::string& name) = 0;
-  [[nodiscard]] virtual std::uint64_t free_bytes() const { return std::uint64_t{1} << 50; }
+  // How much more append() may take.
+  [[nodiscard]] virtual std::uint64_t room() const { return std::uint64_t{1} << 50; }
 };
 
 }  // namespace troth::runtime

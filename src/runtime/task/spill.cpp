@@ -5,8 +5,10 @@
 namespace troth::runtime {
 namespace {
 
-// The disk also takes the histories of one or two other machines, and the checkpoints of them all.
-constexpr std::uint64_t share_of_room = 4;
+// A checkpoint keeps a history's files until the next has been written beside them. For that, histories leave
+// this many budgets free, or one part in this many of the room if that is less.
+constexpr std::uint64_t spared_budgets = 2;
+constexpr std::uint64_t spared_share = 4;
 // A file stays for as long as any history that has a block in it, so those that are shared are kept small.
 constexpr std::uint64_t shared_file_bytes = std::uint64_t{1} << 20;
 constexpr std::chrono::microseconds nap{200};
@@ -63,11 +65,12 @@ void Spills::seal() {
 
 Spill& Spills::write(std::span<Block* const> blocks) {
   Disk& disk = *context_.domain().attempt.disk;
-  const std::uint64_t spilled = all_.spilled_bytes.load();
+  const std::uint64_t room = disk.room();
+  const std::uint64_t spared = std::min(spared_budgets * context_.domain().budget.limit(),
+                                        (room + all_.spilled_bytes.load()) / spared_share);
   std::uint64_t bytes = 0;
   for (const Block* const block : blocks) bytes += block->size;
-  if (spilled + bytes > (disk.free_bytes() + spilled) / share_of_room)
-    throw std::length_error("histories have had their share of the disk");
+  if (bytes + spared > room) throw std::length_error("the disk has no room for histories");
 
   const bool shares = bytes < shared_file_bytes / 4;
   Spill& spill = begin_writing(shares);

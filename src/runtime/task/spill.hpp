@@ -13,7 +13,7 @@ class Spills {
   explicit Spills(ThreadContext& context) : context_(context), all_(context.domain().histories) {}
 
   // These four return a spill with a reference. The first two throw if the disk does, and the first also if
-  // histories have had their share of it.
+  // it would leave no room for a checkpoint.
   Spill& write(std::span<Block* const> blocks);
   // One that a checkpoint has kept as `file`.
   Spill& adopt(const BlockName& name, const RecordFile& file);

@@ -1,0 +1,18 @@
+# A history stopped checkpoints on a disk that was three quarters free
+
+**Found by** CI, on a disk with about 6 GB free. It is the rest of K23.
+
+**How it showed.** `test_a_history_of_many_budgets_does_not_stop_checkpoints` awaits 1,600 MiB. It failed on a file system of 6 GiB, and passed on one of 7.
+
+**Cause.** Histories were allowed a quarter of the disk's room, and one that passed that was dropped. The rest was meant for copies, checkpoints and the result, whether or not they needed it.
+
+**Fix.** A history goes on until the disk is down to the 256 MiB that checkpoints always leave, plus room for the next checkpoint: twice the budget, or a quarter of the room if that is less.
+That alone made a job hang, since its last checkpoint kept the ended history and the result no longer fitted. So a job's checkpoint files are deleted if its result,
+or the result's copy, fits only without them.
+
+**Tests.** `tests/restores/test_small_disks.py`.
+
+**Cost.** One `statvfs` for each batch of a result's pieces. A fault after a checkpoint has given way, and before the result has both copies, may send the job back to its root.
+Sizes are known only 4,096 pieces ahead, so a checkpoint may be deleted for a result that then does not fit.
+
+**Left**, in `tests/open/test_histories.py`. A history that the disk refuses is dropped for good, and checkpoints wait for its coroutine to end. A frame cannot be saved in any other form.

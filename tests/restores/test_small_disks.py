@@ -1,0 +1,35 @@
+"""Histories on disks with little room. It runs in namespaces of its own."""
+
+import unittest
+
+from isolation import isolate, shell
+from test_restores import MIB, CrowdTest
+
+
+class SmallDiskTest(CrowdTest):
+    """Checkpoints leave 256 MiB of each disk alone."""
+
+    def mount(self, machine: str, mebibytes: int) -> None:
+        self.folder(machine).mkdir(parents=True)
+        shell(f"mount -t tmpfs -o mode=700,size={mebibytes}m disk {self.folder(machine)}")
+        self.addCleanup(shell, f"umount --lazy {self.folder(machine)}")
+
+    def test_a_history_may_take_most_of_the_room(self) -> None:
+        self.mount("m0", 600)
+        self.up(1, "--memory", "64M")
+        self.resumed_after_a_kill(self.saved_at_its_fullest("long_history", 200), 200)
+
+    def test_a_saved_history_and_its_copy_give_way_to_the_result_and_its_copy(self) -> None:
+        self.mount("m0", 800)
+        self.mount("m1", 800)
+        self.up(2, "--memory", "64M")
+        job = self.saved_at_its_fullest("history_and_file", 350)
+        self.release()
+        report = self.wait(job)
+        self.assertEqual(report["attempts"], 1, report["history"])
+        self.assertGreater(report["result_blob"]["bytes"], 525 * MIB)
+
+
+if __name__ == "__main__":
+    isolate()
+    unittest.main(verbosity=2)
