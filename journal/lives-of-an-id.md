@@ -20,7 +20,7 @@ since the ticket, the request is refused. If the ticket is older than that, the 
 | A life chosen by the client | Cannot be kept as runs, and a second `submit` of the same job has another |
 | Resetting a connection that timed out | Does nothing for a retry whose first reply was lost |
 
-**Limits.** Inputs, and results that earlier versions wrote, name no life, and are still released because a confirmed coordinator does not list them.
+**Limits.** Inputs, and results that earlier versions wrote, name no life, so [each keeper notes it](bugs/inputs-released-on-absence.md).
 Beyond 1,024 reigns the oldest are forgotten, which only leaves their stray files in place. A folder read by itself knows only what its keeper heard.
 
 **Costs.** `submit` takes one more round trip and one more write to the catalog, `cancel` and `wait` a read each. Every answer about an ended job waits for a read,

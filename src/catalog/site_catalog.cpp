@@ -13,7 +13,6 @@ namespace {
 
 constexpr std::string_view progress_prefix = "progress/";
 constexpr std::string_view no_answer = "the site's etcd does not answer: ";
-constexpr Duration hearsay_interval = 5s;  // between a keeper's saves of what the coordinator has saved
 constexpr Duration override_limit = 2s;
 constexpr Duration write_back_limit = 30s;  // for each step
 constexpr Duration version_limit = 300ms;   // which an endpoint that is silent costs once
@@ -77,8 +76,9 @@ SiteCatalog::SiteCatalog(const security::Credentials& credentials, const Options
                                      const Mark least = mark();
                                      return Condition{root + "/records/" + least.key(), least.version};
                                    })),
-      saved_(file_.load().value_or(Mark{}).get<Mark>()),
-      mark_(saved_) {}
+      saved_(file_.load().value_or(Mark{})),
+      mark_(saved_.get<Mark>()),
+      heard_(saved_.value("heard", Mark{})) {}
 
 SiteCatalog::Mark SiteCatalog::mark() const {
   const std::scoped_lock lock(mutex_);
@@ -92,9 +92,10 @@ void SiteCatalog::raise(const Mark& mark) {
 
 void SiteCatalog::save() {
   const std::scoped_lock lock(saving_mutex_);
-  const Mark newest = mark();
-  if (newest.order() == saved_.order()) return;
-  saved_at_ = now();
+  const Progress known = known_marks();
+  json newest = known.front();
+  if (known.back().version != absent) newest["heard"] = known.back();
+  if (newest == saved_) return;
   try {
     make_durable_folder(options_.dir);
     file_.save(newest);
@@ -276,7 +277,7 @@ void SiteCatalog::hear(const std::string& news) {
   } else if (const std::scoped_lock lock(mutex_); heard.order() > heard_.order()) {
     heard_ = heard;
   }
-  if (now() > saved_at_.load() + hearsay_interval) save();
+  save();
 }
 
 std::string SiteCatalog::problem() const {

@@ -36,7 +36,7 @@ class SiteCatalog final : public Backend {
   [[nodiscard]] std::string give_up_on(const std::vector<std::string>& lost, bool force);
   void vouch_for(const std::vector<Record>& records, Canvass canvass);
 
-  // Writes the mark to the disk, if it is not there yet.
+  // Writes the marks to the disk, if they are not there yet.
   void save();
 
  private:
@@ -74,14 +74,13 @@ class SiteCatalog final : public Backend {
   EtcdStore checked_;
   std::atomic<bool> fit_ = false;
   std::atomic<bool> version_known_ = false;
-  std::atomic<Instant> saved_at_{};
 
   std::mutex vouching_mutex_;  // taken before the others
   Table vouched_;
   Canvass canvass_;
 
   std::mutex saving_mutex_;  // taken before mutex_
-  Mark saved_;
+  json saved_;
 
   mutable std::mutex mutex_;
   Mark mark_;

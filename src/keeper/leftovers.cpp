@@ -4,6 +4,7 @@
 #include <fstream>
 #include <mutex>
 
+#include "control/loop.hpp"
 #include "keeper/config.hpp"
 #include "keeper/store/log_folder.hpp"
 
@@ -12,6 +13,7 @@ namespace troth::keeper {
 namespace {
 
 constexpr const char* standing_file = "standing";
+constexpr const char* owners_folder = "owners";
 
 std::string with_checksum(const std::string& line) {
   Checksum checksum;
@@ -27,38 +29,122 @@ Json read_checked(const fs::path& file) {
   return text == with_checksum(line) ? Json::parse(line) : Json();
 }
 
-}  // namespace
-
-std::optional<std::string> life_of_result(const fs::path& file) {
+// Null for a program or an input.
+Json header_of_result(const fs::path& file) {
   constexpr std::string_view start = R"({"files":[)";
   std::string head(start.size(), '\0');
   std::string rest;
   std::ifstream stream(file, std::ios::binary);
   if (stream.read(head.data(), std::ssize(head)) && head == start) std::getline(stream, rest);
   if (!stream.is_open() || stream.bad()) throw_errno("cannot read " + file.string());
-  const Json header = Json::parse(head + rest, nullptr, false);
+  Json header = Json::parse(head + rest, nullptr, false);
   if (!header.is_object() || !header.contains("text_bytes") ||
       header.value("job", Json()) != Json(file.stem().string()))
-    return std::nullopt;
-  const Json life = header.value("life", Json());
-  return life.is_string() ? life.get<std::string>() : "";
+    return nullptr;
+  if (!header["life"].is_string()) header["life"] = "";
+  return header;
 }
 
-std::map<std::string, std::string> unknown_results(const fs::path& dir, const Lives& known,
-                                                   const std::set<std::string>& wanted) {
-  std::map<std::string, std::string> names;
-  for (const fs::path& node : list_folder(dir / kept_folder)) {
-    for (const fs::path& file : list_folder(node)) {
-      if (wanted.contains(file.filename())) continue;
-      try {
-        const std::string life = life_of_result(file).value_or("");
-        if (!life.empty() && !known.contains(life)) names[file.filename()] = life;
-      } catch (const std::system_error&) {
-        names.try_emplace(file.filename());
+using Owners = std::map<std::string, std::string>;  // lives, by hash
+
+fs::path owners_file(const fs::path& dir, const std::string& job) {
+  return dir / owners_folder / plain_name(job + ".lives");
+}
+
+Owners read_owners(const fs::path& dir, const std::string& job) {
+  const Json noted = read_checked(owners_file(dir, job));
+  return noted.is_null() ? Owners() : noted.get<Owners>();
+}
+
+void change_owners(const fs::path& dir, const std::string& job, const std::function<void(Owners&)>& change) {
+  static std::mutex one_writer;
+  const std::lock_guard lock(one_writer);
+  try {
+    const Owners before = read_owners(dir, job);
+    Owners owners = before;
+    change(owners);
+    if (owners.empty()) return discard(owners_file(dir, job));
+    if (owners == before) return;
+    make_private_folder(dir / owners_folder);
+    replace_whole_file(owners_file(dir, job), with_checksum(to_text(owners)));
+  } catch (const std::exception& error) {
+    log_line(error.what());
+  }
+}
+
+std::pair<std::string, std::string> job_and_hash(const std::string& kept_name) {
+  const std::size_t dot = kept_name.rfind('.');
+  return {kept_name.substr(0, dot), kept_name.substr(dot + 1)};
+}
+
+// `owners` has those of the jobs that have been looked at.
+Stray describe(const fs::path& dir, const fs::path& file, std::map<std::string, Owners>& owners) {
+  const auto [job, hash] = job_and_hash(file.filename());
+  const Json header = header_of_result(file);
+  Stray stray{job, {hash, fs::file_size(file)}};
+  if (!header.is_null()) {
+    stray.life = header.at("life");
+    stray.is_result = true;
+    stray.result_files = header.at("files").size();
+  }
+  if (!stray.life.empty()) return stray;
+  if (!owners.contains(job)) owners[job] = read_owners(dir, job);
+  stray.life = owners[job][hash];
+  return stray;
+}
+
+}  // namespace
+
+std::optional<std::string> life_of_result(const fs::path& file) {
+  const Json header = header_of_result(file);
+  return header.is_null() ? std::nullopt : std::optional(header.at("life").get<std::string>());
+}
+
+void note_owner(const fs::path& dir, const std::string& job, const std::string& life, const Names& hashes) {
+  if (hashes.empty()) return;
+  change_owners(dir, job, [&](Owners& owners) {
+    for (const std::string& hash : hashes) owners[hash] = life;
+  });
+}
+
+void forget_owners(const fs::path& dir, const std::set<std::string>& names) {
+  std::map<std::string, Names> by_job;
+  for (const std::string& name : names) {
+    const auto [job, hash] = job_and_hash(name);
+    by_job[job].push_back(hash);
+  }
+  for (const auto& each : by_job) {
+    change_owners(dir, each.first, [&](Owners& owners) {
+      for (const std::string& hash : each.second) owners.erase(hash);
+    });
+  }
+}
+
+Sorting sort_kept(const fs::path& dir, const std::vector<fs::path>& files, const Evidence& evidence) {
+  Sorting sorting;
+  std::map<std::string, Owners> owners;
+  std::set<std::string> absent;
+  std::set<std::string> staying;
+  for (const fs::path& file : files) {
+    const std::string name = file.filename();
+    if (evidence.wanted.contains(name)) continue;
+    try {
+      Stray stray = describe(dir, file, owners);
+      const Lives& known = stray.is_result ? evidence.settled : evidence.listed;
+      if (evidence.spent.contains(name) || (!stray.life.empty() && known.contains(stray.life))) {
+        sorting.spent.insert(name);
+      } else {
+        staying.insert(name);
+        sorting.strays.push_back(std::move(stray));
       }
+    } catch (const std::system_error& error) {
+      (means_absence(error.code()) ? absent : staying).insert(name);
+      sorting.complete = sorting.complete && means_absence(error.code());
     }
   }
-  return names;
+  // A lone machine has two files of a result's name.
+  std::ranges::set_difference(absent, staying, std::inserter(sorting.spent, sorting.spent.end()));
+  return sorting;
 }
 
 void note_deletions(const fs::path& dir, const Deletions& deleted) {

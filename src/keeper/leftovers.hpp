@@ -15,11 +15,38 @@ inline constexpr const char* deletions_file = "deleted";
 // input. Throws std::system_error if the file cannot be read.
 [[nodiscard]] std::optional<std::string> life_of_result(const fs::path& file);
 
-// The names, with their lives if they can be read, of the results in the keeper's folder `dir`, other than
-// `wanted`, that may belong to a job which is not `known`. A catalog that never heard of a job cannot say
-// that it is deleted.
-[[nodiscard]] std::map<std::string, std::string> unknown_results(const fs::path& dir, const Lives& known,
-                                                                 const std::set<std::string>& wanted);
+// Programs, inputs and the results of earlier versions name no life. So the keeper's folder `dir` notes the
+// one that they were last kept for. A failure is only logged, so that a full disk can confirm its copies.
+void note_owner(const fs::path& dir, const std::string& job, const std::string& life, const Names& hashes);
+// Those kept names have no files any more.
+void forget_owners(const fs::path& dir, const std::set<std::string>& names);
+
+// What a coordinator says of the kept files. A catalog may have gone back, so its silence proves nothing.
+struct Evidence {
+  std::set<std::string> wanted;
+  Lives listed;                 // which the catalog has, or has deleted
+  Lives settled;                // those of them whose result it has, or has given up
+  std::set<std::string> spent;  // strays that the coordinator has recognized
+};
+TROTH_JSON(Evidence, wanted, listed, settled, spent)
+
+// A kept file that is not wanted, and that nothing shows to be spent.
+struct Stray {
+  std::string job;
+  Blob blob;
+  std::string life;  // "" if it is not known
+  bool is_result = false;
+  std::uint64_t result_files = 0;
+};
+TROTH_JSON(Stray, job, blob, life, is_result, result_files)
+
+struct Sorting {
+  std::set<std::string> spent;
+  std::vector<Stray> strays;
+  bool complete = true;  // otherwise some could not be read, and are in neither
+};
+[[nodiscard]] Sorting sort_kept(const fs::path& dir, const std::vector<fs::path>& files,
+                                const Evidence& evidence);
 
 // Removes those jobs' logs from `dir`, and adds them to its deletions_file. May be repeated, in any order.
 void note_deletions(const fs::path& dir, const Deletions& deleted);

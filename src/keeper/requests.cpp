@@ -205,18 +205,19 @@ Json Requests::compute(const Json& request) {
 }
 
 Json Requests::release(const Json& request) {
-  std::map<std::string, std::string> unknown;
+  Json answer = Json::object();
   // Stamps are not on the disk, so only a request that was meant for this very process can be ordered.
   if (request.contains("wanted") && request.at("boot") == machine_.self.boot) {
-    std::set<std::string> spared = request["wanted"];
-    unknown = unknown_results(machine_.dir(), request.at("known"), spared);
-    for (const auto& [name, life] : unknown) spared.insert(name);
-    machine_.blobs.release_all_but(spared, request.at("stamp"));
+    const Sorting sorting = sort_kept(machine_.dir(), machine_.blobs.kept_files(), request.get<Evidence>());
+    const bool removed = machine_.blobs.release(sorting.spent, request.at("stamp"), [this](const auto& gone) {
+      forget_owners(machine_.dir(), gone);
+    });
+    answer = {{"strays", sorting.strays}, {"complete", sorting.complete && removed}};
   }
   if (request.contains("deleted")) note_deletions(machine_.dir(), request["deleted"]);
   if (request.contains("standing"))
     note_standing(machine_.dir(), {machine_.identity.id(), request["standing"]});
-  return {{"unknown", unknown}};
+  return answer;
 }
 
 Json Requests::forget(const Json& request) {
@@ -294,11 +295,16 @@ Json Requests::keep(const Json& request) {
     for (const Blob& blob : blobs) names.insert(kept_name(request.at("job"), blob));
     (void)machine_.blobs.sound_among(names);  // the others are no longer trusted
   }
+  const std::string job = request.at("job");
+  const std::string life = request.at("life");
+  Names nameless;
+  const std::shared_ptr<void> ending(nullptr,
+                                     [&](void*) { note_owner(machine_.dir(), job, life, nameless); });
   try {
     for (const Blob& blob : blobs) {
       for (unsigned node = 0; node < paths.size(); ++node) {
-        const std::string path =
-            machine_.blobs.keep(request.at("job"), blob, node, request.at("stamp"), sources);
+        const std::string path = machine_.blobs.keep(job, blob, node, request.at("stamp"), sources);
+        if (!request.at("is_result") || is_early(life)) nameless.push_back(blob.hash);
         if (paths[node].empty()) paths[node] = path;
       }
       if (request.at("is_result")) machine_.blobs.drop_cached(blob);

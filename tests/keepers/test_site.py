@@ -5,6 +5,7 @@ import http.server
 import json
 import os
 import pathlib
+import re
 import shutil
 import signal
 import ssl
@@ -12,6 +13,7 @@ import subprocess
 import threading
 import time
 import unittest
+from typing import Any
 
 from harness import ClusterTest, decay, eventually
 from isolation import isolate
@@ -100,6 +102,23 @@ class LaggardTest(SiteCase):
         log = self.folder("m1") / "keeper.log"
         eventually("both wait", lambda: "has lost writes" in log.read_text())
 
+    def test_a_follower_that_lost_its_power_remembers_the_last_job(self) -> None:
+        self.up(2, *self.site.options)
+        leader = self.status()["coordinator"]
+        (follower,) = {"m0", "m1"} - {leader}
+        self.site.back_up("snapshot")
+
+        def mark_of(name: str) -> bytes:
+            return next(self.folder(name).glob("catalog/site-" + "?" * 16)).read_bytes().split(b"version")[-1]
+
+        for _ in range(3):
+            self.finish("kept")
+            eventually("its disk has the coordinator's mark", lambda: mark_of(follower) == mark_of(leader))
+        self.kill_machines("m0", "m1")
+        self.site.restart("snapshot")
+        self.succeed("keeper", "--dir", self.folder(follower), "--detach")
+        eventually("the loss is seen", lambda: "has lost writes" in self.status()["catalog"]["problem"])
+
     def test_a_paused_machine_does_not_hold_up_those_that_restart(self) -> None:
         self.up(3, *self.site.options)
         os.kill(self.machine("m0")["keeper_pid"], signal.SIGSTOP)
@@ -116,13 +135,13 @@ class WriteBackTest(SiteCase):
     def start_keeper(self, name: str) -> None:
         self.succeed("keeper", "--dir", self.folder(name), "--detach")
 
-    def test_a_coordinator_that_slept_through_its_successor_writes_nothing_back(self) -> None:
+    def sleep_through_a_successor(self) -> tuple[Any, list[Any], str]:
+        """Returns the coordinator, which is frozen and takes no calls, the others, and a job that it missed."""
         self.up(3, *self.site.options)
         self.site.back_up("snapshot")
         self.finish("old")
         first = self.machine(self.status()["coordinator"])
-        others = [name for name in ("m0", "m1", "m2") if name != first["name"]]
-        pids = [self.machine(name)["keeper_pid"] for name in others]
+        others = [self.machine(name) for name in ("m0", "m1", "m2") if name != first["name"]]
         # It freezes with a call to the etcd under way, and does not hear its followers leave.
         self.site.process.send_signal(signal.SIGSTOP)
         time.sleep(1.2)
@@ -132,21 +151,37 @@ class WriteBackTest(SiteCase):
         table = "table ip t { chain c { type filter hook input priority 0; %s }; }" % drops
         subprocess.run(["nft", table], check=True)
         self.site.process.send_signal(signal.SIGCONT)
-        eventually("another coordinates", lambda: self.status()["coordinator"] in others)
-        job = self.finish("confirmed")
-        self.site.restart("snapshot")
-        eventually("the loss is seen", lambda: "has lost writes" in self.status()["catalog"]["problem"])
-        for pid in pids:
-            os.kill(pid, signal.SIGSTOP)
-        os.kill(first["keeper_pid"], signal.SIGCONT)
+        eventually("another coordinates", lambda: self.status()["coordinator"] not in (None, first["name"]))
+        return first, others, self.finish("confirmed")
+
+    def assert_writes_nothing_back(self, first: Any, job: str, frozen: list[Any]) -> None:
         log = self.folder(first["name"]) / "keeper.log"
         eventually("it has judged the etcd", lambda: "lost writes" in log.read_text())
         subprocess.run(["nft", "delete table ip t"], check=True)
-        for pid in pids:
-            os.kill(pid, signal.SIGCONT)
+        for each in frozen:
+            os.kill(each["keeper_pid"], signal.SIGCONT)
+        time.sleep(5)  # in which the others would come to follow it
         self.assertNotIn("made again", log.read_text())
         self.site.restart("data")
         self.assertEqual(self.wait(job)["result"], "confirmed")
+
+    def test_a_coordinator_that_slept_through_its_successor_writes_nothing_back(self) -> None:
+        first, others, job = self.sleep_through_a_successor()
+        self.kill_machines(*(each["name"] for each in others))
+        self.site.restart("snapshot")
+        os.kill(first["keeper_pid"], signal.SIGCONT)
+        for each in others:
+            self.start_keeper(each["name"])
+        self.assert_writes_nothing_back(first, job, frozen=[])
+
+    def test_nor_does_it_while_its_followers_are_silent(self) -> None:
+        first, others, job = self.sleep_through_a_successor()
+        self.site.restart("snapshot")
+        eventually("the loss is seen", lambda: "has lost writes" in self.status()["catalog"]["problem"])
+        for each in others:
+            os.kill(each["keeper_pid"], signal.SIGSTOP)
+        os.kill(first["keeper_pid"], signal.SIGCONT)
+        self.assert_writes_nothing_back(first, job, frozen=others)
 
     def test_a_keeper_that_restarted_meanwhile_does_not_prevent_it(self) -> None:
         self.up(2, *self.site.options)
@@ -175,11 +210,41 @@ class WriteBackTest(SiteCase):
         self.start_keeper("m0")
         eventually("the loss is seen", lambda: "has lost writes" in self.status()["catalog"]["problem"])
         self.troth("forget", "--force", self.site.url)
-        self.wait(job, "failed")
+        self.assertEqual(self.wait(job)["result"], "precious")
         self.troth("delete", spent)
         eventually("files are released", lambda: not list(self.folder("m0").glob(f"kept/*/{spent}.*")))
         self.troth("down")
         self.assertEqual(self.troth("result", job), "precious\n")
+
+    def test_a_job_that_was_queued_in_a_snapshot_waits_for_the_machines_that_have_its_result(self) -> None:
+        self.up(4, *self.site.options)
+        (self.scratch / "input").write_text("figures")
+        blocker = self.submit_held()
+        job = self.submit("--say", "precious", "input")
+        inputs = {copy["machine"] for copy in self.job(job)["input_copies"]}
+        self.site.back_up("snapshot")
+        self.troth("cancel", blocker)
+        holders = {copy["machine"] for copy in self.wait(job)["result_copies"]}
+        eventually("its inputs are released", lambda: len(list(self.dir.glob(f"machines/*/kept/*/{job}.*"))) == 2)
+        self.troth("down")
+        for cache in self.dir.glob("machines/*/cache"):
+            shutil.rmtree(cache)
+        # The result goes to a machine that never had the inputs, and that is late.
+        late = min({"m0", "m1", "m2", "m3"} - inputs)
+        (self.folder(late) / "kept/node0").mkdir(exist_ok=True)
+        for name in holders - {late}:
+            for file in self.folder(name).glob(f"kept/*/{job}.*"):
+                file.rename(self.folder(late) / "kept/node0" / file.name)
+        self.site.restart("snapshot")
+        for name in {"m0", "m1", "m2", "m3"} - {late}:
+            self.start_keeper(name)
+        eventually("the loss is seen", lambda: "has lost writes" in self.status()["catalog"]["problem"])
+        self.troth("forget", "--force", self.site.url)
+        eventually("it is judged", lambda: re.search("may have its result|every copy", json.dumps(self.job(job))))
+        self.start_keeper(late)
+        self.assertEqual(len(self.wait(job)["result_copies"]), 2)
+        self.assertEqual(self.troth("result", job, "--out", "out"), "precious\n")
+        self.assertEqual((self.scratch / "out/copy-of-input").read_text(), "figures")
 
 
 class LastCopyTest(SiteCase):

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import pathlib
+import resource
 import shutil
 import signal
 import socket
@@ -11,6 +12,7 @@ import ssl
 import struct
 import subprocess
 import threading
+import time
 from typing import Any, Iterator
 
 from harness import ClusterTest, decay, eventually
@@ -242,6 +244,63 @@ class LeftoverTest(NightlyCase):
         self.troth("down")
         self.assert_refused("was deleted", "result", "--dir", self.dir, "nightly")
         self.assertTrue(list(self.folder("m0").glob("kept/*/nightly.*")))
+
+
+class EvidenceTest(NightlyCase):
+    def kept(self, job: str) -> list[pathlib.Path]:
+        return list(self.dir.glob(f"machines/*/kept/*/{job}.*"))
+
+    def test_a_catalog_that_never_heard_of_a_job_does_not_delete_its_inputs(self) -> None:
+        self.up()
+        (self.scratch / "input").write_text("figures")
+        first = self.submit()
+        self.wait(first)
+        self.nightly("input")  # the same id and files, in a job that has ended
+        self.troth("down")
+        catalog = self.folder("m0") / "catalog"
+        shutil.copytree(catalog, self.scratch / "old")
+        self.troth("up")
+        self.troth("delete", "nightly")
+        jobs = [self.submit_held("input", options=("--id", name)) for name in ("nightly", "other")]
+        self.troth("down")
+        catalog.rename(self.scratch / "new")
+        (self.scratch / "old").rename(catalog)
+        self.troth("up")
+        self.troth("delete", first)
+        eventually("files have been released", lambda: not self.kept(first))
+        time.sleep(3)  # for the release that follows the keeper's answer
+        self.troth("down")
+        for folder in (catalog, self.folder("m0") / "cache"):
+            shutil.rmtree(folder)
+        (self.scratch / "new").rename(catalog)
+        self.troth("up")
+        self.release()
+        for job in jobs:
+            self.wait(job)
+        self.troth("delete", "--all")
+        eventually("nothing is left", lambda: not [*self.kept("*"), *self.folder("m0").glob("owners/*")])
+
+    def test_inputs_with_no_note_of_their_job_go_when_it_has_ended_or_is_deleted(self) -> None:
+        self.up()
+        jobs = [self.submit_held(), self.submit_held()]
+        shutil.rmtree(self.folder("m0") / "owners", ignore_errors=True)
+        for job in jobs:
+            self.troth("cancel", job)
+        self.troth("delete", jobs[1])
+        eventually("they are gone", lambda: not self.kept("*"))
+
+    def test_a_release_that_ran_out_of_descriptors_is_repeated(self) -> None:
+        self.up(3)
+        coordinator = self.coordinator()
+        job = self.submit_held(options=("--machines", 1, "--no-checkpoints"))
+        holders = [self.machine(copy["machine"]) for copy in self.job(job)["input_copies"]]
+        pid = next(each["keeper_pid"] for each in holders if each["address"] != coordinator)
+        limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, limits[1]))
+        self.troth("cancel", "--connect", coordinator, job)
+        time.sleep(3)
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
+        eventually("they are gone", lambda: not self.kept(job))
 
 
 class LastCopyTest(NightlyCase):

@@ -130,6 +130,20 @@ class ReleasesTest(ReleaseCase):
         for job in ("short", "theirs"):
             self.assertEqual(self.troth("result", job), TEXTS["short"] + "\n")
 
+    def test_a_result_of_an_earlier_version_that_the_catalog_lacks_is_not_deleted(self) -> None:
+        self.unpack(HERE / "e7665cb/1.tar.xz")
+        source = next(self.folder("m0").glob("kept/*/short.*"))
+        content = source.read_bytes().replace(b'"short"', b'"later"')
+        later = source.with_name(f"later.{blob_hash(content)}")
+        later.write_bytes(content)
+        self.troth("up")
+        self.release()
+        for job in ("running", "queued"):
+            self.wait(job)
+        self.troth("delete", "--all")
+        eventually("the others are gone", lambda: set(self.folder("m0").glob("kept/*/*")) <= {later})
+        self.assertEqual(later.read_bytes(), content)
+
     def test_a_job_that_an_earlier_version_gave_a_deleted_jobs_place_is_kept(self) -> None:
         self.unpack(HERE / "e7665cb/1.tar.xz")
         self.troth("up")

@@ -152,6 +152,7 @@ void BlobReplicator::advance() {
   }
   const std::size_t wanted = machines_wanted();
   const Json request{{"job", charge_.job},
+                     {"life", charge_.life},
                      {"blobs", charge_.blobs},
                      {"sources", sources},
                      {"stamp", leadership_.next_stamp()},

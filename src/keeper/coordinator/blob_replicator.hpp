@@ -9,6 +9,7 @@ class BlobReplicator {
  public:
   struct Charge {
     std::string job;
+    std::string life;
     std::vector<Blob> blobs;
     bool is_result = false;  // on a cluster of one machine, only a result is kept twice
     std::vector<Copy> copies;

@@ -115,6 +115,7 @@ Coordinator::Coordinator(Machine& machine, Tree& tree, catalog::Service& catalog
                   roster_,
                   [this] { advancer_.request(); },
                   [this] { return count_free(); },
+                  [this](const std::string& life) { return repairer_.sight_result(life); },
                   {Json::parse(leadership.value).get<Leader>().term}},
       deleted_(std::move(stored.deleted)),
       repairer_(leadership_, jobs_, deleted_),

@@ -41,6 +41,7 @@ Job::Job(Leadership& leadership, JobRecord record, bool accepted)
       record_(std::move(record)),
       saved_(record_),
       accepted_(accepted),
+      inherited_(accepted),
       submitted_at_(now() - std::chrono::duration_cast<Duration>(std::chrono::duration<double>(
                                 std::max(0.0, unix_seconds() - record_.submitted_at)))),
       lifetime_(leadership.machine.loop),
@@ -49,13 +50,15 @@ Job::Job(Leadership& leadership, JobRecord record, bool accepted)
   const std::string& id = record_.submission.id;
   if (record_.state == "done")
     result_.emplace(leadership,
-                    BlobReplicator::Charge{id, {record_.result}, true, record_.copies, {}, record_.lacking});
+                    BlobReplicator::Charge{
+                        id, record_.life, {record_.result}, true, record_.copies, {}, record_.lacking});
   if (ended()) {
     pack_report();
     return;
   }
-  inputs_.emplace(leadership, BlobReplicator::Charge{
-                                  id, kept_blobs(record_), false, record_.copies, {}, record_.lacking});
+  inputs_.emplace(leadership,
+                  BlobReplicator::Charge{
+                      id, record_.life, kept_blobs(record_), false, record_.copies, {}, record_.lacking});
   std::string stopped_because;
   placement_.prefer(record_.checkpointed_on, record_.checkpoint_working);
   // An attempt that the last coordinator ran is over, but its machines have the checkpoint.
@@ -146,9 +149,53 @@ void Job::guard_inputs() {
   inputs_->advance();
   record_copies(*inputs_);
   // Running nodes have their own copies, and may yet finish.
-  if (accepted_ && !current_ && !inputs_->lost_hash().empty()) {
+  if (accepted_ && !current_ && !inputs_->lost_hash().empty() && !seeks_result()) {
     end("failed", describe_blob(record_.submission, inputs_->lost_hash()));
   }
+}
+
+void Job::keep_result(const Blob& result, Names machines) {
+  record_.result = result;
+  result_.emplace(
+      leadership_,
+      BlobReplicator::Charge{record_.submission.id, record_.life, {result}, true, {}, std::move(machines)});
+}
+
+// A catalog that has gone back may not know that the inputs were released because the job was done. Returns
+// false once there is no hope of that.
+bool Job::seeks_result() {
+  if (!inherited_) return false;
+  const Sighting sighting = leadership_.sight_result(record_.life);
+  if (sighting.machines.empty()) {
+    result_.reset();
+  } else if (!result_ || record_.result.hash != sighting.result.blob.hash) {
+    keep_result(sighting.result.blob, sighting.machines);
+  }
+  if (result_) {
+    for (const std::string& machine : sighting.machines) result_->hint(machine);
+    result_->advance();
+    if (result_->secure()) {
+      record_.figures = spent_figures();
+      record_.figures["result_files"] = sighting.result.result_files;
+      record_.copies = result_->copies();
+      end("done", "");
+      return true;
+    }
+    waiting_ = "its result has been found, and needs two copies";
+    if (result_->lost_hash().empty()) return true;
+  }
+  waiting_ = "its program or an input is gone, but a machine that has not answered may have its result";
+  return !sighting.all_answered || placement_.misses_sound_machine(leadership_.roster.fleet(), now());
+}
+
+Json Job::spent_figures() const {
+  return {{"tasks", record_.earlier_tasks},
+          {"cpu_seconds", record_.earlier_cpu_seconds},
+          {"network_bytes", record_.earlier_network_bytes},
+          {"cores", record_.cores},
+          {"peak_bytes", record_.peak_bytes},
+          {"machines", record_.history.empty() ? Json(0) : record_.history.back().at("machines")},
+          {"start_seconds", record_.start_seconds < 0 ? Json() : Json(record_.start_seconds)}};
 }
 
 void Job::repair() {
@@ -224,14 +271,8 @@ void Job::end(const std::string& state, const std::string& error) {
   latest_ = Names();
   if (state != "done") {
     if (current_) stop("");
-    record_.figures = {
-        {"tasks", record_.earlier_tasks},
-        {"cpu_seconds", record_.earlier_cpu_seconds},
-        {"network_bytes", record_.earlier_network_bytes},
-        {"cores", record_.cores},
-        {"peak_bytes", record_.peak_bytes},
-        {"machines", record_.history.empty() ? Json(0) : record_.history.back().at("machines")},
-        {"start_seconds", record_.start_seconds < 0 ? Json() : Json(record_.start_seconds)}};
+    result_.reset();
+    record_.figures = spent_figures();
     if (state == "cancelled" && !record_.result.hash.empty())
       record_.figures["discarded_result"] = record_.result.hash;
     record_.copies.clear();
@@ -319,7 +360,7 @@ Json Job::summary(const std::string& held_up) const {
   summary["last_failure"] = last_failure_;
   if (record_.attempts == saved_.attempts) summary["history"] = record_.history;
   summary["waiting"] = held_up.empty() ? waiting_ : held_up;
-  if (!inputs_->problem().empty()) {
+  if (!inputs_->problem().empty() && (current_ || !inherited_ || inputs_->lost_hash().empty())) {
     summary[current_ || (accepted_ && !inputs_->out_of_reach()) ? "note" : "waiting"] =
         "the program and inputs need two copies: " + inputs_->problem();
   }

@@ -64,6 +64,9 @@ class Job {
   void pack_report();
   [[nodiscard]] JobRecord with_report(JobRecord record) const;
   void guard_inputs();
+  void keep_result(const Blob& result, Names machines);
+  [[nodiscard]] bool seeks_result();
+  [[nodiscard]] Json spent_figures() const;
   void record_copies(const BlobReplicator& files);
   [[nodiscard]] bool awaits_audits();
   void drive();
@@ -120,6 +123,7 @@ class Job {
   std::string report_;
   double ended_at_ = 0;
   bool accepted_;
+  const bool inherited_;  // from the catalog
   unsigned writes_ = 0;
   Instant submitted_at_;
   Lifetime lifetime_;

@@ -149,10 +149,7 @@ void Job::drive() {
   current_->signal.finishing = true;
   current_->figures = root.figures;
   publish(signal_prefix, current_->signal);
-  record_.result = root.result;
-  result_.emplace(
-      leadership_,
-      BlobReplicator::Charge{record_.submission.id, {root.result}, true, {}, {run.order().machines.front()}});
+  keep_result(root.result, {run.order().machines.front()});
   finish();
 }
 

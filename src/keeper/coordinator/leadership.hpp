@@ -3,8 +3,16 @@
 
 #include "catalog/service.hpp"
 #include "keeper/coordinator/roster.hpp"
+#include "keeper/leftovers.hpp"
 
 namespace troth::keeper {
+
+// A result that machines keep, and that the catalog does not know.
+struct Sighting {
+  Stray result;
+  Names machines;  // that are up and have it
+  bool all_answered = true;
+};
 
 struct Leadership {
   Machine& machine;
@@ -14,6 +22,7 @@ struct Leadership {
   Roster& roster;
   Action wake;                              // has the coordinator look at everything again
   std::function<std::size_t()> count_free;  // machines that no job has or waits for
+  std::function<Sighting(const std::string& life)> sight_result;
   Stamp stamp;
 
   [[nodiscard]] Stamp next_stamp() {

@@ -48,6 +48,8 @@ std::string name_life(const std::string& reign, std::uint64_t sequence) {
 
 bool is_early(const std::string& life) { return split(life).first == earliest_reign; }
 
+bool began_before(const std::string& life, const std::string& other) { return split(life) < split(other); }
+
 // An earlier version may have run since the upgrade, and given a deleted job's place to another.
 std::string name_early_life(std::uint64_t sequence, const Lives& deleted) {
   while (deleted.contains(name_life(earliest_reign, sequence))) sequence += std::uint64_t{1} << 32;

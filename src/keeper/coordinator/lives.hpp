@@ -14,6 +14,7 @@ namespace troth::keeper {
 [[nodiscard]] std::string name_life(const std::string& reign, std::uint64_t sequence);
 // Whether it is of reign 0. Other clusters have the same.
 [[nodiscard]] bool is_early(const std::string& life);
+[[nodiscard]] bool began_before(const std::string& life, const std::string& other);
 
 struct Lives {
   std::map<std::string, std::map<std::uint64_t, std::uint64_t>> runs;  // by reign: the first number, the last

@@ -62,6 +62,48 @@ void Repairer::note_superseded() {
   }
 }
 
+// For a file whose life is not known, or never reached the catalog because its job was submitted again.
+bool Repairer::is_spent(const Stray& stray) const {
+  const std::string& hash = stray.blob.hash;
+  const bool deleted = stray.is_result ? std::ranges::count(deleted_.old_results, hash) > 0
+                                       : std::ranges::count(deleted_.latest_ids, stray.job) > 0;
+  if (stray.life.empty() && deleted) return true;
+  const auto found = jobs_.find(stray.job);
+  if (found == jobs_.end() || !found->second->accepted()) return false;
+  const JobRecord& record = found->second->record();
+  if (!stray.life.empty() && !began_before(stray.life, record.life)) return false;
+  return hash == record.submission.program.hash || (record.state == "done" && hash == record.result.hash) ||
+         std::ranges::any_of(record.submission.inputs,
+                             [&](const auto& each) { return each.second.hash == hash; });
+}
+
+Names Repairer::spent_among(const Told& told) const {
+  Names names;
+  if (!told.strays) return names;
+  for (const Stray& stray : *told.strays) {
+    if (is_spent(stray)) names.push_back(kept_name(stray.job, stray.blob));
+  }
+  return names;
+}
+
+Sighting Repairer::sight_result(const std::string& life) const {
+  Sighting sighting;
+  for (const auto& [name, entry] : leadership_.roster.entries()) {
+    if (entry.state != "up" || !entry.report.keeps_files) continue;
+    const auto told = told_.find(name);
+    if (told == told_.end() || told->second.boot != entry.report.member.boot || !told->second.strays) {
+      sighting.all_answered = false;
+      continue;
+    }
+    for (const Stray& stray : *told->second.strays) {
+      if (!stray.is_result || stray.life != life) continue;
+      if (sighting.machines.empty()) sighting.result = stray;
+      if (stray.blob.hash == sighting.result.blob.hash) sighting.machines.push_back(name);
+    }
+  }
+  return sighting;
+}
+
 Names Repairer::standing_results() const {
   Names hashes;
   for (const auto& [id, job] : jobs_) {
@@ -96,45 +138,55 @@ std::vector<Repairer::Release> Repairer::due_releases() {
     if (entry.report.keeps_files && std::exchange(told.version, version_) != version_) {
       Names wanted;
       for (const auto& [id, job] : jobs_) job->list_kept(name, wanted);
-      request.update({{"wanted", wanted}, {"stamp", leadership_.next_stamp()}});
+      request.update({{"wanted", wanted}, {"spent", spent_among(told)}, {"stamp", leadership_.next_stamp()}});
     }
     if (request.size() == 1) continue;
     releases.push_back({name, member.address, std::move(request)});
     last_told_ = name;
   }
   if (releases.empty()) return releases;
-  Lives known = deleted_.lives;
-  // A catalog that has gone back may have a job and yet never have heard of its result.
+  Lives listed = deleted_.lives;
+  Lives settled = deleted_.lives;
   for (const auto& [id, job] : jobs_) {
-    if (job->record().state == "done" || job->record().state == "cancelled") known.add(job->record().life);
+    const JobRecord& record = job->record();
+    listed.add(record.life);
+    // A catalog that has gone back may have a job and yet never have heard of its result.
+    if (record.state == "done" || record.state == "cancelled") settled.add(record.life);
   }
-  for (const Json text = known; Release & release : releases) release.request["known"] = text;
+  for (const Json lives{{"listed", listed}, {"settled", settled}}; Release & release : releases)
+    release.request.update(lives);
   return releases;
 }
 
+// `answer` is null if there was none.
+void Repairer::note_answer(const std::string& machine, const Json& answer) {
+  if (answer.is_null()) told_.erase(machine);
+  if (!answer.contains("strays")) return;
+  Told& told = told_.at(machine);
+  told.strays = answer["strays"].get<std::vector<Stray>>();
+  for (const Stray& stray : *told.strays) {
+    if (stray.is_result && !stray.life.empty()) lost_[stray.life] = stray.job;
+  }
+  if (!answer.at("complete") || !spent_among(told).empty()) told.version = 0;
+}
+
 void Repairer::send(const std::vector<Release>& releases) {
-  const auto conclude =
-      lifetime_.bind([this](const Names& failed, const std::map<std::string, std::string>& unknown) {
-        for (const auto& [name, life] : unknown) {
-          if (!life.empty()) lost_[life] = name.substr(0, name.rfind('.'));
-        }
-        for (const std::string& machine : failed) told_.erase(machine);
-        releasing_ = false;
-      });
+  const auto conclude = lifetime_.bind([this](const std::map<std::string, Json>& answers) {
+    for (const auto& [machine, answer] : answers) note_answer(machine, answer);
+    releasing_ = false;
+    leadership_.wake();
+  });
   in_background([caller = leadership_.machine.caller, releases, conclude] {
-    Names failed;
-    std::map<std::string, std::string> unknown;
+    std::map<std::string, Json> answers;
     for (const Release& release : releases) {
+      Json& answer = answers[release.machine];
       try {
-        unknown.merge(caller.call(release.address, "release", release.request)
-                          .at("unknown")
-                          .get<std::map<std::string, std::string>>());
+        answer = caller.call(release.address, "release", release.request);
       } catch (const std::exception& error) {
         log_line(std::string("cannot release old files: ") + error.what());
-        failed.push_back(release.machine);
       }
     }
-    conclude(failed, unknown);
+    conclude(answers);
   });
 }
 

@@ -24,6 +24,7 @@ class Repairer {
   // Some kept files are no longer wanted.
   void note_unwanted() { ++version_; }
   void release_files();
+  [[nodiscard]] Sighting sight_result(const std::string& life) const;
 
  private:
   // What a machine was last told.
@@ -31,6 +32,7 @@ class Repairer {
     std::string boot;
     std::uint64_t version = 0;
     std::uint64_t deletions = 0;
+    std::optional<std::vector<Stray>> strays;  // as it last answered
   };
   struct Release {
     std::string machine;
@@ -40,7 +42,10 @@ class Repairer {
 
   [[nodiscard]] std::vector<Release> due_releases();
   [[nodiscard]] Names standing_results() const;
+  [[nodiscard]] bool is_spent(const Stray& stray) const;
+  [[nodiscard]] Names spent_among(const Told& told) const;
   void note_superseded();
+  void note_answer(const std::string& machine, const Json& answer);
   void send(const std::vector<Release>& releases);
 
   Leadership& leadership_;

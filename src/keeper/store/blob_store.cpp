@@ -161,14 +161,17 @@ void BlobStore::distrust(const fs::path& path) {
   verified_.erase(*seen);
 }
 
-void BlobStore::condemn(const fs::path& path) {
+bool BlobStore::condemn(const fs::path& path) {
   if (std::error_code ignored; fs::hard_link_count(path, ignored) == 1) distrust(path);
-  discard(path);
+  // Unlike discard(), this needs no descriptor.
+  if (::unlink(path.c_str()) != 0) discard(path);
+  if (!surely([&] { return !fingerprint(path); })) return false;
   const std::lock_guard lock(mutex_);
   stamps_.erase(path);
   doubted_.erase(path);
   unsynced_.erase(path);
   keeps_files_ = !stamps_.empty();
+  return true;
 }
 
 std::vector<fs::path> BlobStore::copies_of(const Blob& blob) {
@@ -473,14 +476,28 @@ std::set<std::string> BlobStore::sound_among(const std::set<std::string>& names)
   return sound;
 }
 
-void BlobStore::release_all_but(const std::set<std::string>& names, Stamp stamp) {
+std::vector<fs::path> BlobStore::kept_files() {
+  const std::lock_guard lock(mutex_);
+  std::vector<fs::path> files;
+  for (const auto& [path, stamp] : stamps_) files.push_back(path);
+  return files;
+}
+
+bool BlobStore::release(const std::set<std::string>& names, Stamp stamp,
+                        const std::function<void(const std::set<std::string>&)>& then) {
   const std::lock_guard keeping(keeping_);
   std::unique_lock lock(mutex_);
   const std::map<fs::path, Stamp> kept = stamps_;
   lock.unlock();
+  std::set<std::string> gone = names;
+  bool complete = true;
   for (const auto& [path, kept_at] : kept) {
-    if (kept_at < stamp && !names.contains(path.filename())) condemn(path);
+    if (!names.contains(path.filename()) || (kept_at < stamp && condemn(path))) continue;
+    gone.erase(path.filename());
+    complete = complete && kept_at >= stamp;
   }
+  then(gone);
+  return complete;
 }
 
 void BlobStore::drop_cached(const Blob& blob) { condemn(cache_ / plain_name(blob.hash)); }

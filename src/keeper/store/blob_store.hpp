@@ -78,7 +78,11 @@ class BlobStore {
   fs::path keep(const std::string& job, const Blob& blob, unsigned node, Stamp stamp, const Names& sources);
   // Those of these kept names that have a file which reads right from the disk now.
   [[nodiscard]] std::set<std::string> sound_among(const std::set<std::string>& names);
-  void release_all_but(const std::set<std::string>& names, Stamp stamp);
+  [[nodiscard]] std::vector<fs::path> kept_files();
+  // Removes the files of those kept names that were kept before `stamp`, and calls `then` with the names that
+  // have gone, before any can be kept again. Returns false if the disk would not let one go.
+  [[nodiscard]] bool release(const std::set<std::string>& names, Stamp stamp,
+                             const std::function<void(const std::set<std::string>&)>& then);
   void drop_cached(const Blob& blob);
 
   // Counts the kept files that are newly in doubt, and deletes cached ones that are old and not `in_use`.
@@ -122,7 +126,7 @@ class BlobStore {
   void sync_kept(const fs::path& path, const Blob& blob);
   void scrub_kept(const fs::path& path);
   void note_wanted(const Blob& blob);
-  void condemn(const fs::path& path);
+  bool condemn(const fs::path& path);  // returns whether it is gone
   void remember(const fs::path& path, const std::string& hash);
   void distrust(const fs::path& path);
   void fetch(const Blob& blob, const std::string& relay, const Names& sources, const std::atomic<bool>& over);
