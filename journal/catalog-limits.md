@@ -35,10 +35,6 @@ identity for each machine that the shared authority's key cannot forge, and ever
 
 It knows no other address, and no other machine knows its own.
 
-## A record that every equal database hides
-
-This one is not impossible, but was not built. [Comparing copies](bugs/writes-hidden-in-etcds-database.md) needs one whose log is as new and whose database is sound. To do without, each write would have to keep a digest of all the records up to date, in the same transaction.
-
 ## A holder of 0.2.0 on fixed ports, with no kept files, that missed the last era
 
 Its disk has only a name and an address, which a machine of another such cluster may have too. Taking it in could take a holder from that cluster, so it waits for the operator.

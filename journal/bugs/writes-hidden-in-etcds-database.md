@@ -5,8 +5,23 @@
 **Cause.** A running etcd has an index in memory, misses the entry and stops. A restarted one builds its index from the damaged file, and no checksum of a value fails.
 
 **Fix.** A handover reads every copy whose log is as new, all at once, and gives each key the state that most have. A lagging copy gets no vote, since a key that only it has may have been deleted since.
-So such damage still goes unnoticed if no other log is as new.
 
 **Test.** `tests/catalog/test_etcd.py`, `test_writes_that_one_database_hides_are_taken_from_the_others`.
 
 **Cost.** A restart of the whole cluster reads up to five copies in place of one, side by side.
+
+## With no sound copy to compare
+
+That left a write hidden if every database whose log was as new hid it, which one damaged disk does when the other logs lag.
+
+**Fix.** Before etcd opens a stopped member's database, the keeper walks it. Pages must have their own numbers and no gaps, branches their children's first keys, revisions since the last compaction
+must be consecutive, and each deletion must be of a key that is there. If not, etcd replays the log into an empty database. If the log no longer begins at the start, as after about 128 MB of writes, the copy counts as damaged.
+
+**Weighed.** A digest of all records, written in each transaction, was the earlier plan. It misses the case at hand: a last page that loses its later entries takes their digests with them, and shows a consistent earlier state.
+It would also make all writers conflict, and cover nothing that earlier versions stored.
+
+**Tests.** `test_a_write_that_every_database_hides_is_taken_from_the_log`, and the one after it.
+
+**Cost.** Each copy's database is read once more at a handover. No format changes.
+
+**Left.** Damage that leaves a well-formed file, such as an earlier version of the last page, is found only by comparing copies.

@@ -228,6 +228,16 @@ std::optional<LogPosition> read_position_past_damage(const fs::path& data_dir) {
   return scan(data_dir, follow, [&] { known = false; }) && known ? std::optional(end.position) : std::nullopt;
 }
 
+bool is_log_complete(const fs::path& data_dir) {
+  LogEnd end;
+  std::uint64_t unbroken = 0;
+  const bool sound = scan(data_dir, [&](std::uint64_t type, std::string_view, const Message& data) {
+    end.follow(type, data);
+    if (type == entry_record && end.position.second <= unbroken + 1) unbroken = end.position.second;
+  });
+  return sound && unbroken == end.position.second;
+}
+
 void copy_with_whole_log(const fs::path& data_dir, const fs::path& copy_dir) {
   const auto fresh_identity = [] { return std::stoull(security::random_hex(7), nullptr, 16) + 1; };
   LogWriter log;

@@ -26,6 +26,9 @@ using LogPosition = std::pair<std::uint64_t, std::uint64_t>;
 // Where a damaged log would have ended, if an intact entry after the damage shows that.
 [[nodiscard]] std::optional<LogPosition> read_position_past_damage(const std::filesystem::path& data_dir);
 
+// Whether the log is sound and has every entry from the first, so that etcd needs no database to replay it.
+[[nodiscard]] bool is_log_complete(const std::filesystem::path& data_dir);
+
 // Copies a stopped member's folder, for --force-new-cluster to open. In the copy every entry is committed,
 // and the member and its cluster have identities that nobody has seen.
 void copy_with_whole_log(const std::filesystem::path& data_dir, const std::filesystem::path& copy_dir);

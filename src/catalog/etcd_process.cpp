@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include "base/whole_file.hpp"
+#include "catalog/etcd_database.hpp"
 #include "catalog/etcd_log.hpp"
 #include "catalog/etcd_version.hpp"
 #include "catalog/ports.hpp"
@@ -158,9 +159,16 @@ Copy EtcdLauncher::recover(const Copy& copy, Network& network) const {
   const Holder reader{.seat = "reader", .client = client.endpoint(), .peer = peer.endpoint()};
   fs::remove_all(data_dir(reader.seat));
   copy_with_whole_log(data_dir(copy.seat), data_dir(reader.seat));
+  Copy recovered{.seat = copy.seat};
+  if (const fs::path snapshots = data_dir(reader.seat) / "member/snap"; may_hide_writes(snapshots / "db")) {
+    if (is_log_complete(data_dir(copy.seat))) {
+      fs::remove_all(snapshots);
+    } else {
+      recovered.damaged.emplace_back();  // a record of which nothing is known
+    }
+  }
   const auto process = run(reader, {"--initial-cluster=reader=https://" + reader.peer, "--force-new-cluster",
                                     "--heartbeat-interval=10", "--election-timeout=100"});
-  Copy recovered{.seat = copy.seat};
   const std::string era = copy.layout.token + "/";
   // Every key is read, since damage may have moved one out of the era's.
   const EtcdStore::Place place{

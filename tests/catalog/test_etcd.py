@@ -329,6 +329,41 @@ class WithoutAQuorum(ClusterTest):
                 machine.start("resume")
             self.assertEqual(machines[0].keys(), expected)
 
+    def hide_a_write_from_every_database(self, machines: list[Machine]) -> None:
+        machines[0].put("job 1")
+        machines[0].commit({}, {f"other {each}": "later" * 40 for each in range(8)}, 30)
+        databases = list(self.root.glob("m*/etcd-*/member/snap/db"))
+        wait_until(lambda: all(b"other 7" in each.read_bytes() for each in databases), "all have stored them")
+        time.sleep(0.5)  # for the rest of that commit to the database
+        self.kill_all()
+        for database in databases:
+            hide_from(database, b"job 1")
+
+    def test_a_write_that_every_database_hides_is_taken_from_the_log(self) -> None:
+        machines = self.start_cluster(3)
+        self.wait_for_holders("etcd", machines)
+        self.hide_a_write_from_every_database(machines)
+        for machine in machines:
+            machine.start("resume")
+        self.assertEqual(machines[0].keys(), {"job 0", "job 1"})
+
+    def test_if_the_logs_no_longer_have_it_the_catalog_waits_for_the_operator(self) -> None:
+        machines = self.start_cluster(3)
+        self.wait_for_holders("etcd", machines)
+        for _ in range(2100):  # etcd keeps its log back to its last snapshot
+            machines[0].put("small")
+        for _ in range(220):
+            machines[0].put("large", "x" * 900_000)
+            if len(list(machines[0].dir.glob("etcd-*/member/wal/*.wal"))) > 1:
+                break
+        for _ in range(2100):
+            machines[0].put("small")
+        self.hide_a_write_from_every_database(machines)
+        for machine in machines:
+            min(machine.dir.glob("etcd-*/member/wal/*.wal")).unlink()  # as etcd does when it has two more
+            machine.start("resume")
+        self.assert_stalled(machines[0], "a record is damaged in every copy")
+
     def test_copies_that_could_not_be_read_for_a_while_are_tried_again(self) -> None:
         machines = self.start_cluster(3)
         self.wait_for_holders("etcd", machines)
