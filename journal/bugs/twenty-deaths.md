@@ -1,12 +1,18 @@
-# Passing faults can still fail a correct job
+# Nodes that were killed from outside in 20 attempts failed a correct job
 
-Open. Admitted by the manual, and shown by tests/open/test_coordinator.py: a job whose node is killed in 20 attempts with no checkpoint between fails.
+- **Found by** the manual, which admitted it.
+- **Showed as** "nodes died in 20 attempts" after a quarter of a minute of kills.
+- **Cause.** Only attempts were counted, and twenty take seconds.
+- **Fix.** Past the twentieth, a node that was sent `SIGKILL`, `SIGTERM` or `SIGSTOP` fails the job only once ten minutes have gone by, which is as long as a job waits for a machine.
+  Meanwhile it tries every 13 s at most, and holds no machine. Other deaths count as before.
+- **Tests.** tests/cluster/test_blame.py, `test_twenty_killed_nodes_do_not_fail_a_correct_job`, and `PatienceLastsTenMinutesFromTheFirstNeedSinceTheJobAdvanced` in tests/placement.
+  The scenario `no_progress` demanded the bug, since it killed nodes from outside. It now ends them with `SIGALRM`, and has the same limits.
+- **Cost.** A job that kills itself, or is always killed for memory, takes ten minutes longer to fail. Its `last_failure` says why meanwhile.
 
-No rule can end both this job and one that always kills its own node. A `SIGKILL` from the kernel's out-of-memory killer, from a library of the job and from an operator look
-the same to the keeper, so after any number of attempts the two jobs have the same history. One must fail and the other must not. Weighed, and not built:
+Some limit must stay. A `SIGKILL` from the job, from a daemon that kills memory hogs and from an operator look the same to the keeper, and the first two must end the job. Weighed, and not built:
 
 | Rule | Why not |
 |---|---|
 | Count only deaths at the same number of tasks | The count is sampled, and differs with the schedule, so a job that kills itself would never fail |
-| Never fail, and wait longer between attempts | Breaks the promise that such a job ends with a named error |
-| A larger limit | The same bug, later |
+| Fail at once if the kernel's count of kills for memory rose | A neighbour's passing hunger raises it too |
+| Watch the job's own calls of `kill` with seccomp | It would stop set-uid helpers from working, and still miss the daemons |

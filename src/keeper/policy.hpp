@@ -10,6 +10,9 @@
 
 namespace troth::keeper {
 
+// The subject of a Verdict on a node that was sent a signal, which anybody may have done.
+inline constexpr const char* signalled = "signalled";
+
 inline constexpr std::chrono::milliseconds tick_period{300};
 
 // What a cluster of this size adds to its timeouts. With many links some are always late, and a first packet

@@ -1,5 +1,6 @@
 """A job fails only for faults of its own. A machine's cost it time."""
 
+import contextlib
 import os
 import signal
 import threading
@@ -20,22 +21,6 @@ class BadMachineTest(ClusterTest):
     def test_a_job_for_one_machine_moves_off_one_that_cannot_start_it(self) -> None:
         self.up(2)
         self.assertEqual(self.wait(self.submit("--no-start-on", "m0", options=("--machines", 1)))["attempts"], 2)
-
-    def test_a_job_waits_for_the_only_machine_that_can_start_it_to_reboot(self) -> None:
-        self.up(3)
-        job = self.submit_held("--no-start-on", "m0", "--no-start-on", "m1")
-        eventually("a checkpoint commits", lambda: self.job(job).get("checkpoints"))
-        before = self.job(job)["attempts"]
-        self.kill_machines("m2")
-
-        def has_tried_the_rest() -> bool:
-            report = self.job(job)
-            return report.get("attempts", 0) > before + 6 or report.get("state") == "failed"
-
-        eventually("the rest have been tried", has_tried_the_rest)
-        self.troth("up")
-        self.release()
-        self.wait(job)
 
     def test_a_program_that_starts_nowhere_fails_and_no_machine_sits_out(self) -> None:
         self.up(3)
@@ -82,6 +67,54 @@ class BadMachineTest(ClusterTest):
         self.assertEqual(self.wait(job)["machines"], 2)
         over.set()
         self.troth("ready", "--machines", 3)
+
+
+class PassingFaultTest(ClusterTest):
+    def test_twenty_killed_nodes_do_not_fail_a_correct_job(self) -> None:
+        self.up()
+        job = self.submit_held(options=("--no-checkpoints",))
+        killed: set[int] = set()
+        while len(killed) < 20:
+            pid = eventually("it runs", lambda: set(self.machine("m0")["node_pids"]) - killed).pop()
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+            killed.add(pid)
+        self.release()
+        self.wait(job)
+
+    def assert_outlives_the_reboot_of(self, machine: str, job: str) -> None:
+        before = self.job(job)["attempts"]
+        self.kill_machines(machine)
+
+        def has_tried_the_rest() -> bool:
+            report = self.job(job)
+            return report.get("attempts", 0) > before + 6 or report.get("state") == "failed"
+
+        eventually("the rest have been tried", has_tried_the_rest)
+        self.troth("up")
+        self.release()
+        self.wait(job)
+
+    def test_a_job_waits_for_the_only_machine_that_can_start_it_to_reboot(self) -> None:
+        self.up(3)
+        job = self.submit_held("--no-start-on", "m0", "--no-start-on", "m1")
+        eventually("a checkpoint commits", lambda: self.job(job).get("checkpoints"))
+        self.assert_outlives_the_reboot_of("m2", job)
+
+    def test_it_does_so_if_that_machine_coordinates_and_there_is_no_checkpoint(self) -> None:
+        self.up(3)
+        good = self.status()["coordinator"]
+        bad = [word for name in {"m0", "m1", "m2"} - {good} for word in ("--no-start-on", name)]
+        job = self.submit_held(*bad, options=("--no-checkpoints",))
+        eventually("it runs", lambda: any(each["running_at"] for each in self.job(job)["history"]))
+        self.troth("jobs")  # whose answer follows the coordinator's earlier writes
+        self.assert_outlives_the_reboot_of(good, job)
+
+    def test_crashes_on_one_machine_do_not_fail_a_job_while_a_sound_one_is_away(self) -> None:
+        self.up(3)
+        job = self.submit_held("--crashes-on", "m0", "--no-start-on", "m1")
+        eventually("a checkpoint commits", lambda: self.job(job).get("checkpoints"))
+        self.assert_outlives_the_reboot_of("m2", job)
 
 
 class MemoryTest(ClusterTest):

@@ -1,9 +1,6 @@
 """Open bugs of the coordinator and the queue."""
 
-import contextlib
-import os
 import pathlib
-import signal
 import subprocess
 import time
 
@@ -14,18 +11,6 @@ ISOLATED = True
 
 
 class CoordinatorTest(IsolatedCase):
-    def test_twenty_killed_nodes_do_not_fail_a_correct_job(self) -> None:
-        self.up()
-        job = self.submit_held(options=("--no-checkpoints",))
-        killed: set[int] = set()
-        while len(killed) < 20:
-            pid = eventually("it runs", lambda: set(self.machine("m0")["node_pids"]) - killed).pop()
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGKILL)
-            killed.add(pid)
-        self.release()
-        self.wait(job)
-
     def test_a_job_costs_no_more_for_the_ended_jobs_that_are_kept(self) -> None:
         self.up()
         counters = pathlib.Path(f"/proc/{self.machine('m0')['keeper_pid']}/io")

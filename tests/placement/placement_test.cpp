@@ -165,6 +165,28 @@ TEST(Placement, ADiskThatStaysFullHoldsUpOnlyJobsThatNeedItsMachinesMemory) {
   }
 }
 
+TEST(Placement, PatienceLastsTenMinutesFromTheFirstNeedSinceTheJobAdvanced) {
+  const Instant first = Instant() + 1h;
+  Placement placement(0, true, Instant());
+  EXPECT_TRUE(placement.is_patient(first));
+  EXPECT_TRUE(placement.is_patient(first + 9min));
+  EXPECT_FALSE(placement.is_patient(first + 11min));
+  placement.note_fit({"m0"});
+  EXPECT_TRUE(placement.is_patient(first + 12min));
+}
+
+TEST(Placement, AMachineThatWasUnfitIsTriedAgainBeforeAJobIsBlamedButNotForEver) {
+  const Instant first = Instant() + 1h;
+  const Fleet fleet{{"m0", true}, {"m1", true}};
+  Placement placement(0, true, first);
+  for (const auto& [after, waits] : {std::pair{0min, true}, {9min, true}, {11min, false}}) {
+    placement.note_unfit("m1");
+    ASSERT_TRUE(placement.faults().note_crash("task", 3, "m0", placement.candidates(fleet)));
+    ASSERT_EQ(placement.awaits_sound_machine(fleet, first + after), waits);
+    EXPECT_EQ(placement.choose(fleet, {}, 0, true, first + after).machines.front(), waits ? "m1" : "m0");
+  }
+}
+
 TEST(Placement, WaitsForAMachineUnlessItWasLongGoneAtSubmission) {
   const Instant submitted = Instant() + 1h;
   for (const auto& [down_for, waits] : {std::pair{9min, true}, {11min, false}}) {

@@ -95,6 +95,10 @@ class Faults:
     def kill_node(self, machine: Machine) -> None:
         self._signal_node(machine, signal.SIGKILL)
 
+    def ring_alarm(self, machine: Machine) -> None:
+        """Ends a node as a timer that its own program set would."""
+        self._signal_node(machine, signal.SIGALRM)
+
     def kill_keeper(self, machine: Machine) -> None:
         machine.kill_keeper()
 

@@ -63,14 +63,16 @@ def play_input_lost(stage: Stage) -> None:
 
 @scenario(1, 3)
 def play_no_progress(stage: Stage) -> None:
-    """Nodes die in 20 attempts with no checkpoint between them."""
+    """Nodes die, as if by their own doing, in 20 attempts with no checkpoint between them."""
     job = stage.job(rounds=5000)
     stage.doom(job, "G4.no-progress", "root")
     name = stage.client.submit(job, "--no-checkpoints")
 
     def has_failed() -> bool:
-        stage.inject(stage.faults.kill_node, stage.any_machine())
-        return stage.client.look(name).get("state") == "failed"
+        report = stage.client.look(name)
+        if any(each["running_at"] and not each["ended_because"] for each in report.get("history", [])[-1:]):
+            stage.inject(stage.faults.ring_alarm, stage.any_machine())
+        return report.get("state") == "failed"
 
     failed, attempts = eventually(has_failed), stage.client.look(name).get("attempts", 0)
     stage.expect("G4.no-progress", failed and attempts >= 20, f"failed: {failed}, after {attempts} attempts")

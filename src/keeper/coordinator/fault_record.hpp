@@ -33,6 +33,10 @@ class FaultRecord {
   [[nodiscard]] Names without_suspects(Names machines, const Names& candidates) const;
 
   [[nodiscard]] bool is_suspect(const std::string& machine) const;
+  [[nodiscard]] std::size_t count_failed_to_start() const { return cannot_start_.size(); }
+  [[nodiscard]] std::size_t count_crash_sites(const std::string& task) const {
+    return crash_sites_.at(task).size();
+  }
   [[nodiscard]] bool has_suspects() const { return !cannot_start_.empty() || !failing_.empty(); }
 
  private:

@@ -72,7 +72,11 @@ class Job {
   void drive();
   bool handle_trouble();
   void handle(const Run::Finding& finding);
-  void handle_failed_start(const Run::Finding& finding);
+  void handle_failed_start(const std::string& reason);
+  void handle_crash(const Run::Finding& finding, const std::string& reason);
+  void handle_death(const Run::Finding& finding, const std::string& reason);
+  [[nodiscard]] bool awaits_sound_machine();
+  void retry_slowly();
   void handle_no_memory(const Verdict& verdict);
   void handle_unfit(const Run::Finding& finding);
   void begin_attempt(Placement::Choice choice);

@@ -198,13 +198,9 @@ void Job::handle(const Run::Finding& finding) {
     case Trouble::no_memory:
       return handle_no_memory(verdict);
     case Trouble::crashed:
-      if (const std::uint32_t count = ++record_.crashes[verdict.subject];
-          placement_.faults().note_crash(verdict.subject, count, finding.machine, candidates()) ||
-          record_.crashes.size() > max_crashed_tasks)
-        return end("failed", fmt::format("after {} crashes, {}", count, verdict.text));
-      break;
+      return handle_crash(finding, reason);
     case Trouble::no_start:
-      return handle_failed_start(finding);
+      return handle_failed_start(reason);
     case Trouble::damaged:
     case Trouble::no_input:
     case Trouble::unfit:
@@ -212,17 +208,48 @@ void Job::handle(const Run::Finding& finding) {
       break;
     case Trouble::exited:
     case Trouble::stalled:
-      if (placement_.faults().note_death(++record_.exits_since_checkpoint, finding.machine, candidates())) {
-        return end("failed", fmt::format("the root's promise cannot be set: nodes died in {} attempts with "
-                                         "no checkpoint between; last {}",
-                                         record_.exits_since_checkpoint, reason));
-      }
-      // A fault that passes in a few seconds must not use up every attempt.
-      if (record_.exits_since_checkpoint > prompt_retries)
-        not_before_ = now() + retry_step * std::min(record_.exits_since_checkpoint, 20U);
-      break;
+      return handle_death(finding, reason);
     default:
       break;
+  }
+  stop(reason);
+}
+
+bool Job::awaits_sound_machine() {
+  return placement_.awaits_sound_machine(leadership_.roster.fleet(), now());
+}
+
+void Job::retry_slowly() {
+  not_before_ = now() + back_off(false_starts_++);
+  placement_.step_aside();
+}
+
+void Job::handle_crash(const Run::Finding& finding, const std::string& reason) {
+  const std::string& task = finding.verdict.subject;
+  const std::uint32_t count = ++record_.crashes[task];
+  FaultRecord& faults = placement_.faults();
+  if (faults.note_crash(task, count, finding.machine, candidates()) ||
+      record_.crashes.size() > max_crashed_tasks) {
+    if (faults.count_crash_sites(task) > 1 || !awaits_sound_machine())
+      return end("failed", fmt::format("after {} crashes, {}", count, finding.verdict.text));
+    retry_slowly();
+  }
+  stop(reason);
+}
+
+// Nothing tells who sent a signal: the job, a killer of memory hogs, or somebody who will soon stop. Only
+// time can.
+void Job::handle_death(const Run::Finding& finding, const std::string& reason) {
+  const std::uint32_t count = ++record_.exits_since_checkpoint;
+  if (placement_.faults().note_death(count, finding.machine, candidates())) {
+    if (!awaits_sound_machine() && !(finding.verdict.subject == signalled && placement_.is_patient(now()))) {
+      return end("failed", fmt::format("the root's promise cannot be set: nodes died in {} attempts with "
+                                       "no checkpoint between; last {}",
+                                       count, reason));
+    }
+    retry_slowly();
+  } else if (count > prompt_retries) {
+    not_before_ = now() + retry_step * std::min(count, 20U);
   }
   stop(reason);
 }
@@ -242,20 +269,18 @@ void Job::handle_unfit(const Run::Finding& finding) {
   placement_.step_aside();
 }
 
-void Job::handle_failed_start(const Run::Finding& finding) {
+void Job::handle_failed_start(const std::string& reason) {
   const Run& run = current_->run;
   if (run.count_with(&Share::started) > 0) placement_.faults().note_some_started();
   Names machines;
   for (const Run::Finding& each : run.findings()) {
     if (each.verdict.trouble == Trouble::no_start) machines.push_back(each.machine);
   }
-  const std::string reason = fmt::format("on {}, {}", finding.machine, finding.verdict.text);
   if (placement_.faults().note_failed_start(machines, candidates())) {
-    // A program that has run is not to blame, and the machine that ran it may only be rebooting.
-    if (record_.start_seconds < 0 || !placement_.misses_sound_machine(leadership_.roster.fleet(), now()))
-      return end("failed", reason);
-    not_before_ = now() + back_off(false_starts_++);
-    placement_.step_aside();
+    // A program that has run is not to blame, nor is one that only a single machine has tried.
+    const bool is_in_doubt = record_.start_seconds >= 0 || placement_.faults().count_failed_to_start() == 1;
+    if (!is_in_doubt || !awaits_sound_machine()) return end("failed", reason);
+    retry_slowly();
   }
   stop(reason);
 }
@@ -396,7 +421,10 @@ bool Job::check_identities() {
   }
   current_->identity = identity;
   current_->start_up = now() - current_->began;
-  if (record_.start_seconds < 0) record_.start_seconds = seconds();
+  if (record_.start_seconds < 0) {
+    record_.start_seconds = seconds();
+    save();  // the next coordinator must know that the program can start
+  }
   bench(placement_.faults().note_start());
   current_->signal.started = true;
   publish(signal_prefix, current_->signal);

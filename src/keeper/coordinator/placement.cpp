@@ -104,6 +104,20 @@ bool Placement::misses_sound_machine(const Fleet& fleet, Instant now) const {
   });
 }
 
+bool Placement::is_patient(Instant now) {
+  patient_since_ = std::min(patient_since_, now);
+  return now < patient_since_ + long_gone;
+}
+
+bool Placement::awaits_sound_machine(const Fleet& fleet, Instant now) {
+  const Names sound = without(matching(fleet, false), [this](const std::string& name) {
+    return !unfit_.contains(name) || faults_.is_suspect(name);
+  });
+  if ((sound.empty() && !misses_sound_machine(fleet, now)) || !is_patient(now)) return false;
+  for (const std::string& name : sound) unfit_.erase(name);
+  return true;
+}
+
 Names Placement::acceptable(const Fleet& fleet) const {
   const std::size_t needed = machines_needed(fleet);
   Names pool = faults_.without_suspects(matching(fleet, false), candidates(fleet));
@@ -161,6 +175,7 @@ bool Placement::replace_spare(const std::string& machine, const std::string& spa
 
 void Placement::note_fit(const Names& machines) {
   for (const std::string& name : machines) unfit_.erase(name);
+  patient_since_ = Instant::max();
 }
 
 bool Placement::note_no_memory(std::size_t working, const Fleet& fleet, Instant now, bool restored) {

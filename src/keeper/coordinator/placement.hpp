@@ -58,6 +58,11 @@ class Placement {
   [[nodiscard]] Names candidates(const Fleet& fleet) const;
   // Whether a machine on which the job has not failed has lately gone down, and may well return.
   [[nodiscard]] bool misses_sound_machine(const Fleet& fleet, Instant now) const;
+  // The job has failed often enough. Each of these says whether it should go on all the same, as it may for
+  // ten minutes from the first such time since it advanced. The second needs a machine on which it has not
+  // failed, and which is away or unfit. That is then tried again.
+  [[nodiscard]] bool is_patient(Instant now);
+  [[nodiscard]] bool awaits_sound_machine(const Fleet& fleet, Instant now);
   [[nodiscard]] FaultRecord& faults() { return faults_; }
   // The machine cannot run the job for now.
   void note_unfit(const std::string& machine) { unfit_.insert(machine); }
@@ -106,6 +111,7 @@ class Placement {
   std::size_t least_machines_ = 1;   // it has run out of memory on fewer
   std::size_t least_from_root_ = 1;  // the same, with no checkpoint to blame
   Instant ran_out_at_;
+  Instant patient_since_ = Instant::max();
   bool wants_benched_ = false;
   bool aside_ = false;
 };

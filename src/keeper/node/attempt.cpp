@@ -371,12 +371,14 @@ void Attempt::on_exit(Domain& domain, int status) {
     return complain(std::move(verdict));
   const std::string output = prepared_->output->last_line(domain.slot.first_node);
   const std::string ending = describe_exit(status) + (output.empty() ? "" : "; its last output: " + output);
+  const bool killed = WIFSIGNALED(status) && (WTERMSIG(status) == SIGKILL || WTERMSIG(status) == SIGTERM);
   std::error_code ignored;
   if (fs::space(machine_.dir(), ignored).available < full_disk_bytes) {
     complain(
         {Trouble::unfit, fmt::format("the disk is full, and node {} {}", domain.slot.first_node, ending)});
-  } else if (domain.started || (WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL)) {
-    complain({Trouble::exited, fmt::format("node {} {}", domain.slot.first_node, ending)});
+  } else if (domain.started || killed) {
+    complain({Trouble::exited, fmt::format("node {} {}", domain.slot.first_node, ending),
+              killed ? signalled : ""});
   } else {
     const std::string& program = order_.submission.command.front();
     complain({Trouble::no_start,

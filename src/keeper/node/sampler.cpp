@@ -7,6 +7,8 @@
 #include <iterator>
 #include <sstream>
 
+#include "keeper/policy.hpp"
+
 namespace troth::keeper {
 
 using namespace std::chrono_literals;
@@ -49,7 +51,7 @@ Verdict examine(Node& node, Duration interval) {
   }
   node.stopped_for = fields.front() == "T" ? node.stopped_for + interval : 0s;
   if (node.stopped_for > stop_patience)
-    return {Trouble::stalled, fmt::format("node {} is stopped", node.index)};
+    return {Trouble::stalled, fmt::format("node {} is stopped", node.index), signalled};
   return {};
 }
 
