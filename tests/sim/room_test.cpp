@@ -390,6 +390,45 @@ TEST(Order, ProducersOfSmallValuesAreHeldBackToo) {
   expect_fits<feed_small_values_to_a_chain>(cluster_of(1, 1), 20'000);
 }
 
+Block make_row(std::size_t bytes) { return filled(bytes, 1); }
+
+template <Word Readers, std::size_t Bytes>
+future<Word> spawn_pairs() {
+  Words words;
+  for (Word i = 0; i < 15'000; ++i) {
+    spend(10us);
+    words.push_back(spawn<word_of>(pinned_to(Readers), spawn<make_row>(pinned_to(0), Bytes)));
+  }
+  return spawn<add_up>(words);
+}
+
+future<Word> spawn_a_chain() {
+  future<Word> sum = ready<Word>(0);
+  for (Word i = 0; i < 15'000; ++i) {
+    spend(50us);
+    sum = spawn<add_quickly>(pinned_to(0), sum, spawn<make_row>(pinned_to(0), 2 * kibibyte));
+  }
+  return sum;
+}
+
+template <auto Loop, Word Machine, std::size_t LiveMebibytes>
+task<Word> beside_live_data(Arguments /*unused*/) {
+  const Blocks ballast = co_await ballast_on(0, LiveMebibytes * mebibyte);
+  co_return co_await spawn<Loop>(pinned_to(Machine));
+}
+
+TEST(Order, SmallProducersDoNotPileUpBehindTheLoopThatSpawnsThem) {
+  expect_fits<beside_live_data<spawn_pairs<0, 2 * kibibyte>, 0, 22>>(cluster_of(2, 3), 15'000);
+  expect_fits<beside_live_data<spawn_pairs<1, 2 * kibibyte>, 0, 22>>(cluster_of(2, 3), 15'000);
+  expect_fits<beside_live_data<spawn_a_chain, 1, 26>>(cluster_of(2, 3), 15'000);
+}
+
+TEST(Order, ALoopOfSpawnsLeavesRoomForItsProducers) {
+  const Probes probes =
+      expect_result<beside_live_data<spawn_pairs<0, 8 * kibibyte>, 0, 22>>(cluster_of(2, 3), 15'000);
+  EXPECT_LT(probes[Probe::simulated_us], probes[Probe::runs] * (1s / 1us));
+}
+
 future<Word> go_on(Word steps) {
   spend(1ms);
   return steps == 0 ? ready<Word>(0) : spawn<go_on>(pinned_to(steps), steps - 1);

@@ -112,6 +112,9 @@ bool Budget::fits(Need need) const {
   const std::size_t after = firm() + promised + need.bytes;
   const bool fits_alone = promised == 0 && after <= limit_;
   if (need.use == Use::consume) return after <= copy_ceiling() || fits_alone;
+  // It leaves room for the tasks that it has spawned to run in.
+  if (need.use == Use::spawn) return after + (limit_ - ceiling()) / 16 <= ceiling();
+  if (need.use == Use::trickle) return after <= trickle_ceiling();
   if (need.use == Use::ship) {
     const std::size_t owed = shipped() + promised;
     if (owed != 0 && owed + need.bytes > shipping_window()) return false;
@@ -151,7 +154,7 @@ Task* Budget::let_go(TaskHeap& held, std::size_t index) {
 Task* Budget::resume() {
   if (!lock_.try_lock()) return nullptr;
   const std::lock_guard hold(lock_, std::adopt_lock);
-  for (const Use use : {Use::consume, Use::send, Use::ship, Use::produce}) {
+  for (const Use use : {Use::consume, Use::send, Use::ship, Use::spawn, Use::produce, Use::trickle}) {
     TaskHeap& held = held_.at(static_cast<std::size_t>(use));
     if (held.size() != 0 && fits({use, held.at(0).reserved_bytes})) return let_go(held, 0);
   }
@@ -170,6 +173,19 @@ Task* Budget::force(const std::function<bool(Task&, Use)>& choose) {
     }
   }
   return from != nullptr ? let_go(*from, chosen) : nullptr;
+}
+
+std::size_t Budget::trickle_ceiling() const {
+  const std::size_t floor = std::max(ceiling(), trickle_floor_.load(std::memory_order_relaxed));
+  return floor + (limit_ - floor) / 8;
+}
+
+void Budget::follow_trickle() {
+  const std::size_t level = std::min(firm(), limit_);
+  const std::size_t top = trickle_ceiling();
+  const bool has_fallen = level < trickle_floor_.load(std::memory_order_relaxed);
+  if (has_fallen || level > top + (limit_ - top) / 16)
+    trickle_floor_.store(level > tight() ? level : 0, std::memory_order_relaxed);
 }
 
 void Budget::raise_ceiling() {

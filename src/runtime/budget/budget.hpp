@@ -20,8 +20,10 @@ struct Need {
   enum class Use : std::uint8_t {
     consume,  // the task frees about as much when it ends
     produce,
-    ship,  // it produces for a home in another domain; see budget/credit.hpp
-    send,  // it has made a value or a task's arguments for another domain, and needs only credit
+    spawn,    // it produces tasks
+    trickle,  // it produces only values that are too small to ask for; see Budget::follow_trickle()
+    ship,     // it produces for a home in another domain; see budget/credit.hpp
+    send,     // it has made a value or a task's arguments for another domain, and needs only credit
   };
   Use use = Use::produce;
   std::size_t bytes = 0;
@@ -95,6 +97,9 @@ class Budget {
   void count_relayed(std::int64_t bytes) { relayed_.fetch_add(bytes, std::memory_order_relaxed); }
   [[nodiscard]] bool ceiling_is_raised() const { return ceiling() != tight(); }
   void raise_ceiling();
+  // A held producer of small values takes about as much as its value would, and more such tasks may be on
+  // their way. So they stop a little above the ceiling, or above whatever else has filled the budget since.
+  void follow_trickle();
   void restore_ceiling() { ceiling_.store(tight(), std::memory_order_relaxed); }
 
   // Decoded copies lie outside the heap, which keeps less resident to make up for them; see
@@ -113,6 +118,7 @@ class Budget {
 
  private:
   [[nodiscard]] std::size_t ceiling() const { return ceiling_.load(std::memory_order_relaxed); }
+  [[nodiscard]] std::size_t trickle_ceiling() const;
   [[nodiscard]] std::size_t shipped() const { return shipped_.load(std::memory_order_relaxed); }
   [[nodiscard]] std::size_t resident_limit() const;
   Task* let_go(TaskHeap& held, std::size_t index);
@@ -120,6 +126,7 @@ class Budget {
   const std::size_t limit_;
   Domain& domain_;
   std::atomic<std::size_t> ceiling_;
+  std::atomic<std::size_t> trickle_floor_{0};
   std::atomic<bool> swamped_{false};
   std::atomic<bool> half_full_{false};
   std::atomic<bool> flooded_{false};
@@ -135,7 +142,7 @@ class Budget {
   std::atomic<std::size_t> relayed_{0};
   alignas(64) std::atomic<std::size_t> shipped_{0};
   alignas(64) SpinLock lock_;
-  std::array<TaskHeap, 4> held_;  // by Need::Use
+  std::array<TaskHeap, 6> held_;  // by Need::Use
 };
 
 }  // namespace troth::runtime

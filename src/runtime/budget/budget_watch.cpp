@@ -16,6 +16,7 @@ void BudgetWatch::tend(Instant now) {
   Budget& budget = domain_.budget;
   budget.limit_resident_heap();
   budget.count_unfinished(domain_.total(&WorkerState::unfinished));
+  budget.follow_trickle();
   const bool is_short = budget.used() > budget.tight();
   if (is_short) context_.trim();
   if (now >= next_reclaim_ && (is_short || budget.held_tasks() != 0 || budget.has_excess_pages())) {

@@ -127,7 +127,9 @@ bool Reservation::admit(Task& task) {
   const bool is_small = expected < Budget::notable_bytes;
   if (is_small && (expected < least_foreseen_bytes || !budget.is_half_full())) return true;
   if (budget.is_plentiful({is_small ? Use::produce : Use::ship, expected})) return true;
-  return request(task, {use_of(domain_, task, expected), expected});
+  const Use use = use_of(domain_, task, expected);
+  if (is_small && use == Use::consume) return true;
+  return request(task, {is_small ? Use::trickle : use, expected});
 }
 
 bool Reservation::admit_again(Task& task) {
@@ -208,7 +210,7 @@ void Reservation::await_credit(Task& task) {
 void Reservation::pace_spawns(Task& task, std::uint32_t children) {
   // A task that spawns a few does not wait, since it may hold a lock that the others want.
   if (children < spawns_at_once) return;
-  const Need need{Use::produce, spawns_at_once * Budget::small_task_bytes};
+  const Need need{Use::spawn, spawns_at_once * Budget::small_task_bytes};
   if (!out_of_patience_ && !domain_.budget.fits(need)) block(task, need);
 }
 
