@@ -17,3 +17,7 @@ They are now listed in full, and a name that ends in `PATH` or `DIR` is passed o
 
 A static library's reads cannot be told from the program's own, and a program may rightly want a setting of its machine. So these are compared only if the name belongs to a numerical library, or speaks of kernels or instructions.
 The test is `test_the_programs_own_variables_must_agree_if_they_name_kernels`. Other names still escape; see tests/open/test_process_habits.py.
+
+**Why the rest stays open.** After linking, a task that picks a kernel by `HASTE` and one that picks its database by `DATABASE` are the same instructions, and machines differ in both. To compare every name
+fixes the first and fails the second, a correct program that ran before, which that test guards. Link order does not mark where a static library begins, since sections are sorted by kind.
+Marking the files that include Troth's header would miss libraries that are only headers, and would fail a program that reads its settings in another file.

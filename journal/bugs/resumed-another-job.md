@@ -27,4 +27,18 @@
 - **Cost:** Three system calls on the shared folder, the first time that a place in the code asks for a name.
 - **Weighed:** Resuming only in a requeued job would be surer, but a chain of jobs that each reach their time limit would then never end.
 - **Tried:** The search also counted words such as `DISPLAY` and `HOST`, and pieces of short names. A model testing the operator's tools found those words in every program, so that no job resumed from another login. They now count only as `$NAME`.
-- **Left:** Nothing sees a script on the disk that reads a variable of the allocation, or any file that a task opens by its path.
+
+## The allotment, `environ`, scripts and files
+
+- **Found by:** a model reviewing the fix.
+- **How it showed:** A job was done with another's answer when they differed in `SLURM_CPUS_PER_TASK`, in `WINDOW` read through `envp`, Python or `$((WINDOW))`, or in a file that it opened.
+- **Cause:** Troth read the allotment's variables itself, so nobody's read counted. Only `$NAME` counted for a login's variable. Files were not looked at.
+- **Fix:** Troth's own reads are not noted, and its code no longer spells those names. A login's variable counts if a string of the program ends in it, and `WINDOW`, `LINES`, `COLUMNS` and `ENVIRONMENT`
+  always count unless their surroundings show that a terminal or Slurm set them. Troth replaces `open`, `fopen` and `opendir`, and notes each path with a hash of what it held. A script, or a command that
+  the program runs, is taken to read every variable and file that it names. A run with a read that could not be noted is never adopted, and a note no longer needs a descriptor.
+- **Test:** tests/launching/test_resume.py. Each case also resumes once the value is put back.
+- **Cost:** Only with lasting checkpoints: each process reads a file of up to 16 MiB once more, and makes a link in the shared folder. A job starts afresh if it lists a folder that has changed,
+  reads a file that it also appends to, or reads `TMPDIR` and that has changed. So does one built with an earlier version, if its allotment differs; such a program notes no files.
+- **Weighed:** A seccomp listener would see every process's opens, but needs Linux 5.5 and stops setuid programs. To resume a job that runs other programs only when it is requeued would be sure, but
+  a chain of such jobs that each reach their time limit would never end.
+- **Left:** What another program opens without naming it (tests/open/test_resuming.py), `stat`, a name that is built and then sought in `environ`, and a file that differs only on a later node.

@@ -12,6 +12,17 @@
   The root may run anywhere, and a coroutine never leaves its node.
 - **Test:** `test_only_one_node_may_read_the_standard_input_after_main` in tests/attempts/test_attempts.py.
 - **Cost:** a job fails if tasks on two nodes each rewind the input and read it, against the manual's advice.
-- **Still open:** a task that reads after a restore starts where `main` left off, even if a saved task had read on. To count
-  earlier attempts would fail a root that rightly reads again as it is replayed. A direct run with several nodes is not checked, nor a program whose `main` has started a thread, which may be the reader.
-  The test is in tests/open/test_process_habits.py.
+
+## After a restore, in a direct run, and beside a thread
+
+- **Found by:** the model that wrote the fix, and a model reviewing it.
+- **How it showed:** Two tasks that read "1 2" in turn gave 11 or 10.
+- **Cause:** A restored node starts where `main` left off, and earlier attempts' readers were forgotten so that the root could be replayed. Direct runs and programs with threads were not watched.
+- **Fix:** Workers say when the root's code runs and when a replay ends, so a node knows whether only the root has read, and where replays left the input. A checkpoint keeps that.
+  If another task has read, a later attempt may read only if its replays reached the same place. A direct run watches its streams' buffers, since its nodes share the descriptor.
+  Beside `main`'s threads, a move counts if none of them has run meanwhile.
+- **Test:** tests/process/test_input.py.
+- **Cost:** A test of one pointer for each task, and with an input two system calls for each step of the root. A task other than the root fails the job if it read between a checkpoint's cut and
+  its saving and then runs again, though it would have read rightly.
+- **Still open:** A thread of `main`'s may rightly read on every machine, and the kernel does not say who moved a descriptor. So nothing counts while such a thread is busy (tests/open/test_process_habits.py).
+  A task that reads while a step of the root runs in the same process is taken for the root.

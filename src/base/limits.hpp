@@ -14,6 +14,8 @@
 #include <system_error>
 #include <vector>
 
+#include "base/environment.hpp"
+
 namespace troth {
 
 // The limits of a process's control groups, of either version, and of every group above them.
@@ -71,23 +73,22 @@ class ControlGroups {
 
 // What Slurm has allotted on this node, which a site without control groups does not enforce.
 struct SlurmAllotment {
-  static std::uint64_t cores() {
-    return std::min(number("SLURM_CPUS_PER_TASK"), number("SLURM_CPUS_ON_NODE"));
-  }
+  static std::uint64_t cores() { return std::min(number("CPUS_PER_TASK"), number("CPUS_ON_NODE")); }
 
   static std::uint64_t memory_bytes() {
-    const std::uint64_t mebibytes = number("SLURM_MEM_PER_NODE") != none
-                                        ? number("SLURM_MEM_PER_NODE")
-                                        : std::min(none, number("SLURM_MEM_PER_CPU") * cores());
+    const std::uint64_t mebibytes = number("MEM_PER_NODE") != none
+                                        ? number("MEM_PER_NODE")
+                                        : std::min(none, number("MEM_PER_CPU") * cores());
     return mebibytes << 20;
   }
 
  private:
   static constexpr std::uint64_t none = UINT32_MAX;
 
-  // 0, as in --mem=0, also means no limit.
-  static std::uint64_t number(const char* name) {
-    const char* const text = ::secure_getenv("SLURMD_NODENAME") != nullptr ? ::secure_getenv(name) : nullptr;
+  // 0, as in --mem=0, also means no limit. A whole name in a program's bytes counts as read by it.
+  static std::uint64_t number(std::string name) {
+    const char* const text =
+        variable("SLURMD_NODENAME") != nullptr ? variable(name.insert(0, "SLURM_")) : nullptr;
     const std::uint64_t value = text != nullptr ? std::strtoull(text, nullptr, 10) : 0;
     return value != 0 ? std::min(value, none) : none;
   }

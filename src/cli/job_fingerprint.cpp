@@ -4,6 +4,7 @@
 
 #include <regex>
 
+#include "base/environment.hpp"
 #include "launch/file_names.hpp"
 
 namespace troth::cli {
@@ -15,9 +16,8 @@ using Patterns = std::initializer_list<const char*>;
 // These tell apart the jobs of an array, and the tasks of a step that each run a job.
 constexpr Patterns always_counted{"SLURM_ARRAY_TASK_ID", "SLURM_PROCID"};
 
-// Troth's own code or the C++ library reads these, so that a program's doing so says nothing.
-constexpr Patterns allotment{
-    "SLURM_MEM_PER_*", "SLURM_CPUS_PER_TASK", "SLURM_CPUS_ON_NODE", "SLURMD_NODENAME", "TMPDIR", "TERM", "_"};
+// Troth or the libraries in every program have these words.
+constexpr Patterns in_every_program{"SLURMD_NODENAME", "TMPDIR", "TERM", "_"};
 
 // clang-format off
 constexpr Patterns circumstances{
@@ -35,6 +35,13 @@ bool matches(const std::string& name, Patterns patterns) {
                              [&](const char* pattern) { return ::fnmatch(pattern, name.c_str(), 0) == 0; });
 }
 
+// A user's own variable may have one of these names.
+bool is_set_by_user(const std::string& name, const std::string& value) {
+  if (name == "WINDOW") return variable("STY") == nullptr;
+  if (name == "LINES" || name == "COLUMNS") return variable(name == "LINES" ? "COLUMNS" : "LINES") == nullptr;
+  return name == "ENVIRONMENT" && value != "BATCH";
+}
+
 // As a site's prolog may set for a scratch folder. A short id could be in a path by chance.
 bool is_allocations_folder(const std::string& name, const std::string& value) {
   const char* const job = ::secure_getenv("SLURM_JOB_ID");
@@ -48,10 +55,10 @@ bool is_allocations_folder(const std::string& name, const std::string& value) {
 std::map<std::string, std::string> inherited_variables(const keeper::Submission& submission) {
   std::map<std::string, std::string> variables;
   for (char** each = environ; *each != nullptr; ++each) {
-    const std::string variable = *each;
-    const std::string name = variable.substr(0, variable.find('='));
+    const std::string entry = *each;
+    const std::string name = entry.substr(0, entry.find('='));
     if (!submission.environment.contains(name))
-      variables.try_emplace(name, variable.substr(variable.find('=') + 1));
+      variables.try_emplace(name, entry.substr(entry.find('=') + 1));
   }
   return variables;
 }
@@ -61,7 +68,7 @@ std::map<std::string, std::string> inherited_variables(const keeper::Submission&
 Circumstances circumstances_of(const keeper::Submission& submission) {
   Circumstances hashes;
   for (const auto& [name, value] : inherited_variables(submission)) {
-    if (matches(name, allotment) || !launch::is_utf8(name)) continue;
+    if (!launch::is_utf8(name)) continue;
     keeper::Checksum checksum;
     checksum.add(value);
     hashes[name] = checksum.blob().hash;
@@ -73,16 +80,16 @@ std::string fingerprint_of(const Parcel& parcel) {
   const keeper::Submission& submission = parcel.submission;
   const std::string words =
       read_whole_file(parcel.files.at(submission.program.hash)) + keeper::to_text(submission.command);
-  // Names in its bytes cover what asks without getenv(), such as a shell that it starts.
+  const auto has = [&](const std::string& word) { return words.find(word) != std::string::npos; };
+  // Names in its bytes cover what asks without getenv(), as through `environ`.
   const auto counts = [&](const std::string& name, const std::string& value) {
-    if (matches(name, always_counted)) return true;
-    if (matches(name, allotment)) return false;
-    // These are common words, so only a shell's way of naming one counts.
+    if (matches(name, always_counted) || is_set_by_user(name, value)) return true;
+    if (matches(name, in_every_program)) return false;
+    // These are common words, so only a string that ends in one counts, or a shell's way of naming one.
     if (matches(name, circumstances))
-      return words.find('$' + name) != std::string::npos || words.find("${" + name) != std::string::npos;
+      return has(name + '\0') || has(name + '=') || has('$' + name) || has("${" + name);
     // A program that names one of these, as for a seed, makes it its own.
-    return !(name.starts_with("SLURM") || is_allocations_folder(name, value)) ||
-           words.find(name) != std::string::npos;
+    return !(name.starts_with("SLURM") || is_allocations_folder(name, value)) || has(name);
   };
   std::map<std::string, std::string> environment = submission.environment;
   for (const auto& [name, value] : inherited_variables(submission)) {

@@ -13,12 +13,13 @@
 #include "base/linux.hpp"
 #include "cli/local_cluster.hpp"
 #include "cli/submission.hpp"
+#include "launch/read_notes.hpp"
 
 namespace troth::cli {
 
 namespace {
 
-constexpr const char* temporary_prefix = "troth-run-";
+using launch::temporary_prefix;
 
 // Removes everything under `path` but `spared`.
 void prune(const fs::path& path, const std::set<fs::path>& spared) {

@@ -6,6 +6,7 @@
 #include "cli/output.hpp"
 #include "cli/standard_input.hpp"
 #include "keeper/store/checkpoint_store.hpp"
+#include "launch/named_reads.hpp"
 
 namespace troth::cli {
 
@@ -120,26 +121,38 @@ bool had_empty_input(const fs::path& own) {
   });
 }
 
-// Whether each variable that the run's programs asked for is in `own` as it was there.
-bool read_alike(const fs::path& run, const RunNote& note, const Circumstances& own) {
+// A variable or file that the run's programs read, and that this job would find otherwise. "" if there is
+// none.
+std::string read_otherwise(const fs::path& run, const RunNote& note, const Circumstances& own) {
   const auto value_in = [](const Circumstances& all, const std::string& name) {
     return all.contains(name) ? all.at(name) : "";
   };
-  std::set<std::string> names;
-  for (const fs::path& file : keeper::read_folder(run / reads_folder)) names.insert(file.filename());
-  if (!names.contains(launch::all_reads_noted)) return note.circumstances == own;
-  return std::ranges::all_of(names, [&](const std::string& name) {
-    return value_in(note.circumstances, name) == value_in(own, name);
-  });
+  if (!fs::exists(run / reads_folder / launch::all_reads_noted)) return "something that could not be noted";
+  for (const fs::path& file : keeper::read_folder(run / reads_folder)) {
+    const std::string name = file.filename();
+    if (value_in(note.circumstances, name) != value_in(own, name)) return "$" + name;
+    if (!fs::is_symlink(file)) continue;
+    const fs::path path = fs::read_symlink(file);
+    if (!launch::ReadNotes::still_holds(name, path.c_str())) return path;
+  }
+  return "";
 }
 
 // What the checkpoint's makers have read lives on in every later checkpoint.
 void inherit_reads(const fs::path& run, const fs::path& own) {
-  const fs::path mark = fs::path(reads_folder) / launch::all_reads_noted;
-  if (!fs::exists(run / mark)) fs::remove(own / mark);
   for (const fs::path& file : keeper::read_folder(run / reads_folder)) {
-    if (file != run / mark) keeper::Descriptor(own / reads_folder / file.filename(), O_WRONLY | O_CREAT);
+    const fs::path note = own / reads_folder / file.filename();
+    if (!fs::exists(fs::symlink_status(note))) fs::copy(file, note, fs::copy_options::copy_symlinks);
   }
+}
+
+// A script has run before any of Troth's code can watch it.
+void note_reads_of_script(const Parcel& parcel, const fs::path& folder) {
+  const std::string program = read_whole_file(parcel.files.at(parcel.submission.program.hash));
+  if (!program.starts_with("#!")) return;
+  launch::NamedReads named(launch::ReadNotes(folder.native()));
+  named.note(program);
+  for (const std::string& argument : std::span(parcel.submission.command).subspan(1)) named.note(argument);
 }
 
 struct Abandoned {
@@ -147,8 +160,8 @@ struct Abandoned {
   std::string job;
 };
 
-// The runs beside `own` that no command holds, but for those that read another input or value.
-std::map<fs::path, Abandoned> abandoned_beside(const fs::path& own) {
+// The runs beside `own` that no command holds, but for those that read another input, value or file.
+std::map<fs::path, Abandoned> abandoned_beside(const fs::path& own, bool says_why = false) {
   const RunNote ours = note_of(own).value_or(RunNote{});
   std::map<fs::path, Abandoned> abandoned;
   for (const fs::path& run : keeper::read_folder(own.parent_path())) {
@@ -158,9 +171,14 @@ std::map<fs::path, Abandoned> abandoned_beside(const fs::path& own) {
     if (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) continue;
     try {
       const std::optional<RunNote> note = note_of(run);
-      if (!note || ((note->input == ours.input || note->input == never_read) &&
-                    read_alike(run, *note, ours.circumstances)))
+      if (note && note->input != ours.input && note->input != never_read) continue;
+      const std::string other = note ? read_otherwise(run, *note, ours.circumstances) : "";
+      if (other.empty()) {
         abandoned[run] = {std::move(lock), note.value_or(RunNote{}).job};
+      } else if (says_why) {
+        remark("troth: {} is not resumed, since its job read {}, which may differ now\n", run.string(),
+               other);
+      }
     } catch (const Json::exception&) {
       continue;  // nothing shows whose it is
     }
@@ -175,7 +193,7 @@ void remove_run(const fs::path& run, keeper::Descriptor& lock) {
 }
 
 std::optional<Resumption> take_over(const fs::path& own, const std::string& job) {
-  auto abandoned = abandoned_beside(own);
+  auto abandoned = abandoned_beside(own, true);
   std::vector<Holding> holdings;
   for (const auto& [run, held] : abandoned) {
     for (const fs::path& store : held.job.empty() ? std::vector<fs::path>() : stores_in(run))
@@ -246,6 +264,7 @@ void LastingCheckpoints::adopt(Parcel& parcel) const {
   keeper::Submission& submission = parcel.submission;
   if (fs::create_directory(folder_ / reads_folder))
     keeper::Descriptor(folder_ / reads_folder / launch::all_reads_noted, O_WRONLY | O_CREAT);
+  note_reads_of_script(parcel, folder_ / reads_folder);
   // When a pipe is seen to be empty is a matter of timing, which must not decide what resumes.
   settle_standard_input(submission, had_empty_input(folder_) ? pipe_patience : std::chrono::seconds(0));
   replace_whole_file(folder_ / job_file, keeper::to_text(RunNote{submission.id, input_of(submission),

@@ -1,9 +1,8 @@
 // Checkpoints that outlive a cluster, so that a job whose allocation ends goes on in the next one.
 //
 //   ROOT/troth-FINGERPRINT/RUN/       the --checkpoint-dir of one cluster's keepers
-//   ROOT/troth-FINGERPRINT/RUN/job    the id of the job that they ran last, its standard input and
-//   circumstances ROOT/troth-FINGERPRINT/RUN/read/  the variables that its programs have asked for; see
-//   launch::reads_variable
+//   ROOT/troth-FINGERPRINT/RUN/job    the id, standard input and circumstances of the job that they ran last
+//   ROOT/troth-FINGERPRINT/RUN/read/  the variables and files that it has read; see launch/read_notes.hpp
 //
 // job_fingerprint.hpp says what the fingerprint covers. A pipe is read only once the keepers run, so the
 // standard input is not part of it. The commands that run a cluster hold a lock on its RUN, so a RUN without

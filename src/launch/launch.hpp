@@ -77,11 +77,6 @@ namespace troth::launch {
 
 inline constexpr const char* launch_variable = "TROTH_LAUNCH";
 
-// This may name a folder. Before getenv() answers, it leaves an empty file there with the name that was asked
-// for. If it cannot, it removes the file `all_reads_noted`.
-inline constexpr const char* reads_variable = "TROTH_NOTE_READS";
-inline constexpr const char* all_reads_noted = "=all";
-
 // The input of this name, which no file can have, is every domain's standard input.
 inline constexpr const char* standard_input = "/dev/stdin/";
 

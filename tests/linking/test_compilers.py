@@ -34,6 +34,22 @@ class CompilerTest(unittest.TestCase):
         program = self.build("g++", "fib", ROOT / "examples/fib.cpp", "-static", *LIBRARIES)
         self.assertEqual(self.result_of(program, 20), 6765)
 
+    def test_a_wholly_static_program_seeks_lists_and_runs_commands(self) -> None:
+        program = self.build("g++", "files", HERE / "files.cpp", "-static", *LIBRARIES)
+        self.assertEqual(self.result_of(program, self.scratch), [3, ord("c"), ord("c"), 2])
+
+    def test_a_library_keeps_its_globals_that_are_named_as_calls(self) -> None:
+        names, user = self.scratch / "names.c", self.scratch / "user.c"
+        names.write_text("int wait = 1, wait3 = 2, wait4 = 3, system = 4;")
+        user.write_text("extern int wait, wait3, wait4, system; int sum() { return wait + wait3 + wait4 + system; }")
+        script = "gcc -fPIC -c *.c && ar rcs libown.a *.o && gcc -shared *.o -o libown.so"
+        subprocess.run(script, shell=True, cwd=self.scratch, check=True)
+        code = self.build("g++", "sum.o", HERE / "library_sum.cpp", "-c")
+        for library in ("libown.a", "libown.so"):
+            with self.subTest(library):
+                program = self.build("g++", "sum", code, *LIBRARIES, str(self.scratch / library))
+                self.assertEqual(self.result_of(program), 10)
+
     def test_every_byte_of_a_type_that_is_declared_as_bytes_arrives(self) -> None:
         for compiler in COMPILERS:
             with self.subTest(compiler):

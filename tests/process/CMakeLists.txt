@@ -21,6 +21,7 @@ add_executable(process_host $<TARGET_OBJECTS:process_guest_code>)
 set_target_properties(process_host PROPERTIES ENABLE_EXPORTS ON)
 
 add_executable(bulky_guest bulky_guest.cpp)
+add_executable(input_guest input_guest.cpp)
 add_executable(descriptor_guest descriptor_guest.cpp names.cpp)
 target_link_libraries(descriptor_guest PRIVATE process_seeker)
 
@@ -41,3 +42,4 @@ foreach(way plain instructions estimates eigen_caches)
 endforeach()
 
 troth_cluster_test(process_test -m unittest -v test_process)
+troth_cluster_test(process_input_test -m unittest -v test_input)

@@ -11,6 +11,8 @@
 
 extern "C" bool seek_descriptor(std::FILE* file, long place);
 extern "C" bool seek_stream(std::FILE* file, long place);
+extern "C" bool seek_large_stream(std::FILE* file, long place);
+extern "C" bool set_large_position(std::FILE* file, long place);
 extern int wait, wait4;
 
 namespace {
@@ -27,6 +29,8 @@ bool seek(long place) {
   if (what == "fill_lseek") return seek_descriptor(c_output, place);
   if (what == "fill_fseek") return seek_stream(c_output, place);
   if (what == "fill_fseeko64") return fseeko64(c_output, place, SEEK_SET) == 0;
+  if (what == "fill_shared_fseeko64") return seek_large_stream(c_output, place);
+  if (what == "fill_shared_fsetpos64") return set_large_position(c_output, place);
   std::fpos_t position{};
   position.__pos = place;
   return std::fsetpos(c_output, &position) == 0;
@@ -44,6 +48,20 @@ bool use_descriptor(long index) {
   if (what == "names") return wait * wait4 == 42;
   if (what == "journal" || what == "overwrite")
     return std::fprintf(c_output, "%ld\n", index) > 0 && std::fflush(c_output) == 0;
+  if (what == "fill_copy") {
+    const int copy = dup(fileno(c_output));
+    lseek(copy, index * long{sizeof index}, SEEK_SET);
+    pause_briefly();
+    return close(copy) == 0 && write(fileno(c_output), &index, sizeof index) > 0;
+  }
+  // As Fortran's library does, it does not seek to where it believes that it is.
+  if (what == "fill_lazily") {
+    static bool is_at_start = true;
+    const long slot = 299 - index;
+    if (!std::exchange(is_at_start, false) || slot != 0)
+      lseek(fileno(c_output), slot * long{sizeof slot}, SEEK_SET);
+    return write(fileno(c_output), &slot, sizeof slot) > 0;
+  }
   if (what.starts_with("fill_")) {
     if (!seek(index * long{sizeof index})) return false;
     pause_briefly();
@@ -73,14 +91,22 @@ void start_listening() {
   for (; ftrylockfile(stream) == 0; pause_briefly()) funlockfile(stream);
 }
 
+pid_t work_after(long index, pid_t /*before*/) { return work(index); }
+
 std::array<long, 2> summarize(const std::vector<pid_t>& processes) {
   return {std::ranges::count(processes, 0), std::ssize(std::set(processes.begin(), processes.end()))};
 }
 
 auto root(const std::vector<std::string>& /*arguments*/) {
   std::vector<troth::future<pid_t>> results(300);
-  for (unsigned index = 0; index < results.size(); ++index)
-    results[index] = troth::spawn<work>({.place = troth::on_node(index), .pinned = true}, index);
+  for (unsigned index = 0; index < results.size(); ++index) {
+    // In turn, and the last node has only the last.
+    const bool is_lazy = what == "fill_lazily" && index != 0;
+    const unsigned node = !is_lazy ? index : index == results.size() - 1 ? 2 : index % 2;
+    const troth::hints where{.place = troth::on_node(node), .pinned = true};
+    results[index] = is_lazy ? troth::spawn<work_after>(where, index, results[index - 1])
+                             : troth::spawn<work>(where, index);
+  }
   return troth::spawn<summarize>(results);
 }
 

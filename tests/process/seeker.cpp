@@ -12,3 +12,9 @@ extern "C" bool seek_stream(std::FILE* file, long place) { return std::fseek(fil
 extern "C" bool seek_large_stream(std::FILE* file, long place) {
   return fseeko64(file, place, SEEK_SET) == 0;
 }
+
+extern "C" bool set_large_position(std::FILE* file, long place) {
+  fpos64_t position{};
+  position.__pos = place;
+  return fsetpos64(file, &position) == 0;
+}

@@ -58,7 +58,8 @@ class ProcessTest(ClusterTest):
             file.write_text("old\n")
             self.assertEqual(outcome(DESCRIPTORS, "overwrite", file)[0], 0)
             self.assertEqual(sorted(map(int, file.read_text().split())), list(range(300)))
-        for case in ("fill", "fill_lseek", "fill_fseek", "fill_fseeko64", "fill_fsetpos"):
+        seeks = ("lseek", "fseek", "fseeko64", "fsetpos", "shared_fseeko64", "shared_fsetpos64", "copy", "lazily")
+        for case in ("fill", *(f"fill_{seek}" for seek in seeks)):
             with self.subTest(case):
                 self.assertEqual(outcome(DESCRIPTORS, case, file), [0, 3])
                 self.assertEqual(file.read_bytes(), array.array("q", range(300)).tobytes())

@@ -2,12 +2,17 @@
 
 #include <fmt/format.h>
 
+#include <optional>
 #include <set>
+#include <sstream>
+#include <utility>
 
 namespace troth::runtime {
 namespace {
 
 constexpr const char* input_key = "<standard input>";
+constexpr const char* earlier_input_key = "<standard input, earlier>";
+constexpr const char* input_advice = "read it in main() or in the root";
 
 std::string file_name(const std::string& path) { return path.substr(path.rfind('/') + 1); }
 
@@ -17,10 +22,29 @@ void OpenedLibraries::add(const std::string& path, const std::string& build, con
   uses_.try_emplace({path, build}, Use{machine});
 }
 
-void OpenedLibraries::add_reader_of_input(const std::string& process) { add(input_key, process, ""); }
+void OpenedLibraries::add_reader_of_input(const std::string& process, const InputReading& reading) {
+  add(input_key, process, fmt::format("{:d} {} {}", reading.only_root, reading.after_replays, reading.place));
+}
 
-void OpenedLibraries::forget_readers_of_input() {
-  std::erase_if(uses_, [](const auto& use) { return use.first.first == input_key; });
+void OpenedLibraries::mark_readers_as_earlier() {
+  for (const auto& [copy, use] : std::exchange(uses_, {}))
+    uses_.try_emplace({copy.first == input_key ? earlier_input_key : copy.first, copy.second}, use);
+}
+
+// The root reads everything again if it runs again. Other tasks may have ended, and their reads with them.
+bool OpenedLibraries::has_lost_place_in_input() const {
+  bool only_root = true;
+  std::optional<std::int64_t> left_at;
+  std::optional<std::int64_t> resumed_at;
+  for (const auto& [copy, use] : uses_) {
+    if (copy.first != input_key && copy.first != earlier_input_key) continue;
+    InputReading reading;
+    std::istringstream(use.machine) >> reading.only_root >> reading.after_replays >> reading.place;
+    only_root = only_root && reading.only_root;
+    if (copy.first == input_key) resumed_at = reading.after_replays;
+    if (copy.first == earlier_input_key) left_at = std::max(left_at.value_or(0), reading.place);
+  }
+  return !only_root && left_at && resumed_at && left_at != resumed_at;
 }
 
 void OpenedLibraries::merge(const OpenedLibraries& more) {
@@ -35,6 +59,11 @@ void OpenedLibraries::mark_namesakes() {
 }
 
 std::string OpenedLibraries::conflict() const {
+  if (has_lost_place_in_input()) {
+    return fmt::format(
+        "tasks read the standard input before and after a recovery, which lost their place in it; {}",
+        input_advice);
+  }
   std::set<std::string> ambiguous;
   for (const auto& [copy, use] : uses_) {
     if (use.has_namesake) ambiguous.insert(file_name(copy.first));
@@ -42,6 +71,7 @@ std::string OpenedLibraries::conflict() const {
   std::map<std::string, std::pair<std::string, std::string>> first;  // a build, and where it was found
   for (const auto& [copy, use] : uses_) {
     const auto& [path, build] = copy;
+    if (path == earlier_input_key) continue;
     const std::string name = file_name(path);
     const bool is_variable = path.starts_with('$');
     const std::string place = is_variable ? fmt::format("{} on {}", build, use.machine)
@@ -50,9 +80,8 @@ std::string OpenedLibraries::conflict() const {
     if (other.first == build) continue;
     if (path == input_key) {
       return fmt::format(
-          "tasks read the standard input in {} and in {}, and each has its own place in it; read it in "
-          "main() or in the root",
-          other.first, build);
+          "tasks read the standard input in {} and in {}, and each has its own place in it; {}", other.first,
+          build, input_advice);
     }
     if (is_variable) {
       return fmt::format("results may differ, since {} is {}, and {}; give it one value with --env", name,

@@ -9,6 +9,13 @@
 
 namespace troth::runtime {
 
+// What one process has read of the standard input since main().
+struct InputReading {
+  bool only_root = true;
+  std::int64_t after_replays = 0;  // its place when tasks began to run
+  std::int64_t place = 0;
+};
+
 class OpenedLibraries {
  public:
   // In place of a path, for a variable that a library has read. Its `build` is then the variable's value.
@@ -18,8 +25,10 @@ class OpenedLibraries {
   // Copies that have one `build` round alike.
   void add(const std::string& path, const std::string& build, const std::string& machine);
   // Each process has its own place in the standard input, so two that read it conflict.
-  void add_reader_of_input(const std::string& process);
-  void forget_readers_of_input();
+  void add_reader_of_input(const std::string& process, const InputReading& reading);
+  // For the list of a checkpoint that is loaded. Its readers then conflict only with one that lost their
+  // place.
+  void mark_readers_as_earlier();
   void merge(const OpenedLibraries& more);
   // For one machine's list. Two files of one name there are two libraries, and not two copies of one.
   void mark_namesakes();
@@ -32,9 +41,11 @@ class OpenedLibraries {
 
  private:
   struct Use {
-    std::string machine;  // one of those that opened it
+    std::string machine;  // one of those that opened it, or an InputReading in words
     bool has_namesake = false;
   };
+
+  [[nodiscard]] bool has_lost_place_in_input() const;
 
   std::map<std::pair<std::string, std::string>, Use> uses_;  // by path and build
 };

@@ -20,7 +20,7 @@ namespace troth::runtime {
 namespace {
 
 const std::vector<pid_t>* all_nodes = nullptr;  // never destroyed, since exit handlers may wait too
-auto* const library_wait4 = replaced<pid_t(pid_t, int*, int, rusage*)>("wait4");
+auto* const library_waitpid = replaced<pid_t(pid_t, int*, int)>("waitpid");
 auto* const library_waitid = replaced<int(idtype_t, id_t, siginfo_t*, int)>("waitid");
 
 template <class Visit>
@@ -66,32 +66,22 @@ pid_t wait_for_own_child(bool any_child, int options, const Wait& wait) {
   return may_wait ? wait(options) : -1;
 }
 
+}  // namespace
+
 pid_t wait_for(pid_t child, int* status, int options, rusage* usage) {
   return wait_for_own_child(child <= 0, options, [&](int with) {
-    return library_wait4 != nullptr ? library_wait4(child, status, with, usage)
-                                    : static_cast<pid_t>(syscall(SYS_wait4, child, status, with, usage));
+    return library_waitpid != nullptr && usage == nullptr
+               ? library_waitpid(child, status, with)
+               : static_cast<pid_t>(syscall(SYS_wait4, child, status, with, usage));
   });
 }
-
-}  // namespace
 
 void hide_nodes_from_waits(const std::vector<pid_t>& nodes) {
   if (nodes.size() > 1) all_nodes = new std::vector(nodes);
 }
 
-pid_t own_wait(int* status) TROTH_REPLACES("wait");
-pid_t own_wait(int* status) { return wait_for(-1, status, 0, nullptr); }
-
 pid_t own_waitpid(pid_t child, int* status, int options) TROTH_REPLACES("waitpid");
 pid_t own_waitpid(pid_t child, int* status, int options) { return wait_for(child, status, options, nullptr); }
-
-pid_t own_wait3(int* status, int options, rusage* usage) TROTH_REPLACES("wait3");
-pid_t own_wait3(int* status, int options, rusage* usage) { return wait_for(-1, status, options, usage); }
-
-pid_t own_wait4(pid_t child, int* status, int options, rusage* usage) TROTH_REPLACES("wait4");
-pid_t own_wait4(pid_t child, int* status, int options, rusage* usage) {
-  return wait_for(child, status, options, usage);
-}
 
 int own_waitid(idtype_t kind, id_t id, siginfo_t* wanted, int options) TROTH_REPLACES("waitid");
 int own_waitid(idtype_t kind, id_t id, siginfo_t* wanted, int options) {

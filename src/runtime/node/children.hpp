@@ -2,6 +2,7 @@
 // Troth's wait() and its kin fail with ECHILD once only nodes are left.
 #pragma once
 
+#include <sys/resource.h>
 #include <sys/types.h>
 
 #include <vector>
@@ -10,5 +11,8 @@ namespace troth::runtime {
 
 // `nodes` has this process first. Requires: no other thread runs yet.
 void hide_nodes_from_waits(const std::vector<pid_t>& nodes);
+
+// As wait4().
+pid_t wait_for(pid_t child, int* status, int options, rusage* usage);
 
 }  // namespace troth::runtime

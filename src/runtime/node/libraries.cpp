@@ -16,6 +16,7 @@
 #include <mutex>
 #include <span>
 
+#include "base/environment.hpp"
 #include "launch/launch.hpp"
 #include "runtime/job/opened_libraries.hpp"
 #include "runtime/node/processor.hpp"

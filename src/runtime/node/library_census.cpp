@@ -7,8 +7,8 @@
 #include <array>
 #include <system_error>
 
+#include "runtime/node/input_readers.hpp"
 #include "runtime/node/libraries.hpp"
-#include "runtime/node/open_files.hpp"
 #include "runtime/node/output_files.hpp"
 
 namespace troth::runtime {
@@ -40,7 +40,7 @@ bool receive_frame(int socket, std::vector<std::byte>& bytes) {
 
 }  // namespace
 
-LibraryCensus::LibraryCensus(std::string machine) : machine_(std::move(machine)) { watch_libraries(); }
+LibraryCensus::LibraryCensus(std::string machine) : machine_(std::move(machine)) {}
 
 LibraryCensus::~LibraryCensus() {
   for (const int socket : sockets_) close(socket);
@@ -64,18 +64,22 @@ void LibraryCensus::serve(int socket) {
   }
 }
 
+void LibraryCensus::dismiss_nodes() const {
+  for (const int socket : sockets_) shutdown(socket, SHUT_RDWR);
+}
+
 OpenedLibraries LibraryCensus::of_this_process() const {
   OpenedLibraries libraries;
   for (const auto& [path, build] : libraries_opened_since()) libraries.add(path, build, machine_);
-  if (has_read_standard_input())
-    libraries.add_reader_of_input(fmt::format("process {} of {}", getpid(), machine_));
+  if (const std::optional<InputReading> reading = reading_of_input())
+    libraries.add_reader_of_input(fmt::format("process {} of {}", getpid(), machine_), *reading);
   return libraries;
 }
 
 void LibraryCensus::inherit(const OpenedLibraries& earlier) {
   const std::lock_guard hold(lock_);
   inherited_.merge(earlier);
-  inherited_.forget_readers_of_input();  // a replay reads it again, wherever that runs
+  inherited_.mark_readers_as_earlier();
 }
 
 OpenedLibraries LibraryCensus::take() {

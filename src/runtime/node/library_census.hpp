@@ -1,4 +1,4 @@
-// Collects the libraries that tasks have opened from each of a domain's processes.
+// Collects the libraries that tasks have opened, and who read the standard input, from a domain's processes.
 #pragma once
 
 #include <mutex>
@@ -10,7 +10,7 @@ namespace troth::runtime {
 
 class LibraryCensus {
  public:
-  // Before the nodes are forked. What is loaded by now is part of the domain's identity.
+  // Before the nodes are forked.
   explicit LibraryCensus(std::string machine);
   ~LibraryCensus();
   LibraryCensus(const LibraryCensus&) = delete;
@@ -18,8 +18,9 @@ class LibraryCensus {
 
   // Before each fork. Returns the new node's socket, which the parent then closes.
   int add_node();
-  // For a forked node's main thread. It returns when the first node has gone.
+  // For a forked node's main thread. It returns when the first node has gone, or has dismissed it.
   void serve(int socket);
+  void dismiss_nodes() const;
 
   // Any thread of the first node may call these. take() waits for the others, and ends the process if one
   // has died.

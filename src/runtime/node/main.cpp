@@ -16,6 +16,8 @@
 #include "runtime/node/children.hpp"
 #include "runtime/node/crash.hpp"
 #include "runtime/node/identity.hpp"
+#include "runtime/node/input_readers.hpp"
+#include "runtime/node/libraries.hpp"
 #include "runtime/node/open_files.hpp"
 #include "runtime/node/output_files.hpp"
 #include "runtime/node/process_host.hpp"
@@ -83,6 +85,7 @@ Attempt attempt_of(const launch::Launch& launch, std::vector<std::string> argume
   attempt.input_checksums = launch.input_checksums;
   attempt.write_trace = open_trace(launch, attempt.topology);
   attempt.disk = std::make_shared<LocalDisk>(launch.checkpoint_dir, launch::spare_disk_bytes);
+  if (watches_input()) attempt.note_step = note_step_for_input;
   attempt.host_cores = usable_cores();
   return attempt;
 }
@@ -105,7 +108,10 @@ struct Processes {
   bool has_one_node = false;  // as has every domain that was to have several, of one worker each
 
   explicit Processes(launch::Launch& launch) {
-    if (has_other_threads()) return;
+    if (has_other_threads()) {
+      if (launch.inputs.contains(launch::standard_input)) watch_sent_input();
+      return;
+    }
     files = OpenFiles(launch);
     // Workers that share a process lose nothing by being more, and then no seek need be seen.
     const bool has_one_worker = launch.domains.at(launch.domain).workers == 1;
@@ -151,6 +157,7 @@ std::vector<pid_t> fork_nodes(const launch::Launch& launch, Domain& domain, Wake
     std::_Exit(0);
   }
   hide_nodes_from_waits(nodes);
+  if (nodes.size() > 1) files.separate_first();
   return nodes;
 }
 
@@ -170,8 +177,11 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt, const Proc
   report_crashes(launch.control_fd);
   std::unique_ptr<LibraryCensus> libraries;
   if (launch.control_fd >= 0) {
+    watch_libraries();  // what is loaded by now is part of the domain's identity
     libraries = std::make_unique<LibraryCensus>(
         fmt::format("{} in attempt {}", launch.domains.at(launch.domain).machine, launch.attempt));
+  } else if (forks && watches_input()) {
+    libraries = std::make_unique<LibraryCensus>("this machine");
   }
   const std::vector<pid_t> nodes =
       forks ? fork_nodes(launch, domain, wakeups, libraries.get(), processes.files) : std::vector{getpid()};
@@ -191,9 +201,11 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt, const Proc
   Agent agent(domain, host, make_transport, options);
   Threads threads(domain, wakeups, &agent, launch.crowded);
   host.watch(threads, nodes, own_identity);
+  (void)reading_of_input();  // threads that main() started last have come to rest by now
   for (std::uint32_t node = 0; node < (forks ? 1 : shape.nodes); ++node) threads.start_workers(node);
   threads.serve();
   threads.join_workers();
+  if (libraries != nullptr) libraries->dismiss_nodes();
   for (const pid_t node : std::span(nodes).subspan(1)) waitpid(node, nullptr, 0);
 }
 

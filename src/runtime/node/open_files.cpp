@@ -6,9 +6,9 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <filesystem>
-#include <iostream>
 
+#include "base/whole_file.hpp"
+#include "runtime/node/input_readers.hpp"
 #include "runtime/node/seeks.hpp"
 
 namespace troth::runtime {
@@ -43,26 +43,12 @@ Use use_of(int descriptor) {
   return mode == O_WRONLY || is_standard || has_no_state ? Use::shared : Use::indivisible;
 }
 
-constinit off_t input_after_main = -1;
-
-// What the streams have read ahead is given back, so that the next read of any kind moves the position.
-void mark_standard_input() {
-  (void)std::fflush(stdin);
-  std::streambuf* const input = std::cin.rdbuf();
-  if (!std::ios::sync_with_stdio(true) && input != nullptr && input->in_avail() > 0)
-    input->pubseekpos(input->pubseekoff(0, std::ios::cur));
-  input_after_main = lseek(STDIN_FILENO, 0, SEEK_CUR);
-}
-
 }  // namespace
 
 OpenFiles::OpenFiles(const launch::Launch& launch) {
-  if (launch.inputs.contains(launch::standard_input)) mark_standard_input();
-  if (input_after_main >= 0) read_.push_back(STDIN_FILENO);
-  // The listing's own descriptor is closed by the time that it is looked at.
-  const std::vector<std::filesystem::path> listed(std::filesystem::directory_iterator("/proc/self/fd"), {});
-  for (const std::filesystem::path& entry : listed) {
-    const int descriptor = std::stoi(entry.filename());
+  if (launch.inputs.contains(launch::standard_input) && watch_sent_input()) read_.push_back(STDIN_FILENO);
+  if (launch.control_fd < 0 && launch.domains.front().nodes > 1) watch_shared_input();
+  for (const int descriptor : open_descriptors()) {
     if (descriptor <= STDERR_FILENO || descriptor == launch.control_fd || descriptor == launch.listener_fd)
       continue;
     const Use use = use_of(descriptor);
@@ -70,6 +56,15 @@ OpenFiles::OpenFiles(const launch::Launch& launch) {
     if (use == Use::written) written_.push_back(descriptor);
     if (use == Use::indivisible) indivisible_ = descriptor;
   }
+}
+
+void OpenFiles::separate_first() const {
+  std::vector<int> unlocked = written_;
+  std::erase_if(unlocked, [](int descriptor) {
+    return read_whole_file("/proc/self/fdinfo/" + std::to_string(descriptor)).find("lock:") !=
+           std::string::npos;
+  });
+  open_again_at_first_seek(unlocked);
 }
 
 void OpenFiles::separate() const {
@@ -80,10 +75,6 @@ void OpenFiles::separate() const {
                             "a node cannot open " + path_of(descriptor) + " again");
   }
   open_again_at_first_seek(written_);
-}
-
-bool has_read_standard_input() {
-  return input_after_main >= 0 && lseek(STDIN_FILENO, 0, SEEK_CUR) != input_after_main;
 }
 
 }  // namespace troth::runtime

@@ -19,14 +19,13 @@ class OpenFiles {
   [[nodiscard]] bool has_written_file() const { return !written_.empty(); }
   // For a forked node, before it starts threads. It gets its own place in each file that needs one.
   void separate() const;
+  // The same for the first node. It never opens again a file on which that would drop the program's lock.
+  void separate_first() const;
 
  private:
   std::vector<int> read_;
   std::vector<int> written_;
   int indivisible_ = -1;
 };
-
-// Whether this process has read from a standard input that was sent with the job, since main().
-[[nodiscard]] bool has_read_standard_input();
 
 }  // namespace troth::runtime

@@ -6,44 +6,79 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <map>
+#include <cstdio>
+#include <filesystem>
 #include <mutex>
+#include <set>
 
 #include "runtime/node/replaced_calls.hpp"
+
+// The C library's other ways to these, which a program that is wholly static has too.
+// NOLINTBEGIN(bugprone-reserved-identifier,cert-dcl37-c,cert-dcl51-cpp,readability-identifier-naming)
+extern "C" off_t _IO_seekoff(std::FILE* stream, off_t offset, int whence, int directions);
+extern "C" int _IO_fsetpos64(std::FILE* stream, const fpos64_t* position);
+// NOLINTEND(bugprone-reserved-identifier,cert-dcl37-c,cert-dcl51-cpp,readability-identifier-naming)
 
 namespace troth::runtime {
 namespace {
 
-struct SharedEnd {
-  std::pair<dev_t, ino_t> file;  // the program may close it, and use the number again
-  std::mutex lock{};
-  bool is_shared = true;
-};
+// A shared description is marked by its F_SETSIG, which means nothing for a file, and which its copies show.
+constexpr int first_mark = 32;
+constexpr int marks = 32;
 
-std::map<int, SharedEnd>* shared_ends = nullptr;  // by descriptor
+std::set<std::pair<dev_t, ino_t>>* shared_files = nullptr;
+constinit std::mutex parting;
 auto* const library_lseek = replaced<off_t(int, off_t, int)>("lseek");
+auto* const library_fseeko = replaced<int(std::FILE*, off_t, int)>("fseeko64");
+
+void copy_over(int source, int target) {
+  dup3(source, target, (fcntl(target, F_GETFD) & FD_CLOEXEC) != 0 ? O_CLOEXEC : 0);
+}
 
 off_t seek(int descriptor, off_t offset, int whence) {
   return library_lseek != nullptr ? library_lseek(descriptor, offset, whence)
                                   : syscall(SYS_lseek, descriptor, offset, whence);
 }
 
+// 0 unless other nodes share the descriptor's place.
+int mark_of(int descriptor) {
+  const int mark = fcntl(descriptor, F_GETSIG);
+  return mark >= first_mark && shared_files->contains(file_of(descriptor)) ? mark : 0;
+}
+
 // To ask for the place, or to go to the end, is what a log does too.
-bool may_part(off_t offset, int whence) {
-  return shared_ends != nullptr && (whence == SEEK_SET || offset != 0);
+bool must_part(int descriptor, off_t offset, int whence) {
+  return shared_files != nullptr && (whence == SEEK_SET || offset != 0) && mark_of(descriptor) != 0;
 }
 
 bool take_own_place(int descriptor) {
-  const auto found = shared_ends->find(descriptor);
-  if (found == shared_ends->end()) return true;
-  SharedEnd& end = found->second;
-  const std::lock_guard hold(end.lock);
-  end.is_shared = end.is_shared && file_of(descriptor) == end.file && !open_again(descriptor);
-  return !end.is_shared;
+  const std::lock_guard hold(parting);
+  const int mark = mark_of(descriptor);
+  if (mark == 0) return true;
+  if (!open_again(descriptor)) return false;
+  for (const int other : open_descriptors()) {
+    if (mark_of(other) == mark && file_of(other) == file_of(descriptor)) copy_over(descriptor, other);
+  }
+  return true;
+}
+
+// Returns false, with errno set, if the node needs its own place and cannot have one.
+bool prepare_to_seek(std::FILE* stream, off_t offset, int whence) {
+  if (shared_files == nullptr || !must_part(fileno(stream), offset, whence)) return true;
+  return std::fflush(stream) == 0 && take_own_place(fileno(stream));
+}
+
+int seek_stream(std::FILE* stream, off_t offset, int whence) {
+  constexpr int both_directions = 3;
+  if (!prepare_to_seek(stream, offset, whence)) return -1;
+  if (library_fseeko != nullptr) return library_fseeko(stream, offset, whence);
+  return _IO_seekoff(stream, offset, whence, both_directions) == -1 ? -1 : 0;
 }
 
 off_t seek_alone(int descriptor, off_t offset, int whence) {
-  return !may_part(offset, whence) || take_own_place(descriptor) ? seek(descriptor, offset, whence) : -1;
+  return !must_part(descriptor, offset, whence) || take_own_place(descriptor)
+             ? seek(descriptor, offset, whence)
+             : -1;
 }
 
 }  // namespace
@@ -61,40 +96,47 @@ bool open_again(int descriptor) {
   const int own = open(path_of(descriptor).c_str(), (fcntl(descriptor, F_GETFL) & lasting) | O_CLOEXEC);
   if (own < 0) return false;
   seek(own, seek(descriptor, 0, SEEK_CUR), SEEK_SET);
-  dup3(own, descriptor, (fcntl(descriptor, F_GETFD) & FD_CLOEXEC) != 0 ? O_CLOEXEC : 0);
+  copy_over(own, descriptor);
   close(own);
   return true;
 }
 
-void open_again_at_first_seek(const std::vector<int>& descriptors) {
-  shared_ends = new std::map<int, SharedEnd>;
-  for (const int descriptor : descriptors) (*shared_ends)[descriptor].file = file_of(descriptor);
+std::vector<int> open_descriptors() {
+  std::vector<int> descriptors;
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", ignored))
+    descriptors.push_back(std::stoi(entry.path().filename()));
+  return descriptors;
 }
 
-bool prepare_to_seek(std::FILE* stream, off_t offset, int whence) {
-  if (!may_part(offset, whence) || !shared_ends->contains(fileno(stream))) return true;
-  return std::fflush(stream) == 0 && take_own_place(fileno(stream));
+void open_again_at_first_seek(const std::vector<int>& descriptors) {
+  if (descriptors.empty()) return;
+  shared_files = new std::set<std::pair<dev_t, ino_t>>;
+  for (const int descriptor : descriptors) {
+    fcntl(descriptor, F_SETSIG, first_mark + descriptor % marks);
+    shared_files->insert(file_of(descriptor));
+  }
 }
 
 off_t own_lseek(int descriptor, off_t offset, int whence) TROTH_REPLACES("lseek");
 off_t own_lseek(int descriptor, off_t offset, int whence) { return seek_alone(descriptor, offset, whence); }
 
-off_t own_lseek64(int descriptor, off_t offset, int whence) TROTH_REPLACES("lseek64");
-off_t own_lseek64(int descriptor, off_t offset, int whence) { return seek_alone(descriptor, offset, whence); }
-
-// The rest lead to wrapped_calls.cpp.
-int own_fseek(std::FILE* stream, long offset, int whence) TROTH_REPLACES("fseek");
-int own_fseek(std::FILE* stream, long offset, int whence) { return fseeko64(stream, offset, whence); }
-
-int own_fseeko(std::FILE* stream, off_t offset, int whence) TROTH_REPLACES("fseeko");
-int own_fseeko(std::FILE* stream, off_t offset, int whence) { return fseeko64(stream, offset, whence); }
+int own_fseek(std::FILE* stream, off_t offset, int whence) TROTH_REPLACES("fseek");
+int own_fseek(std::FILE* stream, off_t offset, int whence) { return seek_stream(stream, offset, whence); }
 
 int own_fsetpos(std::FILE* stream, const fpos64_t* position) TROTH_REPLACES("fsetpos");
-int own_fsetpos(std::FILE* stream, const fpos64_t* position) { return fsetpos64(stream, position); }
+int own_fsetpos(std::FILE* stream, const fpos64_t* position) {
+  return prepare_to_seek(stream, 0, SEEK_SET) ? _IO_fsetpos64(stream, position) : -1;
+}
+
+off_t own_lseek64(int, off_t, int) TROTH_ALSO_REPLACES("lseek64", "lseek");
+int own_fseeko(std::FILE*, off_t, int) TROTH_ALSO_REPLACES("fseeko", "fseek");
+int own_fseeko64(std::FILE*, off_t, int) TROTH_ALSO_REPLACES("fseeko64", "fseek");
+int own_fsetpos64(std::FILE*, const fpos64_t*) TROTH_ALSO_REPLACES("fsetpos64", "fsetpos");
 
 void own_rewind(std::FILE* stream) TROTH_REPLACES("rewind");
 void own_rewind(std::FILE* stream) {
-  fseeko64(stream, 0, SEEK_SET);
+  seek_stream(stream, 0, SEEK_SET);
   std::clearerr(stream);
 }
 

@@ -5,7 +5,6 @@
 
 #include <sys/types.h>
 
-#include <cstdio>
 #include <string>
 #include <utility>
 #include <vector>
@@ -20,11 +19,10 @@ namespace troth::runtime {
 // cannot.
 [[nodiscard]] bool open_again(int descriptor);
 
-// For a forked node, before it starts threads. The first node keeps its descriptions, which hold the
-// program's locks on files.
-void open_again_at_first_seek(const std::vector<int>& descriptors);
+// The listing's own is among them, and is closed by then.
+[[nodiscard]] std::vector<int> open_descriptors();
 
-// Returns false, with errno set, if the node needs its own place and cannot have one.
-[[nodiscard]] bool prepare_to_seek(std::FILE* stream, off_t offset, int whence);
+// For each node, before it starts threads. It holds for later copies of the descriptors too.
+void open_again_at_first_seek(const std::vector<int>& descriptors);
 
 }  // namespace troth::runtime

@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-#include "runtime/node/variable_reads.hpp"
+#include "base/environment.hpp"
 
 namespace troth::runtime {
 namespace {

@@ -1,17 +1,14 @@
 #include "runtime/node/variable_reads.hpp"
 
-#include <fcntl.h>
 #include <sys/auxv.h>
-#include <sys/syscall.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <atomic>
-#include <cerrno>
-#include <climits>
 
+#include "base/environment.hpp"
 #include "launch/launch.hpp"
+#include "runtime/node/file_reads.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -24,28 +21,12 @@ struct Read {
 constinit std::array<Read, 1024> reads{};
 constinit std::atomic<std::size_t> read_count{0};
 
-// It makes bare system calls, since a library that wraps open() may itself ask for a variable.
-void note_in_folder(std::string_view name) {
-  const char* const folder = variable(launch::reads_variable);
-  if (folder == nullptr || name.empty() || name.size() > NAME_MAX || name.find('/') != std::string_view::npos)
-    return;
-  const int before = errno;
-  std::array<char, NAME_MAX + 1> file{};
-  name.copy(file.data(), name.size());
-  if (const long held = syscall(SYS_open, folder, O_PATH | O_CLOEXEC); held >= 0) {
-    if (syscall(SYS_mknodat, held, file.data(), S_IFREG | S_IRUSR | S_IWUSR, 0) != 0 && errno != EEXIST)
-      syscall(SYS_unlinkat, held, launch::all_reads_noted, 0);
-    syscall(SYS_close, held);
-  }
-  errno = before;
-}
-
 void note_read(const void* caller, std::string_view name) {
   const std::size_t count = std::min(read_count.load(), reads.size());
   for (std::size_t i = 0; i < count; ++i) {
     if (reads.at(i).caller.load() == caller && name == reads.at(i).name.data()) return;
   }
-  note_in_folder(name);
+  if (const std::optional<launch::ReadNotes> notes = read_notes()) notes->note_variable(name);
   if (count == reads.size() || name.size() >= sizeof(Read::name)) return;
   const std::size_t index = read_count++;
   if (index >= reads.size()) return;
@@ -62,14 +43,6 @@ char* variable_or_default(std::string_view name) {
 }
 
 }  // namespace
-
-char* variable(std::string_view name) {
-  for (char** each = environ; each != nullptr && *each != nullptr && !name.empty(); ++each) {
-    if (std::string_view(*each).starts_with(name) && (*each)[name.size()] == '=')
-      return *each + name.size() + 1;
-  }
-  return nullptr;
-}
 
 void each_variable_read(const std::function<void(const void*, const char*)>& visit) {
   for (const Read& read : reads) {

@@ -3,14 +3,10 @@
 #pragma once
 
 #include <functional>
-#include <string_view>
 
 namespace troth::runtime {
 
 // Calls visit(caller, name) for each place in the code that has asked, and each name that it gave.
 void each_variable_read(const std::function<void(const void*, const char*)>& visit);
-
-// As getenv(), but unrecorded.
-[[nodiscard]] char* variable(std::string_view name);
 
 }  // namespace troth::runtime

@@ -21,6 +21,25 @@ struct ErrandTask : Task {
   Errand* errand = nullptr;
 };
 
+// Lasts while a task's own code runs.
+class NotedStep {
+ public:
+  NotedStep(const Attempt& attempt, const Task& task)
+      : note_(attempt.note_step != nullptr && task.spec.name == child_name(launch::entry_task, 0)
+                  ? attempt.note_step
+                  : nullptr) {
+    if (note_ != nullptr) note_(WatchedStep::root_begins);
+  }
+  ~NotedStep() {
+    if (note_ != nullptr) note_(WatchedStep::root_pauses);
+  }
+  NotedStep(const NotedStep&) = delete;
+  NotedStep& operator=(const NotedStep&) = delete;
+
+ private:
+  void (*note_)(WatchedStep);
+};
+
 }  // namespace
 
 void Errand::send_to(ThreadContext& context, std::uint32_t worker) {
@@ -236,6 +255,7 @@ void Worker::start(Task& task) {
 }
 
 void Worker::invoke(Task& task) {
+  const NotedStep noted(domain().attempt, task);
   float_mode_.apply();
   try {
     if (task.spec.kind == entry_kind) {
@@ -264,6 +284,7 @@ void Worker::drop_arguments(Task& task) {
 
 // Runs one segment. If the coroutine is not done after it, `waiter` has what it awaits.
 void Worker::step_coroutine(Coroutine& coroutine) {
+  const NotedStep noted(domain().attempt, *task_);
   coroutine.float_mode.apply();
   give_awaited(*coroutine.frame, coroutine.awaited);
   // In the first run the segment could drop the value, and so free its memory or write to it.
@@ -452,6 +473,7 @@ std::pair<Task*, Replayed> Worker::replay(const TaskSpec& spec, Cell& result, Co
     step_coroutine(coroutine);
   }
   task_ = nullptr;
+  if (domain().attempt.note_step != nullptr) domain().attempt.note_step(WatchedStep::replay_ends);
   const Replayed outcome = recorder_.end_replay();
   return {&task, coroutine.frame != nullptr ? outcome : Replayed::different};
 }

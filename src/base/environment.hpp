@@ -1,0 +1,19 @@
+// Troth's own way to an environment variable. What getenv() is asked for counts as read by the program.
+#pragma once
+
+#include <unistd.h>
+
+#include <string_view>
+
+namespace troth {
+
+// Null if it is not set.
+[[nodiscard]] inline char* variable(std::string_view name) {
+  for (char** each = environ; each != nullptr && *each != nullptr && !name.empty(); ++each) {
+    if (std::string_view(*each).starts_with(name) && (*each)[name.size()] == '=')
+      return *each + name.size() + 1;
+  }
+  return nullptr;
+}
+
+}  // namespace troth

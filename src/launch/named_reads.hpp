@@ -1,0 +1,85 @@
+// What a script or another program reads cannot be watched. So it is taken to read every variable and file
+// that its text or its command line names.
+#pragma once
+
+#include <filesystem>
+#include <set>
+#include <string>
+
+#include "base/environment.hpp"
+#include "base/whole_file.hpp"
+#include "launch/read_notes.hpp"
+
+namespace troth::launch {
+
+class NamedReads {
+ public:
+  explicit NamedReads(ReadNotes notes) : notes_(notes) {}
+
+  void note(std::string_view text) {
+    each_word(text, "_", [&](std::string_view word) {
+      // Only such names can be left out of a job's fingerprint.
+      if (word.size() > 2 && std::ranges::none_of(word, [](char each) { return each >= 'a'; }) &&
+          word.front() >= 'A' && seen_.emplace(word).second)
+        notes_.note_variable(word);
+    });
+    each_word(text, "_./+-@%~${}", [&](std::string_view word) {
+      const std::string_view before = text.substr(0, static_cast<std::size_t>(word.data() - text.data()));
+      const std::size_t last = before.find_last_not_of(" \"'");
+      const bool is_output = last != std::string_view::npos && before[last] == '>';
+      if (!is_output && word.find_first_of("./$") != std::string_view::npos) note_file(expanded(word));
+    });
+  }
+
+ private:
+  // Words are made of letters, digits and `marks`.
+  static void each_word(std::string_view text, std::string_view marks, const auto& visit) {
+    const auto belongs = [&](unsigned char each) {
+      return std::isalnum(each) != 0 || each > SCHAR_MAX ||
+             marks.find(static_cast<char>(each)) != std::string_view::npos;
+    };
+    for (auto rest = text; !rest.empty();) {
+      const auto length = static_cast<std::size_t>(std::ranges::find_if_not(rest, belongs) - rest.begin());
+      if (length != 0) visit(rest.substr(0, length));
+      rest.remove_prefix(std::max<std::size_t>(length, 1));
+    }
+  }
+
+  // As a shell would, for ~, $NAME and ${NAME}.
+  static std::string expanded(std::string_view word) {
+    std::string path = word.starts_with("~/") ? "$HOME" + std::string(word.substr(1)) : std::string(word);
+    const std::string spelt = path;
+    std::size_t done = 0;
+    path.clear();
+    each_word(spelt, "_", [&](std::string_view name) {
+      const auto start = static_cast<std::size_t>(name.data() - spelt.data());
+      const std::string_view before = std::string_view(spelt).substr(0, start);
+      const std::size_t sign = before.ends_with("${") ? 2 : before.ends_with('$') ? 1 : 0;
+      const char* const value = variable(name);
+      if (sign == 0 || value == nullptr) return;
+      path += spelt.substr(done, start - sign - done) + value;
+      done = std::min(spelt.size(), start + name.size() + sign - 1);
+    });
+    return path + spelt.substr(done);
+  }
+
+  void note_file(const std::filesystem::path& name) {
+    std::error_code ignored;
+    const std::filesystem::path path = std::filesystem::absolute(name, ignored);
+    if (!notes_.counts(path.native()) || !std::filesystem::is_regular_file(path, ignored) ||
+        !seen_.insert(path).second)
+      return;
+    notes_.note_file(path.c_str(), state_at(path.c_str()));
+    constexpr std::uintmax_t longest_script = 1 << 20;
+    if (std::filesystem::file_size(path, ignored) > longest_script || ::access(path.c_str(), R_OK) != 0)
+      return;
+    const std::string text = read_whole_file(path);
+    static const std::set<std::string> endings{".sh", ".bash", ".env", ".py", ".pl"};
+    if (text.starts_with("#!") || endings.contains(path.extension())) note(text);
+  }
+
+  ReadNotes notes_;
+  std::set<std::string, std::less<>> seen_;
+};
+
+}  // namespace troth::launch

@@ -1,0 +1,9 @@
+#include "runtime/node/children.hpp"
+#include "runtime/node/replaced_calls.hpp"
+
+namespace troth::runtime {
+
+pid_t own_wait(int* status) TROTH_REPLACES("wait");
+pid_t own_wait(int* status) { return wait_for(-1, status, 0, nullptr); }
+
+}  // namespace troth::runtime

@@ -1,0 +1,61 @@
+// seeded_guest FOLDER HOW [WORD]: takes a seed from its surroundings, and says it once FOLDER/release exists.
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <fstream>
+#include <thread>
+#include <troth/troth.hpp>
+
+namespace {
+
+std::string first_word(std::FILE* stream) {
+  std::array<char, 256> word{};
+  return stream != nullptr && std::fscanf(stream, "%255s", word.data()) == 1 ? word.data() : "none";
+}
+
+std::string value_in_environ(const std::string& prefix) {
+  for (char** each = environ; *each != nullptr; ++each) {
+    if (std::string_view(*each).starts_with(prefix)) return *each + prefix.size();
+  }
+  return "none";
+}
+
+// NOLINTBEGIN(concurrency-mt-unsafe,cert-env33-c)
+std::string seed_from(const std::filesystem::path& folder, const std::string& how, std::string word) {
+  const std::filesystem::path file = folder / "seed";
+  if (how == "word") return word;
+  if (how == "fopen") return first_word(std::fopen(file.c_str(), "r"));
+  if (how == "freopen") return first_word(std::freopen(file.c_str(), "r", stdin));
+  if (how == "openat") return first_word(fdopen(openat(open(folder.c_str(), O_PATH), "seed", O_RDONLY), "r"));
+  if (how == "command") return first_word(popen(("cat " + file.string()).c_str(), "r"));
+  if (how == "listing") return std::filesystem::directory_iterator(folder / "seeds")->path().filename();
+  if (how == "stream") return std::ifstream(file) >> word ? word : "none";
+  if (how == "scratch") {
+    std::ofstream(file) << word;
+    std::ifstream(file) >> word;
+    std::filesystem::remove(file);
+    return word;
+  }
+  if (how == "spelt") return value_in_environ(word == "colour" ? "COLORTERM=" : word);
+  // The name comes in small letters, so that it is nowhere to be found.
+  std::ranges::transform(word, word.begin(), toupper);
+  return how == "getenv" ? std::getenv(word.c_str()) : value_in_environ(word + '=');
+}
+// NOLINTEND(concurrency-mt-unsafe,cert-env33-c)
+
+troth::future<troth::report> hold(const std::string& release, const std::string& seed) {
+  if (std::filesystem::exists(release)) return troth::ready(troth::report{.text = seed, .files = {}});
+  std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  return troth::spawn<hold>(release, seed);
+}
+
+troth::future<troth::report> root(const std::vector<std::string>& arguments) {
+  return troth::spawn<hold>(arguments.at(0) + "/release",
+                            seed_from(arguments.at(0), arguments.at(1), arguments.back()));
+}
+
+}  // namespace
+
+int main(int argc, char** argv) { return troth::run<root>(argc, argv); }

@@ -1,0 +1,94 @@
+// input_guest CASE GATE [HABIT]: reads two numbers from the standard input, and waits for GATE in between.
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <fstream>
+#include <future>
+#include <iostream>
+#include <thread>
+#include <troth/troth.hpp>
+
+namespace {
+
+using troth::future;
+using troth::spawn;
+
+long read_number(long before) {
+  long number = 0;
+  std::cin >> number;
+  return 10 * before + number;
+}
+
+std::promise<void> wanted;
+std::future<long> loaded;
+
+long ask_loader(long before) {
+  wanted.set_value();
+  return 100 * before + loaded.get();
+}
+
+void start_idle_thread() {
+  std::promise<long> started;
+  std::thread([&] {
+    started.set_value(syscall(SYS_gettid));
+    for (;;) pause();
+  }).detach();
+  const std::string status = "/proc/self/task/" + std::to_string(started.get_future().get()) + "/stat";
+  for (std::string line; line.find(") S ") == std::string::npos;) std::getline(std::ifstream(status), line);
+}
+
+bool is_open(const std::string& gate) {
+  const std::ofstream mark(gate + ".reached");
+  std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  return std::filesystem::exists(gate);
+}
+
+future<long> hold(const std::string& gate, long number) {
+  return is_open(gate) ? troth::ready(number) : spawn<hold>(gate, number);
+}
+
+troth::task<long> read_twice(std::string gate) {
+  co_return read_number(co_await spawn<hold>(gate, read_number(0)));
+}
+
+future<long> read_in_root(const std::vector<std::string>& arguments) {
+  return spawn<read_number>(spawn<hold>(arguments.at(1), read_number(0)));
+}
+
+troth::task<long> root(std::vector<std::string> arguments) {
+  const std::string& what = arguments.at(0);
+  const std::string& gate = arguments.at(1);
+  const auto on = [](unsigned node) { return troth::hints{.place = troth::on_node(node), .pinned = true}; };
+  if (what == "two-tasks") co_return co_await spawn<read_number>(spawn<hold>(gate, spawn<read_number>(0)));
+  if (what == "two-nodes") co_return co_await spawn<read_number>(on(1), spawn<read_number>(on(0), 0));
+  if (what == "ask-loaders") co_return co_await spawn<ask_loader>(on(1), spawn<ask_loader>(on(0), 0));
+  if (what == "one-node") co_return co_await spawn<read_number>(on(1), spawn<read_number>(on(1), 0));
+  if (what == "one-coroutine") co_return co_await spawn<read_twice>(gate);
+  if (what == "task-then-root") co_return read_number(co_await spawn<hold>(gate, spawn<read_number>(0)));
+  const long number = read_number(0);
+  // It reads on, through spaces, while checkpoints are being saved.
+  while (!co_await spawn<is_open>(gate)) std::cin.get();
+  co_return read_number(number);
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  const std::string_view habit = argc > 3 ? argv[3] : "";
+  if (habit == "untied") std::ios::sync_with_stdio(false);
+  if (habit == "idle-thread") start_idle_thread();
+  if (habit == "busy-thread") {
+    std::thread([] {
+      for (;;) std::this_thread::yield();
+    }).detach();
+  }
+  if (habit == "loading-thread") {
+    loaded = std::async(std::launch::async, [asked = wanted.get_future()] {
+      asked.wait();
+      return read_number(read_number(0));
+    });
+  }
+  return argv[1] == std::string_view("root-then-task") ? troth::run<read_in_root>(argc, argv)
+                                                       : troth::run<root>(argc, argv);
+}

@@ -1,0 +1,75 @@
+"""Tasks that read the standard input in turn get its parts in turn, or the job fails by name."""
+
+import os
+import pathlib
+import signal
+import subprocess
+from typing import Any
+
+from harness import BIN, ClusterTest, eventually
+
+GUEST = BIN.parent / "tests/input_guest"
+ADVICE = "read it in main() or in the root"
+
+
+class InputTest(ClusterTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.numbers = self.scratch / "numbers"
+        self.numbers.write_text("1" + " " * 100_000 + "2\n")
+
+    def submit_reader(self, *arguments: object) -> str:
+        with self.numbers.open() as source:
+            command = [BIN / "troth", "submit", "--dir", self.dir, "--", GUEST, *map(str, arguments)]
+            environment = self.environment | {"TROTH_CHECKPOINT_MS": "200"}
+            return subprocess.check_output(command, stdin=source, env=environment, text=True).strip()
+
+    def across_a_restore(self, case: str, state: str) -> Any:
+        gate = self.scratch / case
+        job = self.submit_reader(case, gate)
+        eventually("the first number is read", gate.with_suffix(".reached").exists)
+        for _ in range(2):
+            self.await_checkpoint(job)
+        for pid in self.processes():
+            if os.fsencode(gate) in pathlib.Path(f"/proc/{pid}/cmdline").read_bytes():
+                os.kill(pid, signal.SIGKILL)
+        gate.mkdir()
+        return self.wait(job, state)
+
+    def test_a_place_that_a_restore_has_lost_fails_the_job(self) -> None:
+        self.up()
+        for case in ("two-tasks", "root-then-task", "task-then-root"):
+            with self.subTest(case):
+                self.assertIn(ADVICE, self.across_a_restore(case, "failed")["error"])
+
+    def test_a_coroutine_that_is_the_only_reader_reads_on_after_a_restore(self) -> None:
+        self.up()
+        for case in ("root", "one-coroutine"):
+            with self.subTest(case):
+                report = self.across_a_restore(case, "done")
+                self.assertEqual((report["result"], report["restored_tasks"] > 0), ("12", True))
+
+    def test_tasks_are_watched_beside_a_thread_of_mains_which_may_itself_read(self) -> None:
+        self.up(2)
+        self.assertIn(ADVICE, self.wait(self.submit_reader("two-nodes", "-", "idle-thread"), "failed")["error"])
+        self.assertEqual(self.wait(self.submit_reader("ask-loaders", "-", "loading-thread"))["result"], "1212")
+
+    def test_only_one_node_of_a_direct_run_may_read(self) -> None:
+        self.numbers.write_text("1 2\n")
+        environment = self.environment | {"TROTH_NODES": "3", "TROTH_WORKERS": "1"}
+        for form in ('cat "$1" | "$0" {}', '"$0" {} <"$1"'):
+            for streams in ("", "untied"):
+                with self.subTest(form=form, streams=streams):
+                    one, two = (
+                        subprocess.run(
+                            ["sh", "-c", form.format(f"{case} - {streams}"), GUEST, self.numbers],
+                            env=environment,
+                            capture_output=True,
+                            text=True,
+                            timeout=90,
+                        )
+                        for case in ("one-node", "two-nodes")
+                    )
+                    self.assertEqual((one.returncode, one.stdout), (0, "12\n"), one.stderr)
+                    self.assertEqual((two.returncode, two.stdout), (1, ""))
+                    self.assertIn(ADVICE, two.stderr)
