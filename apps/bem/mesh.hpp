@@ -35,7 +35,8 @@ struct Frame {
   Unit plan = metres;
   Unit height = metres;
   bool is_depth = false;
-  std::array<double, 2> middle{};  // The longitude and latitude of the origin.
+  std::array<double, 2> middle{};  // Of x and y as written. In degrees, it becomes the origin.
+  bool y_first = false;            // In the file's columns.
 };
 
 // One unknown a cell. Points keep the order of their file, so a point that no cell uses may remain, and its

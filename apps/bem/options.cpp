@@ -75,14 +75,18 @@ void add_reading_options(CLI::App& app, Options& options) {
   group->add_option("--columns", reading.columns, "The columns of x, y and z, by name or number: lon,lat,3")
       ->delimiter(',')
       ->allow_extra_args(false);
-  group->add_option_function<std::string>(
-      "--no-data",
-      [&](const std::string& text) {
-        reading.no_data = parse_number(text == "none" ? "nan" : text);
-        if (!reading.no_data)
-          throw CLI::ValidationError("--no-data", quote(text) + " is not a number or none");
-      },
-      "The height that marks missing data, or none");
+  group
+      ->add_option_function<std::vector<std::string>>(
+          "--no-data",
+          [&](const std::vector<std::string>& texts) {
+            for (const std::string& text : texts) {
+              const auto marker = parse_number(text == "none" ? "nan" : text);
+              if (!marker) throw CLI::ValidationError("--no-data", quote(text) + " is not a number or none");
+              reading.no_data.push_back(*marker);
+            }
+          },
+          "A height that marks missing data, once for each, or none")
+      ->allow_extra_args(false);
   group
       ->add_option("--rhs-columns", options.right_hand_side_roles, "What each column of --rhs is: skip,re,im")
       ->delimiter(',')

@@ -281,6 +281,15 @@ TEST(Readers, ARemarkThatDisagreesIsQuotedWhereverItIs) {
       {"scale factor: 1/100", "x,y,z", 1},
       {"scale factor .01", "x,y,z", 1},
       {"z scale = 0.01", "x,y,z", 1},
+      {"z offset = 100, UTC offset 2", "x,y,z", 1},
+      {"add_offset = -50; time_offset = 0", "x,y,z", 1},
+      {"'scale_factor': 0.01", "x,y,z", 1},
+      {"scale_factor,0.01", "x,y,z", 1},
+      {"scale_factor          = 0.01", "x,y,z", 1},
+      {"offset = +100", "x,y,z", 1},
+      {"z scale 0.01", "x,y,z", 1},
+      {"no soundings: -7", "x,y,z", 1},
+      {"no measurement = -7", "x,y,z", 1},
       {"multiplier 0.1", "x,y,z", 1},
       {"+to_meter=0.3048", "x,y,z", 1},
       {"EPSG code 2263", "x,y,z", 1},
@@ -309,7 +318,8 @@ TEST(Readers, ARemarkThatDisagreesIsQuotedWhereverItIs) {
     const std::string table = soundings(header, ",", {1, 1, sign});
     for (const std::string& file : {"# " + remark + '\n' + table, table + "\n# " + remark}) {
       EXPECT_THAT(refusal(file), HasSubstr('"' + remark + '"')) << file;
-      EXPECT_TRUE(is_the_bay(file, {metres, metres, sign > 0 ? Vertical::height : Vertical::depth, {}, NAN}));
+      EXPECT_TRUE(
+          is_the_bay(file, {metres, metres, sign > 0 ? Vertical::height : Vertical::depth, {}, {NAN}}));
     }
   }
   for (const std::string& file :
@@ -379,11 +389,46 @@ TEST(Readers, AHeightFarFromAllOthersIsNoPit) {
       EXPECT_EQ(triangles(replace_first_copy(clean, "-7", marker)), holed) << marker;
     const std::string pit = replace_first_copy(clean, "-7", "-7777");
     EXPECT_THAT(refusal(pit), HasSubstr("give --no-data -7777"));
-    EXPECT_EQ(triangles(pit, {.no_data = -7777}), holed);
-    EXPECT_EQ(triangles(pit, {.no_data = NAN}).size(), 4);
+    EXPECT_EQ(triangles(pit, {.no_data = {-7777}}), holed);
+    EXPECT_EQ(triangles(pit, {.no_data = {NAN}}).size(), 4);
   }
   EXPECT_EQ(triangles("NODATA_value *\n" + replace_first_copy(grid, "-7", "*")), holed);
   EXPECT_EQ(triangles("0 0 -950\n900 0 -999.25\n0 900 -1040\n900 900 -990\n").size(), 2);
+}
+
+TEST(Readers, NamingOneMarkerLosesNoOther) {
+  const auto with = [](const std::string& text, const char* first, const char* second) {
+    return replace_first_copy(replace_first_copy(text, "-5.5", first), "-8", second);
+  };
+  EXPECT_EQ(triangles(with(xyz, "-9999", "0"), {.no_data = {0}}), triangles(with(xyz, "NaN", "NaN")));
+  const Triangles holed = triangles(with(grid, "NaN", "NaN"));
+  const std::string stated = "NODATA_value -1\n" + with(grid, "-1", "-7777");
+  EXPECT_EQ(triangles(stated, {.no_data = {-7777}}), holed);
+  EXPECT_EQ(triangles(stated, {.no_data = {NAN}}).size(), 4);
+  EXPECT_EQ(triangles("NODATA_value -9999\n" + with(grid, "-9999", "-7777"), {.no_data = {NAN}}),
+            triangles(with(grid, "NaN", "-7777"), {.no_data = {NAN}}));
+  const std::string two = with(grid, "999", "-7777");
+  EXPECT_THAT(refusal(two), HasSubstr("give --no-data -7777 --no-data 999, or --no-data 999 if it is real"));
+  EXPECT_EQ(triangles(two, {.no_data = {-7777, 999}}), holed);
+}
+
+TEST(Readers, ReceiversInAnotherOrderOrSystemAreRefused) {
+  const auto refused = [](const std::string& surface, const std::string& points) {
+    return refusal(
+        [&](const std::string& text) {
+          read_receivers({"", text}, read_mesh({"", surface}, {}));
+        },
+        points);
+  };
+  const std::string bay = "lat lon z\n8 5 -30\n8 5.02 -31\n8.01 5 -32\n";
+  EXPECT_THAT(refused(bay, "8 5.01 -9\n"), HasSubstr("if y comes before x"));
+  EXPECT_EQ(refused(bay, "5.01 8 -9\n"), "accepted");
+  EXPECT_THAT(refused(bay, "lon lat z\n60 8 -9\n"), HasSubstr("over 10 degrees from the surface"));
+  const std::string projected = "x y z\n500000 6000000 -30\n500900 6000000 -31\n500000 6000900 -32\n";
+  EXPECT_THAT(refused(projected, "6000400 500400 -9\n"), HasSubstr("if y comes before x"));
+  EXPECT_THAT(refused(projected, "5 54 -9\n"), HasSubstr("could be degrees"));
+  EXPECT_EQ(refused(projected, "700000 6000400 -9\n"), "accepted");
+  EXPECT_THAT(refusal(soundings("x,y,Depth (-m)", ",")), HasSubstr("is not understood"));
 }
 
 TEST(Readers, ADecimalMayStartWithItsComma) {
@@ -498,6 +543,19 @@ TEST(RightHandSides, AColumnOfNumbersInAnotherSpellingIsNoRemark) {
   }
   EXPECT_EQ(sides("p,q\n7.0,station 4\n8,c7\n"), (Values{7, 8}));
   EXPECT_EQ(sides("p,q\n7.0,−3\n8,−4\n"), (Values{7, 8, -3, -4}));
+}
+
+TEST(RightHandSides, ANameThatMayMeanTwoThingsIsRefused) {
+  for (const std::string header : {"real,img", "p_real,p_i", "re,j"})
+    EXPECT_THAT(refusal(sides, header + "\n1,2\n3,4\n"), HasSubstr("may or may not be its imaginary part"));
+  for (const char* text : {"# x y z f\n1 2 3 4\n5 6 7 8\n", "# mag phi\n3 2\n5 4\n"})
+    EXPECT_THAT(refusal(sides, text), HasSubstr("is no real or imaginary part")) << text;
+  for (const char* text :
+       {"plane,point\n1,2+1j\n3,4+1j\n", "plane,point\n1,0.25\n3,0.5\n", "plane,point\n1,5\n3,5\n"})
+    EXPECT_THAT(refusal(sides, text), HasSubstr("\"point\" is named as labels are")) << text;
+  EXPECT_EQ(sides("baseline,imaging\n1,2\n3,4\n"), (Values{1, 3, 2, 4}));
+  EXPECT_EQ(sides("re,remark\n7,fine\n8,good\n"), (Values{7, 8}));
+  EXPECT_EQ(sides("re1,re2\n1,2\n3,4\n"), (Values{1, 3, 2, 4}));
 }
 
 TEST(RightHandSides, TablesGiveColumns) {

@@ -4,7 +4,11 @@ target_link_libraries(hmatrix_program PRIVATE troth::hmatrix Eigen3::Eigen)
 set_source_files_properties(own_eigen.cpp PROPERTIES COMPILE_OPTIONS -march=x86-64)
 add_executable(hmatrix_table_program table_program.cpp)
 target_link_libraries(hmatrix_table_program PRIVATE troth::hmatrix)
-set_target_properties(hmatrix_program hmatrix_table_program PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+add_executable(hmatrix_smooth_program smooth_program.cpp)
+target_link_libraries(hmatrix_smooth_program PRIVATE troth::hmatrix)
+add_test(NAME hmatrix_smooth COMMAND hmatrix_smooth_program)
+set_tests_properties(hmatrix_smooth PROPERTIES ENVIRONMENT TROTH_WORKERS=4 PROCESSORS 4)
+set_target_properties(hmatrix_program hmatrix_table_program hmatrix_smooth_program PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
 # Debian's interpreter has Debian's numpy, which another Python on the PATH may not.
 find_program(BEM_PYTHON python3 HINTS /usr/bin)
@@ -12,3 +16,7 @@ foreach(name library kernels)
   add_test(NAME hmatrix_${name} COMMAND ${BEM_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/${name}_test.py ${PROJECT_BINARY_DIR})
   set_tests_properties(hmatrix_${name} PROPERTIES ENVIRONMENT OPENBLAS_NUM_THREADS=1)
 endforeach()
+
+add_test(NAME hmatrix_fast_math COMMAND ${CMAKE_CXX_COMPILER} -std=c++20 -ffast-math -fsyntax-only
+  "-I$<JOIN:$<TARGET_PROPERTY:hmatrix_table_program,INCLUDE_DIRECTORIES>,;-I>" ${CMAKE_CURRENT_SOURCE_DIR}/table_program.cpp COMMAND_EXPAND_LISTS)
+set_tests_properties(hmatrix_fast_math PROPERTIES PASS_REGULAR_EXPRESSION "hmatrix cannot check a solution")

@@ -15,6 +15,9 @@ namespace {
 
 constexpr double earth_radius = 6'371'008.8;
 constexpr double radians_per_degree = std::numbers::pi / 180;
+constexpr double metres_per_degree = radians_per_degree * earth_radius;
+// Receivers past this many metres from the surface may be in another system of coordinates.
+constexpr double far_away = 100'000;
 // A flat map of a wider area misplaces its corners by more than a few percent.
 constexpr double widest_degrees = 10;
 constexpr double deepest_sea = 11'100;
@@ -48,6 +51,13 @@ Point from_degrees(const std::array<double, 2>& middle, const Point& point) {
   const double shrink = sine_cosine(point[1] * radians_per_degree).cosine;
   return {std::remainder(point[0] - middle[0], 360) * radians_per_degree * earth_radius * shrink,
           (point[1] - middle[1]) * radians_per_degree * earth_radius, point[2]};
+}
+
+double metres_from_middle(const Frame& frame, const Eigen::Vector2d& place) {
+  if (!frame.plan.is_degrees())
+    return (place - Eigen::Vector2d(frame.middle[0], frame.middle[1])).norm() * frame.plan.metres;
+  return std::hypot(std::remainder(place.x() - frame.middle[0], 360), place.y() - frame.middle[1]) *
+         metres_per_degree;
 }
 
 // As -999.25, 9999.9 and 32767 do.
@@ -171,6 +181,20 @@ void Bathymetry::project(std::vector<Point>& points, std::size_t line) const {
   for (Point& point : points) point = from_degrees({plan.center().x(), plan.center().y()}, point);
 }
 
+bool Bathymetry::denies_markers() const {
+  return !said_.no_data.empty() &&
+         std::ranges::none_of(said_.no_data, [](double marker) { return std::isfinite(marker); });
+}
+
+bool Bathymetry::is_sure_marker(double height) const {
+  const Unit& unit = reading_.height_units.stated() ? reading_.height_units : metres;
+  return std::abs(height) * unit.metres > deepest_sea || std::abs(height) == 9999;
+}
+
+bool Bathymetry::obeys_marker(double marker) const {
+  return !denies_markers() || is_sure_marker(marker) || looks_like_marker(marker);
+}
+
 // The lowest and the highest heights are peeled off while they stand apart from the rest.
 void Bathymetry::drop_markers(Mesh& mesh, const std::vector<std::uint32_t>& lines) const {
   const double scale = reading_.height_units.metres;
@@ -185,19 +209,23 @@ void Bathymetry::drop_markers(Mesh& mesh, const std::vector<std::uint32_t>& line
                  mesh.points.begin()];
   };
   std::vector<double> markers;
-  std::ranges::copy_if(heights, std::back_inserter(markers), [&](double height) {
-    if (said_.no_data) return is_marker(height, *said_.no_data);
-    return std::abs(height) * scale > deepest_sea || std::abs(height) == 9999;
-  });
-  if (markers.size() > most_markers) {
+  std::ranges::copy_if(heights, std::back_inserter(markers),
+                       [&](double height) { return is_sure_marker(height); });
+  if (markers.size() > most_markers && said_.no_data.empty()) {
     source_.fail(line_of(markers[most_markers]),
                  "{} different heights, such as {:g}, are beyond any seafloor; say their unit with "
                  "--height-units, or give --no-data none",
                  markers.size(), markers[most_markers]);
   }
+  if (markers.size() > most_markers || denies_markers()) markers.clear();
+  std::ranges::copy_if(heights, std::back_inserter(markers), [&](double height) {
+    return std::ranges::count(markers, height) == 0 &&
+           std::ranges::any_of(said_.no_data, [&](double marker) { return is_marker(height, marker); });
+  });
   std::erase_if(heights, [&](double height) { return std::ranges::count(markers, height) != 0; });
   const double spacing = std::sqrt(plan_of(mesh.points).volume() / static_cast<double>(mesh.points.size()));
-  for (std::span rest(heights); !said_.no_data && rest.size() > 1;) {
+  std::optional<std::pair<double, double>> outlier;  // Its height and its gap.
+  for (std::span rest(heights); said_.no_data.empty() && rest.size() > 1;) {
     const double low_gap = rest[1] - rest[0];
     const double high_gap = rest.back() - rest[rest.size() - 2];
     // Of two heights alone, the marker is the one that looks like one, or else the larger.
@@ -214,13 +242,21 @@ void Bathymetry::drop_markers(Mesh& mesh, const std::vector<std::uint32_t>& line
     if (looks_like_marker(height) && gap > std::max(range / 2, 20.0)) {
       markers.push_back(height);
     } else if (gap > std::max({5 * range, 3 * spacing, 100.0})) {
-      source_.fail(line_of(height),
-                   "the height {0:g} is {1:g} m from any other, like a no-data marker; give --no-data {0:g}, "
-                   "or --no-data none if it is real",
-                   height, gap);
+      if (outlier) break;
+      outlier = {height, gap};
     } else {
       break;
     }
+  }
+  if (outlier) {
+    // The option ends the guessing, so the advice names the other markers too.
+    std::string found;
+    for (const double marker : markers) found += fmt::format(" --no-data {:.9g}", marker);
+    source_.fail(
+        line_of(outlier->first),
+        "the height {0:.9g} is {1:g} m from any other, like a no-data marker; give --no-data {0:.9g}{2}, "
+        "or{3} if it is real",
+        outlier->first, outlier->second, found, found.empty() ? " --no-data none" : found);
   }
   for (Point& point : mesh.points) {
     if (std::ranges::count(markers, point[2]) != 0) point[2] = std::numeric_limits<double>::quiet_NaN();
@@ -249,7 +285,7 @@ void Bathymetry::convert(Mesh& mesh, std::size_t first_line, const std::vector<s
   const Eigen::Vector2d middle = plan_of(mesh.points).center();
   project(mesh.points, first_line);
   drop_markers(mesh, lines);
-  if (!said_.no_data) remarks_.check_markers(mesh.points);
+  if (said_.no_data.empty()) remarks_.check_markers(mesh.points);
   const bool depth = is_depth(mesh.points);
   if (said_.vertical == Vertical::unstated) remarks_.check_sign(depth ? Vertical::depth : Vertical::height);
   const double scale = depth ? -reading_.height_units.metres : reading_.height_units.metres;
@@ -270,6 +306,18 @@ void Bathymetry::convert(Mesh& mesh, std::size_t first_line, const std::vector<s
   }
 }
 
+void Bathymetry::check_order_like(const Frame& frame, const std::vector<Point>& points,
+                                  std::size_t line) const {
+  const Eigen::Vector2d centre = plan_of(points).center();
+  const double as_read = metres_from_middle(frame, centre);
+  const double swapped = metres_from_middle(frame, centre.reverse());
+  if (frame.y_first ? swapped < as_read : as_read > far_away && swapped < as_read / 10) {
+    source_.fail(line,
+                 "these points lie nearer to the surface if y comes before x; name the columns in a "
+                 "header, such as x,y,z or lat,lon,z");
+  }
+}
+
 std::string Bathymetry::convert_like(const Frame& frame, std::vector<Point>& points, std::size_t line) const {
   Frame own{reading_.units.stated() ? reading_.units : frame.plan,
             reading_.height_units.stated() ? reading_.height_units : frame.height, frame.is_depth};
@@ -277,6 +325,18 @@ std::string Bathymetry::convert_like(const Frame& frame, std::vector<Point>& poi
   if (own.plan.is_degrees() != in_degrees || (in_degrees && !on_globe(plan_of(points))))
     source_.fail(line, "x and y must {}be longitude and latitude, like the surface's",
                  in_degrees ? "" : "not ");
+  for (const Point& point : points) {
+    if (in_degrees && metres_from_middle(frame, {point[0], point[1]}) > widest_degrees * metres_per_degree)
+      source_.fail(line, "the point at longitude {:g}, latitude {:g} is over {:g} degrees from the surface",
+                   point[0], point[1], widest_degrees);
+  }
+  if (!in_degrees && !reading_.units.stated() && on_globe(plan_of(points)) &&
+      metres_from_middle(frame, plan_of(points).center()) > far_away) {
+    source_.fail(line,
+                 "x and y could be degrees, far from a surface in {}; project them, or name their unit "
+                 "in a header such as x (m),y (m),z (m)",
+                 frame.plan.name);
+  }
   check_remarked_units(points, frame.plan, frame.height);
   remarks_.check_markers(points);
   if (says_depth_ || says_height_ || reading_.vertical != Vertical::unstated) {

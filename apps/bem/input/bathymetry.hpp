@@ -16,11 +16,17 @@ class Bathymetry {
   void take_name(int axis, const Line& name, const Meaning& meaning);
   void take_remarks(std::span<const Line> lines) { remarks_.add(lines); }
 
+  // Whether a header's no-data value holds. Only the user's `none` overrides it, and only if it could be
+  // real.
+  [[nodiscard]] bool obeys_marker(double marker) const;
+
   // Moves longitudes by whole turns if that brings them closer together. Call it before triangulating.
   void unwrap(std::vector<Point>& points) const;
   // Converts mesh.points, gives NaN to heights with no data, and adds to mesh.account. `lines` has each
   // point's.
   void convert(Mesh& mesh, std::size_t first_line, const std::vector<std::uint32_t>& lines);
+  // Refuses points without a header if they lie by the surface only when x and y are swapped.
+  void check_order_like(const Frame& frame, const std::vector<Point>& points, std::size_t line) const;
   // Converts points that go with a surface in `frame`, and says how they were read.
   std::string convert_like(const Frame& frame, std::vector<Point>& points, std::size_t line) const;
 
@@ -30,6 +36,8 @@ class Bathymetry {
   [[nodiscard]] Line depth_remark() const;
   void settle_units(const std::vector<Point>& points, std::size_t line);
   void project(std::vector<Point>& points, std::size_t line) const;
+  [[nodiscard]] bool denies_markers() const;
+  [[nodiscard]] bool is_sure_marker(double height) const;
   void drop_markers(Mesh& mesh, const std::vector<std::uint32_t>& lines) const;
   [[nodiscard]] bool is_depth(const std::vector<Point>& points) const;
 

@@ -167,7 +167,9 @@ Coordinates read_coordinates(const Source& source, const Reading& reading, Bathy
   Table table(source, 2, names_an_axis);
   const Layout layout = find_layout(source, table, reading);
   take_names(source, table, layout, reading, bathymetry);
-  Coordinates result{.may_start_with_names = table.may_start_with_column_numbers()};
+  Coordinates result{.has_names = !are_placeholders(table.names()),
+                     .y_first = layout[1] < layout[0],
+                     .may_start_with_names = table.may_start_with_column_numbers()};
   RemarkColumns remark_columns(table, layout);
   while (table.next_row()) {
     remark_columns.read_row(table, bathymetry);
@@ -203,6 +205,7 @@ std::vector<Point> read_receivers(const Source& source, const Mesh& surface, std
   const auto missing =
       std::ranges::find_if(rows.points, [](const Point& point) { return !std::isfinite(point[2]); });
   if (missing != rows.points.end()) source.fail(rows.lines[missing - rows.points.begin()], "z is missing");
+  if (!rows.has_names) bathymetry.check_order_like(surface.frame, rows.points, rows.lines.front());
   const std::string frame = bathymetry.convert_like(surface.frame, rows.points, rows.lines.front());
   if (account != nullptr)
     *account =

@@ -9,6 +9,8 @@ struct Coordinates {
   std::vector<Point> points;  // As written. z is NaN where the cell is empty.
   std::vector<std::uint32_t> lines;
   std::string account;
+  bool has_names = false;
+  bool y_first = false;
   bool may_start_with_names = false;  // The file starts with 0, 1, 2.
 };
 

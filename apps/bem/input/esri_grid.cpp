@@ -31,11 +31,7 @@ char separator_of(std::string_view line) {
 class GridReader {
  public:
   GridReader(const Source& source, const Reading& reading)
-      : source_(source),
-        lines_(source),
-        numbers_(source),
-        bathymetry_(source, reading),
-        marker_is_given_(reading.no_data) {}
+      : source_(source), lines_(source), numbers_(source), bathymetry_(source, reading) {}
 
   Mesh read() {
     read_header();
@@ -126,8 +122,8 @@ class GridReader {
 
   void read_heights() {
     constexpr double nothing = std::numeric_limits<double>::quiet_NaN();
-    const double no_data =
-        header_.contains("nodata_value") && !marker_is_given_ ? entry("nodata_value").value : nothing;
+    const double stated = header_.contains("nodata_value") ? entry("nodata_value").value : nothing;
+    const double no_data = bathymetry_.obeys_marker(stated) ? stated : nothing;
     const double west = first_centre("x");
     const double south = first_centre("y");
     const double step_x = step("x");
@@ -205,7 +201,6 @@ class GridReader {
   Lines lines_;
   Numbers numbers_;
   Bathymetry bathymetry_;
-  bool marker_is_given_;
   std::string no_data_word_;
   bool commas_separate_ = false;
   std::map<std::string, Entry> header_;

@@ -19,6 +19,15 @@ bool is_one_of(const std::string& word, std::initializer_list<std::string_view> 
   return std::ranges::find(words, word) != words.end();
 }
 
+bool names_a_size(const std::string& word) {
+  return is_one_of(
+      word, {"mag", "magn", "magnitude", "amp", "ampl", "amplitude", "abs", "mod", "modulus", "r", "rho"});
+}
+
+bool names_an_angle(const std::string& word) {
+  return is_one_of(word, {"ph", "pha", "phs", "phi", "theta", "ang", "argument"});
+}
+
 Column classify(std::string_view name) {
   const std::vector<std::string> words = words_of(name);
   const auto is_label = [](const std::string& word) {
@@ -31,7 +40,8 @@ Column classify(std::string_view name) {
   for (const std::string& word : words) {
     if (word == "re" || word.starts_with("real") || word.starts_with("reel")) {
       column.role = Role::real;
-    } else if (word == "im" || (word.starts_with("imag") && !word.starts_with("image"))) {
+    } else if (word == "im" ||
+               (word.starts_with("imag") && !word.starts_with("image") && word != "imaging")) {
       column.role = Role::imaginary;
     } else if (is_one_of(word, {"phase", "arg", "angle", "db", "deg", "degrees", "rad", "radians", "spl"})) {
       return {Role::doubtful, {}};
@@ -74,15 +84,12 @@ std::vector<Column> classify_header(const Source& source, const Table& table) {
   if (position(0) != names.end() && position(1) != names.end())
     columns[position(0) - names.begin()].role = Role::doubtful;
   // Alone, "phi" is a potential.
-  const auto named = [&](std::initializer_list<std::string_view> words) {
-    return std::ranges::find_if(names, [&](const std::string& name) {
-      return std::ranges::any_of(words_of(name),
-                                 [&](const std::string& word) { return is_one_of(word, words); });
-    });
+  const auto named = [&](auto test) {
+    return std::ranges::find_if(
+        names, [&](const std::string& name) { return std::ranges::any_of(words_of(name), test); });
   };
-  const auto size =
-      named({"mag", "magn", "magnitude", "amp", "ampl", "amplitude", "abs", "mod", "modulus", "r", "rho"});
-  const auto angle = named({"ph", "pha", "phs", "phi", "theta", "ang", "argument"});
+  const auto size = named(names_a_size);
+  const auto angle = named(names_an_angle);
   if (size != names.end() && angle != names.end() && size != angle &&
       columns[angle - names.begin()].role == Role::value)
     columns[angle - names.begin()].role = Role::doubtful;
@@ -118,9 +125,55 @@ void check_order(const Source& source, Table rows, std::size_t column) {
   }
 }
 
+// A load may be named as labels are, as that of a "point" source is.
+void check_labels(const Source& source, Table rows, std::size_t column) {
+  const std::string name = rows.names()[column];
+  if (name.empty() || lower_case(name).starts_with("unnamed")) return;
+  const std::string_view first = rows.field(column);
+  bool same = lower_case(name) == "point" && parse_number(first);
+  bool fraction = false;
+  while (rows.next_row()) {
+    const std::string_view cell = rows.field(column);
+    const double number = parse_with_comma(cell).value_or(0);
+    fraction = fraction || (std::isfinite(number) && number != std::floor(number)) || parse_complex(cell);
+    same = same && cell == first;
+  }
+  if (fraction || same) {
+    source.fail(
+        rows.header_line(),
+        "the column {} is named as labels are, and holds values; say what each column is with --rhs-columns",
+        quote(name));
+  }
+}
+
+// The other column may be its imaginary part, in a spelling that is not known.
+void check_lone_parts(const Source& source, const Table& table, const std::vector<Column>& columns,
+                      const std::vector<LoadColumns>& loads) {
+  const auto lone = [&](Role role) {
+    return std::ranges::find_if(loads, [&](const LoadColumns& load) {
+      return !load.imaginary && columns[load.real].role == role &&
+             (Numbers::resembles(table.field(load.real)));
+    });
+  };
+  const auto part = lone(Role::real);
+  const auto other = lone(Role::value);
+  if (part == loads.end() || other == loads.end()) return;
+  source.fail(table.header_line(),
+              "{} is a real part, and {} may or may not be its imaginary part; say what each column is with "
+              "--rhs-columns",
+              quote(table.names()[part->real]), quote(table.names()[other->real]));
+}
+
 }  // namespace
 
 bool names_a_role(std::string_view name) { return classify(name).role != Role::value; }
+
+bool names_a_column(std::string_view name) {
+  const Meaning meaning = meaning_of(name);
+  return names_a_role(name) ||
+         (meaning.axes.size() == 1 && meaning.axes[0] != 2 && meaning.unknown.empty()) ||
+         std::ranges::any_of(words_of(name), names_an_angle);
+}
 
 std::vector<LoadColumns> find_loads(const Source& source, const Table& table,
                                     const std::vector<std::string>& roles) {
@@ -133,7 +186,9 @@ std::vector<LoadColumns> find_loads(const Source& source, const Table& table,
   std::vector<LoadColumns> loads;
   for (std::size_t i = 0; i < columns.size(); ++i) {
     if (columns[i].role == Role::value || columns[i].role == Role::real) loads.push_back({i, {}});
-    if (columns[i].role == Role::label && roles.empty()) check_order(source, table, i);
+    if (columns[i].role != Role::label || !roles.empty()) continue;
+    check_labels(source, table, i);
+    check_order(source, table, i);
   }
   for (std::size_t i = 0; i < columns.size(); ++i) {
     if (columns[i].role != Role::imaginary) continue;
@@ -146,7 +201,7 @@ std::vector<LoadColumns> find_loads(const Source& source, const Table& table,
                   i + 1);
     load->imaginary = i;
   }
-
+  check_lone_parts(source, table, columns, loads);
   return loads;
 }
 

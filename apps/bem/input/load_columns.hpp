@@ -14,6 +14,8 @@ struct LoadColumns {
 
 // Whether a name says more of its column than that it is a right-hand side.
 bool names_a_role(std::string_view name);
+// Whether a name makes a comment a header: it names a role, a position or an angle.
+bool names_a_column(std::string_view name);
 
 // `roles` has the user's word for each column, "re", "im" or "skip", or else the header decides.
 std::vector<LoadColumns> find_loads(const Source& source, const Table& table,

@@ -128,7 +128,7 @@ const UnitWords* find_unit(const std::string& word) {
 void find_scales(const std::string& text, Meaning& meaning) {
   // A minus, a factor, the tick that stands for feet, or a level that is not the sea's.
   static const std::regex scaled(
-      R"(^ *-|\*|^[^']*'[^']*$|[^0-9.](10+|0\.0*1|1e-?[0-9])([^0-9]|$)|/ *[0-9]|[ (]x ?[0-9]+ *[)\]]|)"
+      R"(^ *-|[(\[] *-(?!ve)[a-z]|\*|^[^']*'[^']*$|[^0-9.](10+|0\.0*1|1e-?[0-9])([^0-9]|$)|/ *[0-9]|[ (]x ?[0-9]+ *[)\]]|)"
       R"((above|below|from)[ _](the )?(sea[ _]?)?(bed|floor|bottom))",
       std::regex::icase);
   static const std::regex multiple(R"((?:[(\[]|\b(?:in|of) ) *[0-9][0-9.,]* *([a-z]+))", std::regex::icase);
@@ -227,7 +227,8 @@ Meaning meaning_of(std::string_view text) {
                           word.starts_with("altitude") || word == "alt" || word.starts_with("topo");
     meaning.says_plan = meaning.says_plan || among(plan_words, word) || axis < axis_words.begin() + 2;
     meaning.says_other_unit = meaning.says_other_unit || among(other_unit_words, word);
-    meaning.says_no_data = meaning.says_no_data || among(no_data_words, word);
+    meaning.says_no_data =
+        meaning.says_no_data || among(no_data_words, word) || (previous == "no" && !parse_number(word));
     after_quantity_in = declares && word == "in";
     declares = among(before_unit_words, word) || among(depth_words, word) || among(plan_words, word) ||
                axis != axis_words.end();

@@ -30,7 +30,7 @@ void check_shape(const Source& source, const Mesh& mesh, std::size_t triangle, s
 
 Mesh read_scaled_gmsh(const Source& source, const Reading& reading) {
   if (reading.units.is_degrees() || reading.height_units.stated() || reading.vertical != Vertical::unstated ||
-      !reading.columns.empty() || reading.no_data) {
+      !reading.columns.empty() || !reading.no_data.empty()) {
     source.fail(
         0,
         "a Gmsh mesh takes only a length for --units; the other ways to read a file are for grids and XYZ");

@@ -18,7 +18,7 @@ struct Reading {
   Unit height_units;
   Vertical vertical = Vertical::unstated;
   std::vector<std::string> columns;  // Those of x, y and z, by name or by number from 1.
-  std::optional<double> no_data;     // The only marker. NaN if there is none.
+  std::vector<double> no_data;       // Markers. NaN says that there are none.
 };
 
 // Some writers round the marker to single precision in one place only.

@@ -17,17 +17,26 @@ bool matches(const Line& line, const std::regex& pattern) {
   return std::regex_search(line.text.substr(0, longest_remark), pattern);
 }
 
+// Evens out how a setting is quoted, aligned and separated from its number, and drops the offsets of clocks.
+Line as_plain_setting(const Line& line) {
+  static const std::regex noise(R"(\b(utc|gmt|time|clock)[ _]offset|["'])", std::regex::icase);
+  static const std::regex blanks(R"(\s+)");
+  static const std::regex field(R"(([a-z]) ?[,;|\t] ?(?=[-+]?[0-9.][-0-9.,e; ]*$))", std::regex::icase);
+  const std::string bare = std::regex_replace(line.text.substr(0, longest_remark), noise, "");
+  return {std::regex_replace(std::regex_replace(bare, field, "$1="), blanks, " "), line.number};
+}
+
 // A factor other than 1, an offset other than 0, or a length in a spelling that no option has.
 bool rescales(const Line& line) {
   static const std::regex pattern(
-      R"(((factor|scaled|scaling|multiplier|to_meter|exaggerat[a-z]+|divided)[ =:a-z]{1,8}|scale *[=:] *))"
-      R"((?!1(\.0*)?([^0-9.,e/]|$))-?\.?[0-9]|)"
-      R"(^(?!.*\b(utc|gmt|time|clock)[ _]offset).*(offset|shifted)[ =:a-z]{1,8}-?[0.,]*[1-9]|)"
+      R"(((factor|scaled|scaling|multiplier|to_meter|exaggerat[a-z]+|divided)[ =:a-z]{1,8}|scale *[=:] *|\b[xyz][ _]scale ))"
+      R"(\+?(?!1(\.0*)?([^0-9.,e/]|$))-?\.?[0-9]|)"
+      R"((offset|shifted)[ =:a-z]{1,8}[-+]?[0.,]*[1-9]|)"
       R"(\b([xyz]|depths?|elevations?|heights?) *([*/]| x | times ) *-?[0-9]|)"
       R"(\bunit *= *[0-9]|\bin (0[.,]|1/)[0-9]+ *[a-z]|[(\[]in[)\]]|[a-z]feet|)"
       R"((kilo|[cz]ent[^ ]{1,2}|mil[^ ]{1,2}|d[^ ]{1,2}[cz][^ ]{1,2})m(?!et(er|re)s?\b)[^ ]{1,2}te?r)",
       std::regex::icase);
-  return matches(line, pattern);
+  return matches(as_plain_setting(line), pattern);
 }
 
 // Many systems are in feet. These are heights in metres, and then degrees, the UTM zones of the usual datums,

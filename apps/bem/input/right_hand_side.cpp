@@ -11,21 +11,6 @@ namespace {
 
 using Complex = std::complex<double>;
 
-// Python's "(1+2j)" and MATLAB's "1+2i".
-std::optional<Complex> parse_complex(std::string_view text) {
-  if (text.starts_with('(') && text.ends_with(')')) text = text.substr(1, text.size() - 2);
-  if (!text.ends_with('j') && !text.ends_with('i')) return std::nullopt;
-  text.remove_suffix(1);
-  if (const auto imaginary = parse_number(text)) return Complex(0, *imaginary);
-  for (std::size_t sign = 1; sign < std::min<std::size_t>(text.size(), 64); ++sign) {
-    if (text[sign] != '+' && text[sign] != '-') continue;
-    const auto real = parse_number(text.substr(0, sign));
-    const auto imaginary = parse_number(text.substr(sign));
-    if (real && imaginary) return Complex(*real, *imaginary);
-  }
-  return std::nullopt;
-}
-
 bool is_value(std::string_view text) { return Numbers::resembles(text) || parse_complex(text); }
 
 // Row numbers that have no name would pass for a right-hand side.
@@ -84,7 +69,7 @@ Columns mean_of_corners(const Columns& at_points, const Mesh& mesh) {
 }  // namespace
 
 Columns read_csv(const Source& source, const std::vector<std::string>& roles) {
-  Table table(source, 1, names_a_role, is_value);
+  Table table(source, 1, names_a_column, is_value);
   std::vector<LoadColumns> loads = find_loads(source, table, roles);
   if (roles.empty() && !table.names().empty()) drop_text_columns(table, loads);
   if (loads.empty())

@@ -129,6 +129,20 @@ std::optional<double> parse_number(std::string_view text) {
   return parse_plain(copy);
 }
 
+std::optional<std::complex<double>> parse_complex(std::string_view text) {
+  if (text.starts_with('(') && text.ends_with(')')) text = text.substr(1, text.size() - 2);
+  if (!text.ends_with('j') && !text.ends_with('i')) return std::nullopt;
+  text.remove_suffix(1);
+  if (const auto imaginary = parse_number(text)) return std::complex<double>(0, *imaginary);
+  for (std::size_t sign = 1; sign < std::min<std::size_t>(text.size(), 64); ++sign) {
+    if (text[sign] != '+' && text[sign] != '-') continue;
+    const auto real = parse_number(text.substr(0, sign));
+    const auto imaginary = parse_number(text.substr(sign));
+    if (real && imaginary) return std::complex<double>(*real, *imaginary);
+  }
+  return std::nullopt;
+}
+
 std::optional<double> parse_with_comma(std::string_view text) {
   std::string copy(text);
   std::ranges::replace(copy, ',', '.');

@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include <complex>
 #include <cstddef>
 #include <optional>
 #include <string>
@@ -70,6 +71,8 @@ bool means_no_data(std::string_view field);
 std::optional<double> parse_number(std::string_view text);
 // The same, with a decimal point or a decimal comma.
 std::optional<double> parse_with_comma(std::string_view text);
+// Python's "(1+2j)" and MATLAB's "1+2i".
+std::optional<std::complex<double>> parse_complex(std::string_view text);
 
 // Reads the numbers of one file, which may use decimal points or decimal commas but not both.
 class Numbers {

@@ -33,6 +33,7 @@ Mesh read_xyz(const Source& source, const Reading& reading) {
   const std::vector<Site> sites = snap_to_lattice(mesh.points);
   refuse_duplicates(source, sites, rows.lines);
   bathymetry.convert(mesh, rows.lines.front(), rows.lines);
+  mesh.frame.y_first = rows.y_first;
 
   std::vector<std::uint32_t> triangle_lines;
   const Triangulation triangulation = triangulate(sites);

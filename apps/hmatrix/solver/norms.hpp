@@ -7,6 +7,12 @@
 
 #include "hmatrix/solver/matrix.hpp"
 
+// The checks are templates, so they get the caller's flags. They need NaNs to compare, and sums to round, as
+// written.
+#if __FINITE_MATH_ONLY__ || defined(__ASSOCIATIVE_MATH__)
+#error "troth: hmatrix cannot check a solution under -Ofast or -ffast-math; add -fno-fast-math for this file"
+#endif
+
 namespace hmatrix {
 
 template <class T, class Weight>

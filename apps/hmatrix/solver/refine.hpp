@@ -3,7 +3,7 @@
 // Each step finds the residual and solves for a correction. A small residual proves little for an
 // ill-conditioned matrix, but the correction is the error that the solution had, provided that:
 // 1. The residual is right. So it is found from every entry. Only for a large matrix that is declared smooth
-//    does it come from blocks, which are then a hundred times more accurate than the last step's.
+//    does it come from blocks, for as long as they can be a hundred times more accurate than the last step's.
 // 2. The inverse is blind in no direction. So some probes go through the same steps: random guesses at the
 //    solution of A z = 0. Each has a part of about 1 along any direction, so what remains of them bounds what
 //    can remain of any error.
@@ -86,11 +86,12 @@ class Refinement {
   static troth::future<Refined<T>> find_correction(Work work, const Boxes& boxes,
                                                    const Matrix<T>& /*awaited*/) {
     const Hierarchy<Op>& matrix = work.matrix;
-    work.block_tolerance = std::max(work.block_tolerance / 100, least_block_tolerance);
+    work.block_tolerance /= 100;
     const Vectors<T> b = matrix.for_each_panel([&](std::uint32_t panel, const troth::hints& hints) {
       return troth::spawn<with_zeros>(hints, work.b[panel]);
     });
     const bool exact = !is_smooth<Op> || matrix.layout.tree.unknowns <= most_always_exact ||
+                       work.block_tolerance < least_block_tolerance ||
                        work.tolerance < 1000 * least_block_tolerance;
     // A matrix that floats can invert is too well conditioned for the rounding of doubles to matter.
     const Index plain_columns =

@@ -1,0 +1,11 @@
+# Under `-Ofast` the library called a solution of NaNs exact
+
+**Found by** a model testing the solver's library.
+
+**How it showed.** With one NaN in the load and GCC's `-Ofast`, the job succeeded with `error` and `residual` of 0.
+
+**Cause.** The checks are templates over the caller's kernel, so they are compiled with the caller's flags. Those let the compiler assume that nothing is NaN, and cancel the terms by which the exact residual keeps twice the digits.
+
+**Fix.** Such a file does not compile, and the message names the flag to add. Testing for NaN by its bits would have mended this script and left the residual rounded. A pragma cannot undo the flag for code that is inlined across it.
+
+**Test.** `hmatrix_fast_math`.
