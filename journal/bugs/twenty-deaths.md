@@ -7,6 +7,7 @@
   Meanwhile it tries every 13 s at most, and holds no machine. Other deaths count as before.
 - **Tests.** tests/cluster/test_blame.py, `test_twenty_killed_nodes_do_not_fail_a_correct_job`, and `PatienceLastsTenMinutesFromTheFirstNeedSinceTheJobAdvanced` in tests/placement.
   The scenario `no_progress` demanded the bug, since it killed nodes from outside. It now ends them with `SIGALRM`, and has the same limits.
+- **Tried.** The first version missed kills that the sampler sees before `waitpid`. A job that kills itself showed that, by failing after four minutes.
 - **Cost.** A job that kills itself, or is always killed for memory, takes ten minutes longer to fail. Its `last_failure` says why meanwhile.
 
 Some limit must stay. A `SIGKILL` from the job, from a daemon that kills memory hogs and from an operator look the same to the keeper, and the first two must end the job. Weighed, and not built:

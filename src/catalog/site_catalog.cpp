@@ -283,7 +283,8 @@ void SiteCatalog::hear(const std::string& news) {
 std::string SiteCatalog::problem() const {
   const std::string failure = (fit_ ? checked_ : unchecked_).last_failure();
   const std::scoped_lock lock(mutex_);
-  return failure.empty() ? objection_ : std::string(no_answer) + failure;
+  if (!failure.empty()) return std::string(no_answer) + failure;
+  return fit_ ? "" : objection_;  // which a slow call may have found after a later one saw it mended
 }
 
 std::string SiteCatalog::give_up_on(const std::vector<std::string>& lost, bool force) {

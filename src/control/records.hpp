@@ -39,10 +39,11 @@ struct Member {
   int pid = 0;
   std::uint32_t nodes = 1;
   std::uint32_t workers = 1;
-  std::uint32_t cores = 1;  // that the host lets it use
-  std::string host;         // the same for machines that share those cores
+  std::uint32_t cores = 1;         // that the host lets it use
+  std::string host;                // the same for machines that share those cores
+  std::uint64_t memory_bytes = 0;  // its budget
 };
-TROTH_JSON(Member, name, address, boot, dir, pid, nodes, workers, cores, host)
+TROTH_JSON(Member, name, address, boot, dir, pid, nodes, workers, cores, host, memory_bytes)
 
 struct Submission {
   std::string id;  // chosen by the client, so that a retry is the same job
@@ -199,9 +200,10 @@ struct Signal {
   std::int64_t abandoned_epoch = -1;
   bool started = false;            // on every machine
   bool started_somewhere = false;  // which is said only if others are slow to
+  bool failing = false;            // check the program and inputs, before the job is blamed
   bool finishing = false;          // measure the nodes and end them
 };
-TROTH_JSON(Signal, attempt, committed, abandoned_epoch, started, started_somewhere, finishing)
+TROTH_JSON(Signal, attempt, committed, abandoned_epoch, started, started_somewhere, failing, finishing)
 
 // Why an attempt cannot go on, as one machine sees it. Of several, the earliest here is likeliest the cause.
 enum class Trouble {
@@ -265,12 +267,13 @@ struct Share {
   std::int64_t restored_tasks = -1;  // from the root's machine, once every domain has resumed
   Verdict verdict;
   Blob result;
-  Json figures;  // from `done`
+  Json figures;          // from `done`
+  bool audited = false;  // after Signal::failing
   bool measured = false;
   Usage usage;
 };
 TROTH_JSON(Share, token, prepared, domains, parts, own_parts, part_bytes, domain_memory_bytes, started,
-           identity, pids, restored_tasks, verdict, result, figures, measured, usage)
+           identity, pids, restored_tasks, verdict, result, figures, audited, measured, usage)
 
 struct Report {
   Member member;
@@ -325,8 +328,9 @@ struct Leader {
   std::string machine;
   std::string boot;
   std::string address;
+  std::uint64_t generation = 0;  // of its credentials
 };
-TROTH_JSON(Leader, format, term, machine, boot, address)
+TROTH_JSON(Leader, format, term, machine, boot, address, generation)
 
 // Text that is not UTF-8, such as part of a backtrace, is replaced rather than refused.
 inline std::string to_text(const Json& value) {

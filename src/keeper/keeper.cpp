@@ -320,6 +320,7 @@ void run_keeper(const fs::path& dir, Config config, RunOptions options) {
     config.name = config.advertise.empty() ? boost::asio::ip::host_name() : config.advertise;
   const Shape shape = shape_of(config, usable_cores(), usable_memory_bytes());
   const Tls tls(credentials);
+  const std::uint64_t generation = credentials.generation();
   // Keepers that were started one by one on a host may each have other cores.
   const std::string boot = security::random_hex(8);
   const std::string host =
@@ -329,7 +330,7 @@ void run_keeper(const fs::path& dir, Config config, RunOptions options) {
   saved.last_address = Endpoint{station.advertised_host, station.listener.port}.text();
   saved.last_dir = fs::canonical(dir);
   Machine machine{.self = {plain_name(config.name), saved.last_address, boot, dir, ::getpid(), shape.nodes,
-                           shape.workers, shape.cores, host},
+                           shape.workers, shape.cores, host, shape.domain_memory_bytes * shape.domains},
                   .config = config,
                   .shape = shape,
                   .listen_host = station.listen_host,
@@ -339,6 +340,7 @@ void run_keeper(const fs::path& dir, Config config, RunOptions options) {
                   .join_probe = JoinProbe(credentials),
                   .checkpoints = CheckpointStore(checkpoints)};
   machine.rekeyed = options.rekeyed;
+  machine.generation = generation;
   refuse_clone(machine);
   discard(machine.work_dir());
   for (const fs::path& folder : {machine.work_dir(), dir / "logs", dir / catalog_folder})

@@ -137,9 +137,11 @@ Credentials Credentials::create(const fs::path& folder) {
 
 void Credentials::create_successor(const fs::path& folder) const {
   Files files = make_files();
-  files[lineage_file] = fmt::format("{} {}\n", cluster_id_, verify_files(read_files(folder_)).generation + 1);
+  files[lineage_file] = fmt::format("{} {}\n", cluster_id_, generation() + 1);
   create_in(files, folder);
 }
+
+std::uint64_t Credentials::generation() const { return verify_files(read_files(folder_)).generation; }
 
 bool Credentials::exist_in(const fs::path& folder) {
   finish_replacing(folder);

@@ -6,6 +6,7 @@
 // Every function throws std::runtime_error, with a message for the user, when it cannot do its job.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <string>
 
@@ -41,6 +42,9 @@ class Credentials {
 
   // Sixteen hexadecimal digits that name the cluster. Not a secret.
   [[nodiscard]] const std::string& cluster_id() const { return cluster_id_; }
+
+  // How many changes have led to the set that is in the folder now.
+  [[nodiscard]] std::uint64_t generation() const;
 
   [[nodiscard]] const std::filesystem::path& folder() const { return folder_; }
   [[nodiscard]] std::filesystem::path authority_file() const;

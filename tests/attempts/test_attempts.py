@@ -199,6 +199,16 @@ class CheckTest(ErrandTest):
         self.release()
         self.assertEqual(self.wait(job)["result"], "502")
 
+    def test_a_failure_that_another_machines_damaged_input_caused_is_not_final(self) -> None:
+        self.up(2)
+        (self.scratch / "input").write_text("1 " * 500)
+        job = self.submit_held("--fails-if-another-reads", "r", "input", options=("--no-checkpoints",))
+        eventually("it runs", lambda: any(each["running_at"] for each in self.job(job)["history"]))
+        decay(self.cached("m1", 1000), b"1", b"r")
+        eventually("it is judged", lambda: self.job(job)["history"][0]["ended_because"])
+        self.release()
+        self.assertIn("on m1, its copy of input was damaged", self.wait(job)["history"][0]["ended_because"])
+
     def test_work_that_was_done_with_a_damaged_input_is_not_salvaged(self) -> None:
         self.up(3)
         self.environment["TROTH_CHECKPOINT_MS"] = "4000"

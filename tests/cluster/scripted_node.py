@@ -88,7 +88,8 @@ class Domain:
             for _ in range(options.print_mib << 10):
                 print("." * 1023)
             print("the last words", flush=True)
-        if len(self.machines) < options.fits_on or (options.fits_only_from_root and self.restored):
+        cramped = len(self.machines) < options.fits_on or self.launch["memory_bytes"] < options.needs_mib << 20
+        if cramped or (options.fits_only_from_root and self.restored):
             self.send("failed", error="out of memory: live data needs more")
             self.idle()
         if self.machine in options.dies_on:
@@ -111,6 +112,11 @@ class Domain:
         options = self.options
         while self.round < options.rounds or (options.until and not os.path.exists(options.until)):
             self.listen(ROUND_SECONDS)
+            if self.beacon.with_suffix(".error").exists():
+                self.send("failed", error="a task has thrown")
+                self.idle()
+            if options.stops_saving_while and os.path.exists(options.stops_saving_while):
+                continue
             self.round += 1
             if self.launch["checkpoint_dir"] and options.saves_only_in_attempt in (0, self.launch["attempt"]):
                 self.beacon.with_suffix(".new").write_text(str(self.round))
@@ -123,6 +129,9 @@ class Domain:
     def follow(self) -> None:
         while True:
             self.listen(0.05)
+            if poison := self.options.fails_if_another_reads:
+                if any(poison in pathlib.Path(path).read_text() for path in self.launch["inputs"].values()):
+                    self.beacon.with_suffix(".error").touch()
             if self.beacon.exists() and int(self.beacon.read_text()) > self.round:
                 self.round = int(self.beacon.read_text())
                 self.save()
@@ -178,10 +187,12 @@ def main() -> None:
     parser.add_argument("--repeat", type=int, default=1)
     parser.add_argument("--rounds", type=int, default=0)
     parser.add_argument("--until", help="go on until this path exists")
+    parser.add_argument("--stops-saving-while", help="this path exists")
     parser.add_argument("--checkpoint-bytes", type=int, default=300_000)
     parser.add_argument("--saves-only-in-attempt", type=int, default=0)
     parser.add_argument("--cannot-read-in-attempt", type=int)
     parser.add_argument("--fail")
+    parser.add_argument("--fails-if-another-reads", help="the root fails if another domain finds this in an input")
     parser.add_argument("--crash", action="store_true")
     parser.add_argument("--cut", nargs=2, help="the first machine cannot reach the second")
     for fault in ("--no-start-on", "--dies-on", "--crashes-on"):
@@ -190,6 +201,7 @@ def main() -> None:
     parser.add_argument("--hangs-in-main", metavar="MACHINE")
     parser.add_argument("--main-seconds", type=float, default=0, help="how long it takes before it starts")
     parser.add_argument("--fits-on", type=int, default=0, help="on fewer machines it runs out of memory")
+    parser.add_argument("--needs-mib", type=int, default=0, help="with a smaller budget it does too")
     parser.add_argument("--fits-only-from-root", action="store_true")
     parser.add_argument("--print-mib", type=int, default=0)
     parser.add_argument("--odd-machine")

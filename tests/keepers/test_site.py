@@ -45,6 +45,22 @@ class GoneBackTest(SiteCase):
         self.finish("later")
         self.assertEqual(self.troth("result", job), "kept\n")
 
+    def test_no_loss_is_reported_once_the_data_is_back(self) -> None:
+        self.up(2, *self.site.options)
+        job = self.finish("kept")
+        (follower,) = {"m0", "m1"} - {self.status()["coordinator"]}
+        leader, pid = self.machine(self.status()["coordinator"])["address"], self.machine(follower)["keeper_pid"]
+        for turn in range(2):
+            self.site.restart(f"empty{turn}")
+            self.await_problem()
+            os.kill(pid, signal.SIGSTOP)  # so that the coordinator is slow to find that it cannot write back
+            time.sleep(0.3)
+            self.site.restart("data")
+            self.troth("wait", "--connect", leader, job)
+            os.kill(pid, signal.SIGCONT)
+            self.finish("later")
+            eventually("all is well", lambda: not self.status()["catalog"]["problem"])
+
     def test_a_running_cluster_writes_back_what_a_snapshot_lacks(self) -> None:
         self.up(2, *self.site.options)
         deleted = self.finish("deleted")
@@ -245,6 +261,25 @@ class WriteBackTest(SiteCase):
         self.assertEqual(len(self.wait(job)["result_copies"]), 2)
         self.assertEqual(self.troth("result", job, "--out", "out"), "precious\n")
         self.assertEqual((self.scratch / "out/copy-of-input").read_text(), "figures")
+
+
+class LockedOutTest(SiteCase):
+    def test_a_keeper_that_missed_a_change_of_credentials_never_coordinates(self) -> None:
+        self.up(3, *self.site.options)
+        pid = self.machine("m2")["keeper_pid"]
+        os.kill(pid, signal.SIGSTOP)
+        eventually("it is given up", lambda: self.machine("m2")["state"] == "down")
+        self.troth("rekey", "--force")
+        term = self.status()["term"]
+        log = self.folder("m2") / "keeper.log"
+        before = len(log.read_text())
+        os.kill(pid, signal.SIGCONT)
+        outcome = eventually(
+            "it has decided", lambda: re.search("have been changed|coordinating, in term", log.read_text()[before:])
+        )
+        self.assertEqual(outcome and outcome[0], "have been changed")
+        self.finish("later")
+        self.assertEqual(self.status()["term"], term)
 
 
 class LastCopyTest(SiteCase):

@@ -1,6 +1,8 @@
 """Jobs do not wait for each other, nor for machines that they cannot get."""
 
+import contextlib
 import random
+import re
 
 from harness import ClusterTest, eventually
 
@@ -74,6 +76,108 @@ class ReturnTest(ClusterTest):
             self.release()
             self.assertEqual(self.wait(job)["machines"], 3)
             self.assertEqual(retiring.communicate()[0], "m2 is retired\n")
+
+
+class SizeCase(ClusterTest):
+    def up_with_one_large(self) -> str:
+        self.up(3, "--memory", "128M")
+        self.troth("down")
+        for name in ("m0", "m1", "m2"):
+            self.succeed("keeper", "--dir", self.folder(name), "--detach", *("--memory", "512M") * (name == "m0"))
+        self.troth("ready", "--machines", 3)
+        job = self.submit_held("--needs-mib", 200, options=("--machines", 1))
+        self.await_checkpoint(job)
+        return job
+
+
+class SizeTest(SizeCase):
+    def test_a_job_waits_for_the_only_machine_that_is_large_enough(self) -> None:
+        job = self.up_with_one_large()
+        self.kill_machines("m0")
+        eventually("it is judged", lambda: re.search("waiting for m0|'failed'", str(self.job(job))))
+        self.succeed("keeper", "--dir", self.folder("m0"), "--detach")
+        self.release()
+        self.assertGreater(self.wait(job)["restored_tasks"], 0)
+        too_large = self.submit("--needs-mib", 600, options=("--machines", 1))
+        self.assertIn("out of memory", self.wait(too_large, "failed")["error"])
+
+    def test_a_job_moves_to_a_free_machine_and_not_beside_another(self) -> None:
+        self.up(4)
+        jobs = [self.submit_held(options=("--machines", 1)) for _ in range(2)]
+        for job in jobs:
+            self.await_checkpoint(job)
+        self.kill_machines("m0")  # whose spare is m1, which has the other job
+        self.await_checkpoint(jobs[0], attempt=2)
+        eventually("both run", lambda: sum(len(each["jobs"]) for each in self.status()["machines"]) == 2)
+        self.assertEqual(max(len(each["jobs"]) for each in self.status()["machines"]), 1)
+        self.release()
+        self.assertGreater(self.wait(jobs[0])["restored_tasks"], 0)
+
+
+class RetiringTest(SizeCase):
+    def assert_ends_before_m0_retires(self, job: str) -> None:
+        attempts = self.job(job)["attempts"]
+        with self.start("retire", "--dir", self.dir, "--timeout", 80, "m0") as retiring:
+
+            def is_back() -> bool:
+                report = self.job(job)
+                last = report["history"][-1]
+                runs = report["attempts"] > attempts and last["running_at"] and not last["ended_because"]
+                return report["state"] == "failed" or (runs and self.machine("m0")["jobs"] == [job])
+
+            eventually("it has tried the others", is_back)
+            self.release()
+            self.wait(job)
+            self.assertEqual(retiring.communicate()[0], "m0 is retired\n")
+
+    def test_a_job_ends_on_the_only_machine_that_is_large_enough(self) -> None:
+        self.assert_ends_before_m0_retires(self.up_with_one_large())
+
+    def test_a_job_ends_on_the_only_machine_that_can_start_it(self) -> None:
+        self.up(3)
+        job = self.submit_held("--no-start-on", "m1", "--no-start-on", "m2")
+        self.await_checkpoint(job)
+        self.assert_ends_before_m0_retires(job)
+
+    def test_a_job_ends_on_the_only_machine_of_its_build(self) -> None:
+        self.up(3)
+        job = self.submit_held("--odd-machine", "m0", options=("--machines", 1))
+        self.await_checkpoint(job)
+        self.assert_ends_before_m0_retires(job)
+
+    def test_two_machines_that_have_both_copies_of_a_part_retire_together(self) -> None:
+        self.up(4)
+        job = self.submit_held()
+        self.await_checkpoint(job)
+        with contextlib.ExitStack() as commands:
+            both = [commands.enter_context(self.start("retire", "--dir", self.dir, name)) for name in ("m1", "m3")]
+            self.assertEqual([each.communicate()[0] for each in both], ["m1 is retired\n", "m3 is retired\n"])
+        self.release()
+        self.assertNotIn(0, [attempt["checkpoint"] for attempt in self.wait(job)["history"][1:]])
+
+    def test_a_machine_whose_partner_dies_gives_its_parts_before_it_retires(self) -> None:
+        self.up(4)
+        job = self.submit_held("--stops-saving-while", self.scratch / "pause")
+        self.await_checkpoint(job)
+        (self.scratch / "pause").mkdir()
+        with self.start("retire", "--dir", self.dir, "m1") as retiring:
+            eventually("it is retiring", lambda: self.machine("m1")["retiring"])
+            self.kill_machines("m3")
+            (self.scratch / "pause").rmdir()
+            self.assertEqual(retiring.communicate()[0], "m1 is retired\n")
+        self.release()
+        self.assertNotIn(0, [attempt["checkpoint"] for attempt in self.wait(job)["history"][1:]])
+
+    def test_jobs_are_done_while_a_retirement_waits_for_a_machine_that_is_down(self) -> None:
+        self.up(3)
+        self.kill_machines("m2")
+        eventually("the catalog is without it", lambda: self.status()["catalog"]["holders"] == ["m0", "m1"])
+        self.wait(self.submit())
+        with self.start("retire", "--dir", self.dir, "m0") as retiring:
+            eventually("it is retiring", lambda: self.machine("m0")["retiring"])
+            self.wait(self.submit(options=("--timeout", 30)))
+            self.succeed("keeper", "--dir", self.folder("m2"), "--detach")
+            self.assertEqual(retiring.communicate()[0], "m0 is retired\n")
 
 
 class ReportTest(ClusterTest):

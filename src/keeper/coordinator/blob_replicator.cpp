@@ -41,8 +41,7 @@ bool BlobReplicator::is_leaving(const std::string& machine) const {
 std::size_t BlobReplicator::machines_wanted() const {
   const Roster& roster = leadership_.roster;
   if (leadership_.several_machines() || roster.has_lingering()) return 2;
-  const auto is_up = [](const auto& each) { return each.second.state == "up"; };
-  return charge_.copies.empty() && std::ranges::count_if(roster.entries(), is_up) > 1 ? 2 : 1;
+  return charge_.copies.empty() && roster.count_up() > 1 ? 2 : 1;
 }
 
 bool BlobReplicator::secure() const {

@@ -122,7 +122,7 @@ void Job::publish(std::string_view prefix, Json value) {
 
 void Job::advance(const Tallies& tallies) {
   if (!has_ended(record_.state)) guard_inputs();
-  if (const std::size_t up = up_when_missed_ ? leadership_.roster.up(true).size() : 0;
+  if (const std::size_t up = up_when_missed_ ? leadership_.roster.count_up() : 0;
       up > up_when_missed_.value_or(0)) {
     up_when_missed_ = up;
     // Others that were cut off with it are close behind.

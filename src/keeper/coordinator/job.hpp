@@ -143,6 +143,7 @@ class Job {
   std::optional<Instant> root_at_;             // when to stop waiting for the rest of the checkpoint
   std::optional<std::size_t> up_when_missed_;  // how many machines were up when it was found wanting
   unsigned take_overs_ = 0;    // attempts in a row that gave way to the machine with the checkpoint
+  unsigned handed_over_ = 0;   // attempts since the last checkpoint that fetched it from their spare
   unsigned false_starts_ = 0;  // attempts in a row that a machine was unfit for
   unsigned wasted_runs_ = 0;   // attempts that had begun to run when a machine proved unfit
   std::map<std::string, unsigned>

@@ -161,8 +161,17 @@ bool Job::handle_trouble() {
 
   const std::vector<Run::Finding> findings = run.findings();
   const std::string lost = run.lost_machine();
-  if (!findings.empty() &&
-      findings.front().verdict.trouble <= (lost.empty() ? Trouble::stalled : Trouble::crashed)) {
+  const Trouble trouble = findings.empty() ? Trouble::none : findings.front().verdict.trouble;
+  // The fault may have come from another machine's damaged copy of the program or an input.
+  const std::string unaudited =
+      (trouble == Trouble::failed || trouble == Trouble::no_memory) && run.order().working > 1
+          ? run.first_without(&Share::audited, run.order().working)
+          : "";
+  if (!unaudited.empty() && lost.empty()) {
+    waiting_ = unaudited + " is checking its copy of the program";
+    if (!std::exchange(current_->signal.failing, true)) publish(signal_prefix, current_->signal);
+  } else if (!findings.empty() && unaudited.empty() &&
+             trouble <= (lost.empty() ? Trouble::stalled : Trouble::crashed)) {
     handle(findings.front());
   } else if (!lost.empty()) {
     stop(lost + " was lost");
@@ -289,9 +298,12 @@ void Job::handle_failed_start(const std::string& reason) {
 // from its root. A checkpoint may lie unevenly, if it was made or loaded while a machine was away.
 void Job::handle_no_memory(const Verdict& verdict) {
   const std::size_t working = current_->run.order().working;
-  if (placement_.note_no_memory(working, leadership_.roster.fleet(), now(), current_->restores)) {
+  const Fleet fleet = leadership_.roster.fleet();
+  const bool too_few = placement_.note_no_memory(working, fleet, now(), current_->restores);
+  if (too_few || placement_.note_small_machines(current_->run.working(), fleet)) {
     if (record_.checkpoint.attempt != record_.attempts) current_->domains = 0;  // keep the checkpoint's order
-    return stop(fmt::format("on only {} of its machines, {}", working, verdict.text));
+    return stop(too_few ? fmt::format("on only {} of its machines, {}", working, verdict.text)
+                        : "on smaller machines than it may have, " + verdict.text);
   }
   if (!current_->restores) return end("failed", verdict.text);
   record_.checkpoint = {};
@@ -306,7 +318,10 @@ void Job::lay_out() {
     examine_straggler(late, &Share::prepared);
     return set_waiting("sending the program and inputs to " + late);
   }
-  Layout layout = run.lay_out(security::random_hex(32));
+  // A copy that is damaged is found only by its own machine, so in the end that one must take over.
+  const bool from_spare = run.share_of(0)->parts.size() < run.order().restore.parts &&
+                          !run.spare_with_checkpoint().empty() && handed_over_++ < max_take_overs;
+  Layout layout = run.lay_out(security::random_hex(32), from_spare);
   if (current_->on_trial) {
     layout.restore.clear();
     layout.spreads.clear();
@@ -340,7 +355,7 @@ void Job::examine_straggler(const std::string& machine, bool Share::*step) {
 
 bool Job::leaves_out_holders() const {
   const Order& order = current_->run.order();
-  if (record_.submission.machines == 0) return order.working < leadership_.roster.up(true).size();
+  if (record_.submission.machines == 0 && order.working < leadership_.roster.up(true).size()) return true;
   return std::ranges::any_of(checkpointed_on_, [&](const std::string& name) {
     return leadership_.roster.is_up(name) && std::ranges::count(order.machines, name) == 0;
   });
@@ -357,7 +372,7 @@ bool Job::awaits_checkpoint() {
     return true;
   }
   const Roster& roster = leadership_.roster;
-  const std::size_t up = roster.up(true).size();
+  const std::size_t up = roster.count_up();
   if (!root_at_) {
     asked_benched_ = false;
     const std::chrono::duration<double> at_stake(record_.checkpoint_seconds);
@@ -478,7 +493,7 @@ void Job::settle_checkpoint() {
   placement_.note_fit(order.machines);
   current_->failed_to_save = false;
   bad_files_.clear();
-  false_starts_ = 0;
+  false_starts_ = handed_over_ = 0;
   ++record_.checkpoints;
 
   const std::size_t free = leadership_.count_free();

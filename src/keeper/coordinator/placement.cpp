@@ -30,6 +30,9 @@ Names without(Names names, const Predicate& is_left_out) {
 
 bool has(const Names& names, const std::string& name) { return std::ranges::count(names, name) > 0; }
 
+// Machines of one make differ a little.
+bool is_far_larger(std::uint64_t bytes, std::uint64_t other) { return bytes > other + other / 32; }
+
 }  // namespace
 
 Placement::Choice Placement::choose(const Fleet& fleet, const std::vector<Claim>& claims, std::size_t index,
@@ -41,9 +44,9 @@ Placement::Choice Placement::choose(const Fleet& fleet, const std::vector<Claim>
       wanted.size() < needed && wanted.size() >= least_from_root_ && now >= ran_out_at_ + trial_delay;
   if (from_root) needed = wanted.size();
   Names free = unclaimed(wanted, claims, index, Yield::to_all);
-  // The machine that holds a lone machine's second copy must take over from it, even if it is busy.
-  if (needed == 1 && previous_.size() > previous_working_ && has(wanted, previous_.back()) &&
-      !has(free, previous_.back()) && !has(free, previous_.front()))
+  // The machine that holds a lone machine's second copy, if no other could load that, even if it is busy.
+  if (needed == 1 && previous_.size() > previous_working_ && previous_.front().empty() &&
+      has(wanted, previous_.back()) && !has(free, previous_.back()))
     free.push_back(previous_.back());
   if (free.size() < needed) free = unclaimed(wanted, claims, index, Yield::to_older);
 
@@ -59,6 +62,10 @@ Placement::Choice Placement::choose(const Fleet& fleet, const std::vector<Claim>
   aside_ = false;
   Choice choice{choose_machines(previous_, free, most)};
   choice.from_root = from_root;
+  for (const std::string& name : choice.machines) {
+    if (standing_of(name, fleet).retiring && faults_.has_suspects() && needs_retiring(fleet))
+      last_resorts_.insert(name);
+  }
   choice.working = static_cast<std::uint32_t>(choice.machines.size());
   if (choice.working > 1 || !needs_spare_) return choice;
   if (const std::string spare = spare_for(choice.machines.front(), fleet); !spare.empty())
@@ -79,17 +86,45 @@ void Placement::prefer(Names machines, std::size_t working) {
   previous_working_ = working;
 }
 
+void Placement::want_benched(bool wanted) {
+  wants_benched_ = wanted;
+  leaves_singly_ = leaves_singly_ || wanted;
+}
+
 Names Placement::matching(const Fleet& fleet, bool including_retiring) const {
+  const std::set<std::string> large = wants_largest_ ? largest(fleet) : std::set<std::string>();
   Names names;
+  bool one_has_left = wants_benched_;
   for (const Standing& machine : fleet) {
-    if (machine.up && (including_retiring || !machine.retiring) && !refused_.contains(machine.name))
+    if (!machine.up || refused_.contains(machine.name) || (wants_largest_ && !large.contains(machine.name)))
+      continue;
+    if (including_retiring || !machine.retiring ||
+        (leaves_singly_ && has(previous_, machine.name) && std::exchange(one_has_left, true)))
       names.push_back(machine.name);
   }
   return names;
 }
 
+std::set<std::string> Placement::largest(const Fleet& fleet) const {
+  Fleet ranked = fleet;
+  std::erase_if(ranked, [this](const Standing& machine) { return !may_return(machine); });
+  std::ranges::stable_sort(ranked, std::greater(), [](const Standing& machine) {
+    return std::tuple(machine.memory_bytes, machine.up, !machine.retiring);
+  });
+  std::set<std::string> names;
+  for (const Standing& machine : ranked) {
+    if (names.size() < most_ || !is_far_larger(ranked.front().memory_bytes, machine.memory_bytes))
+      names.insert(machine.name);
+  }
+  return names;
+}
+
+bool Placement::may_return(const Standing& machine) const {
+  return machine.down_since >= submitted_at_ - long_gone && !refused_.contains(machine.name);
+}
+
 Names Placement::candidates(const Fleet& fleet) const {
-  const Names all = matching(fleet, false);
+  const Names all = matching(fleet, needs_retiring(fleet));
   Names fit = without(all, [this](const std::string& name) { return unfit_.contains(name); });
   if (!fit.empty()) return fit;
   const Names rested =
@@ -120,7 +155,7 @@ bool Placement::awaits_sound_machine(const Fleet& fleet, Instant now) {
 
 Names Placement::acceptable(const Fleet& fleet) const {
   const std::size_t needed = machines_needed(fleet);
-  Names pool = faults_.without_suspects(matching(fleet, false), candidates(fleet));
+  Names pool = faults_.without_suspects(matching(fleet, needs_retiring(fleet)), candidates(fleet));
   if (needed > 1 && pool.size() < needed) pool = matching(fleet, needs_retiring(fleet));
   const auto is_benched = [&](const std::string& name) { return standing_of(name, fleet).benched; };
   Names fit =
@@ -154,6 +189,7 @@ std::string Placement::describe_wait(const Fleet& fleet, const Names& wanted) co
                : "other jobs have its machines";
   }
   std::string need = needed > 1 ? fmt::format("it ran out of memory, and needs at least {} machines", needed)
+                     : wants_largest_ ? "it ran out of memory, and needs a larger machine"
                      : refused_.empty()
                          ? "no machine is up that can take it"
                          : "no machine is up whose nodes match the job's in build and arithmetic";
@@ -186,15 +222,31 @@ bool Placement::note_no_memory(std::size_t working, const Fleet& fleet, Instant 
   return more;
 }
 
+bool Placement::note_small_machines(const Names& machines, const Fleet& fleet) {
+  std::uint64_t least = UINT64_MAX;
+  for (const std::string& name : machines) least = std::min(least, standing_of(name, fleet).memory_bytes);
+  const auto is_better = [&](const Standing& other) {
+    return may_return(other) && is_far_larger(other.memory_bytes, least) && !has(machines, other.name);
+  };
+  return most_ > 0 && std::ranges::any_of(fleet, is_better) && !std::exchange(wants_largest_, true);
+}
+
 bool Placement::needs_retiring(const Fleet& fleet) const {
+  if (std::ranges::none_of(fleet, &Standing::retiring)) return false;
+  const auto is_last_resort = [this](const Standing& each) {
+    return each.retiring && last_resorts_.contains(each.name);
+  };
+  if (std::ranges::any_of(fleet, is_last_resort)) return true;
   const std::size_t needed = machines_needed(fleet);
-  return needed > 1 && matching(fleet, false).size() < needed;
+  if (needed > 1) return matching(fleet, false).size() < needed;
+  const auto is_suspect = [this](const std::string& name) { return faults_.is_suspect(name); };
+  return std::ranges::all_of(matching(fleet, false), is_suspect) &&
+         !std::ranges::all_of(matching(fleet, true), is_suspect);
 }
 
 std::size_t Placement::machines_possible(const Fleet& fleet) const {
-  const auto count = static_cast<std::size_t>(std::ranges::count_if(fleet, [this](const Standing& machine) {
-    return machine.down_since >= submitted_at_ - long_gone && !refused_.contains(machine.name);
-  }));
+  const auto count = static_cast<std::size_t>(
+      std::ranges::count_if(fleet, [this](const Standing& machine) { return may_return(machine); }));
   return most_ == 0 ? count : std::min<std::size_t>(count, most_);
 }
 

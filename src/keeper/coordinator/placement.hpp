@@ -19,6 +19,7 @@ struct Standing {
   bool benched = false;
   bool retiring = false;
   Instant down_since = Instant::max();
+  std::uint64_t memory_bytes = 0;
 };
 // Every machine of the cluster, in NaturalOrder.
 using Fleet = std::vector<Standing>;
@@ -51,8 +52,9 @@ class Placement {
   // Its next attempt should have these machines, in this order.
   void prefer(Names machines, std::size_t working);
   [[nodiscard]] bool has_preference() const { return !previous_.empty(); }
-  // Whether it takes machines that sit out, as it does to look for a checkpoint.
-  void want_benched(bool wanted) { wants_benched_ = wanted; }
+  // Whether it takes machines that sit out or retire, as it does to look for a checkpoint. From then on it
+  // leaves those that retire one at a time, since several may have both copies of a part.
+  void want_benched(bool wanted);
 
   // The machines by which the job is judged: if it fails on these, the fault is its own.
   [[nodiscard]] Names candidates(const Fleet& fleet) const;
@@ -81,17 +83,22 @@ class Placement {
   // An attempt on that many has run out of memory. Returns whether a later one may get more.
   [[nodiscard]] bool note_no_memory(std::size_t working, const Fleet& fleet, Instant now,
                                     bool restored = false);
+  // The same, for an attempt that had as many `machines` as it may, which were not the largest.
+  [[nodiscard]] bool note_small_machines(const Names& machines, const Fleet& fleet);
   // It has come as far from its root as its checkpoint had, on fewer machines.
   void note_fits() { least_machines_ = 1; }
   [[nodiscard]] bool has_enough(const Fleet& fleet) const {
     return acceptable(fleet).size() >= machines_needed(fleet);
   }
-  // It does not fit on the machines that are up, unless it has some that are retiring.
+  // It cannot run on the machines that are up, unless it has some that are retiring.
   [[nodiscard]] bool needs_retiring(const Fleet& fleet) const;
 
  private:
   // The machines that are up and not refused.
   [[nodiscard]] Names matching(const Fleet& fleet, bool including_retiring) const;
+  // As many as it takes of the largest, whether up or away, and any that are about as large as all of those.
+  [[nodiscard]] std::set<std::string> largest(const Fleet& fleet) const;
+  [[nodiscard]] bool may_return(const Standing& machine) const;
   // Those that it would take if no other job had any.
   [[nodiscard]] Names acceptable(const Fleet& fleet) const;
   [[nodiscard]] std::string spare_for(const std::string& machine, const Fleet& fleet) const;
@@ -112,6 +119,9 @@ class Placement {
   std::size_t least_from_root_ = 1;  // the same, with no checkpoint to blame
   Instant ran_out_at_;
   Instant patient_since_ = Instant::max();
+  std::set<std::string> last_resorts_;  // retiring machines, since it failed on all the others
+  bool wants_largest_ = false;
+  bool leaves_singly_ = false;
   bool wants_benched_ = false;
   bool aside_ = false;
 };

@@ -38,6 +38,7 @@ Roster::Roster(Machine& machine, Tree& tree, Ledger& ledger, const Json& saved, 
   Json addresses = saved.is_null() ? Json::object() : saved.at("addresses");
   if (const std::string name = saved.is_null() ? "" : saved.value("departing", ""); !name.empty())
     departure_ = {name, now() + retirement_lease, true};
+  const Json budgets = saved.contains("budgets") ? saved["budgets"] : Json::object();
   const Timeout allowance = allowance_for(addresses.size());
   for (const auto& [name, address] : addresses.items()) {
     // The old board says who was alive a moment ago, and lacks those who had only just joined. Without one,
@@ -48,7 +49,8 @@ Roster::Roster(Machine& machine, Tree& tree, Ledger& ledger, const Json& saved, 
     entry.saved = true;
     entry.report.member = {.name = name,
                            .address = last.boot.empty() ? address.get<std::string>() : last.address,
-                           .boot = last.boot};
+                           .boot = last.boot,
+                           .memory_bytes = budgets.value(name, std::uint64_t{0})};
     entry.deadline = now() + (starting ? cold_start_patience : rejoin_patience) + 4 * allowance;
     if (last.state == "down") {
       entry.state = "down";
@@ -66,7 +68,9 @@ void Roster::on_report(const Report& report) {
   const std::string& name = report.member.name;
   Entry& entry = entries_[name];
   const Report before = std::exchange(entry.report, report);
-  if (before.member.address != report.member.address) save();
+  if (before.member.address != report.member.address ||
+      before.member.memory_bytes != report.member.memory_bytes)
+    save();
   if (before.damage != report.damage) ++version_;
   const bool restarted = before.member.boot != report.member.boot;
   if (restarted && entry.state == "up") {
@@ -257,7 +261,8 @@ bool Roster::let_go(const std::string& name) {
 bool Roster::is_retiring(const std::string& name) const { return retiring_.contains(name); }
 
 bool Roster::is_leaving(const std::string& name) const {
-  return is_retiring(name) && (count_staying() > 1 || !retiring_.at(name).lingers);
+  // While its copies have nowhere to go, they count.
+  return is_retiring(name) && (count_staying() > 1 ? up(true).size() > 1 : !retiring_.at(name).lingers);
 }
 
 bool Roster::has_lingering() const {
@@ -279,8 +284,15 @@ void Roster::save() {
   unsaved_ = saving_;
   if (std::exchange(saving_, true)) return;
   Json addresses = Json::object();
-  for (const auto& [name, entry] : entries_) addresses[name] = entry.report.member.address;
-  const Json members{{"format", format_version}, {"addresses", addresses}, {"departing", departure_.name}};
+  Json budgets = Json::object();
+  for (const auto& [name, entry] : entries_) {
+    addresses[name] = entry.report.member.address;
+    budgets[name] = entry.report.member.memory_bytes;
+  }
+  const Json members{{"format", format_version},
+                     {"addresses", addresses},
+                     {"budgets", budgets},
+                     {"departing", departure_.name}};
   ledger_.write(members_key, to_text(members), [this, addresses, departing = departure_.name] {
     departure_.saved = !departing.empty() && departing == departure_.name;
     for (auto& [name, entry] : entries_) entry.saved = entry.saved || addresses.contains(name);
@@ -313,9 +325,14 @@ Fleet Roster::fleet() const {
   Fleet fleet;
   const Instant present = now();
   for (const auto& [name, entry] : entries_)
-    fleet.push_back(
-        {name, entry.state == "up", entry.bench.holds(present), is_retiring(name), entry.down_since});
+    fleet.push_back({name, entry.state == "up", entry.bench.holds(present), is_retiring(name),
+                     entry.down_since, entry.report.member.memory_bytes});
   return fleet;
+}
+
+std::size_t Roster::count_up() const {
+  return static_cast<std::size_t>(
+      std::ranges::count_if(entries_, [](const auto& each) { return each.second.state == "up"; }));
 }
 
 std::size_t Roster::count_settled() const {

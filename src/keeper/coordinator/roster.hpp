@@ -67,6 +67,7 @@ class Roster {
   [[nodiscard]] const Entries& entries() const { return entries_; }
   [[nodiscard]] const Entry* find(const std::string& name) const;
   [[nodiscard]] bool is_up(const std::string& name) const;
+  [[nodiscard]] std::size_t count_up() const;  // with those that retire
   [[nodiscard]] bool is_retiring(const std::string& name) const;
   // It is retiring, and its copies no longer count. While it lingers they do, unless two other machines stay.
   [[nodiscard]] bool is_leaving(const std::string& name) const;

@@ -31,7 +31,8 @@ class Run {
   [[nodiscard]] std::vector<Finding> findings() const;
 
   // Requires: every machine has prepared. Restores nothing if a part of the checkpoint has no copy here.
-  [[nodiscard]] Layout lay_out(std::string key) const;
+  // With `from_spare`, a lone machine is to fetch from its spare the parts that it lacks.
+  [[nodiscard]] Layout lay_out(std::string key, bool from_spare) const;
 
   // Requires the same. The machine that runs no nodes, if there is one and it has every part; or else "".
   [[nodiscard]] std::string spare_with_checkpoint() const;

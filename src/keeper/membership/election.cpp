@@ -409,6 +409,11 @@ Names Election::witness_addresses() {
 
 bool Election::may_stand(bool leader_is_silent) {
   if (now() < abstain_until_ || !machine_.disk.fault().empty()) return false;
+  // A site's etcd goes on answering a keeper that the cluster has locked out.
+  if (machine_.uses_site_etcd() && leader_.generation > machine_.generation) {
+    abstain("the cluster's credentials have been changed; give this keeper the new ones");
+    return false;
+  }
   // If no other has taken over by now, they are no better.
   if (machine_.stalls.is_stalling() && now() < lost_at_ + 2 * abstention) return false;
   if (!leader_is_silent || catalog_.health().backend == "file") return true;
@@ -458,9 +463,11 @@ void Election::stand() {
   const std::uint64_t term =
       std::max(leader_.term, machine_.loop.ask([&] { return tree_.version().term; })) + 1;
   const Member& self = machine_.self;
-  catalog::Record record{
-      leader_key,
-      to_text(Leader{.term = term, .machine = self.name, .boot = self.boot, .address = self.address})};
+  catalog::Record record{leader_key, to_text(Leader{.term = term,
+                                                    .machine = self.name,
+                                                    .boot = self.boot,
+                                                    .address = self.address,
+                                                    .generation = machine_.generation})};
   const auto claim = [&] { return catalog_.store().put(leader_key, record.value, leader_version_, 2s); };
   catalog::Outcome outcome = claim();
   // Each of the coordinator's writes changes the version of its record.

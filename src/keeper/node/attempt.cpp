@@ -199,6 +199,12 @@ void Attempt::follow(const Signal& signal) {
       root.send({{"type", "abandoned"}, {"epoch", signal.abandoned_epoch}});
     }
   }
+  if (signal.failing && !before.failing) {
+    audit(Occasion::failure, [this] {
+      share_.audited = true;
+      events_.on_share();
+    });
+  }
   if (signal.finishing && !before.finishing) finish();
 }
 

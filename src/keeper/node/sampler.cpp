@@ -47,7 +47,7 @@ Verdict examine(Node& node, Duration interval) {
   node.system_seconds = seconds_in(system_ticks_field);
   if (!node.early) node.early = {seconds_in(user_ticks_field) + node.system_seconds, node.system_seconds};
   if (fields[exit_code_field] == std::to_string(SIGKILL)) {
-    return {Trouble::exited, fmt::format("node {} was killed", node.index)};
+    return {Trouble::exited, fmt::format("node {} was killed", node.index), signalled};
   }
   node.stopped_for = fields.front() == "T" ? node.stopped_for + interval : 0s;
   if (node.stopped_for > stop_patience)
