@@ -6,10 +6,13 @@
 
 **Fix.** A domain with 1,024 catches of other domains' errors asks for two waves, which take them to the throwers. The same two end the job. The ledger has an entry for every 32 KiB of the budget, and is a tree, not a list. A count with no message is reported.
 
+A model reviewing this paused one machine, which held up the waves until the catcher's ledger was full, and caught errors were shown as unread. Catches of others' errors now have room of their own,
+and a task that finds that full waits for the waves. A replay's catches are not noted.
+
 **Rejected.** A larger ledger alone only moves the failure. Writing it to the disk would be exact, but would merge files on the thread that keeps the network alive.
 
-**Tests.** `tests/reporting`: the three `test_an_unread_error_*`, and `test_errors_that_another_machine_catches_never_fill_the_ledger`.
+**Tests.** `tests/reporting`: the three `test_an_unread_error_*`, `test_errors_that_another_machine_catches_never_fill_the_ledger`, and `test_errors_that_are_caught_while_a_machine_is_paused_are_not_shown`.
 
-**Cost.** Up to a fiftieth of a budget of over 128 MiB, in a job that throws that many errors.
+**Cost.** Up to a fortieth of a budget of over 128 MiB, in a job that throws that many errors. Tasks that catch thousands of errors wait while any machine is paused.
 
 **Limit.** Errors that are thrown while the ledger is full of uncaught ones lose their messages. Repeated catches may then make the count too low.

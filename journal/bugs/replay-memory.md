@@ -6,7 +6,7 @@
 
 **Fix.** Blocks of 4 KiB or more are only checked and indexed at first. Coroutines are replayed, which drops what they had passed on, and then values and tasks read their blocks.
 
-The bound was 256 KiB at first. A model testing the core then sent a job to its root with 85 MiB of values of 128 KiB, made after its root had read and dropped 80 MiB. Blocks under 4 KiB still come before the replays.
+The bound was 256 KiB at first. A model testing the core then sent a job to its root with 85 MiB of values of 128 KiB, made after its root had read and dropped 80 MiB. Smaller blocks [followed](replay-small-buffers.md).
 
 A coroutine that both keeps a buffer and has passed it on still has two copies after a restore.
 

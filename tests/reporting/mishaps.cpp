@@ -82,6 +82,24 @@ task<long> catch_late() {
   co_return sum;
 }
 
+long count_all(const std::vector<long>& values) { return std::ssize(values); }
+
+// The errors of two other machines are here before any but the first is caught.
+task<long> catch_at_hand(std::string release_file) {
+  std::vector<future<long>> failures;
+  for (long i = 0; i < 6000; ++i)
+    failures.push_back(spawn<fail>({.place = troth::on_machine(1 + i % 2), .pinned = true}, i));
+  long sum = co_await catch_error(spawn<count_all>({.pinned = true}, failures));
+  sum = co_await spawn<hold>({.pinned = true}, release_file, sum);
+  for (const future<long>& failure : failures) sum += co_await catch_error(failure);
+  spawn<fail>({.place = troth::on_machine(1), .pinned = true}, -1L);
+  co_return sum;
+}
+
+future<long> catch_after_release(const std::string& release_file) {
+  return spawn<catch_at_hand>({.pinned = true}, release_file);
+}
+
 template <auto Case>
 future<long> start(const std::string& /*release_file*/) {
   return spawn<Case>({.pinned = true});
@@ -138,6 +156,7 @@ future<report> root(const std::vector<std::string>& arguments) {
       {"cycles", cycles},
       {"catch_elsewhere", catch_elsewhere},
       {"catch_in_rounds", start<catch_in_rounds>},
+      {"catch_after_release", catch_after_release},
       {"catch_late", start<catch_late>},
       {"drop_a_promise", drop_a_promise},
       {"held_chain", held_chain},

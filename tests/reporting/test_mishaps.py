@@ -1,7 +1,11 @@
 """What a job's report, note and trace say of errors, pieces and tasks that never rested."""
 
+import contextlib
 import json
+import os
 import pathlib
+import signal
+import time
 from typing import Any
 
 from harness import BIN, ClusterTest, eventually
@@ -37,6 +41,18 @@ class MishapTest(ClusterTest):
 
     def test_an_unread_error_is_shown_among_thousands_that_are_caught_later(self) -> None:
         self.assert_one_is_shown(self.unread_errors("catch_late", 1, "--memory", "256M"))
+
+    def test_errors_that_are_caught_while_a_machine_is_paused_are_not_shown(self) -> None:
+        self.up(3, "--memory", "64M")
+        job = self.troth("submit", "--", MISHAPS, "catch_after_release", self.release_file).strip()
+        eventually("all are thrown", pathlib.Path(f"{self.release_file}.held").exists)
+        node = eventually("its node is known", lambda: self.machine("m2")["node_pids"])[0]
+        os.kill(node, signal.SIGSTOP)
+        self.release()
+        time.sleep(0.5)
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(node, signal.SIGCONT)
+        self.assert_one_is_shown(self.wait(job)["unread_errors"])
 
     def test_an_unread_error_that_finds_the_ledger_full_is_counted(self) -> None:
         self.assertEqual(self.unread_errors("catch_late", 1, "--memory", "64M")["count"], 1)

@@ -24,9 +24,13 @@ const troth::hints last{.priority = 1, .pinned = true};
 
 troth::hints on(long machine) { return {.place = troth::on_machine(machine), .pinned = true}; }
 
-future<long> gate(const std::string& path) {
+bool is_there(const std::string& path) {
   std::this_thread::sleep_for(20ms);
-  return std::filesystem::exists(path) ? troth::ready(0L) : spawn<gate>(last, path);
+  return std::filesystem::exists(path);
+}
+
+future<long> gate(const std::string& path) {
+  return is_there(path) ? troth::ready(0L) : spawn<gate>(last, path);
 }
 
 long add(const std::vector<long>& terms) { return std::accumulate(terms.begin(), terms.end(), 0L); }
@@ -122,11 +126,12 @@ task<long> forwarded(Job job) {
   co_return sum;
 }
 
+template <std::size_t PartWords>
 task<long> use_a_temporary(troth::promise<long> done, future<long> open) {
   long sum = 0;
   {
     std::vector<Block> work;
-    for (int i = 0; i < 40; ++i) work.push_back(filled(mebibyte, 1));
+    while (work.size() * PartWords < 40 * mebibyte) work.push_back(filled(PartWords, 1));
     std::this_thread::sleep_for(300ms);
     sum = work.back()[0];
   }
@@ -196,6 +201,12 @@ Table table_of(long mebibytes, std::size_t part_words) {
 
 long look_up(const Table& table) { return table.back()[0]; }
 
+task<long> pass_on_small_rows(Job job) {
+  const future<Table> table = troth::ready(table_of(job.count, 2 * kibibyte));
+  job.announce();
+  co_return co_await job.open + co_await spawn<look_up>(table);
+}
+
 task<long> keep_table(Table table, future<Table> same, troth::promise<long> arrived, future<long> open) {
   const long before = co_await spawn<look_up>(here, same);
   arrived.set_value(0);
@@ -229,6 +240,40 @@ task<long> kept_table(Job job) {
   }
   job.announce();
   co_return co_await spawn<add>(all);
+}
+
+void send_table(troth::promise<Table> duty) {
+  Table table;
+  for (const std::size_t size : {1200, 100, 100}) table.push_back(filled(size * kibibyte, 1));
+  duty.set_value(std::move(table));
+}
+
+Block second_part(const Table& table) { return table.at(1); }
+Block same_block(const Block& block) { return block; }
+long count_parts(const std::vector<Table>& tables, const Table& parts) {
+  return std::ssize(tables) + std::ssize(parts);
+}
+
+// The two small parts of a table arrive in one block. After the first release, every machine gets the first.
+task<long> part_of_a_block(Job job) {
+  std::vector<future<Table>> tables;
+  for (long machine = 0; machine < job.count; ++machine) {
+    troth::promise<Table> duty({.place = troth::on_machine(machine)});
+    tables.push_back(duty.get_future());
+    co_await spawn<send_table>(on(machine + 1), std::move(duty));
+  }
+  job.announce();
+  while (!co_await spawn<is_there>(here, job.release_file + ".first")) {
+  }
+  std::vector<future<Block>> parts;
+  for (long machine = 0; machine < job.count; ++machine) {
+    const future<Block> part = spawn<second_part>(on(machine), tables[machine]);
+    for (long step = 1; step < job.count; ++step) parts.push_back(spawn<same_block>(on(machine + step), part));
+  }
+  co_await spawn<look_up>(parts);
+  std::filesystem::create_directory(job.release_file + ".sent");
+  co_await job.open;
+  co_return co_await spawn<count_parts>(tables, parts);
 }
 
 task<long> update_later(Job job) {
@@ -306,7 +351,8 @@ future<long> root(const std::vector<std::string>& arguments) {
       {"small_values", start<small_values>},
       {"small_tasks", start<small_tasks>},
       {"forwarded", start<forwarded>},
-      {"temporaries", start<in_turn<use_a_temporary, 0>>},
+      {"temporaries", start<in_turn<use_a_temporary<mebibyte>, 0>>},
+      {"small_temporaries", start<in_turn<use_a_temporary<2 * kibibyte>, 0>>},
       {"locks", start<in_turn<use_a_lock, 16 * mebibyte>>},
       {"updated_input", start<update_an_input>},
       {"updated_value", start<update_an_awaited_value>},
@@ -315,6 +361,8 @@ future<long> root(const std::vector<std::string>& arguments) {
       {"passed_table", start<kept_table<Way::argument, 0>>},
       {"awaited_tiles", start<kept_table<Way::awaited, 32 * kibibyte>>},
       {"input_tiles", start<kept_table<Way::input, 128 * kibibyte>>},
+      {"small_rows", start<pass_on_small_rows>},
+      {"part_of_a_block", start<part_of_a_block>},
       {"handed_on", start<handed_on>},
       {"parts", start<parts_after_an_input>},
       {"held_blocks", start<blocks<hold_a_block>>},

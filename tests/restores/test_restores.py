@@ -73,6 +73,12 @@ class MemoryTest(CrowdTest):
     def test_coroutines_whose_temporaries_took_turns(self) -> None:
         self.assert_fits_again("temporaries", 4, 4, workers=4)
 
+    def test_coroutines_whose_temporaries_of_small_parts_took_turns(self) -> None:
+        self.assert_fits_again("small_temporaries", 4, 4, workers=4)
+
+    def test_small_buffers_that_a_coroutine_made_and_passed_on(self) -> None:
+        self.assert_fits_again("small_rows", 36, 1)
+
     def test_small_buffers_that_came_after_a_large_one(self) -> None:
         self.assert_fits_again("parts", 40, 1)
 
@@ -124,6 +130,18 @@ class TableTest(CrowdTest):
         self.await_checkpoint(job, 2)
         self.await_checkpoint(job, 2)
         os.kill(self.machine("m1")["node_pids"][0], signal.SIGKILL)
+        self.resumed(job, 9, attempts=3)
+
+    def test_the_first_part_of_a_restored_block_does_not_take_its_name(self) -> None:
+        self.up(3, "--memory", "256M")
+        job = self.saved_at_its_fullest("part_of_a_block", 3)
+        os.kill(self.machine("m1")["node_pids"][0], signal.SIGKILL)
+        self.await_checkpoint(job, 2)
+        pathlib.Path(f"{self.release_file}.first").mkdir()
+        eventually("the parts are sent", pathlib.Path(f"{self.release_file}.sent").exists)
+        self.await_checkpoint(job)
+        self.await_checkpoint(job)
+        self.kill_machines("m2")
         self.resumed(job, 9, attempts=3)
 
     def test_a_restored_buffer_that_others_could_have_shared_is_updated_in_place(self) -> None:

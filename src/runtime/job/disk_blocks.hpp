@@ -18,6 +18,9 @@ class DiskBlocks {
   // `in_memory` returns a block of that name with a reference, or null.
   void sort(ThreadContext& context, const std::function<Block*(const BlockName&)>& in_memory);
 
+  [[nodiscard]] bool has(const BlockName& name) const {
+    return std::ranges::binary_search(entries_.items(), name, {}, &Entry::name);
+  }
   // These return a reference, and throw Malformed or DamagedFile.
   Block& find(ThreadContext& context, const BlockName& name);
   Spill& spill(ThreadContext& context, const BlockName& name);

@@ -5,9 +5,9 @@
 namespace troth::runtime {
 namespace {
 
-// Such blocks are read after the replays, which may need their room. The index of smaller ones would itself
-// take too much of the budget.
-constexpr std::size_t least_deferred_bytes = Budget::notable_bytes;
+// Such blocks are read one by one as they are wanted. An index of smaller ones would itself take too much of
+// the budget, so those are found by reading their files again.
+constexpr std::size_t least_indexed_bytes = Budget::notable_bytes;
 // A long record may be mostly handles, of promises that have no record of their own.
 constexpr std::size_t record_bytes_each_cell = 256;
 
@@ -120,74 +120,83 @@ void Loader::read(const std::vector<PartToLoad>& parts) {
   ThreadContext context(domain_);
   loaded_.cells = &RestoredCells::create(context, loaded_.homes);
   replays_ = new (context.allocate(sizeof(Replays))) Replays(*loaded_.cells);
-
-  // Of a part that is shared out, the records must first say which blocks they need.
-  const auto is_whole = [](const File& file) { return file.part->source.shares == 1; };
-  in_parallel(files_.size(), [&](std::size_t index) {
-    File& file = files_[index];
-    read_file(file, true, [&](const BlockName&) { return is_whole(file); });
-  });
-  boost::unordered_flat_set<BlockName> needed;
-  for (File& file : files_) {
-    for (const BlockName& name : std::exchange(file.needed, {})) needed.insert(name);
-  }
-  if (needed.empty()) return;
-  in_parallel(files_.size(), [&](std::size_t index) {
-    File& file = files_[index];
-    if (is_whole(file) || archive_.files.at(file.id).is_spill()) return;
-    read_file(file, false, [&](const BlockName& name) { return needed.contains(name); });
-  });
+  in_parallel(files_.size(), [&](std::size_t index) { survey(files_[index]); });
 }
 
-void Loader::read_file(File& file, bool reads_records,
-                       const std::function<bool(const BlockName&)>& wants_block) {
+// `visit` ends each record.
+void Loader::each_live_record(const File& file,
+                              const std::function<void(RecordReader&, RecordKind, RecordPlace)>& visit) {
   const DataFile& data = archive_.files.at(file.id);
-  ThreadContext context(domain_);
-  ByteWriter room;
-  file.taken.resize(data.is_spill() ? 0 : data.records);
   blaming(data.name, [&] {
     RecordReader in(*domain_.attempt.disk, data);
     for (std::uint32_t index = 0; index < data.records; ++index) {
       const RecordPlace place = in.place();
       in.begin();
-      if (!data.is_live(index)) {
-        in.skip();
-        continue;
-      }
-      const auto kind = in.get<RecordKind>();
-      if (kind == RecordKind::block) {
-        const auto name = in.get<BlockName>();
-        const std::size_t bytes = in.left();
-        const bool is_deferred = data.is_spill() || bytes >= least_deferred_bytes;
-        if (!is_deferred && wants_block(name)) {
-          Block& block = read_block_contents(context, in, name);
-          block.saved = {file.id, index};
-          keep_in_memory(context, name, block);
-          continue;
-        }
-        // Even a block that is never wanted is checked, since a damaged name would hide it.
-        in.end();
-        const std::lock_guard hold(lock_);
-        if (is_deferred && reads_records) replays_->blocks().add(context, name, file.id, data, place, bytes);
-        continue;
-      }
-      const Record record(kind, read_rest(in, room), {});
-      if (!reads_records || !std::ranges::any_of(record.addresses, [&](const Address& address) {
-            return file.part->takes(kind, address);
-          }))
-        continue;
-      file.taken.at(index) = true;
-      file.cells += record.addresses.size() + room.size() / record_bytes_each_cell;
-      file.has_coroutines = file.has_coroutines || kind == RecordKind::coroutine;
-      if (file.part->source.shares != 1) std::ranges::copy(record.blocks(), std::back_inserter(file.needed));
+      data.is_live(index) ? visit(in, in.get<RecordKind>(), place) : in.skip();
     }
+  });
+}
+
+void Loader::survey(File& file) {
+  const DataFile& data = archive_.files.at(file.id);
+  ThreadContext context(domain_);
+  ByteWriter room;
+  file.taken.resize(data.is_spill() ? 0 : data.records);
+  each_live_record(file, [&](RecordReader& in, RecordKind kind, RecordPlace place) {
+    if (kind == RecordKind::block) {
+      const auto name = in.get<BlockName>();
+      const std::size_t bytes = in.left();
+      // Even a block that is never wanted is checked, since a damaged name would hide it.
+      in.end();
+      if (!data.is_spill() && bytes < least_indexed_bytes) {
+        file.has_small_blocks = true;
+        return;
+      }
+      const std::lock_guard hold(lock_);
+      return replays_->blocks().add(context, name, file.id, data, place, bytes);
+    }
+    const Record record(kind, read_rest(in, room), {});
+    if (std::ranges::none_of(record.addresses,
+                             [&](const Address& address) { return file.part->takes(kind, address); }))
+      return;
+    file.taken.at(place.index) = true;
+    file.cells += record.addresses.size() + room.size() / record_bytes_each_cell;
+    if (kind == RecordKind::coroutine) {
+      file.has_coroutines = true;
+      std::ranges::copy(record.blocks(), std::back_inserter(file.of_histories));
+    } else if (file.part->source.shares != 1) {
+      std::ranges::copy(record.blocks(), std::back_inserter(file.needed));
+    }
+  });
+}
+
+boost::unordered_flat_set<BlockName> Loader::take_names(std::vector<BlockName> File::*list) {
+  boost::unordered_flat_set<BlockName> names;
+  for (File& file : files_) {
+    for (const BlockName& name : std::exchange(file.*list, {})) names.insert(name);
+  }
+  return names;
+}
+
+void Loader::read_small_blocks(const std::function<bool(const File&, const BlockName&)>& wants) {
+  in_parallel(files_.size(), [&](std::size_t index) {
+    const File& file = files_[index];
+    if (!file.has_small_blocks) return;
+    ThreadContext context(domain_);
+    each_live_record(file, [&](RecordReader& in, RecordKind kind, RecordPlace place) {
+      if (kind != RecordKind::block) return in.skip();
+      const auto name = in.get<BlockName>();
+      if (in.left() >= least_indexed_bytes || !wants(file, name)) return in.skip();
+      Block& block = read_block_contents(context, in, name);
+      block.saved = {file.id, place.index};
+      keep_in_memory(context, name, block);
+    });
   });
 }
 
 void Loader::keep_in_memory(ThreadContext& context, const BlockName& name, Block& block) {
   const std::lock_guard hold(lock_);
-  if (!in_memory_.emplace(name, &block).second) return context.release(block);
-  if (!domain_.alone()) SharedBuffers(context).list(block);
+  if (!in_memory_.emplace(name, &block).second) context.release(block);
 }
 
 Block* Loader::in_memory(const BlockName& name) const {
@@ -197,6 +206,8 @@ Block* Loader::in_memory(const BlockName& name) const {
 
 void Loader::rebuild() {
   ThreadContext context(domain_);
+  if (const auto names = take_names(&File::of_histories); !names.empty())
+    read_small_blocks([&](const File& /*file*/, const BlockName& name) { return names.contains(name); });
   replays_->blocks().sort(context, [this](const BlockName& name) { return in_memory(name); });
   std::size_t cells = 0;
   for (const File& file : files_) cells += file.cells;
@@ -213,6 +224,10 @@ void Loader::rebuild() {
     replay(context);
     loaded_.cells->keep_linked(context);
   }
+  // A block that a spill has too is taken from there, since a replay may have kept that copy.
+  read_small_blocks([this, needed = take_names(&File::needed)](const File& file, const BlockName& name) {
+    return (file.part->source.shares == 1 || needed.contains(name)) && !replays_->blocks().has(name);
+  });
   each_record([this](Worker& worker, Resolver& resolver, Record& record, File& file) {
     if (record.kind == RecordKind::coroutine) return;
     if (record.kind != RecordKind::task) return rebuild_value(worker, resolver, record, *file.part);

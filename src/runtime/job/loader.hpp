@@ -1,7 +1,7 @@
 // Rebuilds a domain's values and tasks from its parts of a checkpoint, and has its coroutines replayed. It
 // runs off the agent's thread, which goes on answering meanwhile. Every byte is checked as it is read.
 //
-// A replay makes its coroutine's buffers a second time, so large blocks are read only after that. Records
+// A replay makes its coroutine's buffers a second time, so only histories' blocks are read before that. Records
 // would take as much memory as what they stand for, so they are not kept, but read again for each step.
 #pragma once
 
@@ -47,14 +47,19 @@ class Loader {
     std::vector<bool> taken{};  // for each record: it is of a value or task of this domain's
     std::size_t cells = 0;      // about how many those name
     bool has_coroutines = false;
-    std::vector<BlockName> needed{};
+    bool has_small_blocks = false;
+    std::vector<BlockName> needed{};  // if its part is shared out
+    std::vector<BlockName> of_histories{};
     std::vector<Task*> tasks{};
   };
   using Rebuild = std::function<void(Worker&, Resolver&, Record&, File&)>;
 
   void read_manifest(Part& part, bool first);
   void in_parallel(std::size_t count, const std::function<void(std::size_t)>& work);
-  void read_file(File& file, bool reads_records, const std::function<bool(const BlockName&)>& wants_block);
+  void each_live_record(const File& file, const std::function<void(RecordReader&, RecordKind, RecordPlace)>& visit);
+  void survey(File& file);
+  boost::unordered_flat_set<BlockName> take_names(std::vector<BlockName> File::*list);
+  void read_small_blocks(const std::function<bool(const File&, const BlockName&)>& wants);
   void keep_in_memory(ThreadContext& context, const BlockName& name, Block& block);
   // With a reference, or null.
   Block* in_memory(const BlockName& name) const;

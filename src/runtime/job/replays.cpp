@@ -16,7 +16,8 @@ class Replays::HistoryResolver final : public Resolver {
   HistoryResolver(ThreadContext& context, Replays& replays, const History& history)
       : context_(context), replays_(replays) {
     for (Block* const block : history.blocks()) in_memory_.emplace(context.name_of(*block), block);
-    await_room(std::min<std::size_t>(history.taken_bytes, context.domain().budget.limit()));
+    if (history.taken_bytes >= Budget::notable_bytes)
+      await_room(std::min<std::size_t>(history.taken_bytes, context.domain().budget.limit()));
   }
   ~HistoryResolver() override {
     if (reserved_bytes_ == 0) return;

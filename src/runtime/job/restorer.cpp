@@ -115,6 +115,11 @@ void Restorer::begin_everywhere() {
 
 void Restorer::begin() {
   claims_.end();
+  // Or new tasks would be given ranks, and wait behind these whatever their priorities.
+  const auto has_priority = [](const Task* task) { return task->spec.has_given_priority(); };
+  if (std::ranges::any_of(loader_.loaded().tasks, has_priority) ||
+      std::ranges::any_of(loader_.loaded().spread_tasks, has_priority))
+    domain_.peer_loads.note_priority();
   for (Task* const task : std::exchange(loader_.loaded().tasks, {})) {
     if (task->coroutine != nullptr) {
       context_.resume_replayed(*task);

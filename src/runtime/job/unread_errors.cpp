@@ -10,7 +10,7 @@ using Catches = ErrorLedger::Catches;
 constexpr std::size_t most_shown = 3;
 constexpr std::size_t catches_worth_a_round = 1024;
 
-enum Sum : std::size_t { settled, uncaught, untracked_throws, untracked_catches };
+enum Sum : std::size_t { settled, uncaught, untracked_throws };
 
 std::vector<Catches> catches_in(const Words& words) {
   std::vector<Catches> all;
@@ -35,8 +35,7 @@ ErrorRounds::ErrorRounds(ThreadContext& context, Messenger& messenger, Waves& wa
   const auto answer = [this] {
     const ErrorLedger::Sums sums = ledger_.sums();
     Answer own{{static_cast<std::uint64_t>(settled_), static_cast<std::uint64_t>(sums.uncaught),
-                static_cast<std::uint64_t>(sums.untracked_throws),
-                static_cast<std::uint64_t>(sums.untracked_catches)}};
+                static_cast<std::uint64_t>(sums.untracked_throws)}};
     for (const std::string& text : ledger_.uncaught(most_shown)) own.lines += text + '\0';
     return own;
   };
@@ -75,12 +74,11 @@ void ErrorRounds::hand_out(const Words& catches, const std::function<void(Unread
 }
 
 UnreadErrors ErrorRounds::unread_in(const Answer& ledgers) const {
-  // A catch that no ledger paired may be of an untracked throw. One that a full ledger only counted may be of
-  // any throw.
+  // A catch that no ledger paired may be of an untracked throw.
   const std::int64_t untracked =
       sum_of(ledgers, untracked_throws) - std::max<std::int64_t>(unmatched_catches_, 0);
   const std::int64_t count =
-      sum_of(ledgers, uncaught) + std::max<std::int64_t>(untracked, 0) - sum_of(ledgers, untracked_catches);
+      sum_of(ledgers, uncaught) + std::max<std::int64_t>(untracked, 0);
   if (count <= 0) return {};
   UnreadErrors found{static_cast<std::uint64_t>(count)};
   std::istringstream in(ledgers.lines);

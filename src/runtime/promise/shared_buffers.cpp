@@ -30,7 +30,9 @@ BufferName name_of(ThreadContext& context, const Slice& slice) {
   const Listing* listing = slice.owner->listed.load(std::memory_order_acquire);
   for (int steps = 0; listing != nullptr && steps < longest_search;
        ++steps, listing = listing->next_of_block) {
-    if (listing->slice.data == slice.data && !listing->name.is_alias()) return listing->name;
+    // A block's first part begins where the whole block does.
+    if (listing->slice.data == slice.data && listing->slice.size == slice.size && !listing->name.is_alias())
+      return listing->name;
   }
   if (slice.size == slice.owner->size) return {context.name_of(*slice.owner), BufferName::whole};
   return {context.name_of(*slice.owner), static_cast<std::uint64_t>(slice.data - slice.owner->data())};

@@ -142,8 +142,7 @@ Block* new_block(std::size_t bytes) {
     Entered()->note_allocation(bytes);
   }
   Block* const block = Entered()->new_block(bytes);
-  // A replay compares what a coroutine passes on, even the bytes that it never wrote.
-  if (worker().is_recording()) std::memset(block->data(), 0, bytes);
+  if (worker().is_recording()) worker().record_block(*block);
   return block;
 }
 
@@ -230,7 +229,7 @@ void expect_large_copy(void* memory, std::size_t bytes) noexcept {
 }
 
 void rethrow(Parcel& failure) {
-  worker().domain().errors.note_caught(worker(), failure, 1);
+  worker().note_caught(failure, 1);
   throw runtime::PassedError(failure);
 }
 

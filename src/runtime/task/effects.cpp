@@ -26,6 +26,12 @@ void Worker::note_allocation(std::size_t bytes) {
   if (task_ != nullptr) reservation_.spend(*task_, bytes);
 }
 
+void Worker::record_block(Block& block) {
+  if (block.size < Budget::notable_bytes) recorder_.note_taken(sizeof block + block.size);
+  // A replay compares what a coroutine passes on, even the bytes that it never wrote.
+  std::memset(block.data(), 0, block.size);
+}
+
 // Turns a copy of the running task's spec into its next child's.
 void Worker::derive(TaskSpec& spec, std::uint32_t kind, const hints* wishes, detail::SourceLine where) {
   spec.ordinal = children_++;
@@ -177,7 +183,7 @@ void Worker::return_exception(const std::exception_ptr& thrown) {
     std::rethrow_exception(thrown);
   } catch (const PassedError& passed) {
     returned_value_ = retain(passed.failure());
-    return domain().errors.note_caught(*this, *returned_value_, -1);
+    return note_caught(*returned_value_, -1);
   } catch (const user_error& for_user) {
     message = for_user.what();
   } catch (const std::exception& own) {

@@ -11,9 +11,15 @@ namespace troth::runtime {
 namespace {
 
 constexpr std::size_t least_capacity = 4096;
-// So the ledger takes at most a fiftieth of a budget of over 128 MiB.
+// So the ledger takes at most a fortieth of a budget of over 128 MiB.
 constexpr std::size_t budget_each_entry = std::size_t{32} << 10;
 constexpr std::size_t kept_bytes = 440;
+constexpr std::chrono::microseconds nap{200};
+
+// For a domain's own errors, and again for those of others.
+std::size_t capacity_of(const Domain& domain) {
+  return std::max(least_capacity, domain.budget.limit() / budget_each_entry);
+}
 
 std::uint64_t id_of(const Parcel& failure) {
   return XXH3_64bits_withSeed(failure.body, failure.body_bytes, failure.maker) | 1;
@@ -47,18 +53,21 @@ ErrorLedger::Index<ErrorLedger::Age>& ErrorLedger::queue_of(const Entry& entry) 
   return entry.thrown == 0 ? foreign_ : entry.caught > 0 ? caught_ : uncaught_;
 }
 
-ErrorLedger::Entry* ErrorLedger::entry_of(ThreadContext& context, std::uint64_t id) {
-  if (const auto found = entries_.find(id); found != entries_.end()) return &*found;
-  if (entries_.size() >= std::max(least_capacity, context.domain().budget.limit() / budget_each_entry)) {
-    if (caught_.empty()) return nullptr;
-    erase(context, *caught_.begin());
-  }
+bool ErrorLedger::make_room_for_throw(ThreadContext& context) {
+  if (entries_.size() - foreign_.size() < capacity_of(context.domain())) return true;
+  if (caught_.empty()) return false;
+  erase(context, *caught_.begin());
+  return true;
+}
+
+ErrorLedger::Entry& ErrorLedger::entry_of(ThreadContext& context, std::uint64_t id) {
+  if (const auto found = entries_.find(id); found != entries_.end()) return *found;
   Entry& entry = *context.create<Entry>();
   entry.id = id;
   entry.serial = ++last_serial_;
   entries_.insert(entry);
   foreign_.push_back(entry);
-  return &entry;
+  return entry;
 }
 
 void ErrorLedger::add(Entry& entry, std::int64_t thrown, std::int64_t caught) {
@@ -83,9 +92,10 @@ void ErrorLedger::note_thrown(ThreadContext& context, const Parcel& failure) {
   Parcel* text = context.new_failure(abridged(message_of(failure), kept_bytes));
   {
     const std::lock_guard hold(lock_);
-    if (Entry* const entry = entry_of(context, id)) {
-      std::swap(entry->text, text);
-      add(*entry, 1, 0);
+    if (entries_.count(id) != 0 || make_room_for_throw(context)) {
+      Entry& entry = entry_of(context, id);
+      std::swap(entry.text, text);
+      add(entry, 1, 0);
     } else {
       ++sums_.untracked_throws;
     }
@@ -96,13 +106,15 @@ void ErrorLedger::note_thrown(ThreadContext& context, const Parcel& failure) {
 
 void ErrorLedger::note_caught(ThreadContext& context, const Parcel& failure, int change) {
   const std::uint64_t id = id_of(failure);
+  const Domain& domain = context.domain();
+  // A round takes them away, but it may be held up by any domain.
+  while (foreign_errors() >= capacity_of(domain) && !domain.has_failed() && !domain.uplink.sealed.load())
+    domain.clock.sleep(nap);
   const std::lock_guard hold(lock_);
   if (id == dropped_.id) {
     dropped_.caught += change;
-  } else if (Entry* const entry = entry_of(context, id)) {
-    add(*entry, 0, change);
   } else {
-    sums_.untracked_catches += change;
+    add(entry_of(context, id), 0, change);
   }
 }
 

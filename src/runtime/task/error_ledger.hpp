@@ -31,11 +31,11 @@ class ErrorLedger {
   };
   struct Sums {
     std::int64_t uncaught = 0;
-    std::int64_t untracked_throws = 0;  // these two found the ledger full
-    std::int64_t untracked_catches = 0;
+    std::int64_t untracked_throws = 0;  // that found the ledger full
   };
 
   void note_thrown(ThreadContext& context, const detail::Parcel& failure);
+  // It may wait for the agent, so a replay must not call it.
   void note_caught(ThreadContext& context, const detail::Parcel& failure, int change);
   // For a promise that was dropped unset while it had a future. It is no exception, so it is never counted.
   void note_dropped(ThreadContext& context, const detail::Parcel& failure);
@@ -82,8 +82,9 @@ class ErrorLedger {
   using Index = boost::intrusive::set<Entry, boost::intrusive::base_hook<Hook<Key>>,
                                       boost::intrusive::key_of_value<Key>>;
 
-  // These require the lock. The first returns null if the ledger is full.
-  Entry* entry_of(ThreadContext& context, std::uint64_t id);
+  // These require the lock. The first returns false if the ledger is full.
+  bool make_room_for_throw(ThreadContext& context);
+  Entry& entry_of(ThreadContext& context, std::uint64_t id);
   Index<Age>& queue_of(const Entry& entry);
   void add(Entry& entry, std::int64_t thrown, std::int64_t caught);
   void erase(ThreadContext& context, Entry& entry);

@@ -72,7 +72,7 @@ struct History {
   SharedVector<std::byte> events;
   std::uint64_t effects = 0;  // a running hash of all that the coroutine did
   std::uint64_t buffers = 0;  // and one of the contents of the buffers that it passed on
-  // The sum of its notable allocations, values and chunks, which is the most that a replay can need.
+  // The sum of its buffers, values and chunks, which is the most that a replay can need.
   std::uint64_t taken_bytes = 0;
   Store* store = nullptr;
   bool dropped = false;  // it outgrew its room on the disk, so the coroutine cannot be saved

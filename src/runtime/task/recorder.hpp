@@ -29,7 +29,7 @@ class Recorder {
   void discard(History& history);
 
   void note_taken(std::size_t bytes) {
-    if (active() && bytes >= Budget::notable_bytes) history_->taken_bytes += bytes;
+    if (active() && !replaying()) history_->taken_bytes += bytes;
   }
   void effect(const Address& address);
   // For each part in turn that may have padding, before the effect of its parcel.

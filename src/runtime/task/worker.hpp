@@ -73,6 +73,8 @@ class Worker : public Dataflow {
 
   // The API, for the running task; see troth/detail/calls.hpp.
   [[gnu::noinline]] void note_allocation(std::size_t bytes);
+  // For a new block, while is_recording().
+  void record_block(Block& block);
   void uncache(Block& block) {
     if (recorder_.replaying()) recorder_.uncache(block);
     SharedBuffers(*this).make_exclusive(block);
@@ -86,6 +88,10 @@ class Worker : public Dataflow {
   void return_value(Parcel& value);
   void return_future(Cell* cell);
   [[gnu::noinline]] void return_exception(const std::exception_ptr& thrown);
+  // The ledger covers one attempt, and a replay's errors are of an earlier one.
+  void note_caught(const Parcel& failure, int change) {
+    if (!recorder_.replaying()) domain().errors.note_caught(*this, failure, change);
+  }
   bool take_input(std::size_t index);
   const void* share_input(std::size_t index, std::size_t bytes, detail::Decoder decoder);
   void drop(detail::Decoded& object);
