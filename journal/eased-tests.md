@@ -23,10 +23,10 @@
 
 | Test | What was eased | Now |
 |---|---|---|
-| tests/rma/large_cluster_test.cpp | Any arrival renewed the 30 s for which it waits for one peer. | Replaced: 30 s for each peer again, counted in the CPU time that both processes have had. Under a sanitizer it is 90 s. Some arrival must also come in every 30 s of real time. |
+| tests/rma/large_cluster_test.cpp | Any arrival renewed the 30 s for which it waits for one peer. | Restored: 30 s of real time for each peer, where a round takes 2 s. Only the sanitized runs, which look for races and where a round takes 20 s, allow 90 s of CPU time and 30 s between arrivals. |
 | tests/sim/check-plants | 32,000 seeds, and a seed that failed without a fault was only printed. | Restored to 2,000, and such a seed fails the check. The four faults that seeds find most rarely have named traps; one trap is new, and one has twice the seeds. |
 | tests/cluster/test_queue.py | It lost deleting by name on a full cluster. | Restored, beside `--all`. |
-| `ATaskIsRecordedForADroppedCutAfterTheNextIsArmed` | Nothing, but its margin had gone. It wanted over 300 restores from 300 seeds. e7665cb had 396, and the code since has 300 to 322, as the schedule falls. Why fewer cuts commit is not known. It is not that more are given up: e7665cb's rule for that gave 307 where this one gave 314. | Replaced: the same seeds and 200 more must give over 400 restores. That checks more cuts, but allows fewer for each run. |
+| `ATaskIsRecordedForADroppedCutAfterTheNextIsArmed` | It wanted over 300 restores from 300 seeds, and came to ask for 400 from 500. | Restored, with [its margin](bugs/slow-simulated-agent.md). |
 | `lists` in tests/budget | Its values went from 200 to 300 bytes when holding back the smallest was undone. | The 200-byte form is in tests/open. The 300-byte form still fails at e7665cb. |
 | tests/bem/solver_test.py | Residuals under 1e-14 count as 1e-14 when two are compared. | Kept. Only the tolerance of 1e-9 gets there, where the solver says 1e-15 and the reference, whose own rounding is larger, 3e-15. |
 

@@ -14,7 +14,7 @@ namespace {
 
 constexpr Peer peers = 2000;
 constexpr std::size_t sends_each = 100;
-constexpr Duration longest_wait = TROTH_SLOWDOWN * 30s;  // for one peer
+constexpr Duration longest_sanitized_wait = 90s;  // for one peer
 
 std::size_t allocated_bytes() {
   const auto heap = mallinfo2();
@@ -85,13 +85,17 @@ void serve_all(std::size_t tls_bytes) {
   ASSERT_EQ(clock_getcpuclockid(child, &childs_clock), 0);
   for (const std::uint64_t round : {1, 2}) {
     for (const auto& node : network.nodes) {
-      // Both processes spin, so on an idle machine each one's CPU time is the real time. A peer's turn may
-      // come last, and on a loaded machine only the time in which both ran counts against it.
+      if (TROTH_SANITIZED == 0) {
+        ASSERT_TRUE(network.run_until([&] { return node->region[0] >= round; }));
+        continue;
+      }
+      // A peer's turn may come last, and a round takes 20 s under ThreadSanitizer. Both processes spin, so
+      // only the time in which both ran counts against it.
       const Duration own = cpu_time(CLOCK_PROCESS_CPUTIME_ID);
       const Duration childs = cpu_time(childs_clock);
       while (node->region[0] < round) {
         ASSERT_LT(std::min(cpu_time(CLOCK_PROCESS_CPUTIME_ID) - own, cpu_time(childs_clock) - childs),
-                  longest_wait);
+                  longest_sanitized_wait);
         ASSERT_TRUE(network.run_until([&, before = arrivals] { return arrivals > before; }));
       }
     }

@@ -186,8 +186,8 @@ TEST(CheckpointTrap, ATaskIsRecordedForADroppedCutAfterTheNextIsArmed) {
   // About one run in 100 has the race with the first, and one in 25 with the second.
   for (const Preemption preemption : {Preemption{16, 500us}, Preemption{4, 2ms}}) {
     settings.preemption = preemption;
-    // Only a restore shows a wrong cut. A run with the second has about one.
-    EXPECT_GT(run_seeds(500, settings, program)[Probe::restores], 400U);
+    const Probes probes = run_seeds(300, settings, program);
+    EXPECT_GT(probes[Probe::restores], probes[Probe::runs]);
   }
 }
 

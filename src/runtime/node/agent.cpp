@@ -84,8 +84,8 @@ void Agent::step(bool by_worker) {
   constexpr int most_rounds = 16;
   bool moved = true;
   for (int round = 0; moved && round < most_rounds; ++round) {
-    exchange_.tend(context_, now);
-    credit_.tend();
+    if (!domain.alone() || !exchange_.idle()) exchange_.tend(context_, now);
+    if (!domain.alone()) credit_.tend();
     resume_held();
     supervisor_.tend(now);
     checkpointer_.tend(now);
