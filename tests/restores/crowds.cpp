@@ -268,7 +268,8 @@ task<long> part_of_a_block(Job job) {
   std::vector<future<Block>> parts;
   for (long machine = 0; machine < job.count; ++machine) {
     const future<Block> part = spawn<second_part>(on(machine), tables[machine]);
-    for (long step = 1; step < job.count; ++step) parts.push_back(spawn<same_block>(on(machine + step), part));
+    for (long step = 1; step < job.count; ++step)
+      parts.push_back(spawn<same_block>(on(machine + step), part));
   }
   co_await spawn<look_up>(parts);
   std::filesystem::create_directory(job.release_file + ".sent");

@@ -1,8 +1,9 @@
 // Rebuilds a domain's values and tasks from its parts of a checkpoint, and has its coroutines replayed. It
 // runs off the agent's thread, which goes on answering meanwhile. Every byte is checked as it is read.
 //
-// A replay makes its coroutine's buffers a second time, so only histories' blocks are read before that. Records
-// would take as much memory as what they stand for, so they are not kept, but read again for each step.
+// A replay makes its coroutine's buffers a second time, so only histories' blocks are read before that.
+// Records would take as much memory as what they stand for, so they are not kept, but read again for each
+// step.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -56,7 +57,8 @@ class Loader {
 
   void read_manifest(Part& part, bool first);
   void in_parallel(std::size_t count, const std::function<void(std::size_t)>& work);
-  void each_live_record(const File& file, const std::function<void(RecordReader&, RecordKind, RecordPlace)>& visit);
+  void each_live_record(const File& file,
+                        const std::function<void(RecordReader&, RecordKind, RecordPlace)>& visit);
   void survey(File& file);
   boost::unordered_flat_set<BlockName> take_names(std::vector<BlockName> File::*list);
   void read_small_blocks(const std::function<bool(const File&, const BlockName&)>& wants);

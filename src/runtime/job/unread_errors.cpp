@@ -77,8 +77,7 @@ UnreadErrors ErrorRounds::unread_in(const Answer& ledgers) const {
   // A catch that no ledger paired may be of an untracked throw.
   const std::int64_t untracked =
       sum_of(ledgers, untracked_throws) - std::max<std::int64_t>(unmatched_catches_, 0);
-  const std::int64_t count =
-      sum_of(ledgers, uncaught) + std::max<std::int64_t>(untracked, 0);
+  const std::int64_t count = sum_of(ledgers, uncaught) + std::max<std::int64_t>(untracked, 0);
   if (count <= 0) return {};
   UnreadErrors found{static_cast<std::uint64_t>(count)};
   std::istringstream in(ledgers.lines);
