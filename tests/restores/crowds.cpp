@@ -109,6 +109,8 @@ task<long> small_tasks(Job job) {
   co_return co_await sum;
 }
 
+future<long> own_count(const Job& job) { return spawn<plus>(job.open, job.count); }
+
 future<List> pass_on(future<List> list) { return list; }
 future<long> first_of(const List& list) { return list.front(); }
 long after(const List& /*list*/) { return 0; }
@@ -351,6 +353,7 @@ future<long> root(const std::vector<std::string>& arguments) {
       {"long_history", start<long_history>},
       {"small_values", start<small_values>},
       {"small_tasks", start<small_tasks>},
+      {"own_count", start<own_count>},
       {"forwarded", start<forwarded>},
       {"temporaries", start<in_turn<use_a_temporary<mebibyte>, 0>>},
       {"small_temporaries", start<in_turn<use_a_temporary<2 * kibibyte>, 0>>},

@@ -1,7 +1,10 @@
 """A job that fits its budget also fits it with its histories, and while it is restored."""
 
+import contextlib
+import itertools
 import os
 import pathlib
+import shutil
 import signal
 from typing import Any
 
@@ -146,6 +149,38 @@ class TableTest(CrowdTest):
 
     def test_a_restored_buffer_that_others_could_have_shared_is_updated_in_place(self) -> None:
         self.assert_held_once("updated_later", 2)
+
+
+class BackupTest(CrowdTest):
+    def saved_once(self, count: int) -> tuple[str, pathlib.Path]:
+        self.environment["TROTH_CHECKPOINT_MS"] = "2000"
+        job = self.troth("submit", "--", CROWDS, "own_count", self.release_file, count).strip()
+        eventually("a checkpoint commits", lambda: self.job(job)["checkpoints"])
+        return job, self.folder("m0") / "checkpoints" / job / "files"
+
+    def report_after_a_mixup(self, renames: bool) -> Any:
+        self.up(1)
+        earlier, files = self.saved_once(1)
+        backup = self.scratch / "backup"
+        # On a slow machine, the next checkpoint may take some away.
+        with contextlib.suppress(shutil.Error):
+            shutil.copytree(files, backup)
+        self.troth("cancel", earlier)
+        job, files = self.saved_once(2)
+        shutil.copytree(backup, files, dirs_exist_ok=True)
+        if renames:
+            for old, manifest in itertools.product(backup.glob("*.manifest"), files.glob("*.manifest")):
+                shutil.copyfile(old, manifest)
+        os.kill(self.machine("m0")["node_pids"][0], signal.SIGKILL)
+        self.release()
+        return self.wait(job)
+
+    def test_another_jobs_files_do_not_replace_a_jobs_own(self) -> None:
+        report = self.report_after_a_mixup(renames=False)
+        self.assertEqual((report["result"], report["attempts"]), ("2", 2), report["history"])
+
+    def test_another_jobs_manifest_is_refused_under_the_name_of_a_jobs_own(self) -> None:
+        self.assertEqual(self.report_after_a_mixup(renames=True)["result"], "2")
 
 
 class ThreadTest(CrowdTest):

@@ -1,5 +1,6 @@
 #include "runtime/job/archive.hpp"
 
+#include <fmt/format.h>
 #include <xxhash.h>
 
 namespace troth::runtime {
@@ -8,6 +9,8 @@ namespace {
 constexpr std::string_view manifest_tag = "troth-manifest-v3\n";
 
 std::uint64_t checksum(Bytes bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
+std::string ending_for(Bytes manifest) { return fmt::format("-{:016x}.manifest", checksum(manifest)); }
 
 }  // namespace
 
@@ -55,6 +58,13 @@ Manifest Manifest::decode(Bytes bytes) {
   return manifest;
 }
 
+std::string Manifest::write(Disk& disk, const std::string& stem) const {
+  const ByteWriter encoded = encode();
+  std::string name = stem + ending_for(encoded.bytes());
+  disk.append(name, encoded.bytes());
+  return name;
+}
+
 Manifest Manifest::read(Disk& disk, const std::string& name) {
   std::vector<std::byte> bytes;
   std::size_t size = 0;
@@ -62,7 +72,10 @@ Manifest Manifest::read(Disk& disk, const std::string& name) {
     bytes.resize(2 * size + (std::size_t{64} << 10));
     size += disk.read(name, size, std::span(bytes).subspan(size));
   }
-  return decode(Bytes(bytes).first(size));
+  bytes.resize(size);
+  Manifest manifest = decode(bytes);
+  if (!name.ends_with(ending_for(bytes))) throw Malformed("it belongs to another checkpoint");
+  return manifest;
 }
 
 }  // namespace troth::runtime

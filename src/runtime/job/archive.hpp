@@ -41,6 +41,8 @@ struct Manifest {
   OpenedLibraries libraries{};
 
   [[nodiscard]] ByteWriter encode() const;
+  // Returns the file's name, which ends in a hash of its contents. So no other manifest can pass for it.
+  std::string write(Disk& disk, const std::string& stem) const;
   // These throw Malformed.
   static Manifest decode(Bytes bytes);
   static Manifest read(Disk& disk, const std::string& name);

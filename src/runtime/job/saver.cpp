@@ -35,8 +35,11 @@ Saver::~Saver() {
   for (Spill* const spill : new_spills_) Spills(context_).release(*spill);
 }
 
+// A keeper knows a file by its name and size, so the time tells it from another job's.
 std::string Saver::next_file_name() {
-  return fmt::format("{:08x}-{}-{}.data", context_.domain().space, epoch_, ++archive_.last_file);
+  const Domain& domain = context_.domain();
+  return fmt::format("{:08x}-{}-{}-{:08x}.data", domain.space, epoch_, ++archive_.last_file,
+                     static_cast<std::uint32_t>(domain.clock.now().time_since_epoch().count()));
 }
 
 // Returns true if a record that has been written or added will do.
@@ -271,8 +274,7 @@ SavedPart Saver::write(Manifest manifest, const std::atomic<bool>& cancelled) {
     manifest.files.push_back(file);
     names.push_back(file.name);
   }
-  names.push_back(fmt::format("{:08x}-{}.manifest", domain.space, epoch_));
-  disk.append(names.back(), manifest.encode().bytes());
+  names.push_back(manifest.write(disk, fmt::format("{:08x}-{}", domain.space, epoch_)));
   note_young_files();
   retire_sparse_files();
   return {names, memory_bytes_};
