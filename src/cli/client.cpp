@@ -35,15 +35,20 @@ security::Credentials credentials_of(const fs::path& dir) {
   return security::Credentials::load(dir / keeper::credentials_folder);
 }
 
+// "" if the folder does not say.
+std::string setting_of(const fs::path& folder, const char* name) {
+  const Json config =
+      Json::parse(keeper::read_text(folder / keeper::config_file).value_or(""), nullptr, false);
+  return config.is_object() ? config.value(name, "") : "";
+}
+
 // The cluster that most of the first few keepers in `dir` belong to, or "", which any will answer.
 std::string cluster_of(const fs::path& dir) {
   std::vector<fs::path> folders = keeper_folders(dir);
   folders.resize(std::min<std::size_t>(folders.size(), 5));
   std::multiset<std::string> ids;
   for (const fs::path& folder : folders) {
-    const Json config =
-        Json::parse(keeper::read_text(folder / keeper::config_file).value_or(""), nullptr, false);
-    if (config.is_object()) ids.insert(config.value("cluster", ""));
+    if (const std::string id = setting_of(folder, "cluster"); !id.empty()) ids.insert(id);
   }
   ids.erase(keeper::not_yet_joined);
   // Keepers that inherited an older id will take the newest.
@@ -103,7 +108,10 @@ void refuse_if_elsewhere(const fs::path& dir) {
 }
 
 Client::Client(fs::path dir, Names addresses)
-    : dir_(std::move(dir)), tls_(credentials_of(dir_)), addresses_(std::move(addresses)) {
+    : dir_(std::move(dir)),
+      tls_(credentials_of(dir_)),
+      addresses_(std::move(addresses)),
+      may_be_copy_(addresses_.empty()) {
   tls_.set_cluster(cluster_of(dir_));
 }
 
@@ -118,6 +126,39 @@ void Client::refresh_addresses() {
       }
     }
   }
+}
+
+// It is a copy if the cluster has one of its keepers in another folder, and none in this one.
+void Client::refuse_if_copy() {
+  std::vector<fs::path> folders = keeper_folders(dir_);
+  std::ranges::copy(keeper::list_folder(dir_ / hosts_folder), std::back_inserter(folders));
+  const auto is_in_use = [](const fs::path& folder) {
+    return keeper::running_keeper(folder) || keeper::is_locked_elsewhere(folder);
+  };
+  may_be_copy_ = !folders.empty() && std::ranges::none_of(folders, is_in_use);
+  if (!may_be_copy_) return;
+  const Json status = connection_->call("status", {{"jobs", false}});
+  if (!status.contains("machines")) return;  // the keeper that it redirects to is asked next
+  std::map<std::string, fs::path> by_name;
+  for (const fs::path& folder : folders) by_name[setting_of(folder, "name")] = folder;
+  std::string copy;
+  for (const Json& machine : status["machines"]) {
+    const auto own = by_name.find(machine.at("name"));
+    const fs::path original = machine.value("dir", "");
+    if (own == by_name.end() || original.empty()) continue;
+    std::error_code absent;
+    if (fs::equivalent(own->second, original, absent)) return void(may_be_copy_ = false);
+    // The folder of a keeper that is down may have been moved here.
+    if (machine.at("state") != "down" || fs::exists(original / keeper::config_file, absent))
+      copy = fmt::format("{} is a copy of {}", own->second.string(), original.string());
+  }
+  may_be_copy_ = !copy.empty();
+  if (!may_be_copy_) return;
+  has_answered_ = false;
+  throw NotRunning(
+      fmt::format("the cluster of {} is not running: {}. To reach the one that runs, give its own folder, or "
+                  "add --connect {}",
+                  dir_.string(), copy, dialled_));
 }
 
 Connection& Client::connection() {
@@ -138,6 +179,7 @@ std::optional<Json> Client::ask(std::string address, const std::string& type, co
         dialled_ = address;
         connection_ = std::make_unique<Connection>(tls_, address, timeout);
       }
+      if (may_be_copy_) refuse_if_copy();
       Json answer = connection_->call(type, request);
       round.any_listening = has_answered_ = true;
       if (answer.contains("again")) {

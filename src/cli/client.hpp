@@ -46,6 +46,9 @@ struct NotRunning : NoAnswer {
   using NoAnswer::NoAnswer;
 };
 
+// In a cluster's folder, or on its hosts' disks, this has the folders of keepers that were started over ssh.
+inline constexpr const char* hosts_folder = "hosts";
+
 // `dir` itself if a keeper has it, and the folders of its stand-in machines.
 [[nodiscard]] std::vector<fs::path> keeper_folders(const fs::path& dir);
 
@@ -64,6 +67,7 @@ std::string stop_keeper(keeper::Connection& keeper, const Json& manner = Json::o
 class Client {
  public:
   // `dir` is a cluster's folder or any of its keepers'. `addresses` are tried before the ones that it names.
+  // Without them, a copy of keepers' folders counts as not running, though its addresses reach the originals.
   explicit Client(fs::path dir, Names addresses = {});
 
   // Asks the coordinator. While there is none it keeps trying, for `patience`, and then returns some keeper's
@@ -98,6 +102,7 @@ class Client {
   };
 
   void refresh_addresses();
+  void refuse_if_copy();
   [[nodiscard]] std::optional<Json> ask(std::string address, const std::string& type, const Json& request,
                                         keeper::Timeout timeout, Round& round);
 
@@ -107,6 +112,7 @@ class Client {
   std::unique_ptr<keeper::Connection> connection_;
   std::string dialled_;  // the address of `connection_`
   bool has_answered_ = false;
+  bool may_be_copy_;
   Instant may_start_until_;
 };
 

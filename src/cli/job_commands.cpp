@@ -7,6 +7,7 @@
 #include "cli/stored_results.hpp"
 #include "cli/trace.hpp"
 #include "cli/why.hpp"
+#include "control/unfinished_files.hpp"
 #include "keeper/coordinator/lives.hpp"
 
 namespace troth::cli {
@@ -136,7 +137,10 @@ void add_job_commands(CLI::App& app) {
   const auto add = [&](const char* name, const char* help, void (*run)(const Options&)) {
     CLI::App* command = app.add_subcommand(name, help);
     add_address_options(*command, options->where);
-    return command->callback([options, run] { run(*options); });
+    return command->callback([options, run] {
+      keeper::remove_unfinished_files_on_signals();
+      run(*options);
+    });
   };
   const auto add_for_job = [&](const char* name, const char* help, void (*run)(const Options&)) {
     CLI::App* command = add(name, help, run);

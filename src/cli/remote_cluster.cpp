@@ -160,10 +160,10 @@ RemoteCluster::RemoteCluster(const ClusterOptions& options, Life life) {
 
   sessions_.emplace(plan.hosts, plan.ssh);
   for (SshSession& session : *sessions_) {
-    session.send(
-        {{"task", "launch"},
-         {"life", life},
-         {"folder", life == Life::temporary ? fs::path(plan.disk) : disk / "hosts" / session.host().name}});
+    session.send({{"task", "launch"},
+                  {"life", life},
+                  {"folder", life == Life::temporary ? fs::path(plan.disk)
+                                                     : disk / hosts_folder / session.host().name}});
   }
   const bool founded = fs::exists(dir / hosts_file);
   Launch launch(plan, credentials, founded, life != Life::lasting);

@@ -12,6 +12,7 @@
 #include "cli/slurm.hpp"
 #include "cli/standard_input.hpp"
 #include "cli/trace.hpp"
+#include "control/unfinished_files.hpp"
 
 namespace troth::cli {
 
@@ -38,6 +39,7 @@ bool try_to(const std::function<void()>& step) {
 
 // `job_folder` is empty except under Slurm, where the tasks' output has been printed already.
 int report(const Options& options, Client& client, const Json& job, const fs::path& job_folder) {
+  keeper::remove_unfinished_files_on_signals();
   const std::string id = job.at("id");
   const fs::path out = options.out.empty() ? "." : options.out;
   if (job_folder.empty()) try_to([&] { print_logs(client, id, stderr); });

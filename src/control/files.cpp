@@ -7,6 +7,7 @@
 
 #include <fmt/format.h>
 
+#include "control/unfinished_files.hpp"
 #include "security/credentials.hpp"
 
 namespace troth::keeper {
@@ -62,10 +63,9 @@ Blob Checksum::blob() const {
 }
 
 Draft::Draft(const fs::path& folder)
-    : path_(folder / (".draft-" + security::random_hex(8))),
-      file_(path_, O_WRONLY | O_CREAT | O_EXCL, S_IRUSR | S_IWUSR) {}
+    : path_(folder / (".draft-" + security::random_hex(8))), file_(create_unfinished(path_)) {}
 
-Draft::~Draft() { discard(path_); }
+Draft::~Draft() { discard_unfinished(path_); }
 
 void Draft::append(std::string_view bytes) {
   write_all(file_.get(), bytes, path_.parent_path());

@@ -52,10 +52,6 @@ void pack_result(const std::string& job, const std::string& life, const Json& do
   }
 }
 
-ResultReader::~ResultReader() {
-  for (const fs::path& file : written_) discard(file);
-}
-
 void ResultReader::append(std::string_view bytes) try {
   if (failure_) return;
   if (!has_header_) {
@@ -67,14 +63,14 @@ void ResultReader::append(std::string_view bytes) try {
   }
   for (;;) {
     const std::string_view some = bytes.substr(0, left_);
-    if (draft_) {
-      draft_->append(some);
-    } else {
+    if (drafts_.empty()) {
       result_.text += some;
+    } else {
+      drafts_.back().append(some);
     }
     bytes.remove_prefix(some.size());
     left_ -= some.size();
-    if (left_ > 0 || written_.size() == sizes_.size()) return;
+    if (left_ > 0 || drafts_.size() == sizes_.size()) return;
     next_file();
   }
 } catch (const std::exception&) {
@@ -100,27 +96,25 @@ void ResultReader::read_header() {
   }
 }
 
-// A result may have more files than this process may keep open.
+// A result may have more files than this process may keep open, so each is closed under its passing name.
+void ResultReader::close_file() {
+  if (!drafts_.empty()) drafts_.back().publish(drafts_.back().path());
+}
+
 void ResultReader::next_file() {
-  if (draft_) {
-    const fs::path whole = draft_->path().string() + "-whole";
-    draft_->publish(whole);
-    written_.push_back(whole);
-    draft_.reset();
-  }
-  if (written_.size() == sizes_.size()) return;
-  const fs::path folder = result_.files[written_.size()].parent_path();
+  close_file();
+  const fs::path folder = result_.files[drafts_.size()].parent_path();
   fs::create_directories(folder);
-  draft_.emplace(folder);
-  left_ = sizes_[written_.size()];
+  left_ = sizes_[drafts_.size()];
+  drafts_.emplace_back(folder);
 }
 
 Unpacked ResultReader::publish() {
   if (failure_) std::rethrow_exception(failure_);
   if (!has_header_ || left_ > 0) throw std::runtime_error("the result is cut short");
-  for (std::size_t index = 0; index < written_.size(); ++index)
-    fs::rename(written_[index], result_.files[index]);
-  written_.clear();
+  close_file();
+  for (std::size_t index = 0; index < drafts_.size(); ++index)
+    drafts_[index].publish_private(result_.files[index]);
   return std::move(result_);
 }
 

@@ -5,6 +5,8 @@
 // launch/file_names.hpp has the form of NAME.
 #pragma once
 
+#include <deque>
+
 #include "control/files.hpp"
 
 namespace troth::keeper {
@@ -24,11 +26,6 @@ class ResultReader {
  public:
   // Without a `folder` it keeps only the text.
   explicit ResultReader(std::optional<fs::path> folder) : folder_(std::move(folder)) {}
-  ~ResultReader();
-  ResultReader(const ResultReader&) = delete;
-  ResultReader& operator=(const ResultReader&) = delete;
-  ResultReader(ResultReader&&) = delete;
-  ResultReader& operator=(ResultReader&&) = delete;
 
   // Throws nothing, since the bytes may yet turn out to be damaged. publish() throws what went wrong.
   void append(std::string_view bytes);
@@ -37,15 +34,15 @@ class ResultReader {
 
  private:
   void read_header();
+  void close_file();
   void next_file();
 
   std::optional<fs::path> folder_;
   std::string line_;
   bool has_header_ = false;
   std::vector<std::uint64_t> sizes_;  // of result_.files
-  std::vector<fs::path> written_;     // the same, under their passing names
-  std::optional<Draft> draft_;        // none while the text arrives
-  std::uint64_t left_ = 0;            // of the text or the draft
+  std::deque<Draft> drafts_;          // of those that have begun; none while the text arrives
+  std::uint64_t left_ = 0;            // of the text or the last draft
   Unpacked result_;
   std::exception_ptr failure_;
 };
