@@ -11,6 +11,7 @@ endif()
 enable_testing()
 
 add_custom_target(sanitized_tests)
+set(with_own_tmpdir ${PROJECT_SOURCE_DIR}/tests/support/with-own-tmpdir)
 
 # troth_sanitize(TEST target...): CI also runs TEST under each sanitizer, where it builds only these targets.
 function(troth_sanitize test)
@@ -46,7 +47,7 @@ endfunction()
 
 # troth_python_test(NAME FILE [CLASS...]): unittest classes that may import tests/support, run as one test.
 function(troth_python_test name file)
-  add_test(NAME ${name} COMMAND ${Python3_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/${file} ${ARGN})
+  add_test(NAME ${name} COMMAND ${with_own_tmpdir} ${Python3_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/${file} ${ARGN})
   set_tests_properties(${name} PROPERTIES TIMEOUT 900 SKIP_REGULAR_EXPRESSION "OK \\(skipped=" ENVIRONMENT
     "TROTH_BUILD=${PROJECT_BINARY_DIR};CXX=${CMAKE_CXX_COMPILER};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/support")
 endfunction()

@@ -1,10 +1,10 @@
-# Over ssh, both copies of a result can be on one shared file system (open)
+# Over ssh, both copies of a result could be on one shared file system
 
-Admitted by the manual, and shown by tests/open/test_durability.py. It takes a `DIR` that the hosts share, and no `--disk`. Both machines can then be lost with no harm, and the file server cannot. `wait` says so.
-Troth knows of no other place that lasts, and each choice was worse. None was built.
-
-| Choice | Why not |
-|---|---|
-| Default to `/var/tmp` or `/tmp` | Sites clean them, and on diskless hosts they are memory. Results would then vanish with no fault at all. |
-| Never call the job done | A cluster with only a shared file system would run nothing |
-| Refuse `up` without `--disk` | Stops a command that the manual gives, and the user's only answer may be the same file system |
+- **Found by:** the project's own manual, which admitted it.
+- **How it showed:** With a `DIR` that the hosts share and no `--disk`, a job was `done` with both copies on the file server.
+- **Cause:** Each host's folder is in `DIR` by default, and nothing looked at whose disk that is.
+- **Fix:** Each host leaves a file in its `DIR`, and a new one that sees another host's refuses to start. The user then names a local disk, or `DIR` itself. Two names for one host pass, as stand-in machines do.
+- **Test:** `test_hosts_that_share_the_folder_must_be_told_where_to_keep_results` in tests/launching/test_ssh.py. It replaces a test whose two hosts were one, which no choice of folder could satisfy.
+- **Cost:** One more option on such sites. A cluster of one host cannot grow to share its folder.
+- **Weighed:** Only the user knows which disk lasts. Sites clean `/var/tmp`, and on diskless hosts it is memory, so with that default results would vanish with no fault at all.
+- **Left:** A cluster that an earlier version started on several hosts goes on as it is, and so does a `--disk` or `TMPDIR` that is shared. `copies_share_file_system` shows both.

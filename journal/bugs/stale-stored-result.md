@@ -15,4 +15,14 @@
 - **Fix.** Each keeper's folder notes which of the earlier versions' results are still in the catalog, and the reader passes over that cluster's others. A record with no life gets one that is not on the list of deleted ones. Such jobs' results are matched by hash alone.
 - **Test.** tests/releases/test_releases.py, the two with `an_earlier_version` in their names.
 - **Cost.** The folder gains a file `standing`, which is sent once to each keeper that starts, and grows by 35 bytes for each such job.
-- **Left.** A folder that 0.2.0 or earlier left names no cluster, so its leftovers cannot be told from another cluster's results. Late requests needed nothing: an earlier version's job has a life as soon as a coordinator reads it.
+
+## Folders of 0.2.0, backups, and silence
+
+- **Found by** models testing the operator's tools and checking histories.
+- **Showed as** three faults. A result that 0.2.0 had deleted was given. One whose deletion a backup had undone was refused. And by reading: any failure to connect, even to a running cluster, let a stale folder answer.
+- **Cause.** A folder of 0.2.0 names no cluster. A folder's list of deletions only grew. Silence was taken for a stop.
+- **Fix.** Such a folder belongs to the cluster of those beside it in `machines` or `hosts`. The coordinator tells each keeper that starts which jobs are done, and it strikes them from the deletions that it started with.
+  The folders are read only if every address refuses, or `--dir` has no credentials.
+- **Test.** `test_a_result_that_was_deleted_before_folders_named_their_cluster_is_not_read` in tests/releases, and in `LeftoverTest` the two on a backup and on a cluster that may be running.
+- **Cost.** If the machines are off, `result` takes a second command, which the first names.
+- **Left.** Both of the first two need the cluster to have run once since the upgrade or the restore. Until then only its catalog knows.

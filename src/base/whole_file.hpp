@@ -2,6 +2,8 @@
 #pragma once
 
 #include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <array>
@@ -68,6 +70,14 @@ class OpenFile {
 
 [[nodiscard]] inline std::string read_whole_file(const std::filesystem::path& path) {
   return OpenFile(path, O_RDONLY).read_all();
+}
+
+// Whether the kernel makes it up at each reading, as in /proc and /sys.
+[[nodiscard]] inline bool has_no_true_size(const std::filesystem::path& path) {
+  struct statfs system {};
+  return ::statfs(path.c_str(), &system) == 0 &&
+         (system.f_type == PROC_SUPER_MAGIC || system.f_type == SYSFS_MAGIC ||
+          system.f_type == CGROUP2_SUPER_MAGIC);
 }
 
 // A file's name is durable only once the folder that holds it has been synced.

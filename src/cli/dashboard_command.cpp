@@ -3,6 +3,9 @@
 // Other users of the host can reach loopback too, so the door has a token, which lets its holder look and
 // nothing more. It is never in a command line, a request's path or a cookie: a browser would send a cookie
 // to every port of localhost.
+//
+// While this command is stopped, anybody may take its port and be sent a token that lasts. So such a token
+// serves only the accounts that could have read it from its file.
 #include <fmt/format.h>
 #include <sys/socket.h>
 
@@ -12,6 +15,7 @@
 #include "control/acceptor.hpp"
 #include "dashboard/site.hpp"
 #include "keeper/monitor/metrics_collector.hpp"
+#include "security/accounts.hpp"
 
 namespace troth::cli {
 
@@ -47,7 +51,14 @@ std::string token_in(const fs::path& file) {
 
 struct CallerLeft {};
 
-void serve(const dashboard::Site& site, const keeper::Descriptor& socket) {
+std::string objection_to(const keeper::Descriptor& socket, const fs::path& token_file) {
+  const uid_t caller = security::account_of_peer(socket.get());
+  if (caller == ::geteuid() || security::may_read(caller, token_file)) return "";
+  return fmt::format("the token serves only accounts that can read its file, and user {} cannot", caller);
+}
+
+void serve(dashboard::Site site, const keeper::Descriptor& socket, const fs::path& token_file) {
+  if (!token_file.empty()) site.objection = [&] { return objection_to(socket, token_file); };
   const timeval patience{request_patience.count(), 0};
   for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO})
     ::setsockopt(socket.get(), SOL_SOCKET, option, &patience, sizeof patience);
@@ -101,8 +112,9 @@ void run(const Options& options) {
              "run: ssh -N -L {1}:{2}:{1} {3}\n",
              has_file ? ", and give it the token in " + options.token_file.string() : "", listener.port,
              loopback, boost::asio::ip::host_name());
-  keeper::accept_connections(listener.socket, max_connections,
-                             [&](const keeper::Descriptor& socket) { serve(site, socket); });
+  keeper::accept_connections(listener.socket, max_connections, [&](const keeper::Descriptor& socket) {
+    serve(site, socket, options.token_file);
+  });
 }
 
 }  // namespace

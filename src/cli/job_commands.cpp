@@ -53,9 +53,18 @@ keeper::Unpacked obtain_result(const Options& options, const fs::path& out) {
   try {
     client.emplace(options.where.connect());
     return fetch_result(*client, options.job, out);
-  } catch (const std::runtime_error&) {
+  } catch (const std::runtime_error& error) {
     if (client && client->has_answered()) throw;
-    if (auto stored = read_stored_result(options.where.dir, options.job, out)) return std::move(*stored);
+    const fs::path& dir = options.where.dir;
+    if (dynamic_cast<const NotRunning*>(&error) != nullptr ||
+        !security::Credentials::exist_in(dir / keeper::credentials_folder)) {
+      if (auto stored = read_stored_result(dir, options.job, out)) return std::move(*stored);
+    } else if (const std::optional<fs::path> kept = folder_with_result(dir, options.job)) {
+      throw std::runtime_error(
+          fmt::format("{}. The cluster may be running, and have deleted job {} since this folder last heard. "
+                      "If it has stopped, give --dir {}",
+                      error.what(), options.job, kept->string()));
+    }
     throw;
   }
 }

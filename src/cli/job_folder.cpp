@@ -18,6 +18,18 @@ void sync_file(const fs::path& file) {
   sync_name(file);
 }
 
+// Makes a file of a job's folder appear in `out` too, and says so.
+void offer_file(const fs::path& file, const fs::path& out) {
+  const fs::path target = out / file.filename();
+  const bool replaces = fs::exists(target);
+  keeper::Draft draft(out);
+  fs::remove(draft.path());
+  link_or_copy(file, draft.path());
+  draft.publish_private(target);  // with the mode that the file has
+  remark("wrote {}{}\n", target.string(),
+         replaces ? fmt::format(", replacing another; this job's stays in {}", file.string()) : "");
+}
+
 }  // namespace
 
 void require_writable(const fs::path& folder) {
@@ -38,7 +50,7 @@ fs::path make_job_folder(const fs::path& parent, const std::string& name) {
   return fs::absolute(folder).lexically_normal();
 }
 
-std::vector<fs::path> keep_outcome(const fs::path& folder, Client& client, const Json& job) {
+void keep_outcome(const fs::path& folder, Client& client, const Json& job, const fs::path& out) {
   const auto keep = [&](const char* name, const std::string& text) {
     keeper::Draft draft(folder);
     draft.append(text);
@@ -49,22 +61,16 @@ std::vector<fs::path> keep_outcome(const fs::path& folder, Client& client, const
     const std::string text = job.at("result");
     keep("result.txt", text.ends_with('\n') ? text : text + '\n');
   }
-  keep("report.json", keeper::to_text(job) + "\n");
-  if (job.value("result_files", 0) == 0) return {};
-  std::vector<fs::path> files = fetch_result(client, job.at("id"), folder / "files").files;
-  for (const fs::path& file : files) sync_file(file);
-  return files;
-}
-
-void offer_file(const fs::path& file, const fs::path& out) {
-  const fs::path target = out / file.filename();
-  const bool replaces = fs::exists(target);
-  keeper::Draft draft(out);
-  fs::remove(draft.path());
-  link_or_copy(file, draft.path());
-  draft.publish_private(target);  // with the mode that the file has
-  remark("wrote {}{}\n", target.string(),
-         replaces ? fmt::format(", replacing another; this job's stays in {}", file.string()) : "");
+  keep("undelivered.json", keeper::to_text(job) + "\n");
+  if (job.value("result_files", 0) > 0) {
+    for (const fs::path& file : fetch_result(client, job.at("id"), folder / "files").files) {
+      sync_file(file);
+      offer_file(file, out);
+      sync_file(out / file.filename());
+    }
+  }
+  fs::rename(folder / "undelivered.json", folder / "report.json");
+  sync_name(folder / "report.json");
 }
 
 OutputFollower::OutputFollower(fs::path cluster, Names jobs, fs::path job_folder)

@@ -2,7 +2,7 @@
 // standard output dies with the node that runs srun.
 //
 //   troth-JOB.STEP/output/NODE.log    what tasks print, as they print it
-//   troth-JOB.STEP/report.json        once the job has ended
+//   troth-JOB.STEP/report.json        last of all; until the files are in place it is undelivered.json
 //   troth-JOB.STEP/result.txt, files/ if it is done
 #pragma once
 
@@ -17,11 +17,8 @@ void require_writable(const fs::path& folder);
 // Makes a new folder in `parent`, named `name` if that is free, and returns its absolute path.
 [[nodiscard]] fs::path make_job_folder(const fs::path& parent, const std::string& name);
 
-// Syncs an ended job's result and report into its folder, and returns the result's files.
-std::vector<fs::path> keep_outcome(const fs::path& folder, Client& client, const Json& job);
-
-// Makes a file of a job's folder appear in `out` too, and says so.
-void offer_file(const fs::path& file, const fs::path& out);
+// Syncs an ended job's result and report into its folder, and makes its files appear in `out` too.
+void keep_outcome(const fs::path& folder, Client& client, const Json& job, const fs::path& out);
 
 // Until it is destroyed, copies what a job's nodes print on this host to the job's folder and to stderr.
 class OutputFollower {

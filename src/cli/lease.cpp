@@ -21,6 +21,13 @@ namespace {
 
 using launch::temporary_prefix;
 
+// An empty folder, beside the copies of a result that the user has been given.
+constexpr const char* delivered_mark = "delivered";
+// Such copies stay for a script to look at, and then for as long as they are among the newest.
+constexpr std::chrono::minutes delivered_grace{10};
+constexpr std::uint64_t most_delivered_bytes = std::uint64_t{1} << 30;
+constexpr std::size_t most_delivered_runs = 100;
+
 // Removes everything under `path` but `spared`.
 void prune(const fs::path& path, const std::set<fs::path>& spared) {
   const auto next = spared.lower_bound(path);
@@ -66,8 +73,30 @@ void clear_abandoned(const fs::path& dir) {
   prune(dir, results);
 }
 
-// For a command that was killed together with its sweeper, as by a power cut.
+std::uint64_t bytes_below(const fs::path& path) {
+  std::error_code is_folder;
+  std::uint64_t bytes = fs::file_size(path, is_folder);
+  if (!is_folder) return bytes;
+  bytes = 0;
+  for (const fs::path& entry : keeper::list_folder(path)) bytes += bytes_below(entry);
+  return bytes;
+}
+
+using Deliveries = std::multimap<fs::file_time_type, fs::path, std::greater<>>;
+
+void trim(const Deliveries& deliveries) {
+  std::uint64_t bytes = 0;
+  std::size_t runs = 0;
+  for (const auto& [time, dir] : deliveries) {
+    bytes += bytes_below(dir);
+    const bool is_beyond = ++runs > most_delivered_runs || bytes > most_delivered_bytes;
+    if (is_beyond && time + delivered_grace < fs::file_time_type::clock::now()) keeper::discard(dir);
+  }
+}
+
+// For a command that was killed together with its sweeper, as by a power cut, and for old deliveries.
 void clear_abandoned_in(const fs::path& parent) {
+  Deliveries deliveries;
   for (const fs::path& dir : keeper::list_folder(parent)) {
     struct stat state {};
     if (!dir.filename().string().starts_with(temporary_prefix) || ::lstat(dir.c_str(), &state) != 0 ||
@@ -76,7 +105,11 @@ void clear_abandoned_in(const fs::path& parent) {
     }
     const keeper::Descriptor mark(::open(mark_of(dir).c_str(), O_RDWR | O_CLOEXEC));
     if (::flock(mark.get(), LOCK_EX | LOCK_NB) == 0) clear_abandoned(dir);
+    std::error_code unmarked;
+    const fs::file_time_type time = fs::last_write_time(dir / delivered_mark, unmarked);
+    if (!unmarked) deliveries.emplace(time, dir);
   }
+  trim(deliveries);
 }
 
 }  // namespace
@@ -94,6 +127,7 @@ Lease::Lease(fs::path dir, const fs::path& parent, fs::path farewell)
   if (!dir_.empty()) return;
   if (!parent.empty()) make_durable_folder(parent);
   const fs::path home = fs::absolute(parent.empty() ? fs::temp_directory_path() : parent).lexically_normal();
+  is_in_systems_folder_ = parent.empty();
   clear_abandoned_in(home);
   std::string name = home / (std::string(temporary_prefix) + "XXXXXX");
   if (::mkdtemp(name.data()) == nullptr) keeper::throw_errno("cannot make " + name);
@@ -114,6 +148,7 @@ Lease::~Lease() {
   mark_ = {};
   if (spared_) {
     prune(dir_, *spared_);
+    if (is_delivered_ && is_in_systems_folder_) ::mkdir((dir_ / delivered_mark).c_str(), S_IRWXU);
   } else {
     clear_abandoned(dir_);
   }
@@ -149,9 +184,9 @@ void Lease::bid_farewell() const {
   if (!farewell_.empty()) ::close(::open(farewell_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR));
 }
 
-Json await_delivery(Client& client, const std::string& id) {
+Json await_delivery(Client& client, const std::string& id, const std::function<void()>& check) {
   try {
-    return await_job(client, id, std::nullopt);
+    return await_job(client, id, std::nullopt, check);
   } catch (const Interrupted&) {
     throw;
   } catch (const std::exception&) {

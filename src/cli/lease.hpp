@@ -26,6 +26,9 @@ class Lease {
 
   // Only these files stay when a temporary folder is removed. Until this is called, every result does.
   void spare_only(const Names& files) { spared_.emplace(files.begin(), files.end()); }
+  // The user has the result. If its copies are where the system keeps temporary files, later leases on this
+  // host remove them in time.
+  void note_delivered() { is_delivered_ = true; }
 
  private:
   void start_sweeper();
@@ -38,10 +41,13 @@ class Lease {
   keeper::Descriptor mark_;
   keeper::Descriptor sweeper_;  // a socket to it
   std::optional<std::set<fs::path>> spared_;
+  bool is_in_systems_folder_ = false;
+  bool is_delivered_ = false;
 };
 
 // Returns the ended job. If its result cannot be taken over, this says where that stays, and throws.
-[[nodiscard]] Json await_delivery(Client& client, const std::string& id);
+[[nodiscard]] Json await_delivery(Client& client, const std::string& id,
+                                  const std::function<void()>& check = {});
 
 // Where an ended job's result is, on the machines that hold it.
 [[nodiscard]] Names result_paths(const Json& job);

@@ -2,12 +2,14 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <poll.h>
 #include <sys/wait.h>
 
 #include <algorithm>
 #include <csignal>
 #include <future>
+#include <set>
 #include <span>
 
 #include "cli/checkup.hpp"
@@ -185,7 +187,7 @@ void start_cluster(const ClusterOptions& options, int leash) {
 
   const bool has_run = std::ranges::any_of(
       stopped, [](const fs::path& folder) { return fs::exists(folder / keeper::peers_file); });
-  bool all_listen = false;
+  bool all_tried = false;
   std::vector<int> pids;
   try {
     const auto prepare = [&, &machines = machines, &settings = settings](const fs::path& folder) {
@@ -197,24 +199,46 @@ void start_cluster(const ClusterOptions& options, int leash) {
         config.listen = keeper::parse_endpoint(config.listen).host;  // a port is for the first
       keeper::save_config(folder, config);
     };
+    // A cluster that has run before goes on without the machines that cannot start, as it does over ssh.
+    std::set<std::string> failures;
+    const auto tolerate = [&](const fs::path& folder, const std::function<void()>& step) {
+      try {
+        step();
+      } catch (const Interrupted&) {
+        throw;
+      } catch (const std::runtime_error& error) {
+        if (!has_run || leash >= 0) throw;
+        failures.insert(fmt::format("{}: {}", folder.filename().string(), error.what()));
+      }
+    };
+    std::map<fs::path, int> starting;
     // Preparing a folder is mostly waiting for the disk, so many do it at once. A founder goes alone.
     for (std::span<const fs::path> left = stopped; !left.empty();) {
       const auto batch = left.first(addresses.empty() ? 1 : std::min(left.size(), folders_at_once));
       left = left.subspan(batch.size());
+      // An empty disk must not found a second cluster.
+      if (addresses.empty() && !failures.empty() && !fs::exists(batch.front() / keeper::config_file)) break;
       std::vector<std::future<void>> prepared;
       for (const fs::path& folder : batch)
         prepared.push_back(std::async(std::launch::async, prepare, folder));
-      for (std::future<void>& each : prepared) each.get();
-      for (const fs::path& folder : batch) pids.push_back(start_keeper(folder, leash));
-      if (addresses.empty()) addresses.push_back(await_keeper(batch.front(), pids.back()));
+      for (const std::future<void>& each : prepared) each.wait();
+      for (auto next = prepared.begin(); const fs::path& folder : batch) {
+        tolerate(folder, [&] {
+          next++->get();
+          const int pid = pids.emplace_back(start_keeper(folder, leash));
+          if (addresses.empty()) return addresses.push_back(await_keeper(folder, pid));
+          starting[folder] = pid;
+        });
+      }
     }
-    for (std::size_t index = 0; index < stopped.size(); ++index) await_keeper(stopped[index], pids[index]);
-    all_listen = true;
+    for (const auto& each : starting) tolerate(each.first, [&] { await_keeper(each.first, each.second); });
+    all_tried = true;
+    if (!failures.empty()) throw std::runtime_error(fmt::format("{}", fmt::join(failures, "\ntroth: ")));
     Client client(dir);
     await_machines(client, machines - retired, 60s);
   } catch (const std::exception& failure) {
     // A cluster that has run before stays up, since it may be waiting for `troth forget`.
-    if (all_listen && has_run && leash < 0 && dynamic_cast<const Interrupted*>(&failure) == nullptr) throw;
+    if (all_tried && has_run && leash < 0 && dynamic_cast<const Interrupted*>(&failure) == nullptr) throw;
     stop_keepers(stopped);
     for (const int pid : pids) {
       if (::waitpid(pid, nullptr, WNOHANG) == 0) ::kill(pid, SIGKILL);  // it had not yet taken its folder

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <boost/asio/ip/host_name.hpp>
 #include <sstream>
 
 #include "cli/host.hpp"
@@ -22,8 +23,9 @@ struct Plan {
   SshOptions ssh;
   std::string disk;
   Json settings = Json::object();
+  bool refuses_sharing = false;  // hosts that an earlier version let share the folder must be able to heal
 };
-TROTH_JSON(Plan, format, hosts, ssh, disk, settings)
+TROTH_JSON(Plan, format, hosts, ssh, disk, settings, refuses_sharing)
 
 Plan make_plan(const fs::path& dir, const ClusterOptions& options) {
   if (options.machines > 0 || !keeper_folders(dir).empty()) {
@@ -31,6 +33,7 @@ Plan make_plan(const fs::path& dir, const ClusterOptions& options) {
   }
   const std::optional<Json> saved = keeper::load_versioned(dir / hosts_file);
   Plan plan = saved.value_or(Plan{});
+  if (plan.hosts.size() < 2) plan.refuses_sharing = true;
   if (!options.hosts.empty()) plan.hosts = read_host_file(options.hosts);
   if (!options.ssh.config.empty()) plan.ssh.config = fs::absolute(options.ssh.config);
   if (!options.ssh.program.empty()) plan.ssh.program = options.ssh.program;
@@ -43,6 +46,43 @@ Plan make_plan(const fs::path& dir, const ClusterOptions& options) {
   require_settings_for_many(plan.settings);
   return plan;
 }
+
+// Shows a host whether another has the same folder. Each leaves a file there before any is told to look.
+class SharingProbe {
+ public:
+  SharingProbe(fs::path dir, const std::string& token)
+      : dir_(std::move(dir)), prefix_(".host-" + token + "-") {
+    // Two names for one host stand in for machines, as `--machines` does.
+    keeper::Checksum host;
+    host.add(boost::asio::ip::host_name() +
+             keeper::read_text("/proc/sys/kernel/random/boot_id").value_or(""));
+    own_ = prefix_ + host.blob().hash;
+    file_ = dir_ / (own_ + security::random_hex(4));
+    keeper::make_private_folder(dir_);
+    keeper::Descriptor(file_, O_WRONLY | O_CREAT);
+  }
+  ~SharingProbe() { ::unlink(file_.c_str()); }
+  SharingProbe(const SharingProbe&) = delete;
+  SharingProbe& operator=(const SharingProbe&) = delete;
+
+  void refuse_if_shared() const {
+    for (const fs::path& file : keeper::read_folder(dir_)) {
+      const std::string name = file.filename();
+      if (!name.starts_with(prefix_) || name.starts_with(own_)) continue;
+      throw std::runtime_error(fmt::format(
+          "it shares {0} with another host, so both copies of a result would be on one file system. Give a "
+          "new "
+          "cluster --disk with a folder on each host's own disk, or --disk {0} to rely on that file system",
+          dir_.string()));
+    }
+  }
+
+ private:
+  fs::path dir_;
+  std::string prefix_;
+  std::string own_;
+  fs::path file_;
+};
 
 struct Arrival {
   SshSession* session;
@@ -158,10 +198,14 @@ RemoteCluster::RemoteCluster(const ClusterOptions& options, Life life) {
   const security::Credentials credentials = credentials_in(dir);
   const fs::path disk = plan.disk.empty() ? dir : fs::path(plan.disk) / ("troth-" + credentials.cluster_id());
 
+  const bool probes = plan.refuses_sharing && plan.disk.empty() && life != Life::temporary;
+  const std::string probe = probes ? security::random_hex(8) : "";
+
   sessions_.emplace(plan.hosts, plan.ssh);
   for (SshSession& session : *sessions_) {
     session.send({{"task", "launch"},
                   {"life", life},
+                  {"probe", probe},
                   {"folder", life == Life::temporary ? fs::path(plan.disk)
                                                      : disk / hosts_folder / session.host().name}});
   }
@@ -193,6 +237,10 @@ RemoteCluster::RemoteCluster(const ClusterOptions& options, Life life) {
   write_peers(dir, addresses);  // only now can a job come
 }
 
+void RemoteCluster::note_delivered() {
+  for (SshSession& session : *sessions_) session.send({{"delivered", true}});
+}
+
 void RemoteCluster::spare_only(const Names& files) {
   for (SshSession& session : *sessions_) session.send({{"spare", files}});
 }
@@ -216,6 +264,9 @@ void serve_launch(const Json& greeting) {
   const bool has_disk = fs::exists(folder / keeper::config_file);
   const Names running =
       keeper::running_keeper(folder) ? keeper::read_addresses(folder / keeper::address_file) : Names{};
+  std::optional<SharingProbe> probe;
+  if (const std::string token = greeting.value("probe", ""); !token.empty())
+    probe.emplace(folder.parent_path().parent_path(), token);
   tell_launcher({{"hint", ssh_hint()},
                  {"has_disk", has_disk},
                  {"retired", fs::exists(folder / keeper::retired_file)},
@@ -223,6 +274,7 @@ void serve_launch(const Json& greeting) {
 
   const std::optional<Json> order = hear_launcher();
   if (!order || !order->contains("name")) return;
+  if (probe && !has_disk) probe->refuse_if_shared();
   const auto undo = [&, was_there = fs::exists(folder)] {
     stop_keepers({folder});
     if (!was_there && keeper::read_folder(folder / keeper::kept_folder).empty()) keeper::discard(folder);
@@ -238,6 +290,7 @@ void serve_launch(const Json& greeting) {
   }
   while (const std::optional<Json> message = hear_launcher()) {
     if (lease && message->contains("spare")) lease->spare_only(message->at("spare"));
+    if (lease && message->contains("delivered")) lease->note_delivered();
   }
 }
 

@@ -32,6 +32,7 @@ class RemoteCluster {
 
   // Keeps only these files when the folders are removed, where it would keep every result.
   void spare_only(const Names& files);
+  void note_delivered();
 
  private:
   std::optional<SshSessions> sessions_;

@@ -45,7 +45,7 @@ int report(const Options& options, Client& client, const Json& job, const fs::pa
   if (job_folder.empty()) try_to([&] { print_logs(client, id, stderr); });
   const bool written = try_to([&] {
     if (!job_folder.empty()) {
-      for (const fs::path& file : keep_outcome(job_folder, client, job)) offer_file(file, out);
+      keep_outcome(job_folder, client, job, out);
       remark("the job's report and output are in {}\n", job_folder.string());
     } else if (job.value("result_files", 0) > 0) {
       for (const fs::path& file : fetch_result(client, id, out).files) remark("wrote {}\n", file.string());
@@ -83,6 +83,11 @@ class OwnCluster {
   }
 
   [[nodiscard]] const fs::path& dir() const { return lease_.dir(); }
+
+  void note_delivered() {
+    lease_.note_delivered();
+    if (hosts_) hosts_->note_delivered();
+  }
 
   // Returns the ended job.
   Json run(Client& client, Parcel& parcel, const fs::path& job_folder) {
@@ -132,7 +137,9 @@ int run(Options& options) {
     parcel = wrap_with_input(options.job, parcel);
     job = cluster.run(client, parcel, job_folder);
   }
-  return report(options, client, job, job_folder);
+  const int status = report(options, client, job, job_folder);
+  if (status == 0) cluster.note_delivered();
+  return status;
 }
 
 }  // namespace

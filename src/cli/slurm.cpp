@@ -25,6 +25,8 @@ namespace {
 
 constexpr Duration meeting_limit = 120s;
 constexpr Duration stall_check_interval = 5s;
+// A few tasks are enough to watch, and a thousand would be a load on Slurm.
+constexpr std::uint32_t watchers = 3;
 constexpr unsigned most_revivals = 10;
 constexpr std::string_view interactive_step = "4294967290";
 
@@ -136,6 +138,7 @@ class Task {
     const Json outcome = meeting_.read("finished").value_or(Json::object());
     if (checkpoints_) checkpoints_->note_ended(outcome.value("state", ""));
     if (outcome.contains("copies")) lease_.spare_only(outcome["copies"]);
+    if (outcome.value("delivered", false)) lease_.note_delivered();
     return status;
   }
 
@@ -154,8 +157,38 @@ class Task {
     discard_standard_input();
     plan_ = meeting_.await("plan", deadline);
     (void)start_machine(hint);
-    (void)meeting_.await("job", Instant::max());
+    await_submission();
     submitted_ = true;
+  }
+
+  // An upload may take any time, but the first task may also have died.
+  void await_submission() {
+    for (Instant next_look = now(); !meeting_.has("job"); meeting_.pause()) {
+      if (step_.task >= watchers || now() < next_look) continue;
+      next_look = now() + stall_check_interval;
+      if (!is_lost(0, allocated_nodes()) || meeting_.has("job")) continue;
+      if (!was_accepted())
+        throw std::runtime_error(
+            fmt::format("the task on {} died before it had submitted the job", plan_.nodes.front()));
+      meeting_.post("job", plan_.job);
+    }
+  }
+
+  [[nodiscard]] bool was_accepted() {
+    forget_lost_nodes();
+    try {
+      const Json job = Client(keeper_folder()).call("wait", {{"job", plan_.job}, {"at_once", true}});
+      return job.at("state") != "submitting";
+    } catch (const std::runtime_error&) {
+      return false;
+    }
+  }
+
+  // `allocated` is what allocated_nodes() gave.
+  [[nodiscard]] bool is_lost(std::uint32_t task, const Names& allocated) const {
+    const bool slurm_answers = std::ranges::count(allocated, step_.node) > 0;
+    return (slurm_answers && std::ranges::count(allocated, plan_.nodes[task]) == 0) ||
+           meeting_.has(Meeting::farewell_of(task));
   }
 
   void found_cluster(JobOptions job, const std::string& hint, Instant deadline) {
@@ -185,9 +218,7 @@ class Task {
     write_peers(meeting_.folder(), plan_.order.join);
     meeting_.post("plan", plan_);
     Client client(keeper_folder());
-    await_machines(client, step_.tasks, meeting_limit, [&] {
-      if (meeting_.is_finished()) throw Finished();
-    });
+    await_machines(client, step_.tasks, meeting_limit, [&] { meeting_.leave_if_finished(); });
     write_peers(meeting_.folder(), keeper_addresses(client));
     hand_in(client);
   }
@@ -249,13 +280,10 @@ class Task {
       }
       if (!stalled && down.empty()) return;
       const Names allocated = allocated_nodes();
-      const bool slurm_answers = std::ranges::count(allocated, step_.node) > 0;
       Names lost;
       for (std::uint32_t task = 0; task < plan_.nodes.size(); ++task) {
         if (!stalled && std::ranges::count(down, plan_.nodes[task]) == 0) continue;
-        if ((slurm_answers && std::ranges::count(allocated, plan_.nodes[task]) == 0) ||
-            meeting_.has(Meeting::farewell_of(task)))
-          lost.push_back(plan_.nodes[task]);
+        if (is_lost(task, allocated)) lost.push_back(plan_.nodes[task]);
       }
       if (lost.empty()) return;
       (void)client.try_call("forget", {{"machines", lost}, {"force", true}}, 0s);
@@ -287,19 +315,19 @@ class Task {
   }
 
   int see_through(const JobOptions& options, const Reporter& report) {
-    // A few tasks are enough to watch, and a thousand would be a load on Slurm.
-    constexpr std::uint32_t watchers = 3;
     std::optional<Repeater> watch;
     if (step_.task < watchers) watch.emplace(stall_check_interval, [this] { forget_lost_nodes(); });
     Client client(meeting_.folder());
     await_turn(client);
-    Json job = await_delivery(client, meeting_.await("job", Instant::max()));
+    // The others may deliver the result while this node is paused or cut off.
+    const auto check = [this] { meeting_.leave_if_finished(); };
+    Json job = await_delivery(client, meeting_.await("job", Instant::max()), check);
     // As in a direct run, a pipe is read only for a program that wants it. Only the first task has it.
     if (parcel_ && lacked_standard_input(job)) {
       submitted_ = false;
       parcel_ = wrap_with_input(options, *parcel_);
       hand_in(client);
-      job = await_delivery(client, parcel_->submission.id);
+      job = await_delivery(client, parcel_->submission.id, check);
     }
     // This keeper may hold a copy that the reporter is fetching. If that task dies, report after all.
     if (!meeting_.claim_report()) {
@@ -307,7 +335,7 @@ class Task {
     }
     output_.reset();
     const int status = report(client, job, plan_.job_folder);
-    meeting_.finish({{"state", job.at("state")}, {"copies", result_paths(job)}});
+    meeting_.finish({{"state", job.at("state")}, {"copies", result_paths(job)}, {"delivered", status == 0}});
     return status;
   }
 

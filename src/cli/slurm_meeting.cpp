@@ -61,6 +61,10 @@ Json Meeting::await(const std::string& name, Instant deadline) const {
 void Meeting::pause() const {
   std::this_thread::sleep_for(poll_interval);
   check_interrupt();
+  leave_if_finished();
+}
+
+void Meeting::leave_if_finished() const {
   if (is_finished()) throw Finished();
 }
 

@@ -30,6 +30,8 @@ class Meeting {
 
   // Throws Finished or Interrupted.
   void pause() const;
+  // Throws Finished.
+  void leave_if_finished() const;
 
   // True for one task only.
   [[nodiscard]] bool claim_report() const;

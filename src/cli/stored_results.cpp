@@ -36,11 +36,17 @@ void collect(const fs::path& folder, int depth, Found& found) {
   }
 }
 
-// "" if its keeper's settings do not say.
-std::string cluster_of(const fs::path& copy) {
-  const fs::path file = copy.parent_path().parent_path().parent_path() / keeper::config_file;
-  const Json settings = Json::parse(keeper::read_text(file).value_or(""), nullptr, false);
-  return settings.is_object() ? settings.value("cluster", "") : "";
+fs::path keeper_of(const fs::path& copy) { return copy.parent_path().parent_path().parent_path(); }
+
+// Whether the copy was kept by `cluster`, of which `member` is a keeper's folder.
+bool is_of_cluster(const fs::path& copy, const std::string& cluster, const fs::path& member) {
+  const fs::path folder = keeper_of(copy);
+  const Json settings =
+      Json::parse(keeper::read_text(folder / keeper::config_file).value_or(""), nullptr, false);
+  if (settings.is_object() && !settings.value("cluster", "").empty()) return settings["cluster"] == cluster;
+  // Folders from 0.2.0 and before name none, but `troth up` made a cluster's side by side.
+  const fs::path row = folder.parent_path();
+  return row == member.parent_path() && (row.filename() == "machines" || row.filename() == "hosts");
 }
 
 bool is_sound(const fs::path& copy) {
@@ -62,6 +68,13 @@ std::vector<fs::path> stored_results(const fs::path& dir) {
   return files;
 }
 
+std::optional<fs::path> folder_with_result(const fs::path& dir, const std::string& job) {
+  for (const fs::path& copy : stored_results(dir)) {
+    if (copy.stem() == job) return keeper_of(copy) / keeper::kept_folder;
+  }
+  return std::nullopt;
+}
+
 std::optional<keeper::Unpacked> read_stored_result(const fs::path& dir, const std::string& job,
                                                    const fs::path& out) {
   Found found;
@@ -76,7 +89,7 @@ std::optional<keeper::Unpacked> read_stored_result(const fs::path& dir, const st
       const std::string hash = file.extension().string().erase(0, 1);
       if (std::ranges::count(deleted.old_results, hash) > 0) return true;
       if (!life.empty()) return !keeper::is_early(life) && deleted.lives.contains(life);
-      return standing && !standing->results.contains(hash) && cluster_of(file) == standing->cluster;
+      return standing && !standing->results.contains(hash) && is_of_cluster(file, standing->cluster, folder);
     });
   }
   std::vector<fs::path> copies;
@@ -85,6 +98,14 @@ std::optional<keeper::Unpacked> read_stored_result(const fs::path& dir, const st
     throw std::runtime_error(
         fmt::format("the cluster is not running, and {} has only the result of a job {} that was deleted",
                     dir.string(), job));
+  std::set<fs::path> confirmed;
+  for (const fs::path& copy : copies) {
+    if (!keeper::is_provisional(keeper_of(copy), copy.filename())) confirmed.insert(copy.filename());
+  }
+  std::erase_if(copies, [&](const fs::path& copy) { return !confirmed.contains(copy.filename()); });
+  if (copies.empty())
+    throw std::runtime_error(fmt::format(
+        "the cluster is not running, and job {} was not done: its result still needed a second copy", job));
   for (const fs::path& copy : copies) {
     if (copy.filename() == copies.front().filename()) continue;
     throw std::runtime_error(fmt::format("{} and {} are results of two jobs named {}; give the folder of one",

@@ -9,9 +9,12 @@ namespace troth::cli {
 // Every copy of a result in `dir` or below it. The checksums are not checked.
 [[nodiscard]] std::vector<fs::path> stored_results(const fs::path& dir);
 
+// One that has a copy of the job's result, and no credentials.
+[[nodiscard]] std::optional<fs::path> folder_with_result(const fs::path& dir, const std::string& job);
+
 // Reads a sound copy of the job's result from below `dir`, and writes its files to `out`. None if there is no
-// copy. Those of jobs that any folder there knows to be deleted do not count. Throws if all are damaged, or
-// if two jobs have had that id.
+// copy. Those of jobs that any folder there knows to be deleted do not count. Throws if all are damaged or
+// provisional, or if two jobs have had that id.
 [[nodiscard]] std::optional<keeper::Unpacked> read_stored_result(const fs::path& dir, const std::string& job,
                                                                  const fs::path& out);
 

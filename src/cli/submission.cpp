@@ -68,6 +68,12 @@ Names inputs_among(const Names& command) {
   return inputs;
 }
 
+std::shared_ptr<keeper::Draft> copy_of(const fs::path& file) {
+  auto copy = std::make_shared<keeper::Draft>(fs::temp_directory_path());
+  copy->append(read_whole_file(file));
+  return copy;
+}
+
 std::map<std::string, std::string> environment_of(const Names& wishes) {
   std::map<std::string, std::string> own;
   std::map<std::string, std::string> chosen;
@@ -248,7 +254,8 @@ Parcel wrap(const JobOptions& options) {
       throw std::runtime_error(fmt::format("the input '{}' is not a file", input));
     if (fs::file_size(input) > max_input_bytes)
       throw std::runtime_error(fmt::format("the input '{}' is over the limit of 256 GiB", input));
-    submission.inputs[input] = add(input);
+    submission.inputs[input] =
+        add(has_no_true_size(input) ? parcel.copies.emplace_back(copy_of(input))->path() : fs::path(input));
   }
   submission.environment = environment_of(options.environment);
   if (const std::string excess = keeper::excess_of(submission); !excess.empty())
@@ -257,8 +264,8 @@ Parcel wrap(const JobOptions& options) {
     throw std::runtime_error("a job's arguments, variables and file names must be UTF-8");
   }
   if (const InputKind kind = standard_input_kind(); kind == InputKind::file || options.reads_standard_input) {
-    parcel.standard_input = copy_standard_input(max_standard_input_bytes);
-    submission.inputs[launch::standard_input] = add(parcel.standard_input->path());
+    parcel.copies.push_back(copy_standard_input(max_standard_input_bytes));
+    submission.inputs[launch::standard_input] = add(parcel.copies.back()->path());
   } else {
     submission.lacks_standard_input = kind != InputKind::empty;
   }
@@ -304,12 +311,14 @@ void submit(Client& client, const Parcel& parcel, Duration patience) {
 
 bool lacked_standard_input(const Json& job) { return job.at("error") == keeper::unsent_input_error; }
 
-Json await_job(Client& client, const std::string& job, std::optional<Duration> patience) {
+Json await_job(Client& client, const std::string& job, std::optional<Duration> patience,
+               const std::function<void()>& check) {
   const Instant began = now();
   ProgressLine progress;
   StallWatch stall(client.dir());
   Json request{{"job", job}, {"current", true}};
   for (Instant heard = now();;) {
+    if (check) check();
     Json answer = poll(client, "wait", request);
     // From here on it is that job, even if another takes its id.
     if (answer.contains("life")) request = {{"job", job}, {"life", answer["life"]}};

@@ -19,8 +19,8 @@ struct JobOptions {
 
 struct Parcel {
   keeper::Submission submission;
-  std::map<std::string, fs::path> files;  // by hash
-  std::shared_ptr<keeper::Draft> standard_input;
+  std::map<std::string, fs::path> files;               // by hash
+  std::vector<std::shared_ptr<keeper::Draft>> copies;  // of what cannot be read twice
   std::optional<keeper::Resumption> resumption;
 };
 
@@ -34,7 +34,9 @@ void submit(Client& client, const Parcel& parcel, Duration patience);
 [[nodiscard]] bool lacked_standard_input(const Json& job);
 
 // Returns the job's summary once it has ended, with the whole text of its result. Progress goes to stderr.
-[[nodiscard]] Json await_job(Client& client, const std::string& job, std::optional<Duration> patience);
+// `check` is called every few seconds, and may throw.
+[[nodiscard]] Json await_job(Client& client, const std::string& job, std::optional<Duration> patience,
+                             const std::function<void()>& check = {});
 
 // Of the job that has the id now, or only of that `life` if one is given.
 keeper::Unpacked fetch_result(Client& client, const std::string& job, const std::optional<fs::path>& folder,

@@ -58,6 +58,8 @@ Answer route(const Site& site, const Request& request) {
   if (site.token && !shows_token(request, *site.token))
     return {http::status::unauthorized, "send the dashboard's token as 'Authorization: Bearer TOKEN'\n"};
   try {
+    if (const std::string objection = site.objection ? site.objection() : ""; !objection.empty())
+      return {http::status::forbidden, objection + "\n"};
     if (path == "/overview") return {http::status::ok, site.overview(), "application/json"};
     return {http::status::ok, metrics_of(nlohmann::json::parse(site.overview())),
             "text/plain; version=0.0.4; charset=utf-8"};

@@ -15,6 +15,8 @@ struct Site {
   std::function<std::string()> overview;
   // What a request for anything but the page's own files must show. None if the caller is already known.
   std::optional<std::string> token;
+  // Why this caller may not look even with the token, or "".
+  std::function<std::string()> objection{};
 };
 
 // Reads one HTTP request and returns the response, after which the connection must be closed.

@@ -13,6 +13,7 @@ namespace troth::keeper {
 namespace {
 
 constexpr const char* standing_file = "standing";
+constexpr const char* provisional_folder = "provisional-results";
 constexpr const char* owners_folder = "owners";
 
 std::string with_checksum(const std::string& line) {
@@ -93,6 +94,20 @@ Stray describe(const fs::path& dir, const fs::path& file, std::map<std::string, 
   return stray;
 }
 
+void change_deletions(const fs::path& dir, const std::function<void(Deletions&)>& change) {
+  static std::mutex one_writer;
+  const std::lock_guard lock(one_writer);
+  Deletions all = read_deletions(dir / deletions_file);
+  const Json before = all;
+  change(all);
+  if (Json(all) != before) replace_whole_file(dir / deletions_file, with_checksum(to_text(all)));
+}
+
+bool is_kept(const fs::path& dir, const std::string& name) {
+  return std::ranges::any_of(read_folder(dir / kept_folder),
+                             [&](const fs::path& node) { return fs::exists(node / name); });
+}
+
 }  // namespace
 
 std::optional<std::string> life_of_result(const fs::path& file) {
@@ -155,15 +170,46 @@ void note_deletions(const fs::path& dir, const Deletions& deleted) {
       return life.empty() ? ids.contains(folder.filename()) : deleted.lives.contains(life);
     });
   }
-  static std::mutex one_writer;
-  const std::lock_guard lock(one_writer);
-  Deletions all = read_deletions(dir / deletions_file);
-  const Json before = all;
-  all.lives.add(deleted.lives);
-  for (const std::string& hash : deleted.old_results) {
-    if (std::ranges::count(all.old_results, hash) == 0) all.old_results.push_back(hash);
+  change_deletions(dir, [&](Deletions& all) {
+    all.lives.add(deleted.lives);
+    for (const std::string& hash : deleted.old_results) {
+      if (std::ranges::count(all.old_results, hash) == 0) all.old_results.push_back(hash);
+    }
+  });
+}
+
+void revoke_deletions(const fs::path& dir, const Deletions& earlier, const Lives& done,
+                      const std::set<std::string>& old_results) {
+  change_deletions(dir, [&](Deletions& all) {
+    for (const std::string& life : done.each()) {
+      if (earlier.lives.contains(life)) all.lives.remove(life);
+    }
+    for (const std::string& hash : earlier.old_results) {
+      if (old_results.contains(hash)) std::erase(all.old_results, hash);
+    }
+  });
+}
+
+void mark_provisional(const fs::path& dir, const std::string& name) {
+  if (is_kept(dir, name)) return;
+  make_private_folder(dir / provisional_folder);
+  const OpenFile mark(dir / provisional_folder / name, O_WRONLY | O_CREAT);
+  sync_name(dir / provisional_folder / name);
+}
+
+void unmark_provisional(const fs::path& dir, const std::string& name) {
+  if (is_provisional(dir, name) && fs::remove(dir / provisional_folder / name))
+    sync_name(dir / provisional_folder / name);
+}
+
+bool is_provisional(const fs::path& dir, const std::string& name) {
+  return fs::exists(dir / provisional_folder / name);
+}
+
+void drop_idle_marks(const fs::path& dir, const std::set<std::string>& wanted) {
+  for (const fs::path& mark : list_folder(dir / provisional_folder)) {
+    if (!wanted.contains(mark.filename()) && !is_kept(dir, mark.filename())) discard(mark);
   }
-  if (Json(all) != before) replace_whole_file(dir / deletions_file, with_checksum(to_text(all)));
 }
 
 Deletions read_deletions(const fs::path& file) {

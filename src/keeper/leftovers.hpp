@@ -51,8 +51,22 @@ struct Sorting {
 // Removes those jobs' logs from `dir`, and adds them to its deletions_file. May be repeated, in any order.
 void note_deletions(const fs::path& dir, const Deletions& deleted);
 
+// Takes out of `dir`'s deletions_file what is among both `earlier` and the done jobs of the catalog, as after
+// a backup was copied over the folder. `old_results` are those jobs' hashes, if they are an earlier
+// version's.
+void revoke_deletions(const fs::path& dir, const Deletions& earlier, const Lives& done,
+                      const std::set<std::string>& old_results);
+
 // None if the file is missing or damaged.
 [[nodiscard]] Deletions read_deletions(const fs::path& file);
+
+// A result's first copy is provisional until the second is synced, and a stopped cluster does not give it
+// out. `name` is a kept file's. Once one is there without the mark, it gets none.
+void mark_provisional(const fs::path& dir, const std::string& name);
+void unmark_provisional(const fs::path& dir, const std::string& name);
+[[nodiscard]] bool is_provisional(const fs::path& dir, const std::string& name);
+// Removes the marks of files that have gone and are not `wanted`.
+void drop_idle_marks(const fs::path& dir, const std::set<std::string>& wanted);
 
 // Earlier versions recorded no deletions. So a folder also notes the hashes of those of their results that
 // are still in the catalog.

@@ -212,8 +212,11 @@ Json Requests::release(const Json& request) {
     const bool removed = machine_.blobs.release(sorting.spent, request.at("stamp"), [this](const auto& gone) {
       forget_owners(machine_.dir(), gone);
     });
+    drop_idle_marks(machine_.dir(), request["wanted"]);
     answer = {{"strays", sorting.strays}, {"complete", sorting.complete && removed}};
   }
+  if (request.contains("done") && request.at("boot") == machine_.self.boot)
+    revoke_deletions(machine_.dir(), deleted_at_start_, request["done"], request.at("standing"));
   if (request.contains("deleted")) note_deletions(machine_.dir(), request["deleted"]);
   if (request.contains("standing"))
     note_standing(machine_.dir(), {machine_.identity.id(), request["standing"]});
@@ -302,11 +305,15 @@ Json Requests::keep(const Json& request) {
                                      [&](void*) { note_owner(machine_.dir(), job, life, nameless); });
   try {
     for (const Blob& blob : blobs) {
+      const std::string name = plain_name(kept_name(job, blob));
+      const bool provisional = request.value("provisional", false);
+      if (provisional) mark_provisional(machine_.dir(), name);
       for (unsigned node = 0; node < paths.size(); ++node) {
         const std::string path = machine_.blobs.keep(job, blob, node, request.at("stamp"), sources);
         if (!request.at("is_result") || is_early(life)) nameless.push_back(blob.hash);
         if (paths[node].empty()) paths[node] = path;
       }
+      if (!provisional) unmark_provisional(machine_.dir(), name);
       if (request.at("is_result")) machine_.blobs.drop_cached(blob);
     }
   } catch (const NoCopy& missing) {

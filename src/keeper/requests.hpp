@@ -2,6 +2,7 @@
 #pragma once
 
 #include "keeper/coordinator/coordinator.hpp"
+#include "keeper/leftovers.hpp"
 #include "keeper/membership/join_redirect.hpp"
 #include "keeper/monitor/metrics_collector.hpp"
 #include "keeper/monitor/why_query.hpp"
@@ -53,6 +54,8 @@ class Requests {
   catalog::Service& catalog_;
   std::unique_ptr<Coordinator>& coordinator_;
   JoinRedirect join_redirect_{Tree::fan_out};
+  // A list of done jobs may be older than a deletion, but not than one from before this process.
+  const Deletions deleted_at_start_ = read_deletions(machine_.dir() / deletions_file);
 };
 
 }  // namespace troth::keeper

@@ -125,6 +125,21 @@ void replace(const Files& files, const fs::path& folder) {
   require_own(target);
 }
 
+// Whether the folder has that very set, but for some files. Another set is never overwritten unread.
+bool is_damaged_copy(const Files& files, const fs::path& folder) {
+  Files present;
+  for (const auto& [name, text] : files) {
+    if (fs::is_regular_file(folder / name)) present[name] = read_whole_file(folder / name);
+  }
+  const auto agrees = [&](const char* name) { return present[name] == files.at(name); };
+  if (!agrees("authority.pem") && !agrees("authority.key")) return false;
+  try {
+    return verify_files(present).cluster_id != verify_files(files).cluster_id;
+  } catch (const std::exception&) {
+    return true;
+  }
+}
+
 }  // namespace
 
 Credentials::Credentials(fs::path folder, std::string cluster_id)
@@ -176,7 +191,9 @@ Credentials Credentials::unpack(const std::string& packed, const fs::path& folde
     throw std::runtime_error("the credentials that were sent are damaged");
   }
   finish_replacing(folder);
-  install(files, folder);
+  if (!fs::is_directory(folder) || fs::is_empty(folder)) install(files, folder);
+  require_own(folder);
+  if (is_damaged_copy(files, folder)) replace(files, folder);
   Credentials credentials = load(folder);
   const Files present = read_files(folder);
   const std::uint64_t generation = verify_files(present).generation;

@@ -72,6 +72,13 @@ class OnEveryShape(JobTest):
                 self.assertEqual((self.folder / f"{name}.copy").read_bytes(), content)
         self.assert_fails(self.shape, [REPORT, "absent.txt"], "absent.txt")
 
+    def test_an_input_that_claims_another_size_arrives_whole(self) -> None:
+        sources = {"version": "/proc/version", "cores": "/sys/devices/system/cpu/possible"}
+        for name, source in sources.items():
+            (self.folder / name).symlink_to(source)
+        sizes = [len((self.folder / name).read_bytes()) for name in sources]
+        self.assertEqual(self.result_of(self.shape, [REPORT, *sources], list(sources)), "{} {} bytes".format(*sizes))
+
     def test_a_file_is_read_and_returned_in_pieces(self) -> None:
         content = os.urandom(3_000_003)
         (self.folder / "whole").write_bytes(content)

@@ -1,11 +1,13 @@
 """Who may look at a cluster, and what they are told by one that is large, busy or broken."""
 
 import json
+import os
 import pathlib
 import socket
 import ssl
 import struct
 import subprocess
+import unittest
 
 from harness import eventually
 from watching import WatchingTest, get
@@ -55,6 +57,25 @@ class AccessTest(WatchingTest):
         self.assert_refused("at least 16", *command)
         file.chmod(0o644)
         self.assert_refused("chmod 600", *command)
+
+    @unittest.skipUnless(os.geteuid() == 0, "needs root, to call as other accounts")
+    def test_a_lasting_token_serves_only_accounts_that_can_read_its_file(self) -> None:
+        self.up()
+        file = self.scratch / "token"
+        self.open_dashboard("--token-file", file)
+        request = f"GET /metrics HTTP/1.0\r\nAuthorization: Bearer {file.read_text().strip()}\r\n\r\n"
+        script = f"exec 3<>/dev/tcp/127.0.0.1/{self.url.split(':')[2].strip('/')}; cat >&3; cat <&3"
+
+        def status_for(user: int, *groups: int) -> str:
+            account = {"user": user, "group": user, "extra_groups": groups}
+            answer = subprocess.check_output(["bash", "-c", script], input=request, text=True, cwd="/", **account)
+            return answer.split()[1]
+
+        self.assertEqual(status_for(5101), "403")
+        os.chown(file, 5101, 5200)
+        self.assertEqual((status_for(5101), status_for(5102, 5200)), ("200", "403"))
+        file.chmod(0o640)
+        self.assertEqual((status_for(5102, 5200), status_for(5103, 5201)), ("200", "403"))
 
     def test_every_keeper_serves_the_holder_of_the_credentials_and_nobody_else(self) -> None:
         self.up(2)

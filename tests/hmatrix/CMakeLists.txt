@@ -13,7 +13,8 @@ set_target_properties(hmatrix_program hmatrix_table_program hmatrix_smooth_progr
 # Debian's interpreter has Debian's numpy, which another Python on the PATH may not.
 find_program(BEM_PYTHON python3 HINTS /usr/bin)
 foreach(name library kernels)
-  add_test(NAME hmatrix_${name} COMMAND ${BEM_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/${name}_test.py ${PROJECT_BINARY_DIR})
+  add_test(NAME hmatrix_${name} COMMAND ${with_own_tmpdir}
+           ${BEM_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/${name}_test.py ${PROJECT_BINARY_DIR})
   set_tests_properties(hmatrix_${name} PROPERTIES ENVIRONMENT OPENBLAS_NUM_THREADS=1)
 endforeach()
 

@@ -20,6 +20,37 @@ class FolderTest(ClusterTest):
             self.assert_refused("not a keeper's", "keeper", "--dir", file.parents[2], "--machines", 1, "--detach")
             self.assertEqual((file.read_text(), os.listdir(file.parents[2])), ("mine", [name]))
 
+    def test_damaged_credentials_are_mended_from_the_clusters(self) -> None:
+        self.up(2)
+        self.troth("down")
+        secrets = self.folder("m1") / "credentials"
+        for name in ("member.pem", "authority.key", "format"):
+            with self.subTest(name):
+                (secrets / name).write_text("damaged")
+                self.troth("up")
+                self.troth("down")
+        shutil.rmtree(secrets)
+        self.succeed("credentials", secrets)
+        (secrets / "member.pem").write_text("damaged, and another cluster's")
+        self.assert_refused("m1: cannot use the credentials", "up", "--dir", self.dir)
+
+    def test_a_machine_that_cannot_start_keeps_no_other_down(self) -> None:
+        self.up(4)
+        job = self.submit()
+        self.wait(job)
+        self.troth("down")
+        for name in ("m0", "m3"):
+            (self.folder(name) / "keeper.log").unlink()
+            (self.folder(name) / "keeper.log").mkdir()
+        status, _, errors = self.attempt("up", "--dir", self.dir)
+        self.assertEqual((status, [line.split(": ")[1] for line in errors.splitlines()]), (1, ["m0", "m3"]))
+        running = set(self.processes())
+        for name in ("m0", "m3"):
+            (self.folder(name) / "keeper.log").rmdir()
+        self.troth("up")
+        self.assertEqual({self.machine(name)["keeper_pid"] in running for name in ("m1", "m2")}, {True})
+        self.wait(job)
+
     def test_a_folder_that_everybody_can_write_to_is_refused(self) -> None:
         self.dir.mkdir()
         self.dir.chmod(0o777)

@@ -27,7 +27,8 @@ class PluginTest(ClusterTest):
             self.environment["LD_LIBRARY_PATH"] = str(copy.parent)
             self.troth("up", "--machines", machines, "--workers", 1, "--nodes", 2)
         differing = ("", "libthird.so", "", "libthird.so")
-        words = "copies of libthird.so .* m0 in attempt 1 has .*/a/libthird.so .* m1 in attempt 1 has .*/b/"
+        words = "the root's promise .* copies of libthird.so .* "
+        words += "m0 in attempt 1 has .*/a/libthird.so .* m1 in attempt 1 has .*/b/"
         with self.subTest("at a checkpoint"):
             self.assertRegex(self.wait(self.visit(*differing), "failed")["error"], words)
         self.release()

@@ -104,6 +104,11 @@ class StepsTest(SlurmTest):
         self.assertEqual((shared["result"], shared["copies_share_file_system"]), ("42", True))
         self.assertEqual(self.ada(f"troth result --dir disk {shared['id']}").stdout, "42\n")
 
+    def test_there_is_no_report_until_the_files_are_in_place(self) -> None:
+        self.ada("mkdir -p a/in-the-way")
+        self.assertEqual(self.step("-- guest files a").returncode, 1)
+        self.assertEqual([path.name for path in self.home.glob("troth-1.0/*.json")], ["undelivered.json"])
+
     def test_array_jobs_keep_their_files(self) -> None:
         self.batch("-- guest files a", "--nodes=1 --array=1-3")
         self.await_end()
@@ -285,18 +290,45 @@ class ResumeTest(SlurmTest):
 
 
 class TasksTest(SlurmTest):
-    def kill_on_second_node(self, choose: str) -> None:
+    def keeper_and_task(self, node: str) -> tuple[int, int]:
+        machines = json.loads(self.ada("troth status --json --dir troth-slurm-*").stdout)["machines"]
+        (keeper,) = (machine["keeper_pid"] for machine in machines if machine["name"] == node)
+        return keeper, int(self.lab("sh", "ada", node, f"ps -o ppid= {keeper}").stdout)
+
+    def kill_on_second_node(self, which: int) -> None:
         self.batch(HOLD, "--nodes=2")
         self.await_checkpoint()
-        machines = json.loads(self.ada("troth status --json --dir troth-slurm-*").stdout)["machines"]
-        (keeper,) = (machine["keeper_pid"] for machine in machines if machine["name"] == "n2")
-        self.lab("sh", "ada", "n2", "kill -9 " + choose.format(keeper)).check_returncode()
+        self.lab("sh", "ada", "n2", f"kill -9 {self.keeper_and_task('n2')[which]}").check_returncode()
         self.release()
         self.assertEqual(self.report("troth-1.0")["result"], "42")
         self.await_end()
 
     def test_a_killed_keeper_is_started_again(self) -> None:
-        self.kill_on_second_node("{}")
+        self.kill_on_second_node(0)
 
     def test_a_killed_task_is_not_waited_for(self) -> None:
-        self.kill_on_second_node("$(ps -o ppid= {})")
+        self.kill_on_second_node(1)
+
+    def test_a_node_that_was_paused_as_the_job_ended_leaves_too(self) -> None:
+        self.batch(HOLD)
+        self.await_checkpoint()
+        keeper, task = self.keeper_and_task("n1")
+        self.lab("sh", "ada", "n1", f"kill -STOP {keeper} {task}").check_returncode()
+        self.release()
+        self.assertEqual(self.report("troth-1.0")["result"], "42")
+        eventually("the others have left", lambda: not list(self.home.glob("troth-slurm-*")))
+        self.lab("sh", "ada", "n1", f"kill -CONT {keeper} {task}").check_returncode()
+        self.await_end()
+
+    def test_the_step_ends_if_the_first_task_dies_before_it_has_submitted(self) -> None:
+        # It cannot submit while it waits to read an earlier run's note, here a pipe.
+        job = f"--checkpoint-dir saved {HOLD}"
+        ResumeTest.preempt(self, job, "--nodes=1", "")
+        (note,) = self.home.glob("saved/*/*/job")
+        note.unlink()
+        os.mkfifo(note)
+        self.batch(job, "--nodes=3")
+        eventually("all have joined", lambda: len(self.ada("cat troth-slurm-*/peers").stdout.split()) == 3)
+        self.lab("sh", "ada", "n1", f"kill -9 {self.keeper_and_task('n1')[1]}").check_returncode()
+        self.await_end()
+        self.assertIn("n1 died before it had submitted", (self.home / "out").read_text())

@@ -110,6 +110,7 @@ class SshTest(ClusterTest):
         self.assert_nothing_runs()
         left = {str(path) for path in (self.scratch / "tmp").rglob("*") if path.is_file()}
         self.assertEqual(left, {copy["path"] for copy in report["result_copies"]})
+        self.assertEqual(len(list(self.scratch.glob("tmp/*/delivered"))), 2)
 
     def test_killing_run_stops_every_host(self) -> None:
         command = self.start("run", *self.options, *self.scripted("--until", self.release_file))
@@ -201,6 +202,27 @@ class SshTest(ClusterTest):
         self.succeed("retire", "--dir", self.dir / "hosts/alpha", "gamma")
         self.troth("up")
         self.assertEqual({machine["name"] for machine in self.status()["machines"]}, {"alpha", "beta"})
+
+    def test_hosts_that_share_the_folder_must_be_told_where_to_keep_results(self) -> None:
+        if subprocess.run(["unshare", "-u", "true"], capture_output=True, check=False).returncode != 0:
+            self.skipTest("needs root, to give each host a name")
+        remote = self.scratch / "troth"
+        remote.write_text(f"#!/bin/sh\nexec unshare -u sh -c 'hostname h$$; exec {BIN}/troth \"$@\"' - \"$@\"\n")
+        remote.chmod(0o755)
+        options = (*self.options, "--remote-troth", remote)
+        self.assert_refused("both copies of a result", "up", "--dir", self.dir, *options)
+        self.assert_refused("both copies of a result", "run", "--dir", self.dir, *options, *self.scripted())
+        self.assert_nothing_runs()
+        self.troth("up", *options, "--disk", self.dir)
+        self.wait(self.submit())
+
+        self.dir = self.scratch / "grown"
+        three = self.hosts.read_text()
+        self.hosts.write_text("alpha slots=1\n")
+        self.troth("up", *options)
+        self.hosts.write_text(three)
+        self.assert_refused("both copies of a result", "up", "--dir", self.dir, *options)
+        self.assertEqual([machine["name"] for machine in self.status()["machines"]], ["alpha"])
 
     def test_paths_stay_text(self) -> None:
         odd = self.scratch / 'it\'s $(touch marker) `touch marker`; "x"'

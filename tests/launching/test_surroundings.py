@@ -3,9 +3,11 @@
 import base64
 import json
 import os
+import pathlib
 import shlex
 import signal
 import subprocess
+import time
 
 from harness import BIN, PATIENCE_SECONDS, ClusterTest, eventually
 
@@ -72,6 +74,30 @@ class ResultTest(ShellTest):
             copy.write_bytes(copy.read_bytes()[:-1] + b"?")
             script = f"troth result --dir tmp {job} --out more; cat more/a"
             self.assert_prints(script, b"files\na") if sound else self.assert_fails(script + "; false", "damaged")
+
+    def test_results_that_were_delivered_long_ago_do_not_pile_up(self) -> None:
+        def leave(script: str, minutes_ago: int, size: int) -> pathlib.Path:
+            before = set(self.scratch.glob("tmp/*"))
+            self.shell(script)
+            (folder,) = set(self.scratch.glob("tmp/*")) - before
+            for copy in folder.glob("machines/*/kept/*/*"):
+                os.truncate(copy, size)
+            for entry in (*folder.iterdir(), folder):
+                os.utime(entry, (time.time() - 60 * minutes_ago,) * 2)
+            return folder
+
+        large = 400 << 20
+        folders = {
+            "undelivered": leave("mkdir -p a/b; run -- guest files a", 90, large),
+            "on a named disk": leave("run --disk tmp -- guest sum", 80, large),
+            "oldest": leave("run -- guest sum", 70, large),
+            "newest": leave("run -- guest sum", 60, large),
+        }
+        self.assert_prints("run -- guest sum", b"0\n")
+        self.assertEqual([name for name, folder in folders.items() if not folder.exists()], ["oldest"])
+        recent = leave("run -- guest sum", 0, 2 * large)
+        self.assert_prints("run -- guest sum", b"0\n")
+        self.assertEqual((recent.exists(), folders["newest"].exists()), (True, False))
 
     def test_an_unwritable_folder_is_refused_first(self) -> None:
         self.assert_fails("touch file; run --out file/below -- guest latin1", "^troth: cannot write to")

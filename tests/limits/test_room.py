@@ -54,6 +54,19 @@ class RoomTest(IsolatedCase):
         copy.write_bytes(content)  # if it was released in time
         self.assert_refused("was deleted", "result", "--dir", self.dir, job)
 
+    def test_a_stopped_cluster_gives_a_result_only_once_it_has_had_both_copies(self) -> None:
+        self.up_apart(2)
+        self.wait(self.submit())
+        self.leave_room("m1", 36 << 20)
+        job = self.submit("--repeat", 2_000_000, options=("--no-checkpoints",))
+        eventually("it waits", lambda: "the result needs two copies" in self.job(job)["waiting"])
+        self.assert_refused("was not done", "result", "--dir", self.folder("m0") / "kept", job)
+        self.leave_room("m1", 200 << 20)
+        self.wait(job)
+        self.troth("down")
+        for name in self.names:
+            self.assertEqual(len(self.succeed("result", "--dir", self.folder(name) / "kept", job)), 10_000_001)
+
     def test_a_full_disk_stops_a_rekey_before_it_begins(self) -> None:
         self.up_apart(3)
         keys = [folder / "credentials/authority.key" for folder in (self.dir, *map(self.folder, self.names))]

@@ -161,6 +161,32 @@ class LeftoverTest(NightlyCase):
         self.troth("down")
         self.assertEqual(self.troth("result", "nightly"), "tuesday\n")
 
+    def test_a_folder_is_not_read_while_its_cluster_may_be_running(self) -> None:
+        folder = self.folder(self.delete_while_a_holder_is_away())
+        for machine in self.status()["machines"]:
+            if machine["state"] == "up":
+                os.kill(machine["keeper_pid"], signal.SIGSTOP)
+        self.assert_refused(f"give --dir {folder}/kept", "result", "--dir", folder, "nightly")
+
+    def test_a_backup_that_is_copied_over_the_folders_undoes_a_deletion(self) -> None:
+        self.up(2)
+        self.nightly("--say", "monday")
+        other = self.submit()
+        self.wait(other)
+        self.troth("down")
+        shutil.copytree(self.dir, self.scratch / "backup", symlinks=True, ignore=shutil.ignore_patterns("deleted"))
+        self.troth("up")
+        self.troth("delete", "nightly", other)
+        self.troth("down")
+        subprocess.run(["cp", "-a", "--remove-destination", f"{self.scratch}/backup/.", self.dir], check=True)
+        self.troth("up")
+        self.troth("delete", other)
+        for kept in (self.folder(name) / "kept" for name in ("m0", "m1")):
+            eventually("each folder gives it", lambda: self.attempt("result", "--dir", kept, "nightly")[0] == 0)
+        self.troth("down")
+        self.assertEqual(self.troth("result", "nightly"), "monday\n")
+        self.assertNotEqual(self.attempt("result", "--dir", self.dir, other)[0], 0)
+
     def test_a_machine_that_was_away_drops_the_logs_and_the_result_when_it_returns(self) -> None:
         folder = self.folder(self.delete_while_a_holder_is_away())
         self.assertTrue(list(folder.glob("logs/nightly/*.log")))

@@ -144,6 +144,21 @@ class ReleasesTest(ReleaseCase):
         eventually("the others are gone", lambda: set(self.folder("m0").glob("kept/*/*")) <= {later})
         self.assertEqual(later.read_bytes(), content)
 
+    def test_a_result_that_was_deleted_before_folders_named_their_cluster_is_not_read(self) -> None:
+        self.unpack(HERE / "0.2.0/3.tar.xz")
+        source = next(self.dir.glob("machines/*/kept/*/short.*"))
+        content = source.read_bytes().replace(b'"short"', b'"gone"')
+        settings = (self.folder("m0") / "keeper.json").read_text()
+        self.troth("up")
+        eventually("it has heard what stands", (self.folder("m0") / "standing").exists)
+        self.troth("down")
+        away = self.folder("m3")
+        (away / "kept/node0").mkdir(parents=True)
+        (away / "keeper.json").write_text(settings)
+        (away / "kept/node0" / f"gone.{blob_hash(content)}").write_bytes(content)
+        self.assert_refused("was deleted", "result", "--dir", self.dir, "gone")
+        self.assertEqual(self.troth("result", "short"), TEXTS["short"] + "\n")
+
     def test_a_job_that_an_earlier_version_gave_a_deleted_jobs_place_is_kept(self) -> None:
         self.unpack(HERE / "e7665cb/1.tar.xz")
         self.troth("up")

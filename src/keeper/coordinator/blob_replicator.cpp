@@ -156,6 +156,7 @@ void BlobReplicator::advance() {
                      {"sources", sources},
                      {"stamp", leadership_.next_stamp()},
                      {"is_result", charge_.is_result},
+                     {"provisional", charge_.is_result && charge_.copies.empty() && wanted > 1},
                      {"reread", must_reread_},
                      {"copies", charge_.is_result && wanted == 1 ? 2 : 1}};
   try_ = std::make_shared<Try>();
@@ -179,10 +180,13 @@ BlobReplicator::Outcome BlobReplicator::place(const Caller& caller, Try& progres
   std::vector<Member> holders;
   std::string lost_hash;
   bool all_answered = true;
+  Json for_good = request;
+  for_good["provisional"] = false;
   for (std::size_t index = 0; index < progress.candidates.size() && !progress.abandoned; ++index) {
     const Candidate& candidate = progress.candidates[progress.asking = index];
     try {
-      const Json answer = caller.call(candidate.member.address, "keep", request, call_timeout);
+      const Json answer =
+          caller.call(candidate.member.address, "keep", holders.empty() ? request : for_good, call_timeout);
       if (answer.contains("unreached")) {
         // A source that takes no new connections still answers the coordinator, on an old one.
         doubt_sources();
@@ -207,6 +211,9 @@ BlobReplicator::Outcome BlobReplicator::place(const Caller& caller, Try& progres
     }
   }
   try {
+    if (holders.size() > 1 && request.at("provisional") &&
+        !caller.call(holders.front().address, "keep", for_good, call_timeout).contains("paths"))
+      throw std::runtime_error(holders.front().name + " has lost its copy");
     // The first may have died while the second was syncing.
     if (holders.size() > 1 &&
         caller.call(holders.front().address, "ping", Json::object(), call_timeout).at("boot") !=

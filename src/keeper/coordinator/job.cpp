@@ -233,7 +233,7 @@ bool Job::awaits_audits() {
   return false;
 }
 
-// A stopped cluster gives out any result that it keeps, so none is kept before the audits.
+// A stopped cluster gives out any result that has both copies, so none is kept before the audits.
 void Job::finish() {
   if (awaits_audits()) return;
   result_->advance();

@@ -67,6 +67,25 @@ void Lives::add(const Lives& others) {
   }
 }
 
+void Lives::remove(const std::string& life) {
+  if (!contains(life)) return;
+  const auto [reign, number] = split(life);
+  auto& own = runs.at(reign);
+  const auto run = own.extract(std::prev(own.upper_bound(number)));
+  if (run.key() < number) own[run.key()] = number - 1;
+  if (run.mapped() > number) own[number + 1] = run.mapped();
+}
+
+Names Lives::each() const {
+  Names lives;
+  for (const auto& [reign, own] : runs) {
+    for (const auto& [first, last] : own) {
+      for (std::uint64_t number = first; number <= last; ++number) lives.push_back(name_life(reign, number));
+    }
+  }
+  return lives;
+}
+
 bool Lives::contains(const std::string& life) const {
   const auto [reign, number] = split(life);
   const auto own = runs.find(reign);

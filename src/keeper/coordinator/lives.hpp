@@ -21,7 +21,9 @@ struct Lives {
 
   void add(const std::string& life);
   void add(const Lives& others);
+  void remove(const std::string& life);
   [[nodiscard]] bool contains(const std::string& life) const;
+  [[nodiscard]] Names each() const;
 };
 TROTH_JSON(Lives, runs)
 

@@ -113,6 +113,14 @@ Names Repairer::standing_results() const {
   return hashes;
 }
 
+Lives Repairer::done_lives() const {
+  Lives lives;
+  for (const auto& [id, job] : jobs_) {
+    if (job->record().state == "done") lives.add(job->record().life);
+  }
+  return lives;
+}
+
 // Machines take turns, since in a busy cluster all are always due.
 std::vector<Repairer::Release> Repairer::due_releases() {
   const Roster::Entries& entries = leadership_.roster.entries();
@@ -128,6 +136,7 @@ std::vector<Repairer::Release> Repairer::due_releases() {
     if (told.boot != member.boot) {
       told = {member.boot};
       request["standing"] = standing_results();
+      request["done"] = done_lives();
     }
     if (const std::uint64_t count = deleted_.count + superseded_.size();
         std::exchange(told.deletions, count) != count) {

@@ -42,6 +42,7 @@ class Repairer {
 
   [[nodiscard]] std::vector<Release> due_releases();
   [[nodiscard]] Names standing_results() const;
+  [[nodiscard]] Lives done_lives() const;
   [[nodiscard]] bool is_spent(const Stray& stray) const;
   [[nodiscard]] Names spent_among(const Told& told) const;
   void note_superseded();

@@ -59,6 +59,11 @@ void OpenedLibraries::mark_namesakes() {
 }
 
 std::string OpenedLibraries::conflict() const {
+  const std::string cause = cause_of_conflict();
+  return cause.empty() ? "" : "the root's promise cannot be set: " + cause;
+}
+
+std::string OpenedLibraries::cause_of_conflict() const {
   if (has_lost_place_in_input()) {
     return fmt::format(
         "tasks read the standard input before and after a recovery, which lost their place in it; {}",

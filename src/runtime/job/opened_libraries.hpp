@@ -45,6 +45,7 @@ class OpenedLibraries {
     bool has_namesake = false;
   };
 
+  [[nodiscard]] std::string cause_of_conflict() const;
   [[nodiscard]] bool has_lost_place_in_input() const;
 
   std::map<std::pair<std::string, std::string>, Use> uses_;  // by path and build

@@ -58,8 +58,8 @@ void release_anywhere(Counted* counted) {
                           bytes, detail::max_value_bytes));
 }
 
-buffer<char> read_input_part(const std::string& name, std::uint64_t offset, std::size_t size) {
-  const runtime::InputFile file(worker().domain().attempt, name);
+buffer<char> part_of(const runtime::InputFile& file, const std::string& name, std::uint64_t offset,
+                     std::size_t size) {
   if (offset > file.size() || size > file.size() - offset) {
     throw error(fmt::format("input '{}' has {} bytes, so {} cannot be read from offset {}", name, file.size(),
                             size, offset));
@@ -69,15 +69,19 @@ buffer<char> read_input_part(const std::string& name, std::uint64_t offset, std:
   return bytes;
 }
 
+buffer<char> read_input_part(const std::string& name, std::uint64_t offset, std::size_t size) {
+  return part_of({worker().domain().attempt, name}, name, offset, size);
+}
+
 buffer<char> read_input(const std::string& name) {
-  const std::uint64_t size = input_size(name);
-  if (size > detail::max_value_bytes) {
+  const runtime::InputFile file(worker().domain().attempt, name);
+  if (file.size() > detail::max_value_bytes) {
     throw error(
         fmt::format("input '{}' is over the limit of 2 GiB on one value; read it in parts, with input(name, "
                     "offset, bytes)",
                     name));
   }
-  return read_input_part(name, 0, size);
+  return part_of(file, name, 0, file.size());
 }
 
 }  // namespace

@@ -6,6 +6,8 @@
 #include <filesystem>
 #include <fstream>
 
+#include "base/whole_file.hpp"
+
 namespace troth::runtime {
 
 InputFile::InputFile(const Attempt& attempt, std::string name) : name_(std::move(name)) {
@@ -19,12 +21,17 @@ InputFile::InputFile(const Attempt& attempt, std::string name) : name_(std::move
     size_ = checksums_->bytes;
     return;
   }
+  if (has_no_true_size(path_)) {
+    size_ = contents_.emplace(read_whole_file(path_)).size();
+    return;
+  }
   std::error_code problem;
   size_ = std::filesystem::file_size(path_, problem);
   if (problem) throw error(fmt::format("cannot read input '{}': {}", name_, problem.message()));
 }
 
 void InputFile::read(std::uint64_t offset, std::span<char> into) const {
+  if (contents_) return (void)contents_->copy(into.data(), into.size(), offset);
   std::ifstream file(path_, std::ios::binary);
   const auto read_at = [&](std::uint64_t start, std::span<char> room) {
     return file.seekg(static_cast<std::streamoff>(start)).read(room.data(), std::ssize(room)).good();

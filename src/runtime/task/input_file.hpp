@@ -24,6 +24,7 @@ class InputFile {
   std::string path_;
   const launch::InputChecksums* checksums_ = nullptr;  // null in a direct run
   std::uint64_t size_ = 0;
+  std::optional<std::string> contents_;  // if only reading it tells its size
 };
 
 }  // namespace troth::runtime

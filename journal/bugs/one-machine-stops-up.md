@@ -1,0 +1,8 @@
+# One machine's damaged credentials or bad disk kept every stand-in from starting
+
+- **Found by:** a model checking the record of requests under faults.
+- **How it showed:** `troth up` exited with 1 and left no keeper running, for one changed byte or one full disk. `keeper --credentials` did not mend it.
+- **Cause:** The present set was loaded before it could be replaced, and a draft was written even if the set was there. Any machine's failure stopped those that had started.
+- **Fix:** A damaged set is replaced if its authority's certificate or key shows it to be the one that is sent. In a cluster that has run before, `up` starts what it can and names the rest, as over ssh.
+- **Test:** `test_damaged_credentials_are_mended_from_the_clusters` and the next, in tests/keepers/test_folders.py.
+- **Cost:** None.
