@@ -10,9 +10,12 @@
 That alone made a job hang, since its last checkpoint kept the ended history and the result no longer fitted. So a job's checkpoint files are deleted if its result,
 or the result's copy, fits only without them.
 
+What a full disk refuses stays in memory, in up to a quarter of the budget, and the next checkpoint that finds room writes it. The agent frees it as soon as half of the budget is in use or a task is held.
+
 **Tests.** `tests/restores/test_small_disks.py`.
 
 **Cost.** One `statvfs` for each batch of a result's pieces. A fault after a checkpoint has given way, and before the result has both copies, may send the job back to its root.
 Sizes are known only 4,096 pieces ahead, so a checkpoint may be deleted for a result that then does not fit.
 
-**Left**, in `tests/open/test_histories.py`. A history that the disk refuses is dropped for good, and checkpoints wait for its coroutine to end. A frame cannot be saved in any other form.
+**Left**, in `tests/open/test_histories.py`. A history that fits in neither place, or whose write fails, is dropped for good, and checkpoints wait for its coroutine to end. A frame cannot be saved in any other form.
+Making the coroutine wait for room would hang a job that needs no disk. Going back to the last checkpoint would bring the history back, but throw work away with no fault.

@@ -81,6 +81,13 @@ task<long> long_history(Job job) {
   co_return sum + co_await job.open;
 }
 
+long fill_the_budget(long /*gate*/) { return filled(troth::memory_bytes() / sizeof(long) / 8 * 7, 1)[0]; }
+
+task<long> history_then_block(Job job) {
+  job.open = spawn<fill_the_budget>(job.open);
+  co_return co_await long_history(job);
+}
+
 List ones(long count) {
   List made;
   for (long i = 0; i < count; ++i) made.push_back(troth::ready(1L));
@@ -351,6 +358,7 @@ future<long> root(const std::vector<std::string>& arguments) {
       {"short_histories", start<histories<4 * kibibyte, 1>>},
       {"shared_table", start<histories<kibibyte / 2, 128 * kibibyte>>},
       {"long_history", start<long_history>},
+      {"history_then_block", start<history_then_block>},
       {"small_values", start<small_values>},
       {"small_tasks", start<small_tasks>},
       {"own_count", start<own_count>},

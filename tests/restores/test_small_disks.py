@@ -2,6 +2,7 @@
 
 import unittest
 
+from harness import eventually
 from isolation import isolate, shell
 from test_restores import MIB, CrowdTest
 
@@ -18,6 +19,24 @@ class SmallDiskTest(CrowdTest):
         self.mount("m0", 600)
         self.up(1, "--memory", "64M")
         self.resumed_after_a_kill(self.saved_at_its_fullest("long_history", 200), 200)
+
+    def test_a_history_outlasts_a_disk_that_is_full_for_a_while(self) -> None:
+        self.mount("m0", 200)
+        self.up(1, "--memory", "128M")
+        job = self.full("long_history", 24)
+        eventually("a checkpoint fails", lambda: "checkpoint" in self.job(job)["note"])
+        shell(f"mount -o remount,size=600m disk {self.folder('m0')}")
+        self.await_checkpoint(job)
+        self.await_checkpoint(job)
+        self.resumed_after_a_kill(job, 24)
+
+    def test_a_history_that_waits_for_the_disk_gives_its_memory_back(self) -> None:
+        self.mount("m0", 200)
+        self.up(1, "--memory", "128M")
+        job = self.full("history_then_block", 24)
+        self.release()
+        report = self.wait(job)
+        self.assertEqual((report["result"], report["attempts"]), ("25", 1))
 
     def test_a_saved_history_and_its_copy_give_way_to_the_result_and_its_copy(self) -> None:
         self.mount("m0", 800)

@@ -77,6 +77,7 @@ void Saver::save_block(NewFile*& open, Block& block) {
 
 void Saver::save_spill(Spill& spill) {
   if (!archive_.files.contains(spill.saved_file)) {
+    if (!Spills(context_).is_on_disk(spill)) return context_.domain().cut.spoiled.store(true);
     const RecordFile file{next_file_name(), spill.seed, spill.bytes, spill.records};
     spill.saved_file = archive_.last_file;
     archive_.files[spill.saved_file] = {file, {}, spill.name};

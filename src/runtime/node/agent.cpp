@@ -74,6 +74,7 @@ void Agent::step(bool by_worker) {
   if (now >= next_tick_) {
     next_tick_ = now + tick;
     release_last_spawns();
+    Spills(context_).give_up_if_in_the_way();
     budget_watch_.tend(now);
     if (restorer_.done()) supervisor_.error_rounds().tend();
     domain.network_bytes.set(static_cast<std::int64_t>(messenger_.traffic().bytes_sent));
@@ -177,6 +178,7 @@ void Agent::release_last_spawns() {
 void Agent::resume_held() {
   Budget& budget = domain_.budget;
   if (budget.held_tasks() == 0) return;
+  Spills(context_).give_up_if_in_the_way();
   context_.trim();
   if (Task* const held = budget.resume()) context_.make_ready(*held);
 }

@@ -144,9 +144,8 @@ void ProcessHost::tell_progress() {
   std::string note;
   if (const std::string error = domain_.errors.first_uncaught(); !error.empty()) {
     note = "a task threw, and the job fails unless the error is caught or unused: " + error;
-  } else if (const int count = domain_.cut.unsavable.load(); count != 0) {
-    note = fmt::format(
-        "checkpoints wait for {} coroutine(s) to end, whose history outgrew its room on the disk", count);
+  } else if (domain_.cut.unsavable.load() != 0) {
+    note = "checkpoints wait for each coroutine to end whose history outgrew its room on the disk";
   } else if (const std::size_t held = domain_.budget.held_tasks(); held != 0) {
     note = fmt::format("{} tasks are held back until memory is free", held);
   }

@@ -64,7 +64,7 @@ struct Cut {
   std::atomic<bool> spoiled{false};        // one of those had no history
   std::atomic<bool> keeps_memory{false};   // from its arming until it is written or given up
   std::atomic<bool> unaffordable{false};   // a task needs that memory
-  std::atomic<std::int32_t> unsavable{0};  // live coroutines whose history was dropped
+  std::atomic<std::int32_t> unsavable{0};  // histories that were dropped, and spills that were lost
 };
 
 // What has been seen of one kind of task. Races between writers only lose a sample.

@@ -18,14 +18,18 @@ struct Spill : boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost
     type operator()(const Spill& spill) const { return spill.number; }
   };
 
+  enum class State : std::uint8_t { on_disk, in_memory, lost };
+
   BlockName name;
   std::uint64_t seed = 0;
   std::uint64_t bytes = 0;  // these two grow until it is sealed
   std::uint32_t records = 0;
   std::uint32_t number = 0;      // in this domain; see Block::spilled_in
   std::uint32_t saved_file = 0;  // the saver's: as SavedAt::file
-  std::uint32_t references = 1;  // this and the next are guarded by Histories::lock
+  std::uint32_t references = 1;  // this and the rest are guarded by Histories::lock
   bool is_being_written = false;
+  State state = State::on_disk;
+  SharedVector<Block*> unwritten;  // while it is in memory, each with a reference
 };
 
 // What the histories of all of a domain's coroutines share.
@@ -33,7 +37,8 @@ struct Histories {
   std::atomic<std::size_t> bytes{0};  // in memory
   std::atomic<int> charged{0};        // how many have a part in that
   std::atomic<std::uint64_t> spilled_bytes{0};
-  SpinLock lock;  // guards the rest
+  std::atomic<std::size_t> unwritten_bytes{0};  // of spills that are in memory
+  SpinLock lock;                                // guards the rest
   boost::intrusive::set<Spill, boost::intrusive::key_of_value<Spill::Number>> spills;
   std::uint32_t last_spill = 0;
   std::uint32_t last_sealed = 0;

@@ -92,14 +92,19 @@ void Recorder::charge_or_spill() {
   const bool too_much =
       domain.histories.bytes.load() > allowance && 2 * size * domain.histories.charged.load() >= allowance;
   if (!too_much && history.events.size() < most_event_bytes) return;
+  if (Spills(context_).is_any_lost(history.spills())) return drop();
   try {
     spill();
     set_charge(store(), 0);
   } catch (const std::exception&) {
-    free_events(history);
-    history.dropped = true;
-    domain.cut.unsavable.fetch_add(1);
+    drop();
   }
+}
+
+void Recorder::drop() {
+  context_.domain().cut.unsavable.fetch_add(1);
+  history_->dropped = true;
+  free_events(*history_);
 }
 
 // Leaves under `least_charge_bytes` in memory.

@@ -57,6 +57,7 @@ class Recorder {
   bool make_room();
   [[gnu::noinline]] void charge_or_spill();
   void spill();
+  void drop();
   void set_charge(History::Store& store, std::size_t bytes);
   void free_events(History& history);
   bool has_unplayed();

@@ -11,7 +11,16 @@ constexpr std::uint64_t spared_budgets = 2;
 constexpr std::uint64_t spared_share = 4;
 // A file stays for as long as any history that has a block in it, so those that are shared are kept small.
 constexpr std::uint64_t shared_file_bytes = std::uint64_t{1} << 20;
+// Spills in memory take at most this share of the budget, and only while under half of it is in use.
+constexpr std::size_t unwritten_share = 4;
 constexpr std::chrono::microseconds nap{200};
+constexpr const char* no_room = "the disk has no room for the histories of coroutines";
+
+std::size_t bytes_of(std::span<Block* const> blocks) {
+  std::size_t bytes = 0;
+  for (const Block* const block : blocks) bytes += block->size;
+  return bytes;
+}
 
 }  // namespace
 
@@ -51,6 +60,7 @@ void Spills::end_writing(Spill& spill, bool takes_more) {
 }
 
 void Spills::seal() {
+  write_unwritten();
   std::unique_lock hold(all_.lock);
   all_.last_sealed = all_.last_spill;
   for (Spill*& spill : all_.open) {
@@ -63,35 +73,131 @@ void Spills::seal() {
   }
 }
 
-Spill& Spills::write(std::span<Block* const> blocks) {
-  Disk& disk = *context_.domain().attempt.disk;
-  const std::uint64_t room = disk.room();
-  const std::uint64_t spared = std::min(spared_budgets * context_.domain().budget.limit(),
-                                        (room + all_.spilled_bytes.load()) / spared_share);
-  std::uint64_t bytes = 0;
-  for (const Block* const block : blocks) bytes += block->size;
-  if (bytes + spared > room) throw std::length_error("the disk has no room for histories");
+bool Spills::disk_has_room(std::span<Block* const> blocks) const {
+  const Domain& domain = context_.domain();
+  const std::uint64_t room = domain.attempt.disk->room();
+  const std::uint64_t spared =
+      std::min(spared_budgets * domain.budget.limit(), (room + all_.spilled_bytes.load()) / spared_share);
+  return bytes_of(blocks) + spared <= room;
+}
 
-  const bool shares = bytes < shared_file_bytes / 4;
-  Spill& spill = begin_writing(shares);
+bool Spills::is_memory_wanted() const {
+  const Domain& domain = context_.domain();
+  return domain.budget.firm() > domain.budget.limit() / 2 ||
+         domain.budget.held_tasks() + domain.uplink.deferred() != 0;
+}
+
+void Spills::append(Spill& spill, std::span<Block* const> blocks) {
+  const Domain& domain = context_.domain();
   const std::string name = file_name(spill.number);
-  if (spill.records == 0) spill.seed = RecordFile::named(name, context_.domain().clock.now()).seed;
-  RecordWriter out(disk, {name, spill.seed, spill.bytes, spill.records});
-  try {
-    for (Block* const block : blocks)
-      write_block_record(out, context_.name_of(*block), {block->data(), block->size});
-    out.flush();
-  } catch (...) {
-    // Nobody reads past the earlier records.
-    end_writing(spill, false);
-    release(spill);
-    throw;
-  }
+  if (spill.records == 0) spill.seed = RecordFile::named(name, domain.clock.now()).seed;
+  RecordWriter out(*domain.attempt.disk, {name, spill.seed, spill.bytes, spill.records});
+  for (Block* const block : blocks)
+    write_block_record(out, context_.name_of(*block), {block->data(), block->size});
+  out.flush();
   all_.spilled_bytes.fetch_add(out.file().bytes - std::exchange(spill.bytes, out.file().bytes));
   spill.records = out.file().records;
-  end_writing(spill, shares && spill.bytes < shared_file_bytes);
+}
+
+Spill& Spills::write(std::span<Block* const> blocks) {
+  const bool shares = bytes_of(blocks) < shared_file_bytes / 4;
+  const bool has_room = disk_has_room(blocks);
+  Spill& spill = has_room ? begin_writing(shares) : keep_in_memory(blocks);
+  if (has_room) {
+    try {
+      append(spill, blocks);
+    } catch (...) {
+      // Nobody reads past the earlier records.
+      end_writing(spill, false);
+      release(spill);
+      throw;
+    }
+    end_writing(spill, shares && spill.bytes < shared_file_bytes);
+  }
   for (Block* const block : blocks) block->spilled_in.store(spill.number, std::memory_order_relaxed);
   return spill;
+}
+
+Spill& Spills::keep_in_memory(std::span<Block* const> blocks) {
+  const std::size_t bytes = bytes_of(blocks);
+  if (all_.unwritten_bytes.load() + bytes > context_.domain().budget.limit() / unwritten_share ||
+      is_memory_wanted())
+    throw std::length_error(no_room);
+  SharedVector<Block*> kept;
+  for (Block* const block : blocks) *kept.extend(context_) = ThreadContext::retain(*block);
+  Spill& spill = add(context_.new_name());
+  all_.unwritten_bytes.fetch_add(bytes);
+  const std::lock_guard hold(all_.lock);
+  spill.unwritten = kept;
+  spill.state = Spill::State::in_memory;
+  return spill;
+}
+
+Spill* Spills::take_unwritten(std::uint32_t number) {
+  if (all_.unwritten_bytes.load() == 0) return nullptr;
+  const std::lock_guard hold(all_.lock);
+  const auto found = std::find_if(all_.spills.upper_bound(number), all_.spills.end(), [](const Spill& spill) {
+    return spill.state == Spill::State::in_memory && !spill.is_being_written;
+  });
+  if (found == all_.spills.end()) return nullptr;
+  found->is_being_written = true;
+  ++found->references;
+  return &*found;
+}
+
+void Spills::free_unwritten(SharedVector<Block*> blocks) {
+  if (blocks.empty()) return;
+  all_.unwritten_bytes.fetch_sub(bytes_of(blocks.items()));
+  for (Block* const block : blocks.items()) context_.release(*block);
+  blocks.free(context_);
+}
+
+// Ends what take_unwritten() began.
+void Spills::leave_memory(Spill& spill, Spill::State state) {
+  if (state == Spill::State::lost) context_.domain().cut.unsavable.fetch_add(1);
+  std::unique_lock hold(all_.lock);
+  spill.state = state;
+  spill.is_being_written = false;
+  const SharedVector<Block*> blocks = std::exchange(spill.unwritten, {});
+  hold.unlock();
+  free_unwritten(blocks);
+  release(spill);
+}
+
+void Spills::write_unwritten() {
+  for (std::uint32_t number = 0; Spill* const spill = take_unwritten(number);) {
+    number = spill->number;
+    try {
+      if (!disk_has_room(spill->unwritten.items())) throw std::length_error(no_room);
+      append(*spill, spill->unwritten.items());
+    } catch (...) {
+      context_.domain().attempt.disk->remove(file_name(number));
+      end_writing(*spill, false);
+      release(*spill);
+      throw;
+    }
+    leave_memory(*spill, Spill::State::on_disk);
+  }
+}
+
+void Spills::give_up_if_in_the_way() {
+  if (all_.unwritten_bytes.load() == 0 || !is_memory_wanted()) return;
+  for (std::uint32_t number = 0; Spill* const spill = take_unwritten(number);) {
+    number = spill->number;
+    leave_memory(*spill, Spill::State::lost);
+  }
+  context_.trim();
+}
+
+bool Spills::is_any_lost(std::span<Spill* const> spills) const {
+  if (context_.domain().cut.unsavable.load() == 0) return false;
+  const std::lock_guard hold(all_.lock);
+  return std::ranges::count(spills, Spill::State::lost, &Spill::state) != 0;
+}
+
+bool Spills::is_on_disk(const Spill& spill) const {
+  const std::lock_guard hold(all_.lock);
+  return spill.state == Spill::State::on_disk;
 }
 
 Spill& Spills::adopt(const BlockName& name, const RecordFile& file) {
@@ -109,7 +215,7 @@ Spill* Spills::holding(const Block& block) {
   if (number == 0) return nullptr;
   const std::lock_guard hold(all_.lock);
   const auto spill = all_.spills.find(number);
-  if (spill == all_.spills.end()) return nullptr;
+  if (spill == all_.spills.end() || spill->state == Spill::State::lost) return nullptr;
   ++spill->references;
   return &*spill;
 }
@@ -129,6 +235,8 @@ void Spills::release(Spill& spill) {
   }
   context_.domain().attempt.disk->remove(file_name(spill.number));
   all_.spilled_bytes.fetch_sub(spill.bytes);
+  free_unwritten(spill.unwritten);
+  if (spill.state == Spill::State::lost) context_.domain().cut.unsavable.fetch_sub(1);
   context_.deallocate(&spill, sizeof spill);
 }
 
