@@ -1,5 +1,6 @@
 """Histories on disks with little room. It runs in namespaces of its own."""
 
+import shutil
 import unittest
 
 from harness import eventually
@@ -15,10 +16,16 @@ class SmallDiskTest(CrowdTest):
         shell(f"mount -t tmpfs -o mode=700,size={mebibytes}m disk {self.folder(machine)}")
         self.addCleanup(shell, f"umount --lazy {self.folder(machine)}")
 
-    def test_a_history_may_take_most_of_the_room(self) -> None:
+    def test_a_history_may_take_over_a_quarter_of_the_disk(self) -> None:
         self.mount("m0", 600)
         self.up(1, "--memory", "64M")
         self.resumed_after_a_kill(self.saved_at_its_fullest("long_history", 200), 200)
+
+    def test_a_history_leaves_half_of_the_disk_to_others(self) -> None:
+        self.mount("m0", 1000)
+        self.up(1, "--memory", "64M")
+        self.full("long_history", 560)
+        self.assertGreater(shutil.disk_usage(self.folder("m0")).free, 450 * MIB)
 
     def test_a_history_outlasts_a_disk_that_is_full_for_a_while(self) -> None:
         self.mount("m0", 200)

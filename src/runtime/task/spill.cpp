@@ -2,9 +2,13 @@
 
 #include <fmt/format.h>
 
+#include "launch/launch.hpp"
+
 namespace troth::runtime {
 namespace {
 
+// The rest is for what tasks write, other jobs' inputs, and the copies of other machines' histories.
+constexpr std::uint64_t share_of_disk = 2;
 // A checkpoint keeps a history's files until the next has been written beside them. For that, histories leave
 // this many budgets free, or one part in this many of the room if that is less.
 constexpr std::uint64_t spared_budgets = 2;
@@ -76,9 +80,12 @@ void Spills::seal() {
 bool Spills::disk_has_room(std::span<Block* const> blocks) const {
   const Domain& domain = context_.domain();
   const std::uint64_t room = domain.attempt.disk->room();
+  const std::uint64_t spilled = all_.spilled_bytes.load();
   const std::uint64_t spared =
-      std::min(spared_budgets * domain.budget.limit(), (room + all_.spilled_bytes.load()) / spared_share);
-  return bytes_of(blocks) + spared <= room;
+      std::min(spared_budgets * domain.budget.limit(), (room + spilled) / spared_share);
+  const std::uint64_t bytes = bytes_of(blocks);
+  return bytes + spared <= room &&
+         spilled + bytes <= (launch::spare_disk_bytes + room + spilled) / share_of_disk;
 }
 
 bool Spills::is_memory_wanted() const {
