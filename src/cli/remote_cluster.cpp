@@ -8,6 +8,7 @@
 
 #include "cli/host.hpp"
 #include "cli/lease.hpp"
+#include "cli/lost_machines.hpp"
 
 namespace troth::cli {
 
@@ -16,6 +17,8 @@ using namespace std::chrono_literals;
 namespace {
 
 constexpr const char* hosts_file = "hosts.json";
+constexpr Duration watch_interval = 2s;
+constexpr Duration stuck_limit = 30s;  // far longer than an election
 
 struct Plan {
   int format = keeper::format_version;
@@ -190,8 +193,9 @@ void drop_host(const fs::path& dir, const std::string& name) {
   replace_whole_file(dir / hosts_file, Json(plan).dump(2) + "\n");
 }
 
-RemoteCluster::RemoteCluster(const ClusterOptions& options, Life life) {
-  const fs::path dir = fs::absolute(options.dir).lexically_normal();
+RemoteCluster::RemoteCluster(const ClusterOptions& options, Life life)
+    : dir_(fs::absolute(options.dir).lexically_normal()), life_(life) {
+  const fs::path& dir = dir_;
   Plan plan = make_plan(dir, options);
   keeper::make_private_folder(dir);
   const keeper::Descriptor lock = keeper::lock_folder(dir);
@@ -241,6 +245,38 @@ void RemoteCluster::note_delivered() {
   for (SshSession& session : *sessions_) session.send({{"delivered", true}});
 }
 
+void RemoteCluster::watch() {
+  if (keeper::now() < next_look_) return;
+  next_look_ = keeper::now() + watch_interval;
+  for (SshSession& session : *sessions_) {
+    const std::string& name = session.host().name;
+    if (!session.has_ended() || std::ranges::count(lost_, name) > 0) continue;
+    remark("troth: the ssh session with {} has ended\n", name);
+    lost_.push_back(name);
+    last_well_ = keeper::now();
+  }
+  if (lost_.empty()) return;
+  if (life_ == Life::temporary) return forget_lost(dir_, lost_, [](std::uint32_t) { return true; });
+  if (!is_stuck()) last_well_ = keeper::now();
+  if (keeper::now() < last_well_ + stuck_limit) return;
+  throw std::runtime_error(
+      fmt::format("the cluster cannot go on without {}; 'troth up --dir {}' resumes the job",
+                  fmt::join(lost_, ", "), dir_.string()));
+}
+
+// A job is done only with a catalog, and with two machines for its result.
+bool RemoteCluster::is_stuck() const {
+  try {
+    const Json status = Client(dir_).try_call("status", {{"jobs", false}}, 0s);
+    const Json& machines = status.at("machines");
+    const auto up =
+        std::ranges::count_if(machines, [](const Json& machine) { return machine.at("state") == "up"; });
+    return !status.value("problem", "").empty() || (up < 2 && machines.size() > 1);
+  } catch (const NoAnswer&) {
+    return true;
+  }
+}
+
 void RemoteCluster::spare_only(const Names& files) {
   for (SshSession& session : *sessions_) session.send({{"spare", files}});
 }
@@ -288,7 +324,8 @@ void serve_launch(const Json& greeting) {
     undo();
     throw;
   }
-  while (const std::optional<Json> message = hear_launcher()) {
+  KeeperReviver keeper(folder, order->at("name"), lease ? lease->leash() : -1);
+  while (const std::optional<Json> message = hear_launcher([&] { return !lease || keeper.keep_alive(); })) {
     if (lease && message->contains("spare")) lease->spare_only(message->at("spare"));
     if (lease && message->contains("delivered")) lease->note_delivered();
   }

@@ -97,7 +97,9 @@ class OwnCluster {
     if (checkpoints_) checkpoints_->adopt(parcel);
     submit(client, parcel, std::chrono::minutes(1));
     try {
-      Json job = await_delivery(client, id);
+      Json job = await_delivery(client, id, [this] {
+        if (hosts_) hosts_->watch();
+      });
       if (lacked_standard_input(job)) return job;  // and another follows
       if (checkpoints_) checkpoints_->note_ended(job.at("state"));
       lease_.spare_only(result_paths(job));

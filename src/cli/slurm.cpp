@@ -10,6 +10,7 @@
 #include "cli/host.hpp"
 #include "cli/job_folder.hpp"
 #include "cli/lease.hpp"
+#include "cli/lost_machines.hpp"
 #include "cli/repeater.hpp"
 #include "cli/resume.hpp"
 #include "cli/slurm_meeting.hpp"
@@ -27,7 +28,6 @@ constexpr Duration meeting_limit = 120s;
 constexpr Duration stall_check_interval = 5s;
 // A few tasks are enough to watch, and a thousand would be a load on Slurm.
 constexpr std::uint32_t watchers = 3;
-constexpr unsigned most_revivals = 10;
 constexpr std::string_view interactive_step = "4294967290";
 
 std::string variable(const char* name, const char* otherwise = "") {
@@ -239,23 +239,17 @@ class Task {
     if (!plan_.checkpoints.empty()) order.settings.update(checkpoints_.emplace(plan_.checkpoints).settings());
     std::string address = start_host(keeper_folder(), order, hint, lease_.leash());
     output_.emplace(lease_.dir(), Names{plan_.job, id_with_input(plan_.job)}, plan_.job_folder);
-    keeper_pid_ = keeper::running_keeper(keeper_folder()).value_or(0);
-    reviver_.emplace(1s, [this] { revive_keeper(); });
+    reviver_.emplace(1s,
+                     [this, keeper = KeeperReviver(keeper_folder(), step_.node, lease_.leash())]() mutable {
+                       if (!keeper.keep_alive()) bid_farewell();
+                     });
     return address;
   }
 
-  // Nobody else would, and the others may be unable to go on without it. One that was told to stop stays so.
-  void revive_keeper() {
-    int status = 0;
-    if (keeper_pid_ == 0 || ::waitpid(keeper_pid_, &status, WNOHANG) != keeper_pid_) return;
-    keeper_pid_ = 0;
+  void bid_farewell() const {
+    const std::string farewell = Meeting::farewell_of(step_.task);
     try {
-      if (WIFSIGNALED(status) && ++revivals_ <= most_revivals) {
-        remark("troth: the keeper of {} {}, and starts again\n", step_.node, keeper::describe_exit(status));
-        keeper_pid_ = start_keeper(keeper_folder(), lease_.leash());
-      } else {
-        meeting_.post(Meeting::farewell_of(step_.task), Json::object());
-      }
+      if (!meeting_.has(farewell) && !meeting_.is_finished()) meeting_.post(farewell, Json::object());
     } catch (const std::runtime_error& error) {
       remark("troth: {}\n", error.what());
     }
@@ -266,30 +260,13 @@ class Task {
     return cluster_.settings.value("checkpoint_dir", cluster_.disk);
   }
 
-  // A catalog without a majority, as of two machines or without etcd, waits for its holders. Slurm never
-  // gives back a node that it has taken from a job, nor starts a task again, so that wait would not end.
+  // Slurm never gives back a node that it has taken from a job, nor starts a task again.
   void forget_lost_nodes() {
-    try {
-      Client client(keeper_folder());
-      const Json status = client.try_call("status", {{"jobs", false}}, 0s);
-      const bool stalled = !status.value("problem", "").empty();
-      // One request may free the catalog and go no further, and the job would then wait for a second machine.
-      Names down;
-      for (const Json& machine : status.value("machines", Json::array())) {
-        if (machine.at("state") == "down") down.push_back(machine.at("name"));
-      }
-      if (!stalled && down.empty()) return;
-      const Names allocated = allocated_nodes();
-      Names lost;
-      for (std::uint32_t task = 0; task < plan_.nodes.size(); ++task) {
-        if (!stalled && std::ranges::count(down, plan_.nodes[task]) == 0) continue;
-        if (is_lost(task, allocated)) lost.push_back(plan_.nodes[task]);
-      }
-      if (lost.empty()) return;
-      (void)client.try_call("forget", {{"machines", lost}, {"force", true}}, 0s);
-    } catch (const std::runtime_error&) {
-      return;  // the next look tries again
-    }
+    std::optional<Names> allocated;
+    forget_lost(keeper_folder(), plan_.nodes, [&](std::uint32_t task) {
+      if (!allocated) allocated = allocated_nodes();
+      return is_lost(task, *allocated);
+    });
   }
 
   static Json machines_of(Client& client) {
@@ -349,8 +326,6 @@ class Task {
   Plan plan_;
   std::optional<Parcel> parcel_;  // the first task's
   bool submitted_ = false;
-  int keeper_pid_ = 0;  // this and the next are the reviver's
-  unsigned revivals_ = 0;
   std::optional<Repeater> reviver_;  // last, so that it stops first
 };
 

@@ -33,6 +33,28 @@ std::string line_of(const Json& message) {
   return message.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
 }
 
+// sshd learns that the launcher's end has gone only when it has something to send, so an idle host sends
+// empty lines. A launcher that is merely suspended need not answer them.
+std::optional<std::string> read_line(const std::function<bool()>& goes_on) {
+  constexpr int idle_milliseconds = 1000;
+  static std::string unread;
+  while (unread.find('\n') == std::string::npos) {
+    pollfd wanted{STDIN_FILENO, POLLIN, 0};
+    if (::poll(&wanted, 1, idle_milliseconds) <= 0) {
+      if (goes_on && !goes_on()) return std::nullopt;
+      std::cout << '\n' << std::flush;
+      continue;
+    }
+    std::array<char, 4096> chunk{};
+    const ssize_t count = TEMP_FAILURE_RETRY(::read(STDIN_FILENO, chunk.data(), chunk.size()));
+    if (count <= 0) return std::nullopt;
+    unread.append(chunk.data(), static_cast<std::size_t>(count));
+  }
+  std::string line = unread.substr(0, unread.find('\n'));
+  unread.erase(0, line.size() + 1);
+  return line;
+}
+
 }  // namespace
 
 SshSession::SshSession(HostEntry host, const SshOptions& options)
@@ -60,6 +82,7 @@ SshSession::SshSession(HostEntry host, const SshOptions& options)
 SshSession::~SshSession() {
   hang_up();
   for (; pid_ > 0 && ::waitpid(pid_, nullptr, WNOHANG) == 0; std::this_thread::sleep_for(2ms)) {
+    (void)has_ended();  // ssh stays until what it has printed is read
     if (now() > *hung_up_ + tidying_limit) ::kill(pid_, SIGKILL);
   }
 }
@@ -114,6 +137,15 @@ Json SshSession::receive() {
   }
 }
 
+bool SshSession::has_ended() {
+  std::array<char, 4096> chunk{};
+  for (;;) {
+    const ssize_t count =
+        TEMP_FAILURE_RETRY(::recv(channel_.get(), chunk.data(), chunk.size(), MSG_DONTWAIT));
+    if (count <= 0) return count == 0 || errno != EAGAIN;
+  }
+}
+
 SshSessions::SshSessions(const std::vector<HostEntry>& hosts, const SshOptions& options) {
   if (rlimit files{}; ::getrlimit(RLIMIT_NOFILE, &files) == 0) {
     files.rlim_cur = std::min<rlim_t>(files.rlim_max, files.rlim_cur + 2 * hosts.size());
@@ -126,10 +158,10 @@ SshSessions::~SshSessions() {
   for (SshSession& session : sessions_) session.hang_up();
 }
 
-std::optional<Json> hear_launcher() {
-  std::string line;
-  if (!std::getline(std::cin, line) || std::cin.eof()) return std::nullopt;
-  Json message = Json::parse(line, nullptr, false);
+std::optional<Json> hear_launcher(const std::function<bool()>& goes_on) {
+  const std::optional<std::string> line = read_line(goes_on);
+  if (!line) return std::nullopt;
+  Json message = Json::parse(*line, nullptr, false);
   if (!message.is_object() || message["format"] != keeper::format_version) {
     throw std::runtime_error("its troth is of another version");
   }

@@ -28,6 +28,8 @@ class SshSession {
   void send(Json message);
   // Throws std::runtime_error, which begins with the host's name, if it reports an error or is gone.
   [[nodiscard]] Json receive();
+  // Drops what the host has said, so no answer may be wanted any more.
+  [[nodiscard]] bool has_ended();
   // Lets the host begin to tidy up.
   void hang_up();
 
@@ -59,8 +61,8 @@ class SshSessions {
   std::list<SshSession> sessions_;
 };
 
-// The other end. None at the end of input.
-[[nodiscard]] std::optional<Json> hear_launcher();
+// The other end. None at the end of input, or once `goes_on`, which is asked every second, says no.
+[[nodiscard]] std::optional<Json> hear_launcher(const std::function<bool()>& goes_on = {});
 void tell_launcher(const Json& message);
 
 }  // namespace troth::cli

@@ -21,7 +21,7 @@ foreach(guest IN LISTS guests)
   set_target_properties(${guest} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 endforeach()
 
-foreach(suite blas copies doctor drafts plugins resume ssh surroundings)
+foreach(suite blas copies doctor drafts plugins resume ssh ssh_losses surroundings)
   troth_cluster_test(launching_${suite}_test -m unittest -v test_${suite})
 endforeach()
 foreach(suite Steps Losses Input Resume Tasks)

@@ -6,63 +6,14 @@ import pathlib
 import random
 import shutil
 import signal
-import socket
 import subprocess
-import unittest
 
-from harness import BIN, ClusterTest, eventually
+from harness import BIN, eventually
+from ssh_lab import ADDRESSES, SshLab
 from words import awkward_words, echoed
 
-SSHD = pathlib.Path("/usr/sbin/sshd")
-ADDRESSES = {"alpha": "127.0.0.2", "beta": "127.0.0.3", "gamma": "127.0.0.4", "closed": "127.0.0.5"}
 
-
-@unittest.skipUnless(SSHD.exists(), "needs openssh-server")
-class SshTest(ClusterTest):
-    def setUp(self) -> None:
-        super().setUp()
-        self.hosts = self.scratch / "hosts"
-        self.config = self.scratch / "ssh_config"
-        self.options = ("--hosts", self.hosts, "--ssh-config", self.config)
-        self.hosts.write_text("alpha slots=1\nbeta slots=1\ngamma slots=1\n")
-        for key in ("host_key", "user_key"):
-            subprocess.run(
-                ["ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", self.scratch / key], check=True
-            )
-        # Bound and never listening: it keeps the port ours, and makes "closed" refuse connections.
-        reservation = self.enterContext(socket.socket())
-        reservation.bind((ADDRESSES["closed"], 0))
-        port = reservation.getsockname()[1]
-        (self.scratch / "known_hosts").write_text("server " + (self.scratch / "host_key.pub").read_text())
-        self.config.write_text(
-            "".join(f"Host {name}\n HostName {address}\n" for name, address in ADDRESSES.items())
-            + f"Host *\n HostName {ADDRESSES['closed']}\n Port {port}\n"
-            f" IdentityFile {self.scratch}/user_key\n"
-            f" IdentityFile {self.scratch}/user_key\n IdentitiesOnly yes\n IdentityAgent none\n"
-            f" HostKeyAlias server\n UserKnownHostsFile {self.scratch}/known_hosts\n"
-        )
-        self.start_server(port)
-
-    def start_server(self, port: int) -> None:
-        # The hosts get a home of their own, whose login script prints something, as many do.
-        (self.scratch / ".bashrc").write_text("printf 'Welcome\\nto the cluster'\n")
-        (self.scratch / "sshd_config").write_text(
-            "".join(f"ListenAddress {ADDRESSES[name]}:{port}\n" for name in ("alpha", "beta", "gamma"))
-            + f"HostKey {self.scratch}/host_key\nAuthorizedKeysFile {self.scratch}/user_key.pub\n"
-            f"PidFile {self.scratch}/sshd.pid\nStrictModes no\nUsePAM no\nPasswordAuthentication no\n"
-            f"KbdInteractiveAuthentication no\nLogLevel ERROR\n"
-            f"SetEnv TMPDIR={self.environment['TMPDIR']} HOME={self.scratch}\n"
-        )
-        if os.geteuid() == 0:
-            pathlib.Path("/run/sshd").mkdir(exist_ok=True)
-        server = subprocess.Popen([SSHD, "-D", "-e", "-f", self.scratch / "sshd_config"])
-        self.addCleanup(server.wait)
-        self.addCleanup(server.terminate)
-        eventually("sshd listens", (self.scratch / "sshd.pid").exists)
-
-    def assert_nothing_runs(self) -> None:
-        eventually("every process is gone", lambda: not self.processes())
-
+class SshTest(SshLab):
     def test_a_cluster_comes_up_heals_and_keeps_its_results(self) -> None:
         self.hosts.write_bytes(
             b"\xef\xbb\xbf# rack 1\r\n\r\n  alpha\tslots=2 # big\r\nbeta\r\nbeta\r\nbeta\r\ngamma slots=1"
