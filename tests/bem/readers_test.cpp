@@ -358,6 +358,11 @@ TEST(Readers, ARemarkThatAgreesOrIsAboutSomethingElseIsPassedOver) {
                                    "depths in the bay",
                                    "scale_factor = 1.0",
                                    "add_offset: 0",
+                                   "'scale_factor': 1.0, 'add_offset': 0.0",
+                                   "Scale,25000",
+                                   "Map scale, 10000",
+                                   "'timezone offset': 2",
+                                   "Quality factor,3",
                                    "100 x 100 grid",
                                    "*** Survey 7 ***",
                                    "land is near line 3"})

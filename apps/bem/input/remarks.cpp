@@ -19,9 +19,11 @@ bool matches(const Line& line, const std::regex& pattern) {
 
 // Evens out how a setting is quoted, aligned and separated from its number, and drops the offsets of clocks.
 Line as_plain_setting(const Line& line) {
-  static const std::regex noise(R"(\b(utc|gmt|time|clock)[ _]offset|["'])", std::regex::icase);
+  static const std::regex noise(R"(\b(utc|gmt|time|(time)?zone|clock)[ _]offset|["'])", std::regex::icase);
   static const std::regex blanks(R"(\s+)");
-  static const std::regex field(R"(([a-z]) ?[,;|\t] ?(?=[-+]?[0-9.][-0-9.,e; ]*$))", std::regex::icase);
+  static const std::regex field(
+      R"((scale[ _]factor|z[ _]scale|offset|multiplier) ?[,;|\t] ?(?=[-+]?[0-9.][-0-9.,e; ]*$))",
+      std::regex::icase);
   const std::string bare = std::regex_replace(line.text.substr(0, longest_remark), noise, "");
   return {std::regex_replace(std::regex_replace(bare, field, "$1="), blanks, " "), line.number};
 }
@@ -30,7 +32,7 @@ Line as_plain_setting(const Line& line) {
 bool rescales(const Line& line) {
   static const std::regex pattern(
       R"(((factor|scaled|scaling|multiplier|to_meter|exaggerat[a-z]+|divided)[ =:a-z]{1,8}|scale *[=:] *|\b[xyz][ _]scale ))"
-      R"(\+?(?!1(\.0*)?([^0-9.,e/]|$))-?\.?[0-9]|)"
+      R"(\+?(?!1(\.0*)?([^0-9.,e/]|,(?![0-9])|$))-?\.?[0-9]|)"
       R"((offset|shifted)[ =:a-z]{1,8}[-+]?[0.,]*[1-9]|)"
       R"(\b([xyz]|depths?|elevations?|heights?) *([*/]| x | times ) *-?[0-9]|)"
       R"(\bunit *= *[0-9]|\bin (0[.,]|1/)[0-9]+ *[a-z]|[(\[]in[)\]]|[a-z]feet|)"
