@@ -3,6 +3,7 @@
 //
 //   NAME          an empty file: that variable was read
 //   =STATE-HASH   a link to a path that was opened, whose FileState was STATE. HASH is of the path.
+//   =STATE+HASH   the same, for a file that had changed since the program began, as a scratch file has
 //   =all          removed if a note could not be made
 //
 // Like file_state.hpp, this takes no memory and no descriptor.
@@ -57,15 +58,17 @@ class ReadNotes {
            (is_in("/dev/shm") || !(is_in("/proc") || is_in("/sys") || is_in("/dev")));
   }
 
-  void note_file(const char* path, FileState state) const {
+  void note_file(const char* path, FileState state, bool is_new = false) const {
     std::array<char, 64> name{};
-    fmt::format_to(name.data(), "{}{:016x}", mark_of(state).data(), XXH3_64bits(path, std::strlen(path)));
+    fmt::format_to(name.data(), "{}{}{:016x}", mark_of(state).data(), is_new ? '+' : '-',
+                   XXH3_64bits(path, std::strlen(path)));
     make(name.data(), [&](const char* note) { return ::syscall(SYS_symlink, path, note); });
   }
 
-  // Whether the note of that name was made of the file as it is now.
+  // Whether the note of that name was made of the file as it is now, or of a scratch file that has gone.
   [[nodiscard]] static bool still_holds(std::string_view name, const char* path) {
     const FileState state = state_at(path);
+    if (state == absent_file && name.find('+') != std::string_view::npos) return true;
     return state != unknowable_file && name.starts_with(mark_of(state).data());
   }
 
@@ -76,7 +79,7 @@ class ReadNotes {
  private:
   static std::array<char, 24> mark_of(FileState state) {
     std::array<char, 24> mark{};
-    fmt::format_to(mark.data(), "={:016x}-", state);
+    fmt::format_to(mark.data(), "={:016x}", state);
     return mark;
   }
 

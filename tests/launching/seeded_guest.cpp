@@ -32,8 +32,9 @@ std::string seed_from(const std::filesystem::path& folder, const std::string& ho
   if (how == "command") return first_word(popen(("cat " + file.string()).c_str(), "r"));
   if (how == "listing") return std::filesystem::directory_iterator(folder / "seeds")->path().filename();
   if (how == "stream") return std::ifstream(file) >> word ? word : "none";
-  if (how == "scratch") {
-    std::ofstream(file) << word;
+  if (how == "scratch" || how == "renamed") {
+    std::ofstream(how == "scratch" ? file : folder / "draft") << word;
+    if (how == "renamed") std::filesystem::rename(folder / "draft", file);
     std::ifstream(file) >> word;
     std::filesystem::remove(file);
     return word;

@@ -149,6 +149,13 @@ class ResumeTest(ClusterTest):
         self.assertEqual(self.finish(*command), ("2", False))
 
     def test_a_file_that_the_job_made_does_not_count(self) -> None:
-        command = (GUEST, self.scratch, "scratch", "1")
-        self.preempt(*command)
-        self.assertEqual(self.finish(*command), ("1", True))
+        for how in ("scratch", "renamed"):
+            with self.subTest(how):
+                self.preempt(GUEST, self.scratch, how, "1")
+                self.assertEqual(self.finish(GUEST, self.scratch, how, "1"), ("1", True))
+
+    def test_a_file_that_was_there_before_and_has_gone_counts(self) -> None:
+        self.seed.write_text("1")
+        self.preempt(GUEST, self.scratch, "stream")
+        self.seed.unlink()
+        self.assertEqual(self.finish(GUEST, self.scratch, "stream"), ("none", False))

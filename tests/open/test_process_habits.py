@@ -29,3 +29,8 @@ class HabitsTest(ClusterTest):
             command = [BIN / "troth", "submit", "--dir", self.dir, "--", *guest]
             job = subprocess.check_output(command, stdin=source, env=self.environment, text=True).strip()
         self.assertIn(self.result_of(job), ([], 12), "the standard input was read twice")
+
+    def test_a_library_that_waits_for_any_child_does_not_wait_for_the_nodes(self) -> None:
+        environment = self.environment | {"TROTH_NODES": "2", "TROTH_WORKERS": "1"}
+        ended = subprocess.run(["timeout", "10", PROGRAM, "reap"], env=environment, capture_output=True, text=True)
+        self.assertEqual(ended.stdout, "[-1]\n", "it waits for the nodes")

@@ -46,7 +46,7 @@ bool use_descriptor(long index) {
     return static_cast<bool>(output.write(reinterpret_cast<char*>(&index), sizeof index).flush());
   }
   if (what == "names") return wait * wait4 == 42;
-  if (what == "journal" || what == "overwrite")
+  if (what == "journal" || what == "overwrite" || what == "rewound")
     return std::fprintf(c_output, "%ld\n", index) > 0 && std::fflush(c_output) == 0;
   if (what == "fill_copy") {
     const int copy = dup(fileno(c_output));
@@ -98,6 +98,7 @@ std::array<long, 2> summarize(const std::vector<pid_t>& processes) {
 }
 
 auto root(const std::vector<std::string>& /*arguments*/) {
+  if (what == "rewound") std::rewind(c_output);
   std::vector<troth::future<pid_t>> results(300);
   for (unsigned index = 0; index < results.size(); ++index) {
     // In turn, and the last node has only the last.
@@ -115,7 +116,7 @@ auto root(const std::vector<std::string>& /*arguments*/) {
 int main(int argc, char** argv) {
   what = argv[1];
   if (what == "log" || what == "fill") output.open(argv[2]);
-  if (what.starts_with("fill_")) c_output = std::fopen(argv[2], "w");
+  if (what.starts_with("fill_") || what == "rewound") c_output = std::fopen(argv[2], "w");
   if (what == "journal") c_output = std::fopen(argv[2], "w+");
   if (what == "journal" && std::fputs("-1\n", c_output) < 0) return 1;
   if (what == "overwrite") c_output = std::fopen(argv[2], "r+");

@@ -44,6 +44,10 @@ bool is_open(const std::string& gate) {
   return std::filesystem::exists(gate);
 }
 
+long skip_spaces() { return std::cin.ignore(5000).gcount(); }
+
+bool pause_briefly() { return usleep(100) == 0; }
+
 future<long> hold(const std::string& gate, long number) {
   return is_open(gate) ? troth::ready(number) : spawn<hold>(gate, number);
 }
@@ -51,6 +55,17 @@ future<long> hold(const std::string& gate, long number) {
 troth::task<long> read_twice(std::string gate) {
   co_return read_number(co_await spawn<hold>(gate, read_number(0)));
 }
+
+// It reads on, through spaces, while checkpoints are being saved.
+troth::task<long> read_slowly(std::string gate, long number) {
+  for (int round = 0; round % 100 != 0 || !co_await spawn<is_open>(gate); ++round) {
+    std::cin.get();
+    co_await spawn<pause_briefly>();
+  }
+  co_return read_number(number);
+}
+
+troth::task<long> read_all_slowly(std::string gate) { co_return co_await read_slowly(gate, read_number(0)); }
 
 future<long> read_in_root(const std::vector<std::string>& arguments) {
   return spawn<read_number>(spawn<hold>(arguments.at(1), read_number(0)));
@@ -66,10 +81,10 @@ troth::task<long> root(std::vector<std::string> arguments) {
   if (what == "one-node") co_return co_await spawn<read_number>(on(1), spawn<read_number>(on(1), 0));
   if (what == "one-coroutine") co_return co_await spawn<read_twice>(gate);
   if (what == "task-then-root") co_return read_number(co_await spawn<hold>(gate, spawn<read_number>(0)));
-  const long number = read_number(0);
-  // It reads on, through spaces, while checkpoints are being saved.
-  while (!co_await spawn<is_open>(gate)) std::cin.get();
-  co_return read_number(number);
+  if (what == "busy-coroutine") co_return co_await spawn<read_all_slowly>(gate);
+  if (what == "task-then-coroutine") co_return co_await spawn<read_slowly>(gate, spawn<skip_spaces>());
+  if (what == "count") co_return loaded.get();
+  co_return co_await read_all_slowly(gate);
 }
 
 }  // namespace
@@ -82,6 +97,16 @@ int main(int argc, char** argv) {
     std::thread([] {
       for (;;) std::this_thread::yield();
     }).detach();
+  }
+  if (habit == "counting-thread") {
+    loaded = std::async(std::launch::async, [] {
+      long count = 0;
+      while (getchar_unlocked() != EOF) {  // NOLINT(concurrency-mt-unsafe)
+        if (++count == 1) wanted.set_value();
+      }
+      return count;
+    });
+    wanted.get_future().wait();
   }
   if (habit == "loading-thread") {
     loaded = std::async(std::launch::async, [asked = wanted.get_future()] {

@@ -16,7 +16,7 @@ class InputTest(ClusterTest):
     def setUp(self) -> None:
         super().setUp()
         self.numbers = self.scratch / "numbers"
-        self.numbers.write_text("1" + " " * 100_000 + "2\n")
+        self.numbers.write_text("1" + " " * 1_000_000 + "2\n")
 
     def submit_reader(self, *arguments: object) -> str:
         with self.numbers.open() as source:
@@ -38,13 +38,13 @@ class InputTest(ClusterTest):
 
     def test_a_place_that_a_restore_has_lost_fails_the_job(self) -> None:
         self.up()
-        for case in ("two-tasks", "root-then-task", "task-then-root"):
+        for case in ("two-tasks", "root-then-task", "task-then-root", "task-then-coroutine"):
             with self.subTest(case):
                 self.assertIn(ADVICE, self.across_a_restore(case, "failed")["error"])
 
     def test_a_coroutine_that_is_the_only_reader_reads_on_after_a_restore(self) -> None:
         self.up()
-        for case in ("root", "one-coroutine"):
+        for case in ("root", "one-coroutine", "busy-coroutine"):
             with self.subTest(case):
                 report = self.across_a_restore(case, "done")
                 self.assertEqual((report["result"], report["restored_tasks"] > 0), ("12", True))
@@ -53,6 +53,12 @@ class InputTest(ClusterTest):
         self.up(2)
         self.assertIn(ADVICE, self.wait(self.submit_reader("two-nodes", "-", "idle-thread"), "failed")["error"])
         self.assertEqual(self.wait(self.submit_reader("ask-loaders", "-", "loading-thread"))["result"], "1212")
+
+    def test_a_thread_that_reads_without_the_lock_is_left_alone(self) -> None:
+        self.up()
+        os.truncate(self.numbers, 50_000_000)
+        for _ in range(3):
+            self.assertEqual(self.wait(self.submit_reader("count", "-", "counting-thread"))["result"], "50000000")
 
     def test_only_one_node_of_a_direct_run_may_read(self) -> None:
         self.numbers.write_text("1 2\n")

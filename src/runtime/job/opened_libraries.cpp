@@ -23,7 +23,9 @@ void OpenedLibraries::add(const std::string& path, const std::string& build, con
 }
 
 void OpenedLibraries::add_reader_of_input(const std::string& process, const InputReading& reading) {
-  add(input_key, process, fmt::format("{:d} {} {}", reading.only_root, reading.after_replays, reading.place));
+  add(input_key, process,
+      fmt::format("{:d} {} {:d} {} {}", reading.only_root, reading.after_replays, reading.replays_have_read,
+                  reading.before_cut, reading.place));
 }
 
 void OpenedLibraries::mark_readers_as_earlier() {
@@ -34,17 +36,20 @@ void OpenedLibraries::mark_readers_as_earlier() {
 // The root reads everything again if it runs again. Other tasks may have ended, and their reads with them.
 bool OpenedLibraries::has_lost_place_in_input() const {
   bool only_root = true;
-  std::optional<std::int64_t> left_at;
-  std::optional<std::int64_t> resumed_at;
+  std::optional<InputReading> left;
+  std::optional<InputReading> resumed;
   for (const auto& [copy, use] : uses_) {
     if (copy.first != input_key && copy.first != earlier_input_key) continue;
     InputReading reading;
-    std::istringstream(use.machine) >> reading.only_root >> reading.after_replays >> reading.place;
+    std::istringstream(use.machine) >> reading.only_root >> reading.after_replays >>
+        reading.replays_have_read >> reading.before_cut >> reading.place;
     only_root = only_root && reading.only_root;
-    if (copy.first == input_key) resumed_at = reading.after_replays;
-    if (copy.first == earlier_input_key) left_at = std::max(left_at.value_or(0), reading.place);
+    if (copy.first == input_key) resumed = reading;
+    if (copy.first == earlier_input_key && (!left || left->before_cut < reading.before_cut)) left = reading;
   }
-  return !only_root && left_at && resumed_at && left_at != resumed_at;
+  if (only_root || !left || !resumed || resumed->after_replays == left->place) return false;
+  // A coroutine reads on while its checkpoint is saved.
+  return !resumed->replays_have_read || resumed->after_replays < left->before_cut;
 }
 
 void OpenedLibraries::merge(const OpenedLibraries& more) {

@@ -16,6 +16,8 @@ namespace {
 // costs a note.
 constinit std::array<std::atomic<std::uint64_t>, 16384> known{};
 
+constinit timespec program_began{std::numeric_limits<time_t>::max(), 0};
+
 std::atomic<std::uint64_t>& slot_of(std::uint64_t key) { return known.at(key % known.size()); }
 
 // The path that a descriptor was opened by, or "".
@@ -47,7 +49,9 @@ std::string_view target_of(int descriptor, launch::PathBuffer& room) {
                                           file.st_ctim.tv_sec, file.st_ctim.tv_nsec};
   const std::uint64_t version = XXH3_64bits_withSeed(marks.data(), sizeof marks, name);
   if (slot_of(version).load() == version) return;
-  notes.note_file(path, descriptor >= 0 ? launch::state_of(descriptor) : launch::absent_file);
+  const bool is_new = std::pair(file.st_ctim.tv_sec, file.st_ctim.tv_nsec) >=
+                      std::pair(program_began.tv_sec, program_began.tv_nsec);
+  notes.note_file(path, descriptor >= 0 ? launch::state_of(descriptor) : launch::absent_file, is_new);
   slot_of(version).store(version);
 }
 
@@ -68,7 +72,8 @@ int (*library_openat)(int, const char*, int, ...) = nullptr;
 std::FILE* (*library_fopen)(const char*, const char*) = nullptr;
 DIR* (*library_opendir)(const char*) = nullptr;
 
-[[gnu::constructor(101)]] void find_library_calls() {
+[[gnu::constructor(101)]] void prepare_to_note() {
+  clock_gettime(CLOCK_REALTIME_COARSE, &program_began);  // the clock that stamps files
   library_open = replaced<int(const char*, int, ...)>("open");
   library_openat = replaced<int(int, const char*, int, ...)>("openat");
   library_fopen = replaced<std::FILE*(const char*, const char*)>("fopen");

@@ -54,7 +54,7 @@ struct Watch {
                 .buffered = stdin->_IO_read_end - stdin->_IO_read_base,
                 .unread = stdin->_IO_read_end - stdin->_IO_read_ptr,
                 .is_at_end = is_shared && (feof_unlocked(stdin) != 0 || std::cin.eof())};
-    if (threads.empty() && std::cin.rdbuf() != nullptr) BufferView::add_to(found, *std::cin.rdbuf());
+    if (std::cin.rdbuf() != nullptr) BufferView::add_to(found, *std::cin.rdbuf());
     return found;
   }
 
@@ -80,29 +80,41 @@ struct Watch {
     reading.place = used();
   }
 
+  // No task of the new epoch has run here when the first worker comes. Another may be in the middle of a
+  // read.
+  void note_cut(Epoch epoch) {
+    const Place now = place();
+    if (std::exchange(latest_epoch, epoch) != epoch) reading.before_cut = INT64_MAX;
+    reading.before_cut = std::min<std::int64_t>(reading.before_cut, now.offset - now.unread);
+  }
+
   const bool is_shared;
   const std::pair<dev_t, ino_t> file = file_of(STDIN_FILENO);
   const std::vector<clockid_t> threads = clocks_of_other_threads();
   std::mutex lock;
   std::vector<std::int64_t> ran = run_times();  // before `last` was found
   Place last;
+  Epoch latest_epoch = 0;
   bool is_in_root = false;
   bool has_read = false;
   InputReading reading;
 };
+
+// So that the next read of any kind goes on from where main() left off.
+void give_back_read_ahead() {
+  (void)std::fflush(stdin);
+  std::streambuf* const input = std::cin.rdbuf();
+  if (!std::ios::sync_with_stdio(true) && input != nullptr && input->in_avail() > 0)
+    input->pubseekpos(input->pubseekoff(0, std::ios::cur));
+}
 
 constinit Watch* watch = nullptr;  // never destroyed, since tasks may outlast main()
 
 }  // namespace
 
 bool watch_sent_input() {
-  // What the streams have read ahead is given back, so that the next read of any kind moves the descriptor.
-  if (ftrylockfile(stdin) != 0) return false;
-  (void)std::fflush(stdin);
-  funlockfile(stdin);
-  std::streambuf* const input = std::cin.rdbuf();
-  if (!has_other_threads() && !std::ios::sync_with_stdio(true) && input != nullptr && input->in_avail() > 0)
-    input->pubseekpos(input->pubseekoff(0, std::ios::cur));
+  // A thread of main's may be reading, even without a lock.
+  if (!has_other_threads()) give_back_read_ahead();
   if (lseek(STDIN_FILENO, 0, SEEK_CUR) >= 0) watch = new Watch(false);
   return watches_input();
 }
@@ -115,13 +127,16 @@ void watch_shared_input() {
 
 bool watches_input() { return watch != nullptr; }
 
-void note_step_for_input(WatchedStep step) {
+void note_step_for_input(WatchedStep step, Epoch epoch) {
   const std::lock_guard hold(watch->lock);
+  if (step == WatchedStep::epoch_begins) return watch->note_cut(epoch);
   // Replays run side by side.
   if (step == WatchedStep::replay_ends && watch->is_in_root) return;
   watch->look();
   watch->is_in_root = step == WatchedStep::root_begins;
-  if (step == WatchedStep::replay_ends) watch->reading.after_replays = watch->used();
+  if (step != WatchedStep::replay_ends) return;
+  watch->reading.after_replays = watch->used();
+  watch->reading.replays_have_read = watch->has_read;
 }
 
 std::optional<InputReading> reading_of_input() {

@@ -18,7 +18,7 @@ void watch_shared_input();
 [[nodiscard]] bool watches_input();
 
 // Requires: watches_input().
-void note_step_for_input(WatchedStep step);
+void note_step_for_input(WatchedStep step, Epoch epoch);
 
 // None if nothing has been read since main(). A step of the root that is under way is left out.
 [[nodiscard]] std::optional<InputReading> reading_of_input();

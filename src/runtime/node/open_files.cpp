@@ -56,6 +56,7 @@ OpenFiles::OpenFiles(const launch::Launch& launch) {
     if (use == Use::written) written_.push_back(descriptor);
     if (use == Use::indivisible) indivisible_ = descriptor;
   }
+  if (!written_.empty()) prepare_to_share_places();
 }
 
 void OpenFiles::separate_first() const {

@@ -2,10 +2,13 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <array>
+#include <atomic>
 #include <cstdio>
 #include <filesystem>
 #include <mutex>
@@ -28,6 +31,8 @@ constexpr int marks = 32;
 
 std::set<std::pair<dev_t, ino_t>>* shared_files = nullptr;
 constinit std::mutex parting;
+// In memory that the nodes share: whether any has sought in the description of each mark.
+std::array<std::atomic<bool>, marks>* was_sought = nullptr;
 auto* const library_lseek = replaced<off_t(int, off_t, int)>("lseek");
 auto* const library_fseeko = replaced<int(std::FILE*, off_t, int)>("fseeko64");
 
@@ -46,9 +51,11 @@ int mark_of(int descriptor) {
   return mark >= first_mark && shared_files->contains(file_of(descriptor)) ? mark : 0;
 }
 
-// To ask for the place, or to go to the end, is what a log does too.
+// To ask for the place, or to go to the end, is what a log does too. So is to begin with a rewind, which
+// spoils no table either: every later seek parts.
 bool must_part(int descriptor, off_t offset, int whence) {
-  return shared_files != nullptr && (whence == SEEK_SET || offset != 0) && mark_of(descriptor) != 0;
+  const int mark = shared_files != nullptr && (whence == SEEK_SET || offset != 0) ? mark_of(descriptor) : 0;
+  return mark != 0 && (was_sought->at(mark % marks).exchange(true) || offset != 0);
 }
 
 bool take_own_place(int descriptor) {
@@ -109,6 +116,13 @@ std::vector<int> open_descriptors() {
   return descriptors;
 }
 
+void prepare_to_share_places() {
+  void* const room =
+      mmap(nullptr, sizeof *was_sought, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (room == MAP_FAILED) throw std::system_error(errno, std::generic_category(), "cannot start a node");
+  was_sought = new (room) std::array<std::atomic<bool>, marks>{};
+}
+
 void open_again_at_first_seek(const std::vector<int>& descriptors) {
   if (descriptors.empty()) return;
   shared_files = new std::set<std::pair<dev_t, ino_t>>;
@@ -126,7 +140,7 @@ int own_fseek(std::FILE* stream, off_t offset, int whence) { return seek_stream(
 
 int own_fsetpos(std::FILE* stream, const fpos64_t* position) TROTH_REPLACES("fsetpos");
 int own_fsetpos(std::FILE* stream, const fpos64_t* position) {
-  return prepare_to_seek(stream, 0, SEEK_SET) ? _IO_fsetpos64(stream, position) : -1;
+  return prepare_to_seek(stream, position->__pos, SEEK_SET) ? _IO_fsetpos64(stream, position) : -1;
 }
 
 off_t own_lseek64(int, off_t, int) TROTH_ALSO_REPLACES("lseek64", "lseek");

@@ -22,6 +22,8 @@ namespace troth::runtime {
 // The listing's own is among them, and is closed by then.
 [[nodiscard]] std::vector<int> open_descriptors();
 
+// Before the nodes are forked, if any will call the next.
+void prepare_to_share_places();
 // For each node, before it starts threads. It holds for later copies of the descriptors too.
 void open_again_at_first_seek(const std::vector<int>& descriptors);
 

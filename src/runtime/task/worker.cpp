@@ -28,16 +28,16 @@ class NotedStep {
       : note_(attempt.note_step != nullptr && task.spec.name == child_name(launch::entry_task, 0)
                   ? attempt.note_step
                   : nullptr) {
-    if (note_ != nullptr) note_(WatchedStep::root_begins);
+    if (note_ != nullptr) note_(WatchedStep::root_begins, 0);
   }
   ~NotedStep() {
-    if (note_ != nullptr) note_(WatchedStep::root_pauses);
+    if (note_ != nullptr) note_(WatchedStep::root_pauses, 0);
   }
   NotedStep(const NotedStep&) = delete;
   NotedStep& operator=(const NotedStep&) = delete;
 
  private:
-  void (*note_)(WatchedStep);
+  void (*note_)(WatchedStep, Epoch);
 };
 
 }  // namespace
@@ -72,6 +72,7 @@ void Worker::follow_epoch() {
     return;
   }
   epoch_ = now;
+  if (domain().attempt.note_step != nullptr) domain().attempt.note_step(WatchedStep::epoch_begins, now);
   thread().finished_before_cut.set(thread().finished.get());
   // Release: whoever sees the new epoch here sees every effect of the old one.
   thread().epoch.store(now, std::memory_order_release);
@@ -473,7 +474,7 @@ std::pair<Task*, Replayed> Worker::replay(const TaskSpec& spec, Cell& result, Co
     step_coroutine(coroutine);
   }
   task_ = nullptr;
-  if (domain().attempt.note_step != nullptr) domain().attempt.note_step(WatchedStep::replay_ends);
+  if (domain().attempt.note_step != nullptr) domain().attempt.note_step(WatchedStep::replay_ends, 0);
   const Replayed outcome = recorder_.end_replay();
   return {&task, coroutine.frame != nullptr ? outcome : Replayed::different};
 }
