@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "base/environment.hpp"
 #include "base/whole_file.hpp"
@@ -23,12 +24,18 @@ class NamedReads {
           word.front() >= 'A' && seen_.emplace(word).second)
         notes_.note_variable(word);
     });
-    each_word(text, "_./+-@%~${}", [&](std::string_view word) {
-      const std::string_view before = text.substr(0, static_cast<std::size_t>(word.data() - text.data()));
-      const std::size_t last = before.find_last_not_of(" \"'");
-      const bool is_output = last != std::string_view::npos && before[last] == '>';
-      if (!is_output && word.find_first_of("./$") != std::string_view::npos) note_file(expanded(word));
-    });
+    // A folder may be named after the file that is joined to it.
+    for (int round = 0; round < 2; ++round) {
+      each_word(text, "_./+-@%~${}", [&](std::string_view word) {
+        const std::string_view before = text.substr(0, static_cast<std::size_t>(word.data() - text.data()));
+        const std::size_t last = before.find_last_not_of(" \"'");
+        if (last != std::string_view::npos && before[last] == '>') return;
+        // As in ${NAME:-default}.
+        if (before.ends_with(':') && word.starts_with('-') && word.ends_with('}'))
+          word = word.substr(1, word.size() - 2);
+        note_word(expanded(word));
+      });
+    }
   }
 
  private:
@@ -63,12 +70,26 @@ class NamedReads {
     return path + spelt.substr(done);
   }
 
-  void note_file(const std::filesystem::path& name) {
+  // What follows a script's own variable, or a `cd`, may be in any folder that has been named.
+  void note_word(const std::string& word) {
     std::error_code ignored;
-    const std::filesystem::path path = std::filesystem::absolute(name, ignored);
-    if (!notes_.counts(path.native()) || !std::filesystem::is_regular_file(path, ignored) ||
-        !seen_.insert(path).second)
-      return;
+    if (word.find_first_of("./") != std::string::npos) note_path(std::filesystem::absolute(word, ignored));
+    const std::size_t unknown = word.find_last_of("$}");
+    const std::size_t tail =
+        word.find_first_not_of('/', unknown == std::string::npos ? 0 : word.find('/', unknown));
+    if (tail == std::string::npos || word.find_first_not_of("./", tail) == std::string::npos) return;
+    for (std::size_t index = 0, count = folders_.size(); index < count; ++index)
+      note_path(folders_[index] / word.substr(tail));
+  }
+
+  void note_path(const std::filesystem::path& path) {
+    constexpr std::size_t most_folders = 64;
+    std::error_code ignored;
+    if (!seen_.insert(path).second || !notes_.counts(path.native())) return;
+    if (folders_.size() < most_folders && path.has_relative_path() &&
+        std::filesystem::is_directory(path, ignored))
+      folders_.push_back(path);
+    if (!std::filesystem::is_regular_file(path, ignored)) return;
     notes_.note_file(path.c_str(), state_at(path.c_str()));
     constexpr std::uintmax_t longest_script = 1 << 20;
     if (std::filesystem::file_size(path, ignored) > longest_script || ::access(path.c_str(), R_OK) != 0)
@@ -80,6 +101,7 @@ class NamedReads {
 
   ReadNotes notes_;
   std::set<std::string, std::less<>> seen_;
+  std::vector<std::filesystem::path> folders_;
 };
 
 }  // namespace troth::launch

@@ -125,6 +125,13 @@ class ResumeTest(ClusterTest):
         (self.scratch / "log").touch()
         self.assert_told_apart(self.seed.write_text, self.script(text))
 
+    def test_a_file_that_a_script_names_apart_from_its_folder_counts(self) -> None:
+        folder = self.scratch / "data"
+        folder.mkdir()
+        for text in (f'DATA={folder}\nexec GUEST $(cat "$DATA"/seed)', f"cd ${{D:-{folder}}}\nexec GUEST $(cat seed)"):
+            with self.subTest(text):
+                self.assert_told_apart((folder / "seed").write_text, self.script(f"#!/bin/sh\n{text}"))
+
     def test_a_large_file_counts(self) -> None:
         self.seed.write_text("1" + " " * (17 << 20))
         command = (GUEST, self.scratch, "stream")

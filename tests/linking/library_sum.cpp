@@ -5,7 +5,11 @@ extern "C" int sum();
 
 namespace {
 
-int root(const std::vector<std::string>& /*arguments*/) { return sum(); }
+int ask() { return sum(); }
+
+troth::future<int> root(const std::vector<std::string>& /*arguments*/) {
+  return troth::spawn<ask>({.place = troth::on_node(0), .pinned = true});
+}
 
 }  // namespace
 

@@ -50,6 +50,13 @@ class CompilerTest(unittest.TestCase):
                 program = self.build("g++", "sum", code, *LIBRARIES, str(self.scratch / library))
                 self.assertEqual(self.result_of(program), 10)
 
+    def test_a_shared_library_that_waits_for_all_its_children_ends(self) -> None:
+        code = self.build("g++", "sum.o", HERE / "library_sum.cpp", "-c")
+        for binding in ("-Wl,-z,lazy", "-Wl,-z,now", "-fno-plt"):
+            with self.subTest(binding):
+                library = self.build("g++", "libreaper.so", HERE / "reaper.cpp", "-shared", "-fPIC", binding)
+                self.assertEqual(self.result_of(self.build("g++", "sum", code, *LIBRARIES, str(library))), 3)
+
     def test_every_byte_of_a_type_that_is_declared_as_bytes_arrives(self) -> None:
         for compiler in COMPILERS:
             with self.subTest(compiler):

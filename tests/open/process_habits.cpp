@@ -9,8 +9,8 @@ namespace {
 long steered() { return std::getenv("HASTE") != nullptr ? 2 : 1; }  // NOLINT(concurrency-mt-unsafe)
 
 long reap() {
-  const auto wait_for_any =
-      reinterpret_cast<int (*)(int*)>(dlsym(RTLD_DEFAULT, "wait"));  // as a library finds it
+  const auto wait_for_any = reinterpret_cast<int (*)(int*)>(
+      dlsym(RTLD_DEFAULT, "wait"));  // as a library that a task opens finds it
   return wait_for_any(nullptr);
 }
 

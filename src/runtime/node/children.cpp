@@ -14,6 +14,7 @@
 #include <cstddef>
 #include <string_view>
 
+#include "runtime/node/imports.hpp"
 #include "runtime/node/replaced_calls.hpp"
 
 namespace troth::runtime {
@@ -76,8 +77,16 @@ pid_t wait_for(pid_t child, int* status, int options, rusage* usage) {
   });
 }
 
+pid_t wait_for_any(int* status) { return wait_for(-1, status, 0, nullptr); }
+
+pid_t wait3_for_any(int* status, int options, rusage* usage) { return wait_for(-1, status, options, usage); }
+
 void hide_nodes_from_waits(const std::vector<pid_t>& nodes) {
-  if (nodes.size() > 1) all_nodes = new std::vector(nodes);
+  if (nodes.size() < 2) return;
+  all_nodes = new std::vector(nodes);
+  redirect_imports("wait", reinterpret_cast<void*>(wait_for_any));
+  redirect_imports("wait3", reinterpret_cast<void*>(wait3_for_any));
+  redirect_imports("wait4", reinterpret_cast<void*>(wait_for));
 }
 
 pid_t own_waitpid(pid_t child, int* status, int options) TROTH_REPLACES("waitpid");

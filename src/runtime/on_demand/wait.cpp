@@ -4,6 +4,6 @@
 namespace troth::runtime {
 
 pid_t own_wait(int* status) TROTH_REPLACES("wait");
-pid_t own_wait(int* status) { return wait_for(-1, status, 0, nullptr); }
+pid_t own_wait(int* status) { return wait_for_any(status); }
 
 }  // namespace troth::runtime

@@ -4,6 +4,6 @@
 namespace troth::runtime {
 
 pid_t own_wait3(int* status, int options, rusage* usage) TROTH_REPLACES("wait3");
-pid_t own_wait3(int* status, int options, rusage* usage) { return wait_for(-1, status, options, usage); }
+pid_t own_wait3(int* status, int options, rusage* usage) { return wait3_for_any(status, options, usage); }
 
 }  // namespace troth::runtime
