@@ -11,7 +11,8 @@ The coordinator passes it to every machine with its releases, and each keeps the
 - a release its evidence: a result goes only if the catalog has that life, or has it as deleted. An empty or restored catalog frees nothing that it never heard of.
 
 **A submission has no life yet,** so it carries a ticket: the number of deletions when the command began. The record keeps the latest 128 ids. If the id is among those
-since the ticket, the request is refused. If the ticket is older than that, the answer is a new ticket, which only a command that still runs will use.
+since the ticket, the request is refused. If the ticket is older than that, the answer is a new ticket, which only a command that still runs will use, and only if
+[its job cannot have been taken](bugs/submitted-twice-after-deletions.md).
 
 | Weighed and not built | Why not |
 |---|---|

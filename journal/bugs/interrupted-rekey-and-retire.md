@@ -6,7 +6,7 @@
 |---|---|---|
 | After an interrupted `rekey` and a restart, `up` and `rekey` each waited for the other | `up` ignored the unfinished change | `up` finishes it. A repeated `rekey` goes on past machines that do not answer, and then names them. |
 | A machine that joined between two tries kept the old credentials | The list of machines was saved once | It is brought up to date at each try |
-| Two `rekey`s from different folders left rival sets that neither could replace | They were of one generation | Such sets have an order, and a keeper refuses the lesser |
+| Two `rekey`s from different folders left rival sets that neither could replace | They were of one generation | Such sets have an order, and a keeper refuses the lesser. That [was not enough](rival-rekeys.md). |
 | One full disk left a `rekey` half done, with its `--dir` locked out | Machines took the new set as it came | Each first shows that it can write one (`test_a_full_disk_stops_a_rekey_before_it_begins` in `tests/limits/test_room.py`) |
 | A kill between two renames left no credentials | Nothing looked at the new set beside them | Whoever next looks for them finishes the renaming |
 | A `retire` that was killed after the keeper stopped said "is down" when repeated | It kept no note | It notes the step in `--dir` |

@@ -180,6 +180,7 @@ std::optional<Json> Client::ask(std::string address, const std::string& type, co
         connection_ = std::make_unique<Connection>(tls_, address, timeout);
       }
       if (may_be_copy_) refuse_if_copy();
+      ++doubts_;
       Json answer = connection_->call(type, request);
       round.any_listening = has_answered_ = true;
       if (answer.contains("again")) {
@@ -192,6 +193,7 @@ std::optional<Json> Client::ask(std::string address, const std::string& type, co
         round.doubtful = std::move(answer);
         break;
       }
+      --doubts_;
       if (!answer.contains("redirect")) return answer;
       address = answer["redirect"];
       connection_.reset();

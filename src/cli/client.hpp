@@ -84,6 +84,8 @@ class Client {
   [[nodiscard]] keeper::Connection& connection();
   void try_another();
   [[nodiscard]] bool has_answered() const { return has_answered_; }
+  // How many requests may have taken effect although their answer was lost or passed over.
+  [[nodiscard]] std::uint64_t doubts() const { return doubts_; }
 
   std::map<std::string, std::string> for_each_machine(const Json& machines, const Visit& visit) {
     return cli::for_each_machine(tls_, machines, visit);
@@ -113,6 +115,7 @@ class Client {
   std::string dialled_;  // the address of `connection_`
   bool has_answered_ = false;
   bool may_be_copy_;
+  std::uint64_t doubts_ = 0;
   Instant may_start_until_;
 };
 

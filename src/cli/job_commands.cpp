@@ -112,8 +112,7 @@ void run_why(const Options& options) {
 
 void run_trace(const Options& options) {
   Client client = options.where.connect();
-  const fs::path file = options.out.empty() ? fs::path(options.job + ".trace.json") : options.out;
-  print_text(write_trace(client, summary_of(client, options.job), options.filter, file));
+  print_text(write_trace(client, summary_of(client, options.job), options.filter, options.out));
 }
 
 void run_jobs(const Options& options) {

@@ -1,4 +1,8 @@
 #include <fmt/ranges.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <boost/asio/ip/host_name.hpp>
 
 #include "cli/options.hpp"
 #include "cli/rekey.hpp"
@@ -32,7 +36,62 @@ void discard_state(const fs::path& dir) {
   fs::remove(state_in(dir), in_use);
 }
 
-void begin_change(const Options& options) {
+struct Rival : std::runtime_error {
+  explicit Rival(const std::string& claimant)
+      : std::runtime_error(fmt::format("another troth rekey is changing the credentials, from {}",
+                                       claimant.substr(claimant.find('@') + 1))) {}
+};
+
+// The one command that may change the credentials from a folder. See keeper/rekeying.hpp.
+class Claimant {
+ public:
+  explicit Claimant(const fs::path& dir) : lock_(dir / "rekey.lock", O_RDWR | O_CREAT) {
+    if (::flock(lock_.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) throw Rival("this folder");
+    // A command that is repeated has the same name, and one from a copy of the folder has another.
+    struct stat state {};
+    ::fstat(lock_.get(), &state);
+    name_ = fmt::format("{}.{}.{}@{}:{}", state.st_ino, state.st_ctim.tv_sec, state.st_ctim.tv_nsec,
+                        boost::asio::ip::host_name(), fs::canonical(dir).string());
+  }
+
+  [[nodiscard]] const std::string& name() const { return name_; }
+
+  // Returns the machines that fail, and throws if any has a rival.
+  Failures ask_each(const keeper::Tls& tls, const Json& machines, const std::string& type, Json request) {
+    request["claimant"] = name_;
+    std::mutex mutex;
+    std::string rival;
+    Failures failures = for_each_machine(tls, machines, [&](const std::string&, keeper::Connection& keeper) {
+      const Json answer = keeper.call(type, request);
+      const std::lock_guard lock(mutex);
+      rival = answer.value("rival", rival);
+      generation_ = std::max(generation_, answer.value("generation", generation_));
+    });
+    if (!rival.empty()) throw Rival(rival);
+    return failures;
+  }
+
+  // The latest that any keeper has said it holds.
+  [[nodiscard]] std::uint64_t generation() const { return generation_; }
+
+ private:
+  keeper::Descriptor lock_;
+  std::string name_;
+  std::uint64_t generation_ = 0;
+};
+
+// Discards the state of a change once the folder has been given the set of a later one.
+bool is_still_unfinished(const fs::path& dir) {
+  if (!is_unfinished(dir)) return false;
+  if (!Credentials::exist_in(dir / keeper::credentials_folder)) return true;
+  const Credentials own = Credentials::load(state_in(dir) / "new");
+  const Credentials present = Credentials::load(dir / keeper::credentials_folder);
+  if (present.generation() < own.generation() || present.pack() == own.pack()) return true;
+  discard_state(dir);
+  return false;
+}
+
+void begin_change(const Options& options, Claimant& claimant) {
   Client client = options.where.connect();
   Json machines = Json::array();
   Failures absent;
@@ -48,11 +107,13 @@ void begin_change(const Options& options) {
     throw std::runtime_error(fmt::format(
         "{} would be locked out; start or forget those machines first, or give --force", listed(absent)));
   }
-  // Once one machine has the new set, the change can only go on.
-  const Failures unable = client.for_each_machine(
-      machines,
-      [](const std::string&, keeper::Connection& keeper) { keeper.call("has_room_for_credentials"); });
-  if (!unable.empty() && !options.force) {
+  // Once one machine has the new set, the change can only go on. Rivals meet at the first, so that one wins.
+  const auto claim = [&](const Json& some) {
+    return claimant.ask_each(client.tls(), some, "has_room_for_credentials", Json::object());
+  };
+  if (!machines.empty()) claim(Json::array({machines.front()}));
+  const Failures unable = claim(machines);
+  if (!unable.empty() && (!options.force || unable.size() == machines.size())) {
     throw std::runtime_error(
         fmt::format("{} cannot take new credentials, so nothing was changed; mend that, or give --force",
                     listed(unable)));
@@ -62,15 +123,16 @@ void begin_change(const Options& options) {
   keeper::make_private_folder(state);
   const Credentials old = Credentials::load(options.where.dir / keeper::credentials_folder);
   Credentials::unpack(old.pack(), state / "old");
-  old.create_successor(state / "new");
+  old.create_successor(state / "new", claimant.generation());
   replace_whole_file(state / "machines", machines.dump());
 }
 
 // The change that DIR/rekey describes.
 class Change {
  public:
-  explicit Change(fs::path dir)
+  Change(fs::path dir, Claimant& claimant)
       : dir_(std::move(dir)),
+        claimant_(claimant),
         successor_(Credentials::load(state_in(dir_) / "new")),
         old_tls_(Credentials::load(state_in(dir_) / "old")),
         new_tls_(successor_),
@@ -108,11 +170,10 @@ class Change {
     behind_ = among(for_each_machine(new_tls_, machines_, ping));
   }
 
-  // Returns the machines that have not taken the new credentials.
+  // Returns the machines that have not taken the new credentials. Throws Rival if a later change has begun.
   Failures distribute() {
-    return for_each_machine(old_tls_, behind_, [&](const std::string&, keeper::Connection& keeper) {
-      keeper.call("take_credentials", {{"credentials", successor_.pack()}});
-    });
+    return claimant_.ask_each(old_tls_, behind_, "take_credentials",
+                              {{"credentials", successor_.pack()}, {"in_use", is_in_use()}});
   }
 
   // Restarts all but those `left_out`. Returns the machines that do not then answer to the new credentials.
@@ -121,8 +182,8 @@ class Change {
     Json restarting = Json::array();
     std::ranges::copy_if(behind_, std::back_inserter(restarting),
                          [&](const Json& machine) { return !left_out.contains(machine.at("name")); });
-    (void)for_each_machine(old_tls_, restarting, [](const std::string&, keeper::Connection& keeper) {
-      stop_keeper(keeper, {{"restart", true}});
+    (void)for_each_machine(old_tls_, restarting, [&](const std::string&, keeper::Connection& keeper) {
+      stop_keeper(keeper, {{"restart", true}, {"claimant", claimant_.name()}, {"in_use", is_in_use()}});
     });
     Failures failures = for_each_machine(new_tls_, restarting, ping);
     for (const Instant deadline = keeper::now() + 30s; !failures.empty() && keeper::now() < deadline;) {
@@ -139,6 +200,8 @@ class Change {
  private:
   static void ping(const std::string&, keeper::Connection& keeper) { keeper.call("ping"); }
 
+  [[nodiscard]] bool is_in_use() const { return behind_.size() < machines_.size(); }
+
   [[nodiscard]] Json among(const Failures& names) const {
     Json some = Json::array();
     std::ranges::copy_if(machines_, std::back_inserter(some),
@@ -147,6 +210,7 @@ class Change {
   }
 
   const fs::path dir_;
+  Claimant& claimant_;
   const Credentials successor_;
   const keeper::Tls old_tls_;
   const keeper::Tls new_tls_;
@@ -171,14 +235,20 @@ void finish(Change& change, const Options& options, bool repeated) {
 
 void rekey(const Options& options) {
   const fs::path& dir = options.where.dir;
+  (void)options.where.connect();  // which says what is wrong with a folder that is no cluster's
+  Claimant claimant(dir);
   // The user may not know that an earlier change was never closed, and its set may have been stolen since.
-  if (is_unfinished(dir)) {
-    Change earlier(dir);
+  if (is_still_unfinished(dir)) {
+    Change earlier(dir, claimant);
     earlier.update_machines();
-    finish(earlier, options, true);
+    try {
+      finish(earlier, options, true);
+    } catch (const Rival&) {
+      remark("troth: another troth rekey has begun since the unfinished one, so this starts afresh\n");
+    }
   }
-  begin_change(options);
-  Change change(dir);
+  begin_change(options, claimant);
+  Change change(dir, claimant);
   finish(change, options, false);
   fmt::print("the new credentials are in {}\n", (dir / keeper::credentials_folder).string());
 }
@@ -187,9 +257,15 @@ void rekey(const Options& options) {
 
 void resume_rekey(const fs::path& dir) {
   if (!is_unfinished(dir)) return;
-  Change change(dir);
+  Claimant claimant(dir);
+  if (!is_still_unfinished(dir)) return;
+  Change change(dir, claimant);
   change.update_machines();
-  if (change.switch_over(change.distribute()).empty()) discard_state(dir);
+  try {
+    if (change.switch_over(change.distribute()).empty()) discard_state(dir);
+  } catch (const Rival& rival) {
+    remark("troth: {}\n", rival.what());
+  }
 }
 
 void add_rekey_command(CLI::App& app) {

@@ -51,8 +51,7 @@ int report(const Options& options, Client& client, const Json& job, const fs::pa
       for (const fs::path& file : fetch_result(client, id, out).files) remark("wrote {}\n", file.string());
     }
   });
-  if (options.job.trace)
-    try_to([&] { remark("{}\n", write_trace(client, job, {}, out / (id + ".trace.json"))); });
+  if (options.job.trace) try_to([&] { remark("{}\n", write_trace(client, job, {}, {}, out)); });
   int status = 1;
   if (try_to([&] { status = print_outcome(job, options.json); }) && written) return status;
   point_to_result(job);

@@ -11,6 +11,7 @@
 #include "cli/output.hpp"
 #include "cli/standard_input.hpp"
 #include "keeper/coordinator/stored_job.hpp"
+#include "keeper/membership/identity.hpp"
 #include "keeper/store/blob_store.hpp"
 #include "launch/file_names.hpp"
 
@@ -150,20 +151,38 @@ void upload(keeper::Connection& receiver, const fs::path& file, const keeper::Bl
   receiver.set_timeout(2s);
 }
 
-// For when the coordinator has no room. Returns the machine that took the files.
-std::string upload_elsewhere(Client& client, const Parcel& parcel, const std::string& refusal) {
-  const Json status = client.call("status", {{"jobs", false}});
-  for (const Json& machine : status.at("machines")) {
+// For when the coordinator has no room. Returns the machine that took the files, or null if one that may
+// have room does not answer.
+Json upload_elsewhere(Client& client, const Parcel& parcel, const std::string& refusal) {
+  const Json status = poll(client, "status", {{"jobs", false}});
+  bool all_refuse = !status.contains("again");
+  for (const Json& machine : status.value("machines", Json::array())) {
     if (machine.at("state") != "up" || machine.at("name") == status.at("coordinator")) continue;
     try {
       keeper::Connection receiver(client.tls(), machine.at("address").get<std::string>());
+      const Json boot = receiver.call("ping").at("boot");
       for (const auto& [hash, file] : parcel.files) upload(receiver, file, {hash, fs::file_size(file)});
-      return machine.at("name");
+      return {{"name", machine.at("name")}, {"address", machine.at("address")}, {"boot", boot}};
+    } catch (const keeper::NetworkError&) {
+      all_refuse = false;
     } catch (const keeper::Refusal&) {
       continue;
     }
   }
-  throw std::runtime_error(refusal);
+  if (all_refuse) throw std::runtime_error(refusal);
+  return nullptr;
+}
+
+// Whether the machine that upload_elsewhere() gave has gone down or started again since.
+bool is_lost(Client& client, const Json& holder) {
+  const Json status = poll(client, "status", {{"jobs", false}});
+  if (status.contains("again")) return false;
+  const auto is_there = [&](const Json& machine) {
+    return machine.at("name") == holder.at("name") && machine.at("state") != "down" &&
+           machine.at("address") == holder.at("address");
+  };
+  return std::ranges::none_of(status.at("machines"), is_there) ||
+         keeper::has_namesake_at(client.tls(), holder.at("address"), holder.at("name"), holder.at("boot"));
 }
 
 std::optional<keeper::Unpacked> fetch_from(keeper::Connection& holder, const Json& summary,
@@ -277,11 +296,27 @@ void submit(Client& client, const Parcel& parcel, Duration patience) {
   ProgressLine progress;
   Json request{{"submission", submission}, {"ticket", nullptr}};
   if (parcel.resumption) request["resumption"] = *parcel.resumption;
+  Json holder;             // of the files, if that is not the coordinator
+  bool may_exist = false;  // the cluster may have taken the job
   for (Instant deadline = now() + patience;;) {
     const Instant began = now();
+    const std::uint64_t doubts = client.doubts();
+    if (!holder.is_null() && is_lost(client, holder)) holder = nullptr;
+    request.erase("uploaded_to");
+    if (!holder.is_null()) request["uploaded_to"] = holder.at("name");
     const Json answer = poll(client, "submit", request);
     if (answer.value("copying", false)) deadline += now() - began;
+    if (answer.contains("life") || (!request["ticket"].is_null() && client.doubts() != doubts))
+      may_exist = true;
+    // The job was still there after that many deletions.
+    if (answer.contains("deletions")) request["ticket"] = answer["deletions"];
     if (answer.contains("ticket")) {
+      if (may_exist && answer["ticket"] > request["ticket"]) {
+        throw std::runtime_error(fmt::format(
+            "job {} may have run, and been one of the many that were deleted while it was being submitted; "
+            "submit it again if it is still wanted",
+            submission.id));
+      }
       request["ticket"] = answer["ticket"];
     } else if (answer.contains("missing")) {
       try {
@@ -293,7 +328,8 @@ void submit(Client& client, const Parcel& parcel, Duration patience) {
         client.try_another();
       } catch (const keeper::Refusal& refusal) {
         client.try_another();
-        request["uploaded_to"] = upload_elsewhere(client, parcel, refusal.what());
+        holder = upload_elsewhere(client, parcel, refusal.what());
+        if (!holder.is_null()) deadline += now() - began;
       }
     } else if (answer.value("state", "submitting") != "submitting") {
       return;

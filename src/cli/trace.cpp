@@ -33,9 +33,11 @@ class TraceWriter {
   void write_task(Segment segment, bool critical);
   void write_path(const std::vector<Segment>& path);
   void write_busy_workers(std::int64_t from, std::int64_t to);
-  void publish(const fs::path& file) {
+  void publish(const fs::path& file, bool is_stream) {
     draft_.append(pending_ + "\n]}\n");
-    draft_.publish(file);
+    if (!is_stream) return draft_.publish(file);
+    const OpenFile stream(file, O_WRONLY | O_NOCTTY);
+    keeper::read_chunks(draft_.path(), [&](std::string_view bytes) { stream.write_all(bytes); });
   }
 
   [[nodiscard]] bool in_time(double start, double end) const {
@@ -231,8 +233,15 @@ std::string write_tasks(TraceWriter& writer, const TraceStore& store, const Trac
 
 }  // namespace
 
-std::string write_trace(Client& client, const Json& job, const TraceFilter& filter, const fs::path& file) {
-  const fs::path folder = fs::absolute(file).parent_path();
+std::string write_trace(Client& client, const Json& job, const TraceFilter& filter, const fs::path& out,
+                        const fs::path& default_folder) {
+  const fs::path file =
+      out.empty() ? default_folder / (job.at("id").get<std::string>() + ".trace.json") : out;
+  // A device, a pipe or a link that the user names stays. Another account may have put one at the default
+  // name.
+  const bool is_stream = fs::is_other(out);
+  const fs::path target = fs::is_regular_file(out) ? fs::canonical(out) : fs::absolute(file);
+  const fs::path folder = is_stream ? fs::temp_directory_path() : target.parent_path();
   const std::uint32_t attempt =
       filter.attempt != 0 ? filter.attempt : job.at("attempts").get<std::uint32_t>();
   const double origin = job.at("submitted_at");
@@ -259,7 +268,7 @@ std::string write_trace(Client& client, const Json& job, const TraceFilter& filt
     if (source.header.version < launch::trace_version) written += writer.copy_old_events(source, origin);
   }
   if (written == 0 && remarks.empty()) throw std::runtime_error("no task ran on those nodes at that time");
-  writer.publish(file);
+  writer.publish(target, is_stream);
   return fmt::format("wrote {} tasks to {}{}", written, file.string(), remarks);
 }
 

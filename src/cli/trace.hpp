@@ -15,7 +15,8 @@ struct TraceFilter {
   std::uint32_t attempt = 0;           // 0 means the last
 };
 
-// Returns a few lines that say what was written.
-std::string write_trace(Client& client, const Json& job, const TraceFilter& filter, const fs::path& file);
+// Returns a few lines that say what was written. An empty `out` means JOB.trace.json, in `default_folder`.
+std::string write_trace(Client& client, const Json& job, const TraceFilter& filter, const fs::path& out,
+                        const fs::path& default_folder = {});
 
 }  // namespace troth::cli

@@ -42,8 +42,9 @@ struct Member {
   std::uint32_t cores = 1;         // that the host lets it use
   std::string host;                // the same for machines that share those cores
   std::uint64_t memory_bytes = 0;  // its budget
+  std::string founds_at;           // its --join address, if that names only itself
 };
-TROTH_JSON(Member, name, address, boot, dir, pid, nodes, workers, cores, host, memory_bytes)
+TROTH_JSON(Member, name, address, boot, dir, pid, nodes, workers, cores, host, memory_bytes, founds_at)
 
 struct Submission {
   std::string id;  // chosen by the client, so that a retry is the same job
@@ -120,6 +121,7 @@ struct JobRecord {
   std::uint64_t earlier_tasks = 0;  // run by attempts that have ended
   double earlier_cpu_seconds = 0;
   std::uint64_t earlier_network_bytes = 0;
+  std::tuple<std::uint64_t, double, std::uint64_t> running;  // the same three, of an attempt that has not
   std::vector<Copy> copies;  // of the program and inputs until the job is done, and then of its result
   Names lacking;             // those machines of `copies` that have been found without theirs
   Blob result;
@@ -130,7 +132,8 @@ struct JobRecord {
 TROTH_JSON(JobRecord, format, submission, life, sequence, submitted_at, state, error, attempts, cores,
            peak_bytes, checkpoint, checkpointed_on, checkpoint_working, checkpoint_seconds, checkpoint_at,
            checkpoint_effort, earlier_network_bytes, checkpoints, identity, crashes, exits_since_checkpoint,
-           earlier_tasks, earlier_cpu_seconds, copies, lacking, result, start_seconds, figures, history)
+           earlier_tasks, earlier_cpu_seconds, running, copies, lacking, result, start_seconds, figures,
+           history)
 
 inline bool has_ended(const std::string& state) { return state != "queued" && state != "running"; }
 

@@ -217,7 +217,7 @@ class Keeper {
     machine_.disk.tick();
     supervisor_.tick();
     if (coordinator_) coordinator_->tick();
-    if (coordinator_) recall_.tick();
+    if (coordinator_) recall_.tick(coordinator_->founders());
     tree_.tick();
     metrics_.tick();
     machine_.caller.prune();
@@ -339,6 +339,7 @@ void run_keeper(const fs::path& dir, Config config, RunOptions options) {
                   .identity = ClusterIdentity(dir, saved, tls),
                   .join_probe = JoinProbe(credentials),
                   .checkpoints = CheckpointStore(checkpoints)};
+  if (!config.join.empty() && !machine.joins_others()) machine.self.founds_at = config.join.front();
   machine.rekeyed = options.rekeyed;
   machine.generation = generation;
   refuse_clone(machine);

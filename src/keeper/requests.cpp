@@ -80,7 +80,9 @@ bool Requests::answer(const std::shared_ptr<Connection>& connection, const Json&
   const std::string type = request.at("type");
   const std::string cluster = request.value("cluster", "");
   // With nobody to ask, a keeper whose disk is new can only wait for its cluster to call.
-  if (type == "hello" && !machine_.joins_others() && !machine_.uses_site_etcd())
+  // One with no --join at all, where a forgotten machine was, means to found a new cluster.
+  if (type == "hello" && !machine_.joins_others() && !machine_.uses_site_etcd() &&
+      !(machine_.config.join.empty() && request.value("forgotten", false)))
     machine_.identity.adopt(cluster);
   if (type == "hello" && cluster.empty() && request.at("boot") != machine_.self.boot)
     machine_.identity.draw();
@@ -125,7 +127,9 @@ bool Requests::answer(const std::shared_ptr<Connection>& connection, const Json&
       connection->send({{"waiting", waiting}});
       return true;
     }
-    machine_.restarts = request.value("restart", false);
+    const bool restarts = request.value("restart", false);
+    if (restarts) rekeying_.allow_restart(request);
+    machine_.restarts = restarts;
     // The connection closes when the process exits, which is how the client knows.
     machine_.loop.stop();
     connection->send(Json::object());
@@ -178,18 +182,8 @@ Json Requests::compute(const Json& request) {
   if (type == "release") return release(request);
   if (type == "inquire_here")
     return on_loop([&](const Reply& reply) { why_query_.ask_here(request, reply); });
-  if (type == "has_room_for_credentials") {
-    const fs::path trial = machine_.dir() / ("credentials.trial-" + security::random_hex(4));
-    const std::shared_ptr<void> ending(nullptr, [&](void*) { discard(trial); });
-    security::Credentials::create(trial / credentials_folder);
-    return Json::object();
-  }
-  if (type == "take_credentials") {
-    const std::string packed = request.at("credentials");
-    if (security::Credentials::unpack(packed, machine_.dir() / credentials_folder).pack() != packed)
-      throw Refusal("it has credentials from a later change");
-    return Json::object();
-  }
+  if (type == "has_room_for_credentials") return rekeying_.claim(request);
+  if (type == "take_credentials") return rekeying_.take(request);
   if (type == "note_deletions") {
     note_deletions(machine_.dir(), request.at("deleted"));
     return Json::object();

@@ -6,6 +6,7 @@
 #include "keeper/membership/join_redirect.hpp"
 #include "keeper/monitor/metrics_collector.hpp"
 #include "keeper/monitor/why_query.hpp"
+#include "keeper/rekeying.hpp"
 
 namespace troth::keeper {
 
@@ -56,6 +57,7 @@ class Requests {
   JoinRedirect join_redirect_{Tree::fan_out};
   // A list of done jobs may be older than a deletion, but not than one from before this process.
   const Deletions deleted_at_start_ = read_deletions(machine_.dir() / deletions_file);
+  Rekeying rekeying_{machine_};
 };
 
 }  // namespace troth::keeper

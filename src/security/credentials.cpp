@@ -150,9 +150,9 @@ Credentials Credentials::create(const fs::path& folder) {
   return load(folder);
 }
 
-void Credentials::create_successor(const fs::path& folder) const {
+void Credentials::create_successor(const fs::path& folder, std::uint64_t after) const {
   Files files = make_files();
-  files[lineage_file] = fmt::format("{} {}\n", cluster_id_, generation() + 1);
+  files[lineage_file] = fmt::format("{} {}\n", cluster_id_, std::max(generation(), after) + 1);
   create_in(files, folder);
 }
 

@@ -25,7 +25,8 @@ class Credentials {
   static Credentials create(const std::filesystem::path& folder);
 
   // The same, for this cluster: they have its id, and nothing else in common with these.
-  void create_successor(const std::filesystem::path& folder) const;
+  // They are later than these, and than any of generation `after`.
+  void create_successor(const std::filesystem::path& folder, std::uint64_t after = 0) const;
 
   // Whether there is such a folder. It first finishes a replacement that a crash cut short.
   [[nodiscard]] static bool exist_in(const std::filesystem::path& folder);

@@ -321,6 +321,25 @@ class TraceTest(PatientTest):
         self.assertEqual(len({event["args"]["task"] for event in self.events_of(job) if event["ph"] == "X"}),
                          report["tasks"])
 
+    def test_a_pipe_or_a_link_is_written_to_and_stays(self) -> None:
+        job = self.admit("wide", 1, "--trace")
+        self.wait(job)
+        events = self.events_of(job)
+        pipe, link = self.scratch / "pipe", self.scratch / "link"
+        os.mkfifo(pipe)
+        with open(os.open(pipe, os.O_RDONLY | os.O_NONBLOCK), "rb") as reader:
+            self.troth("trace", job, "--out", pipe)
+            self.assertTrue(pipe.is_fifo())
+            self.assertEqual(json.load(reader)["traceEvents"], events)
+        (self.scratch / "linked").touch()
+        link.symlink_to("linked")
+        self.troth("trace", job, "--out", link)
+        self.assertEqual(json.loads((self.scratch / "linked").read_text())["traceEvents"], events)
+        (self.scratch / "linked").write_text("not the user's choice")
+        link.rename(self.scratch / f"{job}.trace.json")
+        self.troth("trace", job)
+        self.assertEqual((self.scratch / "linked").read_text(), "not the user's choice")
+
     def test_a_job_that_was_not_traced(self) -> None:
         job = self.admit("wide", 1)
         self.wait(job)

@@ -1,8 +1,10 @@
 """forget, down, rekey and retire, when they are refused, cut short, or given a cluster that is not well."""
 
+import contextlib
 import pathlib
 import shutil
 import subprocess
+from typing import Iterator
 
 from harness import ClusterTest, eventually
 
@@ -66,18 +68,72 @@ class DownTest(ClusterTest):
         eventually("all have gone", lambda: not self.processes())
 
 
-class RepeatedTest(ClusterTest):
+class RekeyCase(ClusterTest):
     def authorities(self) -> set[bytes]:
         return {file.read_bytes() for file in self.dir.glob("**/credentials/authority.pem")}
 
+    @contextlib.contextmanager
+    def hindering(self, name: str) -> Iterator[None]:
+        """Meanwhile that machine has room for new credentials, and yet refuses them."""
+        (self.folder(name) / "credentials").chmod(0o750)
+        yield
+        (self.folder(name) / "credentials").chmod(0o700)
+
     def cut_rekey_short(self) -> None:
         """Leaves the new credentials on every disk but m1's, and the old in use."""
-        obstacle = self.folder("m1") / "credentials/format"
-        saved = obstacle.read_text()
-        obstacle.write_text("damaged")
-        self.assert_refused("unfinished on m1", "rekey", "--dir", self.dir)
-        obstacle.write_text(saved)
+        with self.hindering("m1"):
+            self.assert_refused("unfinished on m1", "rekey", "--dir", self.dir)
 
+
+class RivalTest(RekeyCase):
+    def give_credentials(self, source: pathlib.Path, client: pathlib.Path) -> None:
+        shutil.rmtree(client / "credentials", ignore_errors=True)
+        shutil.copytree(source / "credentials", client / "credentials")
+
+    def assert_whole(self, count: int) -> None:
+        self.give_credentials(self.folder("m0"), self.dir)
+        self.assertEqual(len(self.authorities()), 1)
+        self.troth("ready", "--machines", count, "--timeout", 40)
+
+    def test_commands_on_every_machine_at_once_leave_one_set_and_can_all_be_repeated(self) -> None:
+        self.up(3)
+        folders = [self.folder(name) for name in ("m0", "m1", "m2")]
+        for rivals in (folders, [self.dir] * 3, folders):
+            before = self.authorities()
+            for command in [self.start("rekey", "--dir", folder) for folder in rivals]:
+                command.communicate()
+            self.assert_whole(3)
+            self.assertFalse(self.authorities() & before)
+        for folder in folders:
+            self.succeed("rekey", "--dir", folder)
+        self.assert_whole(3)
+
+    def test_a_change_from_another_folder_overtakes_one_that_was_cut_short(self) -> None:
+        self.up(3)
+        other = self.scratch / "other"
+        self.give_credentials(self.dir, other)
+        rekey = ("rekey", "--dir", other, "--connect", self.machine("m0")["address"])
+        self.cut_rekey_short()
+        before = self.authorities()
+        eventually("the claim lapses", lambda: "another troth rekey" not in self.attempt(*rekey)[2])
+        self.assert_whole(3)
+        self.assertFalse(self.authorities() & before)
+        self.troth("rekey")
+        self.assert_whole(3)
+
+    def test_a_change_that_was_overtaken_is_not_finished_on_some_of_the_keepers(self) -> None:
+        self.up(3)
+        other = self.scratch / "other"
+        self.give_credentials(self.dir, other)
+        rekey = ("rekey", "--dir", other, "--connect", self.machine("m0")["address"])
+        self.cut_rekey_short()
+        with self.hindering("m0"):
+            eventually("it is cut short too", lambda: "unfinished on m0" in self.attempt(*rekey)[2])
+        eventually("the claim lapses", lambda: "is changing the credentials" not in self.attempt("rekey", "--dir", self.dir)[2])
+        self.assert_whole(3)
+
+
+class RepeatedTest(RekeyCase):
     def test_up_finishes_a_change_of_credentials(self) -> None:
         self.up(3)
         job = self.submit()

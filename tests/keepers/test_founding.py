@@ -1,7 +1,9 @@
 """Founding and growing a cluster, with faults at each step. Its keepers have fixed ports."""
 
+import json
 import shutil
 import signal
+import time
 import unittest
 
 from harness import ClusterTest, eventually
@@ -10,7 +12,7 @@ from isolation import isolate, shell
 FIRST = "127.0.0.1:7000"
 
 
-class FoundingTest(ClusterTest):
+class KeeperCase(ClusterTest):
     def keeper(self, index: int, machines: int = 3) -> None:
         """The manual's command, which is the same on every machine."""
         if not (self.dir / "credentials").exists():
@@ -19,6 +21,8 @@ class FoundingTest(ClusterTest):
         common = ("--credentials", self.dir / "credentials", "--machines", machines, "--join", FIRST)
         self.succeed("keeper", *own, *common, "--workers", 1, "--detach")
 
+
+class FoundingTest(KeeperCase):
     def test_the_founder_may_restart_before_the_others_come(self) -> None:
         for early in ((), (1,)):
             self.keeper(0)
@@ -73,6 +77,52 @@ class FoundingTest(ClusterTest):
         for index in (3, 0, 4):
             self.keeper(index)
         self.succeed("ready", "--dir", self.folder("m1"), "--machines", 5, "--timeout", 40)
+
+
+class RecallTest(KeeperCase):
+    def lose_the_founder(self) -> str:
+        """Returns a job that is done."""
+        for index in range(4):
+            self.keeper(index)
+        self.troth("ready", "--machines", 4)
+        job = self.submit()
+        self.wait(job)
+        self.kill_machines("m0")
+        shutil.rmtree(self.folder("m0"))
+        eventually("it is missed", lambda: self.machine("m0")["state"] == "down")
+        self.troth("ready", "--machines", 3)
+        return job
+
+    def assert_rejoins(self, job: str) -> None:
+        self.keeper(0)
+        self.succeed("ready", "--dir", self.folder("m0"), "--machines", 4, "--timeout", 40)
+        self.assertEqual(self.succeed("result", "--dir", self.folder("m0"), job), "hello\n")
+
+    def test_the_founder_rejoins_after_it_was_forgotten(self) -> None:
+        job = self.lose_the_founder()
+        self.troth("forget", "m0")
+        self.assert_rejoins(job)
+
+    def test_the_founder_rejoins_although_the_others_now_join_each_other(self) -> None:
+        job = self.lose_the_founder()
+        eventually("it is replaced", lambda: sorted(self.status()["catalog"]["holders"]) == ["m1", "m2", "m3"])
+        self.troth("ready", "--machines", 3)
+        self.troth("down")
+        for index in (1, 2, 3):
+            self.succeed("keeper", "--dir", self.folder(f"m{index}"), "--join", f"127.0.0.1:{7001 + index % 3}", "--detach")
+        self.troth("ready", "--machines", 3)
+        self.assert_rejoins(job)
+
+    def test_a_new_cluster_is_founded_there_by_leaving_out_join(self) -> None:
+        self.lose_the_founder()
+        self.troth("forget", "m0")
+        common = ("--credentials", self.dir / "credentials", "--workers", 1, "--detach")
+        self.succeed("keeper", "--dir", "first", "--name", "first", "--listen", FIRST, "--machines", 2, *common)
+        time.sleep(2)  # for several calls
+        self.succeed("keeper", "--dir", "second", "--name", "second", "--join", FIRST, *common)
+        self.succeed("ready", "--dir", "first", "--machines", 2, "--timeout", 40)
+        machines = json.loads(self.succeed("status", "--dir", "first", "--json"))["machines"]
+        self.assertEqual([each["name"] for each in machines], ["first", "second"])
 
 
 class GrowingTest(ClusterTest):

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import signal
 import unittest
 
 from harness import eventually
@@ -66,6 +67,24 @@ class RoomTest(IsolatedCase):
         self.troth("down")
         for name in self.names:
             self.assertEqual(len(self.succeed("result", "--dir", self.folder(name) / "kept", job)), 10_000_001)
+
+    def test_files_that_went_round_a_full_coordinator_are_sent_again_if_their_machine_dies(self) -> None:
+        self.up_apart(4)
+        self.wait(self.submit())
+        (self.scratch / "mesh").write_bytes(os.urandom(12_000_000))
+        first, *others = (name for name in self.names if name != self.status()["coordinator"])
+        for name in set(self.names) - {first}:
+            self.leave_room(name, 36 << 20)
+        with self.start("submit", "--dir", self.dir, "--id", "late", "--timeout", 60, *self.scripted("mesh")) as submit:
+            assert submit.stderr
+            while "two copies" not in (line := submit.stderr.readline()):
+                self.assertTrue(line)
+            submit.send_signal(signal.SIGSTOP)
+            self.kill_machines(first)
+            for name in others:
+                self.leave_room(name, 200 << 20)
+            submit.send_signal(signal.SIGCONT)
+            self.assertEqual(submit.communicate()[0], "late\n")
 
     def test_a_full_disk_stops_a_rekey_before_it_begins(self) -> None:
         self.up_apart(3)

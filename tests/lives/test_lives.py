@@ -13,7 +13,7 @@ import struct
 import subprocess
 import threading
 import time
-from typing import Any, Iterator
+from typing import Any, Callable, Iterator
 
 from harness import ClusterTest, decay, eventually
 from test_bad_input import read_frame
@@ -56,7 +56,7 @@ class CallerCase(NightlyCase):
 
 class RequestTest(CallerCase):
     @contextlib.contextmanager
-    def recording(self, requests: list[Any]) -> Iterator[str]:
+    def recording(self, requests: list[Any], edit: Callable[[Any], Any] = lambda reply: reply) -> Iterator[str]:
         """An address that passes a command's requests on to the coordinator, and notes them."""
         coordinator = self.coordinator()
 
@@ -65,7 +65,7 @@ class RequestTest(CallerCase):
             with link, link.makefile("rb") as stream, contextlib.suppress(OSError):
                 while stream.peek(1):
                     requests.append(read_frame(stream))
-                    link.sendall(frame(self.call(coordinator, requests[-1])))
+                    link.sendall(frame(edit(self.call(coordinator, requests[-1]))))
 
         with socket.create_server(("127.0.0.1", 0)) as listener:
             thread = threading.Thread(target=relay, daemon=True)
@@ -116,6 +116,42 @@ class RequestTest(CallerCase):
         self.repeat(requests)
         self.assertEqual(self.job("nightly"), {})
         self.nightly()
+
+    def submit_while_many_are_deleted(self, trigger: Callable[[Any], bool], instead: Any) -> tuple[int, str, str]:
+        """The first reply that is a `trigger` comes only after every job's deletion, or else `instead` of it."""
+        self.up()
+        for _ in range(129):
+            self.submit()
+        triggers = [trigger]
+
+        def edit(reply: Any) -> Any:
+            if not triggers or not trigger(reply):
+                return reply
+            triggers.clear()
+            command.send_signal(signal.SIGSTOP)  # or it would ask another keeper
+            jobs = [job["id"] for job in self.status()["jobs"]]
+            for job in reversed(jobs):
+                self.attempt("cancel", "--dir", self.dir, job)
+            self.troth("delete", jobs[-1])
+            self.troth("delete", "--all")
+            command.send_signal(signal.SIGCONT)
+            return instead or reply
+
+        with self.recording([], edit) as address:
+            options = ("--dir", self.dir, "--connect", address, "--id", "nightly", "--timeout", 600)
+            command = self.start("submit", *options, *self.scripted())
+            output, errors = command.communicate()
+        return command.returncode, output, errors
+
+    def test_a_submission_whose_answer_is_lost_does_not_run_twice_after_many_deletions(self) -> None:
+        status, _, errors = self.submit_while_many_are_deleted(
+            lambda reply: reply.get("state", "submitting") != "submitting", {"again": "the coordinator is changing"}
+        )
+        self.assertEqual((status, self.job("nightly")), (1, {}))
+        self.assertIn("may have run", errors)
+
+    def test_many_deletions_do_not_hinder_a_submission_that_was_not_yet_taken(self) -> None:
+        self.assertEqual(self.submit_while_many_are_deleted(lambda reply: "ticket" in reply, None)[:2], (0, "nightly\n"))
 
     def test_wait_does_not_give_the_result_of_the_next_job_of_that_id(self) -> None:
         self.up()

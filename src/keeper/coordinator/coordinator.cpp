@@ -448,7 +448,9 @@ std::string Coordinator::catalog_problem() const {
 Json Coordinator::summary_of(const Job& job) const {
   const bool held_up = job.is_dormant() && job.record().sequence > hold_up_.after;
   Json summary = job.summary(held_up ? hold_up_.reason : "");
-  if (!job.accepted()) summary.update({{"state", "submitting"}, {"copying", job.is_copying_inputs()}});
+  if (!job.accepted())
+    summary.update(
+        {{"state", "submitting"}, {"copying", job.is_copying_inputs()}, {"deletions", deleted_.count}});
   if (const std::string problem = catalog_problem(); !problem.empty() && !job.ended()) {
     summary["waiting"] = problem;
     summary["try_others"] = true;

@@ -36,6 +36,7 @@ class Coordinator {
   // asks again. A request may arrive late or twice, so one that names a "life" applies to that job alone.
   void handle(const Json& request, const Reply& reply);
   void tick();
+  [[nodiscard]] const std::set<std::string>& founders() const { return roster_.founders(); }
 
  private:
   struct Waiter {

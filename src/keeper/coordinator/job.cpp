@@ -23,6 +23,9 @@ std::string describe_blob(const Submission& submission, const std::string& hash)
                      submission.command.front());
 }
 
+constexpr Duration tally_period =
+    30s;  // of what a job has spent, a stop of the whole cluster loses this much
+
 // A machine that is lost drops out of the sums before its attempt stops, but what it spent stays spent.
 Tally with_spent_of(const Tally& earlier, Tally tally) {
   tally.tasks = std::max(tally.tasks, earlier.tasks);
@@ -60,6 +63,8 @@ Job::Job(Leadership& leadership, JobRecord record, bool accepted)
                   BlobReplicator::Charge{
                       id, record_.life, kept_blobs(record_), false, record_.copies, {}, record_.lacking});
   std::string stopped_because;
+  Tally spent{.peak_bytes = record_.peak_bytes};
+  std::tie(spent.tasks, spent.cpu_seconds, spent.network_bytes) = record_.running;
   placement_.prefer(record_.checkpointed_on, record_.checkpoint_working);
   // An attempt that the last coordinator ran is over, but its machines have the checkpoint.
   if (const Json* entry = leadership.tree.find(board_key(order_prefix, id));
@@ -72,9 +77,10 @@ Job::Job(Leadership& leadership, JobRecord record, bool accepted)
       if (checkpointed_on_.empty() && record_.checkpoint.attempt > 0) checkpointed_on_ = latest_;
       last_failure_ = "the coordinator changed";
       if (const Tally tally = leadership.tree.last_total(order.token); tally.attempt == record_.attempts)
-        note_spent(tally);
+        spent = with_spent_of(spent, tally);
     }
   }
+  note_spent(spent);
   history().end(stopped_because.empty() ? "the coordinator changed" : stopped_because, unix_seconds());
 }
 
@@ -89,6 +95,9 @@ void Job::note_spent(const Tally& tally) {
 }
 
 void Job::save(Action then) {
+  const Tally tally = current_ ? current_->tally : Tally();
+  record_.running = {tally.tasks, tally.cpu_seconds, tally.network_bytes};
+  saved_at_ = now();
   ++writes_;
   write_job(leadership_.ledger, with_report(record_), !accepted_,
             lifetime_.bind([this, written = record_, then = std::move(then)] {
@@ -132,6 +141,7 @@ void Job::advance(const Tallies& tallies) {
   if (const auto own = tallies.find(current_->run.order().token); own != tallies.end()) {
     current_->tally = with_spent_of(current_->tally, own->second);
     current_->progress.note(current_->tally, now());
+    if (writes_ == 0 && now() > saved_at_ + tally_period) save();
   }
   if (current_->signal.finishing) return finish();
   drive();

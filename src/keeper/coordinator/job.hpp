@@ -129,6 +129,7 @@ class Job {
   bool accepted_;
   const bool inherited_;  // from the catalog
   unsigned writes_ = 0;
+  Instant saved_at_;
   Instant submitted_at_;
   Lifetime lifetime_;
   std::optional<BlobReplicator> inputs_;

@@ -39,6 +39,7 @@ Roster::Roster(Machine& machine, Tree& tree, Ledger& ledger, const Json& saved, 
   if (const std::string name = saved.is_null() ? "" : saved.value("departing", ""); !name.empty())
     departure_ = {name, now() + retirement_lease, true};
   const Json budgets = saved.contains("budgets") ? saved["budgets"] : Json::object();
+  if (saved.contains("founders")) saved["founders"].get_to(founders_);
   const Timeout allowance = allowance_for(addresses.size());
   for (const auto& [name, address] : addresses.items()) {
     // The old board says who was alive a moment ago, and lacks those who had only just joined. Without one,
@@ -68,7 +69,9 @@ void Roster::on_report(const Report& report) {
   const std::string& name = report.member.name;
   Entry& entry = entries_[name];
   const Report before = std::exchange(entry.report, report);
-  if (before.member.address != report.member.address ||
+  const bool is_new_founder =
+      !report.member.founds_at.empty() && founders_.insert(report.member.founds_at).second;
+  if (is_new_founder || before.member.address != report.member.address ||
       before.member.memory_bytes != report.member.memory_bytes)
     save();
   if (before.damage != report.damage) ++version_;
@@ -292,6 +295,7 @@ void Roster::save() {
   const Json members{{"format", format_version},
                      {"addresses", addresses},
                      {"budgets", budgets},
+                     {"founders", founders_},
                      {"departing", departure_.name}};
   ledger_.write(members_key, to_text(members), [this, addresses, departing = departure_.name] {
     departure_.saved = !departing.empty() && departing == departure_.name;

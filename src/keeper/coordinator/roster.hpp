@@ -65,6 +65,8 @@ class Roster {
   void forget(const std::string& name);
 
   [[nodiscard]] const Entries& entries() const { return entries_; }
+  // Every Member::founds_at that has been reported, also by machines that have since been forgotten.
+  [[nodiscard]] const std::set<std::string>& founders() const { return founders_; }
   [[nodiscard]] const Entry* find(const std::string& name) const;
   [[nodiscard]] bool is_up(const std::string& name) const;
   [[nodiscard]] std::size_t count_up() const;  // with those that retire
@@ -101,6 +103,7 @@ class Roster {
   Action on_change_;
   Lifetime lifetime_;
   Entries entries_;
+  std::set<std::string> founders_;
   struct Retirement {
     Instant until;
     bool lingers = false;

@@ -357,11 +357,15 @@ const Json* Tree::find(const std::string& key) const {
   return entry == board_.end() ? nullptr : &*entry;
 }
 
-bool Tree::is_down(const std::string& address) const {
-  return std::ranges::any_of(board_.get_ref<const Json::object_t&>(), [&](const auto& entry) {
-    return entry.first.starts_with(member_prefix) && entry.second.at("address") == address &&
-           entry.second.at("state") == "down";
-  });
+bool Tree::is_down(const std::string& address) const { return states_at(address).contains("down"); }
+
+std::set<std::string> Tree::states_at(const std::string& address) const {
+  std::set<std::string> states;
+  for (const auto& [key, entry] : board_.get_ref<const Json::object_t&>()) {
+    if (key.starts_with(member_prefix) && entry.at("address") == address)
+      states.insert(entry.at("state").get<std::string>());
+  }
+  return states;
 }
 
 Presence Tree::presence_of(const std::string& machine) const {

@@ -64,6 +64,8 @@ class Tree {
   [[nodiscard]] const Json* find(const std::string& key) const;
   [[nodiscard]] Presence presence_of(const std::string& machine) const;
   [[nodiscard]] bool is_down(const std::string& address) const;
+  // Of the machines that are listed with that address.
+  [[nodiscard]] std::set<std::string> states_at(const std::string& address) const;
   [[nodiscard]] bool reaches(const std::string& machine) const { return entries_.contains(machine); }
   [[nodiscard]] Names machines_through(const std::string& child) const;
   [[nodiscard]] Stamp version() const { return version_; }

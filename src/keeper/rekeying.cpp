@@ -1,0 +1,62 @@
+#include "keeper/rekeying.hpp"
+
+namespace troth::keeper {
+
+using namespace std::chrono_literals;
+using security::Credentials;
+
+namespace {
+
+constexpr Duration protection = 10s;
+constexpr const char* trial_folder = "credentials.trial";
+
+std::string claimant_of(const Json& request) { return request.value("claimant", ""); }
+
+}  // namespace
+
+Rekeying::Rekeying(Machine& machine) : machine_(machine) { discard(machine.dir() / trial_folder); }
+
+// Once some keeper runs with a command's set, its rivals cannot claim all, and it may go on.
+bool Rekeying::is_overtaken(const Json& request) const {
+  return !claimant_.empty() && claimant_ != claimant_of(request) && !request.value("in_use", false);
+}
+
+void Rekeying::grant(const Json& request) {
+  claimant_ = claimant_of(request);
+  protected_until_ = std::max(protected_until_, now() + protection);
+}
+
+Json Rekeying::claim(const Json& request) {
+  const std::lock_guard lock(mutex_);
+  if (is_overtaken(request) && now() < protected_until_) return {{"rival", claimant_}};
+  const fs::path trial = machine_.dir() / trial_folder;
+  const std::shared_ptr<void> ending(nullptr, [&](void*) { discard(trial); });
+  Credentials::create(trial / credentials_folder);
+  grant(request);
+  try {
+    return {{"generation", Credentials::load(machine_.dir() / credentials_folder).generation()}};
+  } catch (const std::runtime_error&) {
+    return {{"generation", machine_.generation}};  // the new set may mend that
+  }
+}
+
+Json Rekeying::take(const Json& request) {
+  const std::lock_guard lock(mutex_);
+  if (is_overtaken(request)) return {{"rival", claimant_}};
+  const std::string packed = request.at("credentials");
+  if (Credentials::unpack(packed, machine_.dir() / credentials_folder).pack() != packed) {
+    if (request.value("in_use", true)) throw Refusal("it has credentials from a later change");
+    return {{"rival", "another folder"}};
+  }
+  grant(request);
+  return Json::object();
+}
+
+void Rekeying::allow_restart(const Json& request) {
+  const std::lock_guard lock(mutex_);
+  if (is_overtaken(request)) throw Refusal("another troth rekey has taken over");
+  grant(request);
+  protected_until_ = Instant::max();
+}
+
+}  // namespace troth::keeper
