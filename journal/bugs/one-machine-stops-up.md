@@ -4,5 +4,8 @@
 - **How it showed:** `troth up` exited with 1 and left no keeper running, for one changed byte or one full disk. `keeper --credentials` did not mend it.
 - **Cause:** The present set was loaded before it could be replaced, and a draft was written even if the set was there. Any machine's failure stopped those that had started.
 - **Fix:** A damaged set is replaced if its authority's certificate or key shows it to be the one that is sent. In a cluster that has run before, `up` starts what it can and names the rest, as over ssh.
-- **Test:** `test_damaged_credentials_are_mended_from_the_clusters` and the next, in tests/keepers/test_folders.py.
+  The same goes for a damaged set of an earlier generation, which had made `rekey` fail on that machine, and `up` mends the cluster's own set from a machine's.
+  `lineage` has a checksum now, which earlier versions ignore; one that they wrote gets it at the next `rekey`.
+- **Test:** `test_damaged_credentials_are_mended_from_the_clusters` and the next two, in tests/keepers/test_folders.py; those of the lineage and of a damaged set in tests/security/security_test.cpp.
+- **A wrong first fix:** It also replaced a set whose id differed. A model reviewing it showed one changed digit in the cluster's own `lineage` overwriting every sound copy.
 - **Cost:** None.

@@ -61,9 +61,27 @@ bool await_exit(const keeper::Descriptor& process, Instant deadline) {
          TEMP_FAILURE_RETRY(::poll(&wanted, 1, static_cast<int>(std::max(left, 0ms).count()))) > 0;
 }
 
+// Each stand-in machine has a copy of the cluster's credentials.
+void mend_credentials(const fs::path& dir) {
+  const fs::path secrets = dir / keeper::credentials_folder;
+  if (!security::Credentials::exist_in(secrets)) return;
+  std::vector<fs::path> sources = keeper_folders(dir);
+  sources.insert(sources.begin(), dir);
+  for (const fs::path& source : sources) {
+    try {
+      security::Credentials::unpack(security::Credentials::load(source / keeper::credentials_folder).pack(),
+                                    secrets);
+      return;
+    } catch (const std::runtime_error&) {
+      continue;
+    }
+  }
+}
+
 }  // namespace
 
 security::Credentials credentials_in(const fs::path& dir) {
+  mend_credentials(dir);
   resume_rekey(dir);
   const fs::path secrets = dir / keeper::credentials_folder;
   if (!security::Credentials::exist_in(secrets)) return security::Credentials::create(secrets);

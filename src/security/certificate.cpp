@@ -50,6 +50,12 @@ std::string drain(BIO* memory) {
   return text;
 }
 
+using Digest = std::array<unsigned char, EVP_MAX_MD_SIZE>;
+
+std::string abridged(const Digest& digest) {
+  return fmt::format("{:02x}", fmt::join(digest.begin(), digest.begin() + 8, ""));
+}
+
 // A new key, and its certificate before it is signed.
 class Draft {
  public:
@@ -128,10 +134,17 @@ void verify(const Identity& identity, const std::string& authority) {
 }
 
 std::string fingerprint(const std::string& certificate) {
-  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
+  Digest digest{};
   check(X509_digest(parse_certificate(certificate).get(), EVP_sha256(), digest.data(), nullptr) == 1,
         "OpenSSL could not hash a certificate");
-  return fmt::format("{:02x}", fmt::join(digest.begin(), digest.begin() + 8, ""));
+  return abridged(digest);
+}
+
+std::string checksum(const std::string& text) {
+  Digest digest{};
+  check(EVP_Digest(text.data(), text.size(), digest.data(), nullptr, EVP_sha256(), nullptr) == 1,
+        "OpenSSL could not hash a text");
+  return abridged(digest);
 }
 
 }  // namespace troth::security

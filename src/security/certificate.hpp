@@ -26,4 +26,7 @@ void verify(const Identity& identity, const std::string& authority);
 // Sixteen hexadecimal digits of the certificate's SHA-256.
 [[nodiscard]] std::string fingerprint(const std::string& certificate);
 
+// The same, of any text.
+[[nodiscard]] std::string checksum(const std::string& text);
+
 }  // namespace troth::security

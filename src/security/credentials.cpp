@@ -26,8 +26,11 @@ using Files = std::map<std::string, std::string>;
 constexpr const char* format_version = "troth credentials 1\n";
 constexpr std::array file_names{"format", "authority.pem", "authority.key", "member.pem", "member.key"};
 
-// Credentials that have replaced others have this file too, with the cluster's id and their generation.
+// Credentials that have replaced others have this file too, with the cluster's id, their generation, and
+// a checksum of those, which earlier versions left out.
 constexpr const char* lineage_file = "lineage";
+
+constexpr std::size_t id_digits = 16;
 
 struct Lineage {
   std::string cluster_id;
@@ -45,20 +48,31 @@ Files read_files(const fs::path& folder) {
   return files;
 }
 
+std::string checked_text(const Lineage& lineage) {
+  const std::string text = fmt::format("{} {}", lineage.cluster_id, lineage.generation);
+  return fmt::format("{} {}\n", text, checksum(text));
+}
+
+Lineage lineage_in(const Files& files) {
+  if (!files.contains(lineage_file)) return {fingerprint(files.at("authority.pem"))};
+  const std::string& text = files.at(lineage_file);
+  Lineage lineage;
+  std::istringstream(text) >> lineage.cluster_id >> lineage.generation;
+  if ((text != checked_text(lineage) &&
+       text != fmt::format("{} {}\n", lineage.cluster_id, lineage.generation)) ||
+      lineage.cluster_id.size() != id_digits ||
+      lineage.cluster_id.find_first_not_of("0123456789abcdef") != std::string::npos) {
+    throw std::runtime_error("their lineage is damaged");
+  }
+  return lineage;
+}
+
 Lineage verify_files(const Files& files) {
   if (files.at("format") != format_version) throw std::runtime_error("they are in an unknown format");
   const Identity authority = identity_in(files, "authority");
   verify(authority, authority.certificate);
   verify(identity_in(files, "member"), authority.certificate);
-  Lineage lineage{fingerprint(authority.certificate)};
-  if (!files.contains(lineage_file)) return lineage;
-  const std::size_t digits = lineage.cluster_id.size();
-  if (!(std::istringstream(files.at(lineage_file)) >> lineage.cluster_id >> lineage.generation) ||
-      lineage.cluster_id.size() != digits ||
-      lineage.cluster_id.find_first_not_of("0123456789abcdef") != std::string::npos) {
-    throw std::runtime_error("their lineage is damaged");
-  }
-  return lineage;
+  return lineage_in(files);
 }
 
 Files make_files() {
@@ -125,18 +139,30 @@ void replace(const Files& files, const fs::path& folder) {
   require_own(target);
 }
 
-// Whether the folder has that very set, but for some files. Another set is never overwritten unread.
+bool is_earlier(const Files& damaged, const Lineage& sent) {
+  try {
+    const Lineage lineage = lineage_in(damaged);
+    return lineage.cluster_id == sent.cluster_id && lineage.generation < sent.generation;
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+}
+
+// Whether the folder has that very set or an earlier one, but for some files. No other is overwritten unread.
 bool is_damaged_copy(const Files& files, const fs::path& folder) {
   Files present;
   for (const auto& [name, text] : files) {
     if (fs::is_regular_file(folder / name)) present[name] = read_whole_file(folder / name);
   }
   const auto agrees = [&](const char* name) { return present[name] == files.at(name); };
-  if (!agrees("authority.pem") && !agrees("authority.key")) return false;
+  const bool is_same = agrees("authority.pem") || agrees("authority.key");
+  const Lineage sent = lineage_in(files);
   try {
-    return verify_files(present).cluster_id != verify_files(files).cluster_id;
+    // Of two lineages that differ and have no checksum, either may be the sound one.
+    verify_files(present);
+    return is_same && files.contains(lineage_file) && !present.contains(lineage_file);
   } catch (const std::exception&) {
-    return true;
+    return is_same || is_earlier(present, sent);
   }
 }
 
@@ -152,7 +178,7 @@ Credentials Credentials::create(const fs::path& folder) {
 
 void Credentials::create_successor(const fs::path& folder, std::uint64_t after) const {
   Files files = make_files();
-  files[lineage_file] = fmt::format("{} {}\n", cluster_id_, std::max(generation(), after) + 1);
+  files[lineage_file] = checked_text({cluster_id_, std::max(generation(), after) + 1});
   create_in(files, folder);
 }
 

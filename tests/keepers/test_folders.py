@@ -34,6 +34,14 @@ class FolderTest(ClusterTest):
         (secrets / "member.pem").write_text("damaged, and another cluster's")
         self.assert_refused("m1: cannot use the credentials", "up", "--dir", self.dir)
 
+    def test_the_clusters_damaged_credentials_are_mended_from_a_machines(self) -> None:
+        self.up(2)
+        self.troth("down")
+        for folder in (self.dir, self.folder("m0")):
+            (folder / "credentials/member.pem").write_text("damaged")
+        self.troth("up")
+        self.wait(self.submit())
+
     def test_a_machine_that_cannot_start_keeps_no_other_down(self) -> None:
         self.up(4)
         job = self.submit()

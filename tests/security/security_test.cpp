@@ -115,6 +115,51 @@ TEST_F(Security, RivalSuccessorsLeaveTheSameSetInEitherOrder) {
   EXPECT_EQ(std::ranges::count(rivals, ours.pack()), 1);
 }
 
+TEST_F(Security, EveryChangedBitOfTheLineageIsFoundAndMended) {
+  ours.create_successor(scratch / "next");
+  const std::string packed = Credentials::load(scratch / "next").pack();
+  Credentials::unpack(packed, ours.folder());
+  const std::string sound = read_whole_file(ours.folder() / "lineage");
+  for (std::size_t bit = 0; bit < 8 * sound.size(); ++bit) {
+    std::string damaged = sound;
+    damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ (1 << bit % 8));
+    OpenFile(ours.folder() / "lineage", O_WRONLY).write_all(damaged);
+    EXPECT_NE(complaint_on_load().find("lineage is damaged"), std::string::npos) << damaged;
+  }
+  EXPECT_EQ(Credentials::unpack(packed, ours.folder()).pack(), packed);
+}
+
+TEST_F(Security, ALineageWithoutAChecksumStillOpens) {
+  replace_whole_file(ours.folder() / "lineage", "0123456789abcdef 12\n");
+  EXPECT_EQ(Credentials::load(ours.folder()).cluster_id(), "0123456789abcdef");
+  EXPECT_EQ(ours.generation(), 12U);
+}
+
+TEST_F(Security, DamageToALineageWithoutAChecksumDoesNotSpread) {
+  replace_whole_file(ours.folder() / "lineage", "0123456789abcdef 1\n");
+  const std::string sound = ours.pack();
+  const Credentials copy = Credentials::unpack(sound, scratch / "copy");
+  replace_whole_file(ours.folder() / "lineage", "1123456789abcdef 1\n");
+  EXPECT_THROW(Credentials::unpack(ours.pack(), copy.folder()), std::runtime_error);
+  EXPECT_EQ(copy.pack(), sound);
+  fs::remove(copy.folder() / "lineage");
+  EXPECT_EQ(Credentials::unpack(sound, copy.folder()).pack(), sound);
+}
+
+TEST_F(Security, ADamagedSetGivesWayOnlyToItselfOrALaterOne) {
+  const std::string first = ours.pack();
+  for (const char* name : {"second", "third"}) {
+    ours.create_successor(scratch / name);
+    const std::string next = Credentials::load(scratch / name).pack();
+    for (const Credentials* each : {&ours, &theirs}) replace_whole_file(each->member().key, "damaged");
+    EXPECT_THROW(Credentials::unpack(next, theirs.folder()), std::runtime_error);
+    EXPECT_EQ(Credentials::unpack(next, ours.folder()).pack(), next);
+  }
+  replace_whole_file(ours.member().key, "damaged");
+  for (const std::string& earlier : {first, Credentials::load(scratch / "second").pack()})
+    EXPECT_THROW(Credentials::unpack(earlier, ours.folder()), std::runtime_error);
+}
+
 TEST_F(Security, DamageIsNamed) {
   replace_whole_file(ours.member().key, read_whole_file(theirs.member().key));
   EXPECT_NE(complaint_on_load().find("does not match"), std::string::npos);
