@@ -129,7 +129,8 @@ class RivalTest(RekeyCase):
         self.cut_rekey_short()
         with self.hindering("m0"):
             eventually("it is cut short too", lambda: "unfinished on m0" in self.attempt(*rekey)[2])
-        eventually("the claim lapses", lambda: "is changing the credentials" not in self.attempt("rekey", "--dir", self.dir)[2])
+        again = ("rekey", "--dir", self.dir)
+        eventually("the claim lapses", lambda: "is changing the credentials" not in self.attempt(*again)[2])
         self.assert_whole(3)
 
 

@@ -109,7 +109,8 @@ class RecallTest(KeeperCase):
         self.troth("ready", "--machines", 3)
         self.troth("down")
         for index in (1, 2, 3):
-            self.succeed("keeper", "--dir", self.folder(f"m{index}"), "--join", f"127.0.0.1:{7001 + index % 3}", "--detach")
+            neighbour = f"127.0.0.1:{7001 + index % 3}"
+            self.succeed("keeper", "--dir", self.folder(f"m{index}"), "--join", neighbour, "--detach")
         self.troth("ready", "--machines", 3)
         self.assert_rejoins(job)
 

@@ -151,7 +151,8 @@ class RequestTest(CallerCase):
         self.assertIn("may have run", errors)
 
     def test_many_deletions_do_not_hinder_a_submission_that_was_not_yet_taken(self) -> None:
-        self.assertEqual(self.submit_while_many_are_deleted(lambda reply: "ticket" in reply, None)[:2], (0, "nightly\n"))
+        status, output, errors = self.submit_while_many_are_deleted(lambda reply: "ticket" in reply, None)
+        self.assertEqual((status, output), (0, "nightly\n"), errors)
 
     def test_wait_does_not_give_the_result_of_the_next_job_of_that_id(self) -> None:
         self.up()
