@@ -91,14 +91,19 @@ class RekeyTest(ClusterTest):
         self.troth("up")
         self.assertEqual(self.wait(self.submit())["machines"], 3)
 
+    def test_a_running_keepers_damaged_set_is_replaced_like_any_other(self) -> None:
+        self.up(2)
+        (self.folder("m1") / "credentials" / "format").write_text("damaged")
+        self.troth("rekey")
+        self.assertEqual(self.wait(self.submit())["machines"], 2)
+
     def test_an_unfinished_change_is_finished_by_repeating_it(self) -> None:
         self.up(2)
         done = self.submit("--say", "kept")
         self.wait(done)
-        obstacle = self.folder("m1") / "credentials" / "format"
-        saved = obstacle.read_text()
-        obstacle.write_text("damaged")
+        obstacle = self.folder("m1") / "credentials"
+        obstacle.chmod(0o750)
         self.assert_refused("unfinished on m1", "rekey", "--dir", self.dir)
-        obstacle.write_text(saved)
+        obstacle.chmod(0o700)
         self.troth("rekey")
         self.assertEqual(self.troth("result", done), "kept\n")

@@ -90,6 +90,14 @@ class RivalTest(RekeyCase):
         shutil.rmtree(client / "credentials", ignore_errors=True)
         shutil.copytree(source / "credentials", client / "credentials")
 
+    def prepare_rival(self) -> tuple[object, ...]:
+        """Leaves a change unfinished, and returns the command for one from another folder."""
+        self.up(3)
+        other = self.scratch / "other"
+        self.give_credentials(self.dir, other)
+        self.cut_rekey_short()
+        return ("rekey", "--dir", other, "--connect", self.machine("m0")["address"])
+
     def assert_whole(self, count: int) -> None:
         self.give_credentials(self.folder("m0"), self.dir)
         self.assertEqual(len(self.authorities()), 1)
@@ -109,11 +117,7 @@ class RivalTest(RekeyCase):
         self.assert_whole(3)
 
     def test_a_change_from_another_folder_overtakes_one_that_was_cut_short(self) -> None:
-        self.up(3)
-        other = self.scratch / "other"
-        self.give_credentials(self.dir, other)
-        rekey = ("rekey", "--dir", other, "--connect", self.machine("m0")["address"])
-        self.cut_rekey_short()
+        rekey = self.prepare_rival()
         before = self.authorities()
         eventually("the claim lapses", lambda: "another troth rekey" not in self.attempt(*rekey)[2])
         self.assert_whole(3)
@@ -122,11 +126,7 @@ class RivalTest(RekeyCase):
         self.assert_whole(3)
 
     def test_a_change_that_was_overtaken_is_not_finished_on_some_of_the_keepers(self) -> None:
-        self.up(3)
-        other = self.scratch / "other"
-        self.give_credentials(self.dir, other)
-        rekey = ("rekey", "--dir", other, "--connect", self.machine("m0")["address"])
-        self.cut_rekey_short()
+        rekey = self.prepare_rival()
         with self.hindering("m0"):
             eventually("it is cut short too", lambda: "unfinished on m0" in self.attempt(*rekey)[2])
         again = ("rekey", "--dir", self.dir)
