@@ -290,6 +290,7 @@ TEST(Readers, ARemarkThatDisagreesIsQuotedWhereverItIs) {
       {"z scale 0.01", "x,y,z", 1},
       {"no soundings: -7", "x,y,z", 1},
       {"no measurement = -7", "x,y,z", 1},
+      {"scale,0.01", "x,y,z", 1},
       {"multiplier 0.1", "x,y,z", 1},
       {"+to_meter=0.3048", "x,y,z", 1},
       {"EPSG code 2263", "x,y,z", 1},
@@ -408,6 +409,7 @@ TEST(Readers, NamingOneMarkerLosesNoOther) {
   EXPECT_EQ(triangles(with(xyz, "-9999", "0"), {.no_data = {0}}), triangles(with(xyz, "NaN", "NaN")));
   const Triangles holed = triangles(with(grid, "NaN", "NaN"));
   const std::string stated = "NODATA_value -1\n" + with(grid, "-1", "-7777");
+  EXPECT_THAT(refusal(stated), HasSubstr("or --no-data -1 if it is real"));
   EXPECT_EQ(triangles(stated, {.no_data = {-7777}}), holed);
   EXPECT_EQ(triangles(stated, {.no_data = {NAN}}).size(), 4);
   EXPECT_EQ(triangles("NODATA_value -9999\n" + with(grid, "-9999", "-7777"), {.no_data = {NAN}}),

@@ -191,7 +191,8 @@ bool Bathymetry::is_sure_marker(double height) const {
   return std::abs(height) * unit.metres > deepest_sea || std::abs(height) == 9999;
 }
 
-bool Bathymetry::obeys_marker(double marker) const {
+bool Bathymetry::take_marker(double marker) {
+  if (std::isfinite(marker)) stated_markers_.push_back(marker);
   return !denies_markers() || is_sure_marker(marker) || looks_like_marker(marker);
 }
 
@@ -250,6 +251,7 @@ void Bathymetry::drop_markers(Mesh& mesh, const std::vector<std::uint32_t>& line
   }
   if (outlier) {
     // The option ends the guessing, so the advice names the other markers too.
+    markers.insert(markers.end(), stated_markers_.begin(), stated_markers_.end());
     std::string found;
     for (const double marker : markers) found += fmt::format(" --no-data {:.9g}", marker);
     source_.fail(

@@ -18,7 +18,7 @@ class Bathymetry {
 
   // Whether a header's no-data value holds. Only the user's `none` overrides it, and only if it could be
   // real.
-  [[nodiscard]] bool obeys_marker(double marker) const;
+  [[nodiscard]] bool take_marker(double marker);
 
   // Moves longitudes by whole turns if that brings them closer together. Call it before triangulating.
   void unwrap(std::vector<Point>& points) const;
@@ -47,6 +47,7 @@ class Bathymetry {
   Line plan_name_;   // The names that gave the units.
   Line height_name_;
   Remarks remarks_;
+  std::vector<double> stated_markers_;
   bool says_depth_ = false;
   bool says_height_ = false;
   bool says_projected_ = false;

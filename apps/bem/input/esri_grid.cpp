@@ -123,7 +123,7 @@ class GridReader {
   void read_heights() {
     constexpr double nothing = std::numeric_limits<double>::quiet_NaN();
     const double stated = header_.contains("nodata_value") ? entry("nodata_value").value : nothing;
-    const double no_data = bathymetry_.obeys_marker(stated) ? stated : nothing;
+    const double no_data = bathymetry_.take_marker(stated) ? stated : nothing;
     const double west = first_centre("x");
     const double south = first_centre("y");
     const double step_x = step("x");

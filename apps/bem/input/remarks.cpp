@@ -22,7 +22,7 @@ Line as_plain_setting(const Line& line) {
   static const std::regex noise(R"(\b(utc|gmt|time|(time)?zone|clock)[ _]offset|["'])", std::regex::icase);
   static const std::regex blanks(R"(\s+)");
   static const std::regex field(
-      R"((scale[ _]factor|z[ _]scale|offset|multiplier) ?[,;|\t] ?(?=[-+]?[0-9.][-0-9.,e; ]*$))",
+      R"((scale[ _]factor|z[ _]scale|scale(?=[ ,;|\t]+0?\.)|offset|multiplier) ?[,;|\t] ?(?=[-+]?[0-9.][-0-9.,e; ]*$))",
       std::regex::icase);
   const std::string bare = std::regex_replace(line.text.substr(0, longest_remark), noise, "");
   return {std::regex_replace(std::regex_replace(bare, field, "$1="), blanks, " "), line.number};
