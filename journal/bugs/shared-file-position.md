@@ -27,7 +27,8 @@ For the last kind, workers could have taken turns in one process. But a task tha
 
 A model reviewing this found three more ways to the shared place: a shared library's `fseeko64` or `fsetpos64`, a copy made by `dup`, and the first node's own seeks, which misplaced a Fortran record that needed none.
 Those two functions are now replaced too, with the C library's `_IO_` names as the way to the originals in a static program. The shared description carries a mark that copies show, and the first node leaves it as the others do.
-That lost lines of a log which the root had rewound, as a model found. So if the first seek of any node is to the start, it moves the shared place.
+That lost lines of a log which the root had rewound, as a model found. So if the first seek of all goes back over what is written, its node stays on the shared place.
+To let only that one seek stay lost the lines of a log whose header was patched.
 Each seek then costs one `fcntl`, in a program that has such a file.
 
 **Limit.** The first node stays on the shared description if the program has a lock on that file, since closing it could drop the lock.

@@ -19,12 +19,13 @@
 - **How it showed:** Two tasks that read "1 2" in turn gave 11 or 10.
 - **Cause:** A restored node starts where `main` left off, and earlier attempts' readers were forgotten so that the root could be replayed. Direct runs and programs with threads were not watched.
 - **Fix:** Workers say when the root's code runs and when a replay ends, so a node knows whether only the root has read, and where replays left the input. A checkpoint keeps that.
-  If another task has read, a later attempt may read only if its replays reached the same place. A direct run watches its streams' buffers, since its nodes share the descriptor.
+  If another task has read, a later attempt may read only if its replays reached the place at the cut. A direct run watches its streams' buffers, since its nodes share the descriptor.
   Beside `main`'s threads, a move counts if none of them has run meanwhile.
 - **Tried:** A model testing this found two faults. Giving back what `stdin` had read ahead spoilt the reads of a thread that took no lock, so beside threads the streams are now only looked at.
-  And a coroutine that was the only reader failed, since it reads on while its checkpoint is saved. Replays that have read now need only reach the place that the input had as the cut began.
+  And a coroutine that was the only reader failed, since it reads on while its checkpoint is saved. Replays now need only reach the place that the input had when the last step from before the cut ended.
+  The place as the cut began missed a long task that read late.
 - **Test:** tests/process/test_input.py.
-- **Cost:** A test of one pointer for each task, and with an input two system calls for each step of the root. A task other than the root fails the job if it first read between a checkpoint's cut and
-  its saving and then runs again, though it would have read rightly.
+- **Cost:** A test of one pointer for each task, and with an input two system calls for each step of the root. A coroutine other than the root fails the job if it read on while another worker was still in a step from before the cut,
+  though it would have read rightly.
 - **Still open:** A thread of `main`'s may rightly read on every machine, and the kernel does not say who moved a descriptor. So nothing counts while such a thread is busy (tests/open/test_process_habits.py).
   A task that reads while a step of the root runs in the same process is taken for the root.

@@ -154,13 +154,16 @@ class SshTest(SshLab):
         self.troth("up")
         self.assertEqual({machine["name"] for machine in self.status()["machines"]}, {"alpha", "beta"})
 
-    def test_hosts_that_share_the_folder_must_be_told_where_to_keep_results(self) -> None:
+    def as_separate_hosts(self) -> tuple[object, ...]:
         if subprocess.run(["unshare", "-u", "true"], capture_output=True, check=False).returncode != 0:
             self.skipTest("needs root, to give each host a name")
         remote = self.scratch / "troth"
         remote.write_text(f"#!/bin/sh\nexec unshare -u sh -c 'hostname h$$; exec {BIN}/troth \"$@\"' - \"$@\"\n")
         remote.chmod(0o755)
-        options = (*self.options, "--remote-troth", remote)
+        return (*self.options, "--remote-troth", remote)
+
+    def test_hosts_that_share_the_folder_must_be_told_where_to_keep_results(self) -> None:
+        options = self.as_separate_hosts()
         self.assert_refused("both copies of a result", "up", "--dir", self.dir, *options)
         self.assert_refused("both copies of a result", "run", "--dir", self.dir, *options, *self.scripted())
         self.assert_nothing_runs()

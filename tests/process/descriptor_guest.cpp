@@ -46,7 +46,7 @@ bool use_descriptor(long index) {
     return static_cast<bool>(output.write(reinterpret_cast<char*>(&index), sizeof index).flush());
   }
   if (what == "names") return wait * wait4 == 42;
-  if (what == "journal" || what == "overwrite" || what == "rewound")
+  if (what == "journal" || what == "overwrite" || what == "rewound" || what == "patched")
     return std::fprintf(c_output, "%ld\n", index) > 0 && std::fflush(c_output) == 0;
   if (what == "fill_copy") {
     const int copy = dup(fileno(c_output));
@@ -99,6 +99,9 @@ std::array<long, 2> summarize(const std::vector<pid_t>& processes) {
 
 auto root(const std::vector<std::string>& /*arguments*/) {
   if (what == "rewound") std::rewind(c_output);
+  if (what == "patched" && (std::fputs("-1 -9\n", c_output) < 0 || std::fseek(c_output, 3, SEEK_SET) != 0 ||
+                            std::fputs("-2", c_output) < 0 || std::fseek(c_output, 6, SEEK_SET) != 0))
+    throw std::runtime_error("cannot patch the log");
   std::vector<troth::future<pid_t>> results(300);
   for (unsigned index = 0; index < results.size(); ++index) {
     // In turn, and the last node has only the last.
@@ -116,7 +119,8 @@ auto root(const std::vector<std::string>& /*arguments*/) {
 int main(int argc, char** argv) {
   what = argv[1];
   if (what == "log" || what == "fill") output.open(argv[2]);
-  if (what.starts_with("fill_") || what == "rewound") c_output = std::fopen(argv[2], "w");
+  if (what.starts_with("fill_") || what == "rewound" || what == "patched")
+    c_output = std::fopen(argv[2], "w");
   if (what == "journal") c_output = std::fopen(argv[2], "w+");
   if (what == "journal" && std::fputs("-1\n", c_output) < 0) return 1;
   if (what == "overwrite") c_output = std::fopen(argv[2], "r+");

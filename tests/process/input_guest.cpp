@@ -67,6 +67,13 @@ troth::task<long> read_slowly(std::string gate, long number) {
 
 troth::task<long> read_all_slowly(std::string gate) { co_return co_await read_slowly(gate, read_number(0)); }
 
+// A checkpoint's cut waits for it.
+long read_late(const std::string& gate) {
+  const std::ofstream mark(gate + ".reached");
+  std::this_thread::sleep_for(std::chrono::seconds(2));
+  return read_number(0);
+}
+
 future<long> read_in_root(const std::vector<std::string>& arguments) {
   return spawn<read_number>(spawn<hold>(arguments.at(1), read_number(0)));
 }
@@ -83,6 +90,13 @@ troth::task<long> root(std::vector<std::string> arguments) {
   if (what == "task-then-root") co_return read_number(co_await spawn<hold>(gate, spawn<read_number>(0)));
   if (what == "busy-coroutine") co_return co_await spawn<read_all_slowly>(gate);
   if (what == "task-then-coroutine") co_return co_await spawn<read_slowly>(gate, spawn<skip_spaces>());
+  if (what == "late-task") {
+    const long first = read_number(0);
+    const future<long> second = spawn<read_late>(gate);
+    co_await spawn<hold>(gate, 0);
+    co_await future<long>(second);
+    co_return read_number(first);
+  }
   if (what == "count") co_return loaded.get();
   co_return co_await read_all_slowly(gate);
 }

@@ -1,5 +1,6 @@
 """Tasks that read the standard input in turn get its parts in turn, or the job fails by name."""
 
+import json
 import os
 import pathlib
 import signal
@@ -24,23 +25,30 @@ class InputTest(ClusterTest):
             environment = self.environment | {"TROTH_CHECKPOINT_MS": "200"}
             return subprocess.check_output(command, stdin=source, env=environment, text=True).strip()
 
-    def across_a_restore(self, case: str, state: str) -> Any:
+    def across_a_restore(self, case: str, state: str | None, checkpoints: int = 2) -> Any:
         gate = self.scratch / case
         job = self.submit_reader(case, gate)
         eventually("the first number is read", gate.with_suffix(".reached").exists)
-        for _ in range(2):
+        for _ in range(checkpoints):
             self.await_checkpoint(job)
         for pid in self.processes():
             if os.fsencode(gate) in pathlib.Path(f"/proc/{pid}/cmdline").read_bytes():
                 os.kill(pid, signal.SIGKILL)
         gate.mkdir()
-        return self.wait(job, state)
+        return self.wait(job, state) if state else json.loads(self.attempt("wait", "--dir", self.dir, job, "--json")[1])
 
     def test_a_place_that_a_restore_has_lost_fails_the_job(self) -> None:
         self.up()
         for case in ("two-tasks", "root-then-task", "task-then-root", "task-then-coroutine"):
             with self.subTest(case):
                 self.assertIn(ADVICE, self.across_a_restore(case, "failed")["error"])
+
+    def test_a_read_counts_though_the_cut_was_waiting_for_its_task(self) -> None:
+        self.troth("up", "--nodes", 1, "--workers", 2)
+        self.numbers.write_text("1 2 3\n")
+        report = self.across_a_restore("late-task", None, checkpoints=1)
+        # On a slow host the checkpoint may be from before that task, which then runs again.
+        self.assertTrue(ADVICE in report["error"] or report["result"] == "13", report)
 
     def test_a_coroutine_that_is_the_only_reader_reads_on_after_a_restore(self) -> None:
         self.up()

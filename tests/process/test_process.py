@@ -54,6 +54,9 @@ class ProcessTest(ClusterTest):
         with self.subTest("a log that the root rewinds"):
             self.assertEqual(outcome(DESCRIPTORS, "rewound", file), [0, 3])
             self.assertEqual(sorted(map(int, file.read_text().split())), list(range(300)))
+        with self.subTest("a log whose header the root patches"):
+            self.assertEqual(outcome(DESCRIPTORS, "patched", file), [0, 3])
+            self.assertEqual(sorted(map(int, file.read_text().split())), list(range(-2, 300)))
         with self.subTest("a log that may also be read"):
             self.assertEqual(outcome(DESCRIPTORS, "journal", file)[0], 0)
             self.assertEqual(sorted(map(int, file.read_text().split())), list(range(-1, 300)))

@@ -24,8 +24,7 @@ void OpenedLibraries::add(const std::string& path, const std::string& build, con
 
 void OpenedLibraries::add_reader_of_input(const std::string& process, const InputReading& reading) {
   add(input_key, process,
-      fmt::format("{:d} {} {:d} {} {}", reading.only_root, reading.after_replays, reading.replays_have_read,
-                  reading.before_cut, reading.place));
+      fmt::format("{:d} {} {}", reading.only_root, reading.after_replays, reading.by_cut));
 }
 
 void OpenedLibraries::mark_readers_as_earlier() {
@@ -36,20 +35,17 @@ void OpenedLibraries::mark_readers_as_earlier() {
 // The root reads everything again if it runs again. Other tasks may have ended, and their reads with them.
 bool OpenedLibraries::has_lost_place_in_input() const {
   bool only_root = true;
-  std::optional<InputReading> left;
-  std::optional<InputReading> resumed;
+  std::int64_t left_at = 0;
+  std::optional<std::int64_t> resumed_at;
   for (const auto& [copy, use] : uses_) {
     if (copy.first != input_key && copy.first != earlier_input_key) continue;
     InputReading reading;
-    std::istringstream(use.machine) >> reading.only_root >> reading.after_replays >>
-        reading.replays_have_read >> reading.before_cut >> reading.place;
+    std::istringstream(use.machine) >> reading.only_root >> reading.after_replays >> reading.by_cut;
     only_root = only_root && reading.only_root;
-    if (copy.first == input_key) resumed = reading;
-    if (copy.first == earlier_input_key && (!left || left->before_cut < reading.before_cut)) left = reading;
+    if (copy.first == input_key) resumed_at = reading.after_replays;
+    if (copy.first == earlier_input_key) left_at = std::max(left_at, reading.by_cut);
   }
-  if (only_root || !left || !resumed || resumed->after_replays == left->place) return false;
-  // A coroutine reads on while its checkpoint is saved.
-  return !resumed->replays_have_read || resumed->after_replays < left->before_cut;
+  return !only_root && resumed_at && *resumed_at < left_at;
 }
 
 void OpenedLibraries::merge(const OpenedLibraries& more) {

@@ -13,9 +13,7 @@ namespace troth::runtime {
 struct InputReading {
   bool only_root = true;
   std::int64_t after_replays = 0;  // its place when tasks began to run
-  bool replays_have_read = false;
-  std::int64_t before_cut = 0;  // its place at the latest checkpoint's cut lies from here to `place`
-  std::int64_t place = 0;
+  std::int64_t by_cut = 0;         // tasks from before the latest checkpoint's cut have read no further
 };
 
 class OpenedLibraries {

@@ -77,15 +77,15 @@ struct Watch {
     if (before == last || run_times() != ran_before) return;
     has_read = true;
     reading.only_root = reading.only_root && is_in_root;
-    reading.place = used();
   }
 
-  // No task of the new epoch has run here when the first worker comes. Another may be in the middle of a
-  // read.
-  void note_cut(Epoch epoch) {
+  // No step of the new epoch has run here when the first worker comes, and one of the old may read until it
+  // ends.
+  void note_cut(bool ends_old_step) {
+    const Epoch epoch = epochs->load();
+    if (std::exchange(latest_epoch, epoch) == epoch && !ends_old_step) return;
     const Place now = place();
-    if (std::exchange(latest_epoch, epoch) != epoch) reading.before_cut = INT64_MAX;
-    reading.before_cut = std::min<std::int64_t>(reading.before_cut, now.offset - now.unread);
+    reading.by_cut = now.offset - now.unread;
   }
 
   const bool is_shared;
@@ -94,7 +94,8 @@ struct Watch {
   std::mutex lock;
   std::vector<std::int64_t> ran = run_times();  // before `last` was found
   Place last;
-  Epoch latest_epoch = 0;
+  const std::atomic<Epoch>* epochs = nullptr;
+  Epoch latest_epoch = 0;  // whose cut has been noted
   bool is_in_root = false;
   bool has_read = false;
   InputReading reading;
@@ -127,22 +128,26 @@ void watch_shared_input() {
 
 bool watches_input() { return watch != nullptr; }
 
-void note_step_for_input(WatchedStep step, Epoch epoch) {
+void watch_cuts_for_input(const Cut& cut) {
+  if (watch != nullptr) watch->epochs = &cut.epoch;
+}
+
+void note_step_for_input(WatchedStep step) {
   const std::lock_guard hold(watch->lock);
-  if (step == WatchedStep::epoch_begins) return watch->note_cut(epoch);
+  if (step == WatchedStep::epoch_begins || step == WatchedStep::old_step_ends)
+    return watch->note_cut(step == WatchedStep::old_step_ends);
   // Replays run side by side.
   if (step == WatchedStep::replay_ends && watch->is_in_root) return;
   watch->look();
   watch->is_in_root = step == WatchedStep::root_begins;
-  if (step != WatchedStep::replay_ends) return;
-  watch->reading.after_replays = watch->used();
-  watch->reading.replays_have_read = watch->has_read;
+  if (step == WatchedStep::replay_ends) watch->reading.after_replays = watch->used();
 }
 
 std::optional<InputReading> reading_of_input() {
   if (watch == nullptr) return std::nullopt;
   const std::lock_guard hold(watch->lock);
   if (!watch->is_in_root) watch->look();
+  watch->note_cut(false);  // if every worker has slept through it
   return watch->has_read ? std::optional(watch->reading) : std::nullopt;
 }
 

@@ -17,8 +17,11 @@ void watch_shared_input();
 
 [[nodiscard]] bool watches_input();
 
+// Before the next two.
+void watch_cuts_for_input(const Cut& cut);
+
 // Requires: watches_input().
-void note_step_for_input(WatchedStep step, Epoch epoch);
+void note_step_for_input(WatchedStep step);
 
 // None if nothing has been read since main(). A step of the root that is under way is left out.
 [[nodiscard]] std::optional<InputReading> reading_of_input();

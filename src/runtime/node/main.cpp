@@ -174,6 +174,7 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt, const Proc
   Domain& domain =
       Domain::create(mapping.bytes(), attempt, launch.domain, launch.memory_bytes, clock, wakeups);
   const ProcessDomain process_domain(domain);
+  watch_cuts_for_input(domain.cut);
   report_crashes(launch.control_fd);
   std::unique_ptr<LibraryCensus> libraries;
   if (launch.control_fd >= 0) {

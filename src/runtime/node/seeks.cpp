@@ -31,8 +31,9 @@ constexpr int marks = 32;
 
 std::set<std::pair<dev_t, ino_t>>* shared_files = nullptr;
 constinit std::mutex parting;
-// In memory that the nodes share: whether any has sought in the description of each mark.
-std::array<std::atomic<bool>, marks>* was_sought = nullptr;
+// In memory that the nodes share, by mark: 0 until a node has sought, and then the one that may stay, or -1.
+using Stayers = std::array<std::atomic<pid_t>, marks>;
+Stayers* stayers = nullptr;
 auto* const library_lseek = replaced<off_t(int, off_t, int)>("lseek");
 auto* const library_fseeko = replaced<int(std::FILE*, off_t, int)>("fseeko64");
 
@@ -51,17 +52,25 @@ int mark_of(int descriptor) {
   return mark >= first_mark && shared_files->contains(file_of(descriptor)) ? mark : 0;
 }
 
-// To ask for the place, or to go to the end, is what a log does too. So is to begin with a rewind, which
-// spoils no table either: every later seek parts.
-bool must_part(int descriptor, off_t offset, int whence) {
-  const int mark = shared_files != nullptr && (whence == SEEK_SET || offset != 0) ? mark_of(descriptor) : 0;
-  return mark != 0 && (was_sought->at(mark % marks).exchange(true) || offset != 0);
+// To ask for the place, or to go to the end, is what a log does too.
+bool may_part(int descriptor, off_t offset, int whence) {
+  return shared_files != nullptr && (whence == SEEK_SET || offset != 0) && mark_of(descriptor) != 0;
 }
 
-bool take_own_place(int descriptor) {
+// So is to go back over what has been written. If the first seek of all does that, its node stays on the
+// shared place. That spoils no table, since every other node parts.
+bool stays(int descriptor, off_t offset, int whence) {
+  const bool goes_back = whence == SEEK_SET ? offset <= seek(descriptor, 0, SEEK_CUR) : offset < 0;
+  std::atomic<pid_t>& stayer = stayers->at(mark_of(descriptor) % marks);
+  pid_t nobody = 0;
+  stayer.compare_exchange_strong(nobody, goes_back ? getpid() : -1);
+  return stayer.load() == getpid();
+}
+
+bool take_own_place(int descriptor, off_t offset, int whence) {
   const std::lock_guard hold(parting);
   const int mark = mark_of(descriptor);
-  if (mark == 0) return true;
+  if (mark == 0 || stays(descriptor, offset, whence)) return true;
   if (!open_again(descriptor)) return false;
   for (const int other : open_descriptors()) {
     if (mark_of(other) == mark && file_of(other) == file_of(descriptor)) copy_over(descriptor, other);
@@ -71,8 +80,8 @@ bool take_own_place(int descriptor) {
 
 // Returns false, with errno set, if the node needs its own place and cannot have one.
 bool prepare_to_seek(std::FILE* stream, off_t offset, int whence) {
-  if (shared_files == nullptr || !must_part(fileno(stream), offset, whence)) return true;
-  return std::fflush(stream) == 0 && take_own_place(fileno(stream));
+  if (shared_files == nullptr || !may_part(fileno(stream), offset, whence)) return true;
+  return std::fflush(stream) == 0 && take_own_place(fileno(stream), offset, whence);
 }
 
 int seek_stream(std::FILE* stream, off_t offset, int whence) {
@@ -83,7 +92,7 @@ int seek_stream(std::FILE* stream, off_t offset, int whence) {
 }
 
 off_t seek_alone(int descriptor, off_t offset, int whence) {
-  return !must_part(descriptor, offset, whence) || take_own_place(descriptor)
+  return !may_part(descriptor, offset, whence) || take_own_place(descriptor, offset, whence)
              ? seek(descriptor, offset, whence)
              : -1;
 }
@@ -118,9 +127,9 @@ std::vector<int> open_descriptors() {
 
 void prepare_to_share_places() {
   void* const room =
-      mmap(nullptr, sizeof *was_sought, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+      mmap(nullptr, sizeof(Stayers), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (room == MAP_FAILED) throw std::system_error(errno, std::generic_category(), "cannot start a node");
-  was_sought = new (room) std::array<std::atomic<bool>, marks>{};
+  stayers = new (room) Stayers{};
 }
 
 void open_again_at_first_seek(const std::vector<int>& descriptors) {

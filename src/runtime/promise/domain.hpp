@@ -27,7 +27,7 @@
 namespace troth::runtime {
 
 // What all domains of an attempt agree on.
-enum class WatchedStep : std::uint8_t { root_begins, root_pauses, replay_ends, epoch_begins };
+enum class WatchedStep : std::uint8_t { root_begins, root_pauses, replay_ends, epoch_begins, old_step_ends };
 
 struct Attempt {
   Topology topology;
@@ -43,7 +43,7 @@ struct Attempt {
   std::uint32_t host_cores = UINT32_MAX;  // of this domain's host, which may have fewer than it has workers
   std::shared_ptr<Disk> disk;             // for checkpoints
   std::shared_ptr<DecodedCaches> decoded = std::make_shared<DecodedCaches>();  // each process's own
-  void (*note_step)(WatchedStep, Epoch) = nullptr;                             // if set, workers call it
+  void (*note_step)(WatchedStep) = nullptr;                                    // if set, workers call it
 
   [[nodiscard]] Space space_of(DomainIndex domain) const { return number << 16 | domain; }
 };

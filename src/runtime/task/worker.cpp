@@ -24,20 +24,25 @@ struct ErrandTask : Task {
 // Lasts while a task's own code runs.
 class NotedStep {
  public:
-  NotedStep(const Attempt& attempt, const Task& task)
-      : note_(attempt.note_step != nullptr && task.spec.name == child_name(launch::entry_task, 0)
-                  ? attempt.note_step
-                  : nullptr) {
-    if (note_ != nullptr) note_(WatchedStep::root_begins, 0);
+  NotedStep(const Domain& domain, const Task& task, Epoch epoch)
+      : domain_(domain),
+        note_(domain.attempt.note_step),
+        epoch_(epoch),
+        is_root_(note_ != nullptr && task.spec.name == child_name(launch::entry_task, 0)) {
+    if (is_root_) note_(WatchedStep::root_begins);
   }
   ~NotedStep() {
-    if (note_ != nullptr) note_(WatchedStep::root_pauses, 0);
+    if (is_root_) note_(WatchedStep::root_pauses);
+    if (note_ != nullptr && domain_.cut.epoch.load() != epoch_) note_(WatchedStep::old_step_ends);
   }
   NotedStep(const NotedStep&) = delete;
   NotedStep& operator=(const NotedStep&) = delete;
 
  private:
-  void (*note_)(WatchedStep, Epoch);
+  const Domain& domain_;
+  void (*note_)(WatchedStep);
+  Epoch epoch_;
+  bool is_root_;
 };
 
 }  // namespace
@@ -72,7 +77,7 @@ void Worker::follow_epoch() {
     return;
   }
   epoch_ = now;
-  if (domain().attempt.note_step != nullptr) domain().attempt.note_step(WatchedStep::epoch_begins, now);
+  if (domain().attempt.note_step != nullptr) domain().attempt.note_step(WatchedStep::epoch_begins);
   thread().finished_before_cut.set(thread().finished.get());
   // Release: whoever sees the new epoch here sees every effect of the old one.
   thread().epoch.store(now, std::memory_order_release);
@@ -256,7 +261,7 @@ void Worker::start(Task& task) {
 }
 
 void Worker::invoke(Task& task) {
-  const NotedStep noted(domain().attempt, task);
+  const NotedStep noted(domain(), task, epoch_);
   float_mode_.apply();
   try {
     if (task.spec.kind == entry_kind) {
@@ -285,7 +290,7 @@ void Worker::drop_arguments(Task& task) {
 
 // Runs one segment. If the coroutine is not done after it, `waiter` has what it awaits.
 void Worker::step_coroutine(Coroutine& coroutine) {
-  const NotedStep noted(domain().attempt, *task_);
+  const NotedStep noted(domain(), *task_, epoch_);
   coroutine.float_mode.apply();
   give_awaited(*coroutine.frame, coroutine.awaited);
   // In the first run the segment could drop the value, and so free its memory or write to it.
@@ -474,7 +479,7 @@ std::pair<Task*, Replayed> Worker::replay(const TaskSpec& spec, Cell& result, Co
     step_coroutine(coroutine);
   }
   task_ = nullptr;
-  if (domain().attempt.note_step != nullptr) domain().attempt.note_step(WatchedStep::replay_ends, 0);
+  if (domain().attempt.note_step != nullptr) domain().attempt.note_step(WatchedStep::replay_ends);
   const Replayed outcome = recorder_.end_replay();
   return {&task, coroutine.frame != nullptr ? outcome : Replayed::different};
 }
