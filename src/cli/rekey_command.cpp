@@ -91,12 +91,20 @@ bool is_still_unfinished(const fs::path& dir) {
   return false;
 }
 
+// A suspect may only be starting, as all are just after another change, so it is not yet locked out.
+Json settled_machines(Client& client) {
+  const auto is_suspect = [](const Json& machine) { return machine.at("state") == "suspect"; };
+  for (const Instant deadline = keeper::now() + 30s;; std::this_thread::sleep_for(100ms)) {
+    Json machines = client.call("status", {{"jobs", false}, {"current", true}}).at("machines");
+    if (std::ranges::none_of(machines, is_suspect) || keeper::now() > deadline) return machines;
+  }
+}
+
 void begin_change(const Options& options, Claimant& claimant) {
   Client client = options.where.connect();
   Json machines = Json::array();
   Failures absent;
-  const Json status = client.call("status", {{"jobs", false}, {"current", true}});
-  for (const Json& machine : status.at("machines")) {
+  for (const Json& machine : settled_machines(client)) {
     if (machine.at("state") == "up") {
       machines.push_back(machine);
     } else {

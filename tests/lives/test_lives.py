@@ -154,6 +154,19 @@ class RequestTest(CallerCase):
         status, output, errors = self.submit_while_many_are_deleted(lambda reply: "ticket" in reply, None)
         self.assertEqual((status, output), (0, "nightly\n"), errors)
 
+    def test_a_forced_rekey_does_not_lock_out_a_machine_that_is_suspect_for_a_moment(self) -> None:
+        self.up(3)
+        requests: list[Any] = []
+
+        def edit(reply: Any) -> Any:
+            if len(requests) == 1:
+                reply["machines"][-1]["state"] = "suspect"
+            return reply
+
+        with self.recording(requests, edit) as address:
+            self.troth("rekey", "--connect", address, "--force")
+        self.assertEqual(len({file.read_bytes() for file in self.dir.rglob("authority.pem")}), 1)
+
     def test_wait_does_not_give_the_result_of_the_next_job_of_that_id(self) -> None:
         self.up()
         self.submit_held("--say", "monday", options=("--id", "nightly"))
