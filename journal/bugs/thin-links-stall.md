@@ -5,7 +5,7 @@
 - **Cause.** Such a link still carries heartbeats, and passed a check of a few kilobytes. A machine was examined only after the coordinator's own call to it failed.
 - **Fix.** A check also times a megabyte. The coordinator examines a machine that lags at a start or a copy, the sources of a failed fetch and both ends of a complaint, and looks at one link of a running job each second. A copy to a machine that is given up is abandoned. A thin machine is put out only if another's link is sound, since the first version would have given up a whole slow network. In large clusters a suspect is not given up before it has been called.
 - **Test.** tests/links/test_links.py.
-- **Cost.** A few kilobytes a second while a job runs. A link that turns lossy under a running job, or thin among over 64 machines, is still found only when something breaks or an attempt starts.
+- **Cost.** A few kilobytes a second while a job runs. A link that turns thin or lossy among over 64 machines is still found only when something breaks or an attempt starts.
 
 ## A fetch from the thin machine outlasted it
 
@@ -20,3 +20,11 @@
 - **Found by** a model that ran the tests on a loaded host, where `test_a_coordinator_on_a_thin_link_is_replaced` failed 2 runs of 20.
 - **Cause.** A holder takes about twenty seconds to find the coordinator unfit, and then needs one read of the catalog. If etcd's leader was on the same thin link, that read often timed out, and the holder began again.
 - **Fix.** The verdict stands for twenty seconds, or until it has been acted on.
+
+## A link that turned lossy under a running job stayed in use
+
+- **Found by** the same campaigns.
+- **Cause.** The look at each link in turn timed a megabyte only if the quickest of three echoes was slow, which a lossy link's seldom is. And it passed over a link that it found broken.
+- **Fix.** Any packet that was sent again, or any echo that took as long as that, has the megabyte timed. A broken link is examined like a thin one.
+- **Test.** tests/links/test_links.py, `test_a_link_that_turns_lossy_under_a_running_job_is_left_out`.
+- **Cost.** Up to a megabyte a second each way on a congested network.

@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration step_limit = 10s;
 constexpr Duration fetch_limit = 30s;
+constexpr std::size_t remembered_origins = 8;
 
 // On top of those, since a limit that a large catalog cannot meet would fail in the same way for ever.
 Duration time_to_send(std::uintmax_t bytes) {
@@ -151,7 +152,7 @@ Fetched fetch_newest(std::vector<Inventory> sealed, Peers& peers, bool overridde
   throw std::runtime_error("every copy of the catalog is lost or damaged, or is of a newer etcd");
 }
 
-Table newest_table(const Handover& plan, const std::vector<Inventory>& sealed, Peers& peers) {
+Copy newest_copy(const Handover& plan, const std::vector<Inventory>& sealed, Peers& peers) {
   auto [copy, newest] = fetch_newest(sealed, peers, plan.overridden);
   std::vector<std::string> empty_handed;
   for (const Inventory& each : sealed) {
@@ -179,7 +180,7 @@ Table newest_table(const Handover& plan, const std::vector<Inventory>& sealed, P
         newest.offer.machine,
         fmt::join(empty_handed.empty() ? std::vector{newest.offer.machine} : empty_handed, " ")));
   }
-  return std::move(copy.table);
+  return std::move(copy);
 }
 
 }  // namespace
@@ -208,7 +209,8 @@ Layout hand_over(const Handover& plan, Peers& peers) {
     ++index;
   }
   const auto sealed = json(demand_of_all(peers, plan.staying, "seal", seal)).get<std::vector<Inventory>>();
-  const Table table = plan.old.era == 0 ? Table{} : newest_table(plan, sealed, peers);
+  const Copy newest = plan.old.era == 0 ? Copy{} : newest_copy(plan, sealed, peers);
+  const Table& table = newest.table;
   if (plan.approve) plan.approve(table);
 
   std::vector<Holder> staying = offers_in(sealed);
@@ -221,6 +223,12 @@ Layout hand_over(const Handover& plan, Peers& peers) {
               .holders = staying,
               .last_alone = plan.old.last_alone,
               .last_override = plan.old.last_override};
+  if (!plan.overridden) {
+    next.origins = plan.old.origins;
+    if (next.origins.size() == remembered_origins) next.origins.erase(next.origins.begin());
+    // One of revision 0 was not read from etcd.
+    if (newest.layout.revision > 0) next.origins.push_back({newest.layout.token, newest.layout.revision});
+  }
   std::ranges::copy(offers_in(joining), std::back_inserter(next.holders));
   next.etcd = next.holders.size() >= min_etcd_members;
   if (plan.old.holders.size() == 1) next.last_alone = plan.old.holders.front();

@@ -53,16 +53,24 @@ struct Override {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Override, token, era, revision, voters)
 
+// The layout in the copy that an era was founded from.
+struct Origin {
+  std::string token;
+  std::uint64_t revision = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Origin, token, revision)
+
 struct Layout {
   std::uint64_t era = 0;       // 0 before there is a catalog
   std::string token;           // tells apart two tries at founding the same era
   std::uint64_t revision = 0;  // grows as etcd's members change
   bool etcd = false;           // otherwise files, and the first holder answers
   std::vector<Holder> holders;
-  // These two are handed down from era to era.
+  // These are handed down from era to era.
   Holder
       last_alone;  // the last machine to be the only holder, whose disk of that time would answer by itself
   Override last_override;
+  std::vector<Origin> origins;  // the latest few, since the operator last accepted a loss
 
   [[nodiscard]] bool newer_than(const Layout& other) const {
     return std::tie(era, token, revision) > std::tie(other.era, other.token, other.revision);
@@ -94,6 +102,15 @@ struct Layout {
            std::cmp_greater_equal(std::ranges::count_if(voters(), unasked), quorum());
   }
 
+  // Whether `machine` holds an era that went on after the point which this one comes from. The disks that
+  // founded it had then all gone back, and that machine may have the only copy of later writes.
+  [[nodiscard]] bool is_disputed_by(const Layout& theirs, const std::string& machine) const {
+    const Holder* const holder = theirs.find(machine);
+    return holder != nullptr && holder->voter && std::ranges::any_of(origins, [&](const Origin& origin) {
+             return origin.token == theirs.token && origin.revision < theirs.revision;
+           });
+  }
+
   // Whether `other` is of the side that the operator gave up, whatever era that had reached.
   [[nodiscard]] bool overrules(const Layout& other) const {
     return std::tie(other.last_override.era, other.last_override.token) <
@@ -105,7 +122,7 @@ struct Layout {
   [[nodiscard]] Version version_base() const { return era << 40U; }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Layout, era, token, revision, etcd, holders, last_alone,
-                                                last_override)
+                                                last_override, origins)
 
 // What a machine says of itself in every message.
 struct View {
@@ -117,11 +134,12 @@ struct View {
   bool working = false;   // its etcd has lately answered with a quorum behind it
   bool doubts = false;    // a holder may be about to be removed, or just have been
   std::string trouble;    // why its last seat failed, or its last handover
+  std::string disputant;  // a machine that it has lately heard dispute its layout
 
   bool operator==(const View&) const = default;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(View, offer, has_etcd, full, seat, starting, working, doubts,
-                                                trouble)
+                                                trouble, disputant)
 
 // MessagePack, because keys and values are any bytes.
 inline std::string encode(const json& message) {

@@ -30,12 +30,18 @@ Layout Peers::layout() const {
 void Peers::adopt(const Layout& layout) {
   const std::scoped_lock lock(mutex_);
   if (!layout.newer_than(layout_)) return;
+  const std::string own = own_view_().offer.machine;
+  if (layout.is_disputed_by(layout_, own)) {
+    if (layout.newer_than(disputed_)) disputed_ = layout;
+    return;
+  }
   if (is_rival(layout) || layout_.overrules(layout) ||
-      (layout_.is_bypassed_by(layout) && layout_.find(own_view_().offer.machine) != nullptr)) {
+      (layout_.is_bypassed_by(layout) && layout_.find(own) != nullptr)) {
     if (layout.newer_than(rival_)) rival_ = layout;
     return;
   }
   layout_ = layout;
+  if (layout.era >= disputed_.era) disputed_ = {};
   pace_.quicken();
   for (const Holder& holder : layout.holders) note_contact(holder.machine, holder.contact);
 }
@@ -46,7 +52,21 @@ bool Peers::is_rival(const Layout& layout) const {
 
 std::uint64_t Peers::rival_era() const {
   const std::scoped_lock lock(mutex_);
-  return rival_.era;
+  return std::max(rival_.era, disputed_.era);
+}
+
+std::string Peers::heard_disputant() const { return alive(disputant_, other_silence) ? disputant_ : ""; }
+
+std::string Peers::disputant() const {
+  const std::scoped_lock lock(mutex_);
+  if (disputed_.era != 0) {
+    if (std::string own = own_view_().offer.machine; disputed_.is_disputed_by(layout_, own)) return own;
+  }
+  for (const Holder& holder : layout_.holders) {
+    if (alive(holder.machine, other_silence) && !machines_.at(holder.machine).view.disputant.empty())
+      return machines_.at(holder.machine).view.disputant;
+  }
+  return heard_disputant();
 }
 
 void Peers::introduce(const std::string& contact) {
@@ -214,6 +234,7 @@ json Peers::envelope(const json& payload) {
   json message{{"process", process_},  {"sequence", ++sequence_},   {"view", own_view_()},
                {"layout", layout_},    {"contacts", json::array()}, {"payload", payload},
                {"cluster", cluster_()}};
+  message["view"]["disputant"] = heard_disputant();
   if (payload.is_null() && !machines_.empty()) {
     auto next = std::next(machines_.begin(), static_cast<std::ptrdiff_t>(sequence_ % machines_.size()));
     for (std::size_t count = 0; count < std::min(contacts_shared, machines_.size()); ++count) {
@@ -229,7 +250,8 @@ void Peers::absorb(const json& envelope) {
     throw std::runtime_error(own.empty() || envelope.value("cluster", "").empty()
                                  ? "it has not yet joined the cluster"
                                  : "it belongs to another cluster");
-  adopt(envelope.at("layout").get<Layout>());
+  const auto theirs = envelope.at("layout").get<Layout>();
+  adopt(theirs);
   Acquaintance sender{envelope.at("view").get<View>(), envelope.at("process"), envelope.at("sequence"),
                       now()};
   const std::scoped_lock lock(mutex_);
@@ -237,6 +259,11 @@ void Peers::absorb(const json& envelope) {
   note_contact(sender.view.offer.machine, sender.view.offer.contact);
   Acquaintance& known = machines_[sender.view.offer.machine];
   if (known.process == sender.process && known.sequence > sender.sequence) return;
+  if (const std::string& machine = sender.view.offer.machine; layout_.is_disputed_by(theirs, machine)) {
+    disputant_ = machine;
+  } else if (disputant_ == machine) {
+    disputant_.clear();
+  }
   if (known.refused || known.view != sender.view || sender.heard - known.heard > other_silence)
     pace_.quicken();
   known = std::move(sender);
@@ -299,9 +326,10 @@ std::string Peers::answer(const std::string& request, const std::function<json(c
   try {
     const json message = decode(request);
     absorb(message);
-    if (const std::scoped_lock lock(mutex_); is_rival(message.at("layout").get<Layout>()))
-      throw std::runtime_error("the catalog has gone on elsewhere");
     const std::string own = own_view_().offer.machine;
+    const auto theirs = message.at("layout").get<Layout>();
+    if (const std::scoped_lock lock(mutex_); is_rival(theirs) || theirs.is_disputed_by(layout_, own))
+      throw std::runtime_error("the catalog has gone on elsewhere");
     if (message.value("to", own) != own) throw std::runtime_error("this is " + own);
     return encode(envelope(act(message.at("payload"))));
   } catch (const std::exception& failure) {

@@ -41,10 +41,12 @@ class Peers {
   Peers(Network& network, Pace& pace, std::function<View()> own_view, std::function<std::string()> cluster);
 
   [[nodiscard]] Layout layout() const;
-  // If it is newer, unless it was given up, or bypassed an era that this machine holds. The catalog must then
-  // be handed over past it.
+  // If it is newer, unless it was given up, or bypassed or forked from an era that this machine holds. The
+  // catalog must then be handed over past it.
   void adopt(const Layout& layout);
   [[nodiscard]] std::uint64_t rival_era() const;  // the last that was refused for that reason, or 0
+  // "", or a live machine that disputes the catalog (see Layout), which then answers nothing.
+  [[nodiscard]] std::string disputant() const;
 
   void introduce(const std::string& contact);                           // greet it now
   void remind(const std::string& machine, const std::string& contact);  // greet it if a holder is missed
@@ -108,6 +110,7 @@ class Peers {
   void note_contact(const std::string& machine, const std::string& contact);
   [[nodiscard]] bool has_been_left(const std::string& contact) const;
   [[nodiscard]] bool misses_last_alone(const std::string& own) const;
+  [[nodiscard]] std::string heard_disputant() const;
   [[nodiscard]] bool is_rival(const Layout& layout) const;
   [[nodiscard]] bool alive(const std::string& machine, Duration silence) const;
 
@@ -123,6 +126,8 @@ class Peers {
   std::uint64_t sequence_ = 0;
   Layout layout_;
   Layout rival_;
+  Layout disputed_;        // by this machine
+  std::string disputant_;  // the last that was heard
   std::map<std::string, Acquaintance> machines_;
   std::map<std::string, Contact> contacts_;
   std::map<std::string, std::string> owners_;  // by contact, the machine that had it, where that is known

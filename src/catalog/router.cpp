@@ -22,6 +22,7 @@ Instant deadline_in(const json& question) {
 
 Listing Router::read(const std::string& key, bool as_prefix, Instant deadline) {
   do {
+    if (!peers_.disputant().empty()) continue;
     const Layout layout = peers_.layout();
     Listing listing;
     if (layout.etcd) {
@@ -44,6 +45,7 @@ Listing Router::read(const std::string& key, bool as_prefix, Instant deadline) {
 
 Outcome Router::write(const Transaction& transaction, Instant deadline) {
   do {
+    if (!peers_.disputant().empty()) continue;
     const Layout layout = peers_.layout();
     Outcome outcome;
     if (layout.etcd) {

@@ -111,6 +111,7 @@ bool Steward::broken(const Layout& layout, const Census& census) const {
 
 void Steward::consider_handover(const Layout& layout) {
   const Waiver waiver = given_up();
+  if (waiver.lost.empty() && !peers_.disputant().empty()) return;
   Census census = count(layout, waiver.lost);
   if (census.active || !census.silent.empty()) era_active_ = now();
   if (!census.silent.empty() || census.staying.empty() ||
@@ -229,6 +230,12 @@ std::string Steward::problem() const {
     if (may_create_) return "the catalog is waiting for the cluster's first machines";
     return fmt::format("{} is missing or damaged, and no machine with a copy has answered",
                        replica_.path().string());
+  }
+  if (const std::string disputant = peers_.disputant(); !disputant.empty()) {
+    return fmt::format(
+        "the catalog went on from old disks, and {0} has writes that it lacks; to go on from those, stop the "
+        "other holders and `troth forget` them on {0}; to lose them, stop {0} and delete its catalog folder",
+        disputant);
   }
   const Census census = count(layout, given_up().lost);
   if (census.views.empty())

@@ -163,6 +163,52 @@ class WithoutAQuorum(ClusterTest):
         witness.join(laggard)
         self.assertEqual(forgetful.keys(), {"job 0", "job 1"})
 
+    def found_past_a_newer_holder(self) -> tuple[list[Machine], Machine]:
+        """The first holders go on from backups, and then one that had joined them since returns."""
+        first = self.start_cluster(3)
+        self.wait_for_holders("etcd", first)
+        late = self.add_machine()
+        for machine in first:
+            machine.back_up_disk()
+        first[2].kill()
+        self.wait_for_holders("etcd", [*first[:2], late])
+        late.put("job 1")
+        self.kill_all()
+        for machine in first:
+            machine.restore_old_disk()
+            machine.start("resume")
+        self.assertEqual(first[0].keys(), {"job 0"})
+        late.start("resume")
+        for machine in self.machines:
+            self.assert_stalled(machine, f"{late.name} has writes that it lacks")
+        return first, late
+
+    def test_a_newer_holder_that_returns_late_stops_the_catalog_and_can_be_gone_on_from(self) -> None:
+        first, late = self.found_past_a_newer_holder()
+        for machine in first:
+            machine.kill()
+
+        def forget_them() -> bool:
+            """As `troth forget` does, until the catalog answers."""
+            late.process.ask({"verb": "give_up_on", "machines": [machine.name for machine in first]})
+            return bool(late.list("job", 2)["status"] == Status.OK)
+
+        wait_until(forget_them, "it goes on alone")
+        self.assertEqual(late.keys(), {"job 0", "job 1"})
+        for machine in first:
+            machine.join(late)
+        for machine in first:
+            wait_until(lambda: late.name in machine.health()["holders"], f"{machine.name} has come over")
+            self.assertEqual(machine.keys(), {"job 0", "job 1"})
+
+    def test_the_operator_may_give_up_that_holders_writes_instead(self) -> None:
+        first, late = self.found_past_a_newer_holder()
+        late.kill()
+        late.wipe_disk()
+        late.join(first[0])
+        late.put("job 2")
+        self.assertEqual(first[1].keys(), {"job 0", "job 2"})
+
     def test_the_last_write_survives_a_crash_of_every_machine(self) -> None:
         machines = self.start_cluster(3)
         for number in range(1, 4):

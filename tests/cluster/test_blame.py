@@ -110,6 +110,20 @@ class PassingFaultTest(ClusterTest):
         self.troth("jobs")  # whose answer follows the coordinator's earlier writes
         self.assert_outlives_the_reboot_of(good, job)
 
+    def test_a_library_that_is_away_for_a_while_costs_neither_the_job_nor_its_checkpoint(self) -> None:
+        self.up(4)
+        job = self.submit_held()
+        self.await_checkpoint(job)
+        absences = [self.scratch / f"no-m{number}" for number in range(4)]  # see scripted_node.py
+        for absence in absences:
+            absence.touch()
+        os.kill(self.machine("m0")["node_pids"][0], signal.SIGKILL)
+        eventually("all have been tried", lambda: self.job(job)["attempts"] > 8 or self.job(job)["error"])
+        for absence in absences:
+            absence.unlink()
+        self.release()
+        self.assertGreater(self.wait(job)["restored_tasks"], 0)
+
     def test_crashes_on_one_machine_do_not_fail_a_job_while_a_sound_one_is_away(self) -> None:
         self.up(3)
         job = self.submit_held("--crashes-on", "m0", "--no-start-on", "m1")

@@ -157,10 +157,11 @@ class IdentityTest(ClusterTest):
         status = self.status()
         original = next(each for each in status["machines"] if each["name"] != status["coordinator"])
         os.kill(original["keeper_pid"], signal.SIGSTOP)
+        # By then no thread of it is still in the middle of renaming a file.
+        eventually("it is given up", lambda: self.machine(original["name"])["state"] == "down")
         clone = shutil.copytree(
             original["dir"], self.scratch / "clone", ignore=shutil.ignore_patterns("etcd-*")
         )
-        eventually("it is given up", lambda: self.machine(original["name"])["state"] == "down")
         self.succeed("keeper", "--dir", clone, "--detach")
         eventually("the clone is in", lambda: self.machine(original["name"])["dir"] == str(clone))
         os.kill(original["keeper_pid"], signal.SIGCONT)

@@ -49,16 +49,28 @@ class GoneBackTest(SiteCase):
         self.up(2, *self.site.options)
         job = self.finish("kept")
         (follower,) = {"m0", "m1"} - {self.status()["coordinator"]}
-        leader, pid = self.machine(self.status()["coordinator"])["address"], self.machine(follower)["keeper_pid"]
-        for turn in range(2):
+        pid = self.machine(follower)["keeper_pid"]
+        over = threading.Event()
+
+        def ask() -> None:
+            while not over.wait(0.1):
+                self.attempt("wait", "--dir", self.dir, "--timeout", 2, job)
+
+        for client in [threading.Thread(target=ask) for _ in range(2)]:
+            client.start()
+            self.addCleanup(client.join)
+        self.addCleanup(over.set)
+        for turn in range(4):
             self.site.restart(f"empty{turn}")
             self.await_problem()
-            os.kill(pid, signal.SIGSTOP)  # so that the coordinator is slow to find that it cannot write back
-            time.sleep(0.3)
-            self.site.restart("data")
-            self.troth("wait", "--connect", leader, job)
+            # The coordinator asks it whether to write back, and the etcd goes away before it has answered.
+            os.kill(pid, signal.SIGSTOP)
+            time.sleep(0.5)
+            self.site.stop()
             os.kill(pid, signal.SIGCONT)
+            self.site.start("data")
             self.finish("later")
+            time.sleep(1)  # for that call to end
             eventually("all is well", lambda: not self.status()["catalog"]["problem"])
 
     def test_a_running_cluster_writes_back_what_a_snapshot_lacks(self) -> None:
@@ -261,6 +273,18 @@ class WriteBackTest(SiteCase):
         self.assertEqual(len(self.wait(job)["result_copies"]), 2)
         self.assertEqual(self.troth("result", job, "--out", "out"), "precious\n")
         self.assertEqual((self.scratch / "out/copy-of-input").read_text(), "figures")
+
+
+class IdleClaimTest(SiteCase):
+    def test_a_job_that_waits_for_its_checkpoints_holders_lets_later_ones_run_after_a_minute(self) -> None:
+        self.up(4, *self.site.options)
+        job = self.submit_held()
+        time.sleep(85)  # it waits for as long as it has run
+        self.await_checkpoint(job)
+        self.kill_machines("m1", "m3")
+        eventually("it waits", lambda: "machines that are down" in self.job(job).get("waiting", ""))
+        self.finish("later")
+        self.assertIn("machines that are down", self.job(job)["waiting"])
 
 
 class LockedOutTest(SiteCase):

@@ -409,6 +409,16 @@ class LastCopyTest(NightlyCase):
             self.assertEqual(retiring.communicate()[0], "m0 is retired\n")
         self.assertEqual(self.troth("result", "nightly"), "hello\n")
 
+    def test_the_copy_that_a_retirement_leaves_is_read_first(self) -> None:
+        self.up(2)
+        (self.scratch / "input").write_text("figures")
+        blocker = self.submit_held()
+        job = self.submit("input")
+        decay(next(file for file in self.folder("m0").glob(f"kept/*/{job}.*") if file.read_bytes() == b"figures"))
+        self.troth("retire", "m1")
+        self.troth("cancel", blocker)
+        self.wait(job)
+
     def test_no_result_counts_until_every_machine_has_checked_its_program(self) -> None:
         self.up(3)
         job = self.submit_held(options=("--no-checkpoints",))

@@ -149,8 +149,9 @@ class RetiringTest(SizeCase):
         self.up(4)
         job = self.submit_held()
         self.await_checkpoint(job)
+        retire = ("retire", "--dir", self.dir, "--timeout", 80)
         with contextlib.ExitStack() as commands:
-            both = [commands.enter_context(self.start("retire", "--dir", self.dir, name)) for name in ("m1", "m3")]
+            both = [commands.enter_context(self.start(*retire, name)) for name in ("m1", "m3")]
             self.assertEqual([each.communicate()[0] for each in both], ["m1 is retired\n", "m3 is retired\n"])
         self.release()
         self.assertNotIn(0, [attempt["checkpoint"] for attempt in self.wait(job)["history"][1:]])
@@ -160,7 +161,7 @@ class RetiringTest(SizeCase):
         job = self.submit_held("--stops-saving-while", self.scratch / "pause")
         self.await_checkpoint(job)
         (self.scratch / "pause").mkdir()
-        with self.start("retire", "--dir", self.dir, "m1") as retiring:
+        with self.start("retire", "--dir", self.dir, "--timeout", 80, "m1") as retiring:
             eventually("it is retiring", lambda: self.machine("m1")["retiring"])
             self.kill_machines("m3")
             (self.scratch / "pause").rmdir()
@@ -173,7 +174,7 @@ class RetiringTest(SizeCase):
         self.kill_machines("m2")
         eventually("the catalog is without it", lambda: self.status()["catalog"]["holders"] == ["m0", "m1"])
         self.wait(self.submit())
-        with self.start("retire", "--dir", self.dir, "m0") as retiring:
+        with self.start("retire", "--dir", self.dir, "--timeout", 80, "m0") as retiring:
             eventually("it is retiring", lambda: self.machine("m0")["retiring"])
             self.wait(self.submit(options=("--timeout", 30)))
             self.succeed("keeper", "--dir", self.folder("m2"), "--detach")

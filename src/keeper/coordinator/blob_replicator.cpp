@@ -150,6 +150,9 @@ void BlobReplicator::advance() {
     sources.push_back(leadership_.roster.find(name)->report.member.address);
   }
   const std::size_t wanted = machines_wanted();
+  const bool is_last_copy = wanted == 1 && std::ranges::any_of(charge_.copies, [this](const Copy& copy) {
+                              return is_leaving(copy.machine);
+                            });
   const Json request{{"job", charge_.job},
                      {"life", charge_.life},
                      {"blobs", charge_.blobs},
@@ -157,7 +160,7 @@ void BlobReplicator::advance() {
                      {"stamp", leadership_.next_stamp()},
                      {"is_result", charge_.is_result},
                      {"provisional", charge_.is_result && charge_.copies.empty() && wanted > 1},
-                     {"reread", must_reread_},
+                     {"reread", must_reread_ || is_last_copy},
                      {"copies", charge_.is_result && wanted == 1 ? 2 : 1}};
   try_ = std::make_shared<Try>();
   try_->candidates = candidates(having);

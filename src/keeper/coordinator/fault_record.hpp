@@ -15,6 +15,7 @@ class FaultRecord {
  public:
   // In one attempt, nodes did not start on `machines`. Returns whether the program is to blame.
   [[nodiscard]] bool note_failed_start(const Names& machines, const Names& candidates);
+  void forget_failed_starts() { cannot_start_.clear(); }
   void note_some_started() { has_started_ = true; }
 
   // `task` has now crashed `count` times, lastly on `machine`. Returns whether the task is to blame.

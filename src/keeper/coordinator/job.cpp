@@ -137,6 +137,7 @@ void Job::advance(const Tallies& tallies) {
     // Others that were cut off with it are close behind.
     not_before_ = up == leadership_.roster.entries().size() ? now() : now() + 1s;
   }
+  if (!current_ && root_at_ && now() > missed_at_ + Placement::longest_idle_claim) placement_.step_aside();
   if (!current_ || has_ended(record_.state)) return;
   if (const auto own = tallies.find(current_->run.order().token); own != tallies.end()) {
     current_->tally = with_spent_of(current_->tally, own->second);

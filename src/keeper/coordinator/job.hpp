@@ -142,6 +142,7 @@ class Job {
   bool deleting_ = false;
   bool asked_benched_ = false;                 // for the checkpoint that it waits for
   std::optional<Instant> root_at_;             // when to stop waiting for the rest of the checkpoint
+  Instant missed_at_;                          // when that wait began
   std::optional<std::size_t> up_when_missed_;  // how many machines were up when it was found wanting
   unsigned take_overs_ = 0;    // attempts in a row that gave way to the machine with the checkpoint
   unsigned handed_over_ = 0;   // attempts since the last checkpoint that fetched it from their spare

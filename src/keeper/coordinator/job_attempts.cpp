@@ -286,9 +286,12 @@ void Job::handle_failed_start(const std::string& reason) {
     if (each.verdict.trouble == Trouble::no_start) machines.push_back(each.machine);
   }
   if (placement_.faults().note_failed_start(machines, candidates())) {
-    // A program that has run is not to blame, nor is one that only a single machine has tried.
-    const bool is_in_doubt = record_.start_seconds >= 0 || placement_.faults().count_failed_to_start() == 1;
-    if (!is_in_doubt || !awaits_sound_machine()) return end("failed", reason);
+    // A program that has run is not to blame: its libraries' folder may be away. Nor is one that only a
+    // single machine has tried.
+    const bool has_run = record_.start_seconds >= 0;
+    const bool awaits =
+        (has_run || placement_.faults().count_failed_to_start() == 1) && awaits_sound_machine();
+    if (!awaits && !(has_run && placement_.is_patient(now()))) return end("failed", reason);
     retry_slowly();
   }
   stop(reason);
@@ -335,7 +338,6 @@ void Job::lay_out() {
   current_->restores = !layout.restore.empty();
   if (current_->restores) {
     current_->restored_seconds = record_.checkpoint_seconds;
-    root_at_.reset();
     history().note_origin(record_.checkpoints, record_.checkpoint_at);
   } else {
     history().note_origin(0, 0);
@@ -375,6 +377,7 @@ bool Job::awaits_checkpoint() {
   const std::size_t up = roster.count_up();
   if (!root_at_) {
     asked_benched_ = false;
+    missed_at_ = now();
     const std::chrono::duration<double> at_stake(record_.checkpoint_seconds);
     // Three holders far apart seldom die together, so a partition is the likelier cause, and those heal.
     const Duration least = partners_wanted(roster.entries().size()) > 1 ? partition_patience : 0s;
@@ -385,6 +388,7 @@ bool Job::awaits_checkpoint() {
   placement_.want_benched(true);
   if (leaves_out_holders() && (!asked_benched || now() < *root_at_)) {
     if (asked_benched) not_before_ = now() + 1s;
+    placement_.faults().forget_failed_starts();
     stop("a machine that was left out may have the rest of the checkpoint");
   } else if (up < roster.entries().size() && now() < *root_at_) {
     not_before_ = *root_at_;
@@ -434,6 +438,7 @@ bool Job::check_identities() {
     }
     return false;
   }
+  if (current_->restores) root_at_.reset();
   current_->identity = identity;
   current_->start_up = now() - current_->began;
   if (record_.start_seconds < 0) {

@@ -191,13 +191,14 @@ void Roster::check_in_turn(const Names& names) {
   next_turn_.reset();
   in_background([&machine = machine_, address = find(name)->report.member.address,
                  timeout = examination_timeout + allowance(),
-                 then = lifetime_.bind([this, name](bool is_thin) {
+                 then = lifetime_.bind([this, name](bool is_poor) {
                    next_turn_ = now() + turn_period;
-                   if (is_thin) examine(name);
+                   if (is_poor) examine(name);
                  })] {
-    bool is_thin = false;
-    const std::shared_ptr<void> ending(nullptr, [&](void*) { then(is_thin); });
-    is_thin = try_link(machine, address, timeout, Scrutiny::routine) == LinkState::thin;
+    bool is_poor = false;
+    const std::shared_ptr<void> ending(nullptr, [&](void*) { then(is_poor); });
+    const LinkState state = try_link(machine, address, timeout, Scrutiny::routine);
+    is_poor = state == LinkState::thin || state == LinkState::broken;
   });
 }
 

@@ -52,8 +52,8 @@ class Roster {
   void sit_out(const std::string& name, Duration least);
   // Tests the link to a machine that others have failed to reach or wait for, and goes on until it passes.
   void examine(const std::string& name);
-  // Looks briefly at the link to the next of `names`, if a look is due, and examines it if it is thin. Such a
-  // link breaks nothing, so nobody complains while it slows a job to its pace.
+  // Looks briefly at the link to the next of `names`, if a look is due, and examines it if it is thin or
+  // lossy. Such a link breaks nothing, so nobody complains while it slows a job to its pace.
   void check_in_turn(const Names& names);
   // Keeps a machine from new work and new copies, for as long as this is repeated. It stays up.
   // It `lingers` if it must stay for more than the time that it takes to copy its files.

@@ -60,15 +60,18 @@ LinkState test(const Machine& machine, const std::string& address, Timeout timeo
   const auto most_resent = max_resent_packets + std::max(timeout - short_timeout, 0ms) / resend_period;
   Connection other(machine.tls, address, timeout);
   Duration quickest = Duration::max();
+  Duration slowest{};
   Json answer;
   for (int round = 1; round <= rounds; ++round) {
     const Instant began = now();
     answer = other.call(round < rounds ? "echo" : type, request);
     quickest = std::min(quickest, now() - began);
+    slowest = std::max(slowest, now() - began);
     if (other.resent_packets() > most_resent || !answer.value("sound", true)) return LinkState::broken;
   }
-  const bool in_doubt =
-      scrutiny > Scrutiny::routine || (scrutiny == Scrutiny::routine && quickest > prompt_echo);
+  // A packet that the other side had to send again shows only as a delay.
+  const bool limps = quickest > prompt_echo || slowest > resend_period || other.resent_packets() > 0;
+  const bool in_doubt = scrutiny > Scrutiny::routine || (scrutiny == Scrutiny::routine && limps);
   return in_doubt && is_thin(other, answer.at("traffic"), timeout, scrutiny) ? LinkState::thin
                                                                              : LinkState::sound;
 } catch (const NetworkError& error) {

@@ -18,7 +18,7 @@ enum class LinkState {
 // Every check opens a connection and exchanges a few kilobytes. This says when it times a megabyte too.
 enum class Scrutiny {
   brief,     // never
-  routine,   // if those were slow
+  routine,   // if those were slow, or lost a packet
   thorough,  // always
   strict,    // always, and other traffic is no excuse
 };

@@ -464,13 +464,14 @@ std::set<std::string> BlobStore::sound_among(const std::set<std::string>& names)
   std::set<std::string> sound;
   std::set<std::optional<Fingerprint>> read;  // many jobs may have links to one program
   for (const fs::path& node : list_folder(kept_)) {
-    for (const fs::path& path : list_folder(node)) {
+    for (const std::string& name : names) {
+      const fs::path path = node / plain_name(name);
       const auto reads_right = [&] {
         if (!read.insert(fingerprint(path)).second) return is_sound(path, hash_of_kept(path));
         evict(path);
         return verify(path, hash_of_kept(path));
       };
-      if (names.contains(path.filename()) && surely(reads_right)) sound.insert(path.filename());
+      if (surely(reads_right)) sound.insert(name);
     }
   }
   return sound;
