@@ -37,6 +37,7 @@ struct Machine {
   std::atomic<bool> restarts = false;    // once its loop has stopped
   bool rekeyed = false;                  // see RunOptions
   std::uint64_t generation = 0;          // of the credentials that it runs with
+  std::atomic<bool> locked_out = false;  // the last coordinator had a later one
   std::set<std::uint16_t> etcd_ports;    // set once, before any job; no node may listen there
 
   [[nodiscard]] bool joins_others() const {

@@ -372,7 +372,7 @@ Json Requests::coordinate(const Json& request) {
 
 // What this keeper last knew, for a `status` that has nothing better to show.
 Json Requests::without_coordinator() const {
-  const std::string problem = catalog_.health().problem;
+  const std::string problem = machine_.locked_out ? locked_out_problem : catalog_.health().problem;
   const std::string why =
       machine_.self.name + " has no coordinator" + (problem.empty() ? "" : ": " + problem);
   const auto entry = [](const Member& member, const char* state) {

@@ -1,6 +1,9 @@
 """An etcd that a site might run, on fixed ports of loopback. So a test that uses it calls isolate() first."""
 
+import contextlib
+import http.client
 import shutil
+import ssl
 import subprocess
 
 from harness import ClusterTest
@@ -38,6 +41,15 @@ class SiteEtcd:
         }
         command = ["etcd", *(f"--{name}={value}" for name, value in flags.items())]
         self.process = subprocess.Popen(command, env=self.test.environment, stderr=subprocess.DEVNULL)
+
+    def post(self, path: str, body: bytes) -> tuple[int, bytes]:
+        client = ssl.create_default_context(cafile=self.authority)
+        client.verify_flags &= ~ssl.VERIFY_X509_STRICT
+        client.load_cert_chain(self.certificate, self.key)
+        with contextlib.closing(http.client.HTTPSConnection("127.0.0.1", self.port, context=client)) as etcd:
+            etcd.request("POST", path, body)
+            answer = etcd.getresponse()
+            return answer.status, answer.read()
 
     def stop(self) -> None:
         self.process.kill()

@@ -1,6 +1,6 @@
 """A catalog in a site's etcd, which may come back empty or old."""
 
-import http.client
+import base64
 import http.server
 import json
 import os
@@ -13,7 +13,7 @@ import subprocess
 import threading
 import time
 import unittest
-from typing import Any
+from typing import Any, Callable
 
 from harness import ClusterTest, decay, eventually
 from isolation import isolate
@@ -44,34 +44,6 @@ class GoneBackTest(SiteCase):
         self.site.restart("data")
         self.finish("later")
         self.assertEqual(self.troth("result", job), "kept\n")
-
-    def test_no_loss_is_reported_once_the_data_is_back(self) -> None:
-        self.up(2, *self.site.options)
-        job = self.finish("kept")
-        (follower,) = {"m0", "m1"} - {self.status()["coordinator"]}
-        pid = self.machine(follower)["keeper_pid"]
-        over = threading.Event()
-
-        def ask() -> None:
-            while not over.wait(0.1):
-                self.attempt("wait", "--dir", self.dir, "--timeout", 2, job)
-
-        for client in [threading.Thread(target=ask) for _ in range(2)]:
-            client.start()
-            self.addCleanup(client.join)
-        self.addCleanup(over.set)
-        for turn in range(4):
-            self.site.restart(f"empty{turn}")
-            self.await_problem()
-            # The coordinator asks it whether to write back, and the etcd goes away before it has answered.
-            os.kill(pid, signal.SIGSTOP)
-            time.sleep(0.5)
-            self.site.stop()
-            os.kill(pid, signal.SIGCONT)
-            self.site.start("data")
-            self.finish("later")
-            time.sleep(1)  # for that call to end
-            eventually("all is well", lambda: not self.status()["catalog"]["problem"])
 
     def test_a_running_cluster_writes_back_what_a_snapshot_lacks(self) -> None:
         self.up(2, *self.site.options)
@@ -269,7 +241,19 @@ class WriteBackTest(SiteCase):
         eventually("the loss is seen", lambda: "has lost writes" in self.status()["catalog"]["problem"])
         self.troth("forget", "--force", self.site.url)
         eventually("it is judged", lambda: re.search("may have its result|every copy", json.dumps(self.job(job))))
+        # Its second copy is held up, while a release goes round.
+        others = {"m0", "m1", "m2", "m3"} - {late}
+        result = next(self.folder(late).glob(f"kept/*/{job}.*"))
+        obstacles = [self.folder(name) / "cache" / result.suffix[1:] for name in others]
+        for obstacle in obstacles:
+            obstacle.mkdir()
         self.start_keeper(late)
+        eventually("it is found", lambda: "has been found" in self.job(job)["waiting"])
+        self.wait(blocker, "failed")
+        self.troth("delete", blocker)
+        time.sleep(3)
+        for obstacle in obstacles:
+            obstacle.rmdir()
         self.assertEqual(len(self.wait(job)["result_copies"]), 2)
         self.assertEqual(self.troth("result", job, "--out", "out"), "precious\n")
         self.assertEqual((self.scratch / "out/copy-of-input").read_text(), "figures")
@@ -305,6 +289,23 @@ class LockedOutTest(SiteCase):
         self.finish("later")
         self.assertEqual(self.status()["term"], term)
 
+    def test_folders_from_before_a_change_open_once_the_coordinators_record_is_deleted(self) -> None:
+        self.up(1, *self.site.options)
+        job = self.finish("kept")
+        self.troth("down")
+        shutil.copytree(self.dir, self.scratch / "backup")
+        self.troth("up")
+        self.troth("rekey")
+        self.troth("down")
+        shutil.rmtree(self.dir)
+        (self.scratch / "backup").rename(self.dir)
+        self.succeed("keeper", "--dir", self.folder("m0"), "--detach")
+        eventually("it says why", lambda: "records/coordinator" in self.status()["problem"])
+        cluster = next(self.folder("m0").glob("catalog/site-*")).stem.removeprefix("site-")
+        key = base64.b64encode(f"/troth/{cluster}/records/coordinator".encode()).decode()
+        self.assertEqual(self.site.post("/v3/kv/deleterange", json.dumps({"key": key}).encode())[0], 200)
+        self.assertEqual(self.wait(job)["result"], "kept")
+
 
 class LastCopyTest(SiteCase):
     def test_forget_has_the_last_copy_read_while_the_catalog_answers(self) -> None:
@@ -323,22 +324,20 @@ class LastCopyTest(SiteCase):
 
 
 class EndpointTest(SiteCase):
-    def start_gateway(self, version: str) -> tuple[object, ...]:
-        """Stands before the etcd as the gateway of that version, which gives no answer of over 4 MiB."""
+    def start_gateway(self, version: str, hold: Callable[[bytes], object] = len) -> tuple[object, ...]:
+        """Stands before the etcd as the gateway of that version, which gives no answer of over 4 MiB.
+
+        `hold` is given each request first.
+        """
         site = self.site
-        client = ssl.create_default_context(cafile=site.authority)
-        client.verify_flags &= ~ssl.VERIFY_X509_STRICT
-        client.load_cert_chain(site.certificate, site.key)
 
         class Gateway(http.server.BaseHTTPRequestHandler):
             protocol_version = "HTTP/1.1"
 
             def do_POST(self) -> None:
-                etcd = http.client.HTTPSConnection("127.0.0.1", site.port, context=client)
-                etcd.request("POST", self.path, self.rfile.read(int(self.headers["Content-Length"])))
-                answer = etcd.getresponse()
-                status, body = answer.status, answer.read()
-                etcd.close()
+                request = self.rfile.read(int(self.headers["Content-Length"]))
+                hold(request)
+                status, body = site.post(self.path, request)
                 if self.path.endswith("/status"):
                     body = json.dumps({"version": version}).encode()
                 if len(body) > 4 << 20:
@@ -373,6 +372,27 @@ class EndpointTest(SiteCase):
         self.troth("down")
         self.troth("up")
         self.assertEqual(len(self.status()["jobs"]), 19)
+
+    def test_no_loss_is_reported_once_the_data_is_back(self) -> None:
+        emptied, holding, back = threading.Event(), threading.Event(), threading.Event()
+        self.addCleanup(back.set)
+
+        def hold_the_listing_for_a_write_back(request: bytes) -> None:
+            keys = map(base64.b64decode, re.findall(rb'"key":"([^"]*)"', request))
+            if emptied.is_set() and any(key.endswith(b"/records/") for key in keys):
+                holding.set()
+                back.wait()
+
+        self.up(1, *self.start_gateway("3.4.23", hold_the_listing_for_a_write_back))
+        job = self.finish("kept")
+        emptied.set()
+        self.site.restart("empty")
+        eventually("it has seen the loss", holding.is_set)
+        self.site.restart("data")
+        self.wait(job)  # whose read finds all well
+        back.set()
+        self.finish("later")
+        self.assertEqual(self.status()["catalog"]["problem"], "")
 
     def test_a_version_that_can_lose_writes_is_refused(self) -> None:
         options = self.start_gateway("3.5.2")

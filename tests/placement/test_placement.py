@@ -1,8 +1,10 @@
 """Jobs do not wait for each other, nor for machines that they cannot get."""
 
 import contextlib
+import os
 import random
 import re
+import signal
 
 from harness import ClusterTest, eventually
 
@@ -144,6 +146,25 @@ class RetiringTest(SizeCase):
         job = self.submit_held("--odd-machine", "m0", options=("--machines", 1))
         self.await_checkpoint(job)
         self.assert_ends_before_m0_retires(job)
+
+    def test_a_job_that_passing_kills_sent_back_leaves_again(self) -> None:
+        self.up(2)
+        job = self.submit_held("--stops-saving-while", self.scratch / "pause", options=("--machines", 1))
+        self.await_checkpoint(job)
+        (self.scratch / "pause").mkdir()
+        with self.start("retire", "--dir", self.dir, "--timeout", 80, "m0") as retiring:
+            eventually("it is retiring", lambda: self.machine("m0")["retiring"])
+            os.kill(self.machine("m0")["node_pids"][0], signal.SIGKILL)
+            killed: set[int] = set()
+            while len(killed) < 3:
+                pid = eventually("it runs on m1", lambda: set(self.machine("m1")["node_pids"]) - killed).pop()
+                os.kill(pid, signal.SIGKILL)
+                killed.add(pid)
+            eventually("it is back", lambda: self.machine("m0")["node_pids"])
+            (self.scratch / "pause").rmdir()
+            self.assertEqual(retiring.communicate()[0], "m0 is retired\n")
+        self.release()
+        self.wait(job)
 
     def test_two_machines_that_have_both_copies_of_a_part_retire_together(self) -> None:
         self.up(4)

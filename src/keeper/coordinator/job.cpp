@@ -177,17 +177,18 @@ void Job::keep_result(const Blob& result, Names machines) {
 bool Job::seeks_result() {
   if (!inherited_) return false;
   const Sighting sighting = leadership_.sight_result(record_.life);
-  if (sighting.machines.empty()) {
-    result_.reset();
-  } else if (!result_ || record_.result.hash != sighting.result.blob.hash) {
+  // Once it is wanted, machines no longer report it.
+  if (!sighting.machines.empty() &&
+      (!result_ || (!result_->lost_hash().empty() && record_.result.hash != sighting.result.blob.hash))) {
     keep_result(sighting.result.blob, sighting.machines);
+    found_files_ = sighting.result.result_files;
   }
   if (result_) {
     for (const std::string& machine : sighting.machines) result_->hint(machine);
     result_->advance();
     if (result_->secure()) {
       record_.figures = spent_figures();
-      record_.figures["result_files"] = sighting.result.result_files;
+      record_.figures["result_files"] = found_files_;
       record_.copies = result_->copies();
       end("done", "");
       return true;

@@ -130,6 +130,7 @@ class Job {
   const bool inherited_;  // from the catalog
   unsigned writes_ = 0;
   Instant saved_at_;
+  std::uint64_t found_files_ = 0;  // in a result that an earlier reign made
   Instant submitted_at_;
   Lifetime lifetime_;
   std::optional<BlobReplicator> inputs_;

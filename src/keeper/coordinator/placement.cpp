@@ -62,10 +62,8 @@ Placement::Choice Placement::choose(const Fleet& fleet, const std::vector<Claim>
   aside_ = false;
   Choice choice{choose_machines(previous_, free, most)};
   choice.from_root = from_root;
-  for (const std::string& name : choice.machines) {
-    if (standing_of(name, fleet).retiring && faults_.has_suspects() && needs_retiring(fleet))
-      last_resorts_.insert(name);
-  }
+  if (stay_ == 0 && faults_.has_suspects() && needs_retiring(fleet))
+    stay_ = std::exchange(next_stay_, 2 * next_stay_);
   choice.working = static_cast<std::uint32_t>(choice.machines.size());
   if (choice.working > 1 || !needs_spare_) return choice;
   if (const std::string spare = spare_for(choice.machines.front(), fleet); !spare.empty())
@@ -212,6 +210,7 @@ bool Placement::replace_spare(const std::string& machine, const std::string& spa
 void Placement::note_fit(const Names& machines) {
   for (const std::string& name : machines) unfit_.erase(name);
   patient_since_ = Instant::max();
+  if (stay_ > 0) --stay_;
 }
 
 bool Placement::note_no_memory(std::size_t working, const Fleet& fleet, Instant now, bool restored) {
@@ -233,10 +232,7 @@ bool Placement::note_small_machines(const Names& machines, const Fleet& fleet) {
 
 bool Placement::needs_retiring(const Fleet& fleet) const {
   if (std::ranges::none_of(fleet, &Standing::retiring)) return false;
-  const auto is_last_resort = [this](const Standing& each) {
-    return each.retiring && last_resorts_.contains(each.name);
-  };
-  if (std::ranges::any_of(fleet, is_last_resort)) return true;
+  if (stay_ > 0) return true;
   const std::size_t needed = machines_needed(fleet);
   if (needed > 1) return matching(fleet, false).size() < needed;
   const auto is_suspect = [this](const std::string& name) { return faults_.is_suspect(name); };

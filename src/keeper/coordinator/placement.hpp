@@ -119,7 +119,10 @@ class Placement {
   std::size_t least_from_root_ = 1;  // the same, with no checkpoint to blame
   Instant ran_out_at_;
   Instant patient_since_ = Instant::max();
-  std::set<std::string> last_resorts_;  // retiring machines, since it failed on all the others
+  // Having failed on all others, it stays on retiring machines for some checkpoints, and for twice as many
+  // the next time.
+  std::size_t stay_ = 0;
+  std::size_t next_stay_ = 4;
   bool wants_largest_ = false;
   bool leaves_singly_ = false;
   bool wants_benched_ = false;

@@ -247,6 +247,8 @@ bool Election::read_leader() {
     overthrow_ = false;
   }
   leader_ = leader;
+  // A site's etcd goes on answering a keeper that the cluster has locked out.
+  machine_.locked_out = machine_.uses_site_etcd() && leader.generation > machine_.generation;
   leader_version_ = lookup.record.version;
   return true;
 }
@@ -409,9 +411,8 @@ Names Election::witness_addresses() {
 
 bool Election::may_stand(bool leader_is_silent) {
   if (now() < abstain_until_ || !machine_.disk.fault().empty()) return false;
-  // A site's etcd goes on answering a keeper that the cluster has locked out.
-  if (machine_.uses_site_etcd() && leader_.generation > machine_.generation) {
-    abstain("the cluster's credentials have been changed; give this keeper the new ones");
+  if (machine_.locked_out) {
+    abstain(locked_out_problem);
     return false;
   }
   // If no other has taken over by now, they are no better.

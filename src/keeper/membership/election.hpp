@@ -19,6 +19,11 @@
 
 namespace troth::keeper {
 
+inline constexpr const char* locked_out_problem =
+    "the cluster's credentials have been changed; give this keeper the new ones, or if they are lost, delete "
+    "the "
+    "key /troth/CLUSTER_ID/records/coordinator in the site's etcd";
+
 // The addresses of other keepers that this one's disk and settings name.
 [[nodiscard]] Names known_peers(const Machine& machine);
 
