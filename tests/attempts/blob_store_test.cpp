@@ -72,17 +72,17 @@ TEST_F(Blobs, AnUploadStaysWhileOthersFollowIt) {
   EXPECT_FALSE(store.find(first) || store.find(second));
 }
 
-TEST_F(Blobs, AFetchForAnAttemptThatIsOverGivesWayToOneFromAnotherSource) {
+// `fetch` is given a blob and a source that trickles it. After `end`, another caller must not wait for it.
+void expect_to_give_way(BlobStore& store, const Tls& tls,
+                        const std::function<void(const Blob&, const std::string&)>& fetch,
+                        const std::function<void()>& end) {
   const Blob blob = blob_of(std::string(std::size_t{1} << 20, 'x'));
   const Listener listener = listen_on("127.0.0.1", {});
-  std::atomic<bool> over = false;
-  auto earlier = std::async(std::launch::async, [&] {
-    store.obtain(blob, Endpoint{"127.0.0.1", listener.port}.text(), {}, over);
-  });
+  auto earlier = std::async(std::launch::async, fetch, blob, Endpoint{"127.0.0.1", listener.port}.text());
   Connection thin(tls, Descriptor(::accept(listener.socket.get(), nullptr, nullptr)));
   (void)thin.receive();
   thin.send({{"found", true}});
-  over = true;
+  end();
   auto later = std::async(std::launch::async, [&] { store.obtain(blob, "", {}); });
   try {
     const std::string kibibyte(1024, 'x');
@@ -95,6 +95,21 @@ TEST_F(Blobs, AFetchForAnAttemptThatIsOverGivesWayToOneFromAnotherSource) {
   }
   EXPECT_THROW(later.get(), NoCopy);
   EXPECT_THROW(earlier.get(), std::runtime_error);
+}
+
+TEST_F(Blobs, AFetchForAnAttemptThatIsOverGivesWayToOneFromAnotherSource) {
+  std::atomic<bool> over = false;
+  const auto fetch = [&](const Blob& blob, const std::string& source) {
+    store.obtain(blob, source, {}, over);
+  };
+  expect_to_give_way(store, tls, fetch, [&] { over = true; });
+}
+
+TEST_F(Blobs, SoDoesACopyThatAnEarlierCoordinatorAskedFor) {
+  const auto fetch = [&](const Blob& blob, const std::string& source) {
+    store.keep("job", blob, 0, {1, 1}, {source});
+  };
+  expect_to_give_way(store, tls, fetch, [&] { store.note_term(2); });
 }
 
 TEST_F(Blobs, TheCacheLosesOnlyItsOwnFiles) {

@@ -22,6 +22,7 @@ Supervisor::Supervisor(Machine& machine, Tree& tree)
 }
 
 void Supervisor::on_board(const Names& changed_keys) {
+  machine_.blobs.note_term(tree_.version().term);
   const Names left_over = std::exchange(left_over_, {});
   std::set<std::string> ids(left_over.begin(), left_over.end());
   for (const std::string& key : changed_keys) {

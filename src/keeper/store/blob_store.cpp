@@ -385,17 +385,26 @@ void BlobStore::pass_on(Connection& client, const Blob& blob, const Arrival& arr
   }
 }
 
+void BlobStore::note_term(std::uint64_t term) {
+  const std::lock_guard lock(mutex_);
+  if (term <= term_) return;
+  term_ = term;
+  *std::exchange(term_over_, std::make_shared<std::atomic<bool>>()) = true;
+}
+
 fs::path BlobStore::keep(const std::string& job, const Blob& blob, unsigned node, Stamp stamp,
                          const Names& sources) {
   const fs::path folder = kept_ / ("node" + std::to_string(node));
   fs::path path = folder / plain_name(kept_name(job, blob));
+  note_term(stamp.term);
   std::unique_lock keeping(keeping_);
   std::unique_lock lock(mutex_);
   const bool unsynced = unsynced_.contains(path);
+  const auto over = stamp.term < term_ ? std::make_shared<std::atomic<bool>>(true) : term_over_;
   lock.unlock();
   if (unsynced || !surely([&] { return is_sound(path, blob.hash); })) {
     keeping.unlock();
-    const fs::path cached = obtain(blob, "", sources);
+    const fs::path cached = obtain(blob, "", sources, *over);
     keeping.lock();
     make_private_folder(folder);
     place_copy(cached, blob, node == 0 && !unsynced, path);

@@ -76,6 +76,8 @@ class BlobStore {
 
   // Makes one durable copy for `node` of this machine, and returns its path.
   fs::path keep(const std::string& job, const Blob& blob, unsigned node, Stamp stamp, const Names& sources);
+  // A copy that an earlier coordinator asked for is `over`, as for obtain().
+  void note_term(std::uint64_t term);
   // Those of these kept names that have a file which reads right from the disk now.
   [[nodiscard]] std::set<std::string> sound_among(const std::set<std::string>& names);
   [[nodiscard]] std::vector<fs::path> kept_files();
@@ -156,6 +158,8 @@ class BlobStore {
   std::set<std::string> uploaded_;  // and not yet wanted by a job
   unsigned uploads_ = 0;            // under way
   Instant upload_ended_;
+  std::uint64_t term_ = 0;
+  std::shared_ptr<std::atomic<bool>> term_over_ = std::make_shared<std::atomic<bool>>();
   std::set<std::string> fetching_;
   std::map<std::string, std::shared_ptr<Arrival>> arrivals_;
 };
