@@ -7,7 +7,7 @@
   It reports the rest as *strays*. The coordinator gives one up if it has the same file for a later job of that id, or if the file has no note and its job was deleted.
 - **Tests.** tests/lives/test_lives.py, `EvidenceTest`, and tests/releases/test_releases.py, `test_a_result_of_an_earlier_version_that_the_catalog_lacks_is_not_deleted`.
 - **Weighed.** Trusting only notes that were marked after the job's acceptance would leave a job bare if the cluster stops right after `submit`. Names alone cannot tell two jobs of one id.
-- **Cost.** Two more syncs on each holder at a submission. A job whose coordinator died before recording it looks like one that a catalog has lost, so its inputs stay unless it is submitted again.
+- **Cost.** Two more syncs on each holder at a submission. A job whose coordinator died before recording it looks like one that a catalog has lost, so its inputs stay unless it is submitted again, and that job is still there or among the last 128 deleted.
   So do files of jobs that an earlier version deleted while their machine was away.
 
 ## Files stayed after a shortage of descriptors

@@ -28,3 +28,12 @@
 - **Fix.** Any packet that was sent again, or any echo that took as long as that, has the megabyte timed. A broken link is examined like a thin one.
 - **Test.** tests/links/test_links.py, `test_a_link_that_turns_lossy_under_a_running_job_is_left_out`.
 - **Cost.** Up to a megabyte a second each way on a congested network.
+
+## A new job beside a thin coordinator
+
+Open, and shown by tests/open/test_eased.py. In eight runs on a loaded host it kept its 30 s five times, and otherwise took 32, 41 and 64 s.
+
+- **Fixed.** A copy that the thin coordinator had asked for went on after it was deposed, and held up the next attempt's fetch of the same file for 11 s. It now gives way, as an ended attempt's does.
+  The test is `SoDoesACopyThatAnEarlierCoordinatorAskedFor`.
+- **Tried, and undone.** Counting the deposed machine as unfit from the start, in place of examining it anew, saved up to 40 s in one run. But another took 35 s to depose it at all, and then let it back in.
+- **Left.** Two keepers must each time a megabyte through a queue that the job keeps full. And a keeper that loses its bid for the lead by a timeout drops its verdict, and begins again.

@@ -9,3 +9,6 @@
 **Test.** `tests/releases/test_releases.py`, `test_a_keeper_on_fixed_ports_that_missed_an_era_is_known_by_its_files`.
 
 **Cost.** That room, until the operator deletes the folder.
+
+**Left.** The wrong guess itself, which tests/open/test_catalog_disks.py shows. The machine's own cluster then lacks it, and may wait for it. No file is lost: besides those links, the other cluster now
+[releases only what it can account for](inputs-released-on-absence.md).

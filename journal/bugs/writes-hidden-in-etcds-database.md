@@ -15,7 +15,7 @@
 That left a write hidden if every database whose log was as new hid it, which one damaged disk does when the other logs lag.
 
 **Fix.** Before etcd opens a stopped member's database, the keeper walks it. Pages must have their own numbers and no gaps, branches their children's first keys, revisions since the last compaction
-must be consecutive, and each deletion must be of a key that is there. If not, etcd replays the log into an empty database. If the log no longer begins at the start, as after about 128 MB of writes, the copy counts as damaged.
+must be consecutive, and each deletion must be of a key that is there. If not, or if etcd cannot open the file, it replays the log into an empty database. If the log no longer begins at the start, as after about 128 MB of writes, the copy counts as damaged.
 
 **Weighed.** A digest of all records, written in each transaction, was the earlier plan. It misses the case at hand: a last page that loses its later entries takes their digests with them, and shows a consistent earlier state.
 It would also make all writers conflict, and cover nothing that earlier versions stored.

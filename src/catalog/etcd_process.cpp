@@ -152,6 +152,17 @@ std::string EtcdLauncher::last_words() const {
 }
 
 Copy EtcdLauncher::recover(const Copy& copy, Network& network) const {
+  const bool is_doubtful = may_hide_writes(data_dir(copy.seat) / "member/snap/db");
+  const auto can_replay = [&] { return is_log_complete(data_dir(copy.seat)); };
+  const bool replays = is_doubtful && can_replay();
+  std::optional<Copy> recovered = read_back(copy, network, !replays);
+  if (!recovered && !is_doubtful && can_replay()) recovered = read_back(copy, network, false);
+  if (!recovered) throw std::runtime_error("etcd cannot read its log: " + last_words());
+  if (is_doubtful && !replays) recovered->damaged.emplace_back();  // a record of which nothing is known
+  return std::move(*recovered);
+}
+
+std::optional<Copy> EtcdLauncher::read_back(const Copy& copy, Network& network, bool with_database) const {
   const BoundPort client("127.0.0.1", {});
   const BoundPort peer("127.0.0.1", {});
   client.lend();
@@ -160,13 +171,7 @@ Copy EtcdLauncher::recover(const Copy& copy, Network& network) const {
   fs::remove_all(data_dir(reader.seat));
   copy_with_whole_log(data_dir(copy.seat), data_dir(reader.seat));
   Copy recovered{.seat = copy.seat};
-  if (const fs::path snapshots = data_dir(reader.seat) / "member/snap"; may_hide_writes(snapshots / "db")) {
-    if (is_log_complete(data_dir(copy.seat))) {
-      fs::remove_all(snapshots);
-    } else {
-      recovered.damaged.emplace_back();  // a record of which nothing is known
-    }
-  }
+  if (!with_database) fs::remove_all(data_dir(reader.seat) / "member/snap");
   const auto process = run(reader, {"--initial-cluster=reader=https://" + reader.peer, "--force-new-cluster",
                                     "--heartbeat-interval=10", "--election-timeout=100"});
   const std::string era = copy.layout.token + "/";
@@ -181,7 +186,7 @@ Copy EtcdLauncher::recover(const Copy& copy, Network& network) const {
             if (!record.key.starts_with(era + "receipts/")) recovered.damaged.push_back(std::move(record));
           }};
   const Listing everything = EtcdStore(network, place).list("", recovery_limit);
-  if (everything.status != Status::ok) throw std::runtime_error("etcd cannot read its log: " + last_words());
+  if (everything.status != Status::ok) return std::nullopt;
 
   for (Record record : everything.records) {
     if (!record.key.starts_with(era)) continue;

@@ -64,6 +64,8 @@ class EtcdLauncher {
   void keep_only(const std::string& seat) const;
 
  private:
+  // None if etcd fails.
+  [[nodiscard]] std::optional<Copy> read_back(const Copy& copy, Network& network, bool with_database) const;
   [[nodiscard]] std::unique_ptr<ChildProcess> run(const Holder& own, std::vector<std::string> flags) const;
 
   std::string program_;

@@ -2,6 +2,7 @@
 
 import os
 import random
+import re
 import shutil
 import signal
 import struct
@@ -375,7 +376,9 @@ class WithoutAQuorum(ClusterTest):
                 machine.start("resume")
             self.assertEqual(machines[0].keys(), expected)
 
-    def hide_a_write_from_every_database(self, machines: list[Machine]) -> None:
+    def hide_a_write_from_every_database(
+        self, machines: list[Machine], spoil: Callable[[Path, bytes], None] = hide_from
+    ) -> None:
         machines[0].put("job 1")
         machines[0].commit({}, {f"other {each}": "later" * 40 for each in range(8)}, 30)
         databases = list(self.root.glob("m*/etcd-*/member/snap/db"))
@@ -383,12 +386,23 @@ class WithoutAQuorum(ClusterTest):
         time.sleep(0.5)  # for the rest of that commit to the database
         self.kill_all()
         for database in databases:
-            hide_from(database, b"job 1")
+            spoil(database, b"job 1")
 
     def test_a_write_that_every_database_hides_is_taken_from_the_log(self) -> None:
         machines = self.start_cluster(3)
         self.wait_for_holders("etcd", machines)
         self.hide_a_write_from_every_database(machines)
+        for machine in machines:
+            machine.start("resume")
+        self.assertEqual(machines[0].keys(), {"job 0", "job 1"})
+
+    def test_so_is_one_that_etcd_cannot_parse_in_any_database(self) -> None:
+        def spoil_tag(database: Path, key: bytes) -> None:
+            database.write_bytes(re.sub(rb"\n(.\w{16}/\w+/%s)" % key, b"\x0f\\1", database.read_bytes(), flags=re.S))
+
+        machines = self.start_cluster(3)
+        self.wait_for_holders("etcd", machines)
+        self.hide_a_write_from_every_database(machines, spoil_tag)
         for machine in machines:
             machine.start("resume")
         self.assertEqual(machines[0].keys(), {"job 0", "job 1"})

@@ -156,7 +156,7 @@ class Domain:
         self.idle()
 
     def run(self) -> None:
-        if self.machine in self.options.no_start_on or (pathlib.Path(self.options.meet) / f"no-{self.machine}").exists():
+        if self.machine in self.options.no_start_on or self.beacon.with_name(f"no-{self.machine}").exists():
             sys.exit("cannot load a library")
         if self.machine == self.options.stops_in_main and self.launch["attempt"] == 1:
             os.kill(os.getpid(), signal.SIGSTOP)

@@ -356,6 +356,27 @@ class EvidenceTest(NightlyCase):
         self.troth("delete", "--all")
         eventually("nothing is left", lambda: not [*self.kept("*"), *self.folder("m0").glob("owners/*")])
 
+    def test_inputs_of_an_unrecorded_job_go_if_a_later_one_of_its_id_was_deleted_while_they_were_away(self) -> None:
+        self.up()
+        self.troth("down")
+        folder = self.folder("m0")
+        shutil.copytree(folder, self.scratch / "before")
+        self.troth("up")
+        self.submit_held(options=("--id", "nightly"))
+        self.troth("down")
+        folder.rename(self.scratch / "away")
+        (self.scratch / "before").rename(folder)
+        for command in ("up", "down", "up"):  # for a later term
+            self.troth(command)
+        self.nightly()
+        self.troth("delete", "nightly")
+        self.troth("down")
+        for name in ("kept", "owners"):
+            shutil.copytree(self.scratch / "away" / name, folder / name, dirs_exist_ok=True)
+        self.assertTrue(self.kept("nightly"))
+        self.troth("up")
+        eventually("they are gone", lambda: not self.kept("nightly"))
+
     def test_inputs_with_no_note_of_their_job_go_when_it_has_ended_or_is_deleted(self) -> None:
         self.up()
         jobs = [self.submit_held(), self.submit_held()]

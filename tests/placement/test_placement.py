@@ -166,6 +166,21 @@ class RetiringTest(SizeCase):
         self.release()
         self.wait(job)
 
+    def test_a_spare_that_is_retiring_and_busy_gives_the_checkpoint(self) -> None:
+        self.up(4)
+        job = self.submit_held("--stops-saving-while", self.scratch / "pause", options=("--machines", 1))
+        self.submit_held(options=("--machines", 1, "--no-checkpoints"))
+        self.await_checkpoint(job)
+        (self.scratch / "pause").mkdir()
+        with self.start("retire", "--dir", self.dir, "--timeout", 80, "m1"):
+            eventually("it is retiring", lambda: self.machine("m1")["retiring"])
+            self.kill_machines("m0")
+            (self.scratch / "pause").rmdir()
+            self.await_checkpoint(job, attempt=2)
+            self.succeed("keeper", "--dir", self.folder("m0"), "--detach")
+            self.release()
+            self.assertNotIn(0, [attempt["checkpoint"] for attempt in self.wait(job)["history"][1:]])
+
     def test_two_machines_that_have_both_copies_of_a_part_retire_together(self) -> None:
         self.up(4)
         job = self.submit_held()

@@ -81,6 +81,7 @@ class Job {
   void handle_unfit(const Run::Finding& finding);
   void begin_attempt(Placement::Choice choice);
   [[nodiscard]] Names candidates() const { return placement_.candidates(leadership_.roster.fleet()); }
+  [[nodiscard]] Names holders_left_out() const;
   [[nodiscard]] bool leaves_out_holders() const;
   void bench(const Names& machines);
   void lay_out();

@@ -355,12 +355,17 @@ void Job::examine_straggler(const std::string& machine, bool Share::*step) {
   if (2 * run.count_with(step) >= run.order().working) leadership_.roster.examine(machine);
 }
 
-bool Job::leaves_out_holders() const {
-  const Order& order = current_->run.order();
-  if (record_.submission.machines == 0 && order.working < leadership_.roster.up(true).size()) return true;
-  return std::ranges::any_of(checkpointed_on_, [&](const std::string& name) {
-    return leadership_.roster.is_up(name) && std::ranges::count(order.machines, name) == 0;
+Names Job::holders_left_out() const {
+  Names names = checkpointed_on_;
+  std::erase_if(names, [this](const std::string& name) {
+    return !leadership_.roster.is_up(name) || std::ranges::count(current_->run.order().machines, name) > 0;
   });
+  return names;
+}
+
+bool Job::leaves_out_holders() const {
+  return !holders_left_out().empty() || (record_.submission.machines == 0 &&
+                                         current_->run.order().working < leadership_.roster.up(true).size());
 }
 
 // A part is missing. Its holders may be only cut off, so wait for them for as long as starting over would
@@ -386,6 +391,7 @@ bool Job::awaits_checkpoint() {
   }
   const bool asked_benched = std::exchange(asked_benched_, true);
   placement_.want_benched(true);
+  placement_.seek_checkpoint_on(holders_left_out());
   if (leaves_out_holders() && (!asked_benched || now() < *root_at_)) {
     if (asked_benched) not_before_ = now() + 1s;
     placement_.faults().forget_failed_starts();

@@ -99,12 +99,15 @@ void Deletions::add(const std::string& id, const std::string& life, const std::s
   if (!result.empty() && is_early(life)) old_results.push_back(result);
   ++count;
   latest_ids.push_back(id);
+  latest_lives[id] = life;
 }
 
 void Deletions::trim() {
   while (lives.runs.size() > remembered_reigns) lives.runs.erase(lives.runs.begin());
   keep_latest(old_results, remembered_old_results);
   keep_latest(latest_ids, remembered_ids);
+  std::erase_if(latest_lives,
+                [this](const auto& each) { return std::ranges::count(latest_ids, each.first) == 0; });
 }
 
 std::optional<bool> Deletions::has_since(const std::string& id, std::uint64_t earlier) const {

@@ -36,6 +36,7 @@ struct Deletions {
   Names old_results;  // hashes, for results whose files name no life, or whose job was cancelled
   std::uint64_t count = 0;
   Names latest_ids;
+  std::map<std::string, std::string> latest_lives;  // of those ids
 
   // `result` is "" if the job has none.
   void add(const std::string& id, const std::string& life, const std::string& result);
@@ -44,7 +45,7 @@ struct Deletions {
   // Whether a job of that id has been deleted since `count` was `earlier`. None if that is too long ago.
   [[nodiscard]] std::optional<bool> has_since(const std::string& id, std::uint64_t earlier) const;
 };
-TROTH_JSON(Deletions, lives, old_results, count, latest_ids)
+TROTH_JSON(Deletions, lives, old_results, count, latest_ids, latest_lives)
 
 inline constexpr const char* deletions_key = "deleted";
 

@@ -164,6 +164,9 @@ Names Placement::acceptable(const Fleet& fleet) const {
 
 // The one that it had, or else the next by name. One that could not take over comes last.
 std::string Placement::spare_for(const std::string& machine, const Fleet& fleet) const {
+  for (const Standing& other : fleet) {
+    if (wants_benched_ && other.up && other.name != machine && has(sought_, other.name)) return other.name;
+  }
   const auto cost = [&](const Standing& other) {
     const bool had = previous_.size() == 2 && previous_.back() == other.name;
     return std::tuple(other.benched && !(had && wants_benched_), refused_.contains(other.name),

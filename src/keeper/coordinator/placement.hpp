@@ -55,6 +55,8 @@ class Placement {
   // Whether it takes machines that sit out or retire, as it does to look for a checkpoint. From then on it
   // leaves those that retire one at a time, since several may have both copies of a part.
   void want_benched(bool wanted);
+  // Meanwhile a lone machine has one of these for its spare.
+  void seek_checkpoint_on(Names holders) { sought_ = std::move(holders); }
 
   // The machines by which the job is judged: if it fails on these, the fault is its own.
   [[nodiscard]] Names candidates(const Fleet& fleet) const;
@@ -111,6 +113,7 @@ class Placement {
   bool needs_spare_;  // for checkpoint copies, when it runs on one machine
   Instant submitted_at_;
   Names previous_;
+  Names sought_;
   std::size_t previous_working_ = 0;
   FaultRecord faults_;
   std::set<std::string> refused_;

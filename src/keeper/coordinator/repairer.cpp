@@ -68,6 +68,9 @@ bool Repairer::is_spent(const Stray& stray) const {
   const bool deleted = stray.is_result ? std::ranges::count(deleted_.old_results, hash) > 0
                                        : std::ranges::count(deleted_.latest_ids, stray.job) > 0;
   if (stray.life.empty() && deleted) return true;
+  if (const auto later = deleted_.latest_lives.find(stray.job);
+      !stray.is_result && later != deleted_.latest_lives.end() && began_before(stray.life, later->second))
+    return true;
   const auto found = jobs_.find(stray.job);
   if (found == jobs_.end() || !found->second->accepted()) return false;
   const JobRecord& record = found->second->record();
