@@ -9,6 +9,8 @@
 #include <csignal>
 #include <set>
 
+#include "keeper/membership/identity.hpp"
+
 namespace troth::cli {
 
 using namespace std::chrono_literals;
@@ -40,6 +42,13 @@ std::string setting_of(const fs::path& folder, const char* name) {
   const Json config =
       Json::parse(keeper::read_text(folder / keeper::config_file).value_or(""), nullptr, false);
   return config.is_object() ? config.value(name, "") : "";
+}
+
+// For a folder whose path does not tell, since it may be a copy on another host.
+bool runs_in_another_folder(const keeper::Tls& tls, const Json& machine, const fs::path& folder) {
+  const std::string boot = keeper::last_boot_in(folder);
+  return !boot.empty() && keeper::has_namesake_at(tls, machine.at("address"), machine.at("name"), boot) &&
+         boot == keeper::last_boot_in(folder);  // or it has only just started here
 }
 
 // The cluster that most of the first few keepers in `dir` belong to, or "", which any will answer.
@@ -147,10 +156,17 @@ void Client::refuse_if_copy() {
     const fs::path original = machine.value("dir", "");
     if (own == by_name.end() || original.empty()) continue;
     std::error_code absent;
-    if (fs::equivalent(own->second, original, absent)) return void(may_be_copy_ = false);
-    // The folder of a keeper that is down may have been moved here.
-    if (machine.at("state") != "down" || fs::exists(original / keeper::config_file, absent))
-      copy = fmt::format("{} is a copy of {}", own->second.string(), original.string());
+    const bool is_down = machine.at("state") == "down";
+    if (!fs::equivalent(own->second, original, absent)) {
+      // The folder of a keeper that is down may have been moved here.
+      if (!is_down || fs::exists(original / keeper::config_file, absent))
+        copy = fmt::format("{} is a copy of {}", own->second.string(), original.string());
+    } else if (!is_down) {
+      if (!runs_in_another_folder(tls_, machine, own->second)) return void(may_be_copy_ = false);
+      copy = fmt::format("{} is a copy of the folder at {}", original.string(),
+                         machine.at("address").get<std::string>());
+      break;
+    }
   }
   may_be_copy_ = !copy.empty();
   if (!may_be_copy_) return;

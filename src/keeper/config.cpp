@@ -119,6 +119,13 @@ Descriptor lock_folder(const fs::path& dir) {
   return file;
 }
 
+void sign_lock(const Descriptor& lock, const std::string& boot) {
+  if (::ftruncate(lock.get(), 0) == 0 && ::pwrite(lock.get(), boot.data(), boot.size(), 0) > 0)
+    ::fdatasync(lock.get());  // for other hosts that share the folder
+}
+
+std::string last_boot_in(const fs::path& dir) { return read_text(dir / lock_file).value_or(""); }
+
 bool is_locked_elsewhere(const fs::path& dir) {
   const std::optional<flock> lock = lock_on(dir);
   return lock && lock->l_pid <= 0;

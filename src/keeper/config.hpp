@@ -68,6 +68,10 @@ void make_private_folder(const fs::path& dir);
 
 // Held by the folder's keeper until it exits. Throws if another has it.
 [[nodiscard]] Descriptor lock_folder(const fs::path& dir);
+// Notes in the held lock which run of the keeper has it, if the disk has room.
+void sign_lock(const Descriptor& lock, const std::string& boot);
+// The last that was noted, or "". Requires: this process does not hold the lock.
+[[nodiscard]] std::string last_boot_in(const fs::path& dir);
 // Whether the folder's keeper is running on another host, which shares it.
 [[nodiscard]] bool is_locked_elsewhere(const fs::path& dir);
 // The process id of the folder's keeper, if it is running.

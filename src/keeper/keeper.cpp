@@ -323,6 +323,7 @@ void run_keeper(const fs::path& dir, Config config, RunOptions options) {
   const std::uint64_t generation = credentials.generation();
   // Keepers that were started one by one on a host may each have other cores.
   const std::string boot = security::random_hex(8);
+  sign_lock(lock, boot);
   const std::string host =
       config.machines_on_host > 1 ? read_text("/proc/sys/kernel/random/boot_id").value_or("") : boot;
   const fs::path checkpoints = make_checkpoint_folder(dir, config, credentials);

@@ -1,8 +1,9 @@
 """Commands that are given a copy of a cluster's folder, while the original runs."""
 
 import shutil
+import subprocess
 
-from harness import ClusterTest
+from harness import BIN, ClusterTest
 
 
 class CopyTest(ClusterTest):
@@ -28,6 +29,15 @@ class CopyTest(ClusterTest):
             self.assertEqual([machine["state"] for machine in self.status()["machines"]], ["up", "up"])
         address = self.machine("m0")["address"]
         self.assertEqual(self.succeed("result", "--dir", self.backup, "--connect", address, "nightly"), "tuesday\n")
+
+    def test_a_backup_at_the_originals_path_on_another_host(self) -> None:
+        if subprocess.run(["unshare", "-m", "true"], capture_output=True, check=False).returncode != 0:
+            self.skipTest("needs root, to mount the backup")
+        script = 'mount --bind "$1" "$2" && "$0" down --dir "$2" && "$0" result --dir "$2" nightly'
+        command = ["unshare", "-m", "sh", "-c", script, BIN / "troth", self.backup, self.dir]
+        self.assertEqual(subprocess.check_output(command, env=self.environment, text=True), "monday\n")
+        self.assertEqual(self.troth("result", "nightly"), "tuesday\n")
+        self.assertEqual([machine["state"] for machine in self.status()["machines"]], ["up", "up"])
 
     def test_the_original_is_stopped_while_its_copy_runs(self) -> None:
         self.troth("down")
