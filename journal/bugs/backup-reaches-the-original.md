@@ -7,4 +7,4 @@
 - **Test.** tests/launching/test_copies.py.
 - **What failed.** At first a keeper's redirection counted as the cluster's answer, so `result` did not go on to the stored copy.
 - **Cost.** A synced write when a keeper starts. Up to two more requests, from a folder whose keepers have all stopped. A shared folder that is mounted at another path, and whose locks do not show, needs `--connect`.
-- **Left.** At the original's very path on another host, a copy still reaches the original if an earlier version wrote it, or if it was taken while its keeper ran and that has not been restarted. Nothing in it differs from a shared folder whose locks do not show.
+- **Left.** At the original's very path on another host, a copy still reaches the original if an earlier version wrote it, or if it was taken while its keeper ran and that has not been restarted. Nothing in it differs from a shared folder whose locks do not show. See tests/open/test_backups.py.

@@ -1,4 +1,4 @@
-// What `run` does for a machine that stops, whether ssh or Slurm started it. No operator is there to do it.
+// What `run` does for a machine that stops, however it was started. No operator is there to do it.
 #pragma once
 
 #include "cli/client.hpp"

@@ -5,6 +5,7 @@
 #include "cli/job_folder.hpp"
 #include "cli/lease.hpp"
 #include "cli/logs.hpp"
+#include "cli/lost_machines.hpp"
 #include "cli/options.hpp"
 #include "cli/output.hpp"
 #include "cli/remote_cluster.hpp"
@@ -78,6 +79,8 @@ class OwnCluster {
       hosts_.emplace(cluster, temporary ? RemoteCluster::Life::temporary : RemoteCluster::Life::leased);
     } else {
       start_cluster(cluster, lease_.leash());
+      for (const fs::path& folder : keeper_folders(dir()))
+        keepers_.emplace_back(folder, folder.filename(), lease_.leash());
     }
   }
 
@@ -98,6 +101,7 @@ class OwnCluster {
     try {
       Json job = await_delivery(client, id, [this] {
         if (hosts_) hosts_->watch();
+        for (KeeperReviver& keeper : keepers_) (void)keeper.keep_alive();
       });
       if (lacked_standard_input(job)) return job;  // and another follows
       if (checkpoints_) checkpoints_->note_ended(job.at("state"));
@@ -116,6 +120,7 @@ class OwnCluster {
   std::optional<LastingCheckpoints> checkpoints_;  // before the lease, so that it outlives the keepers
   Lease lease_;
   std::optional<RemoteCluster> hosts_;
+  std::vector<KeeperReviver> keepers_;  // of this host
 };
 
 int run(Options& options) {

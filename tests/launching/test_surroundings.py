@@ -106,6 +106,16 @@ class ResultTest(ShellTest):
         report = json.loads(self.shell("run --machines 2 --json -- guest sum").stdout)
         self.assertTrue(report["copies_share_file_system"])
 
+    def test_run_starts_a_killed_keeper_again(self) -> None:
+        held = self.scripted("--until", self.release_file)
+        run = self.start("run", "--machines", 2, "--workers", 1, "--nodes", 1, *held)
+        eventually("the job saves", lambda: list(self.scratch.glob("tmp/*/machines/*/checkpoints/*/parts/*")))
+        self.dir = next(self.scratch.glob("tmp/troth-run-*"))
+        self.kill_machines("m1")
+        self.release()
+        output, errors = run.communicate(timeout=90)
+        self.assertEqual((run.returncode, output), (0, "hello\n"), errors)
+
     def test_an_interrupted_run_prints_the_output(self) -> None:
         run = self.start("run", "--workers", 1, "--nodes", 1, "--", GUEST, "hold", self.release_file)
         eventually("it prints", lambda: any(log.read_text() for log in self.scratch.rglob("logs/*/*.log")))
