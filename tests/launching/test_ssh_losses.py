@@ -1,6 +1,7 @@
 """`run --hosts`, when a session, a keeper or the launcher's network is lost."""
 
 import contextlib
+import glob
 import json
 import os
 import pathlib
@@ -36,10 +37,14 @@ class Relay:
 
 
 class LossTest(SshLab):
+    def find(self, pattern: str) -> list[str]:
+        """Unlike Path.glob(), it passes over folders that go as it looks."""
+        return glob.glob(pattern, root_dir=self.scratch, recursive=True)
+
     def start_held(self, *options: object) -> "subprocess.Popen[str]":
         self.hosts.write_text("alpha slots=1\nbeta slots=1\n")
         command = self.start("run", *self.options, *options, "--json", *self.scripted("--until", self.release_file))
-        eventually("the job saves", lambda: list(self.scratch.glob("**/checkpoints/*/parts/*")))
+        eventually("the job saves", lambda: self.find("**/checkpoints/*/parts/*"))
         return command
 
     def kill_ssh(self, host: str) -> None:
@@ -62,7 +67,7 @@ class LossTest(SshLab):
     def lose(self, host: str) -> None:
         command = self.start_held()
         self.kill_ssh(host)
-        eventually("its folder goes", lambda: len(list(self.scratch.glob("tmp/*/machines/this/keeper.json"))) == 1)
+        eventually("its folder goes", lambda: len(self.find("tmp/*/machines/this/keeper.json")) == 1)
         self.finish(command)
 
     def test_the_job_outlives_the_first_session_of_two(self) -> None:

@@ -1,6 +1,7 @@
 """What a program gets from its surroundings, and what the user gets back, directly and on a cluster."""
 
 import base64
+import glob
 import json
 import os
 import pathlib
@@ -109,7 +110,7 @@ class ResultTest(ShellTest):
     def test_run_starts_a_killed_keeper_again(self) -> None:
         held = self.scripted("--until", self.release_file)
         run = self.start("run", "--machines", 2, "--workers", 1, "--nodes", 1, *held)
-        eventually("the job saves", lambda: list(self.scratch.glob("tmp/*/machines/*/checkpoints/*/parts/*")))
+        eventually("the job saves", lambda: glob.glob("tmp/*/machines/*/checkpoints/*/parts/*", root_dir=self.scratch))
         self.dir = next(self.scratch.glob("tmp/troth-run-*"))
         self.kill_machines("m1")
         self.release()
