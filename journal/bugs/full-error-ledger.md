@@ -15,4 +15,4 @@ and a task that finds that full waits for the waves. A replay's catches are not 
 
 **Cost.** Up to a fortieth of a budget of over 128 MiB, in a job that throws that many errors. Tasks that catch thousands of errors wait while any machine is paused.
 
-**Limit.** Errors that are thrown while the ledger is full of uncaught ones lose their messages. Repeated catches may then make the count too low.
+**Left**, in `tests/open/test_errors.py`. Errors that are thrown while the ledger is full of uncaught ones lose their messages. Repeated catches may then make the count too low.

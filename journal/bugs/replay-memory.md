@@ -8,7 +8,7 @@
 
 The bound was 256 KiB at first. A model testing the core then sent a job to its root with 85 MiB of values of 128 KiB, made after its root had read and dropped 80 MiB. Smaller blocks [followed](replay-small-buffers.md).
 
-A coroutine that both keeps a buffer and has passed it on still has two copies after a restore.
+A coroutine may also [keep what it has passed on](own-table-twice.md).
 
 **Tests.** `test_a_replay_does_not_need_room_for_a_second_copy_of_what_it_made` and `test_small_buffers_that_came_after_a_large_one`.
 

@@ -21,4 +21,4 @@ A listed block could not be updated in place, so listing more would have made `w
 
 **Cost.** A pulled value takes one fetch for each buffer of 64 KiB or more, where those under 256 KiB shared one. After a restore, each replayed, loaded or arriving buffer of 4 KiB or more takes one more lookup.
 
-**Left.** A coroutine that keeps a buffer which it made itself and passed on still has two copies; see [replay-memory.md](replay-memory.md).
+A buffer that the coroutine made itself [followed](own-table-twice.md).

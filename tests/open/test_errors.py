@@ -1,4 +1,4 @@
-"""Open bugs in when a job ends with an error."""
+"""Open bugs in when a job ends with an error, and in what it says of errors."""
 
 from harness import BIN, ClusterTest, eventually
 
@@ -12,3 +12,8 @@ class ErrorTest(ClusterTest):
         eventually("it has begun", self.release_file.with_name(f"{self.release_file.name}.held").exists)
         self.attempt("wait", "--dir", self.dir, job, "--timeout", 5)
         self.assertEqual(self.job(job)["state"], "failed", "the doomed job runs on")
+
+    def test_an_unread_error_that_finds_the_ledger_full_keeps_its_message(self) -> None:
+        self.up(1, "--memory", "64M")
+        report = self.wait(self.troth("submit", "--", MISHAPS, "catch_late", self.release_file).strip())
+        self.assertIn("the unread one", report["unread_errors"]["first"][0], "its message is lost")

@@ -1,5 +1,7 @@
 """A coroutine can be saved only as all that it has awaited."""
 
+import os
+import signal
 import time
 
 from harness import BIN, ClusterTest, eventually
@@ -22,3 +24,15 @@ class HistoryTest(ClusterTest):
         time.sleep(5)
         # One may have been under way.
         self.assertGreater(self.job(job)["checkpoints"], before + 1, "checkpoints have stopped")
+
+    def test_a_table_that_a_coroutine_made_and_gave_to_another_is_restored_once(self) -> None:
+        self.environment["TROTH_CHECKPOINT_MS"] = "100"
+        self.up(1, "--memory", "64M")
+        job = self.troth("submit", "--", BIN.parent / "tests/crowds", "lent_table", self.release_file, 23).strip()
+        eventually("it has lent it", self.release_file.with_name(f"{self.release_file.name}.full").exists)
+        self.await_checkpoint(job)
+        self.await_checkpoint(job)
+        os.kill(self.machine("m0")["node_pids"][0], signal.SIGKILL)
+        self.await_checkpoint(job, 2)
+        self.release()
+        self.assertGreater(self.wait(job)["restored_tasks"], 0, "it started again from its root")

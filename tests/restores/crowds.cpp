@@ -210,10 +210,22 @@ Table table_of(long mebibytes, std::size_t part_words) {
 
 long look_up(const Table& table) { return table.back()[0]; }
 
+long look_up_later(const Table& table, long /*gate*/) { return look_up(table); }
+
 task<long> pass_on_small_rows(Job job) {
   const future<Table> table = troth::ready(table_of(job.count, 2 * kibibyte));
   job.announce();
   co_return co_await job.open + co_await spawn<look_up>(table);
+}
+
+// It fills a table, passes it on, and keeps it too.
+template <bool AsArgument, std::size_t PartWords>
+task<long> keep_own_table(Job job) {
+  const Table table = table_of(job.count, PartWords);
+  const future<Table> value = troth::ready(AsArgument ? Table{filled(1, 1)} : table);
+  const future<long> later = spawn<look_up_later>(AsArgument ? table : Table{filled(1, 1)}, job.open);
+  job.announce();
+  co_return co_await later + co_await spawn<look_up>(value) + look_up(table);
 }
 
 task<long> keep_table(Table table, future<Table> same, troth::promise<long> arrived, future<long> open) {
@@ -221,6 +233,17 @@ task<long> keep_table(Table table, future<Table> same, troth::promise<long> arri
   arrived.set_value(0);
   co_await open;
   co_return before + co_await spawn<look_up>(here, same) + look_up(table);
+}
+
+task<long> lend_own_table(Job job) {
+  const Table table = table_of(job.count, 128 * kibibyte);
+  troth::promise<long> arrived;
+  const future<long> arrival = arrived.get_future();
+  const future<long> kept =
+      spawn<keep_table>(table, spawn<table_of>(1L, mebibyte), std::move(arrived), job.open);
+  co_await arrival;
+  job.announce();
+  co_return co_await kept + look_up(table);
 }
 
 task<long> await_table(future<Table> table, troth::promise<long> arrived, future<long> open) {
@@ -375,6 +398,9 @@ future<long> root(const std::vector<std::string>& arguments) {
       {"input_tiles", start<kept_table<Way::input, 128 * kibibyte>>},
       {"small_rows", start<pass_on_small_rows>},
       {"part_of_a_block", start<part_of_a_block>},
+      {"own_value", start<keep_own_table<false, 23 * mebibyte>>},
+      {"own_argument", start<keep_own_table<true, 32 * kibibyte>>},
+      {"lent_table", start<lend_own_table>},
       {"handed_on", start<handed_on>},
       {"parts", start<parts_after_an_input>},
       {"held_blocks", start<blocks<hold_a_block>>},

@@ -89,6 +89,12 @@ class MemoryTest(CrowdTest):
     def test_small_buffers_that_came_after_a_large_one(self) -> None:
         self.assert_fits_again("parts", 40, 1)
 
+    def test_a_table_that_a_coroutine_made_and_keeps_is_also_a_value(self) -> None:
+        self.assert_fits_again("own_value", 23, 3)
+
+    def test_a_table_that_a_coroutine_made_and_keeps_is_also_an_argument(self) -> None:
+        self.assert_fits_again("own_argument", 23, 3)
+
     def test_coroutines_that_allocate_under_a_lock(self) -> None:
         self.assert_fits_again("locks", 4, 4, workers=4)
 

@@ -7,6 +7,7 @@ namespace troth::runtime {
 namespace {
 
 constexpr std::size_t least_sweep_bytes = std::size_t{1} << 20;
+constexpr std::size_t hashed_bytes = std::size_t{256} << 10;  // at a time
 constexpr std::chrono::microseconds nap{200};
 
 }  // namespace
@@ -38,14 +39,36 @@ void DiskBlocks::sort(ThreadContext& context, const std::function<Block*(const B
   for (Entry& entry : entries_.items()) entry.block = in_memory(entry.name);
 }
 
+// Reads the rest of the block's record, without keeping it.
+Block* DiskBlocks::find_made(ThreadContext& context, RecordReader& in, const BlockName& name) {
+  const std::size_t bytes = in.left();
+  XXH3_state_t hash{};
+  XXH3_128bits_reset(&hash);
+  for (std::vector<std::byte> some(std::min(bytes, hashed_bytes)); in.left() != 0;) {
+    some.resize(std::min(some.size(), in.left()));
+    in.read(some);
+    XXH3_128bits_update(&hash, some.data(), some.size());
+  }
+  in.end();
+  return SharedBuffers(context).adopt_made(XXH3_128bits_digest(&hash), bytes, name);
+}
+
 Block& DiskBlocks::read(ThreadContext& context, const Entry& entry) const {
   const File& file = files_.items()[entry.file];
   const RecordFile records = file.record_file();
-  Block& block = *blaming(records.name, [&] {
+  const auto open = [&] {
     RecordReader in(*context.domain().attempt.disk, records, {entry.offset, entry.index});
     in.begin();
     if (in.get<RecordKind>() != RecordKind::block || in.get<BlockName>() != entry.name)
       throw Malformed("a block's name is damaged");
+    return in;
+  };
+  Block& block = *blaming(records.name, [&] {
+    if (have_replays_ended_ && SharedBuffers(context).may_have_made(entry.size_bits)) {
+      RecordReader in = open();
+      if (Block* const made = find_made(context, in, entry.name)) return made;
+    }
+    RecordReader in = open();
     return &read_block_contents(context, in, entry.name);
   });
   if (file.adopted != nullptr) block.spilled_in.store(file.adopted->number, std::memory_order_relaxed);

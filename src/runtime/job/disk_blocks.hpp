@@ -28,6 +28,8 @@ class DiskBlocks {
   void sweep(ThreadContext& context, std::size_t bytes);
   // Drops a spill's block if the caller is its only other holder.
   void uncache(ThreadContext& context, Block& block);
+  // From now on, a block that a replay has made again is taken instead of the saved one.
+  void end_replays() { have_replays_ended_ = true; }
   void clear(ThreadContext& context);
 
  private:
@@ -55,6 +57,7 @@ class DiskBlocks {
     return files_.items()[entry.file].spill.serial != 0;
   }
   [[nodiscard]] Entry& entry_of(const BlockName& name) const;
+  static Block* find_made(ThreadContext& context, RecordReader& in, const BlockName& name);
   Block& read(ThreadContext& context, const Entry& entry) const;
   // Requires: lock_.
   void sweep_before(ThreadContext& context, std::size_t bytes);
@@ -66,6 +69,7 @@ class DiskBlocks {
   SharedVector<Entry*> borrowed_;  // those of spills that are in memory
   std::size_t borrowed_bytes_ = 0;
   std::size_t next_sweep_bytes_ = 0;
+  bool have_replays_ended_ = false;
 };
 
 }  // namespace troth::runtime

@@ -47,6 +47,11 @@ NamedBuffers aliases_of(const Address& promise, Parcel& value) {
   return aliases;
 }
 
+// No buffer of a value has this index.
+BufferName name_by_contents(const XXH128_hash_t& hash) {
+  return {{hash.low64, hash.high64}, BufferName::alias_bit | BufferName::alias_bit >> 1};
+}
+
 std::uint64_t hash_of(const BufferName& name) { return child_name(hash_value(name.block), name.offset); }
 
 bool retain_if_alive(Block& block) {
@@ -163,6 +168,10 @@ void SharedBuffers::grow() {
 void SharedBuffers::add(const BufferName& name, const Slice& slice) {
   const Listing* const known = find(name);
   if (known != nullptr && known->slice.owner->references.load(std::memory_order_relaxed) != 0) return;
+  insert(name, slice);
+}
+
+void SharedBuffers::insert(const BufferName& name, const Slice& slice) {
   if (table_.count++ == table_.buckets.size()) grow();
   Listing& listing = *context_.create<Listing>();
   listing = {name, slice, bucket(name), slice.owner->listed.load(std::memory_order_relaxed)};
@@ -209,6 +218,34 @@ void SharedBuffers::use_aliases(const Address& promise, Parcel& value) {
       names.insert(named, alias);
     }
   }
+}
+
+void SharedBuffers::list_made(Parcel& parcel) {
+  if (!may_have_names(parcel)) return;
+  for (const Slice& slice : parcel.buffers()) {
+    if (slice.size < least_named_bytes || slice.size != slice.owner->size) continue;
+    // What it was given has a name.
+    if (slice.owner->serial.load() != 0 || slice.owner->listed.load() != nullptr) continue;
+    const BufferName name = name_by_contents(XXH3_128bits(slice.data, slice.size));
+    table_.made_widths.fetch_or(std::uint64_t{1} << std::bit_width(slice.size));
+    const std::lock_guard hold(table_.lock);
+    insert(name, slice);
+  }
+}
+
+bool SharedBuffers::may_have_made(std::uint64_t size_bits) const {
+  return (table_.made_widths.load() >> size_bits & 1) != 0;
+}
+
+Block* SharedBuffers::adopt_made(const XXH128_hash_t& hash, std::size_t bytes, const BlockName& name) {
+  const std::lock_guard hold(table_.lock);
+  const Listing* const made = find(name_by_contents(hash));
+  if (made == nullptr || made->slice.size != bytes || !retain_if_alive(*made->slice.owner)) return nullptr;
+  Block& block = *made->slice.owner;
+  remove(block);
+  block.serial.store(name.serial, std::memory_order_relaxed);
+  block.space = static_cast<Space>(name.space);
+  return &block;
 }
 
 void SharedBuffers::unlist(Block& block) {

@@ -10,7 +10,10 @@
 //
 // Other buffers lose their names in a checkpoint. Those that a replay was given are listed under an *alias*,
 // made of their promise's address, so that the promise's value is not fetched or loaded beside them.
+// Those that it made and passed on are listed under a hash of their contents, for the same reason.
 #pragma once
+
+#include <xxhash.h>
 
 #include <boost/container/small_vector.hpp>
 
@@ -56,6 +59,8 @@ struct BufferTable {
   SharedVector<detail::Listing*> buckets;  // none, or a power of two
   std::size_t count = 0;
   std::atomic<bool> has_had_aliases{false};
+  std::atomic<std::uint64_t> made_widths{
+      0};  // a bit for the bit_width of each size that list_made() has seen
 };
 
 class SharedBuffers {
@@ -96,6 +101,13 @@ class SharedBuffers {
   // For the value that this thread read last. Those of its buffers that have aliases here become known.
   void use_aliases(const Address& promise, Parcel& value);
 
+  // For a parcel that a replay passes on.
+  void list_made(Parcel& parcel);
+  [[nodiscard]] bool may_have_made(std::uint64_t size_bits) const;
+  // Gives `name` to a block that a replay made with these contents, and returns it with a reference; or null.
+  // Requires: the replays have ended.
+  Block* adopt_made(const XXH128_hash_t& hash, std::size_t bytes, const BlockName& name);
+
   // How much of the parcel `to` has been sent before, and so is likely to have.
   [[nodiscard]] std::size_t bytes_sent_before(Parcel& parcel, DomainIndex to) const;
   void note_sent(Parcel& parcel, DomainIndex to) const;
@@ -106,6 +118,8 @@ class SharedBuffers {
   [[nodiscard]] detail::Listing* find(const BufferName& name) const;
   void grow();
   void add(const BufferName& name, const Slice& slice);
+  // Even if another has the name.
+  void insert(const BufferName& name, const Slice& slice);
   void remove(Block& block);
 
   ThreadContext& context_;

@@ -187,6 +187,7 @@ void Recorder::note_padded(Parcel& parcel, Bytes part, std::uint64_t digest) {
 }
 
 void Recorder::effect(std::uint32_t kind, Parcel& parcel) {
+  if (replaying()) SharedBuffers(context_).list_made(parcel);
   history_->effects = child_name(history_->effects + (std::uint64_t{parcel.total_bytes} << 32), kind);
   // Each of these hashes what lies before a place, and has not been hashed or passed over.
   const std::byte* byte = parcel.body;

@@ -1,0 +1,15 @@
+# A buffer that a coroutine had made, passed on and kept was there once more after a restore
+
+**Found by** a model that followed up [table-twice.md](table-twice.md). A coroutine with a table of 23 MiB fitted 64 MiB, but a killed node sent the job to its root.
+
+**Cause.** The replay made the table again, and the value or task that had been given it loaded the saved block beside that.
+
+**Fix.** A replay lists each buffer of 4 KiB or more that it passes on under a 128-bit hash of its contents. After the replays, a saved block with the same hash and size is not loaded: the replay's block takes its name.
+
+**Rejected.** Listing it under its promise's address would cover no arguments, and would give other replays bytes that are not yet checked.
+
+**Tests.** The two `test_a_table_that_a_coroutine_made_and_keeps_*` in tests/restores.
+
+**Cost.** A replay hashes what it passes on once more, and a restore reads blocks of like sizes once more.
+
+**Left**, in `tests/open/test_histories.py`. Replays run side by side, so a coroutine that was given the table still loads a copy of its own. So do buffers under 4 KiB.
