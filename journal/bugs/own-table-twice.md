@@ -8,6 +8,9 @@
 
 **Rejected.** Listing it under its promise's address would cover no arguments, and would give other replays bytes that are not yet checked.
 
+Blocks of equal contents, such as zeros, first had one name, so freeing them took quadratic time. They are now numbered. A pointer back from each listing also mended that, but made every listing larger.
+That shifted the simulator's schedule, and `PushesFillTheReceiverOfManyReadyTasks` met a seed with a peak of 24.1 MiB in 24.
+
 **Tests.** The two `test_a_table_that_a_coroutine_made_and_keeps_*` in tests/restores.
 
 **Cost.** A replay hashes what it passes on once more, and a restore reads blocks of like sizes once more.

@@ -19,6 +19,8 @@ using detail::Listing;
 
 constexpr std::size_t least_buckets = 32;
 constexpr int longest_search = 8;
+// In the offset of an alias. No buffer of a value has such an index.
+constexpr std::uint64_t by_contents = BufferName::alias_bit | BufferName::alias_bit >> 1;
 // In a cluster of up to this many domains, Block::sent_to has a bit for each. Otherwise it has only the last.
 constexpr std::uint32_t most_marked_peers = 64;
 
@@ -47,10 +49,12 @@ NamedBuffers aliases_of(const Address& promise, Parcel& value) {
   return aliases;
 }
 
-// No buffer of a value has this index.
-BufferName name_by_contents(const XXH128_hash_t& hash) {
-  return {{hash.low64, hash.high64}, BufferName::alias_bit | BufferName::alias_bit >> 1};
+// Blocks of equal contents are numbered, or they would all be in one bucket.
+BufferName name_by_contents(const XXH128_hash_t& hash, std::uint64_t number) {
+  return {{hash.low64, hash.high64}, by_contents | number};
 }
+
+bool is_by_contents(const BufferName& name) { return name.is_alias() && name.offset >= by_contents; }
 
 std::uint64_t hash_of(const BufferName& name) { return child_name(hash_value(name.block), name.offset); }
 
@@ -168,10 +172,6 @@ void SharedBuffers::grow() {
 void SharedBuffers::add(const BufferName& name, const Slice& slice) {
   const Listing* const known = find(name);
   if (known != nullptr && known->slice.owner->references.load(std::memory_order_relaxed) != 0) return;
-  insert(name, slice);
-}
-
-void SharedBuffers::insert(const BufferName& name, const Slice& slice) {
   if (table_.count++ == table_.buckets.size()) grow();
   Listing& listing = *context_.create<Listing>();
   listing = {name, slice, bucket(name), slice.owner->listed.load(std::memory_order_relaxed)};
@@ -186,8 +186,9 @@ void SharedBuffers::list(Parcel& parcel, const NamedBuffers& names) {
 }
 
 void SharedBuffers::list(Block& block) {
-  if (block.size < least_lasting_name_bytes || block.listed.load(std::memory_order_relaxed) != nullptr)
-    return;
+  if (block.size < least_lasting_name_bytes) return;
+  const Listing* const latest = block.listed.load(std::memory_order_acquire);
+  if (latest != nullptr && !is_by_contents(latest->name)) return;
   const std::lock_guard hold(table_.lock);
   add({context_.name_of(block), BufferName::whole}, {&block, block.data(), block.size});
 }
@@ -220,16 +221,28 @@ void SharedBuffers::use_aliases(const Address& promise, Parcel& value) {
   }
 }
 
+std::uint64_t SharedBuffers::next_number(const XXH128_hash_t& hash) const {
+  const auto is_taken = [&](std::uint64_t number) { return find(name_by_contents(hash, number)) != nullptr; };
+  std::uint64_t low = 0;
+  std::uint64_t high = 0;
+  for (; is_taken(high); high = 2 * high + 1) low = high + 1;
+  while (low < high) {
+    const std::uint64_t middle = (low + high) / 2;
+    is_taken(middle) ? low = middle + 1 : high = middle;
+  }
+  return high;
+}
+
 void SharedBuffers::list_made(Parcel& parcel) {
   if (!may_have_names(parcel)) return;
   for (const Slice& slice : parcel.buffers()) {
     if (slice.size < least_named_bytes || slice.size != slice.owner->size) continue;
     // What it was given has a name.
     if (slice.owner->serial.load() != 0 || slice.owner->listed.load() != nullptr) continue;
-    const BufferName name = name_by_contents(XXH3_128bits(slice.data, slice.size));
+    const XXH128_hash_t hash = XXH3_128bits(slice.data, slice.size);
     table_.made_widths.fetch_or(std::uint64_t{1} << std::bit_width(slice.size));
     const std::lock_guard hold(table_.lock);
-    insert(name, slice);
+    add(name_by_contents(hash, next_number(hash)), slice);
   }
 }
 
@@ -239,7 +252,8 @@ bool SharedBuffers::may_have_made(std::uint64_t size_bits) const {
 
 Block* SharedBuffers::adopt_made(const XXH128_hash_t& hash, std::size_t bytes, const BlockName& name) {
   const std::lock_guard hold(table_.lock);
-  const Listing* const made = find(name_by_contents(hash));
+  const std::uint64_t next = next_number(hash);
+  const Listing* const made = next != 0 ? find(name_by_contents(hash, next - 1)) : nullptr;
   if (made == nullptr || made->slice.size != bytes || !retain_if_alive(*made->slice.owner)) return nullptr;
   Block& block = *made->slice.owner;
   remove(block);

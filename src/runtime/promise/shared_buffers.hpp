@@ -118,8 +118,8 @@ class SharedBuffers {
   [[nodiscard]] detail::Listing* find(const BufferName& name) const;
   void grow();
   void add(const BufferName& name, const Slice& slice);
-  // Even if another has the name.
-  void insert(const BufferName& name, const Slice& slice);
+  // A number that no block of these contents has, and that is 0 or follows one that some block has.
+  [[nodiscard]] std::uint64_t next_number(const XXH128_hash_t& hash) const;
   void remove(Block& block);
 
   ThreadContext& context_;
