@@ -6,7 +6,7 @@
 
 **Cause.** Histories were allowed a quarter of the disk's room, and one that passed that was dropped. The rest was meant for copies, checkpoints and the result, whether or not they needed it.
 
-**Fix.** Histories may take half of the room. They also leave the 256 MiB that checkpoints always do, plus room for the next checkpoint: twice the budget, or a quarter of the room if that is less.
+**Fix.** Histories may take half of the room. In a job of several machines that half includes the copies of another's, so a machine's own still get a quarter. They also leave the 256 MiB that checkpoints always do, plus room for the next checkpoint: twice the budget, or a quarter of the room if that is less.
 That alone made a job hang, since its last checkpoint kept the ended history and the result no longer fitted. So a job's checkpoint files are deleted if its result,
 or the result's copy, fits only without them.
 
@@ -17,7 +17,7 @@ Histories cannot give way to such a write: it comes with no warning, and the roo
 
 **Tests.** `tests/restores/test_small_disks.py`.
 
-**Cost.** Beside a long history, other writers are sure of half of the room where they had three quarters. One `statvfs` for each batch of a result's pieces. A fault after a checkpoint has given way, and before the result has both copies, may send the job back to its root.
+**Cost.** Beside a long history, a job of one machine leaves other writers half of the room, on its own disk and on its spare's, where it left three quarters. One `statvfs` for each batch of a result's pieces. A fault after a checkpoint has given way, and before the result has both copies, may send the job back to its root.
 Sizes are known only 4,096 pieces ahead, so a checkpoint may be deleted for a result that then does not fit.
 
 **Left**, in `tests/open/test_histories.py`. A history that fits in neither place, or whose write fails, is dropped for good, and checkpoints wait for its coroutine to end. A frame cannot be saved in any other form.

@@ -346,6 +346,12 @@ task<long> hold_a_block(troth::promise<long> arrived, future<long> open) {
   co_return block[0];
 }
 
+task<long> await_330_mebibytes(troth::promise<long> arrived, future<long> open) {
+  for (int i = 0; i < 330; ++i) co_await spawn<filled>(here, mebibyte, 1L);
+  arrived.set_value(0);
+  co_return co_await open;
+}
+
 long use(const Block& block, long /*gate*/) { return block[0]; }
 
 future<long> wait_with_a_block(troth::promise<long> arrived, future<long> open) {
@@ -403,6 +409,7 @@ future<long> root(const std::vector<std::string>& arguments) {
       {"lent_table", start<lend_own_table>},
       {"handed_on", start<handed_on>},
       {"parts", start<parts_after_an_input>},
+      {"long_histories", start<blocks<await_330_mebibytes>>},
       {"held_blocks", start<blocks<hold_a_block>>},
       {"passed_blocks", start<blocks<wait_with_a_block>>}};
   return cases.at(arguments.at(0))(job_of(arguments));

@@ -15,16 +15,16 @@ MIB = 1 << 20
 
 
 class CrowdTest(ClusterTest):
-    def full(self, case: str, count: int) -> str:
+    def full(self, case: str, count: int, *options: object) -> str:
         self.environment["TROTH_CHECKPOINT_MS"] = "500"
-        job = self.troth("submit", "--", CROWDS, case, self.release_file, count).strip()
+        job = self.troth("submit", *options, "--", CROWDS, case, self.release_file, count).strip()
         full = pathlib.Path(f"{self.release_file}.full")
         eventually("it is full", lambda: full.exists() or self.job(job)["state"] == "failed")
         self.assertTrue(full.exists(), self.job(job))
         return job
 
-    def saved_at_its_fullest(self, case: str, count: int) -> str:
-        job = self.full(case, count)
+    def saved_at_its_fullest(self, case: str, count: int, *options: object) -> str:
+        job = self.full(case, count, *options)
         # The first may have been cut earlier.
         self.await_checkpoint(job)
         self.await_checkpoint(job)

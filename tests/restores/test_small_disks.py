@@ -27,6 +27,15 @@ class SmallDiskTest(CrowdTest):
         self.full("long_history", 560)
         self.assertGreater(shutil.disk_usage(self.folder("m0")).free, 450 * MIB)
 
+    def test_histories_and_their_copies_leave_half_of_each_disk_to_others(self) -> None:
+        self.mount("m0", 1000)
+        self.mount("m1", 1000)
+        self.up(2, "--memory", "64M")
+        job = self.full("long_histories", 2)
+        before = self.job(job)["checkpoints"]
+        eventually("the copies are made or refused", lambda: (now := self.job(job))["note"] or now["checkpoints"] > before + 1)
+        self.assertGreater(shutil.disk_usage(self.folder("m0")).free, 400 * MIB)
+
     def test_a_history_outlasts_a_disk_that_is_full_for_a_while(self) -> None:
         self.mount("m0", 200)
         self.up(1, "--memory", "128M")
@@ -49,7 +58,7 @@ class SmallDiskTest(CrowdTest):
         self.mount("m0", 800)
         self.mount("m1", 800)
         self.up(2, "--memory", "64M")
-        job = self.saved_at_its_fullest("history_and_file", 350)
+        job = self.saved_at_its_fullest("history_and_file", 350, "--machines", 1)
         self.release()
         report = self.wait(job)
         self.assertEqual(report["attempts"], 1, report["history"])

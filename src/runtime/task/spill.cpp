@@ -7,8 +7,10 @@
 namespace troth::runtime {
 namespace {
 
-// The rest is for what tasks write, other jobs' inputs, and the copies of other machines' histories.
-constexpr std::uint64_t share_of_disk = 2;
+// Half of a disk is for what tasks write, and for other jobs. With several domains, half of the rest is for
+// the copies of another's histories.
+constexpr std::uint64_t lone_share_of_disk = 2;
+constexpr std::uint64_t share_of_disk = 4;
 // A checkpoint keeps a history's files until the next has been written beside them. For that, histories leave
 // this many budgets free, or one part in this many of the room if that is less.
 constexpr std::uint64_t spared_budgets = 2;
@@ -85,7 +87,8 @@ bool Spills::disk_has_room(std::span<Block* const> blocks) const {
       std::min(spared_budgets * domain.budget.limit(), (room + spilled) / spared_share);
   const std::uint64_t bytes = bytes_of(blocks);
   return bytes + spared <= room &&
-         spilled + bytes <= (launch::spare_disk_bytes + room + spilled) / share_of_disk;
+         spilled + bytes <= (launch::spare_disk_bytes + room + spilled) /
+                                (domain.alone() ? lone_share_of_disk : share_of_disk);
 }
 
 bool Spills::is_memory_wanted() const {
