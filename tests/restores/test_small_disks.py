@@ -33,7 +33,7 @@ class SmallDiskTest(CrowdTest):
         self.up(2, "--memory", "64M")
         job = self.full("long_histories", 2)
         before = self.job(job)["checkpoints"]
-        eventually("the copies are made or refused", lambda: (now := self.job(job))["note"] or now["checkpoints"] > before + 1)
+        eventually("it is saved, or not", lambda: self.job(job)["note"] or self.job(job)["checkpoints"] > before + 1)
         self.assertGreater(shutil.disk_usage(self.folder("m0")).free, 400 * MIB)
 
     def test_a_history_outlasts_a_disk_that_is_full_for_a_while(self) -> None:
