@@ -148,21 +148,23 @@ void Client::refuse_if_copy() {
   if (!may_be_copy_) return;
   const Json status = connection_->call("status", {{"jobs", false}});
   if (!status.contains("machines")) return;  // the keeper that it redirects to is asked next
-  std::map<std::string, fs::path> by_name;
-  for (const fs::path& folder : folders) by_name[setting_of(folder, "name")] = folder;
+  std::map<std::string, Json> machines;
+  for (const Json& machine : status["machines"]) machines[machine.at("name")] = machine;
   std::string copy;
-  for (const Json& machine : status["machines"]) {
-    const auto own = by_name.find(machine.at("name"));
-    const fs::path original = machine.value("dir", "");
-    if (own == by_name.end() || original.empty()) continue;
+  for (const fs::path& folder : folders) {
+    const Json& machine = machines.try_emplace(setting_of(folder, "name"), Json::object()).first->second;
+    // The cluster may not know where a keeper that it has not heard from was.
+    const std::string reported = machine.value("dir", "");
+    const fs::path original = reported.empty() ? setting_of(folder, "last_dir") : reported;
+    if (original.empty()) continue;
     std::error_code absent;
-    const bool is_down = machine.at("state") == "down";
-    if (!fs::equivalent(own->second, original, absent)) {
+    const bool is_down = reported.empty() || machine.at("state") == "down";
+    if (!fs::equivalent(folder, original, absent)) {
       // The folder of a keeper that is down may have been moved here.
       if (!is_down || fs::exists(original / keeper::config_file, absent))
-        copy = fmt::format("{} is a copy of {}", own->second.string(), original.string());
+        copy = fmt::format("{} is a copy of {}", folder.string(), original.string());
     } else if (!is_down) {
-      if (!runs_in_another_folder(tls_, machine, own->second)) return void(may_be_copy_ = false);
+      if (!runs_in_another_folder(tls_, machine, folder)) return void(may_be_copy_ = false);
       copy = fmt::format("{} is a copy of the folder at {}", original.string(),
                          machine.at("address").get<std::string>());
       break;

@@ -11,6 +11,7 @@ namespace troth::cli {
 namespace {
 
 constexpr std::chrono::milliseconds follow_interval{200};
+constexpr const char* report_file = "report.json";
 constexpr std::size_t longest_line = std::size_t{1} << 20;
 
 void sync_file(const fs::path& file) {
@@ -69,9 +70,11 @@ void keep_outcome(const fs::path& folder, Client& client, const Json& job, const
       sync_file(out / file.filename());
     }
   }
-  fs::rename(folder / "undelivered.json", folder / "report.json");
-  sync_name(folder / "report.json");
+  fs::rename(folder / "undelivered.json", folder / report_file);
+  sync_name(folder / report_file);
 }
+
+bool has_report(const fs::path& folder) { return fs::exists(folder / report_file); }
 
 OutputFollower::OutputFollower(fs::path cluster, Names jobs, fs::path job_folder)
     : cluster_(std::move(cluster)),

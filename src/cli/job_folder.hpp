@@ -20,6 +20,8 @@ void require_writable(const fs::path& folder);
 // Syncs an ended job's result and report into its folder, and makes its files appear in `out` too.
 void keep_outcome(const fs::path& folder, Client& client, const Json& job, const fs::path& out);
 
+[[nodiscard]] bool has_report(const fs::path& folder);
+
 // Until it is destroyed, copies what a job's nodes print on this host to the job's folder and to stderr.
 class OutputFollower {
  public:

@@ -122,12 +122,12 @@ class Task {
         lease_("", cluster.disk, meeting_.folder() / Meeting::farewell_of(step.task)) {}
 
   int run(const JobOptions& job, const Reporter& report) {
-    int status = 0;
+    std::optional<int> status;
     try {
       start(job);
       status = see_through(job, report);
     } catch (const Finished&) {
-      status = 0;  // srun exits with the worst status, which is the reporter's
+      status.reset();
     } catch (const std::exception&) {
       if (!meeting_.is_finished()) {
         // Once the job is in, the others can do without this task.
@@ -135,11 +135,17 @@ class Task {
         throw;
       }
     }
-    const Json outcome = meeting_.read("finished").value_or(Json::object());
+    const std::optional<Json> finished = meeting_.read("finished");
+    // The folder goes once the run has finished, but the user may also have taken it away.
+    if (!status && !finished && (plan_.job_folder.empty() || !has_report(plan_.job_folder))) {
+      throw std::runtime_error(fmt::format("{} has been moved or removed, and no result was delivered",
+                                           meeting_.folder().string()));
+    }
+    const Json outcome = finished.value_or(Json::object());
     if (checkpoints_) checkpoints_->note_ended(outcome.value("state", ""));
     if (outcome.contains("copies")) lease_.spare_only(outcome["copies"]);
     if (outcome.value("delivered", false)) lease_.note_delivered();
-    return status;
+    return status.value_or(0);  // srun exits with the worst status, which is the reporter's
   }
 
  private:

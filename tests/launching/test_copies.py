@@ -39,6 +39,13 @@ class CopyTest(ClusterTest):
         self.assertEqual(self.troth("result", "nightly"), "tuesday\n")
         self.assertEqual([machine["state"] for machine in self.status()["machines"]], ["up", "up"])
 
+    def test_a_backup_of_a_machine_that_is_off(self) -> None:
+        self.troth("down")
+        self.succeed("keeper", "--dir", self.folder("m0"), "--detach")
+        self.succeed("down", "--dir", self.backup / "machines/m1")
+        self.assertEqual(self.machine("m0")["name"], "m0")
+        self.assertIn("m0", self.succeed("status", "--dir", self.folder("m1")))
+
     def test_the_original_is_stopped_while_its_copy_runs(self) -> None:
         self.troth("down")
         self.succeed("up", "--dir", self.backup)

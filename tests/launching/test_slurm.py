@@ -320,6 +320,15 @@ class TasksTest(SlurmTest):
         self.lab("sh", "ada", "n1", f"kill -CONT {keeper} {task}").check_returncode()
         self.await_end()
 
+    def test_the_step_fails_if_its_meeting_folder_goes(self) -> None:
+        self.batch(f"{HOLD}; echo srun gave $?", "--nodes=2")
+        self.await_checkpoint()
+        self.ada("mv troth-slurm-* moved").check_returncode()
+        self.await_end()
+        output = (self.home / "out").read_text()
+        self.assertIn("srun gave 1", output)
+        self.assertIn("has been moved or removed", output)
+
     def test_the_step_ends_if_the_first_task_dies_before_it_has_submitted(self) -> None:
         # It cannot submit while it waits to read an earlier run's note, here a pipe.
         job = f"--checkpoint-dir saved {HOLD}"
