@@ -1,5 +1,6 @@
 """--hosts, against a real OpenSSH server that each test starts on loopback."""
 
+import glob
 import json
 import os
 import pathlib
@@ -65,7 +66,7 @@ class SshTest(SshLab):
 
     def test_killing_run_stops_every_host(self) -> None:
         command = self.start("run", *self.options, *self.scripted("--until", self.release_file))
-        eventually("the job runs", lambda: list((self.scratch / "tmp").glob("*/machines/*/checkpoints/*/*")))
+        eventually("the job runs", lambda: glob.glob("tmp/*/machines/*/checkpoints/*/*", root_dir=self.scratch))
         command.send_signal(signal.SIGKILL)
         command.communicate()
         self.assert_nothing_runs()
@@ -112,7 +113,7 @@ class SshTest(SshLab):
         hosts = self.scratch / "tmp"
         held = self.scripted("--until", self.release_file, "--repeat", 1000)
         command = self.start("run", *self.options, *held)
-        eventually("the job saves", lambda: list(hosts.glob("*/machines/*/checkpoints/*/parts/*")))
+        eventually("the job saves", lambda: glob.glob("*/machines/*/checkpoints/*/parts/*", root_dir=hosts))
         command.send_signal(signal.SIGSTOP)
         self.release()
         keeper = next(hosts.glob("*/machines/this"))
