@@ -1,10 +1,10 @@
 # A loop that makes more than the budget fails on a node of one worker
 
-**Still open.** The test is in `tests/open/test_memory.py`.
+**Still open.** The tests, for plain consumers and for coroutines, are in `tests/open/test_memory.py`.
 
 **Found by** the models that built the budget.
 
-**Cause.** The loop's consumers are ready, but the only worker is blocked inside the loop's allocation. It goes on while there is room, and then fails the job with "out of memory". Several loops can do the same to several workers, also while they wait to send to a machine whose results only their own can read.
+**Cause.** The loop's consumers are ready, but the only worker is blocked inside the loop's allocation. It goes on while there is room, and then fails the job with "out of memory". Several loops can do the same to several workers, at one task a second near the end, also while they wait to send to a machine whose results only their own can read.
 
 ## The fix that was undone
 

@@ -6,13 +6,20 @@
 Producers of 8 KiB did the same, at e7665cb too.
 
 **Fix.** Loops have a queue of their own, and stop a sixteenth of the remaining room below the producers' level.
-Producers of small values have one too, and stop an eighth of it above. A held one saves little, and a loop on another machine may go on sending more. So if something else fills the budget past their level, the level follows it up, and down again.
+Producers of small values have one too. They may go an eighth of that room further while a loop waits to allocate, but do not pass an earlier large producer.
+A held one saves little, and a loop on another machine may go on sending more. So while unfinished tasks pile up, their level follows the memory in use. An idle worker resumes 32 of them at a time, since one at each look was slower than they came.
+
+At first the level followed any rise. A model that reviewed it failed a chain so whose every hundredth step copied a large state: each copy let the producers further (`Order.WhatComesAndGoesDoesNotLetSmallProducersFurtherEachTime`).
 
 **Considered.** Not holding a producer whose reader lacks nothing else. A remote reader does not say what it lacks, and in a chain every reader but the first lacks two.
 
 **Tests.** `Order.SmallProducersDoNotPileUpBehindTheLoopThatSpawnsThem` and `Order.ALoopOfSpawnsLeavesRoomForItsProducers`.
 Their first version made the live data with the producers' own function, so the budget took them for large ones, and the fix changed nothing.
 
-**Cost.** Small values may fill 25/32 of the budget and not 3/4.
+**Cost.** Small values may fill 25/32 of the budget and not 3/4, beside a loop.
 
 **Left.** A chain of 30,000 values of 64 KiB can still be made one at a time, if those that were spawned last fill the room first.
+A chain whose steps write 2 MiB now and then, and 8 bytes otherwise, stalls so often that the producers' level rises to the limit, and it fails. That has no test.
+
+A loop of small spawns does not wait for room on another machine, as at e7665cb, and its test is in `tests/open/test_memory.py`. With 60 of 64 MiB live there, even a slow loop can now fail.
+Credit for such spawns was considered. Its window is an eighth of the budget, which is too much for a machine that is nearly full, and it would be one more wait beside a task that polls.

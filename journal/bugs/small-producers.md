@@ -8,17 +8,17 @@
 | Tasks that make lists with `ready`, of links under 4 KiB | `ready` taught nothing. | It teaches, from 256 bytes. |
 | Tasks that return a hundred buffers of 4,000 bytes | The value was too large to count as small, and its parts too small to ask. | Its small parts count. |
 | A loop of `spawn<f>(sum, ready(x))` | A loop waited when its count of promises was a multiple of 1,024 at a spawn. Here that count was always odd. | The worker counts spawns alone. |
+| Tasks that make thousands of values under 256 bytes | Those taught nothing. | They count, with their cells, 4 KiB at a time and up to a 16th of the budget. |
+| Steps that each spawn their work and the next step | No one task spawns 1,024. | If a worker's 1,024th spawn finds the budget flooded with tasks, the next tasks of that function wait before they start. |
 
-**Undone.** Steps that each spawn their work and the next step also run out of memory, since no one task spawns 1,024. For a while any task waited at its worker's 1,024th spawn if unfinished tasks flooded the budget.
-A model that reviewed it hung tasks that spawn under a `std::shared_mutex` with it, in a job that had ended before. Holding steps before they start would unfold a wide recursion breadth first, since held tasks resume in order of spawning.
-Pausing the worker between two tasks has not been tried.
+**Undone.** For a while the step itself waited, at that spawn. A model that reviewed it hung tasks that spawn under a `std::shared_mutex` so. A task that has not started holds no lock.
+At most 256 are held, since more would unfold a wide recursion breadth first.
 
-**Tests.** `Order.ProducersOfSmallValuesAreHeldBackToo`, and `TwoWorkers` in `tests/budget`.
+The first count of values under 256 bytes was undone too. It hung a job that fills 3/4 of the budget while a task polls, which [held-for-ever](held-for-ever.md) has since ended.
 
-**Also undone.** Values under 256 bytes counted too for a while, with their cells. That stalled `test_small_values` in `tests/restores`, which fills the budget to about 3/4 while another task polls, so that the job is never quiet.
-Letting the small parts pass that level did not cure it, and why not was not found. The test for such values is in `tests/open/test_memory.py`.
+**Tests.** `Order.ProducersOfSmallValuesAreHeldBackToo`, and `OneWorker` and `TwoWorkers` in `tests/budget`.
 
-**Cost.** A comparison for each value. A task that makes and drops many small values is taken for a producer, as one with large temporaries is.
+**Cost.** A sum and a comparison for each value. A task that makes and drops many small values is taken for a producer, as one with large temporaries is.
+Beside a task that polls, such producers now wait up to half a minute for the last quarter of the budget.
 
-**Left.** Those steps are in `tests/open/test_memory.py`. A loop needs a second worker; see [one-worker-loop](one-worker-loop.md).
-Past that level, producers wait for a quiet job, and so for ever beside a task that polls for what they lead to. That was always so for large values, and is now so for those from 256 bytes. The test is in `tests/open/test_memory.py`.
+**Left.** A loop needs a second worker; see [one-worker-loop](one-worker-loop.md). A loop on another machine is not paced; see [small-pairs](small-pairs.md).

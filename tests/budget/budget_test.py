@@ -64,6 +64,9 @@ class OneWorker(BudgetTest):
     def test_a_task_may_allocate_while_it_holds_a_lock(self) -> None:
         self.assert_fits("locked_scratch", 512 * KIB, 118)
 
+    def test_steps_that_each_spawn_the_next_let_their_work_run(self) -> None:
+        self.assert_fits("steps_ahead", 1, 600_000)
+
     def test_live_data_may_nearly_fill_the_budget(self) -> None:
         self.assert_fits("all_live", 64 * KIB, 940)
 
@@ -121,6 +124,12 @@ class TwoWorkers(BudgetTest):
     def test_producers_of_many_small_values_are_held_back(self) -> None:
         self.assert_fits("lists", 300, 400)
 
+    def test_producers_of_values_under_256_bytes_are_held_back(self) -> None:
+        self.assert_fits("lists", 200, 400)
+
+    def test_steps_that_each_spawn_the_next_wait_for_their_work(self) -> None:
+        self.assert_fits("steps_ahead", 1, 600_000)
+
     def test_producers_of_many_small_buffers_are_held_back(self) -> None:
         self.assert_fits("small_buffers", 4000, 600)
 
@@ -133,6 +142,13 @@ class TwoWorkers(BudgetTest):
     def test_a_loop_under_its_consumers_lock_ends_or_fails(self) -> None:
         self.assert_fits("locked_loop", MIB, 58)
         self.needed_by("locked_loop", MIB, 100)
+
+    def test_a_loop_under_a_lock_that_names_no_holder_ends_or_fails(self) -> None:
+        self.assert_fits("shared_lock", MIB, 58)
+        self.needed_by("shared_lock", MIB, 100)
+
+    def test_a_producer_is_not_held_under_a_spin_lock(self) -> None:
+        self.assert_fits("spin_lock", MIB, 100)
 
     def test_a_checkpoint_that_would_keep_too_much_is_given_up(self) -> None:
         self.assertEqual(self.result_of(self.shape, [PRESSURE, "long_spawner", 2000, 100_000]).split()[0], "100000")
@@ -167,6 +183,9 @@ class Machines(BudgetTest):
 
     def test_arguments_wait_for_room_where_they_go(self) -> None:
         self.assert_tenfold_fits(["arguments", "arguments_in_a_loop"], 1000 * KIB)
+
+    def test_loops_that_share_a_lock_wait_for_slow_consumers_elsewhere(self) -> None:
+        self.assert_fits("remote_consumers", MIB, 100, reads_each=2)
 
     def test_places_do_not_make_a_recursion_unfold_all_at_once(self) -> None:
         self.assert_fits("placed_recursion", 1, 1 << 20)

@@ -2,6 +2,7 @@
 // Each checks every value that it reads, and returns how many it read and the most memory that any
 // machine's first node ever had resident.
 #include <algorithm>
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <numeric>
@@ -172,25 +173,36 @@ future<Count> loop_with_scratch(Load load) {
   return read;
 }
 
-std::mutex library;
+struct SpinLock {
+  void lock() {
+    while (taken.test_and_set()) std::this_thread::yield();
+  }
+  void unlock() { taken.clear(); }
 
+  std::atomic_flag taken;
+};
+
+template <class Lock>
+Lock library;
+
+template <class Lock>
 Count consume_under_lock(Count before, const Value& value, Count index) {
   const Count read = consume(before, value, index);
   std::this_thread::sleep_for(std::chrono::milliseconds(5));
-  const std::lock_guard hold(library);
+  const std::lock_guard hold(library<Lock>);
   return read;
 }
 
 // It holds the lock that its consumers take, for each allocation or else throughout.
-template <bool Throughout>
+template <bool Throughout, class Lock = std::mutex>
 future<Count> locked_loop(Load load) {
   future<Count> read = troth::ready<Count>(0);
-  std::unique_lock hold(library, std::defer_lock);
+  std::unique_lock hold(library<Lock>, std::defer_lock);
   for (Count index = 0; index < load.values; ++index) {
     if (!hold) hold.lock();
     Value value = produce(load.bytes, index);
     if (!Throughout) hold.unlock();
-    read = spawn<consume_under_lock>(std::move(read), std::move(value), index);
+    read = spawn<consume_under_lock<Lock>>(std::move(read), std::move(value), index);
   }
   return read;
 }
@@ -204,11 +216,25 @@ Count start_late() {
 future<Count> watched_loop(Load load) {
   future<Count> read = spawn<start_late>();
   std::jthread watcher;
-  const std::lock_guard hold(library);
-  watcher = std::jthread([] { const std::lock_guard look(library); });
+  const std::lock_guard hold(library<std::mutex>);
+  watcher = std::jthread([] { const std::lock_guard look(library<std::mutex>); });
   for (Count index = 0; index < load.values; ++index)
     read = spawn<consume>(std::move(read), produce(load.bytes, index), index);
   return read;
+}
+
+future<Count> read_a_file(Load load, future<Count> read) {
+  const std::lock_guard hold(library<std::mutex>);
+  for (Count index = 0; index < load.values; ++index)
+    read = spawn<consume>(on(1), std::move(read), troth::ready(produce(load.bytes, index)), index);
+  return read;
+}
+
+// One loop waits for the other's lock, while their consumers take long to begin on another machine.
+future<Count> remote_consumers(Load load) {
+  const future<Count> start = spawn<start_late>(on(1));
+  return spawn<add>(
+      std::vector{spawn<read_a_file>(on(0), load, start), spawn<read_a_file>(on(0), load, start)});
 }
 
 Count read_three(const Value& first, const Value& second, const Value& third, std::array<Count, 3> indexes) {
@@ -427,37 +453,41 @@ troth::task<std::string> summarize(Count read) {
 }
 
 future<std::string> root(const std::vector<std::string>& arguments) {
-  const std::map<std::string, future<Count> (*)(Load)> cases{{"in_order", in_order},
-                                                             {"backwards", backwards},
-                                                             {"shuffled", shuffled},
-                                                             {"unplaced", unplaced},
-                                                             {"promised", promised},
-                                                             {"shared_input", shared_input},
-                                                             {"two_stages", two_stages},
-                                                             {"many_consumers", many_consumers},
-                                                             {"awaited", awaited},
-                                                             {"one_loop", one_loop},
-                                                             {"watched_loop", watched_loop},
-                                                             {"locked_allocations", locked_loop<false>},
-                                                             {"locked_loop", locked_loop<true>},
-                                                             {"scratch", loop_with_scratch<false>},
-                                                             {"locked_scratch", loop_with_scratch<true>},
-                                                             {"three_inputs", three_inputs},
-                                                             {"all_live", all_live},
-                                                             {"small_values", small_values},
-                                                             {"lists", in_small_parts<make_list>},
-                                                             {"small_buffers", in_small_parts<make_buffers>},
-                                                             {"spawns_and_values", spawns_and_values},
-                                                             {"steps_ahead", steps_ahead},
-                                                             {"locked_spawns", locked_spawns},
-                                                             {"arguments", as_arguments},
-                                                             {"arguments_in_a_loop", arguments_in_a_loop},
-                                                             {"after_promises", after_promises},
-                                                             {"shifting", shifting},
-                                                             {"placed_recursion", placed_recursion},
-                                                             {"small_spawns", small_spawns},
-                                                             {"long_spawner", long_spawner},
-                                                             {"cycles", cycles}};
+  const std::map<std::string, future<Count> (*)(Load)> cases{
+      {"in_order", in_order},
+      {"backwards", backwards},
+      {"shuffled", shuffled},
+      {"unplaced", unplaced},
+      {"promised", promised},
+      {"shared_input", shared_input},
+      {"two_stages", two_stages},
+      {"many_consumers", many_consumers},
+      {"awaited", awaited},
+      {"one_loop", one_loop},
+      {"watched_loop", watched_loop},
+      {"locked_allocations", locked_loop<false>},
+      {"locked_loop", locked_loop<true>},
+      {"spin_lock", locked_loop<false, SpinLock>},
+      {"shared_lock", locked_loop<true, std::shared_mutex>},
+      {"remote_consumers", remote_consumers},
+      {"scratch", loop_with_scratch<false>},
+      {"locked_scratch", loop_with_scratch<true>},
+      {"three_inputs", three_inputs},
+      {"all_live", all_live},
+      {"small_values", small_values},
+      {"lists", in_small_parts<make_list>},
+      {"small_buffers", in_small_parts<make_buffers>},
+      {"spawns_and_values", spawns_and_values},
+      {"steps_ahead", steps_ahead},
+      {"locked_spawns", locked_spawns},
+      {"arguments", as_arguments},
+      {"arguments_in_a_loop", arguments_in_a_loop},
+      {"after_promises", after_promises},
+      {"shifting", shifting},
+      {"placed_recursion", placed_recursion},
+      {"small_spawns", small_spawns},
+      {"long_spawner", long_spawner},
+      {"cycles", cycles}};
   return spawn<summarize>(
       cases.at(arguments.at(0))({std::stoull(arguments.at(1)), std::stoull(arguments.at(2))}));
 }

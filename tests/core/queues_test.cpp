@@ -7,14 +7,10 @@
 #include <thread>
 
 #include "runtime/promise/thread_context.hpp"
+#include "silence.hpp"
 
 namespace troth::runtime {
 namespace {
-
-class Silence final : public Signals {
-  void wake_worker(std::uint32_t /*thread*/, std::atomic<std::uint32_t>& /*state*/) override {}
-  void wake_agent() override {}
-};
 
 class Queues : public testing::Test {
  protected:

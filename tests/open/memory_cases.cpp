@@ -1,8 +1,9 @@
 // Jobs whose live data is small, and whose garbage is several times a budget of 64 MiB.
-// Usage: memory_cases cycles | loop | spin_lock | padding RELEASE_FILE
+// Usage: memory_cases cycles | loop | coroutines | lock | remote_spawns | poll | padding RELEASE_FILE
 #include <atomic>
 #include <cstring>
 #include <filesystem>
+#include <mutex>
 #include <random>
 #include <thread>
 #include <troth/troth.hpp>
@@ -42,25 +43,61 @@ future<int> loop() {
   return count;
 }
 
-std::atomic_flag library;
+troth::task<int> await_block(future<Block> block) { co_return (co_await block).empty() ? 0 : 1; }
+int add(int left, int right) { return left + right; }
+
+future<int> coroutines() {
+  future<int> count = troth::ready(0);
+  for (int index = 0; index < blocks; ++index)
+    count = spawn<add>(count, spawn<await_block>(troth::ready(Block(block_bytes))));
+  return count;
+}
+
+std::mutex library;
 
 int consume_under_lock(int count, const Block& block) {
   std::this_thread::sleep_for(std::chrono::milliseconds(20));
-  while (library.test_and_set()) std::this_thread::yield();
-  library.clear();
+  const std::lock_guard hold(library);
   return consume(count, block);
 }
 
-future<int> spin_lock() {
+future<int> lock() {
   future<int> count = troth::ready(0);
-  for (int index = 0; index < blocks / 3; ++index) {
-    while (library.test_and_set()) std::this_thread::yield();
-    Block block(block_bytes);
-    library.clear();
-    count = spawn<consume_under_lock>(count, std::move(block));
+  for (int index = 0; index < blocks; ++index) {
+    const std::lock_guard hold(library);
+    count = spawn<consume_under_lock>(count, Block(block_bytes));
   }
   return count;
 }
+
+int count_slowly(int count) {
+  std::this_thread::sleep_for(std::chrono::microseconds(50));
+  return count + 1;
+}
+
+future<int> remote_spawns() {
+  future<int> count = troth::ready(0);
+  for (int index = 0; index < 300'000; ++index)
+    count = spawn<count_slowly>({.place = troth::on_machine(1), .pinned = true}, count);
+  return count;
+}
+
+std::atomic<bool> is_full;
+
+int wait_until_full() {
+  while (!is_full) std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  return 0;
+}
+
+// The one case with much live data.
+int fill() {
+  std::vector<Block> live;
+  while (live.size() < 58) live.emplace_back(block_bytes);
+  is_full = true;
+  return 1;
+}
+
+future<int> poll() { return spawn<add>(spawn<wait_until_full>(), spawn<fill>()); }
 
 struct Entry {
   int column;
@@ -95,7 +132,10 @@ troth::task<int> padding(std::string release_file) {
 
 future<int> root(const std::vector<std::string>& arguments) {
   if (arguments.at(0) == "padding") return spawn<padding>(arguments.at(1));
-  if (arguments.at(0) == "spin_lock") return spawn<spin_lock>();
+  if (arguments.at(0) == "coroutines") return spawn<coroutines>();
+  if (arguments.at(0) == "lock") return spawn<lock>();
+  if (arguments.at(0) == "remote_spawns") return spawn<remote_spawns>();
+  if (arguments.at(0) == "poll") return spawn<poll>();
   return arguments.at(0) == "cycles" ? spawn<cycles>() : spawn<loop>();
 }
 

@@ -9,8 +9,8 @@ PROGRAM = BIN.parent / "tests/memory_cases"
 
 
 class MemoryTest(ClusterTest):
-    def assert_fits(self, case: str) -> None:
-        self.troth("up", "--nodes", 1, "--workers", 1, "--memory", "64M")
+    def assert_fits(self, case: str, workers: int = 1, machines: int = 1) -> None:
+        self.troth("up", "--machines", machines, "--nodes", 1, "--workers", workers, "--memory", "64M")
         job = self.troth("submit", "--", PROGRAM, case).strip()
         self.attempt("wait", "--dir", self.dir, job, "--timeout", 60)
         report = self.job(job)
@@ -22,29 +22,20 @@ class MemoryTest(ClusterTest):
     def test_the_only_workers_loop_may_make_more_than_the_budget(self) -> None:
         self.assert_fits("loop")
 
-    def test_live_data_may_fill_the_budget_while_a_task_polls(self) -> None:
-        self.troth("up", "--nodes", 1, "--workers", 1, "--memory", "64M")
-        job = self.troth("submit", "--", BIN.parent / "tests/crowds", "small_values", self.release_file, 240).strip()
-        self.attempt("wait", "--dir", self.dir, job, "--timeout", 15)
-        self.assertTrue(os.path.exists(f"{self.release_file}.full"), "the producers are still held")
+    def test_coroutines_consume_what_the_only_workers_loop_makes(self) -> None:
+        self.assert_fits("coroutines")
 
-    def assert_two_workers_fit(self, *case: object) -> None:
+    def test_a_loop_that_also_spawns_under_its_consumers_lock_lets_them_have_it(self) -> None:
+        self.assert_fits("lock", workers=2)
+
+    def test_a_loop_of_small_spawns_waits_for_room_on_another_machine(self) -> None:
+        self.assert_fits("remote_spawns", machines=2)
+
+    def test_live_data_fills_the_budget_at_once_while_a_task_polls(self) -> None:
         self.troth("up", "--nodes", 1, "--workers", 2, "--memory", "64M")
-        job = self.troth("submit", "--", BIN.parent / "tests/pressure", *case).strip()
-        self.attempt("wait", "--dir", self.dir, job, "--timeout", 60)
-        self.assertEqual(self.job(job)["state"], "done", self.job(job).get("error"))
-
-    def test_steps_that_each_spawn_the_next_wait_for_their_work(self) -> None:
-        self.assert_two_workers_fit("steps_ahead", 1, 600_000)
-
-    def test_producers_of_values_under_256_bytes_are_held_back(self) -> None:
-        self.assert_two_workers_fit("lists", 200, 400)
-
-    def test_a_producer_is_not_held_under_a_spin_lock(self) -> None:
-        self.troth("up", "--nodes", 1, "--workers", 2, "--memory", "64M")
-        job = self.troth("submit", "--", PROGRAM, "spin_lock").strip()
+        job = self.troth("submit", "--", PROGRAM, "poll").strip()
         self.attempt("wait", "--dir", self.dir, job, "--timeout", 15)
-        self.assertEqual(self.job(job)["state"], "done", "it waits under the lock")
+        self.assertEqual(self.job(job)["state"], "done", "the producers are still held")
 
     def test_a_coroutine_that_copies_padding_into_a_buffer_of_char_resumes(self) -> None:
         self.environment["TROTH_CHECKPOINT_MS"] = "100"

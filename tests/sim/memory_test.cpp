@@ -132,6 +132,8 @@ TEST(Memory, CheckpointsBackToBackDoNotHideAStall) {
                     program);
   });
   EXPECT_GT(probes[Probe::steps_with_held_tasks], 0U);
+  // A standstill would end it too, but later.
+  EXPECT_LT(probes[Probe::simulated_us], 2s / 1us);
 }
 
 constexpr Word inputs = 36;

@@ -429,6 +429,127 @@ TEST(Order, ALoopOfSpawnsLeavesRoomForItsProducers) {
   EXPECT_LT(probes[Probe::simulated_us], probes[Probe::runs] * (1s / 1us));
 }
 
+Word add_soon(Word sum, const Block& block) {
+  spend(100us);
+  return sum + word_of(block);
+}
+
+Block renew(const Block& state, Word sum) {
+  Block next = filled(state.size() * sizeof(Word), sum);
+  spend(3ms);
+  return next;
+}
+
+// Every hundredth step copies a large state.
+future<Word> feed_a_chain_that_swells(const Arguments& /*unused*/) {
+  future<Block> state = ready(filled(2 * mebibyte, 0));
+  future<Word> sum = ready<Word>(0);
+  for (Word i = 1; i <= 10'000; ++i) {
+    sum = spawn<add_soon>(sum, spawn<make_row>(std::size_t{3800}));
+    if (i % 100 != 0) continue;
+    state = spawn<renew>(state, sum);
+    sum = spawn<word_of>(state);
+  }
+  return sum;
+}
+
+TEST(Order, WhatComesAndGoesDoesNotLetSmallProducersFurtherEachTime) {
+  expect_fits<feed_a_chain_that_swells>(cluster_of(1, 3), 10'000);
+}
+
+Block enlarge(const Block& block) {
+  spend(1ms);
+  return filled(mebibyte, word_of(block));
+}
+
+future<Word> make_blocks_for_two_readers_each() {
+  Words words;
+  for (Word i = 0; i < 200; ++i) {
+    const future<Block> block = ready(filled(512 * kibibyte, 1));
+    for (int reader = 0; reader < 2; ++reader) words.push_back(spawn<word_of>(spawn<enlarge>(block)));
+  }
+  return spawn<add_up>(words);
+}
+
+TEST(Order, ReadersThatShareABlockComeBeforeTheLoopThatMakesMore) {
+  expect_fits<beside_live_data<make_blocks_for_two_readers_each, 0, 1>>(cluster_of(1, 3), 400);
+}
+
+bool has_ended = false;
+
+future<Word> poll() {
+  spend(20ms);
+  return has_ended ? ready<Word>(0) : spawn<poll>({.pinned = true});
+}
+
+Word end_the_poll(Word result) {
+  has_ended = true;
+  return result;
+}
+
+template <auto Work, Word Poller>
+future<Word> beside_a_poll(const Arguments& arguments) {
+  has_ended = false;
+  return spawn<add_up>(Words{spawn<poll>(pinned_to(Poller)), spawn<end_the_poll>(Work(arguments))});
+}
+
+Blocks blocks_on_the_first(Word count) {
+  Blocks blocks;
+  for (Word i = 0; i < count; ++i) blocks.push_back(spawn<make_row>(pinned_to(0), 256 * kibibyte));
+  return blocks;
+}
+
+future<Word> keep_four_fifths(const Arguments& /*unused*/) {
+  return spawn<read_all>(pinned_to(0), blocks_on_the_first(102));
+}
+
+TEST(Standstill, LiveDataPassesTheCeilingWhileATaskPolls) {
+  expect_fits<beside_a_poll<keep_four_fifths, 0>>(cluster_of(1), 102);
+  expect_fits<beside_a_poll<keep_four_fifths, 1>>(cluster_of(2), 102);
+}
+
+future<Word> read_shuffled(const Arguments& /*unused*/) {
+  constexpr Word count = 400;
+  Blocks blocks = blocks_on_the_first(count);
+  future<Word> sum = ready<Word>(0);
+  for (Word turn = 0; turn < count; ++turn)
+    sum = spawn<accumulate>(pinned_to(0), sum, std::move(blocks[turn * 1'000'003 % count]));
+  return sum;
+}
+
+TEST(Standstill, TheBlockThatIsNeededIsFoundWhileATaskPolls) {
+  expect_fits<beside_a_poll<read_shuffled, 1>>(cluster_of(2), 400);
+}
+
+future<Word> send_to_the_first() {
+  Words words;
+  for (Word i = 0; i < 80; ++i) words.push_back(spawn<word_of>(pinned_to(0), filled(256 * kibibyte, 1)));
+  return spawn<add_up>(words);
+}
+
+future<Word> send_to_a_full_machine(const Arguments& arguments) {
+  return spawn<beside_live_data<send_to_the_first, 1, 23>>(pinned_to(1), arguments);
+}
+
+TEST(Standstill, AFullMachineGivesCreditWhileATaskPolls) {
+  expect_fits<beside_a_poll<send_to_a_full_machine, 1>>(cluster_of(2), 80);
+}
+
+Word take_long_and_then_much() {
+  spend(20s);
+  return filled(budget_bytes / 6, 0)[0];
+}
+
+future<Word> feed_a_chain_that_starts_late(const Arguments& /*unused*/) {
+  future<Word> sum = spawn<take_long_and_then_much>();
+  for (future<Block>& block : blocks_on_the_first(200)) sum = spawn<accumulate>(sum, std::move(block));
+  return sum;
+}
+
+TEST(Standstill, MostOfTheRoomIsKeptForATaskThatIsOnlySlow) {
+  expect_fits<feed_a_chain_that_starts_late>(cluster_of(1), 200);
+}
+
 future<Word> go_on(Word steps) {
   spend(1ms);
   return steps == 0 ? ready<Word>(0) : spawn<go_on>(pinned_to(steps), steps - 1);

@@ -11,6 +11,14 @@ using Use = Need::Use;
 
 // A producer leaves room for this many values of its own size: a consumer's two inputs and its output.
 constexpr std::size_t spare_values = 3;
+// Small values and tasks are yielded to this many times as fast. Their level matters less to large consumers.
+constexpr std::uint32_t small_haste = 3;
+// A task that passes one which needs this many times as much is no sign that the other's turn will come.
+constexpr std::size_t least_lead = 4;
+// Holding more would unfold a wide recursion breadth first.
+constexpr std::size_t most_held_spawners = 256;
+// So many more unfinished tasks than ever since small producers were first held, and they are piling up.
+constexpr std::int64_t pile_step = 64;
 // Free memory that may stay resident beside a full budget, however small that is.
 constexpr std::size_t least_slack_bytes = std::size_t{2} << 20;
 constexpr std::size_t backlog_step = 64 << 10;
@@ -112,15 +120,31 @@ bool Budget::fits(Need need) const {
   const std::size_t after = firm() + promised + need.bytes;
   const bool fits_alone = promised == 0 && after <= limit_;
   if (need.use == Use::consume) return after <= copy_ceiling() || fits_alone;
-  // It leaves room for the tasks that it has spawned to run in.
-  if (need.use == Use::spawn) return after + (limit_ - ceiling()) / 16 <= ceiling();
-  if (need.use == Use::trickle) return after <= trickle_ceiling();
+  if (need.use == Use::spawn) return after <= spawn_ceiling();
+  const bool is_only_one = fits_alone && after - need.bytes <= limit_ / 8;
+  if (need.use == Use::trickle) return after <= trickle_ceiling() || is_only_one;
   if (need.use == Use::ship) {
     const std::size_t owed = shipped() + promised;
     if (owed != 0 && owed + need.bytes > shipping_window()) return false;
   }
-  return (after <= ceiling() && after + spare_values * need.bytes <= limit_) ||
-         (fits_alone && after - need.bytes <= limit_ / 8);
+  return leaves_room(need.bytes, yielded_to_all()) || is_only_one;
+}
+
+bool Budget::leaves_room(std::size_t bytes, std::uint32_t steps) const {
+  const std::size_t after = firm() + reserved() + bytes;
+  const std::size_t spare = spare_values * bytes * (steps_to_limit - steps) / steps_to_limit;
+  return after <= ceiling_after(steps) && after + spare <= limit_;
+}
+
+// Small values must not take all the room that appears from an earlier large one, unless tasks pile up.
+bool Budget::has_turn(const Task& task, Use use) const {
+  if (use != Use::trickle || trickle_floor_.load(std::memory_order_relaxed) > ceiling()) return true;
+  return std::ranges::none_of(std::array{Use::produce, Use::ship}, [&](Use large) {
+    const TaskHeap& held = held_.at(static_cast<std::size_t>(large));
+    if (held.size() == 0 || (held.at(0).blocked.load() && blocked_spawners_.load() != 0)) return false;
+    const TaskSpec& first = held.at(0).spec;
+    return std::tie(first.priority, first.ordinal) < std::tie(task.spec.priority, task.spec.ordinal);
+  });
 }
 
 bool Budget::request(ThreadContext& context, Task& task, Need need) {
@@ -129,8 +153,10 @@ bool Budget::request(ThreadContext& context, Task& task, Need need) {
   task.reserved_bytes = static_cast<std::uint32_t>(std::min<std::size_t>(need.bytes, UINT32_MAX));
   TaskHeap& held = held_.at(static_cast<std::size_t>(need.use));
   const std::lock_guard hold(lock_);
+  const bool are_enough_held = need.use == Use::spawn && !task.blocked.load(std::memory_order_relaxed) &&
+                               held.size() >= most_held_spawners;
   // Newcomers queue behind held tasks, so that the order of spawning decides.
-  if (held.size() == 0 && fits(need)) {
+  if ((held.size() == 0 && fits(need) && has_turn(task, need.use)) || are_enough_held) {
     reserved_.fetch_add(task.reserved_bytes, std::memory_order_relaxed);
     return true;
   }
@@ -156,7 +182,15 @@ Task* Budget::resume() {
   const std::lock_guard hold(lock_, std::adopt_lock);
   for (const Use use : {Use::consume, Use::send, Use::ship, Use::spawn, Use::produce, Use::trickle}) {
     TaskHeap& held = held_.at(static_cast<std::size_t>(use));
-    if (held.size() != 0 && fits({use, held.at(0).reserved_bytes})) return let_go(held, 0);
+    if (held.size() == 0 || !fits({use, held.at(0).reserved_bytes}) || !has_turn(held.at(0), use)) continue;
+    const auto is_passed = [own = std::size_t{held.at(0).reserved_bytes}](const TaskHeap& queue) {
+      for (std::size_t index = 0; index < std::min<std::size_t>(queue.size(), 2); ++index) {
+        if (queue.at(index).reserved_bytes > least_lead * own) return true;
+      }
+      return false;
+    };
+    if (std::ranges::none_of(held_, is_passed)) note_advance();
+    return let_go(held, 0);
   }
   return nullptr;
 }
@@ -172,24 +206,44 @@ Task* Budget::force(const std::function<bool(Task&, Use)>& choose) {
       chosen = index;
     }
   }
-  return from != nullptr ? let_go(*from, chosen) : nullptr;
+  if (from == nullptr) return nullptr;
+  note_advance();
+  return let_go(*from, chosen);
+}
+
+// A step less, for the tasks that have been spawned to run in.
+std::size_t Budget::spawn_ceiling() const {
+  const std::size_t level =
+      ceiling_after(std::max(yielded_to_all(), std::min(small_haste * yielded(), steps_to_limit / 2 + 1)));
+  return level - (raised(level, 1) - level);
 }
 
 std::size_t Budget::trickle_ceiling() const {
-  const std::size_t floor = std::max(ceiling(), trickle_floor_.load(std::memory_order_relaxed));
-  return floor + (limit_ - floor) / 8;
+  const std::size_t floor = trickle_floor_.load(std::memory_order_relaxed);
+  const std::uint32_t lead = floor > ceiling() || blocked_spawners_.load() != 0 ? 2 : 0;
+  return raised(std::max(floor, ceiling()), std::min(lead + small_haste * yielded(), steps_to_limit - 1));
 }
 
-void Budget::follow_trickle() {
+void Budget::follow_trickle(std::int64_t unfinished) {
+  const std::lock_guard hold(lock_);
+  const bool any_held = held_.at(static_cast<std::size_t>(Use::trickle)).size() != 0;
   const std::size_t level = std::min(firm(), limit_);
-  const std::size_t top = trickle_ceiling();
-  const bool has_fallen = level < trickle_floor_.load(std::memory_order_relaxed);
-  if (has_fallen || level > top + (limit_ - top) / 16)
-    trickle_floor_.store(level > tight() ? level : 0, std::memory_order_relaxed);
+  const std::size_t floor = trickle_floor_.load(std::memory_order_relaxed);
+  // What merely comes and goes, like a consumer's output, must not let them further each time.
+  const bool rises =
+      any_held && (floor == 0 || unfinished > least_pile_) && level > raised(trickle_ceiling(), 1);
+  if (rises || !any_held) least_pile_ = unfinished + pile_step;
+  if (rises || level < floor) trickle_floor_.store(level > tight() ? level : 0, std::memory_order_relaxed);
+}
+
+bool Budget::yield() {
+  if (yielded() == steps_to_limit) return false;
+  yielded_.fetch_add(1, std::memory_order_relaxed);
+  return true;
 }
 
 void Budget::raise_ceiling() {
-  const std::size_t level = std::clamp(firm(), ceiling(), limit_);
+  const std::size_t level = std::clamp(firm(), ceiling_after(0), limit_);
   ceiling_.store(level + (limit_ - level) / 4, std::memory_order_relaxed);
 }
 

@@ -4,7 +4,8 @@
 // reserves it first. If there is no room the task is *held*: before it starts if its need can be foreseen,
 // and otherwise *blocked* inside its allocation. Producers stop at a ceiling, which leaves the rest of the
 // budget to the consumers that will free memory. Held tasks resume as room appears, in order of priority and
-// then of spawning. If none appears, job/stall_breaker.hpp chooses one to run regardless.
+// then of spawning. If none appears, job/stall_breaker.hpp chooses one to run regardless, and
+// standstill.hpp sees to jobs that never go quiet.
 #pragma once
 
 #include <array>
@@ -49,6 +50,8 @@ class Budget {
   // Every worker could take this much at once, so none need reserve it.
   [[nodiscard]] bool is_plentiful(Need need) const;
   [[nodiscard]] bool fits(Need need) const;
+  // Whether the best of the held tasks may have this much. It is a step ahead of the others.
+  [[nodiscard]] bool has_yielded_room_for(std::size_t bytes) const { return leaves_room(bytes, yielded()); }
   [[nodiscard]] bool is_under_ceiling_with(std::size_t bytes) const {
     return firm() + reserved() + bytes <= ceiling();
   }
@@ -88,6 +91,9 @@ class Budget {
   // `choose` sees each held task, and the last that it accepts is let go, with or without room.
   Task* force(const std::function<bool(Task&, Need::Use)>& choose);
 
+  // Tasks that wait to allocate and have spawned others, which they may be waiting for.
+  void count_blocked_spawners(int change) { blocked_spawners_.fetch_add(change); }
+
   // For the agent.
   void count_unfinished(std::int64_t tasks);
   // What the transport holds outside the heap, for chains that are unsent or unacknowledged.
@@ -95,11 +101,19 @@ class Budget {
   void count_copies(std::int64_t bytes) { copies_.fetch_add(bytes, std::memory_order_relaxed); }
   // Copies that a relay's windows keep, which evicting them would not free.
   void count_relayed(std::int64_t bytes) { relayed_.fetch_add(bytes, std::memory_order_relaxed); }
-  [[nodiscard]] bool ceiling_is_raised() const { return ceiling() != tight(); }
+  [[nodiscard]] bool ceiling_is_raised() const { return ceiling_after(0) != tight(); }
   void raise_ceiling();
+  // How many steps have been taken from the ceiling to the limit; see standstill.hpp.
+  [[nodiscard]] std::uint32_t yielded() const { return yielded_.load(std::memory_order_relaxed); }
+  // Returns false if there is no step left.
+  bool yield();
+  void take_back() { yielded_.store(0, std::memory_order_relaxed); }
+  // How often something that was held has gone on.
+  [[nodiscard]] std::uint64_t advances() const { return advances_.load(std::memory_order_relaxed); }
+  void note_advance() { advances_.fetch_add(1, std::memory_order_relaxed); }
   // A held producer of small values takes about as much as its value would, and more such tasks may be on
-  // their way. So they stop a little above the ceiling, or above whatever else has filled the budget since.
-  void follow_trickle();
+  // their way. So they may pass a blocked loop's level a little, and any level at which tasks pile up.
+  void follow_trickle(std::int64_t unfinished);
   void restore_ceiling() { ceiling_.store(tight(), std::memory_order_relaxed); }
 
   // Decoded copies lie outside the heap, which keeps less resident to make up for them; see
@@ -117,16 +131,29 @@ class Budget {
   [[nodiscard]] std::size_t pushing_window() const;
 
  private:
-  [[nodiscard]] std::size_t ceiling() const { return ceiling_.load(std::memory_order_relaxed); }
+  static constexpr std::uint32_t steps_to_limit = 16;
+
+  [[nodiscard]] std::uint32_t yielded_to_all() const { return std::max(yielded(), 1U) - 1; }
+  [[nodiscard]] std::size_t ceiling() const { return ceiling_after(yielded_to_all()); }
+  [[nodiscard]] std::size_t ceiling_after(std::uint32_t steps) const {
+    return raised(ceiling_.load(std::memory_order_relaxed), steps);
+  }
+  [[nodiscard]] std::size_t raised(std::size_t level, std::uint32_t steps) const {
+    return level + (limit_ - level) * steps / steps_to_limit;
+  }
+  [[nodiscard]] bool leaves_room(std::size_t bytes, std::uint32_t steps) const;
+  [[nodiscard]] std::size_t spawn_ceiling() const;
   [[nodiscard]] std::size_t trickle_ceiling() const;
   [[nodiscard]] std::size_t shipped() const { return shipped_.load(std::memory_order_relaxed); }
   [[nodiscard]] std::size_t resident_limit() const;
+  [[nodiscard]] bool has_turn(const Task& task, Need::Use use) const;
   Task* let_go(TaskHeap& held, std::size_t index);
 
   const std::size_t limit_;
   Domain& domain_;
   std::atomic<std::size_t> ceiling_;
   std::atomic<std::size_t> trickle_floor_{0};
+  std::atomic<std::uint32_t> yielded_{0};
   std::atomic<bool> swamped_{false};
   std::atomic<bool> half_full_{false};
   std::atomic<bool> flooded_{false};
@@ -137,11 +164,14 @@ class Budget {
   std::atomic<std::size_t> stranded_{0};  // free, but scattered over pages that are in use
   alignas(64) std::atomic<std::size_t> held_count_{0};
   std::atomic<std::uint32_t> blocked_count_{0};
+  std::atomic<int> blocked_spawners_{0};
   alignas(64) std::atomic<std::size_t> reserved_{0};
   alignas(64) std::atomic<std::size_t> copies_{0};
   std::atomic<std::size_t> relayed_{0};
   alignas(64) std::atomic<std::size_t> shipped_{0};
   alignas(64) SpinLock lock_;
+  std::int64_t least_pile_ = 0;  // of unfinished tasks
+  std::atomic<std::uint64_t> advances_{0};
   std::array<TaskHeap, 6> held_;  // by Need::Use
 };
 

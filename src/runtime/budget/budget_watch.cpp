@@ -15,9 +15,10 @@ constexpr int reclaim_share = 20;
 void BudgetWatch::tend(Instant now) {
   Budget& budget = domain_.budget;
   budget.limit_resident_heap();
-  budget.count_unfinished(domain_.total(&WorkerState::unfinished));
-  budget.follow_trickle();
+  const std::int64_t unfinished = domain_.total(&WorkerState::unfinished);
+  budget.count_unfinished(unfinished);
   const bool is_short = budget.used() > budget.tight();
+  if (std::exchange(was_short_, is_short) || is_short) budget.follow_trickle(unfinished);
   if (is_short) context_.trim();
   if (now >= next_reclaim_ && (is_short || budget.held_tasks() != 0 || budget.has_excess_pages())) {
     budget.reclaim();

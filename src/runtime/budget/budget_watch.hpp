@@ -17,6 +17,7 @@ class BudgetWatch {
  private:
   ThreadContext& context_;
   Domain& domain_;
+  bool was_short_ = false;
   Instant next_reclaim_;
   Instant over_budget_since_ = Instant::max();
 };

@@ -31,6 +31,7 @@ void Credit::tend() {
     const std::size_t more = std::min<std::size_t>(bytes, budget_.shipping_window() / 2);
     if (uplink_.deferred() != 0 || !budget_.is_under_ceiling_with(granted + more)) return false;
     granted += more;
+    budget_.note_advance();
     messenger_.begin(Topic::grant).put(bytes);
     messenger_.send_control(sender);
     return true;

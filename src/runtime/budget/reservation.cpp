@@ -49,46 +49,65 @@ Use use_of(const Domain& domain, Task& task, std::size_t output_bytes) {
   return output_bytes <= freed_bytes(task) ? Use::consume : Use::produce;
 }
 
+// Marks the workers that wait for a lock of a blocked task's, which only seem to run.
+class LockWatch {
+ public:
+  // If it `is_likely` that there are some, it looks at once, and then less and less often.
+  LockWatch(const Domain& domain, WorkerState& own, bool is_likely)
+      : clock_(domain.clock),
+        own_(own),
+        since_(clock_.now()),
+        gap_(is_likely ? Duration(nap) : lock_interval) {}
+  ~LockWatch() { mark({}); }
+  LockWatch(const LockWatch&) = delete;
+  LockWatch& operator=(const LockWatch&) = delete;
+
+  void tend() {
+    if (clock_.now() - looked_at_ < gap_) return;
+    mark(find_lock_waiters());
+    looked_at_ = clock_.now();
+    gap_ = std::min<Duration>(2 * gap_, lock_interval);
+  }
+  [[nodiscard]] bool found_any() const { return !waiters_.empty(); }
+
+ private:
+  void mark(std::vector<WorkerState*> waiters) {
+    own_.locks_out_since.store(waiters.empty() ? Instant::max() : since_);
+    for (WorkerState* const before : waiters_) {
+      if (std::ranges::count(waiters, before) == 0) before->locked_out.store(false);
+    }
+    for (WorkerState* const waiter : waiters) waiter->locked_out.store(true);
+    waiters_ = std::move(waiters);
+  }
+
+  const Clock& clock_;
+  WorkerState& own_;
+  const Instant since_;
+  Instant looked_at_ = since_;
+  Duration gap_;
+  std::vector<WorkerState*> waiters_;
+};
+
 // Gives up when memory has neither been freed nor had a chance to be for too long.
 class Patience {
  public:
-  Patience(const Domain& domain, WorkerState& own)
-      : domain_(domain), own_(own), since_(domain.clock.now()), locks_seen_at_(since_) {}
-  ~Patience() {
-    if (holds_a_wanted_lock()) own_.lock_waiters.store(0);
-  }
-  Patience(const Patience&) = delete;
-  Patience& operator=(const Patience&) = delete;
+  explicit Patience(const Domain& domain) : domain_(domain), since_(domain.clock.now()) {}
 
   void renew() { since_ = domain_.clock.now(); }
-  void look_at_locks(Duration interval) {
-    const Instant now = domain_.clock.now();
-    if (now - locks_seen_at_ < interval) return;
-    locks_seen_at_ = now;
-    lock_waiters_ = count_lock_waiters();
-    own_.lock_waiters.store(lock_waiters_);
-  }
-  [[nodiscard]] bool holds_a_wanted_lock() const { return lock_waiters_ != 0; }
-  // A worker that waits for a blocked task's mutex only seems to run.
-  [[nodiscard]] bool any_worker_runs() const {
-    std::int64_t running = 0;
-    for (const WorkerState& thread : domain_.scheduler.worker_threads())
-      running += thread.state.load() == WorkerState::running ? 1 : -std::int64_t{thread.lock_waiters.load()};
-    return running > 0;
-  }
   bool has_run_out() {
     const std::size_t used = domain_.budget.used();
     const Instant now = domain_.clock.now();
-    if (used < std::exchange(used_, used) || any_worker_runs()) since_ = now;
+    const auto runs = [](const WorkerState& thread) {
+      return thread.state.load() == WorkerState::running && !thread.locked_out.load();
+    };
+    if (used < std::exchange(used_, used) || std::ranges::any_of(domain_.scheduler.worker_threads(), runs))
+      since_ = now;
     return now - since_ > longest_standstill;
   }
 
  private:
   const Domain& domain_;
-  WorkerState& own_;
   Instant since_;
-  Instant locks_seen_at_;
-  std::uint32_t lock_waiters_ = 0;
   std::size_t used_ = 0;
 };
 
@@ -118,18 +137,23 @@ bool Reservation::request(Task& task, Need need) {
 }
 
 bool Reservation::admit(Task& task) {
+  const Budget& budget = domain_.budget;
+  if (task.spec.kind == paced_kind_) {
+    if (task.reserved_bytes == 0 && !budget.fits(batch_of_spawns)) return request(task, batch_of_spawns);
+    paced_kind_ = no_kind;
+  }
   if (task.reserved_bytes != 0) {
     unspent_bytes_ = std::exchange(task.reserved_bytes, 0);
     return true;
   }
   const std::size_t expected = expected_bytes(task);
-  const Budget& budget = domain_.budget;
   const bool is_small = expected < Budget::notable_bytes;
   if (is_small && (expected < least_foreseen_bytes || !budget.is_half_full())) return true;
   if (budget.is_plentiful({is_small ? Use::produce : Use::ship, expected})) return true;
   const Use use = use_of(domain_, task, expected);
   if (is_small && use == Use::consume) return true;
-  return request(task, {is_small ? Use::trickle : use, expected});
+  const bool trickles = is_small || !domain_.kinds[task.spec.kind].asks.load(std::memory_order_relaxed);
+  return request(task, {use == Use::produce && trickles ? Use::trickle : use, expected});
 }
 
 bool Reservation::admit_again(Task& task) {
@@ -183,8 +207,16 @@ void Reservation::foresee(const Task& task, std::size_t bytes) {
   learn(task.spec.kind);
 }
 
+// A long loop drops most of them as it goes, so they count only up to a point.
+void Reservation::foresee_tiny_values(const Task& task) {
+  const std::size_t bytes = std::exchange(tiny_bytes_, 0);
+  if (allocated_bytes_ < domain_.budget.limit() / 16) foresee(task, bytes);
+}
+
 void Reservation::spend(Task& task, std::size_t bytes) {
   Budget& budget = domain_.budget;
+  std::atomic<bool>& asks = domain_.kinds[task.spec.kind].asks;
+  if (!asks.load(std::memory_order_relaxed)) asks.store(true, std::memory_order_relaxed);
   if (bytes > budget.limit()) context_.run_out(bytes);
   foresee(task, bytes);
   if (spent_bytes_ != 0) budget.give_back(std::exchange(spent_bytes_, 0));
@@ -208,14 +240,19 @@ void Reservation::await_credit(Task& task) {
 }
 
 void Reservation::pace_spawns(Task& task, std::uint32_t children) {
-  // A task that spawns a few does not wait, since it may hold a lock that the others want.
-  if (children < spawns_at_once) return;
-  const Need need{Use::spawn, spawns_at_once * Budget::small_task_bytes};
-  if (!out_of_patience_ && !domain_.budget.fits(need)) block(task, need);
+  const Budget& budget = domain_.budget;
+  if (children >= spawns_at_once) {
+    if (!out_of_patience_ && !budget.fits(batch_of_spawns)) block(task, batch_of_spawns);
+  } else if (budget.is_flooded()) {
+    // It may hold a lock that the others want, so the next of its kind waits instead.
+    paced_kind_ = task.spec.kind;
+  }
 }
 
 void Reservation::reserve_ahead(Task& task) {
-  if (unspent_bytes_ < locked_bytes_) block(task, {Use::produce, locked_bytes_});
+  // That allocation may never come, so it must not be what fails the job.
+  const bool could_fit = domain_.budget.firm() + 2 * locked_bytes_ <= domain_.budget.limit();
+  if (unspent_bytes_ < locked_bytes_ && could_fit) block(task, {Use::produce, locked_bytes_});
 }
 
 void Reservation::await_transport() const {
@@ -235,14 +272,15 @@ void Reservation::block(Task& task, Need need) {
   scheduler.block(thread_);
   context_.trim();
   const bool sends = need.use == Use::send;
-  const bool went_on_before = !sends && locked_bytes_ != 0;
-  for (Patience patience(domain_, own); task.blocked.load(std::memory_order_acquire);) {
+  const std::uint32_t yielded = budget.yielded();
+  const int spawners = spawns_ != spawns_before_ && need.use != Use::spawn ? 1 : 0;
+  budget.count_blocked_spawners(spawners);
+  LockWatch locks(domain_, own, locked_bytes_ != 0);
+  for (Patience patience(domain_); task.blocked.load(std::memory_order_acquire);) {
     domain_.clock.sleep(nap);
-    patience.look_at_locks(went_on_before ? Duration(nap) : Duration(lock_interval));
-    // Only the stall breaker can tell that no credit will come, but it takes a lock's waiter for a busy
-    // worker.
-    const bool locks_out = patience.holds_a_wanted_lock();
-    if (!locks_out && (sends || !scheduler.is_starved(thread_))) {
+    locks.tend();
+    // Only the stall breaker can tell that no credit will come.
+    if (sends || !scheduler.is_starved(thread_)) {
       patience.renew();
       continue;
     }
@@ -251,16 +289,15 @@ void Reservation::block(Task& task, Need need) {
     out_of_patience_ = hopeless;
     budget.force([&](const Task& held, Use) {
       const bool has_room = budget.firm() + budget.reserved() + need.bytes <= budget.limit();
-      if (&held != &task) return false;
-      const bool goes = locks_out ? hopeless || (went_on_before && has_room && !patience.any_worker_runs())
-                                  : scheduler.is_starved(thread_) && (hopeless || has_room);
-      if (!goes) return false;
-      own.state.store(WorkerState::running);
-      if (locks_out && !sends) locked_bytes_ = need.bytes;
-      return true;
+      const bool goes = &held == &task && scheduler.is_starved(thread_) && (hopeless || has_room);
+      if (goes) own.state.store(WorkerState::running);
+      return goes;
     });
   }
   own.state.store(WorkerState::running);
+  budget.count_blocked_spawners(-spawners);
+  const bool may_hold_a_lock = locks.found_any() || (budget.yielded() > yielded && need.use != Use::spawn);
+  if (may_hold_a_lock && !sends) locked_bytes_ = need.bytes;
   unspent_bytes_ = std::exchange(task.reserved_bytes, 0);
 }
 
@@ -270,9 +307,10 @@ void Reservation::await_eviction(std::size_t bytes) {
   context_.trim();
   domain_.scheduler.block(thread_);
   bool hopeless = false;
-  for (Patience patience(domain_, own); !hopeless && budget.used() + bytes > budget.limit();) {
+  LockWatch locks(domain_, own, false);
+  for (Patience patience(domain_); !hopeless && budget.used() + bytes > budget.limit();) {
     domain_.clock.sleep(nap);
-    patience.look_at_locks(lock_interval);
+    locks.tend();
     hopeless = patience.has_run_out();
     if (hopeless && domain_.cut.keeps_memory.load()) {
       domain_.cut.unaffordable.store(true);

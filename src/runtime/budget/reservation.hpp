@@ -21,9 +21,11 @@ class Reservation {
 
   // Call before a task starts or resumes. Returns false if the budget has kept it.
   bool begin(Task& task) {
-    allocated_bytes_ = locked_bytes_ = 0;
+    allocated_bytes_ = locked_bytes_ = tiny_bytes_ = 0;
     out_of_patience_ = false;
-    return (task.reserved_bytes == 0 && expected_bytes(task) == 0) || admit(task);
+    spawns_before_ = spawns_;
+    return (task.reserved_bytes == 0 && expected_bytes(task) == 0 && task.spec.kind != paced_kind_) ||
+           admit(task);
   }
   void end(std::uint32_t kind) {
     if (unspent_bytes_ + spent_bytes_ != 0) settle(kind);
@@ -42,12 +44,16 @@ class Reservation {
   void spend(Task& task, std::size_t bytes);
   // Later tasks of the kind are held back for the parts of this value that were too small to ask for.
   void note_value(const Task& task, Parcel& value) {
-    if (value.total_bytes >= least_foreseen_bytes) foresee(task, unasked_bytes(value));
+    if (value.total_bytes >= least_foreseen_bytes) return foresee(task, unasked_bytes(value));
+    tiny_bytes_ += sizeof(Cell) + sizeof(Parcel) + value.total_bytes;
+    if (tiny_bytes_ >= Budget::notable_bytes) [[unlikely]] {
+      foresee_tiny_values(task);
+    }
   }
   // Returns once the running task may send a notable value or arguments to another domain; see credit.hpp.
   void await_credit(Task& task);
-  // A task that had to allocate without room, since it held a mutex that others wanted, waits for its next
-  // allocation here instead, where it is likely to have let go.
+  // A task that had to allocate without room, perhaps since it held a lock that others wanted, waits for its
+  // next allocation here instead, where it is likely to have let go.
   void wait_outside_lock(Task& task) {
     if (locked_bytes_ != 0) [[unlikely]] {
       reserve_ahead(task);
@@ -64,6 +70,9 @@ class Reservation {
   [[gnu::noinline]] void await_transport() const;
 
  private:
+  static constexpr std::uint32_t no_kind = UINT32_MAX;
+  static constexpr Need batch_of_spawns{Need::Use::spawn, spawns_at_once* Budget::small_task_bytes};
+
   [[nodiscard]] std::size_t expected_bytes(const Task& task) const {
     return task.coroutine != nullptr
                ? 0
@@ -71,6 +80,7 @@ class Reservation {
   }
   static std::size_t unasked_bytes(Parcel& value);
   void foresee(const Task& task, std::size_t bytes);
+  [[gnu::noinline]] void foresee_tiny_values(const Task& task);
   [[gnu::noinline]] void pace_spawns(Task& task, std::uint32_t children);
   [[gnu::noinline]] void reserve_ahead(Task& task);
   bool admit(Task& task);
@@ -86,8 +96,11 @@ class Reservation {
   const std::uint32_t thread_;
   std::size_t allocated_bytes_ = 0;  // by the running segment
   std::size_t locked_bytes_ = 0;     // the last that it took without room; see wait_outside_lock()
-  std::uint32_t spawns_ = 0;         // by all of this worker's tasks
-  bool out_of_patience_ = false;     // it has waited in vain, while ready tasks had no worker
+  std::size_t tiny_bytes_ = 0;       // of values under least_foreseen_bytes, and not yet in allocated_bytes_
+  std::uint32_t paced_kind_ = no_kind;  // its tasks ask for room for their spawns before they start
+  std::uint32_t spawns_ = 0;            // by all of this worker's tasks
+  std::uint32_t spawns_before_ = 0;     // the running segment
+  bool out_of_patience_ = false;        // it has waited in vain, while ready tasks had no worker
   std::size_t unspent_bytes_ = 0;
   std::size_t spent_bytes_ = 0;  // still reserved, since the heap counts them only a moment later
 };

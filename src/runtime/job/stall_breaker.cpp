@@ -15,6 +15,10 @@ constexpr std::uint64_t step = std::uint64_t{1} << 32;
 constexpr std::uint64_t most_steps = 16;
 constexpr std::uint64_t no_steps = 4 * most_steps * step;
 
+// The lack of a task that shares its input with a few others, and writes at most this many times its share.
+constexpr std::uint64_t lack_of_a_sharer = 1;
+constexpr std::size_t most_growth = 16;
+
 // A lack, the reader's priority and its ordinal, and then the address that it waits for.
 using Demand = std::array<std::uint64_t, 5>;
 // A Rank and a domain.
@@ -62,6 +66,30 @@ Words best_of(std::vector<Demand> demands) {
   return words;
 }
 
+// Its part of what will be freed once all the readers of its inputs have run.
+std::size_t share_of_inputs(Task& task) {
+  if (task.arguments == nullptr) return 0;
+  std::size_t bytes = 0;
+  for (const Slice& slice : task.arguments->buffers()) {
+    if (slice.owner != nullptr) bytes += slice.size / slice.owner->references.load(std::memory_order_relaxed);
+  }
+  for (const Waiter& waiter : task.waiters()) {
+    const Cell& cell = *waiter.cell;
+    const std::uint32_t readers = cell.references.load(std::memory_order_relaxed) & ~linked_bit;
+    if (!cell.away) bytes += cell.value_bytes.load(std::memory_order_relaxed) / readers;
+  }
+  return bytes;
+}
+
+Instant locks_out_since(const Domain& domain, const Task& task) {
+  if (!task.blocked.load()) return Instant::max();
+  for (const WorkerState& thread : domain.scheduler.worker_threads()) {
+    if (thread.task.load(std::memory_order_relaxed) == &task && thread.state.load() == WorkerState::blocked)
+      return thread.locks_out_since.load();
+  }
+  return Instant::max();
+}
+
 // What the task is known to need. Before it has started, its output is only a guess.
 std::size_t certain_bytes(Task& task) {
   if (task.blocked.load()) return task.reserved_bytes;
@@ -97,8 +125,10 @@ void StallBreaker::start(const std::function<void()>& done) {
   const auto on_offers = [this, done](const Answer& offered) {
     const std::vector<Offer> offers = records_in<Offer>(offered.items);
     if (offers.empty()) return done();
-    waves_.ask(Inquiry::force, {std::ranges::min(offers).back(), should_raise(offered.sums[0]) ? 1U : 0U},
-               [done](const Answer&) { done(); });
+    const Offer best = std::ranges::min(offers);
+    // The loop would take the new room.
+    const bool raises = best[1] != lack_of_a_sharer && should_raise(offered.sums[0]);
+    waves_.ask(Inquiry::force, {best.back(), raises ? 1U : 0U}, [done](const Answer&) { done(); });
   };
   waves_.ask(Inquiry::demand, {}, [this, on_offers](const Answer& demands) {
     waves_.ask(Inquiry::offer, best_of(records_in<Demand>(demands.items)), on_offers);
@@ -107,7 +137,8 @@ void StallBreaker::start(const std::function<void()>& done) {
 
 // Only for promises that another domain might set. A local task's result shows its own readers.
 Answer StallBreaker::demand() const {
-  if (domain_.alone() || !is_idle_()) return {};
+  // A lock's waiter may yet wake by itself, and set a promise.
+  if (domain_.alone() || !is_idle_() || domain_.scheduler.locked_out() != 0) return {};
   std::vector<Demand> demands;
   domain_.cells.each([&](const Cell& cell) {
     const Task* const reader = cell.producer == nullptr ? readiest_reader(cell) : nullptr;
@@ -153,43 +184,74 @@ StallBreaker::Rank StallBreaker::rank(Task& task, Need::Use use) const {
   // A send takes no room that its receiver does not give, and frees a worker that a better task may need.
   if (use == Need::Use::send) lacks = std::min(lacks, no_steps + 1);
   const Budget& budget = domain_.budget;
+  // A blocked loop seems to let its result's reader run, but only makes more for its own readers.
+  if (budget.blocked_tasks() != 0 && lacks != 0) {
+    const std::size_t output = domain_.kinds[task.spec.kind].output_bytes.load(std::memory_order_relaxed);
+    const std::size_t share = share_of_inputs(task);
+    if (share >= Budget::notable_bytes && output <= share * (lacks < no_steps ? most_growth : 1))
+      lacks = lack_of_a_sharer;
+  }
   const bool too_large =
       budget.firm() + std::max<std::size_t>(certain_bytes(task), task.reserved_bytes) > budget.limit();
+  // The consumers may be among those that wait for its lock. If it is not known whose that is, all take
+  // turns.
+  if (const Instant since = locks_out_since(domain_, task); since != Instant::max())
+    return {too_large ? 1U : 0U, 0, 0, static_cast<std::uint64_t>(since.time_since_epoch().count())};
   return {too_large ? 1U : 0U, lacks, urgency_of(task.spec.priority), task.spec.ordinal};
+}
+
+std::optional<StallBreaker::Rank> StallBreaker::choose(
+    const std::function<bool(const Rank&, Need, bool)>& may_go) {
+  offered_ = nullptr;
+  offered_landing_.reset();
+  std::optional<Rank> best;
+  const auto is_best = [&](const Rank& own, Need need, bool blocked) {
+    if ((best && own >= *best) || !may_go(own, need, blocked)) return false;
+    best = own;
+    return true;
+  };
+  domain_.budget.force([&](Task& task, Need::Use use) {
+    if (is_best(rank(task, use), {use, task.reserved_bytes}, task.blocked.load())) offered_ = &task;
+    return false;
+  });
+  pulls_.each_deferred([&](const Pulls::Landing& landing) {
+    if (is_best(rank(landing), {Need::Use::produce, landing.bytes}, false)) offered_landing_ = landing;
+  });
+  return best;
 }
 
 Answer StallBreaker::offer() {
   Budget& budget = domain_.budget;
   if (budget.held_tasks() + domain_.uplink.deferred() != 0) budget.reclaim();
   Answer answer{{budget.firm()}};
-  offered_ = nullptr;
-  offered_landing_.reset();
-  if (!is_idle_()) return answer;
-  Rank best{};
-  budget.force([&](Task& task, Need::Use use) {
-    if (const Rank own = rank(task, use); offered_ == nullptr || own < best) {
-      best = own;
-      offered_ = &task;
-    }
-    return false;
-  });
-  pulls_.each_deferred([&](const Pulls::Landing& landing) {
-    if (const Rank own = rank(landing); (offered_ == nullptr && !offered_landing_) || own < best) {
-      best = own;
-      offered_landing_ = landing;
-    }
-  });
-  if (offered_ != nullptr || offered_landing_)
-    answer.items = {best[0], best[1], best[2], best[3], domain_.index};
+  const bool is_idle = is_idle_();
+  if (const auto best = choose([&](const Rank&, Need, bool) { return is_idle; }))
+    answer.items = {(*best)[0], (*best)[1], (*best)[2], (*best)[3], domain_.index};
   return answer;
+}
+
+// A blocked task may hold a lock. Any other deserves more than the rest only if it lets a reader run.
+void StallBreaker::tend(Instant now) {
+  if (!standstill_.tend(now)) return;
+  const auto may_go = [&](const Rank& own, Need need, bool blocked) {
+    return standstill_.is_over() || ((blocked || own[1] < no_steps) && need.use != Need::Use::send &&
+                                     domain_.budget.has_yielded_room_for(need.bytes));
+  };
+  if (choose(may_go)) force_offered();
+  standstill_.looked(now);
 }
 
 void StallBreaker::force(bool chosen, bool raise) {
   Budget& budget = domain_.budget;
+  budget.take_back();
   // The tasks that a full domain holds back may be those of its senders.
   const bool holds = budget.held_tasks() != 0 || budget.firm() > budget.limit() / 2;
   if (holds && (raise || !budget.ceiling_is_raised())) budget.raise_ceiling();
-  if (!chosen) return;
+  if (chosen) force_offered();
+}
+
+void StallBreaker::force_offered() {
+  Budget& budget = domain_.budget;
   if (offered_landing_) {
     const std::size_t needed = budget.firm() + offered_landing_->bytes;
     bool is_deferred = false;

@@ -5,8 +5,11 @@
 // pull competes as a task does. Domain 0 finds it with three waves. `demand` gathers what tasks are waiting
 // for, `offer` has each domain name its best, and `force` runs the winner. That is slow, so if the job's live
 // data keeps growing, or it keeps stalling, the producers' ceiling rises too.
+//
+// In a job that does not go quiet, each domain chooses for itself, within what its budget has yielded.
 #pragma once
 
+#include "runtime/budget/standstill.hpp"
 #include "runtime/job/waves.hpp"
 #include "runtime/promise/pulls.hpp"
 #include "runtime/task/worker.hpp"
@@ -20,6 +23,8 @@ class StallBreaker {
 
   // For domain 0. Requires: the job is quiet.
   void start(const std::function<void()>& done);
+  void tend(Instant now);
+  [[nodiscard]] Instant next_deadline() const { return standstill_.next_deadline(); }
 
  private:
   // Smaller is better.
@@ -31,8 +36,11 @@ class StallBreaker {
   [[nodiscard]] std::uint64_t lack_after(Task& task) const;
   [[nodiscard]] Rank rank(Task& task, Need::Use use) const;
   [[nodiscard]] Rank rank(const Pulls::Landing& landing) const;
+  // Offers the best of those that `may_go`. Workers may run meanwhile, since no reader of a held task can.
+  std::optional<Rank> choose(const std::function<bool(const Rank&, Need, bool blocked)>& may_go);
   Answer offer();
   void force(bool chosen, bool raise);
+  void force_offered();
   bool should_raise(std::uint64_t firm_bytes);
 
   Domain& domain_;
@@ -40,6 +48,7 @@ class StallBreaker {
   Waves& waves_;
   Pulls& pulls_;
   std::function<bool()> is_idle_;
+  Standstill standstill_{domain_};
   std::map<std::array<std::uint64_t, 2>, std::uint64_t> demanded_;  // lack_after(), by address
   const Task* offered_ = nullptr;
   std::optional<Pulls::Landing> offered_landing_;  // in its place

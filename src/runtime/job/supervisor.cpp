@@ -186,6 +186,7 @@ Answer Supervisor::totals() {
 }
 
 void Supervisor::tend(Instant now) {
+  stall_breaker_.tend(now);
   if (!started_) return;
   const bool was_writing = writer_.has_pieces_left();
   writer_.tend();

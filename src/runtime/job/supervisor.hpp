@@ -51,7 +51,9 @@ class Supervisor {
 
   void tend(Instant now);
   ErrorRounds& error_rounds() { return error_rounds_; }
-  [[nodiscard]] Instant next_deadline() const { return std::min(next_wave_, next_look_); }
+  [[nodiscard]] Instant next_deadline() const {
+    return std::min({next_wave_, next_look_, stall_breaker_.next_deadline()});
+  }
   [[nodiscard]] bool finishing() const { return result_ != nullptr || writer_.has_started(); }
 
  private:

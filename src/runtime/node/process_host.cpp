@@ -14,6 +14,7 @@
 #include "launch/backtrace.hpp"
 #include "launch/file_names.hpp"
 #include "launch/result_room.hpp"
+#include "runtime/budget/lock_waiters.hpp"
 #include "runtime/node/crash.hpp"
 #include "runtime/node/libraries.hpp"
 #include "runtime/node/memory_census.hpp"
@@ -96,6 +97,7 @@ void ProcessHost::watch(Threads& threads, const std::vector<pid_t>& nodes, const
 }
 
 void ProcessHost::listen(const std::vector<pid_t>& nodes) {
+  note_runtime_thread();
   std::vector<pollfd> watched{{launch_.control_fd, POLLIN, 0}};
   for (const pid_t pid : std::span(nodes).subspan(1)) {
     watched.push_back({open_exit_watch(pid), POLLIN, 0});

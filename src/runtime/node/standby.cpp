@@ -1,5 +1,7 @@
 #include "runtime/node/standby.hpp"
 
+#include "runtime/budget/lock_waiters.hpp"
+
 namespace troth::runtime {
 namespace {
 
@@ -31,6 +33,7 @@ bool Standby::end_turn() {
 }
 
 void Standby::stand_by(const std::stop_token& stop) {
+  note_runtime_thread();
   std::unique_lock hold(lock_);
   while (!stop.stop_requested()) {
     const Instant watched_at =

@@ -74,6 +74,7 @@ struct KindRecord {
   std::atomic<std::uint32_t> nanoseconds{0};
   std::atomic<std::uint32_t> output_bytes{0};
   std::atomic<bool> ships_arguments{false};
+  std::atomic<bool> asks{false};  // it has made an allocation that was large enough to ask the budget
   std::atomic<std::uint32_t> input_bytes{0};  // of one input; this and the rest are the Placer's
   std::atomic<bool> spawns{false};
   alignas(64) std::array<std::atomic<std::uint32_t>, depths> family_nanoseconds{};

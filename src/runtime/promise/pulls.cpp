@@ -68,6 +68,7 @@ bool Pulls::start_deferred(Dataflow& flow, const std::function<bool(const Landin
       std::ranges::find_if(deferred_, [&](const auto& entry) { return picks(entry.second.landing); });
   if (found == deferred_.end()) return false;
   Deferred chosen = std::move(deferred_.extract(found).mapped());
+  flow.domain().budget.note_advance();
   begin(flow, hold, std::move(chosen.pull));
   flow.domain().uplink.deferred_in.at(chosen.landing.epoch % 2).fetch_sub(1);
   Publisher(flow).catch_up();

@@ -19,26 +19,34 @@ std::size_t Scheduler::ready_tasks() const {
   return count;
 }
 
+std::uint32_t Scheduler::locked_out() const {
+  return static_cast<std::uint32_t>(std::ranges::count_if(worker_threads(), [](const WorkerState& thread) {
+    return thread.locked_out.load() && thread.state.load() == WorkerState::running;
+  }));
+}
+
 // The count of sleepers will not do: a worker that is woken may sleep again before its waker has counted it
 // off. And a worker is asleep just before its last look at the queues. But one that is at rest in both scans,
 // and has not come to rest anew, did nothing between them.
 bool Scheduler::is_at_rest(std::uint32_t blocked) const {
+  const std::uint32_t waiters = blocked != 0 ? locked_out() : 0;
   const auto all_rest = [&] {
     std::array<std::uint32_t, WorkerState::blocked + 1> threads_in{};
     for (const WorkerState& thread : worker_threads()) ++threads_in.at(thread.state.load());
     return threads_in[WorkerState::blocked] == blocked &&
-           threads_in[WorkerState::asleep] == workers_ - blocked;
+           threads_in[WorkerState::asleep] == workers_ - blocked - waiters;
   };
   const auto none_can_run = [&] {
     if (blocked == 0) return ready_tasks() == 0;
     for (std::uint32_t thread = 0; thread < workers_; ++thread) {
       const WorkerState& own = threads_[thread];
       const bool sleeps = own.state.load() == WorkerState::asleep;
-      if (sleeps ? has_task_for(thread) : !own.awaits_credit.load() && is_starved(thread)) return false;
+      const bool goes_on_if_starved = !own.awaits_credit.load() && !own.locked_out.load();
+      if (sleeps ? has_task_for(thread) : goes_on_if_starved && is_starved(thread)) return false;
     }
     return true;
   };
-  if (asleep_.load() + blocked < workers_) return false;
+  if (asleep_.load() + blocked + waiters < workers_) return false;
   const std::uint32_t rests = rests_.load();
   return all_rest() && none_can_run() && all_rest() && rests_.load() == rests;
 }

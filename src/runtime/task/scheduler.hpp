@@ -4,6 +4,7 @@
 // and then looks for sleepers. Both orders are sequentially consistent, so one of them sees the other.
 #pragma once
 
+#include "base/clock.hpp"
 #include "runtime/task/kept_spawns.hpp"
 #include "runtime/task/run_queue.hpp"
 
@@ -36,8 +37,9 @@ struct WorkerState {
   RunQueue tied;   // for tasks that may not leave the node
   RunQueue bound;  // for those that only this worker may run
   alignas(64) std::atomic<std::uint32_t> state{running};
-  std::atomic<bool> awaits_credit{false};      // if it is blocked: only another domain can let it go on
-  std::atomic<std::uint32_t> lock_waiters{0};  // if it is blocked: threads that want a mutex of its task's
+  std::atomic<bool> awaits_credit{false};  // if it is blocked: only another domain can let it go on
+  std::atomic<bool> locked_out{false};     // if it is running: it waits for a lock of a blocked task's
+  std::atomic<Instant> locks_out_since{Instant::max()};  // if it is blocked, and others wait for it so
   alignas(64) KeptSpawns kept;
   std::atomic<Epoch> epoch{1};             // nothing that it runs from now on is older
   std::atomic<const Task*> task{nullptr};  // the last that it took up, which may have ended
@@ -80,9 +82,10 @@ class Scheduler {
   [[nodiscard]] bool is_starved(std::uint32_t thread) const;
   [[nodiscard]] bool uses_priorities() const { return uses_priorities_.load(std::memory_order_relaxed); }
   [[nodiscard]] std::size_t ready_tasks() const;
-  // `blocked` workers are blocked and the others sleep, and only the agent can change that. A task may be
-  // ready only if all that could run it wait for credit: one that waits for memory goes on when it is
-  // starved.
+  [[nodiscard]] std::uint32_t locked_out() const;
+  // `blocked` workers are blocked and the others sleep or are locked out, and only the agent can change that.
+  // A task may be ready only if all that could run it wait for credit: one that waits for memory goes on when
+  // it is starved.
   [[nodiscard]] bool is_at_rest(std::uint32_t blocked) const;
   // The most urgent priority in any worker's queue, or no_priority.
   [[nodiscard]] std::int64_t top() const;

@@ -16,6 +16,7 @@ constexpr std::chrono::microseconds survey_interval_each_worker{8};
 constexpr std::uint32_t long_task_nanoseconds = 1000;
 constexpr std::size_t most_prefetched = 32;  // inputs or handles
 constexpr std::size_t prefetched_lines = 8;  // of a buffer, after which the processor sees the stream
+constexpr int most_resumed = 32;
 
 struct ErrandTask : Task {
   Errand* errand = nullptr;
@@ -68,7 +69,7 @@ Worker::Worker(Domain& domain, std::uint32_t thread)
       meter_(domain, thread),
       reservation_(*this, thread),
       recorder_(*this) {
-  note_worker_thread();
+  note_worker_thread(domain.scheduler.threads()[thread]);
 }
 
 void Worker::follow_epoch() {
@@ -115,10 +116,21 @@ Task* Worker::find_anywhere() {
   Task* task = scheduler.take_best(*this, thread_number(), next_turn());
   if (task == nullptr && domain().budget.held_tasks() != 0) {
     trim();
-    if (Task* const held = domain().budget.resume()) make_ready(*held);
+    resume_held();
     task = scheduler.take_near(thread_number(), node_);
   }
   return task;
+}
+
+// A worker with brief tasks looks this far only now and then, and more of them may be held meanwhile.
+void Worker::resume_held() {
+  for (int count = 0; count < most_resumed; ++count) {
+    Task* const held = domain().budget.resume();
+    if (held == nullptr) return;
+    const bool is_small = held->reserved_bytes < Budget::notable_bytes;
+    make_ready(*held);
+    if (!is_small) return;
+  }
 }
 
 bool Worker::pin_all(Task& task, std::span<Waiter> waiters) {

@@ -122,6 +122,7 @@ class Worker : public Dataflow {
   [[gnu::noinline]] void run_errand(Task& task);
   bool survey_is_due();
   [[gnu::noinline]] Task* find_anywhere();
+  void resume_held();
   void prefetch_needs(Task& task);
   void prefetch_further(Task& task);
   bool pin_all(Task& task, std::span<Waiter> waiters);
