@@ -41,6 +41,7 @@
   reads a file that it also appends to, or reads `TMPDIR` and that has changed. So does one built with an earlier version, if its allotment differs; such a program notes no files.
 - **Tried:** A model testing this found that a scratch file from `mkstemp` or `rename` kept a job from ever resuming. A file that changed after the program began may now be missing.
   It also got a wrong answer from a script that named a folder and a file apart, so each word is now sought in each folder that is named.
+  That took a word of a comment for a growing log, and the job never resumed. So comments are skipped, and so is a variable's value if the script only redirects to it.
 - **Weighed:** A seccomp listener would see every process's opens, but needs Linux 5.5 and stops setuid programs. To resume a job that runs other programs only when it is requeued would be sure, but
   a chain of such jobs that each reach their time limit would never end.
 - **Left:** What another program opens without naming it (tests/open/test_resuming.py), `stat`, a name that is built and then sought in `environ`, and a file that differs only on a later node.

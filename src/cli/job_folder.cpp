@@ -63,15 +63,23 @@ void keep_outcome(const fs::path& folder, Client& client, const Json& job, const
     keep("result.txt", text.ends_with('\n') ? text : text + '\n');
   }
   keep("undelivered.json", keeper::to_text(job) + "\n");
+  std::exception_ptr failure;
   if (job.value("result_files", 0) > 0) {
     for (const fs::path& file : fetch_result(client, job.at("id"), folder / "files").files) {
       sync_file(file);
-      offer_file(file, out);
-      sync_file(out / file.filename());
+      try {
+        offer_file(file, out);
+        sync_file(out / file.filename());
+      } catch (const std::system_error&) {
+        // A script would take an earlier job's file for this one's.
+        if (fs::is_regular_file(out / file.filename())) throw;
+        failure = std::current_exception();
+      }
     }
   }
   fs::rename(folder / "undelivered.json", folder / report_file);
   sync_name(folder / report_file);
+  if (failure) std::rethrow_exception(failure);
 }
 
 bool has_report(const fs::path& folder) { return fs::exists(folder / report_file); }

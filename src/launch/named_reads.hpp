@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <set>
+#include <sstream>
 #include <string>
 #include <vector>
 
@@ -17,7 +18,9 @@ class NamedReads {
  public:
   explicit NamedReads(ReadNotes notes) : notes_(notes) {}
 
-  void note(std::string_view text) {
+  void note(std::string_view script) {
+    const std::string code = without_comments(script);
+    const std::string_view text = code;
     each_word(text, "_", [&](std::string_view word) {
       // Only such names can be left out of a job's fingerprint.
       if (word.size() > 2 && std::ranges::none_of(word, [](char each) { return each >= 'a'; }) &&
@@ -28,17 +31,48 @@ class NamedReads {
     for (int round = 0; round < 2; ++round) {
       each_word(text, "_./+-@%~${}", [&](std::string_view word) {
         const std::string_view before = text.substr(0, static_cast<std::size_t>(word.data() - text.data()));
-        const std::size_t last = before.find_last_not_of(" \"'");
-        if (last != std::string_view::npos && before[last] == '>') return;
+        if (ends_in_redirection(before)) return;
         // As in ${NAME:-default}.
         if (before.ends_with(':') && word.starts_with('-') && word.ends_with('}'))
           word = word.substr(1, word.size() - 2);
-        note_word(expanded(word));
+        note_word(expanded(word), !sets_name_of_output(text, before));
       });
     }
   }
 
  private:
+  // Only whole lines, since a # elsewhere may be quoted.
+  static std::string without_comments(std::string_view text) {
+    std::string code;
+    std::istringstream lines{std::string(text)};
+    for (std::string line; std::getline(lines, line);) {
+      const std::size_t start = line.find_first_not_of(" \t");
+      if (start != std::string::npos && (line[start] != '#' || line.starts_with("#!"))) code += line + '\n';
+    }
+    return code;
+  }
+
+  static bool ends_in_redirection(std::string_view text) {
+    return text.substr(0, text.find_last_not_of(" \"'${") + 1).ends_with('>');
+  }
+
+  // Whether `before` ends in NAME=, and every other mention of NAME in `text` follows a >.
+  static bool sets_name_of_output(std::string_view text, std::string_view before) {
+    before = before.substr(0, before.find_last_not_of("\"'") + 1);
+    if (!before.ends_with('=')) return false;
+    std::string_view name;
+    each_word(before.substr(before.find_last_of(" \t\n;") + 1), "_",
+              [&](std::string_view word) { name = word; });
+    std::size_t outputs = 0;
+    std::size_t others = 0;
+    each_word(text, "_", [&](std::string_view word) {
+      if (word != name || word.data() == name.data()) return;
+      ++(ends_in_redirection(text.substr(0, static_cast<std::size_t>(word.data() - text.data()))) ? outputs
+                                                                                                  : others);
+    });
+    return outputs != 0 && others == 0;
+  }
+
   // Words are made of letters, digits and `marks`.
   static void each_word(std::string_view text, std::string_view marks, const auto& visit) {
     const auto belongs = [&](unsigned char each) {
@@ -71,8 +105,9 @@ class NamedReads {
   }
 
   // What follows a script's own variable, or a `cd`, may be in any folder that has been named.
-  void note_word(const std::string& word) {
+  void note_word(const std::string& word, bool may_be_read) {
     std::error_code ignored;
+    if (!may_be_read && !std::filesystem::is_directory(word, ignored)) return;
     if (word.find_first_of("./") != std::string::npos) note_path(std::filesystem::absolute(word, ignored));
     const std::size_t unknown = word.find_last_of("$}");
     const std::size_t tail =

@@ -83,6 +83,7 @@ uid_t account_of_peer(int socket) {
                      .idiag_dport = own.sin_port,
                      .idiag_src = {peer.sin_addr.s_addr},
                      .idiag_dst = {own.sin_addr.s_addr},
+                     .idiag_if = 1,  // loopback, to which the caller may have bound its socket
                      .idiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}}}};
   struct {
     nlmsghdr header;

@@ -132,6 +132,15 @@ class ResumeTest(ClusterTest):
             with self.subTest(text):
                 self.assert_told_apart((folder / "seed").write_text, self.script(f"#!/bin/sh\n{text}"))
 
+    def test_a_log_that_a_script_only_writes_or_mentions_does_not_count(self) -> None:
+        for name in ("out", "log"):
+            (self.scratch / name).touch()
+        text = f'#!/bin/sh\n# It runs out of time\nLOG="{self.scratch}/log"\ndate >>"$LOG"\nexec GUEST 1'
+        launcher = self.script(text)
+        self.preempt(launcher)
+        (self.scratch / "out").write_text("preempted")
+        self.assertEqual(self.finish(launcher), ("1", True))
+
     def test_a_large_file_counts(self) -> None:
         self.seed.write_text("1" + " " * (17 << 20))
         command = (GUEST, self.scratch, "stream")

@@ -105,9 +105,11 @@ class StepsTest(SlurmTest):
         self.assertEqual(self.ada(f"troth result --dir disk {shared['id']}").stdout, "42\n")
 
     def test_there_is_no_report_until_the_files_are_in_place(self) -> None:
-        self.ada("mkdir -p a/in-the-way")
-        self.assertEqual(self.step("-- guest files a").returncode, 1)
-        self.assertEqual([path.name for path in self.home.glob("troth-1.0/*.json")], ["undelivered.json"])
+        self.ada("mkdir closed; echo earlier >closed/a; chmod 555 closed")
+        for number, name, report in ((1, "a", "undelivered.json"), (2, "b", "report.json")):
+            step = self.ada(f"cd closed; {SRUN} --nodes=3 troth run --dir /home/ada -- guest files {name}")
+            self.assertEqual(step.returncode, 1, step.stderr)
+            self.assertEqual([path.name for path in self.home.glob(f"troth-{number}.0/*.json")], [report])
 
     def test_array_jobs_keep_their_files(self) -> None:
         self.batch("-- guest files a", "--nodes=1 --array=1-3")
