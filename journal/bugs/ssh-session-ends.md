@@ -7,3 +7,5 @@
 - **Test.** tests/launching/test_ssh_losses.py, and `test_run_starts_a_killed_keeper_again` in test_surroundings.py.
 - **Cost.** A status request every 2 s once a session has ended.
 - **Left.** A session is not opened again, and a stand-in machine that the user stops is waited for. With `--dir`, a job whose inputs are only on lost hosts waits for `troth up`, as in any lasting cluster.
+
+A reviewer found that a keeper under a relative `--dir` could not be started again, since keepers start in `/`. The folder is now made absolute, and has a test.

@@ -15,8 +15,8 @@ constexpr unsigned most_revivals = 10;
 
 }  // namespace
 
-KeeperReviver::KeeperReviver(fs::path folder, std::string name, int leash)
-    : folder_(std::move(folder)),
+KeeperReviver::KeeperReviver(const fs::path& folder, std::string name, int leash)
+    : folder_(fs::absolute(folder)),
       name_(std::move(name)),
       leash_(leash),
       pid_(keeper::running_keeper(folder_).value_or(0)) {}

@@ -36,7 +36,7 @@ class TraceWriter {
   void publish(const fs::path& file, bool is_stream) {
     draft_.append(pending_ + "\n]}\n");
     if (!is_stream) return draft_.publish(file);
-    const OpenFile stream(file, O_WRONLY | O_NOCTTY);
+    const OpenFile stream(file, O_WRONLY | O_NOCTTY | O_APPEND);
     keeper::read_chunks(draft_.path(), [&](std::string_view bytes) { stream.write_all(bytes); });
   }
 
@@ -239,7 +239,8 @@ std::string write_trace(Client& client, const Json& job, const TraceFilter& filt
       out.empty() ? default_folder / (job.at("id").get<std::string>() + ".trace.json") : out;
   // A device, a pipe or a link that the user names stays. Another account may have put one at the default
   // name.
-  const bool is_stream = fs::is_other(out);
+  std::error_code absent;
+  const bool is_stream = fs::is_other(out) || fs::equivalent(out, "/dev/stdout", absent);
   const fs::path target = fs::is_regular_file(out) ? fs::canonical(out) : fs::absolute(file);
   const fs::path folder = is_stream ? fs::temp_directory_path() : target.parent_path();
   const std::uint32_t attempt =

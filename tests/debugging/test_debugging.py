@@ -331,6 +331,12 @@ class TraceTest(PatientTest):
             self.troth("trace", job, "--out", pipe)
             self.assertTrue(pipe.is_fifo())
             self.assertEqual(json.load(reader)["traceEvents"], events)
+        log = self.scratch / "log"
+        log.write_text("earlier\n")
+        with log.open("a") as end:
+            command = [BIN / "troth", "trace", "--dir", self.dir, job, "--out", "/dev/stdout"]
+            subprocess.run(command, stdout=end, env=self.environment, check=True, timeout=90)
+        self.assertRegex(log.read_text(), r"^earlier\n(?s:.*)traceEvents")
         (self.scratch / "linked").touch()
         link.symlink_to("linked")
         self.troth("trace", job, "--out", link)

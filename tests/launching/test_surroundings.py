@@ -107,15 +107,21 @@ class ResultTest(ShellTest):
         report = json.loads(self.shell("run --machines 2 --json -- guest sum").stdout)
         self.assertTrue(report["copies_share_file_system"])
 
-    def test_run_starts_a_killed_keeper_again(self) -> None:
+    def assert_outlives_a_killed_keeper(self, folder: str, *options: str) -> None:
         held = self.scripted("--until", self.release_file)
-        run = self.start("run", "--machines", 2, "--workers", 1, "--nodes", 1, *held)
-        eventually("the job saves", lambda: glob.glob("tmp/*/machines/*/checkpoints/*/parts/*", root_dir=self.scratch))
-        self.dir = next(self.scratch.glob("tmp/troth-run-*"))
+        run = self.start("run", "--machines", 2, "--workers", 1, "--nodes", 1, *options, *held)
+        eventually("the job saves", lambda: glob.glob(f"{folder}/machines/*/checkpoints/*/parts/*", root_dir=self.scratch))
+        self.dir = next(self.scratch.glob(folder))
         self.kill_machines("m1")
         self.release()
         output, errors = run.communicate(timeout=90)
         self.assertEqual((run.returncode, output), (0, "hello\n"), errors)
+
+    def test_run_starts_a_killed_keeper_again(self) -> None:
+        self.assert_outlives_a_killed_keeper("tmp/troth-run-*")
+
+    def test_run_starts_a_killed_keeper_again_in_a_relative_folder(self) -> None:
+        self.assert_outlives_a_killed_keeper("cluster", "--dir", "cluster")
 
     def test_an_interrupted_run_prints_the_output(self) -> None:
         run = self.start("run", "--workers", 1, "--nodes", 1, "--", GUEST, "hold", self.release_file)
