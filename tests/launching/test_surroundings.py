@@ -110,7 +110,8 @@ class ResultTest(ShellTest):
     def assert_outlives_a_killed_keeper(self, folder: str, *options: str) -> None:
         held = self.scripted("--until", self.release_file)
         run = self.start("run", "--machines", 2, "--workers", 1, "--nodes", 1, *options, *held)
-        eventually("the job saves", lambda: glob.glob(f"{folder}/machines/*/checkpoints/*/parts/*", root_dir=self.scratch))
+        parts = f"{folder}/machines/*/checkpoints/*/parts/*"
+        eventually("the job saves", lambda: glob.glob(parts, root_dir=self.scratch))
         self.dir = next(self.scratch.glob(folder))
         self.kill_machines("m1")
         self.release()
