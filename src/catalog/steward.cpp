@@ -233,8 +233,9 @@ std::string Steward::problem() const {
   }
   if (const std::string disputant = peers_.disputant(); !disputant.empty()) {
     return fmt::format(
-        "the catalog went on from old disks, and {0} has writes that it lacks; to go on from those, stop the "
-        "other holders and `troth forget` them on {0}; to lose them, stop {0} and delete its catalog folder",
+        "the catalog went on from old disks, and {0} has writes that it lacks, which may include jobs; to "
+        "lose those, stop {0} and delete its catalog folder; to keep them and lose every job accepted since "
+        "the restore, stop the other holders and `troth forget` them on {0}",
         disputant);
   }
   const Census census = count(layout, given_up().lost);
