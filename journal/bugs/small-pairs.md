@@ -9,7 +9,7 @@ Producers of 8 KiB did the same, at e7665cb too.
 Producers of small values have one too. They may go an eighth of that room further while a loop waits to allocate, but do not pass an earlier large producer.
 A held one saves little, and a loop on another machine may go on sending more. So while unfinished tasks pile up, their level follows the memory in use. An idle worker resumes 32 of them at a time, since one at each look was slower than they came.
 
-At first the level followed any rise. A model that reviewed it failed a chain so whose every hundredth step copied a large state: each copy let the producers further (`Order.WhatComesAndGoesDoesNotLetSmallProducersFurtherEachTime`).
+At first the level followed any rise. A model that reviewed it failed a chain so whose every hundredth step copied a large state: each copy let the producers further (`test_what_comes_and_goes_does_not_let_small_producers_further`; its like on the simulator passes either way).
 
 **Considered.** Not holding a producer whose reader lacks nothing else. A remote reader does not say what it lacks, and in a chain every reader but the first lacks two.
 

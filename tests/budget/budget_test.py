@@ -115,6 +115,9 @@ class TwoWorkers(BudgetTest):
     def test_a_loop_of_small_spawns_waits_for_them_to_run(self) -> None:
         self.assert_fits("small_spawns", 1, 600_000)
 
+    def test_what_comes_and_goes_does_not_let_small_producers_further(self) -> None:
+        self.assertEqual(self.result_of(self.shape, [PRESSURE, "swelling_chain", 3800, 20_000]).split()[0], "20000")
+
     def test_a_loop_that_also_makes_values_waits_for_its_spawns(self) -> None:
         self.assert_fits("spawns_and_values", 1, 600_000)
 

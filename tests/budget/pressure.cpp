@@ -389,6 +389,33 @@ future<Count> spawns_and_values(Load load) {
   return count;
 }
 
+Count read_row(Count before, const Value& row, Count index) {
+  check(row, index);
+  for (int turn = 0; turn < 20; ++turn) spin_briefly();
+  return before + 1;
+}
+
+Value renew(const Value& state, Count read) {
+  Value next = produce(state.size() * sizeof(Count), read);
+  std::this_thread::sleep_for(std::chrono::milliseconds(3));
+  return next;
+}
+
+Count first_of(const Value& state) { return state[0]; }
+
+// Small values feed a chain whose every hundredth step copies a large state.
+future<Count> swelling_chain(Load load) {
+  future<Value> state = troth::ready(produce(4 << 20, 0));
+  future<Count> read = troth::ready<Count>(0);
+  for (Count index = 0; index < load.values; ++index) {
+    read = spawn<read_row>(on(0), read, spawn<produce>(on(0), load.bytes, index), index);
+    if (index % 100 != 99) continue;
+    state = spawn<renew>(on(0), state, read);
+    read = spawn<first_of>(on(0), state);
+  }
+  return read;
+}
+
 future<Count> take_steps(Count steps, future<Count> count) {
   return steps == 0 ? count : spawn<take_steps>(steps - 1, spawn<count_briefly>(std::move(count), 1));
 }
@@ -479,6 +506,7 @@ future<std::string> root(const std::vector<std::string>& arguments) {
       {"small_buffers", in_small_parts<make_buffers>},
       {"spawns_and_values", spawns_and_values},
       {"steps_ahead", steps_ahead},
+      {"swelling_chain", swelling_chain},
       {"locked_spawns", locked_spawns},
       {"arguments", as_arguments},
       {"arguments_in_a_loop", arguments_in_a_loop},
