@@ -4,8 +4,9 @@
 
 **Cause.** Only the stall breaker let live data pass the producers' level, and it waits for the whole job to be quiet.
 
-**Fix.** One rule, in `budget/standstill.hpp`. While a machine holds tasks, pulls or credit and none of them goes on, it yields a sixteenth of the room above that level after 2 s, and another each time the wait has doubled.
-The newest sixteenth goes to the task that the stall breaker would choose, so values that are read out of order still flow. After the last, at 36 hours, that task runs or fails the job.
+**Fix, in part.** One rule, in `budget/standstill.hpp`. While a machine holds tasks, pulls or credit and none of them goes on, it takes a step after 2 s, and another each time the wait has doubled.
+The task that the stall breaker would choose gets up to two sixteenths of the room above that level, so values that are read out of order flow, and a spin lock is let go. Small values and spawns get a sixteenth at each step.
+All others wait for the last step, at 18 hours. After 36, the best task runs or fails the job.
 A task that went on this way waits at its spawns from then on, in case it held a lock. Locks whose waiters sleep need no such wait; see [held-under-a-lock](held-under-a-lock.md).
 
 **Why so slowly.** Nothing tells a poll from a consumer that takes long, and that consumer will need the room. Long tasks beside held producers are ordinary use, and polls are not.
@@ -19,6 +20,9 @@ A task that went on this way waits at its spawns from then on, in case it held a
 
 **Tests.** `Standstill.*` in `tests/sim/room_test.cpp` and `tests/core`, and `test_a_producer_is_not_held_under_a_spin_lock`.
 
-**Cost.** After a minute in which nothing is freed, a slow task has 10/16 of that room left, and after an hour 4/16. If it needs more, a job that e7665cb finished now runs out of memory.
+**Undone.** At first every producer got a sixteenth at each step, and small ones three. A model that reviewed it failed a job so whose consumer slept for 18 s and then took 14 of 64 MiB, and which e7665cb finished.
+The tests of a gather and of credit beside a poll went with it.
 
-**Left.** The hang is now a wait, which is long for a nearly full budget. That test is in `tests/open/test_memory.py`. A task whose size is predicted to be far more than is free waits for the last step.
+**Cost.** A slow task beside a blocked loop has 14/16 of that room left, and less beside small values.
+
+**Left.** Live data of large values still stops near 3/4 while a task polls, for 18 hours. That test is in `tests/open/test_memory.py`. A task whose size is predicted to be far more than is free waits for the last step.

@@ -19,6 +19,6 @@ The first count of values under 256 bytes was undone too. It hung a job that fil
 **Tests.** `Order.ProducersOfSmallValuesAreHeldBackToo`, and `OneWorker` and `TwoWorkers` in `tests/budget`.
 
 **Cost.** A sum and a comparison for each value. A task that makes and drops many small values is taken for a producer, as one with large temporaries is.
-Beside a task that polls, such producers now wait up to half a minute for the last quarter of the budget.
+Beside a task that polls, such producers now wait minutes for 7/8 of the budget, and hours for all of it.
 
 **Left.** A loop needs a second worker; see [one-worker-loop](one-worker-loop.md). A loop on another machine is not paced; see [small-pairs](small-pairs.md).

@@ -499,15 +499,6 @@ Blocks blocks_on_the_first(Word count) {
   return blocks;
 }
 
-future<Word> keep_four_fifths(const Arguments& /*unused*/) {
-  return spawn<read_all>(pinned_to(0), blocks_on_the_first(102));
-}
-
-TEST(Standstill, LiveDataPassesTheCeilingWhileATaskPolls) {
-  expect_fits<beside_a_poll<keep_four_fifths, 0>>(cluster_of(1), 102);
-  expect_fits<beside_a_poll<keep_four_fifths, 1>>(cluster_of(2), 102);
-}
-
 future<Word> read_shuffled(const Arguments& /*unused*/) {
   constexpr Word count = 400;
   Blocks blocks = blocks_on_the_first(count);
@@ -521,23 +512,9 @@ TEST(Standstill, TheBlockThatIsNeededIsFoundWhileATaskPolls) {
   expect_fits<beside_a_poll<read_shuffled, 1>>(cluster_of(2), 400);
 }
 
-future<Word> send_to_the_first() {
-  Words words;
-  for (Word i = 0; i < 80; ++i) words.push_back(spawn<word_of>(pinned_to(0), filled(256 * kibibyte, 1)));
-  return spawn<add_up>(words);
-}
-
-future<Word> send_to_a_full_machine(const Arguments& arguments) {
-  return spawn<beside_live_data<send_to_the_first, 1, 23>>(pinned_to(1), arguments);
-}
-
-TEST(Standstill, AFullMachineGivesCreditWhileATaskPolls) {
-  expect_fits<beside_a_poll<send_to_a_full_machine, 1>>(cluster_of(2), 80);
-}
-
 Word take_long_and_then_much() {
   spend(20s);
-  return filled(budget_bytes / 6, 0)[0];
+  return filled(budget_bytes / 32 * 7, 0)[0];
 }
 
 future<Word> feed_a_chain_that_starts_late(const Arguments& /*unused*/) {

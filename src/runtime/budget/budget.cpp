@@ -11,8 +11,6 @@ using Use = Need::Use;
 
 // A producer leaves room for this many values of its own size: a consumer's two inputs and its output.
 constexpr std::size_t spare_values = 3;
-// Small values and tasks are yielded to this many times as fast. Their level matters less to large consumers.
-constexpr std::uint32_t small_haste = 3;
 // A task that passes one which needs this many times as much is no sign that the other's turn will come.
 constexpr std::size_t least_lead = 4;
 // Holding more would unfold a wide recursion breadth first.
@@ -214,14 +212,14 @@ Task* Budget::force(const std::function<bool(Task&, Use)>& choose) {
 // A step less, for the tasks that have been spawned to run in.
 std::size_t Budget::spawn_ceiling() const {
   const std::size_t level =
-      ceiling_after(std::max(yielded_to_all(), std::min(small_haste * yielded(), steps_to_limit / 2 + 1)));
+      ceiling_after(std::max(yielded_to_all(), std::min(yielded(), steps_to_limit / 2 + 1)));
   return level - (raised(level, 1) - level);
 }
 
 std::size_t Budget::trickle_ceiling() const {
   const std::size_t floor = trickle_floor_.load(std::memory_order_relaxed);
   const std::uint32_t lead = floor > ceiling() || blocked_spawners_.load() != 0 ? 2 : 0;
-  return raised(std::max(floor, ceiling()), std::min(lead + small_haste * yielded(), steps_to_limit - 1));
+  return raised(std::max(floor, ceiling()), std::min(lead + yielded(), steps_to_limit - 1));
 }
 
 void Budget::follow_trickle(std::int64_t unfinished) {

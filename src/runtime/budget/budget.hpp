@@ -50,8 +50,10 @@ class Budget {
   // Every worker could take this much at once, so none need reserve it.
   [[nodiscard]] bool is_plentiful(Need need) const;
   [[nodiscard]] bool fits(Need need) const;
-  // Whether the best of the held tasks may have this much. It is a step ahead of the others.
-  [[nodiscard]] bool has_yielded_room_for(std::size_t bytes) const { return leaves_room(bytes, yielded()); }
+  // Whether the best of the held tasks may have this much. It is a little ahead of the others.
+  [[nodiscard]] bool has_yielded_room_for(std::size_t bytes) const {
+    return leaves_room(bytes, yielded_to_all() != 0 ? steps_to_limit : std::min(yielded(), 2U));
+  }
   [[nodiscard]] bool is_under_ceiling_with(std::size_t bytes) const {
     return firm() + reserved() + bytes <= ceiling();
   }
@@ -133,7 +135,10 @@ class Budget {
  private:
   static constexpr std::uint32_t steps_to_limit = 16;
 
-  [[nodiscard]] std::uint32_t yielded_to_all() const { return std::max(yielded(), 1U) - 1; }
+  // Only at the last step, since a slow consumer may need the room.
+  [[nodiscard]] std::uint32_t yielded_to_all() const {
+    return yielded() == steps_to_limit ? steps_to_limit - 1 : 0;
+  }
   [[nodiscard]] std::size_t ceiling() const { return ceiling_after(yielded_to_all()); }
   [[nodiscard]] std::size_t ceiling_after(std::uint32_t steps) const {
     return raised(ceiling_.load(std::memory_order_relaxed), steps);

@@ -3,7 +3,8 @@
 // The stall breaker waits for a quiet job, which never comes if a running task polls for what a held one
 // leads to, or wants its lock. Nothing tells such a task from a consumer that takes long, and that will need
 // the room above the ceiling. So the budget *yields* that room in steps, while no held task goes on, and each
-// step takes twice as long as the last. After the last step the job is taken for quiet.
+// step takes twice as long as the last. Large values get
+// little of it before the last step, after which the job is taken for quiet.
 #pragma once
 
 #include "runtime/promise/domain.hpp"
