@@ -12,6 +12,7 @@
 | Steps that each spawn their work and the next step | No one task spawns 1,024. | If a worker's 1,024th spawn finds the budget flooded with tasks, the next tasks of that function wait before they start. |
 
 **Undone.** For a while the step itself waited, at that spawn. A model that reviewed it hung tasks that spawn under a `std::shared_mutex` so. A task that has not started holds no lock.
+They are held only once the flood has grown by a 32nd of the budget: a model that reviewed it stalled steps that added nothing, beside a poll. That has no test.
 At most 256 are held, since more would unfold a wide recursion breadth first.
 
 The first count of values under 256 bytes was undone too. It hung a job that fills 3/4 of the budget while a task polls, which [held-for-ever](held-for-ever.md) has since ended.

@@ -241,12 +241,20 @@ void Reservation::await_credit(Task& task) {
 
 void Reservation::pace_spawns(Task& task, std::uint32_t children) {
   const Budget& budget = domain_.budget;
+  if (children < spawns_at_once && !budget.is_flooded()) {
+    fewest_unfinished_ = INT64_MAX;
+    return;
+  }
   if (children >= spawns_at_once) {
     if (!out_of_patience_ && !budget.fits(batch_of_spawns)) block(task, batch_of_spawns);
-  } else if (budget.is_flooded()) {
-    // It may hold a lock that the others want, so the next of its kind waits instead.
-    paced_kind_ = task.spec.kind;
+    return;
   }
+  // Tasks that waited before it began are no reason to hold it.
+  const std::int64_t unfinished = domain_.total(&WorkerState::unfinished);
+  fewest_unfinished_ = std::min(fewest_unfinished_, unfinished);
+  const auto many = static_cast<std::int64_t>(budget.limit() / 32 / Budget::small_task_bytes);
+  // It may hold a lock that the others want, so the next of its kind waits instead.
+  if (unfinished - fewest_unfinished_ > many) paced_kind_ = task.spec.kind;
 }
 
 void Reservation::reserve_ahead(Task& task) {

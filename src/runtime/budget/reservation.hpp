@@ -97,10 +97,11 @@ class Reservation {
   std::size_t allocated_bytes_ = 0;  // by the running segment
   std::size_t locked_bytes_ = 0;     // the last that it took without room; see wait_outside_lock()
   std::size_t tiny_bytes_ = 0;       // of values under least_foreseen_bytes, and not yet in allocated_bytes_
-  std::uint32_t paced_kind_ = no_kind;  // its tasks ask for room for their spawns before they start
-  std::uint32_t spawns_ = 0;            // by all of this worker's tasks
-  std::uint32_t spawns_before_ = 0;     // the running segment
-  bool out_of_patience_ = false;        // it has waited in vain, while ready tasks had no worker
+  std::uint32_t paced_kind_ = no_kind;          // its tasks ask for room for their spawns before they start
+  std::uint32_t spawns_ = 0;                    // by all of this worker's tasks
+  std::uint32_t spawns_before_ = 0;             // the running segment
+  bool out_of_patience_ = false;                // it has waited in vain, while ready tasks had no worker
+  std::int64_t fewest_unfinished_ = INT64_MAX;  // that it has seen in the present flood
   std::size_t unspent_bytes_ = 0;
   std::size_t spent_bytes_ = 0;  // still reserved, since the heap counts them only a moment later
 };
