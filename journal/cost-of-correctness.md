@@ -11,3 +11,16 @@ Both commits were built in a fresh sandbox of 32 cores that ran nothing else, an
 | `kriging 20000`, seconds | 0.52, 0.50, 0.46 | 1.33, 1.30, 1.26 |
 
 The solver pays for [reading exact entries](bugs/solver-blind-check.md). The fixes were not timed singly, so which of them slowed an empty task is not known.
+
+## After the later fixes
+
+The same method, on a busier host: the sandbox's cores waited 8 to 304 s for it in each round. The digests were the same. The ranges overlap, but one machine's `medium` was slower in all three pairs.
+
+| Command | e7665cb | 6997f19 |
+|---|---|---|
+| `medium`, seconds | 25.21, 24.90, 27.00 | 25.63, 31.66, 29.01 |
+| The same with `--machines 8` | 33.33, 37.30, 35.04 | 35.66, 37.17, 32.17 |
+| `troth-bench empty`, ns a task | 199, 203, 238 | 245, 194, 212 |
+| `troth-bem --seafloor 65536`, seconds | 0.48, 0.44, 0.83 | 0.73, 0.67, 0.70 |
+
+The CPU time of a whole round did not change: 1,817, 1,802 and 1,781 s against 1,800, 1,810 and 1,785.

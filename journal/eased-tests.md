@@ -29,6 +29,7 @@
 | `ATaskIsRecordedForADroppedCutAfterTheNextIsArmed` | It wanted over 300 restores from 300 seeds, and came to ask for 400 from 500. | Restored, with [its margin](bugs/slow-simulated-agent.md). |
 | `lists` in tests/budget | Its values went from 200 to 300 bytes when holding back the smallest was undone. | The 200-byte form is in tests/open. The 300-byte form still fails at e7665cb. |
 | The open test of the dashboard's token | It demanded that an impostor is never sent the token. Its replacement demands that the token serves no other account. | A reviewer judged it less strict: the impostor can still show false figures. The README lists that. |
+| The test of a spin lock | When it left tests/open it lost its limit of 15 s, and its consumers' nap went from 20 to 5 ms. | The limit is back. The nap is that of the other locks' tests, and a reviewer saw the old form pass in 4.1 s. |
 | tests/bem/solver_test.py | Residuals under 1e-14 count as 1e-14 when two are compared. | Kept. Only the tolerance of 1e-9 gets there, where the solver says 1e-15 and the reference, whose own rounding is larger, 3e-15. |
 
 The other changes to existing tests add checks, move them, or follow a fix that changed the right answer.

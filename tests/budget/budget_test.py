@@ -4,6 +4,7 @@ import json
 import os
 import re
 import subprocess
+import time
 import unittest
 from dataclasses import dataclass
 from pathlib import Path
@@ -151,7 +152,9 @@ class TwoWorkers(BudgetTest):
         self.needed_by("shared_lock", MIB, 100)
 
     def test_a_producer_is_not_held_under_a_spin_lock(self) -> None:
+        began = time.monotonic()
         self.assert_fits("spin_lock", MIB, 100)
+        self.assertLess(time.monotonic() - began, 15)
 
     def test_a_checkpoint_that_would_keep_too_much_is_given_up(self) -> None:
         self.assertEqual(self.result_of(self.shape, [PRESSURE, "long_spawner", 2000, 100_000]).split()[0], "100000")
