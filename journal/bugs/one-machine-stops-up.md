@@ -9,3 +9,5 @@
 - **Test:** `test_damaged_credentials_are_mended_from_the_clusters` and the next two, in tests/keepers/test_folders.py; those of the lineage and of a damaged set in tests/security/security_test.cpp.
 - **A wrong first fix:** It also replaced a set whose id differed. A model reviewing it showed one changed digit in the cluster's own `lineage` overwriting every sound copy.
 - **Cost:** None.
+
+CI then showed that a cluster which had only ever run for less than a tick was taken for a new one, since its keepers had not yet written their peers. They now write that file as soon as they first know a member.

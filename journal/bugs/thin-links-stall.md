@@ -26,7 +26,7 @@
 - **Found by** the same campaigns.
 - **Cause.** The look at each link in turn timed a megabyte only if the quickest of three echoes was slow, which a lossy link's seldom is. And it passed over a link that it found broken.
 - **Fix.** Any packet that was sent again, or any echo that took as long as that, has the megabyte timed. A broken link is examined like a thin one.
-- **Test.** tests/links/test_links.py, `test_a_link_that_turns_lossy_under_a_running_job_is_left_out`.
+- **Still open.** The checks are samples, and in one CI run they missed a link that lost a quarter of its packets for all of the test's 25 s. So `test_a_link_that_turns_lossy_under_a_running_job_is_left_out` is back in tests/open, unchanged.
 - **Cost.** Up to a megabyte a second each way on a congested network.
 
 ## A new job beside a thin coordinator

@@ -239,6 +239,8 @@ class Keeper {
     supervisor_.on_board(keys);
     metrics_.on_board(keys);
     for (const std::string& key : keys) members_changed_ = members_changed_ || key.starts_with(member_prefix);
+    // The file also tells `up` that the cluster has run, even if it stops before the next tick.
+    if (members_changed_ && !std::exchange(has_remembered_peers_, true)) remember_peers();
   }
 
   // The next few machines by name, live ones first, so that no one machine is everybody's witness.
@@ -285,6 +287,7 @@ class Keeper {
   Election election_;
   Recall recall_{machine_, tree_, catalog_};
   bool members_changed_ = false;
+  bool has_remembered_peers_ = false;
   Instant next_look_;
   std::string refusal_;  // why the cluster would not have this keeper
 };

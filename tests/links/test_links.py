@@ -2,7 +2,6 @@
 
 import os
 import subprocess
-import time
 import unittest
 
 from harness import eventually
@@ -39,19 +38,6 @@ class ThinLinkTest(LinkCase):
         nft = ["nsenter", f"--net=/run/netns/{lossy}", "nft", "-f", "-"]
         subprocess.run(nft, input=rule % "numgen random mod 100 < 40", text=True, check=True)
         self.assertEqual(self.wait(self.submit(self.input_of(20_000_000)))["machines"], 3)
-
-    def test_a_link_that_turns_lossy_under_a_running_job_is_left_out(self) -> None:
-        self.up_apart(4)
-        job = self.submit_held(options=("--no-checkpoints",))
-        eventually("it runs", lambda: any(each["running_at"] for each in self.job(job)["history"]))
-        lossy = self.bystanders()[-1]
-        rule = 'table ip t { chain c { type filter hook input priority 0; iifname "wire" %s drop; }; }'
-        nft = ["nsenter", f"--net=/run/netns/{lossy}", "nft", "-f", "-"]
-        subprocess.run(nft, input=rule % "numgen random mod 100 < 25", text=True, check=True)
-        deadline = time.monotonic() + 25
-        while not self.machine(lossy)["fault"]:
-            self.assertLess(time.monotonic(), deadline, "the lossy machine is still in use")
-            time.sleep(0.2)
 
 
 class ThinNetworkTest(LinkCase):

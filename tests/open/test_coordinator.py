@@ -1,7 +1,10 @@
 """Open bugs of the coordinator and the queue."""
 
 import pathlib
+import subprocess
+import time
 
+from harness import eventually
 from test_isolated import IsolatedCase
 
 ISOLATED = True
@@ -21,3 +24,16 @@ class CoordinatorTest(IsolatedCase):
         for _ in range(20):
             self.wait(self.submit("x" * 100_000))
         self.assertLess(written_for_a_job(), 10 * alone, "the keeper's writes grew with the ended jobs")
+
+    def test_a_link_that_turns_lossy_under_a_running_job_is_left_out(self) -> None:
+        self.up_apart(4)
+        job = self.submit_held(options=("--no-checkpoints",))
+        eventually("it runs", lambda: any(each["running_at"] for each in self.job(job)["history"]))
+        lossy = self.bystanders()[-1]
+        rule = 'table ip t { chain c { type filter hook input priority 0; iifname "wire" %s drop; }; }'
+        nft = ["nsenter", f"--net=/run/netns/{lossy}", "nft", "-f", "-"]
+        subprocess.run(nft, input=rule % "numgen random mod 100 < 25", text=True, check=True)
+        deadline = time.monotonic() + 25
+        while not self.machine(lossy)["fault"]:
+            self.assertLess(time.monotonic(), deadline, "the lossy machine is still in use")
+            time.sleep(0.2)

@@ -392,7 +392,9 @@ bool Job::awaits_checkpoint() {
   const bool asked_benched = std::exchange(asked_benched_, true);
   placement_.want_benched(true);
   placement_.seek_checkpoint_on(holders_left_out());
-  if (leaves_out_holders() && (!asked_benched || now() < *root_at_)) {
+  // What keeps a program from starting, such as a folder that is mounted late, often passes.
+  const bool may_start_soon = placement_.faults().count_failed_to_start() > 0 && now() < missed_at_ + 30s;
+  if (leaves_out_holders() && (!asked_benched || now() < *root_at_ || may_start_soon)) {
     if (asked_benched) not_before_ = now() + 1s;
     placement_.faults().forget_failed_starts();
     stop("a machine that was left out may have the rest of the checkpoint");
