@@ -24,3 +24,10 @@ The same method, on a busier host: the sandbox's cores waited 8 to 304 s for it 
 | `troth-bem --seafloor 65536`, seconds | 0.48, 0.44, 0.83 | 0.73, 0.67, 0.70 |
 
 The CPU time of a whole round did not change: 1,817, 1,802 and 1,781 s against 1,800, 1,810 and 1,785.
+
+`medium` on one machine was therefore timed again, at a03ecd0, in six pairs. Its time follows the wait for the host. In the two pairs with none, the fixes cost 1%.
+
+| Pair | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| e7665cb: seconds, and core-seconds of waiting | 25.05, 1 | 25.02, 1 | 25.28, 10 | 30.68, 145 | 26.77, 52 | 29.12, 100 |
+| a03ecd0 | 25.25, 1 | 25.32, 0 | 29.37, 99 | 29.73, 105 | 30.59, 120 | 29.92, 115 |

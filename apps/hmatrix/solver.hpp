@@ -41,8 +41,9 @@ struct KernelMatrix {
         std::swap(target, source);
         std::swap(target_step, source_step);
       }
+      const double factor = matrix_.scale;
       for (Index n = 0; n < out.rows; ++n)
-        out.data[n] = matrix_.kernel(target[n * target_step], source[n * source_step]);
+        out.data[n] = factor * matrix_.kernel(target[n * target_step], source[n * source_step]);
     }
 
    private:
@@ -52,6 +53,7 @@ struct KernelMatrix {
 
   Kernel kernel;
   troth::buffer<Argument> arguments;  // In the tree's order.
+  double scale = usable_scale();      // Of the entries and the loads alike.
 
   [[nodiscard]] BlockEntries entries(Block block) const { return {*this, block}; }
   [[nodiscard]] static double weight(std::uint32_t /*row*/) { return 1; }
@@ -65,6 +67,18 @@ struct KernelMatrix {
     } else {
       return {kernel, clusters.order};
     }
+  }
+
+  // The numerics square the entries. This is 1 wherever those squares are safe, and otherwise a power of two
+  // that brings the entries of the first rows and columns near 1.
+  [[nodiscard]] double usable_scale() const {
+    const std::span first(arguments.data(), std::min<std::size_t>(arguments.size(), 16));
+    double largest = 0;
+    for (const Argument& target : first) {
+      for (const Argument& source : first) largest = std::max(largest, std::abs(kernel(target, source)));
+    }
+    if (!std::isnormal(largest) || (largest > 1e-130 && largest < 1e145)) return 1;
+    return std::ldexp(1.0, -std::ilogb(largest));
   }
 };
 
@@ -147,7 +161,7 @@ class KernelSolver {
   static Vectors<T> cut_into_panels(const Hierarchy<Op>& matrix, const troth::future<Clusters>& clusters,
                                     const troth::future<Matrix<T>>& b) {
     return matrix.for_each_panel([&](std::uint32_t panel, const troth::hints& hints) {
-      return troth::spawn<take_rows>(hints, clusters, b, matrix.rows_of(panel));
+      return troth::spawn<take_rows>(hints, matrix.op_of(panel), clusters, b, matrix.rows_of(panel));
     });
   }
 
@@ -157,10 +171,10 @@ class KernelSolver {
     return troth::spawn<accept>(clusters, lu.accuracy.tolerance, hmatrix::solve(lu, b, team));
   }
 
-  static Matrix<T> take_rows(const Clusters& clusters, const Matrix<T>& b, Range rows) {
+  static Matrix<T> take_rows(const Op& op, const Clusters& clusters, const Matrix<T>& b, Range rows) {
     return Matrix<T>::computed(Precision::full, rows.size(), b.columns, [&](View<T> out) {
       for (Index j = 0; j < out.columns; ++j) {
-        for (Index i = 0; i < out.rows; ++i) out(i, j) = b(clusters.order[rows.begin + i], j);
+        for (Index i = 0; i < out.rows; ++i) out(i, j) = op.scale * b(clusters.order[rows.begin + i], j);
       }
     });
   }

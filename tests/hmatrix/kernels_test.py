@@ -65,12 +65,12 @@ class Kernels(unittest.TestCase):
                               timeout=300, env={**os.environ, "TROTH_WORKERS": "2"})
 
     def check(self, points: np.ndarray, matrix: np.ndarray, tolerance: float, *options: object,
-              scale: float = 1) -> None:
+              scale: float = 1, size: float = 1) -> None:
         loads = np.sin(3 * points[:, 0]) + points[:, 0] ** 2 * (1 - points[:, 1] ** 2)
-        done = self.run_program(points, matrix, scale * loads, tolerance, *(options or (64, 1024)))
+        done = self.run_program(points, size * matrix, scale * loads, tolerance, *(options or (64, 1024)))
         self.assertEqual(done.returncode, 0, done.stderr)
         exact = np.linalg.solve(matrix, loads)
-        error = np.linalg.norm(np.fromfile(self.folder / "x") / scale - exact) / np.linalg.norm(exact)
+        error = np.linalg.norm(np.fromfile(self.folder / "x") * size / scale - exact) / np.linalg.norm(exact)
         self.assertLessEqual(float(done.stdout), tolerance)
         self.assertLess(error, tolerance)
 
@@ -176,6 +176,12 @@ class Kernels(unittest.TestCase):
         for scale in (1e-170, 1e160):
             with self.subTest(scale=scale):
                 self.check(points, radial("multiquadric", points, 0.1, 1e-3), 1e-4, 16, 256, scale=scale)
+
+    def test_entries_whose_squares_are_no_doubles(self) -> None:
+        points = square(np.random.default_rng(7), 600)
+        for size in (1e-200, 1e-140, 1e-129, 1e144, 1e160, 1e200):
+            with self.subTest(size=size):
+                self.check(points, radial("exponential", points, 0.2, 1e-2), 1e-4, 16, 256, size=size)
 
     def test_factors_are_refused_if_any_one_entry_differs(self) -> None:
         points = square(np.random.default_rng(8), 600)

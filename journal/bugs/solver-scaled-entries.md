@@ -1,0 +1,13 @@
+# A regular matrix of very small or very large entries was called singular
+
+**Found by** a model testing the solver's library.
+
+**How it showed.** A well-conditioned kernel was refused once it was multiplied by 1e-140 or less, or by 1e160 or more. A sweep from 1e-310 to 1e300 found no wrong solution, only this refusal.
+
+**Cause.** Cross approximation, truncation and the choice of a pivot's form all square the entries, in doubles.
+
+**Fix.** `KernelMatrix` multiplies its entries and the loads by one power of two, which changes no digit. It is chosen from 16 rows and columns, and is 1 between 1e-130 and 1e145, so that
+ordinary solutions keep their bits and saved factors still open. Factors that were saved from entries just outside that range are refused as another matrix's.
+A matrix whose own entries span more than about 280 decades is still refused.
+
+**Test.** `test_entries_whose_squares_are_no_doubles` in `tests/hmatrix/kernels_test.py`. The fix costs one multiplication an entry, and was not timed.
