@@ -158,6 +158,8 @@ class Domain:
     def run(self) -> None:
         if self.machine in self.options.no_start_on or self.beacon.with_name(f"no-{self.machine}").exists():
             sys.exit("cannot load a library")
+        while self.beacon.with_name(f"stuck-{self.machine}").exists():
+            time.sleep(0.02)
         if self.machine == self.options.stops_in_main and self.launch["attempt"] == 1:
             os.kill(os.getpid(), signal.SIGSTOP)
         time.sleep(1000 if self.machine == self.options.hangs_in_main else self.options.main_seconds)

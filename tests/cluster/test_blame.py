@@ -5,6 +5,7 @@ import os
 import signal
 import threading
 import time
+from typing import Any
 
 from harness import BIN, ClusterTest, eventually
 
@@ -123,6 +124,27 @@ class PassingFaultTest(ClusterTest):
             absence.unlink()
         self.release()
         self.assertGreater(self.wait(job)["restored_tasks"], 0)
+
+    def with_a_library_back_on(self, *machines: int) -> Any:
+        """Until then the loader waits for the library's folder on m3, and fails elsewhere."""
+        self.up(4)
+        job = self.submit_held()
+        self.await_checkpoint(job)
+        absences = [self.scratch / name for name in ("no-m0", "no-m1", "no-m2", "stuck-m3")]
+        for absence in absences:
+            absence.touch()
+        os.kill(self.machine("m0")["node_pids"][0], signal.SIGKILL)
+        eventually("only m3 is left", lambda: "has not yet called troth::run" in self.job(job)["waiting"])
+        for machine in machines:
+            absences[machine].unlink()
+        self.release()
+        return self.wait(job)
+
+    def test_a_library_that_returns_while_a_part_is_missed_costs_no_checkpoint(self) -> None:
+        self.assertGreater(self.with_a_library_back_on(0, 1, 2, 3)["restored_tasks"], 0)
+
+    def test_a_job_goes_on_though_its_checkpoints_holders_can_never_start_it(self) -> None:
+        self.assertEqual(self.with_a_library_back_on(3)["machines"], 1)
 
     def test_crashes_on_one_machine_do_not_fail_a_job_while_a_sound_one_is_away(self) -> None:
         self.up(3)

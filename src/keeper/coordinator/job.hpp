@@ -87,7 +87,9 @@ class Job {
   void lay_out();
   void examine_straggler(const std::string& machine, bool Share::*step);
   [[nodiscard]] bool spares_checkpoint();
+  bool hands_over_to_spare();
   bool awaits_checkpoint();
+  void end_wait_for_checkpoint();
   bool check_identities();
   void settle_checkpoint();
   void finish();
@@ -111,6 +113,7 @@ class Job {
     Duration start_up{};
     bool restores = false;
     bool on_trial = false;        // it began from the root, and the job's checkpoint is further on
+    bool tries_program = false;   // it lacks a part, which it may wait for once its nodes have started
     bool failed_to_save = false;  // since its last checkpoint
     Instant examined_at;
     double restored_seconds = 0;
@@ -143,6 +146,7 @@ class Job {
   std::vector<Complaint> complaints_;  // the latest few, of earlier attempts
   bool deleting_ = false;
   bool asked_benched_ = false;                 // for the checkpoint that it waits for
+  bool started_without_holders_ = false;       // of that checkpoint, on which it could not
   std::optional<Instant> root_at_;             // when to stop waiting for the rest of the checkpoint
   Instant missed_at_;                          // when that wait began
   std::optional<std::size_t> up_when_missed_;  // how many machines were up when it was found wanting

@@ -329,9 +329,10 @@ void Job::lay_out() {
     layout.restore.clear();
     layout.spreads.clear();
   } else if (layout.restore.empty() && run.order().restore.attempt > 0) {
-    if (awaits_checkpoint()) return;
-    log_line(fmt::format("job {}: a part of the checkpoint has no copy, so it starts from its root",
-                         record_.submission.id));
+    if (hands_over_to_spare()) return;
+    // What kept the program from starting on the part's holders may keep it from starting here too.
+    current_->tries_program = placement_.faults().count_failed_to_start() > 0 && leaves_out_holders();
+    if (!current_->tries_program && awaits_checkpoint()) return;
   }
   placement_.want_benched(false);
   take_overs_ = 0;
@@ -368,16 +369,21 @@ bool Job::leaves_out_holders() const {
                                          current_->run.order().working < leadership_.roster.up(true).size());
 }
 
+bool Job::hands_over_to_spare() {
+  const std::string spare = current_->run.spare_with_checkpoint();
+  if (spare.empty() || placement_.faults().without_suspects({spare}, candidates()).empty() ||
+      take_overs_++ >= max_take_overs)
+    return false;
+  stop(spare + " takes over, since it has the checkpoint");
+  placement_.prefer({"", spare}, 1);
+  return true;
+}
+
 // A part is missing. Its holders may be only cut off, so wait for them for as long as starting over would
 // cost. That takes at most twice as long as knowing whether they will return.
 bool Job::awaits_checkpoint() {
-  if (const std::string spare = current_->run.spare_with_checkpoint();
-      !spare.empty() && !placement_.faults().without_suspects({spare}, candidates()).empty() &&
-      take_overs_++ < max_take_overs) {
-    stop(spare + " takes over, since it has the checkpoint");
-    placement_.prefer({"", spare}, 1);
-    return true;
-  }
+  // Until the program could start there was no starting over, so that time does not count.
+  if (current_->tries_program && !std::exchange(started_without_holders_, true)) root_at_.reset();
   const Roster& roster = leadership_.roster;
   const std::size_t up = roster.count_up();
   if (!root_at_) {
@@ -392,9 +398,7 @@ bool Job::awaits_checkpoint() {
   const bool asked_benched = std::exchange(asked_benched_, true);
   placement_.want_benched(true);
   placement_.seek_checkpoint_on(holders_left_out());
-  // What keeps a program from starting, such as a folder that is mounted late, often passes.
-  const bool may_start_soon = placement_.faults().count_failed_to_start() > 0 && now() < missed_at_ + 30s;
-  if (leaves_out_holders() && (!asked_benched || now() < *root_at_ || may_start_soon)) {
+  if (leaves_out_holders() && (!asked_benched || now() < *root_at_)) {
     if (asked_benched) not_before_ = now() + 1s;
     placement_.faults().forget_failed_starts();
     stop("a machine that was left out may have the rest of the checkpoint");
@@ -405,8 +409,17 @@ bool Job::awaits_checkpoint() {
         fmt::format("machines that are down may have the rest of the checkpoint; unless they return within "
                     "{} s, the job starts from its root",
                     std::chrono::ceil<std::chrono::seconds>(*root_at_ - now()).count()));
+  } else {
+    placement_.want_benched(false);
+    log_line(fmt::format("job {}: a part of the checkpoint has no copy, so it starts from its root",
+                         record_.submission.id));
   }
   return !current_;
+}
+
+void Job::end_wait_for_checkpoint() {
+  root_at_.reset();
+  started_without_holders_ = false;
 }
 
 bool Job::check_identities() {
@@ -446,7 +459,9 @@ bool Job::check_identities() {
     }
     return false;
   }
-  if (current_->restores) root_at_.reset();
+  if (current_->tries_program && awaits_checkpoint()) return false;
+  current_->tries_program = false;
+  if (current_->restores) end_wait_for_checkpoint();
   current_->identity = identity;
   current_->start_up = now() - current_->began;
   if (record_.start_seconds < 0) {
@@ -499,7 +514,7 @@ void Job::settle_checkpoint() {
       current_->restored_seconds + std::chrono::duration<double>(now() - current_->began).count();
   record_.checkpoint_at = unix_seconds();
   record_.checkpoint_effort = current_->progress.total();
-  root_at_.reset();
+  end_wait_for_checkpoint();
   record_.identity = current_->identity;
   record_.exits_since_checkpoint = 0;
   bench(placement_.faults().note_progress());
@@ -553,7 +568,8 @@ void Job::stop(const std::string& reason) {
   last_failure_ = waiting_ = reason;
   note_spent(current_->tally);
   // The order that matters is the one in which the checkpoint was made.
-  if ((current_->domains > 0 && !current_->on_trial) || !placement_.has_preference())
+  if ((current_->domains > 0 && !current_->on_trial && !current_->tries_program) ||
+      !placement_.has_preference())
     placement_.prefer(current_->run.order().machines, current_->run.order().working);
   current_.reset();
   result_.reset();
