@@ -27,5 +27,19 @@
 - **Test:** tests/process/test_input.py.
 - **Cost:** A test of one pointer for each task, and with an input two system calls for each step of the root. A coroutine other than the root fails the job if it read on while another worker was still in a step from before the cut,
   though it would have read rightly.
-- **Still open:** A thread of `main`'s may rightly read on every machine, and the kernel does not say who moved a descriptor. So nothing counts while such a thread is busy (tests/open/test_process_habits.py).
-  A task that reads while a step of the root runs in the same process is taken for the root.
+
+## Beside a busy thread, and beside a long task
+
+- **Found by:** the model that wrote the fix above.
+- **How it showed:** While a thread of `main`'s spun, two tasks on two machines both read the first number. A task that read during a step of the root was taken for the root, and its place was lost without an error.
+  And the only reader, a coroutine, failed after a recovery if it had read on while the cut waited for another task.
+- **Cause:** The place in the input says that somebody has read, but not who.
+- **Fix:** Two things now say who. `std::cin` is tied to a stream of Troth's, which each input function flushes on its caller's thread: that gives the task and its epoch.
+  For other functions, a move is put down to `main`'s threads only if the kernel's count of the bytes that they have read can explain it. What `stdin` has read ahead is given back before `main` starts its first thread, so that a thread's reading shows in that count.
+- **Rejected:** Wrapping the C library's input functions. There are over thirty, some are inline, and they differ between its releases. Holding new steps until the old have ended would hang a task that waits for a new one.
+  Giving back what was read ahead once threads run had already spoilt a reader.
+- **Test:** tests/process/test_input.py, from `test_tasks_are_watched_beside_a_busy_thread`.
+- **Cost:** A virtual call and three loads for each use of `std::cin`, in a job that was sent an input. Suppose that `main` reads with `scanf` while it already has a thread, and a thread goes on with `scanf` from what was read ahead, on two machines, after tasks have begun.
+  Nothing tells that from tasks that do so, and the job fails by name.
+- **Still open**, in tests/open/test_process_habits.py, for tasks that use the C library's functions or replace the tie: the kernel's count does not say which file a thread has read, and nothing says which of two steps read from a buffer.
+  So such a task is missed beside a thread that reads files, or during a step of the root, and such a coroutine can still fail.

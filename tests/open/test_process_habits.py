@@ -3,12 +3,13 @@
 import json
 import subprocess
 
-from harness import BIN, ClusterTest
+from harness import BIN
+from test_input import ReaderTest
 
 PROGRAM = BIN.parent / "tests/process_habits"
 
 
-class HabitsTest(ClusterTest):
+class HabitsTest(ReaderTest):
     def result_of(self, job: str) -> list[int]:
         """Empty if the job has failed."""
         return json.loads(json.loads(self.attempt("wait", "--dir", self.dir, job, "--json")[1])["result"] or "[]")
@@ -20,15 +21,14 @@ class HabitsTest(ClusterTest):
         result = self.result_of(self.troth("submit", "--", PROGRAM).strip())
         self.assertLessEqual(len(set(result)), 1, "a mixture of kernels")
 
-    def test_tasks_beside_a_busy_thread_read_the_standard_input_once_between_them(self) -> None:
+    def test_tasks_that_use_scanf_beside_a_thread_that_reads_files_read_the_input_once(self) -> None:
         self.up(2)
-        numbers = self.scratch / "numbers"
-        numbers.write_text("1 2\n")
-        guest = (BIN.parent / "tests/input_guest", "two-nodes", "-", "busy-thread")
-        with numbers.open() as source:
-            command = [BIN / "troth", "submit", "--dir", self.dir, "--", *guest]
-            job = subprocess.check_output(command, stdin=source, env=self.environment, text=True).strip()
+        job = self.submit_reader("two-nodes", "-", "polling-thread", "scanf")
         self.assertIn(self.result_of(job), ([], 12), "the standard input was read twice")
+
+    def test_a_coroutine_that_uses_scanf_reads_on_after_a_restore(self) -> None:
+        self.troth("up", "--nodes", 1, "--workers", 2)
+        self.assertEqual(self.across_a_restore("beside-long-tasks", None, habit="scanf")["error"], "")
 
     def test_a_library_that_waits_for_any_child_does_not_wait_for_the_nodes(self) -> None:
         environment = self.environment | {"TROTH_NODES": "2", "TROTH_WORKERS": "1"}

@@ -1,4 +1,4 @@
-// input_guest CASE GATE [HABIT]: reads two numbers from the standard input, and waits for GATE in between.
+// input_guest CASE GATE [HABIT...]: reads two numbers from the standard input, and awaits GATE in between.
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -14,9 +14,14 @@ namespace {
 using troth::future;
 using troth::spawn;
 
+bool uses_scanf = false;
+std::atomic<bool> has_read = false;
+
 long read_number(long before) {
   long number = 0;
-  std::cin >> number;
+  if (!uses_scanf) std::cin >> number;
+  if (uses_scanf && std::scanf("%ld", &number) != 1) number = 0;  // NOLINT(cert-err34-c)
+  has_read = true;
   return 10 * before + number;
 }
 
@@ -59,13 +64,21 @@ troth::task<long> read_twice(std::string gate) {
 // It reads on, through spaces, while checkpoints are being saved.
 troth::task<long> read_slowly(std::string gate, long number) {
   for (int round = 0; round % 100 != 0 || !co_await spawn<is_open>(gate); ++round) {
-    std::cin.get();
+    (void)(uses_scanf ? std::getchar() : std::cin.get());
     co_await spawn<pause_briefly>();
   }
   co_return read_number(number);
 }
 
 troth::task<long> read_all_slowly(std::string gate) { co_return co_await read_slowly(gate, read_number(0)); }
+
+bool pause_long() { return usleep(300'000) == 0; }
+
+// Every cut waits for one of its tasks.
+troth::task<long> keep_a_worker(std::string gate) {
+  while (!co_await spawn<is_open>(gate)) co_await spawn<pause_long>();
+  co_return 0;
+}
 
 // A checkpoint's cut waits for it.
 long read_late(const std::string& gate) {
@@ -89,6 +102,17 @@ troth::task<long> root(std::vector<std::string> arguments) {
   if (what == "one-coroutine") co_return co_await spawn<read_twice>(gate);
   if (what == "task-then-root") co_return read_number(co_await spawn<hold>(gate, spawn<read_number>(0)));
   if (what == "busy-coroutine") co_return co_await spawn<read_all_slowly>(gate);
+  if (what == "beside-long-tasks") {
+    const future<long> kept = spawn<keep_a_worker>(gate);
+    const long number = co_await spawn<read_all_slowly>(gate);
+    co_return number + co_await future<long>(kept);
+  }
+  if (what == "task-beside-root") {
+    const future<long> first = spawn<read_number>(0);
+    spawn<pause_briefly>();  // a task's latest spawn may wait for the end of its step
+    while (!has_read && !std::filesystem::exists(gate)) pause_briefly();
+    co_return read_number(co_await spawn<hold>(gate, first));
+  }
   if (what == "task-then-coroutine") co_return co_await spawn<read_slowly>(gate, spawn<skip_spaces>());
   if (what == "late-task") {
     const long first = read_number(0);
@@ -104,15 +128,21 @@ troth::task<long> root(std::vector<std::string> arguments) {
 }  // namespace
 
 int main(int argc, char** argv) {
-  const std::string_view habit = argc > 3 ? argv[3] : "";
-  if (habit == "untied") std::ios::sync_with_stdio(false);
-  if (habit == "idle-thread") start_idle_thread();
-  if (habit == "busy-thread") {
-    std::thread([] {
-      for (;;) std::this_thread::yield();
+  const auto has = [&](std::string_view habit) { return std::count(argv + 3, argv + argc, habit) != 0; };
+  uses_scanf = has("scanf");
+  if (has("untied")) std::ios::sync_with_stdio(false);
+  if (has("header")) read_number(0);
+  if (has("idle-thread")) start_idle_thread();
+  if (has("busy-thread") || has("ending-thread") || has("polling-thread")) {
+    std::thread([ends = has("ending-thread"), polls = has("polling-thread")] {
+      while (!ends || !has_read) {
+        if (polls) std::ifstream("/proc/self/maps").ignore();
+        std::this_thread::yield();
+      }
     }).detach();
   }
-  if (habit == "counting-thread") {
+  if (has("late-header")) read_number(0);
+  if (has("counting-thread")) {
     loaded = std::async(std::launch::async, [] {
       long count = 0;
       while (getchar_unlocked() != EOF) {  // NOLINT(concurrency-mt-unsafe)
@@ -122,7 +152,7 @@ int main(int argc, char** argv) {
     });
     wanted.get_future().wait();
   }
-  if (habit == "loading-thread") {
+  if (has("loading-thread")) {
     loaded = std::async(std::launch::async, [asked = wanted.get_future()] {
       asked.wait();
       return read_number(read_number(0));

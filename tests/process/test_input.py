@@ -13,7 +13,7 @@ GUEST = BIN.parent / "tests/input_guest"
 ADVICE = "read it in main() or in the root"
 
 
-class InputTest(ClusterTest):
+class ReaderTest(ClusterTest):
     def setUp(self) -> None:
         super().setUp()
         self.numbers = self.scratch / "numbers"
@@ -25,9 +25,9 @@ class InputTest(ClusterTest):
             environment = self.environment | {"TROTH_CHECKPOINT_MS": "200"}
             return subprocess.check_output(command, stdin=source, env=environment, text=True).strip()
 
-    def across_a_restore(self, case: str, state: str | None, checkpoints: int = 2) -> Any:
+    def across_a_restore(self, case: str, state: str | None, checkpoints: int = 2, habit: str = "") -> Any:
         gate = self.scratch / case
-        job = self.submit_reader(case, gate)
+        job = self.submit_reader(case, gate, habit)
         eventually("the first number is read", gate.with_suffix(".reached").exists)
         for _ in range(checkpoints):
             self.await_checkpoint(job)
@@ -37,6 +37,8 @@ class InputTest(ClusterTest):
         gate.mkdir()
         return self.wait(job, state) if state else json.loads(self.attempt("wait", "--dir", self.dir, job, "--json")[1])
 
+
+class InputTest(ReaderTest):
     def test_a_place_that_a_restore_has_lost_fails_the_job(self) -> None:
         self.up()
         for case in ("two-tasks", "root-then-task", "task-then-root", "task-then-coroutine"):
@@ -61,6 +63,38 @@ class InputTest(ClusterTest):
         self.up(2)
         self.assertIn(ADVICE, self.wait(self.submit_reader("two-nodes", "-", "idle-thread"), "failed")["error"])
         self.assertEqual(self.wait(self.submit_reader("ask-loaders", "-", "loading-thread"))["result"], "1212")
+
+    def test_tasks_are_watched_beside_a_busy_thread(self) -> None:
+        self.up(2)
+        self.numbers.write_text("1 2 3\n")
+        for habits in (
+            "busy-thread",
+            "busy-thread untied header",
+            "polling-thread",
+            "busy-thread scanf",
+            "busy-thread scanf late-header",
+            "ending-thread scanf",
+        ):
+            with self.subTest(habits):
+                job = self.submit_reader("two-nodes", "-", *habits.split())
+                self.assertIn(ADVICE, self.wait(job, "failed")["error"])
+
+    def test_a_thread_may_read_beside_a_busy_one_with_any_function(self) -> None:
+        self.up(2)
+        self.numbers.write_text("1 2 3\n")
+        for habits in ("", "scanf", "late-header", "scanf header", "untied header"):
+            with self.subTest(habits):
+                job = self.submit_reader("ask-loaders", "-", "loading-thread", "busy-thread", *habits.split())
+                self.assertEqual(self.wait(job)["result"], "2323" if "header" in habits else "1212")
+
+    def test_a_coroutine_reads_on_though_each_cut_waits_for_another_task(self) -> None:
+        self.troth("up", "--nodes", 1, "--workers", 2)
+        report = self.across_a_restore("beside-long-tasks", "done")
+        self.assertEqual((report["result"], report["restored_tasks"] > 0), ("12", True))
+
+    def test_a_task_that_reads_during_a_step_of_the_root_is_not_taken_for_the_root(self) -> None:
+        self.troth("up", "--nodes", 1, "--workers", 2)
+        self.assertIn(ADVICE, self.across_a_restore("task-beside-root", "failed")["error"])
 
     def test_a_thread_that_reads_without_the_lock_is_left_alone(self) -> None:
         self.up()

@@ -1,15 +1,16 @@
 #include "runtime/node/input_readers.hpp"
 
 #include <sys/stat.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
-#include <filesystem>
+#include <algorithm>
 #include <iostream>
 #include <mutex>
 
+#include "runtime/node/main_threads.hpp"
 #include "runtime/node/process_limits.hpp"
 #include "runtime/node/seeks.hpp"
+#include "runtime/task/worker.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -20,6 +21,7 @@ struct Place {
   std::ptrdiff_t unread = 0;
   bool is_at_end = false;  // a stream has found nothing more, and only a shared descriptor hides that
 
+  [[nodiscard]] std::int64_t used() const { return offset - unread; }
   bool operator==(const Place&) const = default;
 };
 
@@ -32,20 +34,20 @@ struct BufferView : std::streambuf {
   }
 };
 
-// The clocks of the threads that main() has started.
-std::vector<clockid_t> clocks_of_other_threads() {
-  constexpr unsigned threads_run_time = 6;
-  std::vector<clockid_t> clocks;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/task")) {
-    const int thread = std::stoi(entry.path().filename());
-    if (thread != syscall(SYS_gettid))
-      clocks.push_back(static_cast<clockid_t>(~static_cast<unsigned>(thread) << 3U | threads_run_time));
-  }
-  return clocks;
-}
+// Who uses std::cin.
+struct User {
+  Epoch epoch = 0;  // of the step, or 0 for a thread that runs no task
+  bool is_root = false;
+  bool is_old = false;  // a cut has begun since the step did
+  std::uint16_t unused = 0;
+
+  bool operator==(const User&) const = default;
+};
+
+thread_local bool runs_root = false;
 
 struct Watch {
-  explicit Watch(bool shared) : is_shared(shared), last(place()) { reading.after_replays = used(); }
+  explicit Watch(bool shared) : is_shared(shared), last(place()) { reading.after_replays = last.used(); }
 
   [[nodiscard]] Place place() const {
     // A task may open a file of its own in its place.
@@ -58,25 +60,33 @@ struct Watch {
     return found;
   }
 
-  [[nodiscard]] std::int64_t used() const { return last.offset - last.unread; }
-
-  [[nodiscard]] std::vector<std::int64_t> run_times() const {
-    std::vector<std::int64_t> times;
-    for (const clockid_t clock : threads) {
-      timespec time{};
-      clock_gettime(clock, &time);  // 0 once it has ended
-      times.push_back(time.tv_sec * std::nano::den + time.tv_nsec);
-    }
-    return times;
+  // A thread of main's may read on every machine. Requires: the place has moved since `before` and
+  // `ran_before`.
+  bool tasks_have_moved_it(const Place& before, const MainThreads::RunTimes& ran_before) {
+    if (tasks_use_cin || (root_uses_cin && is_in_root) || threads.run_times() == ran_before) return true;
+    // A thread that seeks goes further than it reads.
+    constexpr off_t block_bytes = 4096;
+    const off_t least_read = std::clamp<off_t>(last.offset - before.offset, 1, block_bytes);
+    return !threads_use_cin && !threads.may_have_read(least_read, ran_before);
   }
 
-  // A thread of main's may read on every machine, so only what moves while those rest is the tasks' doing.
   void look() {
-    const std::vector<std::int64_t> ran_before = std::exchange(ran, run_times());
+    const MainThreads::RunTimes ran_before = std::exchange(ran, threads.run_times());
     const Place before = std::exchange(last, place());
-    if (before == last || run_times() != ran_before) return;
+    if (before == last || !tasks_have_moved_it(before, ran_before)) return;
     has_read = true;
-    reading.only_root = reading.only_root && is_in_root;
+    reading.only_root = reading.only_root && is_in_root && !tasks_use_cin;
+  }
+
+  // Before the use.
+  void note_use_of_cin(const User& user) {
+    last_user.store(user);
+    (user.epoch == 0 ? threads_use_cin : user.is_root ? root_uses_cin : tasks_use_cin) = true;
+    if (user.is_old) {
+      new_reads = {};
+    } else if (user.epoch > new_reads.epoch) {
+      new_reads = {user.epoch, place().used()};
+    }
   }
 
   // No step of the new epoch has run here when the first worker comes, and one of the old may read until it
@@ -84,20 +94,28 @@ struct Watch {
   void note_cut(bool ends_old_step) {
     const Epoch epoch = epochs->load();
     if (std::exchange(latest_epoch, epoch) == epoch && !ends_old_step) return;
-    const Place now = place();
-    reading.by_cut = now.offset - now.unread;
+    reading.by_cut = new_reads.epoch == epoch ? new_reads.from : place().used();
   }
 
   const bool is_shared;
   const std::pair<dev_t, ino_t> file = file_of(STDIN_FILENO);
-  const std::vector<clockid_t> threads = clocks_of_other_threads();
   std::mutex lock;
-  std::vector<std::int64_t> ran = run_times();  // before `last` was found
+  MainThreads threads;
+  MainThreads::RunTimes ran = threads.run_times();  // before `last` was found
   Place last;
   const std::atomic<Epoch>* epochs = nullptr;
   Epoch latest_epoch = 0;  // whose cut has been noted
   bool is_in_root = false;
   bool has_read = false;
+  std::atomic<User> last_user{User{.is_old = true}};  // nobody at first
+  bool root_uses_cin = false;
+  bool tasks_use_cin = false;  // other than the root
+  bool threads_use_cin = false;
+  // Where the steps of an epoch began to read, if no older step has used std::cin since.
+  struct {
+    Epoch epoch = 0;
+    std::int64_t from = 0;
+  } new_reads;
   InputReading reading;
 };
 
@@ -109,41 +127,91 @@ void give_back_read_ahead() {
     input->pubseekpos(input->pubseekoff(0, std::ios::cur));
 }
 
-constinit Watch* watch = nullptr;  // never destroyed, since tasks may outlast main()
+constinit std::atomic<Watch*> the_watch = nullptr;  // never destroyed, since tasks may outlast main()
+
+// Each of a stream's input functions first flushes the stream that it is tied to, on the caller's thread.
+class CinTie : std::streambuf {
+ public:
+  explicit CinTie(Watch& watch) : watch_(watch), former_(std::cin.tie()) { std::cin.tie(&stream_); }
+
+ private:
+  int sync() override {
+    if (former_ != nullptr) former_->flush();
+    User user;
+    if (Worker* const worker = Worker::current(); worker != nullptr && worker->running() != nullptr) {
+      const Epoch epoch = worker->thread().epoch.load();
+      user = {epoch, runs_root, epoch != watch_.epochs->load()};
+    }
+    if (watch_.last_user.load() == user) return 0;
+    const std::lock_guard hold(watch_.lock);
+    watch_.note_use_of_cin(user);
+    return 0;
+  }
+
+  Watch& watch_;
+  std::ostream* const former_;
+  std::ostream stream_{this};
+};
 
 }  // namespace
 
 bool watch_sent_input() {
   // A thread of main's may be reading, even without a lock.
   if (!has_other_threads()) give_back_read_ahead();
-  if (lseek(STDIN_FILENO, 0, SEEK_CUR) >= 0) watch = new Watch(false);
-  return watches_input();
+  if (lseek(STDIN_FILENO, 0, SEEK_CUR) < 0) return false;
+  the_watch = new Watch(false);
+  [[maybe_unused]] static const auto* const tie = new CinTie(*the_watch);
+  return true;
 }
 
 void watch_shared_input() {
   struct stat nothing {};
   stat("/dev/null", &nothing);
-  if (file_of(STDIN_FILENO) != std::pair(nothing.st_dev, nothing.st_ino)) watch = new Watch(true);
+  if (file_of(STDIN_FILENO) != std::pair(nothing.st_dev, nothing.st_ino)) the_watch = new Watch(true);
 }
 
-bool watches_input() { return watch != nullptr; }
+bool watches_input() { return the_watch != nullptr; }
 
 void watch_cuts_for_input(const Cut& cut) {
-  if (watch != nullptr) watch->epochs = &cut.epoch;
+  if (Watch* const watch = the_watch) watch->epochs = &cut.epoch;
+}
+
+// The thread's first use of the C library's stream then shows as a read of its own.
+void note_new_thread_for_input() {
+  if (watches_input() || stdin->_IO_read_ptr == stdin->_IO_read_end || stdin->_IO_save_base != nullptr)
+    return;
+  if (!has_other_threads() && lseek(STDIN_FILENO, 0, SEEK_CUR) >= 0) (void)std::fflush(stdin);
+}
+
+void note_thread_end_for_input() {
+  Watch* const watch = the_watch;
+  if (watch == nullptr) return;
+  const std::lock_guard hold(watch->lock);
+  watch->threads.note_end();
+}
+
+void note_first_workers_for_input() {
+  Watch* const watch = the_watch;
+  if (watch == nullptr) return;
+  const std::lock_guard hold(watch->lock);
+  watch->ran = watch->threads.run_times();
+  watch->last = watch->place();
 }
 
 void note_step_for_input(WatchedStep step) {
+  Watch* const watch = the_watch;
   const std::lock_guard hold(watch->lock);
   if (step == WatchedStep::epoch_begins || step == WatchedStep::old_step_ends)
     return watch->note_cut(step == WatchedStep::old_step_ends);
   // Replays run side by side.
   if (step == WatchedStep::replay_ends && watch->is_in_root) return;
   watch->look();
-  watch->is_in_root = step == WatchedStep::root_begins;
-  if (step == WatchedStep::replay_ends) watch->reading.after_replays = watch->used();
+  runs_root = watch->is_in_root = step == WatchedStep::root_begins;
+  if (step == WatchedStep::replay_ends) watch->reading.after_replays = watch->last.used();
 }
 
 std::optional<InputReading> reading_of_input() {
+  Watch* const watch = the_watch;
   if (watch == nullptr) return std::nullopt;
   const std::lock_guard hold(watch->lock);
   if (!watch->is_in_root) watch->look();

@@ -1,5 +1,5 @@
 // Whether tasks have read the standard input in this process. The C library's reads cannot be seen, so this
-// looks at where they have got to.
+// looks at where they have got to, and at who uses std::cin.
 #pragma once
 
 #include <optional>
@@ -17,8 +17,14 @@ void watch_shared_input();
 
 [[nodiscard]] bool watches_input();
 
-// Before the next two.
+// For any thread that is about to start another, and for one that is about to end.
+void note_new_thread_for_input();
+void note_thread_end_for_input();
+
+// Before the rest.
 void watch_cuts_for_input(const Cut& cut);
+// What has been read by now was read by main() or its threads.
+void note_first_workers_for_input();
 
 // Requires: watches_input().
 void note_step_for_input(WatchedStep step);

@@ -202,7 +202,7 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt, const Proc
   Agent agent(domain, host, make_transport, options);
   Threads threads(domain, wakeups, &agent, launch.crowded);
   host.watch(threads, nodes, own_identity);
-  (void)reading_of_input();  // threads that main() started last have come to rest by now
+  note_first_workers_for_input();
   for (std::uint32_t node = 0; node < (forks ? 1 : shape.nodes); ++node) threads.start_workers(node);
   threads.serve();
   threads.join_workers();
