@@ -36,7 +36,7 @@ Eigen cuts its products to the caches, so its three sizes are compared too. The 
 At first every difference failed the job. One keeper restarted with another value of a variable that a preloaded library reads then failed every job,
 which the fault campaign showed at once. Reads made before `troth::run` are now part of a machine's identity, so that machine is refused.
 
-Reads by the program's own code are left alone unless the name speaks of kernels, since a program may well want a machine's scratch folder or name. So a static library that another variable steers still escapes.
+The program's own reads count too, since its static libraries cannot be told from it. Paths and a machine's name may differ, and so may what `TROTH_MAY_DIFFER` lists.
 
 ## Cost
 

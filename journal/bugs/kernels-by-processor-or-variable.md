@@ -15,9 +15,13 @@ Libraries in `LD_PRELOAD` are left out of the comparison of variables, since a s
 A model reviewing the fix found that variables about the machine were known by their first or last letters, which let `TEMPLATE_KERNEL`, `HOST_ARCH` and `THIRD_CODEPATH` escape.
 They are now listed in full, and a name that ends in `PATH` or `DIR` is passed over only while its value is a path. The test is `test_only_variables_about_the_machine_may_differ`.
 
-A static library's reads cannot be told from the program's own, and a program may rightly want a setting of its machine. So these are compared only if the name belongs to a numerical library, or speaks of kernels or instructions.
-The test is `test_the_programs_own_variables_must_agree_if_they_name_kernels`. Other names still escape; see tests/open/test_process_habits.py.
+**The program's own variables.** A static library's reads cannot be told from the program's, and these were at first compared only if the name spoke of kernels. A model reviewing that got a mixture through `HASTE`.
+After linking, a task that picks a kernel by `HASTE` and one that picks its database by `DATABASE` are the same instructions, so only the user can tell them apart.
+Every name is now compared unless `TROTH_MAY_DIFFER` lists it. Reads in a program that is wholly static were passed over, and now count. If reads are too many to list, or a name too long, the whole environment is compared.
+The test is `test_the_programs_own_variables_must_agree`. It replaces one that let `DATABASE` differ unlisted.
 
-**Why the rest stays open.** After linking, a task that picks a kernel by `HASTE` and one that picks its database by `DATABASE` are the same instructions, and machines differ in both. To compare every name
-fixes the first and fails the second, a correct program that ran before, which that test guards. Link order does not mark where a static library begins, since sections are sorted by kind.
-Marking the files that include Troth's header would miss libraries that are only headers, and would fail a program that reads its settings in another file.
+**Cost.** A program that reads a setting of its machine's, other than a path or a name such as `HOSTNAME`, now fails by name or loses machines until the setting is listed.
+
+**Weighed.** Link order does not mark where a static library begins, since sections are sorted by kind. Giving every node the first machine's value would change a program's settings in silence.
+
+**Left.** A search of `environ` is plain reads of memory, which nothing can observe (tests/open/test_process_habits.py). Comparing whole environments would refuse nearly every cluster.

@@ -44,4 +44,23 @@
   That took a word of a comment for a growing log, and the job never resumed. So comments are skipped, and so is a variable's value if the script only redirects to it.
 - **Weighed:** A seccomp listener would see every process's opens, but needs Linux 5.5 and stops setuid programs. To resume a job that runs other programs only when it is requeued would be sure, but
   a chain of such jobs that each reach their time limit would never end.
-- **Left:** What another program opens without naming it (tests/open/test_resuming.py), `stat`, a name that is built and then sought in `environ`, and a file that differs only on a later node.
+
+## Resuming only where it is sure
+
+- **Found by:** a model reviewing the fix.
+- **How it showed:** A job was done with another's answer when they differed in a file that a second program opened, that the job only gave to `stat`, or that a program of an earlier version read.
+- **Cause:** The rule was to resume unless a difference had been seen, so each way of reading that nobody had thought of gave a wrong answer.
+- **Fix:** A job resumes only if it is the same by name, or if the earlier one was watched throughout. The guesses at what scripts and commands read are gone, with the linker's wrappers for `exec`.
+  - By name means the same `--id`, which `troth run` now takes, or the same step of a requeued job.
+  - A program counts as watched only if its own file has this runtime. Before any library's constructor, it sends the C library's other calls about files, programs and sockets through Troth.
+    One that asks about a path is noted. Any other marks the run as unwatched, as does `syscall` with a number that is not known to be harmless. No other job's calls are touched.
+- **Test:** tests/launching/test_resume.py, and `test_a_script_resumes_when_its_job_is_requeued` in test_slurm.py. Three tests of the guesses went, since no script now resumes without a name.
+  The held test programs used `stat` to see their release, which now counts as a read. They ask the kernel directly instead.
+- **Cost:** A job that is not watched needs `--id` to resume when it is submitted anew, or requeued without `srun`. So does one that gave `stat` a file which has since been written again.
+  In a job with lasting checkpoints, each `stat` outside its own folder takes six more system calls, and the first of a path makes a link.
+- **Weighed:** A requeued job's id alone is no name. Its script may run one command in a loop over a changing file, and skip what is done, so that steps are numbered otherwise.
+  Hence the step must match, the command must be the step's own process, and any other run of it in that job ends the claim.
+  Defining `stat`, `access` and `glob` in every program would capture libraries' own globals, as `wait` once did.
+  A seccomp listener would see everything, but stops setuid programs, lets signals interrupt `stat`, and needs Linux 5.5.
+- **Left:** Code that enters the kernel by its own instruction (tests/open/test_resuming.py). Its two bytes occur by chance in every program, so a search cannot find it.
+  Also a folder's time, `fstat` of an open file, a name of the allocation's that is built and then sought in `environ`, and a file that differs only on a later node.

@@ -16,7 +16,7 @@ The first form used the linker's `--wrap`. A model testing it found that this al
 A third model found that a weak `wait` still captured a shared library's own, and kept the linker from an archive's. `wait`, `wait3` and `wait4` now each have an object file, which is linked only
 if something before Troth calls that name (`test_a_library_keeps_its_globals_that_are_named_as_calls`). That brought the hang back for shared libraries, as a fourth model found.
 So the first node now points their imports of these names at Troth's functions, if the names mean the C library's (`test_a_shared_library_that_waits_for_all_its_children_ends`).
-A library that is opened later, or an archive after Troth, still waits for the nodes (tests/open/test_process_habits.py).
+A library that a task opened still waited. The C library's own table of symbols is now changed too, so whatever is bound later finds Troth's functions (`test_any_other_library_that_waits_for_all_its_children_ends`).
 A program that itself uses a library's variable of such a name must name that library before Troth.
 
 Nodes could be made by `clone` with no exit signal, which `wait` passes over. But that skips the handlers of `pthread_atfork`, and debuggers take such a child for a thread.

@@ -8,8 +8,8 @@
 namespace troth {
 
 // Null if it is not set.
-[[nodiscard]] inline char* variable(std::string_view name) {
-  for (char** each = environ; each != nullptr && *each != nullptr && !name.empty(); ++each) {
+[[nodiscard]] inline char* variable(std::string_view name, char** environment = environ) {
+  for (char** each = environment; each != nullptr && *each != nullptr && !name.empty(); ++each) {
     if (std::string_view(*each).starts_with(name) && (*each)[name.size()] == '=')
       return *each + name.size() + 1;
   }

@@ -1,12 +1,14 @@
 #include "cli/resume.hpp"
 
+#include <elf.h>
 #include <sys/file.h>
 
 #include "cli/job_fingerprint.hpp"
 #include "cli/output.hpp"
+#include "cli/slurm.hpp"
 #include "cli/standard_input.hpp"
 #include "keeper/store/checkpoint_store.hpp"
-#include "launch/named_reads.hpp"
+#include "launch/read_notes.hpp"
 
 namespace troth::cli {
 
@@ -18,6 +20,7 @@ using keeper::SavedPart;
 
 constexpr const char* lock_file = "lock";
 constexpr const char* job_file = "job";
+constexpr const char* passed_file = "passed";
 constexpr const char* never_read = "never read";
 constexpr const char* reads_folder = "read";
 constexpr int tries_to_read = 10;
@@ -27,8 +30,10 @@ struct RunNote {
   std::string job;
   std::string input;  // its hash, "" for an empty one, or `never_read`
   Circumstances circumstances;
+  std::string name;  // the id that was given, or made up; `job` may have a suffix
+  SlurmPlace place;
 };
-TROTH_JSON(RunNote, job, input, circumstances)
+TROTH_JSON(RunNote, job, input, circumstances, name, place)
 
 std::string input_of(const keeper::Submission& submission) {
   // Such a job fails at its first read, before any checkpoint of that counts.
@@ -121,38 +126,72 @@ bool had_empty_input(const fs::path& own) {
   });
 }
 
-// A variable or file that the run's programs read, and that this job would find otherwise. "" if there is
+// A variable or file that the run's program read, and that this job would find otherwise. "" if there is
 // none.
-std::string read_otherwise(const fs::path& run, const RunNote& note, const Circumstances& own) {
+std::string read_otherwise(const fs::path& run, const RunNote& note, const Circumstances& own,
+                           bool counts_looks) {
   const auto value_in = [](const Circumstances& all, const std::string& name) {
     return all.contains(name) ? all.at(name) : "";
   };
-  if (!fs::exists(run / reads_folder / launch::all_reads_noted)) return "something that could not be noted";
   for (const fs::path& file : keeper::read_folder(run / reads_folder)) {
     const std::string name = file.filename();
     if (value_in(note.circumstances, name) != value_in(own, name)) return "$" + name;
-    if (!fs::is_symlink(file)) continue;
+    if (!fs::is_symlink(file) || name == launch::unwatched_note) continue;
+    if (launch::ReadNotes::is_look(name) && !counts_looks) continue;
     const fs::path path = fs::read_symlink(file);
     if (!launch::ReadNotes::still_holds(name, path.c_str())) return path;
   }
   return "";
 }
 
+// How the run's program may have learnt more than its notes show. "" if it cannot have.
+std::string unwatched_deed(const fs::path& run) {
+  const fs::path mark = run / reads_folder / launch::unwatched_note;
+  if (fs::is_symlink(mark)) return fs::read_symlink(mark);
+  return fs::exists(run / reads_folder / launch::all_reads_noted) ? ""
+                                                                  : "read something that could not be noted";
+}
+
+// Whether this job is known to be the run's, whatever that has read unseen.
+bool is_named_by(const fs::path& run, const RunNote& note, const RunNote& ours) {
+  return note.name == ours.name || (ours.place.follows(note.place) && !fs::exists(run / passed_file));
+}
+
+// Why the run's checkpoint may be another job's. "" if it is surely this one's.
+std::string doubt_about(const fs::path& run, const RunNote& note, const RunNote& ours) {
+  if (const std::string other = read_otherwise(run, note, ours.circumstances, false); !other.empty())
+    return fmt::format("its program read {}, which may differ now", other);
+  if (is_named_by(run, note, ours)) return "";
+  std::string deed = unwatched_deed(run);
+  if (!deed.empty()) {
+    deed += ", so Troth cannot tell what it read";
+  } else if (const std::string other = read_otherwise(run, note, ours.circumstances, true); !other.empty()) {
+    deed = fmt::format("looked at {}, which differs now", other);
+  }
+  return deed.empty() ? ""
+                      : fmt::format("its program {}. If this is the same job, give --id {}", deed, note.name);
+}
+
 // What the checkpoint's makers have read lives on in every later checkpoint.
 void inherit_reads(const fs::path& run, const fs::path& own) {
+  if (!fs::exists(run / reads_folder / launch::all_reads_noted))
+    fs::remove(own / reads_folder / launch::all_reads_noted);
   for (const fs::path& file : keeper::read_folder(run / reads_folder)) {
     const fs::path note = own / reads_folder / file.filename();
-    if (!fs::exists(fs::symlink_status(note))) fs::copy(file, note, fs::copy_options::copy_symlinks);
+    if (file.filename() != launch::all_reads_noted && !fs::exists(fs::symlink_status(note)))
+      fs::copy(file, note, fs::copy_options::copy_symlinks);
   }
 }
 
-// A script has run before any of Troth's code can watch it.
-void note_reads_of_script(const Parcel& parcel, const fs::path& folder) {
+// Only a program that has this version's runtime in its own file is watched from its first instruction.
+void note_if_unwatched(const Parcel& parcel, const fs::path& folder) {
   const std::string program = read_whole_file(parcel.files.at(parcel.submission.program.hash));
-  if (!program.starts_with("#!")) return;
-  launch::NamedReads named(launch::ReadNotes(folder.native()));
-  named.note(program);
-  for (const std::string& argument : std::span(parcel.submission.command).subspan(1)) named.note(argument);
+  const launch::ReadNotes notes(folder.native());
+  if (!program.starts_with(ELFMAG)) {
+    notes.note_unwatched("is a script");
+  } else if (program.find(launch::reads_variable) == std::string::npos) {
+    notes.note_unwatched("does not have this version of Troth in its own file");
+  }
 }
 
 struct Abandoned {
@@ -160,7 +199,7 @@ struct Abandoned {
   std::string job;
 };
 
-// The runs beside `own` that no command holds, but for those that read another input, value or file.
+// The runs beside `own` that no command holds, but for those that may be another job's.
 std::map<fs::path, Abandoned> abandoned_beside(const fs::path& own, bool says_why = false) {
   const RunNote ours = note_of(own).value_or(RunNote{});
   std::map<fs::path, Abandoned> abandoned;
@@ -171,13 +210,15 @@ std::map<fs::path, Abandoned> abandoned_beside(const fs::path& own, bool says_wh
     if (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) continue;
     try {
       const std::optional<RunNote> note = note_of(run);
+      if (note && note->name.empty()) continue;
+      // A batch script that skips what is done numbers its steps otherwise each time.
+      if (note && ours.place.passes(note->place)) keeper::Descriptor(run / passed_file, O_WRONLY | O_CREAT);
       if (note && note->input != ours.input && note->input != never_read) continue;
-      const std::string other = note ? read_otherwise(run, *note, ours.circumstances) : "";
-      if (other.empty()) {
+      const std::string doubt = note ? doubt_about(run, *note, ours) : "";
+      if (doubt.empty()) {
         abandoned[run] = {std::move(lock), note.value_or(RunNote{}).job};
       } else if (says_why) {
-        remark("troth: {} is not resumed, since its job read {}, which may differ now\n", run.string(),
-               other);
+        remark("troth: {} is not resumed, since {}\n", run.string(), doubt);
       }
     } catch (const Json::exception&) {
       continue;  // nothing shows whose it is
@@ -220,10 +261,21 @@ std::optional<Resumption> take_over(const fs::path& own, const std::string& job)
   return found ? std::optional(found->resumption) : std::nullopt;
 }
 
+void say_how_to_resume(const fs::path& run) {
+  const std::string deed = unwatched_deed(run);
+  if (deed.empty())
+    return remark("troth: the same command will resume from the checkpoint in {}\n", run.string());
+  const RunNote note = note_of(run).value_or(RunNote{});
+  remark(
+      "troth: the same command will resume from the checkpoint in {} only {}with --id {}, since its program "
+      "{}\n",
+      run.string(), note.place.is_task ? "if it is requeued, or " : "", note.name, deed);
+}
+
 }  // namespace
 
 fs::path LastingCheckpoints::folder_for(const fs::path& root, const Parcel& parcel) {
-  return root / ("troth-" + fingerprint_of(parcel)) / parcel.submission.id;
+  return root / ("troth-" + fingerprint_of(parcel)) / security::random_hex(6);
 }
 
 LastingCheckpoints::LastingCheckpoints(fs::path folder) : folder_(std::move(folder)) {
@@ -240,7 +292,7 @@ LastingCheckpoints::~LastingCheckpoints() {
       lock_ = keeper::Descriptor(::open((folder_ / lock_file).c_str(), O_RDWR | O_CLOEXEC));
       if (::flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) return;
       if (has_checkpoint(folder_)) {
-        remark("troth: the same command will resume from the checkpoint in {}\n", folder_.string());
+        say_how_to_resume(folder_);
         return;
       }
     }
@@ -264,11 +316,13 @@ void LastingCheckpoints::adopt(Parcel& parcel) const {
   keeper::Submission& submission = parcel.submission;
   if (fs::create_directory(folder_ / reads_folder))
     keeper::Descriptor(folder_ / reads_folder / launch::all_reads_noted, O_WRONLY | O_CREAT);
-  note_reads_of_script(parcel, folder_ / reads_folder);
+  note_if_unwatched(parcel, folder_ / reads_folder);
   // When a pipe is seen to be empty is a matter of timing, which must not decide what resumes.
   settle_standard_input(submission, had_empty_input(folder_) ? pipe_patience : std::chrono::seconds(0));
-  replace_whole_file(folder_ / job_file, keeper::to_text(RunNote{submission.id, input_of(submission),
-                                                                 circumstances_of(submission)}));
+  const std::string name = note_of(folder_).value_or(RunNote{.name = submission.id}).name;
+  replace_whole_file(folder_ / job_file,
+                     keeper::to_text(RunNote{submission.id, input_of(submission),
+                                             circumstances_of(submission), name, current_slurm_place()}));
   submission.environment[launch::reads_variable] = folder_ / reads_folder;
   for (int tries = 1;; ++tries, std::this_thread::sleep_for(std::chrono::seconds(1))) {
     check_interrupt();

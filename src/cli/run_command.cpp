@@ -159,6 +159,8 @@ void add_run_command(CLI::App& app) {
   command.add_flag("--json", options->json, "Print one JSON object");
   command.add_option("--out", options->out,
                      "The folder for the result's files; the default is the current one");
+  command.add_option("--id", options->job.id,
+                     "The job's id; under Slurm, it resumes the job that had this one");
   add_job_options(command, options->job);
   command.callback([options] { throw Exit{run(*options)}; });
 }

@@ -351,6 +351,11 @@ std::optional<SlurmStep> current_slurm_step() {
       variable("SLURM_LAUNCH_NODE_IPADDR")};
 }
 
+SlurmPlace current_slurm_place() {
+  return {variable("SLURM_CLUSTER_NAME") + '/' + variable("SLURM_JOB_ID"), variable("SLURM_STEP_ID"),
+          number("SLURM_RESTART_COUNT"), variable("SLURM_TASK_PID") == std::to_string(::getpid())};
+}
+
 bool in_slurm_job() { return !variable("SLURM_JOB_ID").empty(); }
 
 void export_slurm_limits() { export_all(missing_memory_limit()); }

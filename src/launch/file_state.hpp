@@ -4,6 +4,7 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -11,8 +12,11 @@
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
+#include <climits>
 #include <cstdint>
 #include <cstring>
+#include <string_view>
 
 namespace troth::launch {
 
@@ -23,8 +27,46 @@ inline constexpr FileState absent_file = 1;
 // A file that a batch script writes anew each time is still the same. A larger one is known by its time.
 inline constexpr off_t most_hashed_bytes = off_t{16} << 20;
 
+using PathBuffer = std::array<char, PATH_MAX>;
+
+// As syscall(), which is watched too.
+template <class A, class B, class C, class D>
+long call_unseen(long number, A first, B second, C third, D fourth) {
+  asm volatile("mov %4, %%r10; syscall"
+               : "+a"(number)
+               : "D"(first), "S"(second), "d"(third), "r"(static_cast<long>(fourth))
+               : "rcx", "r10", "r11", "memory");
+  if (number < 0) errno = static_cast<int>(-number);
+  return std::max(number, -1L);
+}
+
 inline int open_unseen(int folder, const char* path, int flags) {
-  return static_cast<int>(::syscall(SYS_openat, folder, path, flags | O_CLOEXEC | O_NONBLOCK));
+  return static_cast<int>(call_unseen(SYS_openat, folder, path, flags | O_CLOEXEC | O_NONBLOCK, 0));
+}
+
+inline bool stat_unseen(const char* path, struct stat& file) {
+  return call_unseen(SYS_stat, path, &file, 0, 0) == 0;
+}
+
+// "" if it is no link.
+inline std::string_view text_of_link(const char* path, PathBuffer& room) {
+  room.at(std::max(call_unseen(SYS_readlink, path, room.data(), room.size() - 1, 0), 0L)) = 0;
+  return room.data();
+}
+
+// The path that a descriptor was opened by, or "".
+inline std::string_view target_of(int descriptor, PathBuffer& room) {
+  std::array<char, 32> link{"/proc/self/cwd"};
+  if (descriptor != AT_FDCWD) *fmt::format_to(link.data(), "/proc/self/fd/{}", descriptor) = 0;
+  return text_of_link(link.data(), room);
+}
+
+// Where a path's links lead, or "".
+inline std::string_view target_of(const char* path, PathBuffer& room) {
+  const int descriptor = open_unseen(AT_FDCWD, path, O_PATH);
+  const std::string_view target = target_of(descriptor, room);
+  ::close(descriptor);
+  return target;
 }
 
 inline FileState state_of_folder(int descriptor) {
@@ -67,13 +109,27 @@ inline FileState state_of(int descriptor) {
 
 inline FileState state_at(const char* path) {
   struct stat file {};
-  if (::stat(path, &file) != 0) return absent_file;
+  if (!stat_unseen(path, file)) return absent_file;
   if (!S_ISREG(file.st_mode) && !S_ISDIR(file.st_mode)) return unknowable_file;
   const int descriptor = open_unseen(AT_FDCWD, path, O_RDONLY);
   if (descriptor < 0) return absent_file;
   const FileState state = state_of(descriptor);
   ::close(descriptor);
   return state;
+}
+
+// What stat() and its kin tell of a path. A folder's size and time change with all that is put in it.
+inline FileState outline_at(const char* path) {
+  struct stat file {};
+  PathBuffer room;
+  const std::string_view link = text_of_link(path, room);
+  if (!stat_unseen(path, file) && link.empty()) return absent_file;
+  std::array<std::int64_t, 4> marks{file.st_mode};
+  if (S_ISREG(file.st_mode)) marks = {file.st_mode, file.st_size, file.st_mtim.tv_sec, file.st_mtim.tv_nsec};
+  const FileState hash =
+      XXH3_64bits_withSeed(marks.data(), sizeof marks, XXH3_64bits(link.data(), link.size()));
+  const std::string_view target = target_of(path, room);
+  return XXH3_64bits_withSeed(target.data(), target.size(), hash);
 }
 
 }  // namespace troth::launch

@@ -4,6 +4,8 @@
 //   NAME          an empty file: that variable was read
 //   =STATE-HASH   a link to a path that was opened, whose FileState was STATE. HASH is of the path.
 //   =STATE+HASH   the same, for a file that had changed since the program began, as a scratch file has
+//   =STATE-HASH?  either of those, for a path that was only looked at, as by stat(). STATE is its outline.
+//   =unwatched    a link whose text says how the job may have learnt more than these notes show
 //   =all          removed if a note could not be made
 //
 // Like file_state.hpp, this takes no memory and no descriptor.
@@ -11,21 +13,19 @@
 
 #include <fmt/format.h>
 
-#include <cerrno>
-#include <climits>
 #include <string_view>
 
 #include "launch/file_state.hpp"
 
 namespace troth::launch {
 
-inline constexpr const char* reads_variable = "TROTH_NOTE_READS";  // names the folder
+// It names the folder. A program whose file lacks this word makes no notes.
+inline constexpr const char* reads_variable = "TROTH_WATCH_READS";
+inline constexpr const char* unwatched_note = "=unwatched";
 inline constexpr const char* all_reads_noted = "=all";
 
 // The start of the name of a folder whose keepers last for one command.
 inline constexpr const char* temporary_prefix = "troth-run-";
-
-using PathBuffer = std::array<char, PATH_MAX>;
 
 // Returns false if it does not fit.
 inline bool join_path(PathBuffer& into, std::string_view folder, std::string_view name) {
@@ -41,7 +41,8 @@ class ReadNotes {
 
   void note_variable(std::string_view name) const {
     if (name.empty() || name.size() > NAME_MAX || name.find_first_of("/=") != std::string_view::npos) return;
-    make(name, [](const char* note) { return ::syscall(SYS_mknod, note, S_IFREG | S_IRUSR | S_IWUSR, 0); });
+    make(name,
+         [](const char* note) { return call_unseen(SYS_mknod, note, S_IFREG | S_IRUSR | S_IWUSR, 0, 0); });
   }
 
   // Whether a path is outside the kernel's files and the cluster's own.
@@ -58,29 +59,46 @@ class ReadNotes {
            (is_in("/dev/shm") || !(is_in("/proc") || is_in("/sys") || is_in("/dev")));
   }
 
-  void note_file(const char* path, FileState state, bool is_new = false) const {
-    std::array<char, 64> name{};
-    fmt::format_to(name.data(), "{}{}{:016x}", mark_of(state).data(), is_new ? '+' : '-',
-                   XXH3_64bits(path, std::strlen(path)));
-    make(name.data(), [&](const char* note) { return ::syscall(SYS_symlink, path, note); });
+  void note_file(const char* path, FileState state, bool is_new) const {
+    link(name_of(path, state, is_new, "").data(), path);
   }
+
+  void note_look(const char* path, FileState outline, bool is_new) const {
+    link(name_of(path, outline, is_new, "?").data(), path);
+  }
+
+  // For a path that was missing only until the job itself made it.
+  void withdraw_look(const char* path) const { remove(name_of(path, absent_file, false, "?").data()); }
+
+  // `deed` follows "its program".
+  void note_unwatched(const char* deed) const { link(unwatched_note, deed); }
+
+  void note_unknown() const { remove(all_reads_noted); }
+
+  [[nodiscard]] static bool is_look(std::string_view name) { return name.ends_with('?'); }
 
   // Whether the note of that name was made of the file as it is now, or of a scratch file that has gone.
   [[nodiscard]] static bool still_holds(std::string_view name, const char* path) {
-    const FileState state = state_at(path);
-    if (state == absent_file && name.find('+') != std::string_view::npos) return true;
-    return state != unknowable_file && name.starts_with(mark_of(state).data());
-  }
-
-  void note_unknown() const {
-    if (PathBuffer mark; join_path(mark, folder_, all_reads_noted)) ::syscall(SYS_unlink, mark.data());
+    const FileState state = is_look(name) ? outline_at(path) : state_at(path);
+    const bool is_new = name.find('+') != std::string_view::npos;
+    if (state == absent_file && is_new) return true;
+    return state != unknowable_file && name == name_of(path, state, is_new, is_look(name) ? "?" : "").data();
   }
 
  private:
-  static std::array<char, 24> mark_of(FileState state) {
-    std::array<char, 24> mark{};
-    fmt::format_to(mark.data(), "={:016x}", state);
-    return mark;
+  static std::array<char, 64> name_of(const char* path, FileState state, bool is_new, const char* ending) {
+    std::array<char, 64> name{};
+    fmt::format_to(name.data(), "={:016x}{}{:016x}{}", state, is_new ? '+' : '-',
+                   XXH3_64bits(path, std::strlen(path)), ending);
+    return name;
+  }
+
+  void link(std::string_view name, const char* text) const {
+    make(name, [&](const char* note) { return call_unseen(SYS_symlink, text, note, 0, 0); });
+  }
+
+  void remove(std::string_view name) const {
+    if (PathBuffer note; join_path(note, folder_, name)) call_unseen(SYS_unlink, note.data(), 0, 0, 0);
   }
 
   void make(std::string_view name, const auto& create) const {

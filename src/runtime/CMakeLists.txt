@@ -15,15 +15,15 @@ if(NOT DEFINED CMAKE_UNITY_BUILD)
   endif()
 endif()
 
+add_library(troth_start STATIC start.cpp)
 add_library(troth STATIC ${sources} $<TARGET_OBJECTS:troth_task_path>)
 add_library(troth::troth ALIAS troth)
 target_include_directories(troth PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
-target_link_libraries(troth PUBLIC troth_flags PRIVATE troth_rma troth_memory)
+target_link_libraries(troth PUBLIC troth_flags PRIVATE troth_start troth_rma troth_memory)
 # The fortified headers define open() themselves.
 set_source_files_properties(node/file_reads.cpp PROPERTIES COMPILE_OPTIONS -Wp,-U_FORTIFY_SOURCE)
-# See node/own_threads.cpp and node/wrapped_calls.cpp.
-set(wrapped pthread_create _ZNSt8ios_base15sync_with_stdioEb freopen freopen64 popen posix_spawn
-            posix_spawnp execve execv execvp execl execlp)
+# See node/own_threads.cpp, node/wrapped_calls.cpp and start.cpp.
+set(wrapped pthread_create _ZNSt8ios_base15sync_with_stdioEb __libc_start_main)
 list(TRANSFORM wrapped PREPEND -Wl,--wrap=)
 target_link_options(troth INTERFACE ${wrapped} -Wl,--undefined=__wrap_pthread_create
   -Wl,--undefined=__wrap__ZNSt8ios_base15sync_with_stdioEb)

@@ -1,5 +1,9 @@
 // seeded_guest FOLDER HOW [WORD]: takes a seed from its surroundings, and says it once FOLDER/release exists.
+#include <dlfcn.h>
 #include <fcntl.h>
+#include <glob.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -7,6 +11,10 @@
 #include <fstream>
 #include <thread>
 #include <troth/troth.hpp>
+
+#include "release.hpp"
+
+extern "C" long size_at_start;  // in seed_library.cpp
 
 namespace {
 
@@ -23,6 +31,21 @@ std::string value_in_environ(const std::string& prefix) {
 }
 
 // NOLINTBEGIN(concurrency-mt-unsafe,cert-env33-c)
+long size_of(const std::filesystem::path& file, const std::string& how) {
+  struct stat state {};
+  if (how == "early") return size_at_start;
+  if (how == "stat") return static_cast<long>(std::filesystem::file_size(file));
+  if (how == "fstatat") fstatat(open(file.parent_path().c_str(), O_PATH), "seed", &state, 0);
+  if (how == "dlsym") reinterpret_cast<decltype(&stat)>(dlsym(RTLD_DEFAULT, "stat"))(file.c_str(), &state);
+  if (how == "syscall") syscall(SYS_stat, file.c_str(), &state);
+  if (how == "glob") {
+    glob_t found{};
+    glob((file.string() + "*").c_str(), 0, nullptr, &found);
+    return static_cast<long>(found.gl_pathc);
+  }
+  return state.st_size;
+}
+
 std::string seed_from(const std::filesystem::path& folder, const std::string& how, std::string word) {
   const std::filesystem::path file = folder / "seed";
   if (how == "word") return word;
@@ -30,6 +53,15 @@ std::string seed_from(const std::filesystem::path& folder, const std::string& ho
   if (how == "freopen") return first_word(std::freopen(file.c_str(), "r", stdin));
   if (how == "openat") return first_word(fdopen(openat(open(folder.c_str(), O_PATH), "seed", O_RDONLY), "r"));
   if (how == "command") return first_word(popen(("cat " + file.string()).c_str(), "r"));
+  if (how == "size") return std::to_string(size_of(file, word));
+  if (how == "access") return access(file.c_str(), F_OK) == 0 ? "2" : "1";
+  if (how == "kernel") return has_appeared(file) ? "2" : "1";
+  if (how == "canonical") return std::filesystem::canonical(file / ".").filename();
+  if (how == "output") {
+    std::filesystem::create_directories(folder / "made/here");
+    std::ofstream(folder / "made/here/log", std::ios::app) << word;
+    return word;
+  }
   if (how == "listing") return std::filesystem::directory_iterator(folder / "seeds")->path().filename();
   if (how == "stream") return std::ifstream(file) >> word ? word : "none";
   if (how == "scratch" || how == "renamed") {
@@ -47,7 +79,7 @@ std::string seed_from(const std::filesystem::path& folder, const std::string& ho
 // NOLINTEND(concurrency-mt-unsafe,cert-env33-c)
 
 troth::future<troth::report> hold(const std::string& release, const std::string& seed) {
-  if (std::filesystem::exists(release)) return troth::ready(troth::report{.text = seed, .files = {}});
+  if (has_appeared(release)) return troth::ready(troth::report{.text = seed, .files = {}});
   std::this_thread::sleep_for(std::chrono::milliseconds(20));
   return troth::spawn<hold>(release, seed);
 }

@@ -2,7 +2,9 @@
 
 import itertools
 import json
+import os
 import pathlib
+import re
 import shutil
 import subprocess
 import sys
@@ -18,7 +20,10 @@ class ResumeTest(ClusterTest):
         super().setUp()
         self.numbers = itertools.count(1000)
         self.variables: dict[str, str] = {}
+        self.options: tuple[str, ...] = ()
         self.seed = self.scratch / "seed"
+        self.start_as: tuple[str, ...] = ()
+        self.said = ""
 
     def allocate(self, command: tuple[object, ...]) -> "subprocess.Popen[str]":
         number = next(self.numbers)
@@ -29,9 +34,9 @@ class ResumeTest(ClusterTest):
         own |= {"SLURM_JOB_ID": number, "SLURMD_NODENAME": f"n{number}", "SLURM_MEM_PER_NODE": 1000 + number}
         own |= {"SLURM_CPUS_PER_TASK": number, "TERM": number, "DISPLAY": number, "HOST": number}
         own |= {"SSH_TTY": number, "STY": number, "WINDOW": number}
-        options = ("--json", "--nodes", 1, "--workers", 1, "--checkpoint-dir", "saved")
+        options = ("--json", "--nodes", 1, "--workers", 1, "--checkpoint-dir", "saved", *self.options)
         process = subprocess.Popen(
-            list(map(str, (BIN / "troth", "run", *options, "--", *command))),
+            list(map(str, (*self.start_as, BIN / "troth", "run", *options, "--", *command))),
             env={name: str(value) for name, value in (own | self.variables).items() if value != ""},
             cwd=self.scratch,
             stdin=subprocess.DEVNULL,
@@ -51,13 +56,13 @@ class ResumeTest(ClusterTest):
         job = self.allocate(command)
         eventually("it commits", self.commits)
         job.terminate()
-        job.communicate(timeout=PATIENCE_SECONDS)
+        self.said = job.communicate(timeout=PATIENCE_SECONDS)[1]
         self.release()
 
     def finish(self, *command: object) -> tuple[str, bool]:
         """Returns the result, and whether the job resumed."""
-        output, errors = self.allocate(command).communicate(timeout=PATIENCE_SECONDS)
-        print(errors, end="", file=sys.stderr)
+        output, self.said = self.allocate(command).communicate(timeout=PATIENCE_SECONDS)
+        print(self.said, end="", file=sys.stderr)
         report = json.loads(output)
         return report["result"], report["restored_tasks"] > 0
 
@@ -68,6 +73,23 @@ class ResumeTest(ClusterTest):
         self.assertEqual(self.finish(*command), ("2", False))
         give(first)
         self.assertEqual(self.finish(*command), (first, True))
+
+    def assert_needs_its_name(self, give: Callable[[str], object], *command: object) -> None:
+        """For a job whose reads are not all known."""
+        give("1")
+        self.preempt(*command)
+        (name,) = re.findall(r"only with --id (\w+)", self.said)
+        give("2")
+        self.assertEqual(self.finish(*command), ("2", False))
+        self.assertIn(f"If this is the same job, give --id {name}", self.said)
+        give("1")
+        self.options = ("--id", name)
+        self.assertEqual(self.finish(*command), ("1", True))
+        self.options = ()
+
+    def give_size(self, size: str) -> None:
+        self.seed.write_text("x" * int(size))
+        os.utime(self.seed, (1, 1))
 
     def variable(self, name: str) -> Callable[[str], object]:
         return lambda value: self.variables.update({name: value})
@@ -90,19 +112,73 @@ class ResumeTest(ClusterTest):
             with self.subTest(name):
                 self.assert_told_apart(self.variable(name), GUEST, self.scratch, "environ", name.lower())
 
-    def test_a_variable_that_a_script_names_counts(self) -> None:
-        python = "import os\nos.execvp('env', 'env GUEST'.split() + [os.environ['HOST']])"
-        self.script("SEED=$TERM", "settings.sh")
-        for name, text in (
-            ("WINDOW", "#!/bin/sh\nexec GUEST $((WINDOW * 1))"),
-            ("HOST", f"#!{sys.executable}\n{python}"),
-            ("TERM", f"#!/bin/sh\n. {self.scratch}/settings.sh\nexec GUEST $SEED"),
+    def test_a_script_resumes_only_by_name(self) -> None:
+        finder = f"#!/bin/sh\nexec GUEST $(find {self.scratch} -maxdepth 1 -name 'se*d' | xargs cat)"
+        self.assert_needs_its_name(self.seed.write_text, self.script(finder))
+        self.assert_needs_its_name(self.variable("WINDOW"), self.script("#!/bin/sh\nexec GUEST $((WINDOW * 1))"))
+
+    def test_a_program_without_this_runtime_resumes_only_by_name(self) -> None:
+        """Like one of an earlier version, `xargs` reads a file and notes nothing."""
+        guest = f"-S{GUEST} {self.scratch} word"
+        self.assert_needs_its_name(self.seed.write_text, "xargs", f"-a{self.seed}", "env", guest)
+
+    def test_a_program_that_runs_another_resumes_only_by_name(self) -> None:
+        self.assert_needs_its_name(self.seed.write_text, GUEST, self.scratch, "command")
+
+    def test_a_program_whose_calls_cannot_be_noted_resumes_only_by_name(self) -> None:
+        def give_names(count: str) -> None:
+            (self.scratch / "seed2").unlink(missing_ok=True)
+            (self.scratch / f"seed{count}").touch()
+
+        self.assert_needs_its_name(give_names, GUEST, self.scratch, "size", "glob")
+        self.assert_needs_its_name(self.give_size, GUEST, self.scratch, "size", "syscall")
+
+    def test_a_name_does_not_outweigh_a_file_that_is_known_to_differ(self) -> None:
+        self.options = ("--id", "mine")
+        self.assert_told_apart(self.seed.write_text, GUEST, self.scratch, "stream")
+
+    def test_only_the_same_step_of_a_requeued_job_is_the_same_job(self) -> None:
+        launcher = self.script("#!/bin/sh\nexec GUEST 1")
+        as_task = ("sh", "-c", 'SLURM_TASK_PID=$$ exec "$@"', "sh")
+
+        def place(job: int, step: int, restarts: int, is_task: bool = True) -> None:
+            self.variables = {"SLURM_JOB_ID": str(job), "SLURM_STEP_ID": str(step)}
+            self.variables["SLURM_RESTART_COUNT"] = str(restarts)
+            self.start_as = as_task if is_task else ()
+
+        for later, resumed in (
+            ([(8, 1, 1), (7, 1, 1)], [False, True]),
+            ([(7, 0, 1), (7, 1, 1)], [False, False]),  # the script may have skipped a step
+            ([(7, 1, 1, False)], [False]),  # the step may run the command in a loop
         ):
-            with self.subTest(name):
-                self.assert_told_apart(self.variable(name), self.script(text))
+            place(7, 1, 0)
+            self.preempt(launcher)
+            for each, expected in zip(later, resumed):
+                place(*each)
+                self.assertEqual(self.finish(launcher), ("1", expected), later)
+
+    def test_a_file_that_is_only_looked_at_counts(self) -> None:
+        self.variables["SEED_FILE"] = str(self.seed)
+        self.assert_told_apart(self.give_size, GUEST, self.scratch, "size", "early")
+        del self.variables["SEED_FILE"]
+        for how in ("stat", "fstatat", "dlsym"):
+            with self.subTest(how):
+                self.assert_told_apart(self.give_size, GUEST, self.scratch, "size", how)
+
+    def test_whether_a_path_exists_and_where_it_leads_count(self) -> None:
+        def give_presence(seed: str) -> object:
+            return self.seed.mkdir() if seed == "2" else shutil.rmtree(self.seed, ignore_errors=True)
+
+        def give_link(seed: str) -> None:
+            (self.scratch / seed).mkdir(exist_ok=True)
+            self.seed.unlink(missing_ok=True)
+            self.seed.symlink_to(seed)
+
+        self.assert_told_apart(give_presence, GUEST, self.scratch, "access")
+        self.assert_told_apart(give_link, GUEST, self.scratch, "canonical")
 
     def test_a_file_that_is_opened_by_its_path_counts(self) -> None:
-        for how in ("stream", "fopen", "freopen", "openat", "command"):
+        for how in ("stream", "fopen", "freopen", "openat"):
             with self.subTest(how):
                 self.assert_told_apart(self.seed.write_text, GUEST, self.scratch, how)
 
@@ -118,28 +194,6 @@ class ResumeTest(ClusterTest):
             (self.scratch / "seeds" / seed).mkdir(parents=True)
 
         self.assert_told_apart(give, GUEST, self.scratch, "listing")
-
-    def test_a_file_that_a_script_names_counts(self) -> None:
-        self.variables["HOME"] = str(self.scratch)
-        text = '#!/bin/sh\ndate >>"$HOME/log"\nexec GUEST $(cat "${HOME}/seed")'
-        (self.scratch / "log").touch()
-        self.assert_told_apart(self.seed.write_text, self.script(text))
-
-    def test_a_file_that_a_script_names_apart_from_its_folder_counts(self) -> None:
-        folder = self.scratch / "data"
-        folder.mkdir()
-        for text in (f'DATA={folder}\nexec GUEST $(cat "$DATA"/seed)', f"cd ${{D:-{folder}}}\nexec GUEST $(cat seed)"):
-            with self.subTest(text):
-                self.assert_told_apart((folder / "seed").write_text, self.script(f"#!/bin/sh\n{text}"))
-
-    def test_a_log_that_a_script_only_writes_or_mentions_does_not_count(self) -> None:
-        for name in ("out", "log"):
-            (self.scratch / name).touch()
-        text = f'#!/bin/sh\n# It runs out of time\nLOG="{self.scratch}/log"\ndate >>"$LOG"\nexec GUEST 1'
-        launcher = self.script(text)
-        self.preempt(launcher)
-        (self.scratch / "out").write_text("preempted")
-        self.assertEqual(self.finish(launcher), ("1", True))
 
     def test_a_large_file_counts(self) -> None:
         self.seed.write_text("1" + " " * (17 << 20))
@@ -165,7 +219,7 @@ class ResumeTest(ClusterTest):
         self.assertEqual(self.finish(*command), ("2", False))
 
     def test_a_file_that_the_job_made_does_not_count(self) -> None:
-        for how in ("scratch", "renamed"):
+        for how in ("scratch", "renamed", "output"):
             with self.subTest(how):
                 self.preempt(GUEST, self.scratch, how, "1")
                 self.assertEqual(self.finish(GUEST, self.scratch, how, "1"), ("1", True))

@@ -264,6 +264,16 @@ class ResumeTest(SlurmTest):
         self.assertEqual(self.finish(job, "--nodes=2 --job-name=fine", SRUN), ("seed fine", False))
         self.assertEqual(self.finish(job, "--nodes=1 --job-name=coarse", SRUN), ("seed coarse", True))
 
+    def test_a_script_resumes_when_its_job_is_requeued(self) -> None:
+        (self.home / "launch").write_text("#!/bin/sh\nexec guest hold /home/ada/release\n")
+        (self.home / "launch").chmod(0o755)
+        number = self.batch("--checkpoint-dir saved -- ./launch", "--nodes=2 --requeue")
+        eventually("it commits", lambda: set(self.home.glob("saved/*/*/*/*/committed")))
+        self.ada(f"scontrol requeue {number}").check_returncode()
+        eventually("it starts again", (self.home / f"troth-{number}.0-2").exists)
+        self.release()
+        self.assertGreater(self.report(f"troth-{number}.0-2")["restored_tasks"], 0)
+
     def test_an_empty_pipe_is_an_empty_input(self) -> None:
         job = f"--checkpoint-dir saved {HOLD}"
         self.preempt(job, "--nodes=1", "")

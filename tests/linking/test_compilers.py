@@ -57,6 +57,20 @@ class CompilerTest(unittest.TestCase):
                 library = self.build("g++", "libreaper.so", HERE / "reaper.cpp", "-shared", "-fPIC", binding)
                 self.assertEqual(self.result_of(self.build("g++", "sum", code, *LIBRARIES, str(library))), 3)
 
+    def test_any_other_library_that_waits_for_all_its_children_ends(self) -> None:
+        reaper = self.build("g++", "reaper.o", HERE / "reaper.cpp", "-c", "-fPIC")
+        code = self.build("g++", "sum.o", HERE / "library_sum.cpp", "-c")
+        with self.subTest("an archive after Troth"):
+            subprocess.run(["ar", "rcs", "libreaper.a", reaper], cwd=self.scratch, check=True)
+            program = self.build("g++", "sum", code, *LIBRARIES, str(self.scratch / "libreaper.a"))
+            self.assertEqual(self.result_of(program), 3)
+        with self.subTest("one that a task opens"):
+            library = self.build("g++", "libreaper.so", reaper, "-shared")
+            opener = self.scratch / "opener.cpp"
+            call = f'((int (*)())dlsym(dlopen("{library}", RTLD_NOW), "sum"))()'
+            opener.write_text(f'#include <dlfcn.h>\nextern "C" int sum() {{ return {call}; }}')
+            self.assertEqual(self.result_of(self.build("g++", "sum", code, str(opener), *LIBRARIES)), 3)
+
     def test_every_byte_of_a_type_that_is_declared_as_bytes_arrives(self) -> None:
         for compiler in COMPILERS:
             with self.subTest(compiler):

@@ -1,7 +1,6 @@
 """Open bugs in what a program may do in its process."""
 
 import json
-import subprocess
 
 from harness import BIN
 from test_input import ReaderTest
@@ -14,7 +13,7 @@ class HabitsTest(ReaderTest):
         """Empty if the job has failed."""
         return json.loads(json.loads(self.attempt("wait", "--dir", self.dir, job, "--json")[1])["result"] or "[]")
 
-    def test_static_code_that_a_variable_steers_is_compared(self) -> None:
+    def test_a_variable_that_is_found_in_environ_is_compared(self) -> None:
         self.up(1)
         self.environment["HASTE"] = "quick"
         self.up(2)
@@ -29,8 +28,3 @@ class HabitsTest(ReaderTest):
     def test_a_coroutine_that_uses_scanf_reads_on_after_a_restore(self) -> None:
         self.troth("up", "--nodes", 1, "--workers", 2)
         self.assertEqual(self.across_a_restore("beside-long-tasks", None, habit="scanf")["error"], "")
-
-    def test_a_library_that_waits_for_any_child_does_not_wait_for_the_nodes(self) -> None:
-        environment = self.environment | {"TROTH_NODES": "2", "TROTH_WORKERS": "1"}
-        ended = subprocess.run(["timeout", "10", PROGRAM, "reap"], env=environment, capture_output=True, text=True)
-        self.assertEqual(ended.stdout, "[-1]\n", "it waits for the nodes")

@@ -4,9 +4,8 @@ import test_resume
 
 
 class ResumingTest(test_resume.ResumeTest):
-    def test_a_file_that_another_program_finds_by_itself_counts(self) -> None:
-        launcher = self.script(f"#!/bin/sh\nexec GUEST $(find {self.scratch} -name 'se*d' | xargs cat)")
-        self.seed.write_text("1")
-        self.preempt(launcher)
-        self.seed.write_text("2")
-        self.assertEqual(self.finish(launcher)[0], "2", "it gave another job's answer")
+    def test_a_file_that_is_sought_without_the_c_library_counts(self) -> None:
+        command = (test_resume.GUEST, self.scratch, "kernel")
+        self.preempt(*command)
+        self.seed.touch()
+        self.assertEqual(self.finish(*command)[0], "2", "it gave another job's answer")

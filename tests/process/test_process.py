@@ -88,13 +88,19 @@ class ProcessTest(ClusterTest):
         report = self.run_job(HOST, "scale", double)
         self.assertEqual((report["result"], report["machines"]), ("600", 2))
 
-    def test_the_programs_own_variables_must_agree_if_they_name_kernels(self) -> None:
+    def test_the_programs_own_variables_must_agree(self) -> None:
+        long_name = "LONG" * 40
+        self.environment["SCRATCH"] = "/first"
         self.up(1)
-        self.environment |= {"MKL_CBWR": "AVX2", "KERNEL": "quick", "DATABASE": "nearest"}
+        self.environment |= {"MKL_CBWR": "AVX2", "KERNEL": "quick", "HASTE": "quick", long_name: "quick"}
+        self.environment |= {"DATABASE": "nearest", "SCRATCH": "/second", "HOSTNAME": "second"}
         self.up(2)
-        for name in ("MKL_CBWR", "KERNEL"):
-            job = self.troth("submit", "--", GUEST, "variable", name).strip()
-            self.assertIn(f"${name} for the program", self.wait(job, "failed")["error"])
+        for name in ("MKL_CBWR", "KERNEL", "HASTE", long_name):
+            job = self.troth("submit", "--env", "TROTH_MAY_DIFFER=HASTEN", "--", GUEST, "variable", name).strip()
+            self.assertIn(f"${name.replace(long_name, '*')} for the program", self.wait(job, "failed")["error"])
+        self.assertEqual(self.run_job(GUEST, "variable", "SCRATCH")["result"], "2")
+        self.run_job(GUEST, "variable", "HOSTNAME")
+        self.environment["TROTH_MAY_DIFFER"] = "CACHE,DATABASE"
         self.assertEqual(self.run_job(GUEST, "variable", "DATABASE")["result"], "1")
 
     def test_a_task_that_waits_for_all_its_children_ends(self) -> None:

@@ -90,8 +90,10 @@ std::string OpenedLibraries::cause_of_conflict() const {
           build, input_advice);
     }
     if (is_variable) {
-      return fmt::format("results may differ, since {} is {}, and {}; give it one value with --env", name,
-                         other.second, place);
+      return fmt::format(
+          "results may differ, since {} is {}, and {}; give it one value with --env, or if it cannot change "
+          "a result, name it in TROTH_MAY_DIFFER",
+          name, other.second, place);
     }
     return fmt::format("tasks opened copies of {} that may round differently: {}, and {}", name, other.second,
                        place);

@@ -84,9 +84,11 @@ pid_t wait3_for_any(int* status, int options, rusage* usage) { return wait_for(-
 void hide_nodes_from_waits(const std::vector<pid_t>& nodes) {
   if (nodes.size() < 2) return;
   all_nodes = new std::vector(nodes);
-  redirect_imports("wait", reinterpret_cast<void*>(wait_for_any));
-  redirect_imports("wait3", reinterpret_cast<void*>(wait3_for_any));
-  redirect_imports("wait4", reinterpret_cast<void*>(wait_for));
+  redirect_calls([](std::string_view name, void* /*original*/) {
+    if (name == "wait") return reinterpret_cast<void*>(wait_for_any);
+    if (name == "wait3") return reinterpret_cast<void*>(wait3_for_any);
+    return name == "wait4" ? reinterpret_cast<void*>(wait_for) : nullptr;
+  });
 }
 
 pid_t own_waitpid(pid_t child, int* status, int options) TROTH_REPLACES("waitpid");

@@ -1,8 +1,9 @@
 #include "runtime/node/file_reads.hpp"
 
 #include <atomic>
+#include <cstdio>
 
-#include "launch/named_reads.hpp"
+#include "base/environment.hpp"
 #include "runtime/node/replaced_calls.hpp"
 
 // The C library's other name for fopen(), which a program that is wholly static has too.
@@ -20,50 +21,76 @@ constinit timespec program_began{std::numeric_limits<time_t>::max(), 0};
 
 std::atomic<std::uint64_t>& slot_of(std::uint64_t key) { return known.at(key % known.size()); }
 
-// The path that a descriptor was opened by, or "".
-std::string_view target_of(int descriptor, launch::PathBuffer& room) {
-  std::array<char, 32> link{"/proc/self/cwd"};
-  if (descriptor != AT_FDCWD) *fmt::format_to(link.data(), "/proc/self/fd/{}", descriptor) = 0;
-  room.at(std::max<ssize_t>(readlink(link.data(), room.data(), room.size() - 1), 0)) = 0;
-  return room.data();
+bool is_known(std::uint64_t key) { return slot_of(key).load() == key; }
+void remember(std::uint64_t key) { slot_of(key).store(key); }
+std::uint64_t key_of(const char* path) { return XXH3_64bits(path, std::strlen(path)); }
+
+bool is_new(const struct stat& file) {
+  return std::pair(file.st_ctim.tv_sec, file.st_ctim.tv_nsec) >=
+         std::pair(program_began.tv_sec, program_began.tv_nsec);
+}
+
+// "" if it is too long.
+const char* whole_path(const launch::ReadNotes& notes, int folder, const char* path,
+                       launch::PathBuffer& room) {
+  launch::PathBuffer start;
+  if (*path == '/') return path;
+  if (launch::join_path(room, launch::target_of(folder, start), path)) return room.data();
+  notes.note_unknown();
+  return "";
+}
+
+// Calls visit(notes, whole path), unless this process has made that path or it does not count.
+void with_outside_path(int folder, const char* path, const auto& visit) {
+  const std::optional<launch::ReadNotes> notes = read_notes();
+  if (!notes || path == nullptr || *path == 0) return;
+  launch::PathBuffer whole;
+  path = whole_path(*notes, folder, path, whole);
+  // A link in the job's own folder may lead out of it. Those of the kernel lead to what is open already.
+  const std::string_view text = path;
+  if (!notes->counts(path) && !text.starts_with("/proc/") && !text.starts_with("/dev/"))
+    path = launch::target_of(path, whole).data();
+  if (notes->counts(path) && !is_known(key_of(path))) visit(*notes, path);
 }
 
 [[gnu::noinline]] void note_file(const launch::ReadNotes& notes, int descriptor, int folder, const char* path,
                                  int flags) {
-  launch::PathBuffer start;
   launch::PathBuffer whole;
-  if (*path != '/') {
-    if (!launch::join_path(whole, target_of(folder, start), path)) return notes.note_unknown();
-    path = whole.data();
-  }
+  path = whole_path(notes, folder, path, whole);
   // A link in the job's own folder may lead out of it.
-  if (!notes.counts(path) && descriptor >= 0) path = target_of(descriptor, whole).data();
+  if (!notes.counts(path) && descriptor >= 0) path = launch::target_of(descriptor, whole).data();
   if (!notes.counts(path)) return;
-  const std::uint64_t name = XXH3_64bits(path, std::strlen(path));
-  if ((flags & (O_TRUNC | O_EXCL)) != 0 && descriptor >= 0) slot_of(name).store(name);
-  if ((flags & O_ACCMODE) == O_WRONLY || (flags & (O_TRUNC | O_EXCL)) != 0 || slot_of(name).load() == name)
-    return;
+  const std::uint64_t name = key_of(path);
+  if ((flags & (O_TRUNC | O_EXCL)) != 0 && descriptor >= 0) remember(name);
+  if ((flags & O_ACCMODE) == O_WRONLY || (flags & (O_TRUNC | O_EXCL)) != 0 || is_known(name)) return;
   struct stat file {};
   fstat(descriptor, &file);
   const std::array<std::int64_t, 4> marks{static_cast<std::int64_t>(file.st_ino), file.st_size,
                                           file.st_ctim.tv_sec, file.st_ctim.tv_nsec};
   const std::uint64_t version = XXH3_64bits_withSeed(marks.data(), sizeof marks, name);
-  if (slot_of(version).load() == version) return;
-  const bool is_new = std::pair(file.st_ctim.tv_sec, file.st_ctim.tv_nsec) >=
-                      std::pair(program_began.tv_sec, program_began.tv_nsec);
-  notes.note_file(path, descriptor >= 0 ? launch::state_of(descriptor) : launch::absent_file, is_new);
-  slot_of(version).store(version);
+  if (is_known(version)) return;
+  notes.note_file(path, descriptor >= 0 ? launch::state_of(descriptor) : launch::absent_file, is_new(file));
+  remember(version);
 }
 
 // Returns `descriptor`, which is negative if the file could not be opened.
 int note_opened(int descriptor, int folder, const char* path, int flags) {
   const std::optional<launch::ReadNotes> notes = read_notes();
-  if (!notes || path == nullptr || *path == 0 || (flags & O_PATH) != 0 || (flags & O_TMPFILE) == O_TMPFILE)
-    return descriptor;
+  if (!notes || path == nullptr || *path == 0 || (flags & O_TMPFILE) == O_TMPFILE) return descriptor;
   const int before = errno;
-  note_file(*notes, descriptor, folder, path, flags);
+  if ((flags & O_PATH) != 0) {
+    note_look(folder, path);
+  } else {
+    note_file(*notes, descriptor, folder, path, flags);
+  }
   errno = before;
   return descriptor;
+}
+
+std::FILE* note_opened(std::FILE* stream, const char* path, const char* mode) {
+  const int access = *mode == 'r' || std::strchr(mode, '+') != nullptr ? O_RDONLY : O_WRONLY;
+  note_opened(stream != nullptr ? fileno(stream) : -1, AT_FDCWD, path, access | (*mode == 'w' ? O_TRUNC : 0));
+  return stream;
 }
 
 // These are null until the program's constructors begin, and in a program that is wholly static.
@@ -93,36 +120,50 @@ std::optional<launch::ReadNotes> read_notes() {
   return found != nullptr && *found != 0 ? std::optional(launch::ReadNotes(found)) : std::nullopt;
 }
 
-std::FILE* note_opened(std::FILE* stream, const char* path, const char* mode) {
-  const int access = *mode == 'r' || std::strchr(mode, '+') != nullptr ? O_RDONLY : O_WRONLY;
-  note_opened(stream != nullptr ? fileno(stream) : -1, AT_FDCWD, path, access | (*mode == 'w' ? O_TRUNC : 0));
-  return stream;
+void note_look(int folder, const char* path) {
+  with_outside_path(folder, path, [](const launch::ReadNotes& notes, const char* whole) {
+    // No later job can match a file that keeps changing, so a few of its outlines are enough.
+    constexpr std::uint64_t most_outlines = 4;
+    const std::uint64_t name = key_of(whole);
+    if (is_known(name + most_outlines)) return;
+    const launch::FileState outline = launch::outline_at(whole);
+    if (is_known(name ^ (outline << 8))) return;
+    struct stat file {};
+    notes.note_look(whole, outline, launch::stat_unseen(whole, file) && is_new(file));
+    remember(name ^ (outline << 8));
+    std::uint64_t count = 1;
+    while (is_known(name + count)) ++count;
+    remember(name + count);
+  });
 }
 
-void note_command(const char* command, const char* const* arguments) noexcept {
-  const std::optional<launch::ReadNotes> notes = read_notes();
-  if (!notes || command == nullptr) return;
-  try {
-    launch::NamedReads named(*notes);
-    named.note(command);
-    for (; arguments != nullptr && *arguments != nullptr; ++arguments) named.note(*arguments);
-  } catch (const std::exception&) {
-    notes->note_unknown();
-  }
+void note_new_folder(int folder, const char* path) {
+  with_outside_path(folder, path, [](const launch::ReadNotes& notes, const char* whole) {
+    if (launch::outline_at(whole) == launch::absent_file) notes.withdraw_look(whole);
+  });
+}
+
+void note_reopening(const char* path, const char* mode) {
+  if (*mode == 'w' || (*mode == 'a' && std::strchr(mode, '+') == nullptr)) return;
+  with_outside_path(AT_FDCWD, path, [](const launch::ReadNotes& notes, const char* whole) {
+    notes.note_file(whole, launch::state_at(whole), false);
+  });
 }
 
 // A mode is passed in a register, so one that a caller leaves out is only a number that nothing uses.
 int own_openat(int folder, const char* path, int flags, mode_t mode) TROTH_REPLACES("openat");
 int own_openat(int folder, const char* path, int flags, mode_t mode) {
-  const long descriptor = library_openat != nullptr ? library_openat(folder, path, flags, mode)
-                                                    : syscall(SYS_openat, folder, path, flags, mode);
+  const long descriptor = library_openat != nullptr
+                              ? library_openat(folder, path, flags, mode)
+                              : launch::call_unseen(SYS_openat, folder, path, flags, mode);
   return note_opened(static_cast<int>(descriptor), folder, path, flags);
 }
 
 int own_open(const char* path, int flags, mode_t mode) TROTH_REPLACES("open");
 int own_open(const char* path, int flags, mode_t mode) {
-  const long descriptor = library_open != nullptr ? library_open(path, flags, mode)
-                                                  : syscall(SYS_openat, AT_FDCWD, path, flags, mode);
+  const long descriptor = library_open != nullptr
+                              ? library_open(path, flags, mode)
+                              : launch::call_unseen(SYS_openat, AT_FDCWD, path, flags, mode);
   return note_opened(static_cast<int>(descriptor), AT_FDCWD, path, flags);
 }
 
@@ -141,6 +182,8 @@ DIR* own_opendir(const char* path) {
   note_opened(folder != nullptr ? dirfd(folder) : -1, AT_FDCWD, path, O_RDONLY);
   return folder;
 }
+
+bool sees_opens_of_libraries() { return dlsym(RTLD_DEFAULT, "fopen") == reinterpret_cast<void*>(own_fopen); }
 
 // The names for large files, and those of _FORTIFY_SOURCE.
 int own_open64(const char*, int, mode_t) TROTH_ALSO_REPLACES("open64", "open");

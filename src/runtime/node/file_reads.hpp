@@ -1,8 +1,7 @@
-// Notes the files that a program opens, where its checkpoints may outlive its cluster; see
+// Notes the files that a program opens or looks at, where its checkpoints may outlive its cluster; see
 // launch/read_notes.hpp. Troth's open() and its kin replace the C library's, to see them.
 #pragma once
 
-#include <cstdio>
 #include <optional>
 
 #include "launch/read_notes.hpp"
@@ -12,10 +11,12 @@ namespace troth::runtime {
 // None unless the job has such notes.
 [[nodiscard]] std::optional<launch::ReadNotes> read_notes();
 
-// Returns `stream`, which is null if the file could not be opened.
-std::FILE* note_opened(std::FILE* stream, const char* path, const char* mode);
+// False if the program was linked so that its shared libraries call the C library's open().
+[[nodiscard]] bool sees_opens_of_libraries();
 
-// Before another program is started. `arguments` ends in a null, or is null.
-void note_command(const char* command, const char* const* arguments = nullptr) noexcept;
+// Each comes before the call: of stat() or its kin, of mkdir(), and of freopen().
+void note_look(int folder, const char* path);
+void note_new_folder(int folder, const char* path);
+void note_reopening(const char* path, const char* mode);
 
 }  // namespace troth::runtime

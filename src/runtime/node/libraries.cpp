@@ -187,6 +187,7 @@ struct Watch {
   LibraryCopies seen;
   LibraryCopies at_start;
   std::set<const char*> resolved;  // names, by their place in the list of reads
+  bool compares_all = false;
 
   void look() {
     look_at_files();
@@ -196,24 +197,22 @@ struct Watch {
   // Whatever was loaded with the program is watched too, since it may read a variable at its first call.
   void look_at_variables() {
     each_variable_read([this](const void* caller, const char* name) {
+      if (!resolved.insert(name).second || may_differ(name)) return;
       Dl_info found{};
-      link_map* file = nullptr;
-      if (!resolved.insert(name).second || is_about_the_machine(name) ||
-          dladdr1(caller, &found, reinterpret_cast<void**>(&file), RTLD_DL_LINKMAP) == 0)
-        return;
       Dl_info own{};
+      link_map* file = nullptr;  // stays null in a program that is wholly static
+      dladdr1(caller, &found, reinterpret_cast<void**>(&file), RTLD_DL_LINKMAP);
       dladdr(&openmp_is_limited, &own);
-      const std::filesystem::path path(file->l_name);
+      const std::filesystem::path path(file != nullptr ? file->l_name : "");
       const std::string library = path.filename();
-      // The program may well want a setting of the machine's, and its static libraries cannot be told from
-      // it.
       const bool is_own = library.empty() || found.dli_fbase == own.dli_fbase;
-      if (is_own ? !names_kernels(name)
-                 : is_plumbing(library) || is_system_module(path) || is_preloaded(library) ||
-                       has_fixed_kernels(library) || is_part_of_openblas(library))
+      if (!is_own && (is_plumbing(library) || is_system_module(path) || is_preloaded(library) ||
+                      has_fixed_kernels(library) || is_part_of_openblas(library)))
         return;
       seen.emplace(OpenedLibraries::variable_key(is_own ? "the program" : library, name), setting_of(name));
     });
+    if (has_unlisted_reads() && !std::exchange(compares_all, true))
+      seen.emplace(OpenedLibraries::variable_key("the program", "*"), setting_of_all());
   }
 
   void look_at_files() {

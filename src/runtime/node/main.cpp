@@ -22,6 +22,7 @@
 #include "runtime/node/output_files.hpp"
 #include "runtime/node/process_host.hpp"
 #include "runtime/node/process_limits.hpp"
+#include "runtime/node/watched_calls.hpp"
 #include "runtime/task/process_domain.hpp"
 #include "runtime/task/task_kinds.hpp"
 
@@ -238,6 +239,7 @@ int troth::detail::run_job(int argc, char** argv, Entry entry) {
   try {
     reserve_standard_streams();
     launch::Launch launch = runtime::read_launch();
+    runtime::note_start_of_job(launch);
     const runtime::Processes processes(launch);
     runtime::fit_process_limits(launch);
     runtime::run_domain(launch, runtime::attempt_of(launch, {argv + 1, argv + argc}, entry), processes);

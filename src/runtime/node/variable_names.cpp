@@ -5,6 +5,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/environment.hpp"
 
@@ -16,8 +17,7 @@ bool fits(const char* name, std::initializer_list<const char*> patterns) {
                              [&](const char* each) { return fnmatch(each, name, FNM_EXTMATCH) == 0; });
 }
 
-}  // namespace
-
+// It says where a process is, and not how it should compute.
 bool is_about_the_machine(const char* name) {
   // A library may cut its sums by the number of cores.
   if (fits(name, {"SLURM_*CPUS_*"})) return false;
@@ -29,10 +29,14 @@ bool is_about_the_machine(const char* name) {
              "PBS_@(ENVIRONMENT|JOB*|MOMPORT|NODE*|O_*|QUEUE|TASKNUM|VNODENUM)", "LSB_@(*HOST*|JOB*|QUEUE)"});
 }
 
-bool names_kernels(const char* name) {
-  return fits(name, {"@(MKL|BLIS|FFTW|IPP|DNNL|ONEDNN|LIBXSMM|SLEEF)_*",
-                     "?(*_)@(KERNEL|KERNELS|CODEPATH|DISPATCH|SIMD|ISA|FMA|AVX*([0-9]))?(_*)",
-                     "?(*_)CPU_@(CAPABILITY|DISABLE|FEATURES)"});
+}  // namespace
+
+bool may_differ(const char* name) {
+  const char* const listed = variable("TROTH_MAY_DIFFER");
+  if (listed != nullptr && fmt::format(",{},", listed).find(fmt::format(",{},", name)) != std::string::npos)
+    return true;
+  // Those of Troth and of what it links change no bits.
+  return is_about_the_machine(name) || fits(name, {"@(TROTH|OPENSSL|GLIBCXX)_*"});
 }
 
 std::string setting_of(const char* name) {
@@ -43,6 +47,16 @@ std::string setting_of(const char* name) {
   if (set == nullptr) return "unset";
   return value.starts_with('/') ? "a path"
                                 : fmt::format("value {:016x}", XXH3_64bits(value.data(), value.size()));
+}
+
+std::string setting_of_all() {
+  std::uint64_t sum = 0;  // their order is chance
+  for (char** each = environ; each != nullptr && *each != nullptr; ++each) {
+    const std::string name(*each, std::strcspn(*each, "="));
+    const std::string setting = name + setting_of(name.c_str());
+    if (!may_differ(name.c_str())) sum += XXH3_64bits(setting.data(), setting.size());
+  }
+  return fmt::format("value {:016x}", sum);
 }
 
 }  // namespace troth::runtime

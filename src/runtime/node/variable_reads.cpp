@@ -16,10 +16,11 @@ namespace {
 // Allocators read variables before any constructor has run, so this takes no memory and no lock.
 struct Read {
   std::atomic<const void*> caller;  // set last
-  std::array<char, 64> name;
+  std::array<char, 120> name;
 };
 constinit std::array<Read, 1024> reads{};
 constinit std::atomic<std::size_t> read_count{0};
+constinit std::atomic<bool> has_missed{false};
 
 void note_read(const void* caller, std::string_view name) {
   const std::size_t count = std::min(read_count.load(), reads.size());
@@ -27,9 +28,9 @@ void note_read(const void* caller, std::string_view name) {
     if (reads.at(i).caller.load() == caller && name == reads.at(i).name.data()) return;
   }
   if (const std::optional<launch::ReadNotes> notes = read_notes()) notes->note_variable(name);
-  if (count == reads.size() || name.size() >= sizeof(Read::name)) return;
-  const std::size_t index = read_count++;
-  if (index >= reads.size()) return;
+  const std::size_t index =
+      count < reads.size() && name.size() < sizeof(Read::name) ? read_count++ : reads.size();
+  if (index >= reads.size()) return has_missed.store(true);
   name.copy(reads.at(index).name.data(), name.size());
   reads.at(index).caller.store(caller);
 }
@@ -49,6 +50,8 @@ void each_variable_read(const std::function<void(const void*, const char*)>& vis
     if (const void* const caller = read.caller.load()) visit(caller, read.name.data());
   }
 }
+
+bool has_unlisted_reads() { return has_missed.load(); }
 
 }  // namespace troth::runtime
 

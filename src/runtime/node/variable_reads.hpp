@@ -9,4 +9,7 @@ namespace troth::runtime {
 // Calls visit(caller, name) for each place in the code that has asked, and each name that it gave.
 void each_variable_read(const std::function<void(const void*, const char*)>& visit);
 
+// Whether that misses any, since they were too many or a name too long.
+[[nodiscard]] bool has_unlisted_reads();
+
 }  // namespace troth::runtime
