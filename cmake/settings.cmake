@@ -40,4 +40,7 @@ link_libraries(troth_flags)
 include_directories(${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src)
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -g1 -march=x86-64-v3)
 add_compile_options($<$<CONFIG:>:-O2>) # a project that names no build type still gets a fast runtime
+if(NOT PROJECT_IS_TOP_LEVEL)
+  add_compile_options(-fno-fast-math) # whatever the including project sets for all files
+endif()
 add_compile_definitions(FMT_HEADER_ONLY XXH_INLINE_ALL)

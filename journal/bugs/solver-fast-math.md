@@ -8,4 +8,6 @@
 
 **Fix.** Such a file does not compile, and the message names the flag to add. Testing for NaN by its bits would have mended this script and left the residual rounded. A pragma cannot undo the flag for code that is inlined across it.
 
-**Test.** `hmatrix_fast_math`.
+A model testing installation found that under `FetchContent` a project's global flag still reached the library's own sources, which then accepted a point of NaNs. Troth now turns it off for its own folders.
+
+**Test.** `hmatrix_fast_math`, and `tests/package/check` for `FetchContent`.
