@@ -9,7 +9,7 @@
 #include <csignal>
 #include <set>
 
-#include "keeper/membership/identity.hpp"
+#include "keeper/own_folder.hpp"
 
 namespace troth::cli {
 
@@ -44,11 +44,36 @@ std::string setting_of(const fs::path& folder, const char* name) {
   return config.is_object() ? config.value(name, "") : "";
 }
 
-// For a folder whose path does not tell, since it may be a copy on another host.
-bool runs_in_another_folder(const keeper::Tls& tls, const Json& machine, const fs::path& folder) {
-  const std::string boot = keeper::last_boot_in(folder);
-  return !boot.empty() && keeper::has_namesake_at(tls, machine.at("address"), machine.at("name"), boot) &&
-         boot == keeper::last_boot_in(folder);  // or it has only just started here
+// From the weakest evidence to the strongest.
+enum class Verdict { none, may_be_copy, seems_own, copy, own };
+
+struct Finding {
+  Verdict verdict = Verdict::none;
+  std::string what;
+};
+
+// `machine` is what the cluster says of the folder's keeper, which is nothing if it has been forgotten.
+Finding examine(const keeper::Tls& tls, const fs::path& folder, const Json& machine) {
+  // The cluster may not know where a keeper that it has not heard from was.
+  const std::string reported = machine.value("dir", "");
+  const fs::path original = reported.empty() ? setting_of(folder, "last_dir") : reported;
+  std::error_code absent;
+  if (original.empty() && !fs::exists(folder / keeper::kept_folder, absent)) return {};  // none has run there
+  const bool is_up = !reported.empty() && machine.at("state") != "down";
+  if (!original.empty() && !fs::equivalent(folder, original, absent)) {
+    // The folder of a keeper that is down may have been moved here.
+    if (is_up || fs::exists(original / keeper::config_file, absent))
+      return {Verdict::copy, fmt::format("{} is a copy of {}", folder.string(), original.string())};
+  } else if (is_up) {
+    const std::string at = machine.at("address");
+    if (const std::optional<bool> is_own = keeper::runs_in(tls, at, folder))
+      return {*is_own ? Verdict::own : Verdict::copy,
+              fmt::format("{} is a copy of the folder at {}", folder.string(), at)};
+  }
+  const std::string address = machine.value("address", setting_of(folder, "last_address"));
+  if (keeper::seems_own_folder(folder, address, original)) return {Verdict::seems_own};
+  return {Verdict::may_be_copy,
+          fmt::format("{} may be a copy, and its keeper cannot be asked", folder.string())};
 }
 
 // The cluster that most of the first few keepers in `dir` belong to, or "", which any will answer.
@@ -118,10 +143,23 @@ void refuse_if_elsewhere(const fs::path& dir) {
 
 Client::Client(fs::path dir, Names addresses)
     : dir_(std::move(dir)),
+      credentials_(credentials_of(dir_).pack()),
       tls_(credentials_of(dir_)),
       addresses_(std::move(addresses)),
       may_be_copy_(addresses_.empty()) {
   tls_.set_cluster(cluster_of(dir_));
+}
+
+bool Client::take_new_credentials() {
+  const security::Credentials present = credentials_of(dir_);
+  if (present.pack() == credentials_) return false;
+  credentials_ = present.pack();
+  const std::string cluster = tls_.cluster();
+  connection_.reset();
+  tls_ = keeper::Tls(present);
+  tls_.set_cluster(cluster);
+  may_lag_until_ = now() + 30s;
+  return true;
 }
 
 void Client::refresh_addresses() {
@@ -138,45 +176,36 @@ void Client::refresh_addresses() {
 }
 
 // It is a copy if the cluster has one of its keepers in another folder, and none in this one.
-void Client::refuse_if_copy() {
+std::optional<Json> Client::refuse_if_copy() {
   std::vector<fs::path> folders = keeper_folders(dir_);
   std::ranges::copy(keeper::list_folder(dir_ / hosts_folder), std::back_inserter(folders));
   const auto is_in_use = [](const fs::path& folder) {
     return keeper::running_keeper(folder) || keeper::is_locked_elsewhere(folder);
   };
   may_be_copy_ = !folders.empty() && std::ranges::none_of(folders, is_in_use);
-  if (!may_be_copy_) return;
+  if (!may_be_copy_) return std::nullopt;
   const Json status = connection_->call("status", {{"jobs", false}});
-  if (!status.contains("machines")) return;  // the keeper that it redirects to is asked next
+  if (!status.contains("machines")) return status;
   std::map<std::string, Json> machines;
   for (const Json& machine : status["machines"]) machines[machine.at("name")] = machine;
-  std::string copy;
+  Finding best;
   for (const fs::path& folder : folders) {
     const Json& machine = machines.try_emplace(setting_of(folder, "name"), Json::object()).first->second;
-    // The cluster may not know where a keeper that it has not heard from was.
-    const std::string reported = machine.value("dir", "");
-    const fs::path original = reported.empty() ? setting_of(folder, "last_dir") : reported;
-    if (original.empty()) continue;
-    std::error_code absent;
-    const bool is_down = reported.empty() || machine.at("state") == "down";
-    if (!fs::equivalent(folder, original, absent)) {
-      // The folder of a keeper that is down may have been moved here.
-      if (!is_down || fs::exists(original / keeper::config_file, absent))
-        copy = fmt::format("{} is a copy of {}", folder.string(), original.string());
-    } else if (!is_down) {
-      if (!runs_in_another_folder(tls_, machine, folder)) return void(may_be_copy_ = false);
-      copy = fmt::format("{} is a copy of the folder at {}", original.string(),
-                         machine.at("address").get<std::string>());
-      break;
-    }
+    best = std::ranges::max(best, examine(tls_, folder, machine), {}, &Finding::verdict);
+    if (best.verdict == Verdict::own) break;
   }
-  may_be_copy_ = !copy.empty();
-  if (!may_be_copy_) return;
+  may_be_copy_ = best.verdict == Verdict::copy || best.verdict == Verdict::may_be_copy;
+  if (!may_be_copy_) return std::nullopt;
   has_answered_ = false;
+  if (best.verdict == Verdict::may_be_copy) {
+    throw MayBeCopy(fmt::format(
+        "{}. To reach the cluster that runs, give the folder of a running keeper, or add --connect {}",
+        best.what, dialled_));
+  }
   throw NotRunning(
       fmt::format("the cluster of {} is not running: {}. To reach the one that runs, give its own folder, or "
                   "add --connect {}",
-                  dir_.string(), copy, dialled_));
+                  dir_.string(), best.what, dialled_));
 }
 
 Connection& Client::connection() {
@@ -197,9 +226,9 @@ std::optional<Json> Client::ask(std::string address, const std::string& type, co
         dialled_ = address;
         connection_ = std::make_unique<Connection>(tls_, address, timeout);
       }
-      if (may_be_copy_) refuse_if_copy();
+      const std::optional<Json> put_off = may_be_copy_ ? refuse_if_copy() : std::nullopt;
       ++doubts_;
-      Json answer = connection_->call(type, request);
+      Json answer = put_off ? *put_off : connection_->call(type, request);
       round.any_listening = has_answered_ = true;
       if (answer.contains("again")) {
         round.again = std::move(answer);
@@ -242,6 +271,8 @@ Json Client::try_call(const std::string& type, const Json& request, Duration pat
       if (has_fallback && (tried >= keepers_in_a_round || now() > deadline + 2s)) break;
     }
     if (!round.doubtful.is_null()) return round.doubtful;
+    if (round.any_stranger && take_new_credentials()) continue;
+    if (round.any_stranger && now() < may_lag_until_) round.any_listening = true;
     if (!round.any_listening && round.any_stranger) throw std::runtime_error(round.failure);
     const bool may_be_starting = !has_answered_ && now() < may_start_until_;
     if (!round.any_listening && !may_be_starting && (!has_answered_ || now() > deadline)) {

@@ -46,6 +46,11 @@ struct NotRunning : NoAnswer {
   using NoAnswer::NoAnswer;
 };
 
+// A cluster answers, and the folder may or may not be its own.
+struct MayBeCopy : NoAnswer {
+  using NoAnswer::NoAnswer;
+};
+
 // In a cluster's folder, or on its hosts' disks, this has the folders of keepers that were started over ssh.
 inline constexpr const char* hosts_folder = "hosts";
 
@@ -103,12 +108,16 @@ class Client {
     bool any_stranger = false;
   };
 
+  // Returns whether `troth rekey` has changed those in the folder.
+  bool take_new_credentials();
   void refresh_addresses();
-  void refuse_if_copy();
+  // Returns the keeper's answer if it cannot tell, and has to be asked again or names another.
+  [[nodiscard]] std::optional<Json> refuse_if_copy();
   [[nodiscard]] std::optional<Json> ask(std::string address, const std::string& type, const Json& request,
                                         keeper::Timeout timeout, Round& round);
 
   fs::path dir_;
+  std::string credentials_;  // packed; those of `tls_`
   keeper::Tls tls_;
   Names addresses_;
   std::unique_ptr<keeper::Connection> connection_;
@@ -117,6 +126,7 @@ class Client {
   bool may_be_copy_;
   std::uint64_t doubts_ = 0;
   Instant may_start_until_;
+  Instant may_lag_until_;  // keepers may have yet to start with the new credentials
 };
 
 }  // namespace troth::cli

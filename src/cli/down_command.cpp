@@ -101,6 +101,8 @@ void down(const ClusterAddress& where) {
     left = stop_remote_keepers(where);
   } catch (const NotRunning& error) {
     if (folders.empty()) remark("troth: {}\n", error.what());
+  } catch (const MayBeCopy&) {
+    throw;
   } catch (const std::exception&) {
     if (folders.empty()) throw;  // the keepers in this folder can be stopped without calling them
     reached = false;

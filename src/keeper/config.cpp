@@ -16,7 +16,6 @@ namespace troth::keeper {
 
 namespace {
 
-constexpr const char* lock_file = "keeper.lock";
 constexpr const char* spare_config_file = "keeper.spare";  // the same, with a checksum
 
 // What a keeper replaces or deletes in its folder.
@@ -118,13 +117,6 @@ Descriptor lock_folder(const fs::path& dir) {
   }
   return file;
 }
-
-void sign_lock(const Descriptor& lock, const std::string& boot) {
-  if (::ftruncate(lock.get(), 0) == 0 && ::pwrite(lock.get(), boot.data(), boot.size(), 0) > 0)
-    ::fdatasync(lock.get());  // for other hosts that share the folder
-}
-
-std::string last_boot_in(const fs::path& dir) { return read_text(dir / lock_file).value_or(""); }
 
 bool is_locked_elsewhere(const fs::path& dir) {
   const std::optional<flock> lock = lock_on(dir);

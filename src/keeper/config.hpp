@@ -51,6 +51,7 @@ inline constexpr const char* address_file = "address";  // written once the keep
 inline constexpr const char* peers_file = "peers";      // a few other keepers' addresses, one a line
 inline constexpr const char* stop_file = "stop";        // makes the keeper stop
 inline constexpr const char* retired_file = "retired";
+inline constexpr const char* lock_file = "keeper.lock";
 inline constexpr const char* log_file = "keeper.log";
 inline constexpr const char* credentials_folder = "credentials";
 inline constexpr const char* kept_folder = "kept";
@@ -68,10 +69,6 @@ void make_private_folder(const fs::path& dir);
 
 // Held by the folder's keeper until it exits. Throws if another has it.
 [[nodiscard]] Descriptor lock_folder(const fs::path& dir);
-// Notes in the held lock which run of the keeper has it, if the disk has room.
-void sign_lock(const Descriptor& lock, const std::string& boot);
-// The last that was noted, or "". Requires: this process does not hold the lock.
-[[nodiscard]] std::string last_boot_in(const fs::path& dir);
 // Whether the folder's keeper is running on another host, which shares it.
 [[nodiscard]] bool is_locked_elsewhere(const fs::path& dir);
 // The process id of the folder's keeper, if it is running.

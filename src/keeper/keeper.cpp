@@ -16,6 +16,7 @@
 #include "keeper/membership/election.hpp"
 #include "keeper/membership/lineage.hpp"
 #include "keeper/membership/recall.hpp"
+#include "keeper/own_folder.hpp"
 #include "keeper/requests.hpp"
 
 namespace troth::keeper {
@@ -326,7 +327,6 @@ void run_keeper(const fs::path& dir, Config config, RunOptions options) {
   const std::uint64_t generation = credentials.generation();
   // Keepers that were started one by one on a host may each have other cores.
   const std::string boot = security::random_hex(8);
-  sign_lock(lock, boot);
   const std::string host =
       config.machines_on_host > 1 ? read_text("/proc/sys/kernel/random/boot_id").value_or("") : boot;
   const fs::path checkpoints = make_checkpoint_folder(dir, config, credentials);
@@ -347,6 +347,7 @@ void run_keeper(const fs::path& dir, Config config, RunOptions options) {
   machine.rekeyed = options.rekeyed;
   machine.generation = generation;
   refuse_clone(machine);
+  sign_lock(lock, dir);
   discard(machine.work_dir());
   for (const fs::path& folder : {machine.work_dir(), dir / "logs", dir / catalog_folder})
     make_private_folder(folder);

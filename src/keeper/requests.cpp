@@ -11,6 +11,7 @@
 #include "keeper/membership/election.hpp"
 #include "keeper/membership/lineage.hpp"
 #include "keeper/membership/link_check.hpp"
+#include "keeper/own_folder.hpp"
 #include "keeper/store/log_folder.hpp"
 #include "keeper/store/result_file.hpp"
 #include "launch/result_room.hpp"
@@ -99,6 +100,10 @@ bool Requests::answer(const std::shared_ptr<Connection>& connection, const Json&
   if (const std::string clash = type == "attach" || type == "hello" ? name_clash(request) : "";
       !clash.empty()) {
     connection->send({{"expelled", clash}});
+    return false;
+  }
+  if (type == "prove_folder") {
+    prove_folder(*connection, machine_.dir());
     return false;
   }
   if (type == "attach") {

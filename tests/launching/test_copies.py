@@ -1,9 +1,11 @@
 """Commands that are given a copy of a cluster's folder, while the original runs."""
 
+import json
+import pathlib
 import shutil
 import subprocess
 
-from harness import BIN, ClusterTest
+from harness import BIN, ClusterTest, eventually
 
 
 class CopyTest(ClusterTest):
@@ -30,14 +32,65 @@ class CopyTest(ClusterTest):
         address = self.machine("m0")["address"]
         self.assertEqual(self.succeed("result", "--dir", self.backup, "--connect", address, "nightly"), "tuesday\n")
 
-    def test_a_backup_at_the_originals_path_on_another_host(self) -> None:
+    def attempt_at(self, path: pathlib.Path, copy: pathlib.Path, *command: object) -> tuple[int, str, str]:
+        """Runs the command as on a host that has `copy` at `path`."""
         if subprocess.run(["unshare", "-m", "true"], capture_output=True, check=False).returncode != 0:
             self.skipTest("needs root, to mount the backup")
-        script = 'mount --bind "$1" "$2" && "$0" down --dir "$2" && "$0" result --dir "$2" nightly'
-        command = ["unshare", "-m", "sh", "-c", script, BIN / "troth", self.backup, self.dir]
-        self.assertEqual(subprocess.check_output(command, env=self.environment, text=True), "monday\n")
+        script = 'mount --bind "$1" "$2" && shift 2 && exec "$0" "$@"'
+        words = ["unshare", "-m", "sh", "-c", script, BIN / "troth", copy, path, *map(str, command)]
+        done = subprocess.run(words, env=self.environment, text=True, capture_output=True, check=False)
+        return done.returncode, done.stdout, done.stderr
+
+    def assert_stopped_at_the_originals_path(self, copy: pathlib.Path, text: str) -> None:
+        self.assertEqual(self.attempt_at(self.dir, copy, "down", "--dir", self.dir)[0], 0)
+        self.assertEqual(self.attempt("status", "--dir", self.dir)[0], 0, "the original was stopped")
+        self.assertEqual(self.attempt_at(self.dir, copy, "result", "--dir", self.dir, "nightly")[:2], (0, text))
+        self.assertIn("is a copy", self.attempt_at(self.dir, copy, "delete", "--dir", self.dir, "nightly")[2])
         self.assertEqual(self.troth("result", "nightly"), "tuesday\n")
         self.assertEqual([machine["state"] for machine in self.status()["machines"]], ["up", "up"])
+
+    def make_backup_as_old_as_e7665cb(self) -> None:
+        for folder in self.backup.glob("machines/*"):
+            (folder / "keeper.lock").write_text("")
+            (folder / "keeper.spare").unlink()
+            settings = json.loads((folder / "keeper.json").read_text())
+            del settings["last_dir"]
+            (folder / "keeper.json").write_text(json.dumps(settings))
+
+    def test_a_backup_at_the_originals_path_on_another_host(self) -> None:
+        self.assert_stopped_at_the_originals_path(self.backup, "monday\n")
+
+    def test_an_earlier_versions_backup_at_the_originals_path_on_another_host(self) -> None:
+        self.make_backup_as_old_as_e7665cb()
+        self.assert_stopped_at_the_originals_path(self.backup, "monday\n")
+
+    def test_a_copy_of_a_running_cluster_at_its_path_on_another_host_is_not_the_original(self) -> None:
+        subprocess.run(["cp", "-a", self.dir, self.scratch / "copy"], check=False)  # files may go as it reads
+        self.assert_stopped_at_the_originals_path(self.scratch / "copy", "tuesday\n")
+
+    def test_a_copy_on_another_host_whose_own_machine_is_off(self) -> None:
+        self.up(3)
+        self.kill_machines("m1")
+        eventually("m1 is down", lambda: self.machine("m1")["state"] == "down")
+        own, copy = self.folder("m1"), self.backup / "machines/m1"
+        shutil.copy(own / "peers", copy)
+        (self.scratch / "nothing").mkdir()
+        for shown, given in ((copy, own), (self.scratch / "nothing", copy)):
+            for command in (["delete", "nightly"], ["result", "nightly"], ["down"]):
+                status, _, errors = self.attempt_at(own, shown, command[0], "--dir", given, *command[1:])
+                self.assertEqual(status, 1, command)
+                self.assertIn("may be a copy", errors)
+        self.assertEqual(self.succeed("result", "--dir", own, "nightly"), "tuesday\n")
+        moved = own.rename(self.scratch / "moved")
+        self.assertEqual(self.succeed("result", "--dir", moved, "nightly"), "tuesday\n")
+
+    def test_a_shared_folder_whose_locks_do_not_show_is_the_original(self) -> None:
+        # As on Lustre with localflock, or sshfs: no lock shows, and the files have other numbers.
+        for lock in self.dir.glob("machines/*/keeper.lock"):
+            pathlib.Path(shutil.copy(lock, self.scratch / "lock")).rename(lock)
+        self.troth("delete", "nightly")
+        self.assertEqual(self.status()["jobs"], [])
+        eventually("nothing is left of the proof", lambda: not list(self.dir.glob("machines/*/proof*")))
 
     def test_a_backup_of_a_machine_that_is_off(self) -> None:
         self.troth("down")

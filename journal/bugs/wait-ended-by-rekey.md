@@ -1,0 +1,8 @@
+# A `rekey` ended a running `wait`
+
+- **Found by** a model testing the operator's tools.
+- **Showed as** exit 1 and "does not accept these credentials", though the job went on and the folder had the new set.
+- **Cause.** A command read its credentials once.
+- **Fix.** When a keeper refuses them, it looks whether its folder has others. For 30 s after that, a keeper that refuses the new ones counts as not yet restarted.
+- **Test.** tests/keepers/test_commands.py, `test_a_wait_outlasts_a_rekey_of_its_folder`.
+- **Cost.** None.

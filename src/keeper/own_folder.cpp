@@ -1,0 +1,94 @@
+#include "keeper/own_folder.hpp"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+#include "keeper/config.hpp"
+
+namespace troth::keeper {
+
+namespace {
+
+constexpr decltype(statfs::f_type) zfs_magic = 0x2fc12fc1;
+
+// A copy of the files has other inodes. An image of the disk has the same, and so has a shared folder.
+struct Place {
+  std::uint64_t folder_inode = 0;
+  std::uint64_t lock_inode = 0;
+  bool on_hosts_disk = false;
+  std::string host_boot;
+};
+TROTH_JSON(Place, folder_inode, lock_inode, on_hosts_disk, host_boot)
+
+std::uint64_t inode_of(const fs::path& path) {
+  struct stat state {};
+  return ::stat(path.c_str(), &state) == 0 ? state.st_ino : 0;
+}
+
+Place place_of(const fs::path& dir) {
+  struct statfs system {};
+  (void)::statfs(dir.c_str(), &system);
+  const auto type = system.f_type;
+  return {
+      inode_of(dir), inode_of(dir / lock_file),
+      type == EXT4_SUPER_MAGIC || type == XFS_SUPER_MAGIC || type == BTRFS_SUPER_MAGIC || type == zfs_magic,
+      read_text("/proc/sys/kernel/random/boot_id").value_or("")};
+}
+
+Place noted_place(const fs::path& dir) {
+  try {
+    return Json::parse(read_text(dir / lock_file).value_or("")).get<Place>();
+  } catch (const Json::exception&) {
+    return {};
+  }
+}
+
+bool is_of_this_host(const std::string& address) {
+  try {
+    return address.starts_with("127.") || !address_in_subnet(parse_endpoint(address).host + "/32").empty();
+  } catch (const std::invalid_argument&) {
+    return false;
+  }
+}
+
+}  // namespace
+
+void sign_lock(const Descriptor& lock, const fs::path& dir) {
+  const std::string note = to_text(place_of(dir));
+  if (::ftruncate(lock.get(), 0) == 0 && ::pwrite(lock.get(), note.data(), note.size(), 0) > 0)
+    ::fdatasync(lock.get());  // for other hosts that share the folder
+}
+
+bool seems_own_folder(const fs::path& dir, const std::string& address, const fs::path& last_path) {
+  const Place now = place_of(dir);
+  const Place then = noted_place(dir);
+  if (std::error_code absent; then.lock_inode == 0)
+    return fs::equivalent(dir, last_path, absent) && is_of_this_host(address);
+  if (now.folder_inode != then.folder_inode || now.lock_inode != then.lock_inode) return false;
+  // Of two hosts that share a folder, only one can have it on a disk of its own.
+  return !(now.on_hosts_disk && then.on_hosts_disk) || now.host_boot == then.host_boot ||
+         is_of_this_host(address);
+}
+
+std::optional<bool> runs_in(const Tls& tls, const std::string& address, const fs::path& dir) {
+  try {
+    Connection keeper(tls, address, std::chrono::seconds(2));
+    // No host has looked for that name before, so none has cached its absence.
+    return fs::exists(dir / plain_name(keeper.call("prove_folder").at("file")));
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
+}
+
+void prove_folder(Connection& caller, const fs::path& dir) {
+  const fs::path file = dir / ("proof-" + security::random_hex(8));
+  const std::shared_ptr<void> ending(nullptr, [&](void*) { discard(file); });
+  const Descriptor made(file, O_WRONLY | O_CREAT);  // closed first, or NFS would leave a file behind
+  caller.send({{"file", file.filename()}});
+  (void)caller.receive();
+}
+
+}  // namespace troth::keeper

@@ -1,0 +1,23 @@
+// Tells a keeper's own folder from a copy, which has the same bytes and on another host may have its path.
+#pragma once
+
+#include "control/connection.hpp"
+
+namespace troth::keeper {
+
+// Notes in the held `lock` of `dir` where that folder is, if the disk has room.
+void sign_lock(const Descriptor& lock, const fs::path& dir);
+
+// Whether `dir` is the very folder that its keeper last ran in, as far as can be told without that keeper,
+// which listened at `address`. Earlier versions noted nothing, so theirs must be at its `last_path`.
+// Requires: this process does not hold the lock.
+[[nodiscard]] bool seems_own_folder(const fs::path& dir, const std::string& address,
+                                    const fs::path& last_path);
+
+// Whether the keeper at `address` runs in `dir`. None if it cannot show that.
+[[nodiscard]] std::optional<bool> runs_in(const Tls& tls, const std::string& address, const fs::path& dir);
+
+// The keeper's side of that. It keeps a file of a new name in `dir` until the caller hangs up.
+void prove_folder(Connection& caller, const fs::path& dir);
+
+}  // namespace troth::keeper
