@@ -15,4 +15,15 @@
 - **Fix.** The first copy has a synced mark beside it until the second is synced, and the reader passes over marked copies. The mark goes before `done` is recorded, so a done job is never refused.
 - **Test.** `test_a_stopped_cluster_gives_a_result_only_once_it_has_had_both_copies`, in the same file.
 - **Cost.** One more call and two more syncs at each job's end, on several machines.
-- **Left.** Between both copies being synced and the catalog's write, a stopped cluster gives the result. Two disks cannot change at once, and in the other order it would refuse a job that is done.
+
+## A job that had both copies, and was not yet recorded
+
+- **Found by** the model that wrote the fix above.
+- **Showed as** exit 0 from `result` on a cluster that had stopped between the second copy and the catalog's write, which a stalled catalog stretches for as long as it stalls.
+  The bytes were a whole, audited result, so for deterministic tasks they were right. But the job ran again at the next start. One that reads the clock then ended with another result, and it could be cancelled without the catalog knowing which file to discard.
+- **Cause.** The catalog first heard of a result in the write that made the job done.
+- **Fix.** The record names the result, with its figures, before any machine keeps it. A later coordinator looks for that file before it starts an attempt, and ends the job with it.
+- **Test.** In the same file, `test_a_result_that_a_stopped_cluster_gave_before_it_was_done_is_the_jobs_result` and `test_a_job_that_ends_while_the_catalog_is_stalled_leaves_no_result`.
+- **Weighed.** Marks that stay until `done` is recorded would refuse a job that is done, after a stop in between. Taking up any stray result needs no write, but loses the report's figures.
+- **Cost.** One more write to the catalog for each job. If the coordinator changes while a result is copied, the queue waits for the machines' lists of files, for 15 s at most.
+- **Left.** If no machine with the file is up at the next start, the job runs again. It may also be cancelled before the file is found, which discards it.

@@ -125,6 +125,7 @@ struct JobRecord {
   std::vector<Copy> copies;  // of the program and inputs until the job is done, and then of its result
   Names lacking;             // those machines of `copies` that have been found without theirs
   Blob result;
+  Json result_figures;        // what `figures` are to be, while `result` is being copied
   double start_seconds = -1;  // from submission until an attempt first ran on every machine
   Json figures = Json::object();
   Json history = Json::array();  // see History
@@ -132,8 +133,8 @@ struct JobRecord {
 TROTH_JSON(JobRecord, format, submission, life, sequence, submitted_at, state, error, attempts, cores,
            peak_bytes, checkpoint, checkpointed_on, checkpoint_working, checkpoint_seconds, checkpoint_at,
            checkpoint_effort, earlier_network_bytes, checkpoints, identity, crashes, exits_since_checkpoint,
-           earlier_tasks, earlier_cpu_seconds, running, copies, lacking, result, start_seconds, figures,
-           history)
+           earlier_tasks, earlier_cpu_seconds, running, copies, lacking, result, result_figures,
+           start_seconds, figures, history)
 
 inline bool has_ended(const std::string& state) { return state != "queued" && state != "running"; }
 

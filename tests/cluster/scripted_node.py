@@ -138,7 +138,8 @@ class Domain:
 
     def finish(self) -> None:
         folder = pathlib.Path(self.launch["result_dir"])
-        (folder / "text").write_text(self.options.say * self.options.repeat)
+        said = self.options.say.replace("{attempt}", str(self.launch["attempt"]))
+        (folder / "text").write_text(said * self.options.repeat)
         files = [
             {"name": "copy-of-" + os.path.basename(name), "path": path}
             for name, path in self.launch["inputs"].items()
@@ -185,7 +186,7 @@ class Domain:
 def main() -> None:
     parser = argparse.ArgumentParser()
     parser.add_argument("--meet", required=True, help="a folder that all domains can reach")
-    parser.add_argument("--say", default="hello")
+    parser.add_argument("--say", default="hello", help="{attempt} stands for its number")
     parser.add_argument("--repeat", type=int, default=1)
     parser.add_argument("--rounds", type=int, default=0)
     parser.add_argument("--until", help="go on until this path exists")

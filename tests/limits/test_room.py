@@ -2,10 +2,13 @@
 
 import contextlib
 import os
+import shutil
 import signal
+import subprocess
+import time
 import unittest
 
-from harness import eventually
+from harness import BIN, eventually
 from isolation import isolate, shell
 from test_isolated import IsolatedCase
 
@@ -67,6 +70,40 @@ class RoomTest(IsolatedCase):
         self.troth("down")
         for name in self.names:
             self.assertEqual(len(self.succeed("result", "--dir", self.folder(name) / "kept", job)), 10_000_001)
+
+    def test_a_result_that_a_stopped_cluster_gave_before_it_was_done_is_the_jobs_result(self) -> None:
+        self.up_apart(2)
+        self.wait(self.submit())
+        self.leave_room("m1", 36 << 20)
+        job = self.submit("--say", "{attempt}", "--repeat", 10_000_000, options=("--no-checkpoints",))
+        eventually("it waits", lambda: "the result needs two copies" in self.job(job)["waiting"])
+        self.troth("down")
+        # As a stop leaves the disks just before the catalog's last write.
+        self.leave_room("m1", 200 << 20)
+        (copy,) = (file for file in self.folder("m0").glob(f"kept/*/{job}.*") if file.stat().st_size > 10_000_000)
+        shutil.copy(copy, self.folder("m1") / "kept/node0")
+        shutil.rmtree(self.folder("m0") / "provisional-results")
+        self.assertEqual(set(self.troth("result", job)), set("1\n"))
+        for name in self.names:
+            keeper = [BIN / "troth", "keeper", "--dir", self.folder(name), "--detach"]
+            subprocess.check_output(["nsenter", f"--net=/run/netns/{name}", *keeper], env=self.environment)
+        report = self.wait(job)
+        self.assertEqual(set(report["result"]), {"1"})
+        self.assertEqual((report["attempts"], report["machines"]), (1, 2))
+        self.assertGreater(report["peak_bytes"], 0)
+
+    def test_a_job_that_ends_while_the_catalog_is_stalled_leaves_no_result(self) -> None:
+        self.up_apart(3)
+        job = self.submit_held(options=("--no-checkpoints",))
+        eventually("it runs", lambda: [each for each in self.job(job)["history"] if each["running_at"]])
+        eventually("etcd has the catalog", lambda: self.status()["catalog"]["backend"] == "etcd")
+        keepers = ",".join(str(each["keeper_pid"]) for each in self.status()["machines"])
+        for pid in subprocess.check_output(["pgrep", "--parent", keepers, "etcd"]).split():
+            os.kill(int(pid), signal.SIGSTOP)
+        self.release()
+        time.sleep(2)  # for copies that must not be made
+        self.clean_up()
+        self.assertEqual(self.attempt("result", "--dir", self.dir / "machines", job)[:2], (1, ""))
 
     def test_files_that_went_round_a_full_coordinator_are_sent_again_if_their_machine_dies(self) -> None:
         self.up_apart(4)

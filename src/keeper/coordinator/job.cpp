@@ -23,6 +23,7 @@ std::string describe_blob(const Submission& submission, const std::string& hash)
                      submission.command.front());
 }
 
+constexpr Duration sighting_patience = 15s;
 constexpr Duration tally_period =
     30s;  // of what a job has spent, a stop of the whole cluster loses this much
 
@@ -62,6 +63,8 @@ Job::Job(Leadership& leadership, JobRecord record, bool accepted)
   inputs_.emplace(leadership,
                   BlobReplicator::Charge{
                       id, record_.life, kept_blobs(record_), false, record_.copies, {}, record_.lacking});
+  resumes_finishing_ = !record_.result_figures.is_null();
+  looks_until_ = now() + sighting_patience;
   std::string stopped_because;
   Tally spent{.peak_bytes = record_.peak_bytes};
   std::tie(spent.tasks, spent.cpu_seconds, spent.network_bytes) = record_.running;
@@ -159,6 +162,7 @@ void Job::record_copies(const BlobReplicator& files) {
 void Job::guard_inputs() {
   inputs_->advance();
   record_copies(*inputs_);
+  if (resumes_finishing_) return resume_finishing();
   // Running nodes have their own copies, and may yet finish.
   if (accepted_ && !current_ && !inputs_->lost_hash().empty() && !seeks_result()) {
     end("failed", describe_blob(record_.submission, inputs_->lost_hash()));
@@ -166,10 +170,33 @@ void Job::guard_inputs() {
 }
 
 void Job::keep_result(const Blob& result, Names machines) {
+  if (!resumes_finishing_) record_.result_figures = nullptr;
   record_.result = result;
   result_.emplace(
       leadership_,
       BlobReplicator::Charge{record_.submission.id, record_.life, {result}, true, {}, std::move(machines)});
+}
+
+void Job::resume_finishing() {
+  const Sighting sighting = leadership_.sight_result(record_.life);
+  if (!result_ && sighting.result.blob.hash == record_.result.hash) keep_result(record_.result, {});
+  if (!result_) {
+    const bool all_answered = sighting.all_answered && leadership_.roster.any_suspect().empty();
+    resumes_finishing_ = !all_answered && now() < looks_until_;
+    waiting_ = resumes_finishing_ ? "looking for its result" : "";
+    return;
+  }
+  for (const std::string& machine : sighting.machines) result_->hint(machine);
+  result_->advance();
+  waiting_ = result_->problem().empty() ? "" : "the result needs two copies: " + result_->problem();
+  if (result_->out_of_reach()) {
+    resumes_finishing_ = false;
+    result_.reset();
+  } else if (result_->secure()) {
+    record_.figures = record_.result_figures;
+    record_.copies = result_->copies();
+    end("done", "");
+  }
 }
 
 // A catalog that has gone back may not know that the inputs were released because the job was done. Returns
@@ -248,14 +275,25 @@ bool Job::awaits_audits() {
 // A stopped cluster gives out any result that has both copies, so none is kept before the audits.
 void Job::finish() {
   if (awaits_audits()) return;
+  if (record_.result_figures.is_null()) {
+    record_.result_figures = final_figures();
+    save();
+  }
+  if (saved_.result_figures.is_null() || saved_.result.hash != record_.result.hash) return;
   result_->advance();
   const Roster::Entry* source = leadership_.roster.find(current_->run.order().machines.front());
   const bool stranded =
       source != nullptr && source->state == "down" && !source->fault().empty() && !result_->secure();
   if (result_->out_of_reach() || stranded) return stop("the result was lost before it had been copied");
   if (!result_->secure()) return;
+  record_.figures = final_figures();
+  record_.copies = result_->copies();
+  bench(placement_.faults().note_progress());
+  end("done", "");
+}
 
-  Json& figures = record_.figures = current_->figures;
+Json Job::final_figures() const {
+  Json figures = current_->figures;
   const Usage usage = current_->run.usage();
   const auto restored = figures.value("restored_tasks", std::uint64_t{0});
   figures["tasks_rerun"] = record_.earlier_tasks - std::min(record_.earlier_tasks, restored);
@@ -267,9 +305,7 @@ void Job::finish() {
   figures["cores"] = current_->run.cores();
   figures["machines"] = current_->run.order().working;
   judge_efficiency(figures, usage, current_->progress.at_start().work_seconds);
-  record_.copies = result_->copies();
-  bench(placement_.faults().note_progress());
-  end("done", "");
+  return figures;
 }
 
 void Job::cancel() {
@@ -291,6 +327,7 @@ void Job::end(const std::string& state, const std::string& error) {
     record_.result = {};
   }
   record_.lacking.clear();
+  record_.result_figures = nullptr;
   record_.state = state;
   record_.error = error;
   record_.figures["seconds"] = seconds();

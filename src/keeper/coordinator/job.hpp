@@ -5,6 +5,8 @@
 //    attempt has begun, that a checkpoint is committed, that the job has ended. Only stopping an attempt
 //    comes sooner.
 // 2. A job is accepted once its program and inputs are secure, and done once its result is.
+// 3. The catalog names a result before any machine keeps it, since a stopped cluster gives out one that has
+//    both copies. A later coordinator takes that result up if a machine has it.
 #pragma once
 
 #include "keeper/coordinator/blob_replicator.hpp"
@@ -65,7 +67,9 @@ class Job {
   [[nodiscard]] JobRecord with_report(JobRecord record) const;
   void guard_inputs();
   void keep_result(const Blob& result, Names machines);
+  void resume_finishing();
   [[nodiscard]] bool seeks_result();
+  [[nodiscard]] Json final_figures() const;
   [[nodiscard]] Json spent_figures() const;
   void record_copies(const BlobReplicator& files);
   [[nodiscard]] bool awaits_audits();
@@ -134,6 +138,7 @@ class Job {
   const bool inherited_;  // from the catalog
   unsigned writes_ = 0;
   Instant saved_at_;
+  Instant looks_until_;            // for a result that an earlier reign named
   std::uint64_t found_files_ = 0;  // in a result that an earlier reign made
   Instant submitted_at_;
   Lifetime lifetime_;
@@ -145,6 +150,7 @@ class Job {
   Placement placement_;
   std::vector<Complaint> complaints_;  // the latest few, of earlier attempts
   bool deleting_ = false;
+  bool resumes_finishing_ = false;             // an earlier reign may have left copies of its result
   bool asked_benched_ = false;                 // for the checkpoint that it waits for
   bool started_without_holders_ = false;       // of that checkpoint, on which it could not
   std::optional<Instant> root_at_;             // when to stop waiting for the rest of the checkpoint
