@@ -31,6 +31,9 @@ The guarantees choose the second. With two machines, one cannot tell the other's
 Every member may run any program on every machine as the keepers' user. So a thief who has held the credentials can have left a process that reads the new ones from the disk, whichever way they travel. Leaving a listed machine out would need an
 identity for each machine that the shared authority's key cannot forge, and every machine has that key.
 
+Nor can the command tell who is a thief. The open test's thief joins with the very command that `test_a_repeated_rekey_includes_a_machine_that_joined_meanwhile` gives an honest machine, which must get the new set.
+The two differ in a name that the joiner chooses. Any rule that passes one test, such as serving only the machines that `up` started, fails the other. Only the operator knows, and says so with `retire` or `forget`.
+
 ## A new machine whose `--join` addresses have all died
 
 It knows no other address, and no other machine knows its own.

@@ -10,4 +10,19 @@
 - **Test.** tests/keepers/test_commands.py, `RivalTest`; tests/lives/test_lives.py, `test_a_forced_rekey_does_not_lock_out_a_machine_that_is_suspect_for_a_moment`.
 - **Cost.** A `rekey` waits up to 30 s for suspects. For ten seconds after a `rekey` fails, one from another folder is refused.
 - **Weighed and not built.** A lock in the catalog would keep a cluster without one from finishing a change. An order among rival sets, which was the first fix, settles the disks but not who has restarted.
-- **Left.** `--force` goes on without keepers that it cannot claim, so two such commands on two sides of a cut can still each take their side.
+
+## Two sides of a partition
+
+- **Found by** the model that wrote the fix above, by reading. It was then reproduced in network namespaces.
+- **Showed as** two faults. A forced command that reached only the coordinator locked out the majority. And an unfinished change that was forced on the minority had the generation of the majority's new set,
+  so that half the time `keeper --credentials` kept the wrong one.
+- **Cause.** `--force` went on with any one keeper, and a generation was taken only from the sets on the disks that it reached.
+- **Fix.** A command reserves its generation on most of the machines that are up before it makes its set. So two cannot begin on two sides, and a later one outranks what an earlier one left anywhere.
+- **Test.** tests/keepers/test_cut_off.py, `CutRekeyTest`.
+- **Cost.** One more call and a synced write on each keeper. `--force` is refused if half of the machines that are up cannot be reached.
+- **Left.** An unfinished change can still be forced on a minority, which is then locked out as it would be with the old set. Two can tie if every machine with the reservation is lost before the next command.
+
+## Keepers of an earlier version
+
+A model reviewing the first fix saw `rekey --force` refused with "give --force", since keepers of e7665cb do not know the claim. It now says to restart them, and offers `--force` only where that helps.
+`test_rekey_says_to_restart_keepers_of_an_earlier_version` in tests/keepers/test_commands.py shows it.

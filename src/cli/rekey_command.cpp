@@ -2,6 +2,7 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <atomic>
 #include <boost/asio/ip/host_name.hpp>
 
 #include "cli/options.hpp"
@@ -61,8 +62,16 @@ class Claimant {
     request["claimant"] = name_;
     std::mutex mutex;
     std::string rival;
+    reached_ = 0;
     Failures failures = for_each_machine(tls, machines, [&](const std::string&, keeper::Connection& keeper) {
-      const Json answer = keeper.call(type, request);
+      Json answer;
+      try {
+        answer = keeper.call(type, request);
+      } catch (const keeper::Refusal&) {
+        ++reached_;
+        throw;
+      }
+      ++reached_;
       const std::lock_guard lock(mutex);
       rival = answer.value("rival", rival);
       generation_ = std::max(generation_, answer.value("generation", generation_));
@@ -71,13 +80,16 @@ class Claimant {
     return failures;
   }
 
-  // The latest that any keeper has said it holds.
+  // How many machines the last ask_each() reached, though they may have refused.
+  [[nodiscard]] std::size_t reached() const { return reached_; }
+  // The latest that any keeper has said it holds or has reserved.
   [[nodiscard]] std::uint64_t generation() const { return generation_; }
 
  private:
   keeper::Descriptor lock_;
   std::string name_;
   std::uint64_t generation_ = 0;
+  std::atomic<std::size_t> reached_ = 0;
 };
 
 // Discards the state of a change once the folder has been given the set of a later one.
@@ -100,6 +112,32 @@ Json settled_machines(Client& client) {
   }
 }
 
+// Once one machine has the new set, the change can only go on. Returns the generation that it has reserved.
+std::uint64_t claim_all(Claimant& claimant, const keeper::Tls& tls, const Json& machines, std::uint64_t after,
+                        bool force) {
+  const auto claim = [&](const Json& some, const Json& request) {
+    return claimant.ask_each(tls, some, "has_room_for_credentials", request);
+  };
+  const auto require_enough = [&](const Failures& unable) {
+    if (unable.empty()) return;
+    const auto is_older = [](const auto& each) { return each.second.ends_with("is not a request"); };
+    const bool can_force = unable.size() < machines.size() && 2 * claimant.reached() > machines.size();
+    if (force && can_force) return;
+    const char* const remedy = std::ranges::any_of(unable, is_older)
+                                   ? "those keepers are older than this troth, so restart them first"
+                               : can_force ? "mend that, or give --force"
+                                           : "mend that, since too few are left to go on";
+    throw std::runtime_error(
+        fmt::format("{} cannot take new credentials, so nothing was changed; {}", listed(unable), remedy));
+  };
+  // Rivals meet at the first, so that one wins.
+  if (!machines.empty()) claim(Json::array({machines.front()}), Json::object());
+  require_enough(claim(machines, Json::object()));
+  const std::uint64_t generation = std::max(after, claimant.generation()) + 1;
+  require_enough(claim(machines, {{"generation", generation}}));
+  return generation;
+}
+
 void begin_change(const Options& options, Claimant& claimant) {
   Client client = options.where.connect();
   Json machines = Json::array();
@@ -115,23 +153,14 @@ void begin_change(const Options& options, Claimant& claimant) {
     throw std::runtime_error(fmt::format(
         "{} would be locked out; start or forget those machines first, or give --force", listed(absent)));
   }
-  // Once one machine has the new set, the change can only go on. Rivals meet at the first, so that one wins.
-  const auto claim = [&](const Json& some) {
-    return claimant.ask_each(client.tls(), some, "has_room_for_credentials", Json::object());
-  };
-  if (!machines.empty()) claim(Json::array({machines.front()}));
-  const Failures unable = claim(machines);
-  if (!unable.empty() && (!options.force || unable.size() == machines.size())) {
-    throw std::runtime_error(
-        fmt::format("{} cannot take new credentials, so nothing was changed; mend that, or give --force",
-                    listed(unable)));
-  }
+  const Credentials old = Credentials::load(options.where.dir / keeper::credentials_folder);
+  const std::uint64_t generation =
+      claim_all(claimant, client.tls(), machines, old.generation(), options.force);
   const fs::path state = state_in(options.where.dir);
   discard_state(options.where.dir);
   keeper::make_private_folder(state);
-  const Credentials old = Credentials::load(options.where.dir / keeper::credentials_folder);
   Credentials::unpack(old.pack(), state / "old");
-  old.create_successor(state / "new", claimant.generation());
+  old.create_successor(state / "new", generation - 1);
   replace_whole_file(state / "machines", machines.dump());
 }
 

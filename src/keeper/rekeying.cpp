@@ -1,5 +1,7 @@
 #include "keeper/rekeying.hpp"
 
+#include "catalog/checked_value.hpp"
+
 namespace troth::keeper {
 
 using namespace std::chrono_literals;
@@ -9,12 +11,17 @@ namespace {
 
 constexpr Duration protection = 10s;
 constexpr const char* trial_folder = "credentials.trial";
+constexpr const char* reserved_file = "rekey.reserved";
 
 std::string claimant_of(const Json& request) { return request.value("claimant", ""); }
 
 }  // namespace
 
-Rekeying::Rekeying(Machine& machine) : machine_(machine) { discard(machine.dir() / trial_folder); }
+Rekeying::Rekeying(Machine& machine) : machine_(machine) {
+  discard(machine.dir() / trial_folder);
+  const std::string stored = read_text(machine.dir() / reserved_file).value_or("");
+  if (const auto text = catalog::strip_checksum(reserved_file, stored, false)) reserved_ = std::stoull(*text);
+}
 
 // Once some keeper runs with a command's set, its rivals cannot claim all, and it may go on.
 bool Rekeying::is_overtaken(const Json& request) const {
@@ -29,14 +36,20 @@ void Rekeying::grant(const Json& request) {
 Json Rekeying::claim(const Json& request) {
   const std::lock_guard lock(mutex_);
   if (is_overtaken(request) && now() < protected_until_) return {{"rival", claimant_}};
+  if (request.value("generation", reserved_) > reserved_) {
+    reserved_ = request["generation"];
+    replace_whole_file(machine_.dir() / reserved_file,
+                       catalog::add_checksum(reserved_file, std::to_string(reserved_)));
+  }
   const fs::path trial = machine_.dir() / trial_folder;
   const std::shared_ptr<void> ending(nullptr, [&](void*) { discard(trial); });
   Credentials::create(trial / credentials_folder);
   grant(request);
   try {
-    return {{"generation", Credentials::load(machine_.dir() / credentials_folder).generation()}};
+    return {{"generation",
+             std::max(reserved_, Credentials::load(machine_.dir() / credentials_folder).generation())}};
   } catch (const std::runtime_error&) {
-    return {{"generation", machine_.generation}};  // the new set may mend that
+    return {{"generation", std::max(reserved_, machine_.generation)}};  // the new set may mend that
   }
 }
 

@@ -6,6 +6,10 @@
 // claimed once it has agreed to start again. So either a command restarts no keeper, or its rival writes to
 // none. That needs no clock. A claim is protected for a while only so that rivals do not undo each other's
 // work.
+//
+// With --force a command goes on without keepers that it cannot reach, so a partition can leave its rival's
+// set with those. It therefore reserves its generation on most keepers before it makes its set. Any later
+// command meets one of them, and its set replaces the earlier.
 #pragma once
 
 #include <mutex>
@@ -19,7 +23,8 @@ class Rekeying {
  public:
   explicit Rekeying(Machine& machine);
 
-  // Throws unless the disk can take a set. The answer has the "generation" of the one that is there.
+  // Reserves the "generation" that is asked for, if any. Throws unless the disk can take a set. The answer
+  // has the latest "generation" that is there or is reserved.
   [[nodiscard]] Json claim(const Json& request);
   [[nodiscard]] Json take(const Json& request);
   // Throws if another command has the claim.
@@ -33,6 +38,7 @@ class Rekeying {
   Machine& machine_;
   std::mutex mutex_;
   std::string claimant_;
+  std::uint64_t reserved_ = 0;
   Instant protected_until_;
 };
 

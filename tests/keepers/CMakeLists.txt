@@ -14,6 +14,7 @@ troth_cluster_test(keepers_forget_and_down -m unittest -v test_commands.ForgetTe
 troth_cluster_test(keepers_repeated_commands -m unittest -v test_commands.RepeatedTest)
 troth_cluster_test(keepers_rival_rekeys -m unittest -v test_commands.RivalTest)
 troth_cluster_test(keepers_cut_off test_cut_off.py CutOffTest)
+troth_cluster_test(keepers_cut_rekey test_cut_off.py CutRekeyTest)
 troth_cluster_test(keepers_site_cut_off test_cut_off.py SiteCutOffTest)
 troth_cluster_test(keepers_joining -m unittest -v test_joining)
 troth_cluster_test(keepers_stalled_up -m unittest -v test_commands.StalledUpTest)

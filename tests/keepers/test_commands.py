@@ -1,9 +1,13 @@
 """forget, down, rekey and retire, when they are refused, cut short, or given a cluster that is not well."""
 
 import contextlib
+import json
 import pathlib
 import shutil
+import socketserver
+import ssl
 import subprocess
+import threading
 from typing import Iterator
 
 from harness import ClusterTest, eventually
@@ -135,6 +139,43 @@ class RivalTest(RekeyCase):
 
 
 class RepeatedTest(RekeyCase):
+    def test_rekey_says_to_restart_keepers_of_an_earlier_version(self) -> None:
+        secrets = self.dir / "credentials"
+        self.dir.mkdir()
+        self.succeed("credentials", secrets)
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.load_cert_chain(secrets / "member.pem", secrets / "member.key")
+
+        class EarlierKeeper(socketserver.BaseRequestHandler):
+            def handle(self) -> None:
+                with contextlib.suppress(OSError), context.wrap_socket(self.request, server_side=True) as link:
+                    stream = link.makefile("rb")
+                    while size := stream.read(4):
+                        kind = json.loads(stream.read(int.from_bytes(size, "big")))["type"]
+                        status = {"machines": [{"name": "m0", "state": "up", "address": address}]}
+                        body = json.dumps(status if kind == "status" else {"refused": f"'{kind}' is not a request"})
+                        link.sendall(len(body).to_bytes(4, "big") + body.encode())
+
+        server = self.enterContext(socketserver.ThreadingTCPServer(("127.0.0.1", 0), EarlierKeeper))
+        address = f"127.0.0.1:{server.server_address[1]}"
+        threading.Thread(target=server.serve_forever).start()
+        self.addCleanup(server.shutdown)
+        for force in ([], ["--force"]):
+            status, _, errors = self.attempt("rekey", "--dir", self.dir, "--connect", address, *force)
+            self.assertEqual(status, 1)
+            self.assertRegex(errors, "older than this troth, so restart them first\n$")
+
+    def test_a_wait_outlasts_a_rekey_of_its_folder(self) -> None:
+        self.up(3)
+        job = self.submit_held()
+        with self.start("wait", "--dir", self.dir, job) as waiting:
+            assert waiting.stderr
+            waiting.stderr.readline()
+            self.troth("rekey")
+            self.release()
+            output, errors = waiting.communicate()
+        self.assertEqual((waiting.returncode, output), (0, "hello\n"), errors)
+
     def test_up_finishes_a_change_of_credentials(self) -> None:
         self.up(3)
         job = self.submit()

@@ -7,7 +7,7 @@ import unittest
 
 import test_isolated
 from harness import BIN, eventually
-from isolation import isolate
+from isolation import isolate, shell
 from site_etcd import SiteEtcd
 
 
@@ -35,6 +35,46 @@ class CutOffTest(test_isolated.IsolatedCase):
         self.kill_machines("m0")
         self.split(["m0"])
         self.assert_down_fails("m0")
+
+
+class CutRekeyTest(test_isolated.IsolatedCase):
+    there = CutOffTest.there
+
+    def authority(self, name: str) -> bytes:
+        return (self.folder(name) / "credentials/authority.pem").read_bytes()
+
+    def generation(self, name: str) -> int:
+        return int((self.folder(name) / "credentials/lineage").read_text().split()[1])
+
+    def test_a_forced_rekey_that_reaches_a_minority_changes_nothing(self) -> None:
+        self.up_apart(3)
+        near = self.status()["coordinator"]
+        before = self.authority(near)
+        for name in set(self.names) - {near}:
+            shell(f"ip route add unreachable {self.host(name)}")
+            self.addCleanup(shell, f"ip route delete unreachable {self.host(name)}")
+        self.assert_refused("too few are left", "rekey", "--dir", self.folder(near), "--force")
+        self.assertEqual(self.authority(near), before)
+
+    def test_of_forced_rekeys_on_both_sides_the_majoritys_set_replaces_the_other(self) -> None:
+        self.up_apart(3)
+        secrets = [self.folder(name) / "credentials" for name in ("m0", "m1")]
+        for each in secrets:
+            each.chmod(0o750)
+        self.assertIn("unfinished on m0", self.there("m2", "rekey").stderr)
+        for each in secrets:
+            each.chmod(0o700)
+        self.split(["m2"])
+        small = ["nsenter", "--net=/run/netns/m2", BIN / "troth", "rekey", "--dir", self.folder("m2"), "--force"]
+        with subprocess.Popen(small, env=self.environment, stderr=subprocess.DEVNULL) as command:
+            eventually("m2 has changed", lambda: not (self.folder("m2") / "rekey/machines").exists())
+            command.kill()  # it would wait for a coordinator
+        eventually("the majority has changed", lambda: self.there("m0", "rekey", "--force").returncode == 0)
+        self.assertGreater(self.generation("m0"), self.generation("m2"))
+        wanted = self.authority("m0")
+        self.there("m2", "down")
+        self.there("m2", "keeper", "--credentials", str(secrets[0]), "--detach")
+        self.assertEqual({self.authority(name) for name in self.names}, {wanted})
 
 
 class SiteCutOffTest(test_isolated.IsolatedCase):
