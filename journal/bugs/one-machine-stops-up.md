@@ -11,3 +11,5 @@
 - **Cost:** None.
 
 CI then showed that a cluster which had only ever run for less than a tick was taken for a new one, since its keepers had not yet written their peers. They now write that file as soon as they first know a member.
+A cluster whose stopped machines had all lost their disks was still taken for new, and one failure stopped the others. So `up` now leaves a mark of its own, `cluster.opened`, and the peers only stand in for it.
+`test_up_knows_that_a_cluster_has_run_though_its_stopped_machines_have_lost_their_disks` shows that.

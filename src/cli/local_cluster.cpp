@@ -25,6 +25,7 @@ using keeper::now;
 namespace {
 
 constexpr const char* cluster_file = "cluster.json";
+constexpr const char* opened_file = "cluster.opened";
 constexpr std::size_t max_join_addresses = 4;
 constexpr std::size_t folders_at_once = 32;
 
@@ -52,6 +53,12 @@ std::pair<std::uint32_t, Json> settle_shape(const fs::path& dir, const ClusterOp
     (void)merge_settings(folders.front(), keeper::load_config(folders.front()), shape["settings"], 0);
   replace_whole_file(dir / cluster_file, shape.dump(2) + "\n");
   return {shape["machines"], shape["settings"]};
+}
+
+// Keepers' peers stand in for the mark if an earlier version opened the cluster, or `up` was killed.
+bool has_opened(const fs::path& dir, const std::vector<fs::path>& stopped) {
+  const auto has_peers = [](const fs::path& folder) { return fs::exists(folder / keeper::peers_file); };
+  return fs::exists(dir / opened_file) || std::ranges::any_of(stopped, has_peers);
 }
 
 bool await_exit(const keeper::Descriptor& process, Instant deadline) {
@@ -203,8 +210,7 @@ void start_cluster(const ClusterOptions& options, int leash) {
   std::ranges::stable_partition(
       stopped, [](const fs::path& folder) { return fs::exists(folder / keeper::config_file); });
 
-  const bool has_run = std::ranges::any_of(
-      stopped, [](const fs::path& folder) { return fs::exists(folder / keeper::peers_file); });
+  const bool has_run = has_opened(dir, stopped);
   bool all_tried = false;
   std::vector<int> pids;
   try {
@@ -254,6 +260,7 @@ void start_cluster(const ClusterOptions& options, int leash) {
     if (!failures.empty()) throw std::runtime_error(fmt::format("{}", fmt::join(failures, "\ntroth: ")));
     Client client(dir);
     await_machines(client, machines - retired, 60s);
+    if (leash < 0 && !fs::exists(dir / opened_file)) replace_whole_file(dir / opened_file, "");
   } catch (const std::exception& failure) {
     // A cluster that has run before stays up, since it may be waiting for `troth forget`.
     if (all_tried && has_run && leash < 0 && dynamic_cast<const Interrupted*>(&failure) == nullptr) throw;

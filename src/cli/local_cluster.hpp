@@ -1,6 +1,6 @@
 // Starting and stopping keepers on this host.
 //
-//   DIR/credentials     DIR/cluster.json     DIR/machines/NAME/   one keeper's folder
+//   DIR/credentials     DIR/cluster.json     DIR/cluster.opened     DIR/machines/NAME/   one keeper's folder
 #pragma once
 
 #include "cli/client.hpp"

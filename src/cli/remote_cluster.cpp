@@ -40,7 +40,9 @@ Plan make_plan(const fs::path& dir, const ClusterOptions& options) {
   if (!options.hosts.empty()) plan.hosts = read_host_file(options.hosts);
   if (!options.ssh.config.empty()) plan.ssh.config = fs::absolute(options.ssh.config);
   if (!options.ssh.program.empty()) plan.ssh.program = options.ssh.program;
-  if (!options.disk.empty()) {
+  if (std::error_code absent; saved && plan.disk.empty() && fs::equivalent(options.disk, dir, absent)) {
+    plan.refuses_sharing = false;  // the keepers' folders are there already
+  } else if (!options.disk.empty()) {
     if (saved && plan.disk != options.disk)
       throw std::runtime_error("the hosts' disks cannot be moved with --disk");
     plan.disk = options.disk;

@@ -6,7 +6,7 @@ import pathlib
 import shutil
 import unittest
 
-from harness import ClusterTest
+from harness import ClusterTest, eventually
 
 OTHER_ACCOUNT = 5002
 
@@ -58,6 +58,17 @@ class FolderTest(ClusterTest):
         self.troth("up")
         self.assertEqual({self.machine(name)["keeper_pid"] in running for name in ("m1", "m2")}, {True})
         self.wait(job)
+
+    def test_up_knows_that_a_cluster_has_run_though_its_stopped_machines_have_lost_their_disks(self) -> None:
+        self.up(5)
+        names = sorted({f"m{index}" for index in range(5)} - {self.status()["coordinator"]})[:2]
+        self.kill_machines(*names)
+        for name in names:
+            shutil.rmtree(self.folder(name))
+        (self.folder(names[1]) / "keeper.log").mkdir(parents=True)
+        self.assert_refused(names[1], "up", "--dir", self.dir)
+        self.assertTrue((self.folder(names[0]) / "address").exists(), "it was not left to start")
+        eventually("it is up", lambda: self.machine(names[0])["state"] == "up")
 
     def test_a_folder_that_everybody_can_write_to_is_refused(self) -> None:
         self.dir.mkdir()

@@ -178,6 +178,9 @@ class SshTest(SshLab):
         self.hosts.write_text(three)
         self.assert_refused("both copies of a result", "up", "--dir", self.dir, *options)
         self.assertEqual([machine["name"] for machine in self.status()["machines"]], ["alpha"])
+        for again in (("--disk", self.dir), ("--disk", self.dir), ()):
+            self.troth("up", *options, *again)
+        self.assertEqual(self.wait(self.submit())["machines"], 3)
 
     def test_paths_stay_text(self) -> None:
         odd = self.scratch / 'it\'s $(touch marker) `touch marker`; "x"'
