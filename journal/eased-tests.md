@@ -23,13 +23,13 @@
 
 | Test | What was eased | Now |
 |---|---|---|
-| tests/rma/large_cluster_test.cpp | Any arrival renewed the 30 s for which it waits for one peer. | Restored: 30 s of real time for each peer, where a round takes 2 s. Only the sanitized runs, which look for races and where a round takes 20 s, allow 90 s of CPU time and 30 s between arrivals. |
+| tests/rma/large_cluster_test.cpp | Any arrival renewed the 30 s for which it waits for one peer. | Restored: 30 s of real time for each peer, where a round takes 2 s. The sanitized runs have the same 30 s, counted while both processes run, which on an idle machine is real time. Under ThreadSanitizer a round takes 18 s, and the longest wait was 8.5 s. |
 | tests/sim/check-plants | 32,000 seeds, and a seed that failed without a fault was only printed. | Restored to 2,000, and such a seed fails the check. The four faults that seeds find most rarely have named traps; one trap is new, and one has twice the seeds. |
 | tests/cluster/test_queue.py | It lost deleting by name on a full cluster. | Restored, beside `--all`. |
 | `ATaskIsRecordedForADroppedCutAfterTheNextIsArmed` | It wanted over 300 restores from 300 seeds, and came to ask for 400 from 500. | Restored, with [its margin](bugs/slow-simulated-agent.md). |
 | `lists` in tests/budget | Its values went from 200 to 300 bytes when holding back the smallest was undone. | The 200-byte form is in tests/open. The 300-byte form still fails at e7665cb. |
-| The open test of the dashboard's token | It demanded that an impostor is never sent the token. Its replacement demands that the token serves no other account. | A reviewer judged it less strict: the impostor can still show false figures. The README lists that. |
-| The test of a spin lock | When it left tests/open it lost its limit of 15 s, and its consumers' nap went from 20 to 5 ms. | The limit is back. The nap is that of the other locks' tests, and a reviewer saw the old form pass in 4.1 s. |
+| The open test of the dashboard's token | It demanded that an impostor is never sent the token. Its replacement demands that the token serves no other account. | Restored for the page, which [needed a fix](bugs/dashboard-port-taken.md). Open for a scraper, in tests/open/test_scraping.py. |
+| The test of a spin lock | When it left tests/open it lost its limit of 15 s, and its consumers' nap went from 20 to 5 ms. | Both are restored. |
 | tests/bem/solver_test.py | Residuals under 1e-14 count as 1e-14 when two are compared. | Kept. Only the tolerance of 1e-9 gets there, where the solver says 1e-15 and the reference, whose own rounding is larger, 3e-15. |
 
 The other changes to existing tests add checks, move them, or follow a fix that changed the right answer.

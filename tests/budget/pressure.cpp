@@ -188,7 +188,7 @@ Lock library;
 template <class Lock>
 Count consume_under_lock(Count before, const Value& value, Count index) {
   const Count read = consume(before, value, index);
-  std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  std::this_thread::sleep_for(std::chrono::milliseconds(std::is_same_v<Lock, SpinLock> ? 20 : 5));
   const std::lock_guard hold(library<Lock>);
   return read;
 }

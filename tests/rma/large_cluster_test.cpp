@@ -14,7 +14,7 @@ namespace {
 
 constexpr Peer peers = 2000;
 constexpr std::size_t sends_each = 100;
-constexpr Duration longest_sanitized_wait = 90s;  // for one peer
+constexpr Duration longest_sanitized_wait = 30s;  // for one peer, as in run_until()
 
 std::size_t allocated_bytes() {
   const auto heap = mallinfo2();
