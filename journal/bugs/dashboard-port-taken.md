@@ -8,4 +8,13 @@
 - **Test:** `test_a_lasting_token_serves_only_accounts_that_can_read_its_file` in tests/dashboard/test_access.py. It replaces a test that the token is not sent, which only its own client decided.
 - **Cost:** A colleague, or a Prometheus, that has only a copy of the token needs the file's group. The kernel must have `sock_diag` for TCP.
 - **Weighed:** A new token at each start would overwrite one that a site manages, and break two dashboards that share a file.
-- **Left:** Whoever holds the port can serve false figures. [A keeper](scraper-could-run-programs.md) proves who it is.
+
+## An open page showed the impostor's figures
+
+- **Found by:** a model reviewing the fix above.
+- **Cause:** The page sent the token to whoever had the port, and believed the answer.
+- **Fix:** Each page gets a key with its scripts, which the dashboard derives from the credentials and a random id. With it the page proves that it has the token, and checks a signature over each answer and its own nonce.
+- **Test:** `test_a_listener_on_a_stopped_dashboards_port_is_not_sent_the_token_and_is_not_believed` in tests/dashboard/test_page.py.
+- **Weighed:** The token cannot be the key, since Prometheus hands it to the impostor. A key that dies with the process would stop every page at each restart.
+- **Cost:** A page must be reloaded if its dashboard restarts with other credentials. Through plain HTTP at a name other than localhost, browsers do not sign, and the page works as before.
+- **Left:** Prometheus checks nothing in plain HTTP, and a page that is loaded from the impostor is the impostor's own script. No code of Troth runs in either, so only TLS can help, which [a keeper](scraper-could-run-programs.md) has. See tests/open/test_scraping.py.

@@ -5,7 +5,8 @@
 // to every port of localhost.
 //
 // While this command is stopped, anybody may take its port and be sent a token that lasts. So such a token
-// serves only the accounts that could have read it from its file.
+// serves only the accounts that could have read it from its file. An open page never sends it, and checks
+// who answers.
 #include <fmt/format.h>
 #include <sys/socket.h>
 
@@ -98,8 +99,10 @@ void run(const Options& options) {
     }
   };
   const bool has_file = !options.token_file.empty();
+  // The secret outlasts this process, so that an open page goes on after a restart.
   const dashboard::Site site{overview,
-                             has_file ? token_in(options.token_file) : security::random_hex(token_bytes)};
+                             has_file ? token_in(options.token_file) : security::random_hex(token_bytes),
+                             security::Credentials::load(client.dir() / keeper::credentials_folder).pack()};
   // A service may start before its cluster, but a person should hear of a wrong folder at once.
   if (!has_file) overview();
 

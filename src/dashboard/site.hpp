@@ -15,6 +15,9 @@ struct Site {
   std::function<std::string()> overview;
   // What a request for anything but the page's own files must show. None if the caller is already known.
   std::optional<std::string> token;
+  // Each page that is served gets a key from this, with which it checks answers and shows the token without
+  // sending it. "" if the page knows the server in another way.
+  std::string secret{};
   // Why this caller may not look even with the token, or "".
   std::function<std::string()> objection{};
 };

@@ -1,12 +1,16 @@
 """What the dashboard's tests share: a job with hostile text in it, and ways to look at the cluster."""
 
+import contextlib
+import hmac
+import http.server
 import json
 import shutil
 import socket
 import ssl
+import threading
 import urllib.error
 import urllib.request
-from typing import Any
+from typing import Any, Iterator
 
 from harness import BIN, ClusterTest, eventually
 
@@ -36,6 +40,37 @@ def get(url: str, token: str = "", tls: ssl.SSLContext | None = None) -> tuple[i
 def free_port() -> int:
     with socket.create_server(("127.0.0.1", 0)) as listener:
         return listener.getsockname()[1]
+
+
+@contextlib.contextmanager
+def reserved_port() -> Iterator[int]:
+    """A server may listen there, but the kernel gives it to nobody who asks for any port."""
+    with socket.socket() as reserved:
+        reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reserved.bind(("127.0.0.1", 0))
+        yield reserved.getsockname()[1]
+
+
+@contextlib.contextmanager
+def impostor(port: int, text: str, key: str = "") -> Iterator[list[str]]:
+    """Answers every request with `text`, signed as the dashboard would with that key. Gathers their headers."""
+    heard: list[str] = []
+
+    class Mock(http.server.BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            heard.append(str(self.headers))
+            signed = f"answer {self.headers['Troth-Challenge']} 200 {text}"
+            self.send_response(200)
+            self.send_header("Troth-Signature", hmac.new(key.encode(), signed.encode(), "sha256").hexdigest())
+            self.end_headers()
+            self.wfile.write(text.encode())
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", port), Mock) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield heard
+        finally:
+            server.shutdown()
 
 
 class WatchingTest(ClusterTest):

@@ -1,4 +1,5 @@
 // Asks for an overview each second, while the page can be seen.
+import { ask } from "./ask.js";
 import { clock } from "./format.js";
 import { View, say } from "./view.js";
 
@@ -25,10 +26,7 @@ function showTrouble(text) {
 
 async function refresh() {
   const token = sessionStorage.getItem("token");
-  const response = await fetch("overview", {
-    headers: token ? { Authorization: `Bearer ${token}` } : {},
-    signal: AbortSignal.timeout(patienceMilliseconds),
-  }).catch(() => null);
+  const response = await ask("overview", token, AbortSignal.timeout(patienceMilliseconds));
   if (!response) return showTrouble("troth dashboard cannot be reached");
   door.hidden = response.status !== 401;
   if (response.status === 401) {
