@@ -17,3 +17,10 @@ A `rekey` that finishes an earlier change then always makes a new one, since its
 showed `--force` changing nothing. It also showed an old note making a later `retire` skip the stop, so that now asks the cluster whether the machine runs.
 
 **Tests.** `tests/keepers/test_commands.py`, `RepeatedTest`; `tests/security/security_test.cpp`, `AReplacementThatACrashCutShortIsFinished` and `RivalSuccessorsLeaveTheSameSetInEitherOrder`. It costs nothing.
+
+## A repeated `retire` that met the keeper as it stopped
+
+- **Found by** a model that saw the test of a killed retirement hang once under load.
+- **Cause.** The command asked once whether the keeper still ran. If it was just stopping, the command then asked a stalled catalog of two for ever.
+- **Fix.** A command that finds an earlier one's note goes on as soon as the keeper's host refuses connections.
+- **Test.** tests/keepers/test_commands.py, `test_a_repeated_retirement_goes_on_once_the_keeper_that_was_stopping_has_gone`. It costs nothing.

@@ -27,7 +27,7 @@ class Retirement {
     // It is there from just before the keeper is stopped, so that the command can be repeated.
     const fs::path note = client_.dir() / ("retiring-" + keeper::plain_name(machine_));
     const Names noted = keeper::read_addresses(note);
-    if (noted.empty() || is_running(noted)) stop(note);
+    if (noted.empty() || is_running(noted)) stop(note, noted);
     drop_host(client_.dir(), machine_);
     // The command may have been given no address but that machine's.
     client_ = Client(client_.dir(), keeper::read_addresses(note));
@@ -53,12 +53,29 @@ class Retirement {
     }
   }
 
-  void stop(const fs::path& note) {
+  // Its host says that nothing listens there.
+  [[nodiscard]] bool has_stopped(const Names& noted) const {
+    try {
+      keeper::Connection(client_.tls(), noted.front(), 1s).call("ping");
+      return false;
+    } catch (const keeper::NetworkError& error) {
+      return error.refused() && !is_running(noted);
+    }
+  }
+
+  // With `noted`, an earlier command may have told the keeper to stop, which takes a while.
+  void stop(const fs::path& note, const Names& noted) {
     // The coordinator keeps the machine out of use only for as long as it is asked to.
-    repeat([&] {
-      const Json answer = client_.try_call("retire", {{"machine", machine_}}, 2s);
-      const std::string waiting = answer.value("again", answer.value("waiting", ""));
-      return waiting.empty() ? stop_at(answer.at("address"), note) : waiting;
+    repeat([&]() -> std::string {
+      if (!noted.empty() && has_stopped(noted)) return "";
+      try {
+        const Json answer = client_.try_call("retire", {{"machine", machine_}}, 2s);
+        const std::string waiting = answer.value("again", answer.value("waiting", ""));
+        return waiting.empty() ? stop_at(answer.at("address"), note) : waiting;
+      } catch (const std::runtime_error&) {
+        if (!noted.empty() && has_stopped(noted)) return "";
+        throw;
+      }
     });
   }
 

@@ -233,6 +233,21 @@ class RepeatedTest(RekeyCase):
         self.assertEqual([machine["name"] for machine in self.status()["machines"]], ["m0"])
         self.assertEqual(self.troth("result", job), "hello\n")
 
+    def test_a_repeated_retirement_goes_on_once_the_keeper_that_was_stopping_has_gone(self) -> None:
+        self.up(2)
+        job = self.submit_held(options=("--no-checkpoints",))  # which keeps the command from stopping it
+        eventually("it runs", lambda: self.job(job)["state"] == "running")
+        (self.dir / "retiring-m1").write_text("".join(f"{self.machine(name)['address']}\n" for name in ("m1", "m0")))
+        with self.start("retire", "--dir", self.dir, "--timeout", 30, "m1") as command:
+            assert command.stderr
+            self.assertIn("retiring m1", command.stderr.readline())
+            (self.folder("m1") / "retired").touch()
+            self.kill_machines("m1")
+            output, errors = command.communicate()
+        self.assertEqual(output, "m1 is retired\n", errors)
+        self.release()
+        self.assertEqual(self.wait(job)["result"], "hello")
+
     def test_a_machine_can_be_retired_through_its_own_address(self) -> None:
         self.up(3)
         leaving = self.machine(self.status()["coordinator"])
