@@ -9,10 +9,11 @@ from cluster import ClusterTest, Machine, Status
 from history import Call, History
 
 
-def flip_a_bit(machine: Machine, name: str = "records") -> None:
+def flip_a_bit(machine: Machine, name: str = "records") -> bytes:
     contents = bytearray((machine.dir / name).read_bytes())
     contents[len(contents) // 2] ^= 1
     (machine.dir / name).write_bytes(contents)
+    return bytes(contents)
 
 
 class OneMachine(ClusterTest):

@@ -13,10 +13,9 @@ def delete(machine: Machine) -> None:
 
 
 class Upkeep(ClusterTest):
-    def spoil_and_await_mending(self, machine: Machine, spoil: Callable[[Machine], None]) -> None:
+    def spoil_and_await_mending(self, machine: Machine, spoil: Callable[[Machine], bytes | None]) -> None:
         file = machine.dir / "records"
-        spoil(machine)
-        spoilt = file.exists() and file.read_bytes()
+        spoilt = spoil(machine)
         wait_until(lambda: file.exists() and file.read_bytes() != spoilt, "the file is written again")
 
     def test_a_mirrors_file_is_made_again_without_a_write(self) -> None:
