@@ -19,7 +19,5 @@ Their first version made the live data with the producers' own function, so the 
 **Cost.** Small values may fill 25/32 of the budget and not 3/4, beside a loop.
 
 **Left.** A chain of 30,000 values of 64 KiB can still be made one at a time, if those that were spawned last fill the room first.
-A chain whose steps write 2 MiB now and then, and 8 bytes otherwise, stalls so often that the producers' level rises to the limit, and it fails. That has no test.
 
-A loop of small spawns does not wait for room on another machine, as at e7665cb, and its test is in `tests/open/test_memory.py`. With 60 of 64 MiB live there, even a slow loop can now fail.
-Credit for such spawns was considered. Its window is an eighth of the budget, which is too much for a machine that is nearly full, and it would be one more wait beside a task that polls.
+Two more were fixed later: [swinging-sizes](swinging-sizes.md) and [small-spawns-elsewhere](small-spawns-elsewhere.md).

@@ -12,7 +12,7 @@
 | Steps that each spawn their work and the next step | No one task spawns 1,024. | If a worker's 1,024th spawn finds the budget flooded with tasks, the next tasks of that function wait before they start. |
 
 **Undone.** For a while the step itself waited, at that spawn. A model that reviewed it hung tasks that spawn under a `std::shared_mutex` so. A task that has not started holds no lock.
-They are held only once the flood has grown by a 32nd of the budget: a model that reviewed it stalled steps that added nothing, beside a poll. That has no test.
+They are held only once the flood has grown by a 32nd of the budget: a model that reviewed it stalled steps that added nothing, beside a poll. `Spawner.StepsThatAddNoTasksAreNotHeld` shows that.
 At most 256 are held, since more would unfold a wide recursion breadth first.
 
 The first count of values under 256 bytes was undone too. It hung a job that fills 3/4 of the budget while a task polls, which [held-for-ever](held-for-ever.md) has since ended.
@@ -20,6 +20,6 @@ The first count of values under 256 bytes was undone too. It hung a job that fil
 **Tests.** `Order.ProducersOfSmallValuesAreHeldBackToo`, and `OneWorker` and `TwoWorkers` in `tests/budget`.
 
 **Cost.** A sum and a comparison for each value. A task that makes and drops many small values is taken for a producer, as one with large temporaries is.
-Beside a task that polls, such producers now wait minutes for 7/8 of the budget, and hours for all of it.
+Beside a task that polls, such producers now wait minutes for 7/8 of the budget, and hours for all of it, unless one task gathers their values; see [held-for-ever](held-for-ever.md).
 
-**Left.** A loop needs a second worker; see [one-worker-loop](one-worker-loop.md). A loop on another machine is not paced; see [small-pairs](small-pairs.md).
+**Left.** A loop needs a second worker; see [one-worker-loop](one-worker-loop.md).

@@ -1,6 +1,5 @@
 // Jobs whose live data is small, and whose garbage is several times a budget of 64 MiB.
-// Usage: memory_cases cycles | loop | coroutines | lock | remote_spawns | poll | awaits | padding
-// RELEASE_FILE
+// Usage: memory_cases cycles | loop | coroutines | lock | poll | padding RELEASE_FILE
 #include <atomic>
 #include <cstring>
 #include <filesystem>
@@ -71,18 +70,6 @@ future<int> lock() {
   return count;
 }
 
-int count_slowly(int count) {
-  std::this_thread::sleep_for(std::chrono::microseconds(50));
-  return count + 1;
-}
-
-future<int> remote_spawns() {
-  future<int> count = troth::ready(0);
-  for (int index = 0; index < 300'000; ++index)
-    count = spawn<count_slowly>({.place = troth::on_machine(1), .pinned = true}, count);
-  return count;
-}
-
 std::atomic<bool> is_full;
 
 int wait_until_full() {
@@ -131,36 +118,10 @@ troth::task<int> padding(std::string release_file) {
   co_return column;
 }
 
-std::atomic<bool> has_counted;
-
-int await_the_count() {
-  while (!has_counted) std::this_thread::sleep_for(std::chrono::milliseconds(20));
-  return 0;
-}
-
-int one_more(int count) { return count + 1; }
-
-// It has one child at a time, beside much live data and many tasks that wait for its end.
-troth::task<int> awaits() {
-  const Block live(52 * block_bytes);
-  troth::promise<int> end;
-  future<int> waiting = end.get_future();
-  for (int task = 0; task < 20'000; ++task) waiting = spawn<one_more>(waiting);
-  future<int> beside = spawn<await_the_count>();
-  std::this_thread::sleep_for(std::chrono::milliseconds(50));
-  for (int count = 0; count < 20'000;) count = co_await spawn<one_more>(count);
-  has_counted = true;
-  end.set_value(0);
-  co_await beside;
-  co_return co_await waiting;
-}
-
 future<int> root(const std::vector<std::string>& arguments) {
   if (arguments.at(0) == "padding") return spawn<padding>(arguments.at(1));
   if (arguments.at(0) == "coroutines") return spawn<coroutines>();
   if (arguments.at(0) == "lock") return spawn<lock>();
-  if (arguments.at(0) == "remote_spawns") return spawn<remote_spawns>();
-  if (arguments.at(0) == "awaits") return spawn<awaits>();
   if (arguments.at(0) == "poll") return spawn<poll>();
   return arguments.at(0) == "cycles" ? spawn<cycles>() : spawn<loop>();
 }

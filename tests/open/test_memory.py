@@ -9,8 +9,8 @@ PROGRAM = BIN.parent / "tests/memory_cases"
 
 
 class MemoryTest(ClusterTest):
-    def assert_fits(self, case: str, workers: int = 1, machines: int = 1) -> None:
-        self.troth("up", "--machines", machines, "--nodes", 1, "--workers", workers, "--memory", "64M")
+    def assert_fits(self, case: str, workers: int = 1) -> None:
+        self.troth("up", "--nodes", 1, "--workers", workers, "--memory", "64M")
         job = self.troth("submit", "--", PROGRAM, case).strip()
         self.attempt("wait", "--dir", self.dir, job, "--timeout", 60)
         report = self.job(job)
@@ -28,20 +28,11 @@ class MemoryTest(ClusterTest):
     def test_a_loop_that_also_spawns_under_its_consumers_lock_lets_them_have_it(self) -> None:
         self.assert_fits("lock", workers=2)
 
-    def test_a_loop_of_small_spawns_waits_for_room_on_another_machine(self) -> None:
-        self.assert_fits("remote_spawns", machines=2)
-
-    def assert_ends_soon(self, case: str, symptom: str) -> None:
-        self.troth("up", "--nodes", 1, "--workers", 2, "--memory", "64M")
-        job = self.troth("submit", "--", PROGRAM, case).strip()
-        self.attempt("wait", "--dir", self.dir, job, "--timeout", 15)
-        self.assertEqual(self.job(job)["state"], "done", symptom)
-
     def test_live_data_fills_the_budget_at_once_while_a_task_polls(self) -> None:
-        self.assert_ends_soon("poll", "the producers are still held")
-
-    def test_a_coroutine_with_one_child_at_a_time_is_not_held(self) -> None:
-        self.assert_ends_soon("awaits", "the coroutine is still held")
+        self.troth("up", "--nodes", 1, "--workers", 2, "--memory", "64M")
+        job = self.troth("submit", "--", PROGRAM, "poll").strip()
+        self.attempt("wait", "--dir", self.dir, job, "--timeout", 15)
+        self.assertEqual(self.job(job)["state"], "done", "the producers are still held")
 
     def test_a_coroutine_that_copies_padding_into_a_buffer_of_char_resumes(self) -> None:
         self.environment["TROTH_CHECKPOINT_MS"] = "100"

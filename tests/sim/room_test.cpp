@@ -250,6 +250,29 @@ TEST(Arrival, ASenderWithMemoryToSpareWaitsForCredit) {
   expect_fits<send_what_was_made_before>(cluster_of(2), 80);
 }
 
+Word count_after(Word count, const std::vector<Word>& /*words*/, Word microseconds) {
+  spend(microseconds * 1us);
+  return count + 1;
+}
+
+// A chain on each of the other machines, spawned faster than it runs.
+template <Word Tasks, std::size_t ArgumentWords, Word Microseconds>
+future<Word> spawn_chains_elsewhere(const Arguments& /*unused*/) {
+  Words counts(machines() - 1, ready<Word>(0));
+  for (Word i = 0; i < Tasks; ++i) {
+    spend(2us);
+    future<Word>& count = counts[i % counts.size()];
+    count = spawn<count_after>(pinned_to(1 + i % counts.size()), count, std::vector<Word>(ArgumentWords),
+                               Microseconds);
+  }
+  return spawn<add_up>(counts);
+}
+
+TEST(Arrival, ALoopOfSmallSpawnsWaitsForRoomOnAnotherMachine) {
+  expect_fits<spawn_chains_elsewhere<120'000, 0, 100>>(cluster_of(2), 120'000);
+  expect_fits<spawn_chains_elsewhere<30'000, 400, 500>>(cluster_of(3), 30'000);
+}
+
 Block copy_of(const Block& block) { return filled(block.size() * sizeof(Word), word_of(block)); }
 
 hints on_own_node(Word node) { return {.place = on_node(node), .pinned = true}; }
@@ -304,6 +327,24 @@ TEST(Arrival, ALoopWaitsForASlowConsumer) {
   Settings settings = cluster_of(2);
   settings.memory_bytes = 8 * mebibyte;
   expect_fits<send_from_both_workers<12, mebibyte, 12'000>>(settings, 24);
+}
+
+// The answers make tasks ready here, which only the loop's worker can run.
+template <Word Blocks, std::size_t Bytes>
+future<Word> feed_another_machine_from_the_only_worker(const Arguments& /*unused*/) {
+  Words words;
+  for (Word i = 0; i < Blocks; ++i) {
+    const Word milliseconds = i == 1 ? 5000 : 1;
+    const future<Word> word = spawn<read_slowly>(pinned_to(1), ready(filled(Bytes, 1)), milliseconds);
+    words.push_back(spawn<same>(pinned_to(0), word));
+    spend(1ms);
+  }
+  return spawn<add_up>(words);
+}
+
+TEST(Arrival, TheOnlyWorkersLoopWaitsForSlowReadersOnAnotherMachine) {
+  expect_fits<feed_another_machine_from_the_only_worker<20, 4 * mebibyte>>(cluster_of(2, 1), 20);
+  expect_fits<feed_another_machine_from_the_only_worker<1000, 64 * kibibyte>>(cluster_of(2, 1), 1000);
 }
 
 TEST(Stall, ACutThatWaitsForASendingLoopIsGivenUp) {
@@ -457,6 +498,60 @@ TEST(Order, WhatComesAndGoesDoesNotLetSmallProducersFurtherEachTime) {
   expect_fits<feed_a_chain_that_swells>(cluster_of(1, 3), 10'000);
 }
 
+Block step_on(const Block& state, const Block& row, std::size_t bytes) {
+  spend(50us);
+  return filled(bytes, state[0] + word_of(row));
+}
+
+// Every hundredth step writes an eighth of the budget, and the others a word.
+future<Word> feed_a_chain_that_swings(const Arguments& /*unused*/) {
+  future<Block> state = ready(filled(sizeof(Word), 0));
+  for (Word i = 1; i <= 8000; ++i)
+    state =
+        spawn<step_on>(state, spawn<make_row>(std::size_t{3800}), i % 100 == 0 ? 4 * mebibyte : sizeof(Word));
+  return spawn<word_of>(state);
+}
+
+TEST(Order, RoomIsKeptForStepsWhoseSizesSwing) {
+  expect_fits<feed_a_chain_that_swings>(cluster_of(1, 3), 8000);
+}
+
+// One stall lets each through, and each stall asks the other machines about the many that are still awaited.
+template <Word Values, std::size_t Bytes>
+future<Word> read_backwards_elsewhere(const Arguments& /*unused*/) {
+  Blocks blocks;
+  while (blocks.size() < Values) blocks.push_back(spawn<make_row>(pinned_to(0), Bytes));
+  const future<Word> start = spawn<take_time>(pinned_to(1), Word{100});
+  future<Word> sum = start;
+  for (; !blocks.empty(); blocks.pop_back())
+    sum = spawn<add_quickly>(pinned_to(1), sum, std::move(blocks.back()));
+  return sum;
+}
+
+TEST(Order, TheWavesOfAStallAreNotTakenForLiveData) {
+  EXPECT_LE((expect_result<read_backwards_elsewhere<1000, 64 * kibibyte>>(cluster_of(4),
+                                                                          1000)[Probe::peak_heap_bytes]),
+            budget_bytes / 16 * 15);
+}
+
+// The other worker is busy at first, so many producers are spawned before any has been timed.
+template <std::size_t Bytes>
+future<Word> feed_another_machine(const Arguments& /*unused*/) {
+  spawn<take_time>(pinned_to(0), Word{3});
+  future<Word> sum = spawn<take_time>(pinned_to(1), Word{100});
+  for (Word i = 0; i < 15'000; ++i) {
+    spend(1us);
+    sum = spawn<add_quickly>(pinned_to(1), sum, spawn<make_row>(pinned_to(0), Bytes));
+  }
+  return sum;
+}
+
+TEST(Order, SmallValuesFlowToASlowConsumerOnAnotherMachine) {
+  for (const Probes& probes : {expect_result<feed_another_machine<3000>>(cluster_of(2), 15'000),
+                               expect_result<feed_another_machine<8 * kibibyte>>(cluster_of(2), 15'000)})
+    EXPECT_LT(probes[Probe::simulated_us], probes[Probe::runs] * (3s / 1us));
+}
+
 Block enlarge(const Block& block) {
   spend(1ms);
   return filled(mebibyte, word_of(block));
@@ -510,6 +605,118 @@ future<Word> read_shuffled(const Arguments& /*unused*/) {
 
 TEST(Standstill, TheBlockThatIsNeededIsFoundWhileATaskPolls) {
   expect_fits<beside_a_poll<read_shuffled, 1>>(cluster_of(2), 400);
+}
+
+Words make_tiny_values() {
+  Words words;
+  while (words.size() < 1000) words.push_back(ready<Word>(1));
+  return words;
+}
+
+template <class Part>
+Word count_parts(const std::vector<Part>& parts) {
+  return parts.size();
+}
+
+template <auto Make, Word Parts, auto... Sizes>
+future<Word> gather_parts(const Arguments& /*unused*/) {
+  using Part = decltype(Make(Sizes...));
+  std::vector<future<Part>> parts;
+  while (parts.size() < Parts) parts.push_back(spawn<Make>(pinned_to(0), Sizes...));
+  return spawn<count_parts<Part>>(pinned_to(0), parts);
+}
+
+template <auto Work>
+void expect_soon_beside_a_poll(Word result) {
+  const Probes probes = expect_result<beside_a_poll<Work, 1>>(cluster_of(2), result);
+  EXPECT_LT(probes[Probe::simulated_us], probes[Probe::runs] * (5s / 1us));
+}
+
+// Each fills over 7/8 of the budget.
+TEST(Standstill, AGatherIsCompletedWhileATaskPolls) {
+  expect_soon_beside_a_poll<gather_parts<make_row, 58, 512 * kibibyte>>(58);
+  expect_soon_beside_a_poll<gather_parts<make_row, 8300, std::size_t{3000}>>(8300);
+  expect_soon_beside_a_poll<gather_parts<make_tiny_values, 110>>(110);
+}
+
+future<Word> take_steps(Word count, Word left) {
+  return left == 0 ? ready(count)
+                   : spawn<take_steps>(pinned_to(0), spawn<same>(pinned_to(0), count + 1), left - 1);
+}
+
+template <Word Width, Word Microseconds>
+task<Word> await_rounds(Word count, Word steps) {
+  while (count < steps) {
+    Words ones;
+    while (ones.size() < Width) ones.push_back(spawn<same>(pinned_to(0), Word{1}));
+    const future<Word> sum = spawn<add_up>(pinned_to(0), ones);
+    spend(Microseconds * 1us);
+    count += co_await sum;
+  }
+  co_return count;
+}
+
+// Live data is past the producers' level, and many tasks wait for the end, before the poll begins.
+template <auto Iterate>
+task<Word> iterate_beside_a_flood(Arguments /*unused*/) {
+  has_ended = false;
+  const Blocks ballast = co_await ballast_on(0, 25 * mebibyte);
+  promise<Word> end;
+  future<Word> waiting = end.get_future();
+  for (Word i = 0; i < 10'000; ++i) waiting = spawn<same>(pinned_to(0), waiting);
+  const future<Word> polled = spawn<poll>(pinned_to(1));
+  end.set_value(co_await spawn<end_the_poll>(spawn<Iterate>(pinned_to(0), Word{0}, Word{12'000})));
+  co_return co_await polled + co_await waiting;
+}
+
+template <auto Iterate>
+void expect_not_held() {
+  const Probes probes = expect_result<iterate_beside_a_flood<Iterate>>(cluster_of(2), 12'000);
+  EXPECT_LT(probes[Probe::simulated_us], probes[Probe::runs] * (2s / 1us));
+}
+
+TEST(Spawner, StepsThatAddNoTasksAreNotHeld) { expect_not_held<take_steps>(); }
+
+TEST(Spawner, ACoroutineThatAwaitsItsChildrenIsNotHeld) {
+  expect_not_held<await_rounds<1, 0>>();
+  expect_not_held<await_rounds<200, 0>>();
+  // The table of so many futures asks the budget.
+  expect_not_held<await_rounds<600, 0>>();
+  // Its children have ended by the time that it awaits them, so it never suspends.
+  expect_not_held<await_rounds<1, 100>>();
+}
+
+task<Word> spawn_for_a_full_machine(Arguments arguments) {
+  has_ended = false;
+  const Blocks ballast = co_await ballast_on(1, 25 * mebibyte);
+  const future<Word> polled = spawn<poll>(pinned_to(0));
+  const Word count = co_await spawn<end_the_poll>(spawn_chains_elsewhere<40'000, 0, 10>(arguments));
+  co_return co_await polled + count;
+}
+
+TEST(Spawner, ALoopForAFullMachineGoesOnAsItsTasksEnd) {
+  const Probes probes = expect_result<spawn_for_a_full_machine>(cluster_of(2), 40'000);
+  EXPECT_LT(probes[Probe::simulated_us], probes[Probe::runs] * (2s / 1us));
+}
+
+Word add_row(Word sum, const Block& row) {
+  spend(200us);
+  return sum + word_of(row);
+}
+
+template <Word Reader>
+task<Word> await_and_run_ahead(Arguments /*unused*/) {
+  future<Word> sum = ready<Word>(0);
+  for (Word i = 0; i < 15'000; ++i) {
+    const Word word = co_await spawn<same>(pinned_to(0), Word{1});
+    sum = spawn<add_row>(pinned_to(Reader), sum, ready(filled(3000, word)));
+  }
+  co_return co_await sum;
+}
+
+TEST(Spawner, ACoroutineWhoseOtherChildrenPileUpIsHeld) {
+  expect_fits<await_and_run_ahead<0>>(cluster_of(1, 3), 15'000);
+  expect_fits<await_and_run_ahead<1>>(cluster_of(2, 3), 15'000);
 }
 
 Word take_long_and_then_much() {

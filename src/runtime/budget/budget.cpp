@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "runtime/promise/domain.hpp"
+#include "runtime/task/placer.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -151,6 +152,7 @@ bool Budget::request(ThreadContext& context, Task& task, Need need) {
   task.reserved_bytes = static_cast<std::uint32_t>(std::min<std::size_t>(need.bytes, UINT32_MAX));
   TaskHeap& held = held_.at(static_cast<std::size_t>(need.use));
   const std::lock_guard hold(lock_);
+  lower_trickle_floor();
   const bool are_enough_held = need.use == Use::spawn && !task.blocked.load(std::memory_order_relaxed) &&
                                held.size() >= most_held_spawners;
   // Newcomers queue behind held tasks, so that the order of spawning decides.
@@ -158,7 +160,7 @@ bool Budget::request(ThreadContext& context, Task& task, Need need) {
     reserved_.fetch_add(task.reserved_bytes, std::memory_order_relaxed);
     return true;
   }
-  held.push(context, task, task.spec.ordinal);
+  held.push(context, task, Placer::present_priority(domain_, task.spec), task.spec.ordinal);
   held_count_.fetch_add(1, std::memory_order_relaxed);
   if (task.blocked.load(std::memory_order_relaxed)) blocked_count_.fetch_add(1);
   return false;
@@ -178,6 +180,7 @@ Task* Budget::let_go(TaskHeap& held, std::size_t index) {
 Task* Budget::resume() {
   if (!lock_.try_lock()) return nullptr;
   const std::lock_guard hold(lock_, std::adopt_lock);
+  lower_trickle_floor();
   for (const Use use : {Use::consume, Use::send, Use::ship, Use::spawn, Use::produce, Use::trickle}) {
     TaskHeap& held = held_.at(static_cast<std::size_t>(use));
     if (held.size() == 0 || !fits({use, held.at(0).reserved_bytes}) || !has_turn(held.at(0), use)) continue;
@@ -209,6 +212,18 @@ Task* Budget::force(const std::function<bool(Task&, Use)>& choose) {
   return let_go(*from, chosen);
 }
 
+std::vector<Task*> Budget::force_all(const std::function<bool(Task&)>& picks) {
+  const std::lock_guard hold(lock_);
+  std::vector<Task*> tasks;
+  for (TaskHeap& held : held_) {
+    // A removal may move an earlier task to its place.
+    for (std::size_t index = held.size(); index-- > 0;) {
+      while (index < held.size() && picks(held.at(index))) tasks.push_back(let_go(held, index));
+    }
+  }
+  return tasks;
+}
+
 // A step less, for the tasks that have been spawned to run in.
 std::size_t Budget::spawn_ceiling() const {
   const std::size_t level =
@@ -222,8 +237,17 @@ std::size_t Budget::trickle_ceiling() const {
   return raised(std::max(floor, ceiling()), std::min(lead + yielded(), steps_to_limit - 1));
 }
 
+// Requires: lock_. It comes before each admission, or small values would take the room of a passing large
+// one.
+void Budget::lower_trickle_floor() {
+  const std::size_t floor = trickle_floor_.load(std::memory_order_relaxed);
+  if (const std::size_t level = floor != 0 ? firm() : 0; level < floor)
+    trickle_floor_.store(level > tight() ? level : 0, std::memory_order_relaxed);
+}
+
 void Budget::follow_trickle(std::int64_t unfinished) {
   const std::lock_guard hold(lock_);
+  lower_trickle_floor();
   const bool any_held = held_.at(static_cast<std::size_t>(Use::trickle)).size() != 0;
   const std::size_t level = std::min(firm(), limit_);
   const std::size_t floor = trickle_floor_.load(std::memory_order_relaxed);
@@ -231,7 +255,7 @@ void Budget::follow_trickle(std::int64_t unfinished) {
   const bool rises =
       any_held && (floor == 0 || unfinished > least_pile_) && level > raised(trickle_ceiling(), 1);
   if (rises || !any_held) least_pile_ = unfinished + pile_step;
-  if (rises || level < floor) trickle_floor_.store(level > tight() ? level : 0, std::memory_order_relaxed);
+  if (rises) trickle_floor_.store(level, std::memory_order_relaxed);
 }
 
 bool Budget::yield() {
@@ -240,9 +264,9 @@ bool Budget::yield() {
   return true;
 }
 
-void Budget::raise_ceiling() {
-  const std::size_t level = std::clamp(firm(), ceiling_after(0), limit_);
-  ceiling_.store(level + (limit_ - level) / 4, std::memory_order_relaxed);
+void Budget::raise_ceiling(std::size_t level, std::size_t spare_bytes) {
+  level = std::clamp(level, ceiling_after(0), limit_);
+  ceiling_.store(level + (limit_ - std::min(limit_, level + spare_bytes)) / 4, std::memory_order_relaxed);
 }
 
 }  // namespace troth::runtime

@@ -10,6 +10,7 @@
 
 #include <array>
 #include <string>
+#include <vector>
 
 #include "runtime/task/run_queue.hpp"
 
@@ -44,6 +45,7 @@ class Budget {
   [[nodiscard]] std::size_t firm() const;
   // The producers' usual ceiling. Beyond it, caches of every kind shrink.
   [[nodiscard]] std::size_t tight() const { return limit_ / 4 * 3; }
+  [[nodiscard]] bool is_short() const { return held_tasks() != 0 || used() > tight(); }
   // Beyond this, copies are evicted.
   [[nodiscard]] std::size_t copy_ceiling() const { return (ceiling() + limit_) / 2; }
   [[nodiscard]] std::size_t reserved() const { return reserved_.load(std::memory_order_relaxed); }
@@ -92,6 +94,8 @@ class Budget {
   Task* resume();
   // `choose` sees each held task, and the last that it accepts is let go, with or without room.
   Task* force(const std::function<bool(Task&, Need::Use)>& choose);
+  // Lets go all that `picks` accepts, and returns them to be queued. Requires: it accepts no blocked task.
+  std::vector<Task*> force_all(const std::function<bool(Task&)>& picks);
 
   // Tasks that wait to allocate and have spawned others, which they may be waiting for.
   void count_blocked_spawners(int change) { blocked_spawners_.fetch_add(change); }
@@ -104,7 +108,8 @@ class Budget {
   // Copies that a relay's windows keep, which evicting them would not free.
   void count_relayed(std::int64_t bytes) { relayed_.fetch_add(bytes, std::memory_order_relaxed); }
   [[nodiscard]] bool ceiling_is_raised() const { return ceiling_after(0) != tight(); }
-  void raise_ceiling();
+  // To a quarter of the way from `level` to where only `spare_bytes` would be left.
+  void raise_ceiling(std::size_t level, std::size_t spare_bytes);
   // How many steps have been taken from the ceiling to the limit; see standstill.hpp.
   [[nodiscard]] std::uint32_t yielded() const { return yielded_.load(std::memory_order_relaxed); }
   // Returns false if there is no step left.
@@ -149,6 +154,7 @@ class Budget {
   [[nodiscard]] bool leaves_room(std::size_t bytes, std::uint32_t steps) const;
   [[nodiscard]] std::size_t spawn_ceiling() const;
   [[nodiscard]] std::size_t trickle_ceiling() const;
+  void lower_trickle_floor();
   [[nodiscard]] std::size_t shipped() const { return shipped_.load(std::memory_order_relaxed); }
   [[nodiscard]] std::size_t resident_limit() const;
   [[nodiscard]] bool has_turn(const Task& task, Need::Use use) const;

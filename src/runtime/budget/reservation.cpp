@@ -213,10 +213,10 @@ void Reservation::foresee_tiny_values(const Task& task) {
   if (allocated_bytes_ < domain_.budget.limit() / 16) foresee(task, bytes);
 }
 
-void Reservation::spend(Task& task, std::size_t bytes) {
+void Reservation::spend(Task& task, std::size_t bytes, bool is_table) {
   Budget& budget = domain_.budget;
   std::atomic<bool>& asks = domain_.kinds[task.spec.kind].asks;
-  if (!asks.load(std::memory_order_relaxed)) asks.store(true, std::memory_order_relaxed);
+  if (!is_table && !asks.load(std::memory_order_relaxed)) asks.store(true, std::memory_order_relaxed);
   if (bytes > budget.limit()) context_.run_out(bytes);
   foresee(task, bytes);
   if (spent_bytes_ != 0) budget.give_back(std::exchange(spent_bytes_, 0));
@@ -225,7 +225,8 @@ void Reservation::spend(Task& task, std::size_t bytes) {
   if (bytes > unspent_bytes_ || budget.firm() + bytes > budget.limit()) {
     domain_.cells.return_free_pages();
     budget.limit_resident_heap();
-    block(task, {use_of(domain_, task, allocated_bytes_), bytes});
+    const Use use = use_of(domain_, task, allocated_bytes_);
+    block(task, {is_table && use == Use::produce ? Use::trickle : use, bytes});
   }
   spent_bytes_ = std::min(bytes, unspent_bytes_);
   unspent_bytes_ -= spent_bytes_;
@@ -235,26 +236,51 @@ void Reservation::spend(Task& task, std::size_t bytes) {
 void Reservation::await_credit(Task& task) {
   std::atomic<bool>& ships = domain_.kinds[task.spec.kind].ships_arguments;
   if (!ships.load(std::memory_order_relaxed)) ships.store(true, std::memory_order_relaxed);
+  wait_to_send(task);
+}
+
+void Reservation::charge_sent(Task& task, Peer to) {
+  sent_bytes_ -= sent_at_once;
+  domain_.budget.note_shipped(sent_at_once);
+  // The sum first, since the agent takes each part off it.
+  domain_.uplink.all_unclaimed.fetch_add(sent_at_once);
+  domain_.uplink.unclaimed_spawns[to].fetch_add(sent_at_once);
+  wait_to_send(task);
+}
+
+void Reservation::wait_to_send(Task& task) {
   const Need need{Use::send, 1};
   if (!domain_.budget.fits(need)) block(task, need);
 }
 
+// Promises that were there before are no reason to hold a task, so each look adds at most one batch of them.
+bool Reservation::promises_pile_up(bool has_room) {
+  constexpr std::int64_t batch = spawns_at_once;
+  const std::int64_t many =
+      std::max(static_cast<std::int64_t>(domain_.budget.limit() / 32 / Budget::small_task_bytes), 2 * batch);
+  const auto now = static_cast<std::int64_t>(domain_.cells.cells_in_use());
+  const std::int64_t growth = std::min(now - std::exchange(promises_, now), batch);
+  pile_ = std::clamp<std::int64_t>(pile_ + growth, 0, has_room ? many - batch / 2 : many);
+  return pile_ == many;
+}
+
 void Reservation::pace_spawns(Task& task, std::uint32_t children) {
   const Budget& budget = domain_.budget;
-  if (children < spawns_at_once && !budget.is_flooded()) {
-    fewest_unfinished_ = INT64_MAX;
+  const bool has_many = children >= spawns_at_once;
+  const bool is_loop = has_many && spawns_ - spawns_at_await_ >= spawns_at_once;
+  if (!has_many && !budget.is_flooded()) return void(pile_ = 0);
+  const bool has_room = budget.fits(batch_of_spawns);
+  if (is_loop) {
+    pile_ = 0;
+  } else if (!promises_pile_up(has_room)) {
     return;
   }
-  if (children >= spawns_at_once) {
-    if (!out_of_patience_ && !budget.fits(batch_of_spawns)) block(task, batch_of_spawns);
-    return;
+  if (!has_many) {
+    // It may hold a lock that the others want, so the next of its kind waits instead.
+    paced_kind_ = task.spec.kind;
+  } else if (!has_room && !out_of_patience_) {
+    block(task, batch_of_spawns);
   }
-  // Tasks that waited before it began are no reason to hold it.
-  const std::int64_t unfinished = domain_.total(&WorkerState::unfinished);
-  fewest_unfinished_ = std::min(fewest_unfinished_, unfinished);
-  const auto many = static_cast<std::int64_t>(budget.limit() / 32 / Budget::small_task_bytes);
-  // It may hold a lock that the others want, so the next of its kind waits instead.
-  if (unfinished - fewest_unfinished_ > many) paced_kind_ = task.spec.kind;
 }
 
 void Reservation::reserve_ahead(Task& task) {
@@ -283,12 +309,17 @@ void Reservation::block(Task& task, Need need) {
   const std::uint32_t yielded = budget.yielded();
   const int spawners = spawns_ != spawns_before_ && need.use != Use::spawn ? 1 : 0;
   budget.count_blocked_spawners(spawners);
+  // The rest is for serving its values to other domains meanwhile.
+  const std::size_t last_level = budget.limit() - budget.limit() / 64;
   LockWatch locks(domain_, own, locked_bytes_ != 0);
   for (Patience patience(domain_); task.blocked.load(std::memory_order_acquire);) {
     domain_.clock.sleep(nap);
     locks.tend();
-    // Only the stall breaker can tell that no credit will come.
-    if (sends || !scheduler.is_starved(thread_)) {
+    // Only the stall breaker can tell that no credit will come, or that no other domain's task will make
+    // room.
+    const bool needs_peers = sends || (!domain_.alone() && budget.firm() + need.bytes > last_level);
+    own.awaits_credit.store(needs_peers);
+    if (needs_peers || !scheduler.is_starved(thread_)) {
       patience.renew();
       continue;
     }

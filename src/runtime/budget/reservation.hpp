@@ -23,7 +23,7 @@ class Reservation {
   bool begin(Task& task) {
     allocated_bytes_ = locked_bytes_ = tiny_bytes_ = 0;
     out_of_patience_ = false;
-    spawns_before_ = spawns_;
+    spawns_before_ = spawns_at_await_ = spawns_;
     return (task.reserved_bytes == 0 && expected_bytes(task) == 0 && task.spec.kind != paced_kind_) ||
            admit(task);
   }
@@ -40,8 +40,9 @@ class Reservation {
   void leave_with(Task& task) {
     task.reserved_bytes = static_cast<std::uint32_t>(std::exchange(unspent_bytes_, 0));
   }
-  // Returns once the running task may allocate this much. Ends the job if it never may.
-  void spend(Task& task, std::size_t bytes);
+  // Returns once the running task may allocate this much. Ends the job if it never may. A table of futures or
+  // buffers is held back only as the small things that it lists are.
+  void spend(Task& task, std::size_t bytes, bool is_table);
   // Later tasks of the kind are held back for the parts of this value that were too small to ask for.
   void note_value(const Task& task, Parcel& value) {
     if (value.total_bytes >= least_foreseen_bytes) return foresee(task, unasked_bytes(value));
@@ -52,6 +53,12 @@ class Reservation {
   }
   // Returns once the running task may send a notable value or arguments to another domain; see credit.hpp.
   void await_credit(Task& task);
+  // A loop's smaller spawns for another domain need credit too, in batches.
+  void note_small_send(Task& task, std::uint32_t children, Peer to, std::size_t argument_bytes) {
+    if (children < spawns_at_once) return;
+    sent_bytes_ += Budget::small_task_bytes + argument_bytes;
+    if (sent_bytes_ >= sent_at_once) charge_sent(task, to);
+  }
   // A task that had to allocate without room, perhaps since it held a lock that others wanted, waits for its
   // next allocation here instead, where it is likely to have let go.
   void wait_outside_lock(Task& task) {
@@ -66,10 +73,13 @@ class Reservation {
       pace_spawns(task, children);
     }
   }
+  void note_await() { spawns_at_await_ = spawns_; }
   // Returns once the transport has caught up. That needs no task to run, here or elsewhere.
   [[gnu::noinline]] void await_transport() const;
 
  private:
+  // A prime, so that each of the domains that a loop takes in turn is charged its share.
+  static constexpr std::size_t sent_at_once = 65'521;
   static constexpr std::uint32_t no_kind = UINT32_MAX;
   static constexpr Need batch_of_spawns{Need::Use::spawn, spawns_at_once* Budget::small_task_bytes};
 
@@ -82,6 +92,9 @@ class Reservation {
   void foresee(const Task& task, std::size_t bytes);
   [[gnu::noinline]] void foresee_tiny_values(const Task& task);
   [[gnu::noinline]] void pace_spawns(Task& task, std::uint32_t children);
+  [[gnu::noinline]] void charge_sent(Task& task, Peer to);
+  void wait_to_send(Task& task);
+  bool promises_pile_up(bool has_room);
   [[gnu::noinline]] void reserve_ahead(Task& task);
   bool admit(Task& task);
   bool request(Task& task, Need need);
@@ -97,11 +110,14 @@ class Reservation {
   std::size_t allocated_bytes_ = 0;  // by the running segment
   std::size_t locked_bytes_ = 0;     // the last that it took without room; see wait_outside_lock()
   std::size_t tiny_bytes_ = 0;       // of values under least_foreseen_bytes, and not yet in allocated_bytes_
-  std::uint32_t paced_kind_ = no_kind;          // its tasks ask for room for their spawns before they start
-  std::uint32_t spawns_ = 0;                    // by all of this worker's tasks
-  std::uint32_t spawns_before_ = 0;             // the running segment
-  bool out_of_patience_ = false;                // it has waited in vain, while ready tasks had no worker
-  std::int64_t fewest_unfinished_ = INT64_MAX;  // that it has seen in the present flood
+  std::uint32_t paced_kind_ = no_kind;  // its tasks ask for room for their spawns before they start
+  std::uint32_t spawns_ = 0;            // by all of this worker's tasks
+  std::uint32_t spawns_before_ = 0;     // the running segment
+  std::uint32_t spawns_at_await_ = 0;   // or when that began
+  bool out_of_patience_ = false;        // it has waited in vain, while ready tasks had no worker
+  std::int64_t promises_ = 0;           // of the domain, when it last looked
+  std::int64_t pile_ = 0;               // how far they have lately grown
+  std::size_t sent_bytes_ = 0;          // of small spawns, and not yet charged
   std::size_t unspent_bytes_ = 0;
   std::size_t spent_bytes_ = 0;  // still reserved, since the heap counts them only a moment later
 };

@@ -8,6 +8,8 @@ namespace {
 
 constexpr std::size_t most_demands = 256;
 constexpr std::uint32_t highs_until_raise = 8;
+// Live data grows if at least one part in this many of what a forced task was to take has stayed.
+constexpr std::uint64_t least_kept_share = 8;
 // A lack's low half is what the first reader that cannot run lacks. Each that can run before it takes off a
 // step.
 constexpr std::uint64_t unread = UINT32_MAX;
@@ -21,8 +23,8 @@ constexpr std::size_t most_growth = 16;
 
 // A lack, the reader's priority and its ordinal, and then the address that it waits for.
 using Demand = std::array<std::uint64_t, 5>;
-// A Rank and a domain.
-using Offer = std::array<std::uint64_t, 5>;
+// A Rank, a domain, and the bytes that it needs.
+using Offer = std::array<std::uint64_t, 6>;
 
 std::uint64_t urgency_of(std::int64_t priority) {
   return static_cast<std::uint64_t>(priority) ^ std::uint64_t{1} << 63;
@@ -32,10 +34,10 @@ std::array<std::uint64_t, 2> words_of(const Address& address) {
 }
 
 // The waiting task that lacks the fewest values. Requires: the cell cannot be set meanwhile.
-const Task* readiest_reader(const Cell& cell) {
-  const Task* best = nullptr;
+Task* readiest_reader(const Cell& cell) {
+  Task* best = nullptr;
   for (const Waiter* waiter = Cell::waiters_in(cell.state.load()); waiter != nullptr; waiter = waiter->next) {
-    const Task* const task = waiter->task;
+    Task* const task = waiter->task;
     if (task != nullptr && (best == nullptr || task->missing.load() < best->missing.load())) best = task;
   }
   return best;
@@ -117,7 +119,7 @@ StallBreaker::StallBreaker(Worker& context, Waves& waves, Pulls& pulls, std::fun
                              },
                              [this] { return offer(); }});
   waves_.on(Inquiry::force, {.begin = [this](const Words& question) {
-              force(question.at(0) == domain_.index, question.at(1) != 0);
+              force(question.at(0) == domain_.index, question.at(1) != 0, question.at(2));
             }});
 }
 
@@ -128,7 +130,11 @@ void StallBreaker::start(const std::function<void()>& done) {
     const Offer best = std::ranges::min(offers);
     // The loop would take the new room.
     const bool raises = best[1] != lack_of_a_sharer && should_raise(offered.sums[0]);
-    waves_.ask(Inquiry::force, {best.back(), raises ? 1U : 0U}, [done](const Answer&) { done(); });
+    last_forced_bytes_ = best[5];
+    most_forced_bytes_ = std::max(most_forced_bytes_, last_forced_bytes_);
+    waves_.ask(Inquiry::force, {best[4], raises ? 1U : 0U, most_forced_bytes_},
+               [done](const Answer&) { done(); });
+    if (raises) most_forced_bytes_ = 0;
   };
   waves_.ask(Inquiry::demand, {}, [this, on_offers](const Answer& demands) {
     waves_.ask(Inquiry::offer, best_of(records_in<Demand>(demands.items)), on_offers);
@@ -191,8 +197,12 @@ StallBreaker::Rank StallBreaker::rank(Task& task, Need::Use use) const {
     if (share >= Budget::notable_bytes && output <= share * (lacks < no_steps ? most_growth : 1))
       lacks = lack_of_a_sharer;
   }
-  const bool too_large =
-      budget.firm() + std::max<std::size_t>(certain_bytes(task), task.reserved_bytes) > budget.limit();
+  bool too_large = budget.firm() + certain_bytes(task) > budget.limit();
+  if (!too_large && budget.firm() + task.reserved_bytes > budget.limit()) {
+    // That is only a guess. To find out may block a worker, which is better than making what nobody can read.
+    too_large = lacks >= no_steps || budget.blocked_tasks() + 1 >= domain_.scheduler.workers();
+    if (!too_large) lacks = no_steps;
+  }
   // The consumers may be among those that wait for its lock. If it is not known whose that is, all take
   // turns.
   if (const Instant since = locks_out_since(domain_, task); since != Instant::max())
@@ -208,6 +218,7 @@ std::optional<StallBreaker::Rank> StallBreaker::choose(
   const auto is_best = [&](const Rank& own, Need need, bool blocked) {
     if ((best && own >= *best) || !may_go(own, need, blocked)) return false;
     best = own;
+    offered_bytes_ = need.bytes;
     return true;
   };
   domain_.budget.force([&](Task& task, Need::Use use) {
@@ -223,10 +234,11 @@ std::optional<StallBreaker::Rank> StallBreaker::choose(
 Answer StallBreaker::offer() {
   Budget& budget = domain_.budget;
   if (budget.held_tasks() + domain_.uplink.deferred() != 0) budget.reclaim();
-  Answer answer{{budget.firm()}};
+  // The threads of a domain with room keep their caches, which grow with these very waves.
+  Answer answer{{budget.is_short() ? budget.firm() : 0}};
   const bool is_idle = is_idle_();
   if (const auto best = choose([&](const Rank&, Need, bool) { return is_idle; }))
-    answer.items = {(*best)[0], (*best)[1], (*best)[2], (*best)[3], domain_.index};
+    answer.items = {(*best)[0], (*best)[1], (*best)[2], (*best)[3], domain_.index, offered_bytes_};
   return answer;
 }
 
@@ -237,16 +249,54 @@ void StallBreaker::tend(Instant now) {
     return standstill_.is_over() || ((blocked || own[1] < no_steps) && need.use != Need::Use::send &&
                                      domain_.budget.has_yielded_room_for(need.bytes));
   };
-  if (choose(may_go)) force_offered();
+  choose(may_go) ? force_offered() : complete_a_gather();
   standstill_.looked(now);
 }
 
-void StallBreaker::force(bool chosen, bool raise) {
+// A reader whose inputs are half of the budget gives that room back, whatever the running tasks wait for. So
+// if it lacks only what held tasks make, and that fits, they need not leave room for a slow consumer.
+void StallBreaker::complete_a_gather() {
+  struct Lack {
+    std::uint32_t values = 0;
+    std::size_t bytes = 0;
+    bool trickles = true;
+  };
+  Budget& budget = domain_.budget;
+  const auto reader_of = [](Task& task) {
+    return task.blocked.load() || task.pins_on_wake ? nullptr : readiest_reader(*task.result);
+  };
+  const auto deserves = [&](Task& reader, const Lack& lack) {
+    // A value's size leaves out the small values that its futures lead to.
+    const std::size_t inputs =
+        lack.trickles ? lack.bytes / lack.values * reader.input_count : share_of_inputs(reader);
+    return inputs >= budget.limit() / 2 && budget.firm() + budget.reserved() + lack.bytes <= budget.limit();
+  };
+  std::map<const Task*, Lack> lacks;
+  const Task* gatherer = nullptr;
+  budget.force([&](Task& task, Need::Use use) {
+    Task* const reader = use == Need::Use::produce || use == Need::Use::trickle ? reader_of(task) : nullptr;
+    if (reader == nullptr || reader->coroutine != nullptr) return false;
+    Lack& lack = lacks[reader];
+    ++lack.values;
+    lack.bytes += task.reserved_bytes + Budget::small_task_bytes;
+    lack.trickles = lack.trickles && use == Need::Use::trickle;
+    if (lack.values == reader->missing.load() && deserves(*reader, lack)) gatherer = reader;
+    return false;
+  });
+  if (gatherer == nullptr) return;
+  for (Task* const task : budget.force_all([&](Task& held) { return reader_of(held) == gatherer; }))
+    context_.make_ready(*task);
+}
+
+void StallBreaker::force(bool chosen, bool raise, std::size_t spare_bytes) {
   Budget& budget = domain_.budget;
   budget.take_back();
   // The tasks that a full domain holds back may be those of its senders.
   const bool holds = budget.held_tasks() != 0 || budget.firm() > budget.limit() / 2;
-  if (holds && (raise || !budget.ceiling_is_raised())) budget.raise_ceiling();
+  // The least, since a large value that is about to be freed must not leave its room to others.
+  least_firm_bytes_ = holds ? std::min(least_firm_bytes_, budget.firm()) : SIZE_MAX;
+  if (holds && (raise || !budget.ceiling_is_raised()))
+    budget.raise_ceiling(std::exchange(least_firm_bytes_, SIZE_MAX), spare_bytes);
   if (chosen) force_offered();
 }
 
@@ -271,8 +321,9 @@ void StallBreaker::force_offered() {
 }
 
 bool StallBreaker::should_raise(std::uint64_t firm_bytes) {
-  if (firm_bytes > highest_bytes_) ++new_highs_;
-  if (firm_bytes > highest_bytes_ || firm_bytes < highest_bytes_ / 8 * 7) highest_bytes_ = firm_bytes;
+  const bool is_high = firm_bytes > highest_bytes_ + last_forced_bytes_ / least_kept_share;
+  if (is_high) ++new_highs_;
+  if (is_high || firm_bytes < highest_bytes_ / 8 * 7) highest_bytes_ = firm_bytes;
   if (++stalls_ == stalls_until_raise_) {
     stalls_until_raise_ *= 4;
   } else if (new_highs_ < highs_until_raise) {

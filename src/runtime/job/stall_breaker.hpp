@@ -4,7 +4,8 @@
 // lets the most readers run in a row, and then leaves the next lacking the fewest other inputs. A deferred
 // pull competes as a task does. Domain 0 finds it with three waves. `demand` gathers what tasks are waiting
 // for, `offer` has each domain name its best, and `force` runs the winner. That is slow, so if the job's live
-// data keeps growing, or it keeps stalling, the producers' ceiling rises too.
+// data keeps growing, or it keeps stalling, the producers' ceiling rises too. Values that nobody needs yet
+// may take that room for good, so it leaves enough for the largest task that had to be let go.
 //
 // In a job that does not go quiet, each domain chooses for itself, within what its budget has yielded.
 #pragma once
@@ -39,8 +40,9 @@ class StallBreaker {
   // Offers the best of those that `may_go`. Workers may run meanwhile, since no reader of a held task can.
   std::optional<Rank> choose(const std::function<bool(const Rank&, Need, bool blocked)>& may_go);
   Answer offer();
-  void force(bool chosen, bool raise);
+  void force(bool chosen, bool raise, std::size_t spare_bytes);
   void force_offered();
+  void complete_a_gather();
   bool should_raise(std::uint64_t firm_bytes);
 
   Domain& domain_;
@@ -52,9 +54,13 @@ class StallBreaker {
   std::map<std::array<std::uint64_t, 2>, std::uint64_t> demanded_;  // lack_after(), by address
   const Task* offered_ = nullptr;
   std::optional<Pulls::Landing> offered_landing_;  // in its place
+  std::size_t offered_bytes_ = 0;
+  std::size_t least_firm_bytes_ = SIZE_MAX;  // at the stalls since its ceiling last rose
 
   // Domain 0's, since the ceilings last rose.
   std::uint64_t highest_bytes_ = 0;
+  std::uint64_t last_forced_bytes_ = 0;
+  std::uint64_t most_forced_bytes_ = 0;
   std::uint32_t new_highs_ = 0;
   std::uint64_t stalls_ = 0;
   std::uint64_t stalls_until_raise_ = 64;

@@ -58,6 +58,8 @@ bool Poller::drive() {
   }
   const bool any = !completions.empty();
   driver_->finish();
+  // It frees what other threads have sent, and its cache counts as used. A worker trims when it is idle.
+  if (any && !is_worker_ && domain_.budget.is_short()) flow_.trim();
   polling.store(false, std::memory_order_release);
   if (std::exchange(work_came_, false)) network_wait_.note_arrival(flow_.thread());
   return any;

@@ -149,9 +149,8 @@ Task* WorkerPool::spin(Own& own, Duration limit) {
 
 // One idle worker of the first node spins on for a while, unless the agent needs rest to relieve memory.
 Task* WorkerPool::watch_network(Own& own) {
-  const Budget& budget = domain_.budget;
-  const bool short_of_memory = budget.held_tasks() != 0 || budget.used() > budget.tight();
-  if (agent_ == nullptr || domain_.alone() || short_of_memory || watching_.exchange(true)) return nullptr;
+  if (agent_ == nullptr || domain_.alone() || domain_.budget.is_short() || watching_.exchange(true))
+    return nullptr;
   Task* const task = spin(own, watch_time);
   watching_.store(false);
   return task;

@@ -85,6 +85,12 @@ void CellTable::give(std::vector<Cell*>& from) {
   push_batch(head);
 }
 
+std::size_t CellTable::cells_in_use() {
+  const std::lock_guard hold(lock_);
+  const std::size_t resident = resident_bytes() / sizeof(Cell);
+  return resident - std::min(resident, batch_count_ * batch);
+}
+
 void CellTable::return_free_pages() {
   const std::lock_guard hold(lock_);
   if (batch_count_ < scattered_batches_ + std::max(least_new_batches, scattered_batches_ / batch)) return;

@@ -32,6 +32,8 @@ class CellTable {
     const std::size_t blank = blank_cells_.load(std::memory_order_acquire);
     return touched().size_bytes() - blank * sizeof(Cell);
   }
+  // Roughly: those that threads keep at hand count too.
+  [[nodiscard]] std::size_t cells_in_use();
   // Visits every cell that may be in use. Reading a blank page would bring it back.
   template <class Visit>
   void each(const Visit& visit) const {

@@ -150,8 +150,7 @@ void CopyCache::evict(LockedLink link) {
 
 void CopyCache::tend(Instant now) {
   const Budget& budget = domain_.budget;
-  const auto short_of_room = [&] { return budget.used() > budget.tight() || budget.held_tasks() != 0; };
-  const bool at_once = links_.hurried.load() || short_of_room();
+  const bool at_once = links_.hurried.load() || budget.is_short();
   for (LinkList* const list : {&links_.lingering, &links_.lingering_long}) {
     const auto due = [&] {
       return !list->empty() && (at_once || list->front().lingers_until <= now) ? &list->front() : nullptr;
@@ -162,7 +161,7 @@ void CopyCache::tend(Instant now) {
       Directory(context_).retire(std::move(link));
     }
   }
-  while ((links_.cached_bytes.load() > links_.cache_size.bytes() || short_of_room()) && uncache_oldest()) {
+  while ((links_.cached_bytes.load() > links_.cache_size.bytes() || budget.is_short()) && uncache_oldest()) {
   }
   make_room(0);
 }

@@ -175,7 +175,8 @@ bool take_from_cache(Block& block) {
   const std::size_t own_bytes = shape.body_bytes + runtime::notable_table_bytes(shape.handles, shape.buffers);
   if (own_bytes + shape.buffer_bytes >= runtime::Budget::notable_bytes) {
     check_size(shape.body_bytes + shape.buffer_bytes);
-    if (own_bytes >= runtime::Budget::notable_bytes) Entered()->note_allocation(own_bytes);
+    if (own_bytes >= runtime::Budget::notable_bytes)
+      Entered()->note_allocation(own_bytes, own_bytes - shape.body_bytes > shape.body_bytes);
   }
   return Entered()->new_parcel(shape);
 }

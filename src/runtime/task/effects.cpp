@@ -20,10 +20,10 @@ void apply_hints(TaskSpec& spec, const hints& wishes) {
 
 }  // namespace
 
-void Worker::note_allocation(std::size_t bytes) {
+void Worker::note_allocation(std::size_t bytes, bool is_table) {
   if (recorder_.replaying()) return recorder_.make_room_to_replay(bytes);
   recorder_.note_taken(bytes);
-  if (task_ != nullptr) reservation_.spend(*task_, bytes);
+  if (task_ != nullptr) reservation_.spend(*task_, bytes, is_table);
 }
 
 void Worker::record_block(Block& block) {
@@ -77,7 +77,11 @@ Cell* Worker::spawn(std::uint32_t kind, Parcel& arguments, const hints* wishes, 
   placer_.place(*task_, child, wishes);
   if (child.start_domain != domain().index) [[unlikely]] {
     if (domain().budget.is_backlogged()) reservation_.await_transport();
-    if (arguments.total_bytes >= Budget::notable_bytes) reservation_.await_credit(*task_);
+    if (arguments.total_bytes >= Budget::notable_bytes) {
+      reservation_.await_credit(*task_);
+    } else {
+      reservation_.note_small_send(*task_, children_, child.start_domain, arguments.total_bytes);
+    }
   }
   reservation_.note_spawn(*task_, children_);
   Cell& result = made(new_cell(child.start_domain, 2));

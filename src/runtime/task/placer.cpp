@@ -46,6 +46,13 @@ void blend(std::atomic<std::uint32_t>& mean, std::uint64_t sample) {
 
 }  // namespace
 
+std::int64_t Placer::present_priority(const Domain& domain, const TaskSpec& spec) {
+  const KindRecord& kind = domain.kinds[spec.kind];
+  const bool is_slight =
+      kind.nanoseconds.load(relaxed) - 1 < slight_nanoseconds && !kind.spawns.load(relaxed);
+  return is_slight && !spec.has_given_priority() ? 0 : spec.priority;
+}
+
 void Placer::choose(Task& parent, Task& child, bool has_priority) {
   PeerLoads& peer_loads = domain_.peer_loads;
   TaskSpec& spec = child.spec;

@@ -6,9 +6,9 @@
 
 namespace troth::runtime {
 
-void TaskHeap::push(ThreadContext& context, Task& task, std::int64_t order) {
+void TaskHeap::push(ThreadContext& context, Task& task, std::int64_t priority, std::int64_t order) {
   entries_.extend(context);
-  settle(entries_.size() - 1, {task.spec.priority, order, &task});
+  settle(entries_.size() - 1, {priority, order, &task});
 }
 
 Task& TaskHeap::remove(std::size_t index) {
@@ -83,7 +83,8 @@ void RunQueue::push(ThreadContext& context, std::span<Task* const> tasks) {
   prefetch_to_write(this);
   const std::lock_guard hold(lock_);
   for (Task* const task : tasks) {
-    task->spec.priority == 0 ? list_.push(context, *task) : heap_.push(context, *task, --order_);
+    task->spec.priority == 0 ? list_.push(context, *task)
+                             : heap_.push(context, *task, task->spec.priority, --order_);
   }
   publish();
 }

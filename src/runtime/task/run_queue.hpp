@@ -16,7 +16,7 @@ class ThreadContext;
 
 inline constexpr std::int64_t no_priority = INT64_MAX;
 
-// Orders tasks by priority, then by a number of the caller's choice. Smaller comes first.
+// Orders tasks by a priority, then by a number of the caller's choice. Smaller comes first.
 class TaskHeap {
  public:
   [[nodiscard]] std::size_t size() const { return entries_.size(); }
@@ -24,7 +24,7 @@ class TaskHeap {
     return entries_.empty() ? no_priority : entries_.items()[0].priority;
   }
   [[nodiscard]] Task& at(std::size_t index) const { return *entries_.items()[index].task; }
-  [[gnu::noinline]] void push(ThreadContext& context, Task& task, std::int64_t order);
+  [[gnu::noinline]] void push(ThreadContext& context, Task& task, std::int64_t priority, std::int64_t order);
   [[gnu::noinline]] Task& remove(std::size_t index);
 
  private:

@@ -337,6 +337,7 @@ void Worker::step_coroutine(Coroutine& coroutine) {
     const bool pinned = coroutine.waiter.cell->away;
     meter_.depend_on(value.path_nanoseconds);
     meter_.note_awaited(value);
+    reservation_.note_await();
     task.missing.store(0, std::memory_order_relaxed);
     if (domain().attempt.checkpoints) recorder_.resume(coroutine.history, value);
     step_coroutine(coroutine);

@@ -72,7 +72,7 @@ class Worker : public Dataflow {
   void resume_replayed(Task& task);
 
   // The API, for the running task; see troth/detail/calls.hpp.
-  [[gnu::noinline]] void note_allocation(std::size_t bytes);
+  [[gnu::noinline]] void note_allocation(std::size_t bytes, bool is_table = false);
   // For a new block, while is_recording().
   void record_block(Block& block);
   void uncache(Block& block) {
