@@ -20,6 +20,9 @@ After linking, a task that picks a kernel by `HASTE` and one that picks its data
 Every name is now compared unless `TROTH_MAY_DIFFER` lists it. Reads in a program that is wholly static were passed over, and now count. If reads are too many to list, or a name too long, the whole environment is compared.
 The test is `test_the_programs_own_variables_must_agree`. It replaces one that let `DATABASE` differ unlisted.
 
+A model reviewing this got a mixture from a `main` that unset a variable after reading it, and a failed job from tasks that set their own. The values compared are now those that the process began with.
+It also lost a job whose logger read `COLORTERM` to a restart from another terminal, so the variables of a login or a service may differ too.
+
 **Cost.** A program that reads a setting of its machine's, other than a path or a name such as `HOSTNAME`, now fails by name or loses machines until the setting is listed.
 
 **Weighed.** Link order does not mark where a static library begins, since sections are sorted by kind. Giving every node the first machine's value would change a program's settings in silence.

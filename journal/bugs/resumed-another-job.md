@@ -51,16 +51,21 @@
 - **How it showed:** A job was done with another's answer when they differed in a file that a second program opened, that the job only gave to `stat`, or that a program of an earlier version read.
 - **Cause:** The rule was to resume unless a difference had been seen, so each way of reading that nobody had thought of gave a wrong answer.
 - **Fix:** A job resumes only if it is the same by name, or if the earlier one was watched throughout. The guesses at what scripts and commands read are gone, with the linker's wrappers for `exec`.
-  - By name means the same `--id`, which `troth run` now takes, or the same step of a requeued job.
+  - By name means the same `--id`, which `troth run` now takes.
   - A program counts as watched only if its own file has this runtime. Before any library's constructor, it sends the C library's other calls about files, programs and sockets through Troth.
     One that asks about a path is noted. Any other marks the run as unwatched, as does `syscall` with a number that is not known to be harmless. No other job's calls are touched.
-- **Test:** tests/launching/test_resume.py, and `test_a_script_resumes_when_its_job_is_requeued` in test_slurm.py. Three tests of the guesses went, since no script now resumes without a name.
+- **Test:** tests/launching/test_resume.py, and `test_a_script_resumes_by_its_id_when_its_job_is_requeued` in test_slurm.py. Three tests of the guesses went, since no script now resumes without a name.
   The held test programs used `stat` to see their release, which now counts as a read. They ask the kernel directly instead.
-- **Cost:** A job that is not watched needs `--id` to resume when it is submitted anew, or requeued without `srun`. So does one that gave `stat` a file which has since been written again.
+- **Cost:** A job that is not watched needs `--id` to resume, even when it is requeued. So does one that gave `stat` a file which has since been written again.
   In a job with lasting checkpoints, each `stat` outside its own folder takes six more system calls, and the first of a path makes a link.
-- **Weighed:** A requeued job's id alone is no name. Its script may run one command in a loop over a changing file, and skip what is done, so that steps are numbered otherwise.
-  Hence the step must match, the command must be the step's own process, and any other run of it in that job ends the claim.
-  Defining `stat`, `access` and `glob` in every program would capture libraries' own globals, as `wait` once did.
+- **Tried:** At first the same step of a requeued job counted as the same by name. A model reviewing that got one case's answer for the next, from a batch script that takes a case from a queue
+  each time it starts (`test_a_requeued_job_may_be_another`). Only the user knows whether a requeued script does the same work.
+- **Weighed:** Defining `stat`, `access` and `glob` in every program would capture libraries' own globals, as `wait` once did.
   A seccomp listener would see everything, but stops setuid programs, lets signals interrupt `stat`, and needs Linux 5.5.
+- **Tried:** A file that seemed newer than the program passed for a scratch file, and could be missing. A model testing histories got a wrong answer from that on a node whose clock was 5 s slow.
+  A path is now the job's own only if that process made it, by `open`, `mkdir`, `mkstemp` or `rename`. Its time counts only for a job that is the same by name (`test_a_file_that_only_seems_to_be_the_jobs_own_counts`).
+- **Tried:** A model reviewing the fix found that a job which asked whether its log existed never resumed. When `run` ends in good order, a path that the job both looked at and changed is now noted as it was left.
+  It also read a file unseen through `link` and `rename`, which are now watched.
+  Troth's own OpenSSL looked at each node's `openssl.cnf`, whose time differs between nodes, so that is no longer noted.
 - **Left:** Code that enters the kernel by its own instruction (tests/open/test_resuming.py). Its two bytes occur by chance in every program, so a search cannot find it.
-  Also a folder's time, `fstat` of an open file, a name of the allocation's that is built and then sought in `environ`, and a file that differs only on a later node.
+  Also a folder's time, an opened file's time, the size of a log that is only appended to, which jobs may share, a name of the allocation's that is built and then sought in `environ`, and a file that differs only on a later node.

@@ -14,4 +14,5 @@
 - **Cause:** A task takes its missing note for the end of the run, and now the first task did so too.
 - **Fix:** A task that has not reported succeeds only if it finds the run's outcome or `report.json`. Otherwise it fails, and names the folder.
 - **Test:** `test_the_step_fails_if_its_meeting_folder_goes`.
-- **Cost:** The job is still given up, even if the folder comes back.
+- **Cost:** That fix gave the job up even if the folder came back. A task now waits 30 s for one that has been moved, which it tells from one that was removed by a descriptor
+  (`test_the_job_outlives_a_short_absence_of_its_folders`). What tasks print meanwhile reaches stderr, but not `output/` if that is away too.

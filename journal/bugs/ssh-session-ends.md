@@ -6,6 +6,9 @@
 - **Fix.** As under Slurm, and with the same code, a killed keeper is started again, and a host that has gone for good is forgotten once the cluster misses it. With `--dir` the host's disk may hold other jobs' results, so it is never forgotten: `run` fails by name after 30 s without a catalog or a second machine, and `troth up` resumes the job.
 - **Test.** tests/launching/test_ssh_losses.py, and `test_run_starts_a_killed_keeper_again` in test_surroundings.py.
 - **Cost.** A status request every 2 s once a session has ended.
-- **Left.** A session is not opened again, and a stand-in machine that the user stops is waited for. With `--dir`, a job whose inputs are only on lost hosts waits for `troth up`, as in any lasting cluster.
+- **Left.** A session is not opened again.
 
 A reviewer found that a keeper under a relative `--dir` could not be started again, since keepers start in `/`. The folder is now made absolute, and has a test.
+
+The same reviewer found that `run` still waited for a stand-in machine that the user had stopped, and with `--dir` for inputs that only lost hosts had.
+One watch now serves both kinds of cluster, and a job with no attempt and no copy of its inputs on a machine that is up counts as stuck. The tests are in tests/launching/test_run_upkeep.py.

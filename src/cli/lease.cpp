@@ -184,9 +184,16 @@ void Lease::bid_farewell() const {
   if (!farewell_.empty()) ::close(::open(farewell_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR));
 }
 
-Json await_delivery(Client& client, const std::string& id, const std::function<void()>& check) {
+Json await_delivery(Client& client, const std::string& id, const std::function<void()>& check,
+                    const std::function<bool()>& may_return) {
   try {
-    return await_job(client, id, std::nullopt, check);
+    for (;;) {
+      try {
+        return await_job(client, id, std::nullopt, check);
+      } catch (const NoAnswer&) {
+        if (!may_return || !may_return()) throw;
+      }
+    }
   } catch (const Interrupted&) {
     throw;
   } catch (const std::exception&) {

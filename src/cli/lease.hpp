@@ -46,8 +46,10 @@ class Lease {
 };
 
 // Returns the ended job. If its result cannot be taken over, this says where that stays, and throws.
+// A cluster that does not answer is waited for while `may_return`.
 [[nodiscard]] Json await_delivery(Client& client, const std::string& id,
-                                  const std::function<void()>& check = {});
+                                  const std::function<void()>& check = {},
+                                  const std::function<bool()>& may_return = {});
 
 // Where an ended job's result is, on the machines that hold it.
 [[nodiscard]] Names result_paths(const Json& job);

@@ -1,6 +1,9 @@
 #include "cli/lost_machines.hpp"
 
+#include <fmt/ranges.h>
 #include <sys/wait.h>
+
+#include <set>
 
 #include "cli/local_cluster.hpp"
 #include "control/process.hpp"
@@ -12,6 +15,8 @@ using namespace std::chrono_literals;
 namespace {
 
 constexpr unsigned most_revivals = 10;
+constexpr Duration watch_interval = 2s;
+constexpr Duration stuck_limit = 30s;  // far longer than an election
 
 }  // namespace
 
@@ -55,6 +60,45 @@ void forget_lost(const fs::path& dir, const Names& machines,
     if (!lost.empty()) (void)client.try_call("forget", {{"machines", lost}, {"force", true}}, 0s);
   } catch (const std::runtime_error&) {
     return;  // the next call tries again
+  }
+}
+
+LossWatch::LossWatch(const fs::path& dir, bool is_temporary, std::string job)
+    : dir_(fs::absolute(dir)), is_temporary_(is_temporary), job_(std::move(job)) {}
+
+void LossWatch::look(const Names& lost) {
+  if (lost.empty()) return stuck_since_.reset();
+  if (keeper::now() < next_look_) return;
+  next_look_ = keeper::now() + watch_interval;
+  if (is_temporary_) return forget_lost(dir_, lost, [](std::uint32_t) { return true; });
+  if (!is_stuck()) return stuck_since_.reset();
+  stuck_since_ = stuck_since_.value_or(keeper::now());
+  if (keeper::now() < *stuck_since_ + stuck_limit) return;
+  throw std::runtime_error(
+      fmt::format("the cluster cannot go on without {}; 'troth up --dir {}' resumes the job",
+                  fmt::join(lost, ", "), dir_.string()));
+}
+
+// A job is done only with a catalog, with two machines for its result, and with a copy of its inputs.
+bool LossWatch::is_stuck() const {
+  try {
+    Client client(dir_);
+    const Json status = client.try_call("status", {{"jobs", false}}, 0s);
+    if (!status.value("problem", "").empty()) return true;
+    std::set<std::string> up;
+    for (const Json& machine : status.at("machines")) {
+      if (machine.at("state") == "up") up.insert(machine.at("name").get<std::string>());
+    }
+    if (up.size() < 2 && status["machines"].size() > 1) return true;
+    const Json job = client.try_call("wait", {{"job", job_}, {"at_once", true}}, 0s);
+    const bool has_attempt = job.contains("tasks_waiting");
+    return !has_attempt && job.contains("input_copies") &&
+           std::ranges::none_of(job["input_copies"],
+                                [&](const Json& copy) { return up.contains(copy.at("machine")); });
+  } catch (const Interrupted&) {
+    throw;
+  } catch (const std::runtime_error&) {
+    return true;
   }
 }
 

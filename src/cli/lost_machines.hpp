@@ -13,6 +13,7 @@ class KeeperReviver {
 
   // Returns false once the keeper has gone for good. One that was told to stop stays so.
   [[nodiscard]] bool keep_alive();
+  [[nodiscard]] const std::string& name() const { return name_; }
 
  private:
   fs::path folder_;
@@ -27,5 +28,24 @@ class KeeperReviver {
 // an index. Nothing is reported, so call it again from time to time.
 void forget_lost(const fs::path& dir, const Names& machines,
                  const std::function<bool(std::uint32_t)>& is_lost);
+
+// Keeps a job from waiting for ever for machines that have stopped for good.
+class LossWatch {
+ public:
+  LossWatch(const fs::path& dir, bool is_temporary, std::string job);
+
+  // Call it often. A temporary cluster forgets those that are `lost`. Any other has more jobs on their disks,
+  // so this throws if the job cannot go on.
+  void look(const Names& lost);
+
+ private:
+  [[nodiscard]] bool is_stuck() const;
+
+  fs::path dir_;
+  bool is_temporary_;
+  std::string job_;
+  Instant next_look_;
+  std::optional<Instant> stuck_since_;
+};
 
 }  // namespace troth::cli

@@ -17,8 +17,6 @@ using namespace std::chrono_literals;
 namespace {
 
 constexpr const char* hosts_file = "hosts.json";
-constexpr Duration watch_interval = 2s;
-constexpr Duration stuck_limit = 30s;  // far longer than an election
 
 struct Plan {
   int format = keeper::format_version;
@@ -196,7 +194,7 @@ void drop_host(const fs::path& dir, const std::string& name) {
 }
 
 RemoteCluster::RemoteCluster(const ClusterOptions& options, Life life)
-    : dir_(fs::absolute(options.dir).lexically_normal()), life_(life) {
+    : dir_(fs::absolute(options.dir).lexically_normal()) {
   const fs::path& dir = dir_;
   Plan plan = make_plan(dir, options);
   keeper::make_private_folder(dir);
@@ -247,36 +245,26 @@ void RemoteCluster::note_delivered() {
   for (SshSession& session : *sessions_) session.send({{"delivered", true}});
 }
 
-void RemoteCluster::watch() {
-  if (keeper::now() < next_look_) return;
-  next_look_ = keeper::now() + watch_interval;
+const Names& RemoteCluster::lost_hosts() {
   for (SshSession& session : *sessions_) {
     const std::string& name = session.host().name;
-    if (!session.has_ended() || std::ranges::count(lost_, name) > 0) continue;
-    remark("troth: the ssh session with {} has ended\n", name);
-    lost_.push_back(name);
-    last_well_ = keeper::now();
+    if (std::ranges::count(lost_, name) > 0) continue;
+    if (session.has_ended()) {
+      remark("troth: the ssh session with {} has ended\n", name);
+      lost_.push_back(name);
+    } else if (session.falls_silent()) {
+      remark(
+          "troth: {0} is silent, and is given up in about 15 minutes. If it is off and the job waits for it, "
+          "run: troth forget --dir {1} --force {0}\n",
+          name, dir_.string());
+    }
   }
-  if (lost_.empty()) return;
-  if (life_ == Life::temporary) return forget_lost(dir_, lost_, [](std::uint32_t) { return true; });
-  if (!is_stuck()) last_well_ = keeper::now();
-  if (keeper::now() < last_well_ + stuck_limit) return;
-  throw std::runtime_error(
-      fmt::format("the cluster cannot go on without {}; 'troth up --dir {}' resumes the job",
-                  fmt::join(lost_, ", "), dir_.string()));
+  return lost_;
 }
 
-// A job is done only with a catalog, and with two machines for its result.
-bool RemoteCluster::is_stuck() const {
-  try {
-    const Json status = Client(dir_).try_call("status", {{"jobs", false}}, 0s);
-    const Json& machines = status.at("machines");
-    const auto up =
-        std::ranges::count_if(machines, [](const Json& machine) { return machine.at("state") == "up"; });
-    return !status.value("problem", "").empty() || (up < 2 && machines.size() > 1);
-  } catch (const NoAnswer&) {
-    return true;
-  }
+bool RemoteCluster::awaits_silent_host() {
+  return std::ranges::any_of(*sessions_,
+                             [](SshSession& session) { return !session.has_ended() && session.is_silent(); });
 }
 
 void RemoteCluster::spare_only(const Names& files) {

@@ -30,23 +30,19 @@ class RemoteCluster {
   // One that has run before comes up without those that fail, and then this throws.
   RemoteCluster(const ClusterOptions& options, Life life);
 
-  // Call it often while a job runs. A host whose session has ended stops its keeper for good. A temporary
-  // cluster then forgets it. A leased one has other jobs on that disk, so this throws if it cannot go on.
-  void watch();
+  // Call it often while a job runs. A host whose session has ended stops its keeper for good.
+  [[nodiscard]] const Names& lost_hosts();
+  // Whether a host that is out of reach may yet return.
+  [[nodiscard]] bool awaits_silent_host();
 
   // Keeps only these files when the folders are removed, where it would keep every result.
   void spare_only(const Names& files);
   void note_delivered();
 
  private:
-  [[nodiscard]] bool is_stuck() const;
-
   fs::path dir_;
-  Life life_;
   std::optional<SshSessions> sessions_;
   Names lost_;
-  Instant next_look_;
-  Instant last_well_;
 };
 
 // The hosts' side.

@@ -5,7 +5,6 @@
 
 #include "cli/job_fingerprint.hpp"
 #include "cli/output.hpp"
-#include "cli/slurm.hpp"
 #include "cli/standard_input.hpp"
 #include "keeper/store/checkpoint_store.hpp"
 #include "launch/read_notes.hpp"
@@ -20,7 +19,6 @@ using keeper::SavedPart;
 
 constexpr const char* lock_file = "lock";
 constexpr const char* job_file = "job";
-constexpr const char* passed_file = "passed";
 constexpr const char* never_read = "never read";
 constexpr const char* reads_folder = "read";
 constexpr int tries_to_read = 10;
@@ -31,9 +29,8 @@ struct RunNote {
   std::string input;  // its hash, "" for an empty one, or `never_read`
   Circumstances circumstances;
   std::string name;  // the id that was given, or made up; `job` may have a suffix
-  SlurmPlace place;
 };
-TROTH_JSON(RunNote, job, input, circumstances, name, place)
+TROTH_JSON(RunNote, job, input, circumstances, name)
 
 std::string input_of(const keeper::Submission& submission) {
   // Such a job fails at its first read, before any checkpoint of that counts.
@@ -126,10 +123,14 @@ bool had_empty_input(const fs::path& own) {
   });
 }
 
+bool is_of_changed_path(const fs::path& note) {
+  return fs::is_symlink(note.parent_path() /
+                        launch::ReadNotes::change_note(fs::read_symlink(note).c_str()).data());
+}
+
 // A variable or file that the run's program read, and that this job would find otherwise. "" if there is
 // none.
-std::string read_otherwise(const fs::path& run, const RunNote& note, const Circumstances& own,
-                           bool counts_looks) {
+std::string read_otherwise(const fs::path& run, const RunNote& note, const Circumstances& own, bool is_same) {
   const auto value_in = [](const Circumstances& all, const std::string& name) {
     return all.contains(name) ? all.at(name) : "";
   };
@@ -137,11 +138,31 @@ std::string read_otherwise(const fs::path& run, const RunNote& note, const Circu
     const std::string name = file.filename();
     if (value_in(note.circumstances, name) != value_in(own, name)) return "$" + name;
     if (!fs::is_symlink(file) || name == launch::unwatched_note) continue;
-    if (launch::ReadNotes::is_look(name) && !counts_looks) continue;
     const fs::path path = fs::read_symlink(file);
-    if (!launch::ReadNotes::still_holds(name, path.c_str())) return path;
+    if (name == launch::ReadNotes::change_note(path.c_str()).data()) continue;
+    if (is_same && launch::ReadNotes::is_look(name)) continue;
+    if (!launch::ReadNotes::still_holds(name, path.c_str(), is_same)) return path;
   }
   return "";
+}
+
+// The next job may find a path that this one has changed as it was left. Requires: no program of the run's is
+// left.
+void settle_changed_paths(const fs::path& run) {
+  const fs::path folder = run / reads_folder;
+  const launch::ReadNotes notes(folder.native());
+  std::map<fs::path, std::vector<fs::path>> looks;  // by path
+  for (const fs::path& file : keeper::read_folder(folder)) {
+    if (launch::ReadNotes::is_look(file.native()) && is_of_changed_path(file))
+      looks[fs::read_symlink(file)].push_back(file);
+  }
+  for (const auto& [path, earlier] : looks) {
+    const launch::FileState outline = launch::outline_at(path.c_str());
+    notes.note_look(path.c_str(), outline, launch::Origin::own);
+    for (const fs::path& file : earlier) {
+      if (!launch::ReadNotes::still_holds(file.filename().native(), path.c_str(), false)) fs::remove(file);
+    }
+  }
 }
 
 // How the run's program may have learnt more than its notes show. "" if it cannot have.
@@ -152,20 +173,18 @@ std::string unwatched_deed(const fs::path& run) {
                                                                   : "read something that could not be noted";
 }
 
-// Whether this job is known to be the run's, whatever that has read unseen.
-bool is_named_by(const fs::path& run, const RunNote& note, const RunNote& ours) {
-  return note.name == ours.name || (ours.place.follows(note.place) && !fs::exists(run / passed_file));
-}
-
 // Why the run's checkpoint may be another job's. "" if it is surely this one's.
 std::string doubt_about(const fs::path& run, const RunNote& note, const RunNote& ours) {
-  if (const std::string other = read_otherwise(run, note, ours.circumstances, false); !other.empty())
+  const auto difference = [&](bool is_same) {
+    return read_otherwise(run, note, ours.circumstances, is_same);
+  };
+  if (const std::string other = difference(true); !other.empty())
     return fmt::format("its program read {}, which may differ now", other);
-  if (is_named_by(run, note, ours)) return "";
+  if (note.name == ours.name) return "";
   std::string deed = unwatched_deed(run);
   if (!deed.empty()) {
     deed += ", so Troth cannot tell what it read";
-  } else if (const std::string other = read_otherwise(run, note, ours.circumstances, true); !other.empty()) {
+  } else if (const std::string other = difference(false); !other.empty()) {
     deed = fmt::format("looked at {}, which differs now", other);
   }
   return deed.empty() ? ""
@@ -211,8 +230,6 @@ std::map<fs::path, Abandoned> abandoned_beside(const fs::path& own, bool says_wh
     try {
       const std::optional<RunNote> note = note_of(run);
       if (note && note->name.empty()) continue;
-      // A batch script that skips what is done numbers its steps otherwise each time.
-      if (note && ours.place.passes(note->place)) keeper::Descriptor(run / passed_file, O_WRONLY | O_CREAT);
       if (note && note->input != ours.input && note->input != never_read) continue;
       const std::string doubt = note ? doubt_about(run, *note, ours) : "";
       if (doubt.empty()) {
@@ -267,9 +284,9 @@ void say_how_to_resume(const fs::path& run) {
     return remark("troth: the same command will resume from the checkpoint in {}\n", run.string());
   const RunNote note = note_of(run).value_or(RunNote{});
   remark(
-      "troth: the same command will resume from the checkpoint in {} only {}with --id {}, since its program "
+      "troth: the same command will resume from the checkpoint in {} only with --id {}, since its program "
       "{}\n",
-      run.string(), note.place.is_task ? "if it is requeued, or " : "", note.name, deed);
+      run.string(), note.name, deed);
 }
 
 }  // namespace
@@ -292,6 +309,7 @@ LastingCheckpoints::~LastingCheckpoints() {
       lock_ = keeper::Descriptor(::open((folder_ / lock_file).c_str(), O_RDWR | O_CLOEXEC));
       if (::flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) return;
       if (has_checkpoint(folder_)) {
+        settle_changed_paths(folder_);
         say_how_to_resume(folder_);
         return;
       }
@@ -320,9 +338,8 @@ void LastingCheckpoints::adopt(Parcel& parcel) const {
   // When a pipe is seen to be empty is a matter of timing, which must not decide what resumes.
   settle_standard_input(submission, had_empty_input(folder_) ? pipe_patience : std::chrono::seconds(0));
   const std::string name = note_of(folder_).value_or(RunNote{.name = submission.id}).name;
-  replace_whole_file(folder_ / job_file,
-                     keeper::to_text(RunNote{submission.id, input_of(submission),
-                                             circumstances_of(submission), name, current_slurm_place()}));
+  replace_whole_file(folder_ / job_file, keeper::to_text(RunNote{submission.id, input_of(submission),
+                                                                 circumstances_of(submission), name}));
   submission.environment[launch::reads_variable] = folder_ / reads_folder;
   for (int tries = 1;; ++tries, std::this_thread::sleep_for(std::chrono::seconds(1))) {
     check_interrupt();

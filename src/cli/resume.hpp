@@ -3,10 +3,9 @@
 //   ROOT/troth-FINGERPRINT/RUN/       the --checkpoint-dir of one cluster's keepers
 //   ROOT/troth-FINGERPRINT/RUN/job    the id, standard input and circumstances of the job that they ran last
 //   ROOT/troth-FINGERPRINT/RUN/read/  the variables and files that it has read; see launch/read_notes.hpp
-//   ROOT/troth-FINGERPRINT/RUN/passed its Slurm job has since run the same command as another step
 //
-// A job takes a RUN's checkpoint only if all that was read there is known and unchanged, or if it is that job
-// by name: it has the same id, or is the same step, requeued.
+// A job takes a RUN's checkpoint only if all that was read there is known and unchanged, or if it has the
+// same id.
 //
 // job_fingerprint.hpp says what the fingerprint covers. A pipe is read only once the keepers run, so the
 // standard input is not part of it. The commands that run a cluster hold a lock on its RUN, so a RUN without

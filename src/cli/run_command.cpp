@@ -68,19 +68,21 @@ void give_up(Client& client, const std::string& id) {
 class OwnCluster {
  public:
   OwnCluster(const Options& options, const Parcel& parcel, bool in_slurm)
-      : lease_(options.cluster.dir, is_remote(options.cluster) ? "" : options.cluster.disk) {
+      : lease_(options.cluster.dir, is_remote(options.cluster) ? "" : options.cluster.disk),
+        is_temporary_(options.cluster.dir.empty()) {
     ClusterOptions cluster = options.cluster;
-    const bool temporary = cluster.dir.empty();
     cluster.dir = lease_.dir();
     const fs::path root = cluster.settings.value("checkpoint_dir", "");
-    if (in_slurm && temporary && !root.empty() && !is_in_memory(root))
+    if (in_slurm && is_temporary_ && !root.empty() && !is_in_memory(root))
       cluster.settings.update(checkpoints_.emplace(LastingCheckpoints::folder_for(root, parcel)).settings());
     if (is_remote(cluster)) {
-      hosts_.emplace(cluster, temporary ? RemoteCluster::Life::temporary : RemoteCluster::Life::leased);
+      hosts_.emplace(cluster, is_temporary_ ? RemoteCluster::Life::temporary : RemoteCluster::Life::leased);
     } else {
       start_cluster(cluster, lease_.leash());
-      for (const fs::path& folder : keeper_folders(dir()))
-        keepers_.emplace_back(folder, folder.filename(), lease_.leash());
+      for (const fs::path& folder : keeper_folders(dir())) {
+        if (!fs::exists(folder / keeper::retired_file))
+          keepers_.emplace_back(folder, folder.filename(), lease_.leash());
+      }
     }
   }
 
@@ -99,10 +101,10 @@ class OwnCluster {
     if (checkpoints_) checkpoints_->adopt(parcel);
     submit(client, parcel, std::chrono::minutes(1));
     try {
-      Json job = await_delivery(client, id, [this] {
-        if (hosts_) hosts_->watch();
-        for (KeeperReviver& keeper : keepers_) (void)keeper.keep_alive();
-      });
+      LossWatch losses(dir(), is_temporary_, id);
+      Json job = await_delivery(
+          client, id, [&] { losses.look(lost_machines()); },
+          [this] { return hosts_ && hosts_->awaits_silent_host(); });
       if (lacked_standard_input(job)) return job;  // and another follows
       if (checkpoints_) checkpoints_->note_ended(job.at("state"));
       lease_.spare_only(result_paths(job));
@@ -117,8 +119,20 @@ class OwnCluster {
   }
 
  private:
+  Names lost_machines() {
+    if (hosts_) return hosts_->lost_hosts();
+    Names lost;
+    for (KeeperReviver& keeper : keepers_) {
+      // The user may have started it again.
+      if (!keeper.keep_alive() && !keeper::running_keeper(dir() / "machines" / keeper.name()))
+        lost.push_back(keeper.name());
+    }
+    return lost;
+  }
+
   std::optional<LastingCheckpoints> checkpoints_;  // before the lease, so that it outlives the keepers
   Lease lease_;
+  bool is_temporary_;
   std::optional<RemoteCluster> hosts_;
   std::vector<KeeperReviver> keepers_;  // of this host
 };

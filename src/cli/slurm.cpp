@@ -1,11 +1,8 @@
 #include "cli/slurm.hpp"
 
-#include <sys/wait.h>
-
 #include <cmath>
 #include <regex>
 
-#include "catalog/child_process.hpp"
 #include "cli/checkup.hpp"
 #include "cli/host.hpp"
 #include "cli/job_folder.hpp"
@@ -13,9 +10,9 @@
 #include "cli/lost_machines.hpp"
 #include "cli/repeater.hpp"
 #include "cli/resume.hpp"
+#include "cli/slurm_allocation.hpp"
 #include "cli/slurm_meeting.hpp"
 #include "cli/standard_input.hpp"
-#include "control/process.hpp"
 
 namespace troth::cli {
 
@@ -30,12 +27,9 @@ constexpr Duration stall_check_interval = 5s;
 constexpr std::uint32_t watchers = 3;
 constexpr std::string_view interactive_step = "4294967290";
 
-std::string variable(const char* name, const char* otherwise = "") {
-  const char* const value = ::secure_getenv(name);
-  return value != nullptr ? value : otherwise;
+std::uint32_t number(const char* name) {
+  return static_cast<std::uint32_t>(std::stoul(slurm_variable(name, "0")));
 }
-
-std::uint32_t number(const char* name) { return static_cast<std::uint32_t>(std::stoul(variable(name, "0"))); }
 
 // srun's own --exclusive takes whole nodes for the job, and then gives each task one core of them.
 void warn_of_unused_cores() {
@@ -45,38 +39,14 @@ void warn_of_unused_cores() {
          allocated);
 }
 
-// The words that one of Slurm's commands prints, or none if it fails.
-Names ask_slurm(Names command) {
-  const std::optional<fs::path> program = catalog::find_program(command.front());
-  if (!program) return {};
-  const keeper::Draft output(fs::temp_directory_path());
-  const keeper::Descriptor nothing("/dev/null", O_RDWR);
-  const keeper::Descriptor sink(output.path(), O_WRONLY);
-  const pid_t child = keeper::spawn({.program = *program,
-                                     .arguments = std::move(command),
-                                     .directory = "/",
-                                     .descriptors = {nothing.get(), sink.get(), nothing.get()}});
-  int status = 0;
-  if (::waitpid(child, &status, 0) != child || status != 0) return {};
-  return keeper::read_addresses(output.path());
-}
-
-// The nodes that the allocation still has, or none if Slurm does not say.
-Names allocated_nodes() {
-  const Names list = ask_slurm({"squeue", "--noheader", "--jobs", variable("SLURM_JOB_ID"), "--format=%N"});
-  Names nodes;
-  for (const std::string& ranges : list)
-    std::ranges::copy(ask_slurm({"scontrol", "show", "hostnames", ranges}), std::back_inserter(nodes));
-  return nodes;
-}
-
 using Variables = std::map<std::string, std::string>;
 
 // sbatch exports what base/limits.hpp reads, but an srun that makes its own allocation does not.
 Variables missing_memory_limit() {
-  if (!variable("SLURM_MEM_PER_NODE").empty() || !variable("SLURM_MEM_PER_CPU").empty()) return {};
+  if (!slurm_variable("SLURM_MEM_PER_NODE").empty() || !slurm_variable("SLURM_MEM_PER_CPU").empty())
+    return {};
   static const std::regex limit(R"(MinMemory(Node|CPU)=([0-9.]+)([MGT]))");
-  for (const std::string& word : ask_slurm({"scontrol", "show", "job", variable("SLURM_JOB_ID")})) {
+  for (const std::string& word : ask_slurm({"scontrol", "show", "job", slurm_variable("SLURM_JOB_ID")})) {
     std::smatch found;
     if (!std::regex_match(word, found, limit)) continue;
     const auto power = static_cast<int>(std::string_view("MGT").find(found.str(3)));
@@ -147,6 +117,9 @@ class Task {
     if (outcome.value("delivered", false)) lease_.note_delivered();
     return status.value_or(0);  // srun exits with the worst status, which is the reporter's
   }
+
+  // The first node, if this task has reported in its place.
+  [[nodiscard]] const std::optional<SlurmNode>& missing_first() const { return missing_first_; }
 
  private:
   void start(const JobOptions& job) {
@@ -234,6 +207,7 @@ class Task {
     if (checkpoints_) checkpoints_->adopt(*parcel_);
     submit(client, *parcel_, 60s);
     submitted_ = true;
+    meeting_.leave_if_finished();
     meeting_.post("job", parcel_->submission.id);
   }
 
@@ -300,6 +274,7 @@ class Task {
   int see_through(const JobOptions& options, const Reporter& report) {
     std::optional<Repeater> watch;
     if (step_.task < watchers) watch.emplace(stall_check_interval, [this] { forget_lost_nodes(); });
+    meeting_.leave_if_finished();
     Client client(meeting_.folder());
     await_turn(client);
     // The others may deliver the result while this node is paused or cut off.
@@ -317,6 +292,7 @@ class Task {
       for (const Instant deadline = now() + meeting_limit; now() < deadline;) meeting_.pause();
     }
     output_.reset();
+    if (step_.task != 0) missing_first_ = {plan_.nodes.front(), plan_.order.join.front()};
     const int status = report(client, job, plan_.job_folder);
     meeting_.finish({{"state", job.at("state")}, {"copies", result_paths(job)}, {"delivered", status == 0}});
     return status;
@@ -332,6 +308,7 @@ class Task {
   Plan plan_;
   std::optional<Parcel> parcel_;  // the first task's
   bool submitted_ = false;
+  std::optional<SlurmNode> missing_first_;
   std::optional<Repeater> reviver_;  // last, so that it stops first
 };
 
@@ -339,33 +316,26 @@ class Task {
 
 std::optional<SlurmStep> current_slurm_step() {
   const std::uint32_t tasks = number("SLURM_STEP_NUM_TASKS");
-  if (tasks < 2 || variable("SLURM_STEP_ID") == interactive_step) return std::nullopt;
+  if (tasks < 2 || slurm_variable("SLURM_STEP_ID") == interactive_step) return std::nullopt;
   if (tasks != number("SLURM_STEP_NUM_NODES")) {
     throw std::runtime_error(
         "Troth takes one task on each node; use srun --ntasks-per-node=1, or give --no-slurm");
   }
-  return SlurmStep{
-      keeper::plain_name(fmt::format("{}.{}.{}", variable("SLURM_JOB_ID"), variable("SLURM_STEP_ID"),
-                                     variable("SLURM_RESTART_COUNT", "0"))),
-      keeper::plain_name(variable("SLURMD_NODENAME")), number("SLURM_PROCID"), tasks,
-      variable("SLURM_LAUNCH_NODE_IPADDR")};
+  return SlurmStep{keeper::plain_name(fmt::format("{}.{}.{}", slurm_variable("SLURM_JOB_ID"),
+                                                  slurm_variable("SLURM_STEP_ID"),
+                                                  slurm_variable("SLURM_RESTART_COUNT", "0"))),
+                   keeper::plain_name(slurm_variable("SLURMD_NODENAME")), number("SLURM_PROCID"), tasks,
+                   slurm_variable("SLURM_LAUNCH_NODE_IPADDR")};
 }
 
-SlurmPlace current_slurm_place() {
-  return {variable("SLURM_CLUSTER_NAME") + '/' + variable("SLURM_JOB_ID"), variable("SLURM_STEP_ID"),
-          number("SLURM_RESTART_COUNT"), variable("SLURM_TASK_PID") == std::to_string(::getpid())};
-}
-
-bool in_slurm_job() { return !variable("SLURM_JOB_ID").empty(); }
+bool in_slurm_job() { return !slurm_variable("SLURM_JOB_ID").empty(); }
 
 void export_slurm_limits() { export_all(missing_memory_limit()); }
 
 fs::path make_slurm_job_folder(const fs::path& out, const fs::path& dir) {
-  const std::string array = variable("SLURM_ARRAY_JOB_ID");
-  const std::string job =
-      array.empty() ? variable("SLURM_JOB_ID") : array + "_" + variable("SLURM_ARRAY_TASK_ID");
-  const std::string step = variable("SLURM_STEP_ID");
-  const std::string name = "troth-" + job + (step.empty() || step == interactive_step ? "" : "." + step);
+  const std::string step = slurm_variable("SLURM_STEP_ID");
+  const std::string name =
+      "troth-" + slurm_job_name() + (step.empty() || step == interactive_step ? "" : "." + step);
   const fs::path parent = !out.empty() ? out : dir.empty() || ::access(".", W_OK) == 0 ? "." : dir;
   return make_job_folder(parent, keeper::plain_name(name));
 }
@@ -374,7 +344,12 @@ int run_under_slurm(const SlurmStep& step, const ClusterOptions& cluster, const 
                     const fs::path& out, const Reporter& report) {
   drop_stalled_remarks();
   if (step.task == 0) warn_of_unused_cores();
-  return Task(step, cluster, out).run(job, report);
+  std::optional<Task> task(std::in_place, step, cluster, out);
+  const int status = task->run(job, report);
+  const std::optional<SlurmNode> missing = task->missing_first();
+  task.reset();
+  if (missing) end_allocation_if_script_died(*missing, step.node);
+  return status;
 }
 
 }  // namespace troth::cli

@@ -21,27 +21,6 @@ struct SlurmStep {
 // None unless this process is one of several tasks of a step. Throws if two of them share a node.
 [[nodiscard]] std::optional<SlurmStep> current_slurm_step();
 
-// Where in a batch script a command is.
-struct SlurmPlace {
-  std::string job;  // with its cluster
-  std::string step;
-  std::uint32_t restarts = 0;
-  bool is_task = false;  // the command is all that its step runs, so no other has this place
-
-  // Whether this is that command again, in the requeued job.
-  [[nodiscard]] bool follows(const SlurmPlace& earlier) const {
-    return is_task && earlier.is_task && job == earlier.job && step == earlier.step &&
-           restarts > earlier.restarts;
-  }
-  // Whether this is another command of that job.
-  [[nodiscard]] bool passes(const SlurmPlace& earlier) const {
-    return job == earlier.job && !follows(earlier);
-  }
-};
-TROTH_JSON(SlurmPlace, job, step, restarts, is_task)
-
-[[nodiscard]] SlurmPlace current_slurm_place();
-
 [[nodiscard]] bool in_slurm_job();
 
 // Lets the keepers that start from now on know the memory that Slurm has allotted.

@@ -1,5 +1,6 @@
 #include "cli/slurm_meeting.hpp"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 namespace troth::cli {
@@ -10,6 +11,7 @@ using keeper::now;
 namespace {
 
 constexpr Duration parting_limit = 5s;
+constexpr Duration absence_limit = 30s;
 constexpr Duration poll_interval = 50ms;
 
 }  // namespace
@@ -28,6 +30,11 @@ Meeting::~Meeting() {
   for (const Instant deadline = now() + parting_limit; ended_here_ && anyone_left() && now() < deadline;)
     std::this_thread::sleep_for(poll_interval);
   if (ended_here_ || !anyone_left()) keeper::discard(folder_);
+}
+
+void Meeting::arrive(const Json& details) {
+  post(own_, details);
+  handle_ = keeper::Descriptor(folder_, O_RDONLY | O_DIRECTORY);
 }
 
 void Meeting::post(const std::string& name, const Json& note) const {
@@ -69,6 +76,7 @@ void Meeting::leave_if_finished() const {
 }
 
 bool Meeting::claim_report() const {
+  leave_if_finished();
   std::error_code ignored;
   return fs::create_directory(folder_ / "reporting", ignored);
 }
@@ -79,8 +87,17 @@ void Meeting::finish(const Json& outcome) {
 }
 
 bool Meeting::is_finished() const {
-  std::error_code unknown;
-  return read("finished") || (!fs::exists(folder_ / own_, unknown) && !unknown);
+  // Counting tries keeps a pause of this process from using up the time.
+  for (auto tries = absence_limit / poll_interval; !is_given_up_;
+       std::this_thread::sleep_for(poll_interval)) {
+    if (read("finished")) return true;
+    if (std::error_code unknown; handle_.get() < 0 || fs::exists(folder_ / own_, unknown) || unknown)
+      return false;
+    // The task that ends the run removes every note.
+    if (::faccessat(handle_.get(), own_.c_str(), F_OK, 0) != 0 || --tries == 0) is_given_up_ = true;
+    if (!is_given_up_) check_interrupt();
+  }
+  return true;
 }
 
 bool Meeting::anyone_left() const {

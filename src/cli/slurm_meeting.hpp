@@ -2,6 +2,8 @@
 // folder for `troth status`.
 #pragma once
 
+#include <atomic>
+
 #include "cli/client.hpp"
 
 namespace troth::cli {
@@ -22,7 +24,7 @@ class Meeting {
   [[nodiscard]] static std::string farewell_of(std::uint32_t task) { return fmt::format("gone-{}", task); }
   [[nodiscard]] const fs::path& folder() const { return folder_; }
 
-  void arrive(const Json& details) const { post(own_, details); }
+  void arrive(const Json& details);
   void post(const std::string& name, const Json& note) const;
   [[nodiscard]] std::optional<Json> read(const std::string& name) const;
   [[nodiscard]] bool has(const std::string& name) const;
@@ -33,10 +35,11 @@ class Meeting {
   // Throws Finished.
   void leave_if_finished() const;
 
-  // True for one task only.
+  // True for one task only. Throws Finished.
   [[nodiscard]] bool claim_report() const;
   // `outcome` is for the other tasks, as the note "finished".
   void finish(const Json& outcome);
+  // While the folder is moved away this waits for it, and after 30 s takes the run to have ended.
   [[nodiscard]] bool is_finished() const;
 
  private:
@@ -44,7 +47,9 @@ class Meeting {
 
   fs::path folder_;
   std::string own_;
+  keeper::Descriptor handle_;  // of the folder, wherever it goes; open once this task has arrived
   bool ended_here_ = false;
+  mutable std::atomic<bool> is_given_up_ = false;
 };
 
 }  // namespace troth::cli

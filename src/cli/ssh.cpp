@@ -23,6 +23,7 @@ namespace {
 
 constexpr Duration answer_limit = 90s;
 constexpr Duration tidying_limit = 35s;
+constexpr Duration silence_limit = 30s;
 constexpr int shell_found_nothing = 127;
 
 std::string shell_quoted(const std::string& word) {
@@ -58,7 +59,7 @@ std::optional<std::string> read_line(const std::function<bool()>& goes_on) {
 }  // namespace
 
 SshSession::SshSession(HostEntry host, const SshOptions& options)
-    : host_(std::move(host)), complaints_(::memfd_create("ssh", MFD_CLOEXEC)), asked_(now()) {
+    : host_(std::move(host)), complaints_(::memfd_create("ssh", MFD_CLOEXEC)), asked_(now()), heard_(now()) {
   const std::optional<fs::path> ssh = catalog::find_program("ssh");
   if (!ssh) throw std::runtime_error("--hosts needs ssh, which is not on PATH");
   std::array<int, 2> ends{};
@@ -67,7 +68,14 @@ SshSession::SshSession(HostEntry host, const SshOptions& options)
   channel_ = keeper::Descriptor(ends[0]);
   const keeper::Descriptor far_end(ends[1]);
 
-  Names arguments{"ssh", "-T", "-oBatchMode=yes", "-oConnectTimeout=20", "-oServerAliveInterval=20"};
+  // A host stops for good when its session ends, so that must outlast any partition which the host outlasts.
+  // Its own end of the connection gives up after about 15 minutes.
+  Names arguments{"ssh",
+                  "-T",
+                  "-oBatchMode=yes",
+                  "-oConnectTimeout=20",
+                  "-oServerAliveInterval=20",
+                  "-oServerAliveCountMax=50"};
   if (!options.config.empty()) arguments.insert(arguments.end(), {"-F", fs::absolute(options.config)});
   if (!host_.user.empty()) arguments.insert(arguments.end(), {"-l", host_.user});
   const std::string program =
@@ -83,7 +91,7 @@ SshSession::~SshSession() {
   hang_up();
   for (; pid_ > 0 && ::waitpid(pid_, nullptr, WNOHANG) == 0; std::this_thread::sleep_for(2ms)) {
     (void)has_ended();  // ssh stays until what it has printed is read
-    if (now() > *hung_up_ + tidying_limit) ::kill(pid_, SIGKILL);
+    if (now() > *hung_up_ + (is_silent_ ? 1s : tidying_limit)) ::kill(pid_, SIGKILL);
   }
 }
 
@@ -134,6 +142,7 @@ Json SshSession::receive() {
     const ssize_t count = TEMP_FAILURE_RETRY(::read(channel_.get(), chunk.data(), chunk.size()));
     if (count <= 0) fail(pid_ > 0 ? explain_end() : "it is gone");
     unread_.append(chunk.data(), static_cast<std::size_t>(count));
+    heard_ = now();
   }
 }
 
@@ -143,8 +152,12 @@ bool SshSession::has_ended() {
     const ssize_t count =
         TEMP_FAILURE_RETRY(::recv(channel_.get(), chunk.data(), chunk.size(), MSG_DONTWAIT));
     if (count <= 0) return count == 0 || errno != EAGAIN;
+    heard_ = now();
+    is_silent_ = false;
   }
 }
+
+bool SshSession::falls_silent() { return now() > heard_ + silence_limit && !std::exchange(is_silent_, true); }
 
 SshSessions::SshSessions(const std::vector<HostEntry>& hosts, const SshOptions& options) {
   if (rlimit files{}; ::getrlimit(RLIMIT_NOFILE, &files) == 0) {

@@ -30,6 +30,10 @@ class SshSession {
   [[nodiscard]] Json receive();
   // Drops what the host has said, so no answer may be wanted any more.
   [[nodiscard]] bool has_ended();
+  // For an idle host, after has_ended(). True once each time that it has been silent for long. Until it is
+  // heard again it is not waited for to tidy up.
+  [[nodiscard]] bool falls_silent();
+  [[nodiscard]] bool is_silent() const { return is_silent_; }
   // Lets the host begin to tidy up.
   void hang_up();
 
@@ -43,6 +47,8 @@ class SshSession {
   int pid_ = -1;
   std::string unread_;
   Instant asked_;
+  Instant heard_;
+  bool is_silent_ = false;
   std::optional<Instant> hung_up_;
 };
 

@@ -21,7 +21,10 @@ void settle_standard_input(keeper::Submission& submission, std::chrono::millisec
 [[nodiscard]] std::shared_ptr<keeper::Draft> copy_standard_input(std::uint64_t most_bytes);
 
 // The id of the job that follows one which turned out to read its standard input.
-[[nodiscard]] inline std::string id_with_input(const std::string& id) { return id + "-input"; }
+[[nodiscard]] inline std::string id_with_input(const std::string& id) {
+  constexpr std::size_t room = 58;  // an id has up to 64 characters
+  return id.substr(0, room) + "-input";
+}
 
 // Reads the standard input to its end, and wraps that job.
 [[nodiscard]] Parcel wrap_with_input(JobOptions options, const Parcel& first);

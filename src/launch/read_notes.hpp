@@ -3,8 +3,9 @@
 //
 //   NAME          an empty file: that variable was read
 //   =STATE-HASH   a link to a path that was opened, whose FileState was STATE. HASH is of the path.
-//   =STATE+HASH   the same, for a file that had changed since the program began, as a scratch file has
-//   =STATE-HASH?  either of those, for a path that was only looked at, as by stat(). STATE is its outline.
+//   =STATE+HASH   the same, with another Origin
+//   =STATE-HASH?  any of those, for a path that was only looked at, as by stat(). STATE is its outline.
+//   =wrote-HASH   a link to a path that the job has both looked at and changed
 //   =unwatched    a link whose text says how the job may have learnt more than these notes show
 //   =all          removed if a note could not be made
 //
@@ -34,6 +35,13 @@ inline bool join_path(PathBuffer& into, std::string_view folder, std::string_vie
   return true;
 }
 
+// A scratch file need not be there for the next job.
+enum class Origin : char {
+  outside = '-',
+  own = '+',     // the process that read it had made it
+  recent = '~',  // it seems newer than the program, but the two times are by different clocks
+};
+
 class ReadNotes {
  public:
   // Requires: `folder` is ROOT/JOB/RUN/NAME, where JOB holds nothing but the job's checkpoints.
@@ -59,16 +67,26 @@ class ReadNotes {
            (is_in("/dev/shm") || !(is_in("/proc") || is_in("/sys") || is_in("/dev")));
   }
 
-  void note_file(const char* path, FileState state, bool is_new) const {
-    link(name_of(path, state, is_new, "").data(), path);
+  void note_file(const char* path, FileState state, Origin origin) const {
+    link(name_of(path, state, origin, "").data(), path);
   }
 
-  void note_look(const char* path, FileState outline, bool is_new) const {
-    link(name_of(path, outline, is_new, "?").data(), path);
+  void note_look(const char* path, FileState outline, Origin origin) const {
+    link(name_of(path, outline, origin, "?").data(), path);
   }
 
   // For a path that was missing only until the job itself made it.
-  void withdraw_look(const char* path) const { remove(name_of(path, absent_file, false, "?").data()); }
+  void withdraw_look(const char* path) const {
+    remove(name_of(path, absent_file, Origin::outside, "?").data());
+  }
+
+  void note_change(const char* path) const { link(change_note(path).data(), path); }
+
+  static std::array<char, 32> change_note(const char* path) {
+    std::array<char, 32> name{};
+    fmt::format_to(name.data(), "=wrote-{:016x}", XXH3_64bits(path, std::strlen(path)));
+    return name;
+  }
 
   // `deed` follows "its program".
   void note_unwatched(const char* deed) const { link(unwatched_note, deed); }
@@ -77,18 +95,19 @@ class ReadNotes {
 
   [[nodiscard]] static bool is_look(std::string_view name) { return name.ends_with('?'); }
 
-  // Whether the note of that name was made of the file as it is now, or of a scratch file that has gone.
-  [[nodiscard]] static bool still_holds(std::string_view name, const char* path) {
+  // Whether the note of that name was made of the file as it is now, or of a scratch file that has gone. A
+  // job that `is_same` by name gets the benefit of a doubt about that.
+  [[nodiscard]] static bool still_holds(std::string_view name, const char* path, bool is_same) {
     const FileState state = is_look(name) ? outline_at(path) : state_at(path);
-    const bool is_new = name.find('+') != std::string_view::npos;
-    if (state == absent_file && is_new) return true;
-    return state != unknowable_file && name == name_of(path, state, is_new, is_look(name) ? "?" : "").data();
+    const auto origin = static_cast<Origin>(name.at(name.find_first_of("-+~")));
+    if (state == absent_file && (origin == Origin::own || (origin == Origin::recent && is_same))) return true;
+    return state != unknowable_file && name == name_of(path, state, origin, is_look(name) ? "?" : "").data();
   }
 
  private:
-  static std::array<char, 64> name_of(const char* path, FileState state, bool is_new, const char* ending) {
+  static std::array<char, 64> name_of(const char* path, FileState state, Origin origin, const char* ending) {
     std::array<char, 64> name{};
-    fmt::format_to(name.data(), "={:016x}{}{:016x}{}", state, is_new ? '+' : '-',
+    fmt::format_to(name.data(), "={:016x}{}{:016x}{}", state, static_cast<char>(origin),
                    XXH3_64bits(path, std::strlen(path)), ending);
     return name;
   }

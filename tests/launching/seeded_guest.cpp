@@ -59,7 +59,8 @@ std::string seed_from(const std::filesystem::path& folder, const std::string& ho
   if (how == "canonical") return std::filesystem::canonical(file / ".").filename();
   if (how == "output") {
     std::filesystem::create_directories(folder / "made/here");
-    std::ofstream(folder / "made/here/log", std::ios::app) << word;
+    const bool is_first = !std::filesystem::exists(folder / "made/here/log");
+    std::ofstream(folder / "made/here/log", std::ios::app) << (is_first ? "header" : word);
     return word;
   }
   if (how == "listing") return std::filesystem::directory_iterator(folder / "seeds")->path().filename();
@@ -70,6 +71,23 @@ std::string seed_from(const std::filesystem::path& folder, const std::string& ho
     std::ifstream(file) >> word;
     std::filesystem::remove(file);
     return word;
+  }
+  if (how == "temporary") {
+    std::string place = folder / "workXXXXXX";
+    std::string name = mkdtemp(place.data()) + std::string("/fileXXXXXX");
+    dprintf(mkstemp(name.data()), "%s", word.c_str());
+    std::ifstream(name) >> word;
+    std::filesystem::remove_all(place);
+    return word;
+  }
+  if (how == "linked") {
+    std::filesystem::create_hard_link(file, "own");
+    return std::ifstream("own") >> word ? word : "none";
+  }
+  if (how == "late") {
+    std::ofstream(folder / "started") << word;
+    while (!has_appeared(folder / "go")) std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    return std::ifstream(file) >> word ? word : "none";
   }
   if (how == "spelt") return value_in_environ(word == "colour" ? "COLORTERM=" : word);
   // The name comes in small letters, so that it is nowhere to be found.

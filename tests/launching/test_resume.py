@@ -8,6 +8,7 @@ import re
 import shutil
 import subprocess
 import sys
+import threading
 from typing import Callable
 
 from harness import BIN, PATIENCE_SECONDS, ClusterTest, eventually
@@ -137,25 +138,16 @@ class ResumeTest(ClusterTest):
         self.options = ("--id", "mine")
         self.assert_told_apart(self.seed.write_text, GUEST, self.scratch, "stream")
 
-    def test_only_the_same_step_of_a_requeued_job_is_the_same_job(self) -> None:
-        launcher = self.script("#!/bin/sh\nexec GUEST 1")
-        as_task = ("sh", "-c", 'SLURM_TASK_PID=$$ exec "$@"', "sh")
+    def test_a_requeued_job_may_be_another(self) -> None:
+        """Its batch script may take the next case from a queue."""
+        self.start_as = ("sh", "-c", 'SLURM_TASK_PID=$$ exec "$@"', "sh")
+        self.variables = {"SLURM_JOB_ID": "7", "SLURM_STEP_ID": "0"}
 
-        def place(job: int, step: int, restarts: int, is_task: bool = True) -> None:
-            self.variables = {"SLURM_JOB_ID": str(job), "SLURM_STEP_ID": str(step)}
-            self.variables["SLURM_RESTART_COUNT"] = str(restarts)
-            self.start_as = as_task if is_task else ()
+        def give(seed: str) -> None:
+            self.seed.write_text(seed)
+            self.variables["SLURM_RESTART_COUNT"] = str(next(self.numbers))
 
-        for later, resumed in (
-            ([(8, 1, 1), (7, 1, 1)], [False, True]),
-            ([(7, 0, 1), (7, 1, 1)], [False, False]),  # the script may have skipped a step
-            ([(7, 1, 1, False)], [False]),  # the step may run the command in a loop
-        ):
-            place(7, 1, 0)
-            self.preempt(launcher)
-            for each, expected in zip(later, resumed):
-                place(*each)
-                self.assertEqual(self.finish(launcher), ("1", expected), later)
+        self.assert_needs_its_name(give, self.script(f"#!/bin/sh\nexec GUEST $(cat {self.seed})"))
 
     def test_a_file_that_is_only_looked_at_counts(self) -> None:
         self.variables["SEED_FILE"] = str(self.seed)
@@ -178,7 +170,7 @@ class ResumeTest(ClusterTest):
         self.assert_told_apart(give_link, GUEST, self.scratch, "canonical")
 
     def test_a_file_that_is_opened_by_its_path_counts(self) -> None:
-        for how in ("stream", "fopen", "freopen", "openat"):
+        for how in ("stream", "fopen", "freopen", "openat", "linked"):
             with self.subTest(how):
                 self.assert_told_apart(self.seed.write_text, GUEST, self.scratch, how)
 
@@ -219,10 +211,39 @@ class ResumeTest(ClusterTest):
         self.assertEqual(self.finish(*command), ("2", False))
 
     def test_a_file_that_the_job_made_does_not_count(self) -> None:
-        for how in ("scratch", "renamed", "output"):
+        for how in ("scratch", "renamed", "temporary", "output"):
             with self.subTest(how):
                 self.preempt(GUEST, self.scratch, how, "1")
                 self.assertEqual(self.finish(GUEST, self.scratch, how, "1"), ("1", True))
+
+    def test_a_file_that_the_job_looked_at_and_wrote_counts_once_another_changes_it(self) -> None:
+        self.preempt(GUEST, self.scratch, "output", "1")
+        (self.scratch / "made/here/log").write_text("another's")
+        self.assertEqual(self.finish(GUEST, self.scratch, "output", "1"), ("1", False))
+
+    def test_the_settings_of_a_nodes_openssl_do_not_count(self) -> None:
+        settings = self.scratch / "openssl.cnf"
+        settings.write_text("# one node's")
+        self.variables["OPENSSL_CONF"] = str(settings)
+        self.options = ("--machines", "2")
+        self.preempt(GUEST, self.scratch, "word", "1")
+        settings.write_text("# another node's")
+        self.assertEqual(self.finish(GUEST, self.scratch, "word", "1"), ("1", True))
+
+    def test_a_file_that_only_seems_to_be_the_jobs_own_counts(self) -> None:
+        """It is newer than the program, as any may be where a node's clock is slow."""
+
+        def give_late() -> None:
+            eventually("it has started", (self.scratch / "started").exists)
+            self.seed.write_text("1")
+            (self.scratch / "go").mkdir()
+
+        giver = threading.Thread(target=give_late)
+        giver.start()
+        self.preempt(GUEST, self.scratch, "late")
+        giver.join()
+        self.seed.unlink()
+        self.assertEqual(self.finish(GUEST, self.scratch, "late"), ("none", False))
 
     def test_a_file_that_was_there_before_and_has_gone_counts(self) -> None:
         self.seed.write_text("1")

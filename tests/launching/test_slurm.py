@@ -8,6 +8,7 @@ import shlex
 import shutil
 import subprocess
 import tempfile
+import time
 import unittest
 from typing import Any
 
@@ -218,11 +219,58 @@ class LossesTest(SlurmTest):
         self.assertEqual(list((self.home / "saved").iterdir()), [])
 
 
+class BatchNodeTest(SlurmTest):
+    def lose_first_node(self) -> None:
+        self.await_checkpoint()
+        self.lab("kill", "n1").check_returncode()
+
+    def give_it_up(self) -> None:
+        """As Slurm does by itself after SlurmdTimeout."""
+        self.lab("sh", "root", "login", "scontrol update nodename=n1 state=down reason=test").check_returncode()
+
+    def finish(self, folder: str) -> None:
+        self.release()
+        self.assertEqual(self.report(folder)["result"], "42")
+        eventually("every task has left", lambda: not list(self.home.glob("troth-slurm-*")))
+
+    def running(self) -> str:
+        return self.ada("squeue --noheader --states=running --format=%i").stdout
+
+    def test_an_allocation_ends_with_its_job_though_the_batch_scripts_node_died(self) -> None:
+        self.batch(HOLD, "--nodes=3 --no-requeue")
+        self.lose_first_node()
+        self.give_it_up()
+        self.finish("troth-1.0")
+        self.await_end()
+
+    def test_it_ends_if_slurm_notices_only_afterwards(self) -> None:
+        self.batch(HOLD, "--nodes=3 --no-requeue --array=7")
+        self.lose_first_node()
+        self.finish("troth-1_7.0")
+        self.assertEqual(self.running(), "1_7\n")
+        self.give_it_up()
+        self.await_end()
+
+    def test_it_stays_for_another_step(self) -> None:
+        other = "srun --overlap --nodes=1 --nodelist=n3 --mem=1 --no-kill sleep 600"
+        self.batch(HOLD, "--nodes=3 --no-requeue", f"{other} & sleep 2; {SRUN} --overlap")
+        self.lose_first_node()
+        self.give_it_up()
+        self.finish(next(self.home.glob("troth-1.*")).name)
+        for node in ("n2", "n3"):
+            eventually("troth has ended", lambda: not self.lab("sh", "root", node, "pgrep -x troth").stdout)
+        self.assertEqual(self.running(), "1\n")
+
+
 class InputTest(SlurmTest):
     def test_arguments_arrive_as_they_were_given(self) -> None:
         words = ["echo", *awkward_words(random.Random(1))]
         step = self.step(f"-- errand {shlex.join(words)}")
         self.assertEqual(json.loads(step.stdout)["result"], echoed(words), step.stderr)
+
+    def test_the_longest_id_serves_a_job_that_starts_twice(self) -> None:
+        step = self.ada(f"(sleep 4; echo 20 22) | {SRUN} --nodes=2 troth run --id {'x' * 64} -- guest sum")
+        self.assertEqual((step.returncode, step.stdout), (0, "42\n"), step.stderr)
 
     def test_a_pipe_reaches_the_program_however_late_or_long(self) -> None:
         for producer, total in (("sleep 4; echo 20 22", 42), ("sleep 4", 0), ("seq 1000000", 500000500000)):
@@ -264,10 +312,10 @@ class ResumeTest(SlurmTest):
         self.assertEqual(self.finish(job, "--nodes=2 --job-name=fine", SRUN), ("seed fine", False))
         self.assertEqual(self.finish(job, "--nodes=1 --job-name=coarse", SRUN), ("seed coarse", True))
 
-    def test_a_script_resumes_when_its_job_is_requeued(self) -> None:
+    def test_a_script_resumes_by_its_id_when_its_job_is_requeued(self) -> None:
         (self.home / "launch").write_text("#!/bin/sh\nexec guest hold /home/ada/release\n")
         (self.home / "launch").chmod(0o755)
-        number = self.batch("--checkpoint-dir saved -- ./launch", "--nodes=2 --requeue")
+        number = self.batch("--checkpoint-dir saved --id $SLURM_JOB_ID -- ./launch", "--nodes=2 --requeue")
         eventually("it commits", lambda: set(self.home.glob("saved/*/*/*/*/committed")))
         self.ada(f"scontrol requeue {number}").check_returncode()
         eventually("it starts again", (self.home / f"troth-{number}.0-2").exists)
@@ -340,6 +388,19 @@ class TasksTest(SlurmTest):
         output = (self.home / "out").read_text()
         self.assertIn("srun gave 1", output)
         self.assertIn("has been moved or removed", output)
+
+    def test_the_job_outlives_a_short_absence_of_its_folders(self) -> None:
+        self.ada("mkdir work").check_returncode()
+        self.batch(f"{HOLD}; echo srun gave $? >/home/ada/status", "--nodes=2", f"cd work; {SRUN}")
+        eventually("it runs", lambda: list(self.home.glob("work/troth-1.0/output/*.log")))
+        (self.home / "work").rename(self.home / "away")
+        time.sleep(2)
+        self.release()
+        time.sleep(3)
+        (self.home / "away").rename(self.home / "work")
+        self.await_end()
+        self.assertEqual((self.home / "status").read_text(), "srun gave 0\n")
+        self.assertEqual(self.report("work/troth-1.0")["result"], "42")
 
     def test_the_step_ends_if_the_first_task_dies_before_it_has_submitted(self) -> None:
         # It cannot submit while it waits to read an earlier run's note, here a pipe.

@@ -10,6 +10,7 @@ import signal
 import socket
 import subprocess
 import threading
+import time
 from typing import Any
 
 from harness import PATIENCE_SECONDS, eventually
@@ -21,6 +22,8 @@ class Relay:
 
     def __init__(self, server: tuple[str, int]) -> None:
         self.listener = socket.create_server(("127.0.0.1", 0))
+        self.is_open = threading.Event()
+        self.is_open.set()
         self.port = self.listener.getsockname()[1]
         threading.Thread(target=self.carry, args=[server], daemon=True).start()
 
@@ -29,6 +32,7 @@ class Relay:
             with contextlib.suppress(OSError):
                 while True:
                     source = select.select([caller, server], [], [])[0][0]
+                    self.is_open.wait()
                     if not (data := source.recv(65536)):
                         break
                     (server if source is caller else caller).sendall(data)
@@ -94,10 +98,37 @@ class LossTest(SshLab):
         (job,) = self.status()["jobs"]
         self.assertEqual({copy["machine"] for copy in self.wait(job["id"])["result_copies"]}, {"alpha", "beta"})
 
-    def test_hosts_stop_when_the_launcher_has_gone_without_a_word(self) -> None:
+    def relay_sessions(self) -> dict[str, Relay]:
         relays = {name: Relay((ADDRESSES[name], self.port)) for name in ("alpha", "beta")}
         routes = (f"Host {name}\n HostName 127.0.0.1\n Port {relay.port}\n" for name, relay in relays.items())
         self.config.write_text("".join(routes) + self.config.read_text())
+        return relays
+
+    def test_hosts_that_are_cut_off_for_a_while_are_not_given_up(self) -> None:
+        """It lasts longer than ssh waits by default, and than a command waits for a silent cluster."""
+        relays = self.relay_sessions()
+        command = self.start_held()
+        keepers = [pid for pid in self.processes() if self.is_keeper(pid)]
+        self.assertEqual(len(keepers), 2)
+        for relay in relays.values():
+            relay.is_open.clear()
+        for pid in keepers:
+            os.kill(pid, signal.SIGSTOP)
+        time.sleep(90)
+        for pid in keepers:
+            os.kill(pid, signal.SIGCONT)
+        for relay in relays.values():
+            relay.is_open.set()
+        report = self.finish(command)
+        self.assertEqual({copy["machine"] for copy in report["result_copies"]}, {"alpha", "beta"})
+
+    def is_keeper(self, pid: int) -> bool:
+        with contextlib.suppress(OSError):
+            return pathlib.Path(f"/proc/{pid}/cmdline").read_text().split("\0")[1:2] == ["keeper"]
+        return False
+
+    def test_hosts_stop_when_the_launcher_has_gone_without_a_word(self) -> None:
+        relays = self.relay_sessions()
         command = self.start_held()
         command.send_signal(signal.SIGSTOP)  # or it would hang up
         for name in relays:

@@ -115,7 +115,12 @@ long interrupt_a_wait() {
 
 // As a static library may choose its kernels, and as a program may want a setting of the machine's.
 long read_variable(const std::string& name) {
-  return std::getenv(name.c_str()) != nullptr ? 1 : 0;  // NOLINT(concurrency-mt-unsafe)
+  // NOLINTBEGIN(concurrency-mt-unsafe)
+  if (name == "OWN") setenv("OWN", std::to_string(getpid()).c_str(), 1);
+  const bool is_set = std::getenv(name.c_str()) != nullptr;
+  if (name == "FLEETING") unsetenv("FLEETING");
+  // NOLINTEND(concurrency-mt-unsafe)
+  return is_set ? 1 : 0;
 }
 
 troth::future<long> read_everywhere(const std::string& name) {

@@ -94,12 +94,14 @@ class ProcessTest(ClusterTest):
         self.up(1)
         self.environment |= {"MKL_CBWR": "AVX2", "KERNEL": "quick", "HASTE": "quick", long_name: "quick"}
         self.environment |= {"DATABASE": "nearest", "SCRATCH": "/second", "HOSTNAME": "second"}
+        self.environment |= {"FLEETING": "quick", "COLORTERM": "second"}
         self.up(2)
-        for name in ("MKL_CBWR", "KERNEL", "HASTE", long_name):
+        for name in ("MKL_CBWR", "KERNEL", "HASTE", "FLEETING", long_name):
             job = self.troth("submit", "--env", "TROTH_MAY_DIFFER=HASTEN", "--", GUEST, "variable", name).strip()
             self.assertIn(f"${name.replace(long_name, '*')} for the program", self.wait(job, "failed")["error"])
         self.assertEqual(self.run_job(GUEST, "variable", "SCRATCH")["result"], "2")
-        self.run_job(GUEST, "variable", "HOSTNAME")
+        for name in ("HOSTNAME", "COLORTERM", "OWN"):
+            self.run_job(GUEST, "variable", name)
         self.environment["TROTH_MAY_DIFFER"] = "CACHE,DATABASE"
         self.assertEqual(self.run_job(GUEST, "variable", "DATABASE")["result"], "1")
 

@@ -1,5 +1,7 @@
 #include "runtime/node/file_reads.hpp"
 
+#include <pthread.h>
+
 #include <atomic>
 #include <cstdio>
 
@@ -17,6 +19,9 @@ namespace {
 // costs a note.
 constinit std::array<std::atomic<std::uint64_t>, 16384> known{};
 
+constinit std::atomic<bool> is_paused{false};
+constinit pthread_t paused_thread{};
+
 constinit timespec program_began{std::numeric_limits<time_t>::max(), 0};
 
 std::atomic<std::uint64_t>& slot_of(std::uint64_t key) { return known.at(key % known.size()); }
@@ -25,9 +30,37 @@ bool is_known(std::uint64_t key) { return slot_of(key).load() == key; }
 void remember(std::uint64_t key) { slot_of(key).store(key); }
 std::uint64_t key_of(const char* path) { return XXH3_64bits(path, std::strlen(path)); }
 
-bool is_new(const struct stat& file) {
+// For a path that this process has made, though it cannot tell what is in it.
+std::uint64_t maker_key(std::uint64_t name) { return ~name; }
+
+std::uint64_t changer_key(std::uint64_t name) { return ~name - 1; }
+// That many outlines of the path have been noted.
+std::uint64_t looker_key(std::uint64_t name, std::uint64_t count) { return name + count; }
+
+void note_changed(const launch::ReadNotes& notes, const char* path) {
+  const std::uint64_t name = key_of(path);
+  if (!is_known(changer_key(name)) && is_known(looker_key(name, 1))) notes.note_change(path);
+  remember(changer_key(name));
+}
+
+bool is_own(const char* path) {
+  if (is_known(maker_key(key_of(path)))) return true;
+  // mkstemp() and its kin were given this.
+  constexpr std::string_view blanks = "XXXXXX";
+  const std::string_view whole = path;
+  launch::PathBuffer pattern;
+  if (whole.size() < blanks.size() || whole.size() >= pattern.size()) return false;
+  *fmt::format_to(pattern.data(), "{}{}", whole.substr(0, whole.size() - blanks.size()), blanks) = 0;
+  return is_known(maker_key(key_of(pattern.data())));
+}
+
+// `file` is empty if there is none.
+launch::Origin origin_of(const char* path, const struct stat& file) {
+  if (is_own(path)) return launch::Origin::own;
   return std::pair(file.st_ctim.tv_sec, file.st_ctim.tv_nsec) >=
-         std::pair(program_began.tv_sec, program_began.tv_nsec);
+                 std::pair(program_began.tv_sec, program_began.tv_nsec)
+             ? launch::Origin::recent
+             : launch::Origin::outside;
 }
 
 // "" if it is too long.
@@ -61,6 +94,7 @@ void with_outside_path(int folder, const char* path, const auto& visit) {
   if (!notes.counts(path) && descriptor >= 0) path = launch::target_of(descriptor, whole).data();
   if (!notes.counts(path)) return;
   const std::uint64_t name = key_of(path);
+  if ((flags & (O_WRONLY | O_TRUNC | O_EXCL)) != 0 && descriptor >= 0) note_changed(notes, path);
   if ((flags & (O_TRUNC | O_EXCL)) != 0 && descriptor >= 0) remember(name);
   if ((flags & O_ACCMODE) == O_WRONLY || (flags & (O_TRUNC | O_EXCL)) != 0 || is_known(name)) return;
   struct stat file {};
@@ -69,7 +103,8 @@ void with_outside_path(int folder, const char* path, const auto& visit) {
                                           file.st_ctim.tv_sec, file.st_ctim.tv_nsec};
   const std::uint64_t version = XXH3_64bits_withSeed(marks.data(), sizeof marks, name);
   if (is_known(version)) return;
-  notes.note_file(path, descriptor >= 0 ? launch::state_of(descriptor) : launch::absent_file, is_new(file));
+  notes.note_file(path, descriptor >= 0 ? launch::state_of(descriptor) : launch::absent_file,
+                  origin_of(path, file));
   remember(version);
 }
 
@@ -116,8 +151,16 @@ std::optional<launch::ReadNotes> read_notes() {
     const char* const named = variable(launch::reads_variable);
     folder.store(named != nullptr ? named : "");
   }
+  if (is_paused.load() && pthread_equal(paused_thread, pthread_self()) != 0) return std::nullopt;
   const char* const found = folder.load();
   return found != nullptr && *found != 0 ? std::optional(launch::ReadNotes(found)) : std::nullopt;
+}
+
+void without_notes(void (*work)()) {
+  paused_thread = pthread_self();
+  is_paused.store(true);
+  work();
+  is_paused.store(false);
 }
 
 void note_look(int folder, const char* path) {
@@ -125,28 +168,46 @@ void note_look(int folder, const char* path) {
     // No later job can match a file that keeps changing, so a few of its outlines are enough.
     constexpr std::uint64_t most_outlines = 4;
     const std::uint64_t name = key_of(whole);
-    if (is_known(name + most_outlines)) return;
+    if (is_known(looker_key(name, most_outlines))) return;
     const launch::FileState outline = launch::outline_at(whole);
     if (is_known(name ^ (outline << 8))) return;
     struct stat file {};
-    notes.note_look(whole, outline, launch::stat_unseen(whole, file) && is_new(file));
+    launch::stat_unseen(whole, file);
+    notes.note_look(whole, outline, origin_of(whole, file));
     remember(name ^ (outline << 8));
     std::uint64_t count = 1;
-    while (is_known(name + count)) ++count;
-    remember(name + count);
+    while (is_known(looker_key(name, count))) ++count;
+    remember(looker_key(name, count));
+    if (is_known(changer_key(name))) notes.note_change(whole);
   });
 }
 
-void note_new_folder(int folder, const char* path) {
+void note_making(int folder, const char* path) {
   with_outside_path(folder, path, [](const launch::ReadNotes& notes, const char* whole) {
-    if (launch::outline_at(whole) == launch::absent_file) notes.withdraw_look(whole);
+    if (launch::outline_at(whole) != launch::absent_file) return;
+    notes.withdraw_look(whole);
+    remember(maker_key(key_of(whole)));
   });
 }
+
+void note_renaming(int old_folder, const char* old_path, int new_folder, const char* new_path) {
+  bool is_from_outside = false;
+  with_outside_path(old_folder, old_path, [&](const launch::ReadNotes& notes, const char* whole) {
+    is_from_outside = !is_own(whole);
+    struct stat file {};
+    launch::stat_unseen(whole, file);
+    if (is_from_outside) notes.note_file(whole, launch::state_at(whole), origin_of(whole, file));
+  });
+  if (!is_from_outside) note_making(new_folder, new_path);
+  note_change(new_folder, new_path);
+}
+
+void note_change(int folder, const char* path) { with_outside_path(folder, path, note_changed); }
 
 void note_reopening(const char* path, const char* mode) {
-  if (*mode == 'w' || (*mode == 'a' && std::strchr(mode, '+') == nullptr)) return;
+  if (*mode == 'w' || (*mode == 'a' && std::strchr(mode, '+') == nullptr)) return note_change(AT_FDCWD, path);
   with_outside_path(AT_FDCWD, path, [](const launch::ReadNotes& notes, const char* whole) {
-    notes.note_file(whole, launch::state_at(whole), false);
+    notes.note_file(whole, launch::state_at(whole), launch::Origin::outside);
   });
 }
 

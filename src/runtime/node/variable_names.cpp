@@ -5,7 +5,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <cstring>
+#include <map>
 
 #include "base/environment.hpp"
 
@@ -29,6 +29,31 @@ bool is_about_the_machine(const char* name) {
              "PBS_@(ENVIRONMENT|JOB*|MOMPORT|NODE*|O_*|QUEUE|TASKNUM|VNODENUM)", "LSB_@(*HOST*|JOB*|QUEUE)"});
 }
 
+// It belongs to a login, a terminal or a service.
+bool is_about_the_session(const char* name) {
+  return fits(name,
+              {"@(_|SHELL|SHLVL|MAIL|EDITOR|VISUAL|PAGER|STY|TMUX|TMUX_PANE|WINDOWID|XAUTHORITY|KRB5CCNAME)",
+               "@(COLORTERM|NO_COLOR|FORCE_COLOR|CLICOLOR?(_FORCE)|LS_COLORS|COLUMNS|LINES|TERM_PROGRAM*)",
+               "@(INVOCATION_ID|JOURNAL_STREAM|SYSTEMD_EXEC_PID|NOTIFY_SOCKET|MOTD_SHOWN|GPG_TTY)",
+               "@(DBUS|SUDO|VSCODE)_*"});
+}
+
+// As the keeper gave it. What the program has set or unset since follows from that.
+constinit std::map<std::string, std::string>* given_environment = nullptr;  // never destroyed
+
+[[gnu::constructor(101)]] void copy_environment() {
+  given_environment = new std::map<std::string, std::string>;
+  for (char** each = environ; each != nullptr && *each != nullptr; ++each) {
+    const std::string_view entry = *each;
+    given_environment->emplace(entry.substr(0, entry.find('=')), entry.substr(entry.find('=') + 1));
+  }
+}
+
+const char* given_value(const char* name) {
+  const auto found = given_environment->find(name);
+  return found != given_environment->end() ? found->second.c_str() : nullptr;
+}
+
 }  // namespace
 
 bool may_differ(const char* name) {
@@ -36,11 +61,12 @@ bool may_differ(const char* name) {
   if (listed != nullptr && fmt::format(",{},", listed).find(fmt::format(",{},", name)) != std::string::npos)
     return true;
   // Those of Troth and of what it links change no bits.
-  return is_about_the_machine(name) || fits(name, {"@(TROTH|OPENSSL|GLIBCXX)_*"});
+  return is_about_the_machine(name) || is_about_the_session(name) ||
+         fits(name, {"@(TROTH|OPENSSL|GLIBCXX)_*"});
 }
 
 std::string setting_of(const char* name) {
-  const char* const set = variable(name);
+  const char* const set = given_value(name);
   const std::string_view value = set != nullptr ? set : "";
   const bool is_place = value.empty() || value == "." || value.find('/') != std::string_view::npos;
   if (is_place && fits(name, {"*PATH", "*DIR", "*_DIRS", "*_HOME"})) return "a path or unset";
@@ -51,8 +77,7 @@ std::string setting_of(const char* name) {
 
 std::string setting_of_all() {
   std::uint64_t sum = 0;  // their order is chance
-  for (char** each = environ; each != nullptr && *each != nullptr; ++each) {
-    const std::string name(*each, std::strcspn(*each, "="));
+  for (const auto& [name, value] : *given_environment) {
     const std::string setting = name + setting_of(name.c_str());
     if (!may_differ(name.c_str())) sum += XXH3_64bits(setting.data(), setting.size());
   }

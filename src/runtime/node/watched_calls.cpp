@@ -4,6 +4,7 @@
 
 #include <arpa/inet.h>
 #include <dlfcn.h>
+#include <openssl/ssl.h>
 
 #include <atomic>
 
@@ -42,13 +43,33 @@ bool look_in(const Arguments& given) {
   return true;
 }
 
-bool make_folder(const Arguments& given) {
-  note_new_folder(AT_FDCWD, given.text(0));
+bool make(const Arguments& given) {
+  note_making(AT_FDCWD, given.text(0));
   return true;
 }
 
-bool make_folder_in(const Arguments& given) {
-  note_new_folder(given.number(0), given.text(1));
+bool make_in(const Arguments& given) {
+  note_making(given.number(0), given.text(1));
+  return true;
+}
+
+bool move(const Arguments& given) {
+  note_renaming(AT_FDCWD, given.text(0), AT_FDCWD, given.text(1));
+  return true;
+}
+
+bool move_in(const Arguments& given) {
+  note_renaming(given.number(0), given.text(1), given.number(2), given.text(3));
+  return true;
+}
+
+bool erase(const Arguments& given) {
+  note_change(AT_FDCWD, given.text(0));
+  return true;
+}
+
+bool erase_in(const Arguments& given) {
+  note_change(given.number(0), given.text(1));
   return true;
 }
 
@@ -126,8 +147,12 @@ constexpr std::array kinds{
     Kind{look<1>, " __xstat __xstat64 __lxstat __lxstat64 "},
     Kind{look_in<0>, " fstatat fstatat64 statx faccessat readlinkat __readlinkat_chk "},
     Kind{look_in<1>, " __fxstatat __fxstatat64 "},
-    Kind{make_folder, " mkdir "},
-    Kind{make_folder_in, " mkdirat "},
+    Kind{make, " mkdir mkdtemp mkstemp mkstemp64 mkostemp mkostemp64 "},
+    Kind{make_in, " mkdirat "},
+    Kind{move, " rename link "},
+    Kind{move_in, " renameat renameat2 linkat "},
+    Kind{erase, " remove unlink rmdir "},
+    Kind{erase_in, " unlinkat "},
     Kind{reopen, " freopen freopen64 "},
     Kind{open_library, " dlopen "},
     Kind{connect_to, " connect "},
@@ -228,6 +253,8 @@ void note_start_of_job(const launch::Launch& launch) {
   if (!notes) return;
   if (!is_watching || !sees_opens_of_libraries())
     notes->note_unwatched("was linked in a way that hides its calls, as with -static");
+  // The transport's OpenSSL reads each node's own settings.
+  without_notes([] { OPENSSL_init_ssl(OPENSSL_INIT_LOAD_CONFIG, nullptr); });
   auto* const addresses = new std::vector<std::string>;
   for (const launch::Domain& domain : launch.domains) addresses->push_back(domain.address);
   peers = addresses;

@@ -1,0 +1,29 @@
+// What Slurm says of the allocation that this process is in.
+#pragma once
+
+#include "cli/client.hpp"
+
+namespace troth::cli {
+
+[[nodiscard]] std::string slurm_variable(const char* name, const char* otherwise = "");
+
+// JOB, or JOB_INDEX in an array, whose last job's plain id also means the whole array.
+[[nodiscard]] std::string slurm_job_name();
+
+// The words that one of Slurm's commands prints, or none if it fails.
+Names ask_slurm(Names command);
+
+// The nodes that the allocation still has, or none if Slurm does not say.
+[[nodiscard]] Names allocated_nodes();
+
+struct SlurmNode {
+  std::string name;
+  std::string address;  // where its keeper listened
+};
+
+// Slurm holds an allocation until its time limit if the batch script's node has died. If `missing` is that
+// node and is silent, this waits for Slurm to give it up, and then cancels the allocation unless another step
+// runs.
+void end_allocation_if_script_died(const SlurmNode& missing, const std::string& own_node);
+
+}  // namespace troth::cli
