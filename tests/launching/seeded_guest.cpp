@@ -35,6 +35,7 @@ long size_of(const std::filesystem::path& file, const std::string& how) {
   struct stat state {};
   if (how == "early") return size_at_start;
   if (how == "stat") return static_cast<long>(std::filesystem::file_size(file));
+  if (how == "appended") return std::ofstream(file, std::ios::app | std::ios::ate).tellp();
   if (how == "fstatat") fstatat(open(file.parent_path().c_str(), O_PATH), "seed", &state, 0);
   if (how == "dlsym") reinterpret_cast<decltype(&stat)>(dlsym(RTLD_DEFAULT, "stat"))(file.c_str(), &state);
   if (how == "syscall") syscall(SYS_stat, file.c_str(), &state);
