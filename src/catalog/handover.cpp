@@ -6,6 +6,7 @@
 #include <future>
 
 #include "catalog/checked_value.hpp"
+#include "catalog/fork.hpp"
 #include "catalog/replica.hpp"
 
 namespace troth::catalog {
@@ -13,7 +14,6 @@ namespace {
 
 constexpr Duration step_limit = 10s;
 constexpr Duration fetch_limit = 30s;
-constexpr std::size_t remembered_origins = 8;
 
 // On top of those, since a limit that a large catalog cannot meet would fail in the same way for ever.
 Duration time_to_send(std::uintmax_t bytes) {
@@ -152,7 +152,14 @@ Fetched fetch_newest(std::vector<Inventory> sealed, Peers& peers, bool overridde
   throw std::runtime_error("every copy of the catalog is lost or damaged, or is of a newer etcd");
 }
 
-Copy newest_copy(const Handover& plan, const std::vector<Inventory>& sealed, Peers& peers) {
+Fetched newest_copy(const Handover& plan, std::vector<Inventory> sealed, Peers& peers) {
+  // The copy of a fork says nothing of what has happened on this side since they parted.
+  for (Inventory& each : sealed) {
+    const Origin* const origin = parting_of(each.layout, plan.old);
+    if (origin == nullptr || each.era == 0) continue;
+    each.era = origin->era;
+    each.position = {};
+  }
   auto [copy, newest] = fetch_newest(sealed, peers, plan.overridden);
   std::vector<std::string> empty_handed;
   for (const Inventory& each : sealed) {
@@ -180,7 +187,7 @@ Copy newest_copy(const Handover& plan, const std::vector<Inventory>& sealed, Pee
         newest.offer.machine,
         fmt::join(empty_handed.empty() ? std::vector{newest.offer.machine} : empty_handed, " ")));
   }
-  return std::move(copy);
+  return {std::move(copy), newest};
 }
 
 }  // namespace
@@ -209,7 +216,7 @@ Layout hand_over(const Handover& plan, Peers& peers) {
     ++index;
   }
   const auto sealed = json(demand_of_all(peers, plan.staying, "seal", seal)).get<std::vector<Inventory>>();
-  const Copy newest = plan.old.era == 0 ? Copy{} : newest_copy(plan, sealed, peers);
+  const auto [newest, source] = plan.old.era == 0 ? Fetched{} : newest_copy(plan, sealed, peers);
   const Table& table = newest.table;
   if (plan.approve) plan.approve(table);
 
@@ -222,13 +229,15 @@ Layout hand_over(const Handover& plan, Peers& peers) {
               .token = security::random_hex(8),
               .holders = staying,
               .last_alone = plan.old.last_alone,
-              .last_override = plan.old.last_override};
-  if (!plan.overridden) {
-    next.origins = plan.old.origins;
-    if (next.origins.size() == remembered_origins) next.origins.erase(next.origins.begin());
-    // One of revision 0 was not read from etcd.
-    if (newest.layout.revision > 0) next.origins.push_back({newest.layout.token, newest.layout.revision});
+              .last_override = plan.old.last_override,
+.origins = plan.old.origins};
+  if (plan.old.era != 0) {
+    const bool is_of_old = newest.layout.token == plan.old.token;
+    add_origin(next, {plan.old.token, plan.old.era, plan.old.revision,
+                      is_of_old ? source.position : LogPosition(), plan.digest(table.select("", true))});
   }
+  add_forgotten(next, plan.old.forgotten);
+  for (const std::string& machine : plan.lost) add_forgotten(next, {{machine, next.era}});
   std::ranges::copy(offers_in(joining), std::back_inserter(next.holders));
   next.etcd = next.holders.size() >= min_etcd_members;
   if (plan.old.holders.size() == 1) next.last_alone = plan.old.holders.front();

@@ -30,6 +30,8 @@ struct Handover {
   bool optional = false;    // the old era works, so leave it alone unless every newcomer is ready
   bool overridden = false;  // the operator accepts the loss of writes
   std::string leaving;  // one of two mirrors, which is sealed and read, and gives its place to the newcomer
+  std::set<std::string> lost;  // that the operator gave up on, whether voters or not
+  std::function<std::string(const std::vector<Record>&)> digest;  // as in Options
   // Optional. It sees the records before any copy is replaced, and may throw.
   std::function<void(const Table&)> approve;
 };

@@ -14,6 +14,7 @@
 #include <algorithm>
 #include <chrono>
 #include <cstdint>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <string>
 #include <tuple>
@@ -53,12 +54,18 @@ struct Override {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Override, token, era, revision, voters)
 
-// The layout in the copy that an era was founded from.
+// An earlier era, as far as it had come in the copy that the next was founded from.
 struct Origin {
   std::string token;
+  std::uint64_t era = 0;
   std::uint64_t revision = 0;
+  std::pair<std::uint64_t, std::uint64_t> position;  // as in Inventory
+  std::string digest;                                // by Options::digest
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Origin, token, revision)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Origin, token, era, revision, position, digest)
+
+// The machines that the operator has given up, each with the era in which that was.
+using Forgotten = std::map<std::string, std::uint64_t>;
 
 struct Layout {
   std::uint64_t era = 0;       // 0 before there is a catalog
@@ -70,7 +77,8 @@ struct Layout {
   Holder
       last_alone;  // the last machine to be the only holder, whose disk of that time would answer by itself
   Override last_override;
-  std::vector<Origin> origins;  // the latest few, since the operator last accepted a loss
+  std::vector<Origin> origins;  // the latest few, oldest first and with no gaps
+  Forgotten forgotten;          // grows within an era too, by word of mouth
 
   [[nodiscard]] bool newer_than(const Layout& other) const {
     return std::tie(era, token, revision) > std::tie(other.era, other.token, other.revision);
@@ -102,15 +110,6 @@ struct Layout {
            std::cmp_greater_equal(std::ranges::count_if(voters(), unasked), quorum());
   }
 
-  // Whether `machine` holds an era that went on after the point which this one comes from. The disks that
-  // founded it had then all gone back, and that machine may have the only copy of later writes.
-  [[nodiscard]] bool is_disputed_by(const Layout& theirs, const std::string& machine) const {
-    const Holder* const holder = theirs.find(machine);
-    return holder != nullptr && holder->voter && std::ranges::any_of(origins, [&](const Origin& origin) {
-             return origin.token == theirs.token && origin.revision < theirs.revision;
-           });
-  }
-
   // Whether `other` is of the side that the operator gave up, whatever era that had reached.
   [[nodiscard]] bool overrules(const Layout& other) const {
     return std::tie(other.last_override.era, other.last_override.token) <
@@ -122,7 +121,7 @@ struct Layout {
   [[nodiscard]] Version version_base() const { return era << 40U; }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Layout, era, token, revision, etcd, holders, last_alone,
-                                                last_override, origins)
+                                                last_override, origins, forgotten)
 
 // What a machine says of itself in every message.
 struct View {
@@ -134,12 +133,13 @@ struct View {
   bool working = false;   // its etcd has lately answered with a quorum behind it
   bool doubts = false;    // a holder may be about to be removed, or just have been
   std::string trouble;    // why its last seat failed, or its last handover
-  std::string disputant;  // a machine that it has lately heard dispute its layout
+  std::string disputant;  // a machine that it has lately heard dispute the catalog
+  std::string concedes;   // the token of an origin, if its copy has nothing that a fork from there lacks
 
   bool operator==(const View&) const = default;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(View, offer, has_etcd, full, seat, starting, working, doubts,
-                                                trouble, disputant)
+                                                trouble, disputant, concedes)
 
 // MessagePack, because keys and values are any bytes.
 inline std::string encode(const json& message) {

@@ -1,5 +1,6 @@
 #include "catalog/peers.hpp"
 
+#include "catalog/fork.hpp"
 #include "security/credentials.hpp"
 
 namespace troth::catalog {
@@ -29,21 +30,37 @@ Layout Peers::layout() const {
 
 void Peers::adopt(const Layout& layout) {
   const std::scoped_lock lock(mutex_);
+  if (layout.token == layout_.token) add_forgotten(layout_, layout.forgotten);
   if (!layout.newer_than(layout_)) return;
-  const std::string own = own_view_().offer.machine;
-  if (layout.is_disputed_by(layout_, own)) {
-    if (layout.newer_than(disputed_)) disputed_ = layout;
+  const View own = own_view_();
+  if (stands_against(own, layout_, layout)) {
+    if (!layout.newer_than(disputed_)) return;
+    disputed_ = layout;
+    disputed_at_ = now();
+    for (const Holder& holder : layout.voters()) introduced_.insert(contact_of(holder));
+    pace_.quicken();
     return;
   }
-  if (is_rival(layout) || layout_.overrules(layout) ||
-      (layout_.is_bypassed_by(layout) && layout_.find(own) != nullptr)) {
+  const Origin* const fork = fork_between(layout_, layout);
+  const bool conceded = fork != nullptr && fork->token == own.concedes;
+  if (!conceded && (is_rival(layout) || layout_.overrules(layout) ||
+                    (layout_.is_bypassed_by(layout) && layout_.find(own.offer.machine) != nullptr))) {
     if (layout.newer_than(rival_)) rival_ = layout;
     return;
   }
-  layout_ = layout;
+  const Layout before = std::exchange(layout_, layout);
+  if (before.token == layout.token) add_forgotten(layout_, before.forgotten);
   if (layout.era >= disputed_.era) disputed_ = {};
   pace_.quicken();
   for (const Holder& holder : layout.holders) note_contact(holder.machine, holder.contact);
+}
+
+bool Peers::note_forgotten(const std::vector<std::string>& machines) {
+  const std::scoped_lock lock(mutex_);
+  const Forgotten before = layout_.forgotten;
+  for (const std::string& machine : machines) add_forgotten(layout_, {{machine, layout_.era}});
+  pace_.quicken();
+  return layout_.forgotten != before;
 }
 
 bool Peers::is_rival(const Layout& layout) const {
@@ -55,13 +72,34 @@ std::uint64_t Peers::rival_era() const {
   return std::max(rival_.era, disputed_.era);
 }
 
-std::string Peers::heard_disputant() const { return alive(disputant_, other_silence) ? disputant_ : ""; }
+const std::pair<const std::string, Layout>* Peers::find_opponent() const {
+  const auto found = std::ranges::find_if(opponents_, [&](const auto& each) {
+    const auto& [machine, theirs] = each;
+    return alive(machine, other_silence) && stands_against(own_view_(), layout_, theirs) &&
+           stands_against(machines_.at(machine).view, theirs, layout_);
+  });
+  return found == opponents_.end() ? nullptr : &*found;
+}
+
+std::optional<Layout> Peers::opposed() const {
+  const std::scoped_lock lock(mutex_);
+  const auto* const opponent = find_opponent();
+  return opponent == nullptr ? std::nullopt : std::optional(opponent->second);
+}
+
+bool Peers::awaits_opponents() const {
+  const std::scoped_lock lock(mutex_);
+  return disputed_.era != 0 && now() < disputed_at_ + greeting_limit;
+}
+
+std::string Peers::heard_disputant() const {
+  const auto* const opponent = find_opponent();
+  if (opponent == nullptr) return "";
+  return opponent->second.newer_than(layout_) ? own_view_().offer.machine : opponent->first;
+}
 
 std::string Peers::disputant() const {
   const std::scoped_lock lock(mutex_);
-  if (disputed_.era != 0) {
-    if (std::string own = own_view_().offer.machine; disputed_.is_disputed_by(layout_, own)) return own;
-  }
   for (const Holder& holder : layout_.holders) {
     if (alive(holder.machine, other_silence) && !machines_.at(holder.machine).view.disputant.empty())
       return machines_.at(holder.machine).view.disputant;
@@ -192,6 +230,9 @@ std::vector<std::string> Peers::due_greetings() {
     }
     if (!alive(holder.machine, holding ? holder_silence : other_silence)) ++missed;
   }
+  for (const auto& [machine, theirs] : opponents_) {
+    if (alive(machine, other_silence)) offer(contact_of({.machine = machine}), holder_silence);
+  }
   if (misses_last_alone(own.machine)) offer(contact_of(layout_.last_alone), calling_interval / 2);
   // While one holder answers, it has the news and does the searching.
   bool searching =
@@ -259,10 +300,10 @@ void Peers::absorb(const json& envelope) {
   note_contact(sender.view.offer.machine, sender.view.offer.contact);
   Acquaintance& known = machines_[sender.view.offer.machine];
   if (known.process == sender.process && known.sequence > sender.sequence) return;
-  if (const std::string& machine = sender.view.offer.machine; layout_.is_disputed_by(theirs, machine)) {
-    disputant_ = machine;
-  } else if (disputant_ == machine) {
-    disputant_.clear();
+  if (stands_against(sender.view, theirs, layout_)) {
+    opponents_[sender.view.offer.machine] = theirs;
+  } else {
+    opponents_.erase(sender.view.offer.machine);
   }
   if (known.refused || known.view != sender.view || sender.heard - known.heard > other_silence)
     pace_.quicken();
@@ -328,7 +369,11 @@ std::string Peers::answer(const std::string& request, const std::function<json(c
     absorb(message);
     const std::string own = own_view_().offer.machine;
     const auto theirs = message.at("layout").get<Layout>();
-    if (const std::scoped_lock lock(mutex_); is_rival(theirs) || theirs.is_disputed_by(layout_, own))
+    const auto is_opposed = [&] {
+      return stands_against(own_view_(), layout_, theirs) &&
+             (theirs.newer_than(layout_) || stands_against(message.at("view").get<View>(), theirs, layout_));
+    };
+    if (const std::scoped_lock lock(mutex_); is_rival(theirs) || is_opposed())
       throw std::runtime_error("the catalog has gone on elsewhere");
     if (message.value("to", own) != own) throw std::runtime_error("this is " + own);
     return encode(envelope(act(message.at("payload"))));

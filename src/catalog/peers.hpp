@@ -45,8 +45,14 @@ class Peers {
   // catalog must then be handed over past it.
   void adopt(const Layout& layout);
   [[nodiscard]] std::uint64_t rival_era() const;  // the last that was refused for that reason, or 0
-  // "", or a live machine that disputes the catalog (see Layout), which then answers nothing.
+  // "", or a live voter of the older of two forks that stand against each other. Nothing is then answered.
   [[nodiscard]] std::string disputant() const;
+  // The fork that this machine stands against, if a live voter of it does so in turn.
+  [[nodiscard]] std::optional<Layout> opposed() const;
+  // Whether a newer fork has only just been heard of, so that its voters may be about to answer.
+  [[nodiscard]] bool awaits_opponents() const;
+  // Returns whether that is news.
+  bool note_forgotten(const std::vector<std::string>& machines);
 
   void introduce(const std::string& contact);                           // greet it now
   void remind(const std::string& machine, const std::string& contact);  // greet it if a holder is missed
@@ -110,6 +116,7 @@ class Peers {
   void note_contact(const std::string& machine, const std::string& contact);
   [[nodiscard]] bool has_been_left(const std::string& contact) const;
   [[nodiscard]] bool misses_last_alone(const std::string& own) const;
+  [[nodiscard]] const std::pair<const std::string, Layout>* find_opponent() const;
   [[nodiscard]] std::string heard_disputant() const;
   [[nodiscard]] bool is_rival(const Layout& layout) const;
   [[nodiscard]] bool alive(const std::string& machine, Duration silence) const;
@@ -126,8 +133,9 @@ class Peers {
   std::uint64_t sequence_ = 0;
   Layout layout_;
   Layout rival_;
-  Layout disputed_;        // by this machine
-  std::string disputant_;  // the last that was heard
+  Layout disputed_;  // a newer fork, which this machine stands against
+  Instant disputed_at_;
+  std::map<std::string, Layout> opponents_;  // the forks of the machines that stood against it when last heard
   std::map<std::string, Acquaintance> machines_;
   std::map<std::string, Contact> contacts_;
   std::map<std::string, std::string> owners_;  // by contact, the machine that had it, where that is known

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/whole_file.hpp"
+#include "catalog/fork.hpp"
 
 namespace troth::catalog {
 namespace {
@@ -165,6 +166,7 @@ Inventory Replica::seal(std::uint64_t era) {
     if (const std::uintmax_t bytes = std::filesystem::file_size(file, missing); !missing)
       inventory.bytes += bytes;
   }
+  inventory.layout = copy->layout;
   inventory.doubted = failed_recoveries_ >= max_failed_recoveries;
   inventory.position = copy->layout.etcd ? read_log_position(launcher_.data_dir(copy->seat))
                                          : LogPosition{0, copy->table.version};
@@ -195,6 +197,29 @@ Copy Replica::fetch(const std::string& offer) {
     ++failed_recoveries_;
     throw;
   }
+}
+
+void Replica::weigh_against(const Layout& fork) {
+  const Layout layout = peers_.layout();
+  const Origin* const origin = fork_between(layout, fork);
+  if (origin == nullptr) return;
+  const Inventory inventory = seal(layout.era);
+  if (inventory.cut_short) return;
+  if (inventory.era != 0) {
+    const Copy copy = fetch(inventory.offer.seat);
+    // One from before they parted has nothing of this side's.
+    const bool has_parted = copy.layout.token == layout.token || parting_of(copy.layout, fork) != nullptr ||
+                            parting_of(fork, copy.layout) != nullptr;
+    if (!copy.damaged.empty() ||
+        (has_parted && !adds_nothing(options_.digest(copy.table.select("", true)), layout, fork)))
+      return;
+  }
+  {
+    const std::scoped_lock lock(state_mutex_);
+    if (view_.offer.seat != inventory.offer.seat) return;
+    view_.concedes = origin->token;
+  }
+  options_.log("the catalog has gone on from old disks elsewhere, and this copy has nothing that it lacks");
 }
 
 void Replica::found(const Layout& layout, Table table) {
@@ -241,6 +266,7 @@ void Replica::take_seat(const Layout& layout, Table table, bool founder) {
     // In one step, so that nobody sees a machine that neither has the seat nor is about to.
     const std::scoped_lock lock(state_mutex_);
     view_.seat = std::exchange(view_.offer.seat, security::random_hex(8));
+    view_.concedes.clear();
     files_ = std::move(files);
     seated_ = now();
   }
@@ -274,6 +300,7 @@ void Replica::resume_alone() {
   mend_file();
   const std::scoped_lock state_lock(state_mutex_);
   view_.seat = seat;
+  view_.concedes.clear();
   view_.offer.seat = security::random_hex(8);
   files_ = files;
 }

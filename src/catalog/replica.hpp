@@ -26,11 +26,12 @@ struct Inventory {
   std::uintmax_t bytes = 0;            // of its records on the disk
   // If it has no copy: those that it offered, and is known not to have taken.
   std::set<std::string> unused_seats;
+  Layout layout;  // of its copy
 
   [[nodiscard]] auto progress() const { return std::pair(era, position); }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Inventory, offer, has_etcd, era, position, doubted, cut_short,
-                                                reached, bytes, unused_seats)
+                                                reached, bytes, unused_seats, layout)
 
 // Thread-safe. A command that is refused or fails throws.
 // Requires: the threads that call check_seat() live as long as the seat should.
@@ -69,6 +70,9 @@ class Replica {
 
   // The newest layout and records in the copy, while the `offer` that seal() made still stands.
   [[nodiscard]] Copy fetch(const std::string& offer);
+
+  // Gives up any seat. If the copy has nothing that `fork` lacks, View::concedes says so until the next.
+  void weigh_against(const Layout& fork);
 
   // Takes a seat in a new era, or as a learner in the current one. Either replaces the copy.
   void found(const Layout& layout, Table table);

@@ -10,6 +10,7 @@
 #include "catalog/scrubber.hpp"
 #include "catalog/site_catalog.hpp"
 #include "catalog/steward.hpp"
+#include "control/files.hpp"
 
 namespace troth::catalog {
 namespace {
@@ -17,10 +18,24 @@ namespace {
 constexpr Duration holder_tick = 500ms;
 constexpr Duration other_tick = 1s;
 
+std::string digest_of_all(const std::vector<Record>& records) {
+  keeper::Checksum checksum;
+  for (const Record& record : records) checksum.add(encode(json::array({record.key, record.value})));
+  return checksum.blob().hash;
+}
+
 Options completed(Options options) {
   if (!options.log) options.log = [](const std::string&) {};
   if (!options.cluster) options.cluster = [] { return "any"; };
   if (!options.may_create) options.may_create = [] { return true; };
+  if (!options.digest) options.digest = digest_of_all;
+  options.digest = [digest = std::move(options.digest)](const std::vector<Record>& records) {
+    try {
+      return digest(records);
+    } catch (const std::exception&) {
+      return std::string();  // which equals no other
+    }
+  };
   options.dir = std::filesystem::absolute(options.dir);
   return options;
 }
@@ -53,8 +68,10 @@ class OwnCatalog {
         replica_(credentials, options, port_.endpoint(), network, peers_),
         router_(options, network, peers_, replica_),
         steward_(options, network, peers_, replica_) {
-    if (const std::optional<Copy> copy = replica_.load()) peers_.adopt(copy->layout);
     const Notebook::Page remembered = notebook_.page();
+    // A copy that is older than the notebook has been superseded already, even if it is of a fork.
+    if (const std::optional<Copy> copy = replica_.load(); copy && copy->layout.newer_than(remembered.layout))
+      peers_.adopt(copy->layout);
     peers_.adopt(remembered.layout);
     for (const auto& [machine, contact] : remembered.contacts) peers_.remind(machine, contact);
     network.serve(port_.listen(), [this](const std::string& verb, const std::string& body) {
@@ -278,6 +295,13 @@ bool Service::has_holder(const std::string& machine, const std::string& contact)
 
 std::string Service::give_up_on(const std::vector<std::string>& lost, bool force) {
   return parts_->own ? parts_->own->give_up_on(lost, force) : parts_->site->give_up_on(lost, force);
+}
+
+void Service::note_forgotten(const std::vector<std::string>& machines) {
+  if (!parts_->own) return;
+  Peers& peers = parts_->own->peers();
+  if (peers.note_forgotten(machines))
+    (void)peers.ask(peers.layout().holders, "greet", nullptr, now() + Peers::holder_silence);
 }
 
 void Service::vouch_for(const std::vector<Record>& records, Canvass canvass) {

@@ -60,6 +60,8 @@ struct Options {
   std::function<void(const std::string&)> log;  // optional; one line for each event; called from any thread
   // Optional. "", or why the catalog must not go on from those records without the machines that were lost.
   std::function<std::string(const std::vector<Record>&, const std::vector<std::string>& lost)> objection;
+  // Optional. Sums up what must not be lost of those records, and may throw. By default that is all of them.
+  std::function<std::string(const std::vector<Record>&)> digest;
 };
 
 // For `troth status`.
@@ -79,7 +81,7 @@ struct Health {
 [[nodiscard]] std::string last_era(const security::Credentials& credentials,
                                    const std::filesystem::path& dir);
 
-// Every method may be called from any thread. Only those of the stores and give_up_on() wait for others.
+// Every method may be called from any thread. Only those of the stores, give_up_on() and note_forgotten() wait.
 class Service {
  public:
   // Starts listening and returns at once. Throws std::runtime_error if the folder or a port is unusable.
@@ -123,6 +125,10 @@ class Service {
   // against Options::objection, and a later call returns that; otherwise it returns "".
   // A site's etcd is named by an endpoint, and is then taken as it is.
   [[nodiscard]] std::string give_up_on(const std::vector<std::string>& lost, bool force);
+
+  // The operator has given up those machines while the catalog worked. If they return with writes from before
+  // a restore, they do not stop it.
+  void note_forgotten(const std::vector<std::string>& machines);
 
   // Says that these are all the records, and that from now on only this machine writes. If a site's etcd then
   // comes back from a snapshot, what it lacks is written again, provided that no other machine has heard of

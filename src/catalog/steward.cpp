@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "catalog/fork.hpp"
+
 namespace troth::catalog {
 namespace {
 
@@ -42,6 +44,7 @@ void Steward::step() {
   withdraw_if_heard(layout);
   heal(layout);
   if (now() < next_handover_) return;
+  consider_conceding(layout);
   if (layout.era == 0) {
     consider_creating();
   } else {
@@ -62,6 +65,19 @@ void Steward::heal(const Layout& layout) {
   }
   last_healing_ = now();
   if (healer_->step()) last_healing_ = {};
+}
+
+// The newer side keeps its seats, since it goes on as soon as the older concedes or stops.
+void Steward::consider_conceding(const Layout& layout) {
+  const std::optional<Layout> fork = peers_.opposed();
+  if (!fork || weighed_ == layout.token + fork->token || parting_of(*fork, layout) == nullptr ||
+      (layout.newer_than(*fork) && !replica_.view().seat.empty()))
+    return;
+  next_handover_ = now() + max_handover_pause;  // in case the copy cannot be read
+  replica_.weigh_against(*fork);
+  next_handover_ = now();
+  weighed_ = layout.token + fork->token;
+  peers_.hurry();
 }
 
 void Steward::consider_creating() {
@@ -111,7 +127,7 @@ bool Steward::broken(const Layout& layout, const Census& census) const {
 
 void Steward::consider_handover(const Layout& layout) {
   const Waiver waiver = given_up();
-  if (waiver.lost.empty() && !peers_.disputant().empty()) return;
+  if (waiver.lost.empty() && (!peers_.disputant().empty() || peers_.awaits_opponents())) return;
   Census census = count(layout, waiver.lost);
   if (census.active || !census.silent.empty()) era_active_ = now();
   if (!census.silent.empty() || census.staying.empty() ||
@@ -149,7 +165,8 @@ void Steward::consider_handover(const Layout& layout) {
                 .newcomers = newcomers,
                 .optional = growing,
                 .overridden = overridden,
-                .leaving = leaving};
+                .leaving = leaving,
+                .lost = waiver.lost};
   if (overridden && !waiver.forced && options_.objection)
     plan.approve = [&](const Table& table) { approve(table, waiver.lost); };
   run(plan);
@@ -173,7 +190,8 @@ bool Steward::confirm_etcd(const Handover& plan) {
       [](const Answer& answer) { return answer.value && !answer.value->get<bool>(); });
 }
 
-void Steward::run(const Handover& plan) {
+void Steward::run(Handover plan) {
+  plan.digest = options_.digest;
   if (!confirm_etcd(plan)) return;
   // The pause grows while handovers keep coming, whether they fail or their eras do.
   if (now() - next_handover_ > max_handover_pause) handover_pause_ = {};
@@ -233,9 +251,9 @@ std::string Steward::problem() const {
   }
   if (const std::string disputant = peers_.disputant(); !disputant.empty()) {
     return fmt::format(
-        "the catalog went on from old disks, and {0} has writes that it lacks, which may include jobs; to "
-        "lose those, stop {0} and delete its catalog folder; to keep them and lose every job accepted since "
-        "the restore, stop the other holders and `troth forget` them on {0}",
+        "the catalog has two histories, since one went on from old disks, and {0} has writes that it lacks, "
+        "which may include jobs; to lose those, stop {0} and delete its catalog folder; to keep them and lose "
+        "every job that only the other side has, stop that side's holders and `troth forget` them on {0}",
         disputant);
   }
   const Census census = count(layout, given_up().lost);

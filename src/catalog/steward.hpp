@@ -41,12 +41,13 @@ class Steward {
   [[nodiscard]] Waiver given_up() const;
   void withdraw_if_heard(const Layout& layout);
   void heal(const Layout& layout);
+  void consider_conceding(const Layout& layout);
   void consider_creating();
   void consider_handover(const Layout& layout);
   // Whether every machine that would be a member of a new etcd has just been found able to.
   [[nodiscard]] bool confirm_etcd(const Handover& plan);
   void approve(const Table& table, const std::set<std::string>& lost);
-  void run(const Handover& plan);
+  void run(Handover plan);
 
   const Options& options_;
   Network& network_;
@@ -59,6 +60,7 @@ class Steward {
   Instant last_healing_;
   Instant next_handover_;
   Duration handover_pause_{};
+  std::string weighed_;  // the tokens of the last era that was weighed against a fork, and of that
   std::string token_;   // of the era last seen
   Instant era_seen_;    // when it was first seen
   Instant era_active_;  // when it was last seen to be active

@@ -139,7 +139,8 @@ catalog::Options catalog_options(Machine& machine, bool founder) {
       .objection =
           [&machine](const std::vector<catalog::Record>& records, const Names& lost) {
             return Coordinator::objection_to_forgetting(Coordinator::parse(records), lost, machine);
-          }};
+          },
+      .digest = [](const auto& records) { return Coordinator::digest_of(Coordinator::parse(records)); }};
 }
 
 // In the same process, so that a service manager or a lease notices nothing. Returns only if that fails.

@@ -239,7 +239,9 @@ Json Requests::forget(const Json& request) {
   const std::string objection =
       stalled ? catalog_.give_up_on(request.at("machines"), request.value("force", false)) : "";
   if (!objection.empty()) throw Refusal(objection);
-  return coordinate(request);
+  Json answer = coordinate(request);
+  if (answer.empty()) catalog_.note_forgotten(request.at("machines"));
+  return answer;
 }
 
 // A keeper may call itself by another name.

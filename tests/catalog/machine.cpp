@@ -19,6 +19,7 @@ json serve(Service& service, const json& request) {
   if (verb == "commit") return service.store().commit(request.get<Transaction>(), timeout);
   if (verb == "introduce") service.introduce(request.at("contact"));
   if (verb == "give_up_on") (void)service.give_up_on(request.at("machines"), false);
+  if (verb == "note_forgotten") service.note_forgotten(request.at("machines"));
   const Health health = service.health();
   return {{"backend", health.backend}, {"holders", health.holders}, {"problem", health.problem}};
 }

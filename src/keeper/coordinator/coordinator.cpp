@@ -68,6 +68,16 @@ Coordinator::Stored Coordinator::parse(const std::vector<catalog::Record>& recor
   return stored;
 }
 
+std::string Coordinator::digest_of(const Stored& stored) {
+  Checksum checksum;
+  checksum.add(std::to_string(stored.deleted.count));
+  for (const JobRecord& job : stored.jobs) {
+    checksum.add(to_text(Json::array(
+        {job.submission.id, job.submitted_at, has_ended(job.state) ? job.state : "", job.result.hash})));
+  }
+  return checksum.blob().hash;
+}
+
 std::string Coordinator::objection_to_forgetting(const Stored& stored, const Names& machines,
                                                  Machine& asker) {
   const auto goes = [&](const Copy& copy) { return std::ranges::count(machines, copy.machine) > 0; };

@@ -18,6 +18,8 @@ class Coordinator {
     Deletions deleted;
   };
   [[nodiscard]] static Stored parse(const std::vector<catalog::Record>& records);
+  // Sums up what clients may have been told: which jobs there are, and which have ended or been deleted.
+  [[nodiscard]] static std::string digest_of(const Stored& stored);
   // Why forgetting `machines` would lose something, as far as records and the other machines' folders show;
   // or "". For any thread.
   [[nodiscard]] static std::string objection_to_forgetting(const Stored& stored, const Names& machines,

@@ -1,0 +1,68 @@
+#include "catalog/fork.hpp"
+
+namespace troth::catalog {
+namespace {
+
+constexpr std::size_t remembered_origins = 8;
+constexpr std::size_t remembered_forgotten = 64;
+
+const std::string& token_after(const Layout& layout, std::vector<Origin>::const_iterator origin) {
+  return ++origin == layout.origins.end() ? layout.token : origin->token;
+}
+
+bool is_voter(const Layout& layout, const std::string& machine) {
+  const Holder* const holder = layout.find(machine);
+  return holder != nullptr && holder->voter;
+}
+
+bool has_forgotten_since(const Layout& layout, const std::string& machine, const Origin& origin) {
+  const auto found = layout.forgotten.find(machine);
+  return found != layout.forgotten.end() && found->second > origin.era && !is_voter(layout, machine);
+}
+
+}  // namespace
+
+const Origin* parting_of(const Layout& layout, const Layout& other) {
+  for (auto own = layout.origins.begin(); own != layout.origins.end(); ++own) {
+    if (own->token == other.token && own->revision < other.revision) return &*own;
+    const auto theirs = std::ranges::find(other.origins, own->token, &Origin::token);
+    if (theirs != other.origins.end() && token_after(layout, own) != token_after(other, theirs)) return &*own;
+  }
+  return nullptr;
+}
+
+const Origin* fork_between(const Layout& one, const Layout& other) {
+  const Origin* origin = parting_of(one, other);
+  if (origin == nullptr) origin = parting_of(other, one);
+  return origin == nullptr || one.is_bypassed_by(other) || other.is_bypassed_by(one) ? nullptr : origin;
+}
+
+bool stands_against(const View& view, const Layout& own, const Layout& other) {
+  const Origin* const origin = fork_between(own, other);
+  return origin != nullptr && is_voter(own, view.offer.machine) && view.concedes != origin->token &&
+         !has_forgotten_since(other, view.offer.machine, *origin);
+}
+
+bool adds_nothing(const std::string& digest, const Layout& own, const Layout& other) {
+  const Origin* const ours = parting_of(own, other);
+  const Origin* const theirs = parting_of(other, own);
+  if (digest.empty() || theirs == nullptr) return false;
+  return digest == theirs->digest ||
+         (ours != nullptr && digest == ours->digest && ours->position <= theirs->position);
+}
+
+void add_origin(Layout& layout, Origin origin) {
+  if (layout.origins.size() == remembered_origins) layout.origins.erase(layout.origins.begin());
+  layout.origins.push_back(std::move(origin));
+}
+
+void add_forgotten(Layout& layout, const Forgotten& machines) {
+  Forgotten& all = layout.forgotten;
+  for (const auto& [machine, era] : machines) all[machine] = std::max(all[machine], era);
+  std::erase_if(
+      all, [&](const auto& each) { return layout.origins.empty() || each.second <= layout.origins[0].era; });
+  while (all.size() > remembered_forgotten)
+    all.erase(std::ranges::min_element(all, {}, &Forgotten::value_type::second));
+}
+
+}  // namespace troth::catalog
