@@ -12,6 +12,7 @@
 #include <stdexcept>
 
 #include "base/whole_file.hpp"
+#include "catalog/etcd_history.hpp"
 
 namespace troth::catalog {
 namespace {
@@ -58,12 +59,8 @@ struct Meta {
 using Entries = std::map<std::string_view, std::string_view>;
 
 // Everything below throws std::out_of_range at damage.
-void require(bool holds) {
-  if (!holds) throw std::out_of_range("etcd's database is damaged");
-}
-
 std::string_view slice(std::string_view bytes, std::size_t start, std::size_t size) {
-  require(start <= bytes.size() && size <= bytes.size() - start);
+  require_sound(start <= bytes.size() && size <= bytes.size() - start);
   return bytes.substr(start, size);
 }
 
@@ -104,7 +101,7 @@ class Trees {
     if (const std::uint64_t root = load<Bucket>(value, 0).root; root != 0) return read_tree(root);
     Entries entries;
     const std::string_view page = value.substr(sizeof(Bucket));
-    require(read_leaves(page, entries) == page.size());
+    require_sound(read_leaves(page, entries) == page.size());
     return entries;
   }
 
@@ -112,13 +109,13 @@ class Trees {
   // Returns where the last of them ends.
   static std::size_t read_leaves(std::string_view page, Entries& entries) {
     const auto heading = load<Heading>(page, 0);
-    require(heading.kind == leaf_page);
+    require_sound(heading.kind == leaf_page);
     std::size_t end = sizeof(Heading) + heading.count * sizeof(Leaf);
     for (std::size_t index = 0; index < heading.count; ++index) {
       const std::size_t start = sizeof(Heading) + index * sizeof(Leaf);
       const auto leaf = load<Leaf>(page, start);
       const std::string_view key = slice(page, end, leaf.key_bytes);
-      require(start + leaf.offset == end && (entries.empty() || entries.rbegin()->first < key));
+      require_sound(start + leaf.offset == end && (entries.empty() || entries.rbegin()->first < key));
       entries[key] = slice(page, end + key.size(), leaf.value_bytes);
       end += key.size() + leaf.value_bytes;
     }
@@ -127,11 +124,11 @@ class Trees {
 
   // Returns the first key beneath it.
   std::string_view read_page(std::uint64_t number, Entries& entries) {
-    require(number < file_.size() / page_bytes_ && visited_.insert(number).second);
+    require_sound(number < file_.size() / page_bytes_ && visited_.insert(number).second);
     const auto heading = load<Heading>(file_, number * page_bytes_);
     const std::string_view page =
         slice(file_, number * page_bytes_, (heading.further_pages + std::size_t{1}) * page_bytes_);
-    require(heading.page == number && heading.count > 0);
+    require_sound(heading.page == number && heading.count > 0);
     const std::size_t first_key = sizeof(Heading) + heading.count * sizeof(Leaf);
     if (heading.kind != branch_page) {
       read_leaves(page, entries);
@@ -140,7 +137,7 @@ class Trees {
     for (std::size_t index = 0, end = first_key; index < heading.count; ++index) {
       const std::size_t start = sizeof(Heading) + index * sizeof(Branch);
       const auto branch = load<Branch>(page, start);
-      require(start + branch.offset == end &&
+      require_sound(start + branch.offset == end &&
               slice(page, end, branch.key_bytes) == read_page(branch.child, entries));
       end += branch.key_bytes;
     }
@@ -160,25 +157,22 @@ std::uint64_t big_number(std::string_view bytes, std::size_t start) {
   return boost::endian::big_to_native(load<std::uint64_t>(bytes, start));
 }
 
-// No change since the last compaction is missing, and each deletion is of a key that was there.
-void check_history(const Entries& changes, std::uint64_t compacted) {
-  std::set<std::string_view> puts;  // each begins with its key, which is all that a deletion has
-  std::pair<std::uint64_t, std::uint64_t> last{compacted, 0};
-  for (const auto& [name, change] : changes) {
-    const std::pair place{big_number(name, 0), big_number(name, place_start)};
-    if (name.size() == put_name_bytes) puts.insert(change);
-    if (place.first <= compacted) continue;
-    require(place == std::pair(last.first, last.second + 1) ||
-            place == std::pair(last.first + 1, std::uint64_t{0}));
-    last = place;
-    const auto put = puts.lower_bound(change);
-    require(put != puts.end() && put->starts_with(change));
+History history_in(const Entries& changes, Entries notes) {
+  const std::string_view compacted = notes["scheduledCompactRev"];
+  const std::string_view applied = notes["consistent_index"];
+  History history{.compacted = compacted.empty() ? 1 : big_number(compacted, 0),
+                  .applied = applied.empty() ? 0 : big_number(applied, 0)};
+  for (const auto& [name, message] : changes) {
+    history.changes.push_back(
+        {big_number(name, 0), big_number(name, place_start), name.size() != put_name_bytes, message});
   }
+  return history;
 }
 
 }  // namespace
 
-bool may_hide_writes(const std::filesystem::path& database) {
+bool may_hide_writes(const std::filesystem::path& data_dir, bool may_be_bare) {
+  const std::filesystem::path database = data_dir / "member/snap/db";
   const std::string file = std::filesystem::exists(database) ? read_whole_file(database) : "";
   const std::optional<Meta> meta = newest_meta(file);
   if (!meta || meta->transaction <= 1) return false;  // before the first transaction it has no buckets
@@ -186,9 +180,8 @@ bool may_hide_writes(const std::filesystem::path& database) {
     Trees trees(file, meta->page_bytes);
     Entries buckets = trees.read_tree(meta->top.root);
     if (!buckets.contains("key") && !buckets.contains("meta")) return false;
-    Entries notes = trees.read_bucket(buckets["meta"]);
-    const std::string_view compacted = notes["scheduledCompactRev"];
-    check_history(trees.read_bucket(buckets["key"]), compacted.empty() ? 1 : big_number(compacted, 0));
+    check_history(history_in(trees.read_bucket(buckets["key"]), trees.read_bucket(buckets["meta"])), data_dir,
+                  may_be_bare);
     return false;
   } catch (const std::out_of_range&) {
     return true;

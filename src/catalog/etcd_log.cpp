@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "base/whole_file.hpp"
+#include "catalog/protobuf.hpp"
 #include "security/credentials.hpp"
 
 namespace troth::catalog {
@@ -39,30 +40,15 @@ struct Message {
   std::string_view bytes;
 };
 
-std::optional<std::uint64_t> take_number(std::string_view& input) {
-  std::uint64_t number = 0;
-  for (unsigned shift = 0; shift < 64 && !input.empty(); shift += 7) {
-    const auto byte = static_cast<std::uint8_t>(input.front());
-    input.remove_prefix(1);
-    number |= std::uint64_t{byte & 0x7fU} << shift;
-    if (byte < 0x80) return number;
-  }
-  return std::nullopt;
-}
-
 std::optional<Message> parse(std::string_view input) {
   Message message;
   while (!input.empty()) {
-    const auto tag = take_number(input);
-    const auto value = take_number(input);
-    if (!tag || !value) return std::nullopt;
-    if (*tag % 8 == 2 && *value <= input.size()) {
-      message.bytes = input.substr(0, *value);
-      input.remove_prefix(*value);
-    } else if (*tag % 8 == 0 && *tag / 8 < message.number.size()) {
-      message.number.at(*tag / 8) = *value;
+    const std::optional<Field> field = take_field(input);
+    if (!field || (!field->bytes && field->id >= message.number.size())) return std::nullopt;
+    if (field->bytes) {
+      message.bytes = *field->bytes;
     } else {
-      return std::nullopt;
+      message.number.at(field->id) = field->number;
     }
   }
   return message;
@@ -236,6 +222,13 @@ bool is_log_complete(const fs::path& data_dir) {
     if (type == entry_record && end.position.second <= unbroken + 1) unbroken = end.position.second;
   });
   return sound && unbroken == end.position.second;
+}
+
+void for_each_request(const fs::path& data_dir,
+                      const std::function<void(std::uint64_t, std::string_view)>& visit) {
+  scan(data_dir, [&](std::uint64_t type, std::string_view, const Message& data) {
+    if (type == entry_record) visit(data.number[3], data.number[1] == 0 ? data.bytes : "");
+  });
 }
 
 void copy_with_whole_log(const fs::path& data_dir, const fs::path& copy_dir) {

@@ -10,7 +10,9 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <optional>
+#include <string_view>
 #include <utility>
 
 namespace troth::catalog {
@@ -28,6 +30,11 @@ using LogPosition = std::pair<std::uint64_t, std::uint64_t>;
 
 // Whether the log is sound and has every entry from the first, so that etcd needs no database to replay it.
 [[nodiscard]] bool is_log_complete(const std::filesystem::path& data_dir);
+
+// Calls visit(index, request) for each entry. An entry replaces any at its index and beyond. The request of one
+// that changes the members is empty.
+void for_each_request(const std::filesystem::path& data_dir,
+                      const std::function<void(std::uint64_t, std::string_view)>& visit);
 
 // Copies a stopped member's folder, for --force-new-cluster to open. In the copy every entry is committed,
 // and the member and its cluster have identities that nobody has seen.

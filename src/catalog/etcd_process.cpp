@@ -152,7 +152,7 @@ std::string EtcdLauncher::last_words() const {
 }
 
 Copy EtcdLauncher::recover(const Copy& copy, Network& network) const {
-  const bool is_doubtful = may_hide_writes(data_dir(copy.seat) / "member/snap/db");
+  const bool is_doubtful = may_hide_writes(data_dir(copy.seat), !copy.checksummed);
   const auto can_replay = [&] { return is_log_complete(data_dir(copy.seat)); };
   const bool replays = is_doubtful && can_replay();
   std::optional<Copy> recovered = read_back(copy, network, !replays);

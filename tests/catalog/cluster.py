@@ -12,7 +12,7 @@ import tempfile
 import threading
 import time
 import unittest
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -147,12 +147,13 @@ class Machine:
     def list(self, prefix: str, seconds: float = PATIENCE_SECONDS) -> Message:
         return self.process.ask({"verb": "list", "prefix": prefix, "timeout_ms": int(seconds * 1000)})
 
-    def commit(self, versions: dict[str, int], values: dict[str, str], seconds: float) -> Message:
+    def commit(self, versions: dict[str, int], values: Mapping[str, str | None], seconds: float) -> Message:
+        """A value of None erases its key."""
         return self.process.ask(
             {
                 "verb": "commit",
                 "conditions": [{"key": key, "version": version} for key, version in versions.items()],
-                "writes": [{"key": key, "value": value} for key, value in values.items()],
+                "writes": [{"key": key} | ({} if value is None else {"value": value}) for key, value in values.items()],
                 "timeout_ms": int(seconds * 1000),
             }
         )

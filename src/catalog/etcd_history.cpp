@@ -1,0 +1,125 @@
+// Every write is a transaction within a transaction, as EtcdStore composes it. The outer has conditions on a
+// receipt and on the guard. The inner writes that receipt first, with a value that no other write has.
+#include "catalog/etcd_history.hpp"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "catalog/checked_value.hpp"
+#include "catalog/etcd_log.hpp"
+#include "catalog/protobuf.hpp"
+
+namespace troth::catalog {
+namespace {
+
+// The fields of etcd's messages.
+enum ChangeField : std::uint8_t { change_key = 1, change_revision = 3, change_value = 5 };
+enum RequestField : std::uint8_t { request_transaction = 6 };
+enum TransactionField : std::uint8_t { conditions = 1, on_success, on_failure };
+enum ConditionField : std::uint8_t { is_greater = 1, condition_key = 3, condition_revision = 6 };
+enum StepField : std::uint8_t { step_put = 2, step_deletion, step_transaction };
+enum WriteField : std::uint8_t { write_key = 1, write_value };
+
+struct State {
+  std::map<std::string_view, std::uint64_t> revisions;  // of the keys that are there
+  std::string_view last_receipt;
+  std::map<std::string_view, std::vector<std::string_view>> deletions;  // by receipt
+};
+
+// No change since the last compaction is missing, and each deletion is of a key that was there.
+State replay(const History& history) {
+  State state;
+  std::pair<std::uint64_t, std::uint64_t> last{history.compacted, 0};
+  for (const Change& change : history.changes) {
+    const Fields fields(change.message);
+    const std::string_view key = fields.bytes(change_key);
+    const bool is_recent = change.revision > history.compacted;
+    if (is_recent) {
+      const std::pair place{change.revision, change.place};
+      require_sound(place == std::pair(last.first, last.second + 1) ||
+                    place == std::pair(last.first + 1, std::uint64_t{0}));
+      last = place;
+    }
+    if (change.is_deletion) {
+      require_sound(state.revisions.erase(key) > 0 || !is_recent);
+      if (is_recent) state.deletions[state.last_receipt].push_back(key);
+      continue;
+    }
+    require_sound(fields.number(change_revision) == change.revision);
+    state.revisions[key] = change.revision;
+    if (change.place == 0) state.last_receipt = fields.bytes(change_value);
+  }
+  return state;
+}
+
+// A damaged change that is alone under its key is found when it is read, and hides no other.
+void check_shared_keys(const std::vector<Change>& changes, bool may_be_bare) {
+  std::map<std::string_view, std::size_t> counts;
+  std::set<std::string_view> damaged;
+  for (const Change& change : changes) {
+    const Fields fields(change.message);
+    const std::string_view key = fields.bytes(change_key);
+    ++counts[key];
+    if (!change.is_deletion &&
+        !strip_checksum(std::string(key), std::string(fields.bytes(change_value)), may_be_bare))
+      damaged.insert(key);
+  }
+  for (const std::string_view key : damaged) require_sound(counts[key] == 1);
+}
+
+bool allows(const State& state, std::string_view message) {
+  const Fields condition(message);
+  const auto found = state.revisions.find(condition.bytes(condition_key));
+  const std::uint64_t revision = found == state.revisions.end() ? 0 : found->second;
+  const std::uint64_t wanted = condition.number(condition_revision);
+  return condition.number(is_greater) != 0 ? revision > wanted : revision == wanted;
+}
+
+std::string_view receipt_of(const Fields& inner, TransactionField branch) {
+  return inner.message(branch).message(step_put).bytes(write_value);
+}
+
+bool deletes(const Fields& inner, std::string_view key) {
+  return std::ranges::any_of(inner.repeated(on_success), [&](std::string_view step) {
+    return Fields(step).message(step_deletion).bytes(write_key) == key;
+  });
+}
+
+// A write that has been applied has changed its receipt, so its conditions can no longer hold.
+void check_against_log(const State& state, std::uint64_t applied, const std::filesystem::path& data_dir) {
+  std::map<std::uint64_t, bool> marks;  // by index: true for the last write, false for one that is missing
+  for_each_request(data_dir, [&](std::uint64_t index, std::string_view request) {
+    marks.erase(marks.lower_bound(index), marks.end());
+    const Fields outer = Fields(request).message(request_transaction);
+    const Fields inner = outer.message(on_success).message(step_transaction);
+    const std::string_view receipt = receipt_of(inner, on_success);
+    if (receipt.empty() || index > applied) return;
+    if (const auto found = state.deletions.find(receipt); found != state.deletions.end()) {
+      for (const std::string_view key : found->second) require_sound(deletes(inner, key));
+    }
+    if (state.last_receipt == receipt || state.last_receipt == receipt_of(inner, on_failure)) {
+      marks[index] = true;
+    } else if (std::ranges::all_of(outer.repeated(conditions),
+                                   [&](std::string_view each) { return allows(state, each); })) {
+      marks[index] = false;
+    }
+  });
+  // One from before the last write may have come before the guard was there.
+  const auto last_write = std::ranges::find(marks, true, &decltype(marks)::value_type::second);
+  require_sound(std::all_of(last_write == marks.end() ? marks.begin() : last_write, marks.end(),
+                            [](const auto& each) { return each.second; }));
+}
+
+}  // namespace
+
+void require_sound(bool holds) {
+  if (!holds) throw std::out_of_range("etcd's database is damaged");
+}
+
+void check_history(const History& history, const std::filesystem::path& data_dir, bool may_be_bare) {
+  check_shared_keys(history.changes, may_be_bare);
+  check_against_log(replay(history), history.applied, data_dir);
+}
+
+}  // namespace troth::catalog

@@ -1,0 +1,65 @@
+"""Damage that leaves the databases of stopped members well formed."""
+
+import re
+import struct
+import time
+from collections.abc import Callable
+
+from cluster import ClusterTest, Status, wait_until
+
+
+def without_last_revision(database: bytes) -> bytes:
+    """As if the last page were from just before its last transaction, which holds "job c" and a receipt."""
+    contents = bytearray(database)
+    for page in range(0, len(contents), 4096):
+        flags, count = struct.unpack_from("<HH", contents, page + 8)
+        if flags == 2 and count > 2 and b"/job c" in contents[page : page + 4096]:
+            struct.pack_into("<H", contents, page + 10, count - 2)
+    return bytes(contents)
+
+
+class WellFormedDamage(ClusterTest):
+    def write(self, values: dict[str, str | None]) -> None:
+        self.assertEqual(self.machines[0].commit({}, values, 30)["status"], Status.OK)
+
+    def records(self) -> dict[str, str]:
+        listing = self.machines[0].list("job")
+        self.assertEqual(listing["status"], Status.OK, self.machines[0].health())
+        return {record["key"]: record["value"] for record in listing["records"]}
+
+    def setUp(self) -> None:
+        super().setUp()
+        self.wait_for_holders("etcd", self.start_cluster(3))
+
+    def assert_outlives(self, spoil: Callable[[bytes], bytes]) -> None:
+        self.write({"job c": "last"})
+        before = self.records()
+        databases = list(self.root.glob("m*/etcd-*/member/snap/db"))
+        wait_until(lambda: all(b"job c" in each.read_bytes() for each in databases), "all have stored it")
+        time.sleep(0.5)  # for the rest of that commit to the database
+        self.kill_all()
+        for database in databases:
+            sound = database.read_bytes()
+            self.assertTrue(spoil(sound) != sound, "nothing was damaged")
+            database.write_bytes(spoil(sound))
+        for machine in self.machines:
+            machine.start("resume")
+        self.assertEqual(self.records(), before)
+
+    def test_a_write_whose_key_has_become_that_of_a_later_one(self) -> None:
+        self.write({"job a": "first"})
+        self.write({"job b": "second"})
+        self.assert_outlives(lambda database: database.replace(b"/job a", b"/job b"))
+
+    def test_a_deletion_whose_key_has_become_another(self) -> None:
+        self.write({"job a": "first", "job b": "second"})
+        self.write({"job a": None})
+        self.assert_outlives(lambda database: re.sub(rb"(t\n.\w{16}/\w+/job )a", rb"\1b", database, flags=re.S))
+
+    def test_a_wrong_revision_of_the_layout(self) -> None:
+        self.assert_outlives(lambda database: re.sub(rb"(/layout\x10.\x18).", b"\\1\x01", database, flags=re.S))
+
+    def test_a_last_page_from_before_its_last_write(self) -> None:
+        for number in range(3):
+            self.write({"job b": str(number)})
+        self.assert_outlives(without_last_revision)
