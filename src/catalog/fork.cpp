@@ -17,7 +17,7 @@ bool is_voter(const Layout& layout, const std::string& machine) {
 
 bool has_forgotten_since(const Layout& layout, const std::string& machine, const Origin& origin) {
   const auto found = layout.forgotten.find(machine);
-  return found != layout.forgotten.end() && found->second > origin.era && !is_voter(layout, machine);
+  return found != layout.forgotten.end() && found->second > origin.era;
 }
 
 }  // namespace

@@ -238,6 +238,7 @@ Layout hand_over(const Handover& plan, Peers& peers) {
   }
   add_forgotten(next, plan.old.forgotten);
   for (const std::string& machine : plan.lost) add_forgotten(next, {{machine, next.era}});
+  for (const Holder& returned : plan.staying) next.forgotten.erase(returned.machine);
   std::ranges::copy(offers_in(joining), std::back_inserter(next.holders));
   next.etcd = next.holders.size() >= min_etcd_members;
   if (plan.old.holders.size() == 1) next.last_alone = plan.old.holders.front();

@@ -23,6 +23,15 @@ bool is_silent(const keeper::Tls& tls, const std::string& address) {
   }
 }
 
+// What running jobs have spent lately is only in the keepers' memory.
+void record_spending(Client& client) {
+  try {
+    (void)client.try_call("status", {{"jobs", false}, {"current", true}, {"records", true}}, 0s);
+  } catch (const std::runtime_error& error) {
+    remark("troth: the running jobs' latest figures were not recorded: {}\n", error.what());
+  }
+}
+
 // Returns the machines that may be running and did not answer.
 Names stop_remote_keepers(const ClusterAddress& where) {
   Client client = where.connect();
@@ -33,6 +42,8 @@ Names stop_remote_keepers(const ClusterAddress& where) {
   const auto is_up = [](const Json& machine) { return machine.at("state") == "up"; };
   const bool is_sure = !status.contains("again") && status.value("problem", "").empty() &&
                        (std::ranges::all_of(machines, is_up) || has_current_coordinator(client, 0s));
+  const auto works = [](const Json& machine) { return !machine.value("jobs", Names()).empty(); };
+  if (is_sure && std::ranges::any_of(machines, works)) record_spending(client);
   Names running;
   for (Json& machine : machines) {
     if (machine.at("state") == "up") running.push_back(machine.at("name"));

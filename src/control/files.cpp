@@ -7,8 +7,8 @@
 
 #include <fmt/format.h>
 
+#include "control/abandoned_drafts.hpp"
 #include "control/unfinished_files.hpp"
-#include "security/credentials.hpp"
 
 namespace troth::keeper {
 
@@ -63,7 +63,7 @@ Blob Checksum::blob() const {
 }
 
 Draft::Draft(const fs::path& folder)
-    : path_(folder / (".draft-" + security::random_hex(8))), file_(create_unfinished(path_)) {}
+    : path_(new_draft_in(folder)), file_(create_unfinished(path_)) {}
 
 Draft::~Draft() { discard_unfinished(path_); }
 

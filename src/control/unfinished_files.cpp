@@ -21,7 +21,7 @@ struct Unfinished {
   std::atomic<int> signal = 0;
 };
 
-// Never freed, since a signal may come during exit. A keeper has none, so its threads share no lock.
+// Never freed, since a signal may come during exit. A keeper has none.
 std::atomic<Unfinished*> unfinished = nullptr;
 
 void note_signal(int number) {

@@ -6,6 +6,7 @@
 
 #include "control/loop.hpp"
 #include "keeper/config.hpp"
+#include "keeper/store/blob_store.hpp"
 #include "keeper/store/log_folder.hpp"
 
 namespace troth::keeper {
@@ -15,6 +16,7 @@ namespace {
 constexpr const char* standing_file = "standing";
 constexpr const char* provisional_folder = "provisional-results";
 constexpr const char* owners_folder = "owners";
+constexpr char unaccepted_mark = '?';  // after a life
 
 std::string with_checksum(const std::string& line) {
   Checksum checksum;
@@ -60,17 +62,13 @@ Owners read_owners(const fs::path& dir, const std::string& job) {
 void change_owners(const fs::path& dir, const std::string& job, const std::function<void(Owners&)>& change) {
   static std::mutex one_writer;
   const std::lock_guard lock(one_writer);
-  try {
-    const Owners before = read_owners(dir, job);
-    Owners owners = before;
-    change(owners);
-    if (owners.empty()) return discard(owners_file(dir, job));
-    if (owners == before) return;
-    make_private_folder(dir / owners_folder);
-    replace_whole_file(owners_file(dir, job), with_checksum(to_text(owners)));
-  } catch (const std::exception& error) {
-    log_line(error.what());
-  }
+  const Owners before = read_owners(dir, job);
+  Owners owners = before;
+  change(owners);
+  if (owners.empty()) return discard(owners_file(dir, job));
+  if (owners == before) return;
+  make_private_folder(dir / owners_folder);
+  replace_whole_file(owners_file(dir, job), with_checksum(to_text(owners)));
 }
 
 std::pair<std::string, std::string> job_and_hash(const std::string& kept_name) {
@@ -91,6 +89,8 @@ Stray describe(const fs::path& dir, const fs::path& file, std::map<std::string, 
   if (!stray.life.empty()) return stray;
   if (!owners.contains(job)) owners[job] = read_owners(dir, job);
   stray.life = owners[job][hash];
+  stray.is_unaccepted = stray.life.ends_with(unaccepted_mark);
+  if (stray.is_unaccepted) stray.life.pop_back();
   return stray;
 }
 
@@ -117,21 +117,41 @@ std::optional<std::string> life_of_result(const fs::path& file) {
 
 void note_owner(const fs::path& dir, const std::string& job, const std::string& life, const Names& hashes) {
   if (hashes.empty()) return;
+  run_logged([&] {
+    change_owners(dir, job, [&](Owners& owners) {
+      for (const std::string& hash : hashes) owners[hash] = life;
+    });
+  });
+}
+
+void note_unaccepted(const fs::path& dir, const std::string& job, const std::string& life,
+                     const std::vector<Blob>& blobs) {
+  run_logged([&] {
+    change_owners(dir, job, [&](Owners& owners) {
+      for (const Blob& blob : blobs) {
+        // The file may be an accepted job's too.
+        std::string& owner = owners[blob.hash];
+        const bool is_free = owner.empty() ? !is_kept(dir, kept_name(job, blob)) : owner.ends_with(unaccepted_mark);
+        owner = is_free ? life + unaccepted_mark : life;
+      }
+    });
+  });
+}
+
+void note_accepted(const fs::path& dir, const std::string& job, const std::string& life) {
   change_owners(dir, job, [&](Owners& owners) {
-    for (const std::string& hash : hashes) owners[hash] = life;
+    for (auto& [hash, owner] : owners) {
+      if (owner == life + unaccepted_mark) owner = life;
+    }
   });
 }
 
 void forget_owners(const fs::path& dir, const std::set<std::string>& names) {
-  std::map<std::string, Names> by_job;
-  for (const std::string& name : names) {
-    const auto [job, hash] = job_and_hash(name);
-    by_job[job].push_back(hash);
-  }
-  for (const auto& each : by_job) {
-    change_owners(dir, each.first, [&](Owners& owners) {
-      for (const std::string& hash : each.second) owners.erase(hash);
-    });
+  std::set<std::string> jobs;
+  for (const std::string& name : names) jobs.insert(job_and_hash(name).first);
+  for (const std::string& job : jobs) {
+    const auto has_no_file = [&](const auto& each) { return !is_kept(dir, kept_name(job, {each.first})); };
+    run_logged([&] { change_owners(dir, job, [&](Owners& owners) { std::erase_if(owners, has_no_file); }); });
   }
 }
 

@@ -18,7 +18,13 @@ inline constexpr const char* deletions_file = "deleted";
 // Programs, inputs and the results of earlier versions name no life. So the keeper's folder `dir` notes the
 // one that they were last kept for. A failure is only logged, so that a full disk can confirm its copies.
 void note_owner(const fs::path& dir, const std::string& job, const std::string& life, const Names& hashes);
-// Those kept names have no files any more.
+// Before a job is accepted, the note says so, and names every file that is about to be kept. Such files go if
+// a later coordinator does not have the job, whereas an accepted job's stay, since a catalog may have gone back.
+void note_unaccepted(const fs::path& dir, const std::string& job, const std::string& life,
+                     const std::vector<Blob>& blobs);
+// Throws if the disk fails.
+void note_accepted(const fs::path& dir, const std::string& job, const std::string& life);
+// Those kept names may have no files any more.
 void forget_owners(const fs::path& dir, const std::set<std::string>& names);
 
 // What a coordinator says of the kept files. A catalog may have gone back, so its silence proves nothing.
@@ -37,8 +43,9 @@ struct Stray {
   std::string life;  // "" if it is not known
   bool is_result = false;
   std::uint64_t result_files = 0;
+  bool is_unaccepted = false;
 };
-TROTH_JSON(Stray, job, blob, life, is_result, result_files)
+TROTH_JSON(Stray, job, blob, life, is_result, result_files, is_unaccepted)
 
 struct Sorting {
   std::set<std::string> spent;

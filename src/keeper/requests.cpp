@@ -193,6 +193,10 @@ Json Requests::compute(const Json& request) {
     note_deletions(machine_.dir(), request.at("deleted"));
     return Json::object();
   }
+  if (type == "note_accepted") {
+    note_accepted(machine_.dir(), request.at("job"), request.at("life"));
+    return Json::object();
+  }
   if (type == "sound_among") return {{"names", machine_.blobs.sound_among(request.at("names"))}};
   if (type == "deletions") return {{"lives", read_deletions(machine_.dir() / deletions_file).lives}};
   if (type == "forget") return forget(request);
@@ -214,8 +218,12 @@ Json Requests::release(const Json& request) {
     drop_idle_marks(machine_.dir(), request["wanted"]);
     answer = {{"strays", sorting.strays}, {"complete", sorting.complete && removed}};
   }
-  if (request.contains("done") && request.at("boot") == machine_.self.boot)
+  if (request.contains("done") && request.at("boot") == machine_.self.boot) {
     revoke_deletions(machine_.dir(), deleted_at_start_, request["done"], request.at("standing"));
+    answer["knew_deleted"] = read_deletions(machine_.dir() / deletions_file).lives;
+  }
+  if (request.contains("revived"))
+    revoke_deletions(machine_.dir(), {.lives = request["revived"]}, request["revived"], {});
   if (request.contains("deleted")) note_deletions(machine_.dir(), request["deleted"]);
   if (request.contains("standing"))
     note_standing(machine_.dir(), {machine_.identity.id(), request["standing"]});
@@ -301,9 +309,14 @@ Json Requests::keep(const Json& request) {
   }
   const std::string job = request.at("job");
   const std::string life = request.at("life");
+  const bool accepted = request.value("accepted", true);
   Names nameless;
-  const std::shared_ptr<void> ending(nullptr,
-                                     [&](void*) { note_owner(machine_.dir(), job, life, nameless); });
+  if (!accepted) note_unaccepted(machine_.dir(), job, life, blobs);
+  const std::shared_ptr<void> ending(nullptr, [&](void*) {
+    if (accepted) return note_owner(machine_.dir(), job, life, nameless);
+    if (nameless.size() == blobs.size()) return note_unaccepted(machine_.dir(), job, life, blobs);
+    forget_owners(machine_.dir(), {kept_name(job, blobs.front())});
+  });
   try {
     for (const Blob& blob : blobs) {
       const std::string name = plain_name(kept_name(job, blob));
@@ -369,6 +382,10 @@ Json Requests::coordinate(const Json& request) {
     catalog::Health health = catalog_.health();
     std::erase_if(health.holders,
                   [&](const std::string& name) { return std::ranges::count(health.restarted, name) > 0; });
+    // The catalog may not yet have missed a holder that the coordinator has.
+    const auto is_missed = [&](const std::string& name) { return tree_.presence_of(name).state != "up"; };
+    if (health.backend == "etcd" && !health.healing)
+      health.healing = machine_.loop.ask([&] { return tree_.rooted() && std::ranges::any_of(health.holders, is_missed); });
     answer["catalog"] = {{"backend", health.backend},
                          {"holders", health.holders},
                          {"problem", health.problem},

@@ -114,6 +114,18 @@ class RecallTest(KeeperCase):
         self.troth("ready", "--machines", 3)
         self.assert_rejoins(job)
 
+    def test_a_machine_rejoins_although_all_that_it_knew_have_left(self) -> None:
+        for index in range(3):
+            self.keeper(index)
+        self.troth("ready", "--machines", 3)
+        self.kill_machines("m2")
+        for index in (3, 4):
+            self.keeper(index)
+        self.troth("ready", "--machines", 4)
+        self.troth("retire", "m0", "m1")
+        self.keeper(2)
+        self.succeed("ready", "--dir", self.folder("m3"), "--machines", 3, "--timeout", 40)
+
     def test_a_new_cluster_is_founded_there_by_leaving_out_join(self) -> None:
         self.lose_the_founder()
         self.troth("forget", "m0")

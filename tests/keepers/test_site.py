@@ -85,6 +85,57 @@ class GoneBackTest(SiteCase):
         self.assertEqual(self.wait(job)["result"], "kept")
 
 
+class StoppedAfterSnapshotTest(SiteCase):
+    def nightly(self, text: str) -> None:
+        self.wait(self.submit("--say", text, options=("--id", "nightly")))
+
+    def go_on_from_snapshot(self) -> None:
+        self.troth("down")
+        self.site.restart("snapshot")
+        self.succeed("keeper", "--dir", self.folder("m0"), "--detach")
+        eventually("the loss is seen", lambda: "has lost writes" in self.status()["catalog"]["problem"])
+        self.troth("forget", "--force", self.site.url)
+
+    def stop_after_releases(self) -> None:
+        for _ in range(2):  # the second acts on the answer to the first
+            job = self.finish("other")
+            self.troth("delete", job)
+            eventually("files are released", lambda: not list(self.dir.glob(f"machines/*/kept/*/{job}.*")))
+        self.troth("down")
+
+    def test_a_deletion_of_the_ids_earlier_job_does_not_hide_a_result_that_the_snapshot_lacks(self) -> None:
+        self.up(1, *self.site.options)
+        self.nightly("yesterday")
+        self.troth("delete", "nightly")
+        self.site.back_up("snapshot")
+        self.nightly("today")
+        self.go_on_from_snapshot()
+        self.stop_after_releases()
+        self.assertEqual(self.troth("result", "nightly"), "today\n")
+
+        self.troth("up")
+        self.nightly("tomorrow")
+        self.troth("delete", "nightly")
+        self.stop_after_releases()
+        self.assert_refused("was deleted", "result", "--dir", self.dir, "nightly")
+
+    def test_a_deleted_job_that_is_done_again_can_be_read(self) -> None:
+        self.up(1, *self.site.options)
+        job = self.submit_held()
+        self.site.back_up("snapshot")
+        self.release()
+        self.wait(job)
+        self.troth("delete", job)
+        self.release_file.rmdir()
+        self.go_on_from_snapshot()
+        self.await_checkpoint(job, 2)
+        time.sleep(2)  # for the first release
+        self.release()
+        self.wait(job)
+        self.stop_after_releases()
+        self.assertEqual(self.troth("result", job), "hello\n")
+
+
 class LaggardTest(SiteCase):
     def test_a_keeper_that_knows_no_better_does_not_make_the_others_accept_a_snapshot(self) -> None:
         self.up(2, *self.site.options)

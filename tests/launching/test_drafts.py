@@ -55,6 +55,19 @@ class DraftTest(ClusterTest):
             self.interrupt(command, number, self.out)
             self.troth("down")  # the later rounds read the stored copy
 
+    def test_a_killed_commands_drafts_go_at_the_next_and_a_live_ones_stay(self) -> None:
+        job = self.troth("submit", "--", GUEST, "files", *map(str, range(2000))).strip()
+        self.wait(job)
+        fetch = ("result", "--dir", self.dir, job, "--out", self.out)
+        command = self.stop_among_drafts(*fetch)
+        drafts = set(self.drafts(self.out))
+        self.succeed(*fetch)
+        self.assertEqual(set(self.drafts(self.out)), drafts)
+        command.kill()
+        command.wait()
+        self.succeed(*fetch)
+        self.assertEqual(self.drafts(self.out), [])
+
     def test_an_interrupted_trace_leaves_no_drafts(self) -> None:
         job = self.troth("submit", "--trace", "--", BIN / "fib", 22).strip()
         self.wait(job)

@@ -30,6 +30,15 @@ class DepartureTest(CallerCase):
         self.assertEqual(self.addresses().keys(), staying)
         self.nightly()
 
+    def test_ready_waits_until_a_dead_holder_is_replaced(self) -> None:
+        self.up(4)
+        for _ in range(4):
+            victim = max(set(self.settle()) - {self.status()["coordinator"]})
+            self.kill_machines(victim)
+            self.troth("ready", "--machines", 3)
+            self.assertEqual(set(self.status()["catalog"]["holders"]), self.addresses().keys() - {victim})
+            self.troth("up")
+
     def test_every_member_of_etcd_is_retired_at_once(self) -> None:
         self.retire_holders_at_once()
 

@@ -377,6 +377,19 @@ class EvidenceTest(NightlyCase):
         self.troth("up")
         eventually("they are gone", lambda: not self.kept("nightly"))
 
+    def test_the_inputs_of_a_submission_that_was_never_recorded_go(self) -> None:
+        self.up(2)
+        (other,) = {"m0", "m1"} - {self.status()["coordinator"]}
+        (self.folder(other) / "kept/node0").touch()  # so that it can keep no copy
+        with self.start("submit", "--dir", self.dir, "--id", "nightly", *self.scripted()) as submitting:
+            eventually("one machine has them", lambda: self.kept("nightly"))
+            self.kill_machines("m0", "m1")
+            submitting.kill()
+        (self.folder(other) / "kept/node0").unlink()
+        self.troth("up")
+        self.assertEqual(self.status()["jobs"], [])
+        eventually("nothing is left", lambda: not [*self.kept("*"), *self.dir.glob("machines/*/owners/*")])
+
     def test_inputs_with_no_note_of_their_job_go_when_it_has_ended_or_is_deleted(self) -> None:
         self.up()
         jobs = [self.submit_held(), self.submit_held()]

@@ -43,6 +43,17 @@ class OverviewTest(ClusterTest):
         after = eventually("there is a coordinator", lambda: self.job(job).get("life") and self.job(job))
         self.assertGreaterEqual(after["network_bytes"], before)
 
+    def test_down_records_what_a_job_has_spent_since_its_last_checkpoint(self) -> None:
+        self.up(2)
+        job = self.troth("submit", "--no-checkpoints", "--", BIN.parent / "tests/hoarder", 30, self.release_file).strip()
+        eventually("it has spent some", lambda: self.job(job)["network_bytes"] and self.job(job)["cpu_seconds"])
+        before = self.job(job)
+        self.troth("down")
+        self.troth("up")
+        after = self.job(job)
+        for key in ("network_bytes", "cpu_seconds"):
+            self.assertGreaterEqual(after[key], before[key], key)
+
     def test_what_a_job_has_spent_outlasts_a_stop_of_the_whole_cluster(self) -> None:
         self.up(2)
         self.environment["TROTH_CHECKPOINT_MS"] = "500"

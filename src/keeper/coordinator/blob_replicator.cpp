@@ -78,6 +78,32 @@ void BlobReplicator::hint(const std::string& machine) {
   retry_at_ = {};
 }
 
+void BlobReplicator::note_accepted() {
+  charge_.accepted = true;
+  unmark();
+}
+
+// Any later try removes the marks too.
+void BlobReplicator::unmark() {
+  for (const Copy& copy : charge_.copies) {
+    const Roster::Entry* entry = leadership_.roster.find(copy.machine);
+    if (entry == nullptr) continue;
+    ++unmarkings_;
+    const auto conclude = lifetime_.bind([this](bool answered) {
+      --unmarkings_;
+      complete_ = complete_ && answered;
+      leadership_.wake();
+    });
+    in_background([caller = leadership_.machine.caller, address = entry->report.member.address,
+                   request = Json{{"job", charge_.job}, {"life", charge_.life}}, conclude] {
+      bool answered = false;
+      const std::shared_ptr<void> ending(nullptr, [&](void*) { conclude(answered); });
+      caller.call(address, "note_accepted", request, call_timeout);
+      answered = true;
+    });
+  }
+}
+
 void BlobReplicator::doubt(Names hints) {
   complete_ = false;
   conditions_.clear();
@@ -160,11 +186,13 @@ void BlobReplicator::advance() {
                      {"stamp", leadership_.next_stamp()},
                      {"is_result", charge_.is_result},
                      {"provisional", charge_.is_result && charge_.copies.empty() && wanted > 1},
+                     {"accepted", charge_.accepted},
                      {"reread", must_reread_ || is_last_copy},
                      {"copies", charge_.is_result && wanted == 1 ? 2 : 1}};
   try_ = std::make_shared<Try>();
   try_->candidates = candidates(having);
   try_->rereads = must_reread_;
+  try_->marks = !charge_.accepted;
   tried_version_ = leadership_.roster.version();
   const auto doubt_sources = lifetime_.bind([this, having] {
     for (const std::string& name : having) leadership_.roster.examine(name);
@@ -232,7 +260,8 @@ BlobReplicator::Outcome BlobReplicator::place(const Caller& caller, Try& progres
 }
 
 void BlobReplicator::on_outcome(const Outcome& outcome, std::size_t wanted) {
-  if (std::exchange(try_, nullptr)->rereads) {
+  const std::shared_ptr<Try> ended = std::exchange(try_, nullptr);
+  if (ended->rereads) {
     must_reread_ = false;
     reread_version_ = tried_version_;
   }
@@ -263,6 +292,7 @@ void BlobReplicator::on_outcome(const Outcome& outcome, std::size_t wanted) {
       lacking.push_back(copy.machine);
   }
   charge_.lacking = std::move(lacking);
+  if (ended->marks && charge_.accepted) unmark();
   leadership_.wake();
 }
 

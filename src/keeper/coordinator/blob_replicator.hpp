@@ -15,6 +15,7 @@ class BlobReplicator {
     std::vector<Copy> copies;
     Names hints;    // other machines that may have the blobs
     Names lacking;  // those of `copies` that have been found without them
+    bool accepted = true;  // otherwise holders mark their copies, which then go if no catalog has the job
   };
 
   BlobReplicator(Leadership& leadership, Charge charge);
@@ -23,6 +24,9 @@ class BlobReplicator {
   void advance();
   // `machine` may have the blobs.
   void hint(const std::string& machine);
+  // Has the holders remove their marks. Wakes the coordinator when they have answered, or failed to.
+  void note_accepted();
+  [[nodiscard]] bool is_marked_unaccepted() const { return unmarkings_ > 0; }
   // Some machine could not find the blobs, so check them again, and also look in `hints`.
   void doubt(Names hints);
 
@@ -64,6 +68,7 @@ class BlobReplicator {
   struct Try {
     std::vector<Candidate> candidates;
     bool rereads = false;
+    bool marks = false;
     std::atomic<std::size_t> asking = 0;
     std::atomic<bool> abandoned = false;
     Instant began = now();
@@ -73,6 +78,7 @@ class BlobReplicator {
   static Outcome place(const Caller& caller, Try& progress, const Json& request, std::size_t wanted,
                        const Action& doubt_sources);
   void watch_try();
+  void unmark();
   [[nodiscard]] bool is_leaving(const std::string& machine) const;
   [[nodiscard]] std::string condition_of(const std::string& machine) const;
   [[nodiscard]] bool is_confirmed(const std::string& machine) const;
@@ -90,6 +96,7 @@ class BlobReplicator {
   std::string lost_hash_;
   std::string problem_;
   bool must_reread_ = false;
+  unsigned unmarkings_ = 0;  // under way
   std::uint64_t tried_version_ = 0;   // of the roster, when the latest try began
   std::uint64_t reread_version_ = 0;  // the same, for the latest that has reread the copies
   std::size_t turn_ = 0;              // how many machines the tries that failed have gone through

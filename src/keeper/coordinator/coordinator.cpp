@@ -253,6 +253,10 @@ void Coordinator::handle(const Json& request, const Reply& reply) {
   const std::string type = request.at("type");
   if (type == "status" && request.value("census", false))
     return reply({{"up", roster_.count_settled()}, {"problem", catalog_problem()}});
+  if (type == "status" && request.value("records", false)) {
+    advance();
+    for (const auto& [sequence, job] : active_) job->save_spending();
+  }
   if (type == "status" && request.value("current", false)) return reply_if_current(status(request), reply);
   if (type == "status") return reply(status(request));
   if (type == "submit") return submit(request, reply);
@@ -443,7 +447,8 @@ void Coordinator::answer_waiters() {
     const auto found = jobs_.find(waiter.job);
     if (found == jobs_.end() || found->second->record().life != waiter.life) return true;
     const Job& job = *found->second;
-    if (!(waiter.for_end ? job.ended() : job.accepted()) && now() < waiter.since + 400ms) return false;
+    const bool has_come = waiter.for_end ? job.ended() : job.accepted() && !job.is_telling_holders();
+    if (!has_come && now() < waiter.since + 400ms) return false;
     waiter.reply(summary_of(job));
     return true;
   });

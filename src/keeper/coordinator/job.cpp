@@ -25,7 +25,7 @@ std::string describe_blob(const Submission& submission, const std::string& hash)
 
 constexpr Duration sighting_patience = 15s;
 constexpr Duration tally_period =
-    30s;  // of what a job has spent, a stop of the whole cluster loses this much
+    30s;  // of what a job has spent, a crash of the whole cluster loses this much
 
 // A machine that is lost drops out of the sums before its attempt stops, but what it spent stays spent.
 Tally with_spent_of(const Tally& earlier, Tally tally) {
@@ -62,7 +62,7 @@ Job::Job(Leadership& leadership, JobRecord record, bool accepted)
   }
   inputs_.emplace(leadership,
                   BlobReplicator::Charge{
-                      id, record_.life, kept_blobs(record_), false, record_.copies, {}, record_.lacking});
+                      id, record_.life, kept_blobs(record_), false, record_.copies, {}, record_.lacking, accepted});
   resumes_finishing_ = !record_.result_figures.is_null();
   looks_until_ = now() + sighting_patience;
   std::string stopped_because;
@@ -106,11 +106,15 @@ void Job::save(Action then) {
             lifetime_.bind([this, written = record_, then = std::move(then)] {
               --writes_;
               saved_ = written;
-              accepted_ = true;
+              if (!std::exchange(accepted_, true) && inputs_) inputs_->note_accepted();
               if (ended() && report_.empty()) pack_report();
               if (then) then();
               leadership_.wake();
             }));
+}
+
+void Job::save_spending() {
+  if (record_.attempts > 0 && !has_ended(record_.state)) save();
 }
 
 void Job::pack_report() {

@@ -26,6 +26,8 @@ class Job {
   // Has its files checked and copied, if that is due. advance() does the same for a job that needs them now.
   void repair();
   void cancel();
+  // Writes what its attempts have spent so far.
+  void save_spending();
   void look_for_files_on(const std::string& machine) { inputs_->hint(machine); }
 
   [[nodiscard]] bool wants_machines() const;
@@ -37,6 +39,8 @@ class Job {
   [[nodiscard]] bool accepted() const { return accepted_; }
   [[nodiscard]] bool ended() const { return has_ended(saved_.state); }
   [[nodiscard]] bool is_copying_inputs() const { return inputs_->is_copying(); }
+  // The machines that have its inputs are yet to hear that it is accepted.
+  [[nodiscard]] bool is_telling_holders() const { return inputs_ && inputs_->is_marked_unaccepted(); }
   [[nodiscard]] bool may_be_dropped() const { return !accepted_ && writes_ == 0; }
   // It is accepted and has never run, so nothing happens to it until it is started or cancelled.
   [[nodiscard]] bool is_dormant() const {

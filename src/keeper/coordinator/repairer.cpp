@@ -54,24 +54,45 @@ void Repairer::release_files() {
 void Repairer::note_superseded() {
   // A job that was accepted while a release was on its way is unknown to that release.
   std::erase_if(lost_, [this](const auto& each) {
-    const auto& [life, id] = each;
-    return deleted_.lives.contains(life) || (jobs_.contains(id) && jobs_.at(id)->record().life == life);
+    const auto& [life, lost] = each;
+    return deleted_.lives.contains(life) ||
+           (jobs_.contains(lost.id) && jobs_.at(lost.id)->record().life == life);
   });
-  for (const auto& [life, id] : lost_) {
-    if (jobs_.contains(id) || std::ranges::count(deleted_.latest_ids, id) > 0) superseded_.insert(life);
+  for (const auto& [life, lost] : lost_) {
+    const bool only_forerunner = !lost.forerunner.empty() && latest_deleted(lost.id) == lost.forerunner;
+    if (jobs_.contains(lost.id) || (std::ranges::count(deleted_.latest_ids, lost.id) > 0 && !only_forerunner))
+      superseded_.insert(life);
   }
 }
 
-// For a file whose life is not known, or never reached the catalog because its job was submitted again.
+std::string Repairer::latest_deleted(const std::string& id) const {
+  const auto found = deleted_.latest_lives.find(id);
+  return found == deleted_.latest_lives.end() ? "" : found->second;
+}
+
+// A catalog that has gone back to before a job's deletion may finish that job again.
+Lives Repairer::take_revived(Told& told) const {
+  Lives done;
+  std::erase_if(told.revived, [&](const auto& each) {
+    const auto& [life, id] = each;
+    if (deleted_.lives.contains(life) || !jobs_.contains(id)) return true;
+    if (jobs_.at(id)->record().state == "done") done.add(life);
+    return jobs_.at(id)->ended();
+  });
+  return done;
+}
+
+// For a file whose life is not known, or never reached the catalog.
 bool Repairer::is_spent(const Stray& stray) const {
   const std::string& hash = stray.blob.hash;
   const bool deleted = stray.is_result ? std::ranges::count(deleted_.old_results, hash) > 0
                                        : std::ranges::count(deleted_.latest_ids, stray.job) > 0;
   if (stray.life.empty() && deleted) return true;
-  if (const auto later = deleted_.latest_lives.find(stray.job);
-      !stray.is_result && later != deleted_.latest_lives.end() && began_before(stray.life, later->second))
+  if (const std::string later = latest_deleted(stray.job);
+      !stray.is_result && !later.empty() && began_before(stray.life, later))
     return true;
   const auto found = jobs_.find(stray.job);
+  if (stray.is_unaccepted && (found == jobs_.end() || found->second->record().life != stray.life)) return true;
   if (found == jobs_.end() || !found->second->accepted()) return false;
   const JobRecord& record = found->second->record();
   if (!stray.life.empty() && !began_before(stray.life, record.life)) return false;
@@ -147,6 +168,7 @@ std::vector<Repairer::Release> Repairer::due_releases() {
       for (const std::string& life : superseded_) gone.lives.add(life);
       request["deleted"] = gone;
     }
+    if (const Lives revived = take_revived(told); !revived.runs.empty()) request["revived"] = revived;
     if (entry.report.keeps_files && std::exchange(told.version, version_) != version_) {
       Names wanted;
       for (const auto& [id, job] : jobs_) job->list_kept(name, wanted);
@@ -172,12 +194,22 @@ std::vector<Repairer::Release> Repairer::due_releases() {
 
 // `answer` is null if there was none.
 void Repairer::note_answer(const std::string& machine, const Json& answer) {
-  if (answer.is_null()) told_.erase(machine);
-  if (!answer.contains("strays")) return;
+  if (answer.is_null()) return (void)told_.erase(machine);
   Told& told = told_.at(machine);
+  if (answer.contains("knew_deleted")) {
+    told.knew_deleted = answer["knew_deleted"];
+    for (const auto& [id, job] : jobs_) {
+      if (told.knew_deleted.contains(job->record().life)) told.revived[job->record().life] = id;
+    }
+  }
+  if (!answer.contains("strays")) return;
   told.strays = answer["strays"].get<std::vector<Stray>>();
   for (const Stray& stray : *told.strays) {
-    if (stray.is_result && !stray.life.empty()) lost_[stray.life] = stray.job;
+    if (!stray.is_result || stray.life.empty()) continue;
+    // Terms go back with the catalog, so the order of lives alone proves nothing.
+    const std::string other = latest_deleted(stray.job);
+    const bool came_first = !other.empty() && began_before(other, stray.life) && told.knew_deleted.contains(other);
+    lost_.try_emplace(stray.life, Lost{stray.job, came_first ? other : ""});
   }
   if (!answer.at("complete") || !spent_among(told).empty()) told.version = 0;
 }

@@ -33,6 +33,13 @@ class Repairer {
     std::uint64_t version = 0;
     std::uint64_t deletions = 0;
     std::optional<std::vector<Stray>> strays;  // as it last answered
+    Lives knew_deleted;                        // before it had heard from this coordinator
+    std::map<std::string, std::string> revived;  // the ids of those that the catalog has, by life
+  };
+  // A job that the catalog lacks, and whose result remains.
+  struct Lost {
+    std::string id;
+    std::string forerunner;  // a deleted life of that id which is known to have come before it, or ""
   };
   struct Release {
     std::string machine;
@@ -45,6 +52,8 @@ class Repairer {
   [[nodiscard]] Lives done_lives() const;
   [[nodiscard]] bool is_spent(const Stray& stray) const;
   [[nodiscard]] Names spent_among(const Told& told) const;
+  [[nodiscard]] Lives take_revived(Told& told) const;
+  [[nodiscard]] std::string latest_deleted(const std::string& id) const;
   void note_superseded();
   void note_answer(const std::string& machine, const Json& answer);
   void send(const std::vector<Release>& releases);
@@ -56,8 +65,7 @@ class Repairer {
   std::optional<std::string> last_visited_ = "";  // none between rounds
   std::set<std::string> busy_;
   std::map<std::string, Told> told_;
-  std::map<std::string, std::string>
-      lost_;  // by life: the ids of jobs that the catalog lacks, and whose results remain
+  std::map<std::string, Lost> lost_;  // by life
   std::set<std::string> superseded_;  // those lives whose id another job has had since
   std::string last_told_;
   std::uint64_t version_ = 1;  // grows when some kept files are no longer wanted

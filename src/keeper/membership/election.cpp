@@ -22,6 +22,7 @@ constexpr Timeout later_hello_timeout = 2s;
 constexpr std::size_t witnesses = 3;
 constexpr unsigned max_relay_hops = 4;
 constexpr unsigned max_claims = 20;
+constexpr unsigned max_overthrows = 3;  // bids on one verdict, since the bidder is out of the tree meanwhile
 // Keepers that hold no part of the catalog stand only after this many tries, to spare it a crowd.
 constexpr unsigned outsiders_failures = 10;
 constexpr Duration outsiders_delay = 3s;  // or this long, if the catalog answers them
@@ -39,6 +40,15 @@ bool needs_greeting(const Machine& machine) {
 
 void throw_if_expelled(const Json& answer) {
   if (answer.contains("expelled")) throw Expelled(answer["expelled"].get<std::string>());
+}
+
+// A keeper may exit before it has asked for the result, so the thread is not one that must be joined.
+template <class Work>
+auto begin_in_background(Work work) {
+  const auto task = std::make_shared<std::packaged_task<decltype(work())()>>(std::move(work));
+  auto result = task->get_future();
+  in_background([task] { (*task)(); });
+  return result;
 }
 
 }  // namespace
@@ -322,7 +332,7 @@ bool Election::attach_elsewhere(Timeout timeout) {
   for (const std::string& address : addresses) {
     // One that was down may be back, but must not hold up every election if it is not.
     const bool was_down = machine_.loop.ask([&] { return tree_.is_down(address); });
-    hearing.push_back(std::async(std::launch::async, [&, limit = was_down ? hasty_timeout : timeout] {
+    hearing.push_back(begin_in_background([this, address, limit = was_down ? hasty_timeout : timeout] {
       try {
         return Connection(machine_.tls, address, limit).call("ping").value("hears_coordinator", false);
       } catch (const NetworkError&) {
@@ -359,7 +369,10 @@ void Election::follow(const std::shared_ptr<Connection>& parent, const std::stri
   failures_ = yields_left_ = 0;
   guide_.clear();
   cut_off_since_.reset();
-  std::future<Loss> link = std::async(std::launch::async, [&] { return tree_.follow_parent(parent); });
+  std::future<Loss> link = begin_in_background([this, parent] { return tree_.follow_parent(parent); });
+  const std::shared_ptr<void> one_link_at_a_time(nullptr, [&](void*) {
+    if (link.valid()) link.wait();
+  });
   // A coordinator that is cut off from the catalog can do nothing. Replace it if the catalog answers here.
   for (unsigned ailing = 0; link.wait_for(1s) != std::future_status::ready;) {
     keep_up(address);
@@ -460,7 +473,6 @@ void Election::stand() {
   machine_.abstaining = false;
   remote_ = false;
   catalog_.set_aloof(false);
-  overthrow_ = false;
   const std::uint64_t term =
       std::max(leader_.term, machine_.loop.ask([&] { return tree_.version().term; })) + 1;
   const Member& self = machine_.self;
@@ -475,9 +487,11 @@ void Election::stand() {
   for (unsigned tries = 1; outcome.status == Status::conflict && tries < max_claims; ++tries) {
     if (const Leader rival = leader_;
         !read_leader() || leader_.term != rival.term || leader_.boot != rival.boot)
-      return;
+      break;
     outcome = claim();
   }
+  // The fault that made the coordinator unfit may well keep the catalog from answering at once.
+  if (outcome.status == Status::ok || failures_ >= max_overthrows) overthrow_ = false;
   if (outcome.status != Status::ok) return;
   record.version = outcome.version;
   const catalog::Listing listing = catalog_.store().list("", listing_limit_);

@@ -1,12 +1,60 @@
 #include "keeper/membership/recall.hpp"
 
+#include <thread>
+
 namespace troth::keeper {
 
 using namespace std::chrono_literals;
 
+namespace {
+
+constexpr Duration absent_pause = 500ms;
+constexpr Duration straying_patience = 5s;
+
+}  // namespace
+
 void Recall::tick(const std::set<std::string>& founders) {
   for (const std::string& founder : founders) call_if_due(founder, true);
   if (!machine_.config.join.empty()) call_if_due(machine_.config.join.front(), false);
+  if (!machine_.uses_site_etcd()) call_next_absent();
+}
+
+void Recall::say_hello(const std::string& address, bool forgotten) const {
+  const Member& self = machine_.self;
+  Connection(machine_.tls, address, 1s)
+      .call("hello",
+            {{"name", self.name}, {"boot", self.boot}, {"contact", catalog_.contact()}, {"forgotten", forgotten}});
+}
+
+bool Recall::is_astray(const std::string& name, const std::string& address) const {
+  const Json answer = Connection(machine_.tls, address, 1s).call("ping");
+  return answer.at("name") == name && answer.at("cluster") == machine_.identity.id() &&
+         !answer.at("hears_coordinator");
+}
+
+void Recall::call_next_absent() {
+  if (now() < next_absent_.load()) return;
+  next_absent_ = now() + absent_pause;
+  const auto& board = tree_.board().get_ref<const Json::object_t&>();
+  const auto entry = std::find_if(board.upper_bound(last_absent_), board.end(), [](const auto& each) {
+    return each.first.starts_with(member_prefix) && each.second.at("state") == "down";
+  });
+  last_absent_ = entry == board.end() ? "" : entry->first;
+  if (entry == board.end()) return;
+  next_absent_ = Instant::max();
+  in_background([this, name = last_absent_.substr(last_absent_.find('/') + 1),
+                 address = entry->second.at("address").get<std::string>()] {
+    Duration pause = absent_pause;
+    const std::shared_ptr<void> ending(nullptr, [&](void*) { next_absent_ = now() + pause; });
+    try {
+      if (!is_astray(name, address)) return;
+      // If this cluster is a copy, that may be the original's machine, which soon finds its own coordinator.
+      std::this_thread::sleep_for(straying_patience);
+      if (is_astray(name, address)) say_hello(address, false);
+    } catch (const NetworkError& error) {
+      if (error.cause() == NetworkError::Cause::stranger) pause = 10s;  // it logs each call
+    }
+  });
 }
 
 void Recall::call_if_due(const std::string& founder, bool even_if_forgotten) {
@@ -22,12 +70,7 @@ void Recall::call_if_due(const std::string& founder, bool even_if_forgotten) {
       const std::set<std::string> states = machine_.loop.ask([&] { return tree_.states_at(address); });
       forgotten = states.empty();
       if (forgotten ? !even_if_forgotten : !states.contains("down")) return;
-      const Member& self = machine_.self;
-      Connection(machine_.tls, address, 1s)
-          .call("hello", {{"name", self.name},
-                          {"boot", self.boot},
-                          {"contact", catalog_.contact()},
-                          {"forgotten", forgotten}});
+      say_hello(address, forgotten);
     } catch (const NetworkError& error) {
       // Another cluster has the address now, and logs each call.
       if (forgotten && error.cause() == NetworkError::Cause::stranger) pause = 1min;

@@ -1,7 +1,8 @@
-// A coordinator's calls to the machine that founded the cluster, while that is down or forgotten.
+// A coordinator's calls to machines that may be unable to find it.
 //
 // Every machine's --join names the founder first, and so does the founder's own. If it returns with an empty
-// disk it knows no other address, and would wait to found a second cluster.
+// disk it knows no other address, and would wait to found a second cluster. So it is called while it is down or
+// forgotten. Any other may know only machines that have left since, so those that are down are called in turn.
 #pragma once
 
 #include "catalog/service.hpp"
@@ -20,11 +21,17 @@ class Recall {
 
  private:
   void call_if_due(const std::string& founder, bool even_if_forgotten);
+  void call_next_absent();
+  // These two block.
+  [[nodiscard]] bool is_astray(const std::string& name, const std::string& address) const;
+  void say_hello(const std::string& address, bool forgotten) const;
 
   Machine& machine_;
   Tree& tree_;
   catalog::Service& catalog_;
   std::map<std::string, std::atomic<Instant>> next_calls_;
+  std::string last_absent_;  // its key on the board
+  std::atomic<Instant> next_absent_{};
 };
 
 }  // namespace troth::keeper
