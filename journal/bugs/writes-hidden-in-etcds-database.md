@@ -24,4 +24,19 @@ It would also make all writers conflict, and cover nothing that earlier versions
 
 **Cost.** Each copy's database is read once more at a handover. No format changes.
 
-**Left.** Damage that leaves a well-formed file, such as an earlier version of the last page, is found only by comparing copies.
+## Damage that leaves the file well formed
+
+**Found by** a model reviewing that fix.
+
+**Cause.** Only the latest value of each key was checked. A write whose key had become that of a later one was so hidden, and a deletion has no checksum at all. Nothing covered a revision, or a last page from an earlier time.
+
+**Fix.** The walk checks each write's revision, and its checksum if another change has its key. Each deletion must be in the logged transaction that has the same receipt.
+And no entry that the database claims to have applied may have conditions that still hold, since every write changes its receipt. These need only the end of the log.
+
+**Weighed.** Always replaying the log would cover only eras of under 128 MB of writes, and slow every restart.
+
+**Tests.** tests/catalog/test_databases.py. Of 337 sound databases, taken during random writes, compactions and replacements, it condemned none.
+
+**Cost.** Each copy's log is read once more at a handover. A damaged value that is already superseded now makes its copy suspect too.
+
+**Left.** A whole page from an earlier time, among changes that are over a minute old, is found only by comparing copies.

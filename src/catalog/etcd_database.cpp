@@ -138,7 +138,7 @@ class Trees {
       const std::size_t start = sizeof(Heading) + index * sizeof(Branch);
       const auto branch = load<Branch>(page, start);
       require_sound(start + branch.offset == end &&
-              slice(page, end, branch.key_bytes) == read_page(branch.child, entries));
+                    slice(page, end, branch.key_bytes) == read_page(branch.child, entries));
       end += branch.key_bytes;
     }
     return slice(page, first_key, load<Branch>(page, sizeof(Heading)).key_bytes);

@@ -31,8 +31,8 @@ using LogPosition = std::pair<std::uint64_t, std::uint64_t>;
 // Whether the log is sound and has every entry from the first, so that etcd needs no database to replay it.
 [[nodiscard]] bool is_log_complete(const std::filesystem::path& data_dir);
 
-// Calls visit(index, request) for each entry. An entry replaces any at its index and beyond. The request of one
-// that changes the members is empty.
+// Calls visit(index, request) for each entry. An entry replaces any at its index and beyond. The request of
+// one that changes the members is empty.
 void for_each_request(const std::filesystem::path& data_dir,
                       const std::function<void(std::uint64_t, std::string_view)>& visit);
 

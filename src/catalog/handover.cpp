@@ -230,7 +230,7 @@ Layout hand_over(const Handover& plan, Peers& peers) {
               .holders = staying,
               .last_alone = plan.old.last_alone,
               .last_override = plan.old.last_override,
-.origins = plan.old.origins};
+              .origins = plan.old.origins};
   if (plan.old.era != 0) {
     const bool is_of_old = newest.layout.token == plan.old.token;
     add_origin(next, {plan.old.token, plan.old.era, plan.old.revision,

@@ -18,7 +18,7 @@ Notebook::Page Notebook::page() const {
 
 void Notebook::update(Page page) {
   const bool urgent = page.port != page_.port || page.layout.newer_than(page_.layout) ||
- page.layout.forgotten != page_.layout.forgotten;
+                      page.layout.forgotten != page_.layout.forgotten;
   if (!urgent && now() - written_ < contacts_interval) return;
   page.contacts.insert(page_.contacts.begin(), page_.contacts.end());
   if (!urgent && !unsaved_ && page.contacts == page_.contacts) return;

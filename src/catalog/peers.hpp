@@ -135,7 +135,8 @@ class Peers {
   Layout rival_;
   Layout disputed_;  // a newer fork, which this machine stands against
   Instant disputed_at_;
-  std::map<std::string, Layout> opponents_;  // the forks of the machines that stood against it when last heard
+  std::map<std::string, Layout>
+      opponents_;  // the forks of the machines that stood against it when last heard
   std::map<std::string, Acquaintance> machines_;
   std::map<std::string, Contact> contacts_;
   std::map<std::string, std::string> owners_;  // by contact, the machine that had it, where that is known

@@ -81,7 +81,8 @@ struct Health {
 [[nodiscard]] std::string last_era(const security::Credentials& credentials,
                                    const std::filesystem::path& dir);
 
-// Every method may be called from any thread. Only those of the stores, give_up_on() and note_forgotten() wait.
+// Every method may be called from any thread. Only those of the stores, give_up_on() and note_forgotten()
+// wait.
 class Service {
  public:
   // Starts listening and returns at once. Throws std::runtime_error if the folder or a port is unusable.

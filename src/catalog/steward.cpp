@@ -252,7 +252,8 @@ std::string Steward::problem() const {
   if (const std::string disputant = peers_.disputant(); !disputant.empty()) {
     return fmt::format(
         "the catalog has two histories, since one went on from old disks, and {0} has writes that it lacks, "
-        "which may include jobs; to lose those, stop {0} and delete its catalog folder; to keep them and lose "
+        "which may include jobs; to lose those, stop {0} and delete its catalog folder; to keep them and "
+        "lose "
         "every job that only the other side has, stop that side's holders and `troth forget` them on {0}",
         disputant);
   }

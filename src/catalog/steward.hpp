@@ -61,9 +61,9 @@ class Steward {
   Instant next_handover_;
   Duration handover_pause_{};
   std::string weighed_;  // the tokens of the last era that was weighed against a fork, and of that
-  std::string token_;   // of the era last seen
-  Instant era_seen_;    // when it was first seen
-  Instant era_active_;  // when it was last seen to be active
+  std::string token_;    // of the era last seen
+  Instant era_seen_;     // when it was first seen
+  Instant era_active_;   // when it was last seen to be active
 
   mutable std::mutex mutex_;
   Waiver given_up_;

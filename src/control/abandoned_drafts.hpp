@@ -5,8 +5,8 @@
 
 namespace troth::keeper {
 
-// A path for a new draft. The first call for a folder removes the drafts there whose writers have died on this
-// host. Those of other hosts and containers stay, since nothing here shows whether their writers live.
+// A path for a new draft. The first call for a folder removes the drafts there whose writers have died on
+// this host. Those of other hosts and containers stay, since nothing here shows whether their writers live.
 [[nodiscard]] fs::path new_draft_in(const fs::path& folder);
 
 }  // namespace troth::keeper

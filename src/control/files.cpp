@@ -62,8 +62,7 @@ Blob Checksum::blob() const {
   return {fmt::format("{:016x}{:016x}", hash.high64, hash.low64), state_->bytes};
 }
 
-Draft::Draft(const fs::path& folder)
-    : path_(new_draft_in(folder)), file_(create_unfinished(path_)) {}
+Draft::Draft(const fs::path& folder) : path_(new_draft_in(folder)), file_(create_unfinished(path_)) {}
 
 Draft::~Draft() { discard_unfinished(path_); }
 

@@ -23,6 +23,8 @@ using Names = std::vector<std::string>;
 
 // The version of every message, catalog record and file that a keeper writes.
 inline constexpr int format_version = 1;
+// Keepers work together only if they have the same. Those of 1 do not stand once a later one has coordinated.
+inline constexpr int keeper_protocol = 2;
 
 // A file known by its content.
 struct Blob {
@@ -327,7 +329,7 @@ TROTH_JSON(Stamp, term, serial)
 
 // The catalog's record of who coordinates. Every write to the catalog is conditional on it.
 struct Leader {
-  int format = format_version;
+  int format = keeper_protocol;
   std::uint64_t term = 0;
   std::string machine;
   std::string boot;

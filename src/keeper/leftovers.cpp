@@ -17,6 +17,7 @@ constexpr const char* standing_file = "standing";
 constexpr const char* provisional_folder = "provisional-results";
 constexpr const char* owners_folder = "owners";
 constexpr char unaccepted_mark = '?';  // after a life
+constexpr char upgrade_mark = '@';
 
 std::string with_checksum(const std::string& line) {
   Checksum checksum;
@@ -77,7 +78,8 @@ std::pair<std::string, std::string> job_and_hash(const std::string& kept_name) {
 }
 
 // `owners` has those of the jobs that have been looked at.
-Stray describe(const fs::path& dir, const fs::path& file, std::map<std::string, Owners>& owners) {
+Stray describe(const fs::path& dir, const fs::path& file, const std::string& upgrade,
+               std::map<std::string, Owners>& owners) {
   const auto [job, hash] = job_and_hash(file.filename());
   const Json header = header_of_result(file);
   Stray stray{job, {hash, fs::file_size(file)}};
@@ -86,11 +88,15 @@ Stray describe(const fs::path& dir, const fs::path& file, std::map<std::string, 
     stray.is_result = true;
     stray.result_files = header.at("files").size();
   }
-  if (!stray.life.empty()) return stray;
+  if (!stray.life.empty() && !is_early(stray.life)) return stray;
   if (!owners.contains(job)) owners[job] = read_owners(dir, job);
   stray.life = owners[job][hash];
   stray.is_unaccepted = stray.life.ends_with(unaccepted_mark);
   if (stray.is_unaccepted) stray.life.pop_back();
+  if (is_early(stray.life)) {
+    const std::string life = stray.life.substr(0, stray.life.find(upgrade_mark));
+    stray.life = noted_life(life, upgrade) == stray.life ? life : "";
+  }
   return stray;
 }
 
@@ -115,6 +121,10 @@ std::optional<std::string> life_of_result(const fs::path& file) {
   return header.is_null() ? std::nullopt : std::optional(header.at("life").get<std::string>());
 }
 
+std::string noted_life(const std::string& life, const std::string& upgrade) {
+  return is_early(life) ? life + upgrade_mark + upgrade : life;
+}
+
 void note_owner(const fs::path& dir, const std::string& job, const std::string& life, const Names& hashes) {
   if (hashes.empty()) return;
   run_logged([&] {
@@ -131,7 +141,8 @@ void note_unaccepted(const fs::path& dir, const std::string& job, const std::str
       for (const Blob& blob : blobs) {
         // The file may be an accepted job's too.
         std::string& owner = owners[blob.hash];
-        const bool is_free = owner.empty() ? !is_kept(dir, kept_name(job, blob)) : owner.ends_with(unaccepted_mark);
+        const bool is_free =
+            owner.empty() ? !is_kept(dir, kept_name(job, blob)) : owner.ends_with(unaccepted_mark);
         owner = is_free ? life + unaccepted_mark : life;
       }
     });
@@ -164,7 +175,7 @@ Sorting sort_kept(const fs::path& dir, const std::vector<fs::path>& files, const
     const std::string name = file.filename();
     if (evidence.wanted.contains(name)) continue;
     try {
-      Stray stray = describe(dir, file, owners);
+      Stray stray = describe(dir, file, evidence.upgrade, owners);
       const Lives& known = stray.is_result ? evidence.settled : evidence.listed;
       if (evidence.spent.contains(name) || (!stray.life.empty() && known.contains(stray.life))) {
         sorting.spent.insert(name);
@@ -237,7 +248,10 @@ Deletions read_deletions(const fs::path& file) {
   return noted.is_null() ? Deletions() : noted.get<Deletions>();
 }
 
-void note_standing(const fs::path& dir, const StandingResults& standing) {
+void note_standing(const fs::path& dir, StandingResults standing) {
+  if (const auto before = read_standing(dir); before && before->cluster == standing.cluster)
+    standing.carried = before->upgrade == standing.upgrade ? before->carried : before->results;
+  standing.results.insert(standing.carried.begin(), standing.carried.end());
   if (read_checked(dir / standing_file) != Json(standing))
     replace_whole_file(dir / standing_file, with_checksum(to_text(standing)));
 }

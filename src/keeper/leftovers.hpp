@@ -18,8 +18,11 @@ inline constexpr const char* deletions_file = "deleted";
 // Programs, inputs and the results of earlier versions name no life. So the keeper's folder `dir` notes the
 // one that they were last kept for. A failure is only logged, so that a full disk can confirm its copies.
 void note_owner(const fs::path& dir, const std::string& job, const std::string& life, const Names& hashes);
+// The form in which that takes `life`. `upgrade` is as in Deletions.
+[[nodiscard]] std::string noted_life(const std::string& life, const std::string& upgrade);
 // Before a job is accepted, the note says so, and names every file that is about to be kept. Such files go if
-// a later coordinator does not have the job, whereas an accepted job's stay, since a catalog may have gone back.
+// a later coordinator does not have the job, whereas an accepted job's stay, since a catalog may have gone
+// back.
 void note_unaccepted(const fs::path& dir, const std::string& job, const std::string& life,
                      const std::vector<Blob>& blobs);
 // Throws if the disk fails.
@@ -33,8 +36,9 @@ struct Evidence {
   Lives listed;                 // which the catalog has, or has deleted
   Lives settled;                // those of them whose result it has, or has given up
   std::set<std::string> spent;  // strays that the coordinator has recognized
+  std::string upgrade;
 };
-TROTH_JSON(Evidence, wanted, listed, settled, spent)
+TROTH_JSON(Evidence, wanted, listed, settled, spent, upgrade)
 
 // A kept file that is not wanted, and that nothing shows to be spent.
 struct Stray {
@@ -80,10 +84,12 @@ void drop_idle_marks(const fs::path& dir, const std::set<std::string>& wanted);
 struct StandingResults {
   std::string cluster;
   std::set<std::string> results;
+  std::string upgrade;
+  std::set<std::string> carried;  // those that stood when the catalog went back to before an upgrade
 };
-TROTH_JSON(StandingResults, cluster, results)
+TROTH_JSON(StandingResults, cluster, results, upgrade, carried)
 
-void note_standing(const fs::path& dir, const StandingResults& standing);
+void note_standing(const fs::path& dir, StandingResults standing);
 [[nodiscard]] std::optional<StandingResults> read_standing(const fs::path& dir);
 
 }  // namespace troth::keeper

@@ -226,7 +226,8 @@ Json Requests::release(const Json& request) {
     revoke_deletions(machine_.dir(), {.lives = request["revived"]}, request["revived"], {});
   if (request.contains("deleted")) note_deletions(machine_.dir(), request["deleted"]);
   if (request.contains("standing"))
-    note_standing(machine_.dir(), {machine_.identity.id(), request["standing"]});
+    note_standing(machine_.dir(),
+                  {machine_.identity.id(), request["standing"], request.value("upgrade", "")});
   return answer;
 }
 
@@ -277,6 +278,9 @@ Json Requests::hello(const Json& request) {
   // A guide is new itself, and is about to learn the id.
   const std::string cluster = machine_.identity.await(request.value("referred", false) ? 2s : 0s);
   if (cluster.empty()) return {{"boot", machine_.self.boot}};
+  const bool hears_coordinator = machine_.loop.ask([&] { return tree_.hears_coordinator(); });
+  if (hears_coordinator && request.value("protocol", 1) != keeper_protocol)
+    return {{"expelled", other_version_problem}};
   const std::string guide =
       request.value("referred", false) ? machine_.self.address : guide_for(request.value("address", ""));
   if (guide.empty()) catalog_.introduce(request.at("contact"));
@@ -285,7 +289,8 @@ Json Requests::hello(const Json& request) {
           {"contact", catalog_.contact()},
           {"catalog", catalog_.news()},
           {"guide", guide},
-          {"hears_coordinator", machine_.loop.ask([&] { return tree_.hears_coordinator(); })}};
+          {"protocol", keeper_protocol},
+          {"hears_coordinator", hears_coordinator}};
 }
 
 Json Requests::give_part(const Json& request) {
@@ -308,7 +313,7 @@ Json Requests::keep(const Json& request) {
     (void)machine_.blobs.sound_among(names);  // the others are no longer trusted
   }
   const std::string job = request.at("job");
-  const std::string life = request.at("life");
+  const std::string life = noted_life(request.at("life"), request.value("upgrade", ""));
   const bool accepted = request.value("accepted", true);
   Names nameless;
   if (!accepted) note_unaccepted(machine_.dir(), job, life, blobs);
@@ -385,7 +390,8 @@ Json Requests::coordinate(const Json& request) {
     // The catalog may not yet have missed a holder that the coordinator has.
     const auto is_missed = [&](const std::string& name) { return tree_.presence_of(name).state != "up"; };
     if (health.backend == "etcd" && !health.healing)
-      health.healing = machine_.loop.ask([&] { return tree_.rooted() && std::ranges::any_of(health.holders, is_missed); });
+      health.healing =
+          machine_.loop.ask([&] { return tree_.rooted() && std::ranges::any_of(health.holders, is_missed); });
     answer["catalog"] = {{"backend", health.backend},
                          {"holders", health.holders},
                          {"problem", health.problem},

@@ -10,6 +10,7 @@ import re
 import shutil
 import signal
 import subprocess
+import time
 import unittest
 from typing import Any
 
@@ -255,6 +256,13 @@ class FullDiskTest(IsolatedCase):
         self.assertNotIn(
             full, [copy["machine"] for copy in self.wait(self.submit("--rounds", 1))["result_copies"]]
         )
+
+    def test_the_cached_inputs_of_ended_jobs_give_way_to_a_new_one(self) -> None:
+        self.up_apart(1, "200m")
+        for number in range(5):
+            (self.scratch / "input").write_bytes(bytes([number]) * (45 << 20))
+            self.wait(self.submit("input"))
+            time.sleep(2)  # a file that was used just now stays
 
     def test_a_flood_of_output_is_cut_and_keeps_its_end(self) -> None:
         for disk, most_mib, reason in (("200m", 2, "nearly full"), ("2g", 257, "256 MiB")):

@@ -39,6 +39,13 @@ class DepartureTest(CallerCase):
             self.assertEqual(set(self.status()["catalog"]["holders"]), self.addresses().keys() - {victim})
             self.troth("up")
 
+    def test_a_keeper_of_an_earlier_version_is_turned_away(self) -> None:
+        self.up()
+        hello = {"type": "hello", "format": 1, "name": "old", "boot": "b", "address": "127.0.0.1:1", "contact": ""}
+        self.assertIn("another version", self.call(self.coordinator(), hello).get("expelled", ""))
+        # Such a keeper does not stand unless the coordinator's record is of format 1.
+        self.assertRegex((self.folder("m0") / "catalog/records").read_bytes(), rb'"format":2,"generation"')
+
     def test_every_member_of_etcd_is_retired_at_once(self) -> None:
         self.retire_holders_at_once()
 

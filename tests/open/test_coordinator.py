@@ -1,10 +1,11 @@
 """Open bugs of the coordinator and the queue."""
 
+import contextlib
 import pathlib
 import subprocess
 import time
 
-from harness import eventually
+from harness import BIN, eventually
 from test_isolated import IsolatedCase
 
 ISOLATED = True
@@ -24,6 +25,27 @@ class CoordinatorTest(IsolatedCase):
         for _ in range(20):
             self.wait(self.submit("x" * 100_000))
         self.assertLess(written_for_a_job(), 10 * alone, "the keeper's writes grew with the ended jobs")
+
+    def test_what_a_job_has_spent_outlasts_the_death_of_every_keeper(self) -> None:
+        self.up()
+        program = (BIN.parent / "tests/hoarder", 30, self.release_file)
+        job = self.troth("submit", "--no-checkpoints", "--", *program).strip()
+        before = eventually("it has spent some", lambda: self.job(job)["cpu_seconds"])
+        self.kill_machines("m0")
+        self.troth("up")
+        self.assertGreaterEqual(self.job(job)["cpu_seconds"], before, "its figures went back")
+
+    def test_a_job_can_be_deleted_to_make_room_on_a_full_disk(self) -> None:
+        self.up_apart(1, "200m")
+        job = self.submit()
+        self.wait(job)
+        subprocess.run(["cp", "/dev/zero", self.folder("m0") / "ballast"], stderr=subprocess.DEVNULL, check=False)
+        deletion = self.start("delete", "--dir", self.dir, job)
+        self.addCleanup(deletion.communicate)
+        self.addCleanup(deletion.kill)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            deletion.wait(10)
+        self.assertEqual(deletion.returncode, 0, "it cannot make room")
 
     def test_a_link_that_turns_lossy_under_a_running_job_is_left_out(self) -> None:
         self.up_apart(4)

@@ -45,7 +45,8 @@ class OverviewTest(ClusterTest):
 
     def test_down_records_what_a_job_has_spent_since_its_last_checkpoint(self) -> None:
         self.up(2)
-        job = self.troth("submit", "--no-checkpoints", "--", BIN.parent / "tests/hoarder", 30, self.release_file).strip()
+        program = (BIN.parent / "tests/hoarder", 30, self.release_file)
+        job = self.troth("submit", "--no-checkpoints", "--", *program).strip()
         eventually("it has spent some", lambda: self.job(job)["network_bytes"] and self.job(job)["cpu_seconds"])
         before = self.job(job)
         self.troth("down")

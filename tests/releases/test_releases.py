@@ -144,6 +144,26 @@ class ReleasesTest(ReleaseCase):
         eventually("the others are gone", lambda: set(self.folder("m0").glob("kept/*/*")) <= {later})
         self.assertEqual(later.read_bytes(), content)
 
+    def test_a_catalog_from_before_the_upgrade_spares_a_result_whose_place_it_gives_another_job(self) -> None:
+        self.unpack(HERE / "e7665cb/1.tar.xz")
+        catalog = self.folder("m0") / "catalog"
+        shutil.copytree(catalog, self.scratch / "earlier")
+        self.troth("up")
+        eventually("it has noted its job", (self.folder("m0") / "owners/short.lives").exists)
+        self.troth("down")
+        # As if that version had deleted `prior` after the backup, and then given its place to `short`.
+        shutil.rmtree(catalog)
+        (self.scratch / "earlier").rename(catalog)
+        covered = (catalog / "records").read_bytes()[16:].replace(b"short", b"prior")
+        digest = next(self.folder("m0").glob("kept/*/short.*")).suffix[1:].encode()
+        covered = covered.replace(digest, b"0" * len(digest))
+        (catalog / "records").write_bytes(checksum(covered) + covered)
+        self.troth("up")
+        self.troth("delete", "prior", "long")
+        eventually("files have been released", lambda: not list(self.folder("m0").glob("kept/*/long.*")))
+        self.troth("down")
+        self.assertEqual(self.troth("result", "short"), TEXTS["short"] + "\n")
+
     def test_a_result_that_was_deleted_before_folders_named_their_cluster_is_not_read(self) -> None:
         self.unpack(HERE / "0.2.0/3.tar.xz")
         source = next(self.dir.glob("machines/*/kept/*/short.*"))

@@ -186,6 +186,7 @@ void BlobReplicator::advance() {
                      {"stamp", leadership_.next_stamp()},
                      {"is_result", charge_.is_result},
                      {"provisional", charge_.is_result && charge_.copies.empty() && wanted > 1},
+                     {"upgrade", leadership_.upgrade},
                      {"accepted", charge_.accepted},
                      {"reread", must_reread_ || is_last_copy},
                      {"copies", charge_.is_result && wanted == 1 ? 2 : 1}};

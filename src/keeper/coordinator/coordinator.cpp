@@ -135,6 +135,12 @@ Coordinator::Coordinator(Machine& machine, Tree& tree, catalog::Service& catalog
   Json board = roster_.board();
   board[catalog_key] = catalog.news();  // those who join before the first tick may never get another board
   for (const std::string& key : stored.stray_keys) ledger_.write(key, std::nullopt, [] {});
+  const auto is_unnamed = [](const JobRecord& record) { return record.life.empty(); };
+  if (deleted_.upgrade.empty() && std::ranges::any_of(stored.jobs, is_unnamed)) {
+    deleted_.upgrade = reign_;
+    ledger_.write(deletions_key, to_text(deleted_), [] {});
+  }
+  leadership_.upgrade = deleted_.upgrade;
   for (JobRecord& record : stored.jobs) {
     const std::string id = record.submission.id;
     if (record.life.empty()) record.life = name_early_life(record.sequence, deleted_.lives);

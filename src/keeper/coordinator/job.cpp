@@ -60,9 +60,10 @@ Job::Job(Leadership& leadership, JobRecord record, bool accepted)
     pack_report();
     return;
   }
-  inputs_.emplace(leadership,
-                  BlobReplicator::Charge{
-                      id, record_.life, kept_blobs(record_), false, record_.copies, {}, record_.lacking, accepted});
+  inputs_.emplace(
+      leadership,
+      BlobReplicator::Charge{
+          id, record_.life, kept_blobs(record_), false, record_.copies, {}, record_.lacking, accepted});
   resumes_finishing_ = !record_.result_figures.is_null();
   looks_until_ = now() + sighting_patience;
   std::string stopped_because;

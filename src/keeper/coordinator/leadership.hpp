@@ -24,6 +24,7 @@ struct Leadership {
   std::function<std::size_t()> count_free;  // machines that no job has or waits for
   std::function<Sighting(const std::string& life)> sight_result;
   Stamp stamp;
+  std::string upgrade;  // as in Deletions
 
   [[nodiscard]] Stamp next_stamp() {
     ++stamp.serial;

@@ -37,6 +37,9 @@ struct Deletions {
   std::uint64_t count = 0;
   Names latest_ids;
   std::map<std::string, std::string> latest_lives;  // of those ids
+  // The reign that first named jobs of reign 0. A catalog that goes back to before it may give those lives to
+  // other jobs, since earlier versions used a place in the queue again.
+  std::string upgrade;
 
   // `result` is "" if the job has none.
   void add(const std::string& id, const std::string& life, const std::string& result);
@@ -45,7 +48,7 @@ struct Deletions {
   // Whether a job of that id has been deleted since `count` was `earlier`. None if that is too long ago.
   [[nodiscard]] std::optional<bool> has_since(const std::string& id, std::uint64_t earlier) const;
 };
-TROTH_JSON(Deletions, lives, old_results, count, latest_ids, latest_lives)
+TROTH_JSON(Deletions, lives, old_results, count, latest_ids, latest_lives, upgrade)
 
 inline constexpr const char* deletions_key = "deleted";
 

@@ -65,6 +65,14 @@ void Repairer::note_superseded() {
   }
 }
 
+// For a result that names no life. An earlier version's job that has not ended may yet make that very result.
+bool Repairer::has_successor(const Stray& stray) const {
+  const auto found = jobs_.find(stray.job);
+  if (found == jobs_.end()) return std::ranges::count(deleted_.latest_ids, stray.job) > 0;
+  const JobRecord& record = found->second->record();
+  return !is_early(record.life) || (found->second->ended() && record.result.hash != stray.blob.hash);
+}
+
 std::string Repairer::latest_deleted(const std::string& id) const {
   const auto found = deleted_.latest_lives.find(id);
   return found == deleted_.latest_lives.end() ? "" : found->second;
@@ -92,7 +100,8 @@ bool Repairer::is_spent(const Stray& stray) const {
       !stray.is_result && !later.empty() && began_before(stray.life, later))
     return true;
   const auto found = jobs_.find(stray.job);
-  if (stray.is_unaccepted && (found == jobs_.end() || found->second->record().life != stray.life)) return true;
+  if (stray.is_unaccepted && (found == jobs_.end() || found->second->record().life != stray.life))
+    return true;
   if (found == jobs_.end() || !found->second->accepted()) return false;
   const JobRecord& record = found->second->record();
   if (!stray.life.empty() && !began_before(stray.life, record.life)) return false;
@@ -162,10 +171,11 @@ std::vector<Repairer::Release> Repairer::due_releases() {
       request["standing"] = standing_results();
       request["done"] = done_lives();
     }
-    if (const std::uint64_t count = deleted_.count + superseded_.size();
+    if (const std::uint64_t count = deleted_.count + superseded_.size() + superseded_results_.size();
         std::exchange(told.deletions, count) != count) {
       Deletions gone = deleted_;
       for (const std::string& life : superseded_) gone.lives.add(life);
+      gone.old_results.insert(gone.old_results.end(), superseded_results_.begin(), superseded_results_.end());
       request["deleted"] = gone;
     }
     if (const Lives revived = take_revived(told); !revived.runs.empty()) request["revived"] = revived;
@@ -187,7 +197,8 @@ std::vector<Repairer::Release> Repairer::due_releases() {
     // A catalog that has gone back may have a job and yet never have heard of its result.
     if (record.state == "done" || record.state == "cancelled") settled.add(record.life);
   }
-  for (const Json lives{{"listed", listed}, {"settled", settled}}; Release & release : releases)
+  for (const Json lives{{"listed", listed}, {"settled", settled}, {"upgrade", deleted_.upgrade}};
+       Release & release : releases)
     release.request.update(lives);
   return releases;
 }
@@ -205,10 +216,13 @@ void Repairer::note_answer(const std::string& machine, const Json& answer) {
   if (!answer.contains("strays")) return;
   told.strays = answer["strays"].get<std::vector<Stray>>();
   for (const Stray& stray : *told.strays) {
+    if (stray.is_result && stray.life.empty() && has_successor(stray))
+      superseded_results_.insert(stray.blob.hash);
     if (!stray.is_result || stray.life.empty()) continue;
     // Terms go back with the catalog, so the order of lives alone proves nothing.
     const std::string other = latest_deleted(stray.job);
-    const bool came_first = !other.empty() && began_before(other, stray.life) && told.knew_deleted.contains(other);
+    const bool came_first =
+        !other.empty() && began_before(other, stray.life) && told.knew_deleted.contains(other);
     lost_.try_emplace(stray.life, Lost{stray.job, came_first ? other : ""});
   }
   if (!answer.at("complete") || !spent_among(told).empty()) told.version = 0;

@@ -32,8 +32,8 @@ class Repairer {
     std::string boot;
     std::uint64_t version = 0;
     std::uint64_t deletions = 0;
-    std::optional<std::vector<Stray>> strays;  // as it last answered
-    Lives knew_deleted;                        // before it had heard from this coordinator
+    std::optional<std::vector<Stray>> strays;    // as it last answered
+    Lives knew_deleted;                          // before it had heard from this coordinator
     std::map<std::string, std::string> revived;  // the ids of those that the catalog has, by life
   };
   // A job that the catalog lacks, and whose result remains.
@@ -54,6 +54,7 @@ class Repairer {
   [[nodiscard]] Names spent_among(const Told& told) const;
   [[nodiscard]] Lives take_revived(Told& told) const;
   [[nodiscard]] std::string latest_deleted(const std::string& id) const;
+  [[nodiscard]] bool has_successor(const Stray& stray) const;
   void note_superseded();
   void note_answer(const std::string& machine, const Json& answer);
   void send(const std::vector<Release>& releases);
@@ -65,8 +66,9 @@ class Repairer {
   std::optional<std::string> last_visited_ = "";  // none between rounds
   std::set<std::string> busy_;
   std::map<std::string, Told> told_;
-  std::map<std::string, Lost> lost_;  // by life
-  std::set<std::string> superseded_;  // those lives whose id another job has had since
+  std::map<std::string, Lost> lost_;          // by life
+  std::set<std::string> superseded_;          // those lives whose id another job has had since
+  std::set<std::string> superseded_results_;  // the same for results that name no life, by hash
   std::string last_told_;
   std::uint64_t version_ = 1;  // grows when some kept files are no longer wanted
   bool releasing_ = false;

@@ -132,8 +132,11 @@ bool Election::say_hello(const std::string& address, bool referred) {
                                             {"boot", machine_.self.boot},
                                             {"address", machine_.self.address},
                                             {"contact", catalog_.contact()},
-                                            {"referred", referred}});
+                                            {"referred", referred},
+                                            {"protocol", keeper_protocol}});
   throw_if_expelled(answer);
+  if (answer.value("hears_coordinator", false) && answer.value("protocol", 1) != keeper_protocol)
+    throw Expelled(other_version_problem);
   if (answer.at("boot") == machine_.self.boot) {
     own_addresses_.push_back(address);
     return false;
@@ -250,7 +253,7 @@ bool Election::read_leader() {
   if (lookup.status != Status::ok) return false;
   const Leader leader =
       lookup.record.version == catalog::absent ? Leader{} : Json::parse(lookup.record.value).get<Leader>();
-  if (leader.format != format_version)
+  if (leader.format > keeper_protocol)
     throw std::runtime_error("the catalog was written by another version of Troth");
   if (leader.term != leader_.term) {
     failures_ = 0;

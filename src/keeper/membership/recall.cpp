@@ -22,8 +22,11 @@ void Recall::tick(const std::set<std::string>& founders) {
 void Recall::say_hello(const std::string& address, bool forgotten) const {
   const Member& self = machine_.self;
   Connection(machine_.tls, address, 1s)
-      .call("hello",
-            {{"name", self.name}, {"boot", self.boot}, {"contact", catalog_.contact()}, {"forgotten", forgotten}});
+      .call("hello", {{"name", self.name},
+                      {"boot", self.boot},
+                      {"contact", catalog_.contact()},
+                      {"forgotten", forgotten},
+                      {"protocol", keeper_protocol}});
 }
 
 bool Recall::is_astray(const std::string& name, const std::string& address) const {

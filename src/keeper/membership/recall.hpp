@@ -1,8 +1,9 @@
 // A coordinator's calls to machines that may be unable to find it.
 //
 // Every machine's --join names the founder first, and so does the founder's own. If it returns with an empty
-// disk it knows no other address, and would wait to found a second cluster. So it is called while it is down or
-// forgotten. Any other may know only machines that have left since, so those that are down are called in turn.
+// disk it knows no other address, and would wait to found a second cluster. So it is called while it is down
+// or forgotten. Any other may know only machines that have left since, so those that are down are called in
+// turn.
 #pragma once
 
 #include "catalog/service.hpp"

@@ -20,6 +20,7 @@ constexpr std::uint64_t catalog_room_bytes = std::uint64_t{32} << 20;
 constexpr std::uint64_t catalog_room_files = 64;
 constexpr Duration recheck_period = 6h;
 constexpr Duration least_doubt_period = 2s;
+constexpr Duration least_idle_time = 2s;
 constexpr Duration longest_upload = 7 * 24h;
 constexpr std::size_t passed_chunk_bytes = std::size_t{256} << 10;
 
@@ -134,9 +135,19 @@ bool BlobStore::is_synced(const fs::path& path) {
   return kept != stamps_.end() && kept->second != Stamp{};
 }
 
-void BlobStore::require_room(std::uint64_t bytes) const {
-  if (fs::space(cache_.parent_path()).available < bytes + catalog_room_bytes)
-    throw Refusal("the disk is full");
+void BlobStore::require_room(std::uint64_t bytes) {
+  const auto is_full = [&] { return fs::space(cache_.parent_path()).available < bytes + catalog_room_bytes; };
+  for (auto files = is_full() ? idle_files() : std::vector<Cached>(); !files.empty() && is_full();
+       files.pop_back()) {
+    std::unique_lock lock(mutex_);
+    // One that was used since the last scrub began may be in use.
+    const Duration least = now() - in_use_at_ + least_idle_time;
+    const bool is_result = results_.contains(files.back().path.filename());
+    lock.unlock();
+    if (std::error_code ignored; !is_result && fs::hard_link_count(files.back().path, ignored) == 1)
+      drop_if_idle_for(files.back(), least);
+  }
+  if (is_full()) throw Refusal("the disk is full");
   require_inodes();
 }
 
@@ -208,7 +219,12 @@ BlobStore::Search BlobStore::search(const Blob& blob) {
 std::optional<fs::path> BlobStore::find(const Blob& blob) { return search(blob).path; }
 
 Blob BlobStore::add(const std::function<void(const Sink&)>& fill, const std::optional<Blob>& expected) {
-  if (!expected) return admit(fill, expected);
+  if (!expected) {
+    Blob result = admit(fill, expected);
+    const std::lock_guard lock(mutex_);
+    results_.insert(result.hash);
+    return result;
+  }
   {
     const std::lock_guard lock(mutex_);
     ++uploads_;
@@ -510,14 +526,20 @@ bool BlobStore::release(const std::set<std::string>& names, Stamp stamp,
   return complete;
 }
 
-void BlobStore::drop_cached(const Blob& blob) { condemn(cache_ / plain_name(blob.hash)); }
+void BlobStore::drop_cached(const Blob& blob) {
+  condemn(cache_ / plain_name(blob.hash));
+  const std::lock_guard lock(mutex_);
+  results_.erase(blob.hash);
+}
 
 void BlobStore::scrub(const std::set<std::string>& in_use) {
   std::unique_lock lock(mutex_);
   const std::map<fs::path, Stamp> kept = stamps_;
+  in_use_ = in_use;
+  in_use_at_ = now();
   lock.unlock();
   for (const auto& [path, stamp] : kept) scrub_kept(path);
-  trim_cache(in_use);
+  trim_cache();
 }
 
 // A file in doubt is read again now and then, since the fault may be the cable's or the server's.
@@ -543,35 +565,39 @@ void BlobStore::scrub_kept(const fs::path& path) {
   ++damage_;
 }
 
-void BlobStore::trim_cache(const std::set<std::string>& in_use) {
-  struct Entry {
-    Instant used;
-    std::uint64_t bytes;
-    fs::path path;
-  };
-  std::vector<Entry> entries;
+std::vector<BlobStore::Cached> BlobStore::idle_files() {
+  std::vector<Cached> files;
   for (const fs::path& path : list_folder(cache_)) {
     const std::string hash = path.filename();
     std::error_code error;
     const std::uint64_t bytes = fs::file_size(path, error);
-    if (error || !is_hash(hash) || in_use.contains(hash)) continue;
     const std::lock_guard lock(mutex_);
+    if (error || !is_hash(hash) || !in_use_ || in_use_->contains(hash)) continue;
     const Instant used = last_used_.try_emplace(hash, now()).first->second;
     const bool more_follow = uploads_ > 0 || now() < upload_ended_ + budget_.grace;
     if (more_follow && uploaded_.contains(hash) && now() < used + longest_upload) continue;
-    entries.push_back({used, bytes, path});
+    files.push_back({used, bytes, path});
   }
-  std::ranges::sort(entries, std::greater(), &Entry::used);
+  std::ranges::sort(files, std::greater(), &Cached::used);
+  return files;
+}
+
+void BlobStore::drop_if_idle_for(const Cached& file, Duration time) {
+  std::unique_lock lock(mutex_);
+  const std::string hash = file.path.filename();
+  if (now() - last_used_[hash] < time) return;
+  last_used_.erase(hash);
+  uploaded_.erase(hash);
+  results_.erase(hash);
+  lock.unlock();
+  condemn(file.path);
+}
+
+void BlobStore::trim_cache() {
   std::uint64_t total = 0;
-  for (const Entry& entry : entries) {
-    total += entry.bytes;
-    std::unique_lock lock(mutex_);
-    const std::string hash = entry.path.filename();
-    if (now() - last_used_[hash] < (total > budget_.bytes ? budget_.grace : Duration(24h))) continue;
-    last_used_.erase(hash);
-    uploaded_.erase(hash);
-    lock.unlock();
-    condemn(entry.path);
+  for (const Cached& file : idle_files()) {
+    total += file.bytes;
+    drop_if_idle_for(file, total > budget_.bytes ? budget_.grace : Duration(24h));
   }
 }
 

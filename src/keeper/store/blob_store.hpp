@@ -67,8 +67,9 @@ class BlobStore {
   // Whether the cached copy is still the file that had this fingerprint, and reads right. If it is damaged or
   // gone, the next obtain() replaces it. Throws std::system_error if it cannot be read.
   [[nodiscard]] bool is_intact(const Blob& blob, const Fingerprint& obtained);
-  // Throws Refusal if a file of this size would take the room that the catalog needs.
-  void require_room(std::uint64_t bytes) const;
+  // Throws Refusal if a file of this size would take the room that the catalog needs, even once the cached
+  // programs and inputs that are idle have gone.
+  void require_room(std::uint64_t bytes);
   // The part of that which holds for files of any size.
   void require_inodes() const;
   // The other end of download(). An `expected` blob is passed on while it is still arriving.
@@ -116,6 +117,12 @@ class BlobStore {
     bool over = false;
   };
 
+  struct Cached {
+    Instant used;
+    std::uint64_t bytes;
+    fs::path path;
+  };
+
   void pass_on(Connection& client, const Blob& blob, const Arrival& arrival);
   // Trusts a recent checksum of a file that has not changed since. verify() reads the file regardless. Both
   // throw std::system_error if it cannot be read.
@@ -136,7 +143,9 @@ class BlobStore {
                                 const std::atomic<bool>& over);
   Blob admit(const std::function<void(const Sink&)>& fill, const std::optional<Blob>& expected);
   Blob admit(Draft& draft);
-  void trim_cache(const std::set<std::string>& in_use);
+  [[nodiscard]] std::vector<Cached> idle_files();  // the latest used first
+  void drop_if_idle_for(const Cached& file, Duration time);
+  void trim_cache();
 
   const fs::path cache_;
   const fs::path kept_;
@@ -155,6 +164,9 @@ class BlobStore {
   std::map<fs::path, Instant> doubted_;       // kept files, and when to read each again
   std::set<fs::path> unsynced_;               // kept files whose sync failed
   std::map<std::string, Instant> last_used_;
+  std::optional<std::set<std::string>> in_use_;  // as of the last scrub
+  Instant in_use_at_;
+  std::set<std::string> results_;   // in the cache, which may have the only copy
   std::set<std::string> uploaded_;  // and not yet wanted by a job
   unsigned uploads_ = 0;            // under way
   Instant upload_ended_;
