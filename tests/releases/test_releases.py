@@ -153,7 +153,7 @@ class ReleasesTest(ReleaseCase):
         self.troth("down")
         # As if that version had deleted `prior` after the backup, and then given its place to `short`.
         shutil.rmtree(catalog)
-        (self.scratch / "earlier").rename(catalog)
+        shutil.move(self.scratch / "earlier", catalog)
         covered = (catalog / "records").read_bytes()[16:].replace(b"short", b"prior")
         digest = next(self.folder("m0").glob("kept/*/short.*")).suffix[1:].encode()
         covered = covered.replace(digest, b"0" * len(digest))
