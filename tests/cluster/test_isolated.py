@@ -261,7 +261,7 @@ class FullDiskTest(IsolatedCase):
         self.up_apart(1, "200m")
         for number in range(5):
             (self.scratch / "input").write_bytes(bytes([number]) * (45 << 20))
-            self.wait(self.submit("input"))
+            self.wait(self.troth("submit", "--input", "input", "--", BIN / "fib", 5).strip())
             time.sleep(2)  # a file that was used just now stays
 
     def test_a_flood_of_output_is_cut_and_keeps_its_end(self) -> None:

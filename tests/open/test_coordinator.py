@@ -27,13 +27,13 @@ class CoordinatorTest(IsolatedCase):
         self.assertLess(written_for_a_job(), 10 * alone, "the keeper's writes grew with the ended jobs")
 
     def test_what_a_job_has_spent_outlasts_the_death_of_every_keeper(self) -> None:
-        self.up()
+        self.up(2)
         program = (BIN.parent / "tests/hoarder", 30, self.release_file)
         job = self.troth("submit", "--no-checkpoints", "--", *program).strip()
-        before = eventually("it has spent some", lambda: self.job(job)["cpu_seconds"])
-        self.kill_machines("m0")
+        before = eventually("it has spent some", lambda: self.job(job)["network_bytes"])
+        self.kill_machines("m0", "m1")
         self.troth("up")
-        self.assertGreaterEqual(self.job(job)["cpu_seconds"], before, "its figures went back")
+        self.assertGreaterEqual(self.job(job)["network_bytes"], before, "its figures went back")
 
     def test_a_job_can_be_deleted_to_make_room_on_a_full_disk(self) -> None:
         self.up_apart(1, "200m")

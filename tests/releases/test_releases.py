@@ -149,7 +149,8 @@ class ReleasesTest(ReleaseCase):
         catalog = self.folder("m0") / "catalog"
         shutil.copytree(catalog, self.scratch / "earlier")
         self.troth("up")
-        eventually("it has noted its job", (self.folder("m0") / "owners/short.lives").exists)
+        for note in ("owners/short.lives", "standing"):
+            eventually("it has noted its job", (self.folder("m0") / note).exists)
         self.troth("down")
         # As if that version had deleted `prior` after the backup, and then given its place to `short`.
         shutil.rmtree(catalog)
