@@ -347,12 +347,19 @@ TEST(History, KeepsTheFirstAttemptAndTheLatest) {
 TEST(History, SumsUpOnlyTheMachinesLostSinceTheAttemptBegan) {
   Json entries = Json::array();
   History(entries).begin(1, 3, 10);
-  History(entries).note_casualties({{"late", 14, 17}, {"before", 1, 4}, {"early", 12, 18}});
+  History(entries).note_casualties({{"late", 14, 17}, {"before", 1, 4, true}, {"early", 12, 18}});
   EXPECT_EQ(entries[0]["lost"], Json({{"count", 2},
                                       {"names", Names{"early", "late"}},
                                       {"first_silent_at", 12},
                                       {"last_heard_at", 14},
                                       {"given_up_at", 18}}));
+}
+
+TEST(History, NamesALostMachineAlthoughTheClockWasSetBack) {
+  Json entries = Json::array();
+  History(entries).begin(1, 2, 100);
+  History(entries).note_casualties({{"lost", 41, 44}});
+  EXPECT_EQ(entries[0]["lost"]["names"], Json(Names{"lost"}));
 }
 
 }  // namespace

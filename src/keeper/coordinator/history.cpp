@@ -43,8 +43,7 @@ void History::end(const std::string& reason, double at) {
 
 void History::note_casualties(std::vector<Casualty> casualties) {
   if (entries_.empty()) return;
-  const double began_at = entries_.back().at("began_at");
-  std::erase_if(casualties, [&](const Casualty& each) { return each.given_up_at < began_at; });
+  std::erase_if(casualties, [](const Casualty& each) { return each.is_earlier; });
   if (casualties.empty()) return;
   std::ranges::stable_sort(casualties, {}, &Casualty::heard_at);
   Names names;

@@ -15,6 +15,7 @@ class History {
     std::string machine;
     double heard_at = 0;  // 0 if this coordinator never heard of it
     double given_up_at = 0;
+    bool is_earlier = false;  // it was given up before the attempt began, whatever the times say
   };
 
   explicit History(Json& entries) : entries_(entries) {}
@@ -25,7 +26,7 @@ class History {
   // These two keep what they were first told.
   void note_running(std::uint64_t restored_tasks, double at);
   void end(const std::string& reason, double at);
-  // Those that were given up before the attempt began are left out.
+  // The earlier ones are left out.
   void note_casualties(std::vector<Casualty> casualties);
 
  private:

@@ -149,8 +149,9 @@ class Job {
   std::optional<BlobReplicator> inputs_;
   std::optional<BlobReplicator> result_;
   std::optional<Current> current_;
-  Names latest_;           // the machines of the latest attempt
-  Names checkpointed_on_;  // the machines that have the latest checkpoint
+  Instant latest_began_ = Instant::min();  // or the least, if an earlier coordinator began it
+  Names latest_;                           // the machines of the latest attempt
+  Names checkpointed_on_;                  // the machines that have the latest checkpoint
   Placement placement_;
   std::vector<Complaint> complaints_;  // the latest few, of earlier attempts
   bool deleting_ = false;

@@ -115,6 +115,7 @@ void Job::begin_attempt(Placement::Choice choice) {
   order.attempt = ++record_.attempts;
   note_casualties();  // some may have been given up since the last attempt stopped
   latest_ = order.machines;
+  latest_began_ = now();
   history().begin(order.attempt, order.working, unix_seconds());
   order.token = security::random_hex(8);
   record_.state = "running";
@@ -557,7 +558,8 @@ void Job::note_casualties() {
   for (const std::string& name : latest_) {
     if (const Roster::Entry* entry = leadership_.roster.find(name);
         entry != nullptr && entry->given_up_at > 0)
-      casualties.push_back({name, entry->heard_before_that, entry->given_up_at});
+      casualties.push_back(
+          {name, entry->heard_before_that, entry->given_up_at, entry->given_up < latest_began_});
   }
   history().note_casualties(std::move(casualties));
 }

@@ -25,7 +25,8 @@ class Roster {
     // Of the last time that it was lost, by the Unix clock.
     double heard_at = 0;
     double given_up_at = 0;
-    double heard_before_that = 0;  // `heard_at` as it was then, since a later doubt moves it
+    double heard_before_that = 0;       // `heard_at` as it was then, since a later doubt moves it
+    Instant given_up = Instant::min();  // `given_up_at` by a clock that nobody sets
     Instant examine_if_lost_before;
     bool examining = false;
     bool takes_no_calls = false;  // by the last examination
@@ -33,6 +34,7 @@ class Roster {
 
     void give_up() {
       given_up_at = unix_seconds();
+      given_up = now();
       heard_before_that = heard_at;
     }
     [[nodiscard]] std::string fault() const {

@@ -20,6 +20,7 @@ constexpr Timeout resend_period = 200ms;
 constexpr Duration prompt_echo = 30ms;  // one that is slower may have stood in a queue
 constexpr std::size_t bulk_bytes = 128 << 10;
 constexpr int bulk_rounds = 8;
+constexpr int loss_rounds = 64;
 constexpr double busy_bytes_a_second = 1e6;
 
 // All that this machine has received and sent, on any interface.
@@ -36,21 +37,41 @@ std::uint64_t traffic_bytes() {
   return total;
 }
 
-// Whether a megabyte takes too long to echo. A full link is as slow as a thin one, but carries much else.
-// `theirs` is the other machine's traffic so far.
-bool is_thin(Connection& other, std::uint64_t theirs, Timeout timeout, Scrutiny scrutiny) {
-  const Json request{{"padding", std::string(bulk_bytes, ' ')}, {"timeout_ms", timeout.count()}};
-  const std::uint64_t own = traffic_bytes();
+// Echoes `count` times, and returns true as soon as `is_poor` does. A full link is as poor as a thin one, but
+// carries much else, which excuses it. `theirs` is the other machine's traffic so far, and is kept so.
+bool proves_poor(Connection& other, std::uint64_t& theirs, const Json& request, int count, Scrutiny scrutiny,
+                 const std::function<bool(Duration taken)>& is_poor) {
+  const std::uint64_t own_before = traffic_bytes();
+  const std::uint64_t theirs_before = theirs;
   const Instant began = now();
-  other.set_timeout(3 * timeout);
-  for (int round = 0; round < bulk_rounds; ++round) {
-    const std::uint64_t traffic = other.call("echo", request).at("traffic");
+  for (int round = 0; round < count; ++round) {
+    theirs = other.call("echo", request).at("traffic");
+    if (!is_poor(now() - began)) continue;
     const std::chrono::duration<double> taken = now() - began;
-    if (taken < timeout) continue;
-    const auto busiest = static_cast<double>(std::max(traffic - theirs, traffic_bytes() - own));
+    const auto busiest = static_cast<double>(std::max(theirs - theirs_before, traffic_bytes() - own_before));
     return scrutiny == Scrutiny::strict || busiest < busy_bytes_a_second * taken.count();
   }
   return false;
+}
+
+// Whether a megabyte takes too long to echo. Over a short distance it may be in time although many packets
+// are lost, so if any was, small echoes follow, which overflow no queue.
+bool is_thin(Connection& other, std::uint64_t theirs, Timeout timeout, Scrutiny scrutiny) {
+  const auto echo_of = [&](std::size_t bytes) {
+    return Json{{"padding", std::string(bytes, ' ')}, {"timeout_ms", timeout.count()}};
+  };
+  other.set_timeout(3 * timeout);
+  const Instant began = now();
+  if (proves_poor(other, theirs, echo_of(bulk_bytes), bulk_rounds, scrutiny,
+                  [&](Duration taken) { return taken >= timeout; }))
+    return true;
+  std::uint32_t resent = other.resent_packets();
+  if (resent <= max_resent_packets || timeout > short_timeout || now() - began >= timeout) return false;
+  int lossy_rounds = 0;
+  return proves_poor(other, theirs, echo_of(padding_bytes), loss_rounds, scrutiny, [&](Duration) {
+    const std::uint32_t before = std::exchange(resent, other.resent_packets());
+    return resent > before && ++lossy_rounds == loss_rounds / 8;
+  });
 }
 
 // Echoes a few times and then asks, which must find no fault either.
