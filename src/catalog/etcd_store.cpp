@@ -17,6 +17,7 @@ constexpr Duration min_patience = 200ms;
 constexpr Duration max_patience = 2s;
 constexpr Duration try_limit = 5s;
 constexpr Duration retry_pause = 20ms;
+constexpr int compared_keys = 8192;  // the layout, the receipts and the coordinator sort first
 // Up to 3.4.16 the gateway says this in place of any answer of over 4 MiB.
 constexpr std::string_view too_large = "larger than max";
 
@@ -190,7 +191,8 @@ std::optional<EtcdStore::Page> EtcdStore::read_page(const std::string& from, con
       std::optional<Record>& record = page.records[index++];
       if (record) continue;
       const std::string key = bytes_field(pair, "key");
-      if (std::optional<std::string> value = value_of(pair)) {
+      const bool is_past = number_field(pair, "mod_revision") <= number_field(range.at("header"), "revision");
+      if (std::optional<std::string> value = value_of(pair); value && is_past) {
         record = {key.substr(place_.records.size()), std::move(*value), version_of(pair)};
       } else if (place_.set_aside) {
         place_.set_aside({key, bytes_field(pair, "value"), version_of(pair)});
@@ -261,33 +263,99 @@ json EtcdStore::compose_commit(const Transaction& transaction, const Receipt& re
           {"failure", json::array({read_receipt})}};
 }
 
+EtcdStore::Verdict EtcdStore::verdict_in(const json& answer) const {
+  const json pairs = pairs_in(answer);
+  if (pairs.empty()) return {};
+  return {value_of(pairs.at(0)).value(), number_field(pairs.at(0), "mod_revision")};
+}
+
+std::optional<EtcdStore::Verdict> EtcdStore::confirm(const std::string& key, const Verdict& verdict,
+                                                     const std::string& endpoint, Instant deadline) {
+  std::map<std::string, Verdict> verdicts{{endpoint, verdict}};
+  std::optional<Verdict> agreed;
+  std::string witness;
+  EtcdStore others(network_, {.endpoints = [&](bool repeat) {
+                     std::vector<std::string> unheard = place_.endpoints(repeat);
+                     std::erase_if(unheard, [&](const std::string& each) { return verdicts.contains(each); });
+                     return unheard;
+                   }});
+  others.usual_time_ = usual_time_.load();
+  others.favourite_ = witness_.load();
+  const auto accept = [&](const json& answer, const std::string& from) {
+    const Verdict theirs = verdict_in(answer);
+    verdicts.erase(from);
+    if (std::ranges::any_of(verdicts, [&](const auto& each) { return each.second == theirs; }))
+      agreed = theirs;
+    verdicts[witness = from] = theirs;
+    return agreed.has_value();
+  };
+  others.persist([&] { return json{{"success", json::array({range_request(key)})}}; }, accept, deadline);
+  witness_ = others.favourite_.load();
+  if (agreed && agreed != verdict) {
+    const std::vector<std::string> endpoints = place_.endpoints(false);
+    favourite_ = static_cast<std::size_t>(std::ranges::find(endpoints, witness) - endpoints.begin());
+    if (place_.log) place_.log("the etcd at " + endpoint + " has been outvoted on a write");
+  }
+  return agreed;
+}
+
 Outcome EtcdStore::write(const Transaction& transaction, Instant deadline) {
   Receipt receipt = borrow_receipt();
   const std::string nonce = security::random_hex(8);
-  Outcome outcome;
-  const auto accept = [&](const json& answer, const std::string&) {
-    bool written = false;
+  std::optional<Verdict> verdict;
+  std::string judge;
+  bool is_plain =
+      std::ranges::all_of(transaction.conditions, [last = last_written_.load()](const auto& each) {
+        return each.version == absent || each.version == last;
+      });
+  const auto accept = [&](const json& answer, const std::string& endpoint) {
+    Verdict found;
     if (answer.value("succeeded", false)) {
-      receipt.revision = number_field(answer.at("header"), "revision");
-      written = answer.at("responses").at(0).at("response_txn").value("succeeded", false);
+      const bool written = answer.at("responses").at(0).at("response_txn").value("succeeded", false);
+      found = {nonce + (written ? "+" : "-"), number_field(answer.at("header"), "revision")};
     } else {
-      const json pairs = pairs_in(answer);
-      const json found = pairs.empty() ? json::object() : pairs.at(0);
-      const std::string value = pairs.empty() ? "" : value_of(found).value();  // or ask another member
-      receipt.revision = number_field(found, "mod_revision");  // lower, if the etcd is from a snapshot
-      if (!value.starts_with(nonce)) return false;
-      written = value.ends_with('+');
+      is_plain = false;
+      found = verdict_in(answer);  // or ask another member
     }
-    outcome = written ? Outcome{Status::ok, place_.version_base + static_cast<Version>(receipt.revision)}
-                      : Outcome{Status::conflict};
-    return true;
+    receipt.revision = found.revision;  // lower, if the etcd is from a snapshot
+    if (found.value.starts_with(nonce)) verdict = std::move(found);
+    judge = endpoint;
+    return verdict.has_value();
   };
   const bool unanswered =
       persist([&] { return compose_commit(transaction, receipt, nonce); }, accept, deadline);
-  if (unanswered && outcome.status == Status::unavailable) outcome.status = Status::unknown;
+  Outcome outcome{unanswered || verdict ? Status::unknown : Status::unavailable};
+  if (verdict && place_.confirms && !(is_plain && verdict->value.ends_with('+')))
+    verdict = confirm(receipt.key, *verdict, judge, deadline);
+  if (verdict) receipt.revision = verdict->revision;
+  if (verdict && verdict->value == nonce + "-") outcome = {Status::conflict};
+  if (verdict && verdict->value == nonce + "+") {
+    outcome = {Status::ok, place_.version_base + static_cast<Version>(verdict->revision)};
+    last_written_ = outcome.version;
+  }
   const std::scoped_lock lock(mutex_);
   spare_receipts_.push_back(std::move(receipt));
   return outcome;
+}
+
+bool EtcdStore::is_first_outvoted(Instant deadline) {
+  std::int64_t revision = 0;
+  std::vector<json> listings;
+  for (const std::string& endpoint : place_.endpoints(false)) {
+    json request = range_request(place_.records, end_of(place_.records), revision, compared_keys).front();
+    request["keys_only"] = true;
+    const std::optional<json> answer =
+        call_etcd(network_, endpoint, "/v3/kv/range", request, std::min(deadline, now() + try_limit));
+    if (!answer) return false;
+    if (revision == 0) revision = number_field(answer->at("header"), "revision");
+    json listing = json::object();
+    for (const json& pair : answer->value("kvs", json::array()))
+      listing[pair.value("key", "")] = pair.value("mod_revision", "");
+    if (const auto same = std::ranges::find(listings, listing); same != listings.end())
+      return same != listings.begin();
+    listings.push_back(std::move(listing));
+  }
+  return false;
 }
 
 EtcdStore::Receipt EtcdStore::borrow_receipt() {

@@ -7,6 +7,10 @@
 //
 // Every value has a checksum. A read takes a record that is damaged on one member from another, at the same
 // revision, and then writes it again, which mends every member.
+//
+// A revision has no checksum, and a member in which one is damaged judges conditions on it unlike the others.
+// So one member's word settles only a success whose conditions are on what this store itself last wrote.
+// Any other outcome is the one that two members have in the receipt.
 #pragma once
 
 #include <atomic>
@@ -40,12 +44,16 @@ class EtcdStore final : public Backend {
     // out.
     std::function<void(Record)> set_aside;
     std::function<void(const std::string&)> log;  // optional
+    bool confirms = false;  // each endpoint is another member, so that one can check the other
   };
 
   EtcdStore(Network& network, Place place) : network_(network), place_(std::move(place)) {}
 
   Listing read(const std::string& key, bool as_prefix, Instant deadline) override;
   Outcome write(const Transaction& transaction, Instant deadline) override;
+
+  // Whether two other members agree on the revisions of the first keys, and the first endpoint's differs.
+  [[nodiscard]] bool is_first_outvoted(Instant deadline);
 
   // Why the last try failed, or "" if it did not.
   [[nodiscard]] std::string last_failure() const;
@@ -54,6 +62,14 @@ class EtcdStore final : public Backend {
   struct Receipt {
     std::string key;
     std::int64_t revision = 0;  // as last seen
+  };
+
+  // What one member has in a receipt.
+  struct Verdict {
+    std::string value;
+    std::int64_t revision = 0;
+
+    bool operator==(const Verdict&) const = default;
   };
 
   // Whether an answer, from that endpoint, settles the call.
@@ -76,12 +92,18 @@ class EtcdStore final : public Backend {
   [[nodiscard]] json guards() const;
   [[nodiscard]] json compose_commit(const Transaction& transaction, const Receipt& receipt,
                                     const std::string& nonce) const;
+  [[nodiscard]] Verdict verdict_in(const json& answer) const;  // throws if it is damaged
+  // `verdict` is that of `endpoint`. None unless two members agree by the deadline.
+  [[nodiscard]] std::optional<Verdict> confirm(const std::string& key, const Verdict& verdict,
+                                               const std::string& endpoint, Instant deadline);
   Receipt borrow_receipt();
 
   Network& network_;
   const Place place_;
   std::atomic<std::size_t> favourite_ = 0;  // the endpoint to try, modulo their number
-  std::atomic<Duration> usual_time_{};      // of a call that succeeds
+  std::atomic<std::size_t> witness_ = 0;    // the same among the others, for a confirmation
+  std::atomic<Version> last_written_ = absent;
+  std::atomic<Duration> usual_time_{};  // of a call that succeeds
   // A long listing comes in pages, so that no try takes long enough to be sent again.
   std::atomic<int> page_records_ = 256;
 

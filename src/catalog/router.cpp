@@ -86,9 +86,9 @@ Outcome Router::serve_write(const json& question) {
   }
 }
 
-void Router::scrub(Instant deadline) {
+bool Router::scrub(Instant deadline) {
   const Layout layout = peers_.layout();
-  if (!layout.etcd || replica_.view().seat.empty()) return;
+  if (!layout.etcd || replica_.view().seat.empty()) return true;
   EtcdStore::Place place =
       whole_era(layout, "scrubber/" + machine_, [&](bool) { return endpoints(layout.token, false); });
   place.log = log_;
@@ -96,6 +96,8 @@ void Router::scrub(Instant deadline) {
   EtcdStore store(network_, std::move(place));
   (void)store.read(layout_key, false, deadline);
   (void)store.read(records_folder, true, deadline);
+  const Holder* const own = layout.find(machine_);
+  return own == nullptr || !own->voter || !store.is_first_outvoted(deadline);
 }
 
 std::shared_ptr<EtcdStore> Router::etcd_for(const Layout& layout) {
@@ -112,6 +114,7 @@ std::shared_ptr<EtcdStore> Router::etcd_for(const Layout& layout) {
   place.records += records_folder;
   place.version_base = layout.version_base();
   place.log = log_;
+  place.confirms = true;
   store = std::make_shared<EtcdStore>(network_, std::move(place));
   return store;
 }

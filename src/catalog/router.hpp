@@ -18,8 +18,9 @@ class Router final : public Backend {
   [[nodiscard]] Listing serve_read(const json& question);
   [[nodiscard]] Outcome serve_write(const json& question);
 
-  // Reads every record from this machine's etcd, which mends any that is damaged.
-  void scrub(Instant deadline);
+  // Reads every record from this machine's etcd, which mends any that is damaged. Returns false if its
+  // revisions are not those of the other members, which only a new member mends.
+  [[nodiscard]] bool scrub(Instant deadline);
 
  private:
   [[nodiscard]] std::shared_ptr<EtcdStore> etcd_for(const Layout& layout);

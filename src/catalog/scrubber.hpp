@@ -21,6 +21,7 @@ class Scrubber {
 
   // A log that etcd has running is never read again, and only a new member gets a new one.
   void replace_damaged_log();
+  void leave_if_spared(const std::string& why);
 
   const std::string machine_;
   Peers& peers_;

@@ -1,11 +1,11 @@
-"""Damage that leaves the databases of stopped members well formed."""
+"""Damage that leaves the databases of members well formed."""
 
 import re
 import struct
 import time
 from collections.abc import Callable
 
-from cluster import ClusterTest, Status, wait_until
+from cluster import ClusterTest, Machine, Status, wait_until
 
 
 def without_last_revision(database: bytes) -> bytes:
@@ -16,6 +16,33 @@ def without_last_revision(database: bytes) -> bytes:
         if flags == 2 and count > 2 and b"/job c" in contents[page : page + 4096]:
             struct.pack_into("<H", contents, page + 10, count - 2)
     return bytes(contents)
+
+
+class WhileRunning(ClusterTest):
+    def test_a_member_with_a_wrong_revision_is_outvoted_and_replaced(self) -> None:
+        first, second, _ = self.start_cluster(3)
+        self.wait_for_holders("etcd", self.machines)
+        for _ in range(2):
+            second.put("job a", "old")
+        second.put("job b")
+        database = next(first.dir.glob("etcd-*/member/snap/db"))
+        wait_until(lambda: b"job b" in database.read_bytes(), "it has stored them")
+        time.sleep(0.5)  # for the rest of that commit to the database
+        with database.open("r+b") as file:
+            for found in re.finditer(rb"/job a\x10.\x18(.)", file.read(), re.S):
+                file.seek(found.start(1))
+                file.write(bytes([found[1][0] - 1]))
+
+        def version_on(machine: Machine) -> int:
+            return int(machine.list("job a")["records"][0]["version"])
+
+        wrong = version_on(first)
+        self.assertNotEqual(wrong, version_on(second))
+        self.assertEqual(first.commit({"job a": wrong}, {"job a": "lost"}, 30)["status"], Status.CONFLICT)
+        self.assertEqual(first.commit({"job a": version_on(first)}, {"job a": "new"}, 30)["status"], Status.OK)
+        wait_until(lambda: not database.exists(), "it is replaced")
+        for machine in self.machines:
+            self.assertEqual(machine.list("job a")["records"][0]["value"], "new")
 
 
 class WellFormedDamage(ClusterTest):
