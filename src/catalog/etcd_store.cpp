@@ -16,6 +16,7 @@ namespace {
 constexpr Duration min_patience = 200ms;
 constexpr Duration max_patience = 2s;
 constexpr Duration try_limit = 5s;
+constexpr std::size_t slow_bytes_a_millisecond = 200;  // copies of a large try would fill such a link
 constexpr Duration retry_pause = 20ms;
 constexpr int compared_keys = 8192;  // the layout, the receipts and the coordinator sort first
 // Up to 3.4.16 the gateway says this in place of any answer of over 4 MiB.
@@ -128,11 +129,13 @@ bool EtcdStore::persist(const std::function<json()>& compose, const Accept& acce
       first = false;
       ++unanswered;
       asked[choice] = endpoints[choice % endpoints.size()];
-      network_.send({asked[choice], "/v3/kv/txn", compose().dump(), true},
-                    std::min(deadline, now() + try_limit),
+      std::string request = compose().dump();
+      const Duration sending = std::chrono::milliseconds(request.size() / slow_bytes_a_millisecond);
+      network_.send({asked[choice], "/v3/kv/txn", std::move(request), true},
+                    std::min(deadline, now() + try_limit + sending),
                     [mailbox, choice](Reply reply) { mailbox->put(choice, std::move(reply)); });
       ++choice;
-      next_try = now() + std::max(patience, (now() - began) / 4);
+      next_try = now() + sending + std::max(patience, (now() - began) / 4);
     }
     auto arrival = mailbox->take(std::min({next_try, deadline, now() + retry_pause}));
     if (!arrival) continue;

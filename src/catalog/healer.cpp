@@ -12,7 +12,8 @@ constexpr Timeout change_limit = 2s;
 constexpr Duration suspicion_limit = 1s;
 // Less than Peers::holder_silence, since TCP keeps a link silent for a while after it has mended.
 constexpr Duration doubtful_silence = 1s;
-constexpr Duration recruiting_pause = 2s;  // for one machine, in case its etcd cannot run
+constexpr Duration recruiting_pause = 2s;                    // for one machine, in case its etcd cannot run
+constexpr std::size_t batch_bytes = std::size_t{128} << 10;  // heartbeats wait behind each
 constexpr std::string_view url_scheme = "https://";
 
 }  // namespace
@@ -37,10 +38,7 @@ bool Healer::step() {
     suspected_.clear();  // the others cannot be expected to work either
     return false;
   }
-  if (stored.record.version == absent) {
-    load_records();
-    return true;
-  }
+  if (stored.record.version == absent) return load_records();
   Layout layout = layout_in(stored.record);
   peers_.adopt(layout);
   replica_.note_working();
@@ -54,26 +52,44 @@ bool Healer::step() {
            recruit(layout)));
 }
 
-// Every founder does this at once. They write the same things, and none can after the layout is there.
-void Healer::load_records() {
+// Founders may do this at once. They write the same things, and none can after the layout is there. A large
+// catalog is left to the first of them for as long as that one gets on.
+bool Healer::load_records() {
   const std::optional<Copy> copy = replica_.load();
-  if (!seated()) return;
+  if (!seated()) return true;
   if (!copy || copy->seat != own_.seat || copy->table.version == 0) {
     throw std::runtime_error(replica_.path().string() + " is missing or damaged");
   }
+  const auto& records = copy->table.records;
+  std::size_t bytes = 0;
+  for (const auto& [key, record] : records) bytes += record.value.size();
+  const auto goes_first = [&](const Holder& other) {
+    const std::optional<View> view = peers_.view_of(other.machine, Peers::other_silence);
+    return other.machine < own_.machine && view && view->seat == other.seat && view->starting;
+  };
+  if (bytes > batch_bytes && std::ranges::any_of(copy->layout.holders, goes_first)) return false;
+
   Transaction batch{.conditions = {{layout_key, absent}}};
   const auto flush = [&] {
     const bool written = store_.write(batch, now() + 5 * change_limit).status == Status::ok;
+    if (written) replica_.note_loading();
     batch.writes.clear();
+    bytes = 0;
     return written;
   };
-  for (const auto& [key, record] : copy->table.records) {
-    Write write{records_folder + key, record.value};
-    if (!has_room_for(batch, write) && !flush()) return;
+  bytes = 0;
+  for (auto next = records.lower_bound(first_unloaded_); next != records.end(); ++next) {
+    Write write{records_folder + next->first, next->second.value};
+    if (bytes > batch_bytes || !has_room_for(batch, write)) {
+      if (!flush()) return true;
+      first_unloaded_ = next->first;
+    }
+    bytes += next->second.value.size();
     batch.writes.push_back(std::move(write));
   }
   batch.writes.push_back({layout_key, encode(copy->layout)});
   flush();
+  return true;
 }
 
 bool Healer::all_well(const Layout& layout) const {

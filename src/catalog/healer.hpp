@@ -31,7 +31,7 @@ class Healer {
   };
   using Members = std::map<std::string, Member>;  // by peer address
 
-  void load_records();
+  bool load_records();  // returns whether it tried
   [[nodiscard]] bool seated() const;
   [[nodiscard]] bool in_charge(const Layout& layout) const;
   [[nodiscard]] bool lost(const Holder& holder);
@@ -51,6 +51,7 @@ class Healer {
   Peers& peers_;
   Replica& replica_;
   EtcdStore store_;
+  std::string first_unloaded_;
   std::map<std::string, Instant> suspected_;  // by seat, since when
   std::map<std::string, Instant> recruited_;  // by machine, when last
 };

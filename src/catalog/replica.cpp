@@ -36,7 +36,7 @@ Replica::Replica(const security::Credentials& credentials, const Options& option
 View Replica::view() const {
   const std::scoped_lock lock(state_mutex_);
   View view = view_;
-  view.starting = worked_ < seated_ && now() - seated_ < starting_limit;
+  view.starting = worked_ < seated_ && now() - std::max(seated_, loaded_) < starting_limit;
   view.working = worked_ >= seated_ && now() - worked_ < working_limit && !view.seat.empty();
   view.doubts = now() < doubts_until_;
   return view;
@@ -51,6 +51,11 @@ void Replica::note_working() {
   const std::scoped_lock lock(state_mutex_);
   worked_ = now();
   view_.trouble.clear();
+}
+
+void Replica::note_loading() {
+  const std::scoped_lock lock(state_mutex_);
+  loaded_ = now();
 }
 
 void Replica::note_doubt(Duration time) {

@@ -47,6 +47,7 @@ class Replica {
     return {client_port_.port(), peer_port_.port()};
   }
   void note_working();
+  void note_loading();  // its etcd is still new, and has just taken more of the records
   void note_doubt(Duration time);
   void note_trouble(const std::string& trouble);
 
@@ -130,6 +131,7 @@ class Replica {
   View view_;
   std::shared_ptr<FileSeat> files_;
   Instant seated_;
+  Instant loaded_;
   Instant worked_;
   Instant doubts_until_;
 };

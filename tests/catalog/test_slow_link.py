@@ -13,10 +13,23 @@ class SlowLink(ClusterTest):
             first.put(f"large {number}", "x" * 500_000)
         shell("ip link set lo mtu 1500")
         shell("tc qdisc add dev lo root tbf rate 1400kbit burst 20k latency 200ms")  # 12 s for each of three trips
+        self.addCleanup(shell, "tc qdisc delete dev lo root")
         second = self.add_machine()
         wait_until(lambda: first.health()["backend"] == "mirror", "the first has moved")
         self.wait_for_holders("mirror", self.machines)
         self.assertEqual(second.keys(), {"job 0"})
+
+    def test_a_large_catalog_opens_after_a_restart(self) -> None:
+        machines = self.start_cluster(3)
+        for number in range(10):
+            machines[0].put(f"large {number}", "x" * 240_000)
+        self.kill_all()
+        shell("ip link set lo mtu 1500")
+        shell("tc qdisc add dev lo root tbf rate 20mbit burst 200k latency 50ms")
+        self.addCleanup(shell, "tc qdisc delete dev lo root")
+        for machine in machines:
+            machine.start("resume")
+        self.assertEqual(machines[0].keys(), {"job 0"})
 
 
 if __name__ == "__main__":

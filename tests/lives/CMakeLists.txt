@@ -1,4 +1,4 @@
-troth_test(lives_test UNSANITIZED SOURCES lives_test.cpp LIBRARIES troth_keeper)
+troth_test(lives_test UNSANITIZED SOURCES ledger_test.cpp lives_test.cpp LIBRARIES troth_keeper)
 
 troth_cluster_test(lives_requests -m unittest -v test_lives.RequestTest)
 troth_cluster_test(lives_leftovers -m unittest -v test_lives.LeftoverTest)

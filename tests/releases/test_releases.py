@@ -198,6 +198,17 @@ class ReleasesTest(ReleaseCase):
         self.troth("up")
         self.assertEqual(self.job("long"), {})
 
+    def test_a_deletion_that_was_recorded_just_before_its_coordinator_died_is_finished(self) -> None:
+        self.unpack(HERE / "e7665cb/1.tar.xz")
+        self.troth("up")
+        self.troth("delete", "short")
+        self.troth("down")
+        for file in self.folder("m0").glob("catalog/records*"):
+            covered = file.read_bytes()[16:].replace(b"[[1,1]]", b"[[1,2]]").replace(b'"short":"0-1"', b' "long":"0-2"')
+            file.write_bytes(checksum(covered) + covered)
+        self.troth("up")
+        self.assertEqual(self.job("long"), {})
+
     def test_two_upgraded_clusters_with_one_set_of_credentials_keep_apart(self) -> None:
         self.unpack(HERE / "0.2.0/3.tar.xz")
         ours, theirs = self.dir, self.scratch / "cluster"

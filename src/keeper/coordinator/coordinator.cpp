@@ -143,7 +143,7 @@ Coordinator::Coordinator(Machine& machine, Tree& tree, catalog::Service& catalog
   leadership_.upgrade = deleted_.upgrade;
   for (JobRecord& record : stored.jobs) {
     const std::string id = record.submission.id;
-    if (record.life.empty()) record.life = name_early_life(record.sequence, deleted_.lives);
+    if (record.life.empty()) record.life = name_early_life(record, deleted_);
     if (deleted_.lives.contains(record.life)) {
       submission_bytes_ -= to_text(record.submission).size();
       erase_job(ledger_, record, [] {});

@@ -51,9 +51,14 @@ bool is_early(const std::string& life) { return split(life).first == earliest_re
 bool began_before(const std::string& life, const std::string& other) { return split(life) < split(other); }
 
 // An earlier version may have run since the upgrade, and given a deleted job's place to another.
-std::string name_early_life(std::uint64_t sequence, const Lives& deleted) {
-  while (deleted.contains(name_life(earliest_reign, sequence))) sequence += std::uint64_t{1} << 32;
-  return name_life(earliest_reign, sequence);
+// But the deletion may be this very job's, whose record was yet to be erased.
+std::string name_early_life(const JobRecord& job, const Deletions& deleted) {
+  const auto own = deleted.latest_lives.find(job.submission.id);
+  for (std::uint64_t number = job.sequence;; number += std::uint64_t{1} << 32) {
+    std::string life = name_life(earliest_reign, number);
+    if (!deleted.lives.contains(life) || (own != deleted.latest_lives.end() && own->second == life))
+      return life;
+  }
 }
 
 void Lives::add(const std::string& life) {

@@ -27,9 +27,6 @@ struct Lives {
 };
 TROTH_JSON(Lives, runs)
 
-// For a record that names no life.
-[[nodiscard]] std::string name_early_life(std::uint64_t sequence, const Lives& deleted);
-
 // The jobs that are known to have been deleted. The catalog has this, and every keeper's folder a copy.
 struct Deletions {
   Lives lives;
@@ -49,6 +46,9 @@ struct Deletions {
   [[nodiscard]] std::optional<bool> has_since(const std::string& id, std::uint64_t earlier) const;
 };
 TROTH_JSON(Deletions, lives, old_results, count, latest_ids, latest_lives, upgrade)
+
+// For a record that names no life.
+[[nodiscard]] std::string name_early_life(const JobRecord& job, const Deletions& deleted);
 
 inline constexpr const char* deletions_key = "deleted";
 

@@ -476,8 +476,12 @@ void Election::stand() {
   machine_.abstaining = false;
   remote_ = false;
   catalog_.set_aloof(false);
+  // If every write takes longer than a try, another claim would end in the same way.
+  const auto is_own = [&] { return leader_.term == doubtful_term_ && leader_.boot == machine_.self.boot; };
+  const bool has_won = is_own() && read_leader() && is_own();
   const std::uint64_t term =
-      std::max(leader_.term, machine_.loop.ask([&] { return tree_.version().term; })) + 1;
+      has_won ? leader_.term
+              : std::max(leader_.term, machine_.loop.ask([&] { return tree_.version().term; })) + 1;
   const Member& self = machine_.self;
   catalog::Record record{leader_key, to_text(Leader{.term = term,
                                                     .machine = self.name,
@@ -485,7 +489,7 @@ void Election::stand() {
                                                     .address = self.address,
                                                     .generation = machine_.generation})};
   const auto claim = [&] { return catalog_.store().put(leader_key, record.value, leader_version_, 2s); };
-  catalog::Outcome outcome = claim();
+  catalog::Outcome outcome = has_won ? catalog::Outcome{Status::ok, leader_version_} : claim();
   // Each of the coordinator's writes changes the version of its record.
   for (unsigned tries = 1; outcome.status == Status::conflict && tries < max_claims; ++tries) {
     if (const Leader rival = leader_;
@@ -493,6 +497,8 @@ void Election::stand() {
       break;
     outcome = claim();
   }
+  if (outcome.status == Status::unknown) doubtful_term_ = term;
+  if (outcome.status == Status::ok) doubtful_term_ = 0;
   // The fault that made the coordinator unfit may well keep the catalog from answering at once.
   if (outcome.status == Status::ok || failures_ >= max_overthrows) overthrow_ = false;
   if (outcome.status != Status::ok) return;

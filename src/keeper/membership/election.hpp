@@ -89,6 +89,7 @@ class Election {
   std::uint64_t silent_term_ = 0;  // whose tree fell silent
   unsigned failures_ = 0;          // in this term
   bool overthrow_ = false;
+  std::uint64_t doubtful_term_ = 0;  // whose claim by this keeper may have been written
   Instant abstain_until_;
   std::optional<Instant> cut_off_since_;
   Duration cut_off_patience_ = std::chrono::seconds(30);

@@ -1,5 +1,6 @@
 #include "keeper/membership/ledger.hpp"
 
+#include <algorithm>
 #include <atomic>
 
 namespace troth::keeper {
@@ -41,11 +42,22 @@ struct Ledger::State {
     return batch;
   }
 
+  // Whether the catalog is known to have those writes.
+  bool has(const std::vector<catalog::Write>& writes) {
+    return std::ranges::all_of(writes, [&](const catalog::Write& write) {
+      const catalog::Lookup found = store.get(write.key, 2s);
+      const bool is_there = found.record.version != catalog::absent;
+      return found.status == Status::ok &&
+             write.value == (is_there ? std::optional(found.record.value) : std::nullopt);
+    });
+  }
+
   // Returns false if another keeper has taken over.
   bool commit(Batch& batch) {
     catalog::Transaction transaction;
     if (!batch.callbacks.empty()) batch.writes[leader_key] = leadership.value;
     for (const auto& [key, value] : batch.writes) transaction.writes.push_back({key, value});
+    bool may_have_landed = false;
     for (asked_at = now(); !closed; std::this_thread::sleep_for(10ms)) {
       if (!transaction.writes.empty()) {
         transaction.conditions = {{leader_key, leadership.version}};
@@ -54,6 +66,7 @@ struct Ledger::State {
           leadership.version = outcome.version;
           break;
         }
+        may_have_landed = may_have_landed || outcome.status == Status::unknown;
         if (outcome.status != Status::conflict) continue;
       }
       const catalog::Lookup lookup = store.get(leader_key, 2s);
@@ -61,7 +74,8 @@ struct Ledger::State {
       // A lower version is from a snapshot, which lacks what this coordinator remembers.
       if (lookup.record.value != leadership.value || lookup.record.version < leadership.version) return false;
       leadership.version = lookup.record.version;
-      if (transaction.writes.empty()) break;
+      // If every write takes longer than a try, another would end in the same way.
+      if (transaction.writes.empty() || (may_have_landed && has(transaction.writes))) break;
     }
     asked_at = Instant::max();
     return !closed;
