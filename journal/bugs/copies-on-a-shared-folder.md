@@ -9,4 +9,4 @@
 - **A second find:** A model reviewing it saw a cluster of one host, as it grew, told to give `--disk DIR` and then refused for moving its disks. That option now only lifts the refusal there, and the same test covers it.
 - **Weighed:** Only the user knows which disk lasts. Sites clean `/var/tmp`, and on diskless hosts it is memory, so with that default results would vanish with no fault at all.
 - **Left:** A cluster that an earlier version started on several hosts goes on as it is, and so does a `--disk` or `TMPDIR` that is shared. `copies_share_file_system` shows both, and tests/open/test_durability.py the second.
-  To refuse those too would stop a site that has only that file system.
+  To refuse those too would stop a site that has only that file system, and uses that e7665cb documents.

@@ -26,7 +26,8 @@
 - **Found by** the same campaigns.
 - **Cause.** The look at each link in turn timed a megabyte only if the quickest of three echoes was slow, which a lossy link's seldom is. And it passed over a link that it found broken.
 - **Fix.** Any packet that was sent again, or any echo that took as long as that, has the megabyte timed. A broken link is examined like a thin one.
-- **Still open.** The checks are samples, and in one CI run they missed a link that lost a quarter of its packets for all of the test's 25 s. So `test_a_link_that_turns_lossy_under_a_running_job_is_left_out` is back in tests/open, unchanged.
+- **Second fix.** Over a short distance a megabyte often gets through in time although a quarter is lost. If it lost packets, up to 64 small echoes now follow, and losses in eight of them count as a thin link.
+- **Still open.** On a loaded host 1 run of 20 took over the test's 25 s, where 7 of 20 had. Each check of such a link can take several seconds, and it takes two. So `test_a_link_that_turns_lossy_under_a_running_job_is_left_out` stays in tests/open.
 - **Cost.** Up to a megabyte a second each way on a congested network.
 
 ## A new job beside a thin coordinator
@@ -36,4 +37,5 @@ Open, and shown by tests/open/test_eased.py. In eight runs on a loaded host it k
 - **Fixed.** A copy that the thin coordinator had asked for went on after it was deposed, and held up the next attempt's fetch of the same file for 11 s. It now gives way, as an ended attempt's does.
   The test is `SoDoesACopyThatAnEarlierCoordinatorAskedFor`.
 - **Tried, and undone.** Counting the deposed machine as unfit from the start, in place of examining it anew, saved up to 40 s in one run. But another took 35 s to depose it at all, and then let it back in.
-- **Left.** Two keepers must each time a megabyte through a queue that the job keeps full. And a keeper that loses its bid for the lead by a timeout drops its verdict, and begins again.
+- **Left.** Two keepers must each time a megabyte through a queue that the job keeps full.
+- **Also changed.** A keeper whose bid for the lead timed out dropped its verdict, and began again. It now bids three times. That has no test of its own.

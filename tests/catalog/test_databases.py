@@ -13,8 +13,13 @@ def without_last_revision(database: bytes) -> bytes:
     contents = bytearray(database)
     for page in range(0, len(contents), 4096):
         flags, count = struct.unpack_from("<HH", contents, page + 8)
-        if flags == 2 and count > 2 and b"/job c" in contents[page : page + 4096]:
-            struct.pack_into("<H", contents, page + 10, count - 2)
+        if flags != 2 or b"/job c" not in contents[page : page + 4096]:
+            continue
+        struct.pack_into("<H", contents, page + 10, max(count - 2, 0))
+        keys = page + 16 * (count + 1)
+        for element in range(page + 16, keys - 32, 16):
+            struct.pack_into("<I", contents, element + 4, struct.unpack_from("<I", contents, element + 4)[0] - 32)
+        contents[keys - 32 : page + 4096] = contents[keys : page + 4096] + bytes(32)
     return bytes(contents)
 
 
