@@ -2,7 +2,7 @@
 
 import unittest
 
-from cluster import ClusterTest, wait_until
+from cluster import ClusterTest, Machine, wait_until
 from isolation import isolate, shell
 
 
@@ -20,13 +20,21 @@ class SlowLink(ClusterTest):
         self.assertEqual(second.keys(), {"job 0"})
 
     def test_a_large_catalog_opens_after_a_restart(self) -> None:
-        machines = self.start_cluster(3)
+        # None is at 127.0.0.1, where each reads its own copy, and which is not slowed.
+        self.machines = machines = [Machine(self.root, index) for index in (1, 2, 3)]
+        machines[0].start("create", 3)
+        for machine in machines[1:]:
+            machine.join(machines[0])
+        machines[0].put("job 0")
         for number in range(10):
             machines[0].put(f"large {number}", "x" * 240_000)
         self.kill_all()
         shell("ip link set lo mtu 1500")
-        shell("tc qdisc add dev lo root tbf rate 20mbit burst 200k latency 50ms")
+        shell("tc qdisc add dev lo root handle 1: htb")
         self.addCleanup(shell, "tc qdisc delete dev lo root")
+        for host in (2, 3, 4):
+            shell(f"tc class add dev lo parent 1: classid 1:{host} htb rate 4mbit quantum 1514")
+            shell(f"tc filter add dev lo parent 1: protocol ip u32 match ip dst 127.0.0.{host} flowid 1:{host}")
         for machine in machines:
             machine.start("resume")
         self.assertEqual(machines[0].keys(), {"job 0"})
