@@ -148,7 +148,8 @@ class IdentityTest(ClusterTest):
         for machines in (1, 2):
             self.dir = self.scratch / f"cluster-of-{machines}"
             self.up(machines)
-            clone = shutil.copytree(self.folder("m0"), self.scratch / f"clone-{machines}")
+            passing = shutil.ignore_patterns("*.new", ".draft-*")  # which may go between the listing and the copy
+            clone = shutil.copytree(self.folder("m0"), self.scratch / f"clone-{machines}", ignore=passing)
             self.assert_refused("is a copy of the folder of m0", "keeper", "--dir", clone, "--detach")
             self.assertEqual(self.wait(self.submit())["attempts"], 1)
 
