@@ -195,6 +195,17 @@ class ClusterTest(unittest.TestCase):
         self.machines[0].put("job 0")
         return list(self.machines)
 
+    def replace_a_holder(self) -> tuple[list[Machine], Machine]:
+        """Returns three holders, which have been backed up, and the machine that then took the last one's place."""
+        first = self.start_cluster(3)
+        self.wait_for_holders("etcd", first)
+        late = self.add_machine()
+        for machine in first:
+            machine.back_up_disk()
+        first[2].kill()
+        self.wait_for_holders("etcd", [*first[:2], late])
+        return first, late
+
     def wait_for_holders(self, backend: str, holders: list[Machine]) -> None:
         expected = (backend, sorted(machine.name for machine in holders), "")
 

@@ -166,13 +166,7 @@ class WithoutAQuorum(ClusterTest):
 
     def found_past_a_newer_holder(self) -> tuple[list[Machine], Machine]:
         """The first holders go on from backups, and then one that had joined them since returns."""
-        first = self.start_cluster(3)
-        self.wait_for_holders("etcd", first)
-        late = self.add_machine()
-        for machine in first:
-            machine.back_up_disk()
-        first[2].kill()
-        self.wait_for_holders("etcd", [*first[:2], late])
+        first, late = self.replace_a_holder()
         late.put("job 1")
         self.kill_all()
         for machine in first:

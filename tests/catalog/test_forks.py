@@ -46,16 +46,6 @@ class ForkCase(ClusterTest):
 
 
 class InEtcd(ForkCase):
-    def replace_a_holder(self) -> tuple[list[Machine], Machine]:
-        first = self.start_cluster(3)
-        self.wait_for_holders("etcd", first)
-        late = self.add_machine()
-        for machine in first:
-            machine.back_up_disk()
-        first[2].kill()
-        self.wait_for_holders("etcd", [*first[:2], late])
-        return first, late
-
     def test_a_later_holder_with_no_later_write_stops_nothing(self) -> None:
         first, late = self.replace_a_holder()
         self.go_back(first)
