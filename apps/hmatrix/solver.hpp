@@ -69,16 +69,25 @@ struct KernelMatrix {
     }
   }
 
-  // The numerics square the entries. This is 1 wherever those squares are safe, and otherwise a power of two
-  // that brings the entries of the first rows and columns near 1.
+  // The numerics square the entries. This is 1 if that is safe in any row, to judge by its entries on and
+  // next to the diagonal. Otherwise it is a power of two that brings the largest of those near 1.
   [[nodiscard]] double usable_scale() const {
-    const std::span first(arguments.data(), std::min<std::size_t>(arguments.size(), 16));
     double largest = 0;
-    for (const Argument& target : first) {
-      for (const Argument& source : first) largest = std::max(largest, std::abs(kernel(target, source)));
+    for (std::size_t row = 0; row < arguments.size(); ++row) {
+      const Argument& next = arguments[(row + 1) % arguments.size()];
+      const double size =
+          std::max(std::abs(kernel(arguments[row], arguments[row])), std::abs(kernel(arguments[row], next)));
+      if (size > 1e-130 && size < 1e145) return 1;
+      largest = std::max(largest, size);
     }
-    if (!std::isnormal(largest) || (largest > 1e-130 && largest < 1e145)) return 1;
-    return std::ldexp(1.0, -std::ilogb(largest));
+    return std::isnormal(largest) ? std::ldexp(1.0, -std::ilogb(largest)) : 1;
+  }
+
+  [[nodiscard]] Scalar scaled_load(Scalar load) const {
+    if (scale < 1 && load != Scalar{} && std::abs(scale * load) < std::numeric_limits<double>::min())
+      throw troth::error(
+          "a right-hand side is so small beside the matrix that a double cannot hold their ratio");
+    return scale * load;
   }
 };
 
@@ -174,7 +183,7 @@ class KernelSolver {
   static Matrix<T> take_rows(const Op& op, const Clusters& clusters, const Matrix<T>& b, Range rows) {
     return Matrix<T>::computed(Precision::full, rows.size(), b.columns, [&](View<T> out) {
       for (Index j = 0; j < out.columns; ++j) {
-        for (Index i = 0; i < out.rows; ++i) out(i, j) = op.scale * b(clusters.order[rows.begin + i], j);
+        for (Index i = 0; i < out.rows; ++i) out(i, j) = op.scaled_load(b(clusters.order[rows.begin + i], j));
       }
     });
   }

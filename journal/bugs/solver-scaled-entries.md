@@ -6,8 +6,11 @@
 
 **Cause.** Cross approximation, truncation and the choice of a pivot's form all square the entries, in doubles.
 
-**Fix.** `KernelMatrix` multiplies its entries and the loads by one power of two, which changes no digit. It is chosen from 16 rows and columns, and is 1 between 1e-130 and 1e145, so that
+**Fix.** `KernelMatrix` multiplies its entries and the loads by one power of two, which changes no digit. It is 1 if any row's entries at the diagonal are between 1e-130 and 1e145, so that
 ordinary solutions keep their bits and saved factors still open. Factors that were saved from entries just outside that range are refused as another matrix's.
 A matrix whose own entries span more than about 280 decades is still refused.
 
-**Test.** `test_entries_whose_squares_are_no_doubles` in `tests/hmatrix/kernels_test.py`. The fix costs one multiplication an entry, and was not timed.
+**Wrong first.** The scale came from the first 16 rows. A model reviewing that showed a penalty of 1e146 on those rows shrinking all the others, and a load that vanished when scaled giving zeros with no error.
+Such a load is now refused by name.
+
+**Test.** `test_entries_whose_squares_are_no_doubles` and the two after it, in `tests/hmatrix/kernels_test.py`. The fix costs one multiplication an entry, and was not timed.

@@ -183,6 +183,18 @@ class Kernels(unittest.TestCase):
             with self.subTest(size=size):
                 self.check(points, radial("exponential", points, 0.2, 1e-2), 1e-4, 16, 256, size=size)
 
+    def test_a_huge_penalty_on_part_of_the_diagonal_does_not_scale_the_rest(self) -> None:
+        points = square(np.random.default_rng(7), 600)
+        penalty = np.diag(1e146 * (points.sum(axis=1) < 0.5))
+        self.check(points, radial("exponential", points, 0.2, 1e-2) + penalty, 1e-6, 16, 256)
+
+    def test_a_solution_too_small_for_doubles_is_refused(self) -> None:
+        points = square(np.random.default_rng(7), 600)
+        done = self.run_program(points, 1e150 * radial("exponential", points, 0.2, 1e-2), np.full(600, 1e-200),
+                                1e-4, 16, 256)
+        self.assertEqual(done.returncode, 1)
+        self.assertIn("cannot hold their ratio", done.stderr)
+
     def test_factors_are_refused_if_any_one_entry_differs(self) -> None:
         points = square(np.random.default_rng(8), 600)
         matrix = radial("gaussian", points, 0.02, 0.1)
