@@ -20,5 +20,4 @@ Histories cannot give way to such a write: it comes with no warning, and the roo
 **Cost.** Beside a long history, a job of one machine leaves other writers half of the room, on its own disk and on its spare's, where it left three quarters. One `statvfs` for each batch of a result's pieces. A fault after a checkpoint has given way, and before the result has both copies, may send the job back to its root.
 Sizes are known only 4,096 pieces ahead, so a checkpoint may be deleted for a result that then does not fit.
 
-**Left**, in `tests/open/test_histories.py`. A history that fits in neither place, or whose write fails, is dropped for good, and checkpoints wait for its coroutine to end. A frame cannot be saved in any other form.
-Making the coroutine wait for room would hang a job that needs no disk. Going back to the last checkpoint would bring the history back, but throw work away with no fault.
+**Left.** A history that fits in neither place is [dropped](history-dropped-for-good.md).

@@ -256,6 +256,8 @@ void merge(Tally& into, const Tally& other) {
   into.work_seconds += other.work_seconds;
   into.fraction = std::max(into.fraction, other.fraction);
   if (into.note.empty()) into.note = other.note;
+  into.histories_would_fit |= other.histories_would_fit;
+  into.histories_would_not_fit |= other.histories_would_not_fit;
   into.failed_epoch = std::max(into.failed_epoch, other.failed_epoch);
   into.uncopied_epoch = std::max(into.uncopied_epoch, other.uncopied_epoch);
   if (other.epoch > into.epoch) {

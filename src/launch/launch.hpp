@@ -15,7 +15,8 @@
 //                something for `status` to show, such as why checkpoints are held up.
 //                nodes: [{node, workers, tasks, ready, busy}], where `busy` is the share, from 0 to 1, of its
 //                workers' time in tasks since the last report. hot: [PROMISE and {readers}], a sample of
-//                those with the most readers here.
+//                those with the most readers here. While coroutines' histories are missing, which stops
+//                checkpoints, one of `histories_would_fit` and `histories_would_not_fit` is true.
 //   checkpoint   {epoch, manifest, files: [names], memory_bytes}  this domain's part of a checkpoint is
 //   written
 //                in checkpoint_dir, and takes about that much of the budget of whoever loads it.

@@ -11,7 +11,7 @@ ISOLATED = True
 
 
 class HistoryTest(ClusterTest):
-    def test_checkpoints_go_on_once_a_disk_that_refused_a_long_history_has_room(self) -> None:
+    def test_checkpoints_go_on_once_a_disk_has_only_just_enough_room_for_a_refused_history(self) -> None:
         self.folder("m0").mkdir(parents=True)
         shell(f"mount -t tmpfs -o mode=700,size=200m disk {self.folder('m0')}")
         self.addCleanup(shell, f"umount --lazy {self.folder('m0')}")
@@ -19,7 +19,7 @@ class HistoryTest(ClusterTest):
         self.up(1, "--memory", "64M")
         job = self.troth("submit", "--", BIN.parent / "tests/crowds", "long_history", self.release_file, 200).strip()
         eventually("it has awaited all", self.release_file.with_name(f"{self.release_file.name}.full").exists)
-        shell(f"mount -o remount,size=1000m disk {self.folder('m0')}")
+        shell(f"mount -o remount,size=650m disk {self.folder('m0')}")
         before = self.job(job)["checkpoints"]
         time.sleep(5)
         # One may have been under way.

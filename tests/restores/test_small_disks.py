@@ -1,6 +1,10 @@
 """Histories on disks with little room. It runs in namespaces of its own."""
 
+import os
+import pathlib
 import shutil
+import signal
+import time
 import unittest
 
 from harness import eventually
@@ -41,10 +45,38 @@ class SmallDiskTest(CrowdTest):
         self.up(1, "--memory", "128M")
         job = self.full("long_history", 24)
         eventually("a checkpoint fails", lambda: "checkpoint" in self.job(job)["note"])
-        shell(f"mount -o remount,size=600m disk {self.folder('m0')}")
+        self.resize(600)
         self.await_checkpoint(job)
         self.await_checkpoint(job)
         self.resumed_after_a_kill(job, 24)
+
+    def refused_a_long_history(self) -> str:
+        self.mount("m0", 200)
+        self.up(1, "--memory", "64M")
+        job = self.full("long_history", 200)
+        eventually("it is missed", lambda: "outgrew" in self.job(job)["note"])
+        return job
+
+    def resize(self, mebibytes: int) -> None:
+        shell(f"mount -o remount,size={mebibytes}m disk {self.folder('m0')}")
+
+    def test_checkpoints_go_on_once_a_disk_that_refused_a_long_history_has_room(self) -> None:
+        job = self.refused_a_long_history()
+        full = pathlib.Path(f"{self.release_file}.full")
+        shell(f"rm -r {full}")
+        self.resize(1000)
+        eventually("it has awaited all again", full.exists)
+        self.await_checkpoint(job)
+        self.await_checkpoint(job)
+        os.kill(self.machine("m0")["node_pids"][0], signal.SIGKILL)
+        self.assertGreater(self.resumed(job, 200, attempts=3)["restored_tasks"], 200)
+
+    def test_a_job_does_not_go_back_for_a_history_that_would_be_refused_again(self) -> None:
+        job = self.refused_a_long_history()
+        self.resize(380)
+        time.sleep(2)
+        self.release()
+        self.assertEqual(self.wait(job)["attempts"], 1)
 
     def test_a_history_that_waits_for_the_disk_gives_its_memory_back(self) -> None:
         self.mount("m0", 200)

@@ -99,6 +99,7 @@ class Job {
   bool awaits_checkpoint();
   void end_wait_for_checkpoint();
   bool check_identities();
+  [[nodiscard]] bool should_regain_histories() const;
   void settle_checkpoint();
   void finish();
   void note_running();
@@ -124,6 +125,7 @@ class Job {
     bool tries_program = false;   // it lacks a part, which it may wait for once its nodes have started
     bool failed_to_save = false;  // since its last checkpoint
     Instant examined_at;
+    Instant committed_at;
     double restored_seconds = 0;
     std::int64_t settled_epoch = -1;
     std::optional<Instant> complained_at;
@@ -166,7 +168,8 @@ class Job {
   unsigned false_starts_ = 0;  // attempts in a row that a machine was unfit for
   unsigned wasted_runs_ = 0;   // attempts that had begun to run when a machine proved unfit
   std::map<std::string, unsigned>
-      bad_files_;  // by machine: attempts since the last checkpoint that it spoilt
+      bad_files_;                   // by machine: attempts since the last checkpoint that it spoilt
+  std::uint64_t undone_tasks_ = 0;  // just past where it last went back for its histories
   Instant not_before_;
   std::string waiting_;
   std::string last_failure_;

@@ -21,6 +21,7 @@ constexpr std::size_t max_crashed_tasks = 100;
 constexpr std::size_t remembered_complaints = 16;
 constexpr Duration complaint_window = 300ms;
 constexpr Duration longest_wait_for_checkpoint = 10min;
+constexpr Duration most_undone_for_histories = 10min;
 constexpr Duration partition_patience = 2min;
 constexpr std::size_t most_recorded_machines = 256;  // of a job that takes all
 constexpr unsigned max_bad_files = 3;                // on one machine, before it counts as unfit
@@ -494,7 +495,20 @@ bool Job::spares_checkpoint() {
   return true;
 }
 
+// Only running again brings back a history that a disk refused. That is a sure loss against a possible one,
+// so it must be small. No task is undone twice, in case the job fills the disk itself.
+bool Job::should_regain_histories() const {
+  return current_->tally.histories_would_fit && !current_->tally.histories_would_not_fit &&
+         !current_->on_trial &&
+         now() < std::max(current_->began, current_->committed_at) + most_undone_for_histories &&
+         record_.checkpoint_effort.tasks >= undone_tasks_;
+}
+
 void Job::settle_checkpoint() {
+  if (should_regain_histories()) {
+    undone_tasks_ = current_->progress.total().tasks + 1;
+    return stop("a disk has room again for histories that it refused, so the job goes back to save them");
+  }
   const Tally& tally = current_->tally;
   const Order& order = current_->run.order();
   if (tally.failed_epoch > current_->settled_epoch) {
@@ -516,6 +530,7 @@ void Job::settle_checkpoint() {
   record_.checkpoint_seconds =
       current_->restored_seconds + std::chrono::duration<double>(now() - current_->began).count();
   record_.checkpoint_at = unix_seconds();
+  current_->committed_at = now();
   record_.checkpoint_effort = current_->progress.total();
   end_wait_for_checkpoint();
   record_.identity = current_->identity;

@@ -143,10 +143,12 @@ void ProcessHost::obey(const nlohmann::json& order) {
 }
 
 void ProcessHost::tell_progress() {
+  const bool lacks_histories = domain_.cut.unsavable.load() != 0;
+  const bool would_fit = lacks_histories && missing_histories_would_fit(domain_);
   std::string note;
   if (const std::string error = domain_.errors.first_uncaught(); !error.empty()) {
     note = "a task threw, and the job fails unless the error is caught or unused: " + error;
-  } else if (domain_.cut.unsavable.load() != 0) {
+  } else if (lacks_histories) {
     note = "checkpoints wait for each coroutine to end whose history outgrew its room on the disk";
   } else if (const std::size_t held = domain_.budget.held_tasks(); held != 0) {
     note = fmt::format("{} tasks are held back until memory is free", held);
@@ -161,6 +163,8 @@ void ProcessHost::tell_progress() {
         {"work_seconds", static_cast<double>(domain_.total(&WorkerState::work_nanoseconds)) * 1e-9},
         {"fraction", domain_.progress.load()},
         {"note", note},
+        {"histories_would_fit", would_fit},
+        {"histories_would_not_fit", lacks_histories && !would_fit},
         {"nodes", inspector_.observe_nodes()},
         {"hot", inspector_.hot_promises()}});
 }

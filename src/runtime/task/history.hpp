@@ -23,6 +23,7 @@ struct Spill : boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost
   BlockName name;
   std::uint64_t seed = 0;
   std::uint64_t bytes = 0;  // these two grow until it is sealed
+  std::uint64_t lost_bytes = 0;
   std::uint32_t records = 0;
   std::uint32_t number = 0;      // in this domain; see Block::spilled_in
   std::uint32_t saved_file = 0;  // the saver's: as SavedAt::file
@@ -37,8 +38,10 @@ struct Histories {
   std::atomic<std::size_t> bytes{0};  // in memory
   std::atomic<int> charged{0};        // how many have a part in that
   std::atomic<std::uint64_t> spilled_bytes{0};
-  std::atomic<std::size_t> unwritten_bytes{0};  // of spills that are in memory
-  SpinLock lock;                                // guards the rest
+  std::atomic<std::size_t> unwritten_bytes{0};   // of spills that are in memory
+  std::atomic<std::uint64_t> missing_bytes{0};   // about what lost spills and dropped histories would take
+  std::atomic<std::uint64_t> refusing_bytes{0};  // the disk's room and `spilled_bytes`, at its last refusal
+  SpinLock lock;                                 // guards the rest
   boost::intrusive::set<Spill, boost::intrusive::key_of_value<Spill::Number>> spills;
   std::uint32_t last_spill = 0;
   std::uint32_t last_sealed = 0;
@@ -61,7 +64,8 @@ struct History {
     SharedVector<Spill*> spills;     // each with a reference
     SharedVector<BlockName> chunks;  // spilled blocks of events, which come before `events`
     std::size_t block_bytes = 0;
-    std::size_t charged_bytes = 0;  // to the domain's allowance for histories
+    std::uint64_t spilled_bytes = 0;  // in this attempt
+    std::size_t charged_bytes = 0;    // to the domain's allowance for histories
   };
 
   [[nodiscard]] std::span<Block*> blocks() const {
@@ -77,7 +81,8 @@ struct History {
   SharedVector<std::byte> events;
   std::uint64_t effects = 0;  // a running hash of all that the coroutine did
   std::uint64_t buffers = 0;  // and one of the contents of the buffers that it passed on
-  // The sum of its buffers, values and chunks, which is the most that a replay can need.
+  // The sum of its buffers, values and chunks, which is the most that a replay can need. Once it is
+  // dropped, its part in Histories::missing_bytes.
   std::uint64_t taken_bytes = 0;
   Store* store = nullptr;
   bool dropped = false;  // it outgrew its room on the disk, so the coroutine cannot be saved

@@ -41,6 +41,8 @@ void Recorder::resume(History& history, Parcel& value) {
   history_ = history.dropped ? nullptr : &history;
   record_value(value);
 }
+  if (history.dropped)
+    note_missing(history, sizeof(History::Header) + shape_bytes(value) + bulk_bytes(value));
 
 History::Store& Recorder::store() {
   if (history_->store == nullptr) history_->store = context_.create<History::Store>();
@@ -69,7 +71,10 @@ void Recorder::free_events(History& history) {
 }
 
 void Recorder::discard(History& history) {
-  if (history.dropped) context_.domain().cut.unsavable.fetch_sub(1);
+  if (history.dropped) {
+    context_.domain().cut.unsavable.fetch_sub(1);
+    context_.domain().histories.missing_bytes.fetch_sub(history.taken_bytes);
+  }
   free_events(history);
 }
 
@@ -103,7 +108,14 @@ void Recorder::charge_or_spill() {
 
 void Recorder::drop() {
   context_.domain().cut.unsavable.fetch_add(1);
+void Recorder::note_missing(History& history, std::uint64_t bytes) {
+  history.taken_bytes += bytes;
+  context_.domain().histories.missing_bytes.fetch_add(bytes, std::memory_order_relaxed);
+}
+
   history_->dropped = true;
+  history_->taken_bytes = 0;
+  note_missing(*history_, store().spilled_bytes + bytes_in_memory(*history_));
   free_events(*history_);
 }
 
@@ -118,6 +130,7 @@ void Recorder::spill() {
     note_taken(chunk.size);
     *own.blocks.extend(context_) = &chunk;
     *own.chunks.extend(context_) = context_.name_of(chunk);
+    own.block_bytes += chunk.size;
   }
   Spills spills(context_);
   // By name and not by address, so that the file is the same in every run of a seed.
@@ -136,7 +149,7 @@ void Recorder::spill() {
   if (!unwritten.empty()) keep(spills.write(unwritten));
   for (Block* const block : own.blocks.items()) context_.release(*block);
   own.blocks.free(context_);
-  own.block_bytes = 0;
+  own.spilled_bytes += std::exchange(own.block_bytes, 0);
 }
 
 // Returns room for the event's payload.

@@ -58,6 +58,7 @@ class Recorder {
   [[gnu::noinline]] void charge_or_spill();
   void spill();
   void drop();
+  void note_missing(History& history, std::uint64_t bytes);
   void set_charge(History::Store& store, std::size_t bytes);
   void free_events(History& history);
   bool has_unplayed();

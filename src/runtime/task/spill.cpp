@@ -28,7 +28,32 @@ std::size_t bytes_of(std::span<Block* const> blocks) {
   return bytes;
 }
 
+std::uint64_t room_for_histories(const Domain& domain) {
+  return domain.attempt.disk->room() + domain.histories.spilled_bytes.load();
+}
+
+bool disk_has_room(const Domain& domain, std::uint64_t bytes) {
+  const std::uint64_t room = domain.attempt.disk->room();
+  const std::uint64_t spilled = domain.histories.spilled_bytes.load();
+  const std::uint64_t spared =
+      std::min(spared_budgets * domain.budget.limit(), (room + spilled) / spared_share);
+  return bytes + spared <= room &&
+         spilled + bytes <= (launch::spare_disk_bytes + room + spilled) /
+                                (domain.alone() ? lone_share_of_disk : share_of_disk);
+}
+
 }  // namespace
+
+// Room that other histories have left does not count, since they would take it again.
+bool missing_histories_would_fit(const Domain& domain) {
+  const std::uint64_t missing = domain.histories.missing_bytes.load();
+  try {
+    return missing != 0 && room_for_histories(domain) >= domain.histories.refusing_bytes.load() + missing &&
+           disk_has_room(domain, 2 * missing);
+  } catch (const std::exception&) {
+    return false;
+  }
+}
 
 std::string Spills::file_name(std::uint32_t number) const {
   return fmt::format("{:08x}-{}.spill", context_.domain().space, number);
@@ -79,17 +104,7 @@ void Spills::seal() {
   }
 }
 
-bool Spills::disk_has_room(std::span<Block* const> blocks) const {
-  const Domain& domain = context_.domain();
-  const std::uint64_t room = domain.attempt.disk->room();
-  const std::uint64_t spilled = all_.spilled_bytes.load();
-  const std::uint64_t spared =
-      std::min(spared_budgets * domain.budget.limit(), (room + spilled) / spared_share);
-  const std::uint64_t bytes = bytes_of(blocks);
-  return bytes + spared <= room &&
-         spilled + bytes <= (launch::spare_disk_bytes + room + spilled) /
-                                (domain.alone() ? lone_share_of_disk : share_of_disk);
-}
+void Spills::note_refusal() { all_.refusing_bytes.store(room_for_histories(context_.domain())); }
 
 bool Spills::is_memory_wanted() const {
   const Domain& domain = context_.domain();
@@ -111,7 +126,8 @@ void Spills::append(Spill& spill, std::span<Block* const> blocks) {
 
 Spill& Spills::write(std::span<Block* const> blocks) {
   const bool shares = bytes_of(blocks) < shared_file_bytes / 4;
-  const bool has_room = disk_has_room(blocks);
+  const bool has_room = disk_has_room(context_.domain(), bytes_of(blocks));
+  if (!has_room) note_refusal();
   Spill& spill = has_room ? begin_writing(shares) : keep_in_memory(blocks);
   if (has_room) {
     try {
@@ -120,6 +136,7 @@ Spill& Spills::write(std::span<Block* const> blocks) {
       // Nobody reads past the earlier records.
       end_writing(spill, false);
       release(spill);
+      note_refusal();
       throw;
     }
     end_writing(spill, shares && spill.bytes < shared_file_bytes);
@@ -164,7 +181,11 @@ void Spills::free_unwritten(SharedVector<Block*> blocks) {
 
 // Ends what take_unwritten() began.
 void Spills::leave_memory(Spill& spill, Spill::State state) {
-  if (state == Spill::State::lost) context_.domain().cut.unsavable.fetch_add(1);
+  if (state == Spill::State::lost) {
+    spill.lost_bytes = bytes_of(spill.unwritten.items());
+    all_.missing_bytes.fetch_add(spill.lost_bytes);
+    context_.domain().cut.unsavable.fetch_add(1);
+  }
   std::unique_lock hold(all_.lock);
   spill.state = state;
   spill.is_being_written = false;
@@ -178,7 +199,8 @@ void Spills::write_unwritten() {
   for (std::uint32_t number = 0; Spill* const spill = take_unwritten(number);) {
     number = spill->number;
     try {
-      if (!disk_has_room(spill->unwritten.items())) throw std::length_error(no_room);
+      if (!disk_has_room(context_.domain(), bytes_of(spill->unwritten.items())))
+        throw std::length_error(no_room);
       append(*spill, spill->unwritten.items());
     } catch (...) {
       context_.domain().attempt.disk->remove(file_name(number));
@@ -245,6 +267,7 @@ void Spills::release(Spill& spill) {
   }
   context_.domain().attempt.disk->remove(file_name(spill.number));
   all_.spilled_bytes.fetch_sub(spill.bytes);
+  all_.missing_bytes.fetch_sub(spill.lost_bytes);
   free_unwritten(spill.unwritten);
   if (spill.state == Spill::State::lost) context_.domain().cut.unsavable.fetch_sub(1);
   context_.deallocate(&spill, sizeof spill);

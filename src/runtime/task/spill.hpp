@@ -11,6 +11,9 @@
 
 namespace troth::runtime {
 
+// Whether the disk has since gained so much room that it would take all that it refused. Any thread may ask.
+[[nodiscard]] bool missing_histories_would_fit(const Domain& domain);
+
 class Spills {
  public:
   explicit Spills(ThreadContext& context) : context_(context), all_(context.domain().histories) {}
@@ -35,7 +38,7 @@ class Spills {
 
  private:
   Spill& add(const BlockName& name);
-  [[nodiscard]] bool disk_has_room(std::span<Block* const> blocks) const;
+  void note_refusal();
   [[nodiscard]] bool is_memory_wanted() const;
   void append(Spill& spill, std::span<Block* const> blocks);
   Spill& keep_in_memory(std::span<Block* const> blocks);
