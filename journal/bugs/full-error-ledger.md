@@ -15,4 +15,18 @@ and a task that finds that full waits for the waves. A replay's catches are not 
 
 **Cost.** Up to a fortieth of a budget of over 128 MiB, in a job that throws that many errors. Tasks that catch thousands of errors wait while any machine is paused.
 
-**Left**, in `tests/open/test_errors.py`. Errors that are thrown while the ledger is full of uncaught ones lose their messages. Repeated catches may then make the count too low.
+## Errors that find it full of uncaught ones
+
+**How it showed.** They lost their messages. If others were caught twice, the count was 0 and nothing was reported.
+
+**Cause.** They were only counted, and every catch that no entry matched was taken off that count.
+
+**Fix.** Such an error needs no entry while it lives, since its parcel has the message. One byte of the parcel counts its catches, and says whether it has been sent to another domain.
+If it dies with neither it is surely unread: it is counted, and the first three messages are kept. This takes no memory for each error, and is exact for errors that stay in their domain.
+
+**Tests.** `test_an_unread_error_that_finds_the_ledger_full_keeps_its_message` and the three after it. The first replaces one that checked only the count.
+
+**Cost.** One test of a byte as each parcel is freed, and the ledger's lock for each failure that is sent.
+
+**Left**, in `tests/open/test_errors.py`. A copy in another domain may be passed on and caught long after the original has died, so the thrower cannot tell when it is unread without keeping an entry for it.
+Such an error is only counted, and repeated catches of copies may make that count too low.

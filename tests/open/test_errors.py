@@ -13,7 +13,7 @@ class ErrorTest(ClusterTest):
         self.attempt("wait", "--dir", self.dir, job, "--timeout", 5)
         self.assertEqual(self.job(job)["state"], "failed", "the doomed job runs on")
 
-    def test_an_unread_error_that_finds_the_ledger_full_keeps_its_message(self) -> None:
-        self.up(1, "--memory", "64M")
-        report = self.wait(self.troth("submit", "--", MISHAPS, "catch_late", self.release_file).strip())
+    def test_an_error_that_finds_the_ledger_full_and_goes_to_another_machine_keeps_its_message(self) -> None:
+        self.up(2, "--memory", "64M")
+        report = self.wait(self.troth("submit", "--", MISHAPS, "pass_on_late_elsewhere", self.release_file).strip())
         self.assertIn("the unread one", report["unread_errors"]["first"][0], "its message is lost")

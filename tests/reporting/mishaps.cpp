@@ -73,13 +73,34 @@ task<long> catch_in_rounds() {
 }
 
 // On one worker, all are thrown before any is caught.
+template <int catches>
 task<long> catch_late() {
   std::vector<future<long>> failures;
   for (long i = 0; i < 5000; ++i) failures.push_back(spawn<fail>(i));
   spawn<fail>({.priority = 1}, -1L);
   long sum = co_await spawn<plus>({.priority = 2}, 0L, 0L);
+  for (int round = 0; round < catches; ++round) {
+    for (const future<long>& failure : failures) sum += co_await catch_error(failure);
+  }
+  co_return sum;
+}
+
+task<long> pass_on(future<long> failing) { co_return co_await failing; }
+
+// The unread one is awaited, but only by a task that ends with it.
+task<long> pass_on_late(unsigned machine) {
+  std::vector<future<long>> failures;
+  for (long i = 0; i < 5000; ++i) failures.push_back(spawn<fail>({.pinned = true}, i));
+  const future<long> unread = spawn<fail>({.priority = 1, .pinned = true}, -1L);
+  long sum = co_await spawn<plus>({.priority = 2, .pinned = true}, 0L, 0L);
+  spawn<pass_on>({.place = troth::on_machine(machine), .pinned = true}, unread);
   for (const future<long>& failure : failures) sum += co_await catch_error(failure);
   co_return sum;
+}
+
+template <unsigned machine>
+future<long> pass_on_late_at(const std::string& /*release_file*/) {
+  return spawn<pass_on_late>({.place = troth::on_machine(0), .pinned = true}, machine);
 }
 
 long count_all(const std::vector<long>& values) { return std::ssize(values); }
@@ -157,7 +178,10 @@ future<report> root(const std::vector<std::string>& arguments) {
       {"catch_elsewhere", catch_elsewhere},
       {"catch_in_rounds", start<catch_in_rounds>},
       {"catch_after_release", catch_after_release},
-      {"catch_late", start<catch_late>},
+      {"catch_late", start<catch_late<1>>},
+      {"catch_late_twice", start<catch_late<2>>},
+      {"pass_on_late", pass_on_late_at<0>},
+      {"pass_on_late_elsewhere", pass_on_late_at<1>},
       {"drop_a_promise", drop_a_promise},
       {"held_chain", held_chain},
       {"failed_chain", failed_chain}};

@@ -54,8 +54,17 @@ class MishapTest(ClusterTest):
             os.kill(node, signal.SIGCONT)
         self.assert_one_is_shown(self.wait(job)["unread_errors"])
 
-    def test_an_unread_error_that_finds_the_ledger_full_is_counted(self) -> None:
-        self.assertEqual(self.unread_errors("catch_late", 1, "--memory", "64M")["count"], 1)
+    def test_an_unread_error_that_finds_the_ledger_full_keeps_its_message(self) -> None:
+        self.assert_one_is_shown(self.unread_errors("catch_late", 1, "--memory", "64M"))
+
+    def test_it_does_so_though_the_others_are_caught_twice(self) -> None:
+        self.assert_one_is_shown(self.unread_errors("catch_late_twice", 1, "--memory", "64M"))
+
+    def test_it_does_so_though_a_task_has_passed_it_on(self) -> None:
+        self.assert_one_is_shown(self.unread_errors("pass_on_late", 1, "--memory", "64M"))
+
+    def test_it_is_counted_though_it_has_been_to_another_machine(self) -> None:
+        self.assertEqual(self.unread_errors("pass_on_late_elsewhere", 2, "--memory", "64M")["count"], 1)
 
     def test_an_error_that_grew_on_its_way_up_keeps_its_first_cause(self) -> None:
         self.assertIn("negative depth; thrown for", self.wait(self.begin("wrapped"), "failed")["error"])

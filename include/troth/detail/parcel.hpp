@@ -91,7 +91,7 @@ struct Parcel {
   std::uint32_t body_bytes = 0;
   std::uint32_t total_bytes = 0;       // body, buffers and large tables
   bool failed = false;                 // the body is an error message
-  bool has_padded_parts = false;       // which the recorder has been told of; known only to its writer
+  std::uint8_t marks = 0;              // the error ledger's if it has failed, and otherwise the recorder's
   std::uint16_t maker_kind = 0;        // for those who watch the job
   std::uint64_t maker = 0;             // the name of the task that wrote it
   std::uint64_t path_nanoseconds = 0;  // the longest chain of work that led to it

@@ -217,6 +217,7 @@ void Directory::write_parcel(ByteWriter& out, Parcel& parcel, Shares& shares, Pe
 
 void Directory::write_parcel(ByteWriter& out, Parcel& parcel, const NamedBuffers& names, Shares& shares,
                              Peer to) {
+  if (parcel.failed) context_.domain().errors.note_sent(parcel);
   write_head(out, parcel, [&](Cell& cell) { write_handle(out, cell, shares, to); });
   SharedBuffers::write_names(out, parcel, names);
 }

@@ -171,6 +171,9 @@ void ThreadContext::release(Block& block) {
 
 void ThreadContext::release(Parcel& parcel) {
   if (!drop(parcel.references)) return;
+  if (parcel.failed) [[unlikely]] {
+    domain_.errors.note_freed(parcel);
+  }
   if ((parcel.handle_count | parcel.buffer_count) != 0 || parcel.backing != nullptr)
     return free_with_tables(parcel);
   deallocate(&parcel, parcel_bytes(0, 0, parcel.body_bytes));

@@ -13,8 +13,12 @@ namespace {
 constexpr std::size_t least_capacity = 4096;
 // So the ledger takes at most a fortieth of a budget of over 128 MiB.
 constexpr std::size_t budget_each_entry = std::size_t{32} << 10;
-constexpr std::size_t kept_bytes = 440;
 constexpr std::chrono::microseconds nap{200};
+
+// The marks of a loose failure. Its count of catches stays at the most, once it is there.
+constexpr std::uint8_t is_loose = 0x80;
+constexpr std::uint8_t was_sent = 0x40;
+constexpr std::uint8_t most_catches = 0x3f;
 
 // For a domain's own errors, and again for those of others.
 std::size_t capacity_of(const Domain& domain) {
@@ -87,7 +91,7 @@ void ErrorLedger::erase(ThreadContext& context, Entry& entry) {
   context.deallocate(&entry, sizeof entry);
 }
 
-void ErrorLedger::note_thrown(ThreadContext& context, const Parcel& failure) {
+void ErrorLedger::note_thrown(ThreadContext& context, Parcel& failure) {
   const std::uint64_t id = id_of(failure);
   Parcel* text = context.new_failure(abridged(message_of(failure), kept_bytes));
   {
@@ -97,6 +101,7 @@ void ErrorLedger::note_thrown(ThreadContext& context, const Parcel& failure) {
       std::swap(entry.text, text);
       add(entry, 1, 0);
     } else {
+      failure.marks = is_loose;
       ++sums_.untracked_throws;
     }
   }
@@ -104,7 +109,33 @@ void ErrorLedger::note_thrown(ThreadContext& context, const Parcel& failure) {
   if (text != nullptr) context.release(*text);
 }
 
-void ErrorLedger::note_caught(ThreadContext& context, const Parcel& failure, int change) {
+bool ErrorLedger::count_loose_catch(Parcel& failure, int change) {
+  const std::lock_guard hold(lock_);
+  if ((failure.marks & is_loose) == 0) return false;
+  const int before = failure.marks & most_catches;
+  if (before == most_catches || before + change < 0) return true;
+  failure.marks += change;
+  if (before == 0 || before + change == 0) sums_.untracked_throws -= change;
+  return true;
+}
+
+void ErrorLedger::note_sent(Parcel& failure) {
+  const std::lock_guard hold(lock_);
+  if ((failure.marks & is_loose) != 0) failure.marks |= was_sent;
+}
+
+void ErrorLedger::note_freed(const Parcel& failure) {
+  if (failure.marks != is_loose) return;
+  const std::string text = abridged(message_of(failure), kept_bytes);
+  const std::lock_guard hold(lock_);
+  --sums_.untracked_throws;
+  ++sums_.uncaught;
+  if (loose_text_count_ < loose_texts_.size())
+    text.copy(loose_texts_.at(loose_text_count_++).data(), kept_bytes);
+}
+
+void ErrorLedger::note_caught(ThreadContext& context, Parcel& failure, int change) {
+  if (count_loose_catch(failure, change)) return;
   const std::uint64_t id = id_of(failure);
   const Domain& domain = context.domain();
   // A round takes them away, but it may be held up by any domain.
@@ -182,6 +213,8 @@ std::vector<std::string> ErrorLedger::uncaught(std::size_t most) const {
   const std::lock_guard hold(lock_);
   for (auto entry = uncaught_.begin(); entry != uncaught_.end() && texts.size() < most; ++entry)
     texts.emplace_back(message_of(*entry->text));
+  for (std::size_t index = 0; index < loose_text_count_ && texts.size() < most; ++index)
+    texts.emplace_back(loose_texts_.at(index).data());
   return texts;
 }
 

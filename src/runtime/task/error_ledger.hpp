@@ -3,7 +3,9 @@
 // it.
 //
 // The ledger grows with the budget. When it is full it forgets the oldest error that has been caught, or else
-// only counts the new one. Catches of other domains' errors are taken to them; see job/unread_errors.hpp.
+// leaves the new one *loose*: its parcel then counts its own catches, and is unread if it dies with none,
+// unless it has been to another domain. Catches of other domains' errors are taken to them; see
+// job/unread_errors.hpp.
 #pragma once
 
 #include <array>
@@ -31,12 +33,16 @@ class ErrorLedger {
   };
   struct Sums {
     std::int64_t uncaught = 0;
-    std::int64_t untracked_throws = 0;  // that found the ledger full
+    std::int64_t untracked_throws = 0;  // loose, and neither caught here nor known to be unread
   };
 
-  void note_thrown(ThreadContext& context, const detail::Parcel& failure);
+  void note_thrown(ThreadContext& context, detail::Parcel& failure);
   // It may wait for the agent, so a replay must not call it.
-  void note_caught(ThreadContext& context, const detail::Parcel& failure, int change);
+  void note_caught(ThreadContext& context, detail::Parcel& failure, int change);
+  // To another domain.
+  void note_sent(detail::Parcel& failure);
+  // It allocates nothing from the heap.
+  void note_freed(const detail::Parcel& failure);
   // For a promise that was dropped unset while it had a future. It is no exception, so it is never counted.
   void note_dropped(ThreadContext& context, const detail::Parcel& failure);
   // Takes a failure that has come from another domain, and returns an equal one. Many tasks there may pass on
@@ -58,6 +64,8 @@ class ErrorLedger {
   void free(ThreadContext& context);
 
  private:
+  static constexpr std::size_t kept_bytes = 440;  // of a message
+
   template <class Tag>
   using Hook = boost::intrusive::set_base_hook<boost::intrusive::tag<Tag>,
                                                boost::intrusive::link_mode<boost::intrusive::normal_link>>;
@@ -82,6 +90,9 @@ class ErrorLedger {
   using Index = boost::intrusive::set<Entry, boost::intrusive::base_hook<Hook<Key>>,
                                       boost::intrusive::key_of_value<Key>>;
 
+  // Returns false unless the failure is loose.
+  bool count_loose_catch(detail::Parcel& failure, int change);
+
   // These require the lock. The first returns false if the ledger is full.
   bool make_room_for_throw(ThreadContext& context);
   Entry& entry_of(ThreadContext& context, std::uint64_t id);
@@ -96,6 +107,8 @@ class ErrorLedger {
   Index<Age> foreign_;
   std::uint64_t last_serial_ = 0;
   Sums sums_;
+  std::array<std::array<char, kept_bytes + 1>, 3> loose_texts_{};  // the first that died unread
+  std::size_t loose_text_count_ = 0;
   Entry dropped_;                             // the first that has not been caught here
   std::array<detail::Parcel*, 8> arrived_{};  // the latest first
   std::atomic<std::size_t> foreign_errors_{0};

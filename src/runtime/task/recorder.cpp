@@ -19,6 +19,8 @@ constexpr std::size_t most_charge_bytes = std::size_t{64} << 10;
 constexpr std::size_t share_of_budget = 16;
 // Every checkpoint writes the events that are in memory anew, whereas it writes a block only once.
 constexpr std::size_t most_event_bytes = std::size_t{8} << 20;
+// A parcel's mark, which only its writer sees.
+constexpr std::uint8_t has_padded_parts = 1;
 
 template <class T>
 Bytes bytes_of(const T& record) {
@@ -39,10 +41,10 @@ void Recorder::begin(Task& task) {
 
 void Recorder::resume(History& history, Parcel& value) {
   history_ = history.dropped ? nullptr : &history;
-  record_value(value);
-}
   if (history.dropped)
     note_missing(history, sizeof(History::Header) + shape_bytes(value) + bulk_bytes(value));
+  record_value(value);
+}
 
 History::Store& Recorder::store() {
   if (history_->store == nullptr) history_->store = context_.create<History::Store>();
@@ -106,16 +108,16 @@ void Recorder::charge_or_spill() {
   }
 }
 
-void Recorder::drop() {
-  context_.domain().cut.unsavable.fetch_add(1);
 void Recorder::note_missing(History& history, std::uint64_t bytes) {
   history.taken_bytes += bytes;
   context_.domain().histories.missing_bytes.fetch_add(bytes, std::memory_order_relaxed);
 }
 
-  history_->dropped = true;
+void Recorder::drop() {
   history_->taken_bytes = 0;
   note_missing(*history_, store().spilled_bytes + bytes_in_memory(*history_));
+  context_.domain().cut.unsavable.fetch_add(1);
+  history_->dropped = true;
   free_events(*history_);
 }
 
@@ -128,9 +130,9 @@ void Recorder::spill() {
     std::ranges::copy(events.items(), chunk.data());
     events.free(context_);
     note_taken(chunk.size);
+    own.block_bytes += chunk.size;
     *own.blocks.extend(context_) = &chunk;
     *own.chunks.extend(context_) = context_.name_of(chunk);
-    own.block_bytes += chunk.size;
   }
   Spills spills(context_);
   // By name and not by address, so that the file is the same in every run of a seed.
@@ -194,7 +196,7 @@ void Recorder::forget_padded(const Parcel& parcel) {
 
 void Recorder::note_padded(Parcel& parcel, Bytes part, std::uint64_t digest) {
   // An earlier parcel at this address may have been refused, and so have had no effect.
-  if (!std::exchange(parcel.has_padded_parts, true)) forget_padded(parcel);
+  if (std::exchange(parcel.marks, has_padded_parts) == 0) forget_padded(parcel);
   padded_.emplace_back(&parcel, part);
   history_->buffers = child_name(history_->buffers ^ digest, 0);
 }
@@ -212,7 +214,7 @@ void Recorder::effect(std::uint32_t kind, Parcel& parcel) {
     for (; slice != end; ++slice)
       history_->buffers = XXH3_64bits_withSeed(slice->data, slice->size, history_->buffers);
   };
-  if (parcel.has_padded_parts) {
+  if (parcel.marks == has_padded_parts) {
     const Bytes table = std::as_bytes(parcel.buffers());
     for (const auto& [owner, part] : padded_) {
       if (owner != &parcel) continue;

@@ -89,7 +89,7 @@ class Worker : public Dataflow {
   void return_future(Cell* cell);
   [[gnu::noinline]] void return_exception(const std::exception_ptr& thrown);
   // The ledger covers one attempt, and a replay's errors are of an earlier one.
-  void note_caught(const Parcel& failure, int change) {
+  void note_caught(Parcel& failure, int change) {
     if (!recorder_.replaying()) domain().errors.note_caught(*this, failure, change);
   }
   bool take_input(std::size_t index);
