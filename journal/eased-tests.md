@@ -10,7 +10,7 @@
 | K48 | 2,000 peers may keep 6 MiB more. | Open. They keep 8.2 MiB, against the old bound of 4, now that 384 connections have TLS state. |
 | K48 | The test that a half-received send gives its buffer back was dropped. | Replaced by `AHalfReceivedSendKeepsOneBufferThroughResetsAndGivesItBack`, beside the test of sealing. The old test destroyed the transport, which still gives nothing back: it ends only with its domain's heap. |
 | K49 | The model of attach shrank from 6.8 million states to 308,041. | Replaced, since the protocol is another: three readers, and 15.4 million states. The third may drop its handle unread; while it could not, one planted fault went unnoticed. Every model now has a least number of states. Still, nothing checks that the models match the code, and they assume sequential consistency. |
-| K50 | A failed job exits by the system call, past ThreadSanitizer's check for leaked threads. | Open. That path joins nothing, since tasks may still run. Races still stop it, as CI sets `halt_on_error`. |
+| K50 | A failed job exits by the system call, past ThreadSanitizer's check for leaked threads. | [Restored](bugs/failed-job-unchecked.md). |
 | K51 | Fault scenarios allowed 150 s for anything. | Beside a half-broken machine, a running job now has 45 s and a new one 30 s. Open for `thin_link:1`, where a new job took 53 s. Other waits keep 150 s. |
 | K51 | Scenarios wait for the catalog to heal before the next fault. | Kept. Without it two disks are wiped together, which is `test_the_catalog_outlives_two_of_three_wiped_disks` in tests/open. Two new scenarios check that the signal they wait for is true, and [it was not](bugs/whole-before-removal.md). |
 | K52 | A catalog test repeats its setup up to ten times. | Replaced. The setup needs a write to be the logs' last, and under load a late copy of an earlier write follows it in a quarter of starts. Such a start must now survive damage before it is made anew. No assertion is retried. |

@@ -23,11 +23,6 @@ class EasedTest(unittest.TestCase):
     def test_two_thousand_peers_leave_four_mebibytes(self) -> None:
         self.assert_passes("rma_test", "LargeCluster.DISABLED_TwoThousandPeersLeaveFourMebibytes")
 
-    def test_a_failed_job_ends_where_a_sanitizer_makes_its_last_checks(self) -> None:
-        output = output_of(BIN.parent / "tests/exit_hook")
-        self.assertIn("it fails", output)
-        self.assertIn("the hook ran", output, "it ended by the system call")
-
     def test_a_new_job_ends_in_time_beside_a_coordinator_on_a_thin_link(self) -> None:
         with tempfile.TemporaryDirectory() as logs:
             output = output_of(BIN / "troth-chaos", "--out", logs, "thin_link:1")

@@ -43,3 +43,18 @@ endforeach()
 
 troth_cluster_test(process_test -m unittest -v test_process)
 troth_cluster_test(process_input_test -m unittest -v test_input)
+
+add_executable(exit_hook exit_hook.cpp)
+add_test(NAME exit_hook COMMAND exit_hook)
+set_tests_properties(exit_hook PROPERTIES PASS_REGULAR_EXPRESSION "it fails.*the hook ran")
+
+if(TROTH_SANITIZE STREQUAL thread)
+  add_executable(late_failure late_failure.cpp)
+  add_test(NAME failed_job_leaks_no_thread COMMAND late_failure)
+  set_tests_properties(failed_job_leaks_no_thread PROPERTIES
+                       PASS_REGULAR_EXPRESSION "it fails" FAIL_REGULAR_EXPRESSION ThreadSanitizer)
+  add_test(NAME failed_job_is_checked_for_leaks COMMAND late_failure leak)
+  set_tests_properties(failed_job_is_checked_for_leaks PROPERTIES PASS_REGULAR_EXPRESSION "thread leak")
+  troth_sanitize(failed_job_leaks_no_thread late_failure)
+  troth_sanitize(failed_job_is_checked_for_leaks late_failure)
+endif()

@@ -257,6 +257,10 @@ void on_fault(int signal, siginfo_t* info, void* context) {
   if (info->si_code <= 0 || std::ranges::count(other_deadly_signals, signal) > 0) (void)raise(signal);
 }
 
+[[noreturn]] void end_process(int status) {
+  for (;;) syscall(SYS_exit_group, status);
+}
+
 // A task that ends its process, as Fortran's STOP does, leaves the job without a result.
 void on_exit_call(int status, void* /*unused*/) {
   const Suspect suspect = find_suspect();
@@ -266,10 +270,6 @@ void on_exit_call(int status, void* /*unused*/) {
 }
 
 }  // namespace
-
-void end_process(int status) {
-  for (;;) syscall(SYS_exit_group, status);
-}
 
 void report_crashes(int control_fd) {
   keeper_fd = control_fd;

@@ -13,10 +13,6 @@ class Worker;
 // usual.
 void report_crashes(int control_fd);
 
-// Ends the process at once, with its threads as they are. Under ThreadSanitizer, _Exit() would call those
-// that have finished leaked, and change the status.
-[[noreturn]] void end_process(int status);
-
 // For a forked node. A process that a task has forked does not call it, and its death is not reported.
 void note_node_process();
 

@@ -67,8 +67,8 @@ bool Prefaulter::is_due(Area area) const {
 void Prefaulter::tend() {
   if (running_.load() || (!is_due(heap) && !is_due(cells))) return;
   running_.store(true);
-  thread_ = std::jthread([this](const std::stop_token& stop) {
-    for (bool moved = true; moved && !stop.stop_requested();) {
+  work_.start([this] {
+    for (bool moved = true; moved && !stopping_.load();) {
       moved = advance(cells);
       moved = advance(heap) || moved;
     }

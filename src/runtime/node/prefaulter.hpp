@@ -8,8 +8,8 @@
 #pragma once
 
 #include <array>
-#include <thread>
 
+#include "runtime/node/background_work.hpp"
 #include "runtime/promise/domain.hpp"
 
 namespace troth::runtime {
@@ -17,6 +17,9 @@ namespace troth::runtime {
 class Prefaulter {
  public:
   explicit Prefaulter(const Domain& domain);
+  ~Prefaulter() { stopping_.store(true); }
+  Prefaulter(const Prefaulter&) = delete;
+  Prefaulter& operator=(const Prefaulter&) = delete;
 
   // Call now and then, from one thread. It is cheap.
   void tend();
@@ -35,7 +38,8 @@ class Prefaulter {
   const bool shared_;
   std::array<std::size_t, 2> prepared_{};  // the thread's alone while it runs
   std::atomic<bool> running_{false};
-  std::jthread thread_;
+  std::atomic<bool> stopping_{false};
+  BackgroundWork work_;  // last, so that it ends first
 };
 
 }  // namespace troth::runtime

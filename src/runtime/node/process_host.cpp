@@ -66,7 +66,7 @@ ProcessHost::ProcessHost(const launch::Launch& launch, Domain& domain, LibraryCe
       files_(launch.result_dir, !has_keeper()) {}
 
 ProcessHost::~ProcessHost() {
-  if (background_.joinable()) background_.join();
+  background_.wait();
   if (listener_.joinable()) listener_.join();
 }
 
@@ -75,7 +75,7 @@ void ProcessHost::leave(std::string_view complaint) {
   if (!has_keeper()) files_.abandon();
   (void)std::fflush(stdout);
   if (!complaint.empty()) complain(complaint);
-  end_process(1);
+  std::_Exit(1);
 }
 
 void ProcessHost::tell(const nlohmann::json& message) {
@@ -298,8 +298,7 @@ void ProcessHost::restore_unreadable(const std::string& file, std::string_view e
 }
 
 void ProcessHost::in_background(std::function<void()> work) {
-  background_ = std::thread([this, work = std::move(work), before = std::move(background_)]() mutable {
-    if (before.joinable()) before.join();
+  background_.start([this, work = std::move(work)] {
     work();
     domain_.signals.wake_agent();
   });

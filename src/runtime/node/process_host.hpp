@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "launch/launch.hpp"
+#include "runtime/node/background_work.hpp"
 #include "runtime/node/helper_threads.hpp"
 #include "runtime/node/inspector.hpp"
 #include "runtime/node/library_census.hpp"
@@ -66,7 +67,7 @@ class ProcessHost final : public Host {
   ResultFiles files_;    // the background's
   std::mutex telling_;
   HelperThreads helpers_;  // the background's
-  std::thread background_;
+  BackgroundWork background_;
   std::thread listener_;
   bool refused_result_ = false;  // the background's
   std::atomic<bool> ended_{false};
