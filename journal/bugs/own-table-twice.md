@@ -15,4 +15,16 @@ That shifted the simulator's schedule, and `PushesFillTheReceiverOfManyReadyTask
 
 **Cost.** A replay hashes what it passes on once more, and a restore reads blocks of like sizes once more.
 
-**Left**, in `tests/open/test_histories.py`. Replays run side by side, so a coroutine that was given the table still loads a copy of its own. So do buffers under 4 KiB.
+## When another coroutine was given it
+
+**Cause.** Replays ran side by side, so the coroutine that was given the table loaded a copy before the other had made it again.
+
+**Fix.** If a domain's coroutines have taken a quarter of its budget between them, those that made more than they were given are replayed first. The rest then take their blocks by hash, as values and tasks do.
+
+**Rejected.** Replaying parents before children: a child may be the maker, and a task's depth is kept only for those without hints.
+
+**Tests.** `test_a_table_that_a_coroutine_made_and_gave_to_another_is_restored_once`.
+
+**Cost.** Such a restore waits for the longest replay of each kind in turn, and reads those blocks of histories twice that are about as large as one that was made.
+
+**Left**, in `tests/open/test_histories.py`. A history does not say who made a block, so two coroutines of one kind may still be replayed in the wrong order. Buffers under 4 KiB are not listed, since a listing would take a large part of their size.

@@ -25,11 +25,11 @@ class HistoryTest(ClusterTest):
         # One may have been under way.
         self.assertGreater(self.job(job)["checkpoints"], before + 1, "checkpoints have stopped")
 
-    def test_a_table_that_a_coroutine_made_and_gave_to_another_is_restored_once(self) -> None:
+    def test_small_rows_that_a_coroutine_made_kept_and_passed_on_are_restored_once(self) -> None:
         self.environment["TROTH_CHECKPOINT_MS"] = "100"
         self.up(1, "--memory", "64M")
-        job = self.troth("submit", "--", BIN.parent / "tests/crowds", "lent_table", self.release_file, 23).strip()
-        eventually("it has lent it", self.release_file.with_name(f"{self.release_file.name}.full").exists)
+        job = self.troth("submit", "--", BIN.parent / "tests/crowds", "own_rows", self.release_file, 30).strip()
+        eventually("it has passed them on", self.release_file.with_name(f"{self.release_file.name}.full").exists)
         self.await_checkpoint(job)
         self.await_checkpoint(job)
         os.kill(self.machine("m0")["node_pids"][0], signal.SIGKILL)

@@ -406,6 +406,7 @@ future<long> root(const std::vector<std::string>& arguments) {
       {"part_of_a_block", start<part_of_a_block>},
       {"own_value", start<keep_own_table<false, 23 * mebibyte>>},
       {"own_argument", start<keep_own_table<true, 32 * kibibyte>>},
+      {"own_rows", start<keep_own_table<true, 2 * kibibyte>>},
       {"lent_table", start<lend_own_table>},
       {"handed_on", start<handed_on>},
       {"parts", start<parts_after_an_input>},

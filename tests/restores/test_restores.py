@@ -95,6 +95,9 @@ class MemoryTest(CrowdTest):
     def test_a_table_that_a_coroutine_made_and_keeps_is_also_an_argument(self) -> None:
         self.assert_fits_again("own_argument", 23, 3)
 
+    def test_a_table_that_a_coroutine_made_and_gave_to_another_is_restored_once(self) -> None:
+        self.assert_fits_again("lent_table", 23, 4)
+
     def test_coroutines_that_allocate_under_a_lock(self) -> None:
         self.assert_fits_again("locks", 4, 4, workers=4)
 

@@ -64,7 +64,7 @@ Block& DiskBlocks::read(ThreadContext& context, const Entry& entry) const {
     return in;
   };
   Block& block = *blaming(records.name, [&] {
-    if (have_replays_ended_ && SharedBuffers(context).may_have_made(entry.size_bits)) {
+    if (prefers_made_ && SharedBuffers(context).may_have_made(entry.size_bits)) {
       RecordReader in = open();
       if (Block* const made = find_made(context, in, entry.name)) return made;
     }

@@ -29,7 +29,8 @@ class DiskBlocks {
   // Drops a spill's block if the caller is its only other holder.
   void uncache(ThreadContext& context, Block& block);
   // From now on, a block that a replay has made again is taken instead of the saved one.
-  void end_replays() { have_replays_ended_ = true; }
+  // Requires: no replay is under way.
+  void prefer_made() { prefers_made_ = true; }
   void clear(ThreadContext& context);
 
  private:
@@ -69,7 +70,7 @@ class DiskBlocks {
   SharedVector<Entry*> borrowed_;  // those of spills that are in memory
   std::size_t borrowed_bytes_ = 0;
   std::size_t next_sweep_bytes_ = 0;
-  bool have_replays_ended_ = false;
+  bool prefers_made_ = false;
 };
 
 }  // namespace troth::runtime

@@ -343,7 +343,7 @@ void Loader::replay(ThreadContext& context) {
     loaded_.tasks.push_back(coroutine.task);
   }
   replays_->blocks().sweep(context, domain_.budget.limit());
-  replays_->blocks().end_replays();
+  replays_->blocks().prefer_made();
 }
 
 }  // namespace troth::runtime

@@ -8,6 +8,13 @@ namespace {
 
 constexpr std::chrono::microseconds nap{500};
 
+// What it took and was not given, it made.
+bool has_mostly_made(const History& history) {
+  std::uint64_t given = history.store != nullptr ? history.store->block_bytes : 0;
+  for (const Spill* const spill : history.spills()) given += spill->bytes;
+  return history.taken_bytes > 2 * given;
+}
+
 }  // namespace
 
 // Serves one replay.
@@ -67,7 +74,7 @@ void Replays::replay(Worker& worker, Suspended& coroutine) {
 
 void Replays::run_on(Worker& worker) {
   for (Suspended& coroutine : suspended_.items()) {
-    if (coroutine.worker != worker.thread_number()) continue;
+    if (coroutine.worker != worker.thread_number() || coroutine.goes_first != is_first_wave_) continue;
     if (damaged_.load() || worker.domain().has_failed()) break;
     try {
       blaming("", [&] { replay(worker, coroutine); });
@@ -83,27 +90,47 @@ void Replays::run_on(Worker& worker) {
   busy_workers_.fetch_sub(1);
 }
 
-std::span<const Replays::Suspended> Replays::run(ThreadContext& context,
-                                                 const std::vector<std::string>& manifests) {
+// A buffer that one coroutine made and another was given is there twice, unless the first is replayed first.
+// That takes longer, so it is only for those that may need the room.
+void Replays::choose_first_wave(const Budget& budget) {
+  std::uint64_t taken_bytes = 0;
+  for (const Suspended& each : suspended_.items()) taken_bytes += each.coroutine->history.taken_bytes;
+  if (taken_bytes < budget.limit() / 4) return;
+  for (Suspended& each : suspended_.items()) each.goes_first = has_mostly_made(each.coroutine->history);
+}
+
+void Replays::run_wave(ThreadContext& context, bool is_first) {
   Domain& domain = context.domain();
   const auto [nodes, workers_each] = domain.attempt.topology.shape(domain.index);
   std::vector<std::uint32_t> turns(nodes);
   std::set<std::uint32_t> workers;
   for (Suspended& coroutine : suspended_.items()) {
+    if (coroutine.goes_first != is_first) continue;
     const std::uint32_t node = coroutine.node % nodes;
     coroutine.worker = node * workers_each + turns[node]++ % workers_each;
     workers.insert(coroutine.worker);
   }
+  is_first_wave_ = is_first;
   busy_workers_.store(static_cast<std::uint32_t>(workers.size()));
   for (const std::uint32_t worker : workers) send_to(context, worker);
-  while (busy_workers_.load() != 0) {
+  while (busy_workers_.load() != 0 && !domain.has_failed()) domain.clock.sleep(nap);
+}
+
+std::span<const Replays::Suspended> Replays::run(ThreadContext& context,
+                                                 const std::vector<std::string>& manifests) {
+  Domain& domain = context.domain();
+  choose_first_wave(domain.budget);
+  if (std::ranges::any_of(suspended_.items(), &Suspended::goes_first)) {
+    run_wave(context, true);
     if (domain.has_failed()) return {};
-    domain.clock.sleep(nap);
+    blocks_.prefer_made();
   }
+  run_wave(context, false);
+  if (domain.has_failed()) return {};
   if (damaged_.load())
     throw DamagedFile(damage_.file[0] != 0 ? damage_.file.data() : manifests.at(damage_.part),
                       damage_.why.data(), damage_.unreadable);
-  return domain.has_failed() ? std::span<Suspended>() : suspended_.items();
+  return suspended_.items();
 }
 
 void Replays::destroy(ThreadContext& context) {

@@ -20,7 +20,8 @@ class Replays final : private Errand {
     SavedAt saved;
     std::uint32_t node;
     std::uint32_t part;        // of the checkpoint
-    std::uint32_t worker = 0;  // these three are run()'s
+    std::uint32_t worker = 0;  // these four are run()'s
+    bool goes_first = false;
     Task* task = nullptr;
     Replayed outcome = Replayed::same;
   };
@@ -46,12 +47,16 @@ class Replays final : private Errand {
     std::array<char, 1024> why{};
   };
 
+  void choose_first_wave(const Budget& budget);
+  // Returns when those have been replayed, or the job has failed.
+  void run_wave(ThreadContext& context, bool is_first);
   void run_on(Worker& worker) override;
   void replay(Worker& worker, Suspended& coroutine);
 
   RestoredCells& cells_;
   DiskBlocks blocks_;
   SharedVector<Suspended> suspended_;
+  bool is_first_wave_ = false;
   std::atomic<std::uint32_t> busy_workers_{0};
   std::atomic<std::size_t> reserved_bytes_{0};  // for the replays under way
   std::atomic<bool> damaged_{false};

@@ -237,8 +237,8 @@ void SharedBuffers::list_made(Parcel& parcel) {
   if (!may_have_names(parcel)) return;
   for (const Slice& slice : parcel.buffers()) {
     if (slice.size < least_named_bytes || slice.size != slice.owner->size) continue;
-    // What it was given has a name.
-    if (slice.owner->serial.load() != 0 || slice.owner->listed.load() != nullptr) continue;
+    // What it was given has a name. One that is being adopted is named before it is unlisted.
+    if (slice.owner->listed.load() != nullptr || slice.owner->serial.load() != 0) continue;
     const XXH128_hash_t hash = XXH3_128bits(slice.data, slice.size);
     table_.made_widths.fetch_or(std::uint64_t{1} << std::bit_width(slice.size));
     const std::lock_guard hold(table_.lock);
@@ -256,9 +256,9 @@ Block* SharedBuffers::adopt_made(const XXH128_hash_t& hash, std::size_t bytes, c
   const Listing* const made = next != 0 ? find(name_by_contents(hash, next - 1)) : nullptr;
   if (made == nullptr || made->slice.size != bytes || !retain_if_alive(*made->slice.owner)) return nullptr;
   Block& block = *made->slice.owner;
-  remove(block);
-  block.serial.store(name.serial, std::memory_order_relaxed);
   block.space = static_cast<Space>(name.space);
+  block.serial.store(name.serial);
+  remove(block);
   return &block;
 }
 

@@ -105,7 +105,6 @@ class SharedBuffers {
   void list_made(Parcel& parcel);
   [[nodiscard]] bool may_have_made(std::uint64_t size_bits) const;
   // Gives `name` to a block that a replay made with these contents, and returns it with a reference; or null.
-  // Requires: the replays have ended.
   Block* adopt_made(const XXH128_hash_t& hash, std::size_t bytes, const BlockName& name);
 
   // How much of the parcel `to` has been sent before, and so is likely to have.
