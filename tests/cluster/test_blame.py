@@ -146,6 +146,21 @@ class PassingFaultTest(ClusterTest):
     def test_a_job_goes_on_though_its_checkpoints_holders_can_never_start_it(self) -> None:
         self.assertEqual(self.with_a_library_back_on(3)["machines"], 1)
 
+    def test_a_library_that_was_away_everywhere_may_return_on_only_some_machines(self) -> None:
+        self.up(3)
+        job = self.submit_held()
+        self.await_checkpoint(job)
+        absences = [self.scratch / f"no-m{number}" for number in range(3)]
+        for absence in absences:
+            absence.touch()
+        os.kill(self.machine("m0")["node_pids"][0], signal.SIGKILL)
+        eventually("all have been tried", lambda: self.job(job)["attempts"] > 6)
+        for absence in absences[1:]:
+            absence.unlink()
+        self.release()
+        eventually("it is done", lambda: self.job(job)["state"] == "done")
+        self.assertGreater(self.wait(job)["restored_tasks"], 0)
+
     def test_crashes_on_one_machine_do_not_fail_a_job_while_a_sound_one_is_away(self) -> None:
         self.up(3)
         job = self.submit_held("--crashes-on", "m0", "--no-start-on", "m1")

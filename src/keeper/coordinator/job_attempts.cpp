@@ -296,6 +296,8 @@ void Job::handle_failed_start(const std::string& reason) {
     const bool awaits =
         (has_run || placement_.faults().count_failed_to_start() == 1) && awaits_sound_machine();
     if (!awaits && !(has_run && placement_.is_patient(now()))) return end("failed", reason);
+    // It may come back on only some, and then the others must be left out again.
+    if (has_run) placement_.faults().forget_failed_starts();
     retry_slowly();
   }
   stop(reason);
