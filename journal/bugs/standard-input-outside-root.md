@@ -36,6 +36,8 @@
 - **Cause:** The place in the input says that somebody has read, but not who.
 - **Fix:** Two things now say who. `std::cin` is tied to a stream of Troth's, which each input function flushes on its caller's thread: that gives the task and its epoch.
   For other functions, a move is put down to `main`'s threads only if the kernel's count of the bytes that they have read can explain it. What `stdin` has read ahead is given back before `main` starts its first thread, so that a thread's reading shows in that count.
+- **Then** a model reviewing it found that a loader thread was refused if it read through a thread of its own, or from `std::cin`'s own buffer past the tie. Both are put down to the loader again.
+  And a task's own thread that used `std::cin` had been taken for one of `main`'s.
 - **Rejected:** Wrapping the C library's input functions. There are over thirty, some are inline, and they differ between its releases. Holding new steps until the old have ended would hang a task that waits for a new one.
   Giving back what was read ahead once threads run had already spoilt a reader.
 - **Test:** tests/process/test_input.py, from `test_tasks_are_watched_beside_a_busy_thread`.

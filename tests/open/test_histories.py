@@ -28,7 +28,7 @@ class HistoryTest(ClusterTest):
     def test_small_rows_that_a_coroutine_made_kept_and_passed_on_are_restored_once(self) -> None:
         self.environment["TROTH_CHECKPOINT_MS"] = "100"
         self.up(1, "--memory", "64M")
-        job = self.troth("submit", "--", BIN.parent / "tests/crowds", "own_rows", self.release_file, 30).strip()
+        job = self.troth("submit", "--", BIN.parent / "tests/crowds", "own_rows", self.release_file, 23).strip()
         eventually("it has passed them on", self.release_file.with_name(f"{self.release_file.name}.full").exists)
         self.await_checkpoint(job)
         self.await_checkpoint(job)

@@ -15,14 +15,19 @@ using troth::future;
 using troth::spawn;
 
 bool uses_scanf = false;
+bool uses_helpers = false;
 std::atomic<bool> has_read = false;
 
-long read_number(long before) {
+long read_here(long before) {
   long number = 0;
   if (!uses_scanf) std::cin >> number;
   if (uses_scanf && std::scanf("%ld", &number) != 1) number = 0;  // NOLINT(cert-err34-c)
   has_read = true;
   return 10 * before + number;
+}
+
+long read_number(long before) {
+  return uses_helpers ? std::async(std::launch::async, read_here, before).get() : read_here(before);
 }
 
 std::promise<void> wanted;
@@ -130,6 +135,7 @@ troth::task<long> root(std::vector<std::string> arguments) {
 int main(int argc, char** argv) {
   const auto has = [&](std::string_view habit) { return std::count(argv + 3, argv + argc, habit) != 0; };
   uses_scanf = has("scanf");
+  uses_helpers = has("helpers");
   if (has("untied")) std::ios::sync_with_stdio(false);
   if (has("header")) read_number(0);
   if (has("idle-thread")) start_idle_thread();
@@ -153,8 +159,9 @@ int main(int argc, char** argv) {
     wanted.get_future().wait();
   }
   if (has("loading-thread")) {
-    loaded = std::async(std::launch::async, [asked = wanted.get_future()] {
+    loaded = std::async(std::launch::async, [asked = wanted.get_future(), unties = has("no-tie")] {
       asked.wait();
+      if (unties) std::cin.tie(nullptr);
       return read_number(read_number(0));
     });
   }

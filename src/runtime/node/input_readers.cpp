@@ -19,7 +19,8 @@ struct Place {
   off_t offset = 0;             // of the descriptor, if it is this process's own
   std::ptrdiff_t buffered = 0;  // by the streams, of which `unread` are yet to be used
   std::ptrdiff_t unread = 0;
-  bool is_at_end = false;  // a stream has found nothing more, and only a shared descriptor hides that
+  std::ptrdiff_t unread_by_c = 0;  // the part of that in `stdin`
+  bool is_at_end = false;          // a stream has found nothing more, and only a shared descriptor hides that
 
   [[nodiscard]] std::int64_t used() const { return offset - unread; }
   bool operator==(const Place&) const = default;
@@ -38,8 +39,9 @@ struct BufferView : std::streambuf {
 struct User {
   Epoch epoch = 0;  // of the step, or 0 for a thread that runs no task
   bool is_root = false;
-  bool is_old = false;  // a cut has begun since the step did
-  std::uint16_t unused = 0;
+  bool is_old = false;    // a cut has begun since the step did
+  bool is_mains = false;  // a thread that main() started
+  bool unused = false;
 
   bool operator==(const User&) const = default;
 };
@@ -55,6 +57,7 @@ struct Watch {
     Place found{.offset = is_shared ? 0 : lseek(STDIN_FILENO, 0, SEEK_CUR),
                 .buffered = stdin->_IO_read_end - stdin->_IO_read_base,
                 .unread = stdin->_IO_read_end - stdin->_IO_read_ptr,
+                .unread_by_c = stdin->_IO_read_end - stdin->_IO_read_ptr,
                 .is_at_end = is_shared && (feof_unlocked(stdin) != 0 || std::cin.eof())};
     if (std::cin.rdbuf() != nullptr) BufferView::add_to(found, *std::cin.rdbuf());
     return found;
@@ -64,6 +67,8 @@ struct Watch {
   // `ran_before`.
   bool tasks_have_moved_it(const Place& before, const MainThreads::RunTimes& ran_before) {
     if (tasks_use_cin || (root_uses_cin && is_in_root) || threads.run_times() == ran_before) return true;
+    // Only std::cin's own buffer has moved, and nothing says who took from it.
+    if (last.offset == before.offset && last.unread_by_c == before.unread_by_c) return false;
     // A thread that seeks goes further than it reads.
     constexpr off_t block_bytes = 4096;
     const off_t least_read = std::clamp<off_t>(last.offset - before.offset, 1, block_bytes);
@@ -81,7 +86,8 @@ struct Watch {
   // Before the use.
   void note_use_of_cin(const User& user) {
     last_user.store(user);
-    (user.epoch == 0 ? threads_use_cin : user.is_root ? root_uses_cin : tasks_use_cin) = true;
+    threads_use_cin = threads_use_cin || user.is_mains;
+    if (user.epoch != 0) (user.is_root ? root_uses_cin : tasks_use_cin) = true;
     if (user.is_old) {
       new_reads = {};
     } else if (user.epoch > new_reads.epoch) {
@@ -141,6 +147,9 @@ class CinTie : std::streambuf {
     if (Worker* const worker = Worker::current(); worker != nullptr && worker->running() != nullptr) {
       const Epoch epoch = worker->thread().epoch.load();
       user = {epoch, runs_root, epoch != watch_.epochs->load()};
+    } else {
+      thread_local const bool is_mains = watch_.threads.has_caller();
+      user.is_mains = is_mains;
     }
     if (watch_.last_user.load() == user) return 0;
     const std::lock_guard hold(watch_.lock);
@@ -178,8 +187,11 @@ void watch_cuts_for_input(const Cut& cut) {
 
 // The thread's first use of the C library's stream then shows as a read of its own.
 void note_new_thread_for_input() {
-  if (watches_input() || stdin->_IO_read_ptr == stdin->_IO_read_end || stdin->_IO_save_base != nullptr)
-    return;
+  if (Watch* const watch = the_watch) {
+    const std::lock_guard hold(watch->lock);
+    return watch->threads.note_helper();
+  }
+  if (stdin->_IO_read_ptr == stdin->_IO_read_end || stdin->_IO_save_base != nullptr) return;
   if (!has_other_threads() && lseek(STDIN_FILENO, 0, SEEK_CUR) >= 0) (void)std::fflush(stdin);
 }
 

@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <fstream>
 
@@ -49,11 +50,21 @@ bool MainThreads::may_have_read(std::uint64_t bytes, const RunTimes& before) {
   return false;
 }
 
+std::size_t MainThreads::index_of_caller() const {
+  return std::ranges::find(threads_, syscall(SYS_gettid), &Thread::id) - threads_.begin();
+}
+
+bool MainThreads::has_caller() const { return index_of_caller() < threads_.size(); }
+
+void MainThreads::note_helper() {
+  if (has_caller()) threads_[index_of_caller()].bytes_read = UINT64_MAX;
+}
+
 void MainThreads::note_end() {
-  const auto own = static_cast<pid_t>(syscall(SYS_gettid));
-  for (Thread& thread : threads_) {
-    if (thread.id == own) thread = {own, bytes_read_by(own), true};
-  }
+  if (!has_caller()) return;
+  Thread& thread = threads_[index_of_caller()];
+  thread.bytes_read = std::max(thread.bytes_read, bytes_read_by(thread.id));
+  thread.has_ended = true;
 }
 
 }  // namespace troth::runtime

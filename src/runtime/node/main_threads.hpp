@@ -18,6 +18,10 @@ class MainThreads {
   [[nodiscard]] RunTimes run_times() const;
   // Whether those that have run since `before` may have read that much in their lives, from any files.
   [[nodiscard]] bool may_have_read(std::uint64_t bytes, const RunTimes& before);
+  // This alone needs no lock.
+  [[nodiscard]] bool has_caller() const;
+  // For any thread that is about to start another, which may read for it.
+  void note_helper();
   // For any thread that is about to end, and to take its count with it.
   void note_end();
 
@@ -27,6 +31,9 @@ class MainThreads {
     std::uint64_t bytes_read = 0;  // at the least
     bool has_ended = false;
   };
+
+  // threads_.size() if it is none of them.
+  [[nodiscard]] std::size_t index_of_caller() const;
 
   std::vector<Thread> threads_;
 };
