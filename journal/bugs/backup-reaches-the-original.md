@@ -5,11 +5,13 @@
 - **Cause.** A copy has the original's credentials, id and addresses, and a command asked for nothing more.
 - **Fix.** If no keeper holds any folder in `--dir`, the client first asks the cluster where its keepers' folders are. If one of its own is elsewhere and none is here, the cluster of that folder is not running. `--connect` skips the check.
   A copy on another host may have the same path, so the keeper makes a file of a new name in its folder, and the client looks for it.
-  If that keeper cannot be asked, the folder must have the inodes that it noted in its lock file, and not be an image of its disk on another host. A folder of an earlier version must be at the path and on the host that the cluster names. Otherwise the command fails, since a restored folder looks the same.
+  If that keeper cannot be asked, the folder must have the inodes that it noted in its lock file, and not be an image of its disk on another host. A folder of an earlier version must be at the path that the cluster names, and on its host unless the file system may be shared. Otherwise the command fails, since a restored folder looks the same.
   No request is sent while the check has no answer, which a redirection or an election used to allow.
-- **Test.** tests/launching/test_copies.py.
+- **Test.** tests/launching/test_copies.py, and tests/keepers/test_own_folder.py for other hosts.
 - **What failed.** At first a keeper's redirection counted as the cluster's answer, so `result` did not go on to the stored copy. A model reviewing the fix then found that the backup of a machine that was off still passed, since the cluster names no folder for it. The folder's own note of where it last ran now stands in.
   The lock file first named the keeper's run. That missed a copy from the same run, from an earlier version, or of a machine that was off.
+  Demanding the host of an earlier version's folder refused a login node on which its keeper's lock did not show, as another review found. An image on tmpfs or overlayfs passed for a shared folder.
 - **Cost.** A synced write when a keeper starts. Up to two more requests, from a folder in which no lock shows. `--connect` is needed for a shared folder that is mounted at another path and whose locks do not show.
   So it is for a stopped keeper's folder that was restored, was moved to another disk, or is an earlier version's that the cluster cannot place.
-- **Left.** While a machine is off, an image of its whole disk that is started with its address is that machine.
+- **Left.** While a machine is off, an image of its whole disk that is started with its address is that machine, restored from a backup. It catches up as any old disk does, so no promise is broken.
+  A backup of an earlier version's folder passes if it is at the original's path on another network file system.

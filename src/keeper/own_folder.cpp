@@ -6,6 +6,9 @@
 #include <sys/vfs.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
+
 #include "keeper/config.hpp"
 
 namespace troth::keeper {
@@ -13,6 +16,8 @@ namespace troth::keeper {
 namespace {
 
 constexpr decltype(statfs::f_type) zfs_magic = 0x2fc12fc1;
+constexpr auto hosts_disks = std::to_array<decltype(statfs::f_type)>(
+    {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, zfs_magic, TMPFS_MAGIC, OVERLAYFS_SUPER_MAGIC});
 
 // A copy of the files has other inodes. An image of the disk has the same, and so has a shared folder.
 struct Place {
@@ -31,11 +36,8 @@ std::uint64_t inode_of(const fs::path& path) {
 Place place_of(const fs::path& dir) {
   struct statfs system {};
   (void)::statfs(dir.c_str(), &system);
-  const auto type = system.f_type;
-  return {
-      inode_of(dir), inode_of(dir / lock_file),
-      type == EXT4_SUPER_MAGIC || type == XFS_SUPER_MAGIC || type == BTRFS_SUPER_MAGIC || type == zfs_magic,
-      read_text("/proc/sys/kernel/random/boot_id").value_or("")};
+  return {inode_of(dir), inode_of(dir / lock_file), std::ranges::count(hosts_disks, system.f_type) > 0,
+          read_text("/proc/sys/kernel/random/boot_id").value_or("")};
 }
 
 Place noted_place(const fs::path& dir) {
@@ -66,7 +68,7 @@ bool seems_own_folder(const fs::path& dir, const std::string& address, const fs:
   const Place now = place_of(dir);
   const Place then = noted_place(dir);
   if (std::error_code absent; then.lock_inode == 0)
-    return fs::equivalent(dir, last_path, absent) && is_of_this_host(address);
+    return fs::equivalent(dir, last_path, absent) && (!now.on_hosts_disk || is_of_this_host(address));
   if (now.folder_inode != then.folder_inode || now.lock_inode != then.lock_inode) return false;
   // Of two hosts that share a folder, only one can have it on a disk of its own.
   return !(now.on_hosts_disk && then.on_hosts_disk) || now.host_boot == then.host_boot ||
