@@ -150,6 +150,7 @@ bool EtcdStore::persist(const std::function<json()>& compose, const Accept& acce
       page_records_ = std::max(1, page_records_ / 2);
     if (reply.ok) favourite_ = choice = chosen;
     if (reply.ok || !reply.maybe_delivered) --unanswered;
+    if (!reply.ok && place_.on_failure) place_.on_failure(reply.body.substr(0, 200));
     const std::scoped_lock lock(mutex_);
     last_failure_ = reply.ok ? "" : reply.body.substr(0, 200);
     if (accepted) {

@@ -45,6 +45,7 @@ class EtcdStore final : public Backend {
     std::function<void(Record)> set_aside;
     std::function<void(const std::string&)> log;  // optional
     bool confirms = false;  // each endpoint is another member, so that one can check the other
+    std::function<void(const std::string&)> on_failure;  // optional; told why a try has failed
   };
 
   EtcdStore(Network& network, Place place) : network_(network), place_(std::move(place)) {}

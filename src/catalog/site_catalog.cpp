@@ -17,6 +17,7 @@ constexpr Duration override_limit = 2s;
 constexpr Duration write_back_limit = 30s;  // for each step
 constexpr Duration version_limit = 300ms;   // which an endpoint that is silent costs once
 constexpr Duration unfit_pause = 200ms;
+constexpr Duration repeated_failure_pause = 10min;
 
 std::vector<std::string> parse_endpoints(const std::vector<std::string>& urls) {
   static const std::regex form("https://([A-Za-z0-9._-]+:[0-9]{1,5})/?");
@@ -33,6 +34,20 @@ std::vector<std::string> parse_endpoints(const std::vector<std::string>& urls) {
 
 std::string root_of(const security::Credentials& credentials) { return "/troth/" + credentials.cluster_id(); }
 
+// The function may be called from any thread, and logs each reason only now and then.
+std::function<void(const std::string&)> failure_logger(const Options& options) {
+  struct Logged {
+    std::mutex mutex;
+    std::map<std::string, Instant> when;
+  };
+  return [log = options.log, logged = std::make_shared<Logged>()](const std::string& failure) {
+    const std::scoped_lock lock(logged->mutex);
+    std::erase_if(logged->when,
+                  [](const auto& each) { return now() > each.second + repeated_failure_pause; });
+    if (logged->when.try_emplace(failure, now()).second) log(std::string(no_answer) + failure);
+  };
+}
+
 EtcdStore::Place site_place(const security::Credentials& credentials, const Options& options,
                             const std::string& user, std::function<Condition()> guard) {
   const std::string root = root_of(credentials);
@@ -41,7 +56,8 @@ EtcdStore::Place site_place(const security::Credentials& credentials, const Opti
           .guard = std::move(guard),
           .endpoints = [endpoints = parse_endpoints(options.site_etcd.endpoints)](bool) { return endpoints; },
           .may_be_bare = true,
-          .log = options.log};
+          .log = options.log,
+          .on_failure = failure_logger(options)};
 }
 
 }  // namespace

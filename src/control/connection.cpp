@@ -243,8 +243,13 @@ class Connection::Socket {
     return moved;
   }
 
-  [[noreturn]] void fail(error_code error) const {
+  [[noreturn]] void fail(error_code error) {
     if (is_about_certificates(error)) {
+      const long verdict = SSL_get_verify_result(tls_.native_handle());
+      if (verdict == X509_V_ERR_CERT_NOT_YET_VALID || verdict == X509_V_ERR_CERT_HAS_EXPIRED) {
+        throw NetworkError(Cause::stranger, fmt::format("{}: its {}, by this machine's clock", peer_,
+                                                        X509_verify_cert_error_string(verdict)));
+      }
       throw NetworkError(Cause::stranger,
                          fmt::format("{} does not accept these credentials ({})", peer_, error.message()));
     }

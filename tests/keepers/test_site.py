@@ -375,6 +375,25 @@ class LastCopyTest(SiteCase):
 
 
 class EndpointTest(SiteCase):
+    def test_a_keeper_logs_that_its_clock_is_outside_the_sites_certificate(self) -> None:
+        site = self.site
+        self.up(1, *site.options)
+        self.troth("down")
+        site.stop()
+        expired = site.keys / "expired.pem"
+        signer = ("-CA", site.authority, "-CAkey", site.keys / "authority.key")
+        names = ("-config", "/dev/null", "-subj", "/CN=site", "-addext", "subjectAltName=IP:127.0.0.1")
+        request = subprocess.check_output(["openssl", "req", "-new", "-key", site.key, *names])
+        signing = ["openssl", "x509", "-req", "-copy_extensions", "copy", *signer, "-days", "-1", "-out", expired]
+        subprocess.run(signing, input=request, check=True)
+        site.certificate = expired
+        site.start()
+        self.succeed("keeper", "--dir", self.folder("m0"), "--detach")
+        log = self.folder("m0") / "keeper.log"
+        eventually("it says why", lambda: "certificate has expired, by this machine's clock" in log.read_text())
+        eventually("so does status", lambda: "this machine's clock" in self.status()["catalog"]["problem"])
+        self.assertEqual(log.read_text().count("expired"), 1)
+
     def start_gateway(self, version: str, hold: Callable[[bytes], object] = len) -> tuple[object, ...]:
         """Stands before the etcd as the gateway of that version, which gives no answer of over 4 MiB.
 
