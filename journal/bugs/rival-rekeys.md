@@ -20,7 +20,15 @@
 - **Fix.** A command reserves its generation on most of the machines that are up before it makes its set. So two cannot begin on two sides, and a later one outranks what an earlier one left anywhere.
 - **Test.** tests/keepers/test_cut_off.py, `CutRekeyTest`.
 - **Cost.** One more call and a synced write on each keeper. `--force` is refused if half of the machines that are up cannot be reached.
-- **Left.** An unfinished change can still be forced on a minority, which is then locked out as it would be with the old set. Two can tie if every machine with the reservation is lost before the next command.
+- **Left.** Two can tie if every machine with the reservation is lost before the next command.
+
+## An unfinished change that was forced on a minority
+
+- **Found by** the same model.
+- **Showed as** a minority that stayed locked out after the partition, and a `rekey` there that could not be repeated.
+- **Cause.** `--force` dropped the change's state, with the old set, however few keepers it had reached.
+- **Fix.** If half or more are left out and no coordinator answers in 10 s, the command fails and keeps its state.
+- **Test.** `test_a_change_that_was_forced_on_a_minority_can_be_finished_from_there`.
 
 ## Keepers of an earlier version
 

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <boost/asio/ip/host_name.hpp>
 
+#include "cli/local_cluster.hpp"
 #include "cli/options.hpp"
 #include "cli/rekey.hpp"
 
@@ -264,9 +265,18 @@ void finish(Change& change, const Options& options, bool repeated) {
         fmt::format("the change is unfinished on {}; run troth rekey again once they run, or with --force",
                     listed(failures)));
   }
+  Client client = options.where.connect();
+  // Without its state, a change that has reached only the smaller side of a partition could not be finished.
+  if (!failures.empty() && 2 * failures.size() >= change.machines() &&
+      !has_current_coordinator(client, 10s)) {
+    throw std::runtime_error(
+        fmt::format("the change is unfinished on {}, and too few are left to go on; run troth rekey again "
+                    "once they run or "
+                    "are forgotten",
+                    listed(failures)));
+  }
   if (!failures.empty()) remark("troth: left out: {}\n", listed(failures));
   discard_state(options.where.dir);
-  Client client = options.where.connect();
   await_machines(client, static_cast<std::uint32_t>(change.machines() - failures.size()), 120s);
 }
 

@@ -56,7 +56,7 @@ class CutRekeyTest(test_isolated.IsolatedCase):
         self.assert_refused("too few are left", "rekey", "--dir", self.folder(near), "--force")
         self.assertEqual(self.authority(near), before)
 
-    def test_of_forced_rekeys_on_both_sides_the_majoritys_set_replaces_the_other(self) -> None:
+    def force_unfinished_change_on_m2(self) -> None:
         self.up_apart(3)
         secrets = [self.folder(name) / "credentials" for name in ("m0", "m1")]
         for each in secrets:
@@ -65,15 +65,25 @@ class CutRekeyTest(test_isolated.IsolatedCase):
         for each in secrets:
             each.chmod(0o700)
         self.split(["m2"])
-        small = ["nsenter", "--net=/run/netns/m2", BIN / "troth", "rekey", "--dir", self.folder("m2"), "--force"]
-        with subprocess.Popen(small, env=self.environment, stderr=subprocess.DEVNULL) as command:
-            eventually("m2 has changed", lambda: not (self.folder("m2") / "rekey/machines").exists())
-            command.kill()  # it would wait for a coordinator
+        self.assertIn("too few are left", self.there("m2", "rekey", "--force").stderr)
+        self.assertNotEqual(self.authority("m2"), self.authority("m0"))
+
+    def test_a_change_that_was_forced_on_a_minority_can_be_finished_from_there(self) -> None:
+        self.force_unfinished_change_on_m2()
+        old = self.authority("m0")
+        self.heal()
+        outcome = self.there("m2", "rekey")
+        self.assertEqual(outcome.returncode, 0, outcome.stderr)
+        (new,) = {self.authority(name) for name in self.names}
+        self.assertNotEqual(new, old)
+
+    def test_of_forced_rekeys_on_both_sides_the_majoritys_set_replaces_the_other(self) -> None:
+        self.force_unfinished_change_on_m2()
         eventually("the majority has changed", lambda: self.there("m0", "rekey", "--force").returncode == 0)
         self.assertGreater(self.generation("m0"), self.generation("m2"))
         wanted = self.authority("m0")
         self.there("m2", "down")
-        self.there("m2", "keeper", "--credentials", str(secrets[0]), "--detach")
+        self.there("m2", "keeper", "--credentials", str(self.folder("m0") / "credentials"), "--detach")
         self.assertEqual({self.authority(name) for name in self.names}, {wanted})
 
 
