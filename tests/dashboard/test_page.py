@@ -179,6 +179,14 @@ class PageTest(WatchingTest):
             self.up(2)
             self.await_text("#machines", "2 of 2")
 
+    def test_a_proxys_error_is_not_taken_for_another_server(self) -> None:
+        self.up()
+        self.open_dashboard()
+        self.browser.open(self.link)
+        self.await_text("#machines", "1 of 1")
+        self.browser.run("fetch = async () => new Response('Bad Gateway', { status: 502 })")
+        self.await_text("#problem", "cannot be reached")
+
     def test_a_page_that_cannot_be_seen_asks_for_nothing(self) -> None:
         self.up()
         self.open_dashboard()

@@ -24,5 +24,6 @@ export async function ask(path, token, signal) {
   if (!response) return null;
   const signature = await sign(`answer ${challenge} ${response.status} `, await response.clone().arrayBuffer());
   if (response.headers.get("Troth-Signature") === signature) return response;
+  if (response.status >= 500) return null; // as from a proxy with nothing behind it
   throw new Error("Another server has this port. Reload only once your troth dashboard has it again");
 }
