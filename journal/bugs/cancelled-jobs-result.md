@@ -27,3 +27,12 @@
 - **Weighed.** Marks that stay until `done` is recorded would refuse a job that is done, after a stop in between. Taking up any stray result needs no write, but loses the report's figures.
 - **Cost.** One more write to the catalog for each job. If the coordinator changes while a result is copied, the queue waits for the machines' lists of files, for 15 s at most.
 - **Left.** If no machine with the file is up at the next start, the job runs again. It may also be cancelled before the file is found, which discards it.
+  tests/open/test_late_holders.py shows the first. Waiting for machines that are down would hold the queue whenever a coordinator dies with the first copy, and any limit on that wait leaves the same gap.
+
+## Another attempt's copy hid the result
+
+- **Found by** a model reviewing the fix above.
+- **Showed as** two results for one job, with every machine up, after an earlier attempt had left a first copy.
+- **Cause.** The coordinator looked only at the first file of that job that a machine reported.
+- **Fix.** It looks for the hash in the record. Where a catalog has gone back and has none, it prefers a copy with no mark, and takes a marked one only once every machine that is up has answered.
+- **Test.** `test_the_first_copy_of_another_attempts_result_does_not_hide_the_one_that_was_given`. The preference has no test.

@@ -177,8 +177,11 @@ void add_forget(CLI::App& app) {
   command.add_flag("--force", options->force, "Even if they have the last copies of results or inputs");
   command.callback([options] {
     Client client = options->where.connect();
-    for (const Instant deadline = keeper::now() + 60s;;) {
-      const Json answer = try_to_forget(client, options->machines, options->force, deadline - keeper::now());
+    const Instant deadline = keeper::now() + 60s;
+    // The first try may rebuild the catalog from a copy that never had those machines.
+    for (bool is_first = true;; is_first = false) {
+      const Json answer =
+          try_to_forget(client, options->machines, options->force, deadline - keeper::now(), is_first);
       if (!answer.contains("again")) return;
       if (keeper::now() > deadline) throw std::runtime_error(answer["again"].get<std::string>());
     }

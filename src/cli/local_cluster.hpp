@@ -54,8 +54,10 @@ void await_machines(
 [[nodiscard]] bool has_current_coordinator(Client& client, Duration patience);
 
 // Asks the cluster to forget the machines, and returns as Client::try_call() does. A catalog is rebuilt
-// without them only if no keeper has one that works.
-[[nodiscard]] Json try_to_forget(Client& client, const Names& machines, bool force, Duration patience);
+// without them only if no keeper has one that works. With `checks_names`, a working catalog refuses a name
+// that it has never had.
+[[nodiscard]] Json try_to_forget(Client& client, const Names& machines, bool force, Duration patience,
+                                 bool checks_names = false);
 
 // Ends the keepers that run in these folders, by force if they do not stop when asked.
 void stop_keepers(const std::vector<fs::path>& folders);

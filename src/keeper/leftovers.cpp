@@ -86,6 +86,7 @@ Stray describe(const fs::path& dir, const fs::path& file, const std::string& upg
   if (!header.is_null()) {
     stray.life = header.at("life");
     stray.is_result = true;
+    stray.is_provisional = is_provisional(dir, file.filename());
     stray.result_files = header.at("files").size();
   }
   if (!stray.life.empty() && !is_early(stray.life)) return stray;

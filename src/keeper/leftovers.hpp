@@ -48,8 +48,9 @@ struct Stray {
   bool is_result = false;
   std::uint64_t result_files = 0;
   bool is_unaccepted = false;
+  bool is_provisional = false;
 };
-TROTH_JSON(Stray, job, blob, life, is_result, result_files, is_unaccepted)
+TROTH_JSON(Stray, job, blob, life, is_result, result_files, is_unaccepted, is_provisional)
 
 struct Sorting {
   std::set<std::string> spent;

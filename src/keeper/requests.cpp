@@ -48,7 +48,8 @@ void Requests::serve(Descriptor socket) {
     } catch (const NetworkError&) {
       throw;
     } catch (const std::exception& error) {
-      connection->send({{"refused", error.what()}});
+      // No thread can be made during exec. A caller that is hung up on asks again.
+      if (!machine_.restarts) connection->send({{"refused", error.what()}});
     }
   } catch (const NetworkError& error) {
     if (error.cause() == NetworkError::Cause::stranger)

@@ -1,9 +1,11 @@
 """forget, down, rekey and retire, when they are refused, cut short, or given a cluster that is not well."""
 
+import concurrent.futures
 import contextlib
 import json
 import pathlib
 import shutil
+import socket
 import socketserver
 import ssl
 import subprocess
@@ -34,6 +36,21 @@ class ForgetTest(ClusterTest):
         self.assertIsNone(self.status()["coordinator"])
         self.troth("up")
         self.assertEqual(self.troth("result", job), "hello\n")
+
+    def test_a_name_that_no_machine_has_had_is_refused_and_a_forgotten_one_is_not(self) -> None:
+        self.up(3)
+        self.kill_machines("m2")
+        eventually("m2 is down", lambda: [each["state"] for each in self.status()["machines"]] == ["up", "up", "down"])
+        for _ in range(2):
+            self.wait(self.submit())  # so the catalog works
+            self.assert_refused("there is no machine m22", "forget", "--dir", self.dir, "m2", "m22")
+        self.assertEqual(len(self.status()["machines"]), 3)
+        self.troth("forget", "m2")
+        self.troth("down")
+        for name in ("m0", "m1"):
+            self.succeed("keeper", "--dir", self.folder(name), "--detach")
+        self.troth("ready", "--machines", 2)
+        self.troth("forget", "m2")
 
     def test_forgetting_every_holder_is_refused(self) -> None:
         no_etcd = self.scratch / "not-a-program"
@@ -175,6 +192,33 @@ class RepeatedTest(RekeyCase):
             self.release()
             output, errors = waiting.communicate()
         self.assertEqual((waiting.returncode, output), (0, "hello\n"), errors)
+
+    def test_a_keeper_that_is_starting_again_refuses_no_request(self) -> None:
+        self.up()
+        body = b'{"type": "deletions", "format": 1}'
+        answers: list[bytes] = []
+
+        def keep_asking(link: ssl.SSLSocket) -> None:
+            with contextlib.suppress(OSError), link, link.makefile("rb") as stream:
+                while link.send(len(body).to_bytes(4, "big") + body) and (size := stream.read(4)):
+                    answers.append(stream.read(int.from_bytes(size, "big")))
+
+        for _ in range(12):
+            context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+            context.verify_flags &= ~ssl.VERIFY_X509_STRICT
+            context.load_verify_locations(self.dir / "credentials/authority.pem")
+            context.load_cert_chain(self.dir / "credentials/member.pem", self.dir / "credentials/member.key")
+            host, port = self.machine("m0")["address"].split(":")
+            sockets = [socket.create_connection((host, int(port))) for _ in range(6)]
+            links = [context.wrap_socket(each, server_hostname=host) for each in sockets]
+            with concurrent.futures.ThreadPoolExecutor(len(links)) as askers:
+                askers.map(keep_asking, links)
+                status, _, errors = self.attempt("rekey", "--dir", self.dir)
+                if status != 0:
+                    self.clean_up()  # or they would ask for ever
+                    self.fail(errors)
+        self.assertTrue(answers)
+        self.assertEqual([answer for answer in answers if b"refused" in answer], [])
 
     def test_up_finishes_a_change_of_credentials(self) -> None:
         self.up(3)

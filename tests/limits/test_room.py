@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import pathlib
 import shutil
 import signal
 import subprocess
@@ -71,22 +72,44 @@ class RoomTest(IsolatedCase):
         for name in self.names:
             self.assertEqual(len(self.succeed("result", "--dir", self.folder(name) / "kept", job)), 10_000_001)
 
-    def test_a_result_that_a_stopped_cluster_gave_before_it_was_done_is_the_jobs_result(self) -> None:
-        self.up_apart(2)
+    def stop_with_one_copy(self) -> tuple[str, pathlib.Path]:
+        """Returns a job whose result is the number of its attempt, and m0's copy of that."""
         self.wait(self.submit())
-        self.leave_room("m1", 36 << 20)
+        for name in self.names[1:]:
+            self.leave_room(name, 36 << 20)
         job = self.submit("--say", "{attempt}", "--repeat", 10_000_000, options=("--no-checkpoints",))
         eventually("it waits", lambda: "the result needs two copies" in self.job(job)["waiting"])
         self.troth("down")
-        # As a stop leaves the disks just before the catalog's last write.
-        self.leave_room("m1", 200 << 20)
+        for name in self.names[1:]:
+            self.leave_room(name, 200 << 20)
         (copy,) = (file for file in self.folder("m0").glob(f"kept/*/{job}.*") if file.stat().st_size > 10_000_000)
+        return job, copy
+
+    def start_keepers(self, *names: str) -> None:
+        for name in names:
+            keeper = [BIN / "troth", "keeper", "--dir", self.folder(name), "--detach"]
+            subprocess.check_output(["nsenter", f"--net=/run/netns/{name}", *keeper], env=self.environment)
+
+    def test_the_first_copy_of_another_attempts_result_does_not_hide_the_one_that_was_given(self) -> None:
+        self.up_apart(2)
+        job, copy = self.stop_with_one_copy()
+        other = copy.with_suffix("." + "0" * 32)
+        other.write_bytes(copy.read_bytes()[:-1] + b"0")
+        shutil.move(copy, self.folder("m1") / "kept/node0")
+        marks = self.folder("m0") / "provisional-results"
+        (marks / copy.name).rename(marks / other.name)
+        self.assertEqual(set(self.troth("result", job)), set("1\n"))
+        self.start_keepers(*self.names)
+        self.assertEqual(self.wait(job)["attempts"], 1)
+
+    def test_a_result_that_a_stopped_cluster_gave_before_it_was_done_is_the_jobs_result(self) -> None:
+        self.up_apart(2)
+        job, copy = self.stop_with_one_copy()
+        # As a stop leaves the disks just before the catalog's last write.
         shutil.copy(copy, self.folder("m1") / "kept/node0")
         shutil.rmtree(self.folder("m0") / "provisional-results")
         self.assertEqual(set(self.troth("result", job)), set("1\n"))
-        for name in self.names:
-            keeper = [BIN / "troth", "keeper", "--dir", self.folder(name), "--detach"]
-            subprocess.check_output(["nsenter", f"--net=/run/netns/{name}", *keeper], env=self.environment)
+        self.start_keepers(*self.names)
         report = self.wait(job)
         self.assertEqual(set(report["result"]), {"1"})
         self.assertEqual((report["attempts"], report["machines"]), (1, 2))

@@ -125,7 +125,7 @@ Coordinator::Coordinator(Machine& machine, Tree& tree, catalog::Service& catalog
                   roster_,
                   [this] { advancer_.request(); },
                   [this] { return count_free(); },
-                  [this](const std::string& life) { return repairer_.sight_result(life); },
+                  std::bind_front(&Repairer::sight_result, &repairer_),
                   {Json::parse(leadership.value).get<Leader>().term}},
       deleted_(std::move(stored.deleted)),
       repairer_(leadership_, jobs_, deleted_),
@@ -267,6 +267,15 @@ void Coordinator::handle(const Json& request, const Reply& reply) {
   if (type == "status") return reply(status(request));
   if (type == "submit") return submit(request, reply);
   if (type == "lives") return list_lives(request, reply);
+  if (type == "forget" && request.value("checks_names", false)) {
+    const catalog::Health health = leadership_.catalog.health();
+    for (const std::string& name : request.at("machines").get<Names>()) {
+      // A catalog in trouble may be asking for the name of a machine that its records lack.
+      if (!roster_.has_had(name) && std::ranges::count(health.holders, name) == 0 &&
+          health.problem.find(name) == std::string::npos)
+        return reply(refusal("there is no machine " + name));
+    }
+  }
   if (type == "forget") return forget(request.at("machines"), request.value("force", false), reply);
   if (type == "retire") return retire(request.at("machine"), reply);
   const std::string id = request.at("job");

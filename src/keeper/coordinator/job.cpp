@@ -183,7 +183,7 @@ void Job::keep_result(const Blob& result, Names machines) {
 }
 
 void Job::resume_finishing() {
-  const Sighting sighting = leadership_.sight_result(record_.life);
+  const Sighting sighting = leadership_.sight_result(record_.life, record_.result.hash);
   if (!result_ && sighting.result.blob.hash == record_.result.hash) keep_result(record_.result, {});
   if (!result_) {
     const bool all_answered = sighting.all_answered && leadership_.roster.any_suspect().empty();
@@ -208,7 +208,7 @@ void Job::resume_finishing() {
 // false once there is no hope of that.
 bool Job::seeks_result() {
   if (!inherited_) return false;
-  const Sighting sighting = leadership_.sight_result(record_.life);
+  const Sighting sighting = leadership_.sight_result(record_.life, "");
   // Once it is wanted, machines no longer report it.
   if (!sighting.machines.empty() &&
       (!result_ || (!result_->lost_hash().empty() && record_.result.hash != sighting.result.blob.hash))) {

@@ -119,8 +119,9 @@ Names Repairer::spent_among(const Told& told) const {
   return names;
 }
 
-Sighting Repairer::sight_result(const std::string& life) const {
+Sighting Repairer::sight_result(const std::string& life, const std::string& hash) const {
   Sighting sighting;
+  std::vector<std::pair<std::string, Stray>> found;
   for (const auto& [name, entry] : leadership_.roster.entries()) {
     if (entry.state != "up" || !entry.report.keeps_files) continue;
     const auto told = told_.find(name);
@@ -129,10 +130,18 @@ Sighting Repairer::sight_result(const std::string& life) const {
       continue;
     }
     for (const Stray& stray : *told->second.strays) {
-      if (!stray.is_result || stray.life != life) continue;
-      if (sighting.machines.empty()) sighting.result = stray;
-      if (stray.blob.hash == sighting.result.blob.hash) sighting.machines.push_back(name);
+      if (stray.is_result && stray.life == life && (hash.empty() || stray.blob.hash == hash))
+        found.emplace_back(name, stray);
     }
+  }
+  if (found.empty()) return sighting;
+  const Stray& best = std::ranges::min_element(found, {}, [](const auto& each) {
+                        return each.second.is_provisional;
+                      })->second;
+  if (best.is_provisional && hash.empty() && !sighting.all_answered) return sighting;
+  sighting.result = best;
+  for (const auto& [name, stray] : found) {
+    if (stray.blob.hash == best.blob.hash) sighting.machines.push_back(name);
   }
   return sighting;
 }

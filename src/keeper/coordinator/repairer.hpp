@@ -24,7 +24,8 @@ class Repairer {
   // Some kept files are no longer wanted.
   void note_unwanted() { ++version_; }
   void release_files();
-  [[nodiscard]] Sighting sight_result(const std::string& life) const;
+  // Each attempt may have left a result. With "" for `hash`, one that has had both copies is preferred.
+  [[nodiscard]] Sighting sight_result(const std::string& life, const std::string& hash) const;
 
  private:
   // What a machine was last told.

@@ -19,6 +19,7 @@ constexpr Duration examination_period = 2s;
 constexpr Duration turn_period = 1s;
 constexpr Duration flapping_window = 20s;
 constexpr int max_examinations = 16;
+constexpr std::size_t remembered_forgotten = 2048;
 // A coordinator that has lost everyone needs its CPU to find out that it is deposed.
 constexpr std::size_t max_probes = 128;
 
@@ -40,6 +41,7 @@ Roster::Roster(Machine& machine, Tree& tree, Ledger& ledger, const Json& saved, 
     departure_ = {name, now() + retirement_lease, true};
   const Json budgets = saved.contains("budgets") ? saved["budgets"] : Json::object();
   if (saved.contains("founders")) saved["founders"].get_to(founders_);
+  if (saved.contains("forgotten")) saved["forgotten"].get_to(forgotten_);
   const Timeout allowance = allowance_for(addresses.size());
   for (const auto& [name, address] : addresses.items()) {
     // The old board says who was alive a moment ago, and lacks those who had only just joined. Without one,
@@ -277,10 +279,17 @@ void Roster::forget(const std::string& name) {
   retiring_.erase(name);
   if (departure_.name == name) departure_ = {};
   entries_.erase(name);
+  std::erase(forgotten_, name);
+  if (forgotten_.size() == remembered_forgotten) forgotten_.erase(forgotten_.begin());
+  forgotten_.push_back(name);
   ++version_;
   tree_.publish(board_key(member_prefix, name), nullptr);
   save();
   on_change_();
+}
+
+bool Roster::has_had(const std::string& name) const {
+  return entries_.contains(name) || std::ranges::count(forgotten_, name) > 0;
 }
 
 // One write at a time, so that a thousand machines that join together cost a few.
@@ -293,11 +302,8 @@ void Roster::save() {
     addresses[name] = entry.report.member.address;
     budgets[name] = entry.report.member.memory_bytes;
   }
-  const Json members{{"format", format_version},
-                     {"addresses", addresses},
-                     {"budgets", budgets},
-                     {"founders", founders_},
-                     {"departing", departure_.name}};
+  const Json members{{"format", format_version}, {"addresses", addresses},  {"budgets", budgets},
+                     {"founders", founders_},    {"forgotten", forgotten_}, {"departing", departure_.name}};
   ledger_.write(members_key, to_text(members), [this, addresses, departing = departure_.name] {
     departure_.saved = !departing.empty() && departing == departure_.name;
     for (auto& [name, entry] : entries_) entry.saved = entry.saved || addresses.contains(name);

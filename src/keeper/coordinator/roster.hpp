@@ -65,6 +65,8 @@ class Roster {
   [[nodiscard]] bool let_go(const std::string& name);
   // Requires: the machine is not up.
   void forget(const std::string& name);
+  // Whether it is a member, or among those that were last forgotten.
+  [[nodiscard]] bool has_had(const std::string& name) const;
 
   [[nodiscard]] const Entries& entries() const { return entries_; }
   // Every Member::founds_at that has been reported, also by machines that have since been forgotten.
@@ -106,6 +108,7 @@ class Roster {
   Lifetime lifetime_;
   Entries entries_;
   std::set<std::string> founders_;
+  Names forgotten_;  // oldest first
   struct Retirement {
     Instant until;
     bool lingers = false;
