@@ -27,6 +27,42 @@ class UpgradeTest(test_releases.ReleasesTest):
         self.succeed("keeper", "--dir", self.folder("m1"), "--detach")
         self.assertNotIn("belongs to another cluster", (self.folder("m1") / "keeper.log").read_text())
 
+    def await_releases(self, *machines: str) -> None:
+        """Waits until those machines have been told twice what they may remove."""
+        for _ in range(2):
+            self.wait(job := self.submit())
+            self.troth("delete", job)
+            for name in machines:
+                eventually("it is released", lambda: not list(self.folder(name).glob(f"kept/*/{job}.*")))
+
+    def test_a_result_that_was_deleted_just_before_an_upgrade_is_released(self) -> None:
+        self.unpack(test_releases.HERE / "e7665cb/1.tar.xz")
+        source = next(self.folder("m0").glob("kept/*/short.*"))
+        content = source.read_bytes().replace(b'"short"', b'"gone"')
+        left = source.with_name(f"gone.{test_releases.blob_hash(content)}")
+        left.write_bytes(content)  # as that version leaves it, if it stops before its next release
+        self.troth("up")
+        self.release()
+        self.await_releases("m0")
+        self.assertFalse(left.exists(), "the deleted result stays")
+
+    def test_a_machine_that_missed_many_deletions_drops_an_earlier_versions_logs(self) -> None:
+        self.unpack(test_releases.HERE / "e7665cb/3.tar.xz")
+        self.troth("up")
+        self.release()
+        for job in ("running", "queued"):
+            self.wait(job)
+        self.kill_machines("m0")
+        blocker = self.submit("--until", self.scratch / "never")
+        for _ in range(128):
+            self.troth("cancel", self.submit())
+        self.troth("cancel", blocker)
+        self.troth("delete", "--all")
+        self.troth("up")
+        eventually("m0 has heard", lambda: not list(self.folder("m0").glob("kept/*/short.*")))
+        self.await_releases("m0")
+        self.assertFalse((self.folder("m0") / "logs/short").exists(), "the deleted job's logs stay")
+
     def test_a_keeper_does_not_join_another_upgraded_cluster_that_has_its_name_and_address(self) -> None:
         self.unpack(test_releases.HERE / "0.2.0/2.tar.xz")
         ours, theirs = self.dir, self.scratch / "cluster"
