@@ -126,6 +126,21 @@ class RecallTest(KeeperCase):
         self.keeper(2)
         self.succeed("ready", "--dir", self.folder("m3"), "--machines", 3, "--timeout", 40)
 
+    def test_a_copy_of_the_cluster_does_not_call_the_originals_machine(self) -> None:
+        for index in range(3):
+            self.keeper(index)
+        self.troth("ready", "--machines", 3)
+        self.keeper(3)
+        self.troth("ready", "--machines", 4)
+        self.troth("down")
+        for index in range(3):
+            copy = shutil.copytree(self.folder(f"m{index}"), self.scratch / f"copy{index}")
+            elsewhere = ("--listen", f"127.0.0.2:{7100 + index}", "--join", "127.0.0.2:7100")
+            self.succeed("keeper", "--dir", copy, *elsewhere, "--detach")
+        self.succeed("ready", "--dir", "copy0", "--machines", 3)
+        self.keeper(3)
+        self.assert_refused("3 of 4", "ready", "--dir", "copy0", "--machines", 4, "--timeout", 20)
+
     def test_a_new_cluster_is_founded_there_by_leaving_out_join(self) -> None:
         self.lose_the_founder()
         self.troth("forget", "m0")

@@ -1,5 +1,6 @@
 #include "keeper/membership/recall.hpp"
 
+#include <algorithm>
 #include <thread>
 
 namespace troth::keeper {
@@ -29,10 +30,18 @@ void Recall::say_hello(const std::string& address, bool forgotten) const {
                       {"protocol", keeper_protocol}});
 }
 
+// If this cluster is a copy, the original's machine waits for holders whose namesakes are up here.
 bool Recall::is_astray(const std::string& name, const std::string& address) const {
-  const Json answer = Connection(machine_.tls, address, 1s).call("ping");
-  return answer.at("name") == name && answer.at("cluster") == machine_.identity.id() &&
-         !answer.at("hears_coordinator");
+  const Json answer = Connection(machine_.tls, address, 1s).call("ping", {{"wants_catalog", true}});
+  if (answer.at("name") != name || answer.at("cluster") != machine_.identity.id() ||
+      answer.at("hears_coordinator"))
+    return false;
+  const Json holders = Json::parse(answer.at("catalog").get<std::string>()).at("holders");
+  const auto is_here = [&](const Json& holder) {
+    const std::string state = tree_.presence_of(holder.at("machine")).state;
+    return !state.empty() && state != "down";
+  };
+  return !holders.empty() && machine_.loop.ask([&] { return std::ranges::none_of(holders, is_here); });
 }
 
 void Recall::call_next_absent() {
@@ -51,7 +60,7 @@ void Recall::call_next_absent() {
     const std::shared_ptr<void> ending(nullptr, [&](void*) { next_absent_ = now() + pause; });
     try {
       if (!is_astray(name, address)) return;
-      // If this cluster is a copy, that may be the original's machine, which soon finds its own coordinator.
+      // It may yet find a coordinator by itself.
       std::this_thread::sleep_for(straying_patience);
       if (is_astray(name, address)) say_hello(address, false);
     } catch (const NetworkError& error) {
