@@ -8,6 +8,9 @@ The test's two seeds hid that: over 100 seeds the peak was 40 MB, for a budget o
 A value that finds the domain 15/16 full now leaves only its head, which the transport could already do. It is then treated like a large value: declined, or pulled if a task has reserved room for it.
 A relay never feeds such a value while it arrives, since its window would push the whole bulk.
 
+The test's figure is the heap's high-water mark, so it includes holes, and a shifted schedule once took it to 24.1 MiB of 24. Over 95 seeds it reached 23.7 MiB,
+and the memory in use at any arrival never passed 22.5 MiB, which is 15/16. So the budget holds, and that one peak was within the 32nd that resident memory may exceed it by.
+
 **The seed.** Places where a thread may be preempted were told apart by their offset in the executable. They are now numbered in the order in which the run first reaches them. Two more dependences went with that:
 the length of an error message, which held the source's folder, and the key of a decoded copy, which held a function's address.
 

@@ -4,7 +4,7 @@
 
 **Cause.** The stall breaker looked one reader ahead. Each held task had a reader that lacked only it, so all tied.
 
-**Fix.** It follows readers that would run, up to 16, and prefers the longest such run. Pipelines of unequal length can still mislead it.
+**Fix.** It follows readers that would run, up to 16, and prefers the longest such run. It stops at a join; see [reduction-of-large-terms](reduction-of-large-terms.md). Pipelines of unequal length can still mislead it.
 
 **Test.** `Order.TheBlockThatIsNeededIsFoundThroughSeveralStages`.
 

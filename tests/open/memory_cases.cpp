@@ -1,5 +1,5 @@
 // Jobs whose live data is small, and whose garbage is several times a budget of 64 MiB.
-// Usage: memory_cases cycles | loop | coroutines | lock | poll | padding RELEASE_FILE
+// Usage: memory_cases cycles | loop | coroutines | lock | poll | reduction | padding RELEASE_FILE
 #include <atomic>
 #include <cstring>
 #include <filesystem>
@@ -70,6 +70,16 @@ future<int> lock() {
   return count;
 }
 
+Block make_term(int /*index*/) {
+  std::this_thread::sleep_for(std::chrono::milliseconds(2));
+  return Block(4 * block_bytes);
+}
+
+Block add_terms(const Block& left, const Block& /*right*/) { return Block(left.size()); }
+
+// Depth first it needs 13 terms, and 15 fit.
+future<int> reduction() { return spawn<consume>(0, troth::parallel_reduce<make_term, add_terms>({0, 2000})); }
+
 std::atomic<bool> is_full;
 
 int wait_until_full() {
@@ -122,6 +132,7 @@ future<int> root(const std::vector<std::string>& arguments) {
   if (arguments.at(0) == "padding") return spawn<padding>(arguments.at(1));
   if (arguments.at(0) == "coroutines") return spawn<coroutines>();
   if (arguments.at(0) == "lock") return spawn<lock>();
+  if (arguments.at(0) == "reduction") return spawn<reduction>();
   if (arguments.at(0) == "poll") return spawn<poll>();
   return arguments.at(0) == "cycles" ? spawn<cycles>() : spawn<loop>();
 }

@@ -28,6 +28,9 @@ class MemoryTest(ClusterTest):
     def test_a_loop_that_also_spawns_under_its_consumers_lock_lets_them_have_it(self) -> None:
         self.assert_fits("lock", workers=2)
 
+    def test_a_reduction_that_fits_depth_first_fits_on_many_workers(self) -> None:
+        self.assert_fits("reduction", workers=8)
+
     def test_live_data_fills_the_budget_at_once_while_a_task_polls(self) -> None:
         self.troth("up", "--nodes", 1, "--workers", 2, "--memory", "64M")
         job = self.troth("submit", "--", PROGRAM, "poll").strip()

@@ -552,6 +552,32 @@ TEST(Order, SmallValuesFlowToASlowConsumerOnAnotherMachine) {
     EXPECT_LT(probes[Probe::simulated_us], probes[Probe::runs] * (3s / 1us));
 }
 
+constexpr std::size_t term_bytes = 1250 * kibibyte;
+
+// Only the first word is written, which keeps the test quick.
+Block term_of(Word word) {
+  Block term(term_bytes / sizeof(Word));
+  term.mutable_data()[0] = word;
+  return term;
+}
+Block make_term(Word /*index*/) {
+  spend(2ms);
+  return term_of(1);
+}
+Block add_terms(const Block& left, const Block& right) { return term_of(left[0] + right[0]); }
+Word first_word(const Block& block) { return block[0]; }
+
+future<Word> reduce_large_terms(const Arguments& /*unused*/) {
+  return spawn<first_word>(parallel_reduce<make_term, add_terms>({0, 2000}));
+}
+
+TEST(Order, AReductionOfLargeTermsFitsOnSeveralMachines) {
+  Program program = program_of<reduce_large_terms>(2000, 100'000);
+  program.counts_tasks = false;
+  const Probes probes = run_seeds(4, cluster_of(6), program);
+  EXPECT_LT(probes[Probe::simulated_us], probes[Probe::runs] * (2s / 1us));
+}
+
 Block enlarge(const Block& block) {
   spend(1ms);
   return filled(mebibyte, word_of(block));

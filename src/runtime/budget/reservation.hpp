@@ -93,7 +93,6 @@ class Reservation {
   [[gnu::noinline]] void foresee_tiny_values(const Task& task);
   [[gnu::noinline]] void pace_spawns(Task& task, std::uint32_t children);
   [[gnu::noinline]] void charge_sent(Task& task, Peer to);
-  void wait_to_send(Task& task);
   bool promises_pile_up(bool has_room);
   [[gnu::noinline]] void reserve_ahead(Task& task);
   bool admit(Task& task);

@@ -43,6 +43,14 @@ Task* readiest_reader(const Cell& cell) {
   return best;
 }
 
+// It is the only reader here of a notable value that has come.
+bool is_a_join(Task& task) {
+  return task.coroutine == nullptr && std::ranges::any_of(task.waiters(), [](const Waiter& input) {
+           return input.cell->value_bytes.load(std::memory_order_relaxed) >= Budget::notable_bytes &&
+                  (input.cell->references.load(std::memory_order_relaxed) & ~linked_bit) == 1;
+         });
+}
+
 // What a task is for: the first promise that it was given, or else its result.
 const Cell& output_of(const Task& task) {
   for (const Handle& handle : task.arguments != nullptr ? task.arguments->handles() : std::span<Handle>()) {
@@ -162,9 +170,11 @@ std::uint64_t StallBreaker::lack_after(const Cell& output) const {
   for (std::uint64_t steps = 0;; ++steps) {
     if (const auto found = demanded_.find(words_of(cell->address)); found != demanded_.end())
       least = std::min(least, found->second - steps * step);
-    const Task* const reader = readiest_reader(*cell);
+    Task* const reader = readiest_reader(*cell);
     const std::uint64_t lacks = reader != nullptr ? reader->missing.load() : unread;
     if (lacks != 1 || steps == most_steps) return std::min(least, no_steps - steps * step + lacks);
+    // A reduction goes by its priorities from here. To follow its longest runs would fill a few domains.
+    if (is_a_join(*reader)) return std::min(least, no_steps - (steps + 1) * step + lacks);
     cell = &output_of(*reader);
   }
 }
