@@ -9,7 +9,7 @@ The task that the stall breaker would choose gets up to two sixteenths of the ro
 All others wait for the last step, at 18 hours. After 36, the best task runs or fails the job.
 A task that went on this way waits at its spawns from then on, in case it held a lock. Locks whose waiters sleep need no such wait; see [held-under-a-lock](held-under-a-lock.md).
 
-A gather need not wait. If one task's inputs take half of the budget, it lacks only what held tasks of its machine make, and that fits, they all go at the first step. Its end gives the room back, so a slow consumer that needs some meanwhile only waits.
+A gather of small values need not wait. If one task's inputs take half of the budget, it lacks only what held tasks of its machine make, and that fits, they all go at the first step. At first large values went too. A model that reviewed it failed a job so, in which the gather's own output and a task of 4 s both needed the room, and that was undone.
 Tiny values are counted by their producers' predicted size, since a list's own size leaves them out.
 
 **Why so slowly.** Nothing tells a poll from a consumer that takes long, and that consumer will need the room. Long tasks beside held producers are ordinary use, and polls are not.
@@ -28,7 +28,7 @@ The test of credit beside a poll went with it.
 
 **Cost.** A slow task beside a blocked loop has 14/16 of that room left, and less beside small values. If a gather passes its inputs on to what also waits for the slow task, that task has only what is left.
 
-**Left.** Other live data of large values still stops near 3/4 while a task polls, for 18 hours: what one task, a coroutine's frame or several machines gather. That test is in `tests/open/test_memory.py`.
+**Left.** Other live data of large values still stops near 3/4 while a task polls, for 18 hours: whoever gathers it. That test is in `tests/open/test_memory.py`.
 No wait is right for it. Take two programs that fill 58 of 64 MiB beside a task that sleeps. In one, that task polls for the filling's end. In the other it wakes after a time T and needs 14 MiB for a moment, before the 58 can be freed.
 The runtime sees the same of both until T, so if it yields after any time it fails the second with a longer T. Only taking the room back would serve both, by moving values to the disk.
 A task whose size is predicted to be far more than is free waits for the last step.

@@ -13,4 +13,5 @@ The receiver grants such a claim if it has room for a loop of its own, or else i
 
 **Cost.** A loop that gets an eighth of a budget ahead of its receiver waits a round trip. If its tasks cannot end before it does, it waits at the receiver's level as a local loop would.
 
-**Left.** The window is an eighth of the budget, so a receiver whose live data leaves it less than that can still overflow. Steps that each spawn a few for another machine are not counted.
+**Left.** A model that reviewed it found two faults, which have no test. Beside a poll, 90,000 tasks that wait for the end of their own loop now hang it, since a wait for credit gets no yield. And 300,000 tasks on two workers still ran out of memory in one of two runs, which was not traced.
+The window is an eighth of the budget, so a receiver whose live data leaves it less than that can still overflow. Steps that each spawn a few for another machine are not counted.

@@ -660,7 +660,6 @@ void expect_soon_beside_a_poll(Word result) {
 
 // Each fills over 7/8 of the budget.
 TEST(Standstill, AGatherIsCompletedWhileATaskPolls) {
-  expect_soon_beside_a_poll<gather_parts<make_row, 58, 512 * kibibyte>>(58);
   expect_soon_beside_a_poll<gather_parts<make_row, 8300, std::size_t{3000}>>(8300);
   expect_soon_beside_a_poll<gather_parts<make_tiny_values, 110>>(110);
 }

@@ -263,33 +263,30 @@ void StallBreaker::tend(Instant now) {
   standstill_.looked(now);
 }
 
-// A reader whose inputs are half of the budget gives that room back, whatever the running tasks wait for. So
-// if it lacks only what held tasks make, and that fits, they need not leave room for a slow consumer.
+// A reader whose small inputs are half of the budget need not wait for what a slow consumer might want, if it
+// lacks only what held tasks make and that fits.
 void StallBreaker::complete_a_gather() {
   struct Lack {
     std::uint32_t values = 0;
     std::size_t bytes = 0;
-    bool trickles = true;
   };
   Budget& budget = domain_.budget;
   const auto reader_of = [](Task& task) {
     return task.blocked.load() || task.pins_on_wake ? nullptr : readiest_reader(*task.result);
   };
-  const auto deserves = [&](Task& reader, const Lack& lack) {
+  const auto deserves = [&](const Task& reader, const Lack& lack) {
     // A value's size leaves out the small values that its futures lead to.
-    const std::size_t inputs =
-        lack.trickles ? lack.bytes / lack.values * reader.input_count : share_of_inputs(reader);
+    const std::size_t inputs = lack.bytes / lack.values * reader.input_count;
     return inputs >= budget.limit() / 2 && budget.firm() + budget.reserved() + lack.bytes <= budget.limit();
   };
   std::map<const Task*, Lack> lacks;
   const Task* gatherer = nullptr;
   budget.force([&](Task& task, Need::Use use) {
-    Task* const reader = use == Need::Use::produce || use == Need::Use::trickle ? reader_of(task) : nullptr;
+    Task* const reader = use == Need::Use::trickle ? reader_of(task) : nullptr;
     if (reader == nullptr || reader->coroutine != nullptr) return false;
     Lack& lack = lacks[reader];
     ++lack.values;
     lack.bytes += task.reserved_bytes + Budget::small_task_bytes;
-    lack.trickles = lack.trickles && use == Need::Use::trickle;
     if (lack.values == reader->missing.load() && deserves(*reader, lack)) gatherer = reader;
     return false;
   });
