@@ -25,6 +25,12 @@ class HabitsTest(ReaderTest):
         job = self.submit_reader("two-nodes", "-", "polling-thread", "scanf")
         self.assertIn(self.result_of(job), ([], 12), "the standard input was read twice")
 
+    def test_a_loader_may_go_on_from_what_main_read_ahead_beside_another_thread(self) -> None:
+        self.up(2)
+        self.numbers.write_text("1 2 3\n")
+        job = self.submit_reader("ask-loaders", "-", "loading-thread", "busy-thread", "scanf", "late-header")
+        self.assertEqual(self.result_of(job), 2323, "the loader was taken for a task")
+
     def test_a_coroutine_that_uses_scanf_reads_on_after_a_restore(self) -> None:
         self.troth("up", "--nodes", 1, "--workers", 2)
         self.assertEqual(self.across_a_restore("beside-long-tasks", None, habit="scanf")["error"], "")
