@@ -15,3 +15,4 @@
   So it is for a stopped keeper's folder that was restored, was moved to another disk, or is an earlier version's that the cluster cannot place.
 - **Left.** While a machine is off, an image of its whole disk that is started with its address is that machine, restored from a backup. It catches up as any old disk does, so no promise is broken.
   A backup of an earlier version's folder passes if it is at the original's path on another network file system.
+  A copy made of hard links has the original's locked file, so it passes too. A model reviewing the fix found that, and tests/open/test_upkeep.py shows it.

@@ -26,8 +26,7 @@
 - **Test.** In the same file, `test_a_result_that_a_stopped_cluster_gave_before_it_was_done_is_the_jobs_result` and `test_a_job_that_ends_while_the_catalog_is_stalled_leaves_no_result`.
 - **Weighed.** Marks that stay until `done` is recorded would refuse a job that is done, after a stop in between. Taking up any stray result needs no write, but loses the report's figures.
 - **Cost.** One more write to the catalog for each job. If the coordinator changes while a result is copied, the queue waits for the machines' lists of files, for 15 s at most.
-- **Left.** If no machine with the file is up at the next start, the job runs again. It may also be cancelled before the file is found, which discards it.
-  tests/open/test_late_holders.py shows the first. Waiting for machines that are down would hold the queue whenever a coordinator dies with the first copy, and any limit on that wait leaves the same gap.
+- **Left.** It may be cancelled before the file is found, which discards it.
 
 ## Another attempt's copy hid the result
 
@@ -36,3 +35,13 @@
 - **Cause.** The coordinator looked only at the first file of that job that a machine reported.
 - **Fix.** It looks for the hash in the record. Where a catalog has gone back and has none, it prefers a copy with no mark, and takes a marked one only once every machine that is up has answered.
 - **Test.** `test_the_first_copy_of_another_attempts_result_does_not_hide_the_one_that_was_given`. The preference has no test.
+
+## The machines with the result started late
+
+- **Found by** the same review, in which they started 8 s after the others.
+- **Cause.** The coordinator looked only on machines that were up.
+- **Fix.** While two or more machines have not been seen since the cluster started, the job waits, and others pass it. A result that was given out has two copies, so one missing machine hides nothing.
+- **Test.** tests/limits/test_room.py, `LateHoldersTest`.
+- **Weighed.** Waiting for any machine that is down would stall a job whenever its coordinator dies with the first copy. With no limit, two machines that are gone would stall a deterministic job that could give the same bytes.
+- **Cost.** Such a job can wait ten minutes for a result that was never kept.
+- **Left.** After ten minutes, or `forget`, it runs again. See tests/open/test_late_holders.py.

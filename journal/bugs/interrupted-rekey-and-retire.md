@@ -24,3 +24,11 @@ showed `--force` changing nothing. It also showed an old note making a later `re
 - **Cause.** The command asked once whether the keeper still ran. If it was just stopping, the command then asked a stalled catalog of two for ever.
 - **Fix.** A command that finds an earlier one's note goes on as soon as the keeper's host refuses connections.
 - **Test.** tests/keepers/test_commands.py, `test_a_repeated_retirement_goes_on_once_the_keeper_that_was_stopping_has_gone`. It costs nothing.
+
+## A crash passes for the stop that an earlier `retire` asked for
+
+Open, and shown by tests/open/test_upkeep.py.
+
+- **Found by** a model reviewing the fix, which put the earlier command's note there itself.
+- **Showed as** "retired" and exit 0 for a machine that crashed while the command waited. It was forgotten, but had no mark, and rejoined at its next start.
+- **Cause.** With a note, a closed port counts as the stop. The note is written before the keeper is asked, and a keeper that has gone cannot say whether it left its mark.

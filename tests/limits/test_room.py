@@ -11,10 +11,63 @@ import unittest
 
 from harness import BIN, eventually
 from isolation import isolate, shell
+from site_etcd import SiteEtcd
 from test_isolated import IsolatedCase
 
 
-class RoomTest(IsolatedCase):
+class RoomCase(IsolatedCase):
+    def leave_room(self, name: str, room: int) -> None:
+        disk = os.statvfs(self.folder(name))
+        used = (disk.f_blocks - disk.f_bavail) * disk.f_frsize
+        shell(f"mount -o remount,size={used + room} {self.folder(name)}")
+
+    def stop_with_one_copy(self) -> tuple[str, pathlib.Path]:
+        """Returns a job whose result is the number of its attempt, and m0's copy of that."""
+        self.wait(self.submit())
+        for name in self.names[1:]:
+            self.leave_room(name, 36 << 20)
+        job = self.submit("--say", "{attempt}", "--repeat", 10_000_000, options=("--no-checkpoints",))
+        eventually("it waits", lambda: "the result needs two copies" in self.job(job)["waiting"])
+        self.troth("down")
+        for name in self.names[1:]:
+            self.leave_room(name, 200 << 20)
+        (copy,) = (file for file in self.folder("m0").glob(f"kept/*/{job}.*") if file.stat().st_size > 10_000_000)
+        return job, copy
+
+    def start_keepers(self, *names: str) -> None:
+        for name in names:
+            keeper = [BIN / "troth", "keeper", "--dir", self.folder(name), "--detach"]
+            subprocess.check_output(["nsenter", f"--net=/run/netns/{name}", *keeper], env=self.environment)
+
+
+class LateHoldersTest(RoomCase):
+    def keeper_options(self) -> tuple[object, ...]:
+        return SiteEtcd(self, 7100, "10.0.0.254").options
+
+    def start_without_the_holders(self) -> str:
+        """Returns a job whose first attempt's result the stopped cluster has given, from m2 and m3."""
+        self.up_apart(4)
+        job, copy = self.stop_with_one_copy()
+        inputs = {file.name: file.read_bytes() for file in self.dir.glob(f"machines/*/kept/*/{job}.*")}
+        result = {copy.name: inputs.pop(copy.name)}
+        copy.unlink()
+        for name, files in zip(self.names, (inputs, inputs, result, result)):
+            (self.folder(name) / "kept/node0").mkdir(parents=True, exist_ok=True)
+            for file, content in files.items():
+                (self.folder(name) / "kept/node0" / file).write_bytes(content)
+        self.assertEqual(self.troth("result", job)[0], "1")
+        self.start_keepers("m0", "m1")
+        return job
+
+    def test_a_job_waits_for_machines_that_may_have_its_result_and_lets_others_pass(self) -> None:
+        job = self.start_without_the_holders()
+        self.wait(self.submit())
+        self.start_keepers("m2", "m3")
+        report = self.wait(job)
+        self.assertEqual((report["result"][0], report["attempts"]), ("1", 1))
+
+
+class RoomTest(RoomCase):
     def test_the_only_machines_with_room_get_the_copies(self) -> None:
         self.up_apart(12, disk="300m")
         coordinator = self.status()["coordinator"]
@@ -25,11 +78,6 @@ class RoomTest(IsolatedCase):
             options = ("--id", f"job{number}", "--machines", 1, "--no-checkpoints")
             report = self.wait(self.submit("--repeat", 2_000_000, options=options))
             self.assertEqual({copy["machine"] for copy in report["result_copies"]}, roomy)
-
-    def leave_room(self, name: str, room: int) -> None:
-        disk = os.statvfs(self.folder(name))
-        used = (disk.f_blocks - disk.f_bavail) * disk.f_frsize
-        shell(f"mount -o remount,size={used + room} {self.folder(name)}")
 
     def fill(self, name: str) -> None:
         with contextlib.suppress(OSError), open(self.folder(name) / "filler", "wb", buffering=0) as filler:
@@ -71,24 +119,6 @@ class RoomTest(IsolatedCase):
         self.troth("down")
         for name in self.names:
             self.assertEqual(len(self.succeed("result", "--dir", self.folder(name) / "kept", job)), 10_000_001)
-
-    def stop_with_one_copy(self) -> tuple[str, pathlib.Path]:
-        """Returns a job whose result is the number of its attempt, and m0's copy of that."""
-        self.wait(self.submit())
-        for name in self.names[1:]:
-            self.leave_room(name, 36 << 20)
-        job = self.submit("--say", "{attempt}", "--repeat", 10_000_000, options=("--no-checkpoints",))
-        eventually("it waits", lambda: "the result needs two copies" in self.job(job)["waiting"])
-        self.troth("down")
-        for name in self.names[1:]:
-            self.leave_room(name, 200 << 20)
-        (copy,) = (file for file in self.folder("m0").glob(f"kept/*/{job}.*") if file.stat().st_size > 10_000_000)
-        return job, copy
-
-    def start_keepers(self, *names: str) -> None:
-        for name in names:
-            keeper = [BIN / "troth", "keeper", "--dir", self.folder(name), "--detach"]
-            subprocess.check_output(["nsenter", f"--net=/run/netns/{name}", *keeper], env=self.environment)
 
     def test_the_first_copy_of_another_attempts_result_does_not_hide_the_one_that_was_given(self) -> None:
         self.up_apart(2)

@@ -24,6 +24,7 @@ std::string describe_blob(const Submission& submission, const std::string& hash)
 }
 
 constexpr Duration sighting_patience = 15s;
+constexpr Duration holders_patience = 10min;
 constexpr Duration tally_period =
     30s;  // of what a job has spent, a crash of the whole cluster loses this much
 
@@ -66,6 +67,7 @@ Job::Job(Leadership& leadership, JobRecord record, bool accepted)
           id, record_.life, kept_blobs(record_), false, record_.copies, {}, record_.lacking, accepted});
   resumes_finishing_ = !record_.result_figures.is_null();
   looks_until_ = now() + sighting_patience;
+  awaits_holders_until_ = now() + holders_patience;
   std::string stopped_because;
   Tally spent{.peak_bytes = record_.peak_bytes};
   std::tie(spent.tasks, spent.cpu_seconds, spent.network_bytes) = record_.running;
@@ -187,8 +189,17 @@ void Job::resume_finishing() {
   if (!result_ && sighting.result.blob.hash == record_.result.hash) keep_result(record_.result, {});
   if (!result_) {
     const bool all_answered = sighting.all_answered && leadership_.roster.any_suspect().empty();
-    resumes_finishing_ = !all_answered && now() < looks_until_;
-    waiting_ = resumes_finishing_ ? "looking for its result" : "";
+    // Only a stopped cluster can have given that result out, and only if two machines have it.
+    const auto is_yet_to_start = [](const auto& each) { return each.second.report.member.boot.empty(); };
+    awaits_holders_ = now() < awaits_holders_until_ &&
+                      std::ranges::count_if(leadership_.roster.entries(), is_yet_to_start) >= 2;
+    if (awaits_holders_) looks_until_ = now() + sighting_patience;
+    resumes_finishing_ = awaits_holders_ || (!all_answered && now() < looks_until_);
+    waiting_ =
+        awaits_holders_
+            ? "machines that have not started may have its result; waiting for them, or for `troth forget`"
+        : resumes_finishing_ ? "looking for its result"
+                             : "";
     return;
   }
   for (const std::string& machine : sighting.machines) result_->hint(machine);

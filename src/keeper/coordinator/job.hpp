@@ -144,7 +144,9 @@ class Job {
   const bool inherited_;  // from the catalog
   unsigned writes_ = 0;
   Instant saved_at_;
-  Instant looks_until_;            // for a result that an earlier reign named
+  Instant looks_until_;           // for a result that an earlier reign named
+  Instant awaits_holders_until_;  // machines that may have both copies of that
+  bool awaits_holders_ = false;
   std::uint64_t found_files_ = 0;  // in a result that an earlier reign made
   Instant submitted_at_;
   Lifetime lifetime_;
