@@ -20,4 +20,4 @@ Their first version made the live data with the producers' own function, so the 
 
 **Left.** A chain of 30,000 values of 64 KiB can still be made one at a time, if those that were spawned last fill the room first.
 
-Two more were fixed later: [swinging-sizes](swinging-sizes.md) and [small-spawns-elsewhere](small-spawns-elsewhere.md).
+Two more came of it: [swinging-sizes](swinging-sizes.md), which is fixed, and [small-spawns-elsewhere](small-spawns-elsewhere.md), which is open.

@@ -1,5 +1,5 @@
 // Jobs whose live data is small, and whose garbage is several times a budget of 64 MiB.
-// Usage: memory_cases cycles | loop | coroutines | lock | poll | reduction | padding RELEASE_FILE
+// Usage: memory_cases cycles | loop | coroutines | lock | remote_spawns | poll | reduction | padding FILE
 #include <atomic>
 #include <cstring>
 #include <filesystem>
@@ -80,6 +80,18 @@ Block add_terms(const Block& left, const Block& /*right*/) { return Block(left.s
 // Depth first it needs 13 terms, and 15 fit.
 future<int> reduction() { return spawn<consume>(0, troth::parallel_reduce<make_term, add_terms>({0, 2000})); }
 
+int count_slowly(int count) {
+  std::this_thread::sleep_for(std::chrono::microseconds(50));
+  return count + 1;
+}
+
+future<int> remote_spawns() {
+  future<int> count = troth::ready(0);
+  for (int index = 0; index < 300'000; ++index)
+    count = spawn<count_slowly>({.place = troth::on_machine(1), .pinned = true}, count);
+  return count;
+}
+
 std::atomic<bool> is_full;
 
 int wait_until_full() {
@@ -133,6 +145,7 @@ future<int> root(const std::vector<std::string>& arguments) {
   if (arguments.at(0) == "coroutines") return spawn<coroutines>();
   if (arguments.at(0) == "lock") return spawn<lock>();
   if (arguments.at(0) == "reduction") return spawn<reduction>();
+  if (arguments.at(0) == "remote_spawns") return spawn<remote_spawns>();
   if (arguments.at(0) == "poll") return spawn<poll>();
   return arguments.at(0) == "cycles" ? spawn<cycles>() : spawn<loop>();
 }

@@ -9,8 +9,8 @@ PROGRAM = BIN.parent / "tests/memory_cases"
 
 
 class MemoryTest(ClusterTest):
-    def assert_fits(self, case: str, workers: int = 1) -> None:
-        self.troth("up", "--nodes", 1, "--workers", workers, "--memory", "64M")
+    def assert_fits(self, case: str, workers: int = 1, machines: int = 1) -> None:
+        self.troth("up", "--machines", machines, "--nodes", 1, "--workers", workers, "--memory", "64M")
         job = self.troth("submit", "--", PROGRAM, case).strip()
         self.attempt("wait", "--dir", self.dir, job, "--timeout", 60)
         report = self.job(job)
@@ -27,6 +27,9 @@ class MemoryTest(ClusterTest):
 
     def test_a_loop_that_also_spawns_under_its_consumers_lock_lets_them_have_it(self) -> None:
         self.assert_fits("lock", workers=2)
+
+    def test_a_loop_of_small_spawns_waits_for_room_on_another_machine(self) -> None:
+        self.assert_fits("remote_spawns", machines=2)
 
     def test_a_reduction_that_fits_depth_first_fits_on_many_workers(self) -> None:
         self.assert_fits("reduction", workers=8)

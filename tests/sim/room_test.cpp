@@ -268,11 +268,6 @@ future<Word> spawn_chains_elsewhere(const Arguments& /*unused*/) {
   return spawn<add_up>(counts);
 }
 
-TEST(Arrival, ALoopOfSmallSpawnsWaitsForRoomOnAnotherMachine) {
-  expect_fits<spawn_chains_elsewhere<120'000, 0, 100>>(cluster_of(2), 120'000);
-  expect_fits<spawn_chains_elsewhere<30'000, 400, 500>>(cluster_of(3), 30'000);
-}
-
 Block copy_of(const Block& block) { return filled(block.size() * sizeof(Word), word_of(block)); }
 
 hints on_own_node(Word node) { return {.place = on_node(node), .pinned = true}; }

@@ -1,36 +1,12 @@
 #include "runtime/budget/credit.hpp"
 
 namespace troth::runtime {
-namespace {
-
-// So many more unfinished tasks are no sign that a loop's are piling up.
-constexpr std::int64_t passing_tasks = 1024;
-
-}  // namespace
 
 void Credit::on_message(Message& message) {
-  const auto claim = message.in.get<Claim>();
-  if (message.topic == Topic::claim) return void(ungranted_.emplace_back(message.from, claim));
-  if (claim.is_for_spawns == 0) uplink_.ungranted[message.from].fetch_sub(claim.bytes);
-  budget_.note_granted(claim.bytes);
-}
-
-void Credit::claim(Peer home, std::atomic<std::uint64_t>& unclaimed, bool is_for_spawns) {
-  const std::uint64_t bytes = unclaimed.exchange(0);
-  uplink_.all_unclaimed.fetch_sub(bytes);
-  messenger_.begin(Topic::claim).put(Claim{bytes, is_for_spawns ? 1U : 0U});
-  // It goes behind what it stands for.
-  messenger_.send(home, {.priority = rma::last_priority});
-}
-
-bool Credit::takes_spawns(std::size_t bytes) {
-  if (budget_.fits({Need::Use::spawn, bytes})) {
-    fewest_unfinished_ = INT64_MAX;
-    return true;
-  }
-  const std::int64_t unfinished = domain_.total(&WorkerState::unfinished);
-  fewest_unfinished_ = std::min(fewest_unfinished_, unfinished);
-  return unfinished - fewest_unfinished_ <= passing_tasks;
+  const auto bytes = message.in.get<std::uint64_t>();
+  if (message.topic == Topic::claim) return void(ungranted_.emplace_back(message.from, bytes));
+  uplink_.ungranted[message.from].fetch_sub(bytes);
+  budget_.note_granted(bytes);
 }
 
 void Credit::tend() {
@@ -40,22 +16,23 @@ void Credit::tend() {
   if (claims_all || (uplink_.claim_is_due.load() && uplink_.claim_is_due.exchange(false))) {
     const std::size_t least = claims_all ? 1 : budget_.pushing_window() / 2 + 1;
     for (Peer home = 0; home < uplink_.unclaimed.size(); ++home) {
-      if (uplink_.unclaimed[home].load() >= least) claim(home, uplink_.unclaimed[home], false);
-      if (uplink_.unclaimed_spawns[home].load() >= least) claim(home, uplink_.unclaimed_spawns[home], true);
+      if (uplink_.unclaimed[home].load() < least) continue;
+      const std::uint64_t bytes = uplink_.unclaimed[home].exchange(0);
+      uplink_.all_unclaimed.fetch_sub(bytes);
+      messenger_.begin(Topic::claim).put(bytes);
+      // It goes behind the sets that it stands for.
+      messenger_.send(home, {.priority = rma::last_priority});
     }
   }
   std::size_t granted = 0;
-  std::erase_if(ungranted_, [&](const auto& waiting) {
-    const auto [sender, asked] = waiting;
+  std::erase_if(ungranted_, [&](const auto& claim) {
+    const auto [sender, bytes] = claim;
     // The bytes are here already. What the grant lets come is bounded by the window, however many they were.
-    const std::size_t more = std::min<std::size_t>(asked.bytes, budget_.shipping_window() / 2);
-    const bool has_room = asked.is_for_spawns != 0
-                              ? takes_spawns(granted + more)
-                              : uplink_.deferred() == 0 && budget_.is_under_ceiling_with(granted + more);
-    if (!has_room) return false;
+    const std::size_t more = std::min<std::size_t>(bytes, budget_.shipping_window() / 2);
+    if (uplink_.deferred() != 0 || !budget_.is_under_ceiling_with(granted + more)) return false;
     granted += more;
     budget_.note_advance();
-    messenger_.begin(Topic::grant).put(asked);
+    messenger_.begin(Topic::grant).put(bytes);
     messenger_.send_control(sender);
     return true;
   });

@@ -233,15 +233,6 @@ void Reservation::spend(Task& task, std::size_t bytes, bool is_table) {
   if (budget.used() + bytes > budget.limit()) await_eviction(bytes);
 }
 
-void Reservation::charge_sent(Task& task, Peer to) {
-  sent_bytes_ -= sent_at_once;
-  domain_.budget.note_shipped(sent_at_once);
-  // The sum first, since the agent takes each part off it.
-  domain_.uplink.all_unclaimed.fetch_add(sent_at_once);
-  domain_.uplink.unclaimed_spawns[to].fetch_add(sent_at_once);
-  await_credit(task);
-}
-
 void Reservation::await_credit(Task& task) {
   const Need need{Use::send, 1};
   if (!domain_.budget.fits(need)) block(task, need);

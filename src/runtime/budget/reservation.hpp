@@ -53,12 +53,6 @@ class Reservation {
   }
   // Returns once the running task may send a notable value or arguments to another domain; see credit.hpp.
   void await_credit(Task& task);
-  // A loop's smaller spawns for another domain need credit too, in batches.
-  void note_small_send(Task& task, std::uint32_t children, Peer to, std::size_t argument_bytes) {
-    if (children < spawns_at_once) return;
-    sent_bytes_ += Budget::small_task_bytes + argument_bytes;
-    if (sent_bytes_ >= sent_at_once) charge_sent(task, to);
-  }
   // A task that had to allocate without room, perhaps since it held a lock that others wanted, waits for its
   // next allocation here instead, where it is likely to have let go.
   void wait_outside_lock(Task& task) {
@@ -78,8 +72,6 @@ class Reservation {
   [[gnu::noinline]] void await_transport() const;
 
  private:
-  // A prime, so that each of the domains that a loop takes in turn is charged its share.
-  static constexpr std::size_t sent_at_once = 65'521;
   static constexpr std::uint32_t no_kind = UINT32_MAX;
   static constexpr Need batch_of_spawns{Need::Use::spawn, spawns_at_once* Budget::small_task_bytes};
 
@@ -92,7 +84,6 @@ class Reservation {
   void foresee(const Task& task, std::size_t bytes);
   [[gnu::noinline]] void foresee_tiny_values(const Task& task);
   [[gnu::noinline]] void pace_spawns(Task& task, std::uint32_t children);
-  [[gnu::noinline]] void charge_sent(Task& task, Peer to);
   bool promises_pile_up(bool has_room);
   [[gnu::noinline]] void reserve_ahead(Task& task);
   bool admit(Task& task);
@@ -116,7 +107,6 @@ class Reservation {
   bool out_of_patience_ = false;        // it has waited in vain, while ready tasks had no worker
   std::int64_t promises_ = 0;           // of the domain, when it last looked
   std::int64_t pile_ = 0;               // how far they have lately grown
-  std::size_t sent_bytes_ = 0;          // of small spawns, and not yet charged
   std::size_t unspent_bytes_ = 0;
   std::size_t spent_bytes_ = 0;  // still reserved, since the heap counts them only a moment later
 };

@@ -24,8 +24,7 @@ struct Uplink {
   std::span<Transit> transits;  // one for each WorkerState
   // By peer, and in all: notable bytes that were sent and have yet to be claimed; see budget/credit.hpp.
   std::span<std::atomic<std::uint64_t>> unclaimed;
-  std::span<std::atomic<std::uint64_t>> ungranted;         // by peer, claimed or not
-  std::span<std::atomic<std::uint64_t>> unclaimed_spawns;  // by peer: the small ones of loops
+  std::span<std::atomic<std::uint64_t>> ungranted;  // by peer, claimed or not
   alignas(64) std::atomic<std::uint64_t> all_unclaimed{0};
   std::atomic<bool> claim_is_due{false};  // for some peer
   SpinLock shared_port_lock;
