@@ -45,3 +45,6 @@
   Nothing tells that from tasks that do so, and the job fails by name. The same holds for a thread that goes past `std::cin`'s tie. It has an open test.
 - **Still open**, in tests/open/test_process_habits.py, for tasks that use the C library's functions or replace the tie: the kernel's count does not say which file a thread has read, and nothing says which of two steps read from a buffer.
   So such a task is missed beside a thread that reads files, or during a step of the root, and such a coroutine can still fail.
+
+**Undone.** A thread of `main`'s that started a helper was for a time taken to have read anything, and so was any busy thread if only `std::cin`'s buffer had moved. That let two kinds of correct loader through.
+A model reviewing it showed tasks on two machines reading the same input with no error, so such loaders are refused again.

@@ -3,6 +3,7 @@
 import re
 import struct
 import time
+from pathlib import Path
 from collections.abc import Callable
 
 from cluster import ClusterTest, Machine, Status, wait_until
@@ -30,19 +31,27 @@ class WhileRunning(ClusterTest):
         for _ in range(2):
             second.put("job a", "old")
         second.put("job b")
-        database = next(first.dir.glob("etcd-*/member/snap/db"))
-        wait_until(lambda: b"job b" in database.read_bytes(), "it has stored them")
+        databases = [next(each.dir.glob("etcd-*/member/snap/db")) for each in self.machines]
+        wait_until(lambda: all(b"job b" in each.read_bytes() for each in databases), "they have stored them")
         time.sleep(0.5)  # for the rest of that commit to the database
-        with database.open("r+b") as file:
-            for found in re.finditer(rb"/job a\x10.\x18(.)", file.read(), re.S):
-                file.seek(found.start(1))
-                file.write(bytes([found[1][0] - 1]))
+
+        def shift_revisions(database: Path, change: int) -> None:
+            with database.open("r+b") as file:
+                for found in re.finditer(rb"/job a\x10.\x18(.)", file.read(), re.S):
+                    file.seek(found.start(1))
+                    file.write(bytes([found[1][0] + change]))
 
         def version_on(machine: Machine) -> int:
             return int(machine.list("job a")["records"][0]["version"])
 
-        wrong = version_on(first)
-        self.assertNotEqual(wrong, version_on(second))
+        # A machine asks the member that last answered it, which need not be its own.
+        right = version_on(first)
+        for database in databases:
+            shift_revisions(database, -1)
+            if (wrong := version_on(first)) != right:
+                break
+            shift_revisions(database, 1)
+        self.assertNotEqual(wrong, right)
         self.assertEqual(first.commit({"job a": wrong}, {"job a": "lost"}, 30)["status"], Status.CONFLICT)
         self.assertEqual(first.commit({"job a": version_on(first)}, {"job a": "new"}, 30)["status"], Status.OK)
         wait_until(lambda: not database.exists(), "it is replaced")

@@ -73,6 +73,8 @@ class DamageTest(ClusterTest):
 
     def damage_record(self, machine: str, old: bytes, new: bytes) -> None:
         database = next(self.folder(machine).glob("catalog/etcd-*/member/snap/db"))
+        # The record has the result before the job is done, and damage to that earlier version is never read.
+        eventually("etcd has the job as done", lambda: b'"state":"done"' in database.read_bytes())
         eventually("etcd has written the record", lambda: decay(database, old, new))
 
     def test_a_keeper_with_a_damaged_catalog_mends_it_from_the_others(self) -> None:

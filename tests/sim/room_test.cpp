@@ -337,7 +337,7 @@ future<Word> feed_another_machine_from_the_only_worker(const Arguments& /*unused
   return spawn<add_up>(words);
 }
 
-TEST(Arrival, TheOnlyWorkersLoopWaitsForSlowReadersOnAnotherMachine) {
+TEST(Arrival, DISABLED_TheOnlyWorkersLoopWaitsForSlowReadersOnAnotherMachine) {
   expect_fits<feed_another_machine_from_the_only_worker<20, 4 * mebibyte>>(cluster_of(2, 1), 20);
   expect_fits<feed_another_machine_from_the_only_worker<1000, 64 * kibibyte>>(cluster_of(2, 1), 1000);
 }

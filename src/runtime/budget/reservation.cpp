@@ -294,17 +294,12 @@ void Reservation::block(Task& task, Need need) {
   const std::uint32_t yielded = budget.yielded();
   const int spawners = spawns_ != spawns_before_ && need.use != Use::spawn ? 1 : 0;
   budget.count_blocked_spawners(spawners);
-  // The rest is for serving its values to other domains meanwhile.
-  const std::size_t last_level = budget.limit() - budget.limit() / 64;
   LockWatch locks(domain_, own, locked_bytes_ != 0);
   for (Patience patience(domain_); task.blocked.load(std::memory_order_acquire);) {
     domain_.clock.sleep(nap);
     locks.tend();
-    // Only the stall breaker can tell that no credit will come, or that no other domain's task will make
-    // room.
-    const bool needs_peers = sends || (!domain_.alone() && budget.firm() + need.bytes > last_level);
-    own.awaits_credit.store(needs_peers);
-    if (needs_peers || !scheduler.is_starved(thread_)) {
+    // Only the stall breaker can tell that no credit will come.
+    if (sends || !scheduler.is_starved(thread_)) {
       patience.renew();
       continue;
     }

@@ -19,8 +19,7 @@ struct Place {
   off_t offset = 0;             // of the descriptor, if it is this process's own
   std::ptrdiff_t buffered = 0;  // by the streams, of which `unread` are yet to be used
   std::ptrdiff_t unread = 0;
-  std::ptrdiff_t unread_by_c = 0;  // the part of that in `stdin`
-  bool is_at_end = false;          // a stream has found nothing more, and only a shared descriptor hides that
+  bool is_at_end = false;  // a stream has found nothing more, and only a shared descriptor hides that
 
   [[nodiscard]] std::int64_t used() const { return offset - unread; }
   bool operator==(const Place&) const = default;
@@ -57,7 +56,6 @@ struct Watch {
     Place found{.offset = is_shared ? 0 : lseek(STDIN_FILENO, 0, SEEK_CUR),
                 .buffered = stdin->_IO_read_end - stdin->_IO_read_base,
                 .unread = stdin->_IO_read_end - stdin->_IO_read_ptr,
-                .unread_by_c = stdin->_IO_read_end - stdin->_IO_read_ptr,
                 .is_at_end = is_shared && (feof_unlocked(stdin) != 0 || std::cin.eof())};
     if (std::cin.rdbuf() != nullptr) BufferView::add_to(found, *std::cin.rdbuf());
     return found;
@@ -67,8 +65,6 @@ struct Watch {
   // `ran_before`.
   bool tasks_have_moved_it(const Place& before, const MainThreads::RunTimes& ran_before) {
     if (tasks_use_cin || (root_uses_cin && is_in_root) || threads.run_times() == ran_before) return true;
-    // Only std::cin's own buffer has moved, and nothing says who took from it.
-    if (last.offset == before.offset && last.unread_by_c == before.unread_by_c) return false;
     // A thread that seeks goes further than it reads.
     constexpr off_t block_bytes = 4096;
     const off_t least_read = std::clamp<off_t>(last.offset - before.offset, 1, block_bytes);
@@ -187,11 +183,8 @@ void watch_cuts_for_input(const Cut& cut) {
 
 // The thread's first use of the C library's stream then shows as a read of its own.
 void note_new_thread_for_input() {
-  if (Watch* const watch = the_watch) {
-    const std::lock_guard hold(watch->lock);
-    return watch->threads.note_helper();
-  }
-  if (stdin->_IO_read_ptr == stdin->_IO_read_end || stdin->_IO_save_base != nullptr) return;
+  if (watches_input() || stdin->_IO_read_ptr == stdin->_IO_read_end || stdin->_IO_save_base != nullptr)
+    return;
   if (!has_other_threads() && lseek(STDIN_FILENO, 0, SEEK_CUR) >= 0) (void)std::fflush(stdin);
 }
 

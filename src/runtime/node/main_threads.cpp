@@ -56,14 +56,10 @@ std::size_t MainThreads::index_of_caller() const {
 
 bool MainThreads::has_caller() const { return index_of_caller() < threads_.size(); }
 
-void MainThreads::note_helper() {
-  if (has_caller()) threads_[index_of_caller()].bytes_read = UINT64_MAX;
-}
-
 void MainThreads::note_end() {
   if (!has_caller()) return;
   Thread& thread = threads_[index_of_caller()];
-  thread.bytes_read = std::max(thread.bytes_read, bytes_read_by(thread.id));
+  thread.bytes_read = bytes_read_by(thread.id);
   thread.has_ended = true;
 }
 

@@ -20,8 +20,6 @@ class MainThreads {
   [[nodiscard]] bool may_have_read(std::uint64_t bytes, const RunTimes& before);
   // This alone needs no lock.
   [[nodiscard]] bool has_caller() const;
-  // For any thread that is about to start another, which may read for it.
-  void note_helper();
   // For any thread that is about to end, and to take its count with it.
   void note_end();
 
