@@ -21,6 +21,13 @@ class KeeperCase(ClusterTest):
         common = ("--credentials", self.dir / "credentials", "--machines", machines, "--join", FIRST)
         self.succeed("keeper", *own, *common, "--workers", 1, "--detach")
 
+    def start_copy(self, *indices: int, join: int = 0) -> None:
+        """Copies these stopped machines to copy0 and so on, and starts them at other addresses."""
+        for index in indices:
+            copy = shutil.copytree(self.folder(f"m{index}"), self.scratch / f"copy{index}")
+            elsewhere = ("--listen", f"127.0.0.2:{7100 + index}", "--join", f"127.0.0.2:{7100 + join}")
+            self.succeed("keeper", "--dir", copy, *elsewhere, "--detach")
+
 
 class FoundingTest(KeeperCase):
     def test_the_founder_may_restart_before_the_others_come(self) -> None:
@@ -133,10 +140,7 @@ class RecallTest(KeeperCase):
         self.keeper(3)
         self.troth("ready", "--machines", 4)
         self.troth("down")
-        for index in range(3):
-            copy = shutil.copytree(self.folder(f"m{index}"), self.scratch / f"copy{index}")
-            elsewhere = ("--listen", f"127.0.0.2:{7100 + index}", "--join", "127.0.0.2:7100")
-            self.succeed("keeper", "--dir", copy, *elsewhere, "--detach")
+        self.start_copy(0, 1, 2)
         self.succeed("ready", "--dir", "copy0", "--machines", 3)
         self.keeper(3)
         self.assert_refused("3 of 4", "ready", "--dir", "copy0", "--machines", 4, "--timeout", 20)
@@ -151,6 +155,64 @@ class RecallTest(KeeperCase):
         self.succeed("ready", "--dir", "first", "--machines", 2, "--timeout", 40)
         machines = json.loads(self.succeed("status", "--dir", "first", "--json"))["machines"]
         self.assertEqual([each["name"] for each in machines], ["first", "second"])
+
+
+class OldFounderTest(KeeperCase):
+    """Keepers that answer at the founder's address with the cluster's id."""
+
+    def assert_the_copy_leaves_the_original(self, whole: bool) -> None:
+        for index in range(3):
+            self.keeper(index)
+        self.troth("ready", "--machines", 3)
+        eventually("three hold the catalog", lambda: len(self.status()["catalog"]["holders"]) == 3)
+        self.troth("submit", "--id", "both", *self.scripted())
+        self.wait("both")
+        self.troth("down")
+        # The founder's copy must not coordinate, since the original refuses a call under its own name.
+        self.start_copy(1, 2, join=1)
+        copy = ("--dir", "copy1")
+        self.succeed("ready", *copy, "--machines", 2)
+        if whole:
+            self.start_copy(0, join=1)
+            self.succeed("ready", *copy, "--machines", 3)
+        self.succeed("submit", *copy, "--id", "copys", *self.scripted())
+        self.succeed("wait", *copy, "copys")
+        self.keeper(0)
+        time.sleep(8)  # for several calls, while it waits for the other holders
+        for index in (1, 2):
+            self.keeper(index)
+        original = ("--dir", self.folder("m0"))
+        self.succeed("ready", *original, "--machines", 3, "--timeout", 40)
+        self.succeed("submit", *original, "--id", "originals", *self.scripted())
+        for folder, job in ((original, "originals"), (copy, "copys")):
+            jobs = json.loads(self.succeed("status", *folder, "--json"))["jobs"]
+            self.assertEqual([each["id"] for each in jobs], ["both", job])
+
+    def test_a_whole_copy_does_not_call_the_originals_founder(self) -> None:
+        self.assert_the_copy_leaves_the_original(whole=True)
+
+    def test_a_copy_without_the_founder_does_not_call_it(self) -> None:
+        self.assert_the_copy_leaves_the_original(whole=False)
+
+    def test_a_forgotten_founder_rejoins_with_a_disk_from_when_it_was_alone(self) -> None:
+        self.keeper(0, machines=1)
+        self.troth("ready", "--machines", 1)
+        self.troth("down")
+        old = shutil.copytree(self.folder("m0"), self.scratch / "old")
+        for index in range(4):
+            self.keeper(index, machines=1)
+        self.troth("ready", "--machines", 4)
+        job = self.submit()
+        self.wait(job)
+        self.kill_machines("m0")
+        shutil.rmtree(self.folder("m0"))
+        eventually("it is replaced", lambda: sorted(self.status()["catalog"]["holders"]) == ["m1", "m2", "m3"])
+        self.troth("ready", "--machines", 3)
+        self.troth("forget", "m0")
+        old.rename(self.folder("m0"))
+        self.keeper(0, machines=1)
+        self.succeed("ready", "--dir", self.folder("m0"), "--machines", 4, "--timeout", 40)
+        self.assertEqual(self.succeed("result", "--dir", self.folder("m0"), job), "hello\n")
 
 
 class GrowingTest(ClusterTest):

@@ -12,6 +12,18 @@ namespace {
 constexpr Duration absent_pause = 500ms;
 constexpr Duration straying_patience = 5s;
 
+Json ask_about(Connection& keeper) { return keeper.call("ping", {{"wants_catalog", true}}); }
+
+// The holders that a keeper knows of, from its answer to ask_about(). Not for a site's etcd.
+Names holders_in(const Json& answer) {
+  const std::string layout = answer.value("catalog", "");
+  Names names;
+  if (layout.empty()) return names;
+  const Json holders = Json::parse(layout).at("holders");
+  for (const Json& holder : holders) names.push_back(holder.at("machine"));
+  return names;
+}
+
 }  // namespace
 
 void Recall::tick(const std::set<std::string>& founders) {
@@ -20,28 +32,40 @@ void Recall::tick(const std::set<std::string>& founders) {
   if (!machine_.uses_site_etcd()) call_next_absent();
 }
 
-void Recall::say_hello(const std::string& address, bool forgotten) const {
+void Recall::say_hello(Connection& keeper, bool forgotten) const {
   const Member& self = machine_.self;
-  Connection(machine_.tls, address, 1s)
-      .call("hello", {{"name", self.name},
-                      {"boot", self.boot},
-                      {"contact", catalog_.contact()},
-                      {"forgotten", forgotten},
-                      {"protocol", keeper_protocol}});
+  keeper.call("hello", {{"name", self.name},
+                        {"boot", self.boot},
+                        {"contact", catalog_.contact()},
+                        {"forgotten", forgotten},
+                        {"protocol", keeper_protocol}});
+}
+
+bool Recall::has_any_of(const Names& machines) const {
+  const auto is_here = [&](const std::string& machine) {
+    const std::string state = tree_.presence_of(machine).state;
+    return !state.empty() && state != "down";
+  };
+  return machine_.loop.ask([&] { return std::ranges::any_of(machines, is_here); });
 }
 
 // If this cluster is a copy, the original's machine waits for holders whose namesakes are up here.
 bool Recall::is_astray(const std::string& name, const std::string& address) const {
-  const Json answer = Connection(machine_.tls, address, 1s).call("ping", {{"wants_catalog", true}});
+  Connection keeper(machine_.tls, address, 1s);
+  const Json answer = ask_about(keeper);
   if (answer.at("name") != name || answer.at("cluster") != machine_.identity.id() ||
       answer.at("hears_coordinator"))
     return false;
-  const Json holders = Json::parse(answer.at("catalog").get<std::string>()).at("holders");
-  const auto is_here = [&](const Json& holder) {
-    const std::string state = tree_.presence_of(holder.at("machine")).state;
-    return !state.empty() && state != "down";
-  };
-  return !holders.empty() && machine_.loop.ask([&] { return std::ranges::none_of(holders, is_here); });
+  const Names holders = holders_in(answer);
+  return !holders.empty() && !has_any_of(holders);
+}
+
+// One with an old disk may coordinate alone, so it does not matter whether it hears a coordinator.
+bool Recall::may_be_of_original(const std::string& founder, Connection& keeper) const {
+  const Json answer = ask_about(keeper);
+  if (has_any_of({answer.at("name").get<std::string>()})) return true;
+  const bool is_joined = std::ranges::count(machine_.config.join, founder) > 0;
+  return !is_joined && !machine_.uses_site_etcd() && has_any_of(holders_in(answer));
 }
 
 void Recall::call_next_absent() {
@@ -62,7 +86,9 @@ void Recall::call_next_absent() {
       if (!is_astray(name, address)) return;
       // It may yet find a coordinator by itself.
       std::this_thread::sleep_for(straying_patience);
-      if (is_astray(name, address)) say_hello(address, false);
+      if (!is_astray(name, address)) return;
+      Connection keeper(machine_.tls, address, 1s);
+      say_hello(keeper, false);
     } catch (const NetworkError& error) {
       if (error.cause() == NetworkError::Cause::stranger) pause = 10s;  // it logs each call
     }
@@ -82,7 +108,8 @@ void Recall::call_if_due(const std::string& founder, bool even_if_forgotten) {
       const std::set<std::string> states = machine_.loop.ask([&] { return tree_.states_at(address); });
       forgotten = states.empty();
       if (forgotten ? !even_if_forgotten : !states.contains("down")) return;
-      say_hello(address, forgotten);
+      Connection keeper(machine_.tls, address, 1s);
+      if (!may_be_of_original(founder, keeper)) say_hello(keeper, forgotten);
     } catch (const NetworkError& error) {
       // Another cluster has the address now, and logs each call.
       if (forgotten && error.cause() == NetworkError::Cause::stranger) pause = 1min;

@@ -4,6 +4,9 @@
 // disk it knows no other address, and would wait to found a second cluster. So it is called while it is down
 // or forgotten. Any other may know only machines that have left since, so those that are down are called in
 // turn.
+//
+// A copy of a cluster has the original's id and remembers its addresses. A hello would mix their catalogs, so
+// each keeper is first asked who it is.
 #pragma once
 
 #include "catalog/service.hpp"
@@ -23,9 +26,11 @@ class Recall {
  private:
   void call_if_due(const std::string& founder, bool even_if_forgotten);
   void call_next_absent();
-  // These two block.
+  // These block.
+  [[nodiscard]] bool has_any_of(const Names& machines) const;  // that is not down
+  [[nodiscard]] bool may_be_of_original(const std::string& founder, Connection& keeper) const;
   [[nodiscard]] bool is_astray(const std::string& name, const std::string& address) const;
-  void say_hello(const std::string& address, bool forgotten) const;
+  void say_hello(Connection& keeper, bool forgotten) const;
 
   Machine& machine_;
   Tree& tree_;
