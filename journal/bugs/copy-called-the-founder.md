@@ -9,5 +9,6 @@
 **Fix.** It first asks who answers. It does not greet a keeper whose namesake is up here, nor one outside its `--join` whose holders' namesakes are.
 
 **Test.** `OldFounderTest` in tests/keepers/test_founding.py. The fix costs one more request for each call.
+A copy without the founder has no test. One was drafted, but its copy lacked a holder and so never opened.
 
 **Left.** A machine that returns stays down if a new host has taken the name of a retired holder that it knew.
