@@ -1,14 +1,12 @@
-# A copy of a cluster mixed with its original
+# A running copy of a cluster mixed with its original when that started
 
-**Found by** a model reviewing the calls to absent machines. e7665cb did not have it.
-
-**How it showed.** A stopped cluster was copied to other hosts and started there, and then the original started. In 6 of 11 runs the original's keepers were expelled, or a done job left one side's list.
-
-**Cause.** A coordinator greets the founder's address for as long as no machine of its own is there. In a copy that address is the original's, and the greeting mixed the two catalogs.
-
-**Fix.** It first asks who answers. It does not greet a keeper whose namesake is up here, nor one outside its `--join` whose holders' namesakes are.
-
-**Test.** `OldFounderTest` in tests/keepers/test_founding.py. The fix costs one more request for each call.
-A copy without the founder has no test. One was drafted, but its copy lacked a holder and so never opened.
-
-**Left.** A machine that returns stays down if a new host has taken the name of a retired holder that it knew.
+- **Found by** a model reviewing the keeper's fixes, in 6 runs of 11 with no fault. It came with the fix in [forgotten-founder.md](forgotten-founder.md), and no release has it.
+- **Showed as** the original's keepers exiting with "the cluster already has a machine named m0", or as one side's done jobs missing from its list.
+- **Cause.** The coordinator greeted the founder's first address for as long as no machine was up there. In a copy that is the original's address, and a hello introduces the two catalogs to each other.
+- **Fix.** It first asks the keeper there for its name and the holders that it knows. It sends no hello if a machine of that name is up in its own cluster.
+  Nor does it if one of those holders is, unless its own `--join` names the address. A founder of its own reaches such a holder by itself.
+- **Test.** tests/keepers/test_founding.py, `OldFounderTest`.
+- **Wrong guesses.** The test for other absent machines does not serve: it passes over a keeper that hears a coordinator, and a founder with a disk from when it was alone can be its own.
+  The first test passed without the fix. A hello under the founder's own name is refused, so the copy's coordinator must be another machine.
+- **Cost.** One more request on each call that is answered. A founder with an old disk needs `--join` if the holders that it knew are up at new addresses and the coordinator's `--join` does not name it.
+- **Left.** A copy still calls the original's founder if that is down in the copy and either the copy's `--join` still names it, or none of the holders that it knows is up there. An emptied founder knows none.

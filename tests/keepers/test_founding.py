@@ -1,6 +1,7 @@
 """Founding and growing a cluster, with faults at each step. Its keepers have fixed ports."""
 
 import json
+import os
 import shutil
 import signal
 import time
@@ -21,12 +22,13 @@ class KeeperCase(ClusterTest):
         common = ("--credentials", self.dir / "credentials", "--machines", machines, "--join", FIRST)
         self.succeed("keeper", *own, *common, "--workers", 1, "--detach")
 
-    def start_copy(self, *indices: int, join: int = 0) -> None:
-        """Copies these stopped machines to copy0 and so on, and starts them at other addresses."""
-        for index in indices:
+    def start_copy(self) -> None:
+        """Copies m0 to m2, which are stopped, to copy0 to copy2, and starts those at other addresses."""
+        for index in range(3):
             copy = shutil.copytree(self.folder(f"m{index}"), self.scratch / f"copy{index}")
-            elsewhere = ("--listen", f"127.0.0.2:{7100 + index}", "--join", f"127.0.0.2:{7100 + join}")
+            elsewhere = ("--listen", f"127.0.0.2:{7100 + index}", "--join", "127.0.0.2:7100")
             self.succeed("keeper", "--dir", copy, *elsewhere, "--detach")
+        self.succeed("ready", "--dir", "copy0", "--machines", 3)
 
 
 class FoundingTest(KeeperCase):
@@ -140,8 +142,7 @@ class RecallTest(KeeperCase):
         self.keeper(3)
         self.troth("ready", "--machines", 4)
         self.troth("down")
-        self.start_copy(0, 1, 2)
-        self.succeed("ready", "--dir", "copy0", "--machines", 3)
+        self.start_copy()
         self.keeper(3)
         self.assert_refused("3 of 4", "ready", "--dir", "copy0", "--machines", 4, "--timeout", 20)
 
@@ -168,12 +169,18 @@ class OldFounderTest(KeeperCase):
         self.troth("submit", "--id", "both", *self.scripted())
         self.wait("both")
         self.troth("down")
-        # The founder's copy must not coordinate, since the original refuses a call under its own name.
-        self.start_copy(1, 2, join=1)
+        self.start_copy()
         copy = ("--dir", "copy1")
-        self.succeed("ready", *copy, "--machines", 2)
+
+        def founders_copy() -> dict:
+            machines = json.loads(self.succeed("status", *copy, "--json")).get("machines", [])
+            return next((each for each in machines if each["name"] == "m0"), {})
+
+        # It must not coordinate, since the original refuses a call under its own name.
+        os.kill(founders_copy()["keeper_pid"], signal.SIGKILL)
+        eventually("it is missed", lambda: founders_copy().get("state") == "down")
         if whole:
-            self.start_copy(0, join=1)
+            self.succeed("keeper", "--dir", "copy0", "--detach")
             self.succeed("ready", *copy, "--machines", 3)
         self.succeed("submit", *copy, "--id", "copys", *self.scripted())
         self.succeed("wait", *copy, "copys")
