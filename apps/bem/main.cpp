@@ -5,6 +5,7 @@
 #include <cmath>
 #include <cstdio>
 #include <cstdlib>
+#include <filesystem>
 #include <numbers>
 
 #include "bem/input/coordinates.hpp"
@@ -115,6 +116,14 @@ struct Inputs {
   std::string account;
 };
 
+// The account must not replace one of the files that it tells of.
+std::string account_file(const Options& options) {
+  for (const auto& input : {options.surface_file, options.right_hand_side_file, options.receivers_file}) {
+    if (std::filesystem::path(input).filename() == "input.txt") return "input-read.txt";
+  }
+  return "input.txt";
+}
+
 troth::future<troth::report> start_systems(const Options& options, const Inputs& inputs,
                                            const hmatrix::Clusters& clusters, const Geometry& geometry,
                                            const Columns& loads, const ReceiverFile& receiver_file) {
@@ -127,7 +136,8 @@ troth::future<troth::report> start_systems(const Options& options, const Inputs&
       std::max<std::size_t>(loads.count, 1),
       loads.is_complex || !options.frequencies.empty(),
       receivers.size(),
-      inputs.account + (loads.account.empty() ? "" : loads.account + '\n') + receiver_file.account};
+      inputs.account + (loads.account.empty() ? "" : loads.account + '\n') + receiver_file.account,
+      account_file(options)};
   std::fputs(shape.account.c_str(), stderr);
   limit_size(options, unknowns + receivers.size(), shape.right_hand_sides);
   check_wavelengths(options, geometry);

@@ -122,7 +122,7 @@ troth::report make_report(const SolutionShape& shape, const std::vector<Solution
                         census.blocks, census.from_splits, census.largest_rank);
     files.push_back({"blocks.svg", to_buffer(blocks_svg(census.tiles, shape.cells))});
   }
-  if (!shape.account.empty()) files.push_back({"input.txt", to_buffer(shape.account)});
+  if (!shape.account.empty()) files.push_back({shape.account_file, to_buffer(shape.account)});
   return {text + describe_quality(solutions), std::move(files)};
 }
 

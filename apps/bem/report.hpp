@@ -20,6 +20,7 @@ struct SolutionShape {
   bool is_complex = false;
   std::size_t receivers = 0;
   std::string account;  // What was read.
+  std::string account_file;
 };
 
 Drawing draw_mesh(const Mesh& mesh);

@@ -116,6 +116,19 @@ TEST(Readers, ARaggedEdgeGivesNoSlivers) {
   EXPECT_EQ(triangles(replace_first_copy(xyz, "1000 0 ", "1000 0.01 ")).size(), 4);
 }
 
+TEST(Readers, AColumnIsNotChosenBesideAnotherThatMayBeItsAxis) {
+  const std::string rows = "\n0,0,-5,1\n100,0,-6,1\n0,100,-7,1\n";
+  for (const std::string header : {"x,y,Hydrophone Depth,Water Depth", "x,y,Sonar Depth,Altitude",
+                                   "Beam Easting,y,z,X", "x,y,value,band"})
+    EXPECT_THAT(refusal(header + rows), HasSubstr("cannot tell which of the columns")) << header;
+  const Triangles plain = triangles("0 0 -5\n100 0 -6\n0 100 -7\n");
+  for (const std::string header : {"x,y,z,depth_error", "x,y,z,Depth StdDev", "x,y,z,x_uncertainty",
+                                   "x,y,band_data,band", "x,y,Band 1,count"})
+    EXPECT_EQ(triangles(header + rows), plain) << header;
+  EXPECT_EQ(triangles("x,y,z,Depth Sensor\n0,0,-5,EM\n100,0,-6,EM\n0,100,-7,EM\n"), plain);
+  EXPECT_EQ(triangles("x,y,band\n0,0,-5\n100,0,-6\n0,100,-7\n"), plain);
+}
+
 TEST(Readers, DegreesAreNeverTakenForMetres) {
   const std::string points = "10 60 -300\n10.02 60 -310\n10 60.01 -320\n";
   EXPECT_THAT(refusal(points), HasSubstr("line 1: x and y could be degrees or metres"));
@@ -126,6 +139,8 @@ TEST(Readers, DegreesAreNeverTakenForMetres) {
   EXPECT_EQ(triangles("# lat lon z\n60 10 -300\n60 10.02 -310\n60.01 10 -320\n"), projected);
   EXPECT_THAT(refusal("ncols 2\nnrows 2\nxllcorner 4\nyllcorner 50\ncellsize 0.004\n-30 -31\n-32 -33\n"),
               HasSubstr("could be degrees"));
+  const auto in_km = [](const std::string& file) { triangles(file, {.height_units = *parse_unit("km")}); };
+  EXPECT_THAT(refusal(in_km, "2 56 -0.13\n4 56 -0.2\n2 58 -0.15\n"), HasSubstr("could be degrees"));
 }
 
 TEST(Readers, DoubtfulFilesAreRefusedByCauseAndLine) {
@@ -563,6 +578,25 @@ TEST(RightHandSides, ANameThatMayMeanTwoThingsIsRefused) {
   EXPECT_EQ(sides("baseline,imaging\n1,2\n3,4\n"), (Values{1, 3, 2, 4}));
   EXPECT_EQ(sides("re,remark\n7,fine\n8,good\n"), (Values{7, 8}));
   EXPECT_EQ(sides("re1,re2\n1,2\n3,4\n"), (Values{1, 3, 2, 4}));
+}
+
+TEST(RightHandSides, OneNumberIsNotCutIntoColumns) {
+  for (const char* text :
+       {"Potential, V\n30,12\n31,50\n", "p\n3 012.50\n-4 100.25\n", "3,012.50\n4,100.25\n",
+        "p\n3.012,50\n4.100,25\n", "3 012,5\n4 100,25\n", "1,003,012\n2,004,100\n", "p\n1.5 -2i\n3 +0.5j\n"})
+    EXPECT_THAT(refusal(sides, text), HasSubstr("could be one number or")) << text;
+  EXPECT_EQ(sides("3 101.5\n4 99.5\n"), (Values{3, 4, 101.5, 99.5}));
+  EXPECT_EQ(sides("a b\n3 101.5\n4 102.5\n"), (Values{3, 4, 101.5, 102.5}));
+  EXPECT_EQ(sides("Re, Im\n1,2\n3,4\n"), (Values{{1, 2}, {3, 4}}));
+  EXPECT_EQ(sides("a, b\n1, 2\n3, 4\n"), (Values{1, 3, 2, 4}));
+}
+
+TEST(RightHandSides, RolesAreNotDroppedForAnArray) {
+  const auto in_parts = [](const std::string& text) {
+    read_right_hand_sides({"in", text}, read_gmsh({"", gmsh2}), {"re", "im"});
+  };
+  EXPECT_THAT(refusal(in_parts, npy_header(false, std::array<std::size_t, 2>{2, 2}) + std::string(32, '\0')),
+              HasSubstr("--rhs-columns is for a CSV file"));
 }
 
 TEST(RightHandSides, TablesGiveColumns) {

@@ -287,6 +287,16 @@ class Files(SolverCase):
         digests.add(self.solve("surface.msh --rhs loads.csv")["digest"])
         self.assertEqual(len(digests), 1)
 
+    def test_an_input_named_like_the_account_is_not_replaced(self) -> None:
+        soundings = "x y z\n0 0 -5\n100 0 -6\n0 100 -7\n"
+        (self.folder / "bay.xyz").write_text(soundings)
+        for text, arguments in ((soundings, "input.txt"), ("2.5\n", "bay.xyz --rhs ./input.txt"),
+                                ("x y z\n5 5 -1\n", "bay.xyz --receivers input.txt")):
+            (self.folder / "input.txt").write_text(text)
+            self.solve(arguments)
+            self.assertEqual((self.folder / "input.txt").read_text(), text)
+            self.assertIn("input.txt: ", (self.folder / "input-read.txt").read_text())
+
     def test_meshio_reads_every_field_of_a_sweep(self) -> None:
         # meshio's own offsets, in base 64, meet those of the file at some sizes and not at others.
         for columns, rows in ((11, 9), (4, 4), (7, 3), (13, 10)):

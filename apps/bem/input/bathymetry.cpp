@@ -149,7 +149,7 @@ void Bathymetry::settle_units(const std::vector<Point>& points, std::size_t line
   double deepest = 0;
   for (const Point& point : points) {
     if (std::abs(point[2]) < deepest_sea && !looks_like_marker(point[2]))
-      deepest = std::max(deepest, std::abs(point[2]));
+      deepest = std::max(deepest, std::abs(point[2]) * height_unit.metres);
   }
   const double width = wraps(points) ? unwrapped_width(points, plan.center().x()) : plan.sizes().maxCoeff();
   // Latitude may come first.

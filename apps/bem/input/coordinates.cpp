@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <regex>
 #include <set>
 
 #include "bem/input/table.hpp"
@@ -50,6 +51,20 @@ void check_titles_for_columns(const Source& source, const Table& table) {
   }
 }
 
+// A column that speaks of an axis and cannot be it: "depth_error", text, or the number of a raster's band.
+bool is_about_an_axis(const Table& table, std::size_t column) {
+  static const std::regex about(
+      "err(or)?s?|uncert.*|unc|sigma|sd|std.*|stdev|var(iance)?|rms|acc(uracy)?|precision|t[hvp]u|quality|"
+      "flags?|"
+      "count|code|status|source|units?|uom|positive|direction");
+  const std::vector<std::string> words = words_of(table.names()[column]);
+  if (words == std::vector<std::string>{"band"}) return true;
+  const std::string_view first = table.field(column);
+  return !meaning_of(table.names()[column]).unknown.empty() &&
+         ((!means_no_data(first) && first.find_first_of("0123456789") == std::string_view::npos) ||
+          std::ranges::any_of(words, [](const std::string& word) { return std::regex_match(word, about); }));
+}
+
 Layout find_layout(const Source& source, const Table& table, const Reading& reading) {
   const std::vector<std::string>& names = table.names();
   Layout layout{0, 1, 2};
@@ -70,18 +85,18 @@ Layout find_layout(const Source& source, const Table& table, const Reading& read
                 table.columns());
   }
   for (int axis = 0; axis < 3; ++axis) {
-    // Beside "depth", a column "depth_error" is something else.
-    std::array<std::vector<std::size_t>, 2> found;
+    std::vector<std::size_t> best;
     for (std::size_t column = 0; column < names.size(); ++column) {
-      const Meaning meaning = meaning_of(names[column]);
-      if (meaning.axes == std::vector{axis}) found[meaning.unknown.empty() ? 0 : 1].push_back(column);
+      if (meaning_of(names[column]).axes == std::vector{axis}) best.push_back(column);
     }
-    const std::vector<std::size_t>& best = found[found[0].empty() ? 1 : 0];
+    if (table.columns() > 3)
+      std::erase_if(best, [&](std::size_t column) { return is_about_an_axis(table, column); });
     if (best.size() != 1) {
       std::string quoted;
       for (const std::string& name : names) quoted += (quoted.empty() ? "" : ", ") + quote(name);
       source.fail(table.header_line(),
-                  "cannot tell which of the columns {} is {}; say which are x, y and z with --columns",
+                  "cannot tell which of the columns {} is {}; name just one of them so, or for a surface "
+                  "give --columns",
                   quoted, "xyz"[axis]);
     }
     layout[axis] = best[0];

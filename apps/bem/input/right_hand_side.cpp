@@ -44,6 +44,22 @@ void drop_text_columns(const Table& table, std::vector<LoadColumns>& loads) {
   });
 }
 
+// Whether the columns may have no names. "Potential, V" may be one name, as the data has no such blank.
+bool may_lack_names(const Source& source, const Table& table) {
+  const std::vector<std::string>& names = table.names();
+  return names.empty() ||
+         (names.size() == 2 && source.bytes.find(names[0] + ", " + names[1]) != std::string_view::npos);
+}
+
+// Decimal commas, groups of thousands and a blank before an imaginary part all look like separators.
+bool may_be_one_number(std::string_view row) {
+  static const std::regex one(R"([-+]?\d{1,3}((,\d{3})+(\.\d+)?|(\.\d{3})+,\d+|( \d{3})+([.,]\d+)?)|)"
+                              R"([-+]?[\d.]+(e[-+]?\d+)? +[-+][\d.]+(e[-+]?\d+)?[ij])",
+                              std::regex::icase);
+  row = row.substr(0, row.find_last_not_of(',') + 1);
+  return row.size() < 100 && (Numbers::resembles(row) || std::regex_match(row.begin(), row.end(), one));
+}
+
 void drop_first_row(Columns& columns) {
   for (std::size_t column = columns.count; column-- > 0;)
     columns.values.erase(columns.values.begin() + static_cast<std::ptrdiff_t>(column * columns.rows));
@@ -82,16 +98,12 @@ Columns read_csv(const Source& source, const std::vector<std::string>& roles) {
         fmt::format(" {}{}", load.real + 1, load.imaginary ? fmt::format("+{}i", *load.imaginary + 1) : "");
   }
   std::vector<Complex> by_rows;
-  // A single column with decimal commas looks just like two columns of whole numbers.
-  bool ambiguous = table.separator() == ',' && table.columns() == 2 && table.names().empty() && roles.empty();
+  bool ambiguous = loads.size() > 1 && roles.empty() && may_lack_names(source, table);
   std::string first_row;
   const std::size_t first_line = table.line() + 1;
   while (table.next_row()) {
-    if (ambiguous) {
-      const std::string row = fmt::format("{},{}", table.field(0), table.field(1));
-      ambiguous = Numbers::resembles(row);
-      if (first_row.empty()) first_row = row;
-    }
+    ambiguous = ambiguous && may_be_one_number(table.row());
+    if (first_row.empty()) first_row = table.row();
     const auto value_in = [&](std::size_t column) {
       const auto written_complex = parse_complex(table.field(column));
       const Complex value = written_complex ? *written_complex : table.number(column);
@@ -112,8 +124,9 @@ Columns read_csv(const Source& source, const std::vector<std::string>& roles) {
   }
   if (ambiguous) {
     source.fail(first_line,
-                "{} could be one number or two; use decimal points, or name both columns in a header",
-                quote(first_row));
+                "{} could be one number or {}; write each with a decimal point and no blanks or groups of "
+                "thousands, or say what each column is with --rhs-columns",
+                quote(first_row), table.columns() == 2 ? "two" : "several");
   }
   result.values.resize(by_rows.size());
   for (std::size_t index = 0; index < by_rows.size(); ++index) {
@@ -124,7 +137,10 @@ Columns read_csv(const Source& source, const std::vector<std::string>& roles) {
 }
 
 Columns read_right_hand_sides(const Source& source, const Mesh& mesh, const std::vector<std::string>& roles) {
-  Columns columns = source.bytes.starts_with("\x93NUMPY") ? read_npy(source) : read_csv(source, roles);
+  const bool is_npy = source.bytes.starts_with("\x93NUMPY");
+  if (is_npy && !roles.empty())
+    source.fail(0, "--rhs-columns is for a CSV file; save the array with just the loads, as real or complex");
+  Columns columns = is_npy ? read_npy(source) : read_csv(source, roles);
   const auto fits = [&](std::size_t length) {
     return length == mesh.cells() || length == mesh.points.size();
   };

@@ -204,6 +204,7 @@ bool Table::next_row() {
     if (count > columns_ || fields_.size() < columns_) {
       source_.fail(line(), "{} has {} fields, but the table has {} columns", quote(*text), count, columns_);
     }
+    row_ = trim(*text);
     return true;
   }
   numbers_.finish();

@@ -32,6 +32,7 @@ class Table {
   // Moves to the next row, which is the first row on the first call.
   bool next_row();
   [[nodiscard]] std::size_t line() const { return lines_.number(); }
+  [[nodiscard]] std::string_view row() const { return row_; }
   // Before that call, these are the first row's.
   [[nodiscard]] std::string_view field(std::size_t column) const { return fields_[column]; }
   // NaN for a cell that is empty or says that it has no data.
@@ -54,6 +55,7 @@ class Table {
   bool has_row_labels_ = false;
   std::vector<std::string> names_;
   std::vector<Line> titles_;
+  std::string_view row_;
   std::vector<std::string_view> fields_;
 };
 
