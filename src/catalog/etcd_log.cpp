@@ -109,10 +109,19 @@ bool starts_intact(std::string_view frame, std::uint32_t checksum) {
          extend_checksum(checksum, frame.substr(0, words[5])) == words[3];
 }
 
+struct DamagedRecord {
+  fs::path file;
+  std::size_t start = 0;
+  std::uint64_t length = 0;
+  std::uint32_t checksum_before = 0;
+  std::uint32_t stated_checksum = 0;
+};
+using OnDamage = std::function<void(const DamagedRecord&)>;
+
 // Calls visit(type, data, message) for each intact record, in order. Returns false if it stops at damage that
 // a crash cannot explain. With `on_damage`, it calls that and goes on, as long as the frames can be told
 // apart.
-bool scan(const fs::path& data_dir, const auto& visit, const std::function<void()>& on_damage = {}) {
+bool scan(const fs::path& data_dir, const auto& visit, const OnDamage& on_damage = {}) {
   std::optional<std::uint32_t> checksum;
   for (const fs::path& file : log_files(data_dir)) {
     std::ifstream input(file, std::ios::binary);
@@ -143,12 +152,12 @@ bool scan(const fs::path& data_dir, const auto& visit, const std::function<void(
       const auto stated = static_cast<std::uint32_t>(record ? record->number[2] : 0);
       const bool intact = data && (!checksum || extend_checksum(*checksum, record->bytes) == stated);
       if (!intact && (!on_damage || was_torn())) return was_torn();
-      checksum = stated;  // if that is the damage, the next record fails too, and the one after does not
-      if (!intact) {
-        on_damage();
-        continue;
+      if (intact) {
+        visit(record->number[1], record->bytes, *data);
+      } else {
+        on_damage({file, start, length, checksum.value_or(0), stated});
       }
-      visit(record->number[1], record->bytes, *data);
+      checksum = stated;  // if that is the damage, the next record fails too, and the one after does not
     }
     if (input.bad()) return false;
   }
@@ -192,6 +201,14 @@ struct LogEnd {
   std::uint64_t term = 0;
 };
 
+// Calls visit(index, record), with the index that the record would have if it were an entry.
+void for_each_damaged_record(const fs::path& data_dir, const auto& visit) {
+  LogEnd end;
+  scan(
+      data_dir, [&](std::uint64_t type, std::string_view, const Message& data) { end.follow(type, data); },
+      [&](const DamagedRecord& record) { visit(++end.position.second, record); });
+}
+
 }  // namespace
 
 LogPosition read_log_position(const fs::path& data_dir) {
@@ -211,7 +228,40 @@ std::optional<LogPosition> read_position_past_damage(const fs::path& data_dir) {
     end.follow(type, data);
     known = known || type == entry_record;
   };
-  return scan(data_dir, follow, [&] { known = false; }) && known ? std::optional(end.position) : std::nullopt;
+  const bool framed = scan(data_dir, follow, [&](const DamagedRecord&) { known = false; });
+  return framed && known ? std::optional(end.position) : std::nullopt;
+}
+
+std::set<std::uint64_t> find_damaged_entries(const fs::path& data_dir) {
+  std::set<std::uint64_t> indexes;
+  for_each_damaged_record(data_dir,
+                          [&](std::uint64_t index, const DamagedRecord&) { indexes.insert(index); });
+  return indexes;
+}
+
+LogEntries read_entries(const fs::path& data_dir, const std::set<std::uint64_t>& indexes) {
+  LogEntries entries;
+  const auto collect = [&](std::uint64_t type, std::string_view bytes, const Message& data) {
+    if (type == entry_record && indexes.contains(data.number[3])) entries.emplace(data.number[3], bytes);
+  };
+  scan(data_dir, collect, [](const DamagedRecord&) {});
+  return entries;
+}
+
+void restore_entries(const fs::path& data_dir, const LogEntries& entries) {
+  for_each_damaged_record(data_dir, [&](std::uint64_t index, const DamagedRecord& damaged) {
+    for (const auto& [its_index, entry] : entries) {
+      if (its_index != index || extend_checksum(damaged.checksum_before, entry) != damaged.stated_checksum)
+        continue;
+      const std::string record = compose({entry_record, damaged.stated_checksum}, entry);
+      const OpenFile file(damaged.file, O_WRONLY);
+      if (record.size() != damaged.length ||
+          ::lseek(file.descriptor(), static_cast<off_t>(damaged.start), SEEK_SET) < 0)
+        continue;
+      file.write_all(record);
+      file.sync();
+    }
+  });
 }
 
 bool is_log_complete(const fs::path& data_dir) {

@@ -12,6 +12,8 @@
 #include <filesystem>
 #include <functional>
 #include <optional>
+#include <set>
+#include <string>
 #include <string_view>
 #include <utility>
 
@@ -27,6 +29,20 @@ using LogPosition = std::pair<std::uint64_t, std::uint64_t>;
 
 // Where a damaged log would have ended, if an intact entry after the damage shows that.
 [[nodiscard]] std::optional<LogPosition> read_position_past_damage(const std::filesystem::path& data_dir);
+
+// Entries as a log stores them, each with its index.
+using LogEntries = std::set<std::pair<std::uint64_t, std::string>>;
+
+// The indexes that the damaged records would have if they were entries.
+[[nodiscard]] std::set<std::uint64_t> find_damaged_entries(const std::filesystem::path& data_dir);
+
+// The intact entries at those indexes, whether they come before or after any damage.
+[[nodiscard]] LogEntries read_entries(const std::filesystem::path& data_dir,
+                                      const std::set<std::uint64_t>& indexes);
+
+// Writes an entry over a damaged record of a stopped member only if it has that record's size and checksum.
+// So the log becomes what it was, whatever log the entries are from.
+void restore_entries(const std::filesystem::path& data_dir, const LogEntries& entries);
 
 // Whether the log is sound and has every entry from the first, so that etcd needs no database to replay it.
 [[nodiscard]] bool is_log_complete(const std::filesystem::path& data_dir);

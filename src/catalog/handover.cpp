@@ -43,6 +43,22 @@ std::vector<Holder> offers_in(const std::vector<Inventory>& inventories) {
   return offers;
 }
 
+// Logs that are damaged in different entries would each count as lost, though together they have everything.
+void mend_logs(std::vector<Inventory>& sealed, Peers& peers) {
+  for (Inventory& each : sealed) {
+    if (each.damaged_entries.empty()) continue;
+    const Duration limit = step_limit + time_to_send(each.bytes);
+    LogEntries entries;
+    for (const Answer& answer :
+         peers.ask(offers_in(sealed), "entries_at", each.damaged_entries, now() + limit)) {
+      if (answer.value) entries.merge(answer.value->get<LogEntries>());
+    }
+    if (entries.empty()) continue;
+    const json question{{"offer", each.offer.seat}, {"entries", entries}};
+    each = demand(peers.ask(each.offer, "mend_log", question, now() + limit), each.offer).get<Inventory>();
+  }
+}
+
 struct Fetched {
   Copy copy;
   Inventory source;
@@ -153,6 +169,7 @@ Fetched fetch_newest(std::vector<Inventory> sealed, Peers& peers, bool overridde
 }
 
 Fetched newest_copy(const Handover& plan, std::vector<Inventory> sealed, Peers& peers) {
+  mend_logs(sealed, peers);
   // The copy of a fork says nothing of what has happened on this side since they parted.
   for (Inventory& each : sealed) {
     const Origin* const origin = parting_of(each.layout, plan.old);

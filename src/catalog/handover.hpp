@@ -1,7 +1,7 @@
 // Ends one era and founds the next: to make a catalog, to spread it over more machines, or to revive it.
 //
 // This is not a vote. It needs *every* voter of the old era, and stops at the first that does not answer:
-// 1. Seal them all, which ends the old era, and take the newest of their copies.
+// 1. Seal them all, which ends the old era. Mend their logs from each other, and take the newest copy.
 // 2. If that copy names voters that we did not know of, start again with those too.
 // 3. Found the new era on the old voters, and only then on any new machines.
 //

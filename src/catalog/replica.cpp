@@ -160,6 +160,10 @@ Inventory Replica::seal(std::uint64_t era) {
   vacate();
   renew_offer();
   mend_file();
+  return take_inventory();
+}
+
+Inventory Replica::take_inventory() {
   Inventory inventory{view().offer, view().has_etcd};
   const std::optional<Copy> copy = load();
   if (!copy) {
@@ -176,20 +180,46 @@ Inventory Replica::seal(std::uint64_t era) {
   inventory.position = copy->layout.etcd ? read_log_position(launcher_.data_dir(copy->seat))
                                          : LogPosition{0, copy->table.version};
   inventory.cut_short = copy->layout.etcd && is_log_damaged(launcher_.data_dir(copy->seat));
-  if (inventory.cut_short)
+  if (inventory.cut_short) {
     inventory.reached = read_position_past_damage(launcher_.data_dir(copy->seat)).value_or(inventory.reached);
+    inventory.damaged_entries = find_damaged_entries(launcher_.data_dir(copy->seat));
+  }
   // A learner that got nothing before it stopped has nothing.
   if (copy->table.version != 0 || inventory.position.second != 0) inventory.era = copy->layout.era;
   return inventory;
 }
 
-Copy Replica::fetch(const std::string& offer) {
+Copy Replica::sealed_copy(const std::string& offer) const {
+  std::optional<Copy> copy = load();
+  if (offer != view().offer.seat || !copy) throw std::runtime_error("another handover has begun");
+  return std::move(*copy);
+}
+
+LogEntries Replica::entries_at(const std::set<std::uint64_t>& indexes) {
   const std::scoped_lock lock(command_mutex_);
   const std::optional<Copy> copy = load();
-  if (offer != view().offer.seat || !copy) throw std::runtime_error("another handover has begun");
-  if (!copy->layout.etcd || read_log_position(launcher_.data_dir(copy->seat)).second == 0) return *copy;
+  return copy ? read_entries(launcher_.data_dir(copy->seat), indexes) : LogEntries();
+}
+
+Inventory Replica::mend_log(const std::string& offer, const LogEntries& entries) {
+  const std::scoped_lock lock(command_mutex_);
+  const std::filesystem::path folder = launcher_.data_dir(sealed_copy(offer).seat);
   try {
-    Copy recovered = launcher_.recover(*copy, network_);
+    restore_entries(folder, entries);
+  } catch (const std::system_error& failure) {
+    options_.log(failure.what());  // the other logs may suffice
+  }
+  Inventory inventory = take_inventory();
+  if (!inventory.cut_short) options_.log("etcd's log was damaged, and has been mended from the others");
+  return inventory;
+}
+
+Copy Replica::fetch(const std::string& offer) {
+  const std::scoped_lock lock(command_mutex_);
+  Copy copy = sealed_copy(offer);
+  if (!copy.layout.etcd || read_log_position(launcher_.data_dir(copy.seat)).second == 0) return copy;
+  try {
+    Copy recovered = launcher_.recover(copy, network_);
     if (recovered.table.version == 0) throw std::runtime_error("etcd's log has no records");
     failed_recoveries_ = recovered.damaged.empty() ? 0 : failed_recoveries_ + 1;
     return recovered;

@@ -23,7 +23,8 @@ struct Inventory {
   bool doubted = false;   // etcd has repeatedly failed to read the copy, so one more failure makes it missing
   bool cut_short = false;              // by damage, so the position is no proof that it held nothing newer
   LogPosition reached{UINT64_MAX, 0};  // if it is cut short: where it would have ended, if that can be told
-  std::uintmax_t bytes = 0;            // of its records on the disk
+  std::set<std::uint64_t> damaged_entries;  // and their likely indexes
+  std::uintmax_t bytes = 0;                 // of its records on the disk
   // If it has no copy: those that it offered, and is known not to have taken.
   std::set<std::string> unused_seats;
   Layout layout;  // of its copy
@@ -31,7 +32,7 @@ struct Inventory {
   [[nodiscard]] auto progress() const { return std::pair(era, position); }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Inventory, offer, has_etcd, era, position, doubted, cut_short,
-                                                reached, bytes, unused_seats, layout)
+                                                reached, damaged_entries, bytes, unused_seats, layout)
 
 // Thread-safe. A command that is refused or fails throws.
 // Requires: the threads that call check_seat() live as long as the seat should.
@@ -69,6 +70,12 @@ class Replica {
   // The same for a newcomer, which fails if the disk cannot be written.
   [[nodiscard]] Inventory volunteer(std::uint64_t era);
 
+  // Those that are intact in the copy's log.
+  [[nodiscard]] LogEntries entries_at(const std::set<std::uint64_t>& indexes);
+
+  // Restores what it can of the copy's log, while the `offer` that seal() made still stands.
+  [[nodiscard]] Inventory mend_log(const std::string& offer, const LogEntries& entries);
+
   // The newest layout and records in the copy, while the `offer` that seal() made still stands.
   [[nodiscard]] Copy fetch(const std::string& offer);
 
@@ -105,6 +112,8 @@ class Replica {
   void take_seat(const Layout& layout, Table table, bool founder);
   void vacate();
   void renew_offer();
+  [[nodiscard]] Inventory take_inventory();
+  [[nodiscard]] Copy sealed_copy(const std::string& offer) const;
   void mend_file();
   void drop_if_replaced();  // in case dismiss() never comes
   void drop();

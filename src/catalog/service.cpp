@@ -169,6 +169,8 @@ class OwnCatalog {
     if (verb == "read") return router_.serve_read(question);
     if (verb == "write") return router_.serve_write(question);
     if (verb == "fetch") return replica_.fetch(question.at("offer"));
+    if (verb == "entries_at") return replica_.entries_at(question);
+    if (verb == "mend_log") return replica_.mend_log(question.at("offer"), question.at("entries"));
     if (verb == "volunteer") return replica_.volunteer(question.at("era"));
     if (verb == "seal") return replica_.seal(question.at("era"));
     if (verb == "is_at") {

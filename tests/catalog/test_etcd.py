@@ -15,15 +15,23 @@ from cluster import ClusterTest, Machine, Status, is_running, wait_until
 from history import History
 
 
-def last_entry(log: Path) -> bytes:
-    """src/catalog/etcd_log.cpp describes the frames."""
-    entry = b""
+def find_last_entry(log: Path) -> tuple[int, bytes]:
+    """Where its frame starts, and its record. src/catalog/etcd_log.cpp describes the frames."""
+    last = (0, b"")
     with log.open("rb") as frames:
         while length := int.from_bytes(frames.read(8)[:7], "little"):
-            record = frames.read((length + 7) // 8 * 8)
+            start, record = frames.tell() - 8, frames.read((length + 7) // 8 * 8)
             if record.startswith(b"\x08\x02"):
-                entry = record
-    return entry
+                last = (start, record)
+    return last
+
+
+def drop_last_entry(machine: Machine) -> None:
+    """As if it had stopped just before that came."""
+    log = next(machine.dir.glob("etcd-*/member/wal/*.wal"))
+    size = log.stat().st_size
+    os.truncate(log, find_last_entry(log)[0])
+    os.truncate(log, size)
 
 
 def hide_from(database: Path, key: bytes) -> None:
@@ -307,7 +315,7 @@ class WithoutAQuorum(ClusterTest):
             logs = list(self.root.glob("m*/etcd-*/member/wal/*.wal"))
             wait_until(lambda: all(b"x" * 4000 in log.read_bytes() for log in logs), "every log has the write")
             self.kill_all()
-            if all(b"job 1" in last_entry(log) for log in logs):
+            if all(b"job 1" in find_last_entry(log)[1] for log in logs):
                 return machines
             self.spoil_write(machines[:1], "job 1", lambda place: (place, b"wrong"))
             for machine in machines:
@@ -321,9 +329,34 @@ class WithoutAQuorum(ClusterTest):
     def test_damage_to_a_quorum_of_logs_waits_for_the_operator(self) -> None:
         machines = self.stop_with_a_long_write_in_every_log()
         self.spoil_write(machines[:2], "job 1", lambda place: (place, b"wrong"))
+        drop_last_entry(machines[2])
         for machine in machines:
             machine.start("resume")
         self.assert_stalled(machines[0], "troth forget m0 m1")
+
+    def test_a_write_that_is_damaged_in_every_log_waits_for_the_operator(self) -> None:
+        machines = self.stop_with_a_long_write_in_every_log()
+        self.spoil_write(machines, "job 1", lambda place: (place, b"wrong"))
+        for machine in machines:
+            machine.start("resume")
+        self.assert_stalled(machines[0], "troth forget m0 m1 m2")
+
+    def test_a_last_write_that_is_damaged_in_a_quorum_of_logs_is_taken_from_the_third(self) -> None:
+        machines = self.stop_with_a_long_write_in_every_log()
+        self.spoil_write(machines[:2], "job 1", lambda place: (place, b"wrong"))
+        for machine in machines:
+            machine.start("resume")
+        self.assertEqual(machines[0].keys(), {"job 0", "job 1"})
+
+    def test_logs_that_are_damaged_in_different_writes_mend_each_other(self) -> None:
+        """The sound log lacks the last write, and the only intact copy of that comes after damage."""
+        machines = self.stop_with_a_long_write_in_every_log()
+        self.spoil_write(machines[:1], "job 1", lambda place: (place, b"wrong"))
+        drop_last_entry(machines[1])
+        self.spoil_write(machines[2:], "job 0", lambda place: (place, b"wrong"))
+        for machine in machines:
+            machine.start("resume")
+        self.assertEqual(machines[0].keys(), {"job 0", "job 1"})
 
     def test_old_damage_to_a_quorum_of_logs_needs_no_operator_if_a_sound_log_is_as_new(self) -> None:
         machines = self.stop_with_a_long_write_in_every_log()
