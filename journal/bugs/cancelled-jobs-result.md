@@ -26,7 +26,6 @@
 - **Test.** In the same file, `test_a_result_that_a_stopped_cluster_gave_before_it_was_done_is_the_jobs_result` and `test_a_job_that_ends_while_the_catalog_is_stalled_leaves_no_result`.
 - **Weighed.** Marks that stay until `done` is recorded would refuse a job that is done, after a stop in between. Taking up any stray result needs no write, but loses the report's figures.
 - **Cost.** One more write to the catalog for each job. If the coordinator changes while a result is copied, the queue waits for the machines' lists of files, for 15 s at most.
-- **Left.** It may be cancelled before the file is found, which discards it.
 
 ## Another attempt's copy hid the result
 
@@ -41,7 +40,6 @@
 - **Found by** the same review, in which they started 8 s after the others.
 - **Cause.** The coordinator looked only on machines that were up.
 - **Fix.** While two or more machines have not been seen since the cluster started, the job waits, and others pass it. A result that was given out has two copies, so one missing machine hides nothing.
-- **Test.** tests/limits/test_room.py, `LateHoldersTest`.
 - **Weighed.** Waiting for any machine that is down would stall a job whenever its coordinator dies with the first copy. With no limit, two machines that are gone would stall a deterministic job that could give the same bytes.
 - **Cost.** Such a job can wait ten minutes for a result that was never kept.
-- **Left.** After ten minutes, or `forget`, it runs again. See tests/open/test_late_holders.py.
+- **Undone.** One lost copy, or `forget`, still gave two results. [The later fix](given-before-recorded.md) needs no wait.

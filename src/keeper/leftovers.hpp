@@ -72,7 +72,7 @@ void revoke_deletions(const fs::path& dir, const Deletions& earlier, const Lives
 // None if the file is missing or damaged.
 [[nodiscard]] Deletions read_deletions(const fs::path& file);
 
-// A result's first copy is provisional until the second is synced, and a stopped cluster does not give it
+// A result's copies are provisional until the catalog has its job as done, and a stopped cluster gives none
 // out. `name` is a kept file's. Once one is there without the mark, it gets none.
 void mark_provisional(const fs::path& dir, const std::string& name);
 void unmark_provisional(const fs::path& dir, const std::string& name);

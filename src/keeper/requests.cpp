@@ -198,6 +198,10 @@ Json Requests::compute(const Json& request) {
     note_accepted(machine_.dir(), request.at("job"), request.at("life"));
     return Json::object();
   }
+  if (type == "note_done") {
+    unmark_provisional(machine_.dir(), plain_name(kept_name(request.at("job"), request.at("result"))));
+    return Json::object();
+  }
   if (type == "sound_among") return {{"names", machine_.blobs.sound_among(request.at("names"))}};
   if (type == "deletions") return {{"lives", read_deletions(machine_.dir() / deletions_file).lives}};
   if (type == "forget") return forget(request);
@@ -216,7 +220,8 @@ Json Requests::release(const Json& request) {
     const bool removed = machine_.blobs.release(sorting.spent, request.at("stamp"), [this](const auto& gone) {
       forget_owners(machine_.dir(), gone);
     });
-    drop_idle_marks(machine_.dir(), request["wanted"]);
+    if (const std::unique_lock idle(keeping_, std::try_to_lock); idle)
+      drop_idle_marks(machine_.dir(), request["wanted"]);
     answer = {{"strays", sorting.strays}, {"complete", sorting.complete && removed}};
   }
   if (request.contains("done") && request.at("boot") == machine_.self.boot) {
@@ -324,6 +329,7 @@ Json Requests::keep(const Json& request) {
     forget_owners(machine_.dir(), {kept_name(job, blobs.front())});
   });
   try {
+    const std::shared_lock keeping(keeping_);
     for (const Blob& blob : blobs) {
       const std::string name = plain_name(kept_name(job, blob));
       const bool provisional = request.value("provisional", false);

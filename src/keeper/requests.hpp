@@ -1,6 +1,8 @@
 // Answers what clients and other keepers ask of a keeper. Each connection has a thread of its own.
 #pragma once
 
+#include <shared_mutex>
+
 #include "keeper/coordinator/coordinator.hpp"
 #include "keeper/leftovers.hpp"
 #include "keeper/membership/join_redirect.hpp"
@@ -58,6 +60,7 @@ class Requests {
   // A list of done jobs may be older than a deletion, but not than one from before this process.
   const Deletions deleted_at_start_ = read_deletions(machine_.dir() / deletions_file);
   Rekeying rekeying_{machine_};
+  std::shared_mutex keeping_;  // shared while a provisional mark may be ahead of its file
 };
 
 }  // namespace troth::keeper

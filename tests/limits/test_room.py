@@ -21,17 +21,25 @@ class RoomCase(IsolatedCase):
         used = (disk.f_blocks - disk.f_bavail) * disk.f_frsize
         shell(f"mount -o remount,size={used + room} {self.folder(name)}")
 
-    def stop_with_one_copy(self) -> tuple[str, pathlib.Path]:
-        """Returns a job whose result is the number of its attempt, and m0's copy of that."""
+    def await_one_copy(self) -> str:
+        """Returns a job whose result is the number of its attempt, for which only m0 has room."""
         self.wait(self.submit())
         for name in self.names[1:]:
             self.leave_room(name, 36 << 20)
         job = self.submit("--say", "{attempt}", "--repeat", 10_000_000, options=("--no-checkpoints",))
         eventually("it waits", lambda: "the result needs two copies" in self.job(job)["waiting"])
+        return job
+
+    def large_files(self, name: str, job: str) -> list[pathlib.Path]:
+        return [file for file in self.folder(name).glob(f"kept/*/{job}.*") if file.stat().st_size > 10_000_000]
+
+    def stop_with_one_copy(self) -> tuple[str, pathlib.Path]:
+        """Returns such a job, and m0's copy of its result."""
+        job = self.await_one_copy()
         self.troth("down")
         for name in self.names[1:]:
             self.leave_room(name, 200 << 20)
-        (copy,) = (file for file in self.folder("m0").glob(f"kept/*/{job}.*") if file.stat().st_size > 10_000_000)
+        (copy,) = self.large_files("m0", job)
         return job, copy
 
     def start_keepers(self, *names: str) -> None:
@@ -41,30 +49,58 @@ class RoomCase(IsolatedCase):
 
 
 class LateHoldersTest(RoomCase):
+    """The cluster stops when a result has both copies, and the catalog has yet to hear that its job is done."""
+
     def keeper_options(self) -> tuple[object, ...]:
-        return SiteEtcd(self, 7100, "10.0.0.254").options
+        self.site = SiteEtcd(self, 7100, "10.0.0.254")
+        return self.site.options
 
-    def start_without_the_holders(self) -> str:
-        """Returns a job whose first attempt's result the stopped cluster has given, from m2 and m3."""
+    def stop_before_the_record(self) -> pathlib.Path:
+        """Returns m0's copy. The other is on m3, and the result is the number of its attempt."""
         self.up_apart(4)
-        job, copy = self.stop_with_one_copy()
-        inputs = {file.name: file.read_bytes() for file in self.dir.glob(f"machines/*/kept/*/{job}.*")}
-        result = {copy.name: inputs.pop(copy.name)}
-        copy.unlink()
-        for name, files in zip(self.names, (inputs, inputs, result, result)):
-            (self.folder(name) / "kept/node0").mkdir(parents=True, exist_ok=True)
-            for file, content in files.items():
-                (self.folder(name) / "kept/node0" / file).write_bytes(content)
-        self.assertEqual(self.troth("result", job)[0], "1")
-        self.start_keepers("m0", "m1")
-        return job
+        self.late = self.await_one_copy()
+        log = self.folder(self.status()["coordinator"]) / "keeper.log"
+        (copy,) = self.large_files("m0", self.late)
+        self.site.process.send_signal(signal.SIGSTOP)
+        self.leave_room("m3", 200 << 20)
+        eventually("the last write has begun", lambda: f"job {self.late} is done" in log.read_text())
+        self.site.stop()
+        self.clean_up()
+        eventually("the keepers are gone", lambda: not self.processes())
+        self.site.start()
+        for name in ("m1", "m2"):
+            self.leave_room(name, 200 << 20)
+        # Which machines have the program is a matter of chance, and it must outlast the result's.
+        program = next(file for file in self.dir.glob(f"machines/*/kept/*/{self.late}.*") if file.name != copy.name)
+        (self.folder("m1") / "kept/node0").mkdir(parents=True, exist_ok=True)
+        (self.folder("m1") / "kept/node0" / program.name).write_bytes(program.read_bytes())
+        self.given = set(self.attempt("result", "--dir", self.dir, self.late)[1][:1])
+        return copy
 
-    def test_a_job_waits_for_machines_that_may_have_its_result_and_lets_others_pass(self) -> None:
-        job = self.start_without_the_holders()
+    def assert_one_result(self) -> None:
+        result = self.wait(self.late)["result"][0]
+        self.assertEqual(self.given | {result}, {result}, "the job has given two results")
+        self.clean_up()
+        self.assertEqual(self.troth("result", self.late)[0], result)
+
+    def test_a_job_has_one_result_though_one_copy_is_lost_and_the_others_machine_is_late(self) -> None:
+        self.stop_before_the_record().unlink()
+        self.start_keepers("m0", "m1", "m2")
+        self.assert_one_result()
+
+    def test_a_job_has_one_result_though_the_machines_with_its_copies_are_given_up(self) -> None:
+        self.stop_before_the_record()
+        self.start_keepers("m1", "m2")
+        forget = ("forget", "--dir", self.dir, "--force", "m0", "m3")
+        eventually("they are forgotten", lambda: self.attempt(*forget)[0] == 0)
+        self.assert_one_result()
+
+    def test_a_job_has_one_result_and_lets_others_pass_while_the_machines_with_its_copies_are_late(self) -> None:
+        self.stop_before_the_record()
+        self.start_keepers("m1", "m2")
         self.wait(self.submit())
-        self.start_keepers("m2", "m3")
-        report = self.wait(job)
-        self.assertEqual((report["result"][0], report["attempts"]), ("1", 1))
+        self.start_keepers("m0", "m3")
+        self.assert_one_result()
 
 
 class RoomTest(RoomCase):
@@ -126,6 +162,7 @@ class RoomTest(RoomCase):
         other = copy.with_suffix("." + "0" * 32)
         other.write_bytes(copy.read_bytes()[:-1] + b"0")
         shutil.move(copy, self.folder("m1") / "kept/node0")
+        (self.folder("m1") / "provisional-results" / copy.name).unlink(missing_ok=True)
         marks = self.folder("m0") / "provisional-results"
         (marks / copy.name).rename(marks / other.name)
         self.assertEqual(set(self.troth("result", job)), set("1\n"))
@@ -135,7 +172,7 @@ class RoomTest(RoomCase):
     def test_a_result_that_a_stopped_cluster_gave_before_it_was_done_is_the_jobs_result(self) -> None:
         self.up_apart(2)
         job, copy = self.stop_with_one_copy()
-        # As a stop leaves the disks just before the catalog's last write.
+        # As the disks are if the catalog has gone back to before its last write.
         shutil.copy(copy, self.folder("m1") / "kept/node0")
         shutil.rmtree(self.folder("m0") / "provisional-results")
         self.assertEqual(set(self.troth("result", job)), set("1\n"))

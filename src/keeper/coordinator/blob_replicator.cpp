@@ -78,27 +78,33 @@ void BlobReplicator::hint(const std::string& machine) {
   retry_at_ = {};
 }
 
-void BlobReplicator::note_accepted() {
-  charge_.accepted = true;
+void BlobReplicator::note_recorded(Action then) {
+  charge_.recorded = true;
   unmark();
+  on_unmarked_ = std::move(then);
+  if (unmarkings_ == 0 && on_unmarked_) std::exchange(on_unmarked_, {})();
 }
 
 // Any later try removes the marks too.
 void BlobReplicator::unmark() {
+  std::map<std::string, std::string> addresses;
   for (const Copy& copy : charge_.copies) {
-    const Roster::Entry* entry = leadership_.roster.find(copy.machine);
-    if (entry == nullptr) continue;
+    if (const Roster::Entry* entry = leadership_.roster.find(copy.machine))
+      addresses[copy.machine] = entry->report.member.address;
+  }
+  Json request{{"job", charge_.job}, {"life", charge_.life}};
+  if (charge_.is_result) request["result"] = charge_.blobs.front();
+  for (const auto& holder : addresses) {
     ++unmarkings_;
     const auto conclude = lifetime_.bind([this](bool answered) {
-      --unmarkings_;
       complete_ = complete_ && answered;
+      if (--unmarkings_ == 0 && on_unmarked_) std::exchange(on_unmarked_, {})();
       leadership_.wake();
     });
-    in_background([caller = leadership_.machine.caller, address = entry->report.member.address,
-                   request = Json{{"job", charge_.job}, {"life", charge_.life}}, conclude] {
+    in_background([caller = leadership_.machine.caller, address = holder.second, request, conclude] {
       bool answered = false;
       const std::shared_ptr<void> ending(nullptr, [&](void*) { conclude(answered); });
-      caller.call(address, "note_accepted", request, call_timeout);
+      caller.call(address, request.contains("result") ? "note_done" : "note_accepted", request, call_timeout);
       answered = true;
     });
   }
@@ -185,15 +191,15 @@ void BlobReplicator::advance() {
                      {"sources", sources},
                      {"stamp", leadership_.next_stamp()},
                      {"is_result", charge_.is_result},
-                     {"provisional", charge_.is_result && charge_.copies.empty() && wanted > 1},
+                     {"provisional", charge_.is_result && !charge_.recorded},
                      {"upgrade", leadership_.upgrade},
-                     {"accepted", charge_.accepted},
+                     {"accepted", charge_.is_result || charge_.recorded},
                      {"reread", must_reread_ || is_last_copy},
                      {"copies", charge_.is_result && wanted == 1 ? 2 : 1}};
   try_ = std::make_shared<Try>();
   try_->candidates = candidates(having);
   try_->rereads = must_reread_;
-  try_->marks = !charge_.accepted;
+  try_->marks = !charge_.recorded;
   tried_version_ = leadership_.roster.version();
   const auto doubt_sources = lifetime_.bind([this, having] {
     for (const std::string& name : having) leadership_.roster.examine(name);
@@ -212,13 +218,10 @@ BlobReplicator::Outcome BlobReplicator::place(const Caller& caller, Try& progres
   std::vector<Member> holders;
   std::string lost_hash;
   bool all_answered = true;
-  Json for_good = request;
-  for_good["provisional"] = false;
   for (std::size_t index = 0; index < progress.candidates.size() && !progress.abandoned; ++index) {
     const Candidate& candidate = progress.candidates[progress.asking = index];
     try {
-      const Json answer =
-          caller.call(candidate.member.address, "keep", holders.empty() ? request : for_good, call_timeout);
+      const Json answer = caller.call(candidate.member.address, "keep", request, call_timeout);
       if (answer.contains("unreached")) {
         // A source that takes no new connections still answers the coordinator, on an old one.
         doubt_sources();
@@ -244,7 +247,7 @@ BlobReplicator::Outcome BlobReplicator::place(const Caller& caller, Try& progres
   }
   try {
     if (holders.size() > 1 && request.at("provisional") &&
-        !caller.call(holders.front().address, "keep", for_good, call_timeout).contains("paths"))
+        !caller.call(holders.front().address, "keep", request, call_timeout).contains("paths"))
       throw std::runtime_error(holders.front().name + " has lost its copy");
     // The first may have died while the second was syncing.
     if (holders.size() > 1 &&
@@ -293,7 +296,7 @@ void BlobReplicator::on_outcome(const Outcome& outcome, std::size_t wanted) {
       lacking.push_back(copy.machine);
   }
   charge_.lacking = std::move(lacking);
-  if (ended->marks && charge_.accepted) unmark();
+  if (ended->marks && charge_.recorded) unmark();
   leadership_.wake();
 }
 

@@ -15,7 +15,9 @@ class BlobReplicator {
     std::vector<Copy> copies;
     Names hints;           // other machines that may have the blobs
     Names lacking;         // those of `copies` that have been found without them
-    bool accepted = true;  // otherwise holders mark their copies, which then go if no catalog has the job
+    // The catalog has the job as accepted, or for a result as done. Until then holders mark their copies:
+    // inputs go if no catalog has the job, and a stopped cluster does not give out the result.
+    bool recorded = true;
   };
 
   BlobReplicator(Leadership& leadership, Charge charge);
@@ -24,8 +26,9 @@ class BlobReplicator {
   void advance();
   // `machine` may have the blobs.
   void hint(const std::string& machine);
-  // Has the holders remove their marks. Wakes the coordinator when they have answered, or failed to.
-  void note_accepted();
+  // Has the holders remove their marks. Calls `then` and wakes the coordinator when all have answered, or
+  // failed to. Requires: it has been secure().
+  void note_recorded(Action then = {});
   [[nodiscard]] bool is_marked_unaccepted() const { return unmarkings_ > 0; }
   // Some machine could not find the blobs, so check them again, and also look in `hints`.
   void doubt(Names hints);
@@ -97,6 +100,7 @@ class BlobReplicator {
   std::string problem_;
   bool must_reread_ = false;
   unsigned unmarkings_ = 0;           // under way
+  Action on_unmarked_;
   std::uint64_t tried_version_ = 0;   // of the roster, when the latest try began
   std::uint64_t reread_version_ = 0;  // the same, for the latest that has reread the copies
   std::size_t turn_ = 0;              // how many machines the tries that failed have gone through

@@ -24,7 +24,6 @@ std::string describe_blob(const Submission& submission, const std::string& hash)
 }
 
 constexpr Duration sighting_patience = 15s;
-constexpr Duration holders_patience = 10min;
 constexpr Duration tally_period =
     30s;  // of what a job has spent, a crash of the whole cluster loses this much
 
@@ -67,7 +66,6 @@ Job::Job(Leadership& leadership, JobRecord record, bool accepted)
           id, record_.life, kept_blobs(record_), false, record_.copies, {}, record_.lacking, accepted});
   resumes_finishing_ = !record_.result_figures.is_null();
   looks_until_ = now() + sighting_patience;
-  awaits_holders_until_ = now() + holders_patience;
   std::string stopped_because;
   Tally spent{.peak_bytes = record_.peak_bytes};
   std::tie(spent.tasks, spent.cpu_seconds, spent.network_bytes) = record_.running;
@@ -105,15 +103,17 @@ void Job::save(Action then) {
   record_.running = {tally.tasks, tally.cpu_seconds, tally.network_bytes};
   saved_at_ = now();
   ++writes_;
+  const Action show = [this, written = record_, then = std::move(then)] {
+    --writes_;
+    saved_ = written;
+    if (!std::exchange(accepted_, true) && inputs_) inputs_->note_recorded();
+    if (ended() && report_.empty()) pack_report();
+    if (then) then();
+    leadership_.wake();
+  };
+  const bool makes_done = record_.state == "done" && !ended();
   write_job(leadership_.ledger, with_report(record_), !accepted_,
-            lifetime_.bind([this, written = record_, then = std::move(then)] {
-              --writes_;
-              saved_ = written;
-              if (!std::exchange(accepted_, true) && inputs_) inputs_->note_accepted();
-              if (ended() && report_.empty()) pack_report();
-              if (then) then();
-              leadership_.wake();
-            }));
+            lifetime_.bind([this, makes_done, show] { makes_done ? result_->note_recorded(show) : show(); }));
 }
 
 void Job::save_spending() {
@@ -179,9 +179,12 @@ void Job::guard_inputs() {
 void Job::keep_result(const Blob& result, Names machines) {
   if (!resumes_finishing_) record_.result_figures = nullptr;
   record_.result = result;
-  result_.emplace(
-      leadership_,
-      BlobReplicator::Charge{record_.submission.id, record_.life, {result}, true, {}, std::move(machines)});
+  result_.emplace(leadership_, BlobReplicator::Charge{.job = record_.submission.id,
+                                                      .life = record_.life,
+                                                      .blobs = {result},
+                                                      .is_result = true,
+                                                      .hints = std::move(machines),
+                                                      .recorded = false});
 }
 
 void Job::resume_finishing() {
@@ -189,17 +192,8 @@ void Job::resume_finishing() {
   if (!result_ && sighting.result.blob.hash == record_.result.hash) keep_result(record_.result, {});
   if (!result_) {
     const bool all_answered = sighting.all_answered && leadership_.roster.any_suspect().empty();
-    // Only a stopped cluster can have given that result out, and only if two machines have it.
-    const auto is_yet_to_start = [](const auto& each) { return each.second.report.member.boot.empty(); };
-    awaits_holders_ = now() < awaits_holders_until_ &&
-                      std::ranges::count_if(leadership_.roster.entries(), is_yet_to_start) >= 2;
-    if (awaits_holders_) looks_until_ = now() + sighting_patience;
-    resumes_finishing_ = awaits_holders_ || (!all_answered && now() < looks_until_);
-    waiting_ =
-        awaits_holders_
-            ? "machines that have not started may have its result; waiting for them, or for `troth forget`"
-        : resumes_finishing_ ? "looking for its result"
-                             : "";
+    resumes_finishing_ = !all_answered && now() < looks_until_;
+    waiting_ = resumes_finishing_ ? "looking for its result" : "";
     return;
   }
   for (const std::string& machine : sighting.machines) result_->hint(machine);
@@ -288,7 +282,7 @@ bool Job::awaits_audits() {
   return false;
 }
 
-// A stopped cluster gives out any result that has both copies, so none is kept before the audits.
+// A later coordinator takes up any result that is kept, so none is before the audits.
 void Job::finish() {
   if (awaits_audits()) return;
   if (record_.result_figures.is_null()) {

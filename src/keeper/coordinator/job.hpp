@@ -5,8 +5,10 @@
 //    attempt has begun, that a checkpoint is committed, that the job has ended. Only stopping an attempt
 //    comes sooner.
 // 2. A job is accepted once its program and inputs are secure, and done once its result is.
-// 3. The catalog names a result before any machine keeps it, since a stopped cluster gives out one that has
-//    both copies. A later coordinator takes that result up if a machine has it.
+// 3. The catalog names a result before any machine keeps it, and a later coordinator takes that result up
+//    if a machine has it.
+// 4. A stopped cluster gives out only a result whose job can never run again. So its copies are provisional
+//    until the catalog has the job as done, and clients hear of that after the holders.
 #pragma once
 
 #include "keeper/coordinator/blob_replicator.hpp"
@@ -144,9 +146,7 @@ class Job {
   const bool inherited_;  // from the catalog
   unsigned writes_ = 0;
   Instant saved_at_;
-  Instant looks_until_;           // for a result that an earlier reign named
-  Instant awaits_holders_until_;  // machines that may have both copies of that
-  bool awaits_holders_ = false;
+  Instant looks_until_;            // for a result that an earlier reign named
   std::uint64_t found_files_ = 0;  // in a result that an earlier reign made
   Instant submitted_at_;
   Lifetime lifetime_;

@@ -77,9 +77,8 @@ Order Job::idle_order() const {
 }
 
 bool Job::start(const std::vector<Claim>& claims, std::size_t index) {
-  // It keeps its place in the queue until it has found its result, or waits for machines that are down.
-  if (resumes_finishing_)
-    return result_.has_value() || (awaits_holders_ && leadership_.roster.any_suspect().empty());
+  // It keeps its place in the queue until it has found its result.
+  if (resumes_finishing_) return result_.has_value();
   const bool has_run = record_.attempts > 0;
   if (inputs_->out_of_reach()) {
     const bool has_waited = inputs_->out_of_reach_for() > Placement::longest_idle_claim;
