@@ -1,11 +1,15 @@
 """However many commands retire machines, they stop one at a time."""
 
+import contextlib
 import os
 import signal
+import socket
+import ssl
 from typing import Any
 
-from harness import eventually
-from test_lives import CallerCase
+from harness import PATIENCE_SECONDS, eventually
+from test_bad_input import read_frame
+from test_lives import CallerCase, frame
 
 
 class DepartureTest(CallerCase):
@@ -43,8 +47,29 @@ class DepartureTest(CallerCase):
         self.up()
         hello = {"type": "hello", "format": 1, "name": "old", "boot": "b", "address": "127.0.0.1:1", "contact": ""}
         self.assertIn("another version", self.call(self.coordinator(), hello).get("expelled", ""))
+        attach = {**hello, "type": "attach", "term": 0, "version": {}}
+        self.assertIn("another version", self.call(self.coordinator(), attach).get("expelled", ""))
         # Such a keeper does not stand unless the coordinator's record is of format 1.
         self.assertRegex((self.folder("m0") / "catalog/records").read_bytes(), rb'"format":2,"generation"')
+
+    def test_a_keeper_does_not_follow_an_earlier_version_that_is_elected_after_the_greeting(self) -> None:
+        self.up()
+        self.troth("down")
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            listener.settimeout(PATIENCE_SECONDS)
+            address = f"127.0.0.1:{listener.getsockname()[1]}"
+            (self.folder("m0") / "peers").write_text(address + "\n")
+            with self.start("keeper", "--dir", self.folder("m0"), "--detach") as starting:
+                link = self.context(ssl.PROTOCOL_TLS_SERVER).wrap_socket(listener.accept()[0], server_side=True)
+                with link, link.makefile("rb") as stream:
+                    # What e7665cb answers.
+                    greeting = {"boot": "b", "cluster": read_frame(stream)["cluster"], "contact": "", "guide": address}
+                    link.sendall(frame({**greeting, "hears_coordinator": False}))
+                    self.assertEqual(read_frame(stream)["type"], "attach")
+                    link.sendall(frame({"boot": "b", "attached": True}))
+                    with contextlib.suppress(OSError):
+                        self.assertFalse(stream.peek(1), "it reports to the earlier version")
+                starting.communicate()
 
     def test_every_member_of_etcd_is_retired_at_once(self) -> None:
         self.retire_holders_at_once()

@@ -297,6 +297,7 @@ Election::Answer Election::attach(std::string address, Timeout timeout, const st
   Json request{{"name", machine_.self.name},
                {"address", machine_.self.address},
                {"boot", machine_.self.boot},
+               {"protocol", keeper_protocol},
                {"term", leader_.term},
                {"version", machine_.loop.ask([&] { return tree_.version(); })},
                {"insists", failures_ > 2},
@@ -310,6 +311,8 @@ Election::Answer Election::attach(std::string address, Timeout timeout, const st
       throw_if_expelled(answer);
       if (hop == 0 && !expected_boot.empty() && answer.at("boot") != expected_boot) return Answer::gone;
       if (answer.contains("attached")) {
+        // An earlier version has won an election since the greeting. It cannot stand again once it is replaced.
+        if (answer["attached"] != keeper_protocol) return Answer::gone;
         follow(parent, address);
         return Answer::followed;
       }

@@ -24,10 +24,6 @@ inline constexpr const char* locked_out_problem =
     "the "
     "key /troth/CLUSTER_ID/records/coordinator in the site's etcd";
 
-inline constexpr const char* other_version_problem =
-    "the cluster runs another version of Troth; give every machine the same, and if that is the newer, run "
-    "`troth down` first";
-
 // The addresses of other keepers that this one's disk and settings name.
 [[nodiscard]] Names known_peers(const Machine& machine);
 

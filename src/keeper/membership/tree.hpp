@@ -14,6 +14,10 @@
 
 namespace troth::keeper {
 
+inline constexpr const char* other_version_problem =
+    "the cluster runs another version of Troth; give every machine the same, and if that is the newer, run "
+    "`troth down` first";
+
 // How the link to a machine was lost.
 enum class Loss { closed, silent, indirect };
 
