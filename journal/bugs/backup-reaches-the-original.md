@@ -15,4 +15,11 @@
   So it is for a stopped keeper's folder that was restored, was moved to another disk, or is an earlier version's that the cluster cannot place.
 - **Left.** While a machine is off, an image of its whole disk that is started with its address is that machine, restored from a backup. It catches up as any old disk does, so no promise is broken.
   A backup of an earlier version's folder passes if it is at the original's path on another network file system.
-  A copy made of hard links has the original's locked file, so it passes too. A model reviewing the fix found that, and tests/open/test_upkeep.py shows it.
+
+## A copy made of hard links
+
+- **Found by** a model reviewing the fix.
+- **Showed as** `troth down` in a `cp -al` copy stopping the original.
+- **Cause.** The copy has the original's locked file, so its keepers seemed to run there.
+- **Fix.** A lock file with several names counts only in the folder that it notes.
+- **Test.** `test_a_copy_made_of_hard_links_is_not_the_original`. It costs nothing.

@@ -10,6 +10,7 @@
 
 #include "base/limits.hpp"
 #include "catalog/checked_value.hpp"
+#include "keeper/own_folder.hpp"
 #include "security/ownership.hpp"
 
 namespace troth::keeper {
@@ -29,7 +30,7 @@ std::optional<flock> lock_on(const fs::path& dir) {
   const Descriptor file(::open((dir / lock_file).c_str(), O_RDONLY | O_CLOEXEC));
   flock lock = whole_file();
   if (::fcntl(file.get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return std::nullopt;
-  return lock;
+  return shares_anothers_lock(dir) ? std::nullopt : std::optional(lock);
 }
 
 void refuse_if_in_use(const fs::path& dir) {

@@ -64,6 +64,12 @@ void sign_lock(const Descriptor& lock, const fs::path& dir) {
     ::fdatasync(lock.get());  // for other hosts that share the folder
 }
 
+bool shares_anothers_lock(const fs::path& dir) {
+  if (std::error_code absent; fs::hard_link_count(dir / lock_file, absent) == 1) return false;
+  const std::uint64_t signer = noted_place(dir).folder_inode;
+  return signer != 0 && signer != inode_of(dir);
+}
+
 bool seems_own_folder(const fs::path& dir, const std::string& address, const fs::path& last_path) {
   const Place now = place_of(dir);
   const Place then = noted_place(dir);

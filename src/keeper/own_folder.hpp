@@ -8,6 +8,10 @@ namespace troth::keeper {
 // Notes in the held `lock` of `dir` where that folder is, if the disk has room.
 void sign_lock(const Descriptor& lock, const fs::path& dir);
 
+// Whether its lock file is a hard link to one that another folder's keeper has signed, as after `cp -al`.
+// Requires: this process does not hold the lock.
+[[nodiscard]] bool shares_anothers_lock(const fs::path& dir);
+
 // Whether `dir` is the very folder that its keeper last ran in, as far as can be told without that keeper,
 // which listened at `address`. Earlier versions noted nothing, so theirs must be at its `last_path`,
 // and on that host or a file system that it may share.

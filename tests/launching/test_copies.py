@@ -68,6 +68,16 @@ class CopyTest(ClusterTest):
         subprocess.run(["cp", "-a", self.dir, self.scratch / "copy"], check=False)  # files may go as it reads
         self.assert_stopped_at_the_originals_path(self.scratch / "copy", "tuesday\n")
 
+    def test_a_copy_made_of_hard_links_is_not_the_original(self) -> None:
+        copy = self.scratch / "copy"
+        subprocess.run(["cp", "-al", self.dir, copy], check=False)  # files may go as it reads
+        self.assert_refused("is a copy", "delete", "--dir", copy, "nightly")
+        self.succeed("down", "--dir", copy)
+        self.assertEqual([machine["state"] for machine in self.status()["machines"]], ["up", "up"])
+        self.troth("delete", "nightly")
+        self.troth("down")
+        eventually("the original has stopped", lambda: not self.processes())
+
     def test_a_copy_on_another_host_whose_own_machine_is_off(self) -> None:
         self.up(3)
         self.kill_machines("m1")

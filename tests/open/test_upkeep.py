@@ -40,9 +40,3 @@ class UpkeepTest(ClusterTest):
             retiring.communicate()
         is_marked = (self.folder("m3") / "retired").exists()
         self.assertEqual(retiring.returncode == 0, is_marked, "it is called retired, and would rejoin")
-
-    def test_down_in_a_copy_made_of_hard_links_leaves_the_original_running(self) -> None:
-        self.up()
-        subprocess.run(["cp", "-al", self.dir, self.scratch / "copy"], check=False)  # files may go as it reads
-        self.attempt("down", "--dir", self.scratch / "copy")
-        self.assertEqual(self.attempt("status", "--dir", self.dir)[0], 0, "the original was stopped")
