@@ -182,10 +182,7 @@ class Keeper {
             [this] { replace_file(machine_.dir() / address_file, machine_.self.address + "\n"); });
         election_.run();
       } catch (const std::exception& refusal) {
-        machine_.loop.post([this, why = std::string(refusal.what())] {
-          refusal_ = why;
-          machine_.loop.stop();
-        });
+        stop_because(refusal.what());
       }
     });
     log_line(fmt::format("{} listens on {}", machine_.self.name, machine_.self.address));
@@ -220,12 +217,38 @@ class Keeper {
     supervisor_.tick();
     if (coordinator_) coordinator_->tick();
     if (coordinator_) recall_.tick(coordinator_->founders());
+    if (coordinator_ && tree_.ailing()) look_for_lockout();
     tree_.tick();
     metrics_.tick();
     machine_.caller.prune();
     if (std::exchange(members_changed_, false)) remember_peers();
     look_for_stop_file();
     machine_.loop.after(tick_period, [this] { tick(); });
+  }
+
+  // For any thread.
+  void stop_because(const std::string& why) {
+    machine_.loop.post([this, why] {
+      refusal_ = why;
+      machine_.loop.stop();
+    });
+  }
+
+  // Other keepers learn of it from their greeting or from a site's etcd, but a coordinator greets nobody.
+  void look_for_lockout() {
+    if (machine_.uses_site_etcd() || now() < next_lockout_look_.load()) return;
+    next_lockout_look_ = Instant::max();
+    // The holders took its credentials when it was elected, so it is not merely ahead of the others.
+    Names holders;
+    for (const std::string& name : catalog_.health().holders) {
+      if (const Presence holder = tree_.presence_of(name); !holder.address.empty())
+        holders.push_back(holder.address);
+    }
+    in_background([this, holders] {
+      const std::shared_ptr<void> ending(nullptr, [this](void*) { next_lockout_look_ = now() + 5s; });
+      if (has_missed_rekey(machine_, holders))
+        stop_because("the catalog's holders no longer accept these credentials; give this keeper the new ones");
+    });
   }
 
   // For a user on another host that shares the folder, who cannot call a keeper on loopback.
@@ -291,6 +314,7 @@ class Keeper {
   bool members_changed_ = false;
   bool has_remembered_peers_ = false;
   Instant next_look_;
+  std::atomic<Instant> next_lockout_look_{};
   std::string refusal_;  // why the cluster would not have this keeper
 };
 

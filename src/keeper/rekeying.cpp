@@ -72,4 +72,17 @@ void Rekeying::allow_restart(const Json& request) {
   protected_until_ = Instant::max();
 }
 
+bool has_missed_rekey(const Machine& machine, const Names& peers) {
+  bool refused = false;
+  for (const std::string& address : peers) {
+    try {
+      if (Connection(machine.tls, address, 2s).call("ping").at("boot") != machine.self.boot) return false;
+    } catch (const NetworkError& error) {
+      if (error.cause() != NetworkError::Cause::stranger) return false;
+      refused = true;
+    }
+  }
+  return refused && Credentials::load(machine.dir() / credentials_folder).generation() == machine.generation;
+}
+
 }  // namespace troth::keeper

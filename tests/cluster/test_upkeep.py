@@ -1,6 +1,9 @@
 """Retiring machines, and changing the credentials."""
 
+import os
 import shutil
+import signal
+import subprocess
 
 from harness import ClusterTest, eventually
 
@@ -90,6 +93,21 @@ class RekeyTest(ClusterTest):
         self.assert_refused("credentials", "keeper", "--dir", self.folder("m2"), "--detach")
         self.troth("up")
         self.assertEqual(self.wait(self.submit())["machines"], 3)
+
+    def test_a_coordinator_that_a_forced_change_locked_out_stops_and_gets_it_from_up(self) -> None:
+        self.up(3)
+        eventually("etcd has the catalog", lambda: self.status()["catalog"]["backend"] == "etcd")
+        old = self.machine(self.status()["coordinator"])
+        children = subprocess.check_output(["pgrep", "--parent", str(old["keeper_pid"])]).split()
+        host = [old["keeper_pid"], *map(int, children)]
+        for pid in host:
+            os.kill(pid, signal.SIGSTOP)
+        eventually("it is given up", lambda: self.machine(old["name"])["state"] == "down")
+        self.troth("rekey", "--force")
+        for pid in host:
+            os.kill(pid, signal.SIGCONT)
+        eventually("the locked-out keeper has stopped", lambda: old["keeper_pid"] not in self.processes())
+        self.troth("up")
 
     def test_a_running_keepers_damaged_set_is_replaced_like_any_other(self) -> None:
         self.up(2)

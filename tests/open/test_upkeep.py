@@ -9,23 +9,6 @@ from harness import ClusterTest, eventually
 
 
 class UpkeepTest(ClusterTest):
-    def test_a_coordinator_that_a_forced_rekey_locked_out_stops(self) -> None:
-        self.up(3)
-        eventually("etcd has the catalog", lambda: self.status()["catalog"]["backend"] == "etcd")
-        old = self.machine(self.status()["coordinator"])
-        children = subprocess.check_output(["pgrep", "--parent", str(old["keeper_pid"])]).split()
-        host = [old["keeper_pid"], *map(int, children)]
-        for pid in host:
-            os.kill(pid, signal.SIGSTOP)
-        eventually("it is given up", lambda: self.machine(old["name"])["state"] == "down")
-        self.troth("rekey", "--force")
-        for pid in host:
-            os.kill(pid, signal.SIGCONT)
-        deadline = time.monotonic() + 20
-        while old["keeper_pid"] in self.processes():
-            self.assertLess(time.monotonic(), deadline, "the locked-out keeper runs on")
-            time.sleep(0.2)
-
     def test_a_machine_that_crashes_while_a_repeated_retire_waits_is_not_called_retired(self) -> None:
         self.up(4)
         job = self.submit_held(options=("--no-checkpoints",))
