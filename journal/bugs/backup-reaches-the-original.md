@@ -23,3 +23,12 @@
 - **Cause.** The copy has the original's locked file, so its keepers seemed to run there.
 - **Fix.** A lock file with several names counts only in the folder that it notes.
 - **Test.** `test_a_copy_made_of_hard_links_is_not_the_original`. It costs nothing.
+
+## A keeper's own folder is refused after an upgrade
+
+Open, and shown by tests/open/test_upkeep.py. A model reviewing the fix found it.
+
+- **Showed as** "may be a copy" from the folder of a keeper that had not yet started with the new version. e7665cb served it.
+- **Cause.** e7665cb noted a folder's path neither there nor in the catalog, so the folder and its backup have the same bytes.
+- **Weighed.** Taking it for the original would let `down` or `delete` in a backup act on the running cluster again. The paths of its copies in the catalog go once they are made elsewhere.
+  Files' birth times tell only some kinds of copy.

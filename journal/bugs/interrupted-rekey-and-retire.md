@@ -27,8 +27,9 @@ showed `--force` changing nothing. It also showed an old note making a later `re
 
 ## A crash passes for the stop that an earlier `retire` asked for
 
-Open, and shown by tests/open/test_upkeep.py.
-
 - **Found by** a model reviewing the fix, which put the earlier command's note there itself.
 - **Showed as** "retired" and exit 0 for a machine that crashed while the command waited. It was forgotten, but had no mark, and rejoined at its next start.
 - **Cause.** With a note, a closed port counts as the stop. The note is written before the keeper is asked, and a keeper that has gone cannot say whether it left its mark.
+- **Fix.** The note goes as soon as the keeper answers without its mark, or declines to stop.
+- **Test.** tests/keepers/test_commands.py, `test_a_machine_that_crashes_while_a_repeated_retire_waits_is_not_called_retired`. It costs nothing.
+- **Left.** A command that is killed between the note and its next call leaves the note. If the machine crashes before the command is repeated, nobody can be asked. See tests/open/test_upkeep.py.

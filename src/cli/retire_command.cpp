@@ -26,8 +26,7 @@ class Retirement {
   void run() {
     // It is there from just before the keeper is stopped, so that the command can be repeated.
     const fs::path note = client_.dir() / ("retiring-" + keeper::plain_name(machine_));
-    const Names noted = keeper::read_addresses(note);
-    if (noted.empty() || is_running(noted)) stop(note, noted);
+    if (const Names noted = keeper::read_addresses(note); noted.empty() || is_running(noted)) stop(note);
     drop_host(client_.dir(), machine_);
     // The command may have been given no address but that machine's.
     client_ = Client(client_.dir(), keeper::read_addresses(note));
@@ -53,27 +52,32 @@ class Retirement {
     }
   }
 
-  // Its host says that nothing listens there.
-  [[nodiscard]] bool has_stopped(const Names& noted) const {
+  // Whether its host says that nothing listens there. The note goes if the keeper is not on its way out, since
+  // a crash would then pass for the stop.
+  [[nodiscard]] bool has_stopped(const fs::path& note) const {
+    const Names noted = keeper::read_addresses(note);
+    if (noted.empty()) return false;
     try {
-      keeper::Connection(client_.tls(), noted.front(), 1s).call("ping");
+      const Json answer =
+          keeper::Connection(client_.tls(), noted.front(), 1s).call("ping", {{"wants_retired", true}});
+      if (!answer.value("retired", true)) keeper::discard(note);
       return false;
     } catch (const keeper::NetworkError& error) {
       return error.refused() && !is_running(noted);
     }
   }
 
-  // With `noted`, an earlier command may have told the keeper to stop, which takes a while.
-  void stop(const fs::path& note, const Names& noted) {
+  // With a `note`, the keeper may have been told to stop, which takes a while.
+  void stop(const fs::path& note) {
     // The coordinator keeps the machine out of use only for as long as it is asked to.
     repeat([&]() -> std::string {
-      if (!noted.empty() && has_stopped(noted)) return "";
+      if (has_stopped(note)) return "";
       try {
         const Json answer = client_.try_call("retire", {{"machine", machine_}}, 2s);
         const std::string waiting = answer.value("again", answer.value("waiting", ""));
         return waiting.empty() ? stop_at(answer.at("address"), note) : waiting;
       } catch (const std::runtime_error&) {
-        if (!noted.empty() && has_stopped(noted)) return "";
+        if (has_stopped(note)) return "";
         throw;
       }
     });
@@ -86,9 +90,11 @@ class Retirement {
       if (machine.at("state") == "up" && machine.at("name") != machine_)
         addresses.push_back(machine.at("address"));
     }
-    replace_whole_file(note, fmt::format("{}\n", fmt::join(addresses, "\n")));
     keeper::Connection keeper(client_.tls(), address);
-    return stop_keeper(keeper, {{"retire", true}});
+    replace_whole_file(note, fmt::format("{}\n", fmt::join(addresses, "\n")));
+    std::string waiting = stop_keeper(keeper, {{"retire", true}});
+    if (!waiting.empty()) keeper::discard(note);
+    return waiting;
   }
 
   void forget() {

@@ -177,6 +177,7 @@ Json Requests::compute(const Json& request) {
             {"cluster", machine_.identity.id()},
             {"peers", request.contains("wants_peers") ? known_peers(machine_) : Names()},
             {"catalog", request.contains("wants_catalog") ? catalog_.news() : ""},
+            {"retired", request.contains("wants_retired") && fs::exists(machine_.dir() / retired_file)},
             {"term", machine_.loop.ask([&] { return tree_.version().term; })},
             {"hears_coordinator", machine_.loop.ask([&] { return tree_.hears_coordinator(); })}};
   }

@@ -282,15 +282,30 @@ class RepeatedTest(RekeyCase):
         job = self.submit_held(options=("--no-checkpoints",))  # which keeps the command from stopping it
         eventually("it runs", lambda: self.job(job)["state"] == "running")
         (self.dir / "retiring-m1").write_text("".join(f"{self.machine(name)['address']}\n" for name in ("m1", "m0")))
+        (self.folder("m1") / "retired").touch()  # the first thing that a keeper does when it is told to stop
         with self.start("retire", "--dir", self.dir, "--timeout", 30, "m1") as command:
             assert command.stderr
             self.assertIn("retiring m1", command.stderr.readline())
-            (self.folder("m1") / "retired").touch()
             self.kill_machines("m1")
             output, errors = command.communicate()
         self.assertEqual(output, "m1 is retired\n", errors)
         self.release()
         self.assertEqual(self.wait(job)["result"], "hello")
+
+    def test_a_machine_that_crashes_while_a_repeated_retire_waits_is_not_called_retired(self) -> None:
+        self.up(4)
+        job = self.submit_held(options=("--no-checkpoints",))
+        eventually("it runs", lambda: any(each["running_at"] for each in self.job(job)["history"]))
+        addresses = [self.machine(name)["address"] for name in ("m3", "m0", "m1", "m2")]
+        # As a command leaves it that is killed just before it stops the keeper.
+        (self.dir / "retiring-m3").write_text("\n".join(addresses) + "\n")
+        with self.start("retire", "--dir", self.dir, "m3") as retiring:
+            assert retiring.stderr
+            retiring.stderr.readline()
+            self.kill_machines("m3")
+            retiring.communicate()
+        self.assertEqual(retiring.returncode, 1, "it is called retired, and would rejoin")
+        self.assert_refused("m3 is down", "retire", "--dir", self.dir, "m3")
 
     def test_a_machine_can_be_retired_through_its_own_address(self) -> None:
         self.up(3)

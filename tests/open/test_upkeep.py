@@ -1,25 +1,29 @@
-"""Open bugs of `rekey`, `retire` and `down`."""
+"""Open bugs of `retire`, and of commands after an upgrade."""
 
-import os
-import signal
-import subprocess
-import time
+import json
 
-from harness import ClusterTest, eventually
+from harness import ClusterTest
 
 
 class UpkeepTest(ClusterTest):
-    def test_a_machine_that_crashes_while_a_repeated_retire_waits_is_not_called_retired(self) -> None:
+    def test_a_machine_that_crashes_before_a_killed_retire_is_repeated_is_not_called_retired(self) -> None:
         self.up(4)
-        job = self.submit_held(options=("--no-checkpoints",))
-        eventually("it runs", lambda: any(each["running_at"] for each in self.job(job)["history"]))
         addresses = [self.machine(name)["address"] for name in ("m3", "m0", "m1", "m2")]
         # As a command leaves it that is killed just before it stops the keeper.
         (self.dir / "retiring-m3").write_text("\n".join(addresses) + "\n")
-        with self.start("retire", "--dir", self.dir, "m3") as retiring:
-            assert retiring.stderr
-            retiring.stderr.readline()
-            self.kill_machines("m3")
-            retiring.communicate()
-        is_marked = (self.folder("m3") / "retired").exists()
-        self.assertEqual(retiring.returncode == 0, is_marked, "it is called retired, and would rejoin")
+        self.kill_machines("m3")
+        succeeded = self.attempt("retire", "--dir", self.dir, "m3")[0] == 0
+        self.assertEqual(succeeded, (self.folder("m3") / "retired").exists(), "it is called retired, and would rejoin")
+
+    def test_the_folder_of_a_keeper_that_has_not_started_since_an_upgrade_serves_commands(self) -> None:
+        self.up(2)
+        self.troth("down")
+        # As e7665cb left it.
+        own = self.folder("m1")
+        (own / "keeper.lock").write_text("")
+        (own / "keeper.spare").unlink()
+        settings = json.loads((own / "keeper.json").read_text())
+        del settings["last_dir"]
+        (own / "keeper.json").write_text(json.dumps(settings))
+        self.succeed("keeper", "--dir", self.folder("m0"), "--detach")
+        self.succeed("status", "--dir", own)
