@@ -40,6 +40,13 @@ class AccessTest(WatchingTest):
         self.open_dashboard()
         self.assertEqual(get(self.url + "overview", old)[0], 401)
 
+    def test_the_link_outlasts_a_change_of_credentials(self) -> None:
+        self.up()
+        self.open_dashboard()
+        self.troth("rekey")
+        job = self.submit_held()
+        self.assertIn(job, get(self.url + "overview", self.token)[1])
+
     def test_a_token_file_is_private_lasts_and_is_not_printed(self) -> None:
         self.up()
         file = self.scratch / "token"
