@@ -8,5 +8,12 @@
 - **Cost:** One more option on such sites.
 - **A second find:** A model reviewing it saw a cluster of one host, as it grew, told to give `--disk DIR` and then refused for moving its disks. That option now only lifts the refusal there, and the same test covers it.
 - **Weighed:** Only the user knows which disk lasts. Sites clean `/var/tmp`, and on diskless hosts it is memory, so with that default results would vanish with no fault at all.
-- **Left:** A cluster that an earlier version started on several hosts goes on as it is, and so does a `--disk` or `TMPDIR` that is shared. `copies_share_file_system` shows both, and tests/open/test_durability.py the second.
-  To refuse those too would stop a site that has only that file system, and uses that e7665cb documents.
+
+## A shared `--disk`
+
+- **Fix:** The hosts look for each other's files in `--disk` too, so a cluster with a `DIR` is refused there as well. Giving `DIR` as `--disk` lifts that, and moves no folder that exists.
+- **Test:** `test_a_disk_that_the_hosts_share_is_refused_too`.
+- **Cost:** A new cluster that is to rely on a shared disk must have its `DIR` there.
+- **Weighed:** Choosing holders by file system helps only if some hosts have another at that path. Where all share it, no choice of holders does.
+- **Left:** A cluster that is already there goes on as it is. So does `troth run` with no `--dir`, or under Slurm, where e7665cb documents a shared `--disk` as the way to resume. It gives the result to the user at once.
+  `copies_share_file_system` shows these, and tests/open/test_durability.py the second. To refuse them too would stop a site that has only that file system.

@@ -38,9 +38,15 @@ Plan make_plan(const fs::path& dir, const ClusterOptions& options) {
   if (!options.hosts.empty()) plan.hosts = read_host_file(options.hosts);
   if (!options.ssh.config.empty()) plan.ssh.config = fs::absolute(options.ssh.config);
   if (!options.ssh.program.empty()) plan.ssh.program = options.ssh.program;
-  if (std::error_code absent; saved && plan.disk.empty() && fs::equivalent(options.disk, dir, absent)) {
-    plan.refuses_sharing = false;  // the keepers' folders are there already
-  } else if (!options.disk.empty()) {
+  const auto is_dir = [&](const std::string& disk) {
+    std::error_code absent;
+    return !disk.empty() &&
+           (fs::equivalent(disk, dir, absent) || (fs::absolute(disk) / "").lexically_normal() == dir / "");
+  };
+  const bool relies_on_sharing = is_dir(options.disk);
+  if (relies_on_sharing || is_dir(plan.disk)) plan.refuses_sharing = false;
+  // Folders that are there already stay where they are.
+  if (!options.disk.empty() && !(saved && relies_on_sharing)) {
     if (saved && plan.disk != options.disk)
       throw std::runtime_error("the hosts' disks cannot be moved with --disk");
     plan.disk = options.disk;
@@ -73,9 +79,9 @@ class SharingProbe {
       const std::string name = file.filename();
       if (!name.starts_with(prefix_) || name.starts_with(own_)) continue;
       throw std::runtime_error(fmt::format(
-          "it shares {0} with another host, so both copies of a result would be on one file system. Give a "
-          "new "
-          "cluster --disk with a folder on each host's own disk, or --disk {0} to rely on that file system",
+          "it shares {} with another host, so both copies of a result would be on one file system. Give a "
+          "new cluster --disk with a folder on each host's own disk. To rely on a shared one, give --disk "
+          "the same folder as --dir",
           dir_.string()));
     }
   }
@@ -202,7 +208,7 @@ RemoteCluster::RemoteCluster(const ClusterOptions& options, Life life)
   const security::Credentials credentials = credentials_in(dir);
   const fs::path disk = plan.disk.empty() ? dir : fs::path(plan.disk) / ("troth-" + credentials.cluster_id());
 
-  const bool probes = plan.refuses_sharing && plan.disk.empty() && life != Life::temporary;
+  const bool probes = plan.refuses_sharing && life != Life::temporary;
   const std::string probe = probes ? security::random_hex(8) : "";
 
   sessions_.emplace(plan.hosts, plan.ssh);

@@ -52,8 +52,8 @@ class Retirement {
     }
   }
 
-  // Whether its host says that nothing listens there. The note goes if the keeper is not on its way out, since
-  // a crash would then pass for the stop.
+  // Whether its host says that nothing listens there. The note goes if the keeper is not on its way out,
+  // since a crash would then pass for the stop.
   [[nodiscard]] bool has_stopped(const fs::path& note) const {
     const Names noted = keeper::read_addresses(note);
     if (noted.empty()) return false;

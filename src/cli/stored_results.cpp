@@ -105,8 +105,7 @@ std::optional<keeper::Unpacked> read_stored_result(const fs::path& dir, const st
   std::erase_if(copies, [&](const fs::path& copy) { return !confirmed.contains(copy.filename()); });
   if (copies.empty())
     throw std::runtime_error(fmt::format(
-        "the cluster is not running, and job {} was not done when these folders last heard; start the cluster",
-        job));
+        "the cluster is not running, and job {} was not done when these folders last heard of it", job));
   for (const fs::path& copy : copies) {
     if (copy.filename() == copies.front().filename()) continue;
     throw std::runtime_error(fmt::format("{} and {} are results of two jobs named {}; give the folder of one",

@@ -247,7 +247,7 @@ class Keeper {
     in_background([this, holders] {
       const std::shared_ptr<void> ending(nullptr, [this](void*) { next_lockout_look_ = now() + 5s; });
       if (has_missed_rekey(machine_, holders))
-        stop_because("the catalog's holders no longer accept these credentials; give this keeper the new ones");
+        stop_because("the cluster's credentials have been changed; give this keeper the new ones");
     });
   }
 

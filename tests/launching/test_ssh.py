@@ -182,6 +182,31 @@ class SshTest(SshLab):
             self.troth("up", *options, *again)
         self.assertEqual(self.wait(self.submit())["machines"], 3)
 
+    def test_a_disk_that_the_hosts_share_is_refused_too(self) -> None:
+        options = (*self.as_separate_hosts(), "--disk", self.scratch / "disk")
+        self.assert_refused("both copies of a result", "up", "--dir", self.dir, *options)
+        self.assert_refused("both copies of a result", "run", "--dir", self.dir, *options, *self.scripted())
+        self.assert_nothing_runs()
+        self.succeed("run", "--dir", self.scratch / "new", *options[:-1], self.scratch / "new", *self.scripted())
+
+        three = self.hosts.read_text()
+        self.hosts.write_text("alpha slots=1\n")
+        self.troth("up", *options)
+        self.hosts.write_text(three)
+        self.assert_refused("both copies of a result", "up", "--dir", self.dir, *options)
+        self.troth("up", *options[:-1], self.dir)
+        self.troth("up", *options)
+        self.assertEqual(self.wait(self.submit())["machines"], 3)
+
+    def test_hosts_may_each_have_a_disk_of_their_own_at_one_path(self) -> None:
+        options = self.as_separate_hosts()
+        disk, remote = self.scratch / "disk", self.scratch / "troth"
+        disk.mkdir()
+        mount = f"unshare -um sh -c 'mount -t tmpfs -o mode=700 own {disk}; "
+        remote.write_text(remote.read_text().replace("unshare -u sh -c '", mount))
+        self.troth("up", *options, "--disk", disk)
+        self.assertFalse(self.wait(self.submit())["copies_share_file_system"])
+
     def test_paths_stay_text(self) -> None:
         odd = self.scratch / 'it\'s $(touch marker) `touch marker`; "x"'
         odd.mkdir()

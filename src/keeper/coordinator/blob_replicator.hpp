@@ -13,8 +13,8 @@ class BlobReplicator {
     std::vector<Blob> blobs;
     bool is_result = false;  // on a cluster of one machine, only a result is kept twice
     std::vector<Copy> copies;
-    Names hints;           // other machines that may have the blobs
-    Names lacking;         // those of `copies` that have been found without them
+    Names hints;    // other machines that may have the blobs
+    Names lacking;  // those of `copies` that have been found without them
     // The catalog has the job as accepted, or for a result as done. Until then holders mark their copies:
     // inputs go if no catalog has the job, and a stopped cluster does not give out the result.
     bool recorded = true;
@@ -99,7 +99,7 @@ class BlobReplicator {
   std::string lost_hash_;
   std::string problem_;
   bool must_reread_ = false;
-  unsigned unmarkings_ = 0;           // under way
+  unsigned unmarkings_ = 0;  // under way
   Action on_unmarked_;
   std::uint64_t tried_version_ = 0;   // of the roster, when the latest try began
   std::uint64_t reread_version_ = 0;  // the same, for the latest that has reread the copies

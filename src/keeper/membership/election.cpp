@@ -311,7 +311,7 @@ Election::Answer Election::attach(std::string address, Timeout timeout, const st
       throw_if_expelled(answer);
       if (hop == 0 && !expected_boot.empty() && answer.at("boot") != expected_boot) return Answer::gone;
       if (answer.contains("attached")) {
-        // An earlier version has won an election since the greeting. It cannot stand again once it is replaced.
+        // An earlier version has been elected since the greeting. Once replaced, it cannot stand again.
         if (answer["attached"] != keeper_protocol) return Answer::gone;
         follow(parent, address);
         return Answer::followed;
