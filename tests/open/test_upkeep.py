@@ -1,48 +1,30 @@
-"""Open bugs of `rekey`, `retire` and `down`."""
+"""Open bugs of `retire`, and of commands after an upgrade."""
 
-import os
-import signal
-import subprocess
-import time
+import json
 
 from harness import ClusterTest, eventually
 
 
 class UpkeepTest(ClusterTest):
-    def test_a_coordinator_that_a_forced_rekey_locked_out_stops(self) -> None:
-        self.up(3)
-        eventually("etcd has the catalog", lambda: self.status()["catalog"]["backend"] == "etcd")
-        old = self.machine(self.status()["coordinator"])
-        children = subprocess.check_output(["pgrep", "--parent", str(old["keeper_pid"])]).split()
-        host = [old["keeper_pid"], *map(int, children)]
-        for pid in host:
-            os.kill(pid, signal.SIGSTOP)
-        eventually("it is given up", lambda: self.machine(old["name"])["state"] == "down")
-        self.troth("rekey", "--force")
-        for pid in host:
-            os.kill(pid, signal.SIGCONT)
-        deadline = time.monotonic() + 20
-        while old["keeper_pid"] in self.processes():
-            self.assertLess(time.monotonic(), deadline, "the locked-out keeper runs on")
-            time.sleep(0.2)
-
-    def test_a_machine_that_crashes_while_a_repeated_retire_waits_is_not_called_retired(self) -> None:
+    def test_a_machine_that_crashes_before_a_killed_retire_is_repeated_is_not_called_retired(self) -> None:
         self.up(4)
-        job = self.submit_held(options=("--no-checkpoints",))
-        eventually("it runs", lambda: any(each["running_at"] for each in self.job(job)["history"]))
         addresses = [self.machine(name)["address"] for name in ("m3", "m0", "m1", "m2")]
         # As a command leaves it that is killed just before it stops the keeper.
         (self.dir / "retiring-m3").write_text("\n".join(addresses) + "\n")
-        with self.start("retire", "--dir", self.dir, "m3") as retiring:
-            assert retiring.stderr
-            retiring.stderr.readline()
-            self.kill_machines("m3")
-            retiring.communicate()
-        is_marked = (self.folder("m3") / "retired").exists()
-        self.assertEqual(retiring.returncode == 0, is_marked, "it is called retired, and would rejoin")
+        self.kill_machines("m3")
+        succeeded = self.attempt("retire", "--dir", self.dir, "m3")[0] == 0
+        self.assertEqual(succeeded, (self.folder("m3") / "retired").exists(), "it is called retired, and would rejoin")
 
-    def test_down_in_a_copy_made_of_hard_links_leaves_the_original_running(self) -> None:
-        self.up()
-        subprocess.run(["cp", "-al", self.dir, self.scratch / "copy"], check=False)  # files may go as it reads
-        self.attempt("down", "--dir", self.scratch / "copy")
-        self.assertEqual(self.attempt("status", "--dir", self.dir)[0], 0, "the original was stopped")
+    def test_the_folder_of_a_keeper_that_has_not_started_since_an_upgrade_serves_commands(self) -> None:
+        self.up(2)
+        own = self.folder("m1")
+        eventually("it knows the other", lambda: (own / "peers").exists() and ":" in (own / "peers").read_text())
+        self.troth("down")
+        # As e7665cb left it.
+        (own / "keeper.lock").write_text("")
+        (own / "keeper.spare").unlink()
+        settings = json.loads((own / "keeper.json").read_text())
+        del settings["last_dir"]
+        (own / "keeper.json").write_text(json.dumps(settings))
+        self.succeed("keeper", "--dir", self.folder("m0"), "--detach")
+        self.succeed("status", "--dir", own)
