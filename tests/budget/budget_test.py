@@ -116,6 +116,10 @@ class TwoWorkers(BudgetTest):
     def test_a_loop_of_small_spawns_waits_for_them_to_run(self) -> None:
         self.assert_fits("small_spawns", 1, 600_000)
 
+    def test_a_coroutine_with_one_child_at_a_time_is_not_held(self) -> None:
+        result = self.result_of(self.shape, [PRESSURE, "one_child_at_a_time", 52 * MIB, 20_000])
+        self.assertEqual(result.split()[0], "20000")
+
     def test_what_comes_and_goes_does_not_let_small_producers_further(self) -> None:
         self.assertEqual(self.result_of(self.shape, [PRESSURE, "swelling_chain", 3800, 20_000]).split()[0], "20000")
 

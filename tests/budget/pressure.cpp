@@ -449,6 +449,35 @@ troth::task<Count> flood(Load load) {
 
 future<Count> locked_spawns(Load load) { return spawn<flood>(load); }
 
+std::atomic<bool> has_counted;
+
+Count await_the_count() {
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(15);
+  for (; !has_counted; std::this_thread::sleep_for(std::chrono::milliseconds(20))) {
+    if (std::chrono::steady_clock::now() > deadline) throw troth::error("the coroutine is still held");
+  }
+  return 0;
+}
+
+Count successor(Count count) { return count + 1; }
+
+// It has one child at a time, beside much live data and many tasks that wait for its end.
+troth::task<Count> await_each_child(Load load) {
+  const troth::buffer<char> live(load.bytes);
+  troth::promise<Count> end;
+  future<Count> waiting = end.get_future();
+  for (Count task = 0; task < load.values; ++task) waiting = spawn<successor>(waiting);
+  const future<Count> beside = spawn<await_the_count>();
+  std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  for (Count count = 0; count < load.values;) count = co_await spawn<successor>(count);
+  has_counted = true;
+  end.set_value(0);
+  co_await beside;
+  co_return co_await waiting;
+}
+
+future<Count> one_child_at_a_time(Load load) { return spawn<await_each_child>(load); }
+
 void read_list(const List& /*list*/) {}
 
 // A checkpoint waits for it, and meanwhile keeps every task and value of the old epoch that it spawns.
@@ -508,6 +537,7 @@ future<std::string> root(const std::vector<std::string>& arguments) {
       {"steps_ahead", steps_ahead},
       {"swelling_chain", swelling_chain},
       {"locked_spawns", locked_spawns},
+      {"one_child_at_a_time", one_child_at_a_time},
       {"arguments", as_arguments},
       {"arguments_in_a_loop", arguments_in_a_loop},
       {"after_promises", after_promises},
