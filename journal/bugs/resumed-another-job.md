@@ -68,4 +68,20 @@
   It also read a file unseen through `link` and `rename`, which are now watched.
   Troth's own OpenSSL looked at each node's `openssl.cnf`, whose time differs between nodes, so that is no longer noted.
 - **Left:** Code that enters the kernel by its own instruction (tests/open/test_resuming.py). Its two bytes occur by chance in every program, so a search cannot find it.
-  Also a folder's time, an opened file's time, the size of a log that is only appended to, which jobs may share, a name of the allocation's that is built and then sought in `environ`, and a file that differs only on a later node.
+  Also a name of the allocation's that is built and then sought in `environ`, and a file that differs only on a later node.
+
+## A job's own changes, and another's
+
+- **Found by:** a model reviewing the fix.
+- **How it showed:** A job was done with another's answer if a file that it had checked, and then appended to or removed, was replaced while it ran. So it was if they differed in a folder's time,
+  an opened file's time, or the size of a file opened to append. And a job began again if it rotated a log, if one process removed what another had written, or after `SIGKILL` if it had checked its output's path.
+- **Cause:** Whatever was at a changed path when `run` ended was taken for the job's doing, and after `SIGKILL` nothing was. `rename` counted as reading the file. Calls on descriptors were not watched.
+- **Fix:** The program notes how it leaves each path that it has asked about, as it closes, renames or removes it, and checks before each change that nobody else has made one (launch/own_changes.hpp).
+  Only a file that is still open is settled when `run` ends, and only if it is the same inode. A rename counts as a look, unless the job also opened those contents. That the job made a path is noted for all of its processes.
+  `fstat`, and `lseek` or `ftell` in a file that is only written, are looks. A folder's time counts, unless the call came from `std::filesystem::status`, which gives no time or size away.
+- **Test:** tests/launching/test_resume_changes.py. Its cases also found that a file which the job had found missing, and then made by a rename, could be edited unseen.
+- **Cost:** Only with lasting checkpoints. A file that the job makes takes one more note, and each open to write takes two system calls more. If the job has asked about that path, an open and a close take about twenty, half of them in the shared folder.
+  A job needs `--id` if it gives `stat` a folder that then changes, other than by files that the same process opens there. So it does if it gives `fstat` a file that is written anew for each run.
+- **Weighed:** To count every folder's time would stop any job that calls `create_directories` for a folder that it shares. To flush a stream before `fclose`, so as to see its last size, would hide a full disk from the program.
+- **Left**, in tests/open/test_resuming.py: the C library's own writes cannot be seen, so nothing tells the job's from another's while it has the file open. An orderly end takes them for the job's, since a kept log would otherwise never resume.
+  After `SIGKILL` anyone may have written since, so the job needs `--id`.

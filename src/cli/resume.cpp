@@ -7,7 +7,7 @@
 #include "cli/output.hpp"
 #include "cli/standard_input.hpp"
 #include "keeper/store/checkpoint_store.hpp"
-#include "launch/read_notes.hpp"
+#include "launch/own_changes.hpp"
 
 namespace troth::cli {
 
@@ -16,6 +16,9 @@ namespace {
 using keeper::CheckpointStore;
 using keeper::Resumption;
 using keeper::SavedPart;
+using launch::OwnChanges;
+using launch::ReadNotes;
+using launch::Sight;
 
 constexpr const char* lock_file = "lock";
 constexpr const char* job_file = "job";
@@ -123,9 +126,26 @@ bool had_empty_input(const fs::path& own) {
   });
 }
 
-bool is_of_changed_path(const fs::path& note) {
-  return fs::is_symlink(note.parent_path() /
-                        launch::ReadNotes::change_note(fs::read_symlink(note).c_str()).data());
+struct PathNote {
+  std::string name;
+  fs::path path;
+  bool is_look = false;  // the job has learnt nothing of what the file holds
+};
+
+std::vector<PathNote> path_notes_in(const fs::path& folder) {
+  std::vector<PathNote> notes;
+  std::set<std::string> opened;  // their states
+  for (const fs::path& file : keeper::read_folder(folder)) {
+    const std::string name = file.filename();
+    if (name == launch::unwatched_note || OwnChanges::is_note(name) || !fs::is_symlink(file)) continue;
+    notes.push_back({name, fs::read_symlink(file), ReadNotes::sight_of(name) != Sight::contents});
+    if (!notes.back().is_look) opened.emplace(ReadNotes::state_in(name));
+  }
+  for (PathNote& note : notes) {
+    if (ReadNotes::sight_of(note.name) == Sight::moved)
+      note.is_look = !opened.contains(std::string(ReadNotes::state_in(note.name)));
+  }
+  return notes;
 }
 
 // A variable or file that the run's program read, and that this job would find otherwise. "" if there is
@@ -134,35 +154,24 @@ std::string read_otherwise(const fs::path& run, const RunNote& note, const Circu
   const auto value_in = [](const Circumstances& all, const std::string& name) {
     return all.contains(name) ? all.at(name) : "";
   };
-  for (const fs::path& file : keeper::read_folder(run / reads_folder)) {
+  const fs::path folder = run / reads_folder;
+  for (const fs::path& file : keeper::read_folder(folder)) {
     const std::string name = file.filename();
     if (value_in(note.circumstances, name) != value_in(own, name)) return "$" + name;
-    if (!fs::is_symlink(file) || name == launch::unwatched_note) continue;
-    const fs::path path = fs::read_symlink(file);
-    if (name == launch::ReadNotes::change_note(path.c_str()).data()) continue;
-    if (is_same && launch::ReadNotes::is_look(name)) continue;
-    if (!launch::ReadNotes::still_holds(name, path.c_str(), is_same)) return path;
+  }
+  const ReadNotes notes(folder.native());
+  for (const auto& [name, path, is_look] : path_notes_in(folder)) {
+    if (is_look && (is_same || OwnChanges(notes).is_as_left(path.c_str()))) continue;
+    if (!notes.still_holds(name, path.c_str(), is_same)) return path;
   }
   return "";
 }
 
-// The next job may find a path that this one has changed as it was left. Requires: no program of the run's is
-// left.
-void settle_changed_paths(const fs::path& run) {
+// Requires: the run's programs have only just ended.
+void settle_open_files(const fs::path& run) {
   const fs::path folder = run / reads_folder;
-  const launch::ReadNotes notes(folder.native());
-  std::map<fs::path, std::vector<fs::path>> looks;  // by path
-  for (const fs::path& file : keeper::read_folder(folder)) {
-    if (launch::ReadNotes::is_look(file.native()) && is_of_changed_path(file))
-      looks[fs::read_symlink(file)].push_back(file);
-  }
-  for (const auto& [path, earlier] : looks) {
-    const launch::FileState outline = launch::outline_at(path.c_str());
-    notes.note_look(path.c_str(), outline, launch::Origin::own);
-    for (const fs::path& file : earlier) {
-      if (!launch::ReadNotes::still_holds(file.filename().native(), path.c_str(), false)) fs::remove(file);
-    }
-  }
+  const OwnChanges changes{ReadNotes(folder.native())};
+  for (const PathNote& note : path_notes_in(folder)) changes.settle(note.path.c_str());
 }
 
 // How the run's program may have learnt more than its notes show. "" if it cannot have.
@@ -197,15 +206,26 @@ void inherit_reads(const fs::path& run, const fs::path& own) {
     fs::remove(own / reads_folder / launch::all_reads_noted);
   for (const fs::path& file : keeper::read_folder(run / reads_folder)) {
     const fs::path note = own / reads_folder / file.filename();
+    if (OwnChanges::is_note(file.filename().native())) continue;
     if (file.filename() != launch::all_reads_noted && !fs::exists(fs::symlink_status(note)))
       fs::copy(file, note, fs::copy_options::copy_symlinks);
+  }
+  // The job goes on from the paths as they are now.
+  const fs::path folder = own / reads_folder;
+  const ReadNotes notes(folder.native());
+  for (const auto& [name, path, is_look] : path_notes_in(folder)) {
+    if (is_look && !notes.still_holds(name, path.c_str(), false))
+      OwnChanges(notes).follow(path.c_str(), true);
+  }
+  for (const auto& [name, path, is_look] : path_notes_in(folder)) {
+    if (is_look) OwnChanges(notes).follow(path.c_str());
   }
 }
 
 // Only a program that has this version's runtime in its own file is watched from its first instruction.
 void note_if_unwatched(const Parcel& parcel, const fs::path& folder) {
   const std::string program = read_whole_file(parcel.files.at(parcel.submission.program.hash));
-  const launch::ReadNotes notes(folder.native());
+  const ReadNotes notes(folder.native());
   if (!program.starts_with(ELFMAG)) {
     notes.note_unwatched("is a script");
   } else if (program.find(launch::reads_variable) == std::string::npos) {
@@ -309,7 +329,7 @@ LastingCheckpoints::~LastingCheckpoints() {
       lock_ = keeper::Descriptor(::open((folder_ / lock_file).c_str(), O_RDWR | O_CLOEXEC));
       if (::flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) return;
       if (has_checkpoint(folder_)) {
-        settle_changed_paths(folder_);
+        settle_open_files(folder_);
         say_how_to_resume(folder_);
         return;
       }

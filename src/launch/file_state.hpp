@@ -48,6 +48,15 @@ inline bool stat_unseen(const char* path, struct stat& file) {
   return call_unseen(SYS_stat, path, &file, 0, 0) == 0;
 }
 
+inline bool stat_unseen(int descriptor, struct stat& file) {
+  return call_unseen(SYS_fstat, descriptor, &file, 0, 0) == 0;
+}
+
+inline bool is_folder(const char* path) {
+  struct stat file {};
+  return stat_unseen(path, file) && S_ISDIR(file.st_mode);
+}
+
 // "" if it is no link.
 inline std::string_view text_of_link(const char* path, PathBuffer& room) {
   room.at(std::max(call_unseen(SYS_readlink, path, room.data(), room.size() - 1, 0), 0L)) = 0;
@@ -89,7 +98,7 @@ inline FileState state_of_folder(int descriptor) {
 // It leaves the descriptor's place and locks as they are.
 inline FileState state_of(int descriptor) {
   struct stat file {};
-  if (::fstat(descriptor, &file) != 0) return unknowable_file;
+  if (!stat_unseen(descriptor, file)) return unknowable_file;
   if (S_ISDIR(file.st_mode)) return state_of_folder(descriptor);
   if (!S_ISREG(file.st_mode)) return unknowable_file;
   if (file.st_size > most_hashed_bytes) {
@@ -118,16 +127,20 @@ inline FileState state_at(const char* path) {
   return state;
 }
 
-// What stat() and its kin tell of a path. A folder's size and time change with all that is put in it.
+inline FileState size_and_time_at(const char* path) {
+  struct stat file {};
+  if (!stat_unseen(path, file)) return absent_file;
+  const std::array<std::int64_t, 3> marks{file.st_size, file.st_mtim.tv_sec, file.st_mtim.tv_nsec};
+  return XXH3_64bits(marks.data(), sizeof marks);
+}
+
+// Where a path leads, and the type and mode of what is there.
 inline FileState outline_at(const char* path) {
   struct stat file {};
   PathBuffer room;
   const std::string_view link = text_of_link(path, room);
   if (!stat_unseen(path, file) && link.empty()) return absent_file;
-  std::array<std::int64_t, 4> marks{file.st_mode};
-  if (S_ISREG(file.st_mode)) marks = {file.st_mode, file.st_size, file.st_mtim.tv_sec, file.st_mtim.tv_nsec};
-  const FileState hash =
-      XXH3_64bits_withSeed(marks.data(), sizeof marks, XXH3_64bits(link.data(), link.size()));
+  const FileState hash = XXH3_64bits_withSeed(link.data(), link.size(), file.st_mode);
   const std::string_view target = target_of(path, room);
   return XXH3_64bits_withSeed(target.data(), target.size(), hash);
 }

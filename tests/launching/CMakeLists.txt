@@ -24,7 +24,7 @@ foreach(guest IN LISTS guests)
   set_target_properties(${guest} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 endforeach()
 
-foreach(suite blas copies doctor drafts plugins resume run_upkeep ssh ssh_losses surroundings)
+foreach(suite blas copies doctor drafts plugins resume resume_changes run_upkeep ssh ssh_losses surroundings)
   troth_cluster_test(launching_${suite}_test -m unittest -v test_${suite})
 endforeach()
 foreach(suite Steps Losses BatchNode Input Resume Tasks)

@@ -6,6 +6,7 @@ import os
 import pathlib
 import re
 import shutil
+import signal
 import subprocess
 import sys
 import threading
@@ -16,7 +17,7 @@ from harness import BIN, PATIENCE_SECONDS, ClusterTest, eventually
 GUEST = BIN.parent / "tests/seeded_guest"
 
 
-class ResumeTest(ClusterTest):
+class AllocationTest(ClusterTest):
     def setUp(self) -> None:
         super().setUp()
         self.numbers = itertools.count(1000)
@@ -51,14 +52,27 @@ class ResumeTest(ClusterTest):
     def commits(self) -> list[pathlib.Path]:
         return list(self.scratch.glob("saved/*/*/*/*/committed"))
 
-    def preempt(self, *command: object) -> None:
+    def preempt(self, *command: object, meanwhile: Callable[[], object] = bool, kills: bool = False) -> None:
         shutil.rmtree(self.release_file, ignore_errors=True)
         shutil.rmtree(self.scratch / "saved", ignore_errors=True)
         job = self.allocate(command)
         eventually("it commits", self.commits)
-        job.terminate()
+        meanwhile()
+        job.send_signal(signal.SIGKILL if kills else signal.SIGTERM)
         self.said = job.communicate(timeout=PATIENCE_SECONDS)[1]
         self.release()
+
+    def preempt_twice(self, *command: object) -> pathlib.Path:
+        """Returns the first run's folder."""
+        self.preempt(*command)
+        self.release_file.rmdir()
+        (first,) = self.scratch.glob("saved/*/*")
+        job = self.allocate(command)
+        eventually("it has resumed", lambda: {each.parents[2] for each in self.commits()} - {first})
+        job.terminate()
+        job.communicate(timeout=PATIENCE_SECONDS)
+        self.release()
+        return first
 
     def finish(self, *command: object) -> tuple[str, bool]:
         """Returns the result, and whether the job resumed."""
@@ -101,6 +115,8 @@ class ResumeTest(ClusterTest):
         path.chmod(0o755)
         return path
 
+
+class ResumeTest(AllocationTest):
     def test_a_variable_of_the_allotment_counts_once_it_is_read(self) -> None:
         for name in ("SLURM_CPUS_PER_TASK", "SLURMD_NODENAME", "TERM"):
             with self.subTest(name):
@@ -148,6 +164,23 @@ class ResumeTest(ClusterTest):
             self.variables["SLURM_RESTART_COUNT"] = str(next(self.numbers))
 
         self.assert_needs_its_name(give, self.script(f"#!/bin/sh\nexec GUEST $(cat {self.seed})"))
+
+    def test_a_script_that_appends_to_its_log_resumes_by_name(self) -> None:
+        for name in ("out", "log"):
+            (self.scratch / name).touch()
+        text = f'#!/bin/sh\n# It runs out of time\nLOG="{self.scratch}/log"\ndate >>"$LOG"\nexec GUEST 1'
+        launcher = self.script(text)
+        self.options = ("--id", "mine")
+        self.preempt(launcher)
+        (self.scratch / "out").write_text("preempted")
+        self.assertEqual(self.finish(launcher), ("1", True))
+
+    def test_a_name_does_not_outweigh_a_change_in_a_scripts_later_lines(self) -> None:
+        def give(seed: str) -> None:
+            self.script("#!/bin/sh\n" + "# A line\n" * 10_000 + f"exec GUEST {seed}")
+
+        self.options = ("--id", "mine")
+        self.assert_told_apart(give, self.scratch / "launch")
 
     def test_a_file_that_is_only_looked_at_counts(self) -> None:
         self.variables["SEED_FILE"] = str(self.seed)
@@ -199,14 +232,7 @@ class ResumeTest(ClusterTest):
     def test_what_a_resumed_job_no_longer_reads_still_counts(self) -> None:
         self.seed.write_text("1")
         command = (GUEST, self.scratch, "stream")
-        self.preempt(*command)
-        self.release_file.rmdir()
-        (first,) = self.scratch.glob("saved/*/*")
-        job = self.allocate(command)
-        eventually("it has resumed", lambda: {each.parents[2] for each in self.commits()} - {first})
-        job.terminate()
-        job.communicate(timeout=PATIENCE_SECONDS)
-        self.release()
+        self.preempt_twice(*command)
         self.seed.write_text("2")
         self.assertEqual(self.finish(*command), ("2", False))
 

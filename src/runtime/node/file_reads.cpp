@@ -7,6 +7,7 @@
 
 #include "base/environment.hpp"
 #include "runtime/node/replaced_calls.hpp"
+#include "runtime/node/written_files.hpp"
 
 // The C library's other name for fopen(), which a program that is wholly static has too.
 // NOLINTNEXTLINE(bugprone-reserved-identifier,cert-dcl37-c,cert-dcl51-cpp,readability-identifier-naming)
@@ -14,6 +15,9 @@ extern "C" std::FILE* _IO_fopen(const char* path, const char* mode);
 
 namespace troth::runtime {
 namespace {
+
+using launch::OwnChanges;
+using launch::Sight;
 
 // Hashes of the files that have been noted, and of the paths that this process has made. To forget one only
 // costs a note.
@@ -33,25 +37,20 @@ std::uint64_t key_of(const char* path) { return XXH3_64bits(path, std::strlen(pa
 // For a path that this process has made, though it cannot tell what is in it.
 std::uint64_t maker_key(std::uint64_t name) { return ~name; }
 
-std::uint64_t changer_key(std::uint64_t name) { return ~name - 1; }
-// That many outlines of the path have been noted.
+// For a folder whose time has been noted.
+std::uint64_t timer_key(std::string_view path) { return ~OwnChanges::name_of(path) - 1; }
+// That many states of the path have been noted.
 std::uint64_t looker_key(std::uint64_t name, std::uint64_t count) { return name + count; }
 
-void note_changed(const launch::ReadNotes& notes, const char* path) {
-  const std::uint64_t name = key_of(path);
-  if (!is_known(changer_key(name)) && is_known(looker_key(name, 1))) notes.note_change(path);
-  remember(changer_key(name));
+bool is_own(const char* path) {
+  launch::PathBuffer room;
+  return is_known(maker_key(key_of(path))) || is_known(maker_key(key_of(launch::pattern_of(path, room))));
 }
 
-bool is_own(const char* path) {
-  if (is_known(maker_key(key_of(path)))) return true;
-  // mkstemp() and its kin were given this.
-  constexpr std::string_view blanks = "XXXXXX";
-  const std::string_view whole = path;
-  launch::PathBuffer pattern;
-  if (whole.size() < blanks.size() || whole.size() >= pattern.size()) return false;
-  *fmt::format_to(pattern.data(), "{}{}", whole.substr(0, whole.size() - blanks.size()), blanks) = 0;
-  return is_known(maker_key(key_of(pattern.data())));
+// Requires: there was nothing at the path.
+void note_made(const launch::ReadNotes& notes, const char* path) {
+  if (!is_known(maker_key(key_of(path)))) notes.note_made(path);
+  remember(maker_key(key_of(path)));
 }
 
 // `file` is empty if there is none.
@@ -73,8 +72,8 @@ const char* whole_path(const launch::ReadNotes& notes, int folder, const char* p
   return "";
 }
 
-// Calls visit(notes, whole path), unless this process has made that path or it does not count.
-void with_outside_path(int folder, const char* path, const auto& visit) {
+// Calls visit(notes, whole path), unless that does not count.
+void with_counted_path(int folder, const char* path, const auto& visit) {
   const std::optional<launch::ReadNotes> notes = read_notes();
   if (!notes || path == nullptr || *path == 0) return;
   launch::PathBuffer whole;
@@ -83,7 +82,73 @@ void with_outside_path(int folder, const char* path, const auto& visit) {
   const std::string_view text = path;
   if (!notes->counts(path) && !text.starts_with("/proc/") && !text.starts_with("/dev/"))
     path = launch::target_of(path, whole).data();
-  if (notes->counts(path) && !is_known(key_of(path))) visit(*notes, path);
+  if (notes->counts(path)) visit(*notes, path);
+}
+
+// The same, unless this process has written the file from its start.
+void with_outside_path(int folder, const char* path, const auto& visit) {
+  with_counted_path(folder, path, [&](const launch::ReadNotes& notes, const char* whole) {
+    if (!is_known(key_of(whole))) visit(notes, whole);
+  });
+}
+
+// Before a call that will leave the path so.
+void note_outcome(int folder, const char* path, launch::Version version) {
+  with_counted_path(folder, path, [&](const launch::ReadNotes& notes, const char* whole) {
+    const OwnChanges changes(notes);
+    const OwnChanges::Change change = changes.begin(whole);
+    changes.leave(change, version);
+    changes.end(change);
+  });
+}
+
+int descriptor_of(int descriptor) { return descriptor; }
+int descriptor_of(std::FILE* stream) { return stream != nullptr ? fileno(stream) : -1; }
+
+bool can_write(int flags) {
+  return (flags & (O_ACCMODE | O_CREAT)) != 0 && (flags & O_TMPFILE) != O_TMPFILE && (flags & O_PATH) == 0;
+}
+bool can_write(const char* mode) { return *mode != 'r' || std::strchr(mode, '+') != nullptr; }
+
+// Calls open_file(), which returns a descriptor that can write, or -1.
+[[gnu::noinline]] void open_noted(const launch::ReadNotes& notes, const char* path, const auto& open_file) {
+  const OwnChanges changes(notes);
+  const bool is_new = launch::version_at(path) == launch::Version{};
+  const std::string_view whole = path;
+  launch::PathBuffer parent{};
+  whole.copy(parent.data(), std::min(whole.rfind('/'), parent.size() - 1));
+  const OwnChanges::Change entry =
+      is_new && is_known(timer_key(parent.data())) ? changes.begin(parent.data()) : OwnChanges::Change{};
+  const OwnChanges::Change change = changes.begin(path);
+  const int descriptor = open_file();
+  changes.leave_written(entry, [&] { return launch::version_at(parent.data()); });
+  changes.end(entry);
+  changes.leave_written(change, [&] { return launch::version_at(path); });
+  if (descriptor < 0) return changes.end(change);
+  note_writer(changes, descriptor, change);
+  if (is_new) notes.note_made(path);
+}
+
+// Returns open_file(), which is a descriptor or a stream.
+template <class Open>
+[[gnu::noinline]] auto open_to_write(int folder, const char* path, const Open& open_file) {
+  std::optional<decltype(open_file())> opened;
+  int cause = errno;
+  with_counted_path(folder, path, [&](const launch::ReadNotes& notes, const char* whole) {
+    open_noted(notes, whole, [&] {
+      errno = cause;
+      opened = open_file();
+      cause = errno;
+      return descriptor_of(*opened);
+    });
+  });
+  errno = cause;
+  return opened ? *opened : open_file();
+}
+
+// The same. Only a job with notes needs room for paths on its stack.
+auto open_to(bool writes, int folder, const char* path, const auto& open_file) {
+  return writes && read_notes() ? open_to_write(folder, path, open_file) : open_file();
 }
 
 [[gnu::noinline]] void note_file(const launch::ReadNotes& notes, int descriptor, int folder, const char* path,
@@ -94,16 +159,19 @@ void with_outside_path(int folder, const char* path, const auto& visit) {
   if (!notes.counts(path) && descriptor >= 0) path = launch::target_of(descriptor, whole).data();
   if (!notes.counts(path)) return;
   const std::uint64_t name = key_of(path);
-  if ((flags & (O_WRONLY | O_TRUNC | O_EXCL)) != 0 && descriptor >= 0) note_changed(notes, path);
-  if ((flags & (O_TRUNC | O_EXCL)) != 0 && descriptor >= 0) remember(name);
+  if ((flags & (O_TRUNC | O_EXCL)) != 0 && descriptor >= 0) {
+    remember(name);
+    launch::PathBuffer target;  // by which fstat() is noted
+    remember(key_of(launch::target_of(descriptor, target).data()));
+  }
   if ((flags & O_ACCMODE) == O_WRONLY || (flags & (O_TRUNC | O_EXCL)) != 0 || is_known(name)) return;
   struct stat file {};
-  fstat(descriptor, &file);
+  launch::stat_unseen(descriptor, file);
   const std::array<std::int64_t, 4> marks{static_cast<std::int64_t>(file.st_ino), file.st_size,
                                           file.st_ctim.tv_sec, file.st_ctim.tv_nsec};
   const std::uint64_t version = XXH3_64bits_withSeed(marks.data(), sizeof marks, name);
   if (is_known(version)) return;
-  notes.note_file(path, descriptor >= 0 ? launch::state_of(descriptor) : launch::absent_file,
+  notes.note_path(path, Sight::contents, descriptor >= 0 ? launch::state_of(descriptor) : launch::absent_file,
                   origin_of(path, file));
   remember(version);
 }
@@ -114,7 +182,7 @@ int note_opened(int descriptor, int folder, const char* path, int flags) {
   if (!notes || path == nullptr || *path == 0 || (flags & O_TMPFILE) == O_TMPFILE) return descriptor;
   const int before = errno;
   if ((flags & O_PATH) != 0) {
-    note_look(folder, path);
+    note_look(folder, path, false);
   } else {
     note_file(*notes, descriptor, folder, path, flags);
   }
@@ -124,8 +192,25 @@ int note_opened(int descriptor, int folder, const char* path, int flags) {
 
 std::FILE* note_opened(std::FILE* stream, const char* path, const char* mode) {
   const int access = *mode == 'r' || std::strchr(mode, '+') != nullptr ? O_RDONLY : O_WRONLY;
-  note_opened(stream != nullptr ? fileno(stream) : -1, AT_FDCWD, path, access | (*mode == 'w' ? O_TRUNC : 0));
+  note_opened(descriptor_of(stream), AT_FDCWD, path, access | (*mode == 'w' ? O_TRUNC : 0));
   return stream;
+}
+
+// No later job can match a file that keeps changing, so a few of its states are enough.
+void note_sight(const launch::ReadNotes& notes, const char* path, Sight sight) {
+  constexpr std::uint64_t most_states = 4;
+  const std::uint64_t name = key_of(path) ^ static_cast<std::uint64_t>(sight) << 32U;
+  if (is_known(looker_key(name, most_states))) return;
+  if (!is_known(looker_key(name, 1))) OwnChanges(notes).follow(path);
+  const launch::FileState state = launch::state_at(path, sight);
+  if (is_known(name ^ (state << 8))) return;
+  struct stat file {};
+  launch::stat_unseen(path, file);
+  notes.note_path(path, sight, state, origin_of(path, file));
+  remember(name ^ (state << 8));
+  std::uint64_t count = 1;
+  while (is_known(looker_key(name, count))) ++count;
+  remember(looker_key(name, count));
 }
 
 // These are null until the program's constructors begin, and in a program that is wholly static.
@@ -163,74 +248,101 @@ void without_notes(void (*work)()) {
   is_paused.store(false);
 }
 
-void note_look(int folder, const char* path) {
-  with_outside_path(folder, path, [](const launch::ReadNotes& notes, const char* whole) {
-    // No later job can match a file that keeps changing, so a few of its outlines are enough.
-    constexpr std::uint64_t most_outlines = 4;
-    const std::uint64_t name = key_of(whole);
-    if (is_known(looker_key(name, most_outlines))) return;
-    const launch::FileState outline = launch::outline_at(whole);
-    if (is_known(name ^ (outline << 8))) return;
-    struct stat file {};
-    launch::stat_unseen(whole, file);
-    notes.note_look(whole, outline, origin_of(whole, file));
-    remember(name ^ (outline << 8));
-    std::uint64_t count = 1;
-    while (is_known(looker_key(name, count))) ++count;
-    remember(looker_key(name, count));
-    if (is_known(changer_key(name))) notes.note_change(whole);
+void note_look(int folder, const char* path, bool tells_time) {
+  with_outside_path(folder, path, [&](const launch::ReadNotes& notes, const char* whole) {
+    note_sight(notes, whole, Sight::outline);
+    begin_changes_of_writers(OwnChanges(notes), whole);
+    if (!tells_time || launch::version_at(whole) == launch::Version{}) return;
+    note_sight(notes, whole, Sight::size_and_time);
+    if (launch::is_folder(whole)) remember(timer_key(whole));
   });
+}
+
+void note_look(int descriptor) {
+  launch::PathBuffer room;
+  const std::string_view path = launch::target_of(descriptor, room);
+  const std::optional<launch::ReadNotes> notes = read_notes();
+  if (notes && notes->counts(path) && !is_own(path.data())) note_look(AT_FDCWD, path.data(), true);
+}
+
+// The size of a file that can be read has been noted with its contents.
+void note_telling(int descriptor) {
+  if ((fcntl(descriptor, F_GETFL) & O_ACCMODE) == O_WRONLY) note_look(descriptor);
 }
 
 void note_making(int folder, const char* path) {
   with_outside_path(folder, path, [](const launch::ReadNotes& notes, const char* whole) {
     if (launch::outline_at(whole) != launch::absent_file) return;
     notes.withdraw_look(whole);
-    remember(maker_key(key_of(whole)));
+    note_made(notes, whole);
   });
 }
 
-void note_renaming(int old_folder, const char* old_path, int new_folder, const char* new_path) {
+void note_removal(int folder, const char* path) { note_outcome(folder, path, {}); }
+
+void note_renaming(int old_folder, const char* old_path, int new_folder, const char* new_path, bool stays) {
+  // What is read under a name that does not count is never noted.
+  bool is_followed = false;
+  with_counted_path(new_folder, new_path, [&](const launch::ReadNotes&, const char*) { is_followed = true; });
+  struct stat file {};
+  const bool exists = launch::call_unseen(SYS_newfstatat, old_folder, old_path, &file, 0) == 0;
+  const bool is_moved = is_followed && !stays && !S_ISDIR(file.st_mode);
+  if (is_moved && !exists) return note_look(old_folder, old_path, false);
   bool is_from_outside = false;
   with_outside_path(old_folder, old_path, [&](const launch::ReadNotes& notes, const char* whole) {
     is_from_outside = !is_own(whole);
-    struct stat file {};
-    launch::stat_unseen(whole, file);
-    if (is_from_outside) notes.note_file(whole, launch::state_at(whole), origin_of(whole, file));
+    if (!is_from_outside) return;
+    if (is_moved) OwnChanges(notes).follow(whole);
+    begin_changes_of_writers(OwnChanges(notes), whole);
+    notes.note_path(whole, is_moved ? Sight::moved : Sight::contents, launch::state_at(whole),
+                    origin_of(whole, file));
   });
-  if (!is_from_outside) note_making(new_folder, new_path);
-  note_change(new_folder, new_path);
+  if (!exists) return;
+  with_outside_path(new_folder, new_path, [&](const launch::ReadNotes& notes, const char* whole) {
+    if (!is_from_outside && launch::outline_at(whole) == launch::absent_file) note_made(notes, whole);
+  });
+  note_outcome(new_folder, new_path, launch::version_of(file));
+  if (!stays) note_removal(old_folder, old_path);
 }
 
-void note_change(int folder, const char* path) { with_outside_path(folder, path, note_changed); }
-
-void note_reopening(const char* path, const char* mode) {
-  if (*mode == 'w' || (*mode == 'a' && std::strchr(mode, '+') == nullptr)) return note_change(AT_FDCWD, path);
-  with_outside_path(AT_FDCWD, path, [](const launch::ReadNotes& notes, const char* whole) {
-    notes.note_file(whole, launch::state_at(whole), launch::Origin::outside);
+void note_reopening(const char* path, const char* mode, std::FILE* stream) {
+  if (*mode == 'r' || (*mode == 'a' && std::strchr(mode, '+') != nullptr)) {
+    with_outside_path(AT_FDCWD, path, [](const launch::ReadNotes& notes, const char* whole) {
+      notes.note_path(whole, Sight::contents, launch::state_at(whole), launch::Origin::outside);
+    });
+  }
+  // The stream keeps its descriptor.
+  with_counted_path(AT_FDCWD, path, [&](const launch::ReadNotes& notes, const char* whole) {
+    const OwnChanges changes(notes);
+    if (can_write(mode)) note_writer(changes, descriptor_of(stream), changes.begin(whole));
   });
 }
 
 // A mode is passed in a register, so one that a caller leaves out is only a number that nothing uses.
 int own_openat(int folder, const char* path, int flags, mode_t mode) TROTH_REPLACES("openat");
 int own_openat(int folder, const char* path, int flags, mode_t mode) {
-  const long descriptor = library_openat != nullptr
-                              ? library_openat(folder, path, flags, mode)
-                              : launch::call_unseen(SYS_openat, folder, path, flags, mode);
-  return note_opened(static_cast<int>(descriptor), folder, path, flags);
+  const int descriptor = open_to(can_write(flags), folder, path, [&] {
+    return library_openat != nullptr
+               ? library_openat(folder, path, flags, mode)
+               : static_cast<int>(launch::call_unseen(SYS_openat, folder, path, flags, mode));
+  });
+  return note_opened(descriptor, folder, path, flags);
 }
 
 int own_open(const char* path, int flags, mode_t mode) TROTH_REPLACES("open");
 int own_open(const char* path, int flags, mode_t mode) {
-  const long descriptor = library_open != nullptr
-                              ? library_open(path, flags, mode)
-                              : launch::call_unseen(SYS_openat, AT_FDCWD, path, flags, mode);
-  return note_opened(static_cast<int>(descriptor), AT_FDCWD, path, flags);
+  const int descriptor = open_to(can_write(flags), AT_FDCWD, path, [&] {
+    return library_open != nullptr
+               ? library_open(path, flags, mode)
+               : static_cast<int>(launch::call_unseen(SYS_openat, AT_FDCWD, path, flags, mode));
+  });
+  return note_opened(descriptor, AT_FDCWD, path, flags);
 }
 
 std::FILE* own_fopen(const char* path, const char* mode) TROTH_REPLACES("fopen");
 std::FILE* own_fopen(const char* path, const char* mode) {
-  return note_opened((library_fopen != nullptr ? library_fopen : _IO_fopen)(path, mode), path, mode);
+  const auto open_file = [&] { return (library_fopen != nullptr ? library_fopen : _IO_fopen)(path, mode); };
+  return note_opened(open_to(can_write(mode), AT_FDCWD, path, open_file), path, mode);
 }
 
 DIR* own_opendir(const char* path) TROTH_REPLACES("opendir");

@@ -17,12 +17,14 @@ namespace troth::runtime {
 // For Troth's own reads, by one thread at a time.
 void without_notes(void (*work)());
 
-// Each comes before the call: of stat() or its kin, of mkdir() or mkstemp(), of rename() or link(), of
-// unlink(), and of freopen().
-void note_look(int folder, const char* path);
-void note_making(int folder, const char* path);
-void note_renaming(int old_folder, const char* old_path, int new_folder, const char* new_path);
-void note_change(int folder, const char* path);
-void note_reopening(const char* path, const char* mode);
+// Each comes before the call. `tells_time` is whether the program may learn a size or a time.
+void note_look(int folder, const char* path, bool tells_time);  // stat() and its kin
+void note_look(int descriptor);                                 // fstat()
+void note_telling(int descriptor);                              // lseek() and ftell()
+void note_making(int folder, const char* path);                 // mkdir() and mkstemp()
+void note_removal(int folder, const char* path);
+void note_reopening(const char* path, const char* mode, std::FILE* stream);
+// rename(), or link() if the old name `stays`.
+void note_renaming(int old_folder, const char* old_path, int new_folder, const char* new_path, bool stays);
 
 }  // namespace troth::runtime

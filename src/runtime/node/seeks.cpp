@@ -14,6 +14,7 @@
 #include <mutex>
 #include <set>
 
+#include "launch/file_state.hpp"
 #include "runtime/node/replaced_calls.hpp"
 
 // The C library's other ways to these, which a program that is wholly static has too.
@@ -101,7 +102,7 @@ off_t seek_alone(int descriptor, off_t offset, int whence) {
 
 std::pair<dev_t, ino_t> file_of(int descriptor) {
   struct stat file {};
-  fstat(descriptor, &file);
+  launch::stat_unseen(descriptor, file);
   return {file.st_dev, file.st_ino};
 }
 

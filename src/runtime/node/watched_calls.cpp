@@ -11,17 +11,23 @@
 #include "base/environment.hpp"
 #include "runtime/node/file_reads.hpp"
 #include "runtime/node/imports.hpp"
+#include "runtime/node/timeless_callers.hpp"
+#include "runtime/node/written_files.hpp"
 
 namespace troth::runtime {
 namespace {
 
-// A call's first arguments, as they are in its registers.
+// A call's first arguments, as they are in its registers, and what lies above those on the stack.
 struct Arguments {
-  std::array<std::uintptr_t, 6> words;
+  std::array<std::uintptr_t, 7> words;
+  const void* caller;
 
   [[nodiscard]] int number(std::size_t index) const { return static_cast<int>(words.at(index)); }
   [[nodiscard]] const char* text(std::size_t index) const {
     return reinterpret_cast<const char*>(words.at(index));
+  }
+  [[nodiscard]] std::FILE* stream(std::size_t index) const {
+    return reinterpret_cast<std::FILE*>(words.at(index));
   }
 };
 
@@ -31,16 +37,57 @@ using Watcher = bool(const Arguments&);
 constinit const std::vector<std::string>* peers = nullptr;  // null until troth::run, and never destroyed
 constinit bool is_watching = false;
 
-template <std::size_t Path>
 bool look(const Arguments& given) {
-  note_look(AT_FDCWD, given.text(Path));
+  note_look(AT_FDCWD, given.text(0), false);
+  return true;
+}
+
+bool look_in(const Arguments& given) {
+  note_look(given.number(0), given.text(1), false);
+  return true;
+}
+
+template <std::size_t Path>
+bool examine(const Arguments& given) {
+  note_look(AT_FDCWD, given.text(Path), !is_timeless_caller(given.caller));
+  return true;
+}
+
+template <std::size_t Descriptor>
+bool examine_open(const Arguments& given) {
+  note_look(given.number(Descriptor));
   return true;
 }
 
 template <std::size_t Folder>
-bool look_in(const Arguments& given) {
-  note_look(given.number(Folder), given.text(Folder + 1));
+bool examine_in(const Arguments& given) {
+  const char* const path = given.text(Folder + 1);
+  if (path == nullptr || *path == 0) return examine_open<Folder>(given);
+  note_look(given.number(Folder), path, true);
   return true;
+}
+
+bool seek(const Arguments& given) {
+  note_telling(given.number(0));
+  return true;
+}
+
+bool tell(const Arguments& given) {
+  note_telling(fileno(given.stream(0)));
+  return true;
+}
+
+bool close_file(const Arguments& given) {
+  if (const auto notes = read_notes()) note_closing(launch::OwnChanges(*notes), given.number(0));
+  return true;
+}
+
+int (*library_fclose)(std::FILE*) = nullptr;
+
+// This alone must be seen once it has returned.
+int close_stream(std::FILE* stream) {
+  const std::optional<launch::ReadNotes> notes = read_notes();
+  return notes ? close_noted(launch::OwnChanges(*notes), stream, library_fclose) : library_fclose(stream);
 }
 
 bool make(const Arguments& given) {
@@ -53,28 +100,30 @@ bool make_in(const Arguments& given) {
   return true;
 }
 
+template <bool Stays>
 bool move(const Arguments& given) {
-  note_renaming(AT_FDCWD, given.text(0), AT_FDCWD, given.text(1));
+  note_renaming(AT_FDCWD, given.text(0), AT_FDCWD, given.text(1), Stays);
   return true;
 }
 
+template <bool Stays>
 bool move_in(const Arguments& given) {
-  note_renaming(given.number(0), given.text(1), given.number(2), given.text(3));
+  note_renaming(given.number(0), given.text(1), given.number(2), given.text(3), Stays);
   return true;
 }
 
 bool erase(const Arguments& given) {
-  note_change(AT_FDCWD, given.text(0));
+  note_removal(AT_FDCWD, given.text(0));
   return true;
 }
 
 bool erase_in(const Arguments& given) {
-  note_change(given.number(0), given.text(1));
+  note_removal(given.number(0), given.text(1));
   return true;
 }
 
 bool reopen(const Arguments& given) {
-  note_reopening(given.text(0), given.text(1));
+  note_reopening(given.text(0), given.text(1), given.stream(2));
   return true;
 }
 
@@ -83,7 +132,7 @@ bool open_library(const Arguments& given) {
   const char* const name = given.text(0);
   if (name == nullptr || (given.number(1) & RTLD_NOLOAD) != 0) return true;
   return peers == nullptr && std::strchr(name, '/') != nullptr && (given.number(1) & RTLD_DEEPBIND) == 0 &&
-         look<0>(given);
+         examine<0>(given);
 }
 
 bool connect_to(const Arguments& given) {
@@ -140,17 +189,25 @@ struct Kind {
 };
 
 constexpr std::array kinds{
-    Kind{look<0>,
-         " stat stat64 lstat lstat64 access eaccess euidaccess readlink __readlink_chk realpath "
-         "__realpath_chk "
-         "canonicalize_file_name chdir statfs statfs64 statvfs statvfs64 "},
-    Kind{look<1>, " __xstat __xstat64 __lxstat __lxstat64 "},
-    Kind{look_in<0>, " fstatat fstatat64 statx faccessat readlinkat __readlinkat_chk "},
-    Kind{look_in<1>, " __fxstatat __fxstatat64 "},
+    Kind{look,
+         " access eaccess euidaccess readlink __readlink_chk realpath __realpath_chk canonicalize_file_name "
+         "chdir statfs statfs64 statvfs statvfs64 "},
+    Kind{look_in, " faccessat readlinkat __readlinkat_chk "},
+    Kind{examine<0>, " stat stat64 lstat lstat64 "},
+    Kind{examine<1>, " __xstat __xstat64 __lxstat __lxstat64 "},
+    Kind{examine_in<0>, " fstatat fstatat64 statx "},
+    Kind{examine_in<1>, " __fxstatat __fxstatat64 "},
+    Kind{examine_open<0>, " fstat fstat64 "},
+    Kind{examine_open<1>, " __fxstat __fxstat64 "},
+    Kind{seek, " lseek lseek64 "},
+    Kind{tell, " ftell ftello ftello64 fgetpos fgetpos64 "},
+    Kind{close_file, " close "},
     Kind{make, " mkdir mkdtemp mkstemp mkstemp64 mkostemp mkostemp64 "},
     Kind{make_in, " mkdirat "},
-    Kind{move, " rename link "},
-    Kind{move_in, " renameat renameat2 linkat "},
+    Kind{move<false>, " rename "},
+    Kind{move<true>, " link "},
+    Kind{move_in<false>, " renameat renameat2 "},
+    Kind{move_in<true>, " linkat "},
     Kind{erase, " remove unlink rmdir "},
     Kind{erase_in, " unlinkat "},
     Kind{reopen, " freopen freopen64 "},
@@ -182,6 +239,7 @@ extern "C" [[gnu::used, gnu::visibility("hidden")]] void* troth_before_call(std:
   const Detour& detour = detours.at(index);
   const int before = errno;
   const std::optional<launch::ReadNotes> notes = read_notes();
+  if (!notes) note_probed_caller(given.caller);
   if (notes && !detour.watcher(given) && !is_marked.load()) {
     std::array<char, 64> deed{};
     fmt::format_to(deed.data(), "called {}()", detour.name);
@@ -235,6 +293,10 @@ troth_detours:
 namespace {
 
 void* detour_for(std::string_view name, void* original) {
+  if (name == "fclose") {
+    library_fclose = reinterpret_cast<decltype(library_fclose)>(original);
+    return reinterpret_cast<void*>(close_stream);
+  }
   std::array<char, 32> word{};
   if (name.size() + 2 >= word.size()) return nullptr;
   fmt::format_to(word.data(), " {} ", name);
