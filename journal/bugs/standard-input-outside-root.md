@@ -36,7 +36,7 @@
 - **Cause:** The place in the input says that somebody has read, but not who.
 - **Fix:** Two things now say who. `std::cin` is tied to a stream of Troth's, which each input function flushes on its caller's thread: that gives the task and its epoch.
   For other functions, a move is put down to `main`'s threads only if the kernel's count of the bytes that they have read can explain it. What `stdin` has read ahead is given back before `main` starts its first thread, so that a thread's reading shows in that count.
-- **Then** a model reviewing it found that a loader thread was refused if it read through a thread of its own, or from `std::cin`'s own buffer past the tie. Both are put down to the loader again.
+- **Then** a model reviewing it found that a loader thread was refused if it read through a thread of its own, or from `std::cin`'s own buffer past the tie. A fix for both was undone, as below.
   And a task's own thread that used `std::cin` had been taken for one of `main`'s.
 - **Rejected:** Wrapping the C library's input functions. There are over thirty, some are inline, and they differ between its releases. Holding new steps until the old have ended would hang a task that waits for a new one.
   Giving back what was read ahead once threads run had already spoilt a reader.
@@ -48,3 +48,13 @@
 
 **Undone.** A thread of `main`'s that started a helper was for a time taken to have read anything, and so was any busy thread if only `std::cin`'s buffer had moved. That let two kinds of correct loader through.
 A model reviewing it showed tasks on two machines reading the same input with no error, so such loaders are refused again.
+
+## A loader that unties `std::cin`
+
+- **Found by:** the model that wrote tests for the loaders above.
+- **How it showed:** After `sync_with_stdio(false)`, `main` read a header before it started any thread, as advised. A loader that untied `std::cin` and read on was still taken for tasks on two machines.
+- **Cause:** Only what `stdin` had read ahead was given back before the first thread, so the loader read from `std::cin`'s own buffer and the kernel counted nothing.
+- **Fix:** That buffer is given back too. It makes no excuse for tasks, since the loader must now be seen to have read.
+- **Test:** `test_a_thread_may_read_beside_a_busy_one_with_any_function`.
+- **Weighed:** To count a helper among `main`'s threads, by its own bytes or once it uses `std::cin`, would let its loader through. It would also excuse tasks that use `scanf` beside it, which now fail by name.
+  To blame tasks whenever a worker has read any file would end the wrong answer, and fail every loader beside such tasks. Both loaders that are still refused have open tests.

@@ -83,7 +83,7 @@ class InputTest(ReaderTest):
     def test_a_thread_may_read_beside_a_busy_one_with_any_function(self) -> None:
         self.up(2)
         self.numbers.write_text("1 2 3\n")
-        for habits in ("", "scanf", "late-header", "scanf header", "untied header"):
+        for habits in ("", "scanf", "late-header", "scanf header", "untied header", "untied header no-tie"):
             with self.subTest(habits):
                 job = self.submit_reader("ask-loaders", "-", "loading-thread", "busy-thread", *habits.split())
                 self.assertEqual(self.wait(job)["result"], "2323" if "header" in habits else "1212")

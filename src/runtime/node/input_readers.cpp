@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <fstream>
 #include <iostream>
 #include <mutex>
 
@@ -121,12 +122,16 @@ struct Watch {
   InputReading reading;
 };
 
+// Null unless std::cin reads ahead by itself.
+std::streambuf* buffer_of_cin() { return std::ios::sync_with_stdio(true) ? nullptr : std::cin.rdbuf(); }
+
+void give_back(std::streambuf& input) { input.pubseekpos(input.pubseekoff(0, std::ios::cur)); }
+
 // So that the next read of any kind goes on from where main() left off.
 void give_back_read_ahead() {
   (void)std::fflush(stdin);
-  std::streambuf* const input = std::cin.rdbuf();
-  if (!std::ios::sync_with_stdio(true) && input != nullptr && input->in_avail() > 0)
-    input->pubseekpos(input->pubseekoff(0, std::ios::cur));
+  if (std::streambuf* const input = buffer_of_cin(); input != nullptr && input->in_avail() > 0)
+    give_back(*input);
 }
 
 constinit std::atomic<Watch*> the_watch = nullptr;  // never destroyed, since tasks may outlast main()
@@ -181,11 +186,19 @@ void watch_cuts_for_input(const Cut& cut) {
   if (Watch* const watch = the_watch) watch->epochs = &cut.epoch;
 }
 
-// The thread's first use of the C library's stream then shows as a read of its own.
+// The thread's first use of either stream then shows as a read of its own. A character that has been put
+// back is in a buffer of its own, and would be lost.
 void note_new_thread_for_input() {
-  if (watches_input() || stdin->_IO_read_ptr == stdin->_IO_read_end || stdin->_IO_save_base != nullptr)
+  if (watches_input()) return;
+  auto* const input = dynamic_cast<std::filebuf*>(buffer_of_cin());
+  Place of_cin;
+  if (input != nullptr) BufferView::add_to(of_cin, *input);
+  const bool is_cin_ahead = input != nullptr && of_cin.unread > 0 && of_cin.buffered > 1;
+  const bool is_stdin_ahead = stdin->_IO_read_ptr != stdin->_IO_read_end && stdin->_IO_save_base == nullptr;
+  if (!(is_cin_ahead || is_stdin_ahead) || has_other_threads() || lseek(STDIN_FILENO, 0, SEEK_CUR) < 0)
     return;
-  if (!has_other_threads() && lseek(STDIN_FILENO, 0, SEEK_CUR) >= 0) (void)std::fflush(stdin);
+  if (is_stdin_ahead) (void)std::fflush(stdin);
+  if (is_cin_ahead) give_back(*input);
 }
 
 void note_thread_end_for_input() {
