@@ -33,3 +33,11 @@ showed `--force` changing nothing. It also showed an old note making a later `re
 - **Fix.** The note goes as soon as the keeper answers without its mark, or declines to stop.
 - **Test.** tests/keepers/test_commands.py, `test_a_machine_that_crashes_while_a_repeated_retire_waits_is_not_called_retired`. It costs nothing.
 - **Left.** A command that is killed between the note and its next call leaves the note. If the machine crashes before the command is repeated, nobody can be asked. See tests/open/test_upkeep.py.
+
+## A forced `rekey` left out the catalog, and could not be finished
+
+- **Found by** a model reading the code, and shown by another on seven machines.
+- **Showed as** a cluster split for good. Three of five holders could not take the new set, and kept the catalog under the old one. The other four waited, and a second `rekey` failed.
+- **Cause.** The command dropped its state, with the old credentials, once most machines had changed. Most machines need not include most holders.
+- **Fix.** If any machine is left out, the state stays until a coordinator answers to the new credentials.
+- **Test.** tests/cluster/test_upkeep.py, `test_a_forced_change_that_leaves_out_the_catalog_is_finished_by_repeating_it`. It costs nothing.

@@ -266,9 +266,10 @@ void finish(Change& change, const Options& options, bool repeated) {
                     listed(failures)));
   }
   Client client = options.where.connect();
-  // Without its state, a change that has reached only the smaller side of a partition could not be finished.
-  if (!failures.empty() && 2 * failures.size() >= change.machines() &&
-      !has_current_coordinator(client, 10s)) {
+  // Without its state, a change that has not reached enough of the catalog's holders could not be finished.
+  // Those that are left out may have the catalog even if they are few.
+  const Duration patience = 2 * failures.size() >= change.machines() ? 10s : 60s;
+  if (!failures.empty() && !has_current_coordinator(client, patience)) {
     throw std::runtime_error(
         fmt::format("the change is unfinished on {}, and too few are left to go on; run troth rekey again "
                     "once they run or "

@@ -109,6 +109,22 @@ class RekeyTest(ClusterTest):
         eventually("the locked-out keeper has stopped", lambda: old["keeper_pid"] not in self.processes())
         self.troth("up")
 
+    def test_a_forced_change_that_leaves_out_the_catalog_is_finished_by_repeating_it(self) -> None:
+        self.up(7)
+        eventually("five hold the catalog", lambda: len(self.status()["catalog"]["holders"]) == 5)
+        obstacles = [self.folder(name) / "credentials" for name in self.status()["catalog"]["holders"][:3]]
+        for obstacle in obstacles:
+            obstacle.chmod(0o750)
+        with self.start("rekey", "--dir", self.dir, "--force") as change:
+            status = ("status", "--dir", self.dir)
+            eventually("the others lack the catalog", lambda: "is waiting for" in self.attempt(*status)[1])
+            change.kill()
+            change.communicate()
+        for obstacle in obstacles:
+            obstacle.chmod(0o700)
+        self.troth("rekey")
+        self.assertEqual(self.wait(self.submit())["machines"], 7)
+
     def test_a_running_keepers_damaged_set_is_replaced_like_any_other(self) -> None:
         self.up(2)
         (self.folder("m1") / "credentials" / "format").write_text("damaged")
