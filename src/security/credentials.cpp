@@ -72,7 +72,10 @@ Lineage verify_files(const Files& files) {
   const Identity authority = identity_in(files, "authority");
   verify(authority, authority.certificate);
   verify(identity_in(files, "member"), authority.certificate);
-  return lineage_in(files);
+  Lineage lineage = lineage_in(files);
+  // The first set has no lineage, so one that is copied over a later set leaves that set's in place.
+  if (lineage.cluster_id == fingerprint(authority.certificate)) lineage.generation = 0;
+  return lineage;
 }
 
 Files make_files() {
@@ -156,7 +159,7 @@ bool is_damaged_copy(const Files& files, const fs::path& folder) {
   }
   const auto agrees = [&](const char* name) { return present[name] == files.at(name); };
   const bool is_same = agrees("authority.pem") || agrees("authority.key");
-  const Lineage sent = lineage_in(files);
+  const Lineage sent = verify_files(files);
   try {
     // Of two lineages that differ and have no checksum, either may be the sound one.
     verify_files(present);

@@ -115,6 +115,16 @@ TEST_F(Security, RivalSuccessorsLeaveTheSameSetInEitherOrder) {
   EXPECT_EQ(std::ranges::count(rivals, ours.pack()), 1);
 }
 
+TEST_F(Security, AFirstSetThatIsCopiedOverALaterOneStaysTheEarlier) {
+  ours.create_successor(scratch / "later");
+  const Credentials later = Credentials::load(scratch / "later");
+  const std::string sound = later.pack();
+  fs::copy(later.folder() / "lineage", ours.folder());
+  EXPECT_EQ(ours.generation(), 0U);
+  EXPECT_EQ(Credentials::unpack(ours.pack(), later.folder()).pack(), sound);
+  EXPECT_EQ(Credentials::unpack(sound, ours.folder()).pack(), sound);
+}
+
 TEST_F(Security, EveryChangedBitOfTheLineageIsFoundAndMended) {
   ours.create_successor(scratch / "next");
   const std::string packed = Credentials::load(scratch / "next").pack();
