@@ -26,3 +26,11 @@
 - **Test.** `test_a_result_that_was_deleted_before_folders_named_their_cluster_is_not_read` in tests/releases, and in `LeftoverTest` the two on a backup and on a cluster that may be running.
 - **Cost.** If the machines are off, `result` takes a second command, which the first names.
 - **Left.** Both of the first two need the cluster to have run once since the upgrade or the restore. Until then only its catalog knows.
+
+## Every keeper died as a deletion was recorded
+
+- **Found by** a model checking histories of requests.
+- **Showed as** exit 0 from `delete`, and then the deleted result from the stopped cluster.
+- **Cause.** The command took it for a delay when it could tell no machine at all.
+- **Fix.** It succeeds only once some folder has noted the deletion, and tries for 10 s.
+- **Test.** `test_a_deletion_that_no_folder_has_noted_is_not_confirmed` in `LeftoverTest`. It costs nothing.

@@ -81,11 +81,21 @@ void run_logs(const Options& options) {
 }
 
 // The coordinator tells every machine too, or releases the files, in its own time. Returns the failures.
+// A stopped cluster knows only what some folder has noted, so it throws if none has.
 std::map<std::string, std::string> tell_machines(Client& client, const keeper::Deletions& deleted) {
-  const Json machines = client.call("status", {{"jobs", false}}).at("machines");
-  return client.for_each_machine(machines, [&](const std::string&, keeper::Connection& keeper) {
-    keeper.call("note_deletions", {{"deleted", deleted}});
-  });
+  using namespace std::chrono_literals;
+  for (const Instant deadline = keeper::now() + 10s;; std::this_thread::sleep_for(200ms)) {
+    const Json machines = client.call("status", {{"jobs", false}}).at("machines");
+    auto failures = client.for_each_machine(machines, [&](const std::string&, keeper::Connection& keeper) {
+      keeper.call("note_deletions", {{"deleted", deleted}});
+    });
+    if (failures.size() < machines.size() || failures.empty()) return failures;
+    if (keeper::now() > deadline) {
+      throw std::runtime_error(
+          fmt::format("the catalog has the change, but no machine has noted it in its folder ({}: {})",
+                      failures.begin()->first, failures.begin()->second));
+    }
+  }
 }
 
 void run_cancel(const Options& options) {

@@ -205,6 +205,14 @@ class LeftoverTest(NightlyCase):
         self.troth("down")
         self.assert_refused("was deleted", "result", "--dir", self.dir, "nightly")
 
+    def test_a_deletion_that_no_folder_has_noted_is_not_confirmed(self) -> None:
+        self.up()
+        self.nightly()
+        note = self.folder("m0") / "deleted"
+        note.unlink(missing_ok=True)
+        note.mkdir()
+        self.assert_refused("no machine has noted", "delete", "--dir", self.dir, "nightly")
+
     def test_a_stopped_cluster_gives_the_result_of_the_job_that_was_not_deleted(self) -> None:
         self.delete_while_a_holder_is_away()
         self.nightly("--say", "tuesday")
