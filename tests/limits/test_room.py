@@ -55,15 +55,21 @@ class LateHoldersTest(RoomCase):
         self.site = SiteEtcd(self, 7100, "10.0.0.254")
         return self.site.options
 
-    def stop_before_the_record(self) -> pathlib.Path:
-        """Returns m0's copy. The other is on m3, and the result is the number of its attempt."""
+    def setUp(self) -> None:
+        super().setUp()
         self.up_apart(4)
         self.late = self.await_one_copy()
+
+    def stall_the_record(self) -> None:
         log = self.folder(self.status()["coordinator"]) / "keeper.log"
-        (copy,) = self.large_files("m0", self.late)
         self.site.process.send_signal(signal.SIGSTOP)
         self.leave_room("m3", 200 << 20)
         eventually("the last write has begun", lambda: f"job {self.late} is done" in log.read_text())
+
+    def stop_before_the_record(self) -> pathlib.Path:
+        """Returns m0's copy. The other is on m3, and the result is the number of its attempt."""
+        (copy,) = self.large_files("m0", self.late)
+        self.stall_the_record()
         self.site.stop()
         self.clean_up()
         eventually("the keepers are gone", lambda: not self.processes())
@@ -82,6 +88,11 @@ class LateHoldersTest(RoomCase):
         self.assertEqual(self.given | {result}, {result}, "the job has given two results")
         self.clean_up()
         self.assertEqual(self.troth("result", self.late)[0], result)
+
+    def test_what_a_job_has_spent_does_not_fall_while_its_end_is_being_recorded(self) -> None:
+        spent = eventually("it has spent some", lambda: self.job(self.late)["cpu_seconds"])
+        self.stall_the_record()
+        self.assertGreaterEqual(self.job(self.late)["cpu_seconds"], spent)
 
     def test_a_job_has_one_result_though_one_copy_is_lost_and_the_others_machine_is_late(self) -> None:
         self.stop_before_the_record().unlink()

@@ -335,6 +335,10 @@ void Job::end(const std::string& state, const std::string& error) {
       record_.figures["discarded_result"] = record_.result.hash;
     record_.copies.clear();
     record_.result = {};
+  } else if (current_) {
+    // Clients see it as running for a moment longer.
+    note_spent(current_->tally);
+    record_.checkpoint_effort = current_->progress.total();
   }
   record_.lacking.clear();
   record_.result_figures = nullptr;
