@@ -9,8 +9,13 @@ namespace {
 
 // A word that was never written can only keep a coroutine on its worker needlessly.
 bool holds_thread_local(const detail::Frame* frame) {
-  while (frame->bytes == 0 && frame->caller != nullptr) frame = frame->caller;
-  return points_at_thread_local({static_cast<const std::byte*>(frame->handle.address()), frame->bytes});
+  constexpr int most_searched = 32;  // or a deep recursion would be searched again at each of its levels
+  for (int searched = 0; frame != nullptr; frame = frame->caller) {
+    if (++searched > most_searched ||
+        points_at_thread_local({static_cast<const std::byte*>(frame->handle.address()), frame->bytes}))
+      return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -22,20 +27,17 @@ void give_awaited(detail::Frame& root, detail::Parcel* awaited) {
 
 // Helpers are entered and left by this loop, so neither their number nor their depth uses stack.
 Step step_frames(detail::Frame& root) {
-  Step step;
   while (root.reading == nullptr) {
     const detail::Frame& running = *root.innermost;
     running.handle.resume();
-    if (!running.handle.done()) {
-      step.holds_thread_local = step.holds_thread_local || holds_thread_local(&running);
-    } else if (&running == &root) {
+    if (!running.handle.done()) continue;
+    if (&running == &root) {
       root.handle.destroy();
       return {.ended = true};
-    } else {
-      root.innermost = running.caller;
     }
+    root.innermost = running.caller;
   }
-  return step;
+  return {.holds_thread_local = holds_thread_local(root.innermost)};
 }
 
 }  // namespace troth::runtime

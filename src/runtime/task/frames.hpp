@@ -2,7 +2,7 @@
 //
 // A frame may keep the address of a thread-local variable across an await, even if the program does not:
 // Clang 16 hoists it out of a loop. On another worker, the coroutine would then use a variable that its owner
-// is using too. So each frame that suspends is searched for such an address, and a coroutine that has one
+// is using too. So at each await a coroutine's frames are searched for such an address, and one that has it
 // stays with its worker.
 #pragma once
 
