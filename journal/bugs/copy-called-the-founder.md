@@ -9,4 +9,4 @@
 - **Wrong guesses.** The test for other absent machines does not serve: it passes over a keeper that hears a coordinator, and a founder with a disk from when it was alone can be its own.
   The first test passed without the fix. A hello under the founder's own name is refused, so the copy's coordinator must be another machine.
 - **Cost.** One more request on each call that is answered. A founder with an old disk needs `--join` if the holders that it knew are up at new addresses and the coordinator's `--join` does not name it.
-- **Left.** A copy still calls the original's founder if that is down in the copy and either the copy's `--join` still names it, or none of the holders that it knows is up there. An emptied founder knows none.
+- **Left.** The cases that these questions miss are in [copy-kept-the-originals-addresses.md](copy-kept-the-originals-addresses.md).

@@ -21,11 +21,12 @@ class Notebook {
   // From any thread.
   [[nodiscard]] Page page() const;
 
-  // Saves what is new, and keeps the contacts that `page` lacks. From one thread. Throws if the disk fails.
-  void update(Page page);
+  // Saves what is new, and usually keeps the contacts that `page` lacks. Throws if the disk fails.
+  void update(Page page, bool keeps_contacts = true);
 
  private:
   const CheckedFile file_;
+  std::mutex update_mutex_;  // taken before mutex_
   Instant written_;
   bool unsaved_ = false;
   mutable std::mutex mutex_;

@@ -126,7 +126,14 @@ void Peers::note_contact(const std::string& machine, const std::string& contact)
 // If this cluster was restored from a backup, whoever answers where its machines used to be is the original.
 bool Peers::has_been_left(const std::string& contact) const {
   const auto owner = owners_.find(contact);
-  return owner != owners_.end() && contact_of({.machine = owner->second, .contact = contact}) != contact;
+  if (owner == owners_.end()) return false;
+  return (leaves_unheard_ && !machines_.contains(owner->second)) ||
+         contact_of({.machine = owner->second, .contact = contact}) != contact;
+}
+
+void Peers::leave_unheard() {
+  const std::scoped_lock lock(mutex_);
+  leaves_unheard_ = true;
 }
 
 std::map<std::string, std::string> Peers::contacts() const {

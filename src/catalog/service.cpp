@@ -10,6 +10,7 @@
 #include "catalog/scrubber.hpp"
 #include "catalog/site_catalog.hpp"
 #include "catalog/steward.hpp"
+#include "control/addresses.hpp"
 #include "control/files.hpp"
 
 namespace troth::catalog {
@@ -28,6 +29,7 @@ Options completed(Options options) {
   if (!options.log) options.log = [](const std::string&) {};
   if (!options.cluster) options.cluster = [] { return "any"; };
   if (!options.may_create) options.may_create = [] { return true; };
+  if (!options.is_newly_copied) options.is_newly_copied = [] { return false; };
   if (!options.digest) options.digest = digest_of_all;
   options.digest = [digest = std::move(options.digest)](const std::vector<Record>& records) {
     try {
@@ -54,6 +56,17 @@ std::unique_ptr<OpenFile> lock_folder(const std::filesystem::path& dir) {
   return folder;
 }
 
+// Of the services that the page knows on that host.
+std::set<std::uint16_t> known_ports(const Notebook::Page& page, const std::string& address) {
+  std::set<std::uint16_t> ports;
+  if (page.port != 0) ports.insert(page.port);
+  for (const auto& [machine, contact] : page.contacts) {
+    if (const keeper::Endpoint other = keeper::parse_endpoint(contact); other.host == address)
+      ports.insert(other.port);
+  }
+  return ports;
+}
+
 // The catalog that the keepers hold themselves.
 class OwnCatalog {
  public:
@@ -62,7 +75,9 @@ class OwnCatalog {
         network_(network),
         lock_(lock_folder(options.dir)),
         notebook_({options.dir / "peers", credentials.cluster_id()}),
-        port_(options.address, options.ports, notebook_.page().port),
+        port_(options.address, options.ports, notebook_.page().port,
+              options.avoids_known_ports ? known_ports(notebook_.page(), options.address)
+                                         : std::set<std::uint16_t>()),
         peers_(
             network, pace_, [this] { return replica_.view(); }, options.cluster),
         replica_(credentials, options, port_.endpoint(), network, peers_),
@@ -84,7 +99,7 @@ class OwnCatalog {
       if (!replica_.view().doubts) pace_.quicken();
       replica_.note_doubt(2 * holder_tick);
     });
-    repeat([this] { notebook_.update({port_.port(), peers_.layout(), peers_.contacts()}); });
+    repeat([this] { notebook_.update(page()); });
     repeat([this] { scrubber_.step(); });
   }
 
@@ -96,6 +111,11 @@ class OwnCatalog {
   [[nodiscard]] std::string contact() const { return port_.endpoint(); }
   [[nodiscard]] std::set<std::uint16_t> etcd_ports() const { return replica_.etcd_ports(); }
   Peers& peers() { return peers_; }
+
+  void leave_original() {
+    peers_.leave_unheard();
+    notebook_.update(page(), false);
+  }
 
   [[nodiscard]] Health health() const {
     const Layout layout = peers_.layout();
@@ -150,6 +170,8 @@ class OwnCatalog {
   }
 
  private:
+  [[nodiscard]] Notebook::Page page() const { return {port_.port(), peers_.layout(), peers_.contacts()}; }
+
   void repeat(
       std::function<void()> action, std::function<bool()> is_urgent = [] { return false; }) {
     threads_.emplace_back([this, action = std::move(action), is_urgent = std::move(is_urgent)] {
@@ -265,6 +287,10 @@ std::set<std::uint16_t> Service::etcd_ports() const {
 
 void Service::introduce(const std::string& contact) {
   if (parts_->own && !contact.empty()) parts_->own->peers().introduce(contact);
+}
+
+void Service::leave_original() {
+  if (parts_->own) parts_->own->leave_original();
 }
 
 void Service::set_aloof(bool aloof) {

@@ -47,9 +47,10 @@ inline constexpr const char* inherited_prefix = "era-";
 
 // The files of a keeper's folder that clients also use.
 inline constexpr const char* config_file = "keeper.json";
-inline constexpr const char* address_file = "address";  // written once the keeper listens
-inline constexpr const char* peers_file = "peers";      // a few other keepers' addresses, one a line
-inline constexpr const char* stop_file = "stop";        // makes the keeper stop
+inline constexpr const char* address_file = "address";       // written once the keeper listens
+inline constexpr const char* peers_file = "peers";           // a few other keepers' addresses, one a line
+inline constexpr const char* stop_file = "stop";             // makes the keeper stop
+inline constexpr const char* original_file = "copied_from";  // see Original
 inline constexpr const char* retired_file = "retired";
 inline constexpr const char* lock_file = "keeper.lock";
 inline constexpr const char* log_file = "keeper.log";

@@ -129,12 +129,15 @@ catalog::Options catalog_options(Machine& machine, bool founder) {
       .machine = machine.self.name,
       .address = machine.advertised_host,
       .ports = {config.ports.first, config.ports.last},
+      .avoids_known_ports = machine.original.is_new(),
       .start = founder ? catalog::Start::create : otherwise,
       .expected_machines = std::max(config.founding_machines, 1U),
       .may_create = [&machine] { return machine.identity.is_founding(); },
       .etcd_program = config.etcd_program,
       .site_etcd = {config.etcd_endpoints, config.etcd_authority, {config.etcd_certificate, config.etcd_key}},
       .cluster = [&machine] { return machine.identity.id(); },
+      .is_newly_copied =
+          [&machine] { return machine.original.is_possible() && !machine.original.is_certain(); },
       .log = [](const std::string& line) { log_line("catalog: " + line); },
       .objection =
           [&machine](const std::vector<catalog::Record>& records, const Names& lost) {
@@ -216,7 +219,10 @@ class Keeper {
     machine_.disk.tick();
     supervisor_.tick();
     if (coordinator_) coordinator_->tick();
-    if (coordinator_) recall_.tick(coordinator_->founders());
+    if (coordinator_) {
+      for (const std::string& founder : recall_.take_originals()) coordinator_->drop_founder(founder);
+      recall_.tick(coordinator_->founders());
+    }
     if (coordinator_ && tree_.ailing()) look_for_lockout();
     tree_.tick();
     metrics_.tick();
@@ -268,8 +274,22 @@ class Keeper {
     if (members_changed_ && !std::exchange(has_remembered_peers_, true)) remember_peers();
   }
 
+  void compare_with_original() {
+    if (!machine_.original.is_possible()) return;
+    Original::Census census;
+    if (coordinator_) census.others = coordinator_->founders();
+    for (const auto& [key, entry] : tree_.board().items()) {
+      if (!key.starts_with(member_prefix)) continue;
+      (entry.at("state") == "up" ? census.up : census.others).insert(entry.at("address").get<std::string>());
+      census.has_suspects = census.has_suspects || entry.at("state") == "suspect";
+    }
+    machine_.janitor.post(
+        [this, census] { machine_.original.note_members(census, [this] { catalog_.leave_original(); }); });
+  }
+
   // The next few machines by name, live ones first, so that no one machine is everybody's witness.
   void remember_peers() {
+    compare_with_original();
     Names addresses;
     Names absent;
     const auto& board = tree_.board().get_ref<const Json::object_t&>();
@@ -335,6 +355,7 @@ void run_keeper(const fs::path& dir, Config config, RunOptions options) {
   mallopt(M_ARENA_MAX, 1);              // NOLINT(concurrency-mt-unsafe): no other thread runs yet
   mallopt(M_MMAP_THRESHOLD, 32 << 10);  // NOLINT(concurrency-mt-unsafe)
   set_up_process();
+  const bool is_copied = !seems_own_folder(dir, config.last_address, config.last_dir);
   const Descriptor lock = lock_folder(dir);
   discard(dir / stop_file);
   const auto credentials = security::Credentials::load(dir / credentials_folder);
@@ -372,6 +393,7 @@ void run_keeper(const fs::path& dir, Config config, RunOptions options) {
   machine.rekeyed = options.rekeyed;
   machine.generation = generation;
   refuse_clone(machine);
+  machine.original.start(config, machine.self.address, is_copied);
   sign_lock(lock, dir);
   discard(machine.work_dir());
   for (const fs::path& folder : {machine.work_dir(), dir / "logs", dir / catalog_folder})

@@ -6,6 +6,7 @@
 #include "keeper/membership/identity.hpp"
 #include "keeper/membership/join_probe.hpp"
 #include "keeper/membership/leader_hint.hpp"
+#include "keeper/membership/original.hpp"
 #include "keeper/monitor/stall_watch.hpp"
 #include "keeper/node/domain_process.hpp"
 #include "keeper/store/blob_store.hpp"
@@ -24,6 +25,7 @@ struct Machine {
   Caller caller{tls};
   ClusterIdentity identity;
   JoinProbe join_probe;
+  Original original{self.dir};
   DiskWatch disk;
   BlobStore blobs{self.dir, tls, disk};
   CheckpointStore checkpoints;

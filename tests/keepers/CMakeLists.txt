@@ -3,6 +3,8 @@ troth_cluster_test(keepers_other_accounts -m unittest -v test_folders.OtherAccou
 troth_cluster_test(keepers_founding test_founding.py FoundingTest)
 troth_cluster_test(keepers_recall test_founding.py RecallTest)
 troth_cluster_test(keepers_old_founder test_founding.py OldFounderTest)
+troth_cluster_test(keepers_copy test_founding.py CopyTest)
+troth_cluster_test(keepers_partial_copy test_founding.py PartialCopyTest)
 troth_cluster_test(keepers_growing test_founding.py GrowingTest)
 troth_cluster_test(keepers_site_gone_back test_site.py GoneBackTest)
 troth_cluster_test(keepers_site_stopped test_site.py StoppedAfterSnapshotTest)

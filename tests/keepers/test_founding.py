@@ -22,13 +22,23 @@ class KeeperCase(ClusterTest):
         common = ("--credentials", self.dir / "credentials", "--machines", machines, "--join", FIRST)
         self.succeed("keeper", *own, *common, "--workers", 1, "--detach")
 
-    def start_copy(self) -> None:
+    def start_copy(self, host: str = "127.0.0.2") -> None:
         """Copies m0 to m2, which are stopped, to copy0 to copy2, and starts those at other addresses."""
         for index in range(3):
             copy = shutil.copytree(self.folder(f"m{index}"), self.scratch / f"copy{index}")
-            elsewhere = ("--listen", f"127.0.0.2:{7100 + index}", "--join", "127.0.0.2:7100")
+            elsewhere = ("--listen", f"{host}:{7100 + index}", "--join", f"{host}:7100")
             self.succeed("keeper", "--dir", copy, *elsewhere, "--detach")
         self.succeed("ready", "--dir", "copy0", "--machines", 3)
+
+    def start_copied(self, index: int) -> None:
+        """The others join copy1, whose own --join still names the original's founder."""
+        copy = shutil.copytree(self.folder(f"m{index}"), self.scratch / f"copy{index}")
+        joining = ("--join", "127.0.0.2:7101") * (index != 1)
+        self.succeed("keeper", "--dir", copy, "--listen", f"127.0.0.2:{7100 + index}", *joining, "--detach")
+
+    def await_certainty(self, index: int) -> None:
+        note = self.scratch / f"copy{index}/copied_from"
+        eventually("it knows that it is a copy", lambda: not note.exists() or json.loads(note.read_text())["certain"])
 
 
 class FoundingTest(KeeperCase):
@@ -220,6 +230,98 @@ class OldFounderTest(KeeperCase):
         self.keeper(0, machines=1)
         self.succeed("ready", "--dir", self.folder("m0"), "--machines", 4, "--timeout", 40)
         self.assertEqual(self.succeed("result", "--dir", self.folder("m0"), job), "hello\n")
+
+
+class CopyTest(KeeperCase):
+    def setUp(self) -> None:
+        super().setUp()
+        for index in range(3):
+            self.keeper(index)
+        self.troth("ready", "--machines", 3)
+        files = [self.folder(f"m{index}") / "peers" for index in range(3)]
+        eventually("they know each other", lambda: all(f.exists() and len(f.read_text().split()) == 2 for f in files))
+        self.troth("down")
+
+    def test_a_restarted_keeper_does_not_greet_the_originals_founder(self) -> None:
+        for index in (1, 0, 2):
+            self.start_copied(index)
+        self.succeed("ready", "--dir", "copy1", "--machines", 3)
+        self.succeed("submit", "--dir", "copy1", "--id", "copys", *self.scripted())
+        self.succeed("wait", "--dir", "copy1", "copys")
+        for index in range(3):
+            self.await_certainty(index)
+        self.succeed("down", "--dir", "copy1")
+        self.keeper(0)
+        self.succeed("keeper", "--dir", "copy1", "--detach")  # which returns once it has greeted
+        self.succeed("keeper", "--dir", "copy2", "--detach")
+        self.assert_refused("of 3", "ready", "--dir", "copy1", "--machines", 3, "--timeout", 5)
+        self.succeed("keeper", "--dir", "copy0", "--detach")
+        for index in (1, 2):
+            self.keeper(index)
+        for folder, jobs in ((self.folder("m0"), []), ("copy1", ["copys"])):
+            self.succeed("ready", "--dir", folder, "--machines", 3)
+            status = json.loads(self.succeed("status", "--dir", folder, "--json"))
+            self.assertEqual([each["id"] for each in status["jobs"]], jobs)
+
+    def test_no_coordinator_calls_a_new_host_at_the_originals_first_address(self) -> None:
+        for index in range(3):
+            (self.folder(f"m{index}") / "peers").write_text("")  # in a large cluster, few name the founder
+        self.start_copy()
+        for index in range(3):
+            self.await_certainty(index)
+        common = ("--credentials", self.dir / "credentials", "--workers", 1, "--detach")
+        first_command = ("--listen", FIRST, "--join", FIRST, "--machines", 3)
+        self.succeed("keeper", "--dir", "n0", "--name", "n0", *first_command, *common)
+        self.assert_refused("3 of 4", "ready", "--dir", "copy1", "--machines", 4, "--timeout", 3)
+        for name in ("n1", "n2"):
+            self.succeed("keeper", "--dir", name, "--name", name, "--join", "127.0.0.2:7101", *common)
+        self.succeed("ready", "--dir", "n1", "--machines", 5)
+        self.succeed("retire", "--dir", "n1", "m0", "m1", "m2")
+        self.succeed("ready", "--dir", "n1", "--machines", 2)
+        self.assert_refused("2 of 3", "ready", "--dir", "n1", "--machines", 3, "--timeout", 3)
+
+    def test_a_copy_on_the_same_host_leaves_the_original_its_catalogs_ports(self) -> None:
+        self.start_copy("127.0.0.1")
+        self.succeed("submit", "--dir", "copy1", "--id", "copys", *self.scripted())
+        for index in range(3):
+            self.keeper(index)
+        self.troth("ready", "--machines", 3, "--timeout", 30)
+        self.assertEqual(self.status()["jobs"], [])
+        self.succeed("wait", "--dir", "copy1", "copys")
+
+    def test_a_machine_that_is_restored_elsewhere_still_calls_the_founder(self) -> None:
+        self.start_copied(1)
+        for index in (0, 2, 3):
+            self.keeper(index)
+        self.succeed("ready", "--dir", "copy1", "--machines", 4)
+        eventually("it is no copy", lambda: not (self.scratch / "copy1/copied_from").exists())
+        self.succeed("retire", "--dir", "copy1", "m0", "m2", "m3")
+        shutil.rmtree(self.folder("m0"))
+        self.keeper(0)
+        self.succeed("ready", "--dir", "copy1", "--machines", 2)
+
+
+class PartialCopyTest(KeeperCase):
+    def test_a_copy_without_the_first_machine_leaves_it_to_the_original(self) -> None:
+        for index in range(3):
+            self.keeper(index, machines=1)
+            self.troth("ready", "--machines", index + 1)
+        self.troth("down")
+        for index in (1, 2):
+            self.start_copied(index)
+        self.succeed("forget", "--dir", "copy1", "m0")
+        self.succeed("ready", "--dir", "copy1", "--machines", 2)
+        for index in (1, 2):
+            self.await_certainty(index)
+        self.keeper(0, machines=1)
+        self.succeed("down", "--dir", "copy1")
+        for index in (1, 2):  # the first searches while it is alone
+            self.succeed("keeper", "--dir", f"copy{index}", "--detach")
+            self.assert_refused("of 3", "ready", "--dir", "copy1", "--machines", 3, "--timeout", 2)
+        self.succeed("ready", "--dir", "copy1", "--machines", 2)
+        for index in (1, 2):
+            self.keeper(index, machines=1)
+        self.troth("ready", "--machines", 3)
 
 
 class GrowingTest(ClusterTest):

@@ -51,6 +51,7 @@ bool Recall::has_any_of(const Names& machines) const {
 
 // If this cluster is a copy, the original's machine waits for holders whose namesakes are up here.
 bool Recall::is_astray(const std::string& name, const std::string& address) const {
+  if (machine_.original.may_be_at(address)) return false;
   Connection keeper(machine_.tls, address, 1s);
   const Json answer = ask_about(keeper);
   if (answer.at("name") != name || answer.at("cluster") != machine_.identity.id() ||
@@ -105,6 +106,11 @@ void Recall::call_if_due(const std::string& founder, bool even_if_forgotten) {
     bool forgotten = false;
     try {
       const std::string address = resolve(founder).text();
+      if (machine_.original.may_be_at(address)) {
+        if (machine_.original.is_certain())
+          machine_.loop.post([this, founder] { originals_.push_back(founder); });
+        return;
+      }
       const std::set<std::string> states = machine_.loop.ask([&] { return tree_.states_at(address); });
       forgotten = states.empty();
       if (forgotten ? !even_if_forgotten : !states.contains("down")) return;

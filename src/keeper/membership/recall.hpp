@@ -6,7 +6,8 @@
 // turn.
 //
 // A copy of a cluster has the original's id and remembers its addresses. A hello would mix their catalogs, so
-// each keeper is first asked who it is.
+// none that Original names is called. Since only a copied folder has that note, any other keeper is first
+// asked who it is.
 #pragma once
 
 #include "catalog/service.hpp"
@@ -22,6 +23,8 @@ class Recall {
 
   // `founders` are those that the catalog has, which an earlier version did not record.
   void tick(const std::set<std::string>& founders);
+  // The founders that have turned out to be the original's, which no later coordinator should call either.
+  [[nodiscard]] Names take_originals() { return std::exchange(originals_, {}); }
 
  private:
   void call_if_due(const std::string& founder, bool even_if_forgotten);
@@ -36,6 +39,7 @@ class Recall {
   Tree& tree_;
   catalog::Service& catalog_;
   std::map<std::string, std::atomic<Instant>> next_calls_;
+  Names originals_;
   std::string last_absent_;  // its key on the board
   std::atomic<Instant> next_absent_{};
 };
