@@ -235,7 +235,10 @@ std::vector<std::string> Peers::due_greetings() {
         !alive(holder.machine, holder.machine < own.machine ? holder_silence / 2 : holder_interval)) {
       offer(contact_of(holder), holding || hurried_ ? holder_interval * crowd : other_interval);
     }
-    if (!alive(holder.machine, holding ? holder_silence : other_silence)) ++missed;
+    if (alive(holder.machine, holding ? holder_silence : other_silence)) continue;
+    ++missed;
+    // It may have moved since this machine last heard it, and have become a holder there.
+    offer(holder.contact, other_interval);
   }
   for (const auto& [machine, theirs] : opponents_) {
     if (alive(machine, other_silence)) offer(contact_of({.machine = machine}), holder_silence);

@@ -1,6 +1,8 @@
 """The catalog's own files are watched while it runs, and made again."""
 
 import shutil
+import signal
+import time
 from collections.abc import Callable
 
 from cluster import ClusterTest, Machine, wait_until
@@ -46,6 +48,23 @@ class Upkeep(ClusterTest):
         (machines[1].dir / "host.pem").unlink()
         machines[2].kill()
         self.wait_for_holders("etcd", [*machines[:2], self.add_machine()])
+
+    def test_a_machine_that_missed_a_holders_new_port_is_recruited(self) -> None:
+        first, *staying, last = self.start_cluster(5)
+        self.wait_for_holders("etcd", self.machines)
+        spare = self.add_machine()
+        wait_until(lambda: spare.health()["holders"], "the spare machine has heard the first")
+        spare.send(signal.SIGSTOP)
+        first.kill()
+        first.wipe_disk()
+        self.wait_for_holders("etcd", [*staying, last])
+        first.join(last)
+        self.wait_for_holders("etcd", [first, *staying, last])
+        last.kill()
+        self.wait_for_holders("etcd", [first, *staying])
+        time.sleep(3)  # until the calls to it have been given up
+        spare.send(signal.SIGCONT)
+        self.wait_for_holders("etcd", [first, *staying, spare])
 
     def test_a_member_whose_log_is_deleted_is_replaced(self) -> None:
         machines = self.start_cluster(3)
