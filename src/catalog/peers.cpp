@@ -126,7 +126,14 @@ void Peers::note_contact(const std::string& machine, const std::string& contact)
 // If this cluster was restored from a backup, whoever answers where its machines used to be is the original.
 bool Peers::has_been_left(const std::string& contact) const {
   const auto owner = owners_.find(contact);
-  return owner != owners_.end() && contact_of({.machine = owner->second, .contact = contact}) != contact;
+  if (owner == owners_.end()) return false;
+  return (leaves_unheard_ && !machines_.contains(owner->second)) ||
+         contact_of({.machine = owner->second, .contact = contact}) != contact;
+}
+
+void Peers::leave_unheard() {
+  const std::scoped_lock lock(mutex_);
+  leaves_unheard_ = true;
 }
 
 std::map<std::string, std::string> Peers::contacts() const {
@@ -228,7 +235,10 @@ std::vector<std::string> Peers::due_greetings() {
         !alive(holder.machine, holder.machine < own.machine ? holder_silence / 2 : holder_interval)) {
       offer(contact_of(holder), holding || hurried_ ? holder_interval * crowd : other_interval);
     }
-    if (!alive(holder.machine, holding ? holder_silence : other_silence)) ++missed;
+    if (alive(holder.machine, holding ? holder_silence : other_silence)) continue;
+    ++missed;
+    // It may have moved since this machine last heard it, and have become a holder there.
+    offer(holder.contact, other_interval);
   }
   for (const auto& [machine, theirs] : opponents_) {
     if (alive(machine, other_silence)) offer(contact_of({.machine = machine}), holder_silence);
