@@ -1,0 +1,8 @@
+# A deleted job's damaged result stays on the disk
+
+Open, and shown by tests/open/test_upkeep.py. There was no attempt.
+
+- **Found by** a model running random faults against a checker of histories.
+- **Showed as** a damaged file in `kept/` long after its job was deleted.
+- **Cause.** A release believes the life in a result's header. If that has decayed, the file looks like the result of a job that the catalog has lost, which is spared.
+- **Weighed.** The checksum would tell, but every release would then read every spared result.
