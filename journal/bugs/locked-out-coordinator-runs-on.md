@@ -7,3 +7,4 @@
   In an ordinary `rekey` it has the new set before any other keeper restarts.
 - **Test.** tests/cluster/test_upkeep.py, `test_a_coordinator_that_a_forced_change_locked_out_stops_and_gets_it_from_up`.
 - **Weighed.** `down` could fail if a listed address refuses its credentials, but another cluster may have a dead machine's port.
+- **Reworked.** A model reviewing this saw the coordinator of two stop when another cluster took the dead machine's port. Two holders must now refuse it.

@@ -15,3 +15,4 @@
 - **Fix.** Both ends of a link in the tree name the protocol. A keeper treats a coordinator of an earlier version as gone, and so replaces it. An earlier version that asks for a link is turned away.
 - **Test.** In the same file, `test_a_keeper_does_not_follow_an_earlier_version_that_is_elected_after_the_greeting`.
 - **Weighed.** The new keepers could stop instead, but then one machine that missed the upgrade would keep the cluster down.
+- **Reworked.** A model reviewing this saw one upgraded keeper take over a working cluster. One had the same protocol number, which is now 3. In another the keeper had known nobody to greet, and such a keeper now stops.

@@ -25,8 +25,9 @@ struct Plan {
   std::string disk;
   Json settings = Json::object();
   bool refuses_sharing = false;  // hosts that an earlier version let share the folder must be able to heal
+  bool refuses_shared_disk = false;  // the same for `disk`
 };
-TROTH_JSON(Plan, format, hosts, ssh, disk, settings, refuses_sharing)
+TROTH_JSON(Plan, format, hosts, ssh, disk, settings, refuses_sharing, refuses_shared_disk)
 
 Plan make_plan(const fs::path& dir, const ClusterOptions& options) {
   if (options.machines > 0 || !keeper_folders(dir).empty()) {
@@ -34,7 +35,7 @@ Plan make_plan(const fs::path& dir, const ClusterOptions& options) {
   }
   const std::optional<Json> saved = keeper::load_versioned(dir / hosts_file);
   Plan plan = saved.value_or(Plan{});
-  if (plan.hosts.size() < 2) plan.refuses_sharing = true;
+  if (plan.hosts.size() < 2) plan.refuses_sharing = plan.refuses_shared_disk = true;
   if (!options.hosts.empty()) plan.hosts = read_host_file(options.hosts);
   if (!options.ssh.config.empty()) plan.ssh.config = fs::absolute(options.ssh.config);
   if (!options.ssh.program.empty()) plan.ssh.program = options.ssh.program;
@@ -208,7 +209,8 @@ RemoteCluster::RemoteCluster(const ClusterOptions& options, Life life)
   const security::Credentials credentials = credentials_in(dir);
   const fs::path disk = plan.disk.empty() ? dir : fs::path(plan.disk) / ("troth-" + credentials.cluster_id());
 
-  const bool probes = plan.refuses_sharing && life != Life::temporary;
+  const bool probes =
+      plan.refuses_sharing && (plan.disk.empty() || plan.refuses_shared_disk) && life != Life::temporary;
   const std::string probe = probes ? security::random_hex(8) : "";
 
   sessions_.emplace(plan.hosts, plan.ssh);

@@ -24,7 +24,7 @@ using Names = std::vector<std::string>;
 // The version of every message, catalog record and file that a keeper writes.
 inline constexpr int format_version = 1;
 // Keepers work together only if they have the same. Those of 1 do not stand once a later one has coordinated.
-inline constexpr int keeper_protocol = 2;
+inline constexpr int keeper_protocol = 3;
 
 // A file known by its content.
 struct Blob {

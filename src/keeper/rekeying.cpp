@@ -73,16 +73,19 @@ void Rekeying::allow_restart(const Json& request) {
 }
 
 bool has_missed_rekey(const Machine& machine, const Names& peers) {
-  bool refused = false;
+  unsigned refusals = 0;
   for (const std::string& address : peers) {
     try {
       if (Connection(machine.tls, address, 2s).call("ping").at("boot") != machine.self.boot) return false;
     } catch (const NetworkError& error) {
       if (error.cause() != NetworkError::Cause::stranger) return false;
-      refused = true;
+      ++refusals;
     }
   }
-  return refused && Credentials::load(machine.dir() / credentials_folder).generation() == machine.generation;
+  // A change needs a catalog of three to go on without a holder. One stranger may just have a dead one's
+  // port.
+  return refusals > 1 &&
+         Credentials::load(machine.dir() / credentials_folder).generation() == machine.generation;
 }
 
 }  // namespace troth::keeper

@@ -42,8 +42,8 @@ class Rekeying {
   Instant protected_until_;
 };
 
-// Whether all the others among `peers` refuse this keeper's credentials, and it has not been given new ones.
-// It blocks.
+// Whether all the others among `peers`, and at least two, refuse this keeper's credentials, and it has not
+// been given new ones. It blocks.
 [[nodiscard]] bool has_missed_rekey(const Machine& machine, const Names& peers);
 
 }  // namespace troth::keeper

@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 
 from harness import ClusterTest, eventually
 
@@ -124,6 +125,17 @@ class RekeyTest(ClusterTest):
             obstacle.chmod(0o700)
         self.troth("rekey")
         self.assertEqual(self.wait(self.submit())["machines"], 7)
+
+    def test_a_stranger_at_a_dead_machines_address_does_not_pass_for_a_change(self) -> None:
+        self.up(2)
+        coordinator = self.machine(self.status()["coordinator"])
+        dead = self.machine("m1" if coordinator["name"] == "m0" else "m0")
+        self.kill_machines(dead["name"])
+        self.succeed("credentials", "secret")
+        shape = ("--machines", 1, "--workers", 1, "--listen", dead["address"], "--detach")
+        self.succeed("keeper", "--dir", "stranger", "--credentials", "secret", *shape)
+        time.sleep(10)  # for an exit that must not come
+        self.assertIn(coordinator["keeper_pid"], self.processes())
 
     def test_a_running_keepers_damaged_set_is_replaced_like_any_other(self) -> None:
         self.up(2)

@@ -198,6 +198,16 @@ class SshTest(SshLab):
         self.troth("up", *options)
         self.assertEqual(self.wait(self.submit())["machines"], 3)
 
+    def test_hosts_that_an_earlier_version_let_share_a_disk_still_heal(self) -> None:
+        self.troth("up", *self.options, "--disk", self.scratch / "disk")
+        lost = self.machine("beta")["dir"]
+        self.troth("down")
+        shutil.rmtree(lost)
+        plan = json.loads((self.dir / "hosts.json").read_text())
+        plan.pop("refuses_shared_disk", None)
+        (self.dir / "hosts.json").write_text(json.dumps(plan))
+        self.troth("up", *self.as_separate_hosts())
+
     def test_hosts_may_each_have_a_disk_of_their_own_at_one_path(self) -> None:
         options = self.as_separate_hosts()
         disk, remote = self.scratch / "disk", self.scratch / "troth"

@@ -45,3 +45,16 @@ class UpkeepTest(ClusterTest):
         while file.exists():
             self.assertLess(time.monotonic(), deadline, "the deleted result stays")
             time.sleep(0.2)
+
+    def test_a_job_that_was_done_as_its_cluster_stopped_is_readable_once_it_has_been_shown(self) -> None:
+        self.up(2)
+        report = self.wait(self.submit())
+        for _ in range(10):
+            self.troth("down")
+            # As a stop leaves them that comes just after the catalog's last write.
+            for copy in report["result_copies"]:
+                (self.folder(copy["machine"]) / "provisional-results" / pathlib.Path(copy["path"]).name).touch()
+            self.troth("up")
+            self.wait(report["id"])
+            self.troth("down")
+            self.troth("result", report["id"])

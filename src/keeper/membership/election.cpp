@@ -142,6 +142,7 @@ bool Election::say_hello(const std::string& address, bool referred) {
     return false;
   }
   if (!machine_.identity.adopt(answer.value("cluster", ""))) return false;
+  was_admitted_ = true;
   if (answer.value("hears_coordinator", false)) guided_until_ = now();
   if (const std::string guide = answer.value("guide", ""); !guide.empty()) {
     set_guide(guide, answer.at("hears_coordinator") ? 1s : guide_patience);
@@ -311,6 +312,7 @@ Election::Answer Election::attach(std::string address, Timeout timeout, const st
       throw_if_expelled(answer);
       if (hop == 0 && !expected_boot.empty() && answer.at("boot") != expected_boot) return Answer::gone;
       if (answer.contains("attached")) {
+        if (answer["attached"] != keeper_protocol && !was_admitted_) throw Expelled(other_version_problem);
         // An earlier version has been elected since the greeting. Once replaced, it cannot stand again.
         if (answer["attached"] != keeper_protocol) return Answer::gone;
         follow(parent, address);

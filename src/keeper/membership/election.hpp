@@ -91,6 +91,7 @@ class Election {
   Duration cut_off_patience_ = std::chrono::seconds(30);
   Timeout listing_limit_ = std::chrono::seconds(20);  // grows if a large catalog takes longer
   bool greeted_ = false;
+  bool was_admitted_ = false;      // by a greeting, which a working cluster of another version refuses
   Instant opening_since_ = now();  // about when the catalog's first holders became known
   Instant greeted_at_;
   std::string guide_;
