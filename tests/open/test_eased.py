@@ -1,22 +1,12 @@
 """The strict forms of tests that were eased. journal/eased-tests.md names the looser ones that stand guard."""
 
-import subprocess
 import tempfile
-import unittest
 
 from harness import BIN
+from programs import ProgramTest, output_of
 
 
-def output_of(*command: object) -> str:
-    words = [str(word) for word in command]
-    return subprocess.run(words, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True).stdout
-
-
-class EasedTest(unittest.TestCase):
-    def assert_passes(self, program: str, case: str) -> None:
-        output = output_of(BIN.parent / "tests" / program, "--gtest_also_run_disabled_tests", f"--gtest_filter={case}")
-        self.assertTrue("[  PASSED  ] 1 test" in output, output)
-
+class EasedTest(ProgramTest):
     def test_stashes_add_nothing_to_the_heaps_peak_as_sizes_shift(self) -> None:
         self.assert_passes("heap_test", "Heap.DISABLED_StashesAddNothingToThePeakAsSizesShift")
 

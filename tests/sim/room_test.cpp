@@ -573,6 +573,34 @@ TEST(Order, AReductionOfLargeTermsFitsOnSeveralMachines) {
   EXPECT_LT(probes[Probe::simulated_us], probes[Probe::runs] * (2s / 1us));
 }
 
+Block apply(const Block& block, const Block& weights) { return filled(mebibyte, block[0] * weights[0]); }
+
+template <Word Count, Word Stages, std::size_t WeightBytes, bool MakesWeights = false>
+future<Word> read_stages_backwards(const Arguments& /*unused*/) {
+  Blocks blocks;
+  while (blocks.size() < Count) {
+    future<Block> block = spawn<make_row>(mebibyte);
+    for (Word stage = 0; stage < Stages; ++stage)
+      block =
+          spawn<apply>(block, MakesWeights ? spawn<make_row>(WeightBytes) : ready(filled(WeightBytes, 1)));
+    blocks.push_back(block);
+  }
+  future<Word> sum = ready<Word>(0);
+  for (; !blocks.empty(); blocks.pop_back()) sum = spawn<accumulate>(sum, std::move(blocks.back()));
+  return sum;
+}
+
+TEST(Order, TheBlockThatIsNeededIsFoundThroughStagesWithASecondInput) {
+  expect_fits<read_stages_backwards<200, 1, 4 * kibibyte>>(cluster_of(1, 3), 200);
+  expect_fits<read_stages_backwards<100, 3, 4 * kibibyte>>(cluster_of(1, 3), 100);
+  expect_fits<read_stages_backwards<50, 1, 300 * kibibyte>>(cluster_of(1, 3), 50);
+}
+
+// tests/open runs this.
+TEST(Order, DISABLED_TheBlockThatIsNeededIsFoundThroughAStageThatLacksTwoInputs) {
+  expect_fits<read_stages_backwards<200, 1, 4 * kibibyte, true>>(cluster_of(1, 3), 200);
+}
+
 Block enlarge(const Block& block) {
   spend(1ms);
   return filled(mebibyte, word_of(block));
@@ -752,6 +780,56 @@ future<Word> feed_a_chain_that_starts_late(const Arguments& /*unused*/) {
 
 TEST(Standstill, MostOfTheRoomIsKeptForATaskThatIsOnlySlow) {
   expect_fits<feed_a_chain_that_starts_late>(cluster_of(1), 200);
+}
+
+constexpr std::size_t gathered_bytes = 12'700 * kibibyte;
+
+Block join_rows(const std::vector<Block>& /*rows*/) { return filled(gathered_bytes, 1); }
+Word read_late(Word sum, const Block& block) {
+  return sum + take_time(5000) + filled(6 * mebibyte, block[0])[0];
+}
+
+// Each gather fits only once the slow reader has freed the last.
+template <bool GathersFirst>
+task<Word> gather_for_a_slow_reader(Arguments /*unused*/) {
+  future<Word> sum = ready<Word>(0);
+  for (Word round = 0; round < 3; ++round) {
+    const bool gathers = GathersFirst || round != 0;
+    Blocks rows;
+    while (gathers && rows.size() < 4000) rows.push_back(spawn<make_row>(std::size_t{3800}));
+    future<Block> whole =
+        gathers ? spawn<join_rows>(std::exchange(rows, {})) : ready(filled(gathered_bytes, 1));
+    sum = spawn<read_late>(sum, whole);
+    const future<Word> gathered = spawn<first_word>(std::exchange(whole, {}));
+    co_await gathered;
+  }
+  co_return co_await sum;
+}
+
+TEST(Standstill, AGatherWhoseOutputWouldNotFitLeavesRoomForASlowTask) {
+  expect_fits<gather_for_a_slow_reader<true>>(cluster_of(1, 3), 3);
+}
+
+// tests/open runs this.
+TEST(Standstill, DISABLED_TheFirstGatherOfItsKindLeavesRoomForASlowTask) {
+  expect_fits<gather_for_a_slow_reader<false>>(cluster_of(1, 3), 3);
+}
+
+Word send_a_block_back() {
+  spawn<word_of>(pinned_to(0), filled(3 * mebibyte, 1));
+  return 1;
+}
+
+task<report> end_with_a_full_machine(Arguments /*unused*/) {
+  const buffer<char> bytes(25 * mebibyte);
+  const Word word = co_await spawn<send_a_block_back>(pinned_to(1));
+  report result{.text = std::to_string(word)};
+  result.files.push_back({.name = "large", .bytes = bytes});
+  co_return result;
+}
+
+TEST(Standstill, EndsWithItsJobThoughCreditIsWithheld) {
+  expect_result<end_with_a_full_machine>(cluster_of(2), 1);
 }
 
 future<Word> go_on(Word steps) {

@@ -19,9 +19,13 @@ class Standstill {
   bool tend(Instant now);
   // Call after that look.
   void looked(Instant began);
+  // The job is over, so nobody waits for the credit that is still withheld.
+  void end() { has_ended_ = true; }
   // There was no step left to take.
   [[nodiscard]] bool is_over() const { return is_over_; }
-  [[nodiscard]] Instant next_deadline() const { return std::min(next_step_, next_look_); }
+  [[nodiscard]] Instant next_deadline() const {
+    return has_ended_ ? Instant::max() : std::min(next_step_, next_look_);
+  }
 
  private:
   void restart(Instant now);
@@ -30,6 +34,7 @@ class Standstill {
   std::uint64_t advances_ = 0;
   bool has_yielded_ = false;
   bool is_over_ = false;
+  bool has_ended_ = false;
   Instant since_;
   Instant next_step_ = Instant::max();
   Instant next_look_ = Instant::max();

@@ -20,6 +20,8 @@ constexpr std::uint64_t no_steps = 4 * most_steps * step;
 // The lack of a task that shares its input with a few others, and writes at most this many times its share.
 constexpr std::uint64_t lack_of_a_sharer = 1;
 constexpr std::size_t most_growth = 16;
+// A kind's predicted size falls only once its tasks write this many times less.
+constexpr std::size_t most_unevenness = 8;
 
 // A lack, the reader's priority and its ordinal, and then the address that it waits for.
 using Demand = std::array<std::uint64_t, 5>;
@@ -43,12 +45,8 @@ Task* readiest_reader(const Cell& cell) {
   return best;
 }
 
-// It is the only reader here of a notable value that has come.
-bool is_a_join(Task& task) {
-  return task.coroutine == nullptr && std::ranges::any_of(task.waiters(), [](const Waiter& input) {
-           return input.cell->value_bytes.load(std::memory_order_relaxed) >= Budget::notable_bytes &&
-                  (input.cell->references.load(std::memory_order_relaxed) & ~linked_bit) == 1;
-         });
+std::size_t expected_bytes(const Domain& domain, const Task& task) {
+  return domain.kinds[task.spec.kind].output_bytes.load(std::memory_order_relaxed);
 }
 
 // What a task is for: the first promise that it was given, or else its result.
@@ -57,6 +55,20 @@ const Cell& output_of(const Task& task) {
     if (handle.role == Role::promise && handle.cell != nullptr) return *handle.cell;
   }
   return *task.result;
+}
+
+// It is the only reader here of a notable value that has come, and that makes up for its output. A tree's
+// terms may be uneven, so less will do for a task that may feed another of its kind.
+bool is_a_join(const Domain& domain, Task& task) {
+  const Task* const next = readiest_reader(output_of(task));
+  const bool may_recur =
+      next == nullptr || next->spec.kind == task.spec.kind || next->spec.kind == forward_kind;
+  const std::size_t least =
+      std::max(Budget::notable_bytes, expected_bytes(domain, task) / (may_recur ? most_unevenness : 1));
+  return task.coroutine == nullptr && std::ranges::any_of(task.waiters(), [&](const Waiter& input) {
+           return input.cell->value_bytes.load(std::memory_order_relaxed) >= least &&
+                  (input.cell->references.load(std::memory_order_relaxed) & ~linked_bit) == 1;
+         });
 }
 
 template <class Record>
@@ -174,7 +186,7 @@ std::uint64_t StallBreaker::lack_after(const Cell& output) const {
     const std::uint64_t lacks = reader != nullptr ? reader->missing.load() : unread;
     if (lacks != 1 || steps == most_steps) return std::min(least, no_steps - steps * step + lacks);
     // A reduction goes by its priorities from here. To follow its longest runs would fill a few domains.
-    if (is_a_join(*reader)) return std::min(least, no_steps - (steps + 1) * step + lacks);
+    if (is_a_join(domain_, *reader)) return std::min(least, no_steps - (steps + 1) * step + lacks);
     cell = &output_of(*reader);
   }
 }
@@ -202,7 +214,7 @@ StallBreaker::Rank StallBreaker::rank(Task& task, Need::Use use) const {
   const Budget& budget = domain_.budget;
   // A blocked loop seems to let its result's reader run, but only makes more for its own readers.
   if (budget.blocked_tasks() != 0 && lacks != 0) {
-    const std::size_t output = domain_.kinds[task.spec.kind].output_bytes.load(std::memory_order_relaxed);
+    const std::size_t output = expected_bytes(domain_, task);
     const std::size_t share = share_of_inputs(task);
     if (share >= Budget::notable_bytes && output <= share * (lacks < no_steps ? most_growth : 1))
       lacks = lack_of_a_sharer;
@@ -264,7 +276,7 @@ void StallBreaker::tend(Instant now) {
 }
 
 // A reader whose small inputs are half of the budget need not wait for what a slow consumer might want, if it
-// lacks only what held tasks make and that fits.
+// lacks only what held tasks make, and that and its own output fit.
 void StallBreaker::complete_a_gather() {
   struct Lack {
     std::uint32_t values = 0;
@@ -277,7 +289,8 @@ void StallBreaker::complete_a_gather() {
   const auto deserves = [&](const Task& reader, const Lack& lack) {
     // A value's size leaves out the small values that its futures lead to.
     const std::size_t inputs = lack.bytes / lack.values * reader.input_count;
-    return inputs >= budget.limit() / 2 && budget.firm() + budget.reserved() + lack.bytes <= budget.limit();
+    const std::size_t more = lack.bytes + expected_bytes(domain_, reader);
+    return inputs >= budget.limit() / 2 && budget.firm() + budget.reserved() + more <= budget.limit();
   };
   std::map<const Task*, Lack> lacks;
   const Task* gatherer = nullptr;

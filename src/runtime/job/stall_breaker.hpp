@@ -25,6 +25,7 @@ class StallBreaker {
   // For domain 0. Requires: the job is quiet.
   void start(const std::function<void()>& done);
   void tend(Instant now);
+  void end() { standstill_.end(); }
   [[nodiscard]] Instant next_deadline() const { return standstill_.next_deadline(); }
 
  private:

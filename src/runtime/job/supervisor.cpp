@@ -80,7 +80,7 @@ Supervisor::Supervisor(Worker& context, Host& host, Messenger& messenger, Claims
       error_rounds_(context, messenger, waves) {
   waves_.on(Inquiry::idle, {.answer = [this] { return when_idle(); }});
   waves_.on(Inquiry::give_up, {.begin = [this](const Words&) { checkpoints_.give_up(); }});
-  waves_.on(Inquiry::totals, {.answer = [this] { return totals(); }});
+  waves_.on(Inquiry::totals, {[this](const Words&) { stall_breaker_.end(); }, [this] { return totals(); }});
   waves_.on(Inquiry::finishing, {.begin = [this](const Words&) {
               CopyCache(context_).hurry();
               messenger_.flush_without_patience();
