@@ -13,7 +13,7 @@ task that threw. And a promise that was dropped unset, which doomed its job, was
 
 **Cost.** None on a path without errors.
 
-**Left**, in `tests/open/test_errors.py`, after a study of two designs, neither of which was built:
+**Left**, in `tests/open/test_errors.py`, after a study of two designs. A third was built; see [doomed-job-runs-on](doomed-job-runs-on.md).
 - A doomed job runs on. A task passes on its *first* failed input, so the error that the job ends with is known only when the earlier inputs are.
   So if an earlier input is the slow one, as in most reductions, no design can end the job sooner with the error of a run that waited. And whether a coroutine will catch an error is known only by resuming it.
 - A task could pass the error on as soon as its earlier inputs are set. But a coroutine that catches it would then go on beside tasks that it had waited for until now, and each set of a value would have to look for failures.
