@@ -118,9 +118,19 @@ Block& DiskBlocks::find(ThreadContext& context, const BlockName& name) {
 }
 
 void DiskBlocks::sweep_before(ThreadContext& context, std::size_t bytes) {
-  if (borrowed_bytes_ + bytes < next_sweep_bytes_) return;
+  const bool is_due = borrowed_bytes_ + bytes >= next_sweep_bytes_;
+  if (!is_due && !spares_any_) return;
+  const Budget& budget = context.domain().budget;
+  const bool has_room = budget.used() + bytes <= budget.tight();
+  if (!is_due && has_room) return;
+  spares_any_ = false;
   const auto dropped = std::ranges::remove_if(borrowed_.items(), [&](Entry* entry) {
     if (entry->block->references.load() != 1) return false;
+    if (has_room && entry->was_swept != 0) {
+      spares_any_ = true;
+      return false;
+    }
+    entry->was_swept = 1;
     borrowed_bytes_ -= entry->block->size;
     context.release(*std::exchange(entry->block, nullptr));
     return true;

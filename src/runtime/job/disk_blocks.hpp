@@ -1,7 +1,8 @@
 // The blocks of a checkpoint that are read only when they are wanted: those of spills, and large ones. The
 // table lies in the domain's heap, so any thread of any node may use it.
 //
-// A spill's block goes again once replays have dropped it, so a history may be far larger than memory.
+// A spill's block goes again once replays have dropped it, so a history may be far larger than memory. One
+// that had to be read again stays while there is room, since every later await may want it too.
 #pragma once
 
 #include "runtime/job/archive.hpp"
@@ -50,7 +51,8 @@ class DiskBlocks {
     std::uint64_t offset : 56 = 0;
     std::uint64_t size_bits : 8 = 0;
     std::uint32_t index = 0;
-    std::uint32_t file : 31 = 0;
+    std::uint32_t file : 30 = 0;
+    std::uint32_t was_swept : 1 = 0;
     std::uint32_t is_being_read : 1 = 0;
   };
 
@@ -70,6 +72,7 @@ class DiskBlocks {
   SharedVector<Entry*> borrowed_;  // those of spills that are in memory
   std::size_t borrowed_bytes_ = 0;
   std::size_t next_sweep_bytes_ = 0;
+  bool spares_any_ = false;  // the last sweep left blocks that nobody held
   bool prefers_made_ = false;
 };
 

@@ -27,7 +27,10 @@ void Worker::note_allocation(std::size_t bytes, bool is_table) {
 }
 
 void Worker::record_block(Block& block) {
-  if (block.size < Budget::notable_bytes) recorder_.note_taken(sizeof block + block.size);
+  if (block.size < Budget::notable_bytes) {
+    recorder_.note_taken(sizeof block + block.size);
+    if (recorder_.replaying()) recorder_.make_room_to_replay(block.size);
+  }
   // A replay compares what a coroutine passes on, even the bytes that it never wrote.
   std::memset(block.data(), 0, block.size);
 }
