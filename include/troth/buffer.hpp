@@ -40,7 +40,11 @@ class buffer {
   }
   buffer(const buffer& other) : slice_(other.share(false)) {}
   buffer(buffer&& other) noexcept { swap(other); }
-  buffer& operator=(buffer other) noexcept {
+  // Not by value, since in a template Clang 16 never destroys that parameter of `b = {}`.
+  // NOLINTNEXTLINE(*-unhandled-self-assignment,cert-oop54-cpp,*-assignment-signature,*-unconventional-assign-operator)
+  buffer& operator=(const buffer& other) { return *this = buffer(other); }
+  buffer& operator=(buffer&& moved) noexcept {
+    buffer other(std::move(moved));
     swap(other);
     return *this;
   }

@@ -18,7 +18,11 @@ class future {
   }
   future(future&& other) noexcept
       : cell_(std::exchange(other.cell_, nullptr)), decoded_(std::exchange(other.decoded_, nullptr)) {}
-  future& operator=(future other) noexcept {
+  // Not by value, since in a template Clang 16 never destroys that parameter of `f = {}`.
+  // NOLINTNEXTLINE(*-unhandled-self-assignment,cert-oop54-cpp,*-assignment-signature,*-unconventional-assign-operator)
+  future& operator=(const future& other) { return *this = future(other); }
+  future& operator=(future&& moved) noexcept {
+    future other(std::move(moved));
     // As in `f = f`, after which what `co_await f` gave is still in place.
     if (cell_ != nullptr && cell_ == other.cell_ && other.decoded_ == nullptr) return *this;
     std::swap(cell_, other.cell_);

@@ -217,5 +217,18 @@ TEST(Memory, AWorkerThatSeemedAsleepAndThenBlocksWakesTheAgent) {
   }
 }
 
+template <std::size_t Bytes>
+std::uint64_t assign_braces(const Arguments& /*unused*/) {
+  Block block = filled(Bytes, 1);
+  future<Block> copy = ready(filled(Bytes, 1));
+  block = {};
+  copy = {};
+  return 0;
+}
+
+TEST(Memory, AssigningBracesInATemplateFreesWhatWasHeld) {
+  run_seeds(1, {.domains = 1}, program_of<assign_braces<1 << 20>>(0, 1));
+}
+
 }  // namespace
 }  // namespace troth::sim

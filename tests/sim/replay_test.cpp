@@ -45,7 +45,7 @@ task<Word> solve_often(Arguments /*unused*/) {
     const future<Solution> solution = spawn<solve>(pinned_to(0), mesh);
     sum += (co_await solution).answer[0];
   }
-  mesh = future<Block>();
+  mesh = {};
   co_await spawn<rest>(Word{10});
   std::vector<Block> rows;
   while (rows.size() < Kept / 2048) rows.push_back(filled(2048, 0));
