@@ -107,7 +107,10 @@ class RekeyTest(ClusterTest):
         self.troth("rekey", "--force")
         for pid in host:
             os.kill(pid, signal.SIGCONT)
-        eventually("the locked-out keeper has stopped", lambda: old["keeper_pid"] not in self.processes())
+        deadline = time.monotonic() + 20
+        while old["keeper_pid"] in self.processes():
+            self.assertLess(time.monotonic(), deadline, "the locked-out keeper runs on")
+            time.sleep(0.2)
         self.troth("up")
 
     def test_a_forced_change_that_leaves_out_the_catalog_is_finished_by_repeating_it(self) -> None:
