@@ -12,6 +12,7 @@ not yet damage, and an undo is not evidence. `read_folder`, `read_if_present` an
 | `BlobStore::admit` | The cached file of that hash | It does not read right, and the new one has that hash |
 | `BlobStore::drop_cached` | A cached file | It is a result that has just been kept, or its sync failed. No kept name goes. |
 | `BlobStore::trim_cache` | Cached files named like a hash | No order needs it, no upload follows it, and it is old |
+| `forget_unkept_owners` | At a start, drafts of notes, and notes of unaccepted inputs | The keeper holds the lock, and `kept/` was read without error and has no such file |
 | `BlobStore::scrub` | Nothing that is kept | |
 | `CheckpointStore::begin_attempt` | All but the checkpoint to restore | The order names it, and every index and size was read without error |
 | `CheckpointStore::collect` | Older and abandoned parts | A later commit, or the coordinator's word; every index was read |

@@ -396,6 +396,7 @@ void run_keeper(const fs::path& dir, Config config, RunOptions options) {
   machine.original.start(config, machine.self.address, is_copied);
   sign_lock(lock, dir);
   discard(machine.work_dir());
+  forget_unkept_owners(dir);
   for (const fs::path& folder : {machine.work_dir(), dir / "logs", dir / catalog_folder})
     make_private_folder(folder);
   const bool founder = should_found(machine);

@@ -167,6 +167,22 @@ void forget_owners(const fs::path& dir, const std::set<std::string>& names) {
   }
 }
 
+void forget_unkept_owners(const fs::path& dir) {
+  run_logged([&] {
+    for (const fs::path& file : read_folder(dir / owners_folder)) {
+      const std::string job = file.stem();
+      const auto was_never_kept = [&](const auto& each) {
+        return each.second.ends_with(unaccepted_mark) && !is_kept(dir, kept_name(job, {each.first}));
+      };
+      if (file.extension() == ".new") {
+        discard(file);
+      } else if (std::ranges::any_of(read_owners(dir, job), was_never_kept)) {
+        change_owners(dir, job, [&](Owners& owners) { std::erase_if(owners, was_never_kept); });
+      }
+    }
+  });
+}
+
 Sorting sort_kept(const fs::path& dir, const std::vector<fs::path>& files, const Evidence& evidence) {
   Sorting sorting;
   std::map<std::string, Owners> owners;

@@ -30,6 +30,10 @@ void note_accepted(const fs::path& dir, const std::string& job, const std::strin
 // Those kept names may have no files any more.
 void forget_owners(const fs::path& dir, const std::set<std::string>& names);
 
+// Drops what a keeper had noted, or half noted, of files that it died before keeping. Call it before any is
+// kept.
+void forget_unkept_owners(const fs::path& dir);
+
 // What a coordinator says of the kept files. A catalog may have gone back, so its silence proves nothing.
 struct Evidence {
   std::set<std::string> wanted;

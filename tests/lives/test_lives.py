@@ -385,7 +385,8 @@ class EvidenceTest(NightlyCase):
         self.troth("up")
         eventually("they are gone", lambda: not self.kept("nightly"))
 
-    def test_the_inputs_of_a_submission_that_was_never_recorded_go(self) -> None:
+    def kill_during_a_submission(self) -> pathlib.Path:
+        """Returns the folder of the machine that has kept nothing."""
         self.up(2)
         (other,) = {"m0", "m1"} - {self.status()["coordinator"]}
         (self.folder(other) / "kept/node0").touch()  # so that it can keep no copy
@@ -394,9 +395,24 @@ class EvidenceTest(NightlyCase):
             self.kill_machines("m0", "m1")
             submitting.kill()
         (self.folder(other) / "kept/node0").unlink()
+        return self.folder(other)
+
+    def assert_a_start_leaves_nothing(self) -> None:
         self.troth("up")
         self.assertEqual(self.status()["jobs"], [])
         eventually("nothing is left", lambda: not [*self.kept("*"), *self.dir.glob("machines/*/owners/*")])
+
+    def test_the_inputs_of_a_submission_that_was_never_recorded_go(self) -> None:
+        self.kill_during_a_submission()
+        self.assert_a_start_leaves_nothing()
+
+    def test_the_note_of_inputs_that_were_about_to_be_kept_goes(self) -> None:
+        owners = self.kill_during_a_submission() / "owners"
+        note = (self.kept("nightly")[0].parents[2] / "owners/nightly.lives").read_bytes()
+        owners.mkdir(exist_ok=True)
+        (owners / "nightly.lives").write_bytes(note)
+        (owners / "other.lives.new").write_bytes(note[:9])
+        self.assert_a_start_leaves_nothing()
 
     def test_inputs_with_no_note_of_their_job_go_when_it_has_ended_or_is_deleted(self) -> None:
         self.up()
