@@ -69,25 +69,50 @@ struct KernelMatrix {
     }
   }
 
-  // The numerics square the entries. This is 1 if that is safe in any row, to judge by its entries on and
-  // next to the diagonal. Otherwise it is a power of two that brings the largest of those near 1.
-  [[nodiscard]] double usable_scale() const {
-    double largest = 0;
-    for (std::size_t row = 0; row < arguments.size(); ++row) {
-      const Argument& next = arguments[(row + 1) % arguments.size()];
-      const double size =
-          std::max(std::abs(kernel(arguments[row], arguments[row])), std::abs(kernel(arguments[row], next)));
-      if (size > 1e-130 && size < 1e145) return 1;
-      largest = std::max(largest, size);
-    }
-    return std::isnormal(largest) ? std::ldexp(1.0, -std::ilogb(largest)) : 1;
+  // The largest of a row's entries on and next to the diagonal, and whether the second counts beside the
+  // first.
+  [[nodiscard]] std::pair<double, bool> size_of_row(std::size_t row) const {
+    const double own = std::abs(kernel(arguments[row], arguments[row]));
+    const double next = std::abs(kernel(arguments[row], arguments[(row + 1) % arguments.size()]));
+    return {std::max(own, next), next > own * std::numeric_limits<double>::epsilon()};
   }
 
-  [[nodiscard]] Scalar scaled_load(Scalar load) const {
-    if (scale < 1 && load != Scalar{} && std::abs(scale * load) < std::numeric_limits<double>::min())
-      throw troth::error(
-          "a right-hand side is so small beside the matrix that a double cannot hold their ratio");
-    return scale * load;
+  // The numerics square the entries. This is 1 if that is safe in any row, and otherwise a power of two that
+  // brings the largest near 1. An identity row or a penalty says nothing of the entries off the diagonal, so
+  // such rows count only if there are no others.
+  [[nodiscard]] double usable_scale() const {
+    for (const bool any_row : {false, true}) {
+      double largest = 0;
+      for (std::size_t row = 0; row < arguments.size(); ++row) {
+        const auto [size, coupled] = size_of_row(row);
+        if (!coupled && !any_row) continue;
+        if (size > 1e-130 && size < 1e145) return 1;
+        largest = std::max(largest, size);
+      }
+      if (std::isnormal(largest)) return std::ldexp(1.0, -std::ilogb(largest));
+    }
+    return 1;
+  }
+
+  // What scaling takes from the loads of `rows` must be as small as the rounding of the whole right-hand
+  // side. Each load is measured against its own row.
+  template <class Load>
+  void check_underflow(Range rows, const Load& load_of) const {
+    if (scale >= 1) return;
+    const auto effect = [&](std::size_t row, Scalar load) {
+      const double size = size_of_row(row).first;
+      return static_cast<long double>(std::abs(load)) / (size > 0 ? size : 1 / scale);
+    };
+    long double worst = 0;
+    for (std::size_t row = rows.begin; row < rows.end; ++row) {
+      const Scalar lost = load_of(row) - scale * load_of(row) / scale;
+      if (lost != Scalar{}) worst = std::max(worst, effect(row, lost));
+    }
+    for (std::size_t row = 0; row < arguments.size(); ++row) {
+      if (worst == 0 || worst <= effect(row, load_of(row)) * std::numeric_limits<double>::epsilon()) return;
+    }
+    throw troth::error(
+        "a right-hand side is so small beside the matrix that a double cannot hold their ratio");
   }
 };
 
@@ -183,7 +208,9 @@ class KernelSolver {
   static Matrix<T> take_rows(const Op& op, const Clusters& clusters, const Matrix<T>& b, Range rows) {
     return Matrix<T>::computed(Precision::full, rows.size(), b.columns, [&](View<T> out) {
       for (Index j = 0; j < out.columns; ++j) {
-        for (Index i = 0; i < out.rows; ++i) out(i, j) = op.scaled_load(b(clusters.order[rows.begin + i], j));
+        const auto load_of = [&](std::size_t row) { return b(clusters.order[row], j); };
+        op.check_underflow(rows, load_of);
+        for (Index i = 0; i < out.rows; ++i) out(i, j) = op.scale * load_of(rows.begin + i);
       }
     });
   }

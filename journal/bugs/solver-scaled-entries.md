@@ -13,4 +13,8 @@ A matrix whose own entries span more than about 280 decades is still refused.
 **Wrong first.** The scale came from the first 16 rows. A model reviewing that showed a penalty of 1e146 on those rows shrinking all the others, and a load that vanished when scaled giving zeros with no error.
 Such a load is now refused by name.
 
-**Test.** `test_entries_whose_squares_are_no_doubles` and the two after it, in `tests/hmatrix/kernels_test.py`. The fix costs one multiplication an entry, and was not timed.
+**Wrong second.** Another reviewing model showed that one identity row then turned the scaling off, and that a pulse was refused because its far tail underflowed.
+Rows with nothing beside their diagonal now count only if there are no others, so factors saved from such a matrix just outside the range are refused too. A load is refused only if what it loses passes its rounding.
+Judging by the column's largest entry would not do: a scaled identity row has a tiny load that matters as much as any, so each load is measured against its own row.
+
+**Test.** `test_entries_whose_squares_are_no_doubles` and the four after it, in `tests/hmatrix/kernels_test.py`. The fix costs one multiplication an entry, and was not timed.

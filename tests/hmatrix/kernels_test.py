@@ -68,8 +68,11 @@ class Kernels(unittest.TestCase):
               scale: float = 1, size: float = 1) -> None:
         loads = np.sin(3 * points[:, 0]) + points[:, 0] ** 2 * (1 - points[:, 1] ** 2)
         done = self.run_program(points, size * matrix, scale * loads, tolerance, *(options or (64, 1024)))
+        self.assert_solved(done, np.linalg.solve(matrix, loads), tolerance, size, scale)
+
+    def assert_solved(self, done: subprocess.CompletedProcess[str], exact: np.ndarray, tolerance: float,
+                      size: float = 1, scale: float = 1) -> None:
         self.assertEqual(done.returncode, 0, done.stderr)
-        exact = np.linalg.solve(matrix, loads)
         error = np.linalg.norm(np.fromfile(self.folder / "x") * size / scale - exact) / np.linalg.norm(exact)
         self.assertLessEqual(float(done.stdout), tolerance)
         self.assertLess(error, tolerance)
@@ -193,6 +196,29 @@ class Kernels(unittest.TestCase):
         done = self.run_program(points, 1e150 * radial("exponential", points, 0.2, 1e-2), np.full(600, 1e-200),
                                 1e-4, 16, 256)
         self.assertEqual(done.returncode, 1)
+        self.assertIn("cannot hold their ratio", done.stderr)
+
+    def test_identity_rows_do_not_keep_the_rest_from_being_scaled(self) -> None:
+        points = square(np.random.default_rng(7), 600)
+        fixed = points[:, 0] > 0.95
+        matrix = np.where(fixed[:, None], np.eye(600), radial("exponential", points, 0.2, 1e-2))
+        loads = np.sin(3 * points[:, 0]) + 1.5
+        for size in (1e-200, 1e-140, 1e160):
+            with self.subTest(size=size):
+                weights = np.where(fixed, 1, size)
+                done = self.run_program(points, weights[:, None] * matrix, weights * loads, 1e-6, 16, 256)
+                self.assert_solved(done, np.linalg.solve(matrix, loads), 1e-6)
+        # Scaled, these rows' loads would vanish, though they matter as much as the others.
+        done = self.run_program(points, weights[:, None] * matrix, weights * loads * 1e-170, 1e-6, 16, 256)
+        self.assertIn("cannot hold their ratio", done.stderr)
+
+    def test_the_tail_of_a_pulse_may_vanish_beside_a_huge_matrix(self) -> None:
+        points = square(np.random.default_rng(7), 600)
+        matrix = radial("exponential", points, 0.2, 1e-2)
+        pulse = radial("gaussian", points, 0.03, 0)[0]
+        done = self.run_program(points, 1e150 * matrix, pulse, 1e-6, 16, 256)
+        self.assert_solved(done, np.linalg.solve(matrix, pulse), 1e-6, 1e150)
+        done = self.run_program(points, 1e150 * matrix, np.r_[pulse, 1e-200 * pulse], 1e-6, 16, 256)
         self.assertIn("cannot hold their ratio", done.stderr)
 
     def test_factors_are_refused_if_any_one_entry_differs(self) -> None:
