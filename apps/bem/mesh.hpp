@@ -4,6 +4,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -47,8 +48,16 @@ struct Mesh {
   std::uint32_t corners_per_cell = 3;
   Frame frame;
   std::vector<std::string> account;  // What was read, for the user to check, a line at a time.
+  // Gmsh's numbers of the nodes, and of the element that each cell comes from. Other formats have none.
+  std::vector<std::uint64_t> point_tags;
+  std::vector<std::uint64_t> cell_tags;
 
   [[nodiscard]] std::size_t cells() const { return corners.size() / corners_per_cell; }
+  // Those that go with a table of so many rows.
+  [[nodiscard]] std::span<const std::uint64_t> tags_for(std::size_t rows) const {
+    if (rows != cells() && rows != points.size()) return {};
+    return rows == cells() ? cell_tags : point_tags;
+  }
   [[nodiscard]] const Point& corner(std::size_t cell, std::size_t which) const {
     return points[corners[cell * corners_per_cell + which]];
   }

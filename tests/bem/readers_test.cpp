@@ -129,6 +129,32 @@ TEST(Readers, AColumnIsNotChosenBesideAnotherThatMayBeItsAxis) {
   EXPECT_EQ(triangles("x,y,band\n0,0,-5\n100,0,-6\n0,100,-7\n"), plain);
 }
 
+TEST(Readers, AColumnOfAnotherQuantityIsNoRivalOfAnAxis) {
+  const Triangles plain = triangles("0 0 -5\n100 0 -6\n0 100 -7\n");
+  for (const std::string name :
+       {"Sounding ID", "sounding_time", "Seabed Type", "depth_min", "Max Depth (m)", "normal_x", "n_hits",
+        "dZ", "Number of soundings", "Tide Height (m)", "Seafloor Temp", "Depth Confidence", "East Velocity",
+        "Standard deviation of depth", "Depth Uncertainty (95% CI)", "depth_source"}) {
+    EXPECT_EQ(triangles("x,y,depth," + name + "\n0,0,-5,1\n100,0,-6,2\n0,100,-7,3\n"), plain) << name;
+  }
+  EXPECT_EQ(triangles("x,y,z,Depth Sensor\n0,0,-5,\n100,0,-6,EM2040\n0,100,-7,EM2040\n"), plain);
+  EXPECT_EQ(triangles(",x,y,band\n0,0,0,-5\n1,100,0,-6\n2,0,100,-7\n"), plain);
+}
+
+TEST(Readers, ARivalIsNotDroppedForOneWordOrOneCell) {
+  for (const std::string name : {"Source Depth", "Sensor Depth (positive down)", "High precision depth",
+                                 "Tide corrected depth", "Max Sensor Depth", "Diver depth (map units)"}) {
+    EXPECT_THAT(refusal("x,y,Water Depth," + name + "\n0,0,5,1\n100,0,6,2\n0,100,7,3\n"),
+                HasSubstr("cannot tell which of the columns"))
+        << name;
+  }
+  for (const std::string cell : {"NaN", "?", "missing"}) {
+    EXPECT_THAT(refusal("x,y,Altitude,Sonar Depth\n0,0,5," + cell + "\n100,0,6,2\n0,100,7,3\n"),
+                HasSubstr("cannot tell which of the columns"))
+        << cell;
+  }
+}
+
 TEST(Readers, DegreesAreNeverTakenForMetres) {
   const std::string points = "10 60 -300\n10.02 60 -310\n10 60.01 -320\n";
   EXPECT_THAT(refusal(points), HasSubstr("line 1: x and y could be degrees or metres"));
@@ -141,6 +167,8 @@ TEST(Readers, DegreesAreNeverTakenForMetres) {
               HasSubstr("could be degrees"));
   const auto in_km = [](const std::string& file) { triangles(file, {.height_units = *parse_unit("km")}); };
   EXPECT_THAT(refusal(in_km, "2 56 -0.13\n4 56 -0.2\n2 58 -0.15\n"), HasSubstr("could be degrees"));
+  const auto in_cm = [](const std::string& file) { triangles(file, {.height_units = *parse_unit("cm")}); };
+  EXPECT_THAT(refusal(in_cm, "2 56 -13000\n4 56 -20000\n2 58 -15000\n"), HasSubstr("could be degrees"));
 }
 
 TEST(Readers, DoubtfulFilesAreRefusedByCauseAndLine) {
@@ -257,6 +285,30 @@ TEST(Readers, WhatIsNotUnderstoodIsQuoted) {
       {soundings("x y z", " ", {1, 1, 10'000}), "beyond any seafloor"},
   };
   for (const auto& [file, message] : cases) EXPECT_THAT(refusal(file), HasSubstr(message)) << file;
+}
+
+TEST(Readers, InchesAreNotTakenForMetres) {
+  for (const std::string header : {"x (in),y (in),z (in)", "x_in,y_in,z_in", "x,y,Depth (in below MSL)",
+                                   "x,y,z\nm,m,in", "x,y,z ('')", "x,y,\"z (\"\")\""})
+    EXPECT_THAT(refusal(soundings(header, ",")), HasSubstr("is not understood, and may be a unit")) << header;
+  for (const std::string remark : {"# z, in", "# all lengths in in."})
+    EXPECT_THAT(refusal(soundings(remark + "\nx,y,z", ",")), HasSubstr("names a unit")) << remark;
+  for (const std::string header :
+       {"x in m,y_in_metres,z (in m)", "Easting in UTM,Northing in UTM,z in NAVD88",
+        "# heights in\n# metres\nx,y,z"})
+    EXPECT_TRUE(is_the_bay(soundings(header, ",")));
+  EXPECT_THAT(refusal(sides, "x_in,y_in,p\n1,2,3\n3,4,5\n"), HasSubstr("--rhs-columns"));
+}
+
+TEST(Readers, AMinusBesideADirectionIsASign) {
+  for (const std::string name : {"Z (- down)", "z [m; - below MSL]", "z (m -down)", "z: - downwards"})
+    EXPECT_TRUE(is_the_bay(soundings("x,y," + name, ",")));
+  for (const std::string name : {"Z (- up)", "Z (+ down)", "z-down", "Depth (m - below datum)"})
+    EXPECT_TRUE(is_the_bay(soundings("x,y," + name, ",", {1, 1, -1})));
+  for (const std::string name : {"Z - down", "z (down -)", "z (up = -)"})
+    EXPECT_THAT(refusal(soundings("x,y," + name, ",")), HasSubstr('"' + name + "\" is not understood"));
+  for (const std::string remark : {"# z (- up)", "# z (up -)"})
+    EXPECT_THAT(refusal(soundings(remark + "\nx,y,z", ",")), HasSubstr("names a sign")) << remark;
 }
 
 TEST(Readers, ALevelInAHeaderGivesTheSign) {
@@ -589,6 +641,33 @@ TEST(RightHandSides, OneNumberIsNotCutIntoColumns) {
   EXPECT_EQ(sides("a b\n3 101.5\n4 102.5\n"), (Values{3, 4, 101.5, 102.5}));
   EXPECT_EQ(sides("Re, Im\n1,2\n3,4\n"), (Values{{1, 2}, {3, 4}}));
   EXPECT_EQ(sides("a, b\n1, 2\n3, 4\n"), (Values{1, 3, 2, 4}));
+}
+
+TEST(RightHandSides, NamesDoNotHideOrInventACutNumber) {
+  for (const char* text : {"Potential,V\n30,12\n31,05\n", "Sound pressure\n3 012.50\n4 100.25\n"})
+    EXPECT_THAT(refusal(sides, text), HasSubstr("could be one number or")) << text;
+  EXPECT_EQ(sides("f1, f2\n1,0\n0,1\n"), (Values{1, 0, 0, 1}));
+  EXPECT_EQ(sides("0 100\n5 100\n"), (Values{0, 5, 100, 100}));
+}
+
+TEST(RightHandSides, NumberedRowsMustFollowAMeshWhoseTagsAreOutOfOrder) {
+  const Mesh mesh = read_gmsh({"",
+                               "$MeshFormat\n2.2 0 8\n$EndMeshFormat\n$Nodes\n4\n3 0 0 0\n1 1 0 0\n4 1 1 0\n"
+                               "2 0 1 0\n$EndNodes\n$Elements\n3\n5 1 2 0 1 3 1\n9 2 2 0 1 3 1 4\n"
+                               "8 2 2 0 1 3 4 2\n$EndElements\n"});
+  const auto read = [&](const std::string& text) { return read_right_hand_sides({"in", text}, mesh).values; };
+  for (const char* text : {"node,f\n1,6\n2,0\n3,3\n4,9\n", ",f\n1,6\n2,0\n3,3\n4,9\n",
+                           "element,f\n8,4\n9,6\n", "index,f\n8,4\n9,6\n", "element,f\n2,4\n1,6\n"})
+    EXPECT_THAT(refusal(read, text), HasSubstr("rows are taken in the order of")) << text;
+  for (const char* text : {"node,f\n3,3\n1,6\n4,9\n2,0\n", "element,f\n9,6\n8,4\n", "cell,f\n1,6\n2,4\n",
+                           "node,f\n0,3\n1,6\n2,9\n3,0\n", "index,f\n1,3\n2,6\n3,9\n4,0\n"})
+    EXPECT_EQ(read(text), (Values{6, 4})) << text;
+  EXPECT_THAT(refusal(sides, "nid,f\n1,6.5\n2,0\n3,3\n7,9\n"), HasSubstr("column 1 has the mesh's tags"));
+}
+
+TEST(RightHandSides, RolesThatChangeNothingMayComeWithAnArray) {
+  const std::string array = npy_header(false, std::array<std::size_t, 1>{2}) + std::string(16, '\0');
+  EXPECT_EQ(read_right_hand_sides({"in", array}, read_gmsh({"", gmsh2}), {"re"}).values, (Values{0, 0}));
 }
 
 TEST(RightHandSides, RolesAreNotDroppedForAnArray) {

@@ -148,8 +148,8 @@ void Bathymetry::settle_units(const std::vector<Point>& points, std::size_t line
   const Eigen::AlignedBox2d plan = plan_of(points);
   double deepest = 0;
   for (const Point& point : points) {
-    if (std::abs(point[2]) < deepest_sea && !looks_like_marker(point[2]))
-      deepest = std::max(deepest, std::abs(point[2]) * height_unit.metres);
+    const double reach = std::abs(point[2]) * height_unit.metres;
+    if (reach < deepest_sea && !looks_like_marker(point[2])) deepest = std::max(deepest, reach);
   }
   const double width = wraps(points) ? unwrapped_width(points, plan.center().x()) : plan.sizes().maxCoeff();
   // Latitude may come first.

@@ -3,10 +3,9 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
-#include <regex>
 #include <set>
 
-#include "bem/input/table.hpp"
+#include "bem/input/axis_columns.hpp"
 
 namespace bem {
 namespace {
@@ -51,20 +50,6 @@ void check_titles_for_columns(const Source& source, const Table& table) {
   }
 }
 
-// A column that speaks of an axis and cannot be it: "depth_error", text, or the number of a raster's band.
-bool is_about_an_axis(const Table& table, std::size_t column) {
-  static const std::regex about(
-      "err(or)?s?|uncert.*|unc|sigma|sd|std.*|stdev|var(iance)?|rms|acc(uracy)?|precision|t[hvp]u|quality|"
-      "flags?|"
-      "count|code|status|source|units?|uom|positive|direction");
-  const std::vector<std::string> words = words_of(table.names()[column]);
-  if (words == std::vector<std::string>{"band"}) return true;
-  const std::string_view first = table.field(column);
-  return !meaning_of(table.names()[column]).unknown.empty() &&
-         ((!means_no_data(first) && first.find_first_of("0123456789") == std::string_view::npos) ||
-          std::ranges::any_of(words, [](const std::string& word) { return std::regex_match(word, about); }));
-}
-
 Layout find_layout(const Source& source, const Table& table, const Reading& reading) {
   const std::vector<std::string>& names = table.names();
   Layout layout{0, 1, 2};
@@ -85,12 +70,7 @@ Layout find_layout(const Source& source, const Table& table, const Reading& read
                 table.columns());
   }
   for (int axis = 0; axis < 3; ++axis) {
-    std::vector<std::size_t> best;
-    for (std::size_t column = 0; column < names.size(); ++column) {
-      if (meaning_of(names[column]).axes == std::vector{axis}) best.push_back(column);
-    }
-    if (table.columns() > 3)
-      std::erase_if(best, [&](std::size_t column) { return is_about_an_axis(table, column); });
+    const std::vector<std::size_t> best = columns_of_axis(table, axis);
     if (best.size() != 1) {
       std::string quoted;
       for (const std::string& name : names) quoted += (quoted.empty() ? "" : ", ") + quote(name);
@@ -108,7 +88,8 @@ void take_names(const Source& source, const Table& table, const Layout& layout, 
                 Bathymetry& bathymetry) {
   for (int axis = 0; axis < 3 && !are_placeholders(table.names()); ++axis) {
     const Line name{table.names()[layout[axis]], table.header_line()};
-    const Meaning meaning = meaning_of(name.text);
+    Meaning meaning = meaning_of(name.text);
+    if (meaning.may_say_inches) meaning.unknown.emplace_back("in");
     const bool settled = axis == 2 ? reading.height_units.stated() && reading.vertical != Vertical::unstated
                                    : reading.units.stated();
     if (!meaning.unknown.empty() && !settled) {

@@ -132,6 +132,7 @@ class GmshReader {
 
   void add_tag(std::size_t node) {
     if (!index_of_.emplace(node, index_of_.size()).second) fail("node {} is defined twice", node);
+    mesh_.point_tags.push_back(node);
   }
 
   void read_point() { mesh_.points.push_back({number<double>(), number<double>(), number<double>()}); }
@@ -220,7 +221,7 @@ class GmshReader {
     ++quadrangles_;
   }
 
-  void read_element_nodes(std::size_t type, bool is_wall) {
+  void read_element_nodes(std::size_t element, std::size_t type, bool is_wall) {
     if (type == 0 || type >= element_kinds.size()) {
       fail("element type {} is not supported; mesh with `gmsh -2 -order 1`", type);
     }
@@ -245,6 +246,7 @@ class GmshReader {
       ++repeated_;  // Format 2.2 has a face once for each physical group.
     } else {
       triangle ? add_triangle(face[0], face[1], face[2]) : add_quadrangle(face);
+      mesh_.cell_tags.resize(mesh_.cells(), element);
     }
   }
 
@@ -252,12 +254,14 @@ class GmshReader {
   void keep_only(const std::vector<bool>& kept) {
     const std::vector<std::uint32_t> corners = std::exchange(mesh_.corners, {});
     const std::vector<std::uint32_t> lines = std::exchange(triangle_lines_, {});
+    const std::vector<std::uint64_t> tags = std::exchange(mesh_.cell_tags, {});
     for (std::size_t cell = 0; cell < kept.size(); ++cell) {
       walls_ += kept[cell] ? 0 : 1;
       if (!kept[cell]) continue;
       mesh_.corners.insert(mesh_.corners.end(),
                            {corners[3 * cell], corners[3 * cell + 1], corners[3 * cell + 2]});
       triangle_lines_.push_back(lines[cell]);
+      mesh_.cell_tags.push_back(tags[cell]);
     }
   }
 
@@ -273,7 +277,7 @@ class GmshReader {
         run = small();
         labels = small();
       }
-      tag();
+      const std::size_t element = tag();
       if (binary_) {
         --run;
       } else {
@@ -284,7 +288,7 @@ class GmshReader {
       std::size_t owners = 0;
       for (std::size_t label = 0; label < labels; ++label)
         owners += number<std::int32_t>() > 0 && label >= 3 ? 1 : 0;
-      read_element_nodes(type, owners > 1);
+      read_element_nodes(element, type, owners > 1);
       in_partition.resize(mesh_.cells(), owners == 1);
     }
     if (std::ranges::count(in_partition, true) != 0) keep_only(in_partition);
@@ -299,10 +303,7 @@ class GmshReader {
       if (type == linear_triangle && count > max_unknowns) {
         fail("the mesh has {} triangles and the limit is {}", count, max_unknowns);
       }
-      for (std::size_t element = 0; element < count; ++element) {
-        tag();
-        read_element_nodes(type, is_wall);
-      }
+      for (std::size_t element = 0; element < count; ++element) read_element_nodes(tag(), type, is_wall);
     }
   }
 

@@ -19,6 +19,8 @@ bool is_one_of(const std::string& word, std::initializer_list<std::string_view> 
   return std::ranges::find(words, word) != words.end();
 }
 
+double as_double(std::uint64_t tag) { return static_cast<double>(tag); }
+
 bool names_a_size(const std::string& word) {
   return is_one_of(
       word, {"mag", "magn", "magnitude", "amp", "ampl", "amplitude", "abs", "mod", "modulus", "r", "rho"});
@@ -111,17 +113,34 @@ std::vector<Column> classify_header(const Source& source, const Table& table) {
   return columns;
 }
 
-// Rows are taken by their position, which numbers out of order would contradict.
-void check_order(const Source& source, Table rows, std::size_t column) {
+// Rows are taken by their position, which numbers out of order would contradict. So would a mesh's own tags
+// in another order than the mesh has them.
+void check_order(const Source& source, Table rows, std::size_t column, const Mesh& mesh) {
+  const std::string name = rows.names()[column];
+  std::vector<double> numbers;
+  std::size_t line_out_of_order = 0;
   for (double last = -HUGE_VAL; rows.next_row();) {
-    const double number = parse_number(rows.field(column)).value_or(last);
-    if (number < last) {
-      source.fail(rows.line(),
-                  "the column {} is out of order, and rows are taken in the order of the file; sort them, or "
-                  "skip it with --rhs-columns",
-                  quote(rows.names()[column]));
-    }
-    last = number;
+    numbers.push_back(parse_number(rows.field(column)).value_or(last));
+    if (numbers.back() < last && line_out_of_order == 0) line_out_of_order = rows.line();
+    last = numbers.back();
+  }
+  const auto tags = mesh.tags_for(numbers.size());
+  if (std::ranges::equal(numbers, tags, {}, {}, as_double)) return;
+  const bool counts_rows = is_one_of(lower_case(name), {"index", "idx", "row", "rows"}) &&
+                           line_out_of_order == 0 && !numbers.empty() &&
+                           numbers.back() <= static_cast<double>(numbers.size());
+  if (!counts_rows && are_tags(numbers, mesh)) {
+    source.fail(
+        rows.header_line(),
+        "the column {} has the mesh's tags in another order, and rows are taken in the order of the "
+        "mesh's file; list them in that order, or if they only count the rows, name the column \"row\"",
+        quote(name));
+  }
+  if (line_out_of_order != 0) {
+    source.fail(line_out_of_order,
+                "the column {} is out of order, and rows are taken in the order of the file; sort them, or "
+                "skip it with --rhs-columns",
+                quote(name));
   }
 }
 
@@ -166,6 +185,15 @@ void check_lone_parts(const Source& source, const Table& table, const std::vecto
 
 }  // namespace
 
+bool are_tags(std::vector<double> numbers, const Mesh& mesh) {
+  const auto tags = mesh.tags_for(numbers.size());
+  if (tags.empty() || !std::ranges::all_of(numbers, [](double number) { return number >= 0; })) return false;
+  std::vector sorted(tags.begin(), tags.end());
+  std::ranges::sort(sorted);
+  std::ranges::sort(numbers);
+  return std::ranges::equal(numbers, sorted, {}, {}, as_double);
+}
+
 bool names_a_role(std::string_view name) { return classify(name).role != Role::value; }
 
 bool names_a_column(std::string_view name) {
@@ -175,7 +203,7 @@ bool names_a_column(std::string_view name) {
          std::ranges::any_of(words_of(name), names_an_angle);
 }
 
-std::vector<LoadColumns> find_loads(const Source& source, const Table& table,
+std::vector<LoadColumns> find_loads(const Source& source, const Table& table, const Mesh& mesh,
                                     const std::vector<std::string>& roles) {
   if (!roles.empty() && roles.size() != table.columns())
     source.fail(0, "--rhs-columns has {} words, but the table has {} columns", roles.size(), table.columns());
@@ -188,7 +216,7 @@ std::vector<LoadColumns> find_loads(const Source& source, const Table& table,
     if (columns[i].role == Role::value || columns[i].role == Role::real) loads.push_back({i, {}});
     if (columns[i].role != Role::label || !roles.empty()) continue;
     check_labels(source, table, i);
-    check_order(source, table, i);
+    check_order(source, table, i, mesh);
   }
   for (std::size_t i = 0; i < columns.size(); ++i) {
     if (columns[i].role != Role::imaginary) continue;

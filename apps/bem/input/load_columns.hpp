@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "bem/input/table.hpp"
+#include "bem/mesh.hpp"
 
 namespace bem {
 
@@ -17,8 +18,11 @@ bool names_a_role(std::string_view name);
 // Whether a name makes a comment a header: it names a role, a position or an angle.
 bool names_a_column(std::string_view name);
 
+// Whether these are the tags of the mesh's cells or points, in any order.
+bool are_tags(std::vector<double> numbers, const Mesh& mesh);
+
 // `roles` has the user's word for each column, "re", "im" or "skip", or else the header decides.
-std::vector<LoadColumns> find_loads(const Source& source, const Table& table,
+std::vector<LoadColumns> find_loads(const Source& source, const Table& table, const Mesh& mesh,
                                     const std::vector<std::string>& roles);
 
 }  // namespace bem

@@ -30,6 +30,9 @@ constexpr std::string_view harmless_words =
 
 constexpr std::string_view plan_words =
     " coord coords coordinate coordinates position positions distance distances horizontal grid xy xyz all ";
+constexpr std::string_view system_words =
+    " ed epsg etrs gda grid local nad osgb projected the utm wgs world zone ";
+constexpr std::string_view datum_words = " cd chart egm mhw mllw mlw msl navd ngvd odn ";
 constexpr std::string_view before_unit_words = " in unit units uom are is length lengths values ";
 // Lengths, angles, scales and directions that no option has.
 constexpr std::string_view other_unit_words =
@@ -67,10 +70,21 @@ void add_once(std::vector<T>& list, const T& item) {
   if (std::ranges::find(list, item) == list.end()) list.push_back(item);
 }
 
+// Spells out the minus of "(- down)", "m -down" and "(up = -)".
+std::string with_minus_as_word(std::string_view text) {
+  static const std::regex before(
+      R"((?:([(\[,;:=]) {0,3}- {0,3}| -)(?=(?:(?:up|down)(?:wards?)?|above|below)\b))", std::regex::icase);
+  static const std::regex after(R"(\b((?:up|down)(?:wards?)?|above|below)[ =:(]{0,3}-(?= {0,3}[)\],;]))",
+                                std::regex::icase);
+  if (text.find('-') == std::string_view::npos) return std::string(text);
+  return std::regex_replace(std::regex_replace(std::string(text), before, "$1 negative "), after,
+                            "$1 negative");
+}
+
 // Joins the words that mean something only together.
 std::vector<std::string> phrases_of(std::string_view text) {
   std::string spaced = " ";
-  std::string spelt(text);
+  std::string spelt = with_minus_as_word(text);
   for (const auto& [from, to] : {std::pair("\xC2\xB0", " deg "), {"+ve", " positive"}, {" -ve", " negative"}})
     boost::replace_all(spelt, from, to);
   for (const std::string& word : words_of(spelt)) spaced += word + ' ';
@@ -126,9 +140,11 @@ const UnitWords* find_unit(const std::string& word) {
 
 // What makes a column's numbers other than its name and unit say.
 void find_scales(const std::string& text, Meaning& meaning) {
-  // A minus, a factor, the tick that stands for feet, or a level that is not the sea's.
+  // A minus, a factor, the ticks that stand for feet or inches, a dash that may be a minus, or a level that
+  // is not the sea's.
   static const std::regex scaled(
       R"(^ *-|[(\[] *-(?!ve)[a-z]|\*|^[^']*'[^']*$|[^0-9.](10+|0\.0*1|1e-?[0-9])([^0-9]|$)|/ *[0-9]|[ (]x ?[0-9]+ *[)\]]|)"
+      R"([(\[] *("+|'') *[)\]]|[^(\[,;:= ] +- +(up|down)(wards?)?\b|\b(up|down)(wards?)?[ =:]*-$|)"
       R"((above|below|from)[ _](the )?(sea[ _]?)?(bed|floor|bottom))",
       std::regex::icase);
   static const std::regex multiple(R"((?:[(\[]|\b(?:in|of) ) *[0-9][0-9.,]* *([a-z]+))", std::regex::icase);
@@ -142,6 +158,15 @@ void find_scales(const std::string& text, Meaning& meaning) {
     meaning.says_other_unit = meaning.says_other_unit || meaning.units.empty() ||
                               (match.str(1) == "of " && !rest.empty() && parse_number(rest[0]));
   }
+}
+
+// The word "in" is a unit unless it leads to one, or to a system of coordinates. "z_in_navd88" may do either.
+bool may_say_inches(std::string_view text, const std::vector<std::string>& words, const Meaning& meaning) {
+  const auto in = std::ranges::find(words, "in");
+  if (in == words.end() || !meaning.units.empty()) return false;
+  const std::string next = in + 1 == words.end() ? "" : in[1];
+  return !among(system_words, next) &&
+         !(among(datum_words, next) && text.find(" in ") != std::string_view::npos);
 }
 
 // Which way is positive, from "up", "down", "above" and "below", and whether the words are about a sign at
@@ -234,6 +259,7 @@ Meaning meaning_of(std::string_view text) {
                axis != axis_words.end();
     previous = word;
   }
+  meaning.may_say_inches = may_say_inches(text, words, meaning);
   find_scales(std::string(text.substr(0, 200)), meaning);
   find_sign(words, meaning);
   return meaning;

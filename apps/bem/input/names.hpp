@@ -23,7 +23,8 @@ struct Meaning {
   Vertical positive = Vertical::unstated;  // As in "positive down".
   std::vector<std::string> unknown;        // Words that are neither of these nor known to be harmless.
   bool says_height = false;
-  bool says_below = false;  // As in "below datum", which makes even an elevation a depth.
+  bool says_below = false;      // As in "below datum", which makes even an elevation a depth.
+  bool may_say_inches = false;  // As the name "z (in)" does, and "z in m" does not.
 
   // The rest is for titles and comments, whose words may be about anything.
   std::vector<Unit> declared_units;  // As in "in feet" or "z (ft)", and not in "2 km grid" or "M/V Ada".

@@ -36,6 +36,7 @@ bool rescales(const Line& line) {
       R"((offset|shifted)[ =:a-z]{1,8}[-+]?[0.,]*[1-9]|)"
       R"(\b([xyz]|depths?|elevations?|heights?) *([*/]| x | times ) *-?[0-9]|)"
       R"(\bunit *= *[0-9]|\bin (0[.,]|1/)[0-9]+ *[a-z]|[(\[]in[)\]]|[a-z]feet|)"
+      R"(([,:=] ?|\b[xyz]_|\bin )in\.? ?$|)"
       R"((kilo|[cz]ent[^ ]{1,2}|mil[^ ]{1,2}|d[^ ]{1,2}[cz][^ ]{1,2})m(?!et(er|re)s?\b)[^ ]{1,2}te?r)",
       std::regex::icase);
   return matches(as_plain_setting(line), pattern);

@@ -13,10 +13,17 @@ using Complex = std::complex<double>;
 
 bool is_value(std::string_view text) { return Numbers::resembles(text) || parse_complex(text); }
 
-// Row numbers that have no name would pass for a right-hand side.
-void refuse_row_numbers(const Source& source, const Table& table, const Columns& columns,
+// Tags and row numbers that have no name would pass for a right-hand side.
+void refuse_row_numbers(const Source& source, const Table& table, const Mesh& mesh, const Columns& columns,
                         std::size_t first_column) {
   if (columns.count < 2 || columns.rows < 3 || first_column != 0) return;
+  std::vector<double> numbers(columns.rows);
+  for (std::size_t row = 0; row < columns.rows; ++row) numbers[row] = columns.values[row].real();
+  if (are_tags(std::move(numbers), mesh)) {
+    source.fail(table.header_line(),
+                "column 1 has the mesh's tags, so it may be no right-hand side; name it \"tag\" in a header, "
+                "or say what each column is with --rhs-columns");
+  }
   const Complex first = columns.values[0];
   for (std::size_t row = 0; row < columns.rows; ++row) {
     if (columns.values[row] != first + static_cast<double>(row) || (first != 0.0 && first != 1.0)) return;
@@ -45,15 +52,25 @@ void drop_text_columns(const Table& table, std::vector<LoadColumns>& loads) {
 }
 
 // Whether the columns may have no names. "Potential, V" may be one name, as the data has no such blank.
+// "f1, f2" are two.
 bool may_lack_names(const Source& source, const Table& table) {
   const std::vector<std::string>& names = table.names();
-  return names.empty() ||
-         (names.size() == 2 && source.bytes.find(names[0] + ", " + names[1]) != std::string_view::npos);
+  if (names.size() != 2) return names.empty();
+  const auto stem = [](const std::string& name) {
+    return name.substr(0, name.find_last_not_of("0123456789") + 1);
+  };
+  return stem(names[0]) != stem(names[1]) &&
+         source.bytes.find(names[0] + ", " + names[1]) != std::string_view::npos;
+}
+
+// As the "05" of "31,05" has.
+bool has_leading_zero(std::string_view cell) {
+  return cell.size() > 1 && cell[0] == '0' && cell[1] >= '0' && cell[1] <= '9';
 }
 
 // Decimal commas, groups of thousands and a blank before an imaginary part all look like separators.
 bool may_be_one_number(std::string_view row) {
-  static const std::regex one(R"([-+]?\d{1,3}((,\d{3})+(\.\d+)?|(\.\d{3})+,\d+|( \d{3})+([.,]\d+)?)|)"
+  static const std::regex one(R"([-+]?[1-9]\d{0,2}((,\d{3})+(\.\d+)?|(\.\d{3})+,\d+|( \d{3})+([.,]\d+)?)|)"
                               R"([-+]?[\d.]+(e[-+]?\d+)? +[-+][\d.]+(e[-+]?\d+)?[ij])",
                               std::regex::icase);
   row = row.substr(0, row.find_last_not_of(',') + 1);
@@ -84,9 +101,9 @@ Columns mean_of_corners(const Columns& at_points, const Mesh& mesh) {
 
 }  // namespace
 
-Columns read_csv(const Source& source, const std::vector<std::string>& roles) {
+Columns read_csv(const Source& source, const Mesh& mesh, const std::vector<std::string>& roles) {
   Table table(source, 1, names_a_column, is_value);
-  std::vector<LoadColumns> loads = find_loads(source, table, roles);
+  std::vector<LoadColumns> loads = find_loads(source, table, mesh, roles);
   if (roles.empty() && !table.names().empty()) drop_text_columns(table, loads);
   if (loads.empty())
     source.fail(table.header_line(), "no column is a right-hand side; say what each is with --rhs-columns");
@@ -98,11 +115,13 @@ Columns read_csv(const Source& source, const std::vector<std::string>& roles) {
         fmt::format(" {}{}", load.real + 1, load.imaginary ? fmt::format("+{}i", *load.imaginary + 1) : "");
   }
   std::vector<Complex> by_rows;
-  bool ambiguous = loads.size() > 1 && roles.empty() && may_lack_names(source, table);
+  bool ambiguous = loads.size() > 1 && roles.empty();
+  bool may_be_cut = may_lack_names(source, table);
   std::string first_row;
   const std::size_t first_line = table.line() + 1;
   while (table.next_row()) {
     ambiguous = ambiguous && may_be_one_number(table.row());
+    may_be_cut = may_be_cut || has_leading_zero(table.field(table.columns() - 1));
     if (first_row.empty()) first_row = table.row();
     const auto value_in = [&](std::size_t column) {
       const auto written_complex = parse_complex(table.field(column));
@@ -122,7 +141,7 @@ Columns read_csv(const Source& source, const std::vector<std::string>& roles) {
       source.fail(table.line(), "more values than the limit of {}", max_solution_values);
     }
   }
-  if (ambiguous) {
+  if (ambiguous && may_be_cut) {
     source.fail(first_line,
                 "{} could be one number or {}; write each with a decimal point and no blanks or groups of "
                 "thousands, or say what each column is with --rhs-columns",
@@ -132,15 +151,15 @@ Columns read_csv(const Source& source, const std::vector<std::string>& roles) {
   for (std::size_t index = 0; index < by_rows.size(); ++index) {
     result.values[index % result.count * result.rows + index / result.count] = by_rows[index];
   }
-  if (roles.empty()) refuse_row_numbers(source, table, result, loads.front().real);
+  if (roles.empty()) refuse_row_numbers(source, table, mesh, result, loads.front().real);
   return result;
 }
 
 Columns read_right_hand_sides(const Source& source, const Mesh& mesh, const std::vector<std::string>& roles) {
   const bool is_npy = source.bytes.starts_with("\x93NUMPY");
-  if (is_npy && !roles.empty())
+  if (is_npy && std::ranges::any_of(roles, [](const std::string& role) { return role != "re"; }))
     source.fail(0, "--rhs-columns is for a CSV file; save the array with just the loads, as real or complex");
-  Columns columns = is_npy ? read_npy(source) : read_csv(source, roles);
+  Columns columns = is_npy ? read_npy(source) : read_csv(source, mesh, roles);
   const auto fits = [&](std::size_t length) {
     return length == mesh.cells() || length == mesh.points.size();
   };

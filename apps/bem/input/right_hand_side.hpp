@@ -21,7 +21,7 @@ struct Columns {
 
 Columns read_npy(const Source& source);
 // `roles` are as for find_loads().
-Columns read_csv(const Source& source, const std::vector<std::string>& roles);
+Columns read_csv(const Source& source, const Mesh& mesh, const std::vector<std::string>& roles);
 
 // Reads either format and gives one row a cell. The file has one row for each cell, or one for each point,
 // in which case a cell takes the mean of its corners.
