@@ -155,6 +155,13 @@ TEST(Readers, ARivalIsNotDroppedForOneWordOrOneCell) {
   }
 }
 
+TEST(Readers, ARowOfTotalsIsNoPoint) {
+  const std::string rows = "id,x,y,z\n1,0,0,-5\n2,100,0,-6\n3,0,100,-7\n";
+  for (const std::string label : {"Total", "SUM:", "Grand Total", "mean"})
+    EXPECT_THAT(refusal(rows + label + ",100,100,-18\n"), HasSubstr("line 5: \"" + label + '"')) << label;
+  EXPECT_EQ(triangles("kind,x,y,z\nmean,0,0,-5\nmean,100,0,-6\nmean,0,100,-7\n"), triangles(rows));
+}
+
 TEST(Readers, DegreesAreNeverTakenForMetres) {
   const std::string points = "10 60 -300\n10.02 60 -310\n10 60.01 -320\n";
   EXPECT_THAT(refusal(points), HasSubstr("line 1: x and y could be degrees or metres"));

@@ -142,6 +142,16 @@ class RemarkColumns {
   std::map<std::size_t, std::set<std::string_view>> seen_;
 };
 
+// A spreadsheet's label for a row that sums up the others.
+bool names_a_summary(std::string_view cell) {
+  if (cell.empty() || cell.front() <= '9') return false;
+  const std::vector<std::string> words = words_of(cell);
+  constexpr auto labels =
+      std::to_array<std::string_view>({"total", "totals", "subtotal", "sum", "mean", "average"});
+  return words.size() == (!words.empty() && words[0] == "grand" ? 2U : 1U) &&
+         std::ranges::count(labels, words.back()) != 0;
+}
+
 // Whether the first point lies far outside the others, as a row of column numbers would.
 bool first_is_astray(const std::vector<Point>& points) {
   if (points.size() < 4) return false;
@@ -167,7 +177,11 @@ Coordinates read_coordinates(const Source& source, const Reading& reading, Bathy
                      .y_first = layout[1] < layout[0],
                      .may_start_with_names = table.may_start_with_column_numbers()};
   RemarkColumns remark_columns(table, layout);
+  const bool all_summaries = names_a_summary(table.field(0));
   while (table.next_row()) {
+    if (!all_summaries && names_a_summary(table.field(0)))
+      source.fail(table.line(), "{} marks a row that sums up others, and is no point; remove it",
+                  quote(table.field(0)));
     remark_columns.read_row(table, bathymetry);
     if (result.points.size() == most_points)
       source.fail(table.line(), "more points than the limit of {}; crop or thin them", most_points);
