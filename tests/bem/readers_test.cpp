@@ -672,6 +672,15 @@ TEST(RightHandSides, NumberedRowsMustFollowAMeshWhoseTagsAreOutOfOrder) {
   EXPECT_THAT(refusal(sides, "nid,f\n1,6.5\n2,0\n3,3\n7,9\n"), HasSubstr("column 1 has the mesh's tags"));
 }
 
+TEST(RightHandSides, RowsOfNodesAreNotTakenForAsManyCells) {
+  const Mesh tetrahedron{{{0, 0, 0}, {1, 0, 0}, {0, 1, 0}, {0, 0, 1}}, {0, 1, 2, 0, 1, 3, 0, 2, 3, 1, 2, 3}};
+  const auto read = [&](const std::string& header) {
+    return read_right_hand_sides({"in", header + "\n1,3\n2,6\n3,9\n4,0\n"}, tetrahedron).values;
+  };
+  EXPECT_THAT(refusal(read, "Node ID,f"), HasSubstr("as many cells as points"));
+  EXPECT_EQ(read("cell,f"), (Values{3, 6, 9, 0}));
+}
+
 TEST(RightHandSides, RolesThatChangeNothingMayComeWithAnArray) {
   const std::string array = npy_header(false, std::array<std::size_t, 1>{2}) + std::string(16, '\0');
   EXPECT_EQ(read_right_hand_sides({"in", array}, read_gmsh({"", gmsh2}), {"re"}).values, (Values{0, 0}));

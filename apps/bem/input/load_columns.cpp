@@ -144,6 +144,18 @@ void check_order(const Source& source, Table rows, std::size_t column, const Mes
   }
 }
 
+// A table that is as long as both the cells and the points is taken for one of cells.
+void check_not_nodes(const Source& source, const Table& table, std::size_t column, const Mesh& mesh) {
+  const auto names_a_node = [](const std::string& word) { return is_one_of(word, {"node", "vertex"}); };
+  if (mesh.cells() != mesh.points.size() ||
+      std::ranges::none_of(words_of(table.names()[column]), names_a_node))
+    return;
+  source.fail(table.header_line(),
+              "the column {} numbers points, but a surface with as many cells as points takes a row for each "
+              "cell; give those, and name the column \"cell\"",
+              quote(table.names()[column]));
+}
+
 // A load may be named as labels are, as that of a "point" source is.
 void check_labels(const Source& source, Table rows, std::size_t column) {
   const std::string name = rows.names()[column];
@@ -216,6 +228,7 @@ std::vector<LoadColumns> find_loads(const Source& source, const Table& table, co
     if (columns[i].role == Role::value || columns[i].role == Role::real) loads.push_back({i, {}});
     if (columns[i].role != Role::label || !roles.empty()) continue;
     check_labels(source, table, i);
+    check_not_nodes(source, table, i, mesh);
     check_order(source, table, i, mesh);
   }
   for (std::size_t i = 0; i < columns.size(); ++i) {
