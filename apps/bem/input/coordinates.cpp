@@ -3,10 +3,9 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
-#include <regex>
 #include <set>
 
-#include "bem/input/table.hpp"
+#include "bem/input/axis_columns.hpp"
 
 namespace bem {
 namespace {
@@ -51,20 +50,6 @@ void check_titles_for_columns(const Source& source, const Table& table) {
   }
 }
 
-// A column that speaks of an axis and cannot be it: "depth_error", text, or the number of a raster's band.
-bool is_about_an_axis(const Table& table, std::size_t column) {
-  static const std::regex about(
-      "err(or)?s?|uncert.*|unc|sigma|sd|std.*|stdev|var(iance)?|rms|acc(uracy)?|precision|t[hvp]u|quality|"
-      "flags?|"
-      "count|code|status|source|units?|uom|positive|direction");
-  const std::vector<std::string> words = words_of(table.names()[column]);
-  if (words == std::vector<std::string>{"band"}) return true;
-  const std::string_view first = table.field(column);
-  return !meaning_of(table.names()[column]).unknown.empty() &&
-         ((!means_no_data(first) && first.find_first_of("0123456789") == std::string_view::npos) ||
-          std::ranges::any_of(words, [](const std::string& word) { return std::regex_match(word, about); }));
-}
-
 Layout find_layout(const Source& source, const Table& table, const Reading& reading) {
   const std::vector<std::string>& names = table.names();
   Layout layout{0, 1, 2};
@@ -85,12 +70,7 @@ Layout find_layout(const Source& source, const Table& table, const Reading& read
                 table.columns());
   }
   for (int axis = 0; axis < 3; ++axis) {
-    std::vector<std::size_t> best;
-    for (std::size_t column = 0; column < names.size(); ++column) {
-      if (meaning_of(names[column]).axes == std::vector{axis}) best.push_back(column);
-    }
-    if (table.columns() > 3)
-      std::erase_if(best, [&](std::size_t column) { return is_about_an_axis(table, column); });
+    const std::vector<std::size_t> best = columns_of_axis(table, axis);
     if (best.size() != 1) {
       std::string quoted;
       for (const std::string& name : names) quoted += (quoted.empty() ? "" : ", ") + quote(name);
@@ -108,7 +88,8 @@ void take_names(const Source& source, const Table& table, const Layout& layout, 
                 Bathymetry& bathymetry) {
   for (int axis = 0; axis < 3 && !are_placeholders(table.names()); ++axis) {
     const Line name{table.names()[layout[axis]], table.header_line()};
-    const Meaning meaning = meaning_of(name.text);
+    Meaning meaning = meaning_of(name.text);
+    if (meaning.may_say_inches) meaning.unknown.emplace_back("in");
     const bool settled = axis == 2 ? reading.height_units.stated() && reading.vertical != Vertical::unstated
                                    : reading.units.stated();
     if (!meaning.unknown.empty() && !settled) {
@@ -161,6 +142,16 @@ class RemarkColumns {
   std::map<std::size_t, std::set<std::string_view>> seen_;
 };
 
+// A spreadsheet's label for a row that sums up the others.
+bool names_a_summary(std::string_view cell) {
+  if (cell.empty() || cell.front() <= '9') return false;
+  const std::vector<std::string> words = words_of(cell);
+  constexpr auto labels =
+      std::to_array<std::string_view>({"total", "totals", "subtotal", "sum", "mean", "average"});
+  return words.size() == (!words.empty() && words[0] == "grand" ? 2U : 1U) &&
+         std::ranges::count(labels, words.back()) != 0;
+}
+
 // Whether the first point lies far outside the others, as a row of column numbers would.
 bool first_is_astray(const std::vector<Point>& points) {
   if (points.size() < 4) return false;
@@ -186,7 +177,11 @@ Coordinates read_coordinates(const Source& source, const Reading& reading, Bathy
                      .y_first = layout[1] < layout[0],
                      .may_start_with_names = table.may_start_with_column_numbers()};
   RemarkColumns remark_columns(table, layout);
+  const bool all_summaries = names_a_summary(table.field(0));
   while (table.next_row()) {
+    if (!all_summaries && names_a_summary(table.field(0)))
+      source.fail(table.line(), "{} marks a row that sums up others, and is no point; remove it",
+                  quote(table.field(0)));
     remark_columns.read_row(table, bathymetry);
     if (result.points.size() == most_points)
       source.fail(table.line(), "more points than the limit of {}; crop or thin them", most_points);
