@@ -31,3 +31,12 @@ The CPU time of a whole round did not change: 1,817, 1,802 and 1,781 s against 1
 |---|---|---|---|---|---|---|
 | e7665cb: seconds, and core-seconds of waiting | 25.05, 1 | 25.02, 1 | 25.28, 10 | 30.68, 145 | 26.77, 52 | 29.12, 100 |
 | a03ecd0 | 25.25, 1 | 25.32, 0 | 29.37, 99 | 29.73, 105 | 30.59, 120 | 29.92, 115 |
+
+## After the last fixes
+
+Four pairs on a quiet host, with the same digest each time.
+
+| Command | e7665cb | d4a784b |
+|---|---|---|
+| `medium`, seconds | 25.10, 24.57, 24.34, 24.22 | 25.29, 24.89, 24.96, 24.89 |
+| `troth-bench empty`, ns a task | 185, 185, 176, 169 | 226, 199, 199, 199 |
