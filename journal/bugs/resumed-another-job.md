@@ -85,3 +85,19 @@
 - **Weighed:** To count every folder's time would stop any job that calls `create_directories` for a folder that it shares. To flush a stream before `fclose`, so as to see its last size, would hide a full disk from the program.
 - **Left**, in tests/open/test_resuming.py: the C library's own writes cannot be seen, so nothing tells the job's from another's while it has the file open. An orderly end takes them for the job's, since a kept log would otherwise never resume.
   After `SIGKILL` anyone may have written since, so the job needs `--id`.
+
+## A race, small stacks and wrapped calls
+
+- **Found by:** a model reviewing the fix above.
+- **How it showed:** If threads raced to make checked files, about one file in two thousand kept the job from resuming. A thread with 16 KiB of stack, or a signal handler with 8, crashed as it opened a file to write.
+  And a job was done with another's answer if they differed in a size that it got from `lstat` through a library that wraps it, or from `stat` under AddressSanitizer or ThreadSanitizer.
+- **Cause:** A thread's change could begin between another's look at the holders and its look at the note, and then passed for a stranger's. A writer that lost four races left an old version in the note.
+  Each path took 4 KiB of the stack, and an open needed seven. A wrapper calls from one place, which had been probed only as giving no size. A sanitizer finds the C library's functions before Troth watches them.
+- **Fix:** The holders and the note are read twice. A writer tries until the note is right or a later write has made it another's turn. Paths are in a static pool (launch/path_buffer.hpp), and notes are named without fmt, which took over 4 KiB more.
+  `stat` and `lstat` are probed directly too, and a job is not watched if such a probe goes unseen.
+- **Test:** in tests/launching/test_resume_changes.py, `test_threads_may_race_to_make_checked_files`, `test_a_small_stack_is_enough_to_write_a_file`, `test_a_size_counts_though_a_library_wraps_the_call`
+  and `test_a_job_whose_looks_are_hidden_is_not_watched`. Without its fix, the first fails only in some runs.
+- **Cost:** A job under those sanitizers needs `--id` to resume.
+- **Weighed:** To hold the path before checking it would let two threads excuse each other, and miss a stranger's change. A lock would not serve signal handlers or other processes.
+- **Left:** The fix above made some ordinary jobs need `--id`, since they change a checked path in ways that Troth does not follow: `chmod`, `mmap`, `dup2`, `creat`, `mkstemps`, a write after a rename or after a child's `close`, or over 256 open files.
+  So do those that give `stat` a folder which then changes, as a hand-written `mkdir -p` does, and one that read an SQLite database. They start from their root, and `run` says why. One is in tests/open/test_resuming.py.

@@ -58,3 +58,5 @@ A model reviewing it showed tasks on two machines reading the same input with no
 - **Test:** `test_a_thread_may_read_beside_a_busy_one_with_any_function`.
 - **Weighed:** To count a helper among `main`'s threads, by its own bytes or once it uses `std::cin`, would let its loader through. It would also excuse tasks that use `scanf` beside it, which now fail by name.
   To blame tasks whenever a worker has read any file would end the wrong answer, and fail every loader beside such tasks. Both loaders that are still refused have open tests.
+- **Then** a model reviewing it crashed a program at `pthread_create`. The fix asked `dynamic_cast` about `std::cin`'s buffer, which may be that of a stream that has gone, or have no RTTI.
+  Now the library's own buffer is noted at `sync_with_stdio(false)`, and only pointers are compared (`test_a_thread_may_start_once_the_buffer_of_cin_has_gone`).

@@ -4,7 +4,6 @@
 
 #include <dirent.h>
 #include <fcntl.h>
-#include <fmt/format.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -13,10 +12,12 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
-#include <climits>
+#include <charconv>
 #include <cstdint>
 #include <cstring>
 #include <string_view>
+
+#include "launch/path_buffer.hpp"
 
 namespace troth::launch {
 
@@ -26,8 +27,6 @@ inline constexpr FileState absent_file = 1;
 
 // A file that a batch script writes anew each time is still the same. A larger one is known by its time.
 inline constexpr off_t most_hashed_bytes = off_t{16} << 20;
-
-using PathBuffer = std::array<char, PATH_MAX>;
 
 // As syscall(), which is watched too.
 template <class A, class B, class C, class D>
@@ -59,14 +58,15 @@ inline bool is_folder(const char* path) {
 
 // "" if it is no link.
 inline std::string_view text_of_link(const char* path, PathBuffer& room) {
-  room.at(std::max(call_unseen(SYS_readlink, path, room.data(), room.size() - 1, 0), 0L)) = 0;
+  room.data()[std::max(call_unseen(SYS_readlink, path, room.data(), PathBuffer::size() - 1, 0), 0L)] = 0;
   return room.data();
 }
 
 // The path that a descriptor was opened by, or "".
 inline std::string_view target_of(int descriptor, PathBuffer& room) {
   std::array<char, 32> link{"/proc/self/cwd"};
-  if (descriptor != AT_FDCWD) *fmt::format_to(link.data(), "/proc/self/fd/{}", descriptor) = 0;
+  if (descriptor != AT_FDCWD)
+    *std::to_chars(put(link.data(), "/proc/self/fd/"), &link.back(), descriptor).ptr = 0;
   return text_of_link(link.data(), room);
 }
 
@@ -95,8 +95,9 @@ inline FileState state_of_folder(int descriptor) {
   return count == 0 ? sum : unknowable_file;
 }
 
-// It leaves the descriptor's place and locks as they are.
-inline FileState state_of(int descriptor) {
+// It leaves the descriptor's place and locks as they are. Only a caller that gets here needs this much of the
+// stack.
+[[gnu::noinline]] inline FileState state_of(int descriptor) {
   struct stat file {};
   if (!stat_unseen(descriptor, file)) return unknowable_file;
   if (S_ISDIR(file.st_mode)) return state_of_folder(descriptor);

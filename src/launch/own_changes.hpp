@@ -69,12 +69,8 @@ class OwnChanges {
   [[nodiscard]] Change begin(const char* path) const {
     Change change{name_of(path)};
     if (!left(change.name)) return change;
-    // In this order, no change of the job's can come between these unseen.
     const Version found = version_at(path);
-    const bool was_held = is_held(change.name);
-    const Version expected = left(change.name).value_or(Left{}).version;
-    if (found == version_at(path) && !(was_held ? is_same_file(expected, found) : expected == found))
-      notes_.mark(file_name("foreign", change.name).data());
+    if (is_foreign(change.name, path, found)) notes_.mark(file_name("foreign", change.name).data());
     call_unseen(SYS_getrandom, &change.token, sizeof change.token, 0, 0);
     notes_.mark(file_name("held", change.name).data());
     call_unseen(SYS_link, note("held", change.name).data(), note("held", change.name, change.token).data(), 0,
@@ -93,11 +89,13 @@ class OwnChanges {
   // find() gives the version of the file that the job has written, which may have left the path since.
   void leave_written(const Change& change, const auto& find) const {
     // Another of the job's writers may have noted a later version just before.
-    constexpr int most_tries = 4;
+    constexpr int most_tries = 64;
     for (int tries = 0; change.token != 0 && tries < most_tries; ++tries) {
       const Version version = find();
       const std::optional<Left> noted = left(change.name);
       if (!noted || noted->version == version || !is_same_file(noted->version, version)) return;
+      // Whoever has written since this note was left will leave a later one.
+      if (tries > 0 && find() != version) return;
       leave(change, version);
     }
   }
@@ -131,16 +129,26 @@ class OwnChanges {
     return noted.inode == found.inode || noted.inode == inode_to_come;
   }
 
+  // A change of the job's may begin, end or do both while this looks, so it reads each thing twice. The first
+  // of those that overlap has seen no other, and so has compared the whole version.
+  [[nodiscard]] bool is_foreign(std::uint64_t name, const char* path, Version found) const {
+    const auto noted = [&] { return left(name).value_or(Left{}).version; };
+    const bool was_held = is_held(name);
+    const Version expected = noted();
+    if (expected == found || (is_same_file(expected, found) && (was_held || is_held(name)))) return false;
+    return expected == noted() && found == version_at(path);
+  }
+
   static std::array<char, 64> text_of(const Left& left) {
     std::array<char, 64> text{};
-    fmt::format_to(text.data(), "{:016x}{:016x}{:d}", left.version.hash, left.version.inode, left.is_changed);
+    put(put_hex(put_hex(text.data(), left.version.hash), left.version.inode), left.is_changed ? "1" : "0");
     return text;
   }
 
   static std::array<char, 64> file_name(std::string_view kind, std::uint64_t name, std::uint64_t token = 0) {
     std::array<char, 64> text{};
-    char* const end = fmt::format_to(text.data(), "={}-{:016x}", kind, name);
-    if (token != 0) fmt::format_to(end, "-{:016x}", token);
+    char* const end = put_hex(put(put(put(text.data(), "="), kind), "-"), name);
+    if (token != 0) put_hex(put(end, "-"), token);
     return text;
   }
 

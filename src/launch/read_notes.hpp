@@ -12,8 +12,6 @@
 // Like file_state.hpp, this takes no memory and no descriptor.
 #pragma once
 
-#include <fmt/format.h>
-
 #include <string_view>
 
 #include "launch/file_state.hpp"
@@ -30,8 +28,8 @@ inline constexpr const char* temporary_prefix = "troth-run-";
 
 // Returns false if it does not fit.
 inline bool join_path(PathBuffer& into, std::string_view folder, std::string_view name) {
-  if (folder.size() + 1 + name.size() >= into.size()) return false;
-  *fmt::format_to(into.data(), "{}/{}", folder, name) = 0;
+  if (folder.size() + 1 + name.size() >= PathBuffer::size()) return false;
+  *put(put(put(into.data(), folder), "/"), name) = 0;
   return true;
 }
 
@@ -58,8 +56,8 @@ inline FileState state_at(const char* path, Sight sight) {
 // What mkstemp() or its kin would have been given to make the path. "" if there is nothing.
 inline const char* pattern_of(std::string_view path, PathBuffer& room) {
   constexpr std::string_view blanks = "XXXXXX";
-  if (path.size() < blanks.size() || path.size() >= room.size()) return "";
-  *fmt::format_to(room.data(), "{}{}", path.substr(0, path.size() - blanks.size()), blanks) = 0;
+  if (path.size() < blanks.size() || path.size() >= PathBuffer::size()) return "";
+  *put(put(room.data(), path.substr(0, path.size() - blanks.size())), blanks) = 0;
   return room.data();
 }
 
@@ -135,14 +133,15 @@ class ReadNotes {
 
   static std::array<char, 64> name_of(const char* path, Sight sight, FileState state, Origin origin) {
     std::array<char, 64> name{};
-    fmt::format_to(name.data(), "={:016x}{}{:016x}{}", state, static_cast<char>(origin),
-                   XXH3_64bits(path, std::strlen(path)), static_cast<char>(sight));
+    char* const middle = put_hex(put(name.data(), "="), state);
+    *middle = static_cast<char>(origin);
+    *put_hex(middle + 1, XXH3_64bits(path, std::strlen(path))) = static_cast<char>(sight);
     return name;
   }
 
   static std::array<char, 32> made_note(const char* path) {
     std::array<char, 32> name{};
-    fmt::format_to(name.data(), "=made-{:016x}", XXH3_64bits(path, std::strlen(path)));
+    put_hex(put(name.data(), "=made-"), XXH3_64bits(path, std::strlen(path)));
     return name;
   }
 

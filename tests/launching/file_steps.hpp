@@ -6,10 +6,12 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <fstream>
 #include <sstream>
 #include <thread>
+#include <vector>
 
 #include "release.hpp"
 
@@ -26,6 +28,44 @@ inline void append_on_many_threads(const std::filesystem::path& file) {
       for (int line = 0; line < 200; ++line) std::ofstream(file, std::ios::app) << "+";
     });
   }
+}
+
+// Each file is checked, and then made by whichever thread comes first.
+inline void race_to_make_files(const std::filesystem::path& file) {
+  for (int number = 0; number < 1000; ++number) {
+    const std::string path = file.string() + std::to_string(number);
+    if (std::filesystem::exists(path)) continue;
+    std::array<std::jthread, 4> threads;
+    for (std::jthread& thread : threads)
+      thread = std::jthread([&] { std::ofstream(path, std::ios::app) << "+"; });
+  }
+}
+
+// Returns how many bytes of its stack a thread takes to append to the file.
+inline std::ptrdiff_t stack_to_append(const std::filesystem::path& path) {
+  constexpr char unused = 0x5a;
+  std::vector<char> stack(1 << 20, unused);
+  struct Errand {
+    const char* path;
+    const char* top;
+  } errand{path.c_str(), nullptr};
+  const auto append = [](void* given) -> void* {
+    auto& own = *static_cast<Errand*>(given);
+    own.top = static_cast<const char*>(__builtin_frame_address(0));
+    close(open(own.path, O_WRONLY | O_CREAT | O_APPEND, S_IRWXU));
+    return nullptr;
+  };
+  // The second time, the loader has bound each function, which takes as much stack as the processor likes.
+  for (int round = 0; round < 2; ++round) {
+    std::ranges::fill(stack, unused);
+    pthread_attr_t attributes;
+    pthread_attr_init(&attributes);
+    pthread_attr_setstack(&attributes, stack.data(), stack.size());
+    pthread_t thread{};
+    if (pthread_create(&thread, &attributes, append, &errand) == 0) pthread_join(thread, nullptr);
+    pthread_attr_destroy(&attributes);
+  }
+  return errand.top - &*std::ranges::find_if(stack, [](char byte) { return byte != unused; });
 }
 
 // Returns what they have found out.
@@ -48,6 +88,9 @@ inline std::string take_steps(const std::filesystem::path& file, const std::stri
     if (step == "child-writes") write_in_another_process(file.c_str());
     if (step == "append") std::ofstream(file, std::ios::app) << "+";
     if (step == "threads-append") append_on_many_threads(file);
+    if (step == "threads-make") race_to_make_files(file);
+    if (step == "stack") found = std::to_string(stack_to_append(file));
+    if (step == "private") chmod(file.c_str(), S_IRWXU);
     if (step == "c-append" || step == "reopen") {
       std::FILE* const log =
           step == "reopen" ? std::freopen(file.c_str(), "a", stdout) : std::fopen(file.c_str(), "a");

@@ -36,6 +36,7 @@ long size_of(const std::filesystem::path& file, const std::string& how) {
   struct stat state {};
   if (how == "early") return size_at_start;
   if (how == "stat") return static_cast<long>(std::filesystem::file_size(file));
+  if (how == "lstat") lstat(file.c_str(), &state);
   if (how == "appended") return std::ofstream(file, std::ios::app | std::ios::ate).tellp();
   if (how == "ftell") return std::ftell(std::fopen(file.c_str(), "a"));
   if (how == "fstat") fstat(open(file.c_str(), O_WRONLY | O_APPEND), &state);

@@ -81,6 +81,14 @@ class OthersChangesTest(StepsTest):
             with self.subTest(how):
                 self.assert_told_apart(self.give_size, GUEST, self.scratch, "size", how)
 
+    def test_a_size_counts_though_a_library_wraps_the_call(self) -> None:
+        self.variables["LD_PRELOAD"] = f"{GUEST.parent}/libstat_wrapper_plain.so"
+        self.assert_told_apart(self.give_size, GUEST, self.scratch, "size", "lstat")
+
+    def test_a_job_whose_looks_are_hidden_is_not_watched(self) -> None:
+        self.variables["LD_PRELOAD"] = f"{GUEST.parent}/libstat_wrapper_hidden.so"
+        self.assert_needs_its_name(self.give_size, GUEST, self.scratch, "size", "lstat")
+
     def test_the_time_of_an_opened_file_counts(self) -> None:
         self.seed.touch()
         for how in ("fstat", "fstatat"):
@@ -119,6 +127,17 @@ class OwnChangesTest(StepsTest):
                 command = self.steps(f"size {steps}", None)
                 self.preempt(*command, kills=True)
                 self.assertTrue(self.finish(*command)[1])
+
+    def test_threads_may_race_to_make_checked_files(self) -> None:
+        command = self.steps("threads-make", None)
+        self.preempt(*command, kills=True)
+        self.assertTrue(self.finish(*command)[1])
+
+    def test_a_small_stack_is_enough_to_write_a_file(self) -> None:
+        self.release()
+        for steps in ("stack", "size stack"):
+            with self.subTest(steps):
+                self.assertLess(int(self.finish(*self.steps(steps))[0]), 4096)
 
     def test_a_job_may_ask_about_a_log_that_it_keeps_open(self) -> None:
         for steps in ("size keep-open log", "keep-open size log", "keep-open log tell log", "size reopen"):

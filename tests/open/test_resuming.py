@@ -20,3 +20,8 @@ class ResumingTest(test_resume_changes.StepsTest):
         command = self.steps("size keep-open log", None)
         self.preempt(*command, kills=True)
         self.assertTrue(self.finish(*command)[1], "it started from its root")
+
+    def test_a_job_resumes_though_it_set_the_mode_of_its_checked_output(self) -> None:
+        command = self.steps("exists write private", None)
+        self.preempt(*command)
+        self.assertTrue(self.finish(*command)[1], "it started from its root")

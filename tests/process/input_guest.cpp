@@ -48,6 +48,15 @@ void start_idle_thread() {
   for (std::string line; line.find(") S ") == std::string::npos;) std::getline(std::ifstream(status), line);
 }
 
+// As a stream that has gone leaves it.
+void give_cin_a_dead_buffer() {
+  alignas(std::filebuf) static std::array<char, sizeof(std::filebuf)> room;
+  auto* const buffer = new (room.data()) std::filebuf;
+  std::cin.rdbuf(buffer);
+  std::destroy_at(buffer);
+  room.fill(7);
+}
+
 bool is_open(const std::string& gate) {
   const std::ofstream mark(gate + ".reached");
   std::this_thread::sleep_for(std::chrono::milliseconds(20));
@@ -138,6 +147,7 @@ int main(int argc, char** argv) {
   uses_helpers = has("helpers");
   if (has("untied")) std::ios::sync_with_stdio(false);
   if (has("header")) read_number(0);
+  if (has("dead-buffer")) give_cin_a_dead_buffer();
   if (has("idle-thread")) start_idle_thread();
   if (has("busy-thread") || has("ending-thread") || has("polling-thread")) {
     std::thread([ends = has("ending-thread"), polls = has("polling-thread")] {

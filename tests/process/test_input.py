@@ -103,6 +103,13 @@ class InputTest(ReaderTest):
         for _ in range(3):
             self.assertEqual(self.wait(self.submit_reader("count", "-", "counting-thread"))["result"], "50000000")
 
+    def test_a_thread_may_start_once_the_buffer_of_cin_has_gone(self) -> None:
+        self.numbers.write_text("1 2\n")
+        command = [str(GUEST), "root-then-task", str(self.scratch), "scanf", "untied", "dead-buffer", "idle-thread"]
+        environment = self.environment | {"TROTH_NODES": "1", "TROTH_WORKERS": "1"}
+        with self.numbers.open() as source:
+            self.assertEqual(subprocess.check_output(command, stdin=source, env=environment, timeout=90), b"12\n")
+
     def test_only_one_node_of_a_direct_run_may_read(self) -> None:
         self.numbers.write_text("1 2\n")
         environment = self.environment | {"TROTH_NODES": "3", "TROTH_WORKERS": "1"}

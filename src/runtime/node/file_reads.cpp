@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <cstdio>
+#include <limits>
 
 #include "base/environment.hpp"
 #include "runtime/node/replaced_calls.hpp"
@@ -65,8 +66,8 @@ launch::Origin origin_of(const char* path, const struct stat& file) {
 // "" if it is too long.
 const char* whole_path(const launch::ReadNotes& notes, int folder, const char* path,
                        launch::PathBuffer& room) {
-  launch::PathBuffer start;
   if (*path == '/') return path;
+  launch::PathBuffer start;
   if (launch::join_path(room, launch::target_of(folder, start), path)) return room.data();
   notes.note_unknown();
   return "";
@@ -115,8 +116,8 @@ bool can_write(const char* mode) { return *mode != 'r' || std::strchr(mode, '+')
   const OwnChanges changes(notes);
   const bool is_new = launch::version_at(path) == launch::Version{};
   const std::string_view whole = path;
-  launch::PathBuffer parent{};
-  whole.copy(parent.data(), std::min(whole.rfind('/'), parent.size() - 1));
+  const launch::PathBuffer parent;
+  whole.copy(parent.data(), std::min(whole.rfind('/'), launch::PathBuffer::size() - 1));
   const OwnChanges::Change entry =
       is_new && is_known(timer_key(parent.data())) ? changes.begin(parent.data()) : OwnChanges::Change{};
   const OwnChanges::Change change = changes.begin(path);
@@ -146,7 +147,7 @@ template <class Open>
   return opened ? *opened : open_file();
 }
 
-// The same. Only a job with notes needs room for paths on its stack.
+// The same, at no cost to a job without notes.
 auto open_to(bool writes, int folder, const char* path, const auto& open_file) {
   return writes && read_notes() ? open_to_write(folder, path, open_file) : open_file();
 }

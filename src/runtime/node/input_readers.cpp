@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <fstream>
 #include <iostream>
 #include <mutex>
 
@@ -122,16 +121,16 @@ struct Watch {
   InputReading reading;
 };
 
-// Null unless std::cin reads ahead by itself.
-std::streambuf* buffer_of_cin() { return std::ios::sync_with_stdio(true) ? nullptr : std::cin.rdbuf(); }
+// The library's own, which is never destroyed. One that the program gave std::cin may have been.
+constinit std::atomic<std::streambuf*> untied_buffer = nullptr;
 
 void give_back(std::streambuf& input) { input.pubseekpos(input.pubseekoff(0, std::ios::cur)); }
 
 // So that the next read of any kind goes on from where main() left off.
 void give_back_read_ahead() {
   (void)std::fflush(stdin);
-  if (std::streambuf* const input = buffer_of_cin(); input != nullptr && input->in_avail() > 0)
-    give_back(*input);
+  std::streambuf* const input = std::cin.rdbuf();
+  if (!std::ios::sync_with_stdio(true) && input != nullptr && input->in_avail() > 0) give_back(*input);
 }
 
 constinit std::atomic<Watch*> the_watch = nullptr;  // never destroyed, since tasks may outlast main()
@@ -186,13 +185,15 @@ void watch_cuts_for_input(const Cut& cut) {
   if (Watch* const watch = the_watch) watch->epochs = &cut.epoch;
 }
 
+void note_untied_input() { untied_buffer = std::cin.rdbuf(); }
+
 // The thread's first use of either stream then shows as a read of its own. A character that has been put
 // back is in a buffer of its own, and would be lost.
 void note_new_thread_for_input() {
   if (watches_input()) return;
-  auto* const input = dynamic_cast<std::filebuf*>(buffer_of_cin());
+  std::streambuf* const input = untied_buffer;
   Place of_cin;
-  if (input != nullptr) BufferView::add_to(of_cin, *input);
+  if (input != nullptr && input == std::cin.rdbuf()) BufferView::add_to(of_cin, *input);
   const bool is_cin_ahead = input != nullptr && of_cin.unread > 0 && of_cin.buffered > 1;
   const bool is_stdin_ahead = stdin->_IO_read_ptr != stdin->_IO_read_end && stdin->_IO_save_base == nullptr;
   if (!(is_cin_ahead || is_stdin_ahead) || has_other_threads() || lseek(STDIN_FILENO, 0, SEEK_CUR) < 0)

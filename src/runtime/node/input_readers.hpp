@@ -17,6 +17,9 @@ void watch_shared_input();
 
 [[nodiscard]] bool watches_input();
 
+// Requires: sync_with_stdio(false) has only just given std::cin a new buffer.
+void note_untied_input();
+
 // For any thread that is about to start another, and for one that is about to end.
 void note_new_thread_for_input();
 void note_thread_end_for_input();

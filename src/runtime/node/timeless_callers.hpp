@@ -5,6 +5,9 @@
 
 namespace troth::runtime {
 
+// False if those calls went unseen. A sanitizer finds the C library's functions before they are watched.
+[[nodiscard]] bool sees_looks();
+
 // Each takes the address to which a watched call will return.
 [[nodiscard]] bool is_timeless_caller(const void* caller);
 // For a call that is made without notes.

@@ -4,6 +4,7 @@
 
 #include <arpa/inet.h>
 #include <dlfcn.h>
+#include <fmt/format.h>
 #include <openssl/ssl.h>
 
 #include <atomic>
@@ -315,6 +316,7 @@ void note_start_of_job(const launch::Launch& launch) {
   if (!notes) return;
   if (!is_watching || !sees_opens_of_libraries())
     notes->note_unwatched("was linked in a way that hides its calls, as with -static");
+  if (!sees_looks()) notes->note_unwatched("hides its calls of stat(), as under a sanitizer");
   // The transport's OpenSSL reads each node's own settings.
   without_notes([] { OPENSSL_init_ssl(OPENSSL_INIT_LOAD_CONFIG, nullptr); });
   auto* const addresses = new std::vector<std::string>;

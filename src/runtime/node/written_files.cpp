@@ -30,9 +30,7 @@ bool has_change(int descriptor, std::optional<std::uint64_t> name = std::nullopt
   });
 }
 
-// Most calls of close() do not need this much of the stack.
-[[gnu::noinline]] void end_change(const OwnChanges& changes, const OwnChanges::Change& change,
-                                  int descriptor) {
+void end_change(const OwnChanges& changes, const OwnChanges::Change& change, int descriptor) {
   changes.leave_written(change, [&] { return launch::version_of(descriptor); });
   changes.end(change);
 }
