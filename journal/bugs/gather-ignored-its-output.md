@@ -8,4 +8,6 @@
 
 **Test.** `Standstill.AGatherWhoseOutputWouldNotFitLeavesRoomForASlowTask`.
 
+**Wrong first.** The output was added to the room of the producers, which have ended by then, so a gather that just fitted was held. Another reviewing model found it: `Standstill.AGatherWhoseOutputJustFitsIsCompletedWhileATaskPolls`.
+
 **Left**, in `tests/open/test_orders.py`. The first gather of its kind on a machine has no prediction. To assume a large output would make `Standstill.AGatherIsCompletedWhileATaskPolls` wait for hours.

@@ -3,7 +3,8 @@
 **Partly open. Found by** a model testing the core: 2 to 77 of 2,000 sums were wrong on four workers, with no fault.
 
 - **Cause.** Only the frame that had just run was searched for the address. A helper can store it in its caller's frame, and any frame in a heap object.
-- **Fix.** At each await every frame up to the root is searched. A coroutine with over 32 frames keeps its worker unsearched, or a deep recursion would take quadratic time.
+- **Fix.** At each await the nearest 32 callers and the root are searched too. To search all would make a deep recursion quadratic, so a helper can still hide an address in a frame between those.
+- **Wrong first.** A coroutine with over 32 frames kept its worker unsearched. A reviewing model showed twelve such running one after another: `Order.ACoroutineThatAwaitedDeepInItsHelpersMayChangeWorkers`.
 - **Tests.** `await_holding_0`, `_3` and `_100`. Their first form passed without the fix, since a coroutine that awaits its own child seldom moves.
 
 ## Still open: an address that only the heap holds

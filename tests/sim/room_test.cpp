@@ -687,6 +687,59 @@ TEST(Standstill, AGatherIsCompletedWhileATaskPolls) {
   expect_soon_beside_a_poll<gather_parts<make_tiny_values, 110>>(110);
 }
 
+template <std::size_t Bytes>
+Block sum_rows(const std::vector<Block>& /*rows*/) {
+  return filled(Bytes, 1);
+}
+
+template <Word Rows, std::size_t Bytes>
+task<Word> gather_in_turn() {
+  Word sum = 0;
+  for (Word round = 0; round < 2; ++round) {
+    Blocks rows;
+    while (rows.size() < Rows) rows.push_back(spawn<make_row>(pinned_to(0), std::size_t{3000}));
+    const future<Word> word =
+        spawn<first_word>(pinned_to(0), spawn<sum_rows<Bytes>>(pinned_to(0), std::exchange(rows, {})));
+    sum += co_await word;
+  }
+  co_return sum;
+}
+
+template <Word Rows, std::size_t Bytes>
+future<Word> gather_twice(const Arguments& /*unused*/) {
+  return spawn<gather_in_turn<Rows, Bytes>>(pinned_to(0));
+}
+
+TEST(Standstill, AGatherWhoseOutputJustFitsIsCompletedWhileATaskPolls) {
+  const Probes probes =
+      expect_result<beside_a_poll<gather_twice<9000, 2300 * kibibyte>, 1>>(cluster_of(2), 2);
+  EXPECT_LT(probes[Probe::simulated_us], probes[Probe::runs] * (10s / 1us)) << "the gather was held";
+}
+
+task<Word> await_through(Word helpers, future<Word> gate) {
+  if (helpers == 0) co_return co_await gate;
+  co_return co_await await_through(helpers - 1, gate);
+}
+
+task<Word> work_after(const Words& gate) {
+  co_await await_through(40, gate[0]);
+  co_return 1 + take_time(500);
+}
+
+// Only one worker is free while they start.
+future<Word> work_after_deep_awaits(const Arguments& /*unused*/) {
+  const Words gate{spawn<add_up>(Words{spawn<take_time>(Word{100}), spawn<take_time>(Word{100})})};
+  spend(1ms);
+  Words all;
+  while (all.size() < 12) all.push_back(spawn<work_after>(gate));
+  return spawn<add_up>(all);
+}
+
+TEST(Order, ACoroutineThatAwaitedDeepInItsHelpersMayChangeWorkers) {
+  const Probes probes = expect_result<work_after_deep_awaits>(cluster_of(1, 3), 12);
+  EXPECT_LT(probes[Probe::simulated_us], probes[Probe::runs] * (3s / 1us)) << "they ran on one worker";
+}
+
 future<Word> take_steps(Word count, Word left) {
   return left == 0 ? ready(count)
                    : spawn<take_steps>(pinned_to(0), spawn<same>(pinned_to(0), count + 1), left - 1);

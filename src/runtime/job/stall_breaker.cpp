@@ -289,7 +289,9 @@ void StallBreaker::complete_a_gather() {
   const auto deserves = [&](const Task& reader, const Lack& lack) {
     // A value's size leaves out the small values that its futures lead to.
     const std::size_t inputs = lack.bytes / lack.values * reader.input_count;
-    const std::size_t more = lack.bytes + expected_bytes(domain_, reader);
+    // The producers have ended, and given back their own room, before the reader writes.
+    const std::size_t producers = lack.values * Budget::small_task_bytes;
+    const std::size_t more = lack.bytes - producers + std::max(producers, expected_bytes(domain_, reader));
     return inputs >= budget.limit() / 2 && budget.firm() + budget.reserved() + more <= budget.limit();
   };
   std::map<const Task*, Lack> lacks;
