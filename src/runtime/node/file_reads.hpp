@@ -2,6 +2,7 @@
 // launch/read_notes.hpp. Troth's open() and its kin replace the C library's, to see them.
 #pragma once
 
+#include <cstdio>
 #include <optional>
 
 #include "launch/read_notes.hpp"
