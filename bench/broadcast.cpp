@@ -11,7 +11,7 @@
 #include <thread>
 
 #include "memory/heap.hpp"
-#include "runtime/promise/overlay.hpp"
+#include "runtime/domain/overlay.hpp"
 
 namespace {
 

@@ -93,7 +93,7 @@ configure_from() {
   # CMake keeps the compiler that a folder was first given.
   grep -qsF "set(CMAKE_CXX_COMPILER \"$(command -v "$CXX")\")" "$2"/CMakeFiles/*/CMakeCXXCompiler.cmake || options+=(--fresh)
   # The system's libraries may need a newer C library than conda-forge's compilers link with.
-  # Most tests need Debian's packages, so there they are built only for tests/package/check-conda.
+  # Most tests need Debian's packages, so there they are built only for tests/programs/package/check-conda.
   [[ $package_source == conda ]] && options+=(-DCMAKE_IGNORE_PREFIX_PATH='/;/usr;/usr/local' -DBUILD_TESTING="${TROTH_TESTS:-OFF}")
   cmake -G Ninja -S "$1" -B "$2" "${options[@]}" --log-level=WARNING -DCMAKE_CXX_COMPILER_LAUNCHER="$launcher" "${@:3}"
 }

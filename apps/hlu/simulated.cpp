@@ -7,7 +7,7 @@
 #include "hlu/engine.hpp"
 #include "hlu/solver.hpp"
 #include "launch/trace_event.hpp"
-#include "runtime/promise/names.hpp"
+#include "runtime/domain/names.hpp"
 #include "sim/options.hpp"
 #include "sim/simulation.hpp"
 #include "sim/timeline.hpp"

@@ -3,3 +3,4 @@ add_library(troth_catalog STATIC
   etcd_store.cpp etcd_version.cpp file_seat.cpp fork.cpp handover.cpp healer.cpp network.cpp notebook.cpp peers.cpp
   ports.cpp replica.cpp router.cpp scrubber.cpp service.cpp site_catalog.cpp steward.cpp table.cpp)
 target_link_libraries(troth_catalog PUBLIC troth_control)
+troth_batch(troth_catalog)

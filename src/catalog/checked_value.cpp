@@ -8,7 +8,7 @@ namespace {
 
 // It is at both ends, so that damage to one does not make the value look bare.
 constexpr std::string_view mark = "\x01troth\x01";
-constexpr std::size_t checksum_digits = 16;
+constexpr std::size_t value_checksum_digits = 16;
 
 }  // namespace
 
@@ -20,7 +20,7 @@ std::string add_checksum(const std::string& key, const std::string& value) {
 
 std::optional<std::string> strip_checksum(const std::string& key, std::string stored, bool may_be_bare) {
   if (may_be_bare && !stored.starts_with(mark) && !stored.ends_with(mark)) return stored;
-  constexpr std::size_t added = 2 * mark.size() + checksum_digits;
+  constexpr std::size_t added = 2 * mark.size() + value_checksum_digits;
   if (stored.size() < added) return std::nullopt;
   std::string value = stored.substr(mark.size(), stored.size() - added);
   if (add_checksum(key, value) != stored) return std::nullopt;

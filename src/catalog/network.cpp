@@ -17,7 +17,6 @@ namespace http = boost::beast::http;
 using keeper::Connection;
 using keeper::Json;
 using keeper::NetworkError;
-using keeper::now;
 using namespace std::chrono_literals;
 
 constexpr std::uint64_t max_body_bytes = std::uint64_t{1} << 30U;
@@ -28,7 +27,7 @@ constexpr auto grace = 5s;  // by which a connection outlives its caller's patie
 constexpr auto rest_time = 20ms;
 
 keeper::Timeout time_until(Instant deadline) {
-  return std::max(std::chrono::ceil<keeper::Timeout>(deadline - now()), 1ms);
+  return std::max(std::chrono::ceil<keeper::Timeout>(deadline - keeper::now()), 1ms);
 }
 
 // Returns whether the connection can take another request.
@@ -96,7 +95,7 @@ Reply Network::exchange(const Request& request, Instant deadline,
     std::unique_ptr<Connection> connection = caller_.connect(request.endpoint, time_until(deadline), grace);
     connection->set_timeout(time_until(request.may_finish_late ? deadline + grace : deadline));
     bool reusable = true;
-    reply.maybe_delivered = now() < deadline && may_send();
+    reply.maybe_delivered = keeper::now() < deadline && may_send();
     if (!reply.maybe_delivered) {
       reply.body = "the connection came too late";
     } else if (request.verb.starts_with('/')) {
@@ -152,8 +151,8 @@ Reply Network::call(Request request, Instant deadline) {
 }
 
 bool Network::rest(Instant deadline) const {
-  std::this_thread::sleep_until(std::min(deadline, now() + rest_time));
-  return !stopped_ && now() < deadline;
+  std::this_thread::sleep_until(std::min(deadline, keeper::now() + rest_time));
+  return !stopped_ && keeper::now() < deadline;
 }
 
 void Network::stop() {

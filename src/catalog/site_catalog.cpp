@@ -13,7 +13,7 @@ namespace {
 
 constexpr std::string_view progress_prefix = "progress/";
 constexpr std::string_view no_answer = "the site's etcd does not answer: ";
-constexpr Duration override_limit = 2s;
+constexpr Duration site_override_limit = 2s;
 constexpr Duration write_back_limit = 30s;  // for each step
 constexpr Duration version_limit = 300ms;   // which an endpoint that is silent costs once
 constexpr Duration unfit_pause = 200ms;
@@ -305,7 +305,7 @@ std::string SiteCatalog::problem() const {
 
 std::string SiteCatalog::give_up_on(const std::vector<std::string>& lost, bool force) {
   if (std::ranges::find_first_of(lost, options_.site_etcd.endpoints) == lost.end()) return "";
-  const Instant deadline = now() + override_limit;
+  const Instant deadline = now() + site_override_limit;
   const Progress known = known_marks();
   const std::optional<Progress> progress = read_progress(deadline);
   if (!progress || !has_lost_writes(*progress, known)) return "";

@@ -3,7 +3,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "cli/local_cluster.hpp"
+#include "cli/launch/local_cluster.hpp"
 #include "cli/submission.hpp"
 
 namespace troth::cli {

@@ -8,8 +8,8 @@
 #include <regex>
 #include <sstream>
 
+#include "cli/launch/standard_input.hpp"
 #include "cli/output.hpp"
-#include "cli/standard_input.hpp"
 #include "keeper/coordinator/stored_job.hpp"
 #include "keeper/membership/identity.hpp"
 #include "keeper/store/blob_store.hpp"

@@ -1,8 +1,8 @@
-file(GLOB sources CONFIGURE_DEPENDS */*.cpp)
+file(GLOB sources CONFIGURE_DEPENDS */*.cpp guest/on_demand/*.cpp)
 
 # A task's path through these is compiled as one piece, so that it can be inlined.
-set(task_path promise/dataflow promise/image promise/names promise/thread_context task/calls task/effects
-              task/frames task/run_queue task/scheduler task/worker)
+set(task_path promise/dataflow promise/image domain/names domain/thread_context task/calls task/effects
+              task/frames domain/run_queue domain/scheduler task/worker)
 list(TRANSFORM task_path REPLACE ".+" "${CMAKE_CURRENT_SOURCE_DIR}/\\0.cpp")
 list(REMOVE_ITEM sources ${task_path})
 add_library(troth_task_path OBJECT ${task_path})
@@ -18,11 +18,13 @@ endif()
 add_library(troth_start STATIC start.cpp)
 add_library(troth STATIC ${sources} $<TARGET_OBJECTS:troth_task_path>)
 add_library(troth::troth ALIAS troth)
+# A program takes from guest/ only the objects that it needs, and crash.cpp has its own options.
+troth_batch(troth EXCEPT /guest/|/crash.cpp)
 target_include_directories(troth PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_link_libraries(troth PUBLIC troth_flags PRIVATE troth_start troth_rma troth_memory)
 # The fortified headers define open() themselves.
-set_source_files_properties(node/file_reads.cpp PROPERTIES COMPILE_OPTIONS -Wp,-U_FORTIFY_SOURCE)
-# See node/own_threads.cpp, node/wrapped_calls.cpp and start.cpp.
+set_source_files_properties(guest/file_reads.cpp PROPERTIES COMPILE_OPTIONS -Wp,-U_FORTIFY_SOURCE)
+# See guest/own_threads.cpp, guest/wrapped_calls.cpp and start.cpp.
 set(wrapped pthread_create _ZNSt8ios_base15sync_with_stdioEb __libc_start_main)
 list(TRANSFORM wrapped PREPEND -Wl,--wrap=)
 target_link_options(troth INTERFACE ${wrapped} -Wl,--undefined=__wrap_pthread_create
@@ -34,6 +36,6 @@ target_link_options(troth INTERFACE
 target_link_options(troth INTERFACE -Wl,--eh-frame-hdr)
 if(TROTH_BACKTRACES)
   target_link_libraries(troth PRIVATE ${TROTH_BACKTRACE_LIBRARY})
-  set_source_files_properties(node/crash.cpp PROPERTIES COMPILE_OPTIONS -idirafter${TROTH_BACKTRACE_HEADERS}
+  set_source_files_properties(inspect/crash.cpp PROPERTIES COMPILE_OPTIONS -idirafter${TROTH_BACKTRACE_HEADERS}
                                                         COMPILE_DEFINITIONS TROTH_BACKTRACES)
 endif()

@@ -7,7 +7,7 @@
 #include <initializer_list>
 
 #include "base/clock.hpp"
-#include "runtime/promise/names.hpp"
+#include "runtime/domain/names.hpp"
 
 namespace troth::sim {
 

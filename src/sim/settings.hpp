@@ -6,7 +6,7 @@
 #include <string_view>
 
 #include "launch/trace.hpp"
-#include "runtime/promise/topology.hpp"
+#include "runtime/domain/topology.hpp"
 #include "sim/dice.hpp"
 #include "sim/stalls.hpp"
 

@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "runtime/promise/disk.hpp"
+#include "runtime/domain/disk.hpp"
 #include "sim/settings.hpp"
 
 namespace troth::sim {

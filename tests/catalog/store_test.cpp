@@ -2,7 +2,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "../security/scratch_folder.hpp"
+#include "../unit/security/scratch_folder.hpp"
 #include "catalog/child_process.hpp"
 #include "catalog/ports.hpp"
 #include "catalog/service.hpp"

@@ -2,7 +2,7 @@
 #include <xxhash.h>
 
 #include "base/require.hpp"
-#include "runtime/job/archive.hpp"
+#include "runtime/checkpoint/archive.hpp"
 
 namespace troth::runtime {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <fstream>
 
-#include "../security/scratch_folder.hpp"
+#include "../unit/security/scratch_folder.hpp"
 #include "base/require.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {

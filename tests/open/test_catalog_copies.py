@@ -6,7 +6,7 @@ import sys
 
 from harness import eventually
 
-sys.path.append(str(pathlib.Path(__file__).resolve().parents[1] / "keepers"))
+sys.path.append(str(pathlib.Path(__file__).resolve().parents[1] / "cluster/keepers"))
 
 from test_founding import KeeperCase  # noqa: E402
 

@@ -3,7 +3,7 @@
 import pathlib
 import sys
 
-sys.path.append(str(pathlib.Path(__file__).resolve().parents[1] / "dashboard"))
+sys.path.append(str(pathlib.Path(__file__).resolve().parents[1] / "cluster/dashboard"))
 
 from watching import WatchingTest, get, impostor, reserved_port  # noqa: E402
 

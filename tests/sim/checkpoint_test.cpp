@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "runtime/promise/record_file.hpp"
+#include "runtime/store/record_file.hpp"
 #include "scenario.hpp"
 
 namespace troth::sim {

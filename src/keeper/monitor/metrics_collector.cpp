@@ -12,12 +12,12 @@ namespace {
 constexpr Timeout survey_patience = 800ms;
 constexpr Duration sight_lifetime = 500ms;
 // Relays pass on more than is shown, since a promise can be hot everywhere and hottest nowhere.
-constexpr std::size_t relayed_promises = 32;
+constexpr std::size_t relayed_hot_promises = 32;
 constexpr std::size_t shown_promises = 8;
-constexpr std::size_t max_text_bytes = 400;
+constexpr std::size_t max_relayed_text_bytes = 400;
 
 std::string clipped(const std::string& text) {
-  return text.size() <= max_text_bytes ? text : text.substr(0, max_text_bytes) + "...";
+  return text.size() <= max_relayed_text_bytes ? text : text.substr(0, max_relayed_text_bytes) + "...";
 }
 
 Json only(const Json& object, std::initializer_list<const char*> keys) {
@@ -45,7 +45,7 @@ MetricsCollector::MetricsCollector(Loop& loop, Tree& tree, const Supervisor& sup
     : tree_(tree),
       query_(loop, tree, "activity",
              {.answer = [&](const Json&, Timeout, const auto& then) { then(supervisor.activity()); },
-              .close = [](Activity& sum, const auto&) { sum.keep_hottest(relayed_promises); }}),
+              .close = [](Activity& sum, const auto&) { sum.keep_hottest(relayed_hot_promises); }}),
       elders_(loop, tree, "history",
               {.answer = [this](const Json& asked, Timeout,
                                 const auto& then) { then(event_log_.before(asked.at(0), asked.at(1))); },

@@ -1,7 +1,7 @@
 // Looks at a domain's memory at every tick, on behalf of the small allocations, which do not ask the budget.
 #pragma once
 
-#include "runtime/promise/thread_context.hpp"
+#include "runtime/domain/thread_context.hpp"
 
 namespace troth::runtime {
 

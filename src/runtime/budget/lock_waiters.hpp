@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "runtime/task/scheduler.hpp"
+#include "runtime/domain/scheduler.hpp"
 
 namespace troth::runtime {
 

@@ -1,7 +1,7 @@
 // A worker's dealings with the budget: what its task is expected to need, and what it has reserved.
 #pragma once
 
-#include "runtime/promise/thread_context.hpp"
+#include "runtime/domain/thread_context.hpp"
 
 namespace troth::runtime {
 

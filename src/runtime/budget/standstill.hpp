@@ -7,7 +7,7 @@
 // little of it before the last step, after which the job is taken for quiet.
 #pragma once
 
-#include "runtime/promise/domain.hpp"
+#include "runtime/domain/domain.hpp"
 
 namespace troth::runtime {
 

@@ -8,11 +8,11 @@
 #include <vector>
 
 #include "base/clock.hpp"
+#include "runtime/domain/bytes.hpp"
+#include "runtime/domain/cell.hpp"
+#include "runtime/domain/service.hpp"
+#include "runtime/domain/topology.hpp"
 #include "runtime/job/opened_libraries.hpp"
-#include "runtime/promise/bytes.hpp"
-#include "runtime/promise/cell.hpp"
-#include "runtime/promise/service.hpp"
-#include "runtime/promise/topology.hpp"
 #include "troth/job.hpp"
 
 namespace troth::runtime {
@@ -46,7 +46,7 @@ struct Totals {
   Duration network{};  // of workers: moving data between tasks, or idle while it was on its way to them
   Duration run{};      // from when this attempt could run tasks
   UnreadErrors unread_errors;
-  std::vector<std::uint64_t> profile;  // see task/profile.hpp
+  std::vector<std::uint64_t> profile;  // see domain/profile.hpp
   RemoteOperations operations;
 };
 

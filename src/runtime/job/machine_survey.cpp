@@ -8,7 +8,6 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr auto relaxed = std::memory_order_relaxed;
 constexpr milliseconds shortest_interval{200};
 // Larger clusters are surveyed less often, so that domain 0 reads no more reports a second.
 constexpr milliseconds interval_each_domain{1};

@@ -5,7 +5,7 @@
 #include <map>
 #include <string>
 
-#include "runtime/promise/bytes.hpp"
+#include "runtime/domain/bytes.hpp"
 
 namespace troth::runtime {
 

@@ -3,8 +3,8 @@
 #include <bit>
 #include <ranges>
 
+#include "runtime/domain/error_ledger.hpp"
 #include "runtime/promise/directory.hpp"
-#include "runtime/task/error_ledger.hpp"
 
 namespace troth::runtime {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <bit>
 
-#include "runtime/promise/overlay.hpp"
+#include "runtime/domain/overlay.hpp"
 
 namespace troth::runtime {
 namespace {

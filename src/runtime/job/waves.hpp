@@ -25,11 +25,11 @@ enum class Inquiry : std::uint8_t {
   demand,
   offer,
   force,
-  // A checkpoint: job/checkpointer.hpp.
+  // A checkpoint: checkpoint/checkpointer.hpp.
   arm,
   drain,
   save,
-  // A restore: job/restorer.hpp.
+  // A restore: checkpoint/restorer.hpp.
   spaces,
   claim,
   claimed,

@@ -5,9 +5,9 @@
 
 #include "runtime/budget/budget_watch.hpp"
 #include "runtime/budget/credit.hpp"
-#include "runtime/job/checkpointer.hpp"
+#include "runtime/checkpoint/checkpointer.hpp"
+#include "runtime/checkpoint/restorer.hpp"
 #include "runtime/job/machine_survey.hpp"
-#include "runtime/job/restorer.hpp"
 #include "runtime/job/supervisor.hpp"
 #include "runtime/node/poller.hpp"
 

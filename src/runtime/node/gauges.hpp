@@ -1,8 +1,8 @@
 // What an agent measures for those who study a job: the time lost to the network, and the skew of clocks.
 #pragma once
 
+#include "runtime/domain/overlay.hpp"
 #include "runtime/promise/messenger.hpp"
-#include "runtime/promise/overlay.hpp"
 
 namespace troth::runtime {
 

@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include "runtime/promise/publisher.hpp"
+#include "runtime/promise/shipping.hpp"
 #include "runtime/task/fetch_ahead.hpp"
 #include "runtime/task/offers.hpp"
-#include "runtime/task/shipping.hpp"
 
 namespace troth::runtime {
 namespace {

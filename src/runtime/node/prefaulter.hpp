@@ -9,8 +9,8 @@
 
 #include <array>
 
+#include "runtime/domain/domain.hpp"
 #include "runtime/node/background_work.hpp"
-#include "runtime/promise/domain.hpp"
 
 namespace troth::runtime {
 

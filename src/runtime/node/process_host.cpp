@@ -15,10 +15,10 @@
 #include "launch/file_names.hpp"
 #include "launch/result_room.hpp"
 #include "runtime/budget/lock_waiters.hpp"
-#include "runtime/node/crash.hpp"
-#include "runtime/node/libraries.hpp"
-#include "runtime/node/memory_census.hpp"
-#include "runtime/node/output_files.hpp"
+#include "runtime/guest/libraries.hpp"
+#include "runtime/inspect/crash.hpp"
+#include "runtime/inspect/memory_census.hpp"
+#include "runtime/inspect/output_files.hpp"
 
 namespace troth::runtime {
 namespace {

@@ -5,13 +5,13 @@
 #include <thread>
 
 #include "launch/launch.hpp"
+#include "runtime/guest/library_census.hpp"
+#include "runtime/inspect/inspector.hpp"
 #include "runtime/node/background_work.hpp"
 #include "runtime/node/helper_threads.hpp"
-#include "runtime/node/inspector.hpp"
-#include "runtime/node/library_census.hpp"
-#include "runtime/node/local_disk.hpp"
 #include "runtime/node/result_files.hpp"
 #include "runtime/node/threads.hpp"
+#include "runtime/store/local_disk.hpp"
 
 namespace troth::runtime {
 

@@ -8,7 +8,7 @@
 #include <nlohmann/json.hpp>
 #include <vector>
 
-#include "runtime/promise/bytes.hpp"
+#include "runtime/domain/bytes.hpp"
 
 namespace troth::runtime {
 

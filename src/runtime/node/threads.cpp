@@ -8,8 +8,8 @@
 
 #include <system_error>
 
-#include "runtime/node/crash.hpp"
-#include "runtime/node/libraries.hpp"
+#include "runtime/guest/libraries.hpp"
+#include "runtime/inspect/crash.hpp"
 #include "runtime/node/prefaulter.hpp"
 #include "runtime/node/spin_brake.hpp"
 #include "runtime/node/standby.hpp"

@@ -190,4 +190,13 @@ void CopyCache::make_room(std::size_t bytes) {
   }
 }
 
+// Outlet leaves this to its layer above, since room is made by evicting copies.
+std::byte* Outlet::take_buffer(std::size_t size, Need need) {
+  CopyCache(context_).make_room(size);
+  // What has come is not evictable until it has been handled, and any number of peers may be sending.
+  if (need == Need::optional && !context_.domain().budget.has_room_for_arrival(size)) return nullptr;
+  void* const memory = allocate(sizeof(Block) + size);
+  return memory != nullptr ? (new (memory) Block{.size = size})->data() : nullptr;
+}
+
 }  // namespace troth::runtime

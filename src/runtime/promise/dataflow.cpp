@@ -5,7 +5,7 @@
 #include "runtime/promise/copy_cache.hpp"
 #include "runtime/promise/exchange.hpp"
 #include "runtime/promise/publisher.hpp"
-#include "runtime/task/shipping.hpp"
+#include "runtime/promise/shipping.hpp"
 
 namespace troth::runtime {
 namespace {

@@ -1,7 +1,7 @@
 // Joins tasks to promises inside a domain: waiting, setting and waking. Each WorkerState's thread has one.
 #pragma once
 
-#include "runtime/promise/thread_context.hpp"
+#include "runtime/domain/thread_context.hpp"
 
 namespace troth::runtime {
 

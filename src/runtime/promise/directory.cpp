@@ -371,4 +371,7 @@ void Directory::clear() {
   }
 }
 
+// ThreadContext leaves this to its layer above, which alone knows the peers' handles.
+void ThreadContext::drop_linked(Cell& cell) { Directory(*this).on_dropped(cell); }
+
 }  // namespace troth::runtime

@@ -10,8 +10,8 @@
 #include <functional>
 #include <mutex>
 
+#include "runtime/domain/names.hpp"
 #include "runtime/promise/image.hpp"
-#include "runtime/promise/names.hpp"
 
 namespace troth::runtime {
 

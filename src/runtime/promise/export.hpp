@@ -17,6 +17,7 @@ struct Export {
   std::size_t allocated_bytes = 0;
   rma::Source source;  // last, since its bytes and pieces follow it
 };
+static_assert(offsetof(Export, source) == export_source_offset);
 
 // Delivers a head that this thread has written, with the bulk of `parcel`, which may be null. Neither need
 // outlast the call. A large bulk stays here, in a window of its own, and the notice's first word says where.

@@ -8,8 +8,8 @@
 #include <map>
 #include <optional>
 
-#include "runtime/promise/names.hpp"
-#include "runtime/promise/topology.hpp"
+#include "runtime/domain/names.hpp"
+#include "runtime/domain/topology.hpp"
 
 namespace troth::runtime {
 

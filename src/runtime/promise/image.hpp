@@ -6,8 +6,8 @@
 
 #include <functional>
 
-#include "runtime/promise/bytes.hpp"
-#include "runtime/promise/thread_context.hpp"
+#include "runtime/domain/bytes.hpp"
+#include "runtime/domain/thread_context.hpp"
 
 namespace troth::runtime {
 

@@ -7,7 +7,7 @@
 
 #include <deque>
 
-#include "runtime/promise/thread_context.hpp"
+#include "runtime/domain/thread_context.hpp"
 
 namespace troth::runtime {
 

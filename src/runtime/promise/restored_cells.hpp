@@ -6,8 +6,8 @@
 
 #include <functional>
 
+#include "runtime/domain/thread_context.hpp"
 #include "runtime/promise/homes.hpp"
-#include "runtime/promise/thread_context.hpp"
 
 namespace troth::runtime {
 

@@ -1,7 +1,7 @@
 #include "runtime/task/balancer.hpp"
 
+#include "runtime/promise/shipping.hpp"
 #include "runtime/task/cut.hpp"
-#include "runtime/task/shipping.hpp"
 #include "runtime/task/steal_policy.hpp"
 
 namespace troth::runtime {

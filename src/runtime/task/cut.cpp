@@ -1,6 +1,6 @@
 #include "runtime/task/cut.hpp"
 
-#include "runtime/task/spill.hpp"
+#include "runtime/store/spill.hpp"
 
 namespace troth::runtime {
 namespace {

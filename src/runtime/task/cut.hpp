@@ -7,7 +7,7 @@
 // has drained everywhere, so what it finds, with those records, is exactly the cut.
 #pragma once
 
-#include "runtime/promise/saved_image.hpp"
+#include "runtime/store/saved_image.hpp"
 
 namespace troth::runtime {
 

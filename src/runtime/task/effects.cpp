@@ -1,5 +1,5 @@
 // What a running task does through its worker: spawn, make and set promises, and return.
-#include "runtime/promise/names.hpp"
+#include "runtime/domain/names.hpp"
 #include "runtime/task/fetch_ahead.hpp"
 #include "runtime/task/worker.hpp"
 

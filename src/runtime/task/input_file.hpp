@@ -4,7 +4,7 @@
 #include <span>
 #include <string>
 
-#include "runtime/promise/domain.hpp"
+#include "runtime/domain/domain.hpp"
 
 namespace troth::runtime {
 

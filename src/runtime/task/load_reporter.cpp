@@ -6,8 +6,7 @@ namespace {
 using std::chrono::microseconds;
 using std::chrono::milliseconds;
 
-constexpr auto relaxed = std::memory_order_relaxed;
-constexpr milliseconds look_interval{1};
+constexpr milliseconds load_look_interval{1};
 constexpr milliseconds report_interval{100};
 constexpr milliseconds least_grain{2};
 constexpr milliseconds most_grain{1000};
@@ -30,7 +29,7 @@ void LoadReporter::read_standing(Message& message) {
 
 void LoadReporter::tend(Instant now) {
   if (now < next_look_) return;
-  next_look_ = now + look_interval;
+  next_look_ = now + load_look_interval;
   measure_network(now);
   own_.short_of_memory = domain_.budget.used() > domain_.budget.tight() ? 1 : 0;
   if (now >= last_report_ + report_interval) report(now);

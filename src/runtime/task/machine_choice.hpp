@@ -13,7 +13,7 @@
 #include <span>
 #include <vector>
 
-#include "runtime/task/place_share.hpp"
+#include "runtime/domain/place_share.hpp"
 
 namespace troth::runtime {
 

@@ -6,8 +6,8 @@
 
 #include <vector>
 
-#include "runtime/promise/domain.hpp"
-#include "runtime/task/profile.hpp"
+#include "runtime/domain/domain.hpp"
+#include "runtime/domain/profile.hpp"
 
 namespace troth::runtime {
 

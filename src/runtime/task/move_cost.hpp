@@ -3,7 +3,7 @@
 
 #include <bit>
 
-#include "runtime/promise/domain.hpp"
+#include "runtime/domain/domain.hpp"
 
 namespace troth::runtime {
 

@@ -2,7 +2,7 @@
 
 #include "rma/source.hpp"
 #include "runtime/promise/publisher.hpp"
-#include "runtime/task/shipping.hpp"
+#include "runtime/promise/shipping.hpp"
 
 namespace troth::runtime {
 namespace {

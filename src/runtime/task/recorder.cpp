@@ -5,7 +5,7 @@
 #include <bit>
 #include <ranges>
 
-#include "runtime/promise/names.hpp"
+#include "runtime/domain/names.hpp"
 
 namespace troth::runtime {
 namespace {

@@ -1,7 +1,7 @@
 // Writes the history of the coroutine that a worker is running, or plays a saved one back to it.
 #pragma once
 
-#include "runtime/task/spill.hpp"
+#include "runtime/store/spill.hpp"
 
 namespace troth::runtime {
 

@@ -1,14 +1,12 @@
 #include "runtime/task/steal_policy.hpp"
 
-#include "runtime/promise/names.hpp"
+#include "runtime/domain/names.hpp"
 #include "runtime/task/move_cost.hpp"
 
 namespace troth::runtime {
 namespace {
 
 using std::chrono::microseconds;
-
-constexpr auto relaxed = std::memory_order_relaxed;
 
 // The CPU for one message in a batch. A lone one costs about as much as `lone_message_bytes`.
 constexpr microseconds message_time{1};

@@ -5,7 +5,7 @@
 // with its own thieves, so one loop's tasks reach every domain in a logarithmic number of steps.
 #pragma once
 
-#include "runtime/promise/domain.hpp"
+#include "runtime/domain/domain.hpp"
 
 namespace troth::runtime {
 

@@ -9,7 +9,7 @@
 #include <filesystem>
 #include <set>
 
-#include "runtime/promise/names.hpp"
+#include "runtime/domain/names.hpp"
 
 namespace troth::runtime {
 namespace {

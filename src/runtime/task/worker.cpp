@@ -2,7 +2,7 @@
 #include "runtime/task/worker.hpp"
 
 #include "runtime/budget/lock_waiters.hpp"
-#include "runtime/promise/names.hpp"
+#include "runtime/domain/names.hpp"
 #include "runtime/task/cut.hpp"
 #include "runtime/task/frames.hpp"
 

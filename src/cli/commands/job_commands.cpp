@@ -1,0 +1,211 @@
+// submit, wait, result, logs, cancel, why, trace, jobs and delete.
+#include <fmt/format.h>
+
+#include "cli/commands/logs.hpp"
+#include "cli/options.hpp"
+#include "cli/output.hpp"
+#include "cli/stored_results.hpp"
+#include "cli/trace/trace.hpp"
+#include "cli/trace/why.hpp"
+#include "control/unfinished_files.hpp"
+#include "keeper/coordinator/lives.hpp"
+
+namespace troth::cli {
+
+namespace {
+
+// A service manager may have only just started the keepers again.
+constexpr Duration keeper_start_time = std::chrono::seconds(10);
+
+struct JobCommandOptions {
+  ClusterAddress where;
+  std::string job;
+  JobOptions submission;
+  bool json = false;
+  double timeout = 0;
+  fs::path out;
+  TraceFilter filter;
+  Names jobs;
+  bool all = false;
+};
+
+Json summary_of(Client& client, const std::string& job) {
+  return client.call("wait", {{"job", job}, {"current", true}});
+}
+
+void run_submit(const JobCommandOptions& options) {
+  const Parcel parcel = wrap(options.submission);
+  Client client = options.where.connect();
+  submit(client, parcel, to_duration(options.timeout > 0 ? options.timeout : 60));
+  fmt::print("{}\n", parcel.submission.id);
+}
+
+void run_wait(const JobCommandOptions& options) {
+  Client client = options.where.connect();
+  const auto patience = options.timeout > 0 ? std::optional(to_duration(options.timeout)) : std::nullopt;
+  client.allow_to_start(std::min(patience.value_or(keeper_start_time), keeper_start_time));
+  throw Exit{print_outcome(await_job(client, options.job, patience), options.json)};
+}
+
+// From the cluster, or if that has stopped or gone, from the folders that its keepers left.
+keeper::Unpacked obtain_result(const JobCommandOptions& options, const fs::path& out) {
+  std::optional<Client> client;
+  try {
+    client.emplace(options.where.connect());
+    return fetch_result(*client, options.job, out);
+  } catch (const std::runtime_error& error) {
+    if (client && client->has_answered()) throw;
+    const fs::path& dir = options.where.dir;
+    if (dynamic_cast<const NotRunning*>(&error) != nullptr ||
+        !security::Credentials::exist_in(dir / keeper::credentials_folder)) {
+      if (auto stored = read_stored_result(dir, options.job, out)) return std::move(*stored);
+    } else if (const std::optional<fs::path> kept = folder_with_result(dir, options.job)) {
+      throw std::runtime_error(
+          fmt::format("{}. The cluster may be running, and have deleted job {} since this folder last heard. "
+                      "If it has stopped, give --dir {}",
+                      error.what(), options.job, kept->string()));
+    }
+    throw;
+  }
+}
+
+void run_result(const JobCommandOptions& options) {
+  const keeper::Unpacked result = obtain_result(options, options.out.empty() ? "." : options.out);
+  print_text(result.text);
+  for (const fs::path& file : result.files) remark("wrote {}\n", file.string());
+}
+
+void run_logs(const JobCommandOptions& options) {
+  Client client = options.where.connect();
+  print_logs(client, options.job, stdout, options.filter.nodes);
+}
+
+// The coordinator tells every machine too, or releases the files, in its own time. Returns the failures.
+// A stopped cluster knows only what some folder has noted, so it throws if none has.
+std::map<std::string, std::string> tell_machines(Client& client, const keeper::Deletions& deleted) {
+  using namespace std::chrono_literals;
+  for (const Instant deadline = keeper::now() + 10s;; std::this_thread::sleep_for(200ms)) {
+    const Json machines = client.call("status", {{"jobs", false}}).at("machines");
+    auto failures = client.for_each_machine(machines, [&](const std::string&, keeper::Connection& keeper) {
+      keeper.call("note_deletions", {{"deleted", deleted}});
+    });
+    if (failures.size() < machines.size() || failures.empty()) return failures;
+    if (keeper::now() > deadline) {
+      throw std::runtime_error(
+          fmt::format("the catalog has the change, but no machine has noted it in its folder ({}: {})",
+                      failures.begin()->first, failures.begin()->second));
+    }
+  }
+}
+
+void run_cancel(const JobCommandOptions& options) {
+  Client client = options.where.connect();
+  Json job = summary_of(client, options.job);
+  const Json request{{"job", options.job}, {"life", job.value("life", "")}};
+  for (const Instant deadline = keeper::now() + std::chrono::seconds(30);
+       !keeper::has_ended(job.at("state"));) {
+    job = client.call("cancel", request);
+    if (keeper::now() > deadline)
+      throw std::runtime_error("the job is not yet cancelled: " + describe_progress(job));
+  }
+  // A stopped cluster would give out a result that was still being copied.
+  if (job.contains("discarded_result"))
+    tell_machines(client, {.old_results = {job["discarded_result"].get<std::string>()}});
+  if (const std::string state = job.at("state"); state != "cancelled")
+    remark("troth: job {} had already ended as {}\n", options.job, state);
+}
+
+void run_why(const JobCommandOptions& options) {
+  Client client = options.where.connect();
+  explain_job(client, options.job);
+}
+
+void run_trace(const JobCommandOptions& options) {
+  Client client = options.where.connect();
+  print_text(write_trace(client, summary_of(client, options.job), options.filter, options.out));
+}
+
+void run_jobs(const JobCommandOptions& options) {
+  Client client = options.where.connect();
+  const Json status = status_with_jobs(client, std::chrono::seconds(30), options.json);
+  if (status.contains("again")) throw std::runtime_error(status["again"].get<std::string>());
+  if (const std::string problem = status.value("problem", ""); !problem.empty())
+    remark("troth: this list may be out of date, since {}\n", problem);
+  (options.json ? print_json : print_jobs)(status.at("jobs"));
+}
+
+void run_delete(const JobCommandOptions& options) {
+  if (options.jobs.empty() && !options.all) throw CLI::RequiredError("a job or --all");
+  Client client = options.where.connect();
+  const Json lives =
+      client.call("lives", options.all ? Json::object() : Json{{"jobs", options.jobs}}).at("lives");
+  keeper::Deletions deleted;
+  for (const Json& each : lives) {
+    client.call("delete", each);
+    deleted.add(each.at("job"), each.at("life"), each.at("result"));
+  }
+  for (const auto& [machine, failure] : tell_machines(client, deleted))
+    remark("troth: logs remain on {} for now: {}\n", machine, failure);
+}
+
+}  // namespace
+
+void add_job_commands(CLI::App& app) {
+  const auto options = std::make_shared<JobCommandOptions>();
+  const auto add = [&](const char* name, const char* help, void (*run)(const JobCommandOptions&)) {
+    CLI::App* command = app.add_subcommand(name, help);
+    add_address_options(*command, options->where);
+    return command->callback([options, run] {
+      keeper::remove_unfinished_files_on_signals();
+      run(*options);
+    });
+  };
+  const auto add_for_job = [&](const char* name, const char* help, void (*run)(const JobCommandOptions&)) {
+    CLI::App* command = add(name, help, run);
+    command->add_option("job", options->job, "The id that submit printed")->required();
+    return command;
+  };
+
+  CLI::App* command = add("submit", "Submit a job, and print its id once it is durable", run_submit);
+  command->add_option("--machines", options->submission.machines, "Use only this many, beside other jobs")
+      ->check(CLI::PositiveNumber);
+  command->add_option("--id", options->submission.id,
+                      "The job's id; submitting the same job again then gives one job");
+  command->add_option("--timeout", options->timeout, "Seconds to wait for the cluster to accept it (60)");
+  add_job_options(*command, options->submission);
+
+  command = add_for_job("wait", "Wait for a job to end; succeeds only if it is done", run_wait);
+  command->add_flag("--json", options->json, "Print one JSON object");
+  command->add_option("--timeout", options->timeout, "Seconds after which to stop waiting");
+
+  add_for_job("result", "Print a job's result and write its files", run_result)
+      ->add_option("--out", options->out, "The folder for the files; the default is the current one");
+  const auto add_nodes = [&](CLI::App* to) {
+    to->add_option("--node", options->filter.nodes, "Only these nodes")
+        ->delimiter(',')
+        ->allow_extra_args(false);
+  };
+  add_nodes(add_for_job("logs", "Print what a job's tasks wrote", run_logs));
+  add_for_job("cancel", "End a job", run_cancel);
+  add_for_job("why", "Explain what a job is waiting for", run_why);
+
+  command = add_for_job("trace", "Write a job's trace, for Perfetto", run_trace);
+  command->add_option("--out", options->out, "The file; the default is JOB.trace.json");
+  add_nodes(command);
+  command->add_option("--from", options->filter.from_seconds, "Only from this second after submission");
+  command->add_option("--to", options->filter.to_seconds, "Only until this second");
+  command->add_option("--attempt", options->filter.attempt, "The default is the last")
+      ->check(CLI::PositiveNumber);
+  command
+      ->add_option("--max-tasks", options->filter.most_tasks, "Beyond this, only the critical path (1000000)")
+      ->check(CLI::Range(std::size_t{100}, std::size_t{1} << 32));
+
+  add("jobs", "List jobs, old ones included", run_jobs)
+      ->add_flag("--json", options->json, "Print one JSON array");
+
+  command = add("delete", "Delete ended jobs, with their results and logs", run_delete);
+  CLI::Option* all = command->add_flag("--all", options->all, "Every job that has ended");
+  command->add_option("jobs", options->jobs, "Their ids")->excludes(all);
+}
+
+}  // namespace troth::cli

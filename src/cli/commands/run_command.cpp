@@ -1,0 +1,182 @@
+// run: a cluster that lasts for one job.
+#include <fmt/format.h>
+
+#include "cli/commands/checkup.hpp"
+#include "cli/commands/logs.hpp"
+#include "cli/launch/job_folder.hpp"
+#include "cli/launch/lease.hpp"
+#include "cli/launch/lost_machines.hpp"
+#include "cli/launch/remote_cluster.hpp"
+#include "cli/launch/resume.hpp"
+#include "cli/launch/slurm.hpp"
+#include "cli/launch/standard_input.hpp"
+#include "cli/options.hpp"
+#include "cli/output.hpp"
+#include "cli/trace/trace.hpp"
+#include "control/unfinished_files.hpp"
+
+namespace troth::cli {
+
+namespace {
+
+struct RunOptions {
+  ClusterOptions cluster;
+  JobOptions job;
+  bool json = false;
+  bool no_slurm = false;
+  fs::path out;
+};
+
+// Returns false if it failed. One step's failure must not cost the user what the others give.
+bool try_to(const std::function<void()>& step) {
+  try {
+    step();
+    return true;
+  } catch (const std::exception& error) {
+    remark("troth: {}\n", error.what());
+    return false;
+  }
+}
+
+// `job_folder` is empty except under Slurm, where the tasks' output has been printed already.
+int report(const RunOptions& options, Client& client, const Json& job, const fs::path& job_folder) {
+  keeper::remove_unfinished_files_on_signals();
+  const std::string id = job.at("id");
+  const fs::path out = options.out.empty() ? "." : options.out;
+  if (job_folder.empty()) try_to([&] { print_logs(client, id, stderr); });
+  const bool written = try_to([&] {
+    if (!job_folder.empty()) {
+      keep_outcome(job_folder, client, job, out);
+      remark("the job's report and output are in {}\n", job_folder.string());
+    } else if (job.value("result_files", 0) > 0) {
+      for (const fs::path& file : fetch_result(client, id, out).files) remark("wrote {}\n", file.string());
+    }
+  });
+  if (options.job.trace) try_to([&] { remark("{}\n", write_trace(client, job, {}, {}, out)); });
+  int status = 1;
+  if (try_to([&] { status = print_outcome(job, options.json); }) && written) return status;
+  point_to_result(job);
+  return 1;
+}
+
+// A folder that the user named stays, and would otherwise resume the job when it is next used.
+void give_up(Client& client, const std::string& id) {
+  try_to([&] { client.connection().call("cancel", {{"job", id}}); });
+}
+
+// A cluster of this host or of --hosts.
+class OwnCluster {
+ public:
+  OwnCluster(const RunOptions& options, const Parcel& parcel, bool in_slurm)
+      : lease_(options.cluster.dir, is_remote(options.cluster) ? "" : options.cluster.disk),
+        is_temporary_(options.cluster.dir.empty()) {
+    ClusterOptions cluster = options.cluster;
+    cluster.dir = lease_.dir();
+    const fs::path root = cluster.settings.value("checkpoint_dir", "");
+    if (in_slurm && is_temporary_ && !root.empty() && !is_in_memory(root))
+      cluster.settings.update(checkpoints_.emplace(LastingCheckpoints::folder_for(root, parcel)).settings());
+    if (is_remote(cluster)) {
+      hosts_.emplace(cluster, is_temporary_ ? RemoteCluster::Life::temporary : RemoteCluster::Life::leased);
+    } else {
+      start_cluster(cluster, lease_.leash());
+      for (const fs::path& folder : keeper_folders(dir())) {
+        if (!fs::exists(folder / keeper::retired_file))
+          keepers_.emplace_back(folder, folder.filename(), lease_.leash());
+      }
+    }
+  }
+
+  [[nodiscard]] const fs::path& dir() const { return lease_.dir(); }
+
+  void note_delivered() {
+    lease_.note_delivered();
+    if (hosts_) hosts_->note_delivered();
+  }
+
+  // Returns the ended job.
+  Json run(Client& client, Parcel& parcel, const fs::path& job_folder) {
+    const std::string id = parcel.submission.id;
+    std::optional<OutputFollower> output;
+    if (!job_folder.empty()) output.emplace(dir(), Names{id}, job_folder);
+    if (checkpoints_) checkpoints_->adopt(parcel);
+    submit(client, parcel, std::chrono::minutes(1));
+    try {
+      LossWatch losses(dir(), is_temporary_, id);
+      Json job = await_delivery(
+          client, id, [&] { losses.look(lost_machines()); },
+          [this] { return hosts_ && hosts_->awaits_silent_host(); });
+      if (lacked_standard_input(job)) return job;  // and another follows
+      if (checkpoints_) checkpoints_->note_ended(job.at("state"));
+      lease_.spare_only(result_paths(job));
+      if (hosts_) hosts_->spare_only(result_paths(job));
+      return job;
+    } catch (const Interrupted&) {
+      forget_interrupt();
+      if (!checkpoints_) give_up(client, id);
+      if (!output) try_to([&] { print_logs(client, id, stderr); });
+      throw;
+    }
+  }
+
+ private:
+  Names lost_machines() {
+    if (hosts_) return hosts_->lost_hosts();
+    Names lost;
+    for (KeeperReviver& keeper : keepers_) {
+      // The user may have started it again.
+      if (!keeper.keep_alive() && !keeper::running_keeper(dir() / "machines" / keeper.name()))
+        lost.push_back(keeper.name());
+    }
+    return lost;
+  }
+
+  std::optional<LastingCheckpoints> checkpoints_;  // before the lease, so that it outlives the keepers
+  Lease lease_;
+  bool is_temporary_;
+  std::optional<RemoteCluster> hosts_;
+  std::vector<KeeperReviver> keepers_;  // of this host
+};
+
+int run(RunOptions& options) {
+  const bool in_slurm = in_slurm_job() && !options.no_slurm && !is_remote(options.cluster);
+  const bool may_be_step = in_slurm && options.cluster.machines == 0;
+  catch_interrupts();
+  if (const std::optional<SlurmStep> step = may_be_step ? current_slurm_step() : std::nullopt) {
+    return run_under_slurm(*step, options.cluster, options.job, options.out,
+                           std::bind_front(report, std::cref(options)));
+  }
+  Parcel parcel = wrap(options.job);
+  if (!options.out.empty()) require_writable(options.out);
+  if (in_slurm) export_slurm_limits();
+  OwnCluster cluster(options, parcel, in_slurm);
+  const fs::path job_folder = in_slurm ? make_slurm_job_folder(options.out, options.cluster.dir) : "";
+  Client client(cluster.dir());
+  Json job = cluster.run(client, parcel, job_folder);
+  // As in a direct run, a pipe or terminal is read only for a program that wants it.
+  if (lacked_standard_input(job)) {
+    parcel = wrap_with_input(options.job, parcel);
+    job = cluster.run(client, parcel, job_folder);
+  }
+  const int status = report(options, client, job, job_folder);
+  if (status == 0) cluster.note_delivered();
+  return status;
+}
+
+}  // namespace
+
+void add_run_command(CLI::App& app) {
+  const auto options = std::make_shared<RunOptions>();
+  CLI::App& command = *app.add_subcommand("run", "Start a cluster, run one job on it, and stop it");
+  command.add_option("--dir", options->cluster.dir, "The cluster's folder; the default is a temporary one");
+  add_cluster_options(command, options->cluster);
+  command.add_flag("--no-slurm", options->no_slurm, "Run on this host alone, even inside a step of srun");
+  command.add_flag("--json", options->json, "Print one JSON object");
+  command.add_option("--out", options->out,
+                     "The folder for the result's files; the default is the current one");
+  command.add_option("--id", options->job.id,
+                     "The job's id; under Slurm, it resumes the job that had this one");
+  add_job_options(command, options->job);
+  command.callback([options] { throw Exit{run(*options)}; });
+}
+
+}  // namespace troth::cli

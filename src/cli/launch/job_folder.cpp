@@ -1,0 +1,131 @@
+#include "cli/launch/job_folder.hpp"
+
+#include <fstream>
+
+#include "cli/commands/logs.hpp"
+#include "cli/output.hpp"
+#include "cli/submission.hpp"
+
+namespace troth::cli {
+
+namespace {
+
+constexpr std::chrono::milliseconds follow_interval{200};
+constexpr const char* report_file = "report.json";
+constexpr std::size_t longest_line = std::size_t{1} << 20;
+
+void sync_file(const fs::path& file) {
+  OpenFile(file, O_RDONLY).sync();
+  sync_name(file);
+}
+
+// Makes a file of a job's folder appear in `out` too, and says so.
+void offer_file(const fs::path& file, const fs::path& out) {
+  const fs::path target = out / file.filename();
+  const bool replaces = fs::exists(target);
+  keeper::Draft draft(out);
+  fs::remove(draft.path());
+  link_or_copy(file, draft.path());
+  draft.publish_private(target);  // with the mode that the file has
+  remark("wrote {}{}\n", target.string(),
+         replaces ? fmt::format(", replacing another; this job's stays in {}", file.string()) : "");
+}
+
+}  // namespace
+
+void require_writable(const fs::path& folder) {
+  try {
+    fs::create_directories(folder);
+    keeper::Draft(folder).append("probe");
+  } catch (const std::system_error& error) {
+    throw std::runtime_error(fmt::format("cannot write to {} ({}); name another folder with --out",
+                                         fs::absolute(folder).string(), error.code().message()));
+  }
+}
+
+fs::path make_job_folder(const fs::path& parent, const std::string& name) {
+  require_writable(parent);
+  fs::path folder = parent / name;
+  for (int number = 2; !fs::create_directory(folder); ++number)
+    folder = parent / fmt::format("{}-{}", name, number);
+  return fs::absolute(folder).lexically_normal();
+}
+
+void keep_outcome(const fs::path& folder, Client& client, const Json& job, const fs::path& out) {
+  const auto keep = [&](const char* name, const std::string& text) {
+    keeper::Draft draft(folder);
+    draft.append(text);
+    draft.publish(folder / name);
+    sync_file(folder / name);
+  };
+  if (job.at("state") == "done") {
+    const std::string text = job.at("result");
+    keep("result.txt", text.ends_with('\n') ? text : text + '\n');
+  }
+  keep("undelivered.json", keeper::to_text(job) + "\n");
+  std::exception_ptr failure;
+  if (job.value("result_files", 0) > 0) {
+    for (const fs::path& file : fetch_result(client, job.at("id"), folder / "files").files) {
+      sync_file(file);
+      try {
+        offer_file(file, out);
+        sync_file(out / file.filename());
+      } catch (const std::system_error&) {
+        // A script would take an earlier job's file for this one's.
+        if (fs::is_regular_file(out / file.filename())) throw;
+        failure = std::current_exception();
+      }
+    }
+  }
+  fs::rename(folder / "undelivered.json", folder / report_file);
+  sync_name(folder / report_file);
+  if (failure) std::rethrow_exception(failure);
+}
+
+bool has_report(const fs::path& folder) { return fs::exists(folder / report_file); }
+
+OutputFollower::OutputFollower(fs::path cluster, Names jobs, fs::path job_folder)
+    : cluster_(std::move(cluster)),
+      jobs_(std::move(jobs)),
+      job_folder_(std::move(job_folder)),
+      repeater_(std::in_place, follow_interval, [this] { look(false); }) {}
+
+OutputFollower::~OutputFollower() {
+  repeater_.reset();
+  look(true);
+}
+
+void OutputFollower::look(bool last) {
+  for (const fs::path& machine : keeper_folders(cluster_)) {
+    for (const std::string& job : jobs_) {
+      for (const fs::path& file : keeper::list_folder(machine / "logs" / job)) {
+        if (file.extension() == ".log") copy_news(file, machine.filename(), last);
+      }
+    }
+  }
+}
+
+void OutputFollower::copy_news(const fs::path& file, const std::string& machine, bool last) {
+  // A log may be renamed for more nodes, which changes only its last number.
+  Log& log = logs_[file.native().substr(0, file.native().rfind('-'))];
+  std::ifstream stream(file, std::ios::binary | std::ios::ate);
+  const std::streamoff size = stream.tellg();
+  if (size < 0) return;
+  if (size < log.read) log.read = 0;  // it was cut
+  std::string news(static_cast<std::size_t>(size - log.read), '\0');
+  stream.seekg(log.read).read(news.data(), std::ssize(news));
+  log.unfinished.append(news, 0, static_cast<std::size_t>(stream.gcount()));
+  log.read += stream.gcount();
+
+  const bool all = last || log.unfinished.size() > longest_line;
+  const std::size_t whole = all ? log.unfinished.size() : log.unfinished.rfind('\n') + 1;  // npos + 1 is 0
+  if (whole == 0) return;
+  const std::string lines = mark_lines(writer_of(machine, file.stem()), log.unfinished.substr(0, whole));
+  log.unfinished.erase(0, whole);
+  std::error_code ignored;
+  fs::create_directory(job_folder_ / "output", ignored);
+  std::ofstream(job_folder_ / "output" / (machine + ".log"), std::ios::app) << lines;
+  remark("{}", lines);
+}
+
+}  // namespace troth::cli

@@ -1,0 +1,355 @@
+#include "cli/launch/slurm.hpp"
+
+#include <cmath>
+#include <regex>
+
+#include "cli/commands/checkup.hpp"
+#include "cli/launch/host.hpp"
+#include "cli/launch/job_folder.hpp"
+#include "cli/launch/lease.hpp"
+#include "cli/launch/lost_machines.hpp"
+#include "cli/launch/repeater.hpp"
+#include "cli/launch/resume.hpp"
+#include "cli/launch/slurm_allocation.hpp"
+#include "cli/launch/slurm_meeting.hpp"
+#include "cli/launch/standard_input.hpp"
+
+namespace troth::cli {
+
+using namespace std::chrono_literals;
+using keeper::now;
+
+namespace {
+
+constexpr Duration meeting_limit = 120s;
+constexpr Duration stall_check_interval = 5s;
+// A few tasks are enough to watch, and a thousand would be a load on Slurm.
+constexpr std::uint32_t watchers = 3;
+constexpr std::string_view interactive_step = "4294967290";
+
+std::uint32_t number(const char* name) {
+  return static_cast<std::uint32_t>(std::stoul(slurm_variable(name, "0")));
+}
+
+// srun's own --exclusive takes whole nodes for the job, and then gives each task one core of them.
+void warn_of_unused_cores() {
+  const std::uint32_t allocated = number("SLURM_JOB_CPUS_PER_NODE");  // the first node's, as in "64(x32)"
+  if (number("SLURM_CPUS_ON_NODE") != 1 || allocated < 2 || number("SLURM_CPUS_PER_TASK") != 0) return;
+  remark("troth: this step has 1 of the job's {0} cores on a node; give srun --cpus-per-task={0}\n",
+         allocated);
+}
+
+using Variables = std::map<std::string, std::string>;
+
+// sbatch exports what base/limits.hpp reads, but an srun that makes its own allocation does not.
+Variables missing_memory_limit() {
+  if (!slurm_variable("SLURM_MEM_PER_NODE").empty() || !slurm_variable("SLURM_MEM_PER_CPU").empty())
+    return {};
+  static const std::regex limit(R"(MinMemory(Node|CPU)=([0-9.]+)([MGT]))");
+  for (const std::string& word : ask_slurm({"scontrol", "show", "job", slurm_variable("SLURM_JOB_ID")})) {
+    std::smatch found;
+    if (!std::regex_match(word, found, limit)) continue;
+    const auto power = static_cast<int>(std::string_view("MGT").find(found.str(3)));
+    return {{found[1] == "Node" ? "SLURM_MEM_PER_NODE" : "SLURM_MEM_PER_CPU",
+             std::to_string(std::llround(std::ldexp(std::stod(found[2]), 10 * power)))}};
+  }
+  return {};
+}
+
+// Requires: no other thread uses the environment.
+void export_all(const Variables& variables) {
+  for (const auto& [name, value] : variables)
+    ::setenv(name.c_str(), value.c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
+}
+
+// srun gives every task the standard input, and stalls it for all unless each reads it.
+void discard_standard_input() {
+  keeper::in_background([] {
+    std::array<char, 65536> chunk{};
+    while (TEMP_FAILURE_RETRY(::read(STDIN_FILENO, chunk.data(), chunk.size())) > 0) {
+    }
+  });
+}
+
+// What the first task has decided.
+struct StepPlan {
+  std::string job;
+  std::string job_folder;
+  std::string checkpoints;  // "" unless they outlive the allocation
+  Names nodes;              // by task
+  Variables limits;
+  HostOrder order;
+};
+TROTH_JSON(StepPlan, job, job_folder, checkpoints, nodes, limits, order)
+
+class Task {
+ public:
+  Task(const SlurmStep& step, const ClusterOptions& cluster, fs::path out)
+      : step_(step),
+        cluster_(cluster),
+        out_(std::move(out)),
+        meeting_(fs::absolute(cluster.dir / ("troth-slurm-" + step.id)), step.task),
+        lease_("", cluster.disk, meeting_.folder() / Meeting::farewell_of(step.task)) {}
+
+  int run(const JobOptions& job, const Reporter& report) {
+    std::optional<int> status;
+    try {
+      start(job);
+      status = see_through(job, report);
+    } catch (const Finished&) {
+      status.reset();
+    } catch (const std::exception&) {
+      if (!meeting_.is_finished()) {
+        // Once the job is in, the others can do without this task.
+        if (!submitted_) meeting_.finish(Json::object());
+        throw;
+      }
+    }
+    const std::optional<Json> finished = meeting_.read("finished");
+    // The folder goes once the run has finished, but the user may also have taken it away.
+    if (!status && !finished && (plan_.job_folder.empty() || !has_report(plan_.job_folder))) {
+      throw std::runtime_error(fmt::format("{} has been moved or removed, and no result was delivered",
+                                           meeting_.folder().string()));
+    }
+    const Json outcome = finished.value_or(Json::object());
+    if (checkpoints_) checkpoints_->note_ended(outcome.value("state", ""));
+    if (outcome.contains("copies")) lease_.spare_only(outcome["copies"]);
+    if (outcome.value("delivered", false)) lease_.note_delivered();
+    return status.value_or(0);  // srun exits with the worst status, which is the reporter's
+  }
+
+  // The first node, if this task has reported in its place.
+  [[nodiscard]] const std::optional<SlurmNode>& missing_first() const { return missing_first_; }
+
+ private:
+  void start(const JobOptions& job) {
+    const Instant deadline = now() + meeting_limit;
+    const std::string hint = address_towards(step_.launcher);
+    // Whether the first task sees this file tells whether the nodes share that folder.
+    std::optional<keeper::Draft> probe;
+    if (const fs::path root = checkpoint_root(); !root.empty()) {
+      make_durable_folder(root);
+      probe.emplace(root);
+    }
+    meeting_.arrive({{"node", step_.node}, {"hint", hint}, {"probe", probe ? probe->path() : ""}});
+    if (step_.task == 0) return found_cluster(job, hint, deadline);
+    discard_standard_input();
+    plan_ = meeting_.await("plan", deadline);
+    (void)start_machine(hint);
+    await_submission();
+    submitted_ = true;
+  }
+
+  // An upload may take any time, but the first task may also have died.
+  void await_submission() {
+    for (Instant next_look = now(); !meeting_.has("job"); meeting_.pause()) {
+      if (step_.task >= watchers || now() < next_look) continue;
+      next_look = now() + stall_check_interval;
+      if (!is_lost(0, allocated_nodes()) || meeting_.has("job")) continue;
+      if (!was_accepted())
+        throw std::runtime_error(
+            fmt::format("the task on {} died before it had submitted the job", plan_.nodes.front()));
+      meeting_.post("job", plan_.job);
+    }
+  }
+
+  [[nodiscard]] bool was_accepted() {
+    forget_lost_nodes();
+    try {
+      const Json job = Client(keeper_folder()).call("wait", {{"job", plan_.job}, {"at_once", true}});
+      return job.at("state") != "submitting";
+    } catch (const std::runtime_error&) {
+      return false;
+    }
+  }
+
+  // `allocated` is what allocated_nodes() gave.
+  [[nodiscard]] bool is_lost(std::uint32_t task, const Names& allocated) const {
+    const bool slurm_answers = std::ranges::count(allocated, step_.node) > 0;
+    return (slurm_answers && std::ranges::count(allocated, plan_.nodes[task]) == 0) ||
+           meeting_.has(Meeting::farewell_of(task));
+  }
+
+  void found_cluster(JobOptions job, const std::string& hint, Instant deadline) {
+    plan_.order = {.settings = cluster_.settings, .founding_machines = step_.tasks};
+    plan_.nodes = {step_.node};
+    bool shared = true;
+    for (std::uint32_t task = 1; task < step_.tasks; ++task) {
+      const Json note = meeting_.await(Meeting::note_of(task), deadline);
+      plan_.nodes.push_back(note.at("node"));
+      plan_.order.hints.push_back(note.at("hint"));
+      shared = shared && fs::exists(note.at("probe").get<std::string>());
+    }
+    plan_.order.hints.push_back(hint);
+    require_settings_for_many(cluster_.settings);
+    // What has come already goes with the job, which then outlives this task.
+    if (standard_input_kind() == InputKind::waiting) job.reads_standard_input = true;
+    Parcel& parcel = parcel_.emplace(wrap(job));
+    plan_.job = parcel.submission.id;
+    if (shared && parcel.submission.checkpoints)
+      plan_.checkpoints = LastingCheckpoints::folder_for(checkpoint_root(), parcel);
+    plan_.limits = missing_memory_limit();
+    plan_.order.credentials = credentials_in(meeting_.folder()).pack();
+    require_fit(lease_.dir(), cluster_.settings, step_.tasks);
+    plan_.job_folder = make_slurm_job_folder(out_, cluster_.dir);
+    plan_.order.join = {start_machine(hint)};
+    plan_.order.founding_machines = 0;
+    write_peers(meeting_.folder(), plan_.order.join);
+    meeting_.post("plan", plan_);
+    Client client(keeper_folder());
+    await_machines(client, step_.tasks, meeting_limit, [&] { meeting_.leave_if_finished(); });
+    write_peers(meeting_.folder(), keeper_addresses(client));
+    hand_in(client);
+  }
+
+  void hand_in(Client& client) {
+    settle_standard_input(parcel_->submission, 0s);
+    if (checkpoints_) checkpoints_->adopt(*parcel_);
+    submit(client, *parcel_, 60s);
+    submitted_ = true;
+    meeting_.leave_if_finished();
+    meeting_.post("job", parcel_->submission.id);
+  }
+
+  // Returns the keeper's address.
+  std::string start_machine(const std::string& hint) {
+    export_all(plan_.limits);
+    HostOrder order = plan_.order;
+    order.name = step_.node;
+    if (!plan_.checkpoints.empty()) order.settings.update(checkpoints_.emplace(plan_.checkpoints).settings());
+    std::string address = start_host(keeper_folder(), order, hint, lease_.leash());
+    output_.emplace(lease_.dir(), Names{plan_.job, id_with_input(plan_.job)}, plan_.job_folder);
+    reviver_.emplace(1s,
+                     [this, keeper = KeeperReviver(keeper_folder(), step_.node, lease_.leash())]() mutable {
+                       if (!keeper.keep_alive()) bid_farewell();
+                     });
+    return address;
+  }
+
+  void bid_farewell() const {
+    const std::string farewell = Meeting::farewell_of(step_.task);
+    try {
+      if (!meeting_.has(farewell) && !meeting_.is_finished()) meeting_.post(farewell, Json::object());
+    } catch (const std::runtime_error& error) {
+      remark("troth: {}\n", error.what());
+    }
+  }
+
+  [[nodiscard]] fs::path keeper_folder() const { return lease_.dir() / "machines" / step_.node; }
+  [[nodiscard]] fs::path checkpoint_root() const {
+    return cluster_.settings.value("checkpoint_dir", cluster_.disk);
+  }
+
+  // Slurm never gives back a node that it has taken from a job, nor starts a task again.
+  void forget_lost_nodes() {
+    std::optional<Names> allocated;
+    forget_lost(keeper_folder(), plan_.nodes, [&](std::uint32_t task) {
+      if (!allocated) allocated = allocated_nodes();
+      return is_lost(task, *allocated);
+    });
+  }
+
+  static Json machines_of(Client& client) {
+    return client.try_call("status", {{"jobs", false}}, 5s).at("machines");
+  }
+
+  static Names keeper_addresses(Client& client) {
+    Names addresses;
+    for (const Json& machine : machines_of(client)) addresses.push_back(machine.at("address"));
+    return addresses;
+  }
+
+  // Later tasks ask less often, so that a thousand of them are no load on the coordinator.
+  void await_turn(Client& client) {
+    const std::set<std::string> earlier(plan_.nodes.begin(), plan_.nodes.begin() + step_.task);
+    const auto goes_first = [&](const Json& machine) {
+      return machine.at("state") == "up" && earlier.contains(machine.at("name"));
+    };
+    for (bool waiting = !earlier.empty(); waiting;) {
+      for (const Instant next = now() + 1s * step_.task; now() < next;) meeting_.pause();
+      waiting = std::ranges::any_of(machines_of(client), goes_first);
+    }
+  }
+
+  int see_through(const JobOptions& options, const Reporter& report) {
+    std::optional<Repeater> watch;
+    if (step_.task < watchers) watch.emplace(stall_check_interval, [this] { forget_lost_nodes(); });
+    meeting_.leave_if_finished();
+    Client client(meeting_.folder());
+    await_turn(client);
+    // The others may deliver the result while this node is paused or cut off.
+    const auto check = [this] { meeting_.leave_if_finished(); };
+    Json job = await_delivery(client, meeting_.await("job", Instant::max()), check);
+    // As in a direct run, a pipe is read only for a program that wants it. Only the first task has it.
+    if (parcel_ && lacked_standard_input(job)) {
+      submitted_ = false;
+      parcel_ = wrap_with_input(options, *parcel_);
+      hand_in(client);
+      job = await_delivery(client, parcel_->submission.id, check);
+    }
+    // This keeper may hold a copy that the reporter is fetching. If that task dies, report after all.
+    if (!meeting_.claim_report()) {
+      for (const Instant deadline = now() + meeting_limit; now() < deadline;) meeting_.pause();
+    }
+    output_.reset();
+    if (step_.task != 0) missing_first_ = {plan_.nodes.front(), plan_.order.join.front()};
+    const int status = report(client, job, plan_.job_folder);
+    meeting_.finish({{"state", job.at("state")}, {"copies", result_paths(job)}, {"delivered", status == 0}});
+    return status;
+  }
+
+  const SlurmStep& step_;
+  const ClusterOptions& cluster_;
+  const fs::path out_;
+  Meeting meeting_;
+  std::optional<LastingCheckpoints> checkpoints_;  // before the lease, so that it outlives the keeper
+  Lease lease_;
+  std::optional<OutputFollower> output_;
+  StepPlan plan_;
+  std::optional<Parcel> parcel_;  // the first task's
+  bool submitted_ = false;
+  std::optional<SlurmNode> missing_first_;
+  std::optional<Repeater> reviver_;  // last, so that it stops first
+};
+
+}  // namespace
+
+std::optional<SlurmStep> current_slurm_step() {
+  const std::uint32_t tasks = number("SLURM_STEP_NUM_TASKS");
+  if (tasks < 2 || slurm_variable("SLURM_STEP_ID") == interactive_step) return std::nullopt;
+  if (tasks != number("SLURM_STEP_NUM_NODES")) {
+    throw std::runtime_error(
+        "Troth takes one task on each node; use srun --ntasks-per-node=1, or give --no-slurm");
+  }
+  return SlurmStep{keeper::plain_name(fmt::format("{}.{}.{}", slurm_variable("SLURM_JOB_ID"),
+                                                  slurm_variable("SLURM_STEP_ID"),
+                                                  slurm_variable("SLURM_RESTART_COUNT", "0"))),
+                   keeper::plain_name(slurm_variable("SLURMD_NODENAME")), number("SLURM_PROCID"), tasks,
+                   slurm_variable("SLURM_LAUNCH_NODE_IPADDR")};
+}
+
+bool in_slurm_job() { return !slurm_variable("SLURM_JOB_ID").empty(); }
+
+void export_slurm_limits() { export_all(missing_memory_limit()); }
+
+fs::path make_slurm_job_folder(const fs::path& out, const fs::path& dir) {
+  const std::string step = slurm_variable("SLURM_STEP_ID");
+  const std::string name =
+      "troth-" + slurm_job_name() + (step.empty() || step == interactive_step ? "" : "." + step);
+  const fs::path parent = !out.empty() ? out : dir.empty() || ::access(".", W_OK) == 0 ? "." : dir;
+  return make_job_folder(parent, keeper::plain_name(name));
+}
+
+int run_under_slurm(const SlurmStep& step, const ClusterOptions& cluster, const JobOptions& job,
+                    const fs::path& out, const Reporter& report) {
+  drop_stalled_remarks();
+  if (step.task == 0) warn_of_unused_cores();
+  std::optional<Task> task(std::in_place, step, cluster, out);
+  const int status = task->run(job, report);
+  const std::optional<SlurmNode> missing = task->missing_first();
+  task.reset();
+  if (missing) end_allocation_if_script_died(*missing, step.node);
+  return status;
+}
+
+}  // namespace troth::cli

@@ -1,0 +1,97 @@
+#include "cli/launch/slurm_allocation.hpp"
+
+#include <sys/wait.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+
+#include "catalog/child_process.hpp"
+#include "control/process.hpp"
+
+namespace troth::cli {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+constexpr Duration asking_interval = 5s;
+constexpr Duration verdict_limit = 30min;  // Slurm takes five minutes by default
+
+// A node's kernel takes or refuses a connection, whatever has become of the keeper.
+bool is_alive(const std::string& address) {
+  namespace ip = boost::asio::ip;
+  const keeper::Endpoint keeper = keeper::parse_endpoint(address);
+  boost::asio::io_context io;
+  ip::tcp::socket socket(io);
+  bool has_answered = false;
+  socket.async_connect({ip::make_address_v4(keeper.host), keeper.port},
+                       [&](const boost::system::error_code& error) {
+                         has_answered = !error || error == boost::asio::error::connection_refused;
+                       });
+  io.run_for(asking_interval);
+  return has_answered;
+}
+
+bool runs_script_on(const std::string& node) {
+  const Names job = ask_slurm({"scontrol", "show", "job", slurm_job_name()});
+  const auto says = [&](const std::string& word) { return std::ranges::count(job, word) > 0; };
+  return says("JobState=RUNNING") && says("BatchHost=" + node) && !says("BatchFlag=0");
+}
+
+bool is_only_step() {
+  Names steps = ask_slurm({"squeue", "--noheader", "--steps", "--jobs", slurm_job_name(), "--format=%i"});
+  std::erase_if(
+      steps, [](const std::string& step) { return step.ends_with(".batch") || step.ends_with(".extern"); });
+  return steps.size() == 1 && steps.front().ends_with('.' + slurm_variable("SLURM_STEP_ID"));
+}
+
+}  // namespace
+
+std::string slurm_variable(const char* name, const char* otherwise) {
+  const char* const value = ::secure_getenv(name);
+  return value != nullptr ? value : otherwise;
+}
+
+std::string slurm_job_name() {
+  const std::string array = slurm_variable("SLURM_ARRAY_JOB_ID");
+  return array.empty() ? slurm_variable("SLURM_JOB_ID") : array + "_" + slurm_variable("SLURM_ARRAY_TASK_ID");
+}
+
+Names ask_slurm(Names command) {
+  const std::optional<fs::path> program = catalog::find_program(command.front());
+  if (!program) return {};
+  const keeper::Draft output(fs::temp_directory_path());
+  const keeper::Descriptor nothing("/dev/null", O_RDWR);
+  const keeper::Descriptor sink(output.path(), O_WRONLY);
+  const pid_t child = keeper::spawn({.program = *program,
+                                     .arguments = std::move(command),
+                                     .directory = "/",
+                                     .descriptors = {nothing.get(), sink.get(), nothing.get()}});
+  int status = 0;
+  if (::waitpid(child, &status, 0) != child || status != 0) return {};
+  return keeper::read_addresses(output.path());
+}
+
+Names allocated_nodes() {
+  const Names list = ask_slurm({"squeue", "--noheader", "--jobs", slurm_job_name(), "--format=%N"});
+  Names nodes;
+  for (const std::string& ranges : list)
+    std::ranges::copy(ask_slurm({"scontrol", "show", "hostnames", ranges}), std::back_inserter(nodes));
+  return nodes;
+}
+
+void end_allocation_if_script_died(const SlurmNode& missing, const std::string& own_node) {
+  if (!slurm_variable("SLURM_HET_SIZE").empty() || !runs_script_on(missing.name)) return;
+  for (const Instant deadline = keeper::now() + verdict_limit;;
+       std::this_thread::sleep_for(asking_interval)) {
+    const Names nodes = allocated_nodes();
+    if (std::ranges::count(nodes, own_node) > 0 && std::ranges::count(nodes, missing.name) == 0) break;
+    if (is_alive(missing.address) || keeper::now() > deadline) return;
+    check_interrupt();
+  }
+  if (!is_only_step() || !runs_script_on(missing.name)) return;
+  remark("troth: the batch script died with {}, so its allocation is cancelled\n", missing.name);
+  ask_slurm({"scancel", slurm_job_name()});
+}
+
+}  // namespace troth::cli

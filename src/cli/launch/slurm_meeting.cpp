@@ -1,0 +1,109 @@
+#include "cli/launch/slurm_meeting.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+namespace troth::cli {
+
+using namespace std::chrono_literals;
+using keeper::now;
+
+namespace {
+
+constexpr Duration parting_limit = 5s;
+constexpr Duration absence_limit = 30s;
+constexpr Duration poll_interval = 50ms;
+
+}  // namespace
+
+Meeting::Meeting(fs::path folder, std::uint32_t task) : folder_(std::move(folder)), own_(note_of(task)) {
+  make_durable_folder(folder_.parent_path());
+  struct stat state {};
+  if ((::mkdir(folder_.c_str(), S_IRWXU) != 0 && errno != EEXIST) || ::lstat(folder_.c_str(), &state) != 0)
+    keeper::throw_errno(fmt::format("cannot make {}; name a shared folder with --dir", folder_.string()));
+  if (!S_ISDIR(state.st_mode) || state.st_uid != ::geteuid() || (state.st_mode & (S_IRWXG | S_IRWXO)) != 0)
+    throw std::runtime_error(folder_.string() + " is not private to this user");
+}
+
+Meeting::~Meeting() {
+  keeper::discard(folder_ / own_);
+  for (const Instant deadline = now() + parting_limit; ended_here_ && anyone_left() && now() < deadline;)
+    std::this_thread::sleep_for(poll_interval);
+  if (ended_here_ || !anyone_left()) keeper::discard(folder_);
+}
+
+void Meeting::arrive(const Json& details) {
+  post(own_, details);
+  handle_ = keeper::Descriptor(folder_, O_RDONLY | O_DIRECTORY);
+}
+
+void Meeting::post(const std::string& name, const Json& note) const {
+  keeper::replace_file(folder_ / name, note.dump());
+}
+
+bool Meeting::has(const std::string& name) const {
+  // Listing the folder first makes NFS forget that the note was missing.
+  std::error_code ignored;
+  (void)fs::directory_iterator(folder_, ignored);
+  return fs::exists(folder_ / name, ignored);
+}
+
+std::optional<Json> Meeting::read(const std::string& name) const {
+  const std::optional<std::string> text = has(name) ? keeper::read_text(folder_ / name) : std::nullopt;
+  return text ? std::optional(Json::parse(*text)) : std::nullopt;
+}
+
+Json Meeting::await(const std::string& name, Instant deadline) const {
+  for (;; pause()) {
+    if (std::optional<Json> note = read(name)) return *note;
+    if (now() > deadline) {
+      throw std::runtime_error(fmt::format(
+          "the step's other tasks did not come to {}; name a folder that every node shares with --dir, or "
+          "run on this node alone with --no-slurm",
+          folder_.string()));
+    }
+  }
+}
+
+void Meeting::pause() const {
+  std::this_thread::sleep_for(poll_interval);
+  check_interrupt();
+  leave_if_finished();
+}
+
+void Meeting::leave_if_finished() const {
+  if (is_finished()) throw Finished();
+}
+
+bool Meeting::claim_report() const {
+  leave_if_finished();
+  std::error_code ignored;
+  return fs::create_directory(folder_ / "reporting", ignored);
+}
+
+void Meeting::finish(const Json& outcome) {
+  ended_here_ = true;
+  if (!is_finished()) post("finished", outcome);
+}
+
+bool Meeting::is_finished() const {
+  // Counting tries keeps a pause of this process from using up the time.
+  for (auto tries = absence_limit / poll_interval; !is_given_up_;
+       std::this_thread::sleep_for(poll_interval)) {
+    if (read("finished")) return true;
+    if (std::error_code unknown; handle_.get() < 0 || fs::exists(folder_ / own_, unknown) || unknown)
+      return false;
+    // The task that ends the run removes every note.
+    if (::faccessat(handle_.get(), own_.c_str(), F_OK, 0) != 0 || --tries == 0) is_given_up_ = true;
+    if (!is_given_up_) check_interrupt();
+  }
+  return true;
+}
+
+bool Meeting::anyone_left() const {
+  return std::ranges::any_of(keeper::list_folder(folder_), [](const fs::path& note) {
+    return note.filename().string().starts_with("task-") && !note.has_extension();
+  });
+}
+
+}  // namespace troth::cli

@@ -1,0 +1,74 @@
+#include "cli/launch/standard_input.hpp"
+
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+
+namespace troth::cli {
+
+InputKind standard_input_kind() {
+  struct stat input {};
+  struct stat nothing {};
+  if (::fstat(STDIN_FILENO, &input) != 0) return InputKind::empty;
+  if (S_ISREG(input.st_mode)) {
+    // A file in /proc has contents and no size.
+    const off_t start = ::lseek(STDIN_FILENO, 0, SEEK_CUR);
+    char first = 0;
+    return start < input.st_size || ::pread(STDIN_FILENO, &first, 1, start) > 0 ? InputKind::file
+                                                                                : InputKind::empty;
+  }
+  if (S_ISCHR(input.st_mode)) {
+    const bool null = ::stat("/dev/null", &nothing) == 0 && input.st_rdev == nothing.st_rdev;
+    return null ? InputKind::empty : InputKind::open;
+  }
+  pollfd state{STDIN_FILENO, POLLIN, 0};
+  ::poll(&state, 1, 0);
+  // A socket that has ended is readable too.
+  if (char byte = 0; S_ISSOCK(input.st_mode) && ::recv(STDIN_FILENO, &byte, 1, MSG_PEEK | MSG_DONTWAIT) == 0)
+    return InputKind::empty;
+  if ((state.revents & POLLIN) != 0) return InputKind::waiting;
+  return (state.revents & POLLHUP) != 0 ? InputKind::empty : InputKind::open;
+}
+
+void settle_standard_input(keeper::Submission& submission, std::chrono::milliseconds patience) {
+  if (!submission.lacks_standard_input || ::isatty(STDIN_FILENO) != 0) return;
+  pollfd state{STDIN_FILENO, POLLIN, 0};
+  ::poll(&state, 1, static_cast<int>(patience.count()));
+  submission.lacks_standard_input = standard_input_kind() != InputKind::empty;
+}
+
+std::shared_ptr<keeper::Draft> copy_standard_input(std::uint64_t most_bytes) {
+  const auto require_within_limit = [&](std::uint64_t bytes) {
+    if (bytes <= most_bytes) return;
+    throw std::runtime_error(fmt::format("the standard input is over the limit of {} GiB", most_bytes >> 30));
+  };
+  // A loop in a script may be reading the same file, so its position stays.
+  struct stat input {};
+  const bool is_file = ::fstat(STDIN_FILENO, &input) == 0 && S_ISREG(input.st_mode);
+  const off_t start = is_file ? ::lseek(STDIN_FILENO, 0, SEEK_CUR) : 0;
+  if (is_file) require_within_limit(std::max<off_t>(input.st_size - start, 0));
+
+  auto copy = std::make_shared<keeper::Draft>(fs::temp_directory_path());
+  std::array<char, 65536> chunk{};
+  for (off_t copied = 0;; check_interrupt()) {
+    constexpr int look_up_after_ms = 100;
+    if (pollfd ready{STDIN_FILENO, POLLIN, 0}; ::poll(&ready, 1, look_up_after_ms) <= 0) continue;
+    const ssize_t count = is_file ? ::pread(STDIN_FILENO, chunk.data(), chunk.size(), start + copied)
+                                  : ::read(STDIN_FILENO, chunk.data(), chunk.size());
+    if (count == 0) return copy;
+    if (count < 0) keeper::throw_errno("cannot read the standard input");
+    require_within_limit(copied += count);
+    copy->append({chunk.data(), static_cast<std::size_t>(count)});
+  }
+}
+
+Parcel wrap_with_input(JobOptions options, const Parcel& first) {
+  if (::isatty(STDIN_FILENO) != 0)
+    remark("troth: the program reads its standard input; end it with Ctrl-D\n");
+  options.reads_standard_input = true;
+  options.id = id_with_input(first.submission.id);
+  return wrap(options);
+}
+
+}  // namespace troth::cli

@@ -1,0 +1,168 @@
+// A cell is a domain's one record of a promise: the promise itself at its home, and a proxy elsewhere.
+//
+// Invariants:
+// 1. Waiting and setting each make one atomic update to `state`, so whichever comes second sees the first.
+// 2. Every local handle, waiting task and attach holds one count in `references`.
+// 3. A home's value stays until the cell is freed. A proxy's is a copy that may be evicted, so it is
+//    read under `lock`.
+// 4. No address is issued twice: a slot's generation grows at each reuse, and each attempt has new spaces.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <compare>
+#include <cstdint>
+
+#include "base/spin_lock.hpp"
+#include "troth/detail/parcel.hpp"
+#include "troth/detail/prefetch.hpp"
+
+namespace troth::runtime {
+
+inline constexpr auto relaxed = std::memory_order_relaxed;
+
+using detail::Block;
+using detail::Cell;
+using detail::Handle;
+using detail::Parcel;
+using detail::prefetch;
+using detail::prefetch_to_write;
+using detail::Role;
+using detail::SavedAt;
+using detail::Slice;
+
+struct Link;
+struct Task;
+
+// Names one domain of one attempt. After a failure, some domain of the new attempt takes it over.
+using Space = std::uint32_t;
+// Counts checkpoints within an attempt, from 1.
+using Epoch = std::uint32_t;
+
+struct Address {
+  Space home = 0;
+  Space creator = 0;  // whose slot and generation make the address unique
+  std::uint32_t slot = 0;
+  std::uint32_t generation = 0;
+
+  friend bool operator==(const Address&, const Address&) = default;
+};
+
+// Where a promise's window is, in this attempt; see windows.hpp. Unlike its address, it is never saved.
+struct Locator {
+  std::uint32_t slot = 0;
+  std::uint16_t domain = 0;
+  std::uint16_t generation = 0;
+
+  explicit operator bool() const { return slot != 0; }
+};
+
+// The job's result. Its space belongs to no attempt.
+inline constexpr Address root_address{};
+
+// A source line in a form that means the same in every process of one executable.
+struct Site {
+  std::uint32_t file = 0;
+  std::uint32_t line = 0;
+};
+
+// What error messages say about a promise that the program made itself. It travels with the right to set.
+// Its memory ends where its label does, so most take one cache line.
+struct Origin {
+  static constexpr std::size_t longest_label = 104;
+
+  // The last task of this domain to be given that right. It may have ended, and it does not travel.
+  const Task* holder;
+  std::uint64_t holder_name;
+
+  std::uint64_t name;
+  std::uint32_t maker;  // a task kind
+  Site site;
+  std::uint32_t label_size;
+  std::array<char, longest_label> label;
+};
+
+struct Waiter {
+  Waiter* next = nullptr;
+  Task* task = nullptr;  // null for a window, which waits on behalf of other domains
+  Cell* cell = nullptr;
+  // Only for prefetching, which then need not wait for the cell. It is odd if the parcel has a second line.
+  std::uintptr_t likely_value = 0;
+
+  void expect(const Parcel* value, std::size_t bytes) {
+    const bool longer = sizeof(Parcel) + bytes > detail::line_bytes;
+    likely_value = reinterpret_cast<std::uintptr_t>(value) + (longer ? 1 : 0);
+  }
+  void prefetch_value() const {
+    prefetch(reinterpret_cast<const void*>(likely_value));
+    prefetch(reinterpret_cast<const void*>(likely_value + likely_value % 2 * detail::line_bytes));
+  }
+};
+
+// The identity of a block, by which it is saved once however many values and tasks share it. No two different
+// blocks of a job have one name, and a serial of 0 is no name.
+struct BlockName {
+  std::uint64_t serial = 0;
+  std::uint64_t space = 0;
+
+  friend auto operator<=>(const BlockName&, const BlockName&) = default;
+  friend std::size_t hash_value(const BlockName& name) { return name.serial ^ name.space << 40; }
+};
+
+inline constexpr std::uintptr_t set_state = 1;
+// In `references`: the cell has a Link, so only the Directory may free it.
+inline constexpr std::uint32_t linked_bit = 1U << 31;
+
+}  // namespace troth::runtime
+
+namespace troth::detail {
+
+struct alignas(64) Cell {
+  std::atomic<std::uintptr_t> state;  // set_state, or the newest Waiter of a list
+  Parcel* value;
+  runtime::Address address;
+  std::atomic<std::uint32_t> references;
+  std::uint32_t generation;                 // of this slot
+  std::atomic<runtime::Epoch> value_epoch;  // when a home was set; 0 if its last reader has taken it
+  std::atomic<runtime::Epoch> task_epoch;   // when `producer` last changed; 0 if there is none to save
+  runtime::Task* producer;
+  std::atomic<std::uint32_t> value_bytes;
+  SpinLock lock;
+  bool away;                 // the home is another domain
+  std::atomic<bool> wanted;  // it has an attach under way
+  bool has_extras;           // `origin` or `saved` is in use
+
+  // A promise that is never named, saved or sent does not touch this second cache line.
+  runtime::Origin* origin;
+  runtime::SavedAt saved;
+  Cell* next;  // in a list of free or retained cells
+  runtime::Link* link;
+  runtime::Locator locator;  // a proxy's from its birth, and a home's once it is linked
+  Cell* second_child;        // these two are for the CellTable's free cells
+  Cell* next_batch;
+
+  [[nodiscard]] bool is_set() const { return state.load(std::memory_order_acquire) == runtime::set_state; }
+
+  static runtime::Waiter* waiters_in(std::uintptr_t state) {
+    return state == runtime::set_state
+               ? nullptr
+               : reinterpret_cast<runtime::Waiter*>(state);  // NOLINT(*-no-int-to-ptr)
+  }
+
+  // Returns false if the value is already there.
+  bool add_waiter(runtime::Waiter& waiter) {
+    // Acquire pairs with the setter's exchange; release publishes the waiter to it.
+    std::uintptr_t seen = state.load(std::memory_order_acquire);
+    while (seen != runtime::set_state) {
+      waiter.next = reinterpret_cast<runtime::Waiter*>(seen);  // NOLINT(performance-no-int-to-ptr)
+      if (state.compare_exchange_weak(seen, reinterpret_cast<std::uintptr_t>(&waiter),
+                                      std::memory_order_acq_rel, std::memory_order_acquire)) {
+        return true;
+      }
+    }
+    return false;
+  }
+};
+static_assert(sizeof(Cell) == 128);
+
+}  // namespace troth::detail

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "runtime/domain/bytes.hpp"
+
+namespace troth::runtime {
+
+// The folder of a job's checkpoint files. Any thread may use it, and all but remove() may throw
+// std::exception.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+  virtual void append(const std::string& name, Bytes bytes) = 0;
+  // Returns how much it read, which is less only where the file ends.
+  virtual std::size_t read(const std::string& name, std::uint64_t offset, std::span<std::byte> into) = 0;
+  // Gives a file a second name, which outlasts the removal of the first.
+  virtual void link(const std::string& name, const std::string& new_name) = 0;
+  virtual void remove(const std::string& name) = 0;
+  // How much more append() may take.
+  [[nodiscard]] virtual std::uint64_t room() const { return std::uint64_t{1} << 50; }
+};
+
+}  // namespace troth::runtime

@@ -1,0 +1,135 @@
+// Everything that the nodes of one domain share. It lies at the start of their common mapping, which was made
+// before they forked, so pointers into it, and to what existed by then, hold in every one of them.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/clock.hpp"
+#include "launch/input_checksums.hpp"
+#include "launch/trace.hpp"
+#include "memory/heap.hpp"
+#include "runtime/domain/budget.hpp"
+#include "runtime/domain/cell_table.hpp"
+#include "runtime/domain/decoded_cache.hpp"
+#include "runtime/domain/disk.hpp"
+#include "runtime/domain/error_ledger.hpp"
+#include "runtime/domain/link.hpp"
+#include "runtime/domain/logical_machines.hpp"
+#include "runtime/domain/outlet.hpp"
+#include "runtime/domain/peer_loads.hpp"
+#include "runtime/domain/scheduler.hpp"
+#include "runtime/domain/windows.hpp"
+#include "troth/job.hpp"
+
+namespace troth::runtime {
+
+// What all domains of an attempt agree on.
+enum class WatchedStep : std::uint8_t { root_begins, root_pauses, replay_ends, epoch_begins, old_step_ends };
+
+struct Attempt {
+  Topology topology;
+  std::uint32_t number = 1;
+  detail::Entry entry = nullptr;
+  std::vector<std::string> arguments;
+  bool checkpoints = false;
+  // Submitted name to local path. Without the table, names are paths.
+  std::optional<std::map<std::string, std::string>> inputs;
+  std::map<std::string, launch::InputChecksums> input_checksums;  // by path
+  // If set, it is given the trace in pieces, by any thread at any time.
+  launch::TraceSink write_trace;
+  std::uint32_t host_cores = UINT32_MAX;  // of this domain's host, which may have fewer than it has workers
+  std::shared_ptr<Disk> disk;             // for checkpoints
+  std::shared_ptr<DecodedCaches> decoded = std::make_shared<DecodedCaches>();  // each process's own
+  void (*note_step)(WatchedStep) = nullptr;                                    // if set, workers call it
+
+  [[nodiscard]] Space space_of(DomainIndex domain) const { return number << 16 | domain; }
+};
+
+// The state of the checkpoint being cut; see task/cut.hpp.
+struct Cut {
+  // Call before anything that came from another domain in that epoch can be seen here.
+  void enter(Epoch theirs) { raise_to(epoch, theirs); }
+
+  alignas(64) std::atomic<Epoch> epoch{1};
+  std::atomic<Epoch> keep_through{0};  // while not 0, what existed by the end of this epoch is not yet saved
+  alignas(64) SpinLock lock;
+  Cell* retained = nullptr;                // values that died in the meantime
+  SharedVector<std::byte> overtaken;       // records of tasks that ran in the meantime
+  SharedVector<Block*> overtaken_blocks;   // that those name, each with a reference
+  SharedVector<Spill*> overtaken_spills;   // likewise
+  std::atomic<std::size_t> kept_bytes{0};  // about the size of all those
+  std::atomic<bool> spoiled{false};        // one of those had no history
+  std::atomic<bool> keeps_memory{false};   // from its arming until it is written or given up
+  std::atomic<bool> unaffordable{false};   // a task needs that memory
+  std::atomic<std::int32_t> unsavable{0};  // histories that were dropped, and spills that were lost
+};
+
+// What has been seen of one kind of task. Races between writers only lose a sample.
+struct KindRecord {
+  static constexpr std::size_t depths = 64;
+  // Below this, a family gains less from an order than its tasks lose by leaving the plain queue.
+  static constexpr std::uint64_t slight_nanoseconds = 30'000;
+
+  // A task's priority, unless that is a rank which it got only because no task of its kind had been timed.
+  [[nodiscard]] std::int64_t present_priority(const TaskSpec& spec) const {
+    const bool is_slight = nanoseconds.load(std::memory_order_relaxed) - 1 < slight_nanoseconds &&
+                           !spawns.load(std::memory_order_relaxed);
+    return is_slight && !spec.has_given_priority() ? 0 : spec.priority;
+  }
+
+  std::atomic<std::uint32_t> nanoseconds{0};
+  std::atomic<std::uint32_t> output_bytes{0};
+  std::atomic<bool> ships_arguments{false};
+  std::atomic<bool> asks{false};  // it has made an allocation that was large enough to ask the budget
+  std::atomic<std::uint32_t> input_bytes{0};  // of one input; this and the rest are the Placer's
+  std::atomic<bool> spawns{false};
+  alignas(64) std::array<std::atomic<std::uint32_t>, depths> family_nanoseconds{};
+};
+
+struct Domain {
+  // How much address space a domain needs for a budget.
+  static std::size_t mapping_bytes(std::size_t budget_bytes, Topology::Shape shape,
+                                   std::uint32_t domains = 1);
+  static Domain& create(std::span<std::byte> zeroed, const Attempt& attempt, DomainIndex index,
+                        std::size_t budget_bytes, const Clock& clock, Signals& signals);
+
+  // Ends the job with an error. It allocates nothing, and the first message wins.
+  void fail(std::string_view message);
+  [[nodiscard]] bool has_failed() const { return failure_state.load(std::memory_order_acquire) == 2; }
+  [[nodiscard]] bool alone() const { return attempt.topology.domains() == 1; }
+  [[nodiscard]] std::uint32_t cores() const { return std::min(scheduler.workers(), attempt.host_cores); }
+  [[nodiscard]] std::int64_t total(Tally WorkerState::*tally) const;
+
+  const Attempt& attempt;
+  const DomainIndex index;
+  const Space space;
+  const Clock& clock;
+  Signals& signals;
+  const std::span<std::byte> region;
+  memory::Heap& heap;
+  const std::span<KindRecord> kinds;
+  const std::span<Tally> profiles;  // one for each thread; see domain/profile.hpp
+  LogicalMachines logical_machines;
+  CellTable cells;
+  Scheduler scheduler;
+  Budget budget;
+  Cut cut;
+  alignas(64) BufferTable buffers;
+  alignas(64) Histories histories;
+  std::atomic<std::uint64_t> block_serials{1};
+  PeerLoads peer_loads;
+  Windows windows;
+  Links links;
+  Uplink uplink;
+  alignas(64) std::atomic<std::uint32_t> microseconds{0};  // a coarse clock, which the agent advances
+  Tally network_bytes;
+  ErrorLedger errors;
+  std::atomic<double> progress{-1};  // the most that a task has claimed
+  std::atomic<int> failure_state{0};
+  std::array<char, 4096> failure{};
+};
+
+}  // namespace troth::runtime

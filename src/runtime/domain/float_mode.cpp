@@ -1,0 +1,5 @@
+#include "runtime/domain/float_mode.hpp"
+
+#include "troth/detail/calls.hpp"
+
+void troth::detail::reset_float_mode() noexcept { runtime::FloatMode::of_job.apply(); }

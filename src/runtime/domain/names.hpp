@@ -1,0 +1,37 @@
+// The table of task kinds, and the words that errors use for tasks and promises.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "runtime/domain/task.hpp"
+#include "troth/detail/calls.hpp"
+
+namespace troth::runtime {
+
+// The runtime's own kinds come first.
+inline constexpr std::uint32_t forward_kind = 0;  // passes its one input on as its result
+inline constexpr std::uint32_t entry_kind = 1;    // starts the job
+
+std::vector<detail::TaskKind>& task_kinds();
+
+inline std::uint64_t child_name(std::uint64_t parent, std::uint32_t ordinal) {
+  std::uint64_t name = (parent + ordinal + 1) * 0x9E3779B97F4A7C15ULL;
+  name = (name ^ (name >> 32)) * 0xD6E8FEB86659FD93ULL;
+  return name ^ (name >> 32);
+}
+
+inline std::uint64_t hash_of(const Address& address) {
+  return child_name(child_name(std::uint64_t{address.creator} << 32 | address.slot, 0), address.generation);
+}
+
+Site site_of(detail::SourceLine where);
+std::string describe(const Origin& promise);
+// A task's result is a promise too.
+std::string describe(const TaskSpec& task);
+// The same without allocating, cut short if `room` is small.
+std::string_view describe(const TaskSpec& task, std::span<char> room);
+// Such as "factor at lu.cpp:40", with no template arguments.
+std::string describe_briefly(std::uint32_t kind, Site site);
+
+}  // namespace troth::runtime

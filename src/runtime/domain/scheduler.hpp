@@ -1,0 +1,141 @@
+// Hands ready tasks to the workers of a domain, whichever node they belong to, and wakes those that sleep.
+//
+// No wakeup is lost: a worker announces its sleep and then looks at every queue, while a pusher fills a queue
+// and then looks for sleepers. Both orders are sequentially consistent, so one of them sees the other.
+#pragma once
+
+#include "base/clock.hpp"
+#include "runtime/domain/kept_spawns.hpp"
+#include "runtime/domain/run_queue.hpp"
+
+namespace troth::runtime {
+
+// How threads are woken. The simulator supplies its own.
+class Signals {
+ public:
+  virtual ~Signals() = default;
+  virtual void wake_worker(std::uint32_t thread, std::atomic<std::uint32_t>& state) = 0;
+  virtual void wake_agent() = 0;
+};
+
+// A count that one thread changes and others read.
+class Tally {
+ public:
+  void add(std::int64_t change) { set(get() + change); }
+  void set(std::int64_t count) { count_.store(count, std::memory_order_relaxed); }
+  [[nodiscard]] std::int64_t get() const { return count_.load(std::memory_order_relaxed); }
+
+ private:
+  std::atomic<std::int64_t> count_{0};
+};
+
+// The part of a worker that the rest of its domain sees.
+struct WorkerState {
+  enum State : std::uint32_t { running, searching, asleep, blocked };  // blocked: its task waits for memory
+
+  RunQueue queue;
+  RunQueue tied;   // for tasks that may not leave the node
+  RunQueue bound;  // for those that only this worker may run
+  alignas(64) std::atomic<std::uint32_t> state{running};
+  std::atomic<bool> awaits_credit{false};  // if it is blocked: only another domain can let it go on
+  std::atomic<bool> locked_out{false};     // if it is running: it waits for a lock of a blocked task's
+  std::atomic<Instant> locks_out_since{Instant::max()};  // if it is blocked, and others wait for it so
+  alignas(64) KeptSpawns kept;
+  std::atomic<Epoch> epoch{1};             // nothing that it runs from now on is older
+  std::atomic<const Task*> task{nullptr};  // the last that it took up, which may have ended
+  std::atomic<bool> polling{false};
+  Tally finished;
+  Tally finished_before_cut;
+  Tally work_nanoseconds;
+  Tally long_tasks;  // these two tell how fast the machine is
+  Tally long_task_nanoseconds;
+  Tally network_nanoseconds;  // a worker's between tasks; and idle workers' while data came
+  Tally unfinished;           // its share of the domain's count, which may be negative
+  Tally parked;               // attaches that came before their set
+  Tally attached_early;       // attaches at other domains that came before their set
+  Tally overtaken;            // attaches that found no value, and then lost the race to the set
+};
+
+class Scheduler {
+ public:
+  // After the workers come the housekeeper, the progress thread and its standby, whose queues stay empty.
+  static constexpr std::uint32_t other_threads = 3;
+
+  Scheduler(std::span<WorkerState> threads, std::uint32_t nodes, Signals& signals)
+      : threads_(threads),
+        signals_(signals),
+        workers_(static_cast<std::uint32_t>(threads.size() - other_threads)),
+        per_node_(workers_ / nodes) {}
+
+  [[nodiscard]] std::uint32_t workers() const { return workers_; }
+  [[nodiscard]] bool is_one_node() const { return per_node_ == workers_; }
+  [[nodiscard]] std::span<WorkerState> threads() const { return threads_; }
+  [[nodiscard]] std::span<WorkerState> worker_threads() const { return threads_.first(workers_); }
+  [[nodiscard]] std::uint32_t node_of(std::uint32_t thread) const {
+    return thread < workers_ ? thread / per_node_ : 0;
+  }
+  [[nodiscard]] std::uint32_t idle_workers() const { return searching_.load() + asleep_.load(); }
+  [[nodiscard]] bool anyone_searching() const { return searching_.load() != 0; }
+  [[nodiscard]] bool all_asleep() const { return asleep_.load() == workers_; }
+  [[nodiscard]] std::uint32_t sleepers() const { return asleep_.load(); }
+  // Whether a task is ready that this thread could run, and all the workers that could are blocked.
+  [[nodiscard]] bool is_starved(std::uint32_t thread) const;
+  [[nodiscard]] bool uses_priorities() const { return uses_priorities_.load(std::memory_order_relaxed); }
+  [[nodiscard]] std::size_t ready_tasks() const;
+  [[nodiscard]] std::uint32_t locked_out() const;
+  // `blocked` workers are blocked and the others sleep or are locked out, and only the agent can change that.
+  // A task may be ready only if all that could run it wait for credit: one that waits for memory goes on when
+  // it is starved.
+  [[nodiscard]] bool is_at_rest(std::uint32_t blocked) const;
+  // The most urgent priority in any worker's queue, or no_priority.
+  [[nodiscard]] std::int64_t top() const;
+
+  // `from` is the caller's thread, and `turn` any number that it varies.
+  void push(ThreadContext& context, std::uint32_t from, std::uint32_t turn, Task& task);
+  // For a task that only that thread may run.
+  [[gnu::noinline]] void push_bound(ThreadContext& context, std::uint32_t thread, Task& task);
+  // Whether a ready task that the thread has in hand is the one that it would take next if it pushed it.
+  bool comes_first(std::uint32_t thread, std::uint32_t node, const Task& task);
+  // The best of the thread's own queue and its node's.
+  Task* take_near(std::uint32_t thread, std::uint32_t node);
+  // The most urgent task of the domain, the nearest among equals. A thread that has work looks at only some
+  // of the queues each time.
+  Task* take_best(ThreadContext& context, std::uint32_t thread, std::uint32_t turn);
+
+  // A worker goes from running to searching, and from there back or to sleep. A waker makes it search again.
+  void begin_search(std::uint32_t thread);
+  void end_search(std::uint32_t thread);
+  // Returns false, and goes on searching, if there is work.
+  bool fall_asleep(std::uint32_t thread);
+  // A running worker waits inside its task.
+  void block(std::uint32_t thread);
+  void wake_all() { wake_among(0, workers_, workers_); }
+  void wake_one() { wake_among(0, workers_, 1); }
+
+ private:
+  [[nodiscard]] std::span<WorkerState> threads_of(std::uint32_t node) const {
+    return threads_.subspan(std::size_t{node} * per_node_, per_node_);
+  }
+  [[nodiscard]] bool has_tied_task(std::uint32_t node) const;
+  [[nodiscard]] bool has_task_for(std::uint32_t thread) const;
+  [[nodiscard]] std::int64_t bound_top(std::uint32_t thread) const {
+    return uses_bound_.load() ? threads_[thread].bound.top() : no_priority;
+  }
+  // Where the thread should take a tied task from.
+  RunQueue& best_tied(std::uint32_t thread, std::uint32_t node);
+  bool claim_sleeper(std::uint32_t thread);
+  [[gnu::noinline]] void wake_among(std::uint32_t first, std::uint32_t count, std::uint32_t wanted);
+  void wake_in_node(std::uint32_t node);
+
+  std::span<WorkerState> threads_;
+  Signals& signals_;
+  std::uint32_t workers_;
+  std::uint32_t per_node_;
+  std::atomic<bool> uses_priorities_{false};
+  std::atomic<bool> uses_bound_{false};
+  alignas(64) std::atomic<std::uint32_t> asleep_{0};
+  std::atomic<std::uint32_t> rests_{0};  // how often a worker has fallen asleep or blocked
+  alignas(64) std::atomic<std::uint32_t> searching_{0};
+};
+
+}  // namespace troth::runtime

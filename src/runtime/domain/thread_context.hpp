@@ -1,0 +1,114 @@
+// One thread's access to its domain: memory, cells and reference counts.
+#pragma once
+
+#include "runtime/domain/domain.hpp"
+
+namespace troth::runtime {
+
+// Smaller bodies lie inside their parcel and are copied into messages. Larger ones have a block, sent as it
+// is.
+inline constexpr std::size_t inline_body_bytes = 512;
+
+// What the tables of a parcel add to its size. Small ones are left out, like all small allocations.
+inline std::size_t notable_table_bytes(std::size_t handles, std::size_t buffers) {
+  const std::size_t bytes = handles * sizeof(Handle) + buffers * sizeof(Slice);
+  return bytes >= Budget::notable_bytes ? bytes : 0;
+}
+
+// As Parcel::total_bytes.
+inline std::uint32_t total_bytes_of(const detail::ParcelShape& shape) {
+  return static_cast<std::uint32_t>(std::min<std::size_t>(
+      shape.body_bytes + shape.buffer_bytes + notable_table_bytes(shape.handles, shape.buffers), UINT32_MAX));
+}
+
+class ThreadContext {
+ public:
+  explicit ThreadContext(Domain& domain) : domain_(domain), heap_(domain.heap), outlet_(*this) {}
+  ~ThreadContext();
+  ThreadContext(const ThreadContext&) = delete;
+  ThreadContext& operator=(const ThreadContext&) = delete;
+
+  [[nodiscard]] Domain& domain() const { return domain_; }
+  [[nodiscard]] Outlet& outlet() { return outlet_; }
+
+  // A full heap ends the job.
+  void* allocate(std::size_t bytes) {
+    void* memory = heap_.allocate(bytes);
+    if (memory == nullptr) [[unlikely]] {
+      run_out(domain_.budget.used() + bytes);
+    }
+    return memory;
+  }
+  void* try_allocate(std::size_t bytes) { return heap_.allocate(bytes); }
+  void deallocate(void* memory, std::size_t bytes) { heap_.deallocate(memory, bytes); }
+  // Ends the job for lack of memory.
+  [[noreturn, gnu::noinline]] void run_out(std::size_t needed_bytes);
+  void trim() { heap_.trim(); }
+
+  template <class T>
+  T* create() {
+    return new (allocate(sizeof(T))) T();
+  }
+
+  Block* new_block(std::size_t bytes);
+  // For a copy of the block that has this name.
+  Block* new_block(std::size_t bytes, const BlockName& name);
+  BlockName new_name();
+  // Gives the block a name, unless it has one.
+  BlockName name_of(Block& block);
+  // Its tables are left for the caller to fill. So is a large body, which gets no block here.
+  Parcel* new_bare_parcel(const detail::ParcelShape& shape);
+  Parcel* new_parcel(const detail::ParcelShape& shape);
+  [[gnu::noinline]] Parcel* new_failure(std::string_view message);
+  // An unset cell with a new address. Its home is in domain `home`, unless the lease there is all in use.
+  Cell& new_cell(DomainIndex home, std::uint32_t references);
+  // An unset cell, with one reference, for an address that was issued elsewhere.
+  Cell& new_cell(const Address& address, bool away);
+  // The next new_cell() will not fail.
+  void reserve_cell() {
+    if (free_cells_.empty()) [[unlikely]] {
+      refill_cells();
+    }
+  }
+  void set_origin(Cell& cell, std::uint64_t name, std::uint32_t maker, Site site, std::string_view label);
+
+  static void retain(Cell& cell) { cell.references.fetch_add(1, std::memory_order_relaxed); }
+  static Parcel* retain(Parcel& parcel) {
+    parcel.references.fetch_add(1, std::memory_order_relaxed);
+    return &parcel;
+  }
+  static Block* retain(Block& block) {
+    block.references.fetch_add(1, std::memory_order_relaxed);
+    return &block;
+  }
+  void release(Cell& cell);
+  void release(Parcel& parcel);
+  void release(Block& block);
+  // Requires: nothing refers to the cell, and it has no link.
+  void recycle(Cell& cell);
+
+  // The cell's value, or null. The caller holds the cell until it calls unpin().
+  static Parcel* pin(Cell& cell);
+  void unpin(const Cell& cell, Parcel& value) {
+    if (cell.away) release(value);
+  }
+
+ private:
+  Cell& take_cell();
+  [[gnu::noinline]] void refill_cells();
+  [[gnu::noinline]] void free_with_tables(Parcel& parcel);
+  [[gnu::noinline]] void drop_linked(Cell& cell);
+  [[gnu::noinline]] void return_locator(Cell& cell);
+  bool retain_for_checkpoint(Cell& cell);
+
+  Domain& domain_;
+  memory::HeapCache heap_;
+  std::vector<Cell*> free_cells_;
+  std::vector<Parcel*> dying_;  // a long chain of values is freed by a loop, not a recursion
+  bool freeing_ = false;
+  std::uint64_t next_serial_ = 0;
+  std::uint64_t end_of_serials_ = 0;
+  Outlet outlet_;
+};
+
+}  // namespace troth::runtime

@@ -1,0 +1,109 @@
+// Signal handlers wait for children, so nothing here allocates.
+#include "runtime/guest/children.hpp"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <cstddef>
+#include <string_view>
+
+#include "runtime/guest/imports.hpp"
+#include "runtime/guest/replaced_calls.hpp"
+
+namespace troth::runtime {
+namespace {
+
+const std::vector<pid_t>* all_nodes = nullptr;  // never destroyed, since exit handlers may wait too
+auto* const library_waitpid = replaced<pid_t(pid_t, int*, int)>("waitpid");
+auto* const library_waitid = replaced<int(idtype_t, id_t, siginfo_t*, int)>("waitid");
+
+template <class Visit>
+void each_child_of(int threads, const char* thread, const Visit& visit) {
+  const int folder = openat(threads, thread, O_RDONLY | O_CLOEXEC);
+  const int list = openat(folder, "children", O_RDONLY | O_CLOEXEC);
+  std::array<char, 256> text{};
+  pid_t child = 0;
+  for (ssize_t size = 0; (size = read(list, text.data(), text.size())) > 0;) {
+    for (const char digit : std::string_view(text.data(), size)) {
+      if (digit == ' ') visit(child);
+      child = digit == ' ' ? 0 : 10 * child + (digit - '0');
+    }
+  }
+  close(list);
+  close(folder);
+}
+
+bool has_own_child() {
+  std::size_t nodes = 1;
+  std::size_t others = 0;
+  const int threads = open("/proc/self/task", O_RDONLY | O_CLOEXEC);
+  alignas(dirent64) std::array<char, 1024> entries{};
+  for (long size = 0; (size = syscall(SYS_getdents64, threads, entries.data(), entries.size())) > 0;) {
+    for (long at = 0; at < size; at += reinterpret_cast<const dirent64*>(&entries.at(at))->d_reclen) {
+      each_child_of(threads, &entries.at(at + offsetof(dirent64, d_name)),
+                    [&](pid_t child) { ++(std::ranges::count(*all_nodes, child) != 0 ? nodes : others); });
+    }
+  }
+  close(threads);
+  // A list that lacks a node cannot be trusted to have the others.
+  return others != 0 || nodes < all_nodes->size();
+}
+
+// `wait` takes options, and returns as waitpid() does.
+template <class Wait>
+pid_t wait_for_own_child(bool any_child, int options, const Wait& wait) {
+  if (!any_child || all_nodes == nullptr || all_nodes->front() != getpid()) return wait(options);
+  if (const pid_t ended = wait(options | WNOHANG); ended != 0) return ended;
+  const int before = errno;
+  const bool may_wait = has_own_child();
+  errno = may_wait ? before : ECHILD;
+  return may_wait ? wait(options) : -1;
+}
+
+}  // namespace
+
+pid_t wait_for(pid_t child, int* status, int options, rusage* usage) {
+  return wait_for_own_child(child <= 0, options, [&](int with) {
+    return library_waitpid != nullptr && usage == nullptr
+               ? library_waitpid(child, status, with)
+               : static_cast<pid_t>(syscall(SYS_wait4, child, status, with, usage));
+  });
+}
+
+pid_t wait_for_any(int* status) { return wait_for(-1, status, 0, nullptr); }
+
+pid_t wait3_for_any(int* status, int options, rusage* usage) { return wait_for(-1, status, options, usage); }
+
+void hide_nodes_from_waits(const std::vector<pid_t>& nodes) {
+  if (nodes.size() < 2) return;
+  all_nodes = new std::vector(nodes);
+  redirect_calls([](std::string_view name, void* /*original*/) {
+    if (name == "wait") return reinterpret_cast<void*>(wait_for_any);
+    if (name == "wait3") return reinterpret_cast<void*>(wait3_for_any);
+    return name == "wait4" ? reinterpret_cast<void*>(wait_for) : nullptr;
+  });
+}
+
+pid_t own_waitpid(pid_t child, int* status, int options) TROTH_REPLACES("waitpid");
+pid_t own_waitpid(pid_t child, int* status, int options) { return wait_for(child, status, options, nullptr); }
+
+int own_waitid(idtype_t kind, id_t id, siginfo_t* wanted, int options) TROTH_REPLACES("waitid");
+int own_waitid(idtype_t kind, id_t id, siginfo_t* wanted, int options) {
+  siginfo_t unwanted{};
+  siginfo_t* const child = wanted != nullptr ? wanted : &unwanted;
+  const auto wait = [&](int with) {
+    const long failed = library_waitid != nullptr ? library_waitid(kind, id, child, with)
+                                                  : syscall(SYS_waitid, kind, id, child, with, nullptr);
+    return failed == 0 ? child->si_pid : -1;
+  };
+  return wait_for_own_child(kind == P_ALL || kind == P_PGID, options, wait) < 0 ? -1 : 0;
+}
+
+}  // namespace troth::runtime

@@ -1,0 +1,305 @@
+#include "runtime/guest/libraries.hpp"
+
+#include <dlfcn.h>
+#include <execinfo.h>
+#include <fmt/format.h>
+#include <gnu/libc-version.h>
+#include <link.h>
+#include <unwind.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <atomic>
+#include <cmath>
+#include <cstring>
+#include <filesystem>
+#include <mutex>
+#include <span>
+
+#include "base/environment.hpp"
+#include "launch/launch.hpp"
+#include "runtime/guest/processor.hpp"
+#include "runtime/guest/variable_names.hpp"
+#include "runtime/guest/variable_reads.hpp"
+#include "runtime/job/opened_libraries.hpp"
+
+// Each is null unless the program has that library.
+// NOLINTBEGIN(readability-identifier-naming)
+extern "C" {
+[[gnu::weak]] void openblas_set_num_threads(int count);
+[[gnu::weak]] void MKL_Set_Num_Threads(int count);
+[[gnu::weak]] void bli_thread_set_num_threads(std::int64_t count);
+[[gnu::weak]] void omp_set_num_threads(int count);
+[[gnu::weak]] int openblas_get_num_threads();  // no more than it has cores, whatever it was asked
+[[gnu::weak]] const char* openblas_get_corename();
+// A library with integers of 32 bits reads the low half of each of these.
+[[gnu::weak]] void dgemm_(const char*, const char*, const std::int64_t*, const std::int64_t*,
+                          const std::int64_t*, const double*, const double*, const std::int64_t*,
+                          const double*, const std::int64_t*, const double*, double*, const std::int64_t*,
+                          std::size_t, std::size_t);
+}
+// NOLINTEND(readability-identifier-naming)
+
+namespace troth::runtime {
+namespace {
+
+bool openmp_is_limited = false;
+
+// Shared libraries have read the environment by now, so they are told directly. The variables are for those
+// that are loaded later, and for the programs that tasks start.
+// NOLINTBEGIN(concurrency-mt-unsafe): this runs before main()
+[[gnu::constructor(101)]] void limit_library_threads() {
+  const auto unset = [](const char* name) { return variable(name) == nullptr; };
+  // A static OpenBLAS has yet to start, and then has no threads and must not be told anything.
+  if (unset("OPENBLAS_NUM_THREADS") && openblas_set_num_threads != nullptr && openblas_get_num_threads() > 1)
+    openblas_set_num_threads(1);
+  if (unset("MKL_NUM_THREADS") && MKL_Set_Num_Threads != nullptr) MKL_Set_Num_Threads(1);
+  if (unset("BLIS_NUM_THREADS") && bli_thread_set_num_threads != nullptr) bli_thread_set_num_threads(1);
+  openmp_is_limited = unset("OMP_NUM_THREADS");
+  for (const char* name : launch::thread_count_variables) setenv(name, "1", 0);
+  limit_openmp_threads();
+}
+// NOLINTEND(concurrency-mt-unsafe)
+
+// The program has its own unwinder, and shared libraries use the system's. Each aborts if it meets the
+// other's exception before it has walked a stack itself.
+[[gnu::constructor(101)]] void prepare_unwinders() {
+  _Unwind_Backtrace([](_Unwind_Context*, void*) { return _URC_END_OF_STACK; }, nullptr);
+  void* frame = nullptr;
+  backtrace(&frame, 1);
+}
+
+std::string hash_of(const std::vector<double>& numbers) {
+  return fmt::format("{:016x}", XXH3_64bits(numbers.data(), numbers.size() * sizeof(double)));
+}
+
+// The C library picks among variants by processor, and they differ in under one result in a thousand.
+std::string sample_maths() {
+  constexpr int samples = 4000;
+  std::vector<double> results;
+  for (int i = 1; i <= samples; ++i) {
+    const double x = i * 0.0123456789;
+    const auto single = static_cast<float>(x);
+    results.insert(results.end(), {std::sin(x), std::cos(x), std::tan(x), std::exp(x), std::log(x),
+                                   std::pow(x, 1.7), std::atan(x), std::sin(single), std::exp(single)});
+  }
+  return hash_of(results);
+}
+
+// The sums are long enough to be cut into blocks, whose size some libraries take from the caches.
+std::string sample_blas() {
+  constexpr std::int64_t side = 40;
+  constexpr std::int64_t depth = 1100;
+  std::vector<double> factor(side * depth);
+  for (std::size_t i = 0; i < factor.size(); ++i) factor[i] = 1.0 / static_cast<double>(i % 997 + 1) - 0.01;
+  std::vector<double> product(side * side);
+  const double one = 1;
+  dgemm_("N", "N", &side, &side, &depth, &one, factor.data(), &side, factor.data(), &depth, &one,
+         product.data(), &side, 1, 1);
+  return hash_of(product);
+}
+
+bool is_one_of(std::string_view name, std::initializer_list<std::string_view> prefixes) {
+  return std::ranges::any_of(prefixes, [&](std::string_view prefix) { return name.starts_with(prefix); });
+}
+
+// These are updated often, and compute nothing that rounds, apart from what sample_maths() covers.
+bool is_plumbing(std::string_view name) {
+  return is_one_of(
+      name, {"linux-vdso", "ld-",        "libc.",   "libm.",      "libdl.",       "librt.",     "libpthread.",
+             "libgcc_s.",  "libstdc++.", "libc++",  "libatomic.", "libssl.",      "libcrypto.", "libz.",
+             "libfmt.",    "libxxhash.", "libnss_", "libresolv.", "libjemalloc.", "libtcmalloc"});
+}
+
+// A build id if the linker left one, since hashing a BLAS would read tens of megabytes.
+std::uint64_t hash_of(const dl_phdr_info& library) {
+  const std::span segments(library.dlpi_phdr, library.dlpi_phnum);
+  const auto bytes_of = [&](const auto& segment) {
+    return std::string_view(reinterpret_cast<const char*>(library.dlpi_addr + segment.p_vaddr),
+                            segment.p_filesz);
+  };
+  constexpr std::string_view build_id_mark("\3\0\0\0GNU\0", 8);
+  for (const auto& segment : segments) {
+    if (segment.p_type == PT_NOTE && bytes_of(segment).find(build_id_mark) != std::string_view::npos)
+      return XXH3_64bits(bytes_of(segment).data(), segment.p_filesz);
+  }
+  std::uint64_t hash = 0;
+  for (const auto& segment : segments) {
+    if (segment.p_type == PT_LOAD && (segment.p_flags & (PF_R | PF_W)) == PF_R)
+      hash = XXH3_64bits_withSeed(bytes_of(segment).data(), segment.p_filesz, hash);
+  }
+  return hash;
+}
+
+struct Library {
+  std::filesystem::path path;
+  std::uint64_t hash;
+  std::uintptr_t address;
+
+  std::string name() const { return path.filename(); }
+};
+
+// By name, and those of one name by their contents, so the order is the same on machines that agree.
+std::vector<Library> loaded_libraries() {
+  std::vector<Library> libraries;
+  dl_iterate_phdr(
+      [](dl_phdr_info* library, std::size_t, void* found) {
+        const std::filesystem::path path(library->dlpi_name);
+        if (!path.empty() && !is_plumbing(path.filename().string()))
+          static_cast<std::vector<Library>*>(found)->push_back({path, hash_of(*library), library->dlpi_addr});
+        return 0;
+      },
+      &libraries);
+  std::ranges::sort(libraries, {},
+                    [](const Library& each) { return std::tuple(each.name(), each.hash, each.path); });
+  return libraries;
+}
+
+bool has_fixed_kernels(std::string_view name) {
+  return is_one_of(name, {"libgomp.", "libgomp-", "libomp.", "libomp-", "libquadmath"});
+}
+
+// OpenBLAS names its kernels, and a user can pin them. What another library chooses cannot be seen.
+bool is_part_of_openblas(std::string_view name) {
+  return openblas_get_corename != nullptr &&
+         is_one_of(name, {"libopenblas", "libblas.", "libblas64.", "libcblas", "liblapack", "libtmglib",
+                          "libgfortran"});
+}
+
+// What the C library and OpenSSL open for character sets, names and ciphers, and what that needs in turn.
+bool is_system_module(const std::filesystem::path& path) {
+  return is_one_of(path.parent_path().filename().string(), {"gconv", "ossl-modules", "engines-"}) ||
+         is_one_of(path.filename().string(),
+                   {"libnsl.", "libtirpc.", "libidn2.", "libunistring.", "libcap.", "libselinux.", "libpcre",
+                    "libsystemd.", "libsss_", "libkrb5", "libk5crypto.", "libgssapi", "libcom_err.",
+                    "libkeyutils.", "libldap", "liblber", "libsasl2."});
+}
+
+// A site's own additions to every process, such as a profiler or a clock.
+bool is_preloaded(std::string_view library) {
+  const char* const preloaded = variable("LD_PRELOAD");
+  return preloaded != nullptr && std::string_view(preloaded).find(library) != std::string_view::npos;
+}
+
+struct Watch {
+  std::mutex lock;
+  std::uint64_t loads = 0;  // the loader's count, at the last look
+  LibraryCopies seen;
+  LibraryCopies at_start;
+  std::set<const char*> resolved;  // names, by their place in the list of reads
+  bool compares_all = false;
+
+  void look() {
+    look_at_files();
+    look_at_variables();
+  }
+
+  // Whatever was loaded with the program is watched too, since it may read a variable at its first call.
+  void look_at_variables() {
+    each_variable_read([this](const void* caller, const char* name) {
+      if (!resolved.insert(name).second || may_differ(name)) return;
+      Dl_info found{};
+      Dl_info own{};
+      link_map* file = nullptr;  // stays null in a program that is wholly static
+      dladdr1(caller, &found, reinterpret_cast<void**>(&file), RTLD_DL_LINKMAP);
+      dladdr(&openmp_is_limited, &own);
+      const std::filesystem::path path(file != nullptr ? file->l_name : "");
+      const std::string library = path.filename();
+      const bool is_own = library.empty() || found.dli_fbase == own.dli_fbase;
+      if (!is_own && (is_plumbing(library) || is_system_module(path) || is_preloaded(library) ||
+                      has_fixed_kernels(library) || is_part_of_openblas(library)))
+        return;
+      seen.emplace(OpenedLibraries::variable_key(is_own ? "the program" : library, name), setting_of(name));
+    });
+    if (has_unlisted_reads() && !std::exchange(compares_all, true))
+      seen.emplace(OpenedLibraries::variable_key("the program", "*"), setting_of_all());
+  }
+
+  void look_at_files() {
+    std::uint64_t loads_now = 0;
+    dl_iterate_phdr(
+        [](dl_phdr_info* library, std::size_t, void* count) {
+          *static_cast<std::uint64_t*>(count) = library->dlpi_adds;
+          return 1;
+        },
+        &loads_now);
+    if (std::exchange(loads, loads_now) == loads_now) return;
+    dl_iterate_phdr(
+        [](dl_phdr_info* library, std::size_t, void* found) {
+          const std::filesystem::path path(library->dlpi_name);
+          const std::string name = path.filename();
+          if (name.empty() || is_plumbing(name) || is_system_module(path)) return 0;
+          std::string build = fmt::format("build {:016x}", hash_of(*library));
+          if (!has_fixed_kernels(name) && !runs_on_any_processor())
+            build += fmt::format(" on {}", instruction_set());
+          static_cast<LibraryCopies*>(found)->emplace(path.string(), build);
+          return 0;
+        },
+        &seen);
+  }
+};
+
+// It is never destroyed, since libraries are also closed as the process exits.
+std::atomic<Watch*> library_watch{nullptr};
+
+}  // namespace
+
+void watch_libraries() {
+  if (library_watch.load() != nullptr) return;
+  auto* const watch = new Watch;
+  watch->look();
+  watch->at_start = watch->seen;
+  library_watch.store(watch);
+}
+
+LibraryCopies libraries_opened_since() {
+  Watch* const watch = library_watch.load();
+  if (watch == nullptr) return {};
+  const std::lock_guard hold(watch->lock);
+  watch->look();
+  LibraryCopies opened = watch->seen;
+  for (const auto& copy : watch->at_start) opened.erase(copy);
+  return opened;
+}
+
+void limit_openmp_threads() {
+  if (openmp_is_limited && omp_set_num_threads != nullptr) omp_set_num_threads(1);
+}
+
+std::vector<std::uintptr_t> library_addresses() {
+  std::vector<std::uintptr_t> addresses;
+  std::ranges::transform(loaded_libraries(), std::back_inserter(addresses), &Library::address);
+  return addresses;
+}
+
+std::string library_fingerprint() {
+  std::string words = fmt::format("glibc={} libm={}", gnu_get_libc_version(), sample_maths());
+  if (openblas_get_corename != nullptr)
+    words += fmt::format(" OPENBLAS_CORETYPE={} OPENBLAS_NUM_THREADS={}", openblas_get_corename(),
+                         openblas_get_num_threads());
+  if (dgemm_ != nullptr) words += " dgemm=" + sample_blas();
+  bool may_dispatch = false;
+  for (const Library& library : loaded_libraries()) {
+    const std::string name = library.name();
+    words += fmt::format(" {}={:016x}", name, library.hash);
+    may_dispatch = may_dispatch || !(is_part_of_openblas(name) || has_fixed_kernels(name));
+  }
+  // A machine whose variables differ can still be refused, where later the job could only fail.
+  if (const Watch* const watch = library_watch.load()) {
+    for (const auto& [key, setting] : watch->at_start) {
+      std::string word = key + '=' + setting;
+      std::ranges::replace(word, ' ', '_');
+      if (key.starts_with('$')) words += ' ' + word;
+    }
+  }
+  return words + processor_fingerprint(may_dispatch);
+}
+
+}  // namespace troth::runtime
+
+// A task may open a library, call it and close it between two checkpoints, so it is noted before it goes.
+extern "C" [[gnu::visibility("default")]] int dlclose(void* handle) noexcept {
+  (void)troth::runtime::libraries_opened_since();
+  void* const next = dlsym(RTLD_NEXT, "dlclose");  // null in a program that is wholly static
+  return next != nullptr ? reinterpret_cast<int (*)(void*)>(next)(handle) : 0;
+}

@@ -1,0 +1,103 @@
+#include "runtime/guest/library_census.hpp"
+
+#include <fmt/format.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <array>
+#include <system_error>
+
+#include "runtime/guest/input_readers.hpp"
+#include "runtime/guest/libraries.hpp"
+#include "runtime/inspect/output_files.hpp"
+
+namespace troth::runtime {
+namespace {
+
+// `call` is send or recv. Returns false if the other end has gone.
+template <class Call, class Item>
+bool transfer(Call call, int socket, Item* items, std::size_t count) {
+  for (auto rest = std::span(items, count); !rest.empty();) {
+    const ssize_t moved = call(socket, rest.data(), rest.size(), MSG_NOSIGNAL);
+    if (moved == 0 || (moved < 0 && errno != EINTR)) return false;
+    if (moved > 0) rest = rest.subspan(static_cast<std::size_t>(moved));
+  }
+  return true;
+}
+
+bool send_frame(int socket, Bytes bytes) {
+  const std::size_t size = bytes.size();
+  return transfer(send, socket, reinterpret_cast<const std::byte*>(&size), sizeof size) &&
+         transfer(send, socket, bytes.data(), size);
+}
+
+bool receive_frame(int socket, std::vector<std::byte>& bytes) {
+  std::size_t size = 0;
+  if (!transfer(recv, socket, reinterpret_cast<std::byte*>(&size), sizeof size)) return false;
+  bytes.resize(size);
+  return transfer(recv, socket, bytes.data(), size);
+}
+
+}  // namespace
+
+LibraryCensus::LibraryCensus(std::string machine) : machine_(std::move(machine)) {}
+
+LibraryCensus::~LibraryCensus() {
+  for (const int socket : sockets_) close(socket);
+}
+
+int LibraryCensus::add_node() {
+  std::array<int, 2> ends{};
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0)
+    throw std::system_error(errno, std::generic_category(), "cannot start a node");
+  sockets_.push_back(ends[0]);
+  return ends[1];
+}
+
+void LibraryCensus::serve(int socket) {
+  for (const int parents : sockets_) close(parents);
+  sockets_.clear();
+  for (std::vector<std::byte> request; receive_frame(socket, request);) {
+    ByteWriter out;
+    of_this_process().encode(out);
+    if (!send_frame(socket, out.bytes())) return;
+  }
+}
+
+void LibraryCensus::dismiss_nodes() const {
+  for (const int socket : sockets_) shutdown(socket, SHUT_RDWR);
+}
+
+OpenedLibraries LibraryCensus::of_this_process() const {
+  OpenedLibraries libraries;
+  for (const auto& [path, build] : libraries_opened_since()) libraries.add(path, build, machine_);
+  if (const std::optional<InputReading> reading = reading_of_input())
+    libraries.add_reader_of_input(fmt::format("process {} of {}", getpid(), machine_), *reading);
+  return libraries;
+}
+
+void LibraryCensus::inherit(const OpenedLibraries& earlier) {
+  const std::lock_guard hold(lock_);
+  inherited_.merge(earlier);
+  inherited_.mark_readers_as_earlier();
+}
+
+OpenedLibraries LibraryCensus::take() {
+  const std::lock_guard hold(lock_);
+  for (const int socket : sockets_) send_frame(socket, {});
+  OpenedLibraries libraries = of_this_process();
+  std::vector<std::byte> reply;
+  for (std::size_t node = 1; node <= sockets_.size(); ++node) {
+    if (!receive_frame(sockets_[node - 1], reply)) {
+      complain(fmt::format("node {} has died", node));
+      std::_Exit(1);
+    }
+    ByteReader in{Bytes(reply)};
+    libraries.merge(OpenedLibraries::decode(in));
+  }
+  libraries.mark_namesakes();
+  libraries.merge(inherited_);
+  return libraries;
+}
+
+}  // namespace troth::runtime

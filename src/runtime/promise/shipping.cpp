@@ -1,0 +1,61 @@
+#include "runtime/promise/shipping.hpp"
+
+#include "runtime/promise/publisher.hpp"
+
+namespace troth::runtime {
+
+void write_task(Dataflow& flow, ByteWriter& head, Task& task, Peer to, Epoch epoch) {
+  const Domain& domain = flow.domain();
+  const std::uint64_t seed = flow.outlet().random();
+  head.put(seed);
+  head.put(epoch);
+  head.put(task.spec);
+  head.put(domain.peer_loads.standing(domain.index));
+  Directory directory(flow);
+  Shares shares(seed);
+  directory.write_handle(head, *task.result, shares, to);
+  directory.write_parcel(head, *task.arguments, shares, to);
+  flow.transit().sent.at(epoch % 2).add(1);
+}
+
+void send_task(Dataflow& flow, Task& task, Peer to, Epoch epoch) {
+  Outlet& outlet = flow.outlet();
+  ByteWriter& head = outlet.begin_head();
+  write_task(flow, head, task, to, epoch);
+  send_image(flow, to, Topic::task, head.bytes(), task.arguments, outlet.paced(task.spec.priority));
+  Publisher(flow).catch_up();
+  flow.free_task(task);
+}
+
+ArrivedTask read_task(Dataflow& flow, ByteReader& in, Peer from) {
+  Domain& domain = flow.domain();
+  Shares shares(in.get<std::uint64_t>());
+  const auto epoch = in.get<Epoch>();
+  domain.cut.enter(epoch);
+  const auto spec = in.get<TaskSpec>();
+  if (spec.kind >= task_kinds().size() || spec.depth >= KindRecord::depths)
+    throw Malformed("a task is of a kind that this program does not have");
+  domain.peer_loads.note_sender(from, in.get<Standing>());
+  if (spec.has_given_priority()) domain.peer_loads.note_priority();
+  Directory directory(flow);
+  Cell& result = directory.read_handle(in, shares);
+  Task& task = flow.new_task(spec, directory.read_parcel(in, shares));
+  task.result = &result;
+  flow.route(task);
+  if (task.start_domain != domain.index) task.node = any_node;
+  return {task, epoch};
+}
+
+void ArrivedTask::land(Dataflow& flow) const {
+  flow.admit(task, epoch);
+  flow.transit().landed.at(epoch % 2).add(1);
+}
+
+void on_task(Dataflow& flow, Pulls& pulls, Message& message) {
+  const ArrivedTask arrived = read_task(flow, message.in, message.from);
+  pulls.receive(flow, message, *arrived.task.arguments,
+                {.task = &arrived.task, .priority = arrived.task.spec.priority, .epoch = arrived.epoch},
+                [arrived](Dataflow& lander) { arrived.land(lander); });
+}
+
+}  // namespace troth::runtime

@@ -1,0 +1,57 @@
+#include "runtime/store/local_disk.hpp"
+
+#include <sys/mman.h>
+
+#include "base/whole_file.hpp"
+
+namespace troth::runtime {
+
+std::shared_ptr<const Bytes> map_file(const std::filesystem::path& path) {
+  const OpenFile file(path, O_RDONLY);
+  const std::size_t size = std::filesystem::file_size(path);
+  if (size == 0) return std::make_shared<Bytes>();
+  void* const start = mmap(nullptr, size, PROT_READ, MAP_PRIVATE | MAP_POPULATE, file.descriptor(), 0);
+  if (start == MAP_FAILED)
+    throw std::system_error(errno, std::generic_category(), "cannot map " + path.string());
+  return {new Bytes(static_cast<const std::byte*>(start), size), [start, size](const Bytes* view) {
+            munmap(start, size);
+            delete view;
+          }};
+}
+
+void LocalDisk::append(const std::string& name, Bytes bytes) {
+  if (spare_bytes_ != 0 && room() < bytes.size()) {
+    throw std::system_error(ENOSPC, std::generic_category(), "cannot write " + (folder_ / name).string());
+  }
+  OpenFile(folder_ / name, O_WRONLY | O_CREAT | O_APPEND)
+      .write_all({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+}
+
+std::size_t LocalDisk::read(const std::string& name, std::uint64_t offset, std::span<std::byte> into) {
+  const OpenFile file(folder_ / name, O_RDONLY);
+  std::size_t size = 0;
+  while (size < into.size()) {
+    const ssize_t count =
+        pread(file.descriptor(), &into[size], into.size() - size, static_cast<off_t>(offset + size));
+    if (count == 0) break;
+    const int cause = errno;
+    if (count < 0 && cause != EINTR)
+      throw std::system_error(cause, std::generic_category(), "cannot read " + (folder_ / name).string());
+    size += static_cast<std::size_t>(std::max<ssize_t>(count, 0));
+  }
+  return size;
+}
+
+// Not every file system has hard links.
+void LocalDisk::link(const std::string& name, const std::string& new_name) {
+  std::error_code refused;
+  std::filesystem::create_hard_link(folder_ / name, folder_ / new_name, refused);
+  if (refused) std::filesystem::copy_file(folder_ / name, folder_ / new_name);
+}
+
+void LocalDisk::remove(const std::string& name) {
+  std::error_code already_gone;
+  std::filesystem::remove(folder_ / name, already_gone);
+}
+
+}  // namespace troth::runtime

@@ -1,0 +1,86 @@
+// A file of checked records, which never change once they are written.
+//
+// It is a version tag, and then for each record its size with a check of its own, its bytes and their
+// checksum. The file's seed and the record's index seed both, so neither one record nor one file can pass for
+// another.
+#pragma once
+
+#include <xxhash.h>
+
+#include "base/clock.hpp"
+#include "runtime/domain/disk.hpp"
+
+namespace troth::runtime {
+
+struct RecordFile {
+  std::string name;
+  std::uint64_t seed = 0;  // from its first name, and when it was made
+  std::uint64_t bytes = 0;
+  std::uint32_t records = 0;
+
+  // Another life of a job's id has files of the same names.
+  static RecordFile named(std::string name, Instant now);
+};
+
+struct RecordPlace {
+  std::uint64_t offset = 0;
+  std::uint32_t index = 0;
+};
+
+class RecordWriter {
+ public:
+  // It goes on after the records that `file` has.
+  RecordWriter(Disk& disk, RecordFile file);
+
+  // Both parts make one record. A large `bulk` is written from where it lies.
+  void add(Bytes head, Bytes bulk = {});
+  // Call it after the last record. More may follow.
+  void flush();
+  [[nodiscard]] const RecordFile& file() const { return file_; }
+
+ private:
+  void emit(Bytes bytes);
+  void write_staged();
+
+  Disk& disk_;
+  RecordFile file_;
+  ByteWriter staged_;
+  XXH3_state_t checksum_{};
+};
+
+// Throws Malformed if the file is damaged. What read() gave may be believed only once end() has returned.
+class RecordReader {
+ public:
+  // From the first record, or from one that place() has named.
+  RecordReader(Disk& disk, const RecordFile& file, RecordPlace from = {});
+
+  [[nodiscard]] RecordPlace place() const { return {offset_ - buffered_.size(), index_}; }
+  // Returns the size of the next record, which is already checked.
+  std::uint64_t begin();
+  [[nodiscard]] std::uint64_t left() const { return left_; }
+  void read(std::span<std::byte> into);
+  template <class T>
+  T get() {
+    T value;
+    read(std::as_writable_bytes(std::span(&value, 1)));
+    return value;
+  }
+  // One of these ends each record. The first checks all of it, and the second none.
+  void end();
+  void skip();
+
+ private:
+  void fetch(std::span<std::byte> into);
+  std::uint64_t fetch_word();
+
+  Disk& disk_;
+  const RecordFile& file_;
+  std::uint64_t offset_;  // of what follows the buffered bytes
+  std::uint32_t index_;
+  std::uint64_t left_ = 0;
+  std::vector<std::byte> buffer_;
+  Bytes buffered_;
+  XXH3_state_t checksum_{};
+};
+
+}  // namespace troth::runtime

@@ -1,5 +1,0 @@
-#include "runtime/task/float_mode.hpp"
-
-#include "troth/detail/calls.hpp"
-
-void troth::detail::reset_float_mode() noexcept { runtime::FloatMode::of_job.apply(); }

@@ -1,0 +1,10 @@
+add_executable(patient patient.cpp)
+target_link_libraries(patient PRIVATE troth::troth)
+set_target_properties(patient PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+
+foreach(suite IN ITEMS Why RelayedWhy Crash Report Trace Log)
+  troth_cluster_test(debugging_${suite} -m unittest -v test_debugging.${suite}Test)
+endforeach()
+
+troth_test(judgement_test UNSANITIZED SOURCES judgement_test.cpp ${PROJECT_SOURCE_DIR}/src/cli/trace/trace_store.cpp LIBRARIES troth_keeper)
+troth_test(findings_test UNSANITIZED SOURCES findings_test.cpp LIBRARIES troth_keeper)

@@ -1,0 +1,10 @@
+foreach(program IN ITEMS pieces pressure)
+  add_executable(${program} ${program}.cpp)
+  target_link_libraries(${program} PRIVATE troth::troth)
+  target_include_directories(${program} PRIVATE ../../support)
+  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+endforeach()
+
+foreach(shape OneWorker TwoWorkers ManyWorkers ManyNodes Pushed Pulled Machines ManyJobs)
+  troth_python_test(budget_${shape} budget_test.py ${shape})
+endforeach()

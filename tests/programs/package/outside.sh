@@ -1,0 +1,32 @@
+# shellcheck shell=bash
+# Builds a project outside the checkout against Troth, and runs it on a cluster. Source it after scripts/common.sh.
+
+scratch=$(mktemp -d)
+trap 'rm -rf "$scratch"' EXIT
+cp -r tests/programs/package/project "$scratch"
+cp examples/{fib,kriging}.cpp "$scratch/project"
+
+# expect_result RESULT TROTH_COMMAND MACHINES PROGRAM [ARGUMENT...]
+expect_result() {
+  "$2" run --machines "$3" --nodes 1 --workers 1 --json -- "${@:4}" |
+    python3 -c 'import json, sys; report = json.load(sys.stdin); assert report["result"] == sys.argv[1], report' "$1"
+  echo "${4#"$scratch"/}: built and ran"
+}
+
+# with_cmake WAY TROTH_COMMAND CMAKE_OPTION...
+with_cmake() {
+  configure_from "$scratch/project" "$scratch/$1" "${@:3}"
+  cmake --build "$scratch/$1" --parallel "$(job_count)" --target fib launcher
+  expect_result 6765 "$2" 2 "$scratch/$1/bin/fib" 20
+  expect_result 6765 "$2" 2 "$scratch/$1/launcher" 20
+}
+
+# from_prefix NAME PREFIX
+from_prefix() {
+  with_cmake "$1-cmake" "$2/bin/troth" -DCMAKE_PREFIX_PATH="$2"
+  local flags
+  read -ra flags < <(PKG_CONFIG_PATH=$2/lib/pkgconfig:$2/lib64/pkgconfig pkg-config --cflags --libs troth)
+  mkdir -p "$scratch/$1-pkg-config/bin"
+  "$CXX" "$scratch/project/fib.cpp" "${flags[@]}" -o "$scratch/$1-pkg-config/bin/fib"
+  expect_result 6765 "$2/bin/troth" 2 "$scratch/$1-pkg-config/bin/fib" 20
+}
