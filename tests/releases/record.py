@@ -44,7 +44,8 @@ class Recorder(ReleaseCase):
     def record(self, program: pathlib.Path, machines: int, archive: pathlib.Path) -> None:
         self.settle_at_home()
         self.program = shutil.copy(program, HOME / "program")
-        del self.environment["TROTH_BIN"]  # a job would keep it
+        for name in ("TROTH_BIN", "TROTH_BUILD"):  # a job would keep them
+            self.environment.pop(name, None)
         self.environment["TROTH_CHECKPOINT_MS"] = "200"
         (self.scratch / "attachment").write_bytes(ATTACHMENT)
         self.up(machines, "--memory", "1G")

@@ -43,7 +43,7 @@ class ReleasesTest(ReleaseCase):
         new_id = hashlib.sha256(authority).hexdigest()[:16].encode()
         for machine in (self.dir / "machines").iterdir():
             shutil.copytree(self.dir / "credentials", machine / "credentials")
-            for file in filter(pathlib.Path.exists, (machine / "catalog/records", machine / "catalog/peers")):
+            for file in (*machine.glob("catalog/records*"), *machine.glob("catalog/peers")):
                 heading, rest = file.read_bytes()[16:].split(b"\n", 1)
                 covered = heading[:-16] + new_id + b"\n" + rest
                 file.write_bytes(checksum(covered) + covered)
@@ -111,6 +111,15 @@ class ReleasesTest(ReleaseCase):
 
     def test_e7665cb_with_its_catalog_in_etcd(self) -> None:
         self.assert_opens(HERE / "e7665cb/3.tar.xz", HELD_SUM)
+
+    def test_4e8ca06_with_its_catalog_in_a_file(self) -> None:
+        self.assert_opens(HERE / "4e8ca06/1.tar.xz", HELD_SUM)
+
+    def test_4e8ca06_with_a_mirrored_catalog(self) -> None:
+        self.assert_opens(HERE / "4e8ca06/2.tar.xz", HELD_SUM)
+
+    def test_4e8ca06_with_its_catalog_in_etcd(self) -> None:
+        self.assert_opens(HERE / "4e8ca06/3.tar.xz", HELD_SUM)
 
     def test_a_result_that_an_earlier_version_deleted_is_not_read_from_a_machine_that_was_away(self) -> None:
         self.unpack(HERE / "e7665cb/1.tar.xz")
