@@ -2,10 +2,12 @@
 
 #include <fmt/format.h>
 #include <ifaddrs.h>
+#include <net/if.h>
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/network_v4.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ip/udp.hpp>
 #include <charconv>
 
 #include "control/connection.hpp"
@@ -52,6 +54,23 @@ std::optional<Listener> try_listen(const std::string& host, Ports range, unsigne
   return std::nullopt;
 }
 
+// Of the interfaces that have all these flags.
+std::vector<ip::address_v4> addresses_with(unsigned flags) {
+  ifaddrs* first = nullptr;
+  if (::getifaddrs(&first) != 0) throw_errno("cannot list the network interfaces");
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first, ::freeifaddrs);
+  std::vector<ip::address_v4> addresses;
+  for (const ifaddrs* each = first; each != nullptr; each = each->ifa_next) {
+    if (each->ifa_addr == nullptr || each->ifa_addr->sa_family != AF_INET ||
+        (each->ifa_flags & flags) != flags)
+      continue;
+    ip::tcp::endpoint endpoint;
+    *endpoint.data() = *each->ifa_addr;
+    addresses.push_back(endpoint.address().to_v4());
+  }
+  return addresses;
+}
+
 }  // namespace
 
 Endpoint parse_endpoint(const std::string& text) {
@@ -73,19 +92,32 @@ std::string address_in_subnet(const std::string& subnet) {
   boost::system::error_code error;
   const ip::network_v4 network = ip::make_network_v4(subnet, error);
   if (error) throw std::invalid_argument(fmt::format("'{}' is not a subnet, such as 10.1.0.0/16", subnet));
-  ifaddrs* first = nullptr;
-  if (::getifaddrs(&first) != 0) throw_errno("cannot list the network interfaces");
-  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first, ::freeifaddrs);
-  for (const ifaddrs* each = first; each != nullptr; each = each->ifa_next) {
-    if (each->ifa_addr == nullptr || each->ifa_addr->sa_family != AF_INET) continue;
-    ip::tcp::endpoint endpoint;
-    *endpoint.data() = *each->ifa_addr;
-    const ip::address_v4 address = endpoint.address().to_v4();
+  for (const ip::address_v4& address : addresses_with(0)) {
     if (ip::network_v4(address, network.prefix_length()).canonical() == network.canonical()) {
       return address.to_string();
     }
   }
   throw std::invalid_argument("this machine has no address in " + subnet);
+}
+
+std::vector<std::string> outer_addresses() {
+  std::vector<std::string> outer;
+  for (const ip::address_v4& address : addresses_with(IFF_UP)) {
+    if (!address.is_loopback()) outer.push_back(address.to_string());
+  }
+  return outer;
+}
+
+std::string address_towards(const std::string& other) {
+  constexpr std::uint16_t any_port = 9;
+  try {
+    boost::asio::io_context io;
+    ip::udp::socket socket(io);
+    socket.connect({ip::make_address_v4(other), any_port});
+    return socket.local_endpoint().address().to_string();
+  } catch (const boost::system::system_error&) {
+    return "";
+  }
 }
 
 Endpoint resolve(const std::string& text) {

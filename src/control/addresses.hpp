@@ -25,6 +25,12 @@ TROTH_JSON(Ports, first, last)
 [[nodiscard]] Ports parse_ports(const std::string& text);        // LO-HI
 [[nodiscard]] std::string address_in_subnet(const std::string& subnet);
 
+[[nodiscard]] inline bool is_loopback(const std::string& address) { return address.starts_with("127."); }
+// This machine's, other than loopback.
+[[nodiscard]] std::vector<std::string> outer_addresses();
+// This machine's address on the route to another, or "" if it has no route. It sends nothing.
+[[nodiscard]] std::string address_towards(const std::string& other);
+
 // Turns the host's name into a number. Throws NetworkError.
 [[nodiscard]] Endpoint resolve(const std::string& text);
 

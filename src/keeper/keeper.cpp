@@ -27,47 +27,6 @@ namespace {
 
 constexpr std::size_t remembered_peers = 8;
 constexpr const char* catalog_folder = "catalog";
-constexpr const char* any_host = "0.0.0.0";
-constexpr const char* loopback = "127.0.0.1";
-
-struct Station {
-  std::string listen_host;
-  std::string advertised_host;
-  Listener listener;
-};
-
-Station open_station(const Config& config) {
-  const Endpoint wanted = config.listen.empty() ? Endpoint{} : parse_endpoint(config.listen);
-  Station station{.listen_host = wanted.host.empty() ? "" : resolve(wanted.host).host};
-  if (!config.advertise.empty()) {
-    station.advertised_host = resolve(config.advertise).host;
-  } else if (!config.subnet.empty()) {
-    station.advertised_host = address_in_subnet(config.subnet);
-  } else if (station.listen_host == any_host) {
-    station.advertised_host = resolve(boost::asio::ip::host_name()).host;
-  } else {
-    station.advertised_host = station.listen_host.empty() ? loopback : station.listen_host;
-  }
-  if (station.listen_host.empty()) station.listen_host = station.advertised_host;
-  if (station.advertised_host.starts_with("127.") && !config.join.empty()) {
-    const std::string other = resolve(config.join.front()).host;
-    if (!other.starts_with("127.")) {
-      throw std::runtime_error(other +
-                               " could not reach this keeper on loopback; give --advertise or --subnet");
-    }
-  }
-
-  const std::uint16_t preferred = wanted.port != 0 ? wanted.port : config.last_port;
-  try {
-    // The same port as last time lets the others find this keeper after all have restarted.
-    station.listener =
-        listen_on(station.listen_host, preferred != 0 ? Ports{preferred, preferred} : config.ports);
-  } catch (const std::system_error&) {
-    if (wanted.port != 0) throw;
-    station.listener = listen_on(station.listen_host, config.ports);
-  }
-  return station;
-}
 
 // `--machines` may be given to every machine, and to one that returns with an empty disk. Only the first of
 // the --join addresses founds the cluster, and only if none of the others is in one already.
@@ -75,7 +34,7 @@ bool should_found(const Machine& machine) {
   const Config& config = machine.config;
   if (config.founding_machines == 0) return false;
   if (config.join.empty()) return true;
-  if (resolve(config.join.front()).text() != machine.self.address) return false;
+  if (machine.first_join != FirstJoin::itself) return false;
   return std::none_of(config.join.begin() + 1, config.join.end(), [&](const std::string& address) {
     try {
       return Connection(machine.tls, address, 1s).call("ping").at("term") > 0;
@@ -146,6 +105,13 @@ catalog::Options catalog_options(Machine& machine, bool founder) {
       .digest = [](const auto& records) { return Coordinator::digest_of(Coordinator::parse(records)); }};
 }
 
+// A keeper that starts as a joiner drops --machines from its settings.
+void restore_founding(const Machine& machine) {
+  auto saved = load_config(machine.dir()).value().get<Config>();
+  saved.founding_machines = machine.config.founding_machines;
+  save_config(machine.dir(), saved);
+}
+
 // In the same process, so that a service manager or a lease notices nothing. Returns only if that fails.
 void restart(const fs::path& dir, bool leased) {
   log_line("starting again");
@@ -189,6 +155,7 @@ class Keeper {
       }
     });
     log_line(fmt::format("{} listens on {}", machine_.self.name, machine_.self.address));
+    if (machine_.first_join == FirstJoin::unresolved) in_background([this] { await_first_name(); });
     machine_.stalls.start();
     machine_.disk.start({machine_.work_dir(), machine_.checkpoints.root()});
     tick();
@@ -200,6 +167,7 @@ class Keeper {
     machine_.janitor.post([&] { swept.set_value(); });
     swept.get_future().wait();
     discard(machine_.work_dir());
+    if (founds_after_all_ && machine_.identity.id().empty()) restore_founding(machine_);
     if (machine_.restarts) restart(machine_.dir(), leased);
     // Nobody will come back for what a leased cluster left outside its folder.
     const bool abandoned = leased && !machine_.config.leaves_checkpoints;
@@ -232,6 +200,20 @@ class Keeper {
     machine_.loop.after(tick_period, [this] { tick(); });
   }
 
+  // Until its name exists, the machine that is to found the cluster cannot know that it is the one.
+  void await_first_name() {
+    log_line(fmt::format("the host of --join {} is not found", machine_.config.join.front()));
+    while (machine_.identity.id().empty()) {
+      std::this_thread::sleep_for(1s);
+      const FirstJoin first = find_first_join(machine_.config, machine_.self.address);
+      if (first == FirstJoin::another) return;
+      if (first == FirstJoin::itself) {
+        machine_.restarts = founds_after_all_ = true;
+        return machine_.loop.stop();
+      }
+    }
+  }
+
   // For any thread.
   void stop_because(const std::string& why) {
     machine_.loop.post([this, why] {
@@ -259,7 +241,7 @@ class Keeper {
 
   // For a user on another host that shares the folder, who cannot call a keeper on loopback.
   void look_for_stop_file() {
-    if (!machine_.advertised_host.starts_with("127.") || now() < next_look_) return;
+    if (!is_loopback(machine_.advertised_host) || now() < next_look_) return;
     next_look_ = now() + 1s;
     machine_.janitor.post([&machine = machine_] {
       if (std::error_code ignored; fs::exists(machine.dir() / stop_file, ignored)) machine.loop.stop();
@@ -333,6 +315,7 @@ class Keeper {
   Recall recall_{machine_, tree_, catalog_};
   bool members_changed_ = false;
   bool has_remembered_peers_ = false;
+  std::atomic<bool> founds_after_all_ = false;
   Instant next_look_;
   std::atomic<Instant> next_lockout_look_{};
   std::string refusal_;  // why the cluster would not have this keeper
@@ -377,7 +360,7 @@ void run_keeper(const fs::path& dir, Config config, RunOptions options) {
       config.machines_on_host > 1 ? read_text("/proc/sys/kernel/random/boot_id").value_or("") : boot;
   const fs::path checkpoints = make_checkpoint_folder(dir, config, credentials);
   Config saved = config;
-  saved.last_address = Endpoint{station.advertised_host, station.listener.port}.text();
+  saved.last_address = station.address();
   saved.last_dir = fs::canonical(dir);
   Machine machine{.self = {plain_name(config.name), saved.last_address, boot, dir, ::getpid(), shape.nodes,
                            shape.workers, shape.cores, host, shape.domain_memory_bytes * shape.domains},
@@ -385,6 +368,7 @@ void run_keeper(const fs::path& dir, Config config, RunOptions options) {
                   .shape = shape,
                   .listen_host = station.listen_host,
                   .advertised_host = station.advertised_host,
+                  .first_join = find_first_join(config, station.address()),
                   .tls = tls,
                   .identity = ClusterIdentity(dir, saved, tls),
                   .join_probe = JoinProbe(credentials),

@@ -9,6 +9,7 @@
 #include "keeper/membership/original.hpp"
 #include "keeper/monitor/stall_watch.hpp"
 #include "keeper/node/domain_process.hpp"
+#include "keeper/station.hpp"
 #include "keeper/store/blob_store.hpp"
 #include "keeper/store/checkpoint_store.hpp"
 #include "keeper/store/disk_watch.hpp"
@@ -21,6 +22,7 @@ struct Machine {
   Shape shape;
   std::string listen_host;
   std::string advertised_host;
+  FirstJoin first_join = FirstJoin::none;  // as found when it started
   Tls tls;
   Caller caller{tls};
   ClusterIdentity identity;
@@ -43,8 +45,7 @@ struct Machine {
   std::set<std::uint16_t> etcd_ports;    // set once, before any job; no node may listen there
 
   [[nodiscard]] bool joins_others() const {
-    return config.join.size() > 1 ||
-           (config.join.size() == 1 && resolve(config.join.front()).text() != self.address);
+    return config.join.size() > 1 || (config.join.size() == 1 && first_join != FirstJoin::itself);
   }
   [[nodiscard]] bool uses_site_etcd() const { return !config.etcd_endpoints.empty(); }
   [[nodiscard]] fs::path dir() const { return self.dir; }

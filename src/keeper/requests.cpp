@@ -81,6 +81,13 @@ bool Requests::answer(const std::shared_ptr<Connection>& connection, const Json&
     throw Refusal("this keeper is of another version of Troth");
   const std::string type = request.at("type");
   const std::string cluster = request.value("cluster", "");
+  if (type == "hello" || type == "attach") {
+    if (const std::string clash = loopback_clash(machine_.self.address, request.value("address", ""));
+        !clash.empty()) {
+      connection->send({{"expelled", clash}});
+      return false;
+    }
+  }
   // With nobody to ask, a keeper whose disk is new can only wait for its cluster to call.
   // One with no --join at all, where a forgotten machine was, means to found a new cluster.
   if (type == "hello" && !machine_.joins_others() && !machine_.uses_site_etcd() &&

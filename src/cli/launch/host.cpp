@@ -3,9 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/host_name.hpp>
-#include <boost/asio/ip/udp.hpp>
 
 #include "cli/commands/checkup.hpp"
 #include "cli/launch/local_cluster.hpp"
@@ -14,27 +12,15 @@ namespace troth::cli {
 
 namespace ip = boost::asio::ip;
 
-std::string address_towards(const std::string& other) {
-  constexpr std::uint16_t any_port = 9;
-  try {
-    boost::asio::io_context io;
-    ip::udp::socket socket(io);
-    socket.connect({ip::make_address_v4(other), any_port});
-    return socket.local_endpoint().address().to_string();
-  } catch (const boost::system::system_error&) {
-    return "";
-  }
-}
-
 std::string choose_address(const Json& settings, const std::string& hint, const Names& all_hints) {
   if (const std::string subnet = settings.value("subnet", ""); !subnet.empty())
     return keeper::address_in_subnet(subnet);
   const auto routable = [](const std::string& address) {
-    return !address.empty() && !address.starts_with("127.");
+    return !address.empty() && !keeper::is_loopback(address);
   };
   if (routable(hint)) return hint;
   const auto other = std::ranges::find_if(all_hints, routable);
-  const std::string address = other == all_hints.end() ? hint : address_towards(*other);
+  const std::string address = other == all_hints.end() ? hint : keeper::address_towards(*other);
   return address.empty() ? keeper::resolve(ip::host_name()).host : address;
 }
 

@@ -5,9 +5,6 @@
 
 namespace troth::cli {
 
-// This host's address on the way to the IPv4 address `other`, or "" if there is no way. Sends nothing.
-[[nodiscard]] std::string address_towards(const std::string& other);
-
 // The address that other hosts should use. Each host's `hint` is the address by which its launcher reached
 // it, which is loopback on the launcher's own host. The user's settings come first.
 [[nodiscard]] std::string choose_address(const Json& settings, const std::string& hint,

@@ -124,7 +124,7 @@ class Task {
  private:
   void start(const JobOptions& job) {
     const Instant deadline = now() + meeting_limit;
-    const std::string hint = address_towards(step_.launcher);
+    const std::string hint = keeper::address_towards(step_.launcher);
     // Whether the first task sees this file tells whether the nodes share that folder.
     std::optional<keeper::Draft> probe;
     if (const fs::path root = checkpoint_root(); !root.empty()) {
