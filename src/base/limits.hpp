@@ -1,7 +1,6 @@
 // How much of its machine this process may use.
 #pragma once
 
-#include <sched.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -14,6 +13,7 @@
 #include <system_error>
 #include <vector>
 
+#include "base/affinity.hpp"
 #include "base/environment.hpp"
 
 namespace troth {
@@ -95,11 +95,11 @@ struct SlurmAllotment {
 };
 
 [[nodiscard]] inline std::uint32_t usable_cores() {
-  cpu_set_t allowed;
-  if (::sched_getaffinity(0, sizeof allowed, &allowed) != 0)
+  AffinityMask allowed;
+  if (!allowed.read())
     throw std::system_error(errno, std::generic_category(), "cannot read the affinity mask");
-  return std::min({static_cast<std::uint32_t>(CPU_COUNT(&allowed)), ControlGroups().cores(),
-                   static_cast<std::uint32_t>(SlurmAllotment::cores())});
+  return std::min(
+      {allowed.count(), ControlGroups().cores(), static_cast<std::uint32_t>(SlurmAllotment::cores())});
 }
 
 [[nodiscard]] inline std::uint64_t usable_memory_bytes() {

@@ -16,6 +16,7 @@ if(NOT DEFINED CMAKE_UNITY_BUILD)
 endif()
 
 add_library(troth_start STATIC start.cpp)
+target_compile_options(troth_start PRIVATE -march=x86-64)  # it runs before the check for AVX2
 add_library(troth STATIC ${sources} $<TARGET_OBJECTS:troth_task_path>)
 add_library(troth::troth ALIAS troth)
 # A program takes from guest/ only the objects that it needs, and crash.cpp has its own options.

@@ -5,6 +5,7 @@ set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 set_property(DIRECTORY PROPERTY LINK_LIBRARIES "")
 add_library(process_thrower MODULE thrower.cpp)
 add_library(process_seeker SHARED seeker.cpp)
+add_library(process_pinner SHARED pinner.cpp)
 foreach(factor 2 3)
   add_library(process_library_${factor} MODULE library.cpp)
   target_compile_definitions(process_library_${factor} PRIVATE FACTOR=${factor})
@@ -27,6 +28,9 @@ target_link_libraries(descriptor_guest PRIVATE process_seeker)
 
 add_executable(openmp_guest openmp_guest.cpp)
 target_link_libraries(openmp_guest PRIVATE gomp)
+
+add_executable(pinned_guest pinned_guest.cpp)
+target_link_libraries(pinned_guest PRIVATE process_pinner gomp)
 
 find_library(TROTH_STATIC_OPENBLAS libopenblas.a)
 if(TROTH_STATIC_OPENBLAS)
