@@ -1,4 +1,4 @@
-// Troth's own way to an environment variable. What getenv() is asked for counts as read by the program.
+// A variable as it is set. In a program, getenv() also gives a default for the counts of threads.
 #pragma once
 
 #include <unistd.h>

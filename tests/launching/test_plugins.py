@@ -18,7 +18,8 @@ class PluginTest(ClusterTest):
         return path
 
     def visit(self, *libraries: object) -> str:
-        return self.troth("submit", "--", BUILT / "plugin_guest", self.release_file, *libraries).strip()
+        guest = (BUILT / "plugin_guest", self.release_file)
+        return self.troth("submit", "--keeper-env", "LD_LIBRARY_PATH", "--", *guest, *libraries).strip()
 
     def test_copies_must_agree_across_machines(self) -> None:
         fine, coarse, same = self.install("a", "fine"), self.install("b", "coarse"), self.install("c", "fine")
@@ -41,45 +42,15 @@ class PluginTest(ClusterTest):
         with self.subTest("two libraries of one name"):
             self.assertEqual(self.wait(self.visit(f"{fine},{coarse}", "", coarse, ""))["result"], "3")
 
-    def test_a_variable_that_a_library_reads_must_agree(self) -> None:
-        library = self.install("a", "fine")
+    def test_copies_that_differ_only_in_their_data_are_told_apart(self) -> None:
         self.release()
-        self.up(1)
-        self.environment["THIRD_KERNEL"] = "quick"
         self.up(2)
-        nodes = sum(machine["nodes"] for machine in self.status()["machines"])
-        error = self.wait(self.visit(*[library] * nodes), "failed")["error"]
-        self.assertRegex(error, r"\$THIRD_KERNEL for libthird.so is unset on m0 .* value \w+ on m1 .*--env")
-        pinned = ("--env", "THIRD_KERNEL=quick", "--", BUILT / "plugin_guest", self.release_file)
-        self.assertEqual(self.wait(self.troth("submit", *pinned, *[library] * nodes).strip())["result"], str(nodes))
-
-    def test_only_variables_about_the_machine_may_differ(self) -> None:
-        library = self.install("a", "fine")
-        self.release()
-        steering = {"TEMPLATE_KERNEL": "quick", "HOST_ARCH": "quick", "THIRD_CODEPATH": "quick"}
-        self.up(1)
-        self.environment |= steering | {"HOSTNAME": "second", "THIRD_DIR": "/opt/third"}
-        self.up(2)
-        nodes = sum(machine["nodes"] for machine in self.status()["machines"])
-
-        def visit(free: str) -> str:
-            pinned = [word for name in steering if name != free for word in ("--env", f"{name}=")]
-            guest = (BUILT / "plugin_guest", self.release_file, *[library] * nodes)
-            return self.troth("submit", *pinned, "--", *guest).strip()
-
-        for name in steering:
-            with self.subTest(name):
-                self.assertIn(f"${name} for libthird.so", self.wait(visit(name), "failed")["error"])
-        self.wait(visit(""))
-
-    def test_a_machine_is_refused_for_a_variable_that_is_read_at_the_start(self) -> None:
-        self.environment["OPEN"] = str(self.install("a", "fine"))
-        self.up(2)
-        self.environment["THIRD_START"] = "quick"
-        self.up(3)
-        report = self.wait(self.troth("submit", "--", BUILT / "process_guest", "end_thread").strip())
-        self.assertRegex(report["history"][0]["ended_because"], "m2 is refused.*THIRD_START")
-        self.assertEqual(report["machines"], 2)
+        for build in ("fine", "unmarked"):
+            with self.subTest(build):
+                first, same, other = (self.install(folder, build) for folder in "abc")
+                other.write_bytes(other.read_bytes().replace(b"model: old", b"model: new"))
+                self.assertEqual(self.wait(self.visit(first, same))["result"], "2")
+                self.assertIn("copies of libthird.so", self.wait(self.visit(first, other), "failed")["error"])
 
     def test_a_copy_must_agree_with_the_checkpoints(self) -> None:
         self.environment["TROTH_CHECKPOINT_MS"] = "200"

@@ -4,8 +4,8 @@
 
 namespace troth::runtime {
 
-// Words of the form NAME=VALUE, for this executable and for how this machine's libraries round. Nodes that
-// differ in one could give different results, so they may not join one job.
+// Words of the form NAME=VALUE, for this executable and for how this machine's libraries round and tell the
+// time. Nodes that differ in one could give different results, so they may not join one job.
 std::string identity();
 
 }  // namespace troth::runtime

@@ -5,23 +5,22 @@
 #include <fmt/format.h>
 #include <gnu/libc-version.h>
 #include <link.h>
+#include <sys/auxv.h>
 #include <unwind.h>
 #include <xxhash.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <cmath>
 #include <cstring>
 #include <filesystem>
 #include <mutex>
-#include <span>
 
 #include "base/environment.hpp"
 #include "launch/launch.hpp"
+#include "runtime/guest/loaded_files.hpp"
 #include "runtime/guest/processor.hpp"
-#include "runtime/guest/variable_names.hpp"
-#include "runtime/guest/variable_reads.hpp"
-#include "runtime/job/opened_libraries.hpp"
 
 // Each is null unless the program has that library.
 // NOLINTBEGIN(readability-identifier-naming)
@@ -60,6 +59,14 @@ bool openmp_is_limited = false;
   limit_openmp_threads();
 }
 // NOLINTEND(concurrency-mt-unsafe)
+
+// Shared libraries ask how many threads to use before any of the program's code can set that.
+char* variable_or_default(std::string_view name) {
+  static std::array<char, 2> one{"1"};
+  char* const value = variable(name);
+  return value == nullptr && std::ranges::count(launch::thread_count_variables, name) != 0 ? one.data()
+                                                                                           : value;
+}
 
 // The program has its own unwinder, and shared libraries use the system's. Each aborts if it meets the
 // other's exception before it has walked a stack itself.
@@ -111,26 +118,6 @@ bool is_plumbing(std::string_view name) {
              "libfmt.",    "libxxhash.", "libnss_", "libresolv.", "libjemalloc.", "libtcmalloc"});
 }
 
-// A build id if the linker left one, since hashing a BLAS would read tens of megabytes.
-std::uint64_t hash_of(const dl_phdr_info& library) {
-  const std::span segments(library.dlpi_phdr, library.dlpi_phnum);
-  const auto bytes_of = [&](const auto& segment) {
-    return std::string_view(reinterpret_cast<const char*>(library.dlpi_addr + segment.p_vaddr),
-                            segment.p_filesz);
-  };
-  constexpr std::string_view build_id_mark("\3\0\0\0GNU\0", 8);
-  for (const auto& segment : segments) {
-    if (segment.p_type == PT_NOTE && bytes_of(segment).find(build_id_mark) != std::string_view::npos)
-      return XXH3_64bits(bytes_of(segment).data(), segment.p_filesz);
-  }
-  std::uint64_t hash = 0;
-  for (const auto& segment : segments) {
-    if (segment.p_type == PT_LOAD && (segment.p_flags & (PF_R | PF_W)) == PF_R)
-      hash = XXH3_64bits_withSeed(bytes_of(segment).data(), segment.p_filesz, hash);
-  }
-  return hash;
-}
-
 struct Library {
   std::filesystem::path path;
   std::uint64_t hash;
@@ -146,7 +133,8 @@ std::vector<Library> loaded_libraries() {
       [](dl_phdr_info* library, std::size_t, void* found) {
         const std::filesystem::path path(library->dlpi_name);
         if (!path.empty() && !is_plumbing(path.filename().string()))
-          static_cast<std::vector<Library>*>(found)->push_back({path, hash_of(*library), library->dlpi_addr});
+          static_cast<std::vector<Library>*>(found)->push_back(
+              {path, hash_of_library(*library), library->dlpi_addr});
         return 0;
       },
       &libraries);
@@ -175,47 +163,13 @@ bool is_system_module(const std::filesystem::path& path) {
                     "libkeyutils.", "libldap", "liblber", "libsasl2."});
 }
 
-// A site's own additions to every process, such as a profiler or a clock.
-bool is_preloaded(std::string_view library) {
-  const char* const preloaded = variable("LD_PRELOAD");
-  return preloaded != nullptr && std::string_view(preloaded).find(library) != std::string_view::npos;
-}
-
 struct Watch {
   std::mutex lock;
   std::uint64_t loads = 0;  // the loader's count, at the last look
   LibraryCopies seen;
   LibraryCopies at_start;
-  std::set<const char*> resolved;  // names, by their place in the list of reads
-  bool compares_all = false;
 
   void look() {
-    look_at_files();
-    look_at_variables();
-  }
-
-  // Whatever was loaded with the program is watched too, since it may read a variable at its first call.
-  void look_at_variables() {
-    each_variable_read([this](const void* caller, const char* name) {
-      if (!resolved.insert(name).second || may_differ(name)) return;
-      Dl_info found{};
-      Dl_info own{};
-      link_map* file = nullptr;  // stays null in a program that is wholly static
-      dladdr1(caller, &found, reinterpret_cast<void**>(&file), RTLD_DL_LINKMAP);
-      dladdr(&openmp_is_limited, &own);
-      const std::filesystem::path path(file != nullptr ? file->l_name : "");
-      const std::string library = path.filename();
-      const bool is_own = library.empty() || found.dli_fbase == own.dli_fbase;
-      if (!is_own && (is_plumbing(library) || is_system_module(path) || is_preloaded(library) ||
-                      has_fixed_kernels(library) || is_part_of_openblas(library)))
-        return;
-      seen.emplace(OpenedLibraries::variable_key(is_own ? "the program" : library, name), setting_of(name));
-    });
-    if (has_unlisted_reads() && !std::exchange(compares_all, true))
-      seen.emplace(OpenedLibraries::variable_key("the program", "*"), setting_of_all());
-  }
-
-  void look_at_files() {
     std::uint64_t loads_now = 0;
     dl_iterate_phdr(
         [](dl_phdr_info* library, std::size_t, void* count) {
@@ -229,7 +183,7 @@ struct Watch {
           const std::filesystem::path path(library->dlpi_name);
           const std::string name = path.filename();
           if (name.empty() || is_plumbing(name) || is_system_module(path)) return 0;
-          std::string build = fmt::format("build {:016x}", hash_of(*library));
+          std::string build = fmt::format("build {:016x}", hash_of_library(*library));
           if (!has_fixed_kernels(name) && !runs_on_any_processor())
             build += fmt::format(" on {}", instruction_set());
           static_cast<LibraryCopies*>(found)->emplace(path.string(), build);
@@ -284,14 +238,6 @@ std::string library_fingerprint() {
     words += fmt::format(" {}={:016x}", name, library.hash);
     may_dispatch = may_dispatch || !(is_part_of_openblas(name) || has_fixed_kernels(name));
   }
-  // A machine whose variables differ can still be refused, where later the job could only fail.
-  if (const Watch* const watch = library_watch.load()) {
-    for (const auto& [key, setting] : watch->at_start) {
-      std::string word = key + '=' + setting;
-      std::ranges::replace(word, ' ', '_');
-      if (key.starts_with('$')) words += ' ' + word;
-    }
-  }
   return words + processor_fingerprint(may_dispatch);
 }
 
@@ -301,5 +247,16 @@ std::string library_fingerprint() {
 extern "C" [[gnu::visibility("default")]] int dlclose(void* handle) noexcept {
   (void)troth::runtime::libraries_opened_since();
   void* const next = dlsym(RTLD_NEXT, "dlclose");  // null in a program that is wholly static
-  return next != nullptr ? reinterpret_cast<int (*)(void*)>(next)(handle) : 0;
+  const int problem = next != nullptr ? reinterpret_cast<int (*)(void*)>(next)(handle) : 0;
+  troth::runtime::forget_closed_libraries();
+  return problem;
+}
+
+// They are weak, for a program that is wholly static or has its own.
+extern "C" [[gnu::weak, gnu::visibility("default")]] char* getenv(const char* name) noexcept {
+  return troth::runtime::variable_or_default(name);
+}
+
+extern "C" [[gnu::weak, gnu::visibility("default")]] char* secure_getenv(const char* name) noexcept {
+  return getauxval(AT_SECURE) != 0 ? nullptr : troth::runtime::variable_or_default(name);
 }

@@ -23,7 +23,7 @@ void limit_openmp_threads();
 using LibraryCopies = std::set<std::pair<std::string, std::string>>;  // each a path and a build
 
 // Call the first once, before any task. The second then gives the libraries that this process has opened
-// since, even those that it has closed again, and the variables that any library has read.
+// since, even those that it has closed again.
 void watch_libraries();
 [[nodiscard]] LibraryCopies libraries_opened_since();
 

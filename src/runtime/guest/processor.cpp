@@ -13,10 +13,9 @@
 #include <cstdint>
 #include <span>
 #include <string>
-#include <system_error>
 #include <vector>
 
-#include "runtime/store/local_disk.hpp"
+#include "runtime/guest/loaded_files.hpp"
 #include "troth/processor.hpp"
 
 // Each is null unless the program has it.
@@ -65,20 +64,6 @@ struct Segment {
 };
 using Segments = std::vector<Segment>;
 
-// Reading loaded code would keep all of it resident, so its file is mapped again for the search. This is null
-// if the name has ceased to mean that file.
-std::shared_ptr<const Bytes> file_of(const dl_phdr_info& loaded) {
-  try {
-    const auto file = map_file(*loaded.dlpi_name != 0 ? loaded.dlpi_name : "/proc/self/exe");
-    const Bytes headers = std::as_bytes(std::span(loaded.dlpi_phdr, loaded.dlpi_phnum));
-    const Bytes stored = file->subspan(std::min(file->size(), sizeof(ElfW(Ehdr))));
-    return std::ranges::equal(headers, stored.first(std::min(headers.size(), stored.size()))) ? file
-                                                                                              : nullptr;
-  } catch (const std::system_error&) {
-    return nullptr;
-  }
-}
-
 // The constant segments of the file that Troth is linked into, and of the program if that is another.
 Segments own_segments() {
   std::vector<dl_phdr_info> files;
@@ -98,9 +83,8 @@ Segments own_segments() {
     for (const auto& each : std::span(loaded.dlpi_phdr, loaded.dlpi_phnum)) {
       if (each.p_type != PT_LOAD || (each.p_flags & (PF_R | PF_W)) != PF_R) continue;
       const std::uintptr_t address = loaded.dlpi_addr + each.p_vaddr;
-      const bool is_stored = file != nullptr && each.p_offset + each.p_filesz <= file->size();
-      const Bytes bytes = is_stored ? file->subspan(each.p_offset, each.p_filesz)
-                                    : Bytes(reinterpret_cast<const std::byte*>(address), each.p_filesz);
+      const Bytes bytes = file != nullptr ? file->subspan(each.p_offset, each.p_filesz)
+                                          : Bytes(reinterpret_cast<const std::byte*>(address), each.p_filesz);
       segments.push_back({address, (each.p_flags & PF_X) != 0, bytes, file});
     }
   }

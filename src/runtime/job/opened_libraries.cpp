@@ -79,21 +79,13 @@ std::string OpenedLibraries::cause_of_conflict() const {
     const auto& [path, build] = copy;
     if (path == earlier_input_key) continue;
     const std::string name = file_name(path);
-    const bool is_variable = path.starts_with('$');
-    const std::string place = is_variable ? fmt::format("{} on {}", build, use.machine)
-                                          : fmt::format("{} has {} ({})", use.machine, path, build);
+    const std::string place = fmt::format("{} has {} ({})", use.machine, path, build);
     const auto& other = first.try_emplace(ambiguous.contains(name) ? path : name, build, place).first->second;
     if (other.first == build) continue;
     if (path == input_key) {
       return fmt::format(
           "tasks read the standard input in {} and in {}, and each has its own place in it; {}", other.first,
           build, input_advice);
-    }
-    if (is_variable) {
-      return fmt::format(
-          "results may differ, since {} is {}, and {}; give it one value with --env, or if it cannot change "
-          "a result, name it in TROTH_MAY_DIFFER",
-          name, other.second, place);
     }
     return fmt::format("tasks opened copies of {} that may round differently: {}, and {}", name, other.second,
                        place);

@@ -18,10 +18,6 @@ struct InputReading {
 
 class OpenedLibraries {
  public:
-  // In place of a path, for a variable that a library has read. Its `build` is then the variable's value.
-  static std::string variable_key(const std::string& library, const std::string& name) {
-    return '$' + name + " for " + library;
-  }
   // Copies that have one `build` round alike.
   void add(const std::string& path, const std::string& build, const std::string& machine);
   // Each process has its own place in the standard input, so two that read it conflict.

@@ -6,11 +6,12 @@
 
 namespace troth::runtime {
 
-std::shared_ptr<const Bytes> map_file(const std::filesystem::path& path) {
+std::shared_ptr<const Bytes> map_file(const std::filesystem::path& path, Pages pages) {
   const OpenFile file(path, O_RDONLY);
   const std::size_t size = std::filesystem::file_size(path);
   if (size == 0) return std::make_shared<Bytes>();
-  void* const start = mmap(nullptr, size, PROT_READ, MAP_PRIVATE | MAP_POPULATE, file.descriptor(), 0);
+  const int flags = MAP_PRIVATE | (pages == Pages::at_once ? MAP_POPULATE : 0);
+  void* const start = mmap(nullptr, size, PROT_READ, flags, file.descriptor(), 0);
   if (start == MAP_FAILED)
     throw std::system_error(errno, std::generic_category(), "cannot map " + path.string());
   return {new Bytes(static_cast<const std::byte*>(start), size), [start, size](const Bytes* view) {

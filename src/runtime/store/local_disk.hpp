@@ -8,8 +8,10 @@
 
 namespace troth::runtime {
 
+enum class Pages { at_once, on_demand };
+
 // Maps a whole file for reading. Throws std::system_error.
-std::shared_ptr<const Bytes> map_file(const std::filesystem::path& path);
+std::shared_ptr<const Bytes> map_file(const std::filesystem::path& path, Pages pages = Pages::at_once);
 
 class LocalDisk final : public Disk {
  public:

@@ -113,23 +113,6 @@ long interrupt_a_wait() {
   return interrupted ? 1 : 0;
 }
 
-// As a static library may choose its kernels, and as a program may want a setting of the machine's.
-long read_variable(const std::string& name) {
-  // NOLINTBEGIN(concurrency-mt-unsafe)
-  if (name == "OWN") setenv("OWN", std::to_string(getpid()).c_str(), 1);
-  const bool is_set = std::getenv(name.c_str()) != nullptr;
-  if (name == "FLEETING") unsetenv("FLEETING");
-  // NOLINTEND(concurrency-mt-unsafe)
-  return is_set ? 1 : 0;
-}
-
-troth::future<long> read_everywhere(const std::string& name) {
-  const auto read = [&](unsigned machine) {
-    return troth::spawn<read_variable>({.place = troth::on_machine(machine), .pinned = true}, name);
-  };
-  return troth::spawn<add>(read(0), read(1));
-}
-
 // Every exception traps, and the tasks raise none, while they spawn, send and return.
 troth::future<long> count_exactly(long first, long end, const troth::buffer<char>& /*ballast*/) {
   feenableexcept(FE_ALL_EXCEPT);
@@ -147,7 +130,6 @@ troth::future<long> root(const Arguments& arguments) {
   const std::string& name = arguments.at(0);
   if (name == "table") return troth::parallel_reduce<is_misread, add>({0, 300'000});
   if (name == "scale") return scale_everywhere(arguments.at(1));
-  if (name == "variable") return read_everywhere(arguments.at(1));
   if (name == "catch") return troth::spawn<catch_from>(arguments.at(1));
   if (name == "throw") return troth::spawn<throw_through>(arguments.at(1));
   if (name == "end_thread") return troth::spawn<end_a_thread>();

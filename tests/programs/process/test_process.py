@@ -14,6 +14,7 @@ BUILT = BIN.parent / "tests"
 GUEST = BUILT / "process_guest"
 HOST = BUILT / "process_host"  # the same, with Troth exported for its plug-ins
 DESCRIPTORS = BUILT / "descriptor_guest"
+PINNED = BUILT / "pinned_guest"
 DOUBLE, TRIPLE = BUILT / "libprocess_library_2.so", BUILT / "libprocess_library_3.so"
 
 
@@ -29,7 +30,7 @@ class ProcessTest(ClusterTest):
         return ended.stdout.strip()
 
     def run_job(self, *command: object) -> Any:
-        return self.wait(self.troth("submit", "--", *command).strip())
+        return self.wait(self.troth("submit", "--keeper-env", "OPEN", "--", *command).strip())
 
     def test_nodes_do_not_move_each_others_place_in_a_file_that_main_opened(self) -> None:
         table = self.scratch / "table"
@@ -88,23 +89,6 @@ class ProcessTest(ClusterTest):
         report = self.run_job(HOST, "scale", double)
         self.assertEqual((report["result"], report["machines"]), ("600", 2))
 
-    def test_the_programs_own_variables_must_agree(self) -> None:
-        long_name = "LONG" * 40
-        self.environment["SCRATCH"] = "/first"
-        self.up(1)
-        self.environment |= {"MKL_CBWR": "AVX2", "KERNEL": "quick", "HASTE": "quick", long_name: "quick"}
-        self.environment |= {"DATABASE": "nearest", "SCRATCH": "/second", "HOSTNAME": "second"}
-        self.environment |= {"FLEETING": "quick", "COLORTERM": "second"}
-        self.up(2)
-        for name in ("MKL_CBWR", "KERNEL", "HASTE", "FLEETING", long_name):
-            job = self.troth("submit", "--env", "TROTH_MAY_DIFFER=HASTEN", "--", GUEST, "variable", name).strip()
-            self.assertIn(f"${name.replace(long_name, '*')} for the program", self.wait(job, "failed")["error"])
-        self.assertEqual(self.run_job(GUEST, "variable", "SCRATCH")["result"], "2")
-        for name in ("HOSTNAME", "COLORTERM", "OWN"):
-            self.run_job(GUEST, "variable", name)
-        self.environment["TROTH_MAY_DIFFER"] = "CACHE,DATABASE"
-        self.assertEqual(self.run_job(GUEST, "variable", "DATABASE")["result"], "1")
-
     def test_a_task_that_waits_for_all_its_children_ends(self) -> None:
         self.assertEqual(self.printed(GUEST, "reap", TROTH_NODES=2), "5")
 
@@ -159,6 +143,26 @@ class ProcessTest(ClusterTest):
     def test_openmp_has_one_thread_in_a_tasks_own_thread(self) -> None:
         self.assertEqual(self.printed(BUILT / "openmp_guest"), "1")
         self.assertEqual(self.printed(BUILT / "openmp_guest", OMP_NUM_THREADS=2), "2")
+
+    @unittest.skipUnless(len(os.sched_getaffinity(0)) > 1, "needs two cores")
+    def test_no_library_pins_the_workers(self) -> None:
+        cores = sorted(os.sched_getaffinity(0))
+        self.up()
+        for name, value in (
+            ("OMP_PROC_BIND", "true"),
+            ("OMP_PLACES", "threads"),
+            ("GOMP_CPU_AFFINITY", cores[0]),
+            ("PIN_AT_LOAD", 1),
+        ):
+            with self.subTest(name):
+                self.assertEqual(self.printed(PINNED, **{name: value}), str(len(cores)))
+                self.assertEqual(self.printed("taskset", "-c", cores[1], PINNED, **{name: value}), "1")
+                job = self.troth("submit", "--env", f"{name}={value}", "--", PINNED).strip()
+                self.assertEqual(self.wait(job)["result"], str(len(cores)))
+        self.assertEqual(self.printed(PINNED, "pin_in_main"), "1")
+
+    def test_a_host_may_have_more_cpus_than_a_cpu_set(self) -> None:
+        self.assertEqual(self.printed(PINNED, MANY_CPUS=1), str(len(os.sched_getaffinity(0))))
 
     @unittest.skipUnless((BUILT / "static_blas_guest").exists(), "needs OpenBLAS")
     def test_a_static_openblas_starts_with_one_thread(self) -> None:
