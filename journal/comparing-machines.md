@@ -38,6 +38,8 @@ which the fault campaign showed at once. Reads made before `troth::run` are now 
 
 The program's own reads count too, since its static libraries cannot be told from it. Paths and a machine's name may differ, and so may what `TROTH_MAY_DIFFER` lists.
 
+That comparison has since been [deleted](recorded-environment.md).
+
 ## Cost
 
 Each is the best of seven timed loops, on a busy 32-core virtual machine.

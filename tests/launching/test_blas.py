@@ -25,8 +25,8 @@ class BlasTest(ClusterTest):
         self.up(2)
         self.environment["OPENBLAS_CORETYPE"] = "Core2"
         self.up(3)
-        report = self.wait(self.troth("submit", "--", GUEST).strip())
+        report = self.wait(self.troth("submit", "--keeper-env", "OPENBLAS_CORETYPE", "--", GUEST).strip())
         self.assertRegex(report["history"][0]["ended_because"], "m2 is refused.*CORETYPE=Core2.*=Nehalem")
         self.assertEqual(report["machines"], 2)
-        pinned = self.wait(self.troth("submit", "--env", "OPENBLAS_CORETYPE=Core2", "--", GUEST).strip())
-        self.assertEqual(pinned["machines"], 3)
+        for options in ((), ("--env", "OPENBLAS_CORETYPE=Nehalem")):  # the client's own, and another
+            self.assertEqual(self.wait(self.troth("submit", *options, "--", GUEST).strip())["machines"], 3)

@@ -7,6 +7,7 @@
 #include <fstream>
 #include <thread>
 
+#include "control/job_environment.hpp"
 #include "control/process.hpp"
 #include "keeper/store/log_folder.hpp"
 
@@ -213,10 +214,9 @@ Started Launcher::start(std::size_t local, const DomainSlot& slot) {
 
   Spawn request{.program = prepared_->program,
                 .arguments = submission_.command,
-                .environment = submission_.environment,
+                .environment = environment_for_node(submission_.environment, own_environment()),
                 .directory = prepared_->folder / "scratch",
                 .descriptors = {input, log.get(), log.get(), nodes_end.get(), listener.get()}};
-  for (const char* name : launch::thread_count_variables) request.environment.try_emplace(name, "1");
   request.environment[launch::launch_variable] = launch_file;
   if (submission_.trace)
     request.environment["TROTH_TRACE"] =
