@@ -97,6 +97,10 @@ void add_job_options(CLI::App& command, JobOptions& options) {
   command
       .add_option("--env", options.environment, "NAME=VALUE for the program, or NAME to pass on this one's")
       ->allow_extra_args(false);
+  command
+      .add_option("--keeper-env", options.keeper_variables,
+                  "A variable that each node takes from its keeper, and that cannot change the result")
+      ->allow_extra_args(false);
   command.add_flag("--stdin", options.reads_standard_input,
                    "Read the standard input to its end for the program, even if it is not a file");
   command.add_flag("--no-checkpoints", options.no_checkpoints, "Restart from the root after a failure");

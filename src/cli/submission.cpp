@@ -8,6 +8,7 @@
 #include <regex>
 #include <sstream>
 
+#include "cli/environment_choice.hpp"
 #include "cli/launch/standard_input.hpp"
 #include "cli/output.hpp"
 #include "keeper/coordinator/stored_job.hpp"
@@ -73,25 +74,6 @@ std::shared_ptr<keeper::Draft> copy_of(const fs::path& file) {
   auto copy = std::make_shared<keeper::Draft>(fs::temp_directory_path());
   copy->append(read_whole_file(file));
   return copy;
-}
-
-std::map<std::string, std::string> environment_of(const Names& wishes) {
-  std::map<std::string, std::string> own;
-  std::map<std::string, std::string> chosen;
-  for (char** each = environ; *each != nullptr; ++each) {
-    const std::string variable = *each;
-    const std::string name = variable.substr(0, variable.find('='));
-    own[name] = variable.substr(variable.find('=') + 1);
-    if (name.starts_with("TROTH_")) chosen[name] = own[name];
-  }
-  for (const std::string& wish : wishes) {
-    const std::string name = wish.substr(0, wish.find('='));
-    if (name.empty()) throw std::runtime_error(fmt::format("--env needs NAME=VALUE or NAME, not '{}'", wish));
-    if (name == wish && !own.contains(name))
-      throw std::runtime_error(fmt::format("--env {0}: {0} is not set here; write --env {0}=VALUE", name));
-    chosen[name] = name == wish ? own[name] : wish.substr(name.size() + 1);
-  }
-  return chosen;
 }
 
 // The catalog has a short result's text, but only as JSON can hold it.
@@ -276,11 +258,11 @@ Parcel wrap(const JobOptions& options) {
     submission.inputs[input] =
         add(has_no_true_size(input) ? parcel.copies.emplace_back(copy_of(input))->path() : fs::path(input));
   }
-  submission.environment = environment_of(options.environment);
+  submission.environment = choose_environment(options);
   if (const std::string excess = keeper::excess_of(submission); !excess.empty())
     throw std::runtime_error(excess);
   if (Json::parse(keeper::to_text(submission)) != Json(submission)) {
-    throw std::runtime_error("a job's arguments, variables and file names must be UTF-8");
+    throw std::runtime_error("a job's arguments and file names must be UTF-8");
   }
   if (const InputKind kind = standard_input_kind(); kind == InputKind::file || options.reads_standard_input) {
     parcel.copies.push_back(copy_standard_input(max_standard_input_bytes));

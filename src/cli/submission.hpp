@@ -10,6 +10,8 @@ struct JobOptions {
   Names command;
   Names inputs;
   Names environment;  // NAME=VALUE or NAME
+  Names keeper_variables;
+  bool has_callers_environment = false;
   std::string id;
   std::uint32_t machines = 0;
   bool no_checkpoints = false;

@@ -18,13 +18,9 @@ namespace troth::keeper {
 
 namespace {
 
-Names environment_with(const std::map<std::string, std::string>& overrides) {
+Names entries_of(const std::map<std::string, std::string>& environment) {
   Names variables;
-  for (char** each = environ; *each != nullptr; ++each) {
-    const std::string variable = *each;
-    if (!overrides.contains(variable.substr(0, variable.find('=')))) variables.push_back(variable);
-  }
-  for (const auto& [name, value] : overrides) variables.push_back(fmt::format("{}={}", name, value));
+  for (const auto& [name, value] : environment) variables.push_back(fmt::format("{}={}", name, value));
   return variables;
 }
 
@@ -57,7 +53,7 @@ void become(const Spawn& request, pid_t parent, std::span<int> sources, char* co
 
 pid_t spawn(const Spawn& request) {
   Names arguments = request.arguments;
-  Names variables = environment_with(request.environment);
+  Names variables = entries_of(request.environment);
   const std::vector<char*> argv = pointers_to(arguments);
   const std::vector<char*> envp = pointers_to(variables);
   std::vector<int> sources = request.descriptors;

@@ -10,7 +10,7 @@ namespace troth::keeper {
 struct Spawn {
   fs::path program;
   Names arguments;                                 // from argv[0]
-  std::map<std::string, std::string> environment;  // on top of this process's
+  std::map<std::string, std::string> environment;  // the whole of it
   fs::path directory;
   std::vector<int> descriptors;  // the child's 0, 1, 2 and so on; it gets no others
   bool outlives_parent = false;  // if not, it is killed when the calling *thread* ends

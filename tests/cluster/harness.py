@@ -112,7 +112,7 @@ class ClusterTest(unittest.TestCase):
         self.troth("up", "--machines", machines, "--workers", 1, "--nodes", 1, *options)
 
     def scripted(self, *arguments: object) -> list[object]:
-        return ["--", SCRIPTED_NODE, "--meet", self.scratch, *arguments]
+        return ["--keeper-env", "PATH", "--", SCRIPTED_NODE, "--meet", self.scratch, *arguments]
 
     def submit(self, *arguments: object, options: tuple[object, ...] = ()) -> str:
         return self.troth("submit", *options, *self.scripted(*arguments)).strip()

@@ -132,7 +132,8 @@ class StepsTest(SlurmTest):
         for options in ("--mem=1280", "--mem-per-cpu=640 -c2"):
             self.assertIn("1.0 GiB for a job", self.ada(f"srun {options} troth doctor").stdout)
         for nodes in (1, 2):
-            step = self.step("-- guest variable SLURM_MEM_PER_NODE", f"--nodes={nodes} --mem=2G")
+            job = "--keeper-env SLURM_MEM_PER_NODE -- guest variable SLURM_MEM_PER_NODE"
+            step = self.step(job, f"--nodes={nodes} --mem=2G")
             self.assertEqual(json.loads(step.stdout)["result"], "2048")
 
     def test_a_failure_ends_every_task(self) -> None:

@@ -176,6 +176,7 @@ void add_run_command(CLI::App& app) {
   command.add_option("--id", options->job.id,
                      "The job's id; under Slurm, it resumes the job that had this one");
   add_job_options(command, options->job);
+  options->job.has_callers_environment = true;
   command.callback([options] { throw Exit{run(*options)}; });
 }
 

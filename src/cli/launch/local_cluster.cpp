@@ -14,6 +14,7 @@
 
 #include "cli/commands/checkup.hpp"
 #include "cli/commands/rekey.hpp"
+#include "control/job_environment.hpp"
 #include "control/process.hpp"
 
 namespace troth::cli {
@@ -132,6 +133,7 @@ int start_keeper(const fs::path& dir, int leash) {
   const fs::path program = fs::read_symlink("/proc/self/exe");
   keeper::Spawn request{.program = program,
                         .arguments = {program, "keeper", "--dir", dir},
+                        .environment = keeper::own_environment(),
                         .directory = "/",
                         .descriptors = {leash >= 0 ? leash : nothing.get(), log.get(), log.get()},
                         .outlives_parent = true};

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "control/job_environment.hpp"
 #include "keeper/leftovers.hpp"
 
 namespace troth::keeper {
@@ -424,12 +425,10 @@ void Coordinator::submit(const Json& request, const Reply& reply) {
     queue_[sequence] = active_[sequence] = job.get();
     submission_bytes_ += to_text(submission).size();
   }
-  Submission same = submission;
-  same.lacks_standard_input =
-      job->record().submission.lacks_standard_input;  // it may come from another shell
-  if (Json(job->record().submission) != Json(same)) {
+  if (!is_same_job(job->record().submission, submission, own_environment())) {
     return reply_if_current(
-        refusal(fmt::format("job {} exists, with another program, arguments or inputs", submission.id)),
+        refusal(fmt::format("job {} exists, with another program, arguments, inputs or environment",
+                            submission.id)),
         reply);
   }
   if (job->accepted()) return reply_if_current(summary_of(*job), reply);

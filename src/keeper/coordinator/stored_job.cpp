@@ -32,8 +32,10 @@ std::string excess_of(const Submission& submission) {
   }
   for (const auto& [name, value] : submission.environment) bytes += name.size() + value.size() + 2;
   for (const auto& [name, blob] : submission.inputs) bytes += arguments.contains(name) ? 0 : name.size() + 1;
-  return bytes > max_argument_bytes ? "a job's arguments, variables and input names may take up to 256 KiB"
-                                    : "";
+  return bytes > max_argument_bytes
+             ? "a job's arguments, variables and input names may take up to 256 KiB; `troth run` records all "
+               "of its caller's variables, except those given to --keeper-env"
+             : "";
 }
 
 std::vector<Blob> kept_blobs(const JobRecord& record) {

@@ -9,6 +9,7 @@
 #include <cstring>
 
 #include "base/linux.hpp"
+#include "control/job_environment.hpp"
 #include "control/process.hpp"
 #include "keeper/membership/probe.hpp"
 #include "keeper/node/packed_layout.hpp"
@@ -387,11 +388,13 @@ void Attempt::on_exit(Domain& domain, int status) {
               killed ? signalled : ""});
   } else {
     const std::string& program = order_.submission.command.front();
-    complain({Trouble::no_start,
-              output.empty()
-                  ? fmt::format("{} did not start as a Troth program, and {}", program, ending)
-                  : fmt::format("{} said: {}\nit {} before its first task", program,
-                                prepared_->output->tail(domain.slot.first_node), describe_exit(status))});
+    const std::string advice = advice_on_variables(order_.submission.environment, own_environment());
+    complain(
+        {Trouble::no_start,
+         output.empty()
+             ? fmt::format("{} did not start as a Troth program, and {}{}", program, ending, advice)
+             : fmt::format("{} said: {}\nit {} before its first task{}", program,
+                           prepared_->output->tail(domain.slot.first_node), describe_exit(status), advice)});
   }
 }
 
