@@ -41,8 +41,9 @@ void before_libraries(int /*count*/, char** /*arguments*/, char** environment) {
   if (has_given_mask && mask.read() && mask != given_mask) (void)given_mask.apply();
 }
 
-// A mask that main() sets is the program's wish, and stays.
-int after_libraries(int count, char** arguments, char** environment) {
+// A mask that main() sets is the program's wish, and stays. It may take fewer arguments than it is given.
+__attribute__((no_sanitize("undefined"))) int after_libraries(int count, char** arguments,
+                                                              char** environment) {
   restore_given_mask();
   return programs_main(count, arguments, environment);
 }
