@@ -1,11 +1,14 @@
 #include "cli/launch/slurm_allocation.hpp"
 
+#include <poll.h>
 #include <sys/wait.h>
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <csignal>
 
 #include "catalog/child_process.hpp"
+#include "control/job_environment.hpp"
 #include "control/process.hpp"
 
 namespace troth::cli {
@@ -16,6 +19,7 @@ namespace {
 
 constexpr Duration asking_interval = 5s;
 constexpr Duration verdict_limit = 30min;  // Slurm takes five minutes by default
+constexpr int answer_limit_ms = 30'000;    // its commands give up on a silent controller after ten seconds
 
 // A node's kernel takes or refuses a connection, whatever has become of the keeper.
 bool is_alive(const std::string& address) {
@@ -60,15 +64,25 @@ std::string slurm_job_name() {
 Names ask_slurm(Names command) {
   const std::optional<fs::path> program = catalog::find_program(command.front());
   if (!program) return {};
+  // A user's defaults, such as SQUEUE_PARTITION, would hide this job from the command.
+  keeper::Environment environment = keeper::own_environment();
+  std::erase_if(environment, [](const auto& variable) {
+    const std::string& name = variable.first;
+    return name.starts_with("SQUEUE_") || name.starts_with("SCANCEL_") || name.starts_with("SCONTROL_");
+  });
   const keeper::Draft output(fs::temp_directory_path());
   const keeper::Descriptor nothing("/dev/null", O_RDWR);
   const keeper::Descriptor sink(output.path(), O_WRONLY);
   const pid_t child = keeper::spawn({.program = *program,
                                      .arguments = std::move(command),
+                                     .environment = std::move(environment),
                                      .directory = "/",
                                      .descriptors = {nothing.get(), sink.get(), nothing.get()}});
+  const keeper::Descriptor exit = keeper::watch_exit(child);
+  pollfd ended{exit.get(), POLLIN, 0};
+  if (TEMP_FAILURE_RETRY(::poll(&ended, 1, answer_limit_ms)) != 1) ::kill(-child, SIGKILL);
   int status = 0;
-  if (::waitpid(child, &status, 0) != child || status != 0) return {};
+  if (TEMP_FAILURE_RETRY(::waitpid(child, &status, 0)) != child || status != 0) return {};
   return keeper::read_addresses(output.path());
 }
 

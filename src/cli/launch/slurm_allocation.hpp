@@ -10,7 +10,7 @@ namespace troth::cli {
 // JOB, or JOB_INDEX in an array, whose last job's plain id also means the whole array.
 [[nodiscard]] std::string slurm_job_name();
 
-// The words that one of Slurm's commands prints, or none if it fails.
+// The words that one of Slurm's commands prints, or none if it fails or hangs.
 Names ask_slurm(Names command);
 
 // The nodes that the allocation still has, or none if Slurm does not say.
