@@ -17,6 +17,7 @@ from words import awkward_words, echoed
 
 LAB = pathlib.Path(__file__).resolve().with_name("slurm-lab")
 SRUN = "srun --ntasks-per-node=1 --no-kill --kill-on-bad-exit=0 --wait=0"
+NAMED = "--checkpoint-dir saved --resume mine"
 HOLD = "-- guest hold /home/ada/release"
 
 
@@ -175,7 +176,8 @@ class LossesTest(SlurmTest):
     def test_a_node_that_slurm_removed_is_not_waited_for(self) -> None:
         for node in ("n1", "n2", "n3"):
             self.lab("sh", "root", node, "mount --bind /dev/null $(command -v etcd)").check_returncode()
-        self.batch(HOLD)
+        # These defaults of the user's would hide the job from squeue.
+        self.batch(HOLD, start=f"SQUEUE_PARTITION=other SQUEUE_ACCOUNT=other {SRUN}")
         self.await_checkpoint()
         catalog = json.loads(self.ada("troth status --json --dir troth-slurm-*").stdout)["catalog"]
         self.assertEqual(catalog["backend"], "mirror")
@@ -203,16 +205,16 @@ class LossesTest(SlurmTest):
 
         for nodes, target in (("--nodes=3", "{}"), ("--nodelist=n3", "--signal=KILL {}.0")):
             before = commits()
-            job = self.batch(f"--checkpoint-dir saved {HOLD}", nodes)
+            job = self.batch(f"{NAMED} {HOLD}", nodes)
             eventually("it commits", lambda: commits() - before)
             self.ada("scancel " + target.format(job)).check_returncode()
             self.await_end()
         (self.home / "release-fail").mkdir()
-        self.assertEqual(self.report(f"troth-{self.batch(f'--checkpoint-dir saved {HOLD}')}.0")["state"], "failed")
+        self.assertEqual(self.report(f"troth-{self.batch(f'{NAMED} {HOLD}')}.0")["state"], "failed")
         self.await_end()
         (self.home / "release-fail").rmdir()
         self.release()
-        report = self.report(f"troth-{self.batch(f'--checkpoint-dir saved {HOLD}', '--nodelist=n1,n2')}.0")
+        report = self.report(f"troth-{self.batch(f'{NAMED} {HOLD}', '--nodelist=n1,n2')}.0")
         self.assertEqual((report["result"], report["machines"]), ("42", 2))
         self.assertGreater(report["restored_tasks"], 0, (self.home / "out").read_text())
         self.assertEqual((self.home / "out").read_text().count("holding on"), 1)
@@ -269,10 +271,6 @@ class InputTest(SlurmTest):
         step = self.step(f"-- errand {shlex.join(words)}")
         self.assertEqual(json.loads(step.stdout)["result"], echoed(words), step.stderr)
 
-    def test_the_longest_id_serves_a_job_that_starts_twice(self) -> None:
-        step = self.ada(f"(sleep 4; echo 20 22) | {SRUN} --nodes=2 troth run --id {'x' * 64} -- guest sum")
-        self.assertEqual((step.returncode, step.stdout), (0, "42\n"), step.stderr)
-
     def test_a_pipe_reaches_the_program_however_late_or_long(self) -> None:
         for producer, total in (("sleep 4; echo 20 22", 42), ("sleep 4", 0), ("seq 1000000", 500000500000)):
             step = self.ada(f"({producer}) | {SRUN} --nodes=3 troth run -- guest sum")
@@ -295,28 +293,31 @@ class ResumeTest(SlurmTest):
         report = json.loads(path.read_text())
         return report["result"], report["restored_tasks"] > 0
 
+    def assert_refused(self, job: str, options: str, start: str, reason: str) -> None:
+        (self.home / "out").unlink(missing_ok=True)
+        self.batch(f"{job}; echo it gave $?", options, start)
+        self.await_end()
+        self.assertIn(reason, (self.home / "out").read_text())
+        self.assertIn("it gave 1", (self.home / "out").read_text())
+
+    def test_a_shared_folder_and_a_name_need_each_other(self) -> None:
+        self.assert_refused(f"--checkpoint-dir saved {HOLD}", "--nodes=2", SRUN, "Add --resume NAME")
+        self.assert_refused(f"--resume mine {HOLD}", "--nodes=2", SRUN, "needs a --checkpoint-dir")
+
     def test_a_job_resumes_only_with_the_same_variables(self) -> None:
-        exported = [(name, f"--export=ALL,{name}=") for name in ("SEED", "WINDOW")]
-        for name, flag in (("SLURM_ARRAY_TASK_ID", "--array="), *exported):
-            job = f"--checkpoint-dir saved -- guest seeded /home/ada/release {name}"
+        for name, flag in (("SLURM_ARRAY_TASK_ID", "--array="), ("SEED", "--export=ALL,SEED=")):
+            job = f"{NAMED} -- guest seeded /home/ada/release {name}"
             self.preempt(job, f"--nodes=2 {flag}1", SRUN)
             self.release()
-            self.assertEqual(self.finish(job, f"--nodes=2 {flag}2", SRUN), ("seed 2", False))
-            login = "SSH_TTY=/dev/pts/9 DISPLAY=localhost:11.0 HOST=login2"
-            self.assertEqual(self.finish(job, f"--nodes=1 {flag}1", f"{login} {SRUN}"), ("seed 1", True))
+            self.assert_refused(job, f"--nodes=2 {flag}2", SRUN, f"the variable {name} has changed")
+            self.assertEqual(self.finish(job.replace("mine", "other"), f"--nodes=2 {flag}2", SRUN), ("seed 2", False))
+            self.assertEqual(self.finish(job, f"--nodes=1 {flag}1", SRUN), ("seed 1", True))
             (self.home / "release").rmdir()
 
-    def test_a_variable_counts_once_it_is_read_however_its_name_was_made(self) -> None:
-        job = "--checkpoint-dir saved -- guest seeded /home/ada/release SLURM-JOB-NAME"
-        self.preempt(job, "--nodes=2 --job-name=coarse", SRUN)
-        self.release()
-        self.assertEqual(self.finish(job, "--nodes=2 --job-name=fine", SRUN), ("seed fine", False))
-        self.assertEqual(self.finish(job, "--nodes=1 --job-name=coarse", SRUN), ("seed coarse", True))
-
-    def test_a_script_resumes_by_its_id_when_its_job_is_requeued(self) -> None:
+    def test_a_script_resumes_by_its_name_when_its_job_is_requeued(self) -> None:
         (self.home / "launch").write_text("#!/bin/sh\nexec guest hold /home/ada/release\n")
         (self.home / "launch").chmod(0o755)
-        number = self.batch("--checkpoint-dir saved --id $SLURM_JOB_ID -- ./launch", "--nodes=2 --requeue")
+        number = self.batch("--checkpoint-dir saved --resume $SLURM_JOB_ID -- ./launch", "--nodes=2 --requeue")
         eventually("it commits", lambda: set(self.home.glob("saved/*/*/*/*/committed")))
         self.ada(f"scontrol requeue {number}").check_returncode()
         eventually("it starts again", (self.home / f"troth-{number}.0-2").exists)
@@ -324,25 +325,24 @@ class ResumeTest(SlurmTest):
         self.assertGreater(self.report(f"troth-{number}.0-2")["restored_tasks"], 0)
 
     def test_an_empty_pipe_is_an_empty_input(self) -> None:
-        job = f"--checkpoint-dir saved {HOLD}"
+        job = f"{NAMED} {HOLD}"
         self.preempt(job, "--nodes=1", "")
         self.release()
         self.assertEqual(self.finish(job, "--nodes=2", SRUN), ("42", True))
-        report = json.loads(self.step("--checkpoint-dir saved -- guest sum", "--nodes=2").stdout)
+        report = json.loads(self.step(f"{NAMED} -- guest sum", "--nodes=2").stdout)
         self.assertEqual(report["result"], "0")
         self.assertNotIn("-input", report["id"], "it was started twice")
 
     def test_a_job_resumes_only_with_the_same_standard_input(self) -> None:
-        job = "--checkpoint-dir saved -- guest seeded /home/ada/release input"
-        self.preempt(job, "--nodes=1", "")
+        job = f"{NAMED} -- guest seeded /home/ada/release input"
         self.preempt(job, "--nodes=1", f"echo 5 | {SRUN}")
         self.release()
-        self.assertEqual(self.finish(job, "--nodes=1", "echo 7 |"), ("seed 7", False))
-        self.assertEqual(self.finish(job, "--nodes=2", f"echo 5 | {SRUN}"), ("seed 5", True))
-        self.assertEqual(self.finish(job, "--nodes=1", SRUN), ("seed 0", True))
+        for start in ("echo 7 |", SRUN):
+            self.assert_refused(job, "--nodes=1", start, "the standard input has changed")
+        self.assertEqual(self.finish(job, "--nodes=2", f"(sleep 4; echo 5) | {SRUN}"), ("seed 5", True))
 
     def test_a_checkpoint_that_cannot_be_read_stays(self) -> None:
-        job = f"--checkpoint-dir saved {HOLD}"
+        job = f"{NAMED} {HOLD}"
         self.preempt(job, "--nodes=1", "")
         (note,) = self.home.glob("saved/*/*/*/*/committed")
         note.chmod(0)
@@ -405,7 +405,7 @@ class TasksTest(SlurmTest):
 
     def test_the_step_ends_if_the_first_task_dies_before_it_has_submitted(self) -> None:
         # It cannot submit while it waits to read an earlier run's note, here a pipe.
-        job = f"--checkpoint-dir saved {HOLD}"
+        job = f"{NAMED} {HOLD}"
         ResumeTest.preempt(self, job, "--nodes=1", "")
         (note,) = self.home.glob("saved/*/*/job")
         note.unlink()

@@ -67,14 +67,12 @@ void give_up(Client& client, const std::string& id) {
 // A cluster of this host or of --hosts.
 class OwnCluster {
  public:
-  OwnCluster(const RunOptions& options, const Parcel& parcel, bool in_slurm)
+  OwnCluster(const RunOptions& options, const fs::path& checkpoints)
       : lease_(options.cluster.dir, is_remote(options.cluster) ? "" : options.cluster.disk),
         is_temporary_(options.cluster.dir.empty()) {
     ClusterOptions cluster = options.cluster;
     cluster.dir = lease_.dir();
-    const fs::path root = cluster.settings.value("checkpoint_dir", "");
-    if (in_slurm && is_temporary_ && !root.empty() && !is_in_memory(root))
-      cluster.settings.update(checkpoints_.emplace(LastingCheckpoints::folder_for(root, parcel)).settings());
+    if (!checkpoints.empty()) cluster.settings.update(checkpoints_.emplace(checkpoints).settings());
     if (is_remote(cluster)) {
       hosts_.emplace(cluster, is_temporary_ ? RemoteCluster::Life::temporary : RemoteCluster::Life::leased);
     } else {
@@ -137,6 +135,15 @@ class OwnCluster {
   std::vector<KeeperReviver> keepers_;  // of this host
 };
 
+// The folder for checkpoints that outlive a cluster of this host, or "".
+fs::path lasting_folder(const RunOptions& options, bool in_slurm) {
+  const fs::path root = options.cluster.settings.value("checkpoint_dir", "");
+  const bool is_expected = in_slurm || !options.job.resume.empty();
+  const bool lasts = is_expected && options.cluster.dir.empty() && !is_remote(options.cluster) &&
+                     !root.empty() && !is_in_memory(root);
+  return LastingCheckpoints::folder_for(options.job, lasts ? root : "", true);
+}
+
 int run(RunOptions& options) {
   const bool in_slurm = in_slurm_job() && !options.no_slurm && !is_remote(options.cluster);
   const bool may_be_step = in_slurm && options.cluster.machines == 0;
@@ -145,10 +152,12 @@ int run(RunOptions& options) {
     return run_under_slurm(*step, options.cluster, options.job, options.out,
                            std::bind_front(report, std::cref(options)));
   }
+  const fs::path checkpoints = lasting_folder(options, in_slurm);
+  prepare_to_resume(options.job);
   Parcel parcel = wrap(options.job);
   if (!options.out.empty()) require_writable(options.out);
   if (in_slurm) export_slurm_limits();
-  OwnCluster cluster(options, parcel, in_slurm);
+  OwnCluster cluster(options, checkpoints);
   const fs::path job_folder = in_slurm ? make_slurm_job_folder(options.out, options.cluster.dir) : "";
   Client client(cluster.dir());
   Json job = cluster.run(client, parcel, job_folder);
@@ -173,10 +182,21 @@ void add_run_command(CLI::App& app) {
   command.add_flag("--json", options->json, "Print one JSON object");
   command.add_option("--out", options->out,
                      "The folder for the result's files; the default is the current one");
-  command.add_option("--id", options->job.id,
-                     "The job's id; under Slurm, it resumes the job that had this one");
+  const auto refuse_id = [](const std::string& /*id*/) {
+    throw std::runtime_error(
+        "`troth run` has no --id, since each run is a new job. To resume from an earlier allocation's "
+        "checkpoint, give --resume NAME in its place; otherwise leave it out");
+  };
+  command.add_option_function<std::string>("--id", refuse_id)->group("");
+  CLI::Option* const resume =
+      command
+          .add_option("--resume", options->job.resume,
+                      "Keep checkpoints in --checkpoint-dir under this name, and go on from them")
+          ->type_name("NAME")
+          ->check([](const std::string& name) { return name.empty() ? "the name is empty" : ""; });
   add_job_options(command, options->job);
   options->job.has_callers_environment = true;
+  resume->excludes("--no-checkpoints");
   command.callback([options] { throw Exit{run(*options)}; });
 }
 

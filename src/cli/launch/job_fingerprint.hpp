@@ -1,17 +1,17 @@
-// What tells one job from another when it looks for a checkpoint to resume from.
+// What must be equal for a job to resume from an earlier one's checkpoint.
 #pragma once
 
 #include "cli/submission.hpp"
 
 namespace troth::cli {
 
-// A hash of the user, the program, its arguments and inputs, and the environment that it will see. It leaves
-// out the standard input, and the variables that describe only the allocation or the login.
-[[nodiscard]] std::string fingerprint_of(const Parcel& parcel);
+// A hash for the program and for each argument, input and variable, by what a message calls it. It holds no
+// values. Only the nodes know their libraries, so the coordinator compares those.
+using Fingerprint = std::map<std::string, std::string>;
 
-// The hashes, by name, of the other variables that the job will see, and whose values may steer it. They
-// count only once it has asked for them.
-using Circumstances = std::map<std::string, std::string>;
-[[nodiscard]] Circumstances circumstances_of(const keeper::Submission& submission);
+[[nodiscard]] Fingerprint fingerprint_of(const keeper::Submission& submission);
+
+// A list for a message, or "" if they are equal.
+[[nodiscard]] std::string differences(const Fingerprint& earlier, const Fingerprint& own);
 
 }  // namespace troth::cli

@@ -1,25 +1,24 @@
 // Checkpoints that outlive a cluster, so that a job whose allocation ends goes on in the next one.
 //
-//   ROOT/troth-FINGERPRINT/RUN/       the --checkpoint-dir of one cluster's keepers
-//   ROOT/troth-FINGERPRINT/RUN/job    the id, standard input and circumstances of the job that they ran last
-//   ROOT/troth-FINGERPRINT/RUN/read/  the variables and files that it has read; see launch/read_notes.hpp
+//   ROOT/troth-USER-NAME/RUN/       the --checkpoint-dir of one cluster's keepers
+//   ROOT/troth-USER-NAME/RUN/job    the id and fingerprint of the job that they run
 //
-// A job takes a RUN's checkpoint only if all that was read there is known and unchanged, or if it has the
-// same id.
-//
-// job_fingerprint.hpp says what the fingerprint covers. A pipe is read only once the keepers run, so the
-// standard input is not part of it. The commands that run a cluster hold a lock on its RUN, so a RUN without
-// one has been abandoned.
+// NAME is that of --resume, by which the user vouches for all that a fingerprint does not cover. The commands
+// that run a cluster hold a lock on its RUN, so a RUN without one has been abandoned.
 #pragma once
 
 #include "cli/submission.hpp"
 
 namespace troth::cli {
 
+// Readies a job that has --resume: its standard input is compared too, so all of it must be read first.
+void prepare_to_resume(JobOptions& job);
+
 class LastingCheckpoints {
  public:
-  // A new RUN for this job.
-  [[nodiscard]] static fs::path folder_for(const fs::path& root, const Parcel& parcel);
+  // A new RUN, or "" if the job needs none. `root` is "" unless it outlasts the cluster, and `is_named` if it
+  // is --checkpoint-dir. Throws if the job has only one of that and --resume.
+  [[nodiscard]] static fs::path folder_for(const JobOptions& job, const fs::path& root, bool is_named);
 
   // Makes the folder if need be, and holds it.
   explicit LastingCheckpoints(fs::path folder);
@@ -33,6 +32,7 @@ class LastingCheckpoints {
 
   // Gives the running keepers the newest whole checkpoint of an abandoned run of the same job, if there is
   // one, and notes it in the parcel. Then removes the abandoned runs that this one makes needless.
+  // Throws if the name is in use for another job.
   void adopt(Parcel& parcel) const;
 
   // `state` is that of the ended job.

@@ -182,12 +182,13 @@ class Task {
     }
     plan_.order.hints.push_back(hint);
     require_settings_for_many(cluster_.settings);
+    plan_.checkpoints = LastingCheckpoints::folder_for(job, shared ? checkpoint_root() : "",
+                                                       cluster_.settings.contains("checkpoint_dir"));
+    prepare_to_resume(job);
     // What has come already goes with the job, which then outlives this task.
     if (standard_input_kind() == InputKind::waiting) job.reads_standard_input = true;
     Parcel& parcel = parcel_.emplace(wrap(job));
     plan_.job = parcel.submission.id;
-    if (shared && parcel.submission.checkpoints)
-      plan_.checkpoints = LastingCheckpoints::folder_for(checkpoint_root(), parcel);
     plan_.limits = missing_memory_limit();
     plan_.order.credentials = credentials_in(meeting_.folder()).pack();
     require_fit(lease_.dir(), cluster_.settings, step_.tasks);

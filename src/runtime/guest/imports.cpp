@@ -5,9 +5,9 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <cstdint>
 #include <span>
+#include <vector>
 
 namespace troth::runtime {
 namespace {
@@ -54,7 +54,7 @@ class LoadedFile {
     }
   }
 
-  [[nodiscard]] bool overwrite(std::uintptr_t& word, std::uintptr_t value) const {
+  void overwrite(std::uintptr_t& word, std::uintptr_t value) const {
     const auto page_bytes = static_cast<std::uintptr_t>(getpagesize());
     const auto address = reinterpret_cast<std::uintptr_t>(&word);
     const std::uintptr_t page = address / page_bytes * page_bytes;
@@ -68,10 +68,9 @@ class LoadedFile {
       access |=
           ((segment.p_flags & PF_W) != 0 ? PROT_WRITE : 0) | ((segment.p_flags & PF_X) != 0 ? PROT_EXEC : 0);
     }
-    if (mprotect(reinterpret_cast<void*>(page), page_bytes, access | PROT_WRITE) != 0) return false;
+    if (mprotect(reinterpret_cast<void*>(page), page_bytes, access | PROT_WRITE) != 0) return;
     word = value;
     mprotect(reinterpret_cast<void*>(page), page_bytes, is_sealed ? PROT_READ : access);
-    return true;
   }
 
  private:
@@ -116,30 +115,26 @@ struct Change {
 
 }  // namespace
 
-bool redirect_calls(void* (*choose)(std::string_view, void*)) {
-  std::array<Change, most_redirections> changes;
-  std::size_t count = 0;
-  bool missed = false;
+void redirect_calls(void* (*choose)(std::string_view)) {
+  std::vector<Change> changes;
   // Whatever is bound from now on finds the replacement in the C library's own table.
   each_file([&](const LoadedFile& file) {
     for (Elf64_Sym& symbol : file.is_c_library() ? file.symbols() : std::span<Elf64_Sym>()) {
       if (symbol.st_shndx == SHN_UNDEF || ELF64_ST_TYPE(symbol.st_info) != STT_FUNC) continue;
       const std::uintptr_t from = file.base() + symbol.st_value;
-      const auto to =
-          reinterpret_cast<std::uintptr_t>(choose(file.name_of(symbol), reinterpret_cast<void*>(from)));
+      const auto to = reinterpret_cast<std::uintptr_t>(choose(file.name_of(symbol)));
       if (to == 0) continue;
-      changes.at(count++) = {file.name_of(symbol), from, to};
-      missed |= !file.overwrite(symbol.st_value, to - file.base());
+      changes.push_back({file.name_of(symbol), from, to});
+      file.overwrite(symbol.st_value, to - file.base());
     }
   });
   each_file([&](const LoadedFile& file) {
     file.each_import([&](std::string_view name, std::uintptr_t& word) {
-      for (const Change& change : std::span(changes).first(count)) {
-        if (word == change.from && name == change.name) missed |= !file.overwrite(word, change.to);
+      for (const Change& change : changes) {
+        if (word == change.from && name == change.name) file.overwrite(word, change.to);
       }
     });
   });
-  return count != 0 && !missed;
 }
 
 }  // namespace troth::runtime
