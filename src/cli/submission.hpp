@@ -13,6 +13,7 @@ struct JobOptions {
   Names keeper_variables;
   bool has_callers_environment = false;
   std::string id;
+  std::string resume;  // the name of its lasting checkpoints
   std::uint32_t machines = 0;
   bool no_checkpoints = false;
   bool trace = false;

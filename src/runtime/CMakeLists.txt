@@ -23,8 +23,6 @@ add_library(troth::troth ALIAS troth)
 troth_batch(troth EXCEPT /guest/|/crash.cpp)
 target_include_directories(troth PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_link_libraries(troth PUBLIC troth_flags PRIVATE troth_start troth_rma troth_memory)
-# The fortified headers define open() themselves.
-set_source_files_properties(guest/file_reads.cpp PROPERTIES COMPILE_OPTIONS -Wp,-U_FORTIFY_SOURCE)
 # See guest/own_threads.cpp, guest/wrapped_calls.cpp and start.cpp.
 set(wrapped pthread_create _ZNSt8ios_base15sync_with_stdioEb __libc_start_main)
 list(TRANSFORM wrapped PREPEND -Wl,--wrap=)

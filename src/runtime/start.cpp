@@ -3,9 +3,6 @@
 // its own, which the linker takes for the call that only a program makes.
 #include "base/affinity.hpp"
 
-// Null if Troth is in none of the program's own files.
-extern "C" [[gnu::weak]] void troth_watch_calls(char** environment);
-
 namespace {
 
 using Main = int(int, char**, char**);
@@ -30,7 +27,6 @@ void before_libraries(int /*count*/, char** /*arguments*/, char** environment) {
     *each = nullptr;
     if (!asks_for_pinning(entry)) *kept++ = entry;
   }
-  if (troth_watch_calls != nullptr) troth_watch_calls(environment);
 }
 
 [[gnu::used, gnu::section(".preinit_array")]] constinit auto* const entry = before_libraries;

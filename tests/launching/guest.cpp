@@ -10,8 +10,6 @@
 #include <thread>
 #include <troth/troth.hpp>
 
-#include "release.hpp"
-
 namespace {
 
 using troth::future;
@@ -74,8 +72,8 @@ long asks_mains_thread() {
 // Goes on, with checkpoints, until the file exists.
 future<long> hold(const std::string& release, long round) {
   if (round == 0) std::cout << "holding on\n";
-  if (has_appeared(release + "-fail")) throw troth::user_error("told to fail");
-  if (has_appeared(release)) return troth::ready(42L);
+  if (std::filesystem::exists(release + "-fail")) throw troth::user_error("told to fail");
+  if (std::filesystem::exists(release)) return troth::ready(42L);
   if (secure_getenv("TROTH_CHATTY") != nullptr) std::cout << std::string(std::size_t{256} << 10, '.') << '\n';
   std::this_thread::sleep_for(std::chrono::milliseconds(20));
   return troth::spawn<hold>({.place = troth::on_machine(static_cast<std::uint32_t>(round))}, release,

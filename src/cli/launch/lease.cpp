@@ -13,13 +13,12 @@
 #include "base/linux.hpp"
 #include "cli/launch/local_cluster.hpp"
 #include "cli/submission.hpp"
-#include "launch/read_notes.hpp"
 
 namespace troth::cli {
 
 namespace {
 
-using launch::temporary_prefix;
+constexpr const char* temporary_prefix = "troth-run-";
 
 // An empty folder, beside the copies of a result that the user has been given.
 constexpr const char* delivered_mark = "delivered";

@@ -4,10 +4,12 @@
 
 #include <algorithm>
 #include <iterator>
+#include <regex>
 #include <sstream>
 
 #include "keeper/coordinator/job.hpp"
 #include "keeper/node/packed_layout.hpp"
+#include "launch/resuming.hpp"
 
 namespace troth::keeper {
 
@@ -42,6 +44,14 @@ std::string words_only_in(const std::string& identity, const std::string& other)
   Names own;
   std::ranges::set_difference(words_of(identity), words_of(other), std::back_inserter(own));
   return own.empty() ? "fewer libraries" : fmt::format("{}", fmt::join(own, ", "));
+}
+
+// The program and libraries that are not the same in both. Other words describe the processor.
+std::string code_that_differs(const std::string& identity, const std::string& other) {
+  static const std::regex code(R"((program|glibc|[^ =]*\.so[^ =]*)=)");
+  const std::string words = words_only_in(identity, other) + ' ' + words_only_in(other, identity);
+  const std::set<std::string> names(std::sregex_token_iterator(words.begin(), words.end(), code, 1), {});
+  return fmt::format("{}", fmt::join(names, ", "));
 }
 
 }  // namespace
@@ -453,6 +463,10 @@ bool Job::check_identities() {
   }
   if (!stranger.empty()) {
     if (std::ranges::count(identities, identity) == 0 && record_.checkpoints == 0) {
+      if (const std::string code = code_that_differs(identities.front(), identity); !code.empty()) {
+        end("failed", launch::changed_code_error(code));
+        return false;
+      }
       // The checkpoint came from an earlier cluster, whose machines were of another kind.
       record_.checkpoint = {};
       record_.identity.clear();

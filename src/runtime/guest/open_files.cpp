@@ -8,7 +8,6 @@
 #include <algorithm>
 
 #include "base/whole_file.hpp"
-#include "launch/file_state.hpp"
 #include "runtime/guest/input_readers.hpp"
 #include "runtime/guest/seeks.hpp"
 
@@ -27,7 +26,7 @@ Use use_of(int descriptor) {
   const int flags = fcntl(descriptor, F_GETFL);
   const int mode = flags & O_ACCMODE;
   struct stat file {};
-  if (flags < 0 || (flags & O_PATH) != 0 || !launch::stat_unseen(descriptor, file)) return Use::shared;
+  if (flags < 0 || (flags & O_PATH) != 0 || fstat(descriptor, &file) != 0) return Use::shared;
   if (S_ISREG(file.st_mode) || S_ISDIR(file.st_mode) || S_ISBLK(file.st_mode)) {
     const bool appends = (flags & O_APPEND) != 0;
     if (mode == O_WRONLY && appends) return Use::shared;

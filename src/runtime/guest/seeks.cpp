@@ -14,7 +14,6 @@
 #include <mutex>
 #include <set>
 
-#include "launch/file_state.hpp"
 #include "runtime/guest/replaced_calls.hpp"
 
 // The C library's other ways to these, which a program that is wholly static has too.
@@ -102,7 +101,7 @@ off_t seek_alone(int descriptor, off_t offset, int whence) {
 
 std::pair<dev_t, ino_t> file_of(int descriptor) {
   struct stat file {};
-  launch::stat_unseen(descriptor, file);
+  fstat(descriptor, &file);
   return {file.st_dev, file.st_ino};
 }
 

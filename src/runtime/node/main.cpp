@@ -19,7 +19,6 @@
 #include "runtime/guest/libraries.hpp"
 #include "runtime/guest/open_files.hpp"
 #include "runtime/guest/process_limits.hpp"
-#include "runtime/guest/watched_calls.hpp"
 #include "runtime/inspect/crash.hpp"
 #include "runtime/inspect/output_files.hpp"
 #include "runtime/node/process_host.hpp"
@@ -239,7 +238,6 @@ int troth::detail::run_job(int argc, char** argv, Entry entry) {
   try {
     reserve_standard_streams();
     launch::Launch launch = runtime::read_launch();
-    runtime::note_start_of_job(launch);
     const runtime::Processes processes(launch);
     runtime::fit_process_limits(launch);
     runtime::run_domain(launch, runtime::attempt_of(launch, {argv + 1, argv + argc}, entry), processes);
