@@ -5,6 +5,9 @@
 
 namespace troth::launch {
 
+// It is set for the nodes of such a job.
+inline constexpr const char* resumed_variable = "TROTH_RESUMED";
+
 // `files` names the program or libraries.
 inline std::string changed_code_error(const std::string& files) {
   return "the name given to --resume has the checkpoint of a job whose code differs in " + files +

@@ -8,6 +8,7 @@
 #include "cli/launch/job_fingerprint.hpp"
 #include "cli/output.hpp"
 #include "keeper/store/checkpoint_store.hpp"
+#include "launch/resuming.hpp"
 
 namespace troth::cli {
 
@@ -117,7 +118,8 @@ struct Abandoned {
   }
   throw std::runtime_error(fmt::format(
       "the name given to --resume has the checkpoint of another job. Here {}. To resume, make the two the "
-      "same. To start afresh, give another name, or delete {}",
+      "same; --keeper-env NAME leaves out a variable that cannot change the result. To start afresh, give "
+      "another name, or delete {}",
       difference, run.parent_path().string()));
 }
 
@@ -239,12 +241,13 @@ Json LastingCheckpoints::settings() const {
 }
 
 void LastingCheckpoints::adopt(Parcel& parcel) const {
-  const keeper::Submission& submission = parcel.submission;
+  keeper::Submission& submission = parcel.submission;
   replace_whole_file(folder_ / job_file, keeper::to_text(RunNote{submission.id, fingerprint_of(submission)}));
   for (int tries = 1;; ++tries, std::this_thread::sleep_for(std::chrono::seconds(1))) {
     check_interrupt();
     try {
       parcel.resumption = take_over(folder_, submission.id);
+      if (parcel.resumption) submission.environment[launch::resumed_variable] = "1";
       return;
     } catch (const std::system_error& error) {
       if (tries < tries_to_read) continue;
