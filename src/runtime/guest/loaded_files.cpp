@@ -10,6 +10,7 @@
 #include <set>
 #include <span>
 #include <system_error>
+#include <vector>
 
 #include "runtime/store/local_disk.hpp"
 
@@ -71,8 +72,7 @@ std::uint64_t hash_bytes(Bytes bytes, std::uint64_t seed = 0) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
 
-std::uint64_t hash_segments(const dl_phdr_info& loaded) {
-  const std::shared_ptr<const Bytes> file = file_of(loaded);
+std::uint64_t hash_segments(const dl_phdr_info& loaded, const std::shared_ptr<const Bytes>& file) {
   const Bytes build_id = build_id_of(loaded);
   std::uint64_t hash = hash_bytes(build_id);
   for (const Segment& segment : segments_of(loaded)) {
@@ -123,8 +123,30 @@ std::uint64_t hash_of_library(const dl_phdr_info& loaded) {
   KnownHashes& known = known_hashes();
   const std::lock_guard hold(known.lock);
   const auto [place, is_new] = known.hashes.try_emplace(load_of(loaded));
-  if (is_new) place->second = hash_segments(loaded);
+  if (is_new) place->second = hash_segments(loaded, file_of(loaded));
   return place->second;
+}
+
+std::optional<std::uint64_t> hash_of_library_file(const std::string& path) try {
+  const auto file = map_file(path, Pages::on_demand);
+  const auto has = [&](std::size_t offset, std::size_t bytes) {
+    return offset <= file->size() && bytes <= file->size() - offset;
+  };
+  const auto* const header = reinterpret_cast<const ElfW(Ehdr)*>(file->data());
+  if (!has(0, sizeof *header) || !has(header->e_phoff, header->e_phnum * sizeof(Segment))) return 0;
+  std::vector<Segment> segments(header->e_phnum);
+  std::ranges::copy(file->subspan(header->e_phoff, segments.size() * sizeof(Segment)),
+                    reinterpret_cast<std::byte*>(segments.data()));
+  for (Segment& segment : segments) {
+    if (!has(segment.p_offset, segment.p_filesz)) return 0;
+    segment.p_vaddr = segment.p_offset;
+  }
+  return hash_segments({.dlpi_addr = reinterpret_cast<std::uintptr_t>(file->data()),
+                        .dlpi_phdr = segments.data(),
+                        .dlpi_phnum = header->e_phnum},
+                       file);
+} catch (const std::system_error&) {
+  return std::nullopt;
 }
 
 void forget_closed_libraries() {

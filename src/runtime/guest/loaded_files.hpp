@@ -5,6 +5,8 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
+#include <string>
 
 #include "runtime/domain/bytes.hpp"
 
@@ -16,6 +18,9 @@ namespace troth::runtime {
 
 // Of the library's code and data, as they were before it was loaded. A library is read once while it is open.
 [[nodiscard]] std::uint64_t hash_of_library(const dl_phdr_info& loaded);
+
+// The same without loading it. It is 0 if the file is no library, and none if it cannot be read.
+[[nodiscard]] std::optional<std::uint64_t> hash_of_library_file(const std::string& path);
 
 // Call it when one may have been closed, since another build could be loaded in the same place.
 void forget_closed_libraries();

@@ -93,6 +93,12 @@ std::string OpenedLibraries::cause_of_conflict() const {
   return "";
 }
 
+std::vector<std::pair<std::string, std::string>> OpenedLibraries::copies() const {
+  std::vector<std::pair<std::string, std::string>> all;
+  for (const auto& [copy, use] : uses_) all.push_back(copy);
+  return all;
+}
+
 void OpenedLibraries::encode(ByteWriter& out) const {
   for (const auto& [copy, use] : uses_) {
     out.put_all(copy.first);

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "runtime/domain/bytes.hpp"
 
@@ -30,6 +31,8 @@ class OpenedLibraries {
   void mark_namesakes();
   // The job's error if two copies of a library differ, or else "".
   [[nodiscard]] std::string conflict() const;
+  // Each is a path and a build.
+  [[nodiscard]] std::vector<std::pair<std::string, std::string>> copies() const;
 
   // It comes last, since an empty list takes no bytes.
   void encode(ByteWriter& out) const;

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "launch/launch.hpp"
+#include "runtime/guest/changed_libraries.hpp"
 #include "runtime/guest/library_census.hpp"
 #include "runtime/inspect/inspector.hpp"
 #include "runtime/node/background_work.hpp"
@@ -43,6 +44,7 @@ class ProcessHost final : public Host {
   }
   void inherit_libraries(const OpenedLibraries& earlier) override {
     if (libraries_ != nullptr) libraries_->inherit(earlier);
+    if (const std::string error = error_if_changed(earlier); !error.empty()) domain_.fail(error);
   }
   void in_background(std::function<void()> work) override;
   void in_parallel(std::size_t count, const std::function<void(std::size_t)>& work) override;
