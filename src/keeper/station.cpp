@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <boost/asio/ip/address_v4.hpp>
 #include <boost/asio/ip/host_name.hpp>
 
 #include "control/connection.hpp"
@@ -97,10 +98,10 @@ FirstJoin find_first_join(const Config& config, const std::string& own_address) 
 }
 
 std::string loopback_clash(const std::string& own, const std::string& other) {
-  const std::string host = parse_endpoint(other).host;
-  if (!is_loopback(own) || host.empty() || is_loopback(host) ||
-      std::ranges::count(outer_addresses(), host) > 0)
-    return "";
+  const std::string host = other.substr(0, other.find(':'));
+  boost::system::error_code not_a_number;
+  const bool is_outer = !boost::asio::ip::make_address_v4(host, not_a_number).is_loopback() && !not_a_number;
+  if (!is_loopback(own) || !is_outer || std::ranges::count(outer_addresses(), host) > 0) return "";
   return fmt::format(
       "the keeper at {} gives the others a loopback address, which {} cannot reach; start it again with "
       "--advertise or --subnet",
