@@ -29,6 +29,10 @@ struct report {
                                          const hints& wishes = {});
 [[nodiscard]] std::uint64_t input_size(const std::string& name);
 
+// What main() had not read of the standard input when it called run(), up to 2 GiB. Every call gives the
+// same. Any other read of it during the job fails the job.
+[[nodiscard]] future<buffer<char>> standard_input();
+
 // Says how much of the job is done, from 0 to 1, for `troth wait`, `status` and the dashboard. Any task may
 // call it, and the largest value so far counts. It never changes a result.
 void progress(double fraction);

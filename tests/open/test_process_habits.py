@@ -2,13 +2,12 @@
 
 import json
 
-from harness import BIN
-from test_input import ReaderTest
+from harness import BIN, ClusterTest
 
 PROGRAM = BIN.parent / "tests/process_habits"
 
 
-class HabitsTest(ReaderTest):
+class HabitsTest(ClusterTest):
     def result_of(self, job: str) -> list[int]:
         """Empty if the job has failed."""
         return json.loads(json.loads(self.attempt("wait", "--dir", self.dir, job, "--json")[1])["result"] or "[]")
@@ -19,27 +18,3 @@ class HabitsTest(ReaderTest):
         self.up(2)
         result = self.result_of(self.troth("submit", "--", PROGRAM).strip())
         self.assertLessEqual(len(set(result)), 1, "a mixture of kernels")
-
-    def test_tasks_that_use_scanf_beside_a_thread_that_reads_files_read_the_input_once(self) -> None:
-        self.up(2)
-        job = self.submit_reader("two-nodes", "-", "polling-thread", "scanf")
-        self.assertIn(self.result_of(job), ([], 12), "the standard input was read twice")
-
-    def assert_loads(self, numbers: int, *habits: str) -> None:
-        self.up(2)
-        self.numbers.write_text("1 2 3\n")
-        job = self.submit_reader("ask-loaders", "-", "loading-thread", *habits)
-        self.assertEqual(self.result_of(job), numbers, "the loader was taken for a task")
-
-    def test_a_loader_may_go_on_from_what_main_read_ahead_beside_another_thread(self) -> None:
-        self.assert_loads(2323, "busy-thread", "scanf", "late-header")
-
-    def test_a_loader_may_untie_cin_after_main_has_read_beside_another_thread(self) -> None:
-        self.assert_loads(2323, "busy-thread", "untied", "late-header", "no-tie")
-
-    def test_a_loader_may_read_through_a_helper_thread(self) -> None:
-        self.assert_loads(1212, "busy-thread", "scanf", "helpers")
-
-    def test_a_coroutine_that_uses_scanf_reads_on_after_a_restore(self) -> None:
-        self.troth("up", "--nodes", 1, "--workers", 2)
-        self.assertEqual(self.across_a_restore("beside-long-tasks", None, habit="scanf")["error"], "")

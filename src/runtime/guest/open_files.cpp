@@ -9,7 +9,6 @@
 
 #include "base/whole_file.hpp"
 #include "launch/file_state.hpp"
-#include "runtime/guest/input_readers.hpp"
 #include "runtime/guest/seeks.hpp"
 
 namespace troth::runtime {
@@ -47,8 +46,6 @@ Use use_of(int descriptor) {
 }  // namespace
 
 OpenFiles::OpenFiles(const launch::Launch& launch) {
-  if (launch.inputs.contains(launch::standard_input) && watch_sent_input()) read_.push_back(STDIN_FILENO);
-  if (launch.control_fd < 0 && launch.domains.front().nodes > 1) watch_shared_input();
   for (const int descriptor : open_descriptors()) {
     if (descriptor <= STDERR_FILENO || descriptor == launch.control_fd || descriptor == launch.listener_fd)
       continue;

@@ -5,7 +5,6 @@
 #include <cerrno>
 #include <memory>
 
-#include "runtime/guest/input_readers.hpp"
 #include "runtime/guest/libraries.hpp"
 #include "runtime/inspect/crash.hpp"
 
@@ -20,9 +19,7 @@ void* begin_thread(void* given) {
   const Start start = *std::unique_ptr<Start>(static_cast<Start*>(given));
   const troth::runtime::CrashStack crash_stack;
   troth::runtime::limit_openmp_threads();
-  void* const result = start.function(start.argument);
-  troth::runtime::note_thread_end_for_input();
-  return result;
+  return start.function(start.argument);
 }
 
 }  // namespace
@@ -34,7 +31,6 @@ extern "C" int __wrap_pthread_create(pthread_t* thread, const pthread_attr_t* at
                                      void* (*function)(void*), void* argument) {
   auto* const start = new (std::nothrow) Start{function, argument};
   if (start == nullptr) return EAGAIN;
-  troth::runtime::note_new_thread_for_input();
   const int problem = __real_pthread_create(thread, attributes, begin_thread, start);
   if (problem != 0) delete start;
   return problem;

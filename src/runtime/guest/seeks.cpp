@@ -38,10 +38,6 @@ Stayers* stayers = nullptr;
 auto* const library_lseek = replaced<off_t(int, off_t, int)>("lseek");
 auto* const library_fseeko = replaced<int(std::FILE*, off_t, int)>("fseeko64");
 
-void copy_over(int source, int target) {
-  dup3(source, target, (fcntl(target, F_GETFD) & FD_CLOEXEC) != 0 ? O_CLOEXEC : 0);
-}
-
 off_t seek(int descriptor, off_t offset, int whence) {
   return library_lseek != nullptr ? library_lseek(descriptor, offset, whence)
                                   : syscall(SYS_lseek, descriptor, offset, whence);
@@ -107,6 +103,10 @@ std::pair<dev_t, ino_t> file_of(int descriptor) {
 }
 
 std::string path_of(int descriptor) { return fmt::format("/proc/self/fd/{}", descriptor); }
+
+void copy_over(int source, int target) {
+  dup3(source, target, (fcntl(target, F_GETFD) & FD_CLOEXEC) != 0 ? O_CLOEXEC : 0);
+}
 
 bool open_again(int descriptor) {
   constexpr int lasting = O_ACCMODE | O_APPEND | O_NONBLOCK | O_SYNC | O_DIRECT | O_NOATIME;

@@ -14,6 +14,8 @@ namespace troth::runtime {
 // The same for two descriptors of one file.
 [[nodiscard]] std::pair<dev_t, ino_t> file_of(int descriptor);
 [[nodiscard]] std::string path_of(int descriptor);
+// As dup2(), but `target` is inherited only if it was before.
+void copy_over(int source, int target);
 
 // Gives the descriptor a description of its own, at the same place. Returns false, with errno set, if it
 // cannot.

@@ -1,5 +1,5 @@
 // The linker sends the program's calls of std::ios::sync_with_stdio here.
-#include "runtime/guest/input_readers.hpp"
+#include "runtime/guest/read_ahead.hpp"
 #include "runtime/inspect/output_files.hpp"
 
 // NOLINTBEGIN(bugprone-reserved-identifier,cert-dcl37-c,cert-dcl51-cpp,readability-identifier-naming)

@@ -1,11 +1,16 @@
 // input_guest CASE GATE [HABIT...]: reads two numbers from the standard input, and awaits GATE in between.
-#include <sys/syscall.h>
+// Its tasks read it themselves, which fails the job, unless they have the habit "asks".
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <filesystem>
 #include <fstream>
 #include <future>
 #include <iostream>
+#include <set>
+#include <sstream>
 #include <thread>
 #include <troth/troth.hpp>
 
@@ -13,39 +18,97 @@ namespace {
 
 using troth::future;
 using troth::spawn;
+using Bytes = troth::buffer<char>;
 
-bool uses_scanf = false;
-bool uses_helpers = false;
-std::atomic<bool> has_read = false;
+std::set<std::string> habits;
+bool has(const std::string& habit) { return habits.contains(habit); }
 
-long read_here(long before) {
-  long number = 0;
-  if (!uses_scanf) std::cin >> number;
-  if (uses_scanf && std::scanf("%ld", &number) != 1) number = 0;  // NOLINT(cert-err34-c)
-  has_read = true;
-  return 10 * before + number;
+int copy_of_input = -1;
+std::ifstream own_stream;
+
+long digit_from(int descriptor) {
+  char byte = ' ';
+  while (std::isspace(byte) != 0 && read(descriptor, &byte, 1) == 1) continue;
+  return std::isdigit(byte) != 0 ? byte - '0' : 0;
 }
 
-long read_number(long before) {
-  return uses_helpers ? std::async(std::launch::async, read_here, before).get() : read_here(before);
+long read_here() {
+  long number = 0;
+  if (has("read")) return digit_from(STDIN_FILENO);
+  if (has("dup") || has("opened")) return digit_from(copy_of_input);
+  if (has("pread")) return pread(STDIN_FILENO, &number, 1, 0);
+  if (has("mmap")) return mmap(nullptr, 1, PROT_READ, MAP_PRIVATE, STDIN_FILENO, 0) == MAP_FAILED ? 0 : 1;
+  if (has("child")) return std::system("cat >/dev/null");  // NOLINT(cert-env33-c,concurrency-mt-unsafe)
+  if (has("rdbuf")) return std::cin.rdbuf()->sgetc();
+  if (has("rewind")) std::rewind(stdin);
+  if (has("scanf")) return std::scanf("%ld", &number) == 1 ? number : 0;  // NOLINT(cert-err34-c)
+  if (has("by-name")) return std::ifstream("/dev/stdin").get();
+  if (has("wide")) return std::wcin >> number ? number : 0;
+  if ((has("own-stream") ? own_stream : std::cin) >> number) return number;
+  if (has("throws")) throw std::runtime_error("no number");
+  if (has("aborts")) std::abort();
+  if (has("exits")) std::exit(2);  // NOLINT(concurrency-mt-unsafe)
+  while (has("insists") && !(std::cin >> number)) std::cin.clear();
+  return number;
 }
 
 std::promise<void> wanted;
 std::future<long> loaded;
 
-long ask_loader(long before) {
-  wanted.set_value();
-  return 100 * before + loaded.get();
+long read_number(long before) {
+  if (has("loading-thread")) {
+    wanted.set_value();
+    return loaded.get();
+  }
+  return 10 * before + (has("helpers") ? std::async(std::launch::async, read_here).get() : read_here());
 }
 
-void start_idle_thread() {
-  std::promise<long> started;
-  std::thread([&] {
-    started.set_value(syscall(SYS_gettid));
-    for (;;) pause();
-  }).detach();
-  const std::string status = "/proc/self/task/" + std::to_string(started.get_future().get()) + "/stat";
-  for (std::string line; line.find(") S ") == std::string::npos;) std::getline(std::ifstream(status), line);
+std::string text_of(const Bytes& bytes) { return {bytes.data(), bytes.size()}; }
+
+// `before` is 0, or the first number.
+troth::task<long> ask_number(long before) {
+  std::istringstream numbers(text_of(co_await troth::standard_input()));
+  long number = 0;
+  for (int left = before == 0 ? 1 : 2; left > 0; --left) numbers >> number;
+  co_return 10 * before + number;
+}
+
+future<long> next_number(unsigned node, const future<long>& before) {
+  const troth::hints there{.place = troth::on_node(node), .pinned = true};
+  return has("asks") ? spawn<ask_number>(there, before) : spawn<read_number>(there, before);
+}
+
+future<long> hold(const std::string& gate, long number) {
+  const std::ofstream mark(gate + ".reached");
+  std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  return std::filesystem::exists(gate) ? troth::ready(number) : spawn<hold>(gate, number);
+}
+
+troth::task<std::string> rest() { co_return '<' + text_of(co_await troth::standard_input()) + '>'; }
+
+troth::task<std::string> root(std::vector<std::string> arguments) {
+  const std::string& what = arguments.at(0);
+  const std::string& gate = arguments.at(1);
+  const future<long> none = troth::ready(0L);
+  if (what == "nothing") co_return std::to_string(co_await spawn<hold>(gate, 0));
+  if (what == "size") co_return std::to_string((co_await troth::standard_input()).size());
+  if (what == "rest") {
+    std::vector<future<std::string>> each;
+    each.reserve(troth::nodes());
+    for (unsigned node = 0; node < troth::nodes(); ++node)
+      each.push_back(spawn<rest>({.place = troth::on_node(node), .pinned = true}));
+    std::string all;
+    for (const future<std::string>& one : each) all += co_await future<std::string>(one);
+    co_return all;
+  }
+  if (what == "one-node") co_return std::to_string(co_await next_number(1, none));
+  if (what == "two-nodes") co_return std::to_string(co_await next_number(1, next_number(0, none)));
+  if (what == "two-tasks")
+    co_return std::to_string(co_await next_number(1, spawn<hold>(gate, next_number(0, none))));
+  // The root itself, which a restore replays.
+  const long first = has("asks") ? co_await ask_number(0) : read_number(0);
+  co_await spawn<hold>(gate, first);
+  co_return std::to_string(has("asks") ? co_await ask_number(first) : read_number(first));
 }
 
 // As a stream that has gone leaves it.
@@ -57,124 +120,57 @@ void give_cin_a_dead_buffer() {
   room.fill(7);
 }
 
-bool is_open(const std::string& gate) {
-  const std::ofstream mark(gate + ".reached");
-  std::this_thread::sleep_for(std::chrono::milliseconds(20));
-  return std::filesystem::exists(gate);
+void start_waiting_reader() {
+  std::promise<std::filesystem::path> started;
+  std::thread([&] {
+    started.set_value(std::filesystem::canonical("/proc/thread-self"));
+    read_here();
+  }).detach();
+  const std::filesystem::path call = started.get_future().get() / "syscall";
+  for (std::string line; !line.starts_with("0 0x0 ");) std::getline(std::ifstream(call), line);
 }
 
-long skip_spaces() { return std::cin.ignore(5000).gcount(); }
-
-bool pause_briefly() { return usleep(100) == 0; }
-
-future<long> hold(const std::string& gate, long number) {
-  return is_open(gate) ? troth::ready(number) : spawn<hold>(gate, number);
-}
-
-troth::task<long> read_twice(std::string gate) {
-  co_return read_number(co_await spawn<hold>(gate, read_number(0)));
-}
-
-// It reads on, through spaces, while checkpoints are being saved.
-troth::task<long> read_slowly(std::string gate, long number) {
-  for (int round = 0; round % 100 != 0 || !co_await spawn<is_open>(gate); ++round) {
-    (void)(uses_scanf ? std::getchar() : std::cin.get());
-    co_await spawn<pause_briefly>();
-  }
-  co_return read_number(number);
-}
-
-troth::task<long> read_all_slowly(std::string gate) { co_return co_await read_slowly(gate, read_number(0)); }
-
-bool pause_long() { return usleep(300'000) == 0; }
-
-// Every cut waits for one of its tasks.
-troth::task<long> keep_a_worker(std::string gate) {
-  while (!co_await spawn<is_open>(gate)) co_await spawn<pause_long>();
-  co_return 0;
-}
-
-// A checkpoint's cut waits for it.
-long read_late(const std::string& gate) {
-  const std::ofstream mark(gate + ".reached");
-  std::this_thread::sleep_for(std::chrono::seconds(2));
-  return read_number(0);
-}
-
-future<long> read_in_root(const std::vector<std::string>& arguments) {
-  return spawn<read_number>(spawn<hold>(arguments.at(1), read_number(0)));
-}
-
-troth::task<long> root(std::vector<std::string> arguments) {
-  const std::string& what = arguments.at(0);
-  const std::string& gate = arguments.at(1);
-  const auto on = [](unsigned node) { return troth::hints{.place = troth::on_node(node), .pinned = true}; };
-  if (what == "two-tasks") co_return co_await spawn<read_number>(spawn<hold>(gate, spawn<read_number>(0)));
-  if (what == "two-nodes") co_return co_await spawn<read_number>(on(1), spawn<read_number>(on(0), 0));
-  if (what == "ask-loaders") co_return co_await spawn<ask_loader>(on(1), spawn<ask_loader>(on(0), 0));
-  if (what == "one-node") co_return co_await spawn<read_number>(on(1), spawn<read_number>(on(1), 0));
-  if (what == "one-coroutine") co_return co_await spawn<read_twice>(gate);
-  if (what == "task-then-root") co_return read_number(co_await spawn<hold>(gate, spawn<read_number>(0)));
-  if (what == "busy-coroutine") co_return co_await spawn<read_all_slowly>(gate);
-  if (what == "beside-long-tasks") {
-    const future<long> kept = spawn<keep_a_worker>(gate);
-    const long number = co_await spawn<read_all_slowly>(gate);
-    co_return number + co_await future<long>(kept);
-  }
-  if (what == "task-beside-root") {
-    const future<long> first = spawn<read_number>(0);
-    spawn<pause_briefly>();  // a task's latest spawn may wait for the end of its step
-    while (!has_read && !std::filesystem::exists(gate)) pause_briefly();
-    co_return read_number(co_await spawn<hold>(gate, first));
-  }
-  if (what == "task-then-coroutine") co_return co_await spawn<read_slowly>(gate, spawn<skip_spaces>());
-  if (what == "late-task") {
-    const long first = read_number(0);
-    const future<long> second = spawn<read_late>(gate);
-    co_await spawn<hold>(gate, 0);
-    co_await future<long>(second);
-    co_return read_number(first);
-  }
-  if (what == "count") co_return loaded.get();
-  co_return co_await read_all_slowly(gate);
+// It reads once the job has made its mark, and then opens the gate.
+void start_reading_process(const std::string& gate) {
+  if (fork() != 0) return;
+  while (!std::filesystem::exists(gate + ".reached")) usleep(10'000);
+  digit_from(STDIN_FILENO);
+  std::filesystem::create_directory(gate);
+  _exit(0);
 }
 
 }  // namespace
 
 int main(int argc, char** argv) {
-  const auto has = [&](std::string_view habit) { return std::count(argv + 3, argv + argc, habit) != 0; };
-  uses_scanf = has("scanf");
-  uses_helpers = has("helpers");
+  habits.insert(argv + 3, argv + argc);
   if (has("untied")) std::ios::sync_with_stdio(false);
-  if (has("header")) read_number(0);
-  if (has("dead-buffer")) give_cin_a_dead_buffer();
-  if (has("idle-thread")) start_idle_thread();
-  if (has("busy-thread") || has("ending-thread") || has("polling-thread")) {
-    std::thread([ends = has("ending-thread"), polls = has("polling-thread")] {
-      while (!ends || !has_read) {
-        if (polls) std::ifstream("/proc/self/maps").ignore();
-        std::this_thread::yield();
-      }
+  if (has("dup")) copy_of_input = dup(STDIN_FILENO);
+  if (has("opened")) copy_of_input = open("/dev/stdin", O_RDONLY);
+  if (has("own-stream")) own_stream.open("/dev/stdin");
+  if (has("own-file")) own_stream.open(argv[0]);
+  if (has("busy-thread")) {
+    std::thread([] {
+      for (;; std::this_thread::yield()) std::ifstream("/proc/self/maps").ignore();
     }).detach();
   }
-  if (has("late-header")) read_number(0);
-  if (has("counting-thread")) {
-    loaded = std::async(std::launch::async, [] {
-      long count = 0;
-      while (getchar_unlocked() != EOF) {  // NOLINT(concurrency-mt-unsafe)
-        if (++count == 1) wanted.set_value();
-      }
-      return count;
-    });
-    wanted.get_future().wait();
-  }
+  if (has("header")) read_here();
+  if (has("header-once") && std::filesystem::create_directory(argv[2])) read_here();
+  if (has("all")) std::cin.ignore(std::numeric_limits<std::streamsize>::max());
+  if (has("put-back")) has("scanf") ? (void)std::ungetc('x', stdin) : (void)std::cin.putback('x');
+  if (has("both")) (void)std::getchar();
+  if (has("dead-buffer")) give_cin_a_dead_buffer();
+  if (has("waiting-thread")) start_waiting_reader();
+  if (has("reading-process")) start_reading_process(argv[2]);
   if (has("loading-thread")) {
-    loaded = std::async(std::launch::async, [asked = wanted.get_future(), unties = has("no-tie")] {
+    std::packaged_task<long()> load([asked = wanted.get_future()] {
       asked.wait();
-      if (unties) std::cin.tie(nullptr);
-      return read_number(read_number(0));
+      std::cin.tie(nullptr);
+      return read_here();
     });
+    loaded = load.get_future();
+    std::thread(std::move(load)).detach();
   }
-  return argv[1] == std::string_view("root-then-task") ? troth::run<read_in_root>(argc, argv)
-                                                       : troth::run<root>(argc, argv);
+  const int status = troth::run<root>(argc, argv);
+  if (has("trailer")) std::printf("%ld\n", read_here());
+  return status;
 }

@@ -1,131 +1,180 @@
-"""Tasks that read the standard input in turn get its parts in turn, or the job fails by name."""
+"""main() may read the standard input, and tasks get the rest from standard_input(). Any other read fails the job."""
 
-import json
 import os
-import pathlib
-import signal
+import pty
 import subprocess
 from typing import Any
 
 from harness import BIN, ClusterTest, eventually
 
 GUEST = BIN.parent / "tests/input_guest"
-ADVICE = "read it in main() or in the root"
+ADVICE = "await troth::standard_input()"
+STREAMS = ("", "untied", "scanf", "read")
+# Each "header" leaves the other numbers in a buffer, or behind a descriptor that main() has used.
+READS = (
+    *STREAMS,
+    *(f"{stream} header" for stream in (*STREAMS, "dup", "wide", "wide untied", "rdbuf untied", "scanf rewind")),
+    *("dup", "opened", "by-name", "pread", "mmap", "child", "helpers", "all", "all untied", "own-stream header"),
+    *("throws", "aborts", "exits", "insists"),
+    *(f"busy-thread {habits}" for habits in ("scanf", "scanf helpers", "scanf header", "untied header")),
+    *(f"loading-thread busy-thread {habits}" for habits in ("", "scanf header", "untied header")),
+)
 
 
-class ReaderTest(ClusterTest):
+class InputTest(ClusterTest):
     def setUp(self) -> None:
         super().setUp()
         self.numbers = self.scratch / "numbers"
-        self.numbers.write_text("1" + " " * 1_000_000 + "2\n")
+        self.numbers.write_text("1 2 3\n")
 
-    def submit_reader(self, *arguments: object) -> str:
+    def shell(self, script: str, **how: Any) -> tuple[int, str, str]:
+        names = {"TROTH_NODES": "2", "TROTH_WORKERS": "1", "GUEST": str(GUEST), "TROTH": str(BIN / "troth")}
+        done = subprocess.run(
+            ["sh", "-c", script],
+            env=self.environment | names,
+            cwd=self.scratch,
+            capture_output=True,
+            text=True,
+            timeout=90,
+            **{"stdin": subprocess.DEVNULL} | how,
+        )
+        return done.returncode, done.stdout, done.stderr
+
+    def assert_prints(self, script: str, expected: str, **how: Any) -> None:
+        status, output, errors = self.shell(script, **how)
+        self.assertEqual((status, output), (0, expected), errors)
+
+    def assert_fails(self, script: str, words: str = ADVICE, **how: Any) -> None:
+        status, output, errors = self.shell(script, **how)
+        self.assertEqual((status != 0, output), (True, ""), errors)
+        self.assertIn(words, errors)
+
+    def open_pipe(self) -> int:
+        reader, writer = os.pipe()
+        self.addCleanup(os.close, reader)
+        self.addCleanup(os.close, writer)
+        return reader
+
+    def submit_reader(self, case: str, gate: object, habits: str = "") -> str:
         with self.numbers.open() as source:
-            command = [BIN / "troth", "submit", "--dir", self.dir, "--", GUEST, *map(str, arguments)]
+            command = [BIN / "troth", "submit", "--dir", self.dir, "--", GUEST, case, str(gate), *habits.split()]
             environment = self.environment | {"TROTH_CHECKPOINT_MS": "200"}
             return subprocess.check_output(command, stdin=source, env=environment, text=True).strip()
 
-    def across_a_restore(self, case: str, state: str | None, checkpoints: int = 2, habit: str = "") -> Any:
-        gate = self.scratch / case
-        job = self.submit_reader(case, gate, habit)
-        eventually("the first number is read", gate.with_suffix(".reached").exists)
-        for _ in range(checkpoints):
-            self.await_checkpoint(job)
-        for pid in self.processes():
-            if os.fsencode(gate) in pathlib.Path(f"/proc/{pid}/cmdline").read_bytes():
-                os.kill(pid, signal.SIGKILL)
-        gate.mkdir()
-        return self.wait(job, state) if state else json.loads(self.attempt("wait", "--dir", self.dir, job, "--json")[1])
 
+class DirectTest(InputTest):
+    FORMS = ("cat numbers | $GUEST {}", "$GUEST {} <numbers")
 
-class InputTest(ReaderTest):
-    def test_a_place_that_a_restore_has_lost_fails_the_job(self) -> None:
-        self.up()
-        for case in ("two-tasks", "root-then-task", "task-then-root", "task-then-coroutine"):
-            with self.subTest(case):
-                self.assertIn(ADVICE, self.across_a_restore(case, "failed")["error"])
+    def test_any_other_read_fails_the_job(self) -> None:
+        for form in self.FORMS:
+            for habits in READS:
+                with self.subTest(form=form, habits=habits):
+                    self.assert_fails(form.format(f"one-node - {habits}"))
+        for form in ("TROTH_NODES=1 $GUEST root . insists <numbers", "$GUEST root .", "$GUEST root . <&-"):
+            with self.subTest(form):
+                self.assert_fails(form)
 
-    def test_a_read_counts_though_the_cut_was_waiting_for_its_task(self) -> None:
-        self.troth("up", "--nodes", 1, "--workers", 2)
-        self.numbers.write_text("1 2 3\n")
-        report = self.across_a_restore("late-task", None, checkpoints=1)
-        # On a slow host the checkpoint may be from before that task, which then runs again.
-        self.assertTrue(ADVICE in report["error"] or report["result"] == "13", report)
+    def test_a_thread_that_is_waiting_in_a_read_fails_the_job(self) -> None:
+        for stream in STREAMS:
+            with self.subTest(stream):
+                self.assert_fails(f"$GUEST nothing . waiting-thread {stream}", stdin=self.open_pipe())
 
-    def test_a_coroutine_that_is_the_only_reader_reads_on_after_a_restore(self) -> None:
-        self.up()
-        for case in ("root", "one-coroutine", "busy-coroutine"):
-            with self.subTest(case):
-                report = self.across_a_restore(case, "done")
-                self.assertEqual((report["result"], report["restored_tasks"] > 0), ("12", True))
+    def test_every_node_gets_what_main_has_left(self) -> None:
+        tail = " 2" + " " * 200_000 + "3\n"  # more than a buffer or a pipe holds
+        self.numbers.write_text("1" + tail)
+        cases = {"": "1" + tail, "all": "", "untied header dead-buffer": tail, "busy-thread header": tail}
+        cases |= {f"{stream} header": tail for stream in (*STREAMS, "dup")}
+        cases |= {f"{stream} header put-back": "x" + tail for stream in ("", "untied", "scanf")}
+        for form in self.FORMS:
+            for habits, rest in cases.items():
+                with self.subTest(form=form, habits=habits):
+                    self.assert_prints(form.format(f"rest - {habits}"), f"<{rest}>" * 2 + "\n")
 
-    def test_tasks_are_watched_beside_a_thread_of_mains_which_may_itself_read(self) -> None:
-        self.up(2)
-        self.assertIn(ADVICE, self.wait(self.submit_reader("two-nodes", "-", "idle-thread"), "failed")["error"])
-        self.assertEqual(self.wait(self.submit_reader("ask-loaders", "-", "loading-thread"))["result"], "1212")
+    def test_a_rest_that_has_no_one_order_is_refused(self) -> None:
+        self.numbers.write_text("1 " * 20_000)
+        self.assert_fails("$GUEST rest - untied header both <numbers", "use one of them")
+        self.assert_fails("$GUEST rest - wide header <numbers", "wide characters")
 
-    def test_tasks_are_watched_beside_a_busy_thread(self) -> None:
-        self.up(2)
-        self.numbers.write_text("1 2 3\n")
-        for habits in (
-            "busy-thread",
-            "busy-thread untied header",
-            "polling-thread",
-            "busy-thread helpers",
-            "busy-thread scanf",
-            "busy-thread scanf late-header",
-            "ending-thread scanf",
-        ):
+    def test_a_closed_input_is_empty(self) -> None:
+        self.assert_prints("$GUEST rest - own-file <&-", "<><>\n")
+
+    def test_a_terminal_is_read_to_its_first_end(self) -> None:
+        for habits, rest in (("header", " 2\n3\n"), ("all", ""), ("all untied", "")):
+            keyboard, terminal = pty.openpty()
+            self.addCleanup(os.close, keyboard)
+            self.addCleanup(os.close, terminal)
+            os.write(keyboard, b"1 2\n3\n\x04")
             with self.subTest(habits):
-                job = self.submit_reader("two-nodes", "-", *habits.split())
+                self.assert_prints(f"$GUEST rest - {habits}", f"<{rest}>" * 2 + "\n", stdin=terminal)
+
+    def test_a_job_that_never_asks_leaves_the_input_alone(self) -> None:
+        self.assert_prints("$GUEST nothing .", "0\n", stdin=self.open_pipe())
+        self.assert_prints("cat numbers | ($GUEST nothing .; cat)", "0\n1 2 3\n")
+        self.assert_prints("($GUEST nothing . header; cat) <numbers", "0\n 2 3\n")
+
+    def test_main_reads_on_after_the_job(self) -> None:
+        for form in self.FORMS:
+            for stream in (*STREAMS, "dup"):
+                with self.subTest(form=form, stream=stream):
+                    self.assert_prints(form.format(f"nothing . header trailer {stream}"), "0\n2\n")
+
+    def test_an_input_over_the_limit_is_refused(self) -> None:
+        os.truncate(self.numbers, 1 << 40)
+        self.assert_fails("$GUEST size - <numbers", "over the limit of 2 GiB")
+
+
+class SubmittedTest(InputTest):
+    def test_any_other_read_fails_the_job(self) -> None:
+        self.up(2)
+        jobs = {habits: self.submit_reader("one-node", "-", habits) for habits in READS}
+        jobs["two nodes"] = self.submit_reader("two-nodes", "-", "busy-thread scanf")
+        for habits, job in jobs.items():
+            with self.subTest(habits):
                 self.assertIn(ADVICE, self.wait(job, "failed")["error"])
 
-    def test_a_thread_may_read_beside_a_busy_one_with_any_function(self) -> None:
+    def test_a_job_fails_without_waiting_for_its_end(self) -> None:
         self.up(2)
-        self.numbers.write_text("1 2 3\n")
-        for habits in ("", "scanf", "late-header", "scanf header", "untied header", "untied header no-tie"):
-            with self.subTest(habits):
-                job = self.submit_reader("ask-loaders", "-", "loading-thread", "busy-thread", *habits.split())
-                self.assertEqual(self.wait(job)["result"], "2323" if "header" in habits else "1212")
+        for case in ("root", "two-tasks"):
+            with self.subTest(case):
+                self.assertIn(ADVICE, self.wait(self.submit_reader(case, self.scratch / case), "failed")["error"])
 
-    def test_a_coroutine_reads_on_though_each_cut_waits_for_another_task(self) -> None:
-        self.troth("up", "--nodes", 1, "--workers", 2)
-        report = self.across_a_restore("beside-long-tasks", "done")
-        self.assertEqual((report["result"], report["restored_tasks"] > 0), ("12", True))
-
-    def test_a_task_that_reads_during_a_step_of_the_root_is_not_taken_for_the_root(self) -> None:
-        self.troth("up", "--nodes", 1, "--workers", 2)
-        self.assertIn(ADVICE, self.across_a_restore("task-beside-root", "failed")["error"])
-
-    def test_a_thread_that_reads_without_the_lock_is_left_alone(self) -> None:
+    def test_a_read_by_a_process_that_main_started_fails_the_job(self) -> None:
         self.up()
-        os.truncate(self.numbers, 50_000_000)
-        for _ in range(3):
-            self.assertEqual(self.wait(self.submit_reader("count", "-", "counting-thread"))["result"], "50000000")
+        job = self.submit_reader("nothing", self.scratch / "gate", "reading-process")
+        self.assertIn(ADVICE, self.wait(job, "failed")["error"])
 
-    def test_a_thread_may_start_once_the_buffer_of_cin_has_gone(self) -> None:
-        self.numbers.write_text("1 2\n")
-        command = [str(GUEST), "root-then-task", str(self.scratch), "scanf", "untied", "dead-buffer", "idle-thread"]
-        environment = self.environment | {"TROTH_NODES": "1", "TROTH_WORKERS": "1"}
-        with self.numbers.open() as source:
-            self.assertEqual(subprocess.check_output(command, stdin=source, env=environment, timeout=90), b"12\n")
+    def test_every_node_gets_what_main_has_left(self) -> None:
+        self.troth("up", "--machines", 2, "--nodes", 2, "--workers", 1)
+        for habits in (*STREAMS, "busy-thread scanf", "busy-thread untied"):
+            with self.subTest(habits):
+                job = self.submit_reader("rest", "-", f"header {habits}")
+                self.assertEqual(self.wait(job)["result"], "< 2 3\n>" * 4)
 
-    def test_only_one_node_of_a_direct_run_may_read(self) -> None:
-        self.numbers.write_text("1 2\n")
-        environment = self.environment | {"TROTH_NODES": "3", "TROTH_WORKERS": "1"}
-        for form in ('cat "$1" | "$0" {}', '"$0" {} <"$1"'):
-            for streams in ("", "untied"):
-                with self.subTest(form=form, streams=streams):
-                    one, two = (
-                        subprocess.run(
-                            ["sh", "-c", form.format(f"{case} - {streams}"), GUEST, self.numbers],
-                            env=environment,
-                            capture_output=True,
-                            text=True,
-                            timeout=90,
-                        )
-                        for case in ("one-node", "two-nodes")
-                    )
-                    self.assertEqual((one.returncode, one.stdout), (0, "12\n"), one.stderr)
-                    self.assertEqual((two.returncode, two.stdout), (1, ""))
-                    self.assertIn(ADVICE, two.stderr)
+    def test_machines_whose_mains_have_read_different_amounts_give_no_mixture(self) -> None:
+        self.up(2)
+        report = self.wait(self.submit_reader("rest", self.scratch / "first", "header-once"))
+        self.assertIn("standard-input-read-by-main=1", report["history"][0]["ended_because"])
+        self.assertEqual(report["result"].replace("<1 2 3\n>", ""), "")
+
+    def test_run_reads_a_pipe_only_for_a_job_that_asks(self) -> None:
+        run = "unset TROTH_NODES TROTH_WORKERS; {} $TROTH run --machines 2 --workers 1 --memory 256M -- $GUEST {}"
+        self.assert_prints(run.format("cat numbers |", "two-nodes - asks"), "12\n")
+        self.assert_prints(run.format("cat numbers |", "two-nodes - asks header"), "23\n")
+        self.assert_prints(run.format("", "nothing ."), "0\n", stdin=self.open_pipe())
+        self.assert_fails(run.format("", "one-node -"), stdin=self.open_pipe())
+
+    def test_tasks_get_the_same_input_after_a_machine_is_killed(self) -> None:
+        self.up(4)
+        self.numbers.write_text("9 1" + " " * 1_000_000 + "2\n")
+        for case, habits, machine in (("two-tasks", "untied", "m3"), ("root", "scanf", "m0")):
+            with self.subTest(case):
+                gate = self.scratch / case
+                job = self.submit_reader(case, gate, f"asks header {habits}")
+                eventually("the first number is read", gate.with_suffix(".reached").exists)
+                for _ in range(2):
+                    self.await_checkpoint(job)
+                self.kill_machines(machine)
+                gate.mkdir()
+                report = self.wait(job)
+                self.assertEqual((report["result"], report["restored_tasks"] > 0), ("12", True))
+                self.troth("up")

@@ -1,0 +1,95 @@
+#include "runtime/guest/input_decoy.hpp"
+
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "base/whole_file.hpp"
+#include "runtime/guest/seeks.hpp"
+
+namespace troth::runtime {
+namespace {
+
+int checked(int outcome) {
+  if (outcome < 0) throw std::system_error(errno, std::generic_category(), "cannot keep the standard input");
+  return outcome;
+}
+
+int mode_of(int descriptor) { return fcntl(descriptor, F_GETFL) & O_ACCMODE; }
+
+std::vector<int> readers_of_input() {
+  std::vector<int> readers{STDIN_FILENO};
+  struct stat input {};
+  checked(fstat(STDIN_FILENO, &input));
+  // A second descriptor for such as /dev/null or /dev/urandom takes nothing from the first.
+  constexpr unsigned memory_devices = 1;
+  if (S_ISCHR(input.st_mode) && major(input.st_rdev) == memory_devices) return readers;
+  const auto file = file_of(STDIN_FILENO);
+  // A copy of a terminal's descriptor may be meant for printing.
+  const bool is_output = file == file_of(STDOUT_FILENO) || file == file_of(STDERR_FILENO);
+  for (const int descriptor : open_descriptors()) {
+    if (descriptor <= STDERR_FILENO || file_of(descriptor) != file) continue;
+    const int mode = mode_of(descriptor);
+    if (mode == O_RDONLY || (mode == mode_of(STDIN_FILENO) && !is_output)) readers.push_back(descriptor);
+  }
+  return readers;
+}
+
+}  // namespace
+
+int make_file_in_memory() { return checked(memfd_create("standard input", MFD_CLOEXEC | MFD_ALLOW_SEALING)); }
+
+InputDecoy::InputDecoy() {
+  const std::vector<int> readers = readers_of_input();
+  const int writable = make_file_in_memory();
+  write_all(writable, "\n", "a file in memory");
+  const std::array<timespec, 2> never{};
+  checked(futimens(writable, never.data()));
+  decoy_ = checked(open(path_of(writable).c_str(), O_RDONLY | O_CLOEXEC));
+  close(writable);
+  for (const int reader : readers) {
+    replaced_.push_back({reader, checked(fcntl(reader, F_DUPFD_CLOEXEC, 0))});
+    // A log takes number 0 if main() has closed the standard input.
+    if (mode_of(reader) != O_WRONLY) copy_over(decoy_, reader);
+  }
+}
+
+void InputDecoy::withdraw() const {
+  for (const auto [descriptor, kept] : replaced_) {
+    if (file_of(descriptor) == file_of(decoy_)) copy_over(kept, descriptor);
+    close(kept);
+  }
+  close(decoy_);
+}
+
+std::vector<int> InputDecoy::descriptors() const {
+  std::vector<int> found;
+  for (const Replaced& each : replaced_) {
+    if (mode_of(each.kept) != O_WRONLY) found.push_back(each.descriptor);
+  }
+  return found;
+}
+
+bool InputDecoy::was_read() const {
+  struct stat file {};
+  return fstat(decoy_, &file) == 0 && file.st_atime != 0;
+}
+
+bool InputDecoy::finds_read_under_way() const {
+  constexpr std::array<long, 4> reads{SYS_read, SYS_readv, SYS_recvfrom, SYS_recvmsg};
+  for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task")) {
+    long call = 0;
+    int descriptor = 0;
+    if (std::ifstream(thread.path() / "syscall") >> call >> std::hex >> descriptor &&
+        std::ranges::count(reads, call) != 0 &&
+        std::ranges::count(replaced_, descriptor, &Replaced::descriptor) != 0)
+      return true;
+  }
+  return false;
+}
+
+}  // namespace troth::runtime

@@ -1,0 +1,41 @@
+// What a program finds in place of its standard input while the job runs: a file in memory, with one newline.
+// The kernel sets a file's time of access at any read or mapping, by any process through any descriptor, so
+// nothing need watch calls or ask who made them.
+#pragma once
+
+#include <sys/types.h>
+
+#include <vector>
+
+namespace troth::runtime {
+
+// A new and empty file, which programs that this one starts do not inherit. Throws std::system_error.
+[[nodiscard]] int make_file_in_memory();
+
+class InputDecoy {
+ public:
+  // Takes the place of descriptor 0, and of every other that reads the same. Throws std::system_error.
+  InputDecoy();
+  // Gives those their files again, unless the program has put them to another use.
+  void withdraw() const;
+
+  // A descriptor for what the standard input was.
+  [[nodiscard]] int real() const { return replaced_.front().kept; }
+  [[nodiscard]] std::vector<int> descriptors() const;
+
+  // For any thread, process or signal handler.
+  [[nodiscard]] bool was_read() const;
+  // A read that began before the decoy came goes on with the real input.
+  [[nodiscard]] bool finds_read_under_way() const;
+
+ private:
+  struct Replaced {
+    int descriptor;
+    int kept;
+  };
+
+  int decoy_ = -1;
+  std::vector<Replaced> replaced_;
+};
+
+}  // namespace troth::runtime
