@@ -27,8 +27,6 @@
 namespace troth::runtime {
 
 // What all domains of an attempt agree on.
-enum class WatchedStep : std::uint8_t { root_begins, root_pauses, replay_ends, epoch_begins, old_step_ends };
-
 struct Attempt {
   Topology topology;
   std::uint32_t number = 1;
@@ -43,7 +41,8 @@ struct Attempt {
   std::uint32_t host_cores = UINT32_MAX;  // of this domain's host, which may have fewer than it has workers
   std::shared_ptr<Disk> disk;             // for checkpoints
   std::shared_ptr<DecodedCaches> decoded = std::make_shared<DecodedCaches>();  // each process's own
-  void (*note_step)(WatchedStep) = nullptr;                                    // if set, workers call it
+  // The job's error if the standard input has been read as it may not be, or else null.
+  const char* (*misuse_of_input)() = []() -> const char* { return nullptr; };
 
   [[nodiscard]] Space space_of(DomainIndex domain) const { return number << 16 | domain; }
 };

@@ -7,7 +7,6 @@
 #include <array>
 #include <system_error>
 
-#include "runtime/guest/input_readers.hpp"
 #include "runtime/guest/libraries.hpp"
 #include "runtime/inspect/output_files.hpp"
 
@@ -71,15 +70,12 @@ void LibraryCensus::dismiss_nodes() const {
 OpenedLibraries LibraryCensus::of_this_process() const {
   OpenedLibraries libraries;
   for (const auto& [path, build] : libraries_opened_since()) libraries.add(path, build, machine_);
-  if (const std::optional<InputReading> reading = reading_of_input())
-    libraries.add_reader_of_input(fmt::format("process {} of {}", getpid(), machine_), *reading);
   return libraries;
 }
 
 void LibraryCensus::inherit(const OpenedLibraries& earlier) {
   const std::lock_guard hold(lock_);
   inherited_.merge(earlier);
-  inherited_.mark_readers_as_earlier();
 }
 
 OpenedLibraries LibraryCensus::take() {

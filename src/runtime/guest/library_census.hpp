@@ -1,4 +1,4 @@
-// Collects the libraries that tasks have opened, and who read the standard input, from a domain's processes.
+// Collects the libraries that tasks have opened from a domain's processes.
 #pragma once
 
 #include <mutex>

@@ -2,17 +2,11 @@
 
 #include <fmt/format.h>
 
-#include <optional>
 #include <set>
-#include <sstream>
 #include <utility>
 
 namespace troth::runtime {
 namespace {
-
-constexpr const char* input_key = "<standard input>";
-constexpr const char* earlier_input_key = "<standard input, earlier>";
-constexpr const char* input_advice = "read it in main() or in the root";
 
 std::string file_name(const std::string& path) { return path.substr(path.rfind('/') + 1); }
 
@@ -20,32 +14,6 @@ std::string file_name(const std::string& path) { return path.substr(path.rfind('
 
 void OpenedLibraries::add(const std::string& path, const std::string& build, const std::string& machine) {
   uses_.try_emplace({path, build}, Use{machine});
-}
-
-void OpenedLibraries::add_reader_of_input(const std::string& process, const InputReading& reading) {
-  add(input_key, process,
-      fmt::format("{:d} {} {}", reading.only_root, reading.after_replays, reading.by_cut));
-}
-
-void OpenedLibraries::mark_readers_as_earlier() {
-  for (const auto& [copy, use] : std::exchange(uses_, {}))
-    uses_.try_emplace({copy.first == input_key ? earlier_input_key : copy.first, copy.second}, use);
-}
-
-// The root reads everything again if it runs again. Other tasks may have ended, and their reads with them.
-bool OpenedLibraries::has_lost_place_in_input() const {
-  bool only_root = true;
-  std::int64_t left_at = 0;
-  std::optional<std::int64_t> resumed_at;
-  for (const auto& [copy, use] : uses_) {
-    if (copy.first != input_key && copy.first != earlier_input_key) continue;
-    InputReading reading;
-    std::istringstream(use.machine) >> reading.only_root >> reading.after_replays >> reading.by_cut;
-    only_root = only_root && reading.only_root;
-    if (copy.first == input_key) resumed_at = reading.after_replays;
-    if (copy.first == earlier_input_key) left_at = std::max(left_at, reading.by_cut);
-  }
-  return !only_root && resumed_at && *resumed_at < left_at;
 }
 
 void OpenedLibraries::merge(const OpenedLibraries& more) {
@@ -65,11 +33,6 @@ std::string OpenedLibraries::conflict() const {
 }
 
 std::string OpenedLibraries::cause_of_conflict() const {
-  if (has_lost_place_in_input()) {
-    return fmt::format(
-        "tasks read the standard input before and after a recovery, which lost their place in it; {}",
-        input_advice);
-  }
   std::set<std::string> ambiguous;
   for (const auto& [copy, use] : uses_) {
     if (use.has_namesake) ambiguous.insert(file_name(copy.first));
@@ -77,18 +40,12 @@ std::string OpenedLibraries::cause_of_conflict() const {
   std::map<std::string, std::pair<std::string, std::string>> first;  // a build, and where it was found
   for (const auto& [copy, use] : uses_) {
     const auto& [path, build] = copy;
-    if (path == earlier_input_key) continue;
     const std::string name = file_name(path);
     const bool is_variable = path.starts_with('$');
     const std::string place = is_variable ? fmt::format("{} on {}", build, use.machine)
                                           : fmt::format("{} has {} ({})", use.machine, path, build);
     const auto& other = first.try_emplace(ambiguous.contains(name) ? path : name, build, place).first->second;
     if (other.first == build) continue;
-    if (path == input_key) {
-      return fmt::format(
-          "tasks read the standard input in {} and in {}, and each has its own place in it; {}", other.first,
-          build, input_advice);
-    }
     if (is_variable) {
       return fmt::format(
           "results may differ, since {} is {}, and {}; give it one value with --env, or if it cannot change "

@@ -22,30 +22,6 @@ struct ErrandTask : Task {
   Errand* errand = nullptr;
 };
 
-// Lasts while a task's own code runs.
-class NotedStep {
- public:
-  NotedStep(const Domain& domain, const Task& task, Epoch epoch)
-      : domain_(domain),
-        note_(domain.attempt.note_step),
-        epoch_(epoch),
-        is_root_(note_ != nullptr && task.spec.name == child_name(launch::entry_task, 0)) {
-    if (is_root_) note_(WatchedStep::root_begins);
-  }
-  ~NotedStep() {
-    if (is_root_) note_(WatchedStep::root_pauses);
-    if (note_ != nullptr && domain_.cut.epoch.load() != epoch_) note_(WatchedStep::old_step_ends);
-  }
-  NotedStep(const NotedStep&) = delete;
-  NotedStep& operator=(const NotedStep&) = delete;
-
- private:
-  const Domain& domain_;
-  void (*note_)(WatchedStep);
-  Epoch epoch_;
-  bool is_root_;
-};
-
 }  // namespace
 
 void Errand::send_to(ThreadContext& context, std::uint32_t worker) {
@@ -78,7 +54,6 @@ void Worker::follow_epoch() {
     return;
   }
   epoch_ = now;
-  if (domain().attempt.note_step != nullptr) domain().attempt.note_step(WatchedStep::epoch_begins);
   thread().finished_before_cut.set(thread().finished.get());
   // Release: whoever sees the new epoch here sees every effect of the old one.
   thread().epoch.store(now, std::memory_order_release);
@@ -273,7 +248,6 @@ void Worker::start(Task& task) {
 }
 
 void Worker::invoke(Task& task) {
-  const NotedStep noted(domain(), task, epoch_);
   float_mode_.apply();
   try {
     if (task.spec.kind == entry_kind) {
@@ -302,7 +276,6 @@ void Worker::drop_arguments(Task& task) {
 
 // Runs one segment. If the coroutine is not done after it, `waiter` has what it awaits.
 void Worker::step_coroutine(Coroutine& coroutine) {
-  const NotedStep noted(domain(), *task_, epoch_);
   coroutine.float_mode.apply();
   give_awaited(*coroutine.frame, coroutine.awaited);
   // In the first run the segment could drop the value, and so free its memory or write to it.
@@ -492,7 +465,6 @@ std::pair<Task*, Replayed> Worker::replay(const TaskSpec& spec, Cell& result, Co
     step_coroutine(coroutine);
   }
   task_ = nullptr;
-  if (domain().attempt.note_step != nullptr) domain().attempt.note_step(WatchedStep::replay_ends);
   const Replayed outcome = recorder_.end_replay();
   return {&task, coroutine.frame != nullptr ? outcome : Replayed::different};
 }
