@@ -210,6 +210,11 @@ void write_report(const Suspect& suspect, int signal, int status, const Backtrac
   std::array<char, 1024> room{};
   const std::string_view promise = describe(task, room);
   FixedText<14000> report;
+  if (const char* const misuse = domain.attempt.misuse_of_input()) {
+    keeper_fd < 0 ? report.add("troth: {}\n", misuse)
+                  : report.add("{{\"type\":\"failed\",\"error\":\"{}\"}}\n", misuse);
+    return report.write_to(keeper_fd < 0 ? STDERR_FILENO : keeper_fd);
+  }
   if (keeper_fd < 0) {
     signal != 0 ? report.add("troth: SIG{}", signal_name(signal)) : report.add("troth: exit({})", status);
     report.add(" on node {}, in the task of {}{}\n", node, promise, suspect.remark);

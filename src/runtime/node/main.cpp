@@ -15,10 +15,10 @@
 #include "rma/tcp/tcp.hpp"
 #include "runtime/guest/children.hpp"
 #include "runtime/guest/identity.hpp"
-#include "runtime/guest/input_readers.hpp"
 #include "runtime/guest/libraries.hpp"
 #include "runtime/guest/open_files.hpp"
 #include "runtime/guest/process_limits.hpp"
+#include "runtime/guest/standard_input.hpp"
 #include "runtime/guest/watched_calls.hpp"
 #include "runtime/inspect/crash.hpp"
 #include "runtime/inspect/output_files.hpp"
@@ -86,7 +86,7 @@ Attempt attempt_of(const launch::Launch& launch, std::vector<std::string> argume
   attempt.input_checksums = launch.input_checksums;
   attempt.write_trace = open_trace(launch, attempt.topology);
   attempt.disk = std::make_shared<LocalDisk>(launch.checkpoint_dir, launch::spare_disk_bytes);
-  if (watches_input()) attempt.note_step = note_step_for_input;
+  attempt.misuse_of_input = misuse_of_standard_input;
   attempt.host_cores = usable_cores();
   return attempt;
 }
@@ -109,10 +109,7 @@ struct Processes {
   bool has_one_node = false;  // as has every domain that was to have several, of one worker each
 
   explicit Processes(launch::Launch& launch) {
-    if (has_other_threads()) {
-      if (launch.inputs.contains(launch::standard_input)) watch_sent_input();
-      return;
-    }
+    if (has_other_threads()) return;
     files = OpenFiles(launch);
     // Workers that share a process lose nothing by being more, and then no seek need be seen.
     const bool has_one_worker = launch.domains.at(launch.domain).workers == 1;
@@ -175,21 +172,18 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt, const Proc
   Domain& domain =
       Domain::create(mapping.bytes(), attempt, launch.domain, launch.memory_bytes, clock, wakeups);
   const ProcessDomain process_domain(domain);
-  watch_cuts_for_input(domain.cut);
   report_crashes(launch.control_fd);
   std::unique_ptr<LibraryCensus> libraries;
   if (launch.control_fd >= 0) {
     watch_libraries();  // what is loaded by now is part of the domain's identity
     libraries = std::make_unique<LibraryCensus>(
         fmt::format("{} in attempt {}", launch.domains.at(launch.domain).machine, launch.attempt));
-  } else if (forks && watches_input()) {
-    libraries = std::make_unique<LibraryCensus>("this machine");
   }
   const std::vector<pid_t> nodes =
       forks ? fork_nodes(launch, domain, wakeups, libraries.get(), processes.files) : std::vector{getpid()};
 
   const char* const reshaped = processes.has_one_node ? " nodes=joined" : "";
-  const std::string own_identity = launch.control_fd >= 0 ? identity() + reshaped : "";
+  const std::string own_identity = launch.control_fd >= 0 ? identity() + reshaped + input_fingerprint() : "";
   const MakeTransport make_transport = [&](const rma::Endpoint& endpoint) {
     rma::TcpOptions tcp{.listener = launch.listener_fd,
                         .key = launch.key,
@@ -203,7 +197,6 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt, const Proc
   Agent agent(domain, host, make_transport, options);
   Threads threads(domain, wakeups, &agent, launch.crowded);
   host.watch(threads, nodes, own_identity);
-  note_first_workers_for_input();
   for (std::uint32_t node = 0; node < (forks ? 1 : shape.nodes); ++node) threads.start_workers(node);
   threads.serve();
   threads.join_workers();
@@ -242,7 +235,9 @@ int troth::detail::run_job(int argc, char** argv, Entry entry) {
     runtime::note_start_of_job(launch);
     const runtime::Processes processes(launch);
     runtime::fit_process_limits(launch);
+    runtime::take_standard_input(launch);
     runtime::run_domain(launch, runtime::attempt_of(launch, {argv + 1, argv + argc}, entry), processes);
+    runtime::give_back_standard_input();
     return 0;
   } catch (const std::exception& problem) {
     runtime::complain(problem.what());

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <poll.h>
+#include <sys/eventfd.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -68,6 +69,7 @@ ProcessHost::ProcessHost(const launch::Launch& launch, Domain& domain, LibraryCe
 ProcessHost::~ProcessHost() {
   background_.wait();
   if (listener_.joinable()) listener_.join();
+  if (ending_ >= 0) close(ending_);
 }
 
 // Tasks may still be running, so nothing is unwound.
@@ -93,12 +95,13 @@ void ProcessHost::watch(Threads& threads, const std::vector<pid_t>& nodes, const
   if (has_keeper()) {
     tell({{"type", "started"}, {"pids", nodes}, {"identity", identity}});
   }
-  if (has_keeper() || nodes.size() > 1) listener_ = std::thread([this, nodes] { listen(nodes); });
+  if (!has_keeper()) ending_ = eventfd(0, EFD_CLOEXEC);
+  listener_ = std::thread([this, nodes] { listen(nodes); });
 }
 
 void ProcessHost::listen(const std::vector<pid_t>& nodes) {
   note_runtime_thread();
-  std::vector<pollfd> watched{{launch_.control_fd, POLLIN, 0}};
+  std::vector<pollfd> watched{{has_keeper() ? launch_.control_fd : ending_, POLLIN, 0}};
   for (const pid_t pid : std::span(nodes).subspan(1)) {
     watched.push_back({open_exit_watch(pid), POLLIN, 0});
   }
@@ -108,6 +111,7 @@ void ProcessHost::listen(const std::vector<pid_t>& nodes) {
     if (ended_.load()) return;
     // A thread that finds the heap full stops for good, and it may be the one that would have said so.
     if (domain_.has_failed()) failed(domain_.failure.data());
+    if (const char* const misuse = domain_.attempt.misuse_of_input()) failed(misuse);
     for (std::size_t node = 1; node < watched.size(); ++node) {
       if (watched[node].revents != 0) leave(fmt::format("node {} (process {}) has died", node, nodes[node]));
     }
@@ -213,6 +217,7 @@ void ProcessHost::finished(const report& result, const Totals& totals) {
     if (totals.leaked_promises != 0) complain(fmt::format("{} promises leaked", totals.leaked_promises));
     print_text(result.text);
     ended_.store(true);
+    eventfd_write(ending_, 1);
     threads_->stop();
   });
 }
@@ -267,6 +272,14 @@ void ProcessHost::failed(std::string_view cause) {
   const std::string error = std::string(cause) + (domain_.budget.has_failed() ? memory_census(domain_) : "");
   if (!has_keeper()) leave(error);
   tell({{"type", "failed"}, {"error", error}, {"no_memory", domain_.budget.has_failed()}});
+}
+
+void ProcessHost::stop_if_input_was_misused() {
+  const char* const misuse = domain_.attempt.misuse_of_input();
+  if (misuse == nullptr) return;
+  failed(misuse);
+  // To exit would look to the other machines like a fault, and the job would be tried again.
+  for (;;) pause();
 }
 
 void ProcessHost::tell_part(const char* type, Epoch epoch, const SavedPart& part) {

@@ -39,6 +39,7 @@ class ProcessHost final : public Host {
   void restore_failed(const std::string& file, std::string_view error) override;
   void restore_unreadable(const std::string& file, std::string_view error) override;
   OpenedLibraries opened_libraries() override {
+    stop_if_input_was_misused();
     return libraries_ != nullptr ? libraries_->take() : OpenedLibraries{};
   }
   void inherit_libraries(const OpenedLibraries& earlier) override {
@@ -54,6 +55,8 @@ class ProcessHost final : public Host {
   void obey(const nlohmann::json& order);
   void tell_part(const char* type, Epoch epoch, const SavedPart& part);
   void tell_progress();
+  // No checkpoint or result is made without this domain's libraries, so none follows a call that stops there.
+  void stop_if_input_was_misused();
   [[noreturn]] void leave(std::string_view complaint);
   // A failure is this machine's and not the job's, so the attempt then ends as if the node were lost.
   void write_result(const std::function<void()>& step);
@@ -69,6 +72,7 @@ class ProcessHost final : public Host {
   HelperThreads helpers_;  // the background's
   BackgroundWork background_;
   std::thread listener_;
+  int ending_ = -1;              // wakes the listener
   bool refused_result_ = false;  // the background's
   std::atomic<bool> ended_{false};
   std::atomic<bool> reported_failure_{false};

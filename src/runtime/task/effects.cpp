@@ -198,6 +198,8 @@ void Worker::return_exception(const std::exception_ptr& thrown) {
   } catch (...) {
     message = "an exception that is no std::exception; thrown for " + describe(task_->spec);
   }
+  // The job may fail of this on another machine, which knows nothing of the cause.
+  if (const char* const misuse = domain().attempt.misuse_of_input()) message = misuse;
   returned_value_ = new_failure(message);
   meter_.stamp(*returned_value_);
   domain().errors.note_thrown(*this, *returned_value_);
