@@ -18,7 +18,7 @@ def run(name: str) -> unittest.TestResult:
     build = os.environ.setdefault("TROTH_BUILD", str(HERE.parents[1] / "build"))
     os.environ.setdefault("TROTH_BIN", f"{build}/bin")
     sys.dont_write_bytecode = True
-    sys.path += [str(HERE.parent / folder) for folder in ("cluster", "support", "launching", "programs/process")]
+    sys.path += [str(HERE.parent / folder) for folder in ("cluster", "support", "launching")]
     if getattr(importlib.import_module(name.split(".")[0]), "ISOLATED", False):
         importlib.import_module("isolation").isolate()
     return unittest.TextTestRunner(verbosity=2).run(unittest.defaultTestLoader.loadTestsFromName(name))

@@ -1,4 +1,5 @@
 // Small jobs that meet the machine they run on. The first argument chooses one.
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -7,6 +8,7 @@
 #include <fstream>
 #include <iostream>
 #include <mutex>
+#include <sstream>
 #include <thread>
 #include <troth/troth.hpp>
 
@@ -28,19 +30,23 @@ void await_gate(const std::string& gate) {
   while (!std::filesystem::exists(gate)) std::this_thread::sleep_for(nap);
 }
 
-long sum_of(std::istream& numbers) {
+long sum_of(std::istream&& numbers) {
   long sum = 0;
   for (long number = 0; numbers >> number;) sum += number;
   return sum;
 }
 
-long sum_of_input() { return sum_of(std::cin); }
-
-long number_of_input() {
-  long number = 0;
-  std::cin >> number;
-  return number;
+troth::task<long> sum_of_input() {
+  const Bytes text = co_await troth::standard_input();
+  co_return sum_of(std::istringstream(std::string(text.data(), text.size())));
 }
+
+long sum_in_main = 0;
+
+// main() maps the standard input, so that tasks see its file as it is later, and unchecked.
+const char* mapped_input = nullptr;
+
+long sum_of_mapping() { return sum_of(std::istringstream(mapped_input)); }
 
 // Passes the number on, with checkpoints, until the gate opens.
 future<long> hold(const std::string& gate, long number) {
@@ -50,8 +56,7 @@ future<long> hold(const std::string& gate, long number) {
 }
 
 future<long> sum_then_hold(const std::string& gate, long /*after*/) {
-  std::ifstream input("/dev/stdin");
-  const long sum = sum_of(input);
+  const long sum = sum_of_mapping();
   const std::ofstream mark(gate + ".read");
   return troth::spawn<hold>(first, gate + ".end", sum);
 }
@@ -97,19 +102,16 @@ long uses_scratch(const std::string& gate) {
 
 troth::task<report> root(std::vector<std::string> arguments) {
   const std::string what = arguments.at(0);
-  if (what == "sum") {
-    std::ifstream file(arguments.at(1));
-    co_return say_number(sum_of(file));
-  }
+  if (what == "sum") co_return say_number(sum_in_main);
   if (what == "sum-late") {
     await_gate(arguments.at(1));
-    co_return say_number(sum_of_input());
+    co_return say_number(sum_of_mapping());
   }
-  if (what.starts_with("sum-elsewhere")) co_return say_number(co_await troth::spawn<sum_of_input>(second));
-  if (what == "sum-twice") {
-    const long here = co_await troth::spawn<sum_of_input>(first);
-    co_return say_number(here + co_await troth::spawn<sum_of_input>(second));
+  if (what == "sum-asked-late") {
+    await_gate(arguments.at(1));
+    co_return say_number(co_await troth::spawn<sum_of_input>(first));
   }
+  if (what == "sum-elsewhere") co_return say_number(co_await troth::spawn<sum_of_input>(second));
   if (what == "sum-between") {
     const std::string& gate = arguments.at(1);
     co_return say_number(
@@ -136,11 +138,6 @@ troth::task<report> root(std::vector<std::string> arguments) {
     for (int left = std::stoi(arguments.at(1)); left > 0; --left)
       made.files.push_back({std::to_string(left), {}});
     co_return made;
-  }
-  if (what == "sum-after-header") {
-    const troth::hints next_node{.place = troth::on_node(1), .pinned = true};
-    const long one = co_await troth::spawn<number_of_input>({.place = troth::on_node(0), .pinned = true});
-    co_return say_number(one + co_await troth::spawn<number_of_input>(next_node));
   }
   if (what == "print-untied") {
     co_await troth::spawn<untie_and_print>({.place = troth::on_node(1), .pinned = true});
@@ -169,6 +166,8 @@ int main(int argc, char** argv) {
   if (words.back() == "untied") std::ios::sync_with_stdio(false);
   if (words.back() == "threaded") std::thread(pause).detach();
   if (words.at(1) == "print") std::cout << "from main\n";
-  if (words.at(1).ends_with("-after-header")) number_of_input();
+  if (words.at(1) == "sum") sum_in_main = sum_of(std::ifstream(words.at(2)));
+  if (words.at(1) == "sum-late" || words.at(1) == "sum-between")
+    mapped_input = static_cast<const char*>(mmap(nullptr, 4096, PROT_READ, MAP_SHARED, STDIN_FILENO, 0));
   return troth::run<root>(argc, argv);
 }

@@ -71,17 +71,8 @@ class RequestTest(ErrandTest):
 
     def test_a_pipe_that_is_read_on_another_machine_just_before_the_end_is_missed(self) -> None:
         self.up(2)
-        job = self.errand("sum-elsewhere-only", input="1 2 3\n")
+        job = self.errand("sum-elsewhere", input="1 2 3\n")
         self.assertIn("standard input, which was not sent", self.wait(job, "failed")["error"])
-
-    def test_only_one_node_may_read_the_standard_input_after_main(self) -> None:
-        self.troth("up", "--machines", 2, "--nodes", 2, "--workers", 1)
-        for streams in ("tied", "untied"):
-            for case in ("sum-twice", "sum-after-header"):
-                job = self.errand_reading("9 1 2 3\n", case, streams)
-                self.assertIn("read it in main() or in the root", self.wait(job, "failed")["error"])
-            job = self.errand_reading("9 1 2 3\n", "sum-elsewhere-after-header", streams)
-            self.assertEqual(self.wait(job)["result"], "6")
 
     def test_a_standard_input_that_claims_no_size_is_sent(self) -> None:
         self.up()
@@ -196,6 +187,15 @@ class CheckTest(ErrandTest):
         decay(copy, b"2", b"3")
         copy.touch()
         eventually("it is repaired", lambda: copy.stat().st_ino != inode)
+        self.release()
+        self.assertEqual(self.wait(job)["result"], "502")
+
+    def test_a_standard_input_that_has_decayed_reaches_no_task(self) -> None:
+        self.up(2)
+        text = "1 " * 500 + "2"
+        job = self.errand_reading(text, "sum-asked-late", self.release_file, options=("--no-checkpoints",))
+        self.await_mark()
+        decay(self.cached("m0", len(text)), b"2", b"3")
         self.release()
         self.assertEqual(self.wait(job)["result"], "502")
 

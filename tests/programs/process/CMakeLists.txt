@@ -42,7 +42,8 @@ foreach(way plain instructions estimates eigen_caches)
 endforeach()
 
 troth_cluster_test(process_test -m unittest -v test_process)
-troth_cluster_test(process_input_test -m unittest -v test_input)
+troth_cluster_test(direct_input_test -m unittest -v test_input.DirectTest)
+troth_cluster_test(submitted_input_test -m unittest -v test_input.SubmittedTest)
 
 add_executable(exit_hook exit_hook.cpp)
 add_test(NAME exit_hook COMMAND exit_hook)
