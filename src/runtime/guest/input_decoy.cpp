@@ -1,14 +1,17 @@
 #include "runtime/guest/input_decoy.hpp"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <filesystem>
 #include <fstream>
 
-#include "base/whole_file.hpp"
 #include "runtime/guest/seeks.hpp"
 
 namespace troth::runtime {
@@ -45,12 +48,9 @@ int make_file_in_memory() { return checked(memfd_create("standard input", MFD_CL
 
 InputDecoy::InputDecoy() {
   const std::vector<int> readers = readers_of_input();
-  const int writable = make_file_in_memory();
-  write_all(writable, "\n", "a file in memory");
+  checked(static_cast<int>(pwrite(decoy_, "\n", 1, 0)));
   const std::array<timespec, 2> never{};
-  checked(futimens(writable, never.data()));
-  decoy_ = checked(open(path_of(writable).c_str(), O_RDONLY | O_CLOEXEC));
-  close(writable);
+  checked(futimens(decoy_, never.data()));
   for (const int reader : readers) {
     replaced_.push_back({reader, checked(fcntl(reader, F_DUPFD_CLOEXEC, 0))});
     // A log takes number 0 if main() has closed the standard input.

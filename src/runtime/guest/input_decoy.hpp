@@ -34,7 +34,7 @@ class InputDecoy {
     int kept;
   };
 
-  int decoy_ = -1;
+  const int decoy_ = make_file_in_memory();
   std::vector<Replaced> replaced_;
 };
 
