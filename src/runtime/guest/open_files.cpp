@@ -8,7 +8,6 @@
 #include <algorithm>
 
 #include "base/whole_file.hpp"
-#include "runtime/guest/input_readers.hpp"
 #include "runtime/guest/seeks.hpp"
 
 namespace troth::runtime {
@@ -46,8 +45,6 @@ Use use_of(int descriptor) {
 }  // namespace
 
 OpenFiles::OpenFiles(const launch::Launch& launch) {
-  if (launch.inputs.contains(launch::standard_input) && watch_sent_input()) read_.push_back(STDIN_FILENO);
-  if (launch.control_fd < 0 && launch.domains.front().nodes > 1) watch_shared_input();
   for (const int descriptor : open_descriptors()) {
     if (descriptor <= STDERR_FILENO || descriptor == launch.control_fd || descriptor == launch.listener_fd)
       continue;
