@@ -1,6 +1,7 @@
 #include "keeper/own_folder.hpp"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
@@ -8,8 +9,6 @@
 
 #include <algorithm>
 #include <array>
-
-#include "keeper/config.hpp"
 
 namespace troth::keeper {
 
@@ -58,6 +57,30 @@ bool is_of_this_host(const std::string& address) {
 
 }  // namespace
 
+Home home_of(const fs::path& dir) {
+  struct statx state {};
+  if (::statx(AT_FDCWD, dir.c_str(), 0, STATX_INO | STATX_BTIME, &state) != 0)
+    throw_errno("cannot examine " + dir.string());
+  const bool has_birth = (state.stx_mask & STATX_BTIME) != 0;
+  return {state.stx_ino, has_birth ? state.stx_btime.tv_sec * 1'000'000'000 + state.stx_btime.tv_nsec : 0};
+}
+
+bool is_copied(const fs::path& dir, const Config& config) {
+  const Home& then = config.home;
+  // The last release ran copies under their originals' id and keys, and left this file in them.
+  if (then.inode == 0) return fs::exists(dir / "copied_from");
+  const Home now = home_of(dir);
+  // Inodes are reused, and some file systems number them anew at each mount.
+  return then.born != 0 && now.born != 0 ? then.born != now.born : then.inode != now.inode;
+}
+
+void refuse_copied(const std::string& dir) {
+  throw std::runtime_error(
+      fmt::format("{} is a copy of a keeper's folder. Give --restored if it takes the place of its original, "
+                  "which will never run again, or --copy to make another cluster with the same jobs",
+                  dir));
+}
+
 void sign_lock(const Descriptor& lock, const fs::path& dir) {
   const std::string note = to_text(place_of(dir));
   if (::ftruncate(lock.get(), 0) == 0 && ::pwrite(lock.get(), note.data(), note.size(), 0) > 0)
@@ -95,7 +118,7 @@ void prove_folder(Connection& caller, const fs::path& dir) {
   const fs::path file = dir / ("proof-" + security::random_hex(8));
   const std::shared_ptr<void> ending(nullptr, [&](void*) { discard(file); });
   const Descriptor made(file, O_WRONLY | O_CREAT);  // closed first, or NFS would leave a file behind
-  caller.send({{"file", file.filename()}});
+  caller.send({{"file", file.filename()}, {"dir", fs::canonical(dir)}});
   (void)caller.receive();
 }
 

@@ -2,8 +2,16 @@
 #pragma once
 
 #include "control/connection.hpp"
+#include "keeper/config.hpp"
 
 namespace troth::keeper {
+
+[[nodiscard]] Home home_of(const fs::path& dir);
+
+// Whether `config`, which is in `dir`, was saved in another folder. An earlier version's is taken as its own.
+[[nodiscard]] bool is_copied(const fs::path& dir, const Config& config);
+// Asks the user what it is.
+[[noreturn]] void refuse_copied(const std::string& dir);
 
 // Notes in the held `lock` of `dir` where that folder is, if the disk has room.
 void sign_lock(const Descriptor& lock, const fs::path& dir);

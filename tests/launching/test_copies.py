@@ -1,4 +1,4 @@
-"""Commands that are given a copy of a cluster's folder, while the original runs."""
+"""A copy of a cluster's folder: commands that are given it while the original runs, and starting it."""
 
 import json
 import pathlib
@@ -54,7 +54,7 @@ class CopyTest(ClusterTest):
             (folder / "keeper.lock").write_text("")
             (folder / "keeper.spare").unlink()
             settings = json.loads((folder / "keeper.json").read_text())
-            del settings["last_dir"]
+            del settings["last_dir"], settings["home"]
             (folder / "keeper.json").write_text(json.dumps(settings))
 
     def test_a_backup_at_the_originals_path_on_another_host(self) -> None:
@@ -111,10 +111,77 @@ class CopyTest(ClusterTest):
 
     def test_the_original_is_stopped_while_its_copy_runs(self) -> None:
         self.troth("down")
-        self.succeed("up", "--dir", self.backup)
+        self.succeed("up", "--dir", self.backup, "--copy")
         self.assertEqual(self.troth("result", "nightly"), "tuesday\n")
         self.troth("down")
         self.succeed("wait", "--dir", self.backup, "nightly")
+
+    def test_a_copy_starts_only_once_it_is_told_what_it_is(self) -> None:
+        self.troth("down")
+        for command in (["up"], ["run", *self.scripted()]):
+            self.assert_refused("--restored", command[0], "--dir", self.backup, *command[1:])
+        for detach in ([], ["--detach"]):
+            self.assert_refused("--copy", "keeper", "--dir", self.backup / "machines/m1", *detach)
+        self.assertEqual(self.processes(), [])
+        self.assert_refused("not a new copy", "up", "--dir", self.dir, "--copy")
+        self.dir = self.dir.rename(self.scratch / "renamed")
+        self.troth("up")
+        self.troth("down")
+
+        self.dir = self.backup
+        for flags in (["--restored"], [], ["--restored"]):
+            self.troth("up", *flags)
+            self.assertEqual(self.troth("result", "nightly"), "monday\n")
+            self.troth("down")
+
+    def test_a_copy_keeps_its_jobs_and_shares_nothing_with_its_original(self) -> None:
+        self.troth("rekey")
+        held = self.submit_held()
+        self.await_checkpoint(held)
+        self.troth("down")
+        clusters = [self.dir]
+        for name, how in (("copy", "-a"), ("links", "-al")):
+            subprocess.run(["cp", how, clusters[-1], self.scratch / name], check=True)
+            clusters.append(self.scratch / name)
+            self.succeed("up", "--dir", clusters[-2])
+            self.succeed("up", "--dir", clusters[-1], "--copy")
+            self.assert_refused("not a new copy", "up", "--dir", clusters[-1], "--copy")
+            self.succeed("down", "--dir", clusters[-1])
+        self.succeed("up", "--dir", clusters[-1])
+        address = self.machine("m0")["address"]
+        self.release()
+        for self.dir in clusters:
+            self.assertGreater(self.wait(held)["history"][-1]["checkpoint"], 0)
+            self.assertEqual(self.troth("result", "nightly"), "tuesday\n")
+            self.troth("delete", "nightly")
+        ids = {json.loads((each / "machines/m1/keeper.json").read_text())["cluster"] for each in clusters}
+        keys = {(each / "machines/m1/credentials/authority.pem").read_text() for each in clusters}
+        self.assertEqual((len(ids), len(keys)), (3, 3))
+        reached = json.loads(self.troth("status", "--json", "--connect", address))["machines"]
+        self.assertEqual({pathlib.Path(each["dir"]).parents[1] for each in reached}, {self.dir})
+
+    def test_a_restore_that_is_refused_while_the_original_runs_may_be_called_a_copy(self) -> None:
+        self.assert_refused("which is running at", "up", "--dir", self.backup, "--restored")
+        self.succeed("up", "--dir", self.backup, "--copy")
+        self.assertEqual(self.succeed("result", "--dir", self.backup, "nightly"), "monday\n")
+
+    def test_one_restored_folder_does_not_make_a_cluster_a_copy(self) -> None:
+        self.kill_machines("m1")
+        shutil.rmtree(self.folder("m1"))
+        (self.backup / "machines/m1").rename(self.folder("m1"))
+        self.assert_refused("--restored", "up", "--dir", self.dir)
+        self.assert_refused("not a new copy", "up", "--dir", self.dir, "--copy")
+        self.troth("up", "--restored")
+        self.assertEqual(self.troth("result", "nightly"), "tuesday\n")
+
+    def test_an_earlier_versions_folder_is_asked_only_if_it_ran_as_a_copy(self) -> None:
+        self.make_backup_as_old_as_e7665cb()
+        self.troth("down")
+        note = self.backup / "machines/m1/copied_from"
+        note.touch()
+        self.assert_refused("--restored", "up", "--dir", self.backup)
+        note.unlink()
+        self.succeed("up", "--dir", self.backup)
 
     def test_a_stopped_keepers_own_folder_serves_by_any_path(self) -> None:
         (self.scratch / "link").symlink_to(self.folder("m1"))

@@ -177,7 +177,7 @@ class SshTest(SshLab):
         self.troth("up", *options)
         self.hosts.write_text(three)
         self.assert_refused("both copies of a result", "up", "--dir", self.dir, *options)
-        self.assertEqual([machine["name"] for machine in self.status()["machines"]], ["alpha"])
+        self.assert_refused("--one-disk", "submit", "--dir", self.dir, *self.scripted())
         for again in (("--disk", self.dir), ("--disk", self.dir), ()):
             self.troth("up", *options, *again)
         self.assertEqual(self.wait(self.submit())["machines"], 3)
@@ -198,15 +198,42 @@ class SshTest(SshLab):
         self.troth("up", *options)
         self.assertEqual(self.wait(self.submit())["machines"], 3)
 
-    def test_hosts_that_an_earlier_version_let_share_a_disk_still_heal(self) -> None:
+    def test_a_job_is_not_done_with_both_copies_on_a_shared_disk(self) -> None:
+        for disk in (("--disk", self.scratch / "disk"), ()):  # or else TMPDIR
+            self.assert_refused("--one-disk", "run", *self.as_separate_hosts(), *disk, *self.scripted())
+            self.assert_nothing_runs()
+        self.assertEqual(self.succeed("run", *self.as_separate_hosts(), "--one-disk", *self.scripted()), "hello\n")
+
+    def test_hosts_that_have_shared_a_disk_unasked_heal_and_keep_their_results(self) -> None:
         self.troth("up", *self.options, "--disk", self.scratch / "disk")
-        lost = self.machine("beta")["dir"]
+        job = self.submit()
+        lost = self.machine(self.wait(job)["result_copies"][0]["machine"])["dir"]
         self.troth("down")
         shutil.rmtree(lost)
-        plan = json.loads((self.dir / "hosts.json").read_text())
-        plan.pop("refuses_shared_disk", None)
-        (self.dir / "hosts.json").write_text(json.dumps(plan))
-        self.troth("up", *self.as_separate_hosts())
+        self.assert_refused("--one-disk", "up", "--dir", self.dir, *self.as_separate_hosts())
+        self.assertEqual(self.troth("result", job), "hello\n")
+        self.assert_refused("--one-disk", "submit", "--dir", self.dir, *self.scripted())
+        self.troth("up", "--one-disk")
+        self.assertEqual(self.wait(self.submit())["machines"], 3)
+        self.assertEqual(self.troth("result", job), "hello\n")
+
+    def test_copied_hosts_become_another_cluster_beside_their_original(self) -> None:
+        self.troth("up", *self.options)
+        job = self.submit()
+        self.wait(job)
+        self.troth("down")
+        copy = shutil.copytree(self.dir, self.scratch / "copy")
+        self.troth("up")
+        self.assert_refused("--restored", "up", "--dir", copy)
+        self.succeed("up", "--dir", copy, "--copy")
+        self.troth("delete", job)
+        self.assertEqual(self.succeed("result", "--dir", copy, job), "hello\n")
+
+    def test_a_copy_of_the_launchers_folder_alone_does_not_take_the_hosts(self) -> None:
+        self.troth("up", *self.options, "--disk", self.scratch / "disk")
+        self.troth("down")
+        self.assert_refused("not a new copy", "up", "--dir", shutil.copytree(self.dir, self.scratch / "copy"), "--copy")
+        self.troth("up")
 
     def test_hosts_may_each_have_a_disk_of_their_own_at_one_path(self) -> None:
         options = self.as_separate_hosts()

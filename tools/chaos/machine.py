@@ -82,6 +82,7 @@ class Machine:
         self.disk_hangs = self.disk_is_read_only = False
         self._image = site.scratch / f"{self.name}.image"
         self._old_disk = site.scratch / f"{self.name}.old"
+        self._was_restored = False
         self._mark = f"CHAOS_MACHINE={self.disk}\0".encode()
         self.disk.mkdir()
         if site.isolated:
@@ -113,6 +114,7 @@ class Machine:
             "CHAOS_TRAP": str(self.site.scratch / "trap"),
             "LD_PRELOAD": str(self.site.build / "tests/chaos_shim.so"),
         }
+        options = options + ["--restored"] * self._was_restored
         command = [*self.enter, str(self.site.troth), "keeper", "--dir", str(self.folder), *options]
         with (self.site.logs / f"{self.name}.log").open("ab") as log:
             self.keeper = subprocess.Popen(
@@ -198,6 +200,7 @@ class Machine:
     def replace_disk(self, old: bool) -> None:
         self.cut_power()
         shutil.rmtree(self.folder, ignore_errors=True)
+        self._was_restored = old
         if old:
             shell("cp", "--archive", "--sparse=always", self._old_disk, self.folder)
             shell("sync", "--file-system", self.folder)

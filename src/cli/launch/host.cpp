@@ -27,9 +27,11 @@ std::string choose_address(const Json& settings, const std::string& hint, const 
 std::string start_host(const fs::path& folder, HostOrder order, const std::string& hint, int leash) {
   require_fit(folder, order.settings, order.hints.size());
   order.settings["advertise"] = choose_address(order.settings, hint, order.hints);
+  declare_origin(folder, order.origin, order.credentials);
   keeper::Config config = prepare_keeper(folder, order.credentials, order.settings, order.founding_machines);
   config.name = order.name;
   config.join = order.join;
+  config.launched = true;
   keeper::save_config(folder, config);
   return await_keeper(folder, start_keeper(folder, leash));
 }

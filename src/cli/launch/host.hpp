@@ -1,7 +1,7 @@
 // Starting this host's keeper as one machine of several, whether ssh or Slurm brought us here.
 #pragma once
 
-#include "cli/client.hpp"
+#include "cli/launch/copied_folder.hpp"
 
 namespace troth::cli {
 
@@ -17,8 +17,9 @@ struct HostOrder {
   Names hints;
   Names join;
   std::uint32_t founding_machines = 0;
+  Origin origin = Origin::untold;
 };
-TROTH_JSON(HostOrder, name, credentials, settings, hints, join, founding_machines)
+TROTH_JSON(HostOrder, name, credentials, settings, hints, join, founding_machines, origin)
 
 // Returns the keeper's address once it listens.
 [[nodiscard]] std::string start_host(const fs::path& folder, HostOrder order, const std::string& hint,

@@ -193,6 +193,12 @@ void start_cluster(const ClusterOptions& options, int leash) {
   const keeper::Descriptor lock = keeper::lock_folder(dir);
   keeper::make_private_folder(dir / "machines");
   const auto [machines, settings] = settle_shape(dir, options);
+  std::vector<FolderFacts> facts;
+  for (const fs::path& folder : keeper_folders(dir)) {
+    if (!fs::exists(folder / keeper::retired_file)) facts.push_back(facts_of(folder));
+  }
+  if (options.origin == Origin::copy) mend_credentials(dir);
+  settle_cluster_origin(dir, options.origin, facts);
   const std::string credentials = credentials_in(dir).pack();
 
   std::vector<fs::path> stopped;
@@ -217,6 +223,7 @@ void start_cluster(const ClusterOptions& options, int leash) {
   std::vector<int> pids;
   try {
     const auto prepare = [&, &machines = machines, &settings = settings](const fs::path& folder) {
+      declare_origin(folder, options.origin, credentials);
       Config config = prepare_keeper(folder, credentials, settings, addresses.empty() ? machines : 0);
       config.name = folder.filename();
       config.machines_on_host = machines;

@@ -3,7 +3,7 @@
 //   DIR/credentials     DIR/cluster.json     DIR/cluster.opened     DIR/machines/NAME/   one keeper's folder
 #pragma once
 
-#include "cli/client.hpp"
+#include "cli/launch/copied_folder.hpp"
 
 namespace troth::cli {
 
@@ -21,6 +21,7 @@ struct ClusterOptions {
   fs::path hosts;                  // a file that lists real machines
   SshOptions ssh;
   std::string disk;  // where each host keeps its keeper's folder
+  Origin origin = Origin::untold;
 };
 
 // Starts whichever of the cluster's machines are not running, and returns when all have joined. If that

@@ -3,12 +3,12 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include <boost/asio/ip/host_name.hpp>
 #include <sstream>
 
 #include "cli/launch/host.hpp"
 #include "cli/launch/lease.hpp"
 #include "cli/launch/lost_machines.hpp"
+#include "keeper/shared_disk.hpp"
 
 namespace troth::cli {
 
@@ -24,10 +24,8 @@ struct Plan {
   SshOptions ssh;
   std::string disk;
   Json settings = Json::object();
-  bool refuses_sharing = false;  // hosts that an earlier version let share the folder must be able to heal
-  bool refuses_shared_disk = false;  // the same for `disk`
 };
-TROTH_JSON(Plan, format, hosts, ssh, disk, settings, refuses_sharing, refuses_shared_disk)
+TROTH_JSON(Plan, format, hosts, ssh, disk, settings)
 
 Plan make_plan(const fs::path& dir, const ClusterOptions& options) {
   if (options.machines > 0 || !keeper_folders(dir).empty()) {
@@ -35,7 +33,6 @@ Plan make_plan(const fs::path& dir, const ClusterOptions& options) {
   }
   const std::optional<Json> saved = keeper::load_versioned(dir / hosts_file);
   Plan plan = saved.value_or(Plan{});
-  if (plan.hosts.size() < 2) plan.refuses_sharing = plan.refuses_shared_disk = true;
   if (!options.hosts.empty()) plan.hosts = read_host_file(options.hosts);
   if (!options.ssh.config.empty()) plan.ssh.config = fs::absolute(options.ssh.config);
   if (!options.ssh.program.empty()) plan.ssh.program = options.ssh.program;
@@ -45,7 +42,7 @@ Plan make_plan(const fs::path& dir, const ClusterOptions& options) {
            (fs::equivalent(disk, dir, absent) || (fs::absolute(disk) / "").lexically_normal() == dir / "");
   };
   const bool relies_on_sharing = is_dir(options.disk);
-  if (relies_on_sharing || is_dir(plan.disk)) plan.refuses_sharing = false;
+  if (relies_on_sharing || is_dir(plan.disk)) plan.settings["one_disk"] = true;
   // Folders that are there already stay where they are.
   if (!options.disk.empty() && !(saved && relies_on_sharing)) {
     if (saved && plan.disk != options.disk)
@@ -57,42 +54,24 @@ Plan make_plan(const fs::path& dir, const ClusterOptions& options) {
   return plan;
 }
 
-// Shows a host whether another has the same folder. Each leaves a file there before any is told to look.
-class SharingProbe {
- public:
-  SharingProbe(fs::path dir, const std::string& token)
-      : dir_(std::move(dir)), prefix_(".host-" + token + "-") {
-    // Two names for one host stand in for machines, as `--machines` does.
-    keeper::Checksum host;
-    host.add(boost::asio::ip::host_name() +
-             keeper::read_text("/proc/sys/kernel/random/boot_id").value_or(""));
-    own_ = prefix_ + host.blob().hash;
-    file_ = dir_ / (own_ + security::random_hex(4));
-    keeper::make_private_folder(dir_);
-    keeper::Descriptor(file_, O_WRONLY | O_CREAT);
-  }
-  ~SharingProbe() { ::unlink(file_.c_str()); }
-  SharingProbe(const SharingProbe&) = delete;
-  SharingProbe& operator=(const SharingProbe&) = delete;
-
-  void refuse_if_shared() const {
-    for (const fs::path& file : keeper::read_folder(dir_)) {
-      const std::string name = file.filename();
-      if (!name.starts_with(prefix_) || name.starts_with(own_)) continue;
-      throw std::runtime_error(fmt::format(
-          "it shares {} with another host, so both copies of a result would be on one file system. Give a "
-          "new cluster --disk with a folder on each host's own disk. To rely on a shared one, give --disk "
-          "the same folder as --dir",
-          dir_.string()));
+// The coordinator makes this test for each job. Here it only tells the user sooner.
+void require_two_disks(const keeper::Tls& tls, const Names& addresses) {
+  const keeper::Caller caller(tls);
+  keeper::DiskPairs disks;
+  keeper::HostCensus census;
+  std::vector<keeper::Member> members;
+  try {
+    for (const std::string& address : addresses) {
+      const keeper::Member& member = members.emplace_back(caller.call(address, "member"));
+      census.add(member);
+      if (member.one_disk || (members.size() > 1 && !disks.share(caller, members.front(), member))) return;
     }
+  } catch (const std::runtime_error&) {
+    return;
   }
-
- private:
-  fs::path dir_;
-  std::string prefix_;
-  std::string own_;
-  fs::path file_;
-};
+  if (!census.is_one_machine())
+    throw std::runtime_error(keeper::describe_sharing(members.front(), members.back()));
+}
 
 struct Arrival {
   SshSession* session;
@@ -103,10 +82,11 @@ struct Arrival {
 // One `up`, from the hosts' first answers until their keepers listen.
 class Launch {
  public:
-  Launch(const Plan& plan, const security::Credentials& credentials, bool founded, bool needs_all)
-      : plan_(plan), order_{.credentials = credentials.pack()}, founded_(founded), needs_all_(needs_all) {}
+  Launch(const Plan& plan, Origin origin, bool founded, bool needs_all)
+      : plan_(plan), order_{.origin = origin}, founded_(founded), needs_all_(needs_all) {}
 
   [[nodiscard]] const Names& retired() const { return retired_; }
+  [[nodiscard]] const std::vector<FolderFacts>& folders() const { return folders_; }
   [[nodiscard]] bool has_failures() const { return !failures_.empty(); }
 
   void meet(SshSession& session, bool revives_retired) {
@@ -114,12 +94,14 @@ class Launch {
       const Json answer = session.receive();
       if (answer.value("retired", false) && !revives_retired) return retired_.push_back(session.host().name);
       order_.hints.push_back(answer.at("hint"));
+      folders_.push_back(answer.value("facts", FolderFacts()));
       arrivals_.push_back({&session, answer.at("address"), answer.at("has_disk")});
     });
   }
 
   // Returns the addresses of all that run.
-  Names start(bool for_good) {
+  Names start(const security::Credentials& credentials, bool for_good) {
+    order_.credentials = credentials.pack();
     founded_ = founded_ || std::ranges::any_of(arrivals_, &Arrival::has_disk);
     for_good_ = for_good;
     // One that remembers the cluster goes first, so that those with empty disks join it.
@@ -181,6 +163,7 @@ class Launch {
   bool needs_all_;
   bool for_good_ = false;
   std::vector<Arrival> arrivals_;
+  std::vector<FolderFacts> folders_;
   Names addresses_;
   Names retired_;
   Names failures_;
@@ -206,31 +189,31 @@ RemoteCluster::RemoteCluster(const ClusterOptions& options, Life life)
   Plan plan = make_plan(dir, options);
   keeper::make_private_folder(dir);
   const keeper::Descriptor lock = keeper::lock_folder(dir);
-  const security::Credentials credentials = credentials_in(dir);
+  // A copy must not finish a change of credentials that its original began.
+  const security::Credentials credentials =
+      options.origin == Origin::copy ? security::Credentials::load(dir / keeper::credentials_folder)
+                                     : credentials_in(dir);
   const fs::path disk = plan.disk.empty() ? dir : fs::path(plan.disk) / ("troth-" + credentials.cluster_id());
-
-  const bool probes =
-      plan.refuses_sharing && (plan.disk.empty() || plan.refuses_shared_disk) && life != Life::temporary;
-  const std::string probe = probes ? security::random_hex(8) : "";
 
   sessions_.emplace(plan.hosts, plan.ssh);
   for (SshSession& session : *sessions_) {
     session.send({{"task", "launch"},
                   {"life", life},
-                  {"probe", probe},
+                  {"one_disk", plan.settings.value("one_disk", false)},
                   {"folder", life == Life::temporary ? fs::path(plan.disk)
                                                      : disk / hosts_folder / session.host().name}});
   }
   const bool founded = fs::exists(dir / hosts_file);
-  Launch launch(plan, credentials, founded, life != Life::lasting);
+  Launch launch(plan, options.origin, founded, life != Life::lasting);
   // A host that was retired through another folder is still listed here. Only --hosts brings one back.
   for (SshSession& session : *sessions_) launch.meet(session, !options.hosts.empty());
+  settle_cluster_origin(dir, options.origin, launch.folders());
   std::erase_if(plan.hosts,
                 [&](const HostEntry& host) { return std::ranges::count(launch.retired(), host.name) > 0; });
   const auto save_plan = [&] { replace_whole_file(dir / hosts_file, Json(plan).dump(2) + "\n"); };
   // A cluster that has run before stays up whatever follows, since it may be waiting for `troth forget`.
   if (founded) save_plan();
-  const Names addresses = launch.start(founded);
+  const Names addresses = launch.start(credentials, founded);
   if (founded) {
     // A host that ssh did not reach may be running all the same.
     Names peers = addresses;
@@ -243,6 +226,7 @@ RemoteCluster::RemoteCluster(const ClusterOptions& options, Life life)
   launch.report_failures();
   Client client(dir, addresses);
   await_machines(client, static_cast<std::uint32_t>(addresses.size()), 60s);
+  require_two_disks(client.tls(), addresses);
   if (founded) return;
   save_plan();
   for (SshSession& session : *sessions_) session.send({{"keep", true}});
@@ -296,19 +280,20 @@ void serve_launch(const Json& greeting) {
   if (life == Life::leased) lease.emplace(folder);
   if (life == Life::temporary) folder = lease.emplace("", folder).dir() / "machines" / "this";
   const bool has_disk = fs::exists(folder / keeper::config_file);
+  // A keeper takes that only as it starts, and its jobs may be waiting for it.
+  if (greeting.value("one_disk", false) && keeper::running_keeper(folder) &&
+      !keeper::load_config(folder).value_or(Json::object()).value("one_disk", false))
+    stop_keepers({folder});
   const Names running =
       keeper::running_keeper(folder) ? keeper::read_addresses(folder / keeper::address_file) : Names{};
-  std::optional<SharingProbe> probe;
-  if (const std::string token = greeting.value("probe", ""); !token.empty())
-    probe.emplace(folder.parent_path().parent_path(), token);
   tell_launcher({{"hint", ssh_hint()},
                  {"has_disk", has_disk},
+                 {"facts", facts_of(folder)},
                  {"retired", fs::exists(folder / keeper::retired_file)},
                  {"address", running.empty() ? "" : running.front()}});
 
   const std::optional<Json> order = hear_launcher();
   if (!order || !order->contains("name")) return;
-  if (probe && !has_disk) probe->refuse_if_shared();
   const auto undo = [&, was_there = fs::exists(folder)] {
     stop_keepers({folder});
     if (!was_there && keeper::read_folder(folder / keeper::kept_folder).empty()) keeper::discard(folder);

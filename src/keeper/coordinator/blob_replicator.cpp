@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 
 namespace troth::keeper {
 
@@ -42,6 +43,12 @@ std::size_t BlobReplicator::machines_wanted() const {
   const Roster& roster = leadership_.roster;
   if (leadership_.several_machines() || roster.has_lingering()) return 2;
   return charge_.copies.empty() && roster.count_up() > 1 ? 2 : 1;
+}
+
+bool BlobReplicator::is_one_machine() const {
+  HostCensus census;
+  for (const auto& [name, entry] : leadership_.roster.entries()) census.add(entry.report.member);
+  return census.is_one_machine();
 }
 
 bool BlobReplicator::secure() const {
@@ -130,7 +137,7 @@ std::vector<BlobReplicator::Candidate> BlobReplicator::candidates(const Names& h
   std::erase_if(names, [&](const std::string& name) { return std::ranges::count(having, name) > 0; });
   names.insert(names.begin(), having.begin(), having.end());
   std::erase_if(names, [&](const std::string& name) { return is_leaving(name); });
-  names.resize(std::min(names.size(), having.size() + max_candidates));
+  if (!must_ask_all_) names.resize(std::min(names.size(), having.size() + max_candidates));
 
   std::vector<Candidate> result;
   for (const std::string& name : names) {
@@ -159,7 +166,8 @@ void BlobReplicator::watch_try() {
 
 void BlobReplicator::advance() {
   watch_try();
-  if (busy() || secure() || (now() < retry_at_ && tried_version_ == leadership_.roster.version())) return;
+  if (refuses_ || busy() || secure() || (now() < retry_at_ && tried_version_ == leadership_.roster.version()))
+    return;
   Names known;
   for (const Copy& copy : charge_.copies) known.push_back(copy.machine);
   if (known.empty() && charge_.is_result) known = charge_.hints;
@@ -198,6 +206,8 @@ void BlobReplicator::advance() {
                      {"copies", charge_.is_result && wanted == 1 ? 2 : 1}};
   try_ = std::make_shared<Try>();
   try_->candidates = candidates(having);
+  if (!is_one_machine()) try_->disks = leadership_.disks;
+  try_->asks_all = must_ask_all_ || leadership_.roster.count_up() <= max_candidates;
   try_->rereads = must_reread_;
   try_->marks = !charge_.recorded;
   tried_version_ = leadership_.roster.version();
@@ -217,10 +227,21 @@ BlobReplicator::Outcome BlobReplicator::place(const Caller& caller, Try& progres
   Outcome outcome{.problem = "no second machine is up"};
   std::vector<Member> holders;
   std::string lost_hash;
-  bool all_answered = true;
-  for (std::size_t index = 0; index < progress.candidates.size() && !progress.abandoned; ++index) {
-    const Candidate& candidate = progress.candidates[progress.asking = index];
+  std::vector<std::size_t> order(progress.candidates.size());
+  std::iota(order.begin(), order.end(), 0);
+  for (std::size_t turn = 0; turn < order.size() && !progress.abandoned; ++turn) {
+    const Candidate& candidate = progress.candidates[progress.asking = order[turn]];
     try {
+      if (progress.disks && !holders.empty() && turn < progress.candidates.size() &&
+          progress.disks->share(caller, holders.front(), candidate.member)) {
+        // Even where the user allows it, it comes after all the others.
+        if (holders.front().one_disk || candidate.member.one_disk) {
+          order.push_back(progress.asking);
+        } else {
+          outcome.sharing = describe_sharing(holders.front(), candidate.member);
+        }
+        continue;
+      }
       const Json answer = caller.call(candidate.member.address, "keep", request, call_timeout);
       if (answer.contains("unreached")) {
         // A source that takes no new connections still answers the coordinator, on an old one.
@@ -240,11 +261,13 @@ BlobReplicator::Outcome BlobReplicator::place(const Caller& caller, Try& progres
       if (holders.size() == wanted) break;
     } catch (const std::exception& error) {
       outcome.problem = fmt::format("{}: {}", candidate.member.name, error.what());
-      all_answered = false;
+      outcome.all_answered = false;
       if (dynamic_cast<const NetworkError*>(&error) != nullptr)
         outcome.silent.push_back(candidate.member.name);
     }
   }
+  if (holders.size() == wanted || !outcome.all_answered) outcome.sharing.clear();
+  if (!outcome.sharing.empty()) outcome.problem = outcome.sharing;
   try {
     if (holders.size() > 1 && request.at("provisional") &&
         !caller.call(holders.front().address, "keep", request, call_timeout).contains("paths"))
@@ -259,7 +282,7 @@ BlobReplicator::Outcome BlobReplicator::place(const Caller& caller, Try& progres
     outcome.conditions.erase(outcome.copies.front().machine);
   }
   if (holders.empty() && !lost_hash.empty()) outcome.problem = "no machine that is up has a copy";
-  if (holders.empty() && all_answered) outcome.lost_hash = lost_hash;
+  if (holders.empty() && outcome.all_answered) outcome.lost_hash = lost_hash;
   return outcome;
 }
 
@@ -288,6 +311,14 @@ void BlobReplicator::on_outcome(const Outcome& outcome, std::size_t wanted) {
     problem_ = conditions_.size() == wanted ? shortfall : outcome.problem;
     turn_ += max_candidates;
     retry_at_ = now() + (lost_hash_.empty() || must_reread_ ? 1s : 30s);
+  }
+  // Only a job that is being submitted or finished is worth a call to each machine of a large cluster.
+  must_ask_all_ = !outcome.sharing.empty() && !charge_.recorded;
+  if (!outcome.sharing.empty() && ended->asks_all) {
+    const Roster& roster = leadership_.roster;
+    refuses_ = !charge_.recorded && !charge_.is_result && roster.count_up() == roster.entries().size() &&
+               tried_version_ == roster.version();
+    if (charge_.recorded && !must_reread_) retry_at_ = now() + 30s;
   }
   Names lacking;
   for (const Copy& copy : charge_.copies) {

@@ -1,4 +1,5 @@
-// Keeps a job's inputs, or its result, on two machines, and copies them again when a copy is in doubt.
+// Keeps a job's inputs, or its result, on two machines that are not seen to share a file system, and copies
+// them again when a copy is in doubt.
 #pragma once
 
 #include "keeper/coordinator/leadership.hpp"
@@ -49,6 +50,8 @@ class BlobReplicator {
   [[nodiscard]] const std::vector<Copy>& copies() const { return charge_.copies; }
   [[nodiscard]] const Names& lacking() const { return charge_.lacking; }
   [[nodiscard]] const std::string& problem() const { return problem_; }
+  // The job is not accepted and never will be, since all the machines share a file system. problem() says so.
+  [[nodiscard]] bool refuses() const { return refuses_; }
   // Adds the names of the kept files that `machine` must not release.
   void list_kept(const std::string& machine, Names& names) const;
 
@@ -65,11 +68,15 @@ class BlobReplicator {
     std::string lost_hash;
     Names silent;
     Names lacking;
+    std::string sharing;  // why a machine on the first holder's file system was passed over
+    bool all_answered = true;
   };
 
   // The try that is under way. Its thread has it too.
   struct Try {
     std::vector<Candidate> candidates;
+    std::shared_ptr<DiskPairs> disks;  // none if the cluster is one machine
+    bool asks_all = false;             // that are up
     bool rereads = false;
     bool marks = false;
     std::atomic<std::size_t> asking = 0;
@@ -87,6 +94,7 @@ class BlobReplicator {
   [[nodiscard]] bool is_confirmed(const std::string& machine) const;
   [[nodiscard]] std::vector<Candidate> candidates(const Names& having) const;
   [[nodiscard]] std::size_t machines_wanted() const;
+  [[nodiscard]] bool is_one_machine() const;
   void on_outcome(const Outcome& outcome, std::size_t wanted);
 
   Leadership& leadership_;
@@ -99,6 +107,8 @@ class BlobReplicator {
   std::string lost_hash_;
   std::string problem_;
   bool must_reread_ = false;
+  bool must_ask_all_ = false;
+  bool refuses_ = false;
   unsigned unmarkings_ = 0;  // under way
   Action on_unmarked_;
   std::uint64_t tried_version_ = 0;   // of the roster, when the latest try began

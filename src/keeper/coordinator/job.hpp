@@ -41,6 +41,10 @@ class Job {
   [[nodiscard]] bool accepted() const { return accepted_; }
   [[nodiscard]] bool ended() const { return has_ended(saved_.state); }
   [[nodiscard]] bool is_copying_inputs() const { return inputs_->is_copying(); }
+  // Why it will never be accepted, or "".
+  [[nodiscard]] std::string objection() const {
+    return inputs_ && inputs_->refuses() ? inputs_->problem() : "";
+  }
   // The machines that have its inputs are yet to hear that it is accepted.
   [[nodiscard]] bool is_telling_holders() const { return inputs_ && inputs_->is_marked_unaccepted(); }
   [[nodiscard]] bool may_be_dropped() const { return !accepted_ && writes_ == 0; }

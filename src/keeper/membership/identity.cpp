@@ -1,5 +1,7 @@
 #include "keeper/membership/identity.hpp"
 
+#include <fmt/format.h>
+
 #include "security/credentials.hpp"
 
 namespace troth::keeper {
@@ -73,6 +75,13 @@ bool has_namesake_at(const Tls& tls, const std::string& address, const std::stri
   } catch (const NetworkError&) {
     return false;
   }
+}
+
+void refuse_clone(const Tls& tls, const fs::path& dir, const Config& config) {
+  if (config.last_address.empty() || !has_namesake_at(tls, config.last_address, config.name, "")) return;
+  throw Expelled(fmt::format(
+      "{} is a copy of the folder of {}, which is running at {}; give a new machine an empty folder",
+      dir.string(), config.name, config.last_address));
 }
 
 }  // namespace troth::keeper

@@ -65,4 +65,8 @@ class ClusterIdentity {
 [[nodiscard]] bool has_namesake_at(const Tls& tls, const std::string& address, const std::string& name,
                                    const std::string& boot);
 
+// Throws Expelled if the keeper that `dir` was copied from runs at the last address in `config`. The copy has
+// its name, and would answer for files and votes that it does not have.
+void refuse_clone(const Tls& tls, const fs::path& dir, const Config& config);
+
 }  // namespace troth::keeper

@@ -12,18 +12,6 @@ namespace {
 constexpr Duration absent_pause = 500ms;
 constexpr Duration straying_patience = 5s;
 
-Json ask_about(Connection& keeper) { return keeper.call("ping", {{"wants_catalog", true}}); }
-
-// The holders that a keeper knows of, from its answer to ask_about(). Not for a site's etcd.
-Names holders_in(const Json& answer) {
-  const std::string layout = answer.value("catalog", "");
-  Names names;
-  if (layout.empty()) return names;
-  const Json holders = Json::parse(layout).at("holders");
-  for (const Json& holder : holders) names.push_back(holder.at("machine"));
-  return names;
-}
-
 }  // namespace
 
 void Recall::tick(const std::set<std::string>& founders) {
@@ -41,32 +29,10 @@ void Recall::say_hello(Connection& keeper, bool forgotten) const {
                         {"protocol", keeper_protocol}});
 }
 
-bool Recall::has_any_of(const Names& machines) const {
-  const auto is_here = [&](const std::string& machine) {
-    const std::string state = tree_.presence_of(machine).state;
-    return !state.empty() && state != "down";
-  };
-  return machine_.loop.ask([&] { return std::ranges::any_of(machines, is_here); });
-}
-
-// If this cluster is a copy, the original's machine waits for holders whose namesakes are up here.
 bool Recall::is_astray(const std::string& name, const std::string& address) const {
-  if (machine_.original.may_be_at(address)) return false;
-  Connection keeper(machine_.tls, address, 1s);
-  const Json answer = ask_about(keeper);
-  if (answer.at("name") != name || answer.at("cluster") != machine_.identity.id() ||
-      answer.at("hears_coordinator"))
-    return false;
-  const Names holders = holders_in(answer);
-  return !holders.empty() && !has_any_of(holders);
-}
-
-// One with an old disk may coordinate alone, so it does not matter whether it hears a coordinator.
-bool Recall::may_be_of_original(const std::string& founder, Connection& keeper) const {
-  const Json answer = ask_about(keeper);
-  if (has_any_of({answer.at("name").get<std::string>()})) return true;
-  const bool is_joined = std::ranges::count(machine_.config.join, founder) > 0;
-  return !is_joined && !machine_.uses_site_etcd() && has_any_of(holders_in(answer));
+  const Json answer = Connection(machine_.tls, address, 1s).call("ping");
+  return answer.at("name") == name && answer.at("cluster") == machine_.identity.id() &&
+         !answer.at("hears_coordinator");
 }
 
 void Recall::call_next_absent() {
@@ -106,16 +72,11 @@ void Recall::call_if_due(const std::string& founder, bool even_if_forgotten) {
     bool forgotten = false;
     try {
       const std::string address = resolve(founder).text();
-      if (machine_.original.may_be_at(address)) {
-        if (machine_.original.is_certain())
-          machine_.loop.post([this, founder] { originals_.push_back(founder); });
-        return;
-      }
       const std::set<std::string> states = machine_.loop.ask([&] { return tree_.states_at(address); });
       forgotten = states.empty();
       if (forgotten ? !even_if_forgotten : !states.contains("down")) return;
       Connection keeper(machine_.tls, address, 1s);
-      if (!may_be_of_original(founder, keeper)) say_hello(keeper, forgotten);
+      say_hello(keeper, forgotten);
     } catch (const NetworkError& error) {
       // Another cluster has the address now, and logs each call.
       if (forgotten && error.cause() == NetworkError::Cause::stranger) pause = 1min;

@@ -4,10 +4,6 @@
 // disk it knows no other address, and would wait to found a second cluster. So it is called while it is down
 // or forgotten. Any other may know only machines that have left since, so those that are down are called in
 // turn.
-//
-// A copy of a cluster has the original's id and remembers its addresses. A hello would mix their catalogs, so
-// none that Original names is called. Since only a copied folder has that note, any other keeper is first
-// asked who it is.
 #pragma once
 
 #include "catalog/service.hpp"
@@ -23,15 +19,11 @@ class Recall {
 
   // `founders` are those that the catalog has, which an earlier version did not record.
   void tick(const std::set<std::string>& founders);
-  // The founders that have turned out to be the original's, which no later coordinator should call either.
-  [[nodiscard]] Names take_originals() { return std::exchange(originals_, {}); }
 
  private:
   void call_if_due(const std::string& founder, bool even_if_forgotten);
   void call_next_absent();
   // These block.
-  [[nodiscard]] bool has_any_of(const Names& machines) const;  // that is not down
-  [[nodiscard]] bool may_be_of_original(const std::string& founder, Connection& keeper) const;
   [[nodiscard]] bool is_astray(const std::string& name, const std::string& address) const;
   void say_hello(Connection& keeper, bool forgotten) const;
 
@@ -39,7 +31,6 @@ class Recall {
   Tree& tree_;
   catalog::Service& catalog_;
   std::map<std::string, std::atomic<Instant>> next_calls_;
-  Names originals_;
   std::string last_absent_;  // its key on the board
   std::atomic<Instant> next_absent_{};
 };

@@ -14,31 +14,28 @@ FIRST = "127.0.0.1:7000"
 
 
 class KeeperCase(ClusterTest):
-    def keeper(self, index: int, machines: int = 3) -> None:
+    def keeper(self, index: int, machines: int = 3, *options: str) -> None:
         """The manual's command, which is the same on every machine."""
         if not (self.dir / "credentials").exists():
             self.succeed("credentials", self.dir / "credentials")
         own = ("--dir", self.folder(f"m{index}"), "--name", f"m{index}", "--listen", f"127.0.0.1:{7000 + index}")
         common = ("--credentials", self.dir / "credentials", "--machines", machines, "--join", FIRST)
-        self.succeed("keeper", *own, *common, "--workers", 1, "--detach")
+        self.succeed("keeper", *own, *common, *options, "--workers", 1, "--detach")
 
     def start_copy(self, host: str = "127.0.0.2") -> None:
         """Copies m0 to m2, which are stopped, to copy0 to copy2, and starts those at other addresses."""
         for index in range(3):
             copy = shutil.copytree(self.folder(f"m{index}"), self.scratch / f"copy{index}")
             elsewhere = ("--listen", f"{host}:{7100 + index}", "--join", f"{host}:7100")
-            self.succeed("keeper", "--dir", copy, *elsewhere, "--detach")
+            keys = ("--credentials", "copy0/credentials") * (index != 0)
+            self.succeed("keeper", "--dir", copy, "--copy", *keys, *elsewhere, "--detach")
         self.succeed("ready", "--dir", "copy0", "--machines", 3)
 
-    def start_copied(self, index: int) -> None:
-        """The others join copy1, whose own --join still names the original's founder."""
+    def start_copied(self, index: int, origin: str = "--copy") -> None:
+        """The others join copy1, whose saved --join names the original's founder."""
         copy = shutil.copytree(self.folder(f"m{index}"), self.scratch / f"copy{index}")
-        joining = ("--join", "127.0.0.2:7101") * (index != 1)
-        self.succeed("keeper", "--dir", copy, "--listen", f"127.0.0.2:{7100 + index}", *joining, "--detach")
-
-    def await_certainty(self, index: int) -> None:
-        note = self.scratch / f"copy{index}/copied_from"
-        eventually("it knows that it is a copy", lambda: not note.exists() or json.loads(note.read_text())["certain"])
+        joining = ("--join", "127.0.0.2:7101", "--credentials", "copy1/credentials") * (index != 1)
+        self.succeed("keeper", "--dir", copy, origin, "--listen", f"127.0.0.2:{7100 + index}", *joining, "--detach")
 
 
 class FoundingTest(KeeperCase):
@@ -227,7 +224,7 @@ class OldFounderTest(KeeperCase):
         self.troth("ready", "--machines", 3)
         self.troth("forget", "m0")
         old.rename(self.folder("m0"))
-        self.keeper(0, machines=1)
+        self.keeper(0, 1, "--restored")
         self.succeed("ready", "--dir", self.folder("m0"), "--machines", 4, "--timeout", 40)
         self.assertEqual(self.succeed("result", "--dir", self.folder("m0"), job), "hello\n")
 
@@ -248,8 +245,6 @@ class CopyTest(KeeperCase):
         self.succeed("ready", "--dir", "copy1", "--machines", 3)
         self.succeed("submit", "--dir", "copy1", "--id", "copys", *self.scripted())
         self.succeed("wait", "--dir", "copy1", "copys")
-        for index in range(3):
-            self.await_certainty(index)
         self.succeed("down", "--dir", "copy1")
         self.keeper(0)
         self.succeed("keeper", "--dir", "copy1", "--detach")  # which returns once it has greeted
@@ -267,12 +262,11 @@ class CopyTest(KeeperCase):
         for index in range(3):
             (self.folder(f"m{index}") / "peers").write_text("")  # in a large cluster, few name the founder
         self.start_copy()
-        for index in range(3):
-            self.await_certainty(index)
         common = ("--credentials", self.dir / "credentials", "--workers", 1, "--detach")
         first_command = ("--listen", FIRST, "--join", FIRST, "--machines", 3)
         self.succeed("keeper", "--dir", "n0", "--name", "n0", *first_command, *common)
         self.assert_refused("3 of 4", "ready", "--dir", "copy1", "--machines", 4, "--timeout", 3)
+        common = ("--credentials", "copy0/credentials", *common[2:])
         for name in ("n1", "n2"):
             self.succeed("keeper", "--dir", name, "--name", name, "--join", "127.0.0.2:7101", *common)
         self.succeed("ready", "--dir", "n1", "--machines", 5)
@@ -289,12 +283,28 @@ class CopyTest(KeeperCase):
         self.assertEqual(self.status()["jobs"], [])
         self.succeed("wait", "--dir", "copy1", "copys")
 
-    def test_a_machine_that_is_restored_elsewhere_still_calls_the_founder(self) -> None:
+    def test_every_keeper_of_a_copy_needs_the_keys_that_the_first_has_drawn(self) -> None:
         self.start_copied(1)
+        self.succeed("credentials", "unrelated")
+        for index in (0, 2):
+            copy = shutil.copytree(self.folder(f"m{index}"), self.scratch / f"copy{index}")
+            start = ("keeper", "--dir", copy, "--listen", f"127.0.0.2:{7100 + index}", "--detach")
+            start += ("--join", "127.0.0.2:7101")
+            self.assert_refused("--restored", *start, "--credentials", "copy1/credentials")
+            for wrong in ("unrelated", self.dir / "credentials"):
+                self.assert_refused("not the credentials of a copy", *start, "--copy", "--credentials", wrong)
+            self.assert_refused("does not accept these credentials", *start, "--copy")
+            self.succeed(*start, "--copy", "--credentials", "copy1/credentials")
+        self.succeed("ready", "--dir", "copy1", "--machines", 3)
+        original = ("keeper", "--dir", self.folder("m0"), "--detach", "--copy")
+        self.assert_refused("not a new copy", *original)
+        self.assert_refused("not a new copy", *original, "--credentials", "copy1/credentials")
+
+    def test_a_machine_that_is_restored_elsewhere_still_calls_the_founder(self) -> None:
+        self.start_copied(1, "--restored")
         for index in (0, 2, 3):
             self.keeper(index)
         self.succeed("ready", "--dir", "copy1", "--machines", 4)
-        eventually("it is no copy", lambda: not (self.scratch / "copy1/copied_from").exists())
         self.succeed("retire", "--dir", "copy1", "m0", "m2", "m3")
         shutil.rmtree(self.folder("m0"))
         self.keeper(0)
@@ -302,6 +312,26 @@ class CopyTest(KeeperCase):
 
 
 class PartialCopyTest(KeeperCase):
+    def test_a_new_machine_of_a_copy_does_not_greet_one_that_was_not_copied(self) -> None:
+        for index in range(4):
+            self.keeper(index)
+            if index >= 2:
+                self.troth("ready", "--machines", index + 1)
+        self.troth("down")
+        self.start_copy()
+        joining = ("--join", "127.0.0.2:7100", "--credentials", "copy0/credentials", "--workers", 1)
+        self.succeed("keeper", "--dir", "new", "--name", "new", *joining, "--detach")
+        self.succeed("ready", "--dir", "new", "--machines", 4)
+        peers = self.scratch / "new/peers"
+        eventually("it knows the others", lambda: peers.exists() and len(peers.read_text().split()) == 4)
+        self.succeed("down", "--dir", "new")
+        for index in range(4):
+            self.keeper(index)
+        self.troth("ready", "--machines", 4)
+        self.attempt("keeper", "--dir", "new", "--detach")
+        self.attempt("ready", "--dir", self.dir, "--machines", 5, "--timeout", 5)
+        self.assertEqual([each["name"] for each in self.status()["machines"]], ["m0", "m1", "m2", "m3"])
+
     def test_a_copy_without_the_first_machine_leaves_it_to_the_original(self) -> None:
         for index in range(3):
             self.keeper(index, machines=1)
@@ -311,8 +341,6 @@ class PartialCopyTest(KeeperCase):
             self.start_copied(index)
         self.succeed("forget", "--dir", "copy1", "m0")
         self.succeed("ready", "--dir", "copy1", "--machines", 2)
-        for index in (1, 2):
-            self.await_certainty(index)
         self.keeper(0, machines=1)
         self.succeed("down", "--dir", "copy1")
         for index in (1, 2):  # the first searches while it is alone
