@@ -37,6 +37,17 @@ void add_address_options(CLI::App& command, ClusterAddress& where) {
       ->allow_extra_args(false);
 }
 
+void add_origin_options(CLI::App& command, Origin& origin) {
+  CLI::Option* restored = command.add_flag_callback(
+      "--restored", [&origin] { origin = Origin::restored; },
+      "The folder is a copy that replaces its original");
+  command
+      .add_flag_callback(
+          "--copy", [&origin] { origin = Origin::copy; },
+          "The folder is a copy that becomes another cluster, with the same jobs")
+      ->excludes(restored);
+}
+
 void add_machine_options(CLI::App& command, Json& settings) {
   add_setting<std::uint32_t>(command, settings, "--nodes", "nodes", "Nodes on each machine")
       ->check(CLI::Range(1U, keeper::max_nodes_per_machine));
@@ -53,6 +64,9 @@ void add_machine_options(CLI::App& command, Json& settings) {
       ->transform(CLI::AsSizeValue(false));
   add_path_setting(command, settings, "--checkpoint-dir", "checkpoint_dir",
                    "Where checkpoints go, if not in the keeper's folder");
+  command.add_flag_callback(
+      "--one-disk", [&settings] { settings["one_disk"] = true; },
+      "Let both copies of a result lie on a file system that the hosts share");
   add_setting<std::string>(command, settings, "--listen", "listen",
                            "HOST[:PORT] to listen on; the default is loopback and any port");
   add_setting<std::string>(command, settings, "--advertise", "advertise",
@@ -88,6 +102,7 @@ void add_cluster_options(CLI::App& command, ClusterOptions& options) {
           "--disk", [&options](const std::string& path) { options.disk = fs::absolute(path); },
           "A folder on each host's own disk, for its keeper")
       ->excludes(machines);
+  add_origin_options(command, options.origin);
   add_machine_options(command, options.settings);
 }
 

@@ -23,6 +23,7 @@ struct ClusterAddress {
 [[nodiscard]] Names& command_line();
 
 void add_address_options(CLI::App& command, ClusterAddress& where);
+void add_origin_options(CLI::App& command, Origin& origin);
 // Each option that is given becomes the field of keeper::Config that it sets.
 void add_machine_options(CLI::App& command, Json& settings);
 void add_cluster_options(CLI::App& command, ClusterOptions& options);

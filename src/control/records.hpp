@@ -45,8 +45,12 @@ struct Member {
   std::string host;                // the same for machines that share those cores
   std::uint64_t memory_bytes = 0;  // its budget
   std::string founds_at;           // its --join address, if that names only itself
+  std::string kernel;              // its host's boot id
+  std::string launched_on;         // its host's name, if ssh or Slurm started it
+  bool one_disk = false;           // the user lets it share a file system with another
 };
-TROTH_JSON(Member, name, address, boot, dir, pid, nodes, workers, cores, host, memory_bytes, founds_at)
+TROTH_JSON(Member, name, address, boot, dir, pid, nodes, workers, cores, host, memory_bytes, founds_at,
+           kernel, launched_on, one_disk)
 
 struct Submission {
   std::string id;  // chosen by the client, so that a retry is the same job

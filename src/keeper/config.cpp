@@ -20,9 +20,9 @@ namespace {
 constexpr const char* spare_config_file = "keeper.spare";  // the same, with a checksum
 
 // What a keeper replaces or deletes in its folder.
-constexpr std::array keepers_names{"work",    "checkpoints", "cache",    kept_folder,  "logs",
-                                   "catalog", address_file,  peers_file, stop_file,    "guide",
-                                   "deleted", "standing",    "owners",   original_file};
+constexpr std::array keepers_names{"work",    "checkpoints", "cache",    kept_folder, "logs",
+                                   "catalog", address_file,  peers_file, stop_file,   "guide",
+                                   "deleted", "standing",    "owners"};
 
 flock whole_file() { return {.l_type = F_WRLCK, .l_whence = SEEK_SET}; }
 
@@ -83,6 +83,9 @@ std::optional<Json> load_config(const fs::path& dir) {
     return saved;
   for (const char* field : {"format", "name", "cluster", "founding_machines"})
     saved[field] = spare->at(field);
+  for (const char* field : {"home", "copy"}) {
+    if (spare->contains(field)) saved[field] = spare->at(field);
+  }
   return saved;
 }
 

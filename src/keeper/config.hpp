@@ -7,6 +7,13 @@ namespace troth::keeper {
 
 inline constexpr std::uint32_t max_nodes_per_machine = 2000;
 
+// Tells a folder from its copies, and stays the same when it is renamed or mounted again.
+struct Home {
+  std::uint64_t inode = 0;
+  std::int64_t born = 0;  // in nanoseconds, or 0 if the file system does not say
+};
+TROTH_JSON(Home, inode, born)
+
 struct Config {
   int format = format_version;
   std::string name;  // "" takes the advertised name, or else the host's
@@ -21,12 +28,16 @@ struct Config {
   std::uint16_t last_port = 0;
   std::string last_address;  // where this folder's keeper last listened
   std::string last_dir;      // and where the folder then was
+  Home home;
+  std::string copy;  // names the keys that it got from --copy
 
   std::uint32_t nodes = 0;  // 0 fills the machine, here and in the next two
   std::uint32_t workers = 0;
   std::uint64_t memory_bytes = 0;
   bool tcp = false;
   std::uint32_t machines_on_host = 1;
+  bool launched = false;  // as one of several hosts, by ssh or Slurm
+  bool one_disk = false;
   std::string checkpoint_dir;
   bool leaves_checkpoints = false;  // there, even when its cluster ends for good
 
@@ -39,7 +50,7 @@ struct Config {
 TROTH_JSON(Config, format, name, join, cluster, founding_machines, listen, advertise, subnet, ports,
            last_port, last_address, last_dir, nodes, workers, memory_bytes, tcp, machines_on_host,
            checkpoint_dir, leaves_checkpoints, etcd_program, etcd_endpoints, etcd_authority, etcd_certificate,
-           etcd_key)
+           etcd_key, home, copy, launched, one_disk)
 
 // A value of Config::cluster, and how it begins in a cluster that 0.1.0 or 0.2.0 founded (see lineage.hpp).
 inline constexpr const char* not_yet_joined = "none";
@@ -47,10 +58,9 @@ inline constexpr const char* inherited_prefix = "era-";
 
 // The files of a keeper's folder that clients also use.
 inline constexpr const char* config_file = "keeper.json";
-inline constexpr const char* address_file = "address";       // written once the keeper listens
-inline constexpr const char* peers_file = "peers";           // a few other keepers' addresses, one a line
-inline constexpr const char* stop_file = "stop";             // makes the keeper stop
-inline constexpr const char* original_file = "copied_from";  // see Original
+inline constexpr const char* address_file = "address";  // written once the keeper listens
+inline constexpr const char* peers_file = "peers";      // a few other keepers' addresses, one a line
+inline constexpr const char* stop_file = "stop";        // makes the keeper stop
 inline constexpr const char* retired_file = "retired";
 inline constexpr const char* lock_file = "keeper.lock";
 inline constexpr const char* log_file = "keeper.log";

@@ -44,17 +44,6 @@ bool should_found(const Machine& machine) {
   });
 }
 
-// A copy of a keeper's folder has its name, and would answer for files and votes that it does not have.
-void refuse_clone(const Machine& machine) {
-  const std::string& original = machine.config.last_address;
-  if (original.empty() || original == machine.self.address ||
-      !has_namesake_at(machine.tls, original, machine.self.name, machine.self.boot))
-    return;
-  throw Expelled(fmt::format(
-      "{} is a copy of the folder of {}, which is running at {}; give a new machine an empty folder",
-      machine.self.dir, machine.self.name, original));
-}
-
 // Clusters may share credentials, names and a --checkpoint-dir, but never a keeper's own folder.
 fs::path make_checkpoint_folder(const fs::path& dir, const Config& config,
                                 const security::Credentials& credentials) {
@@ -64,7 +53,7 @@ fs::path make_checkpoint_folder(const fs::path& dir, const Config& config,
         fs::path(config.checkpoint_dir) / fmt::format("troth-{}-{}", credentials.cluster_id(), config.name);
     const auto folder_for = [&](const std::string& keepers) {
       Checksum place;
-      place.add(keepers);
+      place.add(keepers + config.copy);
       return fs::path(fmt::format("{}-{:.8}", earlier.string(), place.blob().hash));
     };
     folder = folder_for(fs::canonical(dir));
@@ -88,15 +77,12 @@ catalog::Options catalog_options(Machine& machine, bool founder) {
       .machine = machine.self.name,
       .address = machine.advertised_host,
       .ports = {config.ports.first, config.ports.last},
-      .avoids_known_ports = machine.original.is_new(),
       .start = founder ? catalog::Start::create : otherwise,
       .expected_machines = std::max(config.founding_machines, 1U),
       .may_create = [&machine] { return machine.identity.is_founding(); },
       .etcd_program = config.etcd_program,
       .site_etcd = {config.etcd_endpoints, config.etcd_authority, {config.etcd_certificate, config.etcd_key}},
       .cluster = [&machine] { return machine.identity.id(); },
-      .is_newly_copied =
-          [&machine] { return machine.original.is_possible() && !machine.original.is_certain(); },
       .log = [](const std::string& line) { log_line("catalog: " + line); },
       .objection =
           [&machine](const std::vector<catalog::Record>& records, const Names& lost) {
@@ -187,10 +173,7 @@ class Keeper {
     machine_.disk.tick();
     supervisor_.tick();
     if (coordinator_) coordinator_->tick();
-    if (coordinator_) {
-      for (const std::string& founder : recall_.take_originals()) coordinator_->drop_founder(founder);
-      recall_.tick(coordinator_->founders());
-    }
+    if (coordinator_) recall_.tick(coordinator_->founders());
     if (coordinator_ && tree_.ailing()) look_for_lockout();
     tree_.tick();
     metrics_.tick();
@@ -256,22 +239,8 @@ class Keeper {
     if (members_changed_ && !std::exchange(has_remembered_peers_, true)) remember_peers();
   }
 
-  void compare_with_original() {
-    if (!machine_.original.is_possible()) return;
-    Original::Census census;
-    if (coordinator_) census.others = coordinator_->founders();
-    for (const auto& [key, entry] : tree_.board().items()) {
-      if (!key.starts_with(member_prefix)) continue;
-      (entry.at("state") == "up" ? census.up : census.others).insert(entry.at("address").get<std::string>());
-      census.has_suspects = census.has_suspects || entry.at("state") == "suspect";
-    }
-    machine_.janitor.post(
-        [this, census] { machine_.original.note_members(census, [this] { catalog_.leave_original(); }); });
-  }
-
   // The next few machines by name, live ones first, so that no one machine is everybody's witness.
   void remember_peers() {
-    compare_with_original();
     Names addresses;
     Names absent;
     const auto& board = tree_.board().get_ref<const Json::object_t&>();
@@ -338,7 +307,8 @@ void run_keeper(const fs::path& dir, Config config, RunOptions options) {
   mallopt(M_ARENA_MAX, 1);              // NOLINT(concurrency-mt-unsafe): no other thread runs yet
   mallopt(M_MMAP_THRESHOLD, 32 << 10);  // NOLINT(concurrency-mt-unsafe)
   set_up_process();
-  const bool is_copied = !seems_own_folder(dir, config.last_address, config.last_dir);
+  if (is_copied(dir, config)) refuse_copied(dir);
+  config.home = home_of(dir);
   const Descriptor lock = lock_folder(dir);
   discard(dir / stop_file);
   const auto credentials = security::Credentials::load(dir / credentials_folder);
@@ -356,8 +326,8 @@ void run_keeper(const fs::path& dir, Config config, RunOptions options) {
   const std::uint64_t generation = credentials.generation();
   // Keepers that were started one by one on a host may each have other cores.
   const std::string boot = security::random_hex(8);
-  const std::string host =
-      config.machines_on_host > 1 ? read_text("/proc/sys/kernel/random/boot_id").value_or("") : boot;
+  const std::string kernel = read_text("/proc/sys/kernel/random/boot_id").value_or(boot);
+  const std::string host = config.machines_on_host > 1 ? kernel : boot;
   const fs::path checkpoints = make_checkpoint_folder(dir, config, credentials);
   Config saved = config;
   saved.last_address = station.address();
@@ -374,10 +344,12 @@ void run_keeper(const fs::path& dir, Config config, RunOptions options) {
                   .join_probe = JoinProbe(credentials),
                   .checkpoints = CheckpointStore(checkpoints)};
   if (!config.join.empty() && !machine.joins_others()) machine.self.founds_at = config.join.front();
+  machine.self.kernel = kernel;
+  if (config.launched) machine.self.launched_on = boost::asio::ip::host_name();
+  machine.self.one_disk = config.one_disk;
   machine.rekeyed = options.rekeyed;
   machine.generation = generation;
-  refuse_clone(machine);
-  machine.original.start(config, machine.self.address, is_copied);
+  if (config.last_address != machine.self.address) refuse_clone(tls, dir, config);
   sign_lock(lock, dir);
   discard(machine.work_dir());
   forget_unkept_owners(dir);

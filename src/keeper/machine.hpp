@@ -6,7 +6,6 @@
 #include "keeper/membership/identity.hpp"
 #include "keeper/membership/join_probe.hpp"
 #include "keeper/membership/leader_hint.hpp"
-#include "keeper/membership/original.hpp"
 #include "keeper/monitor/stall_watch.hpp"
 #include "keeper/node/domain_process.hpp"
 #include "keeper/station.hpp"
@@ -27,7 +26,6 @@ struct Machine {
   Caller caller{tls};
   ClusterIdentity identity;
   JoinProbe join_probe;
-  Original original{self.dir};
   DiskWatch disk;
   BlobStore blobs{self.dir, tls, disk};
   CheckpointStore checkpoints;

@@ -12,6 +12,7 @@
 #include "keeper/membership/lineage.hpp"
 #include "keeper/membership/link_check.hpp"
 #include "keeper/own_folder.hpp"
+#include "keeper/shared_disk.hpp"
 #include "keeper/store/log_folder.hpp"
 #include "keeper/store/result_file.hpp"
 #include "launch/result_room.hpp"
@@ -190,6 +191,8 @@ Json Requests::compute(const Json& request) {
   }
   if (is_link_check(type)) return answer_link_check(machine_, request);
   if (type == "hello") return hello(request);
+  if (type == "member") return machine_.self;
+  if (type == "seek_proof") return {{"found", is_on_disk_of(machine_.dir(), request.at("file"))}};
   if (type == "overview") return overview();
   if (type == "give_part") return give_part(request);
   if (type == "keep") return keep(request);

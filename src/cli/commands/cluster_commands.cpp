@@ -82,11 +82,12 @@ struct KeeperOptions {
   std::string name;
   std::uint32_t machines = 0;
   bool detach = false;
+  Origin origin = Origin::untold;
   keeper::RunOptions run;
 };
 
 keeper::Config configure(const fs::path& dir, const KeeperOptions& options) {
-  const std::optional<Json> saved = keeper::load_config(dir);
+  std::optional<Json> saved = keeper::load_config(dir);
   if (!saved && options.join.empty() && options.machines == 0) {
     throw std::runtime_error(
         fmt::format("{} has no keeper's settings; give --join to join a cluster, or --machines to found one",
@@ -100,6 +101,8 @@ keeper::Config configure(const fs::path& dir, const KeeperOptions& options) {
   }
   if (keeper::running_keeper(dir) || keeper::is_locked_elsewhere(dir))
     throw std::runtime_error("a keeper is already running in " + dir.string());
+  settle_keeper_origin(dir, options.origin, options.credentials);
+  saved = keeper::load_config(dir);
   keeper::Config config = merge_settings(dir, saved, options.settings, options.machines);
   for (const std::string& address : options.join) {
     if (keeper::parse_endpoint(address).port == 0)
@@ -107,7 +110,7 @@ keeper::Config configure(const fs::path& dir, const KeeperOptions& options) {
   }
   if (!options.join.empty()) config.join = options.join;
   if (!options.name.empty()) {
-    if (config.last_port != 0 && config.name != options.name) {
+    if ((config.last_port != 0 || !config.copy.empty()) && config.name != options.name) {
       throw std::runtime_error(
           fmt::format("{} is the disk of machine {}, which cannot be renamed", dir.string(), config.name));
     }
@@ -146,6 +149,7 @@ void add_keeper(CLI::App& app) {
       .add_flag("--until-stdin-closes", options->run.until_stdin_closes, "Stop at the end of standard input")
       ->excludes(detach);
   command.add_flag("--rekeyed", options->run.rekeyed)->group("");
+  add_origin_options(command, options->origin);
   add_machine_options(command, options->settings);
   command.callback([options] {
     const fs::path dir = fs::absolute(options->dir).lexically_normal();

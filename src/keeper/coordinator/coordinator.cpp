@@ -432,6 +432,10 @@ void Coordinator::submit(const Json& request, const Reply& reply) {
         reply);
   }
   if (job->accepted()) return reply_if_current(summary_of(*job), reply);
+  if (const std::string objection = job->objection(); !objection.empty()) {
+    asked_at_[submission.id] = Instant::min();  // so that the next tick drops it
+    return reply(refusal(objection));
+  }
   asked_at_[submission.id] = now();
   job->look_for_files_on(request.value("uploaded_to", leadership_.machine.self.name));
   waiters_.push_back({submission.id, job->record().life, false, now(), reply});

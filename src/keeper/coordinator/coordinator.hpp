@@ -39,7 +39,6 @@ class Coordinator {
   void handle(const Json& request, const Reply& reply);
   void tick();
   [[nodiscard]] const std::set<std::string>& founders() const { return roster_.founders(); }
-  void drop_founder(const std::string& founder) { roster_.drop_founder(founder); }
 
  private:
   struct Waiter {

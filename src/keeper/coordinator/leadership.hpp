@@ -4,6 +4,7 @@
 #include "catalog/service.hpp"
 #include "keeper/coordinator/roster.hpp"
 #include "keeper/leftovers.hpp"
+#include "keeper/shared_disk.hpp"
 
 namespace troth::keeper {
 
@@ -25,6 +26,7 @@ struct Leadership {
   std::function<Sighting(const std::string& life, const std::string& hash)> sight_result;
   Stamp stamp;
   std::string upgrade;  // as in Deletions
+  std::shared_ptr<DiskPairs> disks = std::make_shared<DiskPairs>();
 
   [[nodiscard]] Stamp next_stamp() {
     ++stamp.serial;

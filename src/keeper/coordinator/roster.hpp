@@ -71,9 +71,6 @@ class Roster {
   [[nodiscard]] const Entries& entries() const { return entries_; }
   // Every Member::founds_at that has been reported, also by machines that have since been forgotten.
   [[nodiscard]] const std::set<std::string>& founders() const { return founders_; }
-  void drop_founder(const std::string& founder) {
-    if (founders_.erase(founder) > 0) save();
-  }
   [[nodiscard]] const Entry* find(const std::string& name) const;
   [[nodiscard]] bool is_up(const std::string& name) const;
   [[nodiscard]] std::size_t count_up() const;  // with those that retire

@@ -158,7 +158,7 @@ bool Election::say_hello(const std::string& address, bool referred) {
 Names known_peers(const Machine& machine) {
   Names addresses = read_addresses(machine.dir() / peers_file);
   addresses.insert(addresses.end(), machine.config.join.begin(), machine.config.join.end());
-  return machine.original.without(std::move(addresses));
+  return addresses;
 }
 
 Names Election::known_addresses() {
