@@ -73,7 +73,7 @@ class CustodyTest(ClusterTest):
         self.kill_machines("m1")
         shutil.rmtree(self.folder("m1"))
         os.rename(self.scratch / "old", self.folder("m1"))
-        self.succeed("keeper", "--dir", self.folder("m1"), "--detach")
+        self.succeed("keeper", "--dir", self.folder("m1"), "--restored", "--detach")
         eventually("it has two copies", lambda: self.sound_copies(job) == {"m0", "m1"})
 
     def test_an_input_with_no_copy_left_fails_the_job_by_name(self) -> None:

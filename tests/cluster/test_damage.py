@@ -152,7 +152,7 @@ class IdentityTest(ClusterTest):
             self.up(machines)
             passing = shutil.ignore_patterns("*.new", ".draft-*")  # which may go between the listing and the copy
             clone = shutil.copytree(self.folder("m0"), self.scratch / f"clone-{machines}", ignore=passing)
-            self.assert_refused("is a copy of the folder of m0", "keeper", "--dir", clone, "--detach")
+            self.assert_refused("is a copy of the folder of m0", "keeper", "--dir", clone, "--restored", "--detach")
             self.assertEqual(self.wait(self.submit())["attempts"], 1)
 
     def test_a_keeper_that_wakes_to_find_its_clone_in_its_place_stops(self) -> None:
@@ -165,7 +165,7 @@ class IdentityTest(ClusterTest):
         clone = shutil.copytree(
             original["dir"], self.scratch / "clone", ignore=shutil.ignore_patterns("etcd-*")
         )
-        self.succeed("keeper", "--dir", clone, "--detach")
+        self.succeed("keeper", "--dir", clone, "--restored", "--detach")
         eventually("the clone is in", lambda: self.machine(original["name"])["dir"] == str(clone))
         os.kill(original["keeper_pid"], signal.SIGCONT)
         eventually("the original has stopped", lambda: original["keeper_pid"] not in self.processes())

@@ -102,7 +102,10 @@ class StepsTest(SlurmTest):
         self.assertEqual(files, {"a": "a", "troth-1.0/files/a": "a", "troth-1.0/result.txt": "files\n"})
         self.assert_only_results_are_left(2)
 
-        shared = json.loads(self.step("--disk disk -- guest sum <<<'20 22'").stdout)
+        refused = self.step("--disk disk -- guest sum <<<'20 22'")
+        self.assertEqual((refused.returncode, refused.stdout), (1, ""))
+        self.assertIn("--one-disk", refused.stderr)
+        shared = json.loads(self.step("--disk disk --one-disk -- guest sum <<<'20 22'").stdout)
         self.assertEqual((shared["result"], shared["copies_share_file_system"]), ("42", True))
         self.assertEqual(self.ada(f"troth result --dir disk {shared['id']}").stdout, "42\n")
 

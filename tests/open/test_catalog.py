@@ -13,7 +13,7 @@ class CatalogTest(ClusterTest):
 
     def start_keepers(self, *names: str) -> None:
         for name in names:
-            self.succeed("keeper", "--dir", self.folder(name), "--detach")
+            self.succeed("keeper", "--dir", self.folder(name), "--restored", "--detach")
 
     def back_up(self, *names: str) -> None:
         self.troth("down")

@@ -31,7 +31,7 @@ class ForgetTest(ClusterTest):
         self.troth("down")
         shutil.rmtree(self.folder("m2"))
         backup.rename(self.folder("m2"))
-        self.succeed("keeper", "--dir", self.folder("m2"), "--detach")
+        self.succeed("keeper", "--dir", self.folder("m2"), "--restored", "--detach")
         self.assert_refused("last copies", "forget", "--dir", self.dir, "m0", "m1")
         self.assertIsNone(self.status()["coordinator"])
         self.troth("up")

@@ -374,8 +374,8 @@ class EvidenceTest(NightlyCase):
         self.troth("down")
         folder.rename(self.scratch / "away")
         (self.scratch / "before").rename(folder)
-        for command in ("up", "down", "up"):  # for a later term
-            self.troth(command)
+        for command in (["up", "--restored"], ["down"], ["up"]):  # for a later term
+            self.troth(*command)
         self.nightly()
         self.troth("delete", "nightly")
         self.troth("down")
