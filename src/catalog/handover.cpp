@@ -259,12 +259,7 @@ Layout hand_over(const Handover& plan, Peers& peers) {
   std::ranges::copy(offers_in(joining), std::back_inserter(next.holders));
   next.etcd = next.holders.size() >= min_etcd_members;
   if (plan.old.holders.size() == 1) next.last_alone = plan.old.holders.front();
-  if (const Holder* const present = next.find(next.last_alone.machine)) {
-    next.last_alone = *present;
-  } else if (std::ranges::all_of(sealed, &Inventory::newly_copied)) {
-    // Whoever answers where that machine used to be is of the original.
-    next.last_alone = peers.view_of(next.last_alone.machine, Peers::other_silence).value_or(View()).offer;
-  }
+  if (const Holder* const present = next.find(next.last_alone.machine)) next.last_alone = *present;
   if (const std::vector<Holder> voters = plan.old.voters(); plan.staying.size() < voters.size()) {
     next.last_override = {next.token, plan.old.era, plan.old.revision};
     std::ranges::transform(voters, std::back_inserter(next.last_override.voters), &Holder::machine);

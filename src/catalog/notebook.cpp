@@ -16,12 +16,12 @@ Notebook::Page Notebook::page() const {
   return page_;
 }
 
-void Notebook::update(Page page, bool keeps_contacts) {
+void Notebook::update(Page page) {
   const std::scoped_lock updating(update_mutex_);
-  const bool urgent = !keeps_contacts || page.port != page_.port || page.layout.newer_than(page_.layout) ||
+  const bool urgent = page.port != page_.port || page.layout.newer_than(page_.layout) ||
                       page.layout.forgotten != page_.layout.forgotten;
   if (!urgent && now() - written_ < contacts_interval) return;
-  if (keeps_contacts) page.contacts.insert(page_.contacts.begin(), page_.contacts.end());
+  page.contacts.insert(page_.contacts.begin(), page_.contacts.end());
   if (!urgent && !unsaved_ && page.contacts == page_.contacts) return;
   const auto finish = [&](bool saved) {
     written_ = now();

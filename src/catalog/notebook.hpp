@@ -21,8 +21,8 @@ class Notebook {
   // From any thread.
   [[nodiscard]] Page page() const;
 
-  // Saves what is new, and usually keeps the contacts that `page` lacks. Throws if the disk fails.
-  void update(Page page, bool keeps_contacts = true);
+  // Saves what is new, and keeps the contacts that `page` lacks. Throws if the disk fails.
+  void update(Page page);
 
  private:
   const CheckedFile file_;

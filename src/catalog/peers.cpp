@@ -127,13 +127,7 @@ void Peers::note_contact(const std::string& machine, const std::string& contact)
 bool Peers::has_been_left(const std::string& contact) const {
   const auto owner = owners_.find(contact);
   if (owner == owners_.end()) return false;
-  return (leaves_unheard_ && !machines_.contains(owner->second)) ||
-         contact_of({.machine = owner->second, .contact = contact}) != contact;
-}
-
-void Peers::leave_unheard() {
-  const std::scoped_lock lock(mutex_);
-  leaves_unheard_ = true;
+  return contact_of({.machine = owner->second, .contact = contact}) != contact;
 }
 
 std::map<std::string, std::string> Peers::contacts() const {

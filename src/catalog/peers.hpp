@@ -58,9 +58,6 @@ class Peers {
   void remind(const std::string& machine, const std::string& contact);  // greet it if a holder is missed
   [[nodiscard]] std::map<std::string, std::string> contacts() const;    // by machine
 
-  // No search will call a machine that this process has not heard.
-  void leave_unheard();
-
   // The machine's last view, unless that is older than `silence` or its process is known to be gone.
   [[nodiscard]] std::optional<View> view_of(const std::string& machine, Duration silence) const;
   // Whether it has lately been heard to serve from that seat.
@@ -146,7 +143,6 @@ class Peers {
   std::set<std::string> introduced_;           // and not yet greeted
   bool hurried_ = false;
   bool aloof_ = false;
-  bool leaves_unheard_ = false;
   Instant last_search_;
 };
 

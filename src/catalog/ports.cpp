@@ -12,8 +12,6 @@
 namespace troth::catalog {
 namespace {
 
-constexpr int max_draws = 16;  // of a port from the kernel
-
 void set_shared(int socket, bool shared) {
   const int value = shared ? 1 : 0;
   ::setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &value, sizeof value);
@@ -21,24 +19,13 @@ void set_shared(int socket, bool shared) {
 
 }  // namespace
 
-BoundPort::BoundPort(const std::string& address, PortRange range, std::uint16_t wanted,
-                     const std::set<std::uint16_t>& avoided)
-    : address_(address) {
+BoundPort::BoundPort(const std::string& address, PortRange range, std::uint16_t wanted) : address_(address) {
   const bool any = range.last == 0;
-  if (wanted != 0 && !avoided.contains(wanted) && (any || (wanted >= range.first && wanted <= range.last)) &&
-      try_bind(wanted, true)) {
+  if (wanted != 0 && (any || (wanted >= range.first && wanted <= range.last)) && try_bind(wanted, true))
     return;
-  }
-  for (int tries = 0; any && tries < max_draws && try_bind(0, false); ++tries) {
-    if (!avoided.contains(port_)) return;
-    ::close(std::exchange(socket_, -1));
-  }
-  for (const bool if_avoided : {false, true}) {
-    for (const bool despite_lingering : {false, true}) {
-      for (unsigned next = range.first; next <= range.last; ++next) {
-        const auto port = static_cast<std::uint16_t>(next);
-        if (avoided.contains(port) == if_avoided && try_bind(port, despite_lingering)) return;
-      }
+  for (const bool despite_lingering : {false, true}) {
+    for (unsigned next = range.first; next <= range.last; ++next) {
+      if (try_bind(static_cast<std::uint16_t>(next), despite_lingering)) return;
     }
   }
   throw std::runtime_error(

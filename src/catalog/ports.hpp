@@ -11,9 +11,7 @@ namespace troth::catalog {
 class BoundPort {
  public:
   // Takes `wanted` if that is free and in the range. Throws std::runtime_error if no port is.
-  // One of the `avoided` is taken only if no other is free.
-  BoundPort(const std::string& address, PortRange range, std::uint16_t wanted = 0,
-            const std::set<std::uint16_t>& avoided = {});
+  BoundPort(const std::string& address, PortRange range, std::uint16_t wanted = 0);
   ~BoundPort();
   BoundPort(const BoundPort&) = delete;
   BoundPort& operator=(const BoundPort&) = delete;

@@ -165,7 +165,6 @@ Inventory Replica::seal(std::uint64_t era) {
 
 Inventory Replica::take_inventory() {
   Inventory inventory{view().offer, view().has_etcd};
-  inventory.newly_copied = options_.is_newly_copied();
   const std::optional<Copy> copy = load();
   if (!copy) {
     inventory.unused_seats = note_unused_offer();

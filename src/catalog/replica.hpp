@@ -27,14 +27,12 @@ struct Inventory {
   std::uintmax_t bytes = 0;                 // of its records on the disk
   // If it has no copy: those that it offered, and is known not to have taken.
   std::set<std::string> unused_seats;
-  Layout layout;              // of its copy
-  bool newly_copied = false;  // as in Options
+  Layout layout;  // of its copy
 
   [[nodiscard]] auto progress() const { return std::pair(era, position); }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Inventory, offer, has_etcd, era, position, doubted, cut_short,
-                                                reached, damaged_entries, bytes, unused_seats, layout,
-                                                newly_copied)
+                                                reached, damaged_entries, bytes, unused_seats, layout)
 
 // Thread-safe. A command that is refused or fails throws.
 // Requires: the threads that call check_seat() live as long as the seat should.

@@ -29,7 +29,6 @@ Options completed(Options options) {
   if (!options.log) options.log = [](const std::string&) {};
   if (!options.cluster) options.cluster = [] { return "any"; };
   if (!options.may_create) options.may_create = [] { return true; };
-  if (!options.is_newly_copied) options.is_newly_copied = [] { return false; };
   if (!options.digest) options.digest = digest_of_all;
   options.digest = [digest = std::move(options.digest)](const std::vector<Record>& records) {
     try {
@@ -56,17 +55,6 @@ std::unique_ptr<OpenFile> lock_folder(const std::filesystem::path& dir) {
   return folder;
 }
 
-// Of the services that the page knows on that host.
-std::set<std::uint16_t> known_ports(const Notebook::Page& page, const std::string& address) {
-  std::set<std::uint16_t> ports;
-  if (page.port != 0) ports.insert(page.port);
-  for (const auto& [machine, contact] : page.contacts) {
-    if (const keeper::Endpoint other = keeper::parse_endpoint(contact); other.host == address)
-      ports.insert(other.port);
-  }
-  return ports;
-}
-
 // The catalog that the keepers hold themselves.
 class OwnCatalog {
  public:
@@ -75,9 +63,7 @@ class OwnCatalog {
         network_(network),
         lock_(lock_folder(options.dir)),
         notebook_({options.dir / "peers", credentials.cluster_id()}),
-        port_(options.address, options.ports, notebook_.page().port,
-              options.avoids_known_ports ? known_ports(notebook_.page(), options.address)
-                                         : std::set<std::uint16_t>()),
+        port_(options.address, options.ports, notebook_.page().port),
         peers_(
             network, pace_, [this] { return replica_.view(); }, options.cluster),
         replica_(credentials, options, port_.endpoint(), network, peers_),
@@ -111,11 +97,6 @@ class OwnCatalog {
   [[nodiscard]] std::string contact() const { return port_.endpoint(); }
   [[nodiscard]] std::set<std::uint16_t> etcd_ports() const { return replica_.etcd_ports(); }
   Peers& peers() { return peers_; }
-
-  void leave_original() {
-    peers_.leave_unheard();
-    notebook_.update(page(), false);
-  }
 
   [[nodiscard]] Health health() const {
     const Layout layout = peers_.layout();
@@ -287,10 +268,6 @@ std::set<std::uint16_t> Service::etcd_ports() const {
 
 void Service::introduce(const std::string& contact) {
   if (parts_->own && !contact.empty()) parts_->own->peers().introduce(contact);
-}
-
-void Service::leave_original() {
-  if (parts_->own) parts_->own->leave_original();
 }
 
 void Service::set_aloof(bool aloof) {

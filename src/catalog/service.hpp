@@ -45,7 +45,6 @@ struct Options {
   std::string machine;                // unique in the cluster, and the same after a restart
   std::string address = "127.0.0.1";  // the IPv4 address to listen on, which other machines can reach
   PortRange ports;
-  bool avoids_known_ports = false;  // its folder has just been copied, and the original may be on this host
   Start start = Start::join;
 
   // How many machines are being started together, if known. With `create`, the catalog is unavailable
@@ -58,9 +57,6 @@ struct Options {
   SiteEtcd site_etcd;
   // Optional. The id of this machine's cluster, or "" while it has none. Services deal only with their own.
   std::function<std::string()> cluster;
-  // Optional. Whether this folder was copied to a new address, and has yet to find out what became of the
-  // rest.
-  std::function<bool()> is_newly_copied;
   std::function<void(const std::string&)> log;  // optional; one line for each event; called from any thread
   // Optional. "", or why the catalog must not go on from those records without the machines that were lost.
   std::function<std::string(const std::vector<Record>&, const std::vector<std::string>& lost)> objection;
@@ -85,8 +81,8 @@ struct Health {
 [[nodiscard]] std::string last_era(const security::Credentials& credentials,
                                    const std::filesystem::path& dir);
 
-// Every method may be called from any thread. Only those of the stores, give_up_on(), note_forgotten()
-// and leave_original() wait.
+// Every method may be called from any thread. Only those of the stores, give_up_on() and note_forgotten()
+// wait.
 class Service {
  public:
   // Starts listening and returns at once. Throws std::runtime_error if the folder or a port is unusable.
@@ -111,10 +107,6 @@ class Service {
   // Tells this service of another machine's contact(). One live machine of the cluster is enough, and
   // repeats and dead contacts are harmless.
   void introduce(const std::string& contact);
-
-  // The cluster is a copy, so the machines that have not been heard are its original's. They are called no
-  // more.
-  void leave_original();
 
   // Every machine greets the holders, so as to follow the catalog and be at hand to replace one. In a large
   // cluster most must not. An aloof machine keeps up only by hear(), but store() works as ever.
