@@ -25,6 +25,9 @@ Wholly new credentials would have meant rewriting the heading of every catalog f
 So a copy takes a successor of its credentials, as `rekey` makes, and an id that is derived from the new authority. Keepers that are started one by one
 then need only the keys in common. The keys keep the clusters apart in TLS, and the id would do so by itself.
 
+Dropping the folder's list of peers was not enough. The catalog's records name the original's addresses until each machine has reported, so a copy that was stopped at once had noted them again,
+met only strangers at its next start, and stopped. A copy now notes only addresses at which it has seen a machine up.
+
 `--copy` is refused in a folder whose keeper has run there. Otherwise a flag that was left in a service's command would take a keeper out of its cluster.
 For the same reason the check that the original is not running comes before `--restored` is recorded: at first it came after, and a refused restore could no longer be called a copy.
 

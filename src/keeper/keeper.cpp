@@ -126,6 +126,7 @@ class Keeper {
         election_(machine, tree_, catalog_,
                   [this](const auto& leadership, const auto& records) { reign(leadership, records); }) {
     machine.etcd_ports = catalog_.etcd_ports();
+    for (const std::string& address : read_addresses(machine.dir() / peers_file)) own_peers_.insert(address);
   }
 
   [[noreturn]] void run(const Descriptor& listener, bool leased) {
@@ -249,6 +250,12 @@ class Keeper {
       if (entry == board.end()) entry = board.begin();
       if (!entry->first.starts_with(member_prefix) || entry->second.at("address") == machine_.self.address)
         continue;
+      // A copy's records begin with its original's addresses, and a keeper that knows only strangers stops.
+      if (entry->second.at("state") == "up")
+        own_peers_.insert(entry->second.at("address").get<std::string>());
+      if (!machine_.config.copy.empty() &&
+          !own_peers_.contains(entry->second.at("address").get<std::string>()))
+        continue;
       (entry->second.at("state") == "down" ? absent : addresses).push_back(entry->second.at("address"));
     }
     addresses.insert(addresses.end(), absent.begin(), absent.end());
@@ -282,6 +289,7 @@ class Keeper {
   Requests requests_;
   Election election_;
   Recall recall_{machine_, tree_, catalog_};
+  std::set<std::string> own_peers_;  // addresses at which this cluster has been seen
   bool members_changed_ = false;
   bool has_remembered_peers_ = false;
   std::atomic<bool> founds_after_all_ = false;

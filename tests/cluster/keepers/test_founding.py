@@ -325,6 +325,8 @@ class PartialCopyTest(KeeperCase):
         peers = self.scratch / "new/peers"
         eventually("it knows the others", lambda: peers.exists() and len(peers.read_text().split()) == 4)
         self.succeed("down", "--dir", "new")
+        # A keeper that knew only strangers would stop.
+        self.assertNotIn("127.0.0.1:7003", "".join(file.read_text() for file in self.scratch.glob("copy?/peers")))
         for index in range(4):
             self.keeper(index)
         self.troth("ready", "--machines", 4)
