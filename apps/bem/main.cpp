@@ -30,7 +30,7 @@ Mesh seafloor_mesh(std::uint32_t cells) { return Seafloor(cells).mesh(); }
 
 Columns read_loads(const Options& options, const troth::buffer<char>& bytes, const Mesh& mesh) {
   return read_right_hand_sides(source_of(options.right_hand_side_file, bytes), mesh,
-                               options.right_hand_side_roles);
+                               options.right_hand_side_roles, options.right_hand_side_answers);
 }
 
 struct ReceiverFile {
@@ -38,9 +38,10 @@ struct ReceiverFile {
   std::string account;
 };
 
-ReceiverFile read_points(const std::string& name, const troth::buffer<char>& bytes, const Mesh& mesh) {
+ReceiverFile read_points(const Options& options, const troth::buffer<char>& bytes, const Mesh& mesh) {
   ReceiverFile file;
-  const std::vector<Point> points = read_receivers(source_of(name, bytes), mesh, &file.account);
+  const std::vector<Point> points = read_receivers(source_of(options.receivers_file, bytes), mesh,
+                                                   &file.account, options.receivers_reading);
   file.points = troth::buffer<Point>(points.size());
   std::ranges::copy(points, file.points.mutable_data());
   return file;
@@ -124,6 +125,32 @@ std::string account_file(const Options& options) {
   return "input.txt";
 }
 
+std::string factor_file(const Options& options, std::size_t system) {
+  return options.frequencies.size() <= 1 ? "factors.hlu" : fmt::format("factors-{}.hlu", system + 1);
+}
+
+// Troth would spare it too, but only once the work is done.
+bool would_replace_an_input(const Options& options, const std::filesystem::path& folder) {
+  std::vector<std::string> outputs{"solution.npy", "solution.vtu", "blocks.svg", account_file(options)};
+  if (!options.receivers_file.empty()) outputs.emplace_back("field.npy");
+  for (std::size_t system = 0;
+       options.save_factors && system < std::max<std::size_t>(options.frequencies.size(), 1); ++system)
+    outputs.push_back(factor_file(options, system));
+  std::vector inputs = options.factor_files;
+  inputs.insert(inputs.end(), {options.surface_file, options.right_hand_side_file, options.receivers_file});
+  for (const std::string& output : outputs) {
+    for (const std::string& input : inputs) {
+      if (std::error_code absent; !std::filesystem::equivalent(folder / output, input, absent)) continue;
+      fmt::print(stderr,
+                 "troth-bem: the result's {} would replace the input {}; rename it, or name another folder "
+                 "with --out\n",
+                 output, input);
+      return true;
+    }
+  }
+  return false;
+}
+
 troth::future<troth::report> start_systems(const Options& options, const Inputs& inputs,
                                            const hmatrix::Clusters& clusters, const Geometry& geometry,
                                            const Columns& loads, const ReceiverFile& receiver_file) {
@@ -164,8 +191,7 @@ troth::future<troth::report> start_systems(const Options& options, const Inputs&
         hmatrix::hints_for_system(true, turns[index], systems, unknowns, {.shared_strip = options.strip});
     const double frequency = options.frequencies.empty() ? 0 : options.frequencies[index];
     SystemPlan plan{frequency, 2 * std::numbers::pi * frequency / options.sound_speed, hints, index == 0};
-    if (options.save_factors)
-      plan.save_to = systems == 1 ? "factors.hlu" : fmt::format("factors-{}.hlu", index + 1);
+    if (options.save_factors) plan.save_to = factor_file(options, index);
     if (!options.factor_files.empty()) plan.load_from = options.factor_files[index];
     // The first machine's systems, one after another, stand for all.
     if (turns[index] < in_turn) {
@@ -190,7 +216,7 @@ Inputs read_the_rest(const Options& options, const Surface& surface, const troth
           loads_file.empty() ? troth::ready(Columns{})
                              : troth::spawn<read_loads>(options, troth::input(loads_file), mesh),
           points_file.empty() ? troth::ready(ReceiverFile{})
-                              : troth::spawn<read_points>(points_file, troth::input(points_file), mesh),
+                              : troth::spawn<read_points>(options, troth::input(points_file), mesh),
           account};
 }
 
@@ -229,7 +255,12 @@ troth::future<troth::report> root(std::vector<std::string> arguments) {
 int main(int argc, char** argv) {
   bem::Options options;
   if (const auto code = bem::parse_options({argv + 1, argv + argc}, options)) return *code;
-  // NOLINTNEXTLINE(concurrency-mt-unsafe): there is one thread so far
+  // NOLINTBEGIN(concurrency-mt-unsafe): there is one thread so far
   if (!options.out.empty()) setenv("TROTH_OUT", options.out.c_str(), 1);
+  const char* const out = std::getenv("TROTH_OUT");
+  // On a cluster, the folder is not chosen until the result is fetched.
+  const bool is_direct = std::getenv("TROTH_LAUNCH") == nullptr;
+  // NOLINTEND(concurrency-mt-unsafe)
+  if (is_direct && bem::would_replace_an_input(options, out != nullptr ? out : "")) return 1;
   return troth::run<bem::root>(argc, argv);
 }

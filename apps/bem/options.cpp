@@ -1,6 +1,7 @@
 #include "bem/options.hpp"
 
 #include <cmath>
+#include <regex>
 
 #include "arguments.hpp"
 
@@ -75,6 +76,9 @@ void add_reading_options(CLI::App& app, Options& options) {
   group->add_option("--columns", reading.columns, "The columns of x, y and z, by name or number: lon,lat,3")
       ->delimiter(',')
       ->allow_extra_args(false);
+  group->add_option("--receiver-columns", options.receivers_reading.columns, "The same, for --receivers")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   group
       ->add_option_function<std::vector<std::string>>(
           "--no-data",
@@ -92,6 +96,65 @@ void add_reading_options(CLI::App& app, Options& options) {
       ->delimiter(',')
       ->allow_extra_args(false)
       ->transform(CLI::IsMember({"re", "im", "skip"}, CLI::ignore_case));
+}
+
+std::vector<LineRange> parse_lines(const char* option, const std::string& list) {
+  std::vector<LineRange> ranges;
+  std::vector<std::string_view> items;
+  split(list, ',', items);
+  for (const std::string_view item : items) {
+    std::match_results<std::string_view::const_iterator> ends;
+    if (std::regex_match(item.begin(), item.end(), ends, std::regex("([0-9]{1,12})(?:-([0-9]{1,12}))?")))
+      ranges.push_back({std::stoul(ends[1]), std::stoul(ends[ends[2].matched ? 2 : 1])});
+    if (ends.empty() || ranges.back().last < ranges.back().first)
+      throw CLI::ValidationError(option, quote(item) + " is not a line's number or FIRST-LAST");
+  }
+  return ranges;
+}
+
+// Requires: the options that name the files have been added, so that they are read first.
+void add_table_options(CLI::App& app, Options& options) {
+  auto* group = app.add_option_group(
+      "Tables", "For a table that has two readings. Each names its file, as in bay.csv:7");
+  const auto add = [&](const char* name, const char* help, void (*apply)(const std::string&, Answers&)) {
+    const auto take = [&options, name, apply](const std::vector<std::string>& texts) {
+      for (const std::string& text : texts) {
+        const std::size_t colon = text.rfind(':');
+        bool is_known = false;
+        for (const auto& [file, answers] : {std::pair(&options.surface_file, &options.reading.answers),
+                                            {&options.right_hand_side_file, &options.right_hand_side_answers},
+                                            {&options.receivers_file, &options.receivers_reading.answers}}) {
+          if (colon == std::string::npos || file->empty() || *file != text.substr(0, colon)) continue;
+          apply(text.substr(colon + 1), *answers);
+          is_known = true;
+        }
+        if (!is_known)
+          throw CLI::ValidationError(name,
+                                     quote(text) + " does not start with the name of an input and a colon");
+      }
+    };
+    group->add_option_function<std::vector<std::string>>(name, take, help)->allow_extra_args(false);
+  };
+  add("--separator", "FILE:comma, semicolon, bar, tab, blank or none",
+      [](const std::string& word, Answers& answers) {
+        const auto* const found =
+            std::ranges::find(separators, word, &decltype(separators)::value_type::first);
+        if (found == separators.end())
+          throw CLI::ValidationError("--separator",
+                                     quote(word) + " is not comma, semicolon, bar, tab, blank or none");
+        answers.dialect.separator = found->second;
+      });
+  add("--decimal", "FILE:point or FILE:comma", [](const std::string& word, Answers& answers) {
+    if (word != "point" && word != "comma")
+      throw CLI::ValidationError("--decimal", quote(word) + " is not point or comma");
+    answers.dialect.decimal = word == "point" ? '.' : ',';
+  });
+  add("--skip-lines", "Lines that are no rows: FILE:3,7-9", [](const std::string& list, Answers& answers) {
+    std::ranges::copy(parse_lines("--skip-lines", list), std::back_inserter(answers.skipped));
+  });
+  add("--take-lines", "Lines that are rows: FILE:3,7-9", [](const std::string& list, Answers& answers) {
+    std::ranges::copy(parse_lines("--take-lines", list), std::back_inserter(answers.taken));
+  });
 }
 
 void add_problem_options(CLI::App& app, Options& options) {
@@ -161,10 +224,13 @@ std::optional<int> parse_options(std::vector<std::string> arguments, Options& op
   app.option_defaults()->always_capture_default();
   add_problem_options(app, options);
   add_reading_options(app, options);
+  add_table_options(app, options);
   add_tuning_options(app, options);
   app.final_callback([&] {
-    const std::size_t columns = options.reading.columns.size();
-    if (columns != 0 && columns != 3) throw CLI::ValidationError("--columns", "give three, for x, y and z");
+    for (const auto& [name, count] : {std::pair("--columns", options.reading.columns.size()),
+                                      {"--receiver-columns", options.receivers_reading.columns.size()}}) {
+      if (count != 0 && count != 3) throw CLI::ValidationError(name, "give three, for x, y and z");
+    }
     const std::size_t files = options.factor_files.size();
     if (files != 0 && files != std::max<std::size_t>(options.frequencies.size(), 1))
       throw CLI::ValidationError("--factors", "give it once for each frequency, in the same order");

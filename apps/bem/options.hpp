@@ -20,7 +20,9 @@ struct Options {
   Reading reading;
   std::string right_hand_side_file;
   std::vector<std::string> right_hand_side_roles;
+  Answers right_hand_side_answers;
   std::string receivers_file;
+  Reading receivers_reading;
   std::vector<double> frequencies;  // None for Laplace's equation.
   double sound_speed = 1500;
   double max_quadrature_error = 0.1;

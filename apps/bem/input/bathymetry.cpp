@@ -60,7 +60,7 @@ double metres_from_middle(const Frame& frame, const Eigen::Vector2d& place) {
          metres_per_degree;
 }
 
-// As -999.25, 9999.9 and 32767 do.
+// As -999.25, 9999.9 and 32767 do. Such a height need stand less far apart for the user to be asked.
 bool looks_like_marker(double height) {
   const double whole = std::floor(std::abs(height));
   return std::ranges::count(std::array{99, 999, 8888, 9998, 9999, 32767, 32768, 65535, 99999}, whole) != 0;
@@ -225,7 +225,8 @@ void Bathymetry::drop_markers(Mesh& mesh, const std::vector<std::uint32_t>& line
   });
   std::erase_if(heights, [&](double height) { return std::ranges::count(markers, height) != 0; });
   const double spacing = std::sqrt(plan_of(mesh.points).volume() / static_cast<double>(mesh.points.size()));
-  std::optional<std::pair<double, double>> outlier;  // Its height and its gap.
+  std::vector<double> outliers;
+  double first_gap = 0;
   for (std::span rest(heights); said_.no_data.empty() && rest.size() > 1;) {
     const double low_gap = rest[1] - rest[0];
     const double high_gap = rest.back() - rest[rest.size() - 2];
@@ -240,25 +241,23 @@ void Bathymetry::drop_markers(Mesh& mesh, const std::vector<std::uint32_t>& line
     const bool two = rest.size() > 2 && looks_like_marker(low ? rest.back() : rest.front());
     const std::span others = !two ? rest : low ? rest.first(rest.size() - 1) : rest.subspan(1);
     const double range = (others.back() - others.front()) * scale;
-    if (looks_like_marker(height) && gap > std::max(range / 2, 20.0)) {
-      markers.push_back(height);
-    } else if (gap > std::max({5 * range, 3 * spacing, 100.0})) {
-      if (outlier) break;
-      outlier = {height, gap};
-    } else {
-      break;
-    }
+    const double least_gap =
+        looks_like_marker(height) ? std::max(range / 2, 20.0) : std::max({5 * range, 3 * spacing, 100.0});
+    if (gap <= least_gap || outliers.size() == most_markers) break;
+    if (outliers.empty()) first_gap = gap;
+    outliers.push_back(height);
   }
-  if (outlier) {
+  if (!outliers.empty()) {
     // The option ends the guessing, so the advice names the other markers too.
     markers.insert(markers.end(), stated_markers_.begin(), stated_markers_.end());
     std::string found;
     for (const double marker : markers) found += fmt::format(" --no-data {:.9g}", marker);
     source_.fail(
-        line_of(outlier->first),
-        "the height {0:.9g} is {1:g} m from any other, like a no-data marker; give --no-data {0:.9g}{2}, "
-        "or{3} if it is real",
-        outlier->first, outlier->second, found, found.empty() ? " --no-data none" : found);
+        line_of(outliers[0]),
+        "the height {0:.9g} is {1:g} m from any other, like a no-data marker; give --no-data {2:.9g}{3}, "
+        "or{4} if it is real",
+        outliers[0], first_gap, fmt::join(outliers, " --no-data "), found,
+        found.empty() ? " --no-data none" : found);
   }
   for (Point& point : mesh.points) {
     if (std::ranges::count(markers, point[2]) != 0) point[2] = std::numeric_limits<double>::quiet_NaN();

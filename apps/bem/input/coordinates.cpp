@@ -1,11 +1,13 @@
 #include "bem/input/coordinates.hpp"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <cmath>
 #include <map>
 #include <set>
 
-#include "bem/input/axis_columns.hpp"
+#include "bem/input/summary_rows.hpp"
 
 namespace bem {
 namespace {
@@ -26,62 +28,91 @@ bool are_placeholders(const std::vector<std::string>& names) {
   return stems.size() <= 1;
 }
 
-std::size_t find_column(const Source& source, const Table& table, const std::string& wanted) {
+std::size_t find_column(const Source& source, const Table& table, const std::string& wanted,
+                        std::string_view option) {
   const auto named = std::ranges::find(table.names(), lower_case(wanted), lower_case);
   const double number = parse_number(wanted).value_or(0);
   if (number >= 1 && number <= static_cast<double>(table.columns()))
     return static_cast<std::size_t>(number) - 1;
+  if (std::ranges::count(table.names(), lower_case(wanted), lower_case) > 1)
+    source.fail(table.header_line(), "several columns are named {}; give {} the number of one", quote(wanted),
+                option);
   if (named == table.names().end())
-    source.fail(table.header_line(), "--columns asks for {}, which is not among the {} columns",
+    source.fail(table.header_line(), "{} asks for {}, which is not among the {} columns", option,
                 quote(wanted), table.columns());
   return static_cast<std::size_t>(named - table.names().begin());
 }
 
 // Without a header, a title that speaks of columns may be one that was not understood.
-void check_titles_for_columns(const Source& source, const Table& table) {
+void check_titles_for_columns(const Source& source, const Table& table, std::string_view option) {
   for (const Line& title : table.titles()) {
     std::vector<int> axes = meaning_of(title.text).axes;
     if (axes.size() == 3 ? axes == std::vector{0, 1, 2} : (std::erase(axes, 2), axes != std::vector{1, 0}))
       continue;
     source.fail(title.number,
                 "{} names columns, but is no header with one name for each of {}; say which are x, y and z "
-                "with --columns",
-                quote(title.text), table.columns());
+                "with {}",
+                quote(title.text), table.columns(), option);
   }
 }
 
-Layout find_layout(const Source& source, const Table& table, const Reading& reading) {
+// Every column of numbers whose name mentions an axis may be that axis, whatever else the name says.
+Layout layout_by_names(const Source& source, const Table& table, std::string_view option) {
+  const std::vector<std::string>& names = table.names();
+  std::array<std::vector<std::size_t>, 3> candidates;
+  for (std::size_t column = 0; column < names.size(); ++column) {
+    const std::vector<int> axes = meaning_of(names[column]).axes;
+    // A raster's heights are in "Band 1" or "band_data", and "band" is the band's number.
+    if (axes.size() == 1 && table.is_numeric(column) && lower_case(names[column]) != "band")
+      candidates.at(axes[0]).push_back(column);
+  }
+  Layout layout{};
+  for (std::size_t axis = 0; axis < 3; ++axis) {
+    if (!candidates[axis].empty()) {
+      layout[axis] = candidates[axis].front();
+      continue;
+    }
+    std::vector<std::string> quoted(names.size());
+    std::ranges::transform(names, quoted.begin(), [](const std::string& name) { return quote(name); });
+    source.fail(table.header_line(),
+                "cannot tell which of the columns {} is {}; name it so, or give {} X,Y,Z with their numbers",
+                fmt::join(quoted, ", "), "xyz"[axis], option);
+  }
+  for (std::size_t axis = 0; axis < 3; ++axis) {
+    if (candidates[axis].size() == 1) continue;
+    std::vector<std::string> choices;
+    for (const std::size_t column : candidates[axis]) {
+      layout[axis] = column;
+      choices.push_back(fmt::format("for {} give {} {},{},{}", quote(names[column]), option, layout[0] + 1,
+                                    layout[1] + 1, layout[2] + 1));
+    }
+    source.fail(table.header_line(), "cannot tell which of the columns is {}: {}", "xyz"[axis],
+                fmt::join(choices, ", or "));
+  }
+  return layout;
+}
+
+Layout find_layout(const Source& source, const Table& table, const Reading& reading,
+                   std::string_view option) {
   const std::vector<std::string>& names = table.names();
   Layout layout{0, 1, 2};
   if (!reading.columns.empty()) {
     std::ranges::transform(reading.columns, layout.begin(),
-                           [&](const std::string& name) { return find_column(source, table, name); });
+                           [&](const std::string& name) { return find_column(source, table, name, option); });
     if (std::set(layout.begin(), layout.end()).size() != 3)
-      source.fail(0, "--columns gives one column twice");
+      source.fail(0, "{} gives one column twice", option);
     return layout;
   }
   if (are_placeholders(names)) {
-    check_titles_for_columns(source, table);
+    check_titles_for_columns(source, table, option);
     const std::size_t labels = !names.empty() && names[0].empty() ? 1 : 0;
     if (table.columns() == labels + 3) return {labels, labels + 1, labels + 2};
-    source.fail(names.empty() ? table.line() + 1 : table.header_line(),
+    source.fail(names.empty() ? table.line() : table.header_line(),
                 "cannot tell which of {} columns are x, y and z; name each of them once in a header row, or "
-                "give --columns",
-                table.columns());
+                "give {} X,Y,Z with their numbers",
+                table.columns(), option);
   }
-  for (int axis = 0; axis < 3; ++axis) {
-    const std::vector<std::size_t> best = columns_of_axis(table, axis);
-    if (best.size() != 1) {
-      std::string quoted;
-      for (const std::string& name : names) quoted += (quoted.empty() ? "" : ", ") + quote(name);
-      source.fail(table.header_line(),
-                  "cannot tell which of the columns {} is {}; name just one of them so, or for a surface "
-                  "give --columns",
-                  quoted, "xyz"[axis]);
-    }
-    layout[axis] = best[0];
-  }
-  return layout;
+  return layout_by_names(source, table, option);
 }
 
 void take_names(const Source& source, const Table& table, const Layout& layout, const Reading& reading,
@@ -104,7 +135,7 @@ void take_names(const Source& source, const Table& table, const Layout& layout, 
   // A row of units that fits no header.
   for (const Line& title : table.titles()) {
     std::vector<std::string_view> fields;
-    split(title.text, table.separator(), fields);
+    split(title.text, table.dialect().separator, fields);
     if (title.is_comment || table.names().empty() || title.number < table.header_line() ||
         fields.size() != table.columns() || meaning_of(title.text).unknown.empty() ||
         (reading.units.stated() && reading.height_units.stated()))
@@ -132,7 +163,7 @@ class RemarkColumns {
   void read_row(const Table& table, Bathymetry& bathymetry) {
     for (auto& [column, values] : seen_) {
       const std::string_view value = table.field(column);
-      if (means_no_data(value) || Numbers::resembles(value) || !values.insert(value).second) continue;
+      if (means_no_data(value) || table.dialect().real(value) || !values.insert(value).second) continue;
       bathymetry.take_remarks(
           std::array{Line{fmt::format("{}: {}", table.names()[column], value), table.line()}});
     }
@@ -142,80 +173,52 @@ class RemarkColumns {
   std::map<std::size_t, std::set<std::string_view>> seen_;
 };
 
-// A spreadsheet's label for a row that sums up the others.
-bool names_a_summary(std::string_view cell) {
-  if (cell.empty() || cell.front() <= '9') return false;
-  const std::vector<std::string> words = words_of(cell);
-  constexpr auto labels =
-      std::to_array<std::string_view>({"total", "totals", "subtotal", "sum", "mean", "average"});
-  return words.size() == (!words.empty() && words[0] == "grand" ? 2U : 1U) &&
-         std::ranges::count(labels, words.back()) != 0;
-}
-
-// Whether the first point lies far outside the others, as a row of column numbers would.
-bool first_is_astray(const std::vector<Point>& points) {
-  if (points.size() < 4) return false;
-  return std::ranges::any_of(std::array{0, 1, 2}, [&](int axis) {
-    double low = HUGE_VAL;
-    double high = -HUGE_VAL;
-    for (const Point& point : std::span(points).subspan(1)) {
-      low = std::min(low, point[axis]);
-      high = std::max(high, point[axis]);
-    }
-    return std::max(low - points[0][axis], points[0][axis] - high) > (axis == 2 ? 1 : 0) + (high - low) / 2;
-  });
-}
-
 }  // namespace
 
 Coordinates read_coordinates(const Source& source, const Reading& reading, Bathymetry& bathymetry,
-                             std::size_t most_points) {
-  Table table(source, 2, names_an_axis);
-  const Layout layout = find_layout(source, table, reading);
+                             std::size_t most_points, std::string_view columns_option) {
+  Table table(source, reading.answers, {.least_numbers = 3}, names_an_axis);
+  const Layout layout = find_layout(source, table, reading, columns_option);
+  table.use({layout.begin(), layout.end()});
+  if (table.may_start_with_column_numbers())
+    ask_about_lines(source, std::array{table.line()}, table.row().text, "the names of the columns");
   take_names(source, table, layout, reading, bathymetry);
-  Coordinates result{.has_names = !are_placeholders(table.names()),
-                     .y_first = layout[1] < layout[0],
-                     .may_start_with_names = table.may_start_with_column_numbers()};
+  Coordinates result{.has_names = !are_placeholders(table.names()), .y_first = layout[1] < layout[0]};
   RemarkColumns remark_columns(table, layout);
-  const bool all_summaries = names_a_summary(table.field(0));
+  SummaryRows summaries;
   while (table.next_row()) {
-    if (!all_summaries && names_a_summary(table.field(0)))
-      source.fail(table.line(), "{} marks a row that sums up others, and is no point; remove it",
-                  quote(table.field(0)));
     remark_columns.read_row(table, bathymetry);
     if (result.points.size() == most_points)
       source.fail(table.line(), "more points than the limit of {}; crop or thin them", most_points);
     Point point{};
     std::ranges::transform(layout, point.begin(), [&](std::size_t column) { return table.number(column); });
-    if (!(std::abs(point[0]) + std::abs(point[1]) < 1e30)) source.fail(table.line(), "x or y is missing");
+    if (!(std::abs(point[0]) + std::abs(point[1]) < 1e30))
+      source.fail(table.line(), "x or y is missing; mend it, or give --skip-lines {}:{}", source.name,
+                  table.line());
+    summaries.add(table);
     result.points.push_back(point);
     result.lines.push_back(static_cast<std::uint32_t>(table.line()));
   }
   bathymetry.take_remarks(table.titles());
-  if (result.may_start_with_names && first_is_astray(result.points)) {
-    result.points.erase(result.points.begin());
-    result.lines.erase(result.lines.begin());
-  }
+  summaries.check(source, reading.answers);
   for (int axis = 0; axis < 3; ++axis) {
     result.account +=
         fmt::format("{}{} from column {}", axis == 0 ? "" : ", ", "xyz"[axis], layout[axis] + 1);
     if (!table.names().empty()) result.account += ' ' + quote(table.names()[layout[axis]]);
   }
+  result.account += table.account();
   return result;
 }
 
-std::vector<Point> read_receivers(const Source& source, const Mesh& surface, std::string* account) {
+std::vector<Point> read_receivers(const Source& source, const Mesh& surface, std::string* account,
+                                  const Reading& reading) {
   Bathymetry bathymetry(source, {}, Remarks::Kind::receivers);
-  Coordinates rows = read_coordinates(source, {}, bathymetry, max_receivers);
-  // A receiver may lie anywhere, so the other rows cannot settle it.
-  if (rows.may_start_with_names)
-    source.fail(0,
-                "the first row, \"0,1,2\", could be a receiver or the names of the columns; give the file "
-                "the header x,y,z");
+  Coordinates rows = read_coordinates(source, reading, bathymetry, max_receivers, "--receiver-columns");
   const auto missing =
       std::ranges::find_if(rows.points, [](const Point& point) { return !std::isfinite(point[2]); });
   if (missing != rows.points.end()) source.fail(rows.lines[missing - rows.points.begin()], "z is missing");
-  if (!rows.has_names) bathymetry.check_order_like(surface.frame, rows.points, rows.lines.front());
+  if (!rows.has_names && reading.columns.empty())
+    bathymetry.check_order_like(surface.frame, rows.points, rows.lines.front());
   const std::string frame = bathymetry.convert_like(surface.frame, rows.points, rows.lines.front());
   if (account != nullptr)
     *account =

@@ -11,15 +11,15 @@ struct Coordinates {
   std::string account;
   bool has_names = false;
   bool y_first = false;
-  bool may_start_with_names = false;  // The file starts with 0, 1, 2.
 };
 
 // Tells `bathymetry` what the header says of units and signs.
 Coordinates read_coordinates(const Source& source, const Reading& reading, Bathymetry& bathymetry,
-                             std::size_t most_points);
+                             std::size_t most_points, std::string_view columns_option);
 
 // Points at which to find the field, in the surface's metres. Units that their header does not name are the
 // surface's.
-std::vector<Point> read_receivers(const Source& source, const Mesh& surface, std::string* account = nullptr);
+std::vector<Point> read_receivers(const Source& source, const Mesh& surface, std::string* account = nullptr,
+                                  const Reading& reading = {});
 
 }  // namespace bem

@@ -120,7 +120,7 @@ void check_order(const Source& source, Table rows, std::size_t column, const Mes
   std::vector<double> numbers;
   std::size_t line_out_of_order = 0;
   for (double last = -HUGE_VAL; rows.next_row();) {
-    numbers.push_back(parse_number(rows.field(column)).value_or(last));
+    numbers.push_back(rows.dialect().real(rows.field(column)).value_or(last));
     if (numbers.back() < last && line_out_of_order == 0) line_out_of_order = rows.line();
     last = numbers.back();
   }
@@ -165,7 +165,7 @@ void check_labels(const Source& source, Table rows, std::size_t column) {
   bool fraction = false;
   while (rows.next_row()) {
     const std::string_view cell = rows.field(column);
-    const double number = parse_with_comma(cell).value_or(0);
+    const double number = rows.dialect().real(cell).value_or(0);
     fraction = fraction || (std::isfinite(number) && number != std::floor(number)) || parse_complex(cell);
     same = same && cell == first;
   }
@@ -183,7 +183,7 @@ void check_lone_parts(const Source& source, const Table& table, const std::vecto
   const auto lone = [&](Role role) {
     return std::ranges::find_if(loads, [&](const LoadColumns& load) {
       return !load.imaginary && columns[load.real].role == role &&
-             (Numbers::resembles(table.field(load.real)));
+             table.dialect().real(table.field(load.real));
     });
   };
   const auto part = lone(Role::real);

@@ -3,6 +3,7 @@
 #include <Eigen/Geometry>
 #include <algorithm>
 #include <cmath>
+#include <regex>
 
 #include "bem/input/remarks.hpp"
 
@@ -51,16 +52,43 @@ Mesh read_scaled_gmsh(const Source& source, const Reading& reading) {
   return mesh;
 }
 
+// The errors of a table would make no sense of these.
+void refuse_other_formats(const Source& source) {
+  const std::string start(source.bytes.substr(0, 200));
+  const auto starts = [&](const char* pattern) {
+    return std::regex_search(start, std::regex(pattern), std::regex_constants::match_continuous);
+  };
+  if (starts(R"(DS(AA\s|BB|RB))"))
+    source.fail(0, "this is a Surfer grid; convert it with `gdal_translate -of AAIGrid {} grid.asc`",
+                source.name);
+  const auto has = [&](std::string_view text) { return source.bytes.find(text) != std::string_view::npos; };
+  for (const auto& [format, is_it] : {std::pair("STL", starts(R"(\s*solid\b)") && has("endfacet")),
+                                      {"PLY", starts(R"(ply\s+format )")},
+                                      {"ANSYS", starts(R"(\([012] ["23])")},
+                                      {"OBJ", (starts("v ") || has("\nv ")) && has("\nf ")}}) {
+    if (is_it)
+      source.fail(0, "this is a mesh in the {} format; convert it with `meshio convert -o gmsh {} mesh.msh`",
+                  format, source.name);
+  }
+}
+
 Mesh read_any(const Source& source, const Reading& reading) {
   Lines lines(source);
   // A few title lines may come first.
   for (int count = 0; count < 10; ++count) {
     const auto line = lines.next();
     if (!line) break;
-    if (is_esri_header(*line)) return read_esri_grid(source, reading);
-    if (lower_case(trim(*line)) == "$meshformat") return read_scaled_gmsh(source, reading);
+    const bool is_grid = is_esri_header(*line);
+    if (!is_grid && lower_case(trim(*line)) != "$meshformat") continue;
+    refuse_answers(source, reading.answers);
+    return is_grid ? read_esri_grid(source, reading) : read_scaled_gmsh(source, reading);
   }
-  return read_xyz(source, reading);
+  try {
+    return read_xyz(source, reading);
+  } catch (const InputError&) {
+    refuse_other_formats(source);
+    throw;
+  }
 }
 
 }  // namespace

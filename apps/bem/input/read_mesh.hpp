@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "bem/input/names.hpp"
-#include "bem/input/text.hpp"
+#include "bem/input/records.hpp"
 #include "bem/mesh.hpp"
 
 namespace bem {
@@ -19,6 +19,7 @@ struct Reading {
   Vertical vertical = Vertical::unstated;
   std::vector<std::string> columns;  // Those of x, y and z, by name or by number from 1.
   std::vector<double> no_data;       // Markers. NaN says that there are none.
+  Answers answers;
 };
 
 // Some writers round the marker to single precision in one place only.

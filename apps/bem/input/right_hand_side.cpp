@@ -5,13 +5,17 @@
 #include <regex>
 
 #include "bem/input/load_columns.hpp"
+#include "bem/input/summary_rows.hpp"
 
 namespace bem {
 namespace {
 
 using Complex = std::complex<double>;
 
-bool is_value(std::string_view text) { return Numbers::resembles(text) || parse_complex(text); }
+// By as many rows as could sum up the others.
+bool is_a_little_over(std::size_t rows, std::size_t length) { return rows > length && rows <= length + 8; }
+
+bool fits(const Mesh& mesh, std::size_t rows) { return rows == mesh.cells() || rows == mesh.points.size(); }
 
 // Tags and row numbers that have no name would pass for a right-hand side.
 void refuse_row_numbers(const Source& source, const Table& table, const Mesh& mesh, const Columns& columns,
@@ -37,44 +41,20 @@ void refuse_row_numbers(const Source& source, const Table& table, const Mesh& me
 bool holds_a_number(std::string_view cell) {
   static const std::regex number(R"(^[^a-z]*[0-9]|[(=][-+.\[' "]*[0-9]|[0-9][.,][0-9])", std::regex::icase);
   cell = cell.substr(0, 200);
-  return is_value(cell) || std::regex_search(cell.begin(), cell.end(), number);
+  return std::regex_search(cell.begin(), cell.end(), number);
 }
 
 // Remarks and names, under a header. A column with even one number in it is data, however damaged.
 void drop_text_columns(const Table& table, std::vector<LoadColumns>& loads) {
   std::erase_if(loads, [&](const LoadColumns& load) {
-    if (load.imaginary || loads.size() == 1 || means_no_data(table.field(load.real))) return false;
+    if (load.imaginary || loads.size() == 1 || means_no_data(table.field(load.real)) ||
+        table.is_numeric(load.real))
+      return false;
     for (Table rows = table; rows.next_row();) {
       if (holds_a_number(rows.field(load.real))) return false;
     }
     return true;
   });
-}
-
-// Whether the columns may have no names. "Potential, V" may be one name, as the data has no such blank.
-// "f1, f2" are two.
-bool may_lack_names(const Source& source, const Table& table) {
-  const std::vector<std::string>& names = table.names();
-  if (names.size() != 2) return names.empty();
-  const auto stem = [](const std::string& name) {
-    return name.substr(0, name.find_last_not_of("0123456789") + 1);
-  };
-  return stem(names[0]) != stem(names[1]) &&
-         source.bytes.find(names[0] + ", " + names[1]) != std::string_view::npos;
-}
-
-// As the "05" of "31,05" has.
-bool has_leading_zero(std::string_view cell) {
-  return cell.size() > 1 && cell[0] == '0' && cell[1] >= '0' && cell[1] <= '9';
-}
-
-// Decimal commas, groups of thousands and a blank before an imaginary part all look like separators.
-bool may_be_one_number(std::string_view row) {
-  static const std::regex one(R"([-+]?[1-9]\d{0,2}((,\d{3})+(\.\d+)?|(\.\d{3})+,\d+|( \d{3})+([.,]\d+)?)|)"
-                              R"([-+]?[\d.]+(e[-+]?\d+)? +[-+][\d.]+(e[-+]?\d+)?[ij])",
-                              std::regex::icase);
-  row = row.substr(0, row.find_last_not_of(',') + 1);
-  return row.size() < 100 && (Numbers::resembles(row) || std::regex_match(row.begin(), row.end(), one));
 }
 
 void drop_first_row(Columns& columns) {
@@ -99,32 +79,28 @@ Columns mean_of_corners(const Columns& at_points, const Mesh& mesh) {
   return at_cells;
 }
 
-}  // namespace
-
-Columns read_csv(const Source& source, const Mesh& mesh, const std::vector<std::string>& roles) {
-  Table table(source, 1, names_a_column, is_value);
+Columns read_csv(const Source& source, const Mesh& mesh, const std::vector<std::string>& roles,
+                 const Answers& answers) {
+  Table table(source, answers, {.columns = roles.size()}, names_a_column);
   std::vector<LoadColumns> loads = find_loads(source, table, mesh, roles);
   if (roles.empty() && !table.names().empty()) drop_text_columns(table, loads);
   if (loads.empty())
     source.fail(table.header_line(), "no column is a right-hand side; say what each is with --rhs-columns");
-  Columns result{.count = loads.size(),
-                 .account = " from column",
-                 .may_start_with_names = table.may_start_with_column_numbers()};
+  Columns result{.count = loads.size(), .account = " from column"};
+  std::vector<std::size_t> used;
   for (const LoadColumns& load : loads) {
     result.account +=
         fmt::format(" {}{}", load.real + 1, load.imaginary ? fmt::format("+{}i", *load.imaginary + 1) : "");
+    used.push_back(load.real);
+    if (load.imaginary) used.push_back(*load.imaginary);
   }
+  table.use(used);
+  const Table start = table;
   std::vector<Complex> by_rows;
-  bool ambiguous = loads.size() > 1 && roles.empty();
-  bool may_be_cut = may_lack_names(source, table);
-  std::string first_row;
-  const std::size_t first_line = table.line() + 1;
   while (table.next_row()) {
-    ambiguous = ambiguous && may_be_one_number(table.row());
-    may_be_cut = may_be_cut || has_leading_zero(table.field(table.columns() - 1));
-    if (first_row.empty()) first_row = table.row();
     const auto value_in = [&](std::size_t column) {
-      const auto written_complex = parse_complex(table.field(column));
+      const std::string_view cell = table.field(column);
+      const auto written_complex = table.dialect().real(cell) ? std::nullopt : table.dialect().value(cell);
       const Complex value = written_complex ? *written_complex : table.number(column);
       if (!std::isfinite(value.real() + value.imag()))
         source.fail(table.line(), "column {} is empty or not finite", column + 1);
@@ -141,43 +117,53 @@ Columns read_csv(const Source& source, const Mesh& mesh, const std::vector<std::
       source.fail(table.line(), "more values than the limit of {}", max_solution_values);
     }
   }
-  if (ambiguous && may_be_cut) {
-    source.fail(first_line,
-                "{} could be one number or {}; write each with a decimal point and no blanks or groups of "
-                "thousands, or say what each column is with --rhs-columns",
-                quote(first_row), table.columns() == 2 ? "two" : "several");
-  }
   result.values.resize(by_rows.size());
   for (std::size_t index = 0; index < by_rows.size(); ++index) {
     result.values[index % result.count * result.rows + index / result.count] = by_rows[index];
   }
+  // The surface says how many rows there are, so only where it allows fewer could a row be something else.
+  if (table.may_start_with_column_numbers() && fits(mesh, result.rows - 1)) {
+    if (fits(mesh, result.rows))
+      ask_about_lines(source, std::array{start.line()}, start.row().text, "the names of the columns");
+    drop_first_row(result);
+    result.account += fmt::format(", named in line {}", start.line());
+  } else if (is_a_little_over(result.rows, mesh.cells()) ||
+             is_a_little_over(result.rows, mesh.points.size())) {
+    SummaryRows summaries;
+    for (Table rows = start; rows.next_row();) summaries.add(rows);
+    summaries.check(source, answers, [&](std::size_t count) {
+      return !fits(mesh, result.rows) || fits(mesh, result.rows - count);
+    });
+  }
   if (roles.empty()) refuse_row_numbers(source, table, mesh, result, loads.front().real);
+  result.remarks = table.account();
   return result;
 }
 
-Columns read_right_hand_sides(const Source& source, const Mesh& mesh, const std::vector<std::string>& roles) {
+}  // namespace
+
+Columns read_right_hand_sides(const Source& source, const Mesh& mesh, const std::vector<std::string>& roles,
+                              const Answers& answers) {
   const bool is_npy = source.bytes.starts_with("\x93NUMPY");
   if (is_npy && std::ranges::any_of(roles, [](const std::string& role) { return role != "re"; }))
     source.fail(0, "--rhs-columns is for a CSV file; save the array with just the loads, as real or complex");
-  Columns columns = is_npy ? read_npy(source) : read_csv(source, mesh, roles);
-  const auto fits = [&](std::size_t length) {
-    return length == mesh.cells() || length == mesh.points.size();
-  };
-  if (columns.may_start_with_names && !fits(columns.rows) && fits(columns.rows - 1)) drop_first_row(columns);
-  if (!fits(columns.rows)) {
+  if (is_npy) refuse_answers(source, answers);
+  Columns columns = is_npy ? read_npy(source) : read_csv(source, mesh, roles, answers);
+  if (!fits(mesh, columns.rows)) {
     source.fail(0,
                 "wrong length: {} rows, but the surface has {} cells and {} points; give one row for each of "
                 "either{}",
-                columns.rows, mesh.cells(), mesh.points.size(), fits(columns.count) ? " (transpose it)" : "");
+                columns.rows, mesh.cells(), mesh.points.size(),
+                fits(mesh, columns.count) ? " (transpose it)" : "");
   }
   if (columns.count * mesh.cells() > max_solution_values) {
     source.fail(0, "{} right-hand sides of {} cells pass the limit of {} values", columns.count, mesh.cells(),
                 max_solution_values);
   }
   columns.account =
-      fmt::format("{}: {} {} right-hand side{}{}, with a row for each {}", source.name, columns.count,
+      fmt::format("{}: {} {} right-hand side{}{}, with a row for each {}{}", source.name, columns.count,
                   columns.is_complex ? "complex" : "real", columns.count == 1 ? "" : "s", columns.account,
-                  columns.rows == mesh.cells() ? "cell" : "point");
+                  columns.rows == mesh.cells() ? "cell" : "point", columns.remarks);
   if (columns.rows != mesh.cells()) columns = mean_of_corners(columns, mesh);
   const auto bad =
       std::ranges::find_if(columns.values, [](Complex v) { return !std::isfinite(v.real() + v.imag()); });

@@ -4,7 +4,7 @@
 #include <complex>
 #include <vector>
 
-#include "bem/input/text.hpp"
+#include "bem/input/records.hpp"
 #include "bem/mesh.hpp"
 
 namespace bem {
@@ -15,17 +15,15 @@ struct Columns {
   std::size_t count = 0;
   bool is_complex = false;
   std::vector<std::complex<double>> values;
-  std::string account;                // What was read, for the user to check.
-  bool may_start_with_names = false;  // The first row is 0, 1, 2 and so on.
+  std::string account;  // What was read, for the user to check.
+  std::string remarks;  // What was not.
 };
 
 Columns read_npy(const Source& source);
-// `roles` are as for find_loads().
-Columns read_csv(const Source& source, const Mesh& mesh, const std::vector<std::string>& roles);
 
 // Reads either format and gives one row a cell. The file has one row for each cell, or one for each point,
-// in which case a cell takes the mean of its corners.
+// in which case a cell takes the mean of its corners. `roles` are as for find_loads().
 Columns read_right_hand_sides(const Source& source, const Mesh& mesh,
-                              const std::vector<std::string>& roles = {});
+                              const std::vector<std::string>& roles = {}, const Answers& answers = {});
 
 }  // namespace bem

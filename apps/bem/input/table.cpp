@@ -11,7 +11,6 @@
 namespace bem {
 namespace {
 
-constexpr std::size_t most_title_lines = 1000;
 constexpr std::string_view no_break_space = "\xC2\xA0";
 constexpr std::size_t longest_header = 10'000;
 
@@ -20,34 +19,6 @@ bool is_unit_row_field(std::string_view field) {
   const std::vector<std::string> words = words_of(field);
   return words.empty() || field.front() == '(' || field.front() == '[' || words[0] == "pa" ||
          (meaning_of(words[0]).axes.empty() && !meaning_of(field).units.empty());
-}
-
-// The number of fields up to the last one that holds anything.
-std::size_t filled(const std::vector<std::string_view>& fields) {
-  std::size_t count = fields.size();
-  while (count > 0 && fields[count - 1].empty()) --count;
-  return count;
-}
-
-// Blanks win over commas only where commas sit inside every part of a line, as in "1,5 2,5".
-char guess_separator(std::string_view line) {
-  for (const char separator : {';', '|'}) {
-    if (line.find(separator) != std::string_view::npos) return separator;
-  }
-  std::vector<std::string_view> words;
-  split(line, ' ', words);
-  const auto no_comma_between = [](std::string_view a, std::string_view b) {
-    return !a.ends_with(',') && !b.starts_with(',');
-  };
-  if (words.size() > 1 && std::ranges::adjacent_find(words, no_comma_between) == words.end()) return ',';
-  std::vector<std::string_view> cells;
-  split(line, '\t', cells);
-  // Tabs that line columns up come in runs or mixed with spaces, and are only blanks.
-  if (words.size() > 1 && std::ranges::all_of(words, Numbers::resembles)) {
-    return cells.size() == words.size() ? '\t' : ' ';
-  }
-  if (cells.size() > 1) return '\t';
-  return line.find(',') != std::string_view::npos ? ',' : ' ';
 }
 
 // Joins a unit to the name before it, as in "Lat deg Depth (m below MSL)".
@@ -69,54 +40,41 @@ std::vector<std::string> join_brackets(const std::vector<std::string_view>& word
 
 }  // namespace
 
-Table::Table(const Source& source, std::size_t least_numbers, Test is_name, Test is_number)
-    : source_(source), lines_(source), numbers_(source) {
-  require_text(source);
-  Line previous;
-  for (std::size_t titles = 0; titles < most_title_lines; ++titles) {
-    Lines ahead = lines_;
-    const auto line = ahead.next(&titles_);
-    if (!line) break;
-    const bool is_data = starts_data(*line, least_numbers, is_number);
-    // pandas leaves the name of its row labels empty.
-    if (is_data && !(fields_[0].empty() && counts_columns(1))) {
-      columns_ = filled(fields_);
-      std::vector<std::string_view> second;
-      split(ahead.next().value_or(""), separator_, second);
-      const bool counts_rows = least_numbers == 1 && fields_[0] == "1" && !second.empty() && second[0] == "2";
-      has_row_labels_ = counts_rows || (line->starts_with('"') && !line->ends_with('"'));
-      find_header(is_name, is_number);
-      numbered_ = names_.empty() && counts_columns(0);
-      return;
+Table::Table(const Source& source, const Answers& answers, Needs needs, Test is_name)
+    : source_(source),
+      answers_(&answers),
+      shape_(find_shape(source, answers, needs)),
+      records_(source, answers, shape_.dialect, shape_.has_comments) {
+  Records ahead = records_;
+  std::optional<Record> damaged;  // Since the last line of only words.
+  while (ahead.next() && ahead->line < shape_.first_line) {
+    const std::string text = ahead->is_comment ? comment_text(ahead->text) : std::string(ahead->text);
+    if (!text.empty())
+      titles_.push_back({boost::replace_all_copy(text, no_break_space, " "), ahead->line, ahead->is_comment});
+    if (ahead->is_comment) continue;
+    if (may_be_damaged_row(*ahead)) {
+      damaged = *ahead;
+    } else if (ahead->numbers(dialect()) == 0) {
+      damaged.reset();
     }
-    if (filled(fields_) > 0) {
-      previous = {boost::replace_all_copy(std::string(*line), no_break_space, " "), ahead.number()};
-      titles_.push_back(previous);
-    }
-    lines_ = ahead;
   }
-  if (previous.number == 0) source.fail(0, "the file is empty");
-  source.fail(previous.number,
-              "found no row of plain numbers, without units or thousands separators, up to {}",
-              quote(previous.text));
+  if (damaged) ask_about_lines(source, std::array{damaged->line}, damaged->text, "a title");
+  first_ = *ahead;
+  const bool counts_rows =
+      needs.least_numbers == 1 && first_.fields[0] == "1" && ahead.next() && ahead->fields[0] == "2";
+  has_row_labels_ = counts_rows || (first_.text.starts_with('"') && !first_.text.ends_with('"'));
+  find_header(is_name);
+  numbered_ = names_.empty() && first_.counts_columns(0) && !answers.takes(first_.line);
+  check_row();
 }
 
-bool Table::counts_columns(std::size_t first) const {
-  for (std::size_t column = first; column < filled(fields_); ++column) {
-    if (fields_[column] != std::to_string(column - first)) return false;
-  }
-  return true;
-}
-
-bool Table::starts_data(std::string_view line, std::size_t least_numbers, Test is_number) {
-  separator_ = guess_separator(line);
-  split(line, separator_, fields_);
-  const auto numbers = static_cast<std::size_t>(std::ranges::count_if(fields_, is_number));
-  const auto gaps = static_cast<std::size_t>(std::ranges::count_if(fields_, means_no_data));
-  const std::size_t words = fields_.size() - numbers - gaps;
-  // As in `c7,1.5`, which is no title like "Survey 2026" if a header has been seen.
-  const bool is_labelled = !titles_.empty() && (separator_ != ' ' || line.starts_with('"'));
-  return numbers >= least_numbers && (numbers > words || numbers >= 3 || (words == 1 && is_labelled));
+bool Table::may_be_damaged_row(const Record& record) const {
+  // pandas names its row labels "" or "Unnamed: 0".
+  if (!dialect().real(record.fields[0]) && record.counts_columns(1) && record.filled() == columns())
+    return false;
+  const std::size_t numbers = record.numbers(dialect());
+  return is_bare_numbers(record.text) || 2 * numbers > record.filled() ||
+         (numbers != 0 && record.filled() == columns());
 }
 
 // One name for each column, or none. A header need not use the data's separator.
@@ -125,21 +83,22 @@ std::vector<std::string> Table::split_names(const Line& line) const {
       std::regex_replace(line.text.substr(0, longest_header), std::regex("[ \t]{2,}"), "\t");
   std::vector<std::string> labelled;
   const std::string_view text = line.text;
-  for (const auto& [spelling, separator] : {std::pair(text, separator_),
+  for (const auto& [spelling, separator] : {std::pair(text, dialect().separator),
                                             {text, ';'},
                                             {text, '|'},
                                             {text, ','},
                                             {text, '\t'},
                                             {trim(tabbed), '\t'},
                                             {text, ' '}}) {
-    std::vector<std::string_view> fields;
+    Record record;
+    std::vector<std::string_view>& fields = record.fields;
     split(spelling, separator, fields);
-    fields.resize(filled(fields));
+    fields.resize(record.filled());
     std::vector<std::string> names =
         separator == ' ' ? join_brackets(fields) : std::vector<std::string>(fields.begin(), fields.end());
-    if (names.size() >= columns_ && names.size() <= fields_.size()) return names;
+    if (names.size() >= columns() && names.size() <= shape_.numeric.size()) return names;
     // R gives its row labels no name.
-    if (labelled.empty() && names.size() + 1 == columns_ && !line.is_comment && has_row_labels_) {
+    if (labelled.empty() && names.size() + 1 == columns() && !line.is_comment && has_row_labels_) {
       names.insert(names.begin(), "");
       labelled = names;
     }
@@ -148,10 +107,7 @@ std::vector<std::string> Table::split_names(const Line& line) const {
 }
 
 // The header is the last line that fits, with the row of units below it if there is one.
-void Table::find_header(Test is_name, Test is_number) {
-  const auto damaged = [&](const Line& line) {
-    source_.fail(line.number, "{} is neither a header nor a row of plain numbers", quote(line.text));
-  };
+void Table::find_header(Test is_name) {
   std::vector<std::string> units;
   std::size_t units_at = 0;
   bool adjacent = true;  // Only comments lie between this line and the data.
@@ -161,19 +117,13 @@ void Table::find_header(Test is_name, Test is_number) {
     const auto count = [&](const auto& test) {
       return static_cast<std::size_t>(std::ranges::count_if(names, test));
     };
-    const std::size_t numbers = count(is_number);
+    const std::size_t numbers =
+        count([&](const std::string& name) { return dialect().value(name).has_value(); });
     const bool known = count([&](const std::string& name) { return !name.empty() && is_name(name); }) != 0;
-    const bool by_blanks = line.text.find_first_of(",;|\t") == std::string::npos && separator_ != ' ';
+    const bool by_blanks =
+        line.text.find_first_of(",;|\t") == std::string::npos && dialect().separator != ' ';
     const bool is_header = !names.empty() && (known || (adjacent && !line.is_comment && !by_blanks) ||
-                                              (adjacent && columns_ == 1));
-    if (!line.is_comment && adjacent) {
-      // A damaged first row must not pass for a header or a title.
-      std::vector<std::string_view> words;
-      split(line.text, guess_separator(line.text), words);
-      if (numbers != 0 && !names[0].empty() && (!known || is_number(names[0])) && columns_ > 1 && !by_blanks)
-        damaged(line);
-      if (std::ranges::all_of(words, is_number)) damaged(line);
-    }
+                                              (adjacent && columns() == 1));
     adjacent = adjacent && line.is_comment;
     if (!is_header || (line.is_comment && numbers != 0)) continue;
     const bool are_units =
@@ -187,7 +137,7 @@ void Table::find_header(Test is_name, Test is_number) {
     names_ = names;
     for (std::size_t i = 0; i < std::min(units.size(), names.size()); ++i)
       names_[i] += units[i].empty() ? "" : ' ' + units[i];
-    columns_ = names.size();
+    shape_.columns = names.size();
     header_line_ = line.number;
     if (!units.empty()) titles_.erase(titles_.begin() + static_cast<std::ptrdiff_t>(units_at));
     titles_.erase(titles_.begin() + static_cast<std::ptrdiff_t>(at));
@@ -195,25 +145,64 @@ void Table::find_header(Test is_name, Test is_number) {
   }
 }
 
-bool Table::next_row() {
-  // The comments above the first row are known already.
-  while (const auto text = lines_.next(std::exchange(started_, true) ? &titles_ : nullptr)) {
-    split(*text, separator_, fields_);
-    const std::size_t count = filled(fields_);
-    if (count == 0) continue;
-    if (count > columns_ || fields_.size() < columns_) {
-      source_.fail(line(), "{} has {} fields, but the table has {} columns", quote(*text), count, columns_);
-    }
-    row_ = trim(*text);
-    return true;
+bool Table::has_used_numbers(const Record& record) const {
+  const auto is_number = [&](std::size_t column) {
+    return dialect().value(record.fields[column]).has_value();
+  };
+  const auto is_cell = [&](std::size_t column) {
+    return is_number(column) || means_no_data(record.fields[column]);
+  };
+  return record.filled() <= columns() && record.fields.size() >= columns() &&
+         std::ranges::all_of(used_, is_cell) && std::ranges::any_of(used_, is_number);
+}
+
+void Table::check_row() const {
+  if (row().filled() > columns() || row().fields.size() < columns()) {
+    source_.fail(line(),
+                 "{} has {} fields, but the table has {} columns; mend it, or give --skip-lines {}:{}",
+                 quote(row().text), row().filled(), columns(), source_.name, line());
   }
-  numbers_.finish();
+  if (row().has_open_quote && !answers_->takes(line())) {
+    source_.fail(line(),
+                 "a quote in {} is not closed before the next row; close it, or give --take-lines {}:{}",
+                 quote(row().text), source_.name, line());
+  }
+}
+
+bool Table::next_row() {
+  started_ = true;
+  while (records_.next()) {
+    if (!row().is_comment) {
+      if (line() < shape_.first_line) continue;
+      check_row();
+      return true;
+    }
+    if (line() > header_line_ && has_used_numbers(row())) {
+      if (doubtful_lines_.empty()) first_doubtful_ = row().text;
+      doubtful_lines_.push_back(line());
+    }
+    // The comments above the first row are known already.
+    if (line() > shape_.first_line) titles_.push_back({comment_text(row().text), line(), true});
+  }
+  if (!doubtful_lines_.empty()) ask_about_lines(source_, doubtful_lines_, first_doubtful_, "a comment");
   return false;
 }
 
-double Table::number(std::size_t column) {
-  if (means_no_data(fields_[column])) return std::numeric_limits<double>::quiet_NaN();
-  return numbers_.parse(fields_[column], line());
+double Table::number(std::size_t column) const {
+  if (means_no_data(field(column))) return std::numeric_limits<double>::quiet_NaN();
+  const auto value = dialect().real(field(column));
+  if (!value) {
+    source_.fail(line(), "{} is not a plain number with a decimal {}; mend it, or give --skip-lines {}:{}",
+                 quote(field(column)), dialect().decimal == '.' ? "point" : "comma", source_.name, line());
+  }
+  return *value;
+}
+
+std::string Table::account() const {
+  std::vector<std::size_t> lines;
+  lines.reserve(titles_.size());
+  for (const Line& title : titles_) lines.push_back(title.number);
+  return lines.empty() ? "" : "\n  lines taken for titles or comments: " + list_lines(lines);
 }
 
 }  // namespace bem

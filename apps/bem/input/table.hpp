@@ -2,11 +2,7 @@
 // blanks, under any number of title lines, a row of column names and a row of their units.
 #pragma once
 
-#include <string>
-#include <string_view>
-#include <vector>
-
-#include "bem/input/text.hpp"
+#include "bem/input/shape.hpp"
 
 namespace bem {
 
@@ -14,49 +10,58 @@ class Table {
  public:
   using Test = bool (*)(std::string_view);
 
-  // The data starts at the first line that is mostly numbers and has `least_numbers` of them. A row of names
-  // is one that has a name for each column. A comment counts only if `is_name` accepts one of them.
-  Table(const Source& source, std::size_t least_numbers, Test is_name, Test is_number = Numbers::resembles);
+  // A row of names is one that has a name for each column. A comment counts only if `is_name` accepts one of
+  // them. `answers` must outlive this.
+  Table(const Source& source, const Answers& answers, Needs needs, Test is_name);
 
-  [[nodiscard]] char separator() const { return separator_; }
-  [[nodiscard]] std::size_t columns() const { return columns_; }
+  [[nodiscard]] const Dialect& dialect() const { return shape_.dialect; }
+  [[nodiscard]] std::size_t columns() const { return shape_.columns; }
+  [[nodiscard]] bool is_numeric(std::size_t column) const { return shape_.numeric[column]; }
   // One name a column, with its unit, or none if the table has no header. Row labels have an empty name.
   [[nodiscard]] const std::vector<std::string>& names() const { return names_; }
   [[nodiscard]] std::size_t header_line() const { return header_line_; }
   // The other lines above the data, and the comments so far. The caller must make sure that they do not
   // matter.
   [[nodiscard]] const std::vector<Line>& titles() const { return titles_; }
-  // Whether the first row is 0, 1, 2 and so on, which is how pandas names columns that have no names.
+  // Whether the first row is 0, 1, 2 and so on, and so may be the names that pandas gives.
   [[nodiscard]] bool may_start_with_column_numbers() const { return numbered_; }
+  // Which lines were not rows, once all have been read. Empty if only the header was not.
+  [[nodiscard]] std::string account() const;
+
+  // From now on a comment with numbers in these columns is a question for the user.
+  void use(std::vector<std::size_t> columns) { used_ = std::move(columns); }
+  [[nodiscard]] const std::vector<std::size_t>& used() const { return used_; }
 
   // Moves to the next row, which is the first row on the first call.
   bool next_row();
-  [[nodiscard]] std::size_t line() const { return lines_.number(); }
-  [[nodiscard]] std::string_view row() const { return row_; }
   // Before that call, these are the first row's.
-  [[nodiscard]] std::string_view field(std::size_t column) const { return fields_[column]; }
+  [[nodiscard]] std::size_t line() const { return row().line; }
+  [[nodiscard]] const Record& row() const { return started_ ? *records_ : first_; }
+  [[nodiscard]] std::string_view field(std::size_t column) const { return row().fields[column]; }
   // NaN for a cell that is empty or says that it has no data.
-  double number(std::size_t column);
+  [[nodiscard]] double number(std::size_t column) const;
 
  private:
-  bool starts_data(std::string_view line, std::size_t least_numbers, Test is_number);
-  [[nodiscard]] bool counts_columns(std::size_t first) const;
+  [[nodiscard]] bool may_be_damaged_row(const Record& record) const;
+  [[nodiscard]] bool has_used_numbers(const Record& record) const;
   [[nodiscard]] std::vector<std::string> split_names(const Line& line) const;
-  void find_header(Test is_name, Test is_number);
+  void find_header(Test is_name);
+  void check_row() const;
 
   Source source_;
-  Lines lines_;
-  Numbers numbers_;
-  char separator_ = ' ';
-  std::size_t columns_ = 0;
+  const Answers* answers_;
+  Shape shape_;
+  Records records_;
+  Record first_;
   std::size_t header_line_ = 0;
   bool started_ = false;
   bool numbered_ = false;
   bool has_row_labels_ = false;
   std::vector<std::string> names_;
   std::vector<Line> titles_;
-  std::string_view row_;
-  std::vector<std::string_view> fields_;
+  std::vector<std::size_t> used_;
+  std::vector<std::size_t> doubtful_lines_;
+  std::string_view first_doubtful_;
 };
 
 }  // namespace bem

@@ -12,13 +12,6 @@ constexpr std::string_view unicode_minus = "\xE2\x88\x92";
 
 bool is_blank(char c) { return c == ' ' || c == '\t' || c == '\x1A'; }
 
-// A spreadsheet's error, such as #N/A or #DIV/0!, starts a row of data and not a comment.
-bool is_comment(std::string_view line) {
-  const std::string_view word = line.substr(0, line.find_first_of(" \t,;|"));
-  const bool is_error = word == "#N/A" || (word.size() > 2 && (word.back() == '!' || word.back() == '?'));
-  return line.front() == '%' || (line.front() == '#' && !is_error);
-}
-
 std::optional<double> parse_plain(std::string_view text) {
   double value = 0;
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
@@ -39,21 +32,36 @@ Lines::Lines(const Source& source) : rest_(source.bytes) {
   if (rest_.starts_with("\xEF\xBB\xBF")) rest_.remove_prefix(3);
 }
 
+// A spreadsheet's error, such as #N/A or #DIV/0!, starts a row of data and not a comment.
+bool is_comment(std::string_view line) {
+  line = trim(line);
+  const std::string_view word = line.substr(0, line.find_first_of(" \t,;|"));
+  const bool is_error = word == "#N/A" || (word.size() > 2 && (word.back() == '!' || word.back() == '?'));
+  return line.front() == '%' || (line.front() == '#' && !is_error);
+}
+
+std::string comment_text(std::string_view line) {
+  line = trim(line);
+  return std::string(line.substr(std::min(line.find_first_not_of("#% "), line.size())));
+}
+
 std::optional<std::string_view> Lines::next(std::vector<Line>* comments) {
+  while (const auto line = next_of_any_kind()) {
+    if (!is_comment(*line)) return line;
+    if (comments != nullptr && !comment_text(*line).empty())
+      comments->push_back({comment_text(*line), number_, true});
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string_view> Lines::next_of_any_kind() {
   while (!rest_.empty()) {
     const auto* const end = std::ranges::find_if(rest_, [](char c) { return c == '\n' || c == '\r'; });
     std::string_view line(rest_.begin(), end);
     rest_.remove_prefix(line.size());
     rest_.remove_prefix(rest_.starts_with("\r\n") ? 2 : std::min<std::size_t>(1, rest_.size()));
     ++number_;
-    const std::string_view content = trim(line);
-    if (content.empty()) continue;
-    if (is_comment(content)) {
-      const std::string_view text =
-          content.substr(std::min(content.find_first_not_of("#% "), content.size()));
-      if (comments != nullptr && !text.empty()) comments->push_back({std::string(text), number_, true});
-      continue;
-    }
+    if (trim(line).empty()) continue;
     // Tabs stay, because each one ends a field.
     while (line.back() != '\t' && is_blank(line.back())) line.remove_suffix(1);
     return line;
@@ -70,7 +78,10 @@ std::optional<std::string_view> Lines::take(std::size_t count) {
 
 void require_text(const Source& source) {
   if (source.bytes.substr(0, 4096).find('\0') != std::string_view::npos) {
-    source.fail(0, "this is UTF-16, compressed or binary data; save it as plain UTF-8 or ASCII text");
+    source.fail(
+        0,
+        "this is UTF-16, compressed or binary data; save text as plain UTF-8 or ASCII, convert a mesh with "
+        "`meshio convert -o gmsh`, and a raster with `gdal_translate -of AAIGrid`");
   }
 }
 
@@ -91,24 +102,30 @@ std::string quote(std::string_view text, std::size_t longest) {
   return '"' + shown + (text.size() > longest ? "...\"" : "\"");
 }
 
-void split(std::string_view line, char separator, std::vector<std::string_view>& fields) {
+bool split(std::string_view line, char separator, std::vector<std::string_view>& fields) {
   fields.clear();
   const bool by_blanks = separator == ' ';
   std::size_t start = 0;
   bool quoted = false;
+  bool has_quotes = false;  // Only a field that starts with one has, so that 6" is no quote.
   for (std::size_t at = 0; at <= line.size(); ++at) {
     if (at < line.size()) {
-      if (line[at] == '"') quoted = !quoted;
+      if (line[at] == '"') {
+        has_quotes = has_quotes || trim(line.substr(start, at - start)).empty();
+        quoted = has_quotes && !quoted;
+      }
       if (quoted || !(by_blanks ? is_blank(line[at]) : line[at] == separator)) continue;
     }
     std::string_view field = trim(line.substr(start, at - start));
     start = at + 1;
+    has_quotes = false;
     if (by_blanks && field.empty()) continue;
     if (field.size() >= 2 && field.front() == '"' && field.back() == '"') {
       field = trim(field.substr(1, field.size() - 2));
     }
     fields.push_back(field);
   }
+  return !quoted;
 }
 
 bool means_no_data(std::string_view field) {

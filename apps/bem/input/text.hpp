@@ -43,6 +43,8 @@ class Lines {
   // The next line that is neither blank nor a comment, without its trailing blanks. The comments before it
   // are appended to `comments`, without their marks.
   std::optional<std::string_view> next(std::vector<Line>* comments = nullptr);
+  // The same, but a comment is a line like any other.
+  std::optional<std::string_view> next_of_any_kind();
   // The next `count` bytes as they are, or nothing if the file is shorter.
   std::optional<std::string_view> take(std::size_t count);
   // The number of the line that next() returned last.
@@ -53,6 +55,11 @@ class Lines {
   std::size_t number_ = 0;
 };
 
+// Requires: the line is not blank.
+bool is_comment(std::string_view line);
+// Without its marks.
+std::string comment_text(std::string_view line);
+
 // Refuses UTF-16, archives and other files that are not 8-bit text.
 void require_text(const Source& source);
 
@@ -62,7 +69,8 @@ std::string lower_case(std::string_view text);
 std::string quote(std::string_view text, std::size_t longest = 40);
 
 // Splits at `separator`, or at runs of blanks if that is a space. Fields lose their blanks and double quotes.
-void split(std::string_view line, char separator, std::vector<std::string_view>& fields);
+// Returns false if the line ends inside quotes.
+bool split(std::string_view line, char separator, std::vector<std::string_view>& fields);
 
 // Whether a field is empty or a word such as NA or null.
 bool means_no_data(std::string_view field);
@@ -74,7 +82,7 @@ std::optional<double> parse_with_comma(std::string_view text);
 // Python's "(1+2j)" and MATLAB's "1+2i".
 std::optional<std::complex<double>> parse_complex(std::string_view text);
 
-// Reads the numbers of one file, which may use decimal points or decimal commas but not both.
+// Reads the numbers of a grid, which may use decimal points or decimal commas but not both.
 class Numbers {
  public:
   explicit Numbers(const Source& source) : source_(source) {}

@@ -27,7 +27,7 @@ void refuse_duplicates(const Source& source, const std::vector<Site>& sites,
 
 Mesh read_xyz(const Source& source, const Reading& reading) {
   Bathymetry bathymetry(source, reading);
-  Coordinates rows = read_coordinates(source, reading, bathymetry, max_points / 2);
+  Coordinates rows = read_coordinates(source, reading, bathymetry, max_points / 2, "--columns");
   Mesh mesh{.points = std::move(rows.points), .account = {"soundings", rows.account}};
   bathymetry.unwrap(mesh.points);
   const std::vector<Site> sites = snap_to_lattice(mesh.points);

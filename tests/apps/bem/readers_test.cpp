@@ -45,6 +45,15 @@ Values sides(const std::string& text) {
   return read_right_hand_sides({"in", text}, read_gmsh({"", gmsh2})).values;
 }
 
+// Rows such as "1,2" could be one number, so this says that their commas separate.
+Answers commas_if_any(const std::string& text) {
+  return {.dialect = {text.find(',', text.rfind('\n', text.size() - 2)) != std::string::npos ? ',' : '\0'}};
+}
+
+Values listed(const std::string& text) {
+  return read_right_hand_sides({"in", text}, read_gmsh({"", gmsh2}), {}, commas_if_any(text)).values;
+}
+
 template <class Read>
 std::string refusal(Read read, const std::string& text) {
   try {
@@ -122,23 +131,24 @@ TEST(Readers, AColumnIsNotChosenBesideAnotherThatMayBeItsAxis) {
                                    "Beam Easting,y,z,X", "x,y,value,band"})
     EXPECT_THAT(refusal(header + rows), HasSubstr("cannot tell which of the columns")) << header;
   const Triangles plain = triangles("0 0 -5\n100 0 -6\n0 100 -7\n");
-  for (const std::string header : {"x,y,z,depth_error", "x,y,z,Depth StdDev", "x,y,z,x_uncertainty",
-                                   "x,y,band_data,band", "x,y,Band 1,count"})
+  for (const std::string header : {"x,y,band_data,band", "x,y,Band 1,count"})
     EXPECT_EQ(triangles(header + rows), plain) << header;
   EXPECT_EQ(triangles("x,y,z,Depth Sensor\n0,0,-5,EM\n100,0,-6,EM\n0,100,-7,EM\n"), plain);
-  EXPECT_EQ(triangles("x,y,band\n0,0,-5\n100,0,-6\n0,100,-7\n"), plain);
 }
 
-TEST(Readers, AColumnOfAnotherQuantityIsNoRivalOfAnAxis) {
+TEST(Readers, NoWordSettlesWhichOfTwoColumnsIsAnAxis) {
   const Triangles plain = triangles("0 0 -5\n100 0 -6\n0 100 -7\n");
   for (const std::string name :
-       {"Sounding ID", "sounding_time", "Seabed Type", "depth_min", "Max Depth (m)", "normal_x", "n_hits",
-        "dZ", "Number of soundings", "Tide Height (m)", "Seafloor Temp", "Depth Confidence", "East Velocity",
-        "Standard deviation of depth", "Depth Uncertainty (95% CI)", "depth_source"}) {
-    EXPECT_EQ(triangles("x,y,depth," + name + "\n0,0,-5,1\n100,0,-6,2\n0,100,-7,3\n"), plain) << name;
+       {"Sounding ID", "sounding_time", "Seabed Type", "depth_min", "Max Depth (m)",
+        "Depth after tide correction", "dZ", "Number of soundings", "Tide Height (m)", "Seafloor Temp",
+        "Depth Confidence", "Standard deviation of depth", "Depth Uncertainty (95% CI)", "depth_source"}) {
+    const std::string file = "x,y,depth," + name + "\n0,0,-5,1\n100,0,-6,2\n0,100,-7,3\n";
+    EXPECT_THAT(refusal(file), HasSubstr("for \"depth\" give --columns 1,2,3, or for \"" + name +
+                                         "\" give --columns 1,2,4"));
+    EXPECT_EQ(triangles(file, {.columns = {"1", "2", "3"}}), plain) << name;
   }
   EXPECT_EQ(triangles("x,y,z,Depth Sensor\n0,0,-5,\n100,0,-6,EM2040\n0,100,-7,EM2040\n"), plain);
-  EXPECT_EQ(triangles(",x,y,band\n0,0,0,-5\n1,100,0,-6\n2,0,100,-7\n"), plain);
+  EXPECT_EQ(triangles(",x,y,band1\n0,0,0,-5\n1,100,0,-6\n2,0,100,-7\n"), plain);
 }
 
 TEST(Readers, ARivalIsNotDroppedForOneWordOrOneCell) {
@@ -155,11 +165,82 @@ TEST(Readers, ARivalIsNotDroppedForOneWordOrOneCell) {
   }
 }
 
-TEST(Readers, ARowOfTotalsIsNoPoint) {
-  const std::string rows = "id,x,y,z\n1,0,0,-5\n2,100,0,-6\n3,0,100,-7\n";
-  for (const std::string label : {"Total", "SUM:", "Grand Total", "mean"})
-    EXPECT_THAT(refusal(rows + label + ",100,100,-18\n"), HasSubstr("line 5: \"" + label + '"')) << label;
-  EXPECT_EQ(triangles("kind,x,y,z\nmean,0,0,-5\nmean,100,0,-6\nmean,0,100,-7\n"), triangles(rows));
+TEST(Readers, ARowThatSumsUpOthersIsAQuestionUnderAnyLabel) {
+  const std::string head = "Station,x,y,z\n";
+  const std::string rows = "a,0,0,-5\nb,100,0,-6\nc,0,100,-7\nd,130,150,-9\n";
+  for (const std::string row :
+       {"Gesamt,230,250,-27", "Avg,57.5,62.5,-6.75", "q,58,62.5,-6.8", "Max,130,150,-5", "lo,0,0,-9",
+        "mid,50,50,-6.5", "sd,67.5,75.0,1.7", "n,4,4,4", ",230,250,-27", "mix,4,62.5,-27"}) {
+    const std::string below = fmt::format("{}{}{}\n", head, rows, row);
+    EXPECT_THAT(refusal(below), HasSubstr("give --take-lines in:6 or --skip-lines in:6")) << row;
+    EXPECT_THAT(refusal(fmt::format("{}{}\n{}", head, row, rows)), HasSubstr("--skip-lines in:2")) << row;
+    EXPECT_EQ(triangles(below, {.answers = {.skipped = {{6, 6}}}}), triangles(head + rows));
+  }
+  const std::string averaged = head + rows + "Avg,57.5,62.5,-6.75\n";
+  EXPECT_EQ(read_mesh({"in", averaged}, {.answers = {.taken = {{6, 6}}}}).points.size(), 5);
+  EXPECT_THAT(refusal(averaged + "Min,0,0,-9\nMax,130,150,-5\n"), HasSubstr("--skip-lines in:6-8"));
+  EXPECT_THAT(refusal(head + rows + "Leg 1,230,250,-27\ne,300,0,-4\nf,300,90,-3\nLeg 2,600,90,-7\n"),
+              HasSubstr("--skip-lines in:6,9"));
+  EXPECT_THAT(refusal("0 0 -5\n100 0 -6\n0 100 -7\n100 100 -18\n"), HasSubstr("their sum"));
+  EXPECT_THAT(refusal("id,x,y,z\n1,0,0,-5\n2,100,0,-6\n3,0,100,-7\nWeighted,31,35,-6.1\n"),
+              HasSubstr("not numbered"));
+  EXPECT_THAT(refusal(sides, "name;p\na;1.5\nb;2\nAll;3.5\nAvg;1.75\n"), HasSubstr("--skip-lines in:4-5"));
+}
+
+TEST(Readers, RegularPointsAndEvenLoadsAreNoSummaries) {
+  for (const char* text :
+       {"n,x,y,z\nA,100,0,-3\nB,200,0,-3\nC,300,0,-3\n", "n,x,y,z\nA,0,0,0\nB,10,0,0\nC,20,0,0\nD,30,0,0\n"})
+    EXPECT_NO_THROW(read_receivers({"in", text}, read_mesh({"", xyz}, {}))) << text;
+  EXPECT_EQ(sides("1\n1\n1\n1\n"), (Values{1, 1}));
+  EXPECT_EQ(sides("0\n3\n6\n9\n"), (Values{3, 5}));
+  for (const char* file : {"0 0 -5\n100 0 -5\n0 100 -5\n100 100 -5\n",
+                           "id,x,y,z\nS1,0,0,-5\nS2,100,0,-5\nS3,0,100,-5\nS4,100,100,-5\n",
+                           "kind,x,y,z\nmean,0,0,-5\nmean,100,0,-5\nmean,0,100,-5\nmean,100,100,-5\n"})
+    EXPECT_EQ(triangles(file).size(), 2) << file;
+}
+
+TEST(Readers, ACommentThatCouldBeARowIsAQuestion) {
+  const Triangles plain = triangles("0 0 -5\n100 0 -6\n0 100 -7\n");
+  for (const std::string separator : {",", ";", "\t", " "}) {
+    const auto saved = [&](const std::string& text) { return replace_all_copy(text, ",", separator); };
+    const std::string file = saved("Name,x,y,z\n#1,0,0,-5\nb,100,0,-6\n%3,0,100,-7\n");
+    EXPECT_THAT(refusal(file), HasSubstr("or a comment; give --take-lines in:2,4 or --skip-lines in:2,4"));
+    EXPECT_EQ(triangles(file, {.answers = {.taken = {{2, 2}, {4, 4}}}}), plain);
+    EXPECT_EQ(triangles(saved("Name,x,y,z\n#1,0,0,-5\n#2,100,0,-6\n#3,0,100,-7\n")), plain);
+  }
+  EXPECT_THAT(read_mesh({"in", "Bay\n# 5 5 5\n" + xyz + "# end"}, {}).account,
+              testing::Contains(HasSubstr("lines taken for titles or comments: 1-2,9")));
+}
+
+TEST(Readers, OtherColumnsMayHoldAnything) {
+  const Triangles plain = triangles("0 0 -5\n100 0 -6\n0 100 -7\n");
+  for (const std::string note : {"\"start; calm\"", "start; calm", "a\tb", "a|b", "\"two\nlines, 3\"",
+                                 "6\" pipe", "", "?", "\"a \"\"b\"\", c\""})
+    EXPECT_EQ(triangles("x,y,z,note\n0,0,-5," + note + "\n100,0,-6,ok\n0,100,-7,ok\n"), plain) << note;
+  EXPECT_EQ(triangles("name\tx\ty\tz\nSt 1\t0\t0\t-5\nSt 2\t100\t0\t-6\nSt 3\t0\t100\t-7\n"), plain);
+  EXPECT_EQ(triangles("0\t\t0\t\t-5\n100\t\t0\t\t-6\n0\t\t100\t\t-7\n"), plain);
+  EXPECT_EQ(triangles("0;0;-5;;\n100;0;-6;1;\n0;100;-7;;2\n", {.columns = {"1", "2", "3"}}), plain);
+  EXPECT_THAT(refusal("x,y,z,note\n0,0,-5,calm\n100,0,-6,\"\n0,100,-7,\"\n"), HasSubstr("line 3: a quote"));
+}
+
+TEST(Readers, TheWholeFileDecidesTheDecimalMark) {
+  std::string rows;
+  for (int row = 0; row < 30'000; ++row) rows += fmt::format("{};{};-5\n", row % 200 * 10, row / 200 * 10);
+  EXPECT_THAT(refusal(rows + "7;7;-1,500\n"), HasSubstr("line 30001: \"7;7;-1,500\" has 2 readings"));
+  EXPECT_EQ(read_mesh({"in", rows + "7;7;-1,5\n"}, {}).points.back()[2], -1.5);
+  for (const char* file : {"0;0;-1.5\n1,000;0;-1\n0;2,000;-1\n", "0;0;-1,5\n1.000;0;-1\n0;2.000;-1\n",
+                           "0;0;-1,5\n1 000;0;-1\n0;2 000;-1\n"})
+    EXPECT_EQ(triangles(file), triangles("0 0 -1.5\n1000 0 -1\n0 2000 -1\n")) << file;
+}
+
+TEST(Readers, AnotherFormatIsNamedWithItsConverter) {
+  for (const char* file :
+       {"solid s\nfacet normal 0 0 1\nouter loop\nvertex 0 0 0\nvertex 1 0 0\nvertex 0 1 "
+        "0\nendloop\nendfacet\n",
+        "v 0 0 0\nv 1 0 0\nv 0 1 0\nf 1 2 3\n",
+        "ply\nformat ascii 1.0\nend_header\n0 0 0\n1 0 0\n0 1 0\n3 0 1 2\n", "(1 \"meshio\")\n(2 3)\n"})
+    EXPECT_THAT(refusal(file), HasSubstr("meshio convert -o gmsh in ")) << file;
+  EXPECT_THAT(refusal("DSAA\n2 2\n0 1\n0 1\n1 4\n1 2\n3 4\n"), HasSubstr("Surfer grid"));
 }
 
 TEST(Readers, DegreesAreNeverTakenForMetres) {
@@ -183,9 +264,11 @@ TEST(Readers, DoubtfulFilesAreRefusedByCauseAndLine) {
       {xyz + "1000 0 -9\n", "line 7: duplicate point: line 5"},
       {xyz + "5 5\n", "line 7: \"5 5\" has 2 fields"},
       {xyz + "5 5 deep\n", "line 7: \"deep\" is not a plain number"},
-      {"0 1O00 x\n" + xyz, "line 1: \"0 1O00 x\" is neither"},
-      {"0;0;1\n1,000;0;1\n0;2,000;1\n", "line 2: the comma in \"1,000\" could mark"},
-      {"0;0;1.5\n1,000;0;1\n0;2,000;1\n", "line 2: numbers have a comma"},
+      {"0 1O00 x\n" + xyz, "line 1: \"0 1O00 x\" could be a row of data or a title"},
+      {"0;0;1\n1,000;0;1\n0;2,000;1\n",
+       "for [1000; 0; 1] give --decimal in:point, or for [1; 0; 1] give --decimal in:comma"},
+      {"0;0;1.5\n1,25;0;1\n0;2.5;1\n", "line 2: \"1,25\" is not a plain number with a decimal point"},
+      {"0,1,2\n0,0,-5\n100,0,-6\n0,100,-7\n", "or the names of the columns; give --take-lines in:1"},
       {"0 0 1\n1000 0 1\n2000 0 1\n", "no triangles"},
       {"", "the file is empty"},
       {xyz + "#VALUE! 5 5\n", "line 7: \"#VALUE!\" is not a plain number"},
@@ -247,7 +330,7 @@ TEST(Readers, AHeaderIsFoundInEveryLayout) {
       EXPECT_TRUE(is_the_bay(soundings(header, separator, {1, 1, 1}, {1, 0, 2})));
     }
   }
-  for (const char* header : {"V1,V2,V3", "X1,X2,X3", "field_1,field_2,field_3", "0,1,2"})
+  for (const char* header : {"V1,V2,V3", "X1,X2,X3", "field_1,field_2,field_3"})
     EXPECT_TRUE(is_the_bay(soundings(header, ",")));
   EXPECT_EQ(triangles("\"y\" \"x\" \"z\"\n\"1\" 0 0 -5\n\"2\" 0 100 -6\n\"3\" 100 0 -7\n"),
             triangles("0 0 -5\n100 0 -6\n0 100 -7\n"));
@@ -458,15 +541,21 @@ TEST(Readers, ReceiversKeepTheirOwnSignAndUnit) {
   for (const std::string remark :
        {"z positive up", "Hydrophones, in metres", "Heights of the hydrophones", "nodata 7"})
     EXPECT_THAT(refusal(read, "# " + remark + "\nx,y,z\n5,6,7\n"), HasSubstr('"' + remark + '"'));
-  EXPECT_THAT(refusal(read, "0,1,2\n500,600,7\n501,600,7\n502,600,7\n"), HasSubstr("could be a receiver"));
+  EXPECT_THAT(refusal(read, "0,1,2\n500,600,7\n501,600,7\n502,600,7\n"),
+              HasSubstr("or the names of the columns"));
   EXPECT_EQ(read("x,y,z\n0,1,2\n500,600,7\n501,600,7\n502,600,7\n").size(), 4);
 }
 
 TEST(Readers, AHeightFarFromAllOthersIsNoPit) {
   const Triangles holed = triangles(replace_first_copy(xyz, "-7", "NaN"));
   for (const std::string& clean : {xyz, grid}) {
-    for (const char* marker : {"-9999.9", "-999.25", "-99", "999.999", "1.70141e38", "-88888", "null"})
+    for (const char* marker : {"-9999", "1.70141e38", "-88888", "null"})
       EXPECT_EQ(triangles(replace_first_copy(clean, "-7", marker)), holed) << marker;
+    for (const char* marker : {"-9999.9", "-999.25", "-99", "999.999"}) {
+      const std::string marked = replace_first_copy(clean, "-7", marker);
+      EXPECT_THAT(refusal(marked), HasSubstr(std::string("give --no-data ") + marker));
+      EXPECT_EQ(triangles(marked, {.no_data = {*parse_number(marker)}}), holed) << marker;
+    }
     const std::string pit = replace_first_copy(clean, "-7", "-7777");
     EXPECT_THAT(refusal(pit), HasSubstr("give --no-data -7777"));
     EXPECT_EQ(triangles(pit, {.no_data = {-7777}}), holed);
@@ -489,7 +578,7 @@ TEST(Readers, NamingOneMarkerLosesNoOther) {
   EXPECT_EQ(triangles("NODATA_value -9999\n" + with(grid, "-9999", "-7777"), {.no_data = {NAN}}),
             triangles(with(grid, "NaN", "-7777"), {.no_data = {NAN}}));
   const std::string two = with(grid, "999", "-7777");
-  EXPECT_THAT(refusal(two), HasSubstr("give --no-data -7777 --no-data 999, or --no-data 999 if it is real"));
+  EXPECT_THAT(refusal(two), HasSubstr("give --no-data -7777 --no-data 999, or --no-data none if it is real"));
   EXPECT_EQ(triangles(two, {.no_data = {-7777, 999}}), holed);
 }
 
@@ -574,10 +663,10 @@ TEST(Readers, GmshFacesCountOnceAndQuadranglesSplit) {
 
 TEST(Readers, TheAccountSaysWhatWasRead) {
   const std::string text = replace_first_copy(
-      soundings("N (m) northing,easting,depth", ",", {1, 1, -1}, {1, 0, 2}), ",7", ",9999.9");
+      soundings("N (m) northing,easting,depth", ",", {1, 1, -1}, {1, 0, 2}), ",7", ",9999");
   EXPECT_THAT(
       read_mesh({"in", text}, {}).account,
-      testing::IsSupersetOf({HasSubstr("x from column 2 \"easting\""), HasSubstr("markers: 9999.9"),
+      testing::IsSupersetOf({HasSubstr("x from column 2 \"easting\""), HasSubstr("markers: 9999"),
                              HasSubstr("depths (positive down) in metres"), HasSubstr("1 for no data"),
                              HasSubstr("3 cells, 2000 m by 1000 m, from z = -10 m to -5.5 m")}));
 }
@@ -593,33 +682,34 @@ TEST(Readers, ReceiversFollowTheSurface) {
 TEST(RightHandSides, PartsArePairedAndLabelsSkipped) {
   for (const char* header : {"Re(p),Im(p)", "p_real,p_imag", "Real part,Imaginary part", "pRe,pIm", "p.r,p.i",
                              "# re im", "p,Im p", "Realteil;Imaginaerteil"})
-    EXPECT_EQ(sides(std::string(header) + "\n1,2\n3,4\n"), (Values{{1, 2}, {3, 4}})) << header;
-  EXPECT_EQ(sides("Im,Re\n1,2\n3,4\n"), (Values{{2, 1}, {4, 3}}));
-  EXPECT_EQ(sides("re1,re2,im1,im2\n1,2,3,4\n5,6,7,8\n"), (Values{{1, 3}, {5, 7}, {2, 4}, {6, 8}}));
+    EXPECT_EQ(listed(std::string(header) + "\n1,2\n3,4\n"), (Values{{1, 2}, {3, 4}})) << header;
+  EXPECT_EQ(listed("Im,Re\n1,2\n3,4\n"), (Values{{2, 1}, {4, 3}}));
+  EXPECT_EQ(listed("re1,re2,im1,im2\n1,2,3,4\n5,6,7,8\n"), (Values{{1, 3}, {5, 7}, {2, 4}, {6, 8}}));
   for (const char* text :
        {"\"x\"\n\"1\" 7\n\"2\" 8\n", "\"\",\"x\"\n\"1\",7\n\"2\",8\n", ",0\n0,7\n1,8\n", "0\n7\n8\n",
         "Cell ID\tp (Pa)\n5\t7\n6\t8\n", "label,p\na,7\nb,8\n", "Unnamed: 0,0\n0,7\n1,8\n", "x\n1 7\n2 8\n",
         ",0,\n0,7,\n1,8,\n", "p,remark\n7.0,checked\n8,fine\n"})
-    EXPECT_EQ(sides(text), (Values{7, 8})) << text;
-  EXPECT_EQ(sides(",0,1\n0,7,5\n1,8,6\n"), (Values{7, 8, 5, 6}));
+    EXPECT_EQ(listed(text), (Values{7, 8})) << text;
+  EXPECT_EQ(listed(",0,1\n0,7,5\n1,8,6\n"), (Values{7, 8, 5, 6}));
   EXPECT_EQ(
       read_right_hand_sides({"", "0,1,2\n1,3,4\n"}, read_gmsh({"", gmsh2}), {"skip", "re", "im"}).values,
       (Values{{1, 2}, {3, 4}}));
-  EXPECT_THAT(refusal(sides, "0 7.5\n1 8\n2 9\n3 5\n"), HasSubstr("column 1 counts the rows"));
-  EXPECT_THAT(refusal(sides, "amplitude,phase\n1,2\n3,4\n"),
+  EXPECT_THAT(refusal(listed, "0 7.5\n1 8\n2 9\n3 5\n"), HasSubstr("column 1 counts the rows"));
+  EXPECT_THAT(refusal(listed, "amplitude,phase\n1,2\n3,4\n"),
               HasSubstr("\"phase\" is no real or imaginary part"));
   for (const std::string header : {"mag,ph", "amplitude,phi", "abs,theta"})
-    EXPECT_THAT(refusal(sides, header + "\n1,2\n3,4\n"), HasSubstr("is no real or imaginary part"));
-  EXPECT_EQ(sides("elementTag,phi\n11,7\n12,8\n"), (Values{7, 8}));
-  EXPECT_THAT(refusal(sides, "cell,f\n2,7\n1,8\n"), HasSubstr("line 3: the column \"cell\" is out of order"));
-  EXPECT_THAT(refusal(sides, "x,y,p\n1,2,3\n3,4,5\n"), HasSubstr("--rhs-columns"));
-  EXPECT_THAT(refusal(sides, "real part imaginary part\n1 2\n3 4\n"), HasSubstr("names columns"));
-  EXPECT_THAT(refusal(sides, "imag\n1\n3\n"), HasSubstr("no column is its real part"));
+    EXPECT_THAT(refusal(listed, header + "\n1,2\n3,4\n"), HasSubstr("is no real or imaginary part"));
+  EXPECT_EQ(listed("elementTag,phi\n11,7\n12,8\n"), (Values{7, 8}));
+  EXPECT_THAT(refusal(listed, "cell,f\n2,7\n1,8\n"),
+              HasSubstr("line 3: the column \"cell\" is out of order"));
+  EXPECT_THAT(refusal(listed, "x,y,p\n1,2,3\n3,4,5\n"), HasSubstr("--rhs-columns"));
+  EXPECT_THAT(refusal(listed, "real part imaginary part\n1 2\n3 4\n"), HasSubstr("names columns"));
+  EXPECT_THAT(refusal(listed, "imag\n1\n3\n"), HasSubstr("no column is its real part"));
 }
 
 TEST(RightHandSides, AColumnOfNumbersInAnotherSpellingIsNoRemark) {
-  for (const char* cell : {"(0.25)", "-0.25 Pa", "\"(1,-2.5)\"", "-0.25 + 2.0im", "\"-1,000.25\"",
-                           "np.float64(2)", "+.5 Pa", "p=3", "array([3])", "Decimal('3')", "EUR 2.50"}) {
+  for (const char* cell : {"(0.25)", "-0.25 Pa", "\"(1,-2.5)\"", "-0.25 + 2.0im", "np.float64(2)", "+.5 Pa",
+                           "p=3", "array([3])", "Decimal('3')", "EUR 2.50"}) {
     EXPECT_THAT(refusal(sides, fmt::format("p,q\n7,{0}\n8,{0}\n", cell)), HasSubstr("line 2")) << cell;
   }
   EXPECT_EQ(sides("p,q\n7.0,station 4\n8,c7\n"), (Values{7, 8}));
@@ -628,32 +718,42 @@ TEST(RightHandSides, AColumnOfNumbersInAnotherSpellingIsNoRemark) {
 
 TEST(RightHandSides, ANameThatMayMeanTwoThingsIsRefused) {
   for (const std::string header : {"real,img", "p_real,p_i", "re,j"})
-    EXPECT_THAT(refusal(sides, header + "\n1,2\n3,4\n"), HasSubstr("may or may not be its imaginary part"));
+    EXPECT_THAT(refusal(listed, header + "\n1,2\n3,4\n"), HasSubstr("may or may not be its imaginary part"));
   for (const char* text : {"# x y z f\n1 2 3 4\n5 6 7 8\n", "# mag phi\n3 2\n5 4\n"})
-    EXPECT_THAT(refusal(sides, text), HasSubstr("is no real or imaginary part")) << text;
+    EXPECT_THAT(refusal(listed, text), HasSubstr("is no real or imaginary part")) << text;
   for (const char* text :
        {"plane,point\n1,2+1j\n3,4+1j\n", "plane,point\n1,0.25\n3,0.5\n", "plane,point\n1,5\n3,5\n"})
-    EXPECT_THAT(refusal(sides, text), HasSubstr("\"point\" is named as labels are")) << text;
-  EXPECT_EQ(sides("baseline,imaging\n1,2\n3,4\n"), (Values{1, 3, 2, 4}));
-  EXPECT_EQ(sides("re,remark\n7,fine\n8,good\n"), (Values{7, 8}));
-  EXPECT_EQ(sides("re1,re2\n1,2\n3,4\n"), (Values{1, 3, 2, 4}));
+    EXPECT_THAT(refusal(listed, text), HasSubstr("\"point\" is named as labels are")) << text;
+  EXPECT_EQ(listed("baseline,imaging\n1,2\n3,4\n"), (Values{1, 3, 2, 4}));
+  EXPECT_EQ(listed("re,remark\n7,fine\n8,good\n"), (Values{7, 8}));
+  EXPECT_EQ(listed("re1,re2\n1,2\n3,4\n"), (Values{1, 3, 2, 4}));
 }
 
 TEST(RightHandSides, OneNumberIsNotCutIntoColumns) {
   for (const char* text :
        {"Potential, V\n30,12\n31,50\n", "p\n3 012.50\n-4 100.25\n", "3,012.50\n4,100.25\n",
         "p\n3.012,50\n4.100,25\n", "3 012,5\n4 100,25\n", "1,003,012\n2,004,100\n", "p\n1.5 -2i\n3 +0.5j\n"})
-    EXPECT_THAT(refusal(sides, text), HasSubstr("could be one number or")) << text;
+    EXPECT_THAT(refusal(sides, text), HasSubstr(" readings: for ")) << text;
   EXPECT_EQ(sides("3 101.5\n4 99.5\n"), (Values{3, 4, 101.5, 99.5}));
-  EXPECT_EQ(sides("a b\n3 101.5\n4 102.5\n"), (Values{3, 4, 101.5, 102.5}));
-  EXPECT_EQ(sides("Re, Im\n1,2\n3,4\n"), (Values{{1, 2}, {3, 4}}));
   EXPECT_EQ(sides("a, b\n1, 2\n3, 4\n"), (Values{1, 3, 2, 4}));
 }
 
-TEST(RightHandSides, NamesDoNotHideOrInventACutNumber) {
-  for (const char* text : {"Potential,V\n30,12\n31,05\n", "Sound pressure\n3 012.50\n4 100.25\n"})
-    EXPECT_THAT(refusal(sides, text), HasSubstr("could be one number or")) << text;
-  EXPECT_EQ(sides("f1, f2\n1,0\n0,1\n"), (Values{1, 0, 0, 1}));
+TEST(RightHandSides, NoNameSettlesWhetherANumberIsCut) {
+  for (const char* text : {"Potential,V\n30,12\n31,5\n", "Sound pressure\n3 012.50\n4 100.25\n",
+                           "re,im\n1,2\n3,4\n", "a b\n3 101.5\n4 102.5\n"})
+    EXPECT_THAT(refusal(sides, text), HasSubstr("has 2 readings")) << text;
+  const std::string loads = "Pressure,Pa\n4,500.25\n2,750.5\n";
+  EXPECT_THAT(refusal(sides, loads),
+              HasSubstr("line 2: \"4,500.25\" has 2 readings: for [4500.25] give --separator in:none, "
+                        "or for [4; 500.25] give --separator in:comma"));
+  const Mesh mesh = read_gmsh({"", gmsh2});
+  EXPECT_EQ(read_right_hand_sides({"in", loads}, mesh, {}, {.dialect = {no_separator}}).values,
+            (Values{4500.25, 2750.5}));
+  EXPECT_EQ(read_right_hand_sides({"in", loads}, mesh, {"re"}).values, (Values{4500.25, 2750.5}));
+  EXPECT_EQ(listed(loads), (Values{4, 2, 500.25, 750.5}));
+  for (const char* text :
+       {",0\n0,7\n1,8\n", "\"\",\"x\"\n1,7\n2,8\n", "p,q\n7,a\n8,b\n", "n;p\na;7,0\nb;8,0\n"})
+    EXPECT_EQ(sides(text), (Values{7, 8})) << text;
   EXPECT_EQ(sides("0 100\n5 100\n"), (Values{0, 5, 100, 100}));
 }
 
@@ -662,7 +762,9 @@ TEST(RightHandSides, NumberedRowsMustFollowAMeshWhoseTagsAreOutOfOrder) {
                                "$MeshFormat\n2.2 0 8\n$EndMeshFormat\n$Nodes\n4\n3 0 0 0\n1 1 0 0\n4 1 1 0\n"
                                "2 0 1 0\n$EndNodes\n$Elements\n3\n5 1 2 0 1 3 1\n9 2 2 0 1 3 1 4\n"
                                "8 2 2 0 1 3 4 2\n$EndElements\n"});
-  const auto read = [&](const std::string& text) { return read_right_hand_sides({"in", text}, mesh).values; };
+  const auto read = [&](const std::string& text) {
+    return read_right_hand_sides({"in", text}, mesh, {}, commas_if_any(text)).values;
+  };
   for (const char* text : {"node,f\n1,6\n2,0\n3,3\n4,9\n", ",f\n1,6\n2,0\n3,3\n4,9\n",
                            "element,f\n8,4\n9,6\n", "index,f\n8,4\n9,6\n", "element,f\n2,4\n1,6\n"})
     EXPECT_THAT(refusal(read, text), HasSubstr("rows are taken in the order of")) << text;
@@ -675,7 +777,9 @@ TEST(RightHandSides, NumberedRowsMustFollowAMeshWhoseTagsAreOutOfOrder) {
 TEST(RightHandSides, RowsOfNodesAreNotTakenForAsManyCells) {
   const Mesh tetrahedron{{{0, 0, 0}, {1, 0, 0}, {0, 1, 0}, {0, 0, 1}}, {0, 1, 2, 0, 1, 3, 0, 2, 3, 1, 2, 3}};
   const auto read = [&](const std::string& header) {
-    return read_right_hand_sides({"in", header + "\n1,3\n2,6\n3,9\n4,0\n"}, tetrahedron).values;
+    return read_right_hand_sides({"in", header + "\n1,3\n2,6\n3,9\n4,0\n"}, tetrahedron, {},
+                                 {.dialect = {','}})
+        .values;
   };
   EXPECT_THAT(refusal(read, "Node ID,f"), HasSubstr("as many cells as points"));
   EXPECT_EQ(read("cell,f"), (Values{3, 6, 9, 0}));
@@ -698,7 +802,7 @@ TEST(RightHandSides, TablesGiveColumns) {
   EXPECT_EQ(sides("1.5\n2\n"), (Values{1.5, 2}));
   EXPECT_EQ(sides("Potentials\r\na;b\r\n1,5;3\r\n2;4\r\n"), (Values{1.5, 2, 3, 4}));
   EXPECT_EQ(sides(",volts\n0,7\n1,8\n"), (Values{7, 8}));
-  EXPECT_EQ(sides("re,im\n1,2\n3,4\n"), (Values{{1, 2}, {3, 4}}));
+  EXPECT_EQ(listed("re,im\n1,2\n3,4\n"), (Values{{1, 2}, {3, 4}}));
   EXPECT_EQ(sides(" (1e+00+2e-01j)\n3-4i\n"), (Values{{1, 0.2}, {3, -4}}));
   EXPECT_EQ(sides("3\n6\n9\n0\n"), (Values{6, 4}));
 }
@@ -708,7 +812,7 @@ TEST(RightHandSides, WrongOnesAreRefused) {
               HasSubstr("wrong length: 3 rows, but the surface has 2 cells and 4 points"));
   EXPECT_THAT(refusal(sides, "1.5,2.5\n"), HasSubstr("transpose"));
   EXPECT_THAT(refusal(sides, "1\nnan\n"), HasSubstr("line 2: column 1 is empty or not finite"));
-  EXPECT_THAT(refusal(sides, "1,5\n2,25\n"), HasSubstr("line 1: \"1,5\" could be one number or two"));
+  EXPECT_THAT(refusal(sides, "1,5\n2,25\n"), HasSubstr("line 1: \"1,5\" has 2 readings"));
   const std::string header = npy_header(false, std::array<std::size_t, 1>{2});
   EXPECT_EQ(sides(header + std::string(16, '\0')), (Values{0, 0}));
   EXPECT_THAT(refusal(sides, header + std::string(15, '\0')), HasSubstr("promises 16 bytes"));

@@ -256,7 +256,31 @@ class Refusals(SolverCase):
 
     def test_an_input_error_ends_with_its_cause(self) -> None:
         (self.folder / "bay.xyz").write_text("0 0 -5\n100 0 -6\n0 100 deep\n")
-        self.assertRegex(self.run_program(SOLVER, "bay.xyz").stderr, 'bay.xyz, line 3: "deep" .* separators\n$')
+        self.assertRegex(self.run_program(SOLVER, "bay.xyz").stderr,
+                         'bay.xyz, line 3: "deep" .* --skip-lines bay.xyz:3\n$')
+
+    def test_each_option_that_a_question_offers_answers_it(self) -> None:
+        (self.folder / "bay.csv").write_text("n,x,y,depth\na,0,0,5\nb,100,0,6\nc,0,100,7\nAvg,33.3,33.3,6\n")
+        (self.folder / "f.csv").write_text("Potential,V\n30,12\n31,5\n32,25\n")
+        (self.folder / "r.csv").write_text("n;x;y;z;z2\na;1,500;9;1;2\n#2;8;9;1;2\n")
+        job = "bay.csv"
+        for more, answer in (("", "--skip-lines bay.csv:5"), ("--rhs f.csv", "--separator f.csv:none"),
+                             ("--receivers r.csv", "--decimal r.csv:comma"), ("", "--receiver-columns 2,3,5"),
+                             ("", "--take-lines r.csv:3")):
+            self.assert_refused(f"{job} {more}", answer)
+            job += f" {more} {answer}"
+        self.assert_refused(f"{job} --skip-lines other.csv:1", "name of an input")
+        self.assertEqual(self.densities(job).shape, (1,))
+        self.assertEqual(np.load(self.folder / "field.npy").shape, (2,))
+
+    def test_a_result_that_would_replace_an_input_is_refused_before_the_work(self) -> None:
+        (self.folder / "out").mkdir()
+        np.save(self.folder / "out/field.npy", np.ones(9))
+        (self.folder / "load.npy").symlink_to("out/field.npy")
+        (self.folder / "r.csv").write_text("x,y,z\n5,5,1\n")
+        self.assert_refused("--seafloor 9 --rhs load.npy --receivers r.csv --out out", "would replace the input")
+        self.assertEqual(os.listdir(self.folder / "out"), ["field.npy"])
+        self.solve("--seafloor 9 --rhs load.npy --out out")
 
     def test_a_processor_without_avx2_gets_a_message(self) -> None:
         done = self.run_program("qemu-x86_64", "-cpu", "Nehalem", SOLVER, "--seafloor", 10)
