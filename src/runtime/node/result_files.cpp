@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/whole_file.hpp"
+#include "launch/spared_inputs.hpp"
 
 namespace troth::runtime {
 
@@ -15,6 +16,13 @@ namespace {
 }
 
 }  // namespace
+
+std::shared_ptr<DirectInputs> inputs_of_command(const std::vector<std::string>& arguments) {
+  auto inputs = std::make_shared<DirectInputs>();
+  for (const char* path : {"/proc/self/exe", "/proc/self/fd/0"}) inputs->add(path);
+  for (const std::string& argument : arguments) inputs->add(launch::file_named_by(argument));
+  return inputs;
+}
 
 void ResultFiles::begin(const std::string& name, Bytes bytes) {
   File& file = files_.emplace_back(File{.name = name});
@@ -46,6 +54,17 @@ nlohmann::json ResultFiles::blob_of(std::size_t file) const {
   return {{"hash", fmt::format("{:016x}{:016x}", hash.high64, hash.low64)}, {"bytes", files_[file].bytes}};
 }
 
+bool ResultFiles::holds(const OpenFile& opened, const File& file) const {
+  XXH3_state_t hash{};
+  XXH3_128bits_reset(&hash);
+  std::vector<char> chunk(std::min<std::uint64_t>(file.bytes + 1, 128 << 10));
+  while (const ssize_t count = TEMP_FAILURE_RETRY(read(opened.descriptor(), chunk.data(), chunk.size()))) {
+    if (count < 0) throw_errno(folder_ / file.name);
+    XXH3_128bits_update(&hash, chunk.data(), static_cast<std::size_t>(count));
+  }
+  return XXH128_isEqual(XXH3_128bits_digest(&hash), XXH3_128bits_digest(&file.hash)) != 0;
+}
+
 void ResultFiles::check(const File& file) const {
   const fs::path target = folder_ / file.name;
   if (fs::is_directory(fs::symlink_status(target)))
@@ -53,25 +72,31 @@ void ResultFiles::check(const File& file) const {
   const OpenFile draft(hidden_ / file.name, O_RDONLY);
   // A power cut must not leave an empty file where there was a whole one.
   if (fs::exists(target)) draft.sync();
-  XXH3_state_t hash{};
-  XXH3_128bits_reset(&hash);
-  std::vector<char> chunk(std::min<std::uint64_t>(file.bytes + 1, 128 << 10));
-  while (const ssize_t count = TEMP_FAILURE_RETRY(read(draft.descriptor(), chunk.data(), chunk.size()))) {
-    if (count < 0) throw_errno(target);
-    XXH3_128bits_update(&hash, chunk.data(), static_cast<std::size_t>(count));
-  }
-  if (XXH128_isEqual(XXH3_128bits_digest(&hash), XXH3_128bits_digest(&file.hash)) == 0)
+  if (!holds(draft, file))
     throw std::system_error(EIO, std::generic_category(), target.string() + " changed after it was written");
 }
 
-void ResultFiles::publish() {
+std::vector<std::string> ResultFiles::publish(const DirectInputs& inputs) {
+  std::vector<std::string> spared;
   {
     const std::lock_guard hold(mutex_);
-    if (abandoned_) return;
-    for (const File& file : files_) check(file);
-    for (const File& file : files_) fs::rename(hidden_ / file.name, folder_ / file.name);
+    if (abandoned_) return {};
+    std::set<fs::path> taken;
+    for (const File& file : files_) {
+      check(file);
+      taken.insert(folder_ / file.name);
+    }
+    for (const File& file : files_) {
+      const fs::path wanted = folder_ / file.name;
+      const bool is_input = inputs.contains(wanted);
+      if (is_input && fs::file_size(wanted) == file.bytes && holds({wanted, O_RDONLY}, file)) continue;
+      const fs::path target = is_input ? launch::spare_name(wanted, taken) : wanted;
+      fs::rename(hidden_ / file.name, target);
+      if (is_input) spared.push_back(launch::spared_message(wanted, target));
+    }
   }
   abandon();
+  return spared;
 }
 
 void ResultFiles::abandon() noexcept {

@@ -8,9 +8,14 @@
 #include <nlohmann/json.hpp>
 #include <vector>
 
+#include "base/whole_file.hpp"
 #include "runtime/domain/bytes.hpp"
+#include "runtime/domain/direct_inputs.hpp"
 
 namespace troth::runtime {
+
+// What a submission would send: the program, the standard input, and the files that its arguments name.
+[[nodiscard]] std::shared_ptr<DirectInputs> inputs_of_command(const std::vector<std::string>& arguments);
 
 // Failures throw std::system_error. Only abandon() may be called beside the others.
 class ResultFiles {
@@ -26,8 +31,9 @@ class ResultFiles {
   // {hash, bytes}, as a keeper would find them.
   [[nodiscard]] nlohmann::json blob_of(std::size_t file) const;
 
-  // Checks every draft, and only then moves them into the folder, over any files of their names.
-  void publish();
+  // Checks every draft, and only then moves them into the folder, over any files of their names but `inputs`.
+  // Returns a message for each that got a spare name instead.
+  [[nodiscard]] std::vector<std::string> publish(const DirectInputs& inputs);
   // Removes the drafts. No more are written.
   void abandon() noexcept;
 
@@ -39,6 +45,7 @@ class ResultFiles {
   };
 
   void write(File& file, int flags, Bytes bytes);
+  [[nodiscard]] bool holds(const OpenFile& opened, const File& file) const;
   void check(const File& file) const;
 
   const std::filesystem::path folder_;

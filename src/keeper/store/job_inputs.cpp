@@ -1,0 +1,56 @@
+#include "keeper/store/job_inputs.hpp"
+
+#include <sys/stat.h>
+
+#include "launch/file_names.hpp"
+#include "launch/launch.hpp"
+
+namespace troth::keeper {
+
+JobInputs::JobInputs(const Json& list) {
+  for (const Json& input : list) {
+    struct stat status {};
+    if (::stat(launch::decode_name(input.at("path")).c_str(), &status) == 0) {
+      present_.emplace(status.st_dev, status.st_ino);
+    } else if (const Blob blob = input.at("blob"); blob.bytes != 0) {
+      moved_[blob.bytes].insert(blob.hash);
+    }
+  }
+}
+
+bool JobInputs::contains(const fs::path& file) const {
+  struct stat status {};
+  if (::stat(file.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return false;
+  if (present_.contains({status.st_dev, status.st_ino})) return true;
+  const auto alike = moved_.find(static_cast<std::uint64_t>(status.st_size));
+  return alike != moved_.end() && alike->second.contains(identify(file).hash);
+}
+
+bool has_content(const fs::path& file, const Blob& blob) {
+  return fs::file_size(file) == blob.bytes && identify(file).hash == blob.hash;
+}
+
+Json origins_here(const fs::path& program) {
+  std::error_code none;
+  Json origins{{"folder", launch::encode_name(fs::current_path(none))},
+               {"program", launch::encode_name(fs::absolute(program, none))}};
+  if (const fs::path input = fs::canonical("/proc/self/fd/0", none); fs::is_regular_file(input, none))
+    origins["standard_input"] = launch::encode_name(input);
+  return origins;
+}
+
+Json list_inputs(const Submission& submission) {
+  Json list = Json::array();
+  const auto origin = [&](const char* key) -> fs::path {
+    return launch::decode_name(submission.origins.value(key, Json("")));
+  };
+  const auto add = [&](const fs::path& path, const Blob& blob) {
+    if (!path.empty()) list.push_back({{"path", launch::encode_name(path)}, {"blob", blob}});
+  };
+  add(origin("program"), submission.program);
+  for (const auto& [name, blob] : submission.inputs)
+    add(name == launch::standard_input ? origin("standard_input") : origin("folder") / name, blob);
+  return list;
+}
+
+}  // namespace troth::keeper

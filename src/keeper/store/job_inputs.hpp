@@ -1,0 +1,33 @@
+// Where a job's inputs were when it was submitted. Its result carries this, so that whichever command writes
+// the result's files can spare them, from any folder and with no cluster.
+#pragma once
+
+#include <set>
+
+#include "control/files.hpp"
+
+namespace troth::keeper {
+
+class JobInputs {
+ public:
+  JobInputs() = default;
+  // `list` is what list_inputs() gave.
+  explicit JobInputs(const Json& list);
+
+  // Whether it is the file at an input's path, or has the bytes of an input that is no longer there.
+  [[nodiscard]] bool contains(const fs::path& file) const;
+
+ private:
+  std::set<std::pair<dev_t, ino_t>> present_;
+  std::map<std::uint64_t, std::set<std::string>> moved_;  // hashes by size
+};
+
+[[nodiscard]] bool has_content(const fs::path& file, const Blob& blob);
+
+// For Submission::origins. `program` is its path from here.
+[[nodiscard]] Json origins_here(const fs::path& program);
+
+// [{"path": NAME, "blob": BLOB}, ...], with the program and a standard input that was a file.
+[[nodiscard]] Json list_inputs(const Submission& submission);
+
+}  // namespace troth::keeper
