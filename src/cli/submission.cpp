@@ -15,6 +15,7 @@
 #include "keeper/membership/identity.hpp"
 #include "keeper/store/blob_store.hpp"
 #include "launch/file_names.hpp"
+#include "launch/spared_inputs.hpp"
 
 namespace troth::cli {
 
@@ -54,12 +55,11 @@ bool names_own_pipe(const std::string& path) {
   return fs::is_fifo(path, ignored) && std::regex_match(path, descriptor);
 }
 
-// An argument may name a file by itself, or as --option=FILE.
 Names inputs_among(const Names& command) {
   Names inputs;
   std::error_code ignored;
   for (const std::string& argument : std::span(command).subspan(1)) {
-    const std::string value = argument.starts_with('-') ? argument.substr(argument.find('=') + 1) : argument;
+    const std::string value = launch::file_named_by(argument);
     if (names_own_pipe(value)) {
       throw std::runtime_error(fmt::format(
           "{} is a pipe of this shell, which the job would not have; give a file, or use the standard input",
@@ -247,6 +247,7 @@ Parcel wrap(const JobOptions& options) {
   const fs::path program = find_program(options.command.at(0));
   submission.command.front() = program.filename();
   submission.program = add(program);
+  submission.origins = keeper::origins_here(program);
 
   Names inputs = inputs_among(options.command);
   inputs.insert(inputs.end(), options.inputs.begin(), options.inputs.end());

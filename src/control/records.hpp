@@ -58,9 +58,11 @@ struct Submission {
   bool checkpoints = true;
   bool trace = false;
   bool lacks_standard_input = false;  // the submitter had one, such as a terminal, that it did not send
+  Json origins =
+      Json::object();  // of its files; see store/job_inputs.hpp. No part of what makes two jobs the same
 };
 TROTH_JSON(Submission, id, command, program, inputs, environment, machines, checkpoints, trace,
-           lacks_standard_input)
+           lacks_standard_input, origins)
 
 inline constexpr const char* unsent_input_error =
     "the program read its standard input, which was not sent with the job; redirect it from a file, or give "

@@ -113,6 +113,14 @@ class StepsTest(SlurmTest):
             self.assertEqual(step.returncode, 1, step.stderr)
             self.assertEqual([path.name for path in self.home.glob(f"troth-{number}.0/*.json")], [report])
 
+    def test_a_result_does_not_replace_an_input(self) -> None:
+        self.ada("echo mine >a")
+        step = self.step("-- guest files a b")
+        self.assertEqual(step.returncode, 1, step.stderr)
+        self.assertIn("is an input of the job", step.stderr)
+        texts = [(self.home / name).read_text() for name in ("a", "b", "troth-1.0/files/a")]
+        self.assertEqual(texts, ["mine\n", "b", "a"])
+
     def test_array_jobs_keep_their_files(self) -> None:
         self.batch("-- guest files a", "--nodes=1 --array=1-3")
         self.await_end()

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "cli/commands/logs.hpp"
+#include "cli/delivered_files.hpp"
 #include "cli/options.hpp"
 #include "cli/output.hpp"
 #include "cli/stored_results.hpp"
@@ -72,7 +73,7 @@ keeper::Unpacked obtain_result(const JobCommandOptions& options, const fs::path&
 void run_result(const JobCommandOptions& options) {
   const keeper::Unpacked result = obtain_result(options, options.out.empty() ? "." : options.out);
   print_text(result.text);
-  for (const fs::path& file : result.files) remark("wrote {}\n", file.string());
+  announce_files(result);
 }
 
 void run_logs(const JobCommandOptions& options) {

@@ -3,6 +3,7 @@
 
 #include "cli/commands/checkup.hpp"
 #include "cli/commands/logs.hpp"
+#include "cli/delivered_files.hpp"
 #include "cli/launch/job_folder.hpp"
 #include "cli/launch/lease.hpp"
 #include "cli/launch/lost_machines.hpp"
@@ -49,7 +50,7 @@ int report(const RunOptions& options, Client& client, const Json& job, const fs:
       keep_outcome(job_folder, client, job, out);
       remark("the job's report and output are in {}\n", job_folder.string());
     } else if (job.value("result_files", 0) > 0) {
-      for (const fs::path& file : fetch_result(client, id, out).files) remark("wrote {}\n", file.string());
+      announce_files(fetch_result(client, id, out));
     }
   });
   if (options.job.trace) try_to([&] { remark("{}\n", write_trace(client, job, {}, {}, out)); });

@@ -5,6 +5,7 @@
 #include "cli/commands/logs.hpp"
 #include "cli/output.hpp"
 #include "cli/submission.hpp"
+#include "launch/spared_inputs.hpp"
 
 namespace troth::cli {
 
@@ -64,9 +65,16 @@ void keep_outcome(const fs::path& folder, Client& client, const Json& job, const
   }
   keep("undelivered.json", keeper::to_text(job) + "\n");
   std::exception_ptr failure;
+  std::string spared;
   if (job.value("result_files", 0) > 0) {
-    for (const fs::path& file : fetch_result(client, job.at("id"), folder / "files").files) {
+    const keeper::Unpacked result = fetch_result(client, job.at("id"), folder / "files");
+    for (const fs::path& file : result.files) {
       sync_file(file);
+      if (const fs::path target = out / file.filename(); result.inputs.contains(target)) {
+        if (keeper::has_content(target, keeper::identify(file))) continue;
+        spared += (spared.empty() ? "" : "\ntroth: ") + launch::spared_message(target, file);
+        continue;
+      }
       try {
         offer_file(file, out);
         sync_file(out / file.filename());
@@ -77,6 +85,8 @@ void keep_outcome(const fs::path& folder, Client& client, const Json& job, const
       }
     }
   }
+  // With a report, a script would take the input for the result.
+  if (!spared.empty()) throw std::runtime_error(spared);
   fs::rename(folder / "undelivered.json", folder / report_file);
   sync_name(folder / report_file);
   if (failure) std::rethrow_exception(failure);

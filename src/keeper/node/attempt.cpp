@@ -353,7 +353,7 @@ void Attempt::on_done(const Json& message) {
     events_.on_share();
   });
   in_background([&machine = machine_, job = order_.submission.id, life = order_.life, prepared = prepared_,
-                 message, then] {
+                 inputs = list_inputs(order_.submission), message, then] {
     try {
       const fs::path folder = prepared->folder / "result";
       Json figures = message;
@@ -363,7 +363,7 @@ void Attempt::on_done(const Json& message) {
       if (message.contains("text_blob")) figures["result_text_blob"] = message["text_blob"];
       figures["result_files"] = message.value("files", Json::array()).size();
       const Blob result =
-          machine.blobs.add([&](const Sink& sink) { pack_result(job, life, message, folder, sink); });
+          machine.blobs.add([&](const Sink& sink) { pack_result(job, life, inputs, message, folder, sink); });
       then(result, figures, "");
     } catch (const std::exception& error) {
       then(Blob{}, Json(), std::string(error.what()));

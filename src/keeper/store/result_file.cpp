@@ -7,6 +7,7 @@
 #include <set>
 
 #include "launch/file_names.hpp"
+#include "launch/spared_inputs.hpp"
 
 namespace troth::keeper {
 
@@ -23,8 +24,8 @@ fs::path distinct_name(const fs::path& wanted, std::set<fs::path>& taken) {
 
 }  // namespace
 
-void pack_result(const std::string& job, const std::string& life, const Json& done, const fs::path& folder,
-                 const Sink& sink) {
+void pack_result(const std::string& job, const std::string& life, const Json& inputs, const Json& done,
+                 const fs::path& folder, const Sink& sink) {
   // A program that was built with an earlier version states no checksums.
   std::vector<std::pair<fs::path, Blob>> pieces;
   const auto add = [&](const std::string& path, Blob stated) {
@@ -34,6 +35,7 @@ void pack_result(const std::string& job, const std::string& life, const Json& do
   Json header{{"format", format_version},
               {"job", job},
               {"life", life},
+              {"inputs", inputs},
               {"text_bytes", add(done.at("text_file"), done.value("text_blob", Blob()))},
               {"files", Json::array()}};
   for (const Json& file : done.value("files", Json::array()))
@@ -84,6 +86,7 @@ void ResultReader::read_header() {
   has_header_ = true;
   left_ = header.at("text_bytes");
   if (!folder_) return;
+  result_.inputs = JobInputs(header.value("inputs", Json::array()));
   std::set<fs::path> taken;
   for (const Json& entry : header.at("files")) {
     fs::path target = *folder_;
@@ -113,8 +116,16 @@ Unpacked ResultReader::publish() {
   if (failure_) std::rethrow_exception(failure_);
   if (!has_header_ || left_ > 0) throw std::runtime_error("the result is cut short");
   close_file();
-  for (std::size_t index = 0; index < drafts_.size(); ++index)
-    drafts_[index].publish_private(result_.files[index]);
+  std::set taken(result_.files.begin(), result_.files.end());
+  for (std::size_t index = 0; index < drafts_.size(); ++index) {
+    fs::path& file = result_.files[index];
+    if (result_.inputs.contains(file)) {
+      if (has_content(file, drafts_[index].blob())) continue;
+      const fs::path input = std::exchange(file, launch::spare_name(file, taken));
+      result_.spared.push_back(launch::spared_message(input, file));
+    }
+    drafts_[index].publish_private(file);
+  }
   return std::move(result_);
 }
 

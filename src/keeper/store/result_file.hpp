@@ -1,23 +1,26 @@
 // A job's result as one file: a line of JSON, then the text, then each of its files.
 //
-//   {"format": 1, "job": ID, "life": LIFE, "text_bytes": N, "files": [{"name": NAME, "bytes": N}, ...]}
+//   {"format": 1, "job": ID, "life": LIFE, "text_bytes": N, "files": [{"name": NAME, "bytes": N}, ...],
+//    "inputs": INPUTS}
 //
-// launch/file_names.hpp has the form of NAME.
+// launch/file_names.hpp has the form of NAME, and job_inputs.hpp that of INPUTS, which older results lack.
 #pragma once
 
 #include <deque>
 
-#include "control/files.hpp"
+#include "keeper/store/job_inputs.hpp"
 
 namespace troth::keeper {
 
 // `done` is the node's message, whose files are in `folder`. Throws if one is not as the message says.
-void pack_result(const std::string& job, const std::string& life, const Json& done, const fs::path& folder,
-                 const Sink& sink);
+void pack_result(const std::string& job, const std::string& life, const Json& inputs, const Json& done,
+                 const fs::path& folder, const Sink& sink);
 
 struct Unpacked {
   std::string text;
   std::vector<fs::path> files;
+  JobInputs inputs;
+  Names spared;  // a message for each of `files` that has a spare name
 };
 
 // Takes a result apart as it arrives, so that it needs no room but its files' own. Those get their names only

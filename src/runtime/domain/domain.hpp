@@ -26,6 +26,8 @@
 
 namespace troth::runtime {
 
+class DirectInputs;
+
 // What all domains of an attempt agree on.
 enum class WatchedStep : std::uint8_t { root_begins, root_pauses, replay_ends, epoch_begins, old_step_ends };
 
@@ -38,6 +40,7 @@ struct Attempt {
   // Submitted name to local path. Without the table, names are paths.
   std::optional<std::map<std::string, std::string>> inputs;
   std::map<std::string, launch::InputChecksums> input_checksums;  // by path
+  std::shared_ptr<DirectInputs> direct_inputs;                    // only in a direct run
   // If set, it is given the trace in pieces, by any thread at any time.
   launch::TraceSink write_trace;
   std::uint32_t host_cores = UINT32_MAX;  // of this domain's host, which may have fewer than it has workers

@@ -82,6 +82,7 @@ Attempt attempt_of(const launch::Launch& launch, std::vector<std::string> argume
   Attempt attempt{Topology(std::move(shapes)),    launch.attempt, entry, std::move(arguments),
                   !launch.checkpoint_dir.empty(), std::nullopt};
   if (launch.control_fd >= 0) attempt.inputs = launch.inputs;
+  if (launch.control_fd < 0) attempt.direct_inputs = inputs_of_command(attempt.arguments);
   attempt.input_checksums = launch.input_checksums;
   attempt.write_trace = open_trace(launch, attempt.topology);
   attempt.disk = std::make_shared<LocalDisk>(launch.checkpoint_dir, launch::spare_disk_bytes);

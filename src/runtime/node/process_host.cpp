@@ -205,13 +205,15 @@ void ProcessHost::append_to_result(const report& /*result*/, std::size_t file, B
 void ProcessHost::finished(const report& result, const Totals& totals) {
   write_result([&] {
     if (has_keeper()) return tell_done(result, totals);
-    files_.publish();
+    const std::vector<std::string> spared = files_.publish(*domain_.attempt.direct_inputs);
     const UnreadErrors& unread = totals.unread_errors;
     for (const std::string& error : unread.first) complain("no task read this error: " + error);
     if (unread.count > unread.first.size())
       complain(fmt::format("{} errors in all were not read", unread.count));
     if (totals.leaked_promises != 0) complain(fmt::format("{} promises leaked", totals.leaked_promises));
     print_text(result.text);
+    for (const std::string& message : spared) complain(message);
+    if (!spared.empty()) leave("");
     ended_.store(true);
     threads_->stop();
   });

@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "base/whole_file.hpp"
+#include "runtime/domain/direct_inputs.hpp"
 
 namespace troth::runtime {
 
@@ -16,6 +17,7 @@ InputFile::InputFile(const Attempt& attempt, std::string name) : name_(std::move
         fmt::format("input '{}' was not found when the job was submitted; give it with --input", name_));
   }
   path_ = attempt.inputs ? attempt.inputs->at(name_) : name_;
+  if (attempt.direct_inputs) attempt.direct_inputs->add(path_);
   if (const auto found = attempt.input_checksums.find(path_); found != attempt.input_checksums.end()) {
     checksums_ = &found->second;
     size_ = checksums_->bytes;
