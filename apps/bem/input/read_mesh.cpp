@@ -3,7 +3,6 @@
 #include <Eigen/Geometry>
 #include <algorithm>
 #include <cmath>
-#include <regex>
 
 #include "bem/input/remarks.hpp"
 
@@ -54,17 +53,14 @@ Mesh read_scaled_gmsh(const Source& source, const Reading& reading) {
 
 // The errors of a table would make no sense of these.
 void refuse_other_formats(const Source& source) {
-  const std::string start(source.bytes.substr(0, 200));
-  const auto starts = [&](const char* pattern) {
-    return std::regex_search(start, std::regex(pattern), std::regex_constants::match_continuous);
-  };
-  if (starts(R"(DS(AA\s|BB|RB))"))
+  const auto starts = [&](std::string_view text) { return source.bytes.starts_with(text); };
+  if (starts("DSAA") || starts("DSBB") || starts("DSRB"))
     source.fail(0, "this is a Surfer grid; convert it with `gdal_translate -of AAIGrid {} grid.asc`",
                 source.name);
   const auto has = [&](std::string_view text) { return source.bytes.find(text) != std::string_view::npos; };
-  for (const auto& [format, is_it] : {std::pair("STL", starts(R"(\s*solid\b)") && has("endfacet")),
-                                      {"PLY", starts(R"(ply\s+format )")},
-                                      {"ANSYS", starts(R"(\([012] ["23])")},
+  for (const auto& [format, is_it] : {std::pair("STL", starts("solid") && has("endfacet")),
+                                      {"PLY", starts("ply") && has("end_header")},
+                                      {"ANSYS", starts("(0 \"") || starts("(1 \"") || starts("(2 3)")},
                                       {"OBJ", (starts("v ") || has("\nv ")) && has("\nf ")}}) {
     if (is_it)
       source.fail(0, "this is a mesh in the {} format; convert it with `meshio convert -o gmsh {} mesh.msh`",
