@@ -132,7 +132,8 @@ struct JobRecord {
   Json result_figures;        // what `figures` are to be, while `result` is being copied
   double start_seconds = -1;  // from submission until an attempt first ran on every machine
   Json figures = Json::object();
-  Json history = Json::array();  // see History
+  Json history = Json::array();              // see History
+  std::optional<std::size_t> stored_pieces;  // of `submission`, if it was read from the catalog; not saved
 };
 TROTH_JSON(JobRecord, format, submission, life, sequence, submitted_at, state, error, attempts, cores,
            peak_bytes, checkpoint, checkpointed_on, checkpoint_working, checkpoint_seconds, checkpoint_at,

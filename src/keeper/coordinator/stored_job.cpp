@@ -56,7 +56,9 @@ StoredJobs read_jobs(const std::vector<catalog::Record>& records) {
     const Json fields = Json::parse(record.value);
     JobRecord& job = stored.jobs.emplace_back(fields);
     std::string text;
-    for (std::size_t index = 0; index < fields.value("pieces", std::size_t{0}); ++index) {
+    // Another release may have stored it, with fewer fields and so in fewer pieces than this one would.
+    job.stored_pieces = fields.value("pieces", std::size_t{0});
+    for (std::size_t index = 0; index < *job.stored_pieces; ++index) {
       text += pieces.at(piece_key(job.life, index));
       pieces.erase(piece_key(job.life, index));
     }
@@ -68,7 +70,7 @@ StoredJobs read_jobs(const std::vector<catalog::Record>& records) {
 
 void write_job(Ledger& ledger, JobRecord record, bool is_new, Action then) {
   const std::string text = to_text(record.submission);
-  const std::size_t pieces = count_pieces(text);
+  const std::size_t pieces = is_new ? count_pieces(text) : record.stored_pieces.value_or(count_pieces(text));
   for (std::size_t index = 0; is_new && index < pieces; ++index)
     ledger.write(piece_key(record.life, index), text.substr(index * piece_bytes, piece_bytes), [] {});
   if (pieces > 0) record.submission = {.id = record.submission.id};
