@@ -107,6 +107,7 @@ std::string advice_on_variables(const Environment& recorded, const Environment& 
 
 bool is_same_job(const Submission& recorded, Submission offered, const Environment& keepers) {
   offered.lacks_standard_input = recorded.lacks_standard_input;  // it may come from another shell
+  offered.origins = recorded.origins;
   // The same command, repeated after an upgrade.
   if (!recorded.environment.contains(keeper_names_variable)) {
     Environment implied = base_environment();
