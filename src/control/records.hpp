@@ -62,9 +62,11 @@ struct Submission {
   bool checkpoints = true;
   bool trace = false;
   bool lacks_standard_input = false;  // the submitter had one, such as a terminal, that it did not send
+  Json origins =
+      Json::object();  // of its files; see store/job_inputs.hpp. No part of what makes two jobs the same
 };
 TROTH_JSON(Submission, id, command, program, inputs, environment, machines, checkpoints, trace,
-           lacks_standard_input)
+           lacks_standard_input, origins)
 
 inline constexpr const char* unsent_input_error =
     "the program read its standard input, which was not sent with the job; redirect it from a file, or give "
@@ -134,7 +136,8 @@ struct JobRecord {
   Json result_figures;        // what `figures` are to be, while `result` is being copied
   double start_seconds = -1;  // from submission until an attempt first ran on every machine
   Json figures = Json::object();
-  Json history = Json::array();  // see History
+  Json history = Json::array();              // see History
+  std::optional<std::size_t> stored_pieces;  // of `submission`, if it was read from the catalog; not saved
 };
 TROTH_JSON(JobRecord, format, submission, life, sequence, submitted_at, state, error, attempts, cores,
            peak_bytes, checkpoint, checkpointed_on, checkpoint_working, checkpoint_seconds, checkpoint_at,

@@ -51,16 +51,40 @@ Mesh read_scaled_gmsh(const Source& source, const Reading& reading) {
   return mesh;
 }
 
+// The errors of a table would make no sense of these.
+void refuse_other_formats(const Source& source) {
+  const auto starts = [&](std::string_view text) { return source.bytes.starts_with(text); };
+  if (starts("DSAA") || starts("DSBB") || starts("DSRB"))
+    source.fail(0, "this is a Surfer grid; convert it with `gdal_translate -of AAIGrid {} grid.asc`",
+                source.name);
+  const auto has = [&](std::string_view text) { return source.bytes.find(text) != std::string_view::npos; };
+  for (const auto& [format, is_it] : {std::pair("STL", starts("solid") && has("endfacet")),
+                                      {"PLY", starts("ply") && has("end_header")},
+                                      {"ANSYS", starts("(0 \"") || starts("(1 \"") || starts("(2 3)")},
+                                      {"OBJ", (starts("v ") || has("\nv ")) && has("\nf ")}}) {
+    if (is_it)
+      source.fail(0, "this is a mesh in the {} format; convert it with `meshio convert -o gmsh {} mesh.msh`",
+                  format, source.name);
+  }
+}
+
 Mesh read_any(const Source& source, const Reading& reading) {
   Lines lines(source);
   // A few title lines may come first.
   for (int count = 0; count < 10; ++count) {
     const auto line = lines.next();
     if (!line) break;
-    if (is_esri_header(*line)) return read_esri_grid(source, reading);
-    if (lower_case(trim(*line)) == "$meshformat") return read_scaled_gmsh(source, reading);
+    const bool is_grid = is_esri_header(*line);
+    if (!is_grid && lower_case(trim(*line)) != "$meshformat") continue;
+    refuse_answers(source, reading.answers);
+    return is_grid ? read_esri_grid(source, reading) : read_scaled_gmsh(source, reading);
   }
-  return read_xyz(source, reading);
+  try {
+    return read_xyz(source, reading);
+  } catch (const InputError&) {
+    refuse_other_formats(source);
+    throw;
+  }
 }
 
 }  // namespace
