@@ -1,5 +1,5 @@
 set(unhinted tree_search.cpp irregular/galaxy.cpp irregular/islands.cpp irregular/loops.cpp irregular/pagerank.cpp
-  irregular/skewed_sort.cpp)
+  irregular/skewed_sort.cpp irregular/walkers.cpp)
 include_directories(${PROJECT_SOURCE_DIR}/apps)
 
 add_executable(troth-bench graphs.cpp main.cpp measure.cpp tasks.cpp values.cpp waits.cpp ${unhinted})

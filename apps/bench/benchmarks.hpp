@@ -18,6 +18,8 @@ struct Settings {
   double seconds = 2;        // of work for each core, in the tree search
   double work_seconds = 60;  // of work in all, in the irregular programs
   double task_us = 100;      // in the sweep
+  Word walkers = 64;
+  bool any_worker = false;  // the walkers' hint
   Word seed = 1;
   int workers = 0;  // in the whole cluster
 
@@ -56,5 +58,6 @@ Figure pagerank(const Settings& settings);
 Figure skewed_sort(const Settings& settings);
 Figure galaxy(const Settings& settings);
 Figure islands(const Settings& settings);
+Figure walkers(const Settings& settings);
 
 }  // namespace bench

@@ -43,6 +43,7 @@ const std::vector<Benchmark> benchmarks = {
     {"skewed-sort", skewed_sort, "seconds, for a sample sort of uneven shards", 1, false},
     {"galaxy", galaxy, "seconds, for walks over a tree of futures", 1, false},
     {"islands", islands, "seconds, for coroutines that follow each other's streams", 1, false},
+    {"walkers", walkers, "seconds, for long-lived coroutines that do uneven work themselves", 1, false},
 };
 
 struct Request {
@@ -91,6 +92,10 @@ Request parse(std::vector<std::string> arguments) {
   app.add_option("--task-us", request.settings.task_us, "The time of each task, for sweep")
       ->check(CLI::Range(0.1, 1e9))
       ->capture_default_str();
+  app.add_option("--walkers", request.settings.walkers, "The number of coroutines, for walkers")
+      ->check(CLI::Range(1, 1'000'000))
+      ->capture_default_str();
+  app.add_flag("--any-worker", request.settings.any_worker, "Let the walkers change workers");
   app.add_option("--seed", request.settings.seed, "The shape of tree-search and of the irregular programs")
       ->capture_default_str();
   app.add_flag("--quick", request.settings.quick,

@@ -103,7 +103,6 @@ class [[nodiscard("a coroutine runs only when it is spawned or awaited")]] task 
     task get_return_object() {
       const auto frame = std::coroutine_handle<promise_type>::from_promise(*this);
       handle = frame;
-      bytes = detail::frame_bytes(frame.address());
       return task(frame);
     }
     std::suspend_always initial_suspend() noexcept { return {}; }

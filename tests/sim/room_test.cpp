@@ -731,11 +731,11 @@ future<Word> work_after_deep_awaits(const Arguments& /*unused*/) {
   const Words gate{spawn<add_up>(Words{spawn<take_time>(Word{100}), spawn<take_time>(Word{100})})};
   spend(1ms);
   Words all;
-  while (all.size() < 12) all.push_back(spawn<work_after>(gate));
+  while (all.size() < 12) all.push_back(spawn<work_after>({.any_worker = true}, gate));
   return spawn<add_up>(all);
 }
 
-TEST(Order, ACoroutineThatAwaitedDeepInItsHelpersMayChangeWorkers) {
+TEST(Order, ACoroutineThatOptsOutMayChangeWorkers) {
   const Probes probes = expect_result<work_after_deep_awaits>(cluster_of(1, 3), 12);
   EXPECT_LT(probes[Probe::simulated_us], probes[Probe::runs] * (3s / 1us)) << "they ran on one worker";
 }

@@ -99,10 +99,7 @@ void return_value(Parcel* value);
 void return_future(Cell* cell);
 void return_exception(const std::exception_ptr& thrown);
 
-// A coroutine's promise is not told the size of its frame. The second gives it, if the first has just
-// returned `frame`.
 void* allocate_frame(std::size_t bytes);
-std::size_t frame_bytes(const void* frame);
 void begin_coroutine(Frame& root);
 // The running coroutine is suspending on `cell`. Its next step is given the value.
 void suspend_on(Cell* cell);

@@ -19,7 +19,6 @@ struct Reading {
 // The runtime runs it: see runtime/task/frames.hpp.
 struct Frame {
   std::coroutine_handle<> handle;
-  std::size_t bytes = 0;  // at the handle's address; 0 if the compiler put it inside its caller's
   Frame* root = this;
   Frame* caller = nullptr;
   // These two are used in the root alone.

@@ -294,6 +294,18 @@ void Reservation::block(Task& task, Need need) {
   const std::uint32_t yielded = budget.yielded();
   const int spawners = spawns_ != spawns_before_ && need.use != Use::spawn ? 1 : 0;
   budget.count_blocked_spawners(spawners);
+  const auto has_room = [&] { return budget.firm() + budget.reserved() + need.bytes <= budget.limit(); };
+  const auto go_on_if = [&](const auto& condition) {
+    budget.force([&](const Task& held, Use) {
+      const bool goes = &held == &task && condition();
+      if (goes) own.state.store(WorkerState::running);
+      return goes;
+    });
+  };
+  // This worker's coroutines wait for the task's end, and may be the consumers. A loop would take all the
+  // room of those that run elsewhere, so it goes on for their sake only when the stall breaker says so.
+  const bool may_end_soon =
+      !sends && need.use != Use::spawn && allocated_bytes_ <= need.bytes + budget.limit() / 16;
   LockWatch locks(domain_, own, locked_bytes_ != 0);
   for (Patience patience(domain_); task.blocked.load(std::memory_order_acquire);) {
     domain_.clock.sleep(nap);
@@ -301,17 +313,13 @@ void Reservation::block(Task& task, Need need) {
     // Only the stall breaker can tell that no credit will come.
     if (sends || !scheduler.is_starved(thread_)) {
       patience.renew();
+      if (may_end_soon && scheduler.has_bound_task(thread_)) go_on_if(has_room);
       continue;
     }
     // The ready tasks may be the consumers, so a worker must get to them. The lock lets only one go.
     const bool hopeless = patience.has_run_out();
     out_of_patience_ = hopeless;
-    budget.force([&](const Task& held, Use) {
-      const bool has_room = budget.firm() + budget.reserved() + need.bytes <= budget.limit();
-      const bool goes = &held == &task && scheduler.is_starved(thread_) && (hopeless || has_room);
-      if (goes) own.state.store(WorkerState::running);
-      return goes;
-    });
+    go_on_if([&] { return scheduler.is_starved(thread_) && (hopeless || has_room()); });
   }
   own.state.store(WorkerState::running);
   budget.count_blocked_spawners(-spawners);

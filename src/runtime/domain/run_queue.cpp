@@ -83,8 +83,11 @@ void RunQueue::push(ThreadContext& context, std::span<Task* const> tasks) {
   prefetch_to_write(this);
   const std::lock_guard hold(lock_);
   for (Task* const task : tasks) {
-    task->spec.priority == 0 ? list_.push(context, *task)
-                             : heap_.push(context, *task, task->spec.priority, --order_);
+    if (task->spec.priority == 0) {
+      list_.push(context, *task);
+    } else {
+      heap_.push(context, *task, task->spec.priority, equals_ == Equals::newest_first ? --order_ : ++order_);
+    }
   }
   publish();
 }
@@ -92,7 +95,10 @@ void RunQueue::push(ThreadContext& context, std::span<Task* const> tasks) {
 Task* RunQueue::pop() {
   const std::lock_guard hold(lock_);
   Task* task = nullptr;
-  if (list_comes_first()) {
+  if (list_comes_first() && equals_ == Equals::oldest_first) {
+    task = list_.at(0);
+    list_.drop_oldest(1);
+  } else if (list_comes_first()) {
     task = &list_.pop_newest();
     if (list_.size() != 0) list_.newest()->prefetch_record(false);
   } else if (heap_.size() != 0) {

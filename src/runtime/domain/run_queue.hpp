@@ -1,4 +1,5 @@
-// Ready tasks, most urgent first and newest first among equals. Any thread of the domain may use one.
+// Ready tasks, most urgent first and as a rule newest first among equals.
+// Any thread of the domain may use one.
 //
 // Tasks of priority 0, which is all of a program without hints, lie in a list whose oldest end thieves take.
 // A queue never writes to a task, so a task that passes through one stays in the cache that it was in.
@@ -72,6 +73,9 @@ class alignas(64) RunQueue {
  public:
   static constexpr std::size_t largest_theft = 64;
 
+  enum class Equals : std::uint8_t { newest_first, oldest_first };
+  explicit RunQueue(Equals equals = Equals::newest_first) : equals_(equals) {}
+
   // The most urgent priority here, or no_priority. Sequentially consistent, for the protocol of sleep.
   [[nodiscard]] std::int64_t top() const { return top_.load(); }
   [[nodiscard]] std::size_t size() const { return size_.load(std::memory_order_relaxed); }
@@ -95,6 +99,7 @@ class alignas(64) RunQueue {
   // All that a task's passage through an empty queue needs is in the first cache line.
   std::atomic<std::int64_t> top_{no_priority};
   SpinLock lock_;
+  const Equals equals_;
   std::atomic<std::uint32_t> size_{0};
   TaskHeap heap_;
   TaskList list_;

@@ -9,13 +9,19 @@ constexpr std::uint32_t tiny_task_nanoseconds = 2000;
 // With more workers each looks at a smaller share, so every queue is still seen as often.
 constexpr std::uint32_t surveyed_queues = 8;
 constexpr std::uint32_t survey_stride = 7919;  // a prime, so that every queue has its turn to come first
+// Idle workers spin for this long, rather than take what was dealt to a busy one.
+constexpr std::chrono::milliseconds dealt_patience{10};
+
+bool is_overdue(const WorkerState& thread, Instant now) {
+  return thread.state.load() == WorkerState::blocked || now >= thread.dealt_due.load();
+}
 
 }  // namespace
 
 std::size_t Scheduler::ready_tasks() const {
   std::size_t count = 0;
   for (const WorkerState& thread : worker_threads())
-    count += thread.queue.size() + thread.tied.size() + thread.bound.size();
+    count += thread.queue.size() + thread.tied.size() + thread.bound.size() + thread.dealt.size();
   return count;
 }
 
@@ -58,12 +64,13 @@ std::int64_t Scheduler::top() const {
 }
 
 bool Scheduler::has_tied_task(std::uint32_t node) const {
-  return std::ranges::any_of(threads_of(node),
-                             [](const WorkerState& thread) { return thread.tied.top() != no_priority; });
+  return std::ranges::any_of(threads_of(node), [](const WorkerState& thread) {
+    return thread.tied.top() != no_priority || thread.dealt.top() != no_priority;
+  });
 }
 
 bool Scheduler::has_task_for(std::uint32_t thread) const {
-  return top() != no_priority || has_tied_task(node_of(thread)) || bound_top(thread) != no_priority;
+  return top() != no_priority || has_tied_task(node_of(thread)) || has_bound_task(thread);
 }
 
 RunQueue& Scheduler::best_tied(std::uint32_t thread, std::uint32_t node) {
@@ -78,7 +85,6 @@ RunQueue& Scheduler::best_tied(std::uint32_t thread, std::uint32_t node) {
 bool Scheduler::is_starved(std::uint32_t thread) const {
   const auto blocked = [](const WorkerState& other) { return other.state.load() == WorkerState::blocked; };
   const std::uint32_t node = node_of(thread);
-  if (bound_top(thread) != no_priority) return true;
   if (!std::ranges::all_of(threads_of(node), blocked)) return false;
   return has_tied_task(node) || (top() != no_priority && std::ranges::all_of(worker_threads(), blocked));
 }
@@ -87,6 +93,63 @@ void Scheduler::push_bound(ThreadContext& context, std::uint32_t thread, Task& t
   if (!uses_bound_.load()) uses_bound_.store(true);
   threads_[thread].bound.push(context, task);
   wake_among(thread, 1, 1);
+}
+
+template <class Admits>
+std::pair<std::uint32_t, std::int64_t> Scheduler::emptiest_of(std::uint32_t thread,
+                                                              const Admits& admits) const {
+  std::pair best(thread, threads_[thread].residents.get());
+  for (std::uint32_t step = 1; step < per_node_; ++step) {
+    const std::uint32_t other = node_of(thread) * per_node_ + (thread + step) % per_node_;
+    const WorkerState& state = threads_[other];
+    const std::int64_t count = state.residents.get() + static_cast<std::int64_t>(state.dealt.size());
+    if (count < best.second && admits(state)) best = {other, count};
+  }
+  return best;
+}
+
+std::pair<std::uint32_t, std::int64_t> Scheduler::emptiest_worker(std::uint32_t thread, Instant now) const {
+  return emptiest_of(thread, [&](const WorkerState& other) { return !is_overdue(other, now); });
+}
+
+std::uint32_t Scheduler::emptiest_idle_worker(std::uint32_t thread) const {
+  const auto is_idle = [](const WorkerState& other) {
+    const std::uint32_t state = other.state.load();
+    return (state == WorkerState::searching || state == WorkerState::asleep) && other.dealt.size() == 0;
+  };
+  return idle_workers() != 0 ? emptiest_of(thread, is_idle).first : thread;
+}
+
+void Scheduler::deal(ThreadContext& context, std::uint32_t thread, Task& task) {
+  if (!uses_bound_.load()) uses_bound_.store(true);
+  threads_[thread].dealt.push(context, task);
+  wake_among(thread, 1, 1);
+  wake_in_node(node_of(thread));
+}
+
+Task* Scheduler::take_overdue(std::uint32_t node, const Clock& clock) {
+  if (!uses_bound_.load()) return nullptr;
+  for (WorkerState& other : threads_of(node)) {
+    if (other.dealt.top() == no_priority) continue;
+    const Instant now = clock.now();
+    if (is_overdue(other, now)) return other.dealt.pop();
+    if (other.dealt_due.load() == Instant::max()) other.dealt_due.store(now + dealt_patience);
+  }
+  return nullptr;
+}
+
+RunQueue* Scheduler::own_before(std::uint32_t thread, std::int64_t priority) {
+  if (!uses_bound_.load()) return nullptr;
+  WorkerState& own = threads_[thread];
+  const std::int64_t bound = own.bound.top();
+  const std::int64_t dealt = own.dealt.top();
+  // The newest spawn goes first. It may be a loop that feeds the others, which must not wait behind it.
+  const bool deals = dealt < std::min(bound, priority);
+  if ((deals || dealt == no_priority) && own.dealt_due.load(std::memory_order_relaxed) != Instant::max())
+    own.dealt_due.store(Instant::max());
+  // An idle worker can take the more urgent task, but not this one.
+  if (bound != no_priority && ((bound <= priority && !deals) || idle_workers() != 0)) return &own.bound;
+  return deals ? &own.dealt : nullptr;
 }
 
 void Scheduler::push(ThreadContext& context, std::uint32_t from, std::uint32_t turn, Task& task) {
@@ -115,7 +178,7 @@ bool Scheduler::comes_first(std::uint32_t thread, std::uint32_t node, const Task
   if (priority != 0 && !uses_priorities()) return false;
   if (priority > threads_[thread].queue.top()) return false;
   if (task.only_worker() != any_worker && task.only_worker() != thread) return false;
-  if (priority > bound_top(thread)) return false;
+  if (own_before(thread, priority) != nullptr) return false;
   if (is_one_node()) return true;
   if (task.node != any_node && task.node != node) return false;
   const std::int64_t tied_top = best_tied(thread, node).top();
@@ -127,16 +190,15 @@ Task* Scheduler::take_near(std::uint32_t thread, std::uint32_t node) {
   const std::int64_t own_top = own.top();
   RunQueue& tied = best_tied(thread, node);
   const std::int64_t tied_top = tied.top();
-  if (const std::int64_t top = bound_top(thread); top != no_priority && top <= std::min(own_top, tied_top))
-    return threads_[thread].bound.pop();
+  if (RunQueue* const first = own_before(thread, std::min(own_top, tied_top))) return first->pop();
   if (tied_top != no_priority && tied_top <= own_top) return tied.pop();
   return own_top != no_priority ? own.pop() : nullptr;
 }
 
 Task* Scheduler::take_best(ThreadContext& context, std::uint32_t thread, std::uint32_t turn) {
   const std::uint32_t node = node_of(thread);
-  std::int64_t best =
-      std::min({threads_[thread].queue.top(), best_tied(thread, node).top(), bound_top(thread)});
+  std::int64_t best = std::min({threads_[thread].queue.top(), best_tied(thread, node).top(),
+                                bound_top(thread), threads_[thread].dealt.top()});
   RunQueue* victim = nullptr;
   const bool any_will_do = !uses_priorities();
   const std::uint32_t most = best != no_priority ? surveyed_queues : workers_;

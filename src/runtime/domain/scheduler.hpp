@@ -34,8 +34,12 @@ struct WorkerState {
   enum State : std::uint32_t { running, searching, asleep, blocked };  // blocked: its task waits for memory
 
   RunQueue queue;
-  RunQueue tied;   // for tasks that may not leave the node
-  RunQueue bound;  // for those that only this worker may run
+  RunQueue tied;  // for tasks that may not leave the node
+  // For those that only this worker may run. No thief relieves it, so they take turns.
+  RunQueue bound{RunQueue::Equals::oldest_first};
+  // For tasks that it should start. Others of its node do so if it is too long in coming.
+  RunQueue dealt{RunQueue::Equals::oldest_first};
+  std::atomic<Instant> dealt_due{Instant::max()};  // set by a worker that waits, and cleared by this one
   alignas(64) std::atomic<std::uint32_t> state{running};
   std::atomic<bool> awaits_credit{false};  // if it is blocked: only another domain can let it go on
   std::atomic<bool> locked_out{false};     // if it is running: it waits for a lock of a blocked task's
@@ -44,6 +48,7 @@ struct WorkerState {
   std::atomic<Epoch> epoch{1};             // nothing that it runs from now on is older
   std::atomic<const Task*> task{nullptr};  // the last that it took up, which may have ended
   std::atomic<bool> polling{false};
+  Tally residents;  // coroutines that will resume only here
   Tally finished;
   Tally finished_before_cut;
   Tally work_nanoseconds;
@@ -68,6 +73,7 @@ class Scheduler {
         per_node_(workers_ / nodes) {}
 
   [[nodiscard]] std::uint32_t workers() const { return workers_; }
+  [[nodiscard]] std::uint32_t workers_each_node() const { return per_node_; }
   [[nodiscard]] bool is_one_node() const { return per_node_ == workers_; }
   [[nodiscard]] std::span<WorkerState> threads() const { return threads_; }
   [[nodiscard]] std::span<WorkerState> worker_threads() const { return threads_.first(workers_); }
@@ -78,8 +84,10 @@ class Scheduler {
   [[nodiscard]] bool anyone_searching() const { return searching_.load() != 0; }
   [[nodiscard]] bool all_asleep() const { return asleep_.load() == workers_; }
   [[nodiscard]] std::uint32_t sleepers() const { return asleep_.load(); }
-  // Whether a task is ready that this thread could run, and all the workers that could are blocked.
+  // Whether a task is ready that any worker of this node could run, and all that could are blocked.
   [[nodiscard]] bool is_starved(std::uint32_t thread) const;
+  // Whether a task is ready that only this thread may run.
+  [[nodiscard]] bool has_bound_task(std::uint32_t thread) const { return bound_top(thread) != no_priority; }
   [[nodiscard]] bool uses_priorities() const { return uses_priorities_.load(std::memory_order_relaxed); }
   [[nodiscard]] std::size_t ready_tasks() const;
   [[nodiscard]] std::uint32_t locked_out() const;
@@ -94,6 +102,15 @@ class Scheduler {
   void push(ThreadContext& context, std::uint32_t from, std::uint32_t turn, Task& task);
   // For a task that only that thread may run.
   [[gnu::noinline]] void push_bound(ThreadContext& context, std::uint32_t thread, Task& task);
+  // The worker of this one's node that has the fewest coroutines, started or dealt, and their number. It
+  // leaves out those that are overdue.
+  [[nodiscard]] std::pair<std::uint32_t, std::int64_t> emptiest_worker(std::uint32_t thread,
+                                                                       Instant now) const;
+  // The same among itself and those that are idle, and have been dealt nothing.
+  [[nodiscard]] std::uint32_t emptiest_idle_worker(std::uint32_t thread) const;
+  void deal(ThreadContext& context, std::uint32_t thread, Task& task);
+  // For a worker with nothing to do: a task that was dealt to one that is blocked, or in a long task.
+  Task* take_overdue(std::uint32_t node, const Clock& clock);
   // Whether a ready task that the thread has in hand is the one that it would take next if it pushed it.
   bool comes_first(std::uint32_t thread, std::uint32_t node, const Task& task);
   // The best of the thread's own queue and its node's.
@@ -121,6 +138,10 @@ class Scheduler {
   [[nodiscard]] std::int64_t bound_top(std::uint32_t thread) const {
     return uses_bound_.load() ? threads_[thread].bound.top() : no_priority;
   }
+  // The thread's queue of bound or of dealt tasks, if that comes before another task of this priority.
+  RunQueue* own_before(std::uint32_t thread, std::int64_t priority);
+  template <class Admits>
+  std::pair<std::uint32_t, std::int64_t> emptiest_of(std::uint32_t thread, const Admits& admits) const;
   // Where the thread should take a tied task from.
   RunQueue& best_tied(std::uint32_t thread, std::uint32_t node);
   bool claim_sleeper(std::uint32_t thread);

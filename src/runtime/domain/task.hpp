@@ -19,6 +19,7 @@ struct TaskSpec {
   static constexpr std::uint16_t pinned = 1;
   static constexpr std::uint16_t routed = 2;  // it starts where its team and place say
   static constexpr std::uint16_t errand = 4;  // it is none of the program's; see Errand
+  static constexpr std::uint16_t roams = 8;   // hints::any_worker
 
   std::uint64_t name = 0;  // from its parent's name and its ordinal, so the same in every run
   std::int64_t priority = 0;
@@ -32,6 +33,7 @@ struct TaskSpec {
   std::uint8_t rank_bits = 0;  // if not 0, the priority is a rank of this length, and not the program's
 
   [[nodiscard]] bool has_given_priority() const { return priority != 0 && rank_bits == 0; }
+  [[nodiscard]] bool keeps_worker() const { return (flags & roams) == 0; }
 };
 static_assert(std::has_unique_object_representations_v<TaskSpec>);
 
@@ -42,7 +44,13 @@ struct Coroutine {
   Waiter waiter;         // for what it awaits
   Parcel* awaited = nullptr;
   std::uint32_t children = 0;
-  std::uint32_t worker = any_worker;  // the only one that may resume it; see task/frames.hpp
+  std::uint32_t worker = any_worker;  // the only one that may resume it
+  // These five are that worker's; see task/residents.hpp.
+  Coroutine* older = nullptr;
+  Coroutine* newer = nullptr;
+  std::uint64_t parent = 0;
+  std::uint32_t began_at = 0;  // Domain::microseconds
+  std::uint32_t dealt = 0;     // starts that went elsewhere while it was the newest
   std::uint64_t path_nanoseconds = 0;
   std::uint64_t spawned_nanoseconds = 0;  // the work expected of its children's families
   History history;

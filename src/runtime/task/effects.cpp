@@ -16,6 +16,7 @@ void apply_hints(TaskSpec& spec, const hints& wishes) {
   }
   if (wishes.place.by != place::rule::inherit) spec.place = wishes.place;
   if (wishes.pinned) spec.flags |= TaskSpec::pinned;
+  if (wishes.any_worker) spec.flags |= TaskSpec::roams;
 }
 
 }  // namespace

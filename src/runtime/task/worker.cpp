@@ -44,6 +44,7 @@ Worker::Worker(Domain& domain, std::uint32_t thread)
       kinds_(task_kinds()),
       meter_(domain, thread),
       reservation_(*this, thread),
+      residents_(*this, thread),
       recorder_(*this) {
   note_worker_thread(domain.scheduler.threads()[thread]);
 }
@@ -94,7 +95,7 @@ Task* Worker::find_anywhere() {
     resume_held();
     task = scheduler.take_near(thread_number(), node_);
   }
-  return task;
+  return task != nullptr ? task : scheduler.take_overdue(node_, domain().clock);
 }
 
 // A worker with brief tasks looks this far only now and then, and more of them may be held meanwhile.
@@ -199,6 +200,7 @@ void Worker::prefetch_further(Task& task) {
   }
   prefetch_needs(task);
   const std::uint32_t kind = task.spec.kind;
+  if (task.coroutine == nullptr && residents_.deal(task, kinds_[kind].coroutine)) return;
   if (!reservation_.begin(task)) return;
   meter_.begin(task);
   enter(task);
@@ -236,6 +238,7 @@ void Worker::start(Task& task) {
   } else {
     task.coroutine = new (allocate(sizeof(Coroutine))) Coroutine;
     task.node = node_;
+    if (task.spec.keeps_worker()) residents_.add(*task.coroutine, task.arguments->maker);
     if (domain().attempt.checkpoints) recorder_.begin(task);
     invoke(task);
     drop_arguments(task);
@@ -281,18 +284,23 @@ void Worker::step_coroutine(Coroutine& coroutine) {
   // In the first run the segment could drop the value, and so free its memory or write to it.
   if (recorder_.replaying() && coroutine.awaited != nullptr)
     detail::release(std::exchange(coroutine.awaited, nullptr));
-  const Step step = step_frames(*coroutine.frame);
-  if (!step.ended) coroutine.float_mode = FloatMode::of_thread();
+  const bool ended = step_frames(*coroutine.frame);
+  if (!ended) coroutine.float_mode = FloatMode::of_thread();
   FloatMode().apply();
-  if (step.ended) {
+  if (ended) {
     coroutine.frame = nullptr;
     return;
   }
-  if (step.holds_thread_local) coroutine.worker = thread_number();
   if (recorder_.active()) recorder_.effect(coroutine.waiter.cell->address);
   coroutine.children = children_;
   coroutine.path_nanoseconds = meter_.path();
   end_segment();
+}
+
+// Whether a coroutine should wait even for a value that is set. The others of this worker may be its
+// consumers.
+bool Worker::should_give_way() const {
+  return domain().scheduler.has_bound_task(thread_number()) && domain().budget.is_short();
 }
 
 // Returns true when the coroutine has ended, and false when it waits.
@@ -316,6 +324,10 @@ void Worker::step_coroutine(Coroutine& coroutine) {
     step_coroutine(coroutine);
     coroutine.awaited = nullptr;
     if (pinned) release(value);
+    if (coroutine.frame != nullptr && should_give_way()) {
+      wait(task, {&coroutine.waiter, 1});
+      return false;
+    }
   }
   return true;
 }
@@ -354,6 +366,7 @@ void Worker::finish(Task& task) {
   placer_.learn(task);
   drop_arguments(task);
   if (task.coroutine != nullptr) {
+    if (task.spec.keeps_worker()) residents_.remove(*task.coroutine, task.spec.kind);
     recorder_.discard(task.coroutine->history);
     deallocate(std::exchange(task.coroutine, nullptr), sizeof(Coroutine));
   }
@@ -448,6 +461,7 @@ std::pair<Task*, Replayed> Worker::replay(const TaskSpec& spec, Cell& result, Co
   Task& task = new_task(spec, recorder_.begin_replay(coroutine.history, resolver));
   task.result = &result;
   task.coroutine = &coroutine;
+  if (spec.keeps_worker()) residents_.add(coroutine, task.arguments->maker);
   task.node = node_;
   for (Waiter& waiter : task.waiters()) {
     Parcel*& input = task.inputs()[&waiter - task.waiters().data()];

@@ -1,4 +1,4 @@
-foreach(program IN ITEMS pieces pressure)
+foreach(program IN ITEMS pieces pressure readers)
   add_executable(${program} ${program}.cpp)
   target_link_libraries(${program} PRIVATE troth::troth)
   target_include_directories(${program} PRIVATE ../../support)

@@ -13,6 +13,7 @@ from unittest import mock
 from jobs import BUILD, TIME_LIMIT_SECONDS, TROTH, JobTest, Shape
 
 PRESSURE = BUILD / "tests/pressure"
+READERS = BUILD / "tests/readers"
 KIB, MIB = 1 << 10, 1 << 20
 BUDGET = 64 * MIB
 # The program's code and stacks, and for each peer the transport's buffers.
@@ -115,6 +116,19 @@ class TwoWorkers(BudgetTest):
 
     def test_a_loop_of_small_spawns_waits_for_them_to_run(self) -> None:
         self.assert_fits("small_spawns", 1, 600_000)
+
+    def test_a_loop_feeds_the_coroutines_that_it_has_just_spawned(self) -> None:
+        self.assertEqual(self.result_of(self.shape, [READERS, "parent"]), "1000")
+
+    def test_a_loop_that_awaits_feeds_its_own_workers_coroutines(self) -> None:
+        self.assertEqual(self.result_of(self.shape, [READERS, "awaiting"]), "1000")
+
+    def test_a_loop_feeds_started_coroutines_that_may_change_workers(self) -> None:
+        self.assertEqual(self.result_of(self.shape, [READERS, "late", "any_worker"]), "1000")
+
+    def test_a_loop_that_shuts_out_its_readers_is_told_the_hint(self) -> None:
+        outcome = self.run_job(Limited(nodes=1, workers=1, transport="shm"), [READERS, "late"])
+        self.assertRegex(outcome.text, r"out of memory: .*\{\.any_worker = true\}")
 
     def test_a_coroutine_with_one_child_at_a_time_is_not_held(self) -> None:
         result = self.result_of(self.shape, [PRESSURE, "one_child_at_a_time", 52 * MIB, 20_000])
