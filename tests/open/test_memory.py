@@ -2,6 +2,7 @@
 
 import os
 import signal
+from pathlib import Path
 
 from harness import BIN, ClusterTest, eventually
 
@@ -9,9 +10,9 @@ PROGRAM = BIN.parent / "tests/memory_cases"
 
 
 class MemoryTest(ClusterTest):
-    def assert_fits(self, case: str, workers: int = 1, machines: int = 1) -> None:
+    def assert_fits(self, case: str, workers: int = 1, machines: int = 1, program: Path = PROGRAM) -> None:
         self.troth("up", "--machines", machines, "--nodes", 1, "--workers", workers, "--memory", "64M")
-        job = self.troth("submit", "--", PROGRAM, case).strip()
+        job = self.troth("submit", "--", program, case).strip()
         self.attempt("wait", "--dir", self.dir, job, "--timeout", 60)
         report = self.job(job)
         self.assertEqual(report["state"], "done", report.get("error"))
@@ -24,6 +25,9 @@ class MemoryTest(ClusterTest):
 
     def test_coroutines_consume_what_the_only_workers_loop_makes(self) -> None:
         self.assert_fits("coroutines")
+
+    def test_a_loop_feeds_coroutines_that_have_started_on_its_worker(self) -> None:
+        self.assert_fits("late", workers=2, program=PROGRAM.with_name("readers"))
 
     def test_a_loop_that_also_spawns_under_its_consumers_lock_lets_them_have_it(self) -> None:
         self.assert_fits("lock", workers=2)

@@ -85,11 +85,17 @@ void Budget::count_backlog(std::size_t bytes) {
 void Budget::fail(std::size_t needed_bytes) {
   failed_.store(domain_.failure_state.load() == 0 || has_failed());
   constexpr double mebibyte = 1 << 20;
+  const bool has_stuck = std::ranges::any_of(
+      domain_.scheduler.worker_threads(), [](const WorkerState& thread) { return thread.bound.size() != 0; });
+  const char* const remedy = has_stuck
+                                 ? ", or spawn coroutines with {.any_worker = true}, since some were ready "
+                                   "but could resume only on a worker that was busy"
+                                 : "";
   domain_.fail(fmt::format(
       "out of memory: live data needs {} bytes ({:.1f} MiB), and the budget is {} bytes ({:.1f} MiB); "
-      "raise --memory or add machines",
+      "raise --memory or add machines{}",
       needed_bytes, static_cast<double>(needed_bytes) / mebibyte, limit_,
-      static_cast<double>(limit_) / mebibyte));
+      static_cast<double>(limit_) / mebibyte, remedy));
 }
 
 // The windows of up to eight senders fit between a home's ceiling and its limit, with half to spare.

@@ -65,7 +65,7 @@ Json Inspector::observe_nodes() {
       const ThreadRecord seen{thread.task.load(std::memory_order_relaxed), thread.work_nanoseconds.get(),
                               now};
       tasks += thread.finished.get();
-      ready += thread.queue.size() + thread.tied.size();
+      ready += thread.queue.size() + thread.tied.size() + thread.bound.size() + thread.dealt.size();
       if (seen.task == before.task && seen.work_nanoseconds == before.work_nanoseconds) {
         busy += peek_.running_on(thread) ? 1 : 0;
         continue;
@@ -125,7 +125,7 @@ std::size_t Inspector::tied_to(std::uint32_t node) const {
   const std::uint32_t workers = domain_.attempt.topology.shape(domain_.index).workers;
   std::size_t tasks = 0;
   for (const WorkerState& thread : domain_.scheduler.threads().subspan(std::size_t{node} * workers, workers))
-    tasks += thread.tied.size();
+    tasks += thread.tied.size() + thread.bound.size() + thread.dealt.size();
   return tasks;
 }
 

@@ -103,13 +103,14 @@ std::size_t share_of_inputs(Task& task) {
   return bytes;
 }
 
-Instant locks_out_since(const Domain& domain, const Task& task) {
-  if (!task.blocked.load()) return Instant::max();
+// The worker that is blocked inside the task, or null.
+const WorkerState* blocked_in(const Domain& domain, const Task& task) {
+  if (!task.blocked.load()) return nullptr;
   for (const WorkerState& thread : domain.scheduler.worker_threads()) {
     if (thread.task.load(std::memory_order_relaxed) == &task && thread.state.load() == WorkerState::blocked)
-      return thread.locks_out_since.load();
+      return &thread;
   }
-  return Instant::max();
+  return nullptr;
 }
 
 // What the task is known to need. Before it has started, its output is only a guess.
@@ -219,6 +220,9 @@ StallBreaker::Rank StallBreaker::rank(Task& task, Need::Use use) const {
     if (share >= Budget::notable_bytes && output <= share * (lacks < no_steps ? most_growth : 1))
       lacks = lack_of_a_sharer;
   }
+  // The coroutines that wait for its worker may be the consumers.
+  const WorkerState* const worker = blocked_in(domain_, task);
+  if (worker != nullptr && worker->bound.size() != 0) lacks = std::min(lacks, lack_of_a_sharer + 1);
   bool too_large = budget.firm() + certain_bytes(task) > budget.limit();
   if (!too_large && budget.firm() + task.reserved_bytes > budget.limit()) {
     // That is only a guess. To find out may block a worker, which is better than making what nobody can read.
@@ -227,7 +231,8 @@ StallBreaker::Rank StallBreaker::rank(Task& task, Need::Use use) const {
   }
   // The consumers may be among those that wait for its lock. If it is not known whose that is, all take
   // turns.
-  if (const Instant since = locks_out_since(domain_, task); since != Instant::max())
+  if (const Instant since = worker != nullptr ? worker->locks_out_since.load() : Instant::max();
+      since != Instant::max())
     return {too_large ? 1U : 0U, 0, 0, static_cast<std::uint64_t>(since.time_since_epoch().count())};
   return {too_large ? 1U : 0U, lacks, urgency_of(task.spec.priority), task.spec.ordinal};
 }

@@ -75,7 +75,7 @@ void Dataflow::route(Task& task) const {
   } else if ((task.spec.flags & TaskSpec::routed) != 0 && stays_to_save_memory(domain(), task.spec)) {
     // Its children would inherit these.
     task.spec.place = anywhere();
-    task.spec.flags = 0;
+    task.spec.flags &= TaskSpec::roams;
   } else if ((task.spec.flags & TaskSpec::routed) != 0) {
     start = domain().logical_machines.locate(task.spec.team, task.spec.place);
     // These name a machine. Within it, the core that makes a task ready has more of its inputs in cache.

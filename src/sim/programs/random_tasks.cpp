@@ -44,7 +44,8 @@ hints hints_of(StepId id, std::uint64_t turn) {
   const std::uint64_t column = dice.below(1000);
   hints drawn{.place = dice.among(
                   {place(), anywhere(), on_node(row), on_machine(row), on_machine(id), tile(row, column)}),
-              .pinned = dice.one_in(6)};
+              .pinned = dice.one_in(6),
+              .any_worker = column % 4 == 0};
   if (plan.steps.back().salt % 3 != 0 && dice.one_in(2))
     drawn.priority = std::int64_t{dice.between(0, 6)} - 3;
   if (dice.one_in(12)) drawn.team = part(row % 3, 3);
