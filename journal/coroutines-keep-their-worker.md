@@ -22,7 +22,15 @@ Four workers on four cores of an EPYC virtual machine that was shared, with a lo
   ended within 0.5 ms is not dealt. That alone took `wait-local` to 280 ns, against 341 for 4e8ca06 in the same minutes.
   Its first form kept a deadline that began at 0, and the simulator's seeds that start just before the clock wraps split twelve starts 3, 6 and 3.
 
-FINAL
+The finished rule was timed again in the same way, at a load average near 50:
+
+| | `walkers`: 4, 8 and 64, s | `coroutine`, ns | `wait-local`, ns | `pagerank`, s | `islands`, s |
+|---|---|---|---|---|---|
+| 4e8ca06 | 1.35, 0.98, 1.10 | 303 | 285 | 0.66 | 0.69 |
+| Chosen | 1.33, 1.39, 1.11 | 287 | 300 (one run took 691) | 0.75 | 0.87 |
+
+Eight walkers with `--any-worker` took 1.24 s, so the noise is as large as these differences, and the cost for a few uneven coroutines is known only to lie between none and about 40%.
+On four simulated workers with `--work 6`, which has no noise, `islands` took 1.987 s against 1.988, and `pagerank` 1.998 against 1.995.
 
 The two that lost are in `experiments/dealing-coroutines.patch`.
 
