@@ -247,7 +247,8 @@ Layout hand_over(const Handover& plan, Peers& peers) {
               .holders = staying,
               .last_alone = plan.old.last_alone,
               .last_override = plan.old.last_override,
-              .origins = plan.old.origins};
+              .origins = plan.old.origins,
+              .splits = plan.old.splits};
   if (plan.old.era != 0) {
     const bool is_of_old = newest.layout.token == plan.old.token;
     add_origin(next, {plan.old.token, plan.old.era, plan.old.revision,
@@ -257,6 +258,12 @@ Layout hand_over(const Handover& plan, Peers& peers) {
   for (const std::string& machine : plan.lost) add_forgotten(next, {{machine, next.era}});
   for (const Holder& returned : plan.staying) next.forgotten.erase(returned.machine);
   std::ranges::copy(offers_in(joining), std::back_inserter(next.holders));
+  if (!plan.splits_from.empty()) {
+    Split split{next.token, plan.splits_from, {}, plan.old.era, plan.old.revision};
+    std::ranges::copy_if(plan.lost, std::back_inserter(split.left),
+                         [&](const std::string& machine) { return next.find(machine) == nullptr; });
+    next.splits.push_back(std::move(split));
+  }
   next.etcd = next.holders.size() >= min_etcd_members;
   if (plan.old.holders.size() == 1) next.last_alone = plan.old.holders.front();
   if (const Holder* const present = next.find(next.last_alone.machine)) next.last_alone = *present;

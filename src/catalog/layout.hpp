@@ -22,7 +22,7 @@
 #include <vector>
 
 #include "base/clock.hpp"
-#include "catalog/store.hpp"
+#include "catalog/service.hpp"
 
 namespace troth::catalog {
 
@@ -64,6 +64,8 @@ struct Origin {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Origin, token, era, revision, position, digest)
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Split, id, former, left, era, revision)
+
 // The machines that the operator has given up, each with the era in which that was.
 using Forgotten = std::map<std::string, std::uint64_t>;
 
@@ -79,6 +81,7 @@ struct Layout {
   Override last_override;
   std::vector<Origin> origins;  // the latest few, oldest first and with no gaps
   Forgotten forgotten;          // grows within an era too, by word of mouth
+  std::vector<Split> splits;    // oldest first
 
   [[nodiscard]] bool newer_than(const Layout& other) const {
     return std::tie(era, token, revision) > std::tie(other.era, other.token, other.revision);
@@ -121,7 +124,7 @@ struct Layout {
   [[nodiscard]] Version version_base() const { return era << 40U; }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Layout, era, token, revision, etcd, holders, last_alone,
-                                                last_override, origins, forgotten)
+                                                last_override, origins, forgotten, splits)
 
 // What a machine says of itself in every message.
 struct View {

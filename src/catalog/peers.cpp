@@ -1,6 +1,7 @@
 #include "catalog/peers.hpp"
 
 #include "catalog/fork.hpp"
+#include "catalog/split.hpp"
 #include "security/credentials.hpp"
 
 namespace troth::catalog {
@@ -15,12 +16,11 @@ constexpr std::size_t few_contacts = 6;
 
 }  // namespace
 
-Peers::Peers(Network& network, Pace& pace, std::function<View()> own_view,
-             std::function<std::string()> cluster)
+Peers::Peers(Network& network, Pace& pace, const Options& options, std::function<View()> own_view)
     : network_(network),
       pace_(pace),
+      options_(options),
       own_view_(std::move(own_view)),
-      cluster_(std::move(cluster)),
       process_(security::random_hex(8)) {}
 
 Layout Peers::layout() const {
@@ -28,7 +28,14 @@ Layout Peers::layout() const {
   return layout_;
 }
 
+bool Peers::goes_with(const Layout& successor) const {
+  const std::scoped_lock lock(mutex_);
+  return is_taken_along(successor, options_.machine, options_.cluster(), layout_);
+}
+
 void Peers::adopt(const Layout& layout) {
+  // The id first, or a machine that was left behind would take this one's word for the layout.
+  if (goes_with(layout)) options_.follow_splits(layout.splits);
   const std::scoped_lock lock(mutex_);
   if (layout.token == layout_.token) add_forgotten(layout_, layout.forgotten);
   if (!layout.newer_than(layout_)) return;
@@ -276,9 +283,10 @@ void Peers::greet() {
 json Peers::envelope(const json& payload) {
   // Under the lock, so that a later number always has a later view.
   const std::scoped_lock lock(mutex_);
-  json message{{"process", process_},  {"sequence", ++sequence_},   {"view", own_view_()},
-               {"layout", layout_},    {"contacts", json::array()}, {"payload", payload},
-               {"cluster", cluster_()}};
+  json message{{"process", process_},          {"sequence", ++sequence_},
+               {"view", own_view_()},          {"layout", layout_},
+               {"contacts", json::array()},    {"payload", payload},
+               {"cluster", options_.cluster()}};
   message["view"]["disputant"] = heard_disputant();
   if (payload.is_null() && !machines_.empty()) {
     auto next = std::next(machines_.begin(), static_cast<std::ptrdiff_t>(sequence_ % machines_.size()));
@@ -291,14 +299,20 @@ json Peers::envelope(const json& payload) {
 }
 
 void Peers::absorb(const json& envelope) {
-  if (const std::string own = cluster_(); own.empty() || envelope.value("cluster", "") != own)
-    throw std::runtime_error(own.empty() || envelope.value("cluster", "").empty()
-                                 ? "it has not yet joined the cluster"
-                                 : "it belongs to another cluster");
+  const std::string own = options_.cluster();
+  const std::string cluster = envelope.value("cluster", "");
+  if (own.empty() || cluster.empty()) throw std::runtime_error("it has not yet joined the cluster");
   const auto theirs = envelope.at("layout").get<Layout>();
-  adopt(theirs);
   Acquaintance sender{envelope.at("view").get<View>(), envelope.at("process"), envelope.at("sequence"),
                       now()};
+  if (cluster != own) {
+    const Layout ours = layout();
+    const bool leads = !theirs.splits.empty() && theirs.splits.back().id == cluster && goes_with(theirs);
+    const bool follows = !ours.splits.empty() && ours.splits.back().id == own &&
+                         is_taken_along(ours, sender.view.offer.machine, cluster, theirs);
+    if (!leads && !follows) throw std::runtime_error("it belongs to another cluster");
+  }
+  adopt(theirs);
   const std::scoped_lock lock(mutex_);
   for (const json& contact : envelope.at("contacts")) contacts_.try_emplace(contact.get<std::string>());
   note_contact(sender.view.offer.machine, sender.view.offer.contact);

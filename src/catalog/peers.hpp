@@ -37,8 +37,8 @@ class Peers {
   // time.
   static constexpr Duration calling_interval = 100ms;
 
-  // Any news quickens `pace`. `own_view` and `cluster` must not block, or call this object.
-  Peers(Network& network, Pace& pace, std::function<View()> own_view, std::function<std::string()> cluster);
+  // Any news quickens `pace`. `own_view` and Options::cluster must not block, or call this object.
+  Peers(Network& network, Pace& pace, const Options& options, std::function<View()> own_view);
 
   [[nodiscard]] Layout layout() const;
   // If it is newer, unless it was given up, or bypassed or forked from an era that this machine holds. The
@@ -107,7 +107,8 @@ class Peers {
   };
 
   [[nodiscard]] json envelope(const json& payload);
-  void absorb(const json& envelope);  // throws if it is from another cluster
+  [[nodiscard]] bool goes_with(const Layout& successor) const;  // as is_taken_along() has it
+  void absorb(const json& envelope);                            // throws if it is from another cluster
   [[nodiscard]] Answer open(const std::string& contact, Instant sent, const Reply& reply);
   [[nodiscard]] std::vector<std::string> due_greetings();
 
@@ -123,8 +124,8 @@ class Peers {
 
   Network& network_;
   Pace& pace_;
+  const Options& options_;
   const std::function<View()> own_view_;
-  const std::function<std::string()> cluster_;
   const std::string process_;
 
   std::atomic<Duration> allowance_{};

@@ -64,8 +64,7 @@ class OwnCatalog {
         lock_(lock_folder(options.dir)),
         notebook_({options.dir / "peers", credentials.cluster_id()}),
         port_(options.address, options.ports, notebook_.page().port),
-        peers_(
-            network, pace_, [this] { return replica_.view(); }, options.cluster),
+        peers_(network, pace_, options, [this] { return replica_.view(); }),
         replica_(credentials, options, port_.endpoint(), network, peers_),
         router_(options, network, peers_, replica_),
         steward_(options, network, peers_, replica_) {

@@ -40,6 +40,15 @@ struct SiteEtcd {
   security::CertificateFiles client;
 };
 
+// See split.hpp.
+struct Split {
+  std::string id;                 // of the new cluster
+  std::string former;             // that of the cluster which it came from
+  std::vector<std::string> left;  // the machines that the operator gave up on
+  std::uint64_t era = 0;          // of the layout that it was founded from
+  std::uint64_t revision = 0;
+};
+
 struct Options {
   std::filesystem::path dir;          // for this service alone; made if missing
   std::string machine;                // unique in the cluster, and the same after a restart
@@ -57,6 +66,8 @@ struct Options {
   SiteEtcd site_etcd;
   // Optional. The id of this machine's cluster, or "" while it has none. Services deal only with their own.
   std::function<std::string()> cluster;
+  // Makes `cluster` give the last one's id from now on, or throws. Without it a cluster is never split.
+  std::function<void(const std::vector<Split>&)> follow_splits;
   std::function<void(const std::string&)> log;  // optional; one line for each event; called from any thread
   // Optional. "", or why the catalog must not go on from those records without the machines that were lost.
   std::function<std::string(const std::vector<Record>&, const std::vector<std::string>& lost)> objection;
@@ -123,7 +134,8 @@ class Service {
 
   // The operator's override: the `lost` machines' disks will never return, so rebuild without them.
   // Writes that only they had are lost. Any live machine may be told. Without `force`, nothing is rebuilt
-  // against Options::objection, and a later call returns that; otherwise it returns "".
+  // against Options::objection or without most of the voters, and a later call returns why; otherwise it
+  // returns "".
   // A site's etcd is named by an endpoint, and is then taken as it is.
   [[nodiscard]] std::string give_up_on(const std::vector<std::string>& lost, bool force);
 

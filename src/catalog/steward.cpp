@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include "catalog/fork.hpp"
+#include "catalog/split.hpp"
 
 namespace troth::catalog {
 namespace {
@@ -167,13 +168,21 @@ void Steward::consider_handover(const Layout& layout) {
                 .overridden = overridden,
                 .leaving = leaving,
                 .lost = waiver.lost};
-  if (overridden && !waiver.forced && options_.objection)
-    plan.approve = [&](const Table& table) { approve(table, waiver.lost); };
+  const bool splits = options_.follow_splits && census.written_off.size() > census.staying.size();
+  if (splits) plan.splits_from = options_.cluster();
+  if (overridden && !waiver.forced) {
+    plan.approve = [&](const Table& table) {
+      approve(table, waiver.lost, splits ? census.written_off : std::vector<std::string>());
+    };
+  }
   run(plan);
 }
 
-void Steward::approve(const Table& table, const std::set<std::string>& lost) {
-  const std::string objection = options_.objection(table.select("", true), {lost.begin(), lost.end()});
+void Steward::approve(const Table& table, const std::set<std::string>& lost,
+                      const std::vector<std::string>& majority) {
+  std::string objection =
+      options_.objection ? options_.objection(table.select("", true), {lost.begin(), lost.end()}) : "";
+  if (!majority.empty()) objection += (objection.empty() ? "" : ". Also, ") + describe_split(majority);
   if (objection.empty()) return;
   const std::scoped_lock lock(mutex_);
   if (lost == given_up_.lost && !given_up_.forced) objection_ = objection;
@@ -252,9 +261,8 @@ std::string Steward::problem() const {
   if (const std::string disputant = peers_.disputant(); !disputant.empty()) {
     return fmt::format(
         "the catalog has two histories, since one went on from old disks, and {0} has writes that it lacks, "
-        "which may include jobs; to lose those, stop {0} and delete its catalog folder; to keep them and "
-        "lose "
-        "every job that only the other side has, stop that side's holders and `troth forget` them on {0}",
+        "which may include jobs; to set those aside, stop {0} and delete its catalog folder; to go on from "
+        "them, stop the other side's holders and `troth forget` them on {0}",
         disputant);
   }
   const Census census = count(layout, given_up().lost);
@@ -262,8 +270,9 @@ std::string Steward::problem() const {
     return fmt::format("the catalog is waiting for {}, since no other machine has it",
                        names_of(layout.voters()));
   if (census.seated < layout.quorum() && !census.silent.empty()) {
-    return fmt::format("the catalog is waiting for {0}; if lost for good, run `troth forget {1}`",
-                       fmt::join(census.silent, ", "), fmt::join(census.silent, " "));
+    return fmt::format("the catalog is waiting for {0}; if lost for good, run `troth forget {1}`{2}",
+                       fmt::join(census.silent, ", "), fmt::join(census.silent, " "),
+                       2 * census.silent.size() > layout.voters().size() ? " with --force" : "");
   }
   for (const View& view : census.views) {
     if (!view.trouble.empty()) return view.offer.machine + ": " + view.trouble;

@@ -9,6 +9,7 @@
 #include <csignal>
 #include <set>
 
+#include "cli/sides.hpp"
 #include "keeper/own_folder.hpp"
 
 namespace troth::cli {
@@ -35,13 +36,6 @@ security::Credentials credentials_of(const fs::path& dir) {
                     dir.string(), dir.string()));
   }
   return security::Credentials::load(dir / keeper::credentials_folder);
-}
-
-// "" if the folder does not say.
-std::string setting_of(const fs::path& folder, const char* name) {
-  const Json config =
-      Json::parse(keeper::read_text(folder / keeper::config_file).value_or(""), nullptr, false);
-  return config.is_object() ? config.value(name, "") : "";
 }
 
 // From the weakest evidence to the strongest.
@@ -78,6 +72,7 @@ Finding examine(const keeper::Tls& tls, const fs::path& folder, const Json& mach
 
 // The cluster that most of the first few keepers in `dir` belong to, or "", which any will answer.
 std::string cluster_of(const fs::path& dir) {
+  if (Sides sides = sides_in(dir); !sides.cluster.empty()) return std::move(sides.cluster);
   std::vector<fs::path> folders = keeper_folders(dir);
   folders.resize(std::min<std::size_t>(folders.size(), 5));
   std::multiset<std::string> ids;
@@ -133,6 +128,12 @@ std::vector<fs::path> keeper_folders(const fs::path& dir) {
   return folders;
 }
 
+std::string setting_of(const fs::path& folder, const char* name) {
+  const Json config =
+      Json::parse(keeper::read_text(folder / keeper::config_file).value_or(""), nullptr, false);
+  return config.is_object() ? config.value(name, "") : "";
+}
+
 void refuse_if_elsewhere(const fs::path& dir) {
   for (const fs::path& folder : keeper_folders(dir)) {
     if (!keeper::is_locked_elsewhere(folder)) continue;
@@ -159,6 +160,13 @@ bool Client::take_new_credentials() {
   tls_ = keeper::Tls(present);
   tls_.set_cluster(cluster);
   may_lag_until_ = now() + 30s;
+  return true;
+}
+
+bool Client::follow_split() {
+  const Sides sides = sides_in(dir_);
+  if (sides.cluster == tls_.cluster() || std::ranges::count(sides.former, tls_.cluster()) == 0) return false;
+  tls_.set_cluster(sides.cluster);
   return true;
 }
 
@@ -271,7 +279,7 @@ Json Client::try_call(const std::string& type, const Json& request, Duration pat
       if (has_fallback && (tried >= keepers_in_a_round || now() > deadline + 2s)) break;
     }
     if (!round.doubtful.is_null()) return round.doubtful;
-    if (round.any_stranger && take_new_credentials()) continue;
+    if (round.any_stranger && (take_new_credentials() || follow_split())) continue;
     if (round.any_stranger && now() < may_lag_until_) round.any_listening = true;
     if (!round.any_listening && round.any_stranger) throw std::runtime_error(round.failure);
     const bool may_be_starting = !has_answered_ && now() < may_start_until_;

@@ -57,6 +57,9 @@ inline constexpr const char* hosts_folder = "hosts";
 // `dir` itself if a keeper has it, and the folders of its stand-in machines.
 [[nodiscard]] std::vector<fs::path> keeper_folders(const fs::path& dir);
 
+// From a keeper's settings. "" if the folder does not say.
+[[nodiscard]] std::string setting_of(const fs::path& folder, const char* name);
+
 // Throws NoAnswer if one of those folders is in use by a keeper of another host.
 void refuse_if_elsewhere(const fs::path& dir);
 
@@ -110,6 +113,8 @@ class Client {
 
   // Returns whether `troth rekey` has changed those in the folder.
   bool take_new_credentials();
+  // Returns whether `troth forget --force` has made a new cluster of the folder's keepers.
+  bool follow_split();
   void refresh_addresses();
   // Returns the keeper's answer if it cannot tell, and has to be asked again or names another.
   [[nodiscard]] std::optional<Json> refuse_if_copy();

@@ -7,6 +7,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
+
+#include "cli/sides.hpp"
 
 namespace troth::cli {
 
@@ -58,7 +61,36 @@ void print_table(const std::vector<Names>& rows) {
   }
 }
 
+void print_set_aside(const Json& entries) {
+  if (entries.empty()) return;
+  std::vector<Names> rows{{"SET ASIDE", "STATE", "BYTES", "MACHINES"}};
+  for (const Json& entry : entries) {
+    std::set<std::string> machines;
+    for (const Json& copy : entry.at("copies")) machines.insert(text_of(copy, "machine"));
+    rows.push_back({text_of(entry, "name"), text_of(entry, "state"),
+                    text_of(entry.at("result_blob"), "bytes"), fmt::format("{}", fmt::join(machines, " "))});
+  }
+  fmt::print("\n");
+  print_table(rows);
+}
+
 }  // namespace
+
+void explain_catalog(const fs::path& dir, Json& status) {
+  Json& catalog = status.at("catalog");
+  const Json& entries = *status.emplace("set_aside", Json::array()).first;
+  const auto count =
+      std::ranges::count_if(entries, [](const Json& entry) { return entry.at("state") == "done"; });
+  Names problems{catalog.at("problem"), sides_in(dir).advice()};
+  if (count > 0) {
+    problems.push_back(
+        fmt::format("it lacks {} done result(s), which are set aside; `troth result NAME` reads one, and "
+                    "`troth delete NAME` removes it",
+                    count));
+  }
+  std::erase(problems, "");
+  catalog["problem"] = fmt::format("{}", fmt::join(problems, "; "));
+}
 
 std::string one_line(std::string text) {
   std::ranges::replace_if(
@@ -161,13 +193,22 @@ void print_status(const Json& status) {
                     fmt::format("{}", fmt::join(machine.value("jobs", Names()), " "))});
   }
   print_table(rows);
+  if (const Names left = status.value("split_from", Names()); !left.empty()) {
+    fmt::print(
+        "`troth forget --force` made this a new cluster, without {}. `troth result --dir FOLDER JOB` reads "
+        "what "
+        "only they have, from the folder of one.\n",
+        fmt::join(left, ", "));
+  }
   for (const Json& machine : status.at("machines")) {
     if (const std::string fault = machine.value("fault", ""); !fault.empty())
       fmt::print("{}: {}\n", text_of(machine, "name"), fault);
   }
-  if (status.at("jobs").empty()) return;
-  fmt::print("\n");
-  print_jobs(status["jobs"]);
+  if (!status.at("jobs").empty()) {
+    fmt::print("\n");
+    print_jobs(status["jobs"]);
+  }
+  print_set_aside(status.value("set_aside", Json::array()));
 }
 
 int print_outcome(const Json& job, bool as_json) {

@@ -46,6 +46,8 @@ class StallWatch {
 [[nodiscard]] std::string describe_efficiency(const Json& job);
 void print_json(const Json& value);
 void print_jobs(const Json& jobs);
+// Adds to the catalog's problem what is set aside, and which folders in `dir` are of another cluster.
+void explain_catalog(const fs::path& dir, Json& status);
 void print_status(const Json& status);
 
 // Prints an ended job, and returns the command's exit status.

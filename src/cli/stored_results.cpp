@@ -1,9 +1,11 @@
 #include "cli/stored_results.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
+#include "cli/receipts.hpp"
 #include "keeper/config.hpp"
-#include "keeper/leftovers.hpp"
+#include "keeper/coordinator/set_aside.hpp"
 
 namespace troth::cli {
 
@@ -58,6 +60,47 @@ bool is_sound(const fs::path& copy) {
   }
 }
 
+std::string hash_of_copy(const fs::path& copy) { return copy.extension().string().erase(0, 1); }
+
+// What `troth result` would take for each.
+std::string list_names(const std::map<fs::path, std::string>& results) {
+  std::map<std::string, std::set<std::string>> hashes;  // by life
+  for (const auto& [file, life] : results) hashes[life].insert(hash_of_copy(file));
+  std::set<std::string> names;
+  for (const auto& [file, life] : results)
+    names.insert(keeper::name_result(file.stem(), hashes[life].size() > 1 ? "" : life, hash_of_copy(file)));
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+// What the folders have heard of the jobs of one id.
+struct Fates {
+  std::set<fs::path> deleted;     // copies
+  std::set<fs::path> superseded;  // copies that the id alone no longer means
+  std::string receipt;            // unless that life is deleted
+};
+
+Fates fates_of(const Found& found, const keeper::JobName& name, std::string receipt) {
+  Fates fates{.receipt = std::move(receipt)};
+  for (const fs::path& folder : found.keepers) {
+    const keeper::Deletions deleted = keeper::read_deletions(folder / keeper::deletions_file);
+    const std::optional<keeper::StandingResults> standing = keeper::read_standing(folder);
+    if (deleted.lives.contains(fates.receipt)) fates.receipt.clear();
+    for (const auto& [file, life] : found.results) {
+      const std::string hash = hash_of_copy(file);
+      const bool has_life = !life.empty() && !keeper::is_early(life);
+      const bool is_unlisted = life.empty() && name.key.empty() && standing &&
+                               !standing->results.contains(hash) &&
+                               is_of_cluster(file, standing->cluster, folder);
+      if (std::ranges::count(deleted.old_results, hash) > 0 || (has_life && deleted.lives.contains(life)) ||
+          is_unlisted)
+        fates.deleted.insert(file);
+      if (deleted.superseded_results.contains(hash) || (has_life && deleted.superseded.contains(life)))
+        fates.superseded.insert(file);
+    }
+  }
+  return fates;
+}
+
 }  // namespace
 
 std::vector<fs::path> stored_results(const fs::path& dir) {
@@ -70,7 +113,7 @@ std::vector<fs::path> stored_results(const fs::path& dir) {
 
 std::optional<fs::path> folder_with_result(const fs::path& dir, const std::string& job) {
   for (const fs::path& copy : stored_results(dir)) {
-    if (copy.stem() == job) return keeper_of(copy) / keeper::kept_folder;
+    if (copy.stem() == keeper::JobName(job).id) return keeper_of(copy) / keeper::kept_folder;
   }
   return std::nullopt;
 }
@@ -79,39 +122,54 @@ std::optional<keeper::Unpacked> read_stored_result(const fs::path& dir, const st
                                                    const fs::path& out) {
   Found found;
   collect(dir, deepest_copy, found);
-  std::erase_if(found.results, [&](const auto& each) { return each.first.stem() != job; });
-  if (found.results.empty()) return std::nullopt;
-  for (const fs::path& folder : found.keepers) {
-    const keeper::Deletions deleted = keeper::read_deletions(folder / keeper::deletions_file);
-    const std::optional<keeper::StandingResults> standing = keeper::read_standing(folder);
-    std::erase_if(found.results, [&](const auto& each) {
-      const auto& [file, life] = each;
-      const std::string hash = file.extension().string().erase(0, 1);
-      if (std::ranges::count(deleted.old_results, hash) > 0) return true;
-      if (!life.empty()) return !keeper::is_early(life) && deleted.lives.contains(life);
-      return standing && !standing->results.contains(hash) && is_of_cluster(file, standing->cluster, folder);
-    });
-  }
-  std::vector<fs::path> copies;
-  for (const auto& [file, life] : found.results) copies.push_back(file);
+  const keeper::JobName name(job);
+  std::map<fs::path, std::string>& copies = found.results;
+  std::erase_if(copies, [&](const auto& each) {
+    const auto& [file, life] = each;
+    return file.stem() != name.id ||
+           (!name.key.empty() && name.key != life && name.key != hash_of_copy(file));
+  });
+  if (copies.empty()) return std::nullopt;
+  const Fates fates = fates_of(found, name, read_receipt(dir, job));
+  std::erase_if(copies, [&](const auto& each) { return fates.deleted.contains(each.first); });
   if (copies.empty())
     throw std::runtime_error(
         fmt::format("the cluster is not running, and {} has only the result of a job {} that was deleted",
                     dir.string(), job));
   std::set<fs::path> confirmed;
-  for (const fs::path& copy : copies) {
+  for (const auto& [copy, life] : copies) {
     if (!keeper::is_provisional(keeper_of(copy), copy.filename())) confirmed.insert(copy.filename());
   }
-  std::erase_if(copies, [&](const fs::path& copy) { return !confirmed.contains(copy.filename()); });
+  std::erase_if(copies, [&](const auto& each) { return !confirmed.contains(each.first.filename()); });
   if (copies.empty())
     throw std::runtime_error(fmt::format(
         "the cluster is not running, and job {} was not done when these folders last heard of it", job));
-  for (const fs::path& copy : copies) {
-    if (copy.filename() == copies.front().filename()) continue;
-    throw std::runtime_error(fmt::format("{} and {} are results of two jobs named {}; give the folder of one",
-                                         copies.front().string(), copy.string(), job));
+  const std::string names = list_names(copies);
+  const auto is_another = [&](const auto& each) {
+    const auto& [file, life] = each;
+    if (life.empty() || fates.receipt.empty()) return fates.superseded.contains(file);
+    return life != fates.receipt;
+  };
+  // Only a receipt says which of two jobs is meant.
+  if (confirmed.size() > 1 && fates.receipt.empty()) {
+    throw std::runtime_error(
+        fmt::format("{} has results of two jobs named {}; give the folder of one, or one of {}", dir.string(),
+                    job, names));
   }
-  for (const fs::path& copy : copies) {
+  if (name.key.empty() && std::erase_if(copies, is_another) > 0 && !copies.empty())
+    remark("troth: this is {}, the last that was submitted through this folder, among {}\n",
+           list_names(copies), names);
+  if (copies.empty()) {
+    throw std::runtime_error(
+        fmt::format("the cluster is not running, and {} has no result of the last job named {}; another's is "
+                    "set aside: {}",
+                    dir.string(), job, names));
+  }
+  for (const auto& [copy, life] : copies) {
+    if (copy.filename() != copies.begin()->first.filename())
+      throw std::runtime_error(fmt::format("job {} has several results; give one of {}", job, names));
+  }
+  for (const auto& [copy, life] : copies) {
     if (is_sound(copy)) return keeper::unpack_result(copy, out);
   }
   throw std::runtime_error(fmt::format("every copy of job {}'s result in {} is damaged", job, dir.string()));

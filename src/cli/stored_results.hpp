@@ -14,7 +14,7 @@ namespace troth::cli {
 
 // Reads a sound copy of the job's result from below `dir`, and writes its files to `out`. None if there is no
 // copy. Those of jobs that any folder there knows to be deleted do not count. Throws if all are damaged or
-// provisional, or if two jobs have had that id.
+// provisional, or if `job` is an id and may mean another job. It may be ID@LIFE too.
 [[nodiscard]] std::optional<keeper::Unpacked> read_stored_result(const fs::path& dir, const std::string& job,
                                                                  const fs::path& out);
 

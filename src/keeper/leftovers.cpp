@@ -82,7 +82,7 @@ Stray describe(const fs::path& dir, const fs::path& file, const std::string& upg
                std::map<std::string, Owners>& owners) {
   const auto [job, hash] = job_and_hash(file.filename());
   const Json header = header_of_result(file);
-  Stray stray{job, {hash, fs::file_size(file)}};
+  Stray stray{.job = job, .blob = {hash, fs::file_size(file)}, .path = file};
   if (!header.is_null()) {
     stray.life = header.at("life");
     stray.is_result = true;
@@ -194,7 +194,9 @@ Sorting sort_kept(const fs::path& dir, const std::vector<fs::path>& files, const
     try {
       Stray stray = describe(dir, file, evidence.upgrade, owners);
       const Lives& known = stray.is_result ? evidence.settled : evidence.listed;
-      if (evidence.spent.contains(name) || (!stray.life.empty() && known.contains(stray.life))) {
+      const bool is_over =
+          known.contains(stray.life) || (stray.is_provisional && evidence.ended.contains(stray.life));
+      if (evidence.spent.contains(name) || (!stray.life.empty() && is_over)) {
         sorting.spent.insert(name);
       } else {
         staying.insert(name);
@@ -220,6 +222,8 @@ void note_deletions(const fs::path& dir, const Deletions& deleted) {
   }
   change_deletions(dir, [&](Deletions& all) {
     all.lives.add(deleted.lives);
+    all.superseded.add(deleted.superseded);
+    all.superseded_results.insert(deleted.superseded_results.begin(), deleted.superseded_results.end());
     for (const std::string& hash : deleted.old_results) {
       if (std::ranges::count(all.old_results, hash) == 0) all.old_results.push_back(hash);
     }
@@ -231,7 +235,9 @@ void revoke_deletions(const fs::path& dir, const Deletions& earlier, const Lives
   change_deletions(dir, [&](Deletions& all) {
     for (const std::string& life : done.each()) {
       if (earlier.lives.contains(life)) all.lives.remove(life);
+      all.superseded.remove(life);
     }
+    for (const std::string& hash : old_results) all.superseded_results.erase(hash);
     for (const std::string& hash : earlier.old_results) {
       if (old_results.contains(hash)) std::erase(all.old_results, hash);
     }

@@ -38,11 +38,12 @@ void forget_unkept_owners(const fs::path& dir);
 struct Evidence {
   std::set<std::string> wanted;
   Lives listed;                 // which the catalog has, or has deleted
-  Lives settled;                // those of them whose result it has, or has given up
+  Lives settled;                // those of them that it has deleted, which alone lose a done result
+  Lives ended;                  // those that are done or cancelled, and so need no provisional result
   std::set<std::string> spent;  // strays that the coordinator has recognized
   std::string upgrade;
 };
-TROTH_JSON(Evidence, wanted, listed, settled, spent, upgrade)
+TROTH_JSON(Evidence, wanted, listed, settled, ended, spent, upgrade)
 
 // A kept file that is not wanted, and that nothing shows to be spent.
 struct Stray {
@@ -53,8 +54,9 @@ struct Stray {
   std::uint64_t result_files = 0;
   bool is_unaccepted = false;
   bool is_provisional = false;
+  std::string path;
 };
-TROTH_JSON(Stray, job, blob, life, is_result, result_files, is_unaccepted, is_provisional)
+TROTH_JSON(Stray, job, blob, life, is_result, result_files, is_unaccepted, is_provisional, path)
 
 struct Sorting {
   std::set<std::string> spent;
@@ -69,7 +71,7 @@ void note_deletions(const fs::path& dir, const Deletions& deleted);
 
 // Takes out of `dir`'s deletions_file what is among both `earlier` and the done jobs of the catalog, as after
 // a backup was copied over the folder. `old_results` are those jobs' hashes, if they are an earlier
-// version's.
+// version's. Those jobs are no longer superseded either.
 void revoke_deletions(const fs::path& dir, const Deletions& earlier, const Lives& done,
                       const std::set<std::string>& old_results);
 

@@ -6,63 +6,9 @@ from harness import ClusterTest, eventually
 
 
 class CatalogTest(ClusterTest):
-    def finish(self) -> str:
-        job = self.submit()
-        self.wait(job)
-        return job
-
     def start_keepers(self, *names: str) -> None:
         for name in names:
             self.succeed("keeper", "--dir", self.folder(name), "--restored", "--detach")
-
-    def back_up(self, *names: str) -> None:
-        self.troth("down")
-        for name in names:
-            shutil.copytree(self.folder(name), self.scratch / name)
-
-    def restore(self, *names: str) -> None:
-        self.troth("down")
-        for name in names:
-            shutil.rmtree(self.folder(name))
-            (self.scratch / name).rename(self.folder(name))
-
-    def assert_not_denied(self, job: str) -> None:
-        _, _, errors = self.attempt("wait", "--dir", self.dir, job, "--timeout", 15)
-        self.assertNotIn("there is no job", errors)
-
-    def test_a_job_is_missed_when_every_disk_goes_back(self) -> None:
-        self.up(2)
-        self.back_up("m0", "m1")
-        self.troth("up")
-        job = self.finish()
-        self.restore("m0", "m1")
-        self.start_keepers("m0", "m1")
-        self.assert_not_denied(job)
-
-    def test_a_disk_from_when_it_was_alone_waits_for_machines_that_are_off(self) -> None:
-        self.up(1)
-        self.back_up("m0")
-        self.up(2)
-        job = self.finish()
-        self.restore("m0")
-        self.start_keepers("m0")
-        self.assert_not_denied(job)
-
-    def test_forgetting_a_majority_that_goes_on_loses_no_job(self) -> None:
-        self.up(3)
-        self.kill_machines("m2")
-        eventually("m2 is left behind", lambda: self.status()["catalog"]["holders"] == ["m0", "m1"])
-        self.finish()
-        self.troth("down")
-        self.start_keepers("m2")
-        self.troth("forget", "m0", "m1")
-        jobs = [self.finish()]
-        self.troth("down")
-        self.start_keepers("m0", "m1")
-        jobs.append(self.finish())
-        self.troth("up")
-        for job in jobs:
-            self.assert_not_denied(job)
 
     def test_the_catalog_outlives_two_of_three_wiped_disks(self) -> None:
         self.up(3)

@@ -153,6 +153,7 @@ Coordinator::Coordinator(Machine& machine, Tree& tree, catalog::Service& catalog
     const std::uint64_t sequence = record.sequence;
     Job& job = *(jobs_[id] = std::make_unique<Job>(leadership_, std::move(record), true));
     last_sequence_ = std::max(last_sequence_, sequence);
+    repairer_.note_inherited(job);
     if (job.ended()) continue;
     queue_[sequence] = &job;
     if (job.is_dormant()) continue;
@@ -279,20 +280,49 @@ void Coordinator::handle(const Json& request, const Reply& reply) {
   }
   if (type == "forget") return forget(request.at("machines"), request.value("force", false), reply);
   if (type == "retire") return retire(request.at("machine"), reply);
-  const std::string id = request.at("job");
-  const std::string life = request.value("life", "");
+  if (type == "delete" && request.value("set_aside", false)) return remove_set_aside(request, reply);
+  handle_for_job(request, reply);
+}
+
+void Coordinator::handle_for_job(const Json& request, const Reply& reply) {
+  const std::string type = request.at("type");
+  const JobName name(request.at("job"));
+  const std::string& id = name.id;
+  if (const std::optional<SetAside> entry = find_set_aside(name)) {
+    return reply_from_catalog(entry->result_blob.hash.empty()
+                                  ? refusal("the catalog lost job " + entry->name + " before it had ended")
+                                  : summarize(*entry),
+                              reply);
+  }
+  const std::string life = name.key.empty() ? request.value("life", "") : name.key;
   Job* const job = find_job(id, life);
+  Names namesakes;
+  if (life.empty() && request.contains("receipt")) {
+    const std::string receipt = deleted_.may_have(request["receipt"]) ? "" : request["receipt"];
+    const std::vector<SetAside> others = repairer_.set_aside(id);
+    const std::string doubt = doubt_about(id, job == nullptr ? "" : job->record().life, receipt, others);
+    if (!doubt.empty()) return reply_from_catalog(refusal(doubt), reply);
+    namesakes = names_of(others);
+  }
   if (job == nullptr) {
     if (life.empty()) return reply_from_catalog(refusal("there is no job " + id), reply);
-    return reply_if_current(type == "delete" ? Json::object() : refusal("job " + id + " has been deleted"),
-                            reply);
+    if (type == "delete") return reply_if_current(Json::object(), reply);
+    if (!name.key.empty()) return reply_if_current(absence_of(name), reply);
+    return reply_if_current(
+        refusal(deleted_.may_have(life) ? "job " + id + " has been deleted"
+                                        : doubt_about(id, "", life, repairer_.set_aside(id))),
+        reply);
   }
   if (type == "delete") return remove(*job, reply);
   if (type == "cancel" && !job->ended()) {
     job->cancel();
     active_[job->record().sequence] = job;
   }
-  if (job->ended() || request.value("current", false)) return reply_from_catalog(summary_of(*job), reply);
+  if (job->ended() || request.value("current", false)) {
+    Json summary = summary_of(*job);
+    if (!namesakes.empty()) summary["namesakes"] = namesakes;
+    return repairer_.tell_holders(*job, [this, summary, reply] { reply_from_catalog(summary, reply); });
+  }
   if (request.value("at_once", false)) return reply(summary_of(*job));
   waiters_.push_back({id, job->record().life, true, now(), reply});
   advancer_.request();
@@ -304,19 +334,61 @@ Job* Coordinator::find_job(const std::string& id, const std::string& life) const
   return life.empty() || life == found->second->record().life ? found->second.get() : nullptr;
 }
 
-// Of the "jobs" that are named, which must all have ended, or else of all that have.
+std::optional<SetAside> Coordinator::find_set_aside(const JobName& name) const {
+  if (name.key.empty()) return std::nullopt;
+  for (SetAside& entry : repairer_.set_aside(name.id)) {
+    if (JobName(entry.name).key == name.key || entry.result_blob.hash == name.key) return std::move(entry);
+  }
+  return std::nullopt;
+}
+
+Json Coordinator::absence_of(const JobName& name) const {
+  if (deleted_.lives.contains(name.key) || std::ranges::count(deleted_.old_results, name.key) > 0)
+    return refusal(fmt::format("job {}@{} has been deleted", name.id, name.key));
+  if (!repairer_.has_heard_all() || !roster_.any_suspect().empty())
+    return {{"again", "the machines are being asked what they keep"}};
+  const Names others = names_of(repairer_.set_aside(name.id));
+  return refusal(fmt::format("neither the catalog nor a machine that is up has {}@{}{}{}", name.id, name.key,
+                             others.empty() ? "" : "; set aside: ", fmt::join(others, ", ")));
+}
+
+// Of the "jobs" that are named, which must all have ended, or else of all that have. What is set aside is
+// listed only by its own name.
 void Coordinator::list_lives(const Json& request, const Reply& reply) {
+  // The deletion of a job takes every result of its life.
+  std::multimap<std::string, std::string> others;
+  for (const SetAside& entry : repairer_.set_aside("")) others.emplace(entry.life, entry.name);
+  Json lives = Json::array();
   std::map<std::uint64_t, const Job*> chosen;
-  for (const std::string& id : request.value("jobs", Names())) {
-    const Job* const job = find_job(id, "");
-    if (job == nullptr) return reply_if_current(refusal("there is no job " + id), reply);
-    if (!job->ended()) return reply_if_current(unended(id), reply);
+  for (const std::string& text : request.value("jobs", Names())) {
+    const JobName name(text);
+    if (const std::optional<SetAside> entry = find_set_aside(name)) {
+      const bool is_whole =
+          JobName(entry->name).key == entry->life && find_job(name.id, entry->life) == nullptr;
+      lives.push_back({{"job", entry->name},
+                       {"life", is_whole ? entry->life : ""},
+                       {"result", entry->result_blob.hash},
+                       {"set_aside", true}});
+      continue;
+    }
+    const Job* const job = find_job(name.id, name.key);
+    if (job == nullptr && !name.key.empty()) return reply_if_current(absence_of(name), reply);
+    if (job == nullptr) {
+      const std::string doubt = doubt_about(name.id, "", "", repairer_.set_aside(name.id));
+      return reply_if_current(refusal(doubt.empty() ? "there is no job " + name.id : doubt), reply);
+    }
+    if (!job->ended()) return reply_if_current(unended(text), reply);
+    if (const auto other = others.find(job->record().life); other != others.end()) {
+      return reply_if_current(
+          refusal(fmt::format("job {} has a result that is set aside; delete {} first", text, other->second)),
+          reply);
+    }
     chosen[job->record().sequence] = job;
   }
   for (const auto& [id, job] : jobs_) {
-    if (job->ended() && !request.contains("jobs")) chosen[job->record().sequence] = job.get();
+    if (job->ended() && !request.contains("jobs") && !others.contains(job->record().life))
+      chosen[job->record().sequence] = job.get();
   }
-  Json lives = Json::array();
   for (const auto& [sequence, job] : chosen) {
     const JobRecord& record = job->record();
     lives.push_back({{"job", record.submission.id}, {"life", record.life}, {"result", record.result.hash}});
@@ -328,7 +400,7 @@ void Coordinator::forget(const Names& machines, bool force, const Reply& reply) 
   for (const std::string& name : machines) {
     if (roster_.is_up(name)) return reply(refusal(name + " is up; stop its keeper first"));
   }
-  Names stranded;
+  Names stranded = force ? Names() : only_on(machines, repairer_.set_aside(""));
   std::string unsure;
   for (const auto& [id, job] : jobs_) {
     const std::optional<bool> survives = force ? true : job->survives_without(machines);
@@ -347,6 +419,11 @@ void Coordinator::retire(const std::string& machine, const Reply& reply) {
   if (entry->state == "down") return reply(refusal(machine + " is down; start it, or use troth forget"));
   if (roster_.count_staying() == (roster_.is_retiring(machine) ? 0 : 1))
     return reply(refusal("the cluster has no other machine"));
+  if (const Names last = only_on({machine}, repairer_.set_aside("")); !last.empty()) {
+    return reply(
+        refusal(fmt::format("{} has the last copy of {}, which is set aside; read it and delete it first",
+                            machine, last.front())));
+  }
   std::string waiting;
   for (const auto& [id, job] : jobs_) {
     if (waiting.empty()) waiting = job->need_of_work(machine);
@@ -442,14 +519,27 @@ void Coordinator::submit(const Json& request, const Reply& reply) {
   advancer_.request();
 }
 
+void Coordinator::record_deletion(const std::string& id, const std::string& life, const std::string& result) {
+  deleted_.add(id, life, result);
+  deleted_.trim();
+  ledger_.write(deletions_key, to_text(deleted_), [] {});
+}
+
+// `request` is as list_lives() gave it.
+void Coordinator::remove_set_aside(const Json& request, const Reply& reply) {
+  record_deletion(request.at("job"), request.at("life"), request.at("result"));
+  ledger_.confirm([this, reply] {
+    repairer_.note_unwanted();
+    reply(Json::object());
+  });
+}
+
 // The deletion is recorded first, so that a catalog never lacks a job without saying why.
 void Coordinator::remove(Job& job, const Reply& reply) {
   const std::string id = job.record().submission.id;
   if (!job.ended()) return reply_if_current(unended(id), reply);
   if (!job.begin_deletion()) return;
-  deleted_.add(id, job.record().life, job.record().result.hash);
-  deleted_.trim();
-  ledger_.write(deletions_key, to_text(deleted_), [] {});
+  record_deletion(id, job.record().life, job.record().result.hash);
   erase_job(ledger_, job.record(), [this, id, reply] {
     erase(id);
     asked_at_.erase(id);
@@ -522,6 +612,8 @@ Json Coordinator::status(const Json& request) const {
               {"problem", catalog_problem()}};
   if (leadership_.is_ailing()) status["try_others"] = true;
   if (request.value("jobs", true)) list_jobs(request, status);
+  if (request.value("jobs", true) && !request.contains("after") && !request.contains("most_jobs"))
+    status["set_aside"] = repairer_.set_aside("");
   if (request.contains("most_jobs")) status["job_counts"] = count_jobs();
   return status;
 }

@@ -36,6 +36,7 @@ class Coordinator {
   // Takes "submit", "wait", "cancel", "lives", "delete", "forget", "retire" and "status". The first three are
   // answered when they have come about, or else within a second with how the job stands, and the client then
   // asks again. A request may arrive late or twice, so one that names a "life" applies to that job alone.
+  // A "job" may be named as in set_aside.hpp. One with a "receipt" is refused if a plain id is in doubt.
   void handle(const Json& request, const Reply& reply);
   void tick();
   [[nodiscard]] const std::set<std::string>& founders() const { return roster_.founders(); }
@@ -64,6 +65,10 @@ class Coordinator {
   void submit(const Json& request, const Reply& reply);
   // Answers, and returns false, unless the request may make a new job.
   bool admits(const Json& request, const Submission& submission, const Reply& reply);
+  void handle_for_job(const Json& request, const Reply& reply);
+  [[nodiscard]] std::optional<SetAside> find_set_aside(const JobName& name) const;
+  // The answer for a name with a key that nothing has.
+  [[nodiscard]] Json absence_of(const JobName& name) const;
   void list_lives(const Json& request, const Reply& reply);
   // Null unless it is accepted. An empty `life` fits any.
   [[nodiscard]] Job* find_job(const std::string& id, const std::string& life) const;
@@ -74,6 +79,8 @@ class Coordinator {
   // The same for what the catalog has already, which needs no write, and so no room on a disk.
   void reply_from_catalog(const Json& answer, const Reply& reply);
   void remove(Job& job, const Reply& reply);
+  void remove_set_aside(const Json& request, const Reply& reply);
+  void record_deletion(const std::string& id, const std::string& life, const std::string& result);
   [[nodiscard]] std::vector<Claim> claims() const;
   [[nodiscard]] std::size_t count_free() const;
   [[nodiscard]] Json summary_of(const Job& job) const;

@@ -100,8 +100,8 @@ bool Lives::contains(const std::string& life) const {
 }
 
 void Deletions::add(const std::string& id, const std::string& life, const std::string& result) {
-  lives.add(life);
-  if (!result.empty() && is_early(life)) old_results.push_back(result);
+  if (!life.empty()) lives.add(life);
+  if (!result.empty() && (is_early(life) || id.find('@') != std::string::npos)) old_results.push_back(result);
   ++count;
   latest_ids.push_back(id);
   latest_lives[id] = life;
@@ -113,6 +113,11 @@ void Deletions::trim() {
   keep_latest(latest_ids, remembered_ids);
   std::erase_if(latest_lives,
                 [this](const auto& each) { return std::ranges::count(latest_ids, each.first) == 0; });
+}
+
+bool Deletions::may_have(const std::string& life) const {
+  return lives.contains(life) ||
+         (lives.runs.size() >= remembered_reigns && split(life).first < lives.runs.begin()->first);
 }
 
 std::optional<bool> Deletions::has_since(const std::string& id, std::uint64_t earlier) const {

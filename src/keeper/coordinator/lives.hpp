@@ -5,6 +5,8 @@
 // Jobs that were taken together are mostly deleted together, so the list of all that have been is short.
 #pragma once
 
+#include <set>
+
 #include "control/records.hpp"
 
 namespace troth::keeper {
@@ -30,22 +32,31 @@ TROTH_JSON(Lives, runs)
 // The jobs that are known to have been deleted. The catalog has this, and every keeper's folder a copy.
 struct Deletions {
   Lives lives;
-  Names old_results;  // hashes, for results whose files name no life, or whose job was cancelled
+  Names old_results;  // hashes, for results whose files name no life, were set aside, or whose job was
+                      // cancelled
   std::uint64_t count = 0;
   Names latest_ids;
   std::map<std::string, std::string> latest_lives;  // of those ids
   // The reign that first named jobs of reign 0. A catalog that goes back to before it may give those lives to
   // other jobs, since earlier versions used a place in the queue again.
   std::string upgrade;
+  // Only in folders: results that are set aside, and whose id another job has had since. By life, or else by
+  // hash.
+  Lives superseded;
+  std::set<std::string> superseded_results;
 
-  // `result` is "" if the job has none.
+  // `result` is "" if the job has none. For what is set aside, `id` is its name, and `life` is "" if only
+  // that result goes.
   void add(const std::string& id, const std::string& life, const std::string& result);
   // Forgets the oldest, if there are too many for one record. Their leftovers are then spared.
   void trim();
+  // Whether that life has been deleted, or is so old that this may have been forgotten.
+  [[nodiscard]] bool may_have(const std::string& life) const;
   // Whether a job of that id has been deleted since `count` was `earlier`. None if that is too long ago.
   [[nodiscard]] std::optional<bool> has_since(const std::string& id, std::uint64_t earlier) const;
 };
-TROTH_JSON(Deletions, lives, old_results, count, latest_ids, latest_lives, upgrade)
+TROTH_JSON(Deletions, lives, old_results, count, latest_ids, latest_lives, upgrade, superseded,
+           superseded_results)
 
 // For a record that names no life.
 [[nodiscard]] std::string name_early_life(const JobRecord& job, const Deletions& deleted);

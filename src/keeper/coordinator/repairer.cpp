@@ -5,6 +5,7 @@ namespace troth::keeper {
 namespace {
 
 constexpr std::size_t max_repairs = 8;
+constexpr Timeout holder_patience{500};
 // A release lists every job's files, so it comes more seldom as they grow.
 constexpr std::size_t least_release_ticks = 3;
 constexpr std::size_t jobs_for_each_further_tick = 500;
@@ -29,6 +30,30 @@ void Repairer::advance() {
     last_visited_ = next->first;
   }
   if (next == jobs_.end()) last_visited_.reset();
+}
+
+void Repairer::note_inherited(const Job& job) {
+  if (job.record().state == "done") untold_.add(job.record().life);
+}
+
+void Repairer::tell_holders(const Job& job, Action then) {
+  const JobRecord& record = job.record();
+  if (!untold_.contains(record.life)) return then();
+  std::set<std::string> addresses;
+  for (const Copy& copy : record.copies) {
+    const Roster::Entry* const entry = leadership_.roster.find(copy.machine);
+    if (entry != nullptr && entry->state != "down") addresses.insert(entry->report.member.address);
+  }
+  const auto conclude = lifetime_.bind([this, life = record.life, then = std::move(then)] {
+    untold_.remove(life);
+    then();
+  });
+  in_background([caller = leadership_.machine.caller, addresses, conclude,
+                 request = Json{{"job", record.submission.id}, {"result", record.result}}] {
+    for (const std::string& address : addresses)
+      run_logged([&] { caller.call(address, "note_done", request, holder_patience); });
+    conclude();
+  });
 }
 
 void Repairer::tick() {
@@ -87,21 +112,33 @@ Lives Repairer::take_revived(Told& told) const {
     if (jobs_.at(id)->record().state == "done") done.add(life);
     return jobs_.at(id)->ended();
   });
+  // A folder's word must not hide what the catalog lists as set aside. Earlier versions noted a superseded
+  // job as deleted.
+  for (const auto& [life, lost] : lost_) {
+    if (!told.knew_deleted.contains(life) || !told.undeleted.insert(life).second) continue;
+    done.add(life);
+    told.deletions = 0;  // so that it hears again which are superseded
+  }
   return done;
 }
 
-// For a file whose life is not known, or never reached the catalog.
+const Job* Repairer::job_of(const Stray& stray) const {
+  const auto found = jobs_.find(stray.job);
+  return found != jobs_.end() && found->second->record().life == stray.life ? found->second.get() : nullptr;
+}
+
+// For a file that its life does not settle. One that its job still wants on that machine stays regardless.
 bool Repairer::is_spent(const Stray& stray) const {
   const std::string& hash = stray.blob.hash;
-  const bool deleted = stray.is_result ? std::ranges::count(deleted_.old_results, hash) > 0
-                                       : std::ranges::count(deleted_.latest_ids, stray.job) > 0;
-  if (stray.life.empty() && deleted) return true;
-  if (const std::string later = latest_deleted(stray.job);
-      !stray.is_result && !later.empty() && began_before(stray.life, later))
-    return true;
   const auto found = jobs_.find(stray.job);
-  if (stray.is_unaccepted && (found == jobs_.end() || found->second->record().life != stray.life))
+  if (stray.is_result) {
+    return std::ranges::count(deleted_.old_results, hash) > 0 ||
+           (found != jobs_.end() && found->second->ended() && found->second->record().result.hash == hash);
+  }
+  if (stray.life.empty() && std::ranges::count(deleted_.latest_ids, stray.job) > 0) return true;
+  if (const std::string later = latest_deleted(stray.job); !later.empty() && began_before(stray.life, later))
     return true;
+  if (stray.is_unaccepted && job_of(stray) == nullptr) return true;
   if (found == jobs_.end() || !found->second->accepted()) return false;
   const JobRecord& record = found->second->record();
   if (!stray.life.empty() && !began_before(stray.life, record.life)) return false;
@@ -119,17 +156,47 @@ Names Repairer::spent_among(const Told& told) const {
   return names;
 }
 
+const std::vector<Stray>* Repairer::strays_on(const Roster::Entry& entry) const {
+  const auto told = told_.find(entry.report.member.name);
+  if (told == told_.end() || told->second.boot != entry.report.member.boot) return nullptr;
+  const std::optional<std::vector<Stray>>& strays = told->second.strays;
+  return strays ? &*strays : nullptr;
+}
+
+bool Repairer::has_heard_all() const {
+  return std::ranges::none_of(leadership_.roster.entries(), [this](const auto& each) {
+    const Roster::Entry& entry = each.second;
+    return entry.state == "up" && entry.report.keeps_files && strays_on(entry) == nullptr;
+  });
+}
+
+bool Repairer::is_set_aside(const Stray& stray) const {
+  if (is_spent(stray) || (!stray.life.empty() && deleted_.lives.contains(stray.life))) return false;
+  if (const Job* const job = job_of(stray)) return stray.is_result && !stray.is_provisional && job->ended();
+  return stray.is_result || (!stray.life.empty() && !is_early(stray.life));
+}
+
+std::vector<SetAside> Repairer::set_aside(const std::string& id) const {
+  std::vector<StrayCopy> found;
+  for (const auto& [name, entry] : leadership_.roster.entries()) {
+    const std::vector<Stray>* const strays = strays_on(entry);
+    if (strays == nullptr) continue;
+    for (const Stray& stray : *strays) {
+      if ((!id.empty() && stray.job != id) || !is_set_aside(stray)) continue;
+      const Job* const job = job_of(stray);
+      found.push_back({name, stray, job != nullptr && job->record().state == "done"});
+    }
+  }
+  return group_strays(found);
+}
+
 Sighting Repairer::sight_result(const std::string& life, const std::string& hash) const {
-  Sighting sighting;
+  Sighting sighting{.all_answered = has_heard_all()};
   std::vector<std::pair<std::string, Stray>> found;
   for (const auto& [name, entry] : leadership_.roster.entries()) {
-    if (entry.state != "up" || !entry.report.keeps_files) continue;
-    const auto told = told_.find(name);
-    if (told == told_.end() || told->second.boot != entry.report.member.boot || !told->second.strays) {
-      sighting.all_answered = false;
-      continue;
-    }
-    for (const Stray& stray : *told->second.strays) {
+    const std::vector<Stray>* const strays = strays_on(entry);
+    if (entry.state != "up" || !entry.report.keeps_files || strays == nullptr) continue;
+    for (const Stray& stray : *strays) {
       if (stray.is_result && stray.life == life && (hash.empty() || stray.blob.hash == hash))
         found.emplace_back(name, stray);
     }
@@ -180,14 +247,14 @@ std::vector<Repairer::Release> Repairer::due_releases() {
       request["standing"] = standing_results();
       request["done"] = done_lives();
     }
+    if (const Lives revived = take_revived(told); !revived.runs.empty()) request["revived"] = revived;
     if (const std::uint64_t count = deleted_.count + superseded_.size() + superseded_results_.size();
         std::exchange(told.deletions, count) != count) {
       Deletions gone = deleted_;
-      for (const std::string& life : superseded_) gone.lives.add(life);
-      gone.old_results.insert(gone.old_results.end(), superseded_results_.begin(), superseded_results_.end());
+      for (const std::string& life : superseded_) gone.superseded.add(life);
+      gone.superseded_results = superseded_results_;
       request["deleted"] = gone;
     }
-    if (const Lives revived = take_revived(told); !revived.runs.empty()) request["revived"] = revived;
     if (entry.report.keeps_files && std::exchange(told.version, version_) != version_) {
       Names wanted;
       for (const auto& [id, job] : jobs_) job->list_kept(name, wanted);
@@ -199,14 +266,15 @@ std::vector<Repairer::Release> Repairer::due_releases() {
   }
   if (releases.empty()) return releases;
   Lives listed = deleted_.lives;
-  Lives settled = deleted_.lives;
+  Lives ended;
   for (const auto& [id, job] : jobs_) {
     const JobRecord& record = job->record();
     listed.add(record.life);
     // A catalog that has gone back may have a job and yet never have heard of its result.
-    if (record.state == "done" || record.state == "cancelled") settled.add(record.life);
+    if (record.state == "done" || record.state == "cancelled") ended.add(record.life);
   }
-  for (const Json lives{{"listed", listed}, {"settled", settled}, {"upgrade", deleted_.upgrade}};
+  for (const Json lives{
+           {"listed", listed}, {"settled", deleted_.lives}, {"ended", ended}, {"upgrade", deleted_.upgrade}};
        Release & release : releases)
     release.request.update(lives);
   return releases;

@@ -3,10 +3,13 @@
 //
 // A new coordinator doubts every copy of every job. It goes round them a few at a time, so that its threads
 // and connections do not grow with their number.
+//
+// Invariant: a result that its holder knows to be done is released only if the catalog has its life or its
+// hash as deleted, or has that very result secure on two other machines. Any other is set aside.
 #pragma once
 
 #include "keeper/coordinator/job.hpp"
-#include "keeper/coordinator/lives.hpp"
+#include "keeper/coordinator/set_aside.hpp"
 
 namespace troth::keeper {
 
@@ -24,8 +27,16 @@ class Repairer {
   // Some kept files are no longer wanted.
   void note_unwanted() { ++version_; }
   void release_files();
+  // An earlier coordinator may have recorded that job as done, and then failed before the holders heard.
+  void note_inherited(const Job& job);
+  // Runs `then` once the holders of such a job's result have been told, or have failed to answer.
+  void tell_holders(const Job& job, Action then);
   // Each attempt may have left a result. With "" for `hash`, one that has had both copies is preferred.
   [[nodiscard]] Sighting sight_result(const std::string& life, const std::string& hash) const;
+  // As machines last answered, for that id or with "" for all.
+  [[nodiscard]] std::vector<SetAside> set_aside(const std::string& id) const;
+  // Whether every machine that is up has said what it keeps.
+  [[nodiscard]] bool has_heard_all() const;
 
  private:
   // What a machine was last told.
@@ -36,6 +47,7 @@ class Repairer {
     std::optional<std::vector<Stray>> strays;    // as it last answered
     Lives knew_deleted;                          // before it had heard from this coordinator
     std::map<std::string, std::string> revived;  // the ids of those that the catalog has, by life
+    std::set<std::string> undeleted;             // those that are set aside, once it has been told
   };
   // A job that the catalog lacks, and whose result remains.
   struct Lost {
@@ -51,7 +63,11 @@ class Repairer {
   [[nodiscard]] std::vector<Release> due_releases();
   [[nodiscard]] Names standing_results() const;
   [[nodiscard]] Lives done_lives() const;
+  [[nodiscard]] const Job* job_of(const Stray& stray) const;  // null unless the catalog has that life
   [[nodiscard]] bool is_spent(const Stray& stray) const;
+  [[nodiscard]] bool is_set_aside(const Stray& stray) const;
+  [[nodiscard]] const std::vector<Stray>* strays_on(
+      const Roster::Entry& entry) const;  // null until it answers
   [[nodiscard]] Names spent_among(const Told& told) const;
   [[nodiscard]] Lives take_revived(Told& told) const;
   [[nodiscard]] std::string latest_deleted(const std::string& id) const;
@@ -66,6 +82,7 @@ class Repairer {
   Lifetime lifetime_;
   std::optional<std::string> last_visited_ = "";  // none between rounds
   std::set<std::string> busy_;
+  Lives untold_;  // done jobs whose holders may not know it
   std::map<std::string, Told> told_;
   std::map<std::string, Lost> lost_;          // by life
   std::set<std::string> superseded_;          // those lives whose id another job has had since

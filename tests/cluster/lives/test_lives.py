@@ -311,7 +311,7 @@ class LeftoverTest(NightlyCase):
         self.troth("down")
         shutil.copytree(self.folder("m0") / "catalog", self.scratch / "old")
         self.troth("up")
-        self.nightly("--say", "monday")
+        life = self.nightly("--say", "monday")["life"]
         self.troth("down")
         shutil.rmtree(self.folder("m0") / "catalog")
         os.rename(self.scratch / "old", self.folder("m0") / "catalog")
@@ -326,8 +326,9 @@ class LeftoverTest(NightlyCase):
         self.nightly("--fail", "no", state="failed")
         eventually("it is noted", lambda: (self.folder("m0") / "deleted").read_text() != noted)
         self.troth("down")
-        self.assert_refused("was deleted", "result", "--dir", self.dir, "nightly")
-        self.assertTrue(list(self.folder("m0").glob("kept/*/nightly.*")))
+        for folder in (self.dir, self.folder("m0")):  # with a receipt and without
+            self.assert_refused(f"set aside: nightly@{life}", "result", "--dir", folder, "nightly")
+        self.assertEqual(self.troth("result", f"nightly@{life}"), "monday\n")
 
 
 class EvidenceTest(NightlyCase):

@@ -1,0 +1,98 @@
+#include "keeper/coordinator/set_aside.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+namespace troth::keeper {
+
+namespace {
+
+bool is_key(const std::string& text) {
+  return !text.empty() && text.find_first_not_of("0123456789abcdef-") == std::string::npos;
+}
+
+}  // namespace
+
+JobName::JobName(const std::string& text) : id(text.substr(0, text.find('@'))) {
+  if (id.size() == text.size()) return;
+  key = text.substr(id.size() + 1);
+  if (!is_key(key)) throw std::invalid_argument(fmt::format("'{}' is not a job's id, or ID@LIFE", text));
+}
+
+std::string name_result(const std::string& id, const std::string& life, const std::string& hash) {
+  return id + "@" + (is_key(life) && !is_early(life) ? life : hash);
+}
+
+std::vector<SetAside> group_strays(const std::vector<StrayCopy>& strays) {
+  // By id and life, and then by the result's hash, or "" for the other files.
+  std::map<std::pair<std::string, std::string>, std::map<std::string, SetAside>> lives;
+  for (const auto& [machine, stray, life_is_done] : strays) {
+    const Blob result = stray.is_result ? stray.blob : Blob();
+    SetAside& entry = lives[{stray.job, stray.life}][result.hash];
+    if (entry.copies.empty()) {
+      entry = {name_result(stray.job, life_is_done ? "" : stray.life, result.hash), stray.job, stray.life,
+               stray.is_result ? "unconfirmed" : "unfinished", result};
+    }
+    if (stray.is_result && !stray.is_provisional) entry.state = "done";
+    entry.copies.push_back({machine, 0, stray.path});
+  }
+  std::vector<SetAside> entries;
+  for (auto& [life, own] : lives) {
+    if (own.size() > 1) own.erase("");
+    for (auto& [hash, entry] : own) {
+      if (own.size() > 1) entry.name = name_result(entry.id, "", hash);
+      entries.push_back(std::move(entry));
+    }
+  }
+  return entries;
+}
+
+Names names_of(const std::vector<SetAside>& entries) {
+  Names names;
+  std::ranges::transform(entries, std::back_inserter(names), &SetAside::name);
+  return names;
+}
+
+Names only_on(const Names& machines, std::vector<SetAside> entries) {
+  const auto is_elsewhere = [&](const Copy& copy) { return std::ranges::count(machines, copy.machine) == 0; };
+  std::erase_if(entries, [&](const SetAside& entry) {
+    return entry.state != "done" || std::ranges::any_of(entry.copies, is_elsewhere);
+  });
+  return names_of(entries);
+}
+
+Json summarize(const SetAside& entry) {
+  Json summary{{"id", entry.name},
+               {"life", entry.life},
+               {"state", "done"},
+               {"error", ""},
+               {"result", nullptr},
+               {"result_blob", entry.result_blob},
+               {"result_copies", entry.copies},
+               {"note", "it is set aside, so its figures are not known"}};
+  for (const char* key : {"seconds", "tasks", "cores", "attempts"}) summary[key] = 0;
+  return summary;
+}
+
+std::string doubt_about(const std::string& id, const std::string& present, const std::string& receipt,
+                        const std::vector<SetAside>& namesakes) {
+  if (receipt.empty() ? namesakes.empty() : receipt == present) return "";
+  std::string doubt;
+  if (!receipt.empty()) {
+    doubt = fmt::format(
+        "job {0} was accepted as {0}@{1}, which this catalog lacks: it has gone back to an earlier copy "
+        "since, "
+        "or is another cluster's",
+        id, receipt);
+  } else {
+    doubt = present.empty() ? "the catalog does not know job " + id : "several jobs are named " + id;
+  }
+  if (!present.empty()) doubt += fmt::format("; the catalog's job of that id is {}@{}", id, present);
+  if (namesakes.empty()) return doubt + "; `troth status` lists its result once a machine that has it is up";
+  return fmt::format("{}; set aside: {}; give one such name in place of the id", doubt,
+                     fmt::join(names_of(namesakes), ", "));
+}
+
+}  // namespace troth::keeper

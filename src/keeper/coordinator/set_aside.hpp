@@ -1,0 +1,55 @@
+// What machines keep of jobs that the catalog does not know, as after a restore or a split, and results that
+// differ from its word on their job. All of it stays until `troth delete` names it.
+//
+// Its name is ID@LIFE, or ID@HASH for a result that its life does not single out.
+#pragma once
+
+#include "keeper/leftovers.hpp"
+
+namespace troth::keeper {
+
+struct SetAside {
+  std::string name;
+  std::string id;
+  std::string life;  // "" if it is not known
+  // "done"; "unconfirmed" if no holder heard that its job was; or "unfinished", with only a program and
+  // inputs
+  std::string state;
+  Blob result_blob;
+  std::vector<Copy> copies;
+};
+TROTH_JSON(SetAside, name, id, life, state, result_blob, copies)
+
+// As a user gives it.
+struct JobName {
+  std::string id;
+  std::string key;  // what follows '@', or ""
+
+  explicit JobName(const std::string& text);
+};
+
+// For a result with that life, which may be "" or damaged.
+[[nodiscard]] std::string name_result(const std::string& id, const std::string& life,
+                                      const std::string& hash);
+
+struct StrayCopy {
+  std::string machine;
+  Stray stray;
+  bool life_is_done = false;  // with another result
+};
+// One entry for each result, and for each life that has none.
+[[nodiscard]] std::vector<SetAside> group_strays(const std::vector<StrayCopy>& strays);
+
+[[nodiscard]] Names names_of(const std::vector<SetAside>& entries);
+// Those of the done results that no other machine has.
+[[nodiscard]] Names only_on(const Names& machines, std::vector<SetAside> entries);
+
+// In the form of a done job's. Requires: it has a result.
+[[nodiscard]] Json summarize(const SetAside& entry);
+
+// Why `id` alone must not be taken for the job that the catalog has, or "". `present` is that job's life, or
+// "". `receipt` is the life that the asker submitted, if it has not been deleted.
+[[nodiscard]] std::string doubt_about(const std::string& id, const std::string& present,
+                                      const std::string& receipt, const std::vector<SetAside>& namesakes);
+
+}  // namespace troth::keeper
