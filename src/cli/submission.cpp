@@ -11,6 +11,7 @@
 #include "cli/environment_choice.hpp"
 #include "cli/launch/standard_input.hpp"
 #include "cli/output.hpp"
+#include "cli/receipts.hpp"
 #include "keeper/coordinator/stored_job.hpp"
 #include "keeper/membership/identity.hpp"
 #include "keeper/store/blob_store.hpp"
@@ -314,7 +315,7 @@ void submit(Client& client, const Parcel& parcel, Duration patience) {
         if (!holder.is_null()) deadline += now() - began;
       }
     } else if (answer.value("state", "submitting") != "submitting") {
-      return;
+      return keep_receipt(client.dir(), submission.id, answer.value("life", ""));
     }
     const std::string reason = answer.value("again", answer.value("waiting", ""));
     if (!reason.empty()) progress.show("waiting: " + reason);
@@ -334,10 +335,11 @@ Json await_job(Client& client, const std::string& job, std::optional<Duration> p
   const Instant began = now();
   ProgressLine progress;
   StallWatch stall(client.dir());
-  Json request{{"job", job}, {"current", true}};
+  Json request = first_inquiry(client, job);
   for (Instant heard = now();;) {
     if (check) check();
     Json answer = poll(client, "wait", request);
+    remark_on_namesakes(answer);
     // From here on it is that job, even if another takes its id.
     if (answer.contains("life")) request = {{"job", job}, {"life", answer["life"]}};
     if (!answer.contains("unheard")) heard = now();
@@ -360,7 +362,10 @@ keeper::Unpacked fetch_result(Client& client, const std::string& job, const std:
                               std::string life) {
   // A copy that has just been lost is soon made again, elsewhere.
   for (const Instant deadline = now() + 10s;; std::this_thread::sleep_for(200ms)) {
-    const Json summary = client.call("wait", {{"job", job}, {"life", life}, {"current", true}});
+    Json request = first_inquiry(client, job);
+    request["life"] = life;
+    const Json summary = client.call("wait", request);
+    remark_on_namesakes(summary);
     life = summary.value("life", "");
     if (summary.at("state") != "done") {
       const std::string error = summary.at("error");

@@ -16,6 +16,7 @@
 #include "keeper/membership/election.hpp"
 #include "keeper/membership/lineage.hpp"
 #include "keeper/membership/recall.hpp"
+#include "keeper/membership/succession.hpp"
 #include "keeper/own_folder.hpp"
 #include "keeper/requests.hpp"
 
@@ -83,6 +84,7 @@ catalog::Options catalog_options(Machine& machine, bool founder) {
       .etcd_program = config.etcd_program,
       .site_etcd = {config.etcd_endpoints, config.etcd_authority, {config.etcd_certificate, config.etcd_key}},
       .cluster = [&machine] { return machine.identity.id(); },
+      .follow_splits = [&machine](const auto& all) { follow_splits(machine.dir(), machine.identity, all); },
       .log = [](const std::string& line) { log_line("catalog: " + line); },
       .objection =
           [&machine](const std::vector<catalog::Record>& records, const Names& lost) {

@@ -11,6 +11,7 @@
 #include "keeper/membership/election.hpp"
 #include "keeper/membership/lineage.hpp"
 #include "keeper/membership/link_check.hpp"
+#include "keeper/membership/succession.hpp"
 #include "keeper/own_folder.hpp"
 #include "keeper/shared_disk.hpp"
 #include "keeper/store/log_folder.hpp"
@@ -101,8 +102,9 @@ bool Requests::answer(const std::shared_ptr<Connection>& connection, const Json&
     connection->send(recognizes(request, own, catalog_) ? Json{{"cluster", own}} : Json{{"foreign", true}});
     return false;
   }
-  if (const std::string own = machine_.identity.id();
-      !cluster.empty() && cluster != own && (!own.empty() || type == "release")) {
+  if (const std::string own = machine_.identity.id(); !cluster.empty() && cluster != own &&
+                                                      (!own.empty() || type == "release") &&
+                                                      !repeats_split(machine_.dir(), request)) {
     connection->send({{"foreign", true}});
     return false;
   }
@@ -414,6 +416,7 @@ Json Requests::coordinate(const Json& request) {
                          {"holders", health.holders},
                          {"problem", health.problem},
                          {"healing", health.healing}};
+    if (request.value("jobs", true)) answer["split_from"] = read_succession(machine_.dir()).left;
   }
   return answer;
 }

@@ -165,7 +165,8 @@ def play_forget(stage: Stage) -> None:
         stage.machines.remove(machine)
     cluster.note_size()
     names = [machine.name for machine in lost]
-    stage.expect("forget", eventually(lambda: cluster.troth("forget", *names).returncode == 0), names)
+    force = ["--force"] if len(lost) > len(stage.machines) else []
+    stage.expect("forget", eventually(lambda: cluster.troth("forget", *force, *names).returncode == 0), names)
     stage.finish(name, "forget")
     stage.finish(stage.client.submit(stage.job(rounds=10)), "forget")
 

@@ -44,6 +44,7 @@ void add_status(CLI::App& app) {
     Client client = options->where.connect();
     Json status = status_with_jobs(client, 3s, options->json);
     status.erase("again");
+    explain_catalog(client.dir(), status);
     (options->json ? print_json : print_status)(status);
   });
 }
@@ -178,7 +179,9 @@ void add_forget(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("forget", "Give up on machines whose disks will never return");
   add_address_options(command, options->where);
   command.add_option("machines", options->machines, "Their names")->required();
-  command.add_flag("--force", options->force, "Even if they have the last copies of results or inputs");
+  command.add_flag(
+      "--force", options->force,
+      "Even if they have the last copies of files, or most of the catalog, which makes a new cluster");
   command.callback([options] {
     Client client = options->where.connect();
     const Instant deadline = keeper::now() + 60s;

@@ -4,11 +4,12 @@
 #include "cli/commands/logs.hpp"
 #include "cli/options.hpp"
 #include "cli/output.hpp"
+#include "cli/receipts.hpp"
 #include "cli/stored_results.hpp"
 #include "cli/trace/trace.hpp"
 #include "cli/trace/why.hpp"
 #include "control/unfinished_files.hpp"
-#include "keeper/coordinator/lives.hpp"
+#include "keeper/coordinator/set_aside.hpp"
 
 namespace troth::cli {
 
@@ -30,7 +31,7 @@ struct JobCommandOptions {
 };
 
 Json summary_of(Client& client, const std::string& job) {
-  return client.call("wait", {{"job", job}, {"current", true}});
+  return client.call("wait", first_inquiry(client, job));
 }
 
 void run_submit(const JobCommandOptions& options) {
@@ -143,6 +144,7 @@ void run_delete(const JobCommandOptions& options) {
   for (const Json& each : lives) {
     client.call("delete", each);
     deleted.add(each.at("job"), each.at("life"), each.at("result"));
+    drop_receipt(client.dir(), keeper::JobName(each.at("job")).id, each.at("life"));
   }
   for (const auto& [machine, failure] : tell_machines(client, deleted))
     remark("troth: logs remain on {} for now: {}\n", machine, failure);
@@ -162,7 +164,7 @@ void add_job_commands(CLI::App& app) {
   };
   const auto add_for_job = [&](const char* name, const char* help, void (*run)(const JobCommandOptions&)) {
     CLI::App* command = add(name, help, run);
-    command->add_option("job", options->job, "The id that submit printed")->required();
+    command->add_option("job", options->job, "The id that submit printed, or ID@LIFE")->required();
     return command;
   };
 
@@ -205,7 +207,7 @@ void add_job_commands(CLI::App& app) {
 
   command = add("delete", "Delete ended jobs, with their results and logs", run_delete);
   CLI::Option* all = command->add_flag("--all", options->all, "Every job that has ended");
-  command->add_option("jobs", options->jobs, "Their ids")->excludes(all);
+  command->add_option("jobs", options->jobs, "Their ids, or ID@LIFE")->excludes(all);
 }
 
 }  // namespace troth::cli

@@ -14,6 +14,7 @@
 
 #include "cli/commands/checkup.hpp"
 #include "cli/commands/rekey.hpp"
+#include "cli/sides.hpp"
 #include "control/job_environment.hpp"
 #include "control/process.hpp"
 
@@ -204,9 +205,11 @@ void start_cluster(const ClusterOptions& options, int leash) {
   std::vector<fs::path> stopped;
   Names addresses;
   std::uint32_t retired = 0;
+  const Sides sides = sides_in(dir);
+  if (!sides.left.empty()) remark("troth: {}\n", sides.advice());
   for (std::uint32_t index = 0; index < machines; ++index) {
     const fs::path folder = dir / "machines" / fmt::format("m{}", index);
-    if (fs::exists(folder / keeper::retired_file)) {
+    if (fs::exists(folder / keeper::retired_file) || std::ranges::count(sides.left, folder) > 0) {
       ++retired;
     } else if (!keeper::running_keeper(folder)) {
       stopped.push_back(folder);
