@@ -9,12 +9,12 @@ A log that is cut short or zeroed at its end is the same, since a crash leaves t
 
 ## A machine restored to when it was alone, while the others cannot reach it
 
-Its disk and its silence are those of a cluster of one that has restarted, which must open. [The others now call it](bugs/founder-with-an-empty-disk.md), so this needs all of them to be off or cut off. What it accepts meanwhile is dropped when they meet.
+Its disk and its silence are those of a cluster of one that has restarted, which must open. [The others now call it](bugs/founder-with-an-empty-disk.md), so this needs all of them to be off or cut off. One side's jobs are [set aside](results-set-aside.md) when they meet.
 
 ## `forget` of machines that are only cut off
 
 The side that is told cannot tell a partition from a loss, which is why it needs telling. The other side has a quorum and hears nothing. Both then confirm writes, and two catalogs cannot be merged: each may have given one job id to different jobs.
-The command now [looks for a working catalog first](bugs/forget-through-a-stale-machine.md), so this needs the operator to be cut off with the minority. Results that the surviving catalog does not know stay on the disks.
+The command now [looks for a working catalog first](bugs/forget-through-a-stale-machine.md), so this needs the operator to be cut off with the minority. It now needs `--force`, and [makes a new cluster](results-set-aside.md).
 
 ## Two of three holders wiped together
 

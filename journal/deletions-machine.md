@@ -7,7 +7,7 @@ not yet damage, and an undo is not evidence. `read_folder`, `read_if_present` an
 |---|---|---|
 | `Draft` | Its own temporary file | It made it |
 | `BlobStore`, at its start | `cache/.draft-*` | The keeper holds the folder's lock |
-| `BlobStore::release_all_but` | Kept files | The coordinator's word, for this process, with a later stamp |
+| `BlobStore::release` | Kept files | The coordinator's word, for this process, with a later stamp. [For a done result](results-set-aside.md), only a deletion or two other copies. |
 | `BlobStore::place_copy` | The file that had the name | Its replacement is synced and has been read back |
 | `BlobStore::admit` | The cached file of that hash | It does not read right, and the new one has that hash |
 | `BlobStore::drop_cached` | A cached file | It is a result that has just been kept, or its sync failed. No kept name goes. |

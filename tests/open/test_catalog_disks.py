@@ -35,17 +35,6 @@ class UpgradeTest(test_releases.ReleasesTest):
             for name in machines:
                 eventually("it is released", lambda: not list(self.folder(name).glob(f"kept/*/{job}.*")))
 
-    def test_a_result_that_was_deleted_just_before_an_upgrade_is_released(self) -> None:
-        self.unpack(test_releases.HERE / "e7665cb/1.tar.xz")
-        source = next(self.folder("m0").glob("kept/*/short.*"))
-        content = source.read_bytes().replace(b'"short"', b'"gone"')
-        left = source.with_name(f"gone.{test_releases.blob_hash(content)}")
-        left.write_bytes(content)  # as that version leaves it, if it stops before its next release
-        self.troth("up")
-        self.release()
-        self.await_releases("m0")
-        self.assertFalse(left.exists(), "the deleted result stays")
-
     def test_a_machine_that_missed_many_deletions_drops_an_earlier_versions_logs(self) -> None:
         self.unpack(test_releases.HERE / "e7665cb/3.tar.xz")
         self.troth("up")

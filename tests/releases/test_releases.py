@@ -139,6 +139,31 @@ class ReleasesTest(ReleaseCase):
         for job in ("short", "theirs"):
             self.assertEqual(self.troth("result", job), TEXTS["short"] + "\n")
 
+    def test_a_result_whose_deletion_an_earlier_version_did_not_record_is_set_aside(self) -> None:
+        self.unpack(HERE / "e7665cb/1.tar.xz")
+        source = next(self.folder("m0").glob("kept/*/short.*"))
+        content = source.read_bytes().replace(b'"short"', b'"gone"')
+        left, name = source.with_name(f"gone.{blob_hash(content)}"), f"gone@{blob_hash(content)}"
+        left.write_bytes(content)  # as that version leaves it, if it stops before its next release
+        self.troth("up")
+        eventually("it is listed", lambda: [each["name"] for each in self.status()["set_aside"]] == [name])
+        self.assertEqual(self.troth("result", name), self.troth("result", "short"))
+        self.troth("delete", name)
+        eventually("it is gone", lambda: not left.exists())
+
+    def test_a_result_that_4e8ca06_noted_as_deleted_when_its_id_was_used_again_can_be_read(self) -> None:
+        self.unpack(HERE / "4e8ca06/1.tar.xz")
+        source = next(self.folder("m0").glob("kept/*/short.*"))
+        header, rest = source.read_bytes().split(b"\n", 1)
+        content = header.replace(json.loads(header)["life"].encode(), b"00ab-1") + b"\n" + rest
+        source.with_name(f"short.{blob_hash(content)}").write_bytes(content)
+        note = json.dumps({"lives": {"runs": {"00ab": [[1, 1]]}}})
+        (self.folder("m0") / "deleted").write_text(f"{note}\n{blob_hash(note.encode())}\n")
+        reading = ("result", "--dir", self.folder("m0") / "kept", "short@00ab-1")
+        self.assert_refused("was deleted", *reading)
+        self.troth("up")
+        eventually("the folder gives it", lambda: self.attempt(*reading)[0] == 0)
+
     def test_a_result_of_an_earlier_version_that_the_catalog_lacks_is_not_deleted(self) -> None:
         self.unpack(HERE / "e7665cb/1.tar.xz")
         source = next(self.folder("m0").glob("kept/*/short.*"))

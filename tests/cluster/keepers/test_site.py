@@ -117,7 +117,7 @@ class StoppedAfterSnapshotTest(SiteCase):
         self.nightly("tomorrow")
         self.troth("delete", "nightly")
         self.stop_after_releases()
-        self.assert_refused("was deleted", "result", "--dir", self.dir, "nightly")
+        self.assert_refused("set aside: nightly@", "result", "--dir", self.dir, "nightly")
 
     def test_a_deleted_job_that_is_done_again_can_be_read(self) -> None:
         self.up(1, *self.site.options)

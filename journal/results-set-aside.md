@@ -1,0 +1,52 @@
+# Only a deletion removes a done result
+
+**The problem.** After a `forget` split, a job that was done on one side and cancelled on the other lost both copies of its result when the sides met (3 of 3 runs).
+A job that only the losing side had left the list without a word, and its id could give another job's answer (6 of 6). After a restore and nine restarts a done job went silently (3 of 3).
+
+## Every path that unlinks a result
+
+| Path | Before | Now |
+|---|---|---|
+| A release, life deleted | Goes | The same |
+| A release, life cancelled | Went, though the holder knew it as done | Only a provisional copy goes |
+| A release, life done | Went, whatever its hash | A provisional copy goes. A done one goes only if the catalog's result has its hash, and is secure on two other machines. |
+| `is_spent`, hash among the deleted | For results with no life | For any, since a set-aside result may share its life with a job |
+| `is_spent`, never accepted, or equal to an input | Could match a result | Never applies to a result |
+| A superseded life | Written into every folder as deleted, so it could not be read | A field of its own. An old folder's note is revoked when the result is sighted. |
+| `place_copy`, `drop_cached`, `trim_cache` | The same hash is in place first, or only the cache | The same |
+| `retire`, `forget` | Counted only the catalog's jobs | Also the last copy of what is set aside |
+| `troth delete ID`, `--all` | Took every result of that life | Refuse or pass over a job whose life has another result, until that is deleted by name |
+
+A surplus copy now takes two releases to go, since the keeper reports it and the coordinator then names it.
+
+## Where the list lives
+
+| Option | |
+|---|---|
+| Merge the other side's ended jobs into the catalog | Needs records that the losing holder has overwritten, and a restore can undo the merge |
+| A record for each set-aside result | The same, and a second truth to keep in step with the disks |
+| **What machines report to each coordinator** | Chosen. They already reported strays. It cannot go back with the catalog. It lags a start by a few seconds, lists no machine that has been down since, and does not repair copies. |
+
+## The split
+
+| Option | |
+|---|---|
+| The command draws an id and tells each keeper | Cannot reach machines that are off, and two tries draw two ids |
+| Keepers ask to rejoin, as after an upgrade | A machine of the other side would change sides whenever that restarted |
+| **The id is in the layout** | Chosen. It is written with the new era, so a crash leaves both or neither. A machine follows when it hears, unless it was named or its layout has gone past the split. |
+
+The steward decides, and not the command, since the names of several `forget`s add up. One of two holders is no majority: the other cannot go on without a `forget` of its own, and then the fork is disputed as before.
+`troth run` forces its own `forget`, so a running command follows the new id.
+
+A first design took the new id after the layout. A message sent between the two has the old id and the new layout, which a forgotten machine would have adopted.
+
+## The eight origins
+
+A layout remembers eight eras, and past that two forks cannot be told from an old disk. Remembering all was weighed: an origin takes about 100 bytes, the layout is in every message,
+and a failing handover can add an era every three seconds. Remembering each machine's last era is bounded, but gives no common origin by which a holder could concede.
+So the number stays, and decides only whether the operator is asked which side goes on. Either way the other side's jobs are set aside.
+
+## Receipts
+
+A life has the coordinator's term and the job's place, so it serves as the catalog's position, and a catalog that lacks it without having deleted it has gone back. A count of writes would not do: a restored catalog soon passes it.
+Receipts lie in `--dir`. A folder in the user's home would outlast a restore of that too, but would grow with every `troth run`. They are not synced, which would slow each `submit`; a lost one only loses the explanation.
