@@ -42,9 +42,16 @@ A first design took the new id after the layout. A message sent between the two 
 
 ## The eight origins
 
-A layout remembers eight eras, and past that two forks cannot be told from an old disk. Remembering all was weighed: an origin takes about 100 bytes, the layout is in every message,
-and a failing handover can add an era every three seconds. Remembering each machine's last era is bounded, but gives no common origin by which a holder could concede.
-So the number stays, and decides only whether the operator is asked which side goes on. Either way the other side's jobs are set aside.
+A layout remembered eight eras, and past that a fork could not be told from an old disk.
+
+| Option | |
+|---|---|
+| Keep the eight, since the losing side's results are now set aside | A wrong guess. The restored disks may have held both copies, so that the returning holder has only the record, and the job still went without a word. |
+| Remember every era | About 100 bytes each in every message, and an etcd that keeps failing adds one every three seconds |
+| Remember each machine's last era | Grows with the machines, and gives no common origin by which a holder could concede |
+| **Remember every era that changed a job** | Chosen. Others are left out once eight have followed. A voter from such an era looks like a fork, finds its digest equal to the origin's before, and concedes. |
+
+With gaps, two layouts part at their latest common origin, and not at the first after which they differ. What earlier versions had dropped stays unknown.
 
 ## Receipts
 

@@ -3,12 +3,9 @@
 namespace troth::catalog {
 namespace {
 
-constexpr std::size_t remembered_origins = 8;
+// An earlier one is left out if its era changed nothing, so that a cluster which keeps failing adds none.
+constexpr std::ptrdiff_t unthinned_origins = 8;
 constexpr std::size_t remembered_forgotten = 64;
-
-const std::string& token_after(const Layout& layout, std::vector<Origin>::const_iterator origin) {
-  return ++origin == layout.origins.end() ? layout.token : origin->token;
-}
 
 bool is_voter(const Layout& layout, const std::string& machine) {
   const Holder* const holder = layout.find(machine);
@@ -23,10 +20,13 @@ bool has_forgotten_since(const Layout& layout, const std::string& machine, const
 }  // namespace
 
 const Origin* parting_of(const Layout& layout, const Layout& other) {
-  for (auto own = layout.origins.begin(); own != layout.origins.end(); ++own) {
-    if (own->token == other.token && own->revision < other.revision) return &*own;
-    const auto theirs = std::ranges::find(other.origins, own->token, &Origin::token);
-    if (theirs != other.origins.end() && token_after(layout, own) != token_after(other, theirs)) return &*own;
+  const auto has_origin = [&](const std::string& token) {
+    return std::ranges::find(other.origins, token, &Origin::token) != other.origins.end();
+  };
+  if (layout.token == other.token || has_origin(layout.token)) return nullptr;
+  for (auto own = layout.origins.rbegin(); own != layout.origins.rend(); ++own) {
+    if (own->token == other.token) return own->revision < other.revision ? &*own : nullptr;
+    if (has_origin(own->token)) return &*own;
   }
   return nullptr;
 }
@@ -52,8 +52,11 @@ bool adds_nothing(const std::string& digest, const Layout& own, const Layout& ot
 }
 
 void add_origin(Layout& layout, Origin origin) {
-  if (layout.origins.size() == remembered_origins) layout.origins.erase(layout.origins.begin());
-  layout.origins.push_back(std::move(origin));
+  std::vector<Origin>& all = layout.origins;
+  all.push_back(std::move(origin));
+  if (std::ssize(all) < unthinned_origins + 2) return;
+  const auto aged = all.end() - unthinned_origins - 1;
+  if (!aged->digest.empty() && aged->digest == std::prev(aged)->digest) all.erase(aged);
 }
 
 void add_forgotten(Layout& layout, const Forgotten& machines) {

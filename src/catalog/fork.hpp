@@ -24,7 +24,8 @@ namespace troth::catalog {
 // Whether records of that digest, in a copy of `own`, have nothing that `other` did not go on from.
 [[nodiscard]] bool adds_nothing(const std::string& digest, const Layout& own, const Layout& other);
 
-// Adds `origin` to those of `layout`, which drops the oldest.
+// Adds `origin` to those of `layout`. A voter that returns from an era which this leaves out seems to be of a
+// fork, and concedes, since it has only what the origin before had.
 void add_origin(Layout& layout, Origin origin);
 
 // Adds those that `layout` lacks. It keeps the latest, and none from before its origins.

@@ -79,7 +79,7 @@ struct Layout {
   Holder
       last_alone;  // the last machine to be the only holder, whose disk of that time would answer by itself
   Override last_override;
-  std::vector<Origin> origins;  // the latest few, oldest first and with no gaps
+  std::vector<Origin> origins;  // oldest first; see add_origin()
   Forgotten forgotten;          // grows within an era too, by word of mouth
   std::vector<Split> splits;    // oldest first
 

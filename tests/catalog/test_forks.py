@@ -72,6 +72,17 @@ class InEtcd(ForkCase):
         self.come_back(late)
         self.assert_disputed(*self.machines)
 
+    def test_one_that_left_in_an_idle_era_many_restarts_ago_stops_nothing(self) -> None:
+        machines = self.start_cluster(3)
+        self.wait_for_holders("etcd", machines)
+        self.restart(machines, 2)
+        self.wait_for_holders("etcd", machines)
+        machines[2].kill()
+        wait_until(lambda: len(machines[0].health()["holders"]) == 2, "it is removed")
+        self.restart(machines[:2], 10)
+        self.come_back(machines[2])
+        self.assert_all_have()
+
 
 class InFiles(ForkCase):
     etcd = "no-such-program"
@@ -110,6 +121,14 @@ class InFiles(ForkCase):
         self.give_up_on([late], pair[0])
         self.come_back(late)
         self.assert_all_have("job 2")
+
+    def test_no_number_of_restarts_hides_a_fork(self) -> None:
+        pair, late = self.fork(later_job=True, restored_is_newer=True)
+        for index in range(10):
+            pair[0].put(f"job {index + 2}")
+            self.restart(pair, 1)
+        self.come_back(late)
+        self.assert_disputed(pair[0], late)
 
     def test_a_restored_side_of_a_lower_era_that_has_written_nothing_gives_way(self) -> None:
         _, late = self.fork(later_job=True, restored_is_newer=False)
