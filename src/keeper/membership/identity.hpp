@@ -6,7 +6,7 @@
 // answers its hello.
 //
 // Invariant: the id is on the disk before the keeper takes part in anything, and then never changes.
-// (lineage.hpp has the one exception, and the clusters that no founder named.)
+// (succession.hpp and lineage.hpp have the exceptions, and the latter the clusters that no founder named.)
 #pragma once
 
 #include <condition_variable>
@@ -36,7 +36,7 @@ class ClusterIdentity {
 
   // Takes `id` if this keeper has none, and returns whether it is now of that cluster.
   bool adopt(const std::string& id);
-  // Replaces an inherited id with the one that the rest of the cluster inherited.
+  // Replaces the id with the one that the rest of the cluster inherited, or took in a split.
   void catch_up(const std::string& id);
 
   // A founder draws the id only when it must, since until then a cluster that it has forgotten may call.
