@@ -16,6 +16,13 @@ install(DIRECTORY apps/hmatrix TYPE INCLUDE FILES_MATCHING PATTERN *.hpp)
 install(FILES README.md CHANGELOG.md LICENSE TYPE DOC OPTIONAL)
 install(DIRECTORY docs examples TYPE DOC)
 
+# libbacktrace lies among the files of one version of GCC, which a user of this installation may not have.
+if(TROTH_BACKTRACES)
+  install(FILES ${TROTH_BACKTRACE_LIBRARY} TYPE LIB RENAME libtroth_backtrace.a)
+  cmake_path(ABSOLUTE_PATH CMAKE_INSTALL_LIBDIR BASE_DIRECTORY $<INSTALL_PREFIX> OUTPUT_VARIABLE folder)
+  target_link_libraries(troth INTERFACE $<INSTALL_INTERFACE:${folder}/libtroth_backtrace.a>)
+endif()
+
 set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/troth)
 install(EXPORT troth NAMESPACE troth:: FILE troth-targets.cmake DESTINATION ${package_folder})
 write_basic_package_version_file(troth-config-version.cmake COMPATIBILITY SameMajorVersion)
@@ -25,9 +32,9 @@ install(FILES cmake/troth-config.cmake cmake/openssl.cmake ${PROJECT_BINARY_DIR}
 # The pkg-config file finds the prefix from its own place, so an installation can be moved.
 list(TRANSFORM troth_archives PREPEND -l OUTPUT_VARIABLE pc_libraries)
 if(TROTH_BACKTRACES)
-  list(APPEND pc_libraries ${TROTH_BACKTRACE_LIBRARY})
+  list(APPEND pc_libraries -ltroth_backtrace)
 endif()
-list(APPEND pc_libraries ${OPENSSL_SSL_LIBRARY} ${OPENSSL_CRYPTO_LIBRARY})
+list(APPEND pc_libraries ${OPENSSL_SSL_LIBRARY} ${OPENSSL_CRYPTO_LIBRARY} ${troth_openssl_needs})
 if(NOT OPENSSL_CRYPTO_LIBRARY MATCHES "\\.a$")
   cmake_path(GET OPENSSL_CRYPTO_LIBRARY PARENT_PATH folder)
   list(APPEND pc_libraries -Wl,-rpath,${folder})
@@ -47,7 +54,14 @@ set(CPACK_PACKAGE_CONTACT "The Troth project")
 set(CPACK_PACKAGE_DESCRIPTION "The troth command, the C++ library and its headers, and the sample solvers.")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION libdevel)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "libc6 (>= 2.36), clang-16, libboost1.81-dev, libssl-dev")
+execute_process(COMMAND getconf GNU_LIBC_VERSION OUTPUT_VARIABLE glibc)
+string(REGEX MATCH "[0-9.]+" glibc "${glibc}")
+# The installed headers do with any Boost. Debian 12 can have only one, and its python3-scipy needs the default.
+set(CPACK_DEBIAN_PACKAGE_DEPENDS
+    "libc6 (>= ${glibc}), clang (>= 1:16) | clang-16, libboost-dev | libboost1.81-dev, libssl-dev")
+if(troth_openssl_needs)
+  string(APPEND CPACK_DEBIAN_PACKAGE_DEPENDS ", zlib1g-dev, libzstd-dev")
+endif()
 # Only clusters of three machines or more need etcd, and Debian starts it as a service when it is installed.
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS etcd-server)
 include(CPack)

@@ -9,6 +9,12 @@ package_source=${TROTH_PACKAGES:-$(command -v apt-get >/dev/null && echo apt || 
 # shellcheck disable=SC2034
 build_folder=${TROTH_BUILD_FOLDER:-build}
 
+# Prints whichever of USUAL|ON_DEBIAN_12 is for this host.
+for_this_release() { if grep -qs '^12\.' /etc/debian_version; then echo "${1#*|}"; else echo "${1%|*}"; fi; }
+system_clang=$(for_this_release 'clang++|clang++-16')
+
+is_installed() { [[ $(dpkg-query --show --showformat='${db:Status-Status}' "$1" 2>/dev/null) == installed ]]; }
+
 # Makes the packages of scripts/conda-packages.txt usable in this shell. It needs no privileges.
 use_conda() {
   if [[ $* != build ]]; then
@@ -36,8 +42,8 @@ missing_packages() {
   while read -r name group _; do
     [[ -z $name || $name == \#* ]] && continue
     [[ -z $group || $group == \#* || " $* " == *" $group "* ]] || continue
-    [[ $(dpkg-query --show --showformat='${db:Status-Status}' "$name" 2>/dev/null) == installed ]] && continue
-    [[ -e $local_root/unpacked/$name ]] || echo "$name"
+    name=$(for_this_release "$name")
+    [[ -z $name || -e $local_root/unpacked/$name ]] || is_installed "$name" || echo "$name"
   done <scripts/packages.txt
 }
 
@@ -46,6 +52,10 @@ need_packages() {
   if [[ $package_source == conda ]]; then
     use_conda "$@"
     return
+  fi
+  # Debian 12 cannot have both, and its python3-scipy needs the older.
+  if is_installed libboost1.74-dev && [[ $(missing_packages) == *libboost1.81-dev* ]]; then
+    scripts/unpack-packages "$local_root" libboost1.81-dev
   fi
   local missing
   mapfile -t missing < <(missing_packages "$@")
@@ -89,7 +99,7 @@ configure() { configure_from . "$@"; }
 configure_from() {
   local launcher options=()
   launcher=$(command -v ccache || true)
-  export CXX=${CXX:-clang++-16}
+  export CXX=${CXX:-$system_clang}
   # CMake keeps the compiler that a folder was first given.
   grep -qsF "set(CMAKE_CXX_COMPILER \"$(command -v "$CXX")\")" "$2"/CMakeFiles/*/CMakeCXXCompiler.cmake || options+=(--fresh)
   # The system's libraries may need a newer C library than conda-forge's compilers link with.
