@@ -34,7 +34,7 @@ target_link_options(troth INTERFACE
 # Troth walks a stack before main(). With -static, GCC leaves out the table that this needs so early.
 target_link_options(troth INTERFACE -Wl,--eh-frame-hdr)
 if(TROTH_BACKTRACES)
-  target_link_libraries(troth PRIVATE ${TROTH_BACKTRACE_LIBRARY})
+  target_link_libraries(troth PRIVATE $<BUILD_INTERFACE:${TROTH_BACKTRACE_LIBRARY}>)
   set_source_files_properties(inspect/crash.cpp PROPERTIES COMPILE_OPTIONS -idirafter${TROTH_BACKTRACE_HEADERS}
                                                         COMPILE_DEFINITIONS TROTH_BACKTRACES)
 endif()
