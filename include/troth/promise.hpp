@@ -7,8 +7,8 @@
 namespace troth {
 
 struct promise_options {
-  std::string_view label;  // for error messages
-  troth::place place;      // where it will be set; by default, where it is made
+  std::string_view label{};  // for error messages
+  troth::place place{};      // where it will be set; by default, where it is made
 };
 
 // The right and the duty to set one value. Dropping it unset gives its readers an error.
