@@ -1,5 +1,7 @@
 # A stopped dashboard's port could be taken, and its token used
 
+Both fixes below were replaced by [TLS](../dashboard-tls.md).
+
 - **Found by:** the project's own manual, which admitted it.
 - **How it showed:** Another account listened on the port, was sent the token by Prometheus, and could later see jobs' arguments with it.
 - **Cause:** Prometheus sends the token in its first bytes, in plain HTTP, and whoever held it was served.

@@ -1,6 +1,6 @@
 // The dashboard as a web site: the page, /overview for the page, and /metrics for Prometheus.
 //
-// It knows nothing of sockets. A keeper serves it inside its TLS, and `troth dashboard` on loopback.
+// It knows nothing of sockets. A keeper serves it inside its TLS, and `troth dashboard` through a Door.
 #pragma once
 
 #include <functional>
@@ -15,11 +15,6 @@ struct Site {
   std::function<std::string()> overview;
   // What a request for anything but the page's own files must show. None if the caller is already known.
   std::optional<std::string> token;
-  // Each page that is served gets a key from this, with which it checks answers and shows the token without
-  // sending it. "" if the page knows the server in another way.
-  std::string secret{};
-  // Why this caller may not look even with the token, or "".
-  std::function<std::string()> objection{};
 };
 
 // Reads one HTTP request and returns the response, after which the connection must be closed.

@@ -125,6 +125,15 @@ Identity make_scraper(const Identity& authority) {
   return draft.sign(parse_certificate(authority.certificate).get(), parse_key(authority.key).get());
 }
 
+Identity make_loopback_server(const std::string& name) {
+  Draft draft(name);
+  draft.extend(NID_basic_constraints, "critical,CA:FALSE");
+  draft.extend(NID_key_usage, "critical,digitalSignature");
+  draft.extend(NID_ext_key_usage, "serverAuth");
+  draft.extend(NID_subject_alt_name, "DNS:localhost,IP:127.0.0.1");
+  return draft.sign_itself();
+}
+
 void verify(const Identity& identity, const std::string& authority) {
   const Certificate certificate = parse_certificate(identity.certificate);
   check(X509_check_private_key(certificate.get(), parse_key(identity.key).get()) == 1,

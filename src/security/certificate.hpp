@@ -20,6 +20,10 @@ struct Identity {
 // For a scraper. Its purpose is neither a client's nor a server's, so every ordinary check refuses it.
 [[nodiscard]] Identity make_scraper(const Identity& authority);
 
+// For a server at "localhost" and 127.0.0.1. It signs itself and can sign nothing else, so a browser that
+// trusts it is open to no other site's impostor.
+[[nodiscard]] Identity make_loopback_server(const std::string& name);
+
 // Checks that the key is the certificate's, and that `authority` signed it.
 void verify(const Identity& identity, const std::string& authority);
 

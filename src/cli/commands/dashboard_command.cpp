@@ -4,19 +4,17 @@
 // nothing more. It is never in a command line, a request's path or a cookie: a browser would send a cookie
 // to every port of localhost.
 //
-// While this command is stopped, anybody may take its port and be sent a token that lasts. So such a token
-// serves only the accounts that could have read it from its file. An open page never sends it, and checks
-// who answers.
+// While this command is stopped, anybody may take its port. So it serves only TLS, under a certificate that
+// lasts: a caller that knows it sends nothing to another server, and takes nothing from one.
 #include <fmt/format.h>
-#include <sys/socket.h>
 
 #include <boost/asio/ip/host_name.hpp>
 
 #include "cli/options.hpp"
 #include "control/acceptor.hpp"
-#include "dashboard/site.hpp"
+#include "dashboard/door.hpp"
+#include "dashboard/secrets.hpp"
 #include "keeper/monitor/metrics_collector.hpp"
-#include "security/accounts.hpp"
 
 namespace troth::cli {
 
@@ -26,58 +24,31 @@ namespace {
 
 constexpr const char* loopback = "127.0.0.1";
 constexpr unsigned max_connections = 256;
-constexpr std::chrono::seconds request_patience{10};
-constexpr std::size_t token_bytes = 16;
-constexpr std::size_t shortest_token = 16;
 
 struct DashboardOptions {
   ClusterAddress where;
   std::uint16_t port = 0;
+  fs::path keep;
   fs::path token_file;
 };
 
-std::string token_in(const fs::path& file) {
-  if (!fs::exists(file)) replace_whole_file(file, security::random_hex(token_bytes) + "\n");
-  const auto unusable = [&](const char* why) {
-    return std::runtime_error(fmt::format("cannot use the token in {}: {}", file.string(), why));
-  };
-  if ((fs::status(file).permissions() & fs::perms::others_all) != fs::perms::none)
-    throw unusable("every user can open the file; run chmod 600 on it, or 640 to let in its group");
-  std::string token = CLI::detail::trim_copy(read_whole_file(file));
-  if (token.size() < shortest_token ||
-      !std::ranges::all_of(token, [](char each) { return each > ' ' && each <= '~'; }))
-    throw unusable("it must be one word of at least 16 ASCII characters; a missing file is made anew");
-  return token;
-}
-
-struct CallerLeft {};
-
-std::string objection_to(const keeper::Descriptor& socket, const fs::path& token_file) {
-  const uid_t caller = security::account_of_peer(socket.get());
-  if (caller == ::geteuid() || security::may_read(caller, token_file)) return "";
-  return fmt::format("the token serves only accounts that can read its file, and user {} cannot", caller);
-}
-
-void serve(dashboard::Site site, const keeper::Descriptor& socket, const fs::path& token_file) {
-  if (!token_file.empty()) site.objection = [&] { return objection_to(socket, token_file); };
-  const timeval patience{request_patience.count(), 0};
-  for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO})
-    ::setsockopt(socket.get(), SOL_SOCKET, option, &patience, sizeof patience);
-  const auto receive = [&, deadline = keeper::now() + request_patience] {
-    std::array<char, 4096> bytes{};
-    const ssize_t count = TEMP_FAILURE_RETRY(::recv(socket.get(), bytes.data(), bytes.size(), 0));
-    if (count <= 0 || keeper::now() > deadline) throw CallerLeft();
-    return std::string(bytes.data(), count);
-  };
-  try {
-    const std::string response = dashboard::answer_request(site, receive);
-    ::send(socket.get(), response.data(), response.size(), 0);  // it blocks until all has gone, or fails
-  } catch (const CallerLeft&) {
-    return;  // browsers open connections that they never use
-  }
+// One certificate for all of a user's clusters, so that a browser has to learn only one.
+fs::path users_dashboard_folder() {
+  if (const char* state = ::secure_getenv("XDG_STATE_HOME"); state != nullptr && *state != '\0')
+    return fs::path(state) / "troth/dashboard";
+  if (const char* home = ::secure_getenv("HOME"); home != nullptr && *home != '\0')
+    return fs::path(home) / ".local/state/troth/dashboard";
+  throw std::runtime_error("HOME is not set, so name a folder for the dashboard's certificate with --keep");
 }
 
 void run(const DashboardOptions& options) {
+  // A scraper that is still set up for that file sends its token to whoever has the port.
+  if (!options.token_file.empty()) {
+    throw std::runtime_error(
+        "--token-file is gone, since its token was sent in the clear. Give --keep FOLDER, and have the "
+        "scraper "
+        "use https, with FOLDER/certificate.pem as ca_file and the new FOLDER/token; see docs/monitoring.md");
+  }
   Client client = options.where.connect();
   std::timed_mutex asking;
   Json latest;
@@ -98,26 +69,27 @@ void run(const DashboardOptions& options) {
           fmt::format("the keepers may be older than this troth, and need a restart: {}", refusal.what()));
     }
   };
-  const bool has_file = !options.token_file.empty();
-  // The secret outlasts this process, so that an open page goes on after a restart.
-  const dashboard::Site site{overview,
-                             has_file ? token_in(options.token_file) : security::random_hex(token_bytes),
-                             security::Credentials::load(client.dir() / keeper::credentials_folder).pack()};
+  const bool keeps = !options.keep.empty();
   // A service may start before its cluster, but a person should hear of a wrong folder at once.
-  if (!has_file) overview();
+  if (!keeps) overview();
+  const fs::path folder = keeps ? options.keep : users_dashboard_folder();
+  keeper::make_private_folder(folder);
+  const std::string token = keeps ? dashboard::token_kept_in(folder) : dashboard::new_token();
+  dashboard::Door door({overview, token}, dashboard::identity_kept_in(folder));
 
   const keeper::Listener listener = keeper::listen_on(loopback, {options.port, options.port});
   // A service's output ends up in logs, so a token that outlives this process is not printed.
-  fmt::print("http://{}:{}/{}\n", loopback, listener.port, has_file ? "" : "#" + *site.token);
+  fmt::print("https://{}:{}/{}\n", loopback, listener.port, keeps ? "" : "#" + token);
   (void)std::fflush(stdout);
   fmt::print(stderr,
-             "Open that link in a browser{0}. Ctrl-C closes the dashboard.\nFrom another computer, first "
-             "run: ssh -N -L {1}:{2}:{1} {3}\n",
-             has_file ? ", and give it the token in " + options.token_file.string() : "", listener.port,
-             loopback, boost::asio::ip::host_name());
-  keeper::accept_connections(listener.socket, max_connections, [&](const keeper::Descriptor& socket) {
-    serve(site, socket, options.token_file);
-  });
+             "Open that link in a browser{0}. Ctrl-C closes the dashboard.\n"
+             "A browser that does not know {4} warns of it. Accept it only while this command runs.\n"
+             "From another computer, first run: ssh -N -o ExitOnForwardFailure=yes -L {2}:{1}:{2}:{1} {3}\n",
+             keeps ? ", and give it the token in " + (folder / dashboard::token_file).string() : "",
+             listener.port, loopback, boost::asio::ip::host_name(),
+             (folder / dashboard::certificate_file).string());
+  keeper::accept_connections(listener.socket, max_connections,
+                             [&](const keeper::Descriptor& socket) { door.serve(socket.get()); });
 }
 
 }  // namespace
@@ -128,8 +100,9 @@ void add_dashboard_command(CLI::App& app) {
       *app.add_subcommand("dashboard", "Open the cluster's dashboard and /metrics on this host");
   add_address_options(command, options->where);
   command.add_option("--port", options->port, "The port on loopback; the default is any");
-  command.add_option("--token-file", options->token_file,
-                     "Keep the token in this file, as Prometheus needs; it is made if missing");
+  command.add_option("--keep", options->keep,
+                     "Keep the token and the certificate in this folder, as Prometheus needs");
+  command.add_option("--token-file", options->token_file)->group("");
   command.callback([options] { run(*options); });
 }
 

@@ -1,5 +1,4 @@
 // Asks for an overview each second, while the page can be seen.
-import { ask } from "./ask.js";
 import { clock } from "./format.js";
 import { View, say } from "./view.js";
 
@@ -26,7 +25,9 @@ function showTrouble(text) {
 
 async function refresh() {
   const token = sessionStorage.getItem("token");
-  const response = await ask("overview", token, AbortSignal.timeout(patienceMilliseconds));
+  const headers = token ? { Authorization: `Bearer ${token}` } : {};
+  const signal = AbortSignal.timeout(patienceMilliseconds);
+  const response = await fetch("overview", { headers, signal }).catch(() => null);
   if (!response) return showTrouble("troth dashboard cannot be reached");
   door.hidden = response.status !== 401;
   if (response.status === 401) {

@@ -1,6 +1,7 @@
 """Headless Chromium, driven through ChromeDriver's WebDriver protocol."""
 
 import base64
+import contextlib
 import json
 import os
 import pathlib
@@ -61,7 +62,16 @@ class Browser:
         self.emulate("setDeviceMetricsOverride", width=width, height=height, deviceScaleFactor=1, mobile=False)
 
     def open(self, url: str) -> None:
-        self.call("/url", {"url": url})
+        """Accepts the certificate as a user would, if the browser warns of it."""
+        with contextlib.suppress(AssertionError):  # which is how the driver may report a warning
+            self.call("/url", {"url": url})
+        if self.warns():
+            for button in ("#details-button", "#proceed-link"):
+                self.call(self.find("css selector", button) + "/click", {})
+            self.complaints()
+
+    def warns(self) -> bool:
+        return bool(self.run("return document.getElementById('proceed-link') !== null"))
 
     def run(self, script: str, *arguments: Any) -> Any:
         return self.call("/execute/sync", {"script": script, "args": arguments})

@@ -10,7 +10,7 @@ import time
 import unittest
 
 from harness import cpu_seconds, eventually
-from watching import WatchingTest, get
+from watching import WatchingTest
 
 SECONDS = 20
 
@@ -28,7 +28,7 @@ class Measure(WatchingTest):
         for _ in range(SECONDS):
             time.sleep(1)
             if watched:
-                size = len(get(self.url + "overview", self.token)[1])
+                size = len(self.get("overview")[1])
         seconds = time.monotonic() - began
         share = (cpu_seconds(pid) - cpu) / seconds
         rate = (self.tree_bytes() - received) / seconds

@@ -1,16 +1,14 @@
 """Who may look at a cluster, and what they are told by one that is large, busy or broken."""
 
 import json
-import os
 import pathlib
 import socket
 import ssl
 import struct
 import subprocess
-import unittest
 
 from harness import eventually
-from watching import WatchingTest, get
+from watching import WatchingTest, get, impostor, reserved_port
 
 
 class AccessTest(WatchingTest):
@@ -20,13 +18,13 @@ class AccessTest(WatchingTest):
         self.open_dashboard()
         for path in ("overview", "metrics"):
             for token in ("", self.token[:-1], self.token + "0", "x" * len(self.token)):
-                status, text = get(self.url + path, token)
+                status, text = self.get(path, token)
                 self.assertEqual(status, 401)
                 self.assertNotIn(job, text)
-            self.assertEqual(get(f"{self.url}{path}?token={self.token}")[0], 401)
-            self.assertIn(job, get(self.url + path, self.token)[1])
-        self.assertEqual(get(self.url)[0], 200)
-        self.assertEqual(get(self.url + "../credentials/member.key", self.token)[0], 404)
+            self.assertEqual(self.get(f"{path}?token={self.token}", "")[0], 401)
+            self.assertIn(job, self.get(path)[1])
+        self.assertEqual(self.get("", "")[0], 200)
+        self.assertEqual(self.get("../credentials/member.key")[0], 404)
 
         port = int(self.url.split(":")[2].strip("/"))
         sockets = [line.split() for line in pathlib.Path("/proc/net/tcp").read_text().splitlines()]
@@ -38,51 +36,54 @@ class AccessTest(WatchingTest):
         for file in self.scratch.rglob("*"):
             self.assertFalse(file.is_file() and old.encode() in file.read_bytes(), file)
         self.open_dashboard()
-        self.assertEqual(get(self.url + "overview", old)[0], 401)
+        self.assertEqual(self.get("overview", old)[0], 401)
 
     def test_the_link_outlasts_a_change_of_credentials(self) -> None:
         self.up()
         self.open_dashboard()
         self.troth("rekey")
         job = self.submit_held()
-        self.assertIn(job, get(self.url + "overview", self.token)[1])
+        self.assertIn(job, self.get("overview")[1])
 
-    def test_a_token_file_is_private_lasts_and_is_not_printed(self) -> None:
+    def test_a_kept_token_is_private_lasts_and_is_not_printed(self) -> None:
         self.up()
-        file = self.scratch / "token"
-        self.open_dashboard("--token-file", file)
-        token = file.read_text().strip()
-        self.assertEqual(file.stat().st_mode & 0o777, 0o600)
+        options = ("--keep", self.scratch / "kept")
+        self.open_dashboard(*options)
+        file, token, tls = self.kept / "token", self.token, self.tls
+        self.assertEqual({each.stat().st_mode & 0o777 for each in (file, self.kept / "key.pem")}, {0o600})
         self.assertNotIn(token, self.link + self.close_dashboard(self.dashboard))
 
         file.write_bytes(token.encode() + b"\r\n")
-        self.open_dashboard("--token-file", file)
-        self.assertEqual(get(self.url + "metrics", token)[0], 200)
+        self.open_dashboard(*options)
+        self.assertEqual(get(self.url + "metrics", token, tls)[0], 200)
 
-        command = ("dashboard", "--dir", self.dir, "--token-file", file)
+        command = ("dashboard", "--dir", self.dir, *options)
+        (self.kept / "key.pem").chmod(0o644)
+        self.assert_refused("chmod 600", *command)
+        (self.kept / "key.pem").chmod(0o600)
         file.write_text("")
         self.assert_refused("at least 16", *command)
         file.chmod(0o644)
         self.assert_refused("chmod 600", *command)
 
-    @unittest.skipUnless(os.geteuid() == 0, "needs root, to call as other accounts")
-    def test_a_lasting_token_serves_only_accounts_that_can_read_its_file(self) -> None:
+    def test_a_scraper_takes_no_figures_from_a_listener_on_a_stopped_dashboards_port(self) -> None:
         self.up()
-        file = self.scratch / "token"
-        self.open_dashboard("--token-file", file)
-        request = f"GET /metrics HTTP/1.0\r\nAuthorization: Bearer {file.read_text().strip()}\r\n\r\n"
-        script = f"exec 3<>/dev/tcp/127.0.0.1/{self.url.split(':')[2].strip('/')}; cat >&3; cat <&3"
+        with reserved_port() as port:
+            self.open_dashboard("--port", port, "--keep", self.scratch / "kept")
+            self.assertIn('troth_machines{state="up"} 1\n', self.get("metrics")[1])
+            self.close_dashboard(self.dashboard)
+            for tls in (None, self.impostors_tls()):
+                with impostor(port, 'troth_machines{state="up"} 7\n', tls) as heard:
+                    self.assertRaises(OSError, self.get, "metrics")
+                    self.assertEqual(heard, [""])
 
-        def status_for(user: int, *groups: int) -> str:
-            account = {"user": user, "group": user, "extra_groups": groups}
-            answer = subprocess.check_output(["bash", "-c", script], input=request, text=True, cwd="/", **account)
-            return answer.split()[1]
-
-        self.assertEqual(status_for(5101), "403")
-        os.chown(file, 5101, 5200)
-        self.assertEqual((status_for(5101), status_for(5102, 5200)), ("200", "403"))
-        file.chmod(0o640)
-        self.assertEqual((status_for(5102, 5200), status_for(5103, 5201)), ("200", "403"))
+    def test_those_who_would_send_a_token_in_the_clear_are_told_what_to_change(self) -> None:
+        self.up()
+        self.assert_refused("Give --keep", "dashboard", "--dir", self.dir, "--token-file", self.scratch / "token")
+        self.open_dashboard()
+        status, text = get(self.url.replace("https", "http") + "metrics", self.token)
+        self.assertEqual(status, 400)
+        self.assertIn("serves only https://", text)
 
     def test_every_keeper_serves_the_holder_of_the_credentials_and_nobody_else(self) -> None:
         self.up(2)
@@ -139,23 +140,28 @@ class AccessTest(WatchingTest):
             b"POST /overview HTTP/1.1\r\n\r\n": b"405",
             b"GET / HTTP/1.1\r\nCookie: " + b"x" * 65536: b"400",
         }
-        with socket.create_connection(address) as slow:
+
+        def connect() -> ssl.SSLSocket:
+            return self.tls.wrap_socket(socket.create_connection(address, timeout=60), server_hostname="localhost")
+
+        with connect() as slow, socket.create_connection(address) as slower:
+            slower.sendall(b"\x16")
             slow.sendall(b"GET / HT")
             for request, status in requests.items():
-                with socket.create_connection(address, timeout=60) as connection:
+                with connect() as connection:
                     connection.sendall(request)
                     self.assertEqual(connection.recv(12), b"HTTP/1.1 " + status)
-            self.assertEqual(get(self.url + "metrics", self.token)[0], 200)
+            self.assertEqual(self.get("metrics")[0], 200)
 
     def test_the_dashboard_outlives_its_cluster(self) -> None:
         self.up()
         self.open_dashboard()
         self.troth("down")
-        status, text = get(self.url + "metrics", self.token)
+        status, text = self.get("metrics")
         self.assertEqual((status, text), (503, f"the cluster of {self.dir} is not running\n"))
         self.assert_refused("is not running", "dashboard", "--dir", self.dir)
         self.up()
-        eventually("it answers", lambda: "troth_can_decide 1\n" in get(self.url + "metrics", self.token)[1])
+        eventually("it answers", lambda: "troth_can_decide 1\n" in self.get("metrics")[1])
 
     def test_a_cluster_without_a_majority_says_so(self) -> None:
         self.up(3)
@@ -164,7 +170,7 @@ class AccessTest(WatchingTest):
         other = next(name for name in ("m0", "m1") if name != coordinator)
         self.kill_machines(coordinator, other)
         eventually("it is told", lambda: "has no coordinator" in self.overview()["problem"])
-        self.assertIn("troth_can_decide 0\n", get(self.url + "metrics", self.token)[1])
+        self.assertIn("troth_can_decide 0\n", self.get("metrics")[1])
 
     def test_the_history_has_a_job_that_began_as_soon_as_the_cluster_was_up(self) -> None:
         for start in range(10):

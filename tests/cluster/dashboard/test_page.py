@@ -8,7 +8,7 @@ import unittest
 
 from browser import INSTALLED, Browser
 from harness import BIN, eventually
-from watching import ERROR, JOB, LABELS, PROGRAM, WatchingTest, get, impostor, reserved_port
+from watching import ERROR, JOB, LABELS, PROGRAM, WatchingTest, impostor, reserved_port
 
 # How many pixels of a canvas have one of the style sheet's colours.
 COUNT_PIXELS = """
@@ -47,11 +47,7 @@ overview.activity.machines = overview.machines.flatMap(({ name, state }, index) 
   const activity = { machine: name, job: "j", first_node: index * nodes, memory_bytes: 1, budget_bytes: 2 };
   return state === "up" ? [{ ...activity, busy_percent: list, task_rate: list, ready: list }] : [];
 });
-fetch = async (_, { headers }) => {
-  const { sign } = await import("/ask.js"), body = JSON.stringify(overview);
-  const signature = await sign(`answer ${headers["Troth-Challenge"]} 200 `, body);
-  return new Response(body, { headers: { "Troth-Signature": signature } });
-};
+fetch = async () => new Response(JSON.stringify(overview));
 """
 
 
@@ -146,13 +142,13 @@ class PageTest(WatchingTest):
 
     def test_the_page_asks_for_a_token_that_the_link_lacks(self) -> None:
         self.up()
-        self.open_dashboard("--token-file", self.scratch / "token")
+        self.open_dashboard("--keep", self.scratch / "kept")
         self.browser.open(self.link)
         self.await_text("#door", "paste the token")
         self.browser.type("#token", "wrong\n")
         self.await_text("#problem", "not this dashboard's token")
         self.assertEqual(self.browser.text("main"), "")
-        self.browser.type("#token", (self.scratch / "token").read_text())
+        self.browser.type("#token", self.token + "\n")
         self.await_text("#machines", "1 of 1")
         self.browser.call("/refresh", {})
         self.await_text("#machines", "1 of 1")
@@ -160,32 +156,28 @@ class PageTest(WatchingTest):
     def test_a_listener_on_a_stopped_dashboards_port_is_not_sent_the_token_and_is_not_believed(self) -> None:
         self.up()
         with reserved_port() as port:
-            options = ("--port", port, "--token-file", self.scratch / "token")
+            options = ("--port", port, "--keep", self.scratch / "kept")
             self.open_dashboard(*options)
-            self.token = (self.scratch / "token").read_text().strip()
             self.browser.open(f"{self.url}#{self.token}")
             self.await_text("#machines", "1 of 1")
             false = self.overview()
             false["machines"] *= 7
-            # It has all that anybody can ask the dashboard for, which includes a key.
-            key = json.loads(get(self.url + "key.js")[1].partition("=")[2].strip(" ;\n"))["key"]
+            tls = self.impostors_tls()
             self.close_dashboard(self.dashboard)
-            with impostor(port, json.dumps(false), key) as heard:
-                eventually("it has answered", lambda: len(heard) > 2)
+            with impostor(port, json.dumps(false), tls) as heard:
+                eventually("it has been called", lambda: len(heard) > 2)
                 self.assertEqual(self.browser.text("#machines"), "1 of 1")
-                self.await_text("#problem", "Another server has this port")
-                self.assertNotIn(self.token, "".join(heard))
+                self.await_text("#problem", "cannot be reached")
+                self.assertEqual("".join(heard), "")
             self.open_dashboard(*options)
             self.up(2)
             self.await_text("#machines", "2 of 2")
 
-    def test_a_proxys_error_is_not_taken_for_another_server(self) -> None:
-        self.up()
-        self.open_dashboard()
-        self.browser.open(self.link)
-        self.await_text("#machines", "1 of 1")
-        self.browser.run("fetch = async () => new Response('Bad Gateway', { status: 502 })")
-        self.await_text("#problem", "cannot be reached")
+            self.close_dashboard(self.dashboard)
+            with impostor(port, "<p>7 of 7", tls) as heard:
+                self.browser.run("location.reload()")
+                eventually("a page that is loaded meanwhile is stopped", self.browser.warns)
+                self.assertEqual("".join(heard), "")
 
     def test_a_page_that_cannot_be_seen_asks_for_nothing(self) -> None:
         self.up()

@@ -19,7 +19,9 @@ class PrometheusTest(WatchingTest):
         credentials = self.dir / "credentials"
         by_token = {
             "job_name": "token",
-            "authorization": {"credentials_file": str(self.scratch / "token")},
+            "scheme": "https",
+            "tls_config": {"ca_file": str(self.kept / "certificate.pem")},
+            "authorization": {"credentials_file": str(self.kept / "token")},
             "static_configs": [{"targets": [urllib.parse.urlsplit(self.url).netloc]}],
         }
         by_certificate = {
@@ -54,7 +56,7 @@ class PrometheusTest(WatchingTest):
         return eventually(expression, lambda: self.query(expression))[0]["metric"]
 
     def assert_promtool_is_content(self) -> None:
-        status, text = get(self.url + "metrics", (self.scratch / "token").read_text().strip())
+        status, text = self.get("metrics")
         checked = subprocess.run(["promtool", "check", "metrics"], input=text, text=True, capture_output=True)
         self.assertEqual((status, checked.returncode, checked.stdout + checked.stderr), (200, 0, ""), text)
 
@@ -63,7 +65,7 @@ class PrometheusTest(WatchingTest):
         coordinator = self.status()["coordinator"]
         self.survivor = "m1" if coordinator == "m0" else "m0"
         self.submit_audience(ERROR)
-        self.open_dashboard("--token-file", self.scratch / "token")
+        self.open_dashboard("--keep", self.scratch / "kept")
         self.start_prometheus()
 
         self.assertEqual(self.await_series("troth_job_info")["program"], PROGRAM)

@@ -1,9 +1,9 @@
 """What the dashboard's tests share: a job with hostile text in it, and ways to look at the cluster."""
 
 import contextlib
-import hmac
 import http.server
 import json
+import pathlib
 import shutil
 import socket
 import ssl
@@ -52,20 +52,24 @@ def reserved_port() -> Iterator[int]:
 
 
 @contextlib.contextmanager
-def impostor(port: int, text: str, key: str = "") -> Iterator[list[str]]:
-    """Answers every request with `text`, signed as the dashboard would with that key. Gathers their headers."""
+def impostor(port: int, text: str, tls: ssl.SSLContext | None) -> Iterator[list[str]]:
+    """Answers every request with `text`. Gathers their headers, and "" for each connection."""
     heard: list[str] = []
 
     class Mock(http.server.BaseHTTPRequestHandler):
+        def setup(self) -> None:
+            heard.append("")
+            self.request = tls.wrap_socket(self.request, server_side=True) if tls else self.request
+            super().setup()
+
         def do_GET(self) -> None:
             heard.append(str(self.headers))
-            signed = f"answer {self.headers['Troth-Challenge']} 200 {text}"
             self.send_response(200)
-            self.send_header("Troth-Signature", hmac.new(key.encode(), signed.encode(), "sha256").hexdigest())
             self.end_headers()
             self.wfile.write(text.encode())
 
     with http.server.ThreadingHTTPServer(("127.0.0.1", port), Mock) as server:
+        server.handle_error = lambda *_: None  # callers hang up on it
         threading.Thread(target=server.serve_forever).start()
         try:
             yield heard
@@ -75,11 +79,29 @@ def impostor(port: int, text: str, key: str = "") -> Iterator[list[str]]:
 
 class WatchingTest(ClusterTest):
     def open_dashboard(self, *options: object) -> None:
+        self.environment["XDG_STATE_HOME"] = str(self.scratch / "state")
         self.dashboard = self.start("dashboard", "--dir", self.dir, *options)
         self.addCleanup(self.close_dashboard, self.dashboard)
         self.link = self.dashboard.stdout.readline().strip()
         self.url, _, self.token = self.link.partition("#")
-        self.assertRegex(self.url, r"^http://127\.0\.0\.1:\d+/$")
+        self.assertRegex(self.url, r"^https://127\.0\.0\.1:\d+/$")
+        self.kept = self.scratch / "state/troth/dashboard"
+        if "--keep" in options:
+            self.kept = pathlib.Path(str(options[options.index("--keep") + 1]))
+            self.token = (self.kept / "token").read_text().strip()
+        self.tls = ssl.create_default_context(cafile=self.kept / "certificate.pem")
+
+    def get(self, path: str, token: str | None = None) -> tuple[int, str]:
+        return get(self.url + path, self.token if token is None else token, self.tls)
+
+    def impostors_tls(self) -> ssl.SSLContext:
+        """With the certificate of another user's dashboard, which has the same names."""
+        with self.start("dashboard", "--dir", self.dir, "--keep", self.scratch / "another") as other:
+            other.stdout.readline()
+            self.close_dashboard(other)
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.load_cert_chain(self.scratch / "another/certificate.pem", self.scratch / "another/key.pem")
+        return context
 
     @staticmethod
     def close_dashboard(process: Any) -> str:
@@ -91,7 +113,7 @@ class WatchingTest(ClusterTest):
 
     def overview(self) -> Any:
         def ask() -> Any:
-            status, text = get(self.url + "overview", self.token)
+            status, text = self.get("overview")
             return status == 200 and json.loads(text)
 
         return eventually("there is an overview", ask)

@@ -1,0 +1,20 @@
+// The folder in which `troth dashboard` keeps what must outlast it. Whatever is missing is made.
+// Failures throw std::runtime_error.
+#pragma once
+
+#include <filesystem>
+
+#include "security/certificate.hpp"
+
+namespace troth::dashboard {
+
+inline constexpr const char* certificate_file = "certificate.pem";
+inline constexpr const char* token_file = "token";
+
+[[nodiscard]] std::string new_token();
+
+// Requires: `folder` exists, and no other account can write to it.
+[[nodiscard]] security::Identity identity_kept_in(const std::filesystem::path& folder);
+[[nodiscard]] std::string token_kept_in(const std::filesystem::path& folder);
+
+}  // namespace troth::dashboard
