@@ -192,6 +192,13 @@ bool is_remote(const ClusterOptions& options) {
   return !options.hosts.empty() || (!options.dir.empty() && fs::exists(options.dir / hosts_file));
 }
 
+Names hosts_of(const fs::path& dir) {
+  const Plan plan = keeper::load_versioned(dir / hosts_file).value_or(Plan{});
+  Names names;
+  std::ranges::transform(plan.hosts, std::back_inserter(names), &HostEntry::name);
+  return names;
+}
+
 void drop_host(const fs::path& dir, const std::string& name) {
   const std::optional<Json> saved = keeper::load_versioned(dir / hosts_file);
   if (!saved) return;

@@ -15,6 +15,9 @@ namespace troth::cli {
 // Whether the options, or an earlier `up` of their folder, name hosts.
 [[nodiscard]] bool is_remote(const ClusterOptions& options);
 
+// The hosts that `up` starts from that folder.
+[[nodiscard]] Names hosts_of(const fs::path& dir);
+
 // Has a later `up` of the folder leave this host out.
 void drop_host(const fs::path& dir, const std::string& name);
 
