@@ -6,6 +6,7 @@
 #include <boost/asio/ip/host_name.hpp>
 
 #include "cli/commands/rekey.hpp"
+#include "cli/commands/rekey_recipients.hpp"
 #include "cli/launch/local_cluster.hpp"
 #include "cli/options.hpp"
 
@@ -18,6 +19,7 @@ namespace {
 
 struct RekeyOptions {
   ClusterAddress where;
+  Names to;
   bool force = false;
 };
 
@@ -139,8 +141,8 @@ std::uint64_t claim_all(Claimant& claimant, const keeper::Tls& tls, const Json& 
   return generation;
 }
 
-void begin_change(const RekeyOptions& options, Claimant& claimant) {
-  Client client = options.where.connect();
+// Without --to, those that are up, if they were all started from this folder.
+Json usual_recipients(const RekeyOptions& options, Client& client) {
   Json machines = Json::array();
   Failures absent;
   for (const Json& machine : settled_machines(client)) {
@@ -150,13 +152,22 @@ void begin_change(const RekeyOptions& options, Claimant& claimant) {
       absent[machine.at("name")] = machine.at("state");
     }
   }
+  refuse_strangers(not_started_from(options.where.dir, machines), machines);
   if (!absent.empty() && !options.force) {
     throw std::runtime_error(fmt::format(
         "{} would be locked out; start or forget those machines first, or give --force", listed(absent)));
   }
+  return machines;
+}
+
+void begin_change(const RekeyOptions& options, Claimant& claimant) {
+  Client client = options.where.connect();
+  const Json machines = options.to.empty() ? usual_recipients(options, client)
+                                           : stated_recipients(options.where.dir, options.to);
   const Credentials old = Credentials::load(options.where.dir / keeper::credentials_folder);
   const std::uint64_t generation =
       claim_all(claimant, client.tls(), machines, old.generation(), options.force);
+  if (!options.to.empty()) disown_all_but(options.where.dir, client.tls(), machines);
   const fs::path state = state_in(options.where.dir);
   discard_state(options.where.dir);
   keeper::make_private_folder(state);
@@ -179,8 +190,22 @@ class Change {
 
   [[nodiscard]] std::size_t machines() const { return machines_.size(); }
 
-  // Since the change began, machines may have joined, moved, or been forgotten.
-  void update_machines() {
+  [[nodiscard]] Client connect() const {
+    Names addresses;
+    for (const Json& machine : machines_) {
+      if (machine.at("state") == "up") addresses.push_back(machine.at("address"));
+    }
+    return Client(dir_, addresses);
+  }
+
+  void set_machines(Json machines) {
+    replace_whole_file(state_in(dir_) / "machines", machines.dump());
+    machines_ = std::move(machines);
+    behind_ = among(for_each_machine(new_tls_, machines_, ping));
+  }
+
+  // What the cluster now says of its machines, with either set.
+  [[nodiscard]] Json current_machines() const {
     std::mutex mutex;
     Json current;
     for (const keeper::Tls& tls : {new_tls_, old_tls_}) {
@@ -194,23 +219,39 @@ class Change {
       if (current.is_null())
         current = Client(dir_).call("status", {{"jobs", false}, {"current", true}}, 0s).at("machines");
     } catch (const std::runtime_error&) {
-      return;  // no keeper knows better than the list
+      return machines_;  // no keeper knows better than the list
     }
+    return current;
+  }
+
+  // Since the change began, machines may have joined, moved, or been forgotten. Newcomers that were not
+  // started from this folder are refused or left out.
+  void update_machines(bool refuses_newcomers) {
+    const Json current = current_machines();
+    const Json others = not_started_from(dir_, current);
     Json machines = Json::array();
-    for (Json machine : current) {
-      const auto is_same = [&](const Json& listed) { return listed.at("name") == machine.at("name"); };
-      if (machine.at("state") != "up" && std::ranges::none_of(machines_, is_same)) continue;
-      machine["state"] = "up";  // one with the other credentials seems down
-      machines.push_back(std::move(machine));
+    Json newcomers = Json::array();
+    for (const Json& machine : current) {
+      const auto listed = std::find_if(machines_.begin(), machines_.end(), [&](const Json& each) {
+        return each.at("name") == machine.at("name") || each.at("address") == machine.at("address");
+      });
+      const bool is_own = std::find(others.begin(), others.end(), machine) == others.end();
+      if (listed == machines_.end() && machine.at("state") != "up") continue;
+      if (listed == machines_.end() && !is_own) {
+        newcomers.push_back(machine);
+        continue;
+      }
+      machines.push_back(is_own ? machine : *listed);
+      machines.back()["state"] = "up";  // one with the other credentials seems down
     }
-    replace_whole_file(state_in(dir_) / "machines", machines.dump());
-    machines_ = std::move(machines);
-    behind_ = among(for_each_machine(new_tls_, machines_, ping));
+    if (refuses_newcomers) refuse_strangers(newcomers, current);
+    for (const Json& machine : newcomers) remark("troth: left out: {}\n", machine.at("name").dump());
+    set_machines(std::move(machines));
   }
 
   // Returns the machines that have not taken the new credentials. Throws Rival if a later change has begun.
   Failures distribute() {
-    return claimant_.ask_each(old_tls_, behind_, "take_credentials",
+    return claimant_.ask_each(old_tls_, without_vacated(dir_, behind_), "take_credentials",
                               {{"credentials", successor_.pack()}, {"in_use", is_in_use()}});
   }
 
@@ -265,7 +306,7 @@ void finish(Change& change, const RekeyOptions& options, bool repeated) {
         fmt::format("the change is unfinished on {}; run troth rekey again once they run, or with --force",
                     listed(failures)));
   }
-  Client client = options.where.connect();
+  Client client = options.to.empty() ? options.where.connect() : change.connect();
   // Without its state, a change that has not reached enough of the catalog's holders could not be finished.
   // Those that are left out may have the catalog even if they are few.
   const Duration patience = 2 * failures.size() >= change.machines() ? 10s : 60s;
@@ -278,7 +319,23 @@ void finish(Change& change, const RekeyOptions& options, bool repeated) {
   }
   if (!failures.empty()) remark("troth: left out: {}\n", listed(failures));
   discard_state(options.where.dir);
+  // The next change needs no catalog if its machines are stated.
+  if (repeated && !options.to.empty()) return;
+  if (!options.to.empty() && !has_current_coordinator(client, 30s)) {
+    throw std::runtime_error(
+        "the machines of --to have the new credentials, but no coordinator yet. If troth status says that "
+        "they "
+        "wait for machines that were left out, troth forget those");
+  }
   await_machines(client, static_cast<std::uint32_t>(change.machines() - failures.size()), 120s);
+}
+
+void print_members(Client client) {
+  const Json status = client.call("status", {{"jobs", false}});
+  for (const Json& machine : status.at("machines")) {
+    fmt::print("{} {} at {}\n", machine.at("state") == "up" ? "in: " : "out:", machine.at("name").dump(),
+               machine.at("address").dump());
+  }
 }
 
 void rekey(const RekeyOptions& options) {
@@ -288,7 +345,11 @@ void rekey(const RekeyOptions& options) {
   // The user may not know that an earlier change was never closed, and its set may have been stolen since.
   if (is_still_unfinished(dir)) {
     Change earlier(dir, claimant);
-    earlier.update_machines();
+    if (options.to.empty()) {
+      earlier.update_machines(true);
+    } else {
+      earlier.set_machines(stated_recipients(dir, options.to));
+    }
     try {
       finish(earlier, options, true);
     } catch (const Rival&) {
@@ -298,6 +359,7 @@ void rekey(const RekeyOptions& options) {
   begin_change(options, claimant);
   Change change(dir, claimant);
   finish(change, options, false);
+  if (!options.to.empty()) print_members(change.connect());
   fmt::print("the new credentials are in {}\n", (dir / keeper::credentials_folder).string());
 }
 
@@ -308,7 +370,7 @@ void resume_rekey(const fs::path& dir) {
   Claimant claimant(dir);
   if (!is_still_unfinished(dir)) return;
   Change change(dir, claimant);
-  change.update_machines();
+  change.update_machines(false);
   try {
     if (change.switch_over(change.distribute()).empty()) discard_state(dir);
   } catch (const Rival& rival) {
@@ -320,6 +382,7 @@ void add_rekey_command(CLI::App& app) {
   const auto options = std::make_shared<RekeyOptions>();
   CLI::App& command = *app.add_subcommand("rekey", "Change the credentials, keeping every job and result");
   add_address_options(command, options->where);
+  command.add_option("--to", options->to, "The only machines that get them, as HOST:PORT")->delimiter(',');
   command.add_flag("--force", options->force, "Go on without machines that do not answer");
   command.callback([options] { rekey(*options); });
 }

@@ -93,6 +93,9 @@ class RekeyCase(ClusterTest):
     def authorities(self) -> set[bytes]:
         return {file.read_bytes() for file in self.dir.glob("**/credentials/authority.pem")}
 
+    def addresses(self) -> str:
+        return ",".join(machine["address"] for machine in self.status()["machines"])
+
     @contextlib.contextmanager
     def hindering(self, name: str) -> Iterator[None]:
         """Meanwhile that machine has room for new credentials, and yet refuses them."""
@@ -117,7 +120,7 @@ class RivalTest(RekeyCase):
         other = self.scratch / "other"
         self.give_credentials(self.dir, other)
         self.cut_rekey_short()
-        return ("rekey", "--dir", other, "--connect", self.machine("m0")["address"])
+        return ("rekey", "--dir", other, "--to", self.addresses())
 
     def assert_whole(self, count: int) -> None:
         self.give_credentials(self.folder("m0"), self.dir)
@@ -127,14 +130,15 @@ class RivalTest(RekeyCase):
     def test_commands_on_every_machine_at_once_leave_one_set_and_can_all_be_repeated(self) -> None:
         self.up(3)
         folders = [self.folder(name) for name in ("m0", "m1", "m2")]
+        everyone = ("--to", self.addresses())
         for rivals in (folders, [self.dir] * 3, folders):
             before = self.authorities()
-            for command in [self.start("rekey", "--dir", folder) for folder in rivals]:
+            for command in [self.start("rekey", "--dir", folder, *everyone) for folder in rivals]:
                 command.communicate()
             self.assert_whole(3)
             self.assertFalse(self.authorities() & before)
         for folder in folders:
-            self.succeed("rekey", "--dir", folder)
+            self.succeed("rekey", "--dir", folder, *everyone)
         self.assert_whole(3)
 
     def test_a_change_from_another_folder_overtakes_one_that_was_cut_short(self) -> None:
@@ -178,7 +182,7 @@ class RepeatedTest(RekeyCase):
         threading.Thread(target=server.serve_forever).start()
         self.addCleanup(server.shutdown)
         for force in ([], ["--force"]):
-            status, _, errors = self.attempt("rekey", "--dir", self.dir, "--connect", address, *force)
+            status, _, errors = self.attempt("rekey", "--dir", self.dir, "--to", address, *force)
             self.assertEqual(status, 1)
             self.assertRegex(errors, "older than this troth, so restart them first\n$")
 
@@ -241,7 +245,8 @@ class RepeatedTest(RekeyCase):
         joining = ("--join", self.machine("m0")["address"], "--credentials", self.dir / "credentials")
         self.succeed("keeper", "--dir", self.dir / "late", "--name", "late", "--workers", 1, *joining, "--detach")
         self.troth("ready", "--machines", 4)
-        self.troth("rekey")
+        self.assert_refused("say who gets", "rekey", "--dir", self.dir)
+        self.troth("rekey", "--to", self.addresses())
         self.assertEqual(len(self.authorities()), 1)
 
     def test_a_forced_rekey_is_new_although_an_earlier_one_was_never_closed(self) -> None:

@@ -40,6 +40,10 @@ class CutOffTest(test_isolated.IsolatedCase):
 class CutRekeyTest(test_isolated.IsolatedCase):
     there = CutOffTest.there
 
+    def up_apart(self, count: int) -> None:
+        super().up_apart(count)
+        self.to = "--to=" + ",".join(machine["address"] for machine in self.status()["machines"])
+
     def authority(self, name: str) -> bytes:
         return (self.folder(name) / "credentials/authority.pem").read_bytes()
 
@@ -53,7 +57,7 @@ class CutRekeyTest(test_isolated.IsolatedCase):
         for name in set(self.names) - {near}:
             shell(f"ip route add unreachable {self.host(name)}")
             self.addCleanup(shell, f"ip route delete unreachable {self.host(name)}")
-        self.assert_refused("too few are left", "rekey", "--dir", self.folder(near), "--force")
+        self.assert_refused("too few are left", "rekey", "--dir", self.folder(near), "--force", self.to)
         self.assertEqual(self.authority(near), before)
 
     def force_unfinished_change_on_m2(self) -> None:
@@ -61,25 +65,25 @@ class CutRekeyTest(test_isolated.IsolatedCase):
         secrets = [self.folder(name) / "credentials" for name in ("m0", "m1")]
         for each in secrets:
             each.chmod(0o750)
-        self.assertIn("unfinished on m0", self.there("m2", "rekey").stderr)
+        self.assertIn("unfinished on m0", self.there("m2", "rekey", self.to).stderr)
         for each in secrets:
             each.chmod(0o700)
         self.split(["m2"])
-        self.assertIn("too few are left", self.there("m2", "rekey", "--force").stderr)
+        self.assertIn("too few are left", self.there("m2", "rekey", "--force", self.to).stderr)
         self.assertNotEqual(self.authority("m2"), self.authority("m0"))
 
     def test_a_change_that_was_forced_on_a_minority_can_be_finished_from_there(self) -> None:
         self.force_unfinished_change_on_m2()
         old = self.authority("m0")
         self.heal()
-        outcome = self.there("m2", "rekey")
+        outcome = self.there("m2", "rekey", self.to)
         self.assertEqual(outcome.returncode, 0, outcome.stderr)
         (new,) = {self.authority(name) for name in self.names}
         self.assertNotEqual(new, old)
 
     def test_of_forced_rekeys_on_both_sides_the_majoritys_set_replaces_the_other(self) -> None:
         self.force_unfinished_change_on_m2()
-        eventually("the majority has changed", lambda: self.there("m0", "rekey", "--force").returncode == 0)
+        eventually("the majority has changed", lambda: self.there("m0", "rekey", "--force", self.to).returncode == 0)
         self.assertGreater(self.generation("m0"), self.generation("m2"))
         wanted = self.authority("m0")
         self.there("m2", "down")
