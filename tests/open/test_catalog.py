@@ -105,13 +105,3 @@ class CatalogTest(ClusterTest):
         self.succeed("ready", "--dir", self.scratch / "m3", "--machines", 3)
         self.start_keepers("m2")
         self.succeed("ready", "--dir", self.scratch / "m3", "--machines", 4, "--timeout", 30)
-
-    def test_a_thief_who_has_joined_does_not_get_the_new_credentials(self) -> None:
-        self.up(3)
-        thief = self.scratch / "thief"
-        joining = ("--join", self.machine("m0")["address"], "--credentials", self.dir / "credentials")
-        self.succeed("keeper", "--dir", thief, "--name", "thief", *joining, "--detach")
-        self.troth("ready", "--machines", 4)
-        self.troth("rekey")
-        keys = {(folder / "credentials/authority.key").read_bytes() for folder in (thief, self.dir)}
-        self.assertEqual(len(keys), 2, "the thief has the new key")

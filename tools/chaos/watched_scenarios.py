@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import json
+import pathlib
 import random
 import re
 import ssl
@@ -32,9 +33,11 @@ def get_metrics(server: http.client.HTTPConnection, token: str = "") -> tuple[in
 class Audience:
     """Asks about the job that it follows. No job that it watches has a deadlock."""
 
-    def __init__(self, stage: Stage, link: str) -> None:
+    def __init__(self, stage: Stage, link: str, kept: pathlib.Path) -> None:
         self.stage, self.cluster, self.expect = stage, stage.cluster, stage.expect
-        self.address, _, self.token = link.strip().removeprefix("http://").partition("/#")
+        self.address = link.strip().removeprefix("https://").removesuffix("/")
+        self.token = (kept / "token").read_text().strip()
+        self.tls = ssl.create_default_context(cafile=kept / "certificate.pem")
         self.job = "none"
         self.ends_shown: set[tuple[str, str]] = set()
         self.rng = random.Random(f"audience {stage.seed}")
@@ -64,7 +67,7 @@ class Audience:
         self.expect("watch.true", bool(events), f"the trace of {name} is not JSON")
 
     def get(self, token: str) -> tuple[int, str]:
-        return get_metrics(http.client.HTTPConnection(self.address, timeout=COMMAND_SECONDS), token)
+        return get_metrics(http.client.HTTPSConnection(self.address, timeout=COMMAND_SECONDS, context=self.tls), token)
 
     def scrape(self) -> None:
         self.ends_shown |= {shown for shown in JOB_INFO.findall(self.get(self.token)[1]) if shown[1] in ENDED}
@@ -94,11 +97,12 @@ class Audience:
 @contextlib.contextmanager
 def watching(stage: Stage) -> Iterator[Audience]:
     cluster, stopping = stage.cluster, threading.Event()
-    command = [str(cluster.site.troth), "dashboard", "--dir", str(cluster.client_folder)]
+    kept = cluster.client_folder / "dashboard"
+    command = [str(cluster.site.troth), "dashboard", "--dir", str(cluster.client_folder), "--keep", str(kept)]
     command += [f"--connect={machine.contact}" for machine in cluster.machines]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as dashboard:
         assert dashboard.stdout
-        audience = Audience(stage, dashboard.stdout.readline())
+        audience = Audience(stage, dashboard.stdout.readline(), kept)
         habits: list[tuple[Callable[[], None], float]] = [
             *[(audience.ask_why, 0.01)] * 3,
             (audience.fetch_trace, 1),

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import ssl
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
@@ -11,17 +12,20 @@ from harness import BIN, ClusterTest, eventually
 class OverviewTest(ClusterTest):
     def test_several_scrapes_are_served_while_the_coordinator_of_two_is_silent(self) -> None:
         self.up(2)
+        self.environment["XDG_STATE_HOME"] = str(self.scratch)
         dashboard = self.start("dashboard", "--dir", self.dir)
         self.addCleanup(dashboard.communicate)
         self.addCleanup(dashboard.kill)
         assert dashboard.stdout
         site, token = dashboard.stdout.readline().strip().split("#")
+        tls = ssl.create_default_context(cafile=self.scratch / "troth/dashboard/certificate.pem")
+        handlers = (urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls))
         os.kill(self.machine(self.status()["coordinator"])["keeper_pid"], signal.SIGSTOP)
 
         def scrape(_: object = None) -> str:
             request = urllib.request.Request(site + "metrics", headers={"Authorization": "Bearer " + token})
             try:
-                with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as answer:
+                with urllib.request.build_opener(*handlers).open(request) as answer:
                     return str(answer.read().decode())
             except OSError as error:
                 return str(error)
