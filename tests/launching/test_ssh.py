@@ -155,6 +155,15 @@ class SshTest(SshLab):
         self.troth("up")
         self.assertEqual({machine["name"] for machine in self.status()["machines"]}, {"alpha", "beta"})
 
+    def test_up_does_not_give_new_credentials_to_a_host_that_rekey_left_out(self) -> None:
+        self.troth("up", *self.options)
+        self.troth("rekey")
+        self.troth("rekey", "--to", ",".join(self.machine(name)["address"] for name in ("alpha", "beta")))
+        self.troth("up")
+        keys = [(self.dir / each / "credentials/authority.key").read_bytes() for each in (".", "hosts/gamma")]
+        self.assertNotEqual(*keys)
+        self.assertEqual(self.wait(self.submit())["machines"], 2)
+
     def as_separate_hosts(self) -> tuple[object, ...]:
         if subprocess.run(["unshare", "-u", "true"], capture_output=True, check=False).returncode != 0:
             self.skipTest("needs root, to give each host a name")

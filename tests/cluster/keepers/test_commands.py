@@ -152,8 +152,9 @@ class RivalTest(RekeyCase):
 
     def test_a_change_that_was_overtaken_is_not_finished_on_some_of_the_keepers(self) -> None:
         rekey = self.prepare_rival()
+        unfinished = "unfinished on " + self.machine("m0")["address"]
         with self.hindering("m0"):
-            eventually("it is cut short too", lambda: "unfinished on m0" in self.attempt(*rekey)[2])
+            eventually("it is cut short too", lambda: unfinished in self.attempt(*rekey)[2])
         again = ("rekey", "--dir", self.dir)
         eventually("the claim lapses", lambda: "is changing the credentials" not in self.attempt(*again)[2])
         self.assert_whole(3)

@@ -65,7 +65,7 @@ class CutRekeyTest(test_isolated.IsolatedCase):
         secrets = [self.folder(name) / "credentials" for name in ("m0", "m1")]
         for each in secrets:
             each.chmod(0o750)
-        self.assertIn("unfinished on m0", self.there("m2", "rekey", self.to).stderr)
+        self.assertIn("unfinished on " + self.host("m0"), self.there("m2", "rekey", self.to).stderr)
         for each in secrets:
             each.chmod(0o700)
         self.split(["m2"])
