@@ -19,4 +19,5 @@ Three other paths gave the set away, and were found by reading:
 
 A folder's `peers` file looked like the launcher's own record. Only `up --hosts` writes it from what ssh told it. Under Slurm and in a keeper's folder it comes from the cluster, and is not believed.
 
-Machines that are left out are not forgotten by the command, since they may have the last copy of a result.
+A wrong guess: that two of three holders would go on without the third. Every recipient restarts, and after that the catalog waits for all its holders, so the first version left the cluster
+without a coordinator. The command now forgets one holder, without `--force`. Several may be a majority that runs on with the old credentials, as after a slip in the list, so that is left to the user.

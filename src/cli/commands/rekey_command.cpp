@@ -190,6 +190,8 @@ class Change {
 
   [[nodiscard]] std::size_t machines() const { return machines_.size(); }
 
+  [[nodiscard]] const Json& recipients() const { return machines_; }
+
   [[nodiscard]] Client connect() const {
     Names addresses;
     for (const Json& machine : machines_) {
@@ -321,12 +323,7 @@ void finish(Change& change, const RekeyOptions& options, bool repeated) {
   discard_state(options.where.dir);
   // The next change needs no catalog if its machines are stated.
   if (repeated && !options.to.empty()) return;
-  if (!options.to.empty() && !has_current_coordinator(client, 30s)) {
-    throw std::runtime_error(
-        "the machines of --to have the new credentials, but no coordinator yet. If troth status says that "
-        "they "
-        "wait for machines that were left out, troth forget those");
-  }
+  if (!options.to.empty()) open_catalog_among(client, change.recipients());
   await_machines(client, static_cast<std::uint32_t>(change.machines() - failures.size()), 120s);
 }
 

@@ -5,9 +5,12 @@
 #include <mutex>
 #include <set>
 
+#include "cli/launch/local_cluster.hpp"
 #include "cli/launch/remote_cluster.hpp"
 
 namespace troth::cli {
+
+using namespace std::chrono_literals;
 
 namespace {
 
@@ -39,6 +42,17 @@ std::string stated_address(const std::vector<OwnKeeper>& keepers, const std::str
         fmt::format("--to needs HOST:PORT for '{}', since any machine can take a name", entry));
   }
   return keeper::resolve(entry).text();
+}
+
+std::set<std::string> names_of(const keeper::Tls& tls, const Json& machines) {
+  std::mutex mutex;
+  std::set<std::string> names;
+  (void)for_each_machine(tls, machines, [&](const std::string&, keeper::Connection& keeper) {
+    std::string name = keeper.call("ping").at("name");
+    const std::lock_guard lock(mutex);
+    names.insert(std::move(name));
+  });
+  return names;
 }
 
 }  // namespace
@@ -113,15 +127,35 @@ void disown_all_but(const fs::path& dir, const keeper::Tls& tls, const Json& rec
     };
     if (std::ranges::none_of(recipients, is_it)) replace_whole_file(own.folder / keeper::retired_file, "");
   }
-  std::mutex mutex;
-  std::set<std::string> names;
-  (void)for_each_machine(tls, recipients, [&](const std::string&, keeper::Connection& keeper) {
-    std::string name = keeper.call("ping").at("name");
-    const std::lock_guard lock(mutex);
-    names.insert(std::move(name));
-  });
+  const std::set<std::string> names = names_of(tls, recipients);
   for (const std::string& host : hosts_of(dir)) {
     if (!names.contains(host)) drop_host(dir, host);
+  }
+}
+
+void open_catalog_among(Client& client, const Json& recipients) {
+  const std::set<std::string> names = names_of(client.tls(), recipients);
+  for (const Instant deadline = keeper::now() + 60s;;) {
+    const Json status = client.try_call("status", {{"jobs", false}, {"current", true}}, 1s);
+    if (!status.contains("again")) return;
+    Names awaited = status.value("/catalog/holders"_json_pointer, Names());
+    std::erase_if(awaited, [&](const std::string& name) { return names.contains(name); });
+    std::string obstacle;
+    // One holder is never a majority. Several may be, and be going on with the old credentials.
+    if (awaited.size() > 1) {
+      obstacle = fmt::format("the catalog waits for those that are left out; run troth forget {}",
+                             fmt::join(awaited, " "));
+    } else if (keeper::now() > deadline) {
+      obstacle = status["again"];
+    } else if (!awaited.empty()) {
+      try {
+        if (!try_to_forget(client, awaited, false, 10s, false).contains("again"))
+          remark("troth: {} held the catalog, and is forgotten\n", awaited.front());
+      } catch (const keeper::Refusal& refusal) {
+        obstacle = fmt::format("the catalog waits for troth forget {}: {}", awaited.front(), refusal.what());
+      }
+    }
+    if (!obstacle.empty()) throw std::runtime_error("the new credentials are in use, but " + obstacle);
   }
 }
 

@@ -26,4 +26,8 @@ void refuse_strangers(const Json& strangers, const Json& machines);
 // Keeps `troth up` from giving the new credentials to any machine of `dir` but the `recipients`.
 void disown_all_but(const fs::path& dir, const keeper::Tls& tls, const Json& recipients);
 
+// Once the `recipients` have started again, the catalog waits for all of its holders. This forgets one that
+// was left out, and returns when there is a coordinator. It throws if the user must decide.
+void open_catalog_among(Client& client, const Json& recipients);
+
 }  // namespace troth::cli

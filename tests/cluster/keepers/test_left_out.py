@@ -45,7 +45,7 @@ class LeftOutTest(ThiefCase):
         self.assert_refused("any machine can take a name", "rekey", "--dir", self.dir, "--to", "m0,thief")
         self.assertEqual(key_in(self.dir), before)
         said = self.troth("rekey", "--to", "m0,m1," + self.machine("m2")["address"])
-        self.assertEqual((said.count("in: "), said.count('out: "thief"')), (3, 1), said)
+        self.assertEqual(said.count("in: "), 3, said)
         self.assert_out(thief, 3)
 
     def test_nor_under_the_name_of_a_machine_that_is_down(self) -> None:
@@ -54,7 +54,7 @@ class LeftOutTest(ThiefCase):
         eventually("it is missed", lambda: self.machine("m2")["state"] == "down")
         thief = self.join_thief("m2", 3)
         self.assert_refused("say who gets", "rekey", "--dir", self.dir)
-        self.troth("rekey", "--to", "m0,m1,m2", "--force")
+        self.troth("rekey", "--to", "m0,m1")
         self.assert_out(thief, 2)
 
     def test_nor_at_its_port(self) -> None:
@@ -64,7 +64,8 @@ class LeftOutTest(ThiefCase):
         eventually("it is missed", lambda: self.machine("m2")["state"] == "down")
         thief = self.join_thief("m2", 3, "--listen", address)
         self.assert_refused("say who gets", "rekey", "--dir", self.dir)
-        self.troth("rekey", "--to", "m0,m1," + address, "--force")
+        self.assert_refused("it is down", "rekey", "--dir", self.dir, "--to", "m0,m1," + address)
+        self.troth("rekey", "--to", "m0,m1")
         self.assert_out(thief, 2)
 
     def test_nor_by_joining_during_a_change_that_up_finishes(self) -> None:
@@ -82,18 +83,24 @@ class LeftOutTest(ThiefCase):
         self.troth("rekey", "--to", ",".join({"m0", "m1", "m2"} - {out}))
         self.troth("up")
         self.assertNotEqual(key_in(self.folder(out)), key_in(self.dir))
-        self.assertNotEqual(self.machine(out)["state"], "up")
+        self.assertNotIn(out, [machine["name"] for machine in self.status()["machines"]])
         self.assertEqual(self.troth("result", job), "kept\n")
         self.assertEqual(self.wait(self.submit())["machines"], 2)
 
-    def test_a_catalog_that_needs_the_thief_goes_on_once_it_is_forgotten(self) -> None:
+    def test_nor_as_one_of_two_holders(self) -> None:
         self.up(1)
         thief = self.join_thief("thief", 2)
         eventually("it holds the catalog", lambda: "thief" in self.status()["catalog"]["holders"])
-        with self.start("rekey", "--dir", self.dir, "--to", "m0") as change:
-            eventually("it has the new set", lambda: key_in(self.dir) != key_in(thief))
-            eventually("it is forgotten", lambda: self.attempt("forget", "--dir", self.dir, "--force", "thief")[0] == 0)
-            change.communicate()
+        self.troth("rekey", "--to", "m0")
+        self.assert_out(thief, 1)
+
+    def test_most_of_the_catalog_is_forgotten_only_by_the_user(self) -> None:
+        self.up(1)
+        thief = self.join_thief("thief", 2)
+        self.join_thief("twin", 3)
+        eventually("they hold the catalog", lambda: len(self.status()["catalog"]["holders"]) == 3)
+        self.assert_refused("run troth forget", "rekey", "--dir", self.dir, "--to", "m0")
+        self.troth("forget", "--force", "thief", "twin")
         self.assert_out(thief, 1)
 
     def test_a_keeper_cannot_be_left_out_through_its_own_folder(self) -> None:
