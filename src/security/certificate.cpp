@@ -72,13 +72,18 @@ class Draft {
                                     reinterpret_cast<const unsigned char*>(name.c_str()), -1, -1, 0) == 1);
   }
 
-  void extend(int kind, const std::string& value) {
+  void extend(int kind, const std::string& value, X509V3_CTX* context = nullptr) {
     const std::unique_ptr<X509_EXTENSION, Deleter<X509_EXTENSION_free>> extension(
-        X509V3_EXT_conf_nid(nullptr, nullptr, kind, value.c_str()));
+        X509V3_EXT_conf_nid(nullptr, context, kind, value.c_str()));
     made(extension != nullptr && X509_add_ext(certificate_.get(), extension.get(), -1) == 1);
   }
 
   Identity sign(X509* issuer, EVP_PKEY* issuer_key) {
+    // Strict clients, such as Python 3.13, want both. An authority of an earlier version has no key id.
+    X509V3_CTX context{};
+    X509V3_set_ctx(&context, issuer, certificate_.get(), nullptr, nullptr, 0);
+    extend(NID_subject_key_identifier, "hash", &context);
+    if (issuer != certificate_.get()) extend(NID_authority_key_identifier, "keyid,issuer", &context);
     const Bio certificate(BIO_new(BIO_s_mem()));
     const Bio key(BIO_new(BIO_s_mem()));
     made(X509_set_issuer_name(certificate_.get(), X509_get_subject_name(issuer)) == 1 &&

@@ -90,6 +90,7 @@ class AccessTest(WatchingTest):
         credentials = self.dir / "credentials"
         stranger = ssl.create_default_context(cafile=credentials / "authority.pem")
         member = ssl.create_default_context(cafile=credentials / "authority.pem")
+        member.verify_flags |= ssl.VERIFY_X509_STRICT
         member.load_cert_chain(credentials / "member.pem", credentials / "member.key")
         for machine in self.status()["machines"]:
             url = f"https://{machine['address']}/"
