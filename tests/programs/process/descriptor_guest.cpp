@@ -89,6 +89,8 @@ void start_listening() {
   std::FILE* const stream = fdopen(ends[0], "r");
   std::thread([stream] { (void)std::fgetc(stream); }).detach();
   for (; ftrylockfile(stream) == 0; pause_briefly()) funlockfile(stream);
+  // With glibc 2.41 any program's exit() waits for that stream, so the read ends once the job has.
+  (void)std::atexit([] { shutdown(ends[0], SHUT_RDWR); });
 }
 
 pid_t work_after(long index, pid_t /*before*/) { return work(index); }
