@@ -72,13 +72,18 @@ class Draft {
                                     reinterpret_cast<const unsigned char*>(name.c_str()), -1, -1, 0) == 1);
   }
 
-  void extend(int kind, const std::string& value) {
+  void extend(int kind, const std::string& value, X509V3_CTX* context = nullptr) {
     const std::unique_ptr<X509_EXTENSION, Deleter<X509_EXTENSION_free>> extension(
-        X509V3_EXT_conf_nid(nullptr, nullptr, kind, value.c_str()));
+        X509V3_EXT_conf_nid(nullptr, context, kind, value.c_str()));
     made(extension != nullptr && X509_add_ext(certificate_.get(), extension.get(), -1) == 1);
   }
 
   Identity sign(X509* issuer, EVP_PKEY* issuer_key) {
+    // Strict clients, such as Python 3.13, want both. An authority of an earlier version has no key id.
+    X509V3_CTX context{};
+    X509V3_set_ctx(&context, issuer, certificate_.get(), nullptr, nullptr, 0);
+    extend(NID_subject_key_identifier, "hash", &context);
+    if (issuer != certificate_.get()) extend(NID_authority_key_identifier, "keyid,issuer", &context);
     const Bio certificate(BIO_new(BIO_s_mem()));
     const Bio key(BIO_new(BIO_s_mem()));
     made(X509_set_issuer_name(certificate_.get(), X509_get_subject_name(issuer)) == 1 &&
@@ -123,6 +128,15 @@ Identity make_scraper(const Identity& authority) {
   // A private purpose would need a registered number, since Go cannot parse those that are made of UUIDs.
   draft.extend(NID_ext_key_usage, "emailProtection");
   return draft.sign(parse_certificate(authority.certificate).get(), parse_key(authority.key).get());
+}
+
+Identity make_loopback_server(const std::string& name) {
+  Draft draft(name);
+  draft.extend(NID_basic_constraints, "critical,CA:FALSE");
+  draft.extend(NID_key_usage, "critical,digitalSignature");
+  draft.extend(NID_ext_key_usage, "serverAuth");
+  draft.extend(NID_subject_alt_name, "DNS:localhost,IP:127.0.0.1");
+  return draft.sign_itself();
 }
 
 void verify(const Identity& identity, const std::string& authority) {
