@@ -28,6 +28,22 @@ A mixture now needs four rows, and a mean needs rows that vary. A summary by ano
 **Words that stay.** The names of axes, units, parts and row labels are the header's vocabulary. The checks of titles for units, and of loads for phases, only ever stop a run.
 Without them every file with a title would need `--units`, or one in feet would be read in metres.
 
+## A second look
+
+188 files in the forms of pandas, R, spreadsheets and GIS tools were solved, and compared bit for bit with a clean file's solution.
+
+| Found | Rule now |
+|---|---|
+| A first point with a longer note, another separator or units passed for a title. Five such files that 4e8ca06 refused lost rows. | A title over points that has three numbers in a row is a question. |
+| Quartiles, trimmed means and centres were points, among labels such as `S1` or dates | A row at an end whose label breaks the others' form is a question, whatever its numbers. |
+| Station numbers, and the `X` that R leaves, were loads | Any load that rises by ones is a question. Under eight rows, only a first column from 0 or 1 is. |
+| `Survey,2024,,` was the first row. A reading with decimal commas, and none in the file, put out the right one. | A row of points needs two numbers. Such a reading puts out no other. |
+
+Asking about every row after a gap was dropped, since blank lines part ordinary files into blocks. So was asking about every empty cell in a last row, since measurements go missing.
+The arithmetic could not go: it is all that tells `Mean` from a station among names. Its price is that an array whose last receiver is its centre is a question.
+
+A million soundings took 0.53 and 0.66 user seconds in two runs, and 0.22 and 0.31 once a settled dialect was no longer tried on the whole file and each number was parsed once. 4e8ca06 took 0.17 and 0.15. The two changes were not timed apart.
+
 ## The default of `--max-quadrature-error`
 
 It passes 10% at a tolerance of 1e-4. Tying it to the tolerance would refuse every surface tried, since the tolerance bounds only the error of the algebra. The default stays, and solver.md says so beside `--tolerance`.

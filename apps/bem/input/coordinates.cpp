@@ -195,7 +195,7 @@ Coordinates read_coordinates(const Source& source, const Reading& reading, Bathy
     if (!(std::abs(point[0]) + std::abs(point[1]) < 1e30))
       source.fail(table.line(), "x or y is missing; mend it, or give --skip-lines {}:{}", source.name,
                   table.line());
-    summaries.add(table);
+    summaries.add(table, point);
     result.points.push_back(point);
     result.lines.push_back(static_cast<std::uint32_t>(table.line()));
   }

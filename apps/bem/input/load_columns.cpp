@@ -156,20 +156,19 @@ void check_not_nodes(const Source& source, const Table& table, std::size_t colum
               quote(table.names()[column]));
 }
 
-// A load may be named as labels are, as that of a "point" source is.
+// A load may be named as labels are, as that of a "point" source is. Labels are whole, and no two are
+// equal.
 void check_labels(const Source& source, Table rows, std::size_t column) {
   const std::string name = rows.names()[column];
   if (name.empty() || lower_case(name).starts_with("unnamed")) return;
-  const std::string_view first = rows.field(column);
-  bool same = lower_case(name) == "point" && parse_number(first);
-  bool fraction = false;
-  while (rows.next_row()) {
+  bool holds_values = false;
+  for (double last = NAN; rows.next_row();) {
     const std::string_view cell = rows.field(column);
-    const double number = rows.dialect().real(cell).value_or(0);
-    fraction = fraction || (std::isfinite(number) && number != std::floor(number)) || parse_complex(cell);
-    same = same && cell == first;
+    const double number = rows.dialect().real(cell).value_or(NAN);
+    holds_values = holds_values || number > std::floor(number) || number == last || parse_complex(cell);
+    last = number;
   }
-  if (fraction || same) {
+  if (holds_values) {
     source.fail(
         rows.header_line(),
         "the column {} is named as labels are, and holds values; say what each column is with --rhs-columns",

@@ -19,22 +19,31 @@ bool fits(const Mesh& mesh, std::size_t rows) { return rows == mesh.cells() || r
 
 // Tags and row numbers that have no name would pass for a right-hand side.
 void refuse_row_numbers(const Source& source, const Table& table, const Mesh& mesh, const Columns& columns,
-                        std::size_t first_column) {
-  if (columns.count < 2 || columns.rows < 3 || first_column != 0) return;
+                        const std::vector<LoadColumns>& loads) {
+  if (columns.count < 2 || columns.rows < 3) return;
+  const bool is_first = loads.front().real == 0;
   std::vector<double> numbers(columns.rows);
   for (std::size_t row = 0; row < columns.rows; ++row) numbers[row] = columns.values[row].real();
-  if (are_tags(std::move(numbers), mesh)) {
+  if (is_first && are_tags(std::move(numbers), mesh)) {
     source.fail(table.header_line(),
                 "column 1 has the mesh's tags, so it may be no right-hand side; name it \"tag\" in a header, "
                 "or say what each column is with --rhs-columns");
   }
-  const Complex first = columns.values[0];
-  for (std::size_t row = 0; row < columns.rows; ++row) {
-    if (columns.values[row] != first + static_cast<double>(row) || (first != 0.0 && first != 1.0)) return;
+  // In a short table, any load may rise by ones.
+  constexpr std::size_t least_rows = 8;
+  for (std::size_t load = 0; load < columns.count; ++load) {
+    const auto values = std::span(columns.values).subspan(load * columns.rows, columns.rows);
+    const auto skips = [](Complex one, Complex next) { return next != one + 1.0; };
+    const bool is_usual = loads[load].real == 0 && (values[0] == 0.0 || values[0] == 1.0);
+    if (values[0] != std::floor(values[0].real()) ||
+        std::ranges::adjacent_find(values, skips) != values.end() || (!is_usual && columns.rows < least_rows))
+      continue;
+    source.fail(
+        table.header_line(),
+        "column {} counts the rows, so it may be an index and no right-hand side; name it \"index\" in "
+        "a header, or say what each column is with --rhs-columns",
+        loads[load].real + 1);
   }
-  source.fail(table.header_line(),
-              "column 1 counts the rows, so it may be an index and no right-hand side; name it \"index\" in "
-              "a header, or say what each column is with --rhs-columns");
 }
 
 // As "(0.25)", "-3 Pa" and "np.float64(2)" do, and the labels "c7" and "station 4" do not.
@@ -130,12 +139,17 @@ Columns read_csv(const Source& source, const Mesh& mesh, const std::vector<std::
   } else if (is_a_little_over(result.rows, mesh.cells()) ||
              is_a_little_over(result.rows, mesh.points.size())) {
     SummaryRows summaries;
-    for (Table rows = start; rows.next_row();) summaries.add(rows);
+    std::vector<double> values(used.size());
+    for (Table rows = start; rows.next_row();) {
+      for (std::size_t at = 0; at < used.size(); ++at)
+        values[at] = rows.dialect().value(rows.field(used[at])).value_or(NAN).real();
+      summaries.add(rows, values);
+    }
     summaries.check(source, answers, [&](std::size_t count) {
       return !fits(mesh, result.rows) || fits(mesh, result.rows - count);
     });
   }
-  if (roles.empty()) refuse_row_numbers(source, table, mesh, result, loads.front().real);
+  if (roles.empty()) refuse_row_numbers(source, table, mesh, result, loads);
   result.remarks = table.account();
   return result;
 }

@@ -48,13 +48,10 @@ class Trial {
       }
     }
     keep_the_soundest(found);
-    if (source_.bytes.size() > sample_bytes) {
+    if (source_.bytes.size() > sample_bytes && !is_settled(found)) {
       for (Candidate& each : found) each = judge(each.shape, source_.bytes.size());
     }
-    // A point groups thousands only beside decimal commas.
-    std::erase_if(found, [&](const Candidate& each) {
-      return each.shape.dialect.decimal == ',' && !each.has_decimal_comma && answers_.dialect.decimal == 0;
-    });
+    std::erase_if(found, [&](const Candidate& each) { return lacks_its_comma(each); });
     keep_the_soundest(found);
     // Tabs are blanks too, so both fit a table of tabs.
     const auto by = [](char separator) {
@@ -71,10 +68,27 @@ class Trial {
   }
 
  private:
-  static void keep_the_soundest(std::vector<Candidate>& found) {
+  // Whether no later row could change the reading. The caller then finds any fault in them.
+  static bool is_settled(const std::vector<Candidate>& found) {
+    return found.size() == 1 && found[0].shape.columns == found[0].shape.numeric.size() &&
+           (found[0].shape.dialect.decimal == '.' || found[0].has_decimal_comma);
+  }
+
+  [[nodiscard]] bool has_enough_numbers(const Record& record, Dialect dialect) const {
+    return record.numbers(dialect) >= std::min<std::size_t>(needs_.least_numbers, 2);
+  }
+
+  // A point groups thousands only beside decimal commas.
+  [[nodiscard]] bool lacks_its_comma(const Candidate& each) const {
+    return each.shape.dialect.decimal == ',' && !each.has_decimal_comma && answers_.dialect.decimal == 0;
+  }
+
+  // One that lacks its comma so far may stay, but puts out no other.
+  void keep_the_soundest(std::vector<Candidate>& found) const {
     if (found.empty()) return;
-    const auto least = std::ranges::min(found, {}, &Candidate::flaws).flaws();
-    std::erase_if(found, [&](const Candidate& each) { return each.flaws() != least; });
+    const auto rank = [&](const Candidate& each) { return std::pair(lacks_its_comma(each), each.flaws()); };
+    const auto least = std::ranges::min(found, {}, rank).flaws();
+    std::erase_if(found, [&](const Candidate& each) { return each.flaws() > least; });
   }
 
   // Leaves out comments.
@@ -90,7 +104,7 @@ class Trial {
 
   [[nodiscard]] bool is_row(const Record& record, const Shape& shape) const {
     const std::size_t width = shape.numeric.size();
-    if (record.filled() > width || record.numbers(shape.dialect) == 0) return false;
+    if (record.filled() > width || !has_enough_numbers(record, shape.dialect)) return false;
     // pandas leaves the name of its row labels empty.
     if (record.fields[0].empty() && record.counts_columns(1)) return false;
     // Points may have anything in their other columns.
@@ -116,7 +130,7 @@ class Trial {
     std::map<std::size_t, std::pair<std::size_t, std::vector<Tally>>> by_width;
     std::size_t width = 0;
     walk(dialect, sample_bytes, [&](const Record& record) {
-      if (record.numbers(dialect) < std::min<std::size_t>(needs_.least_numbers, 2)) return;
+      if (!has_enough_numbers(record, dialect)) return;
       auto& [rows, tallies] = by_width[record.fields.size()];
       tallies.resize(record.fields.size());
       for (std::size_t column = 0; column < tallies.size(); ++column) {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <boost/container_hash/hash.hpp>
 #include <cmath>
-#include <map>
+#include <ranges>
 
 namespace bem {
 namespace {
@@ -14,11 +14,15 @@ constexpr std::size_t edge_rows = 8;
 
 bool is_digit(char c) { return c >= '0' && c <= '9'; }
 
+// A cell's form is one of these, or else a hash of the letters beside its digits: "S7" and "S8" have one
+// form.
+enum Form : std::uint8_t { empty_form, word_form, number_form };
+
 double last_digit_of(std::string_view cell, char decimal) {
-  const std::size_t end = std::min(cell.find_first_of("eEdD"), cell.size());
-  double worth = 1;
-  if (end != cell.size()) worth = parse_number("1" + std::string(cell.substr(end))).value_or(1);
-  for (std::size_t at = std::min(cell.find(decimal), end) + 1; at < end; ++at) worth /= 10;
+  const auto* const exponent = std::ranges::find_if(cell, [](char c) { return c > '9'; });
+  double worth =
+      exponent == cell.end() ? 1 : parse_number("1" + std::string(exponent, cell.end())).value_or(1);
+  for (const auto* at = std::find(cell.begin(), exponent, decimal); exponent - at > 1; ++at) worth *= 0.1;
   return worth;
 }
 
@@ -125,13 +129,16 @@ class SummaryRows::Scan {
   [[nodiscard]] std::string_view kind_of(std::size_t index, std::size_t left) const {
     const Row& row = table_.rows_[index];
     if (plain_.size() < least_summed - 1) return "";
-    const bool has_own_label = row.label != table_.rows_[plain_.back()].label;
+    const Row& before = table_.rows_[plain_.back()];
     const auto equals = [&](const auto& statistic) {
       return every_cell(index,
                         [&](const Cell& shown, std::size_t at) { return rounds_to(statistic(at), shown); });
     };
-    if (!has_own_label) {
-      if (left != 0 || upwards_ || plain_.size() < least_summed) return "";
+    const bool is_set_apart =
+        left < edge_rows && !is_beside(row.line, before.line) && group_.front().count == all_.front().count;
+    if (row.label == before.label && !is_set_apart) {
+      // Among few, a point that is not the last may be such by chance.
+      if (upwards_ || left >= edge_rows || plain_.size() < (left == 0 ? least_summed : edge_rows)) return "";
       return sum_or_mean(index, all_);
     }
     for (const std::vector<Moments>* of : {&all_, &group_}) {
@@ -145,6 +152,9 @@ class SummaryRows::Scan {
         return "their sums, means or count";
     }
     if (left >= edge_rows || plain_.size() < least_summed) return "";
+    // A label that points have too, such as a kind of seabed, marks nothing.
+    const auto has_this_label = [&](std::size_t other) { return table_.rows_[other].label == row.label; };
+    if (!is_set_apart && std::ranges::any_of(plain_, has_this_label)) return "";
     if (equals([&](std::size_t at) { return all_[at].most; })) return "their maximum";
     if (equals([&](std::size_t at) { return all_[at].least; })) return "their minimum";
     if (equals([&](std::size_t at) { return all_[at].most - all_[at].least; })) return "their range";
@@ -153,7 +163,10 @@ class SummaryRows::Scan {
       if (equals(variance) || equals([&](std::size_t at) { return std::sqrt(variance(at)); }))
         return "their spread";
     }
-    return equals([&](std::size_t at) { return median(at); }) ? "their median" : "";
+    if (equals([&](std::size_t at) { return median(at); })) return "their median";
+    const bool is_footer =
+        is_set_apart && !upwards_ && plain_.size() >= edge_rows && row.label != before.label;
+    return is_footer ? "it stands apart, under a label of its own" : "";
   }
 
   const SummaryRows& table_;
@@ -164,25 +177,63 @@ class SummaryRows::Scan {
   std::vector<std::size_t> plain_;  // The rows in `all_`.
 };
 
-void SummaryRows::add(const Table& table) {
+void SummaryRows::add(const Table& table, std::span<const double> values) {
   const std::vector<std::size_t>& used = table.used();
-  Row row{table.line(), 0, false, table.row().text};
+  Row row{table.line(), 0, table.row().text};
   for (std::size_t column = 0; column < table.columns(); ++column) {
     if (std::ranges::count(used, column) != 0) continue;
+    has_labels_first_ = has_labels_first_ || column == 0;
     const std::string_view text = table.field(column);
     const bool is_number = table.dialect().real(text).has_value();
     boost::hash_combine(row.label, is_number);
+    std::size_t stem = 0;
     for (const char c : is_number ? "" : text) {
       if (!is_digit(c)) boost::hash_combine(row.label, c);
+      if (static_cast<unsigned char>(c) >= 'A') boost::hash_combine(stem, c);
     }
-    if (column == 0)
-      row.lacks_number = table.is_numeric(0) && !means_no_data(text) && std::ranges::none_of(text, is_digit);
+    if (is_number || std::ranges::any_of(text, is_digit)) {
+      forms_.push_back(number_form + static_cast<std::uint32_t>(stem % (1U << 31)));
+    } else {
+      forms_.push_back(means_no_data(text) ? empty_form : word_form);
+    }
   }
   rows_.push_back(row);
-  for (const std::size_t column : used) {
-    const std::string_view text = table.field(column);
-    cells_.push_back(
-        {table.dialect().value(text).value_or(NAN).real(), last_digit_of(text, table.dialect().decimal)});
+  for (std::size_t at = 0; at < used.size(); ++at)
+    cells_.push_back({values[at], last_digit_of(table.field(used[at]), table.dialect().decimal)});
+}
+
+// Whatever the formula, its label breaks the form that the points' labels share.
+void SummaryRows::find_odd_labels(const Answers& answers,
+                                  std::map<std::size_t, std::string_view>& found) const {
+  const std::size_t count = rows_.size();
+  const std::size_t width = forms_.size() / count;
+  for (std::size_t column = 0; column < width; ++column) {
+    const auto form = [&](std::size_t index) { return forms_[index * width + column]; };
+    const auto indices = std::views::iota(std::size_t{0}, count);
+    // A form that most rows have is also the median one.
+    std::vector<std::uint32_t> forms(count);
+    std::ranges::transform(indices, forms.begin(), form);
+    std::ranges::nth_element(forms, forms.begin() + std::ssize(forms) / 2);
+    const std::uint32_t usual = forms[count / 2];
+    if (2 * static_cast<std::size_t>(std::ranges::count(indices, usual, form)) <= count) continue;
+    const auto is_usual = [&](std::size_t index) { return form(index) == usual; };
+    const std::size_t first = *std::ranges::find_if(indices, is_usual);
+    const std::size_t last = *std::ranges::find_if(indices | std::views::reverse, is_usual);
+    const bool is_shared = std::ranges::all_of(std::views::iota(first, last), is_usual);
+    const bool is_first = column == 0 && has_labels_first_;
+    for (const std::size_t index : indices) {
+      const bool at_an_end =
+          is_shared && ((index < first && first <= edge_rows) || (index > last && count - last <= edge_rows));
+      bool is_odd = false;
+      if (usual >= number_form) {
+        // Elsewhere than first, a measurement may be missing, or a time may turn from AM to PM.
+        is_odd = is_first ? at_an_end || form(index) == word_form : at_an_end && form(index) == word_form;
+      } else if (is_first && at_an_end) {
+        // A name may have digits, and a group's name may be in its first row alone.
+        is_odd = usual == word_form ? form(index) == empty_form : index > last;
+      }
+      if (is_odd && !answers.takes(rows_[index].line)) found.emplace(index, "it is not labelled as they are");
+    }
   }
 }
 
@@ -193,10 +244,7 @@ void SummaryRows::check(const Source& source, const Answers& answers,
   for (const bool upwards : {false, true}) {
     if (found.empty()) Scan(*this, upwards).run(answers, found);
   }
-  for (std::size_t index = 0; index < rows_.size(); ++index) {
-    if (rows_[index].lacks_number && !answers.takes(rows_[index].line))
-      found.emplace(index, "unlike them, it is not numbered");
-  }
+  find_odd_labels(answers, found);
   if (found.empty() || (could_be && !could_be(found.size()))) return;
   std::vector<std::size_t> lines;
   lines.reserve(found.size());

@@ -1,8 +1,9 @@
 // Rows that could sum up the others, as a spreadsheet's totals, means and extremes do. They are told by their
-// numbers, since a label may be any word.
+// numbers and by the form of their labels, since a label may be any word.
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "bem/input/table.hpp"
 
@@ -10,8 +11,8 @@ namespace bem {
 
 class SummaryRows {
  public:
-  // Notes the table's current row, whose used columns must have been read as numbers.
-  void add(const Table& table);
+  // Notes the table's current row. `values` are those of its used columns.
+  void add(const Table& table, std::span<const double> values);
   // Fails if a row could be either, and the user has not said which. `could_be` may rule out that so many are
   // no data.
   void check(const Source& source, const Answers& answers,
@@ -25,13 +26,16 @@ class SummaryRows {
   struct Row {
     std::size_t line;
     std::size_t label;  // A hash of its unused cells, less their digits. "S7" and "S8" have one label.
-    bool lacks_number;  // In a first column that numbers the other rows.
     std::string_view text;
   };
   class Scan;
 
+  void find_odd_labels(const Answers& answers, std::map<std::size_t, std::string_view>& found) const;
+
   std::vector<Row> rows_;
-  std::vector<Cell> cells_;  // Row by row.
+  std::vector<Cell> cells_;           // Row by row.
+  std::vector<std::uint32_t> forms_;  // Of the unused cells, row by row.
+  bool has_labels_first_ = false;     // Whether the first column is one of those.
 };
 
 }  // namespace bem

@@ -21,6 +21,17 @@ bool is_unit_row_field(std::string_view field) {
          (meaning_of(words[0]).axes.empty() && !meaning_of(field).units.empty());
 }
 
+// Three numbers in a row, with any separators and units.
+bool holds_a_point(std::string_view text) {
+  std::size_t run = 0;
+  for (std::size_t start = 0, end = 0; start < text.size() && run < 3; start = end + 1) {
+    end = std::min(text.find_first_of(" \t,;|\"", start), text.size());
+    const std::string_view word = text.substr(start, end - start);
+    if (!word.empty()) run = parse_number(word.substr(0, word.find_last_of("0123456789") + 1)) ? run + 1 : 0;
+  }
+  return run == 3;
+}
+
 // Joins a unit to the name before it, as in "Lat deg Depth (m below MSL)".
 std::vector<std::string> join_brackets(const std::vector<std::string_view>& words) {
   std::vector<std::string> names;
@@ -47,11 +58,14 @@ Table::Table(const Source& source, const Answers& answers, Needs needs, Test is_
       records_(source, answers, shape_.dialect, shape_.has_comments) {
   Records ahead = records_;
   std::optional<Record> damaged;  // Since the last line of only words.
+  std::vector<Record> points;
   while (ahead.next() && ahead->line < shape_.first_line) {
     const std::string text = ahead->is_comment ? comment_text(ahead->text) : std::string(ahead->text);
     if (!text.empty())
       titles_.push_back({boost::replace_all_copy(text, no_break_space, " "), ahead->line, ahead->is_comment});
     if (ahead->is_comment) continue;
+    // A load that lost a row would have the wrong length, but nothing would miss a point.
+    if (needs.least_numbers > 1 && holds_a_point(ahead->text)) points.push_back(*ahead);
     if (may_be_damaged_row(*ahead)) {
       damaged = *ahead;
     } else if (ahead->numbers(dialect()) == 0) {
@@ -64,6 +78,9 @@ Table::Table(const Source& source, const Answers& answers, Needs needs, Test is_
       needs.least_numbers == 1 && first_.fields[0] == "1" && ahead.next() && ahead->fields[0] == "2";
   has_row_labels_ = counts_rows || (first_.text.starts_with('"') && !first_.text.ends_with('"'));
   find_header(is_name);
+  for (const Record& point : points) {
+    if (point.line != header_line_) ask_about_lines(source, std::array{point.line}, point.text, "a title");
+  }
   numbered_ = names_.empty() && first_.counts_columns(0) && !answers.takes(first_.line);
   check_row();
 }

@@ -183,8 +183,74 @@ TEST(Readers, ARowThatSumsUpOthersIsAQuestionUnderAnyLabel) {
               HasSubstr("--skip-lines in:6,9"));
   EXPECT_THAT(refusal("0 0 -5\n100 0 -6\n0 100 -7\n100 100 -18\n"), HasSubstr("their sum"));
   EXPECT_THAT(refusal("id,x,y,z\n1,0,0,-5\n2,100,0,-6\n3,0,100,-7\nWeighted,31,35,-6.1\n"),
-              HasSubstr("not numbered"));
+              HasSubstr("not labelled as they are"));
   EXPECT_THAT(refusal(sides, "name;p\na;1.5\nb;2\nAll;3.5\nAvg;1.75\n"), HasSubstr("--skip-lines in:4-5"));
+}
+
+// Ten scattered points, each as `form` shows its number and its coordinates.
+std::string ten_points(const std::string& form) {
+  std::string rows;
+  for (int at = 0; at < 10; ++at) {
+    rows += fmt::format(fmt::runtime(form + '\n'), at,
+                        fmt::format("{},{},{}", at * 100, at * at % 7 * 100, -5 - at));
+  }
+  return rows;
+}
+
+TEST(Readers, ALabelOfAnotherFormIsAQuestionWhateverItsNumbers) {
+  const std::string asked = "--take-lines in:12 or --skip-lines in:12";
+  for (const char* form : {"S{},{}", "{},{}", "2024-01-02 10:0{},{}"}) {
+    for (const std::string label : {"Centre", "Q1", ""}) {
+      const std::string row = label + ",410,170,-7.7\n";
+      EXPECT_THAT(refusal("id,x,y,z\n" + ten_points(form) + row), HasSubstr(asked)) << form << label;
+      EXPECT_THAT(refusal("id,x,y,z\n" + row + ten_points(form)), HasSubstr("--skip-lines in:2")) << form;
+    }
+  }
+  EXPECT_THAT(refusal("x,y,z,id\n" + ten_points("{1},S{0}") + "410,170,-7.7,Centre\n"), HasSubstr(asked));
+  EXPECT_THAT(refusal(",x,y,z\n" + ten_points(",{1}") + "Centre,410,170,-7.7\n"), HasSubstr(asked));
+  EXPECT_THAT(refusal("by,x,y,z\n" + ten_points("Ann,{1}") + ",410,170,-7.7\n"), HasSubstr(asked));
+  EXPECT_THAT(refusal("by,x,y,z\n" + ten_points("Ann,{1}") + "\nCentre,410,170,-7.7\n"),
+              HasSubstr("stands apart"));
+  for (const std::string& file : {"x,y,z,temperature\n" + ten_points("{1},{0}.5") + "410,170,-7.7,\n",
+                                  "time,x,y,z\n10:00:00,410,170,-7.7\n" + ten_points("10:00:0{}.25,{}"),
+                                  "x,y,z,note\n" + ten_points("{1},") + "410,170,-7.7,end of line 2\n",
+                                  "leg,x,y,z\nFirst,410,170,-7.7\n" + ten_points(",{1}")})
+    EXPECT_EQ(refusal(file), "accepted") << file;
+}
+
+TEST(Readers, ASummaryWithNoLabelIsFoundBeforeAnotherOrAfterAGap) {
+  const std::string rows = ten_points("{1}");
+  EXPECT_THAT(refusal(rows + "450,190,-9.5\n303,145,3\n"),
+              HasSubstr("(their mean); give --take-lines in:11"));
+  EXPECT_THAT(refusal(rows + ",,\n900,400,-5\n"), HasSubstr("(their maximum); give --take-lines in:12"));
+  EXPECT_EQ(refusal(rows + "\n410,170,-7.7\n"), "accepted");
+  EXPECT_EQ(refusal("x,y,z,bed\n0,0,-5,sand\n100,0,-5,mud\n0,100,-5,mud\n100,100,-5,sand\n"), "accepted");
+}
+
+TEST(Readers, NoPointPassesForATitle) {
+  const std::string rows = ten_points("{1}");
+  for (const std::string top :
+       {"410,170,-7.7,start,of,line\n", "410;170;-7.7;a;b;c\nx,y,z\n", "410m,170m,-7.7m\nx,y,z\n"})
+    EXPECT_THAT(refusal(top + rows), HasSubstr("or a title; give --take-lines in:1")) << top;
+  EXPECT_THAT(refusal("x,y,z\n410m,170m,-7.7m\n" + rows), HasSubstr("or a title; give --take-lines in:2"));
+  EXPECT_EQ(triangles("Survey,2024,,\nid,x,y,z\n" + ten_points("S{},{}")), triangles(rows));
+  EXPECT_EQ(triangles("Surveyed 2 May 2024 10:30, line 4\n" + rows), triangles(rows));
+}
+
+TEST(RightHandSides, ACountIsNoLoadAndARepeatedNumberIsNoLabel) {
+  const auto read = [](const std::string& text) {
+    read_right_hand_sides({"in", text}, read_mesh({"", ten_points("{1}")}, {}));
+  };
+  const auto table = [](std::string text, const std::string& form) {
+    for (int row = 0; row < 10; ++row)
+      text += fmt::format(fmt::runtime("\n" + form), row, row * row, row / 2);
+    return text;
+  };
+  EXPECT_THAT(refusal(read, table("Station;p", "100{};{}.5")), HasSubstr("column 1 counts the rows"));
+  EXPECT_THAT(refusal(read, table(R"("","X","p")", R"("{0}",{0},{1}.5)")),
+              HasSubstr("column 2 counts the rows"));
+  EXPECT_THAT(refusal(read, table("face;p", "{2};{1}.5")), HasSubstr("is named as labels are"));
+  EXPECT_EQ(refusal(read, table("id;p;q", "100{0};{0}.5;{1}")), "accepted");
 }
 
 TEST(Readers, RegularPointsAndEvenLoadsAreNoSummaries) {
