@@ -7,6 +7,7 @@
 
 #include "control/job_environment.hpp"
 #include "keeper/leftovers.hpp"
+#include "keeper/store/job_inputs.hpp"
 
 namespace troth::keeper {
 
@@ -318,6 +319,7 @@ void Coordinator::handle_for_job(const Json& request, const Reply& reply) {
     job->cancel();
     active_[job->record().sequence] = job;
   }
+  if (request.value("inputs", false)) return reply({{"inputs", list_inputs(job->record().submission)}});
   if (job->ended() || request.value("current", false)) {
     Json summary = summary_of(*job);
     if (!namesakes.empty()) summary["namesakes"] = namesakes;
