@@ -15,3 +15,6 @@ A result's names are known only at its end, so in general nothing can be refused
 
 Any existing file that an argument names is an input, since the program may read it by other means. So a second run of `program --output r.csv` fails, unless it gives the same bytes.
 Results that 4e8ca06 or earlier stored name no inputs, and spare none.
+To allow that rerun, Troth would have to know that the program did not open the file, which it could only by watching reads. An unchanged earlier result is no proof, since a program may refine its own output.
+
+`troth trace` asks the coordinator for the same list, and refuses: unlike a result, a trace can be fetched again.

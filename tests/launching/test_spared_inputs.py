@@ -77,3 +77,19 @@ class SparedInputTest(ClusterTest):
         moved = self.home.rename(self.scratch / "moved")
         status, _, errors = self.attempt("result", "--dir", self.dir, "j", "--out", moved)
         self.assert_spared(status, errors, moved)
+
+    def test_a_trace_replaces_an_earlier_trace_but_no_input(self) -> None:
+        self.up()
+        (self.home / "in.txt").write_text("mine")
+        (self.home / "j.trace.json").hardlink_to(self.home / "in.txt")
+        submit = (BIN / "troth", "submit", "--dir", self.dir, "--id", "j", "--trace", "--", REWRITER, "in.txt")
+        self.assertEqual(self.call(*submit).returncode, 0)
+        self.wait("j")
+        trace = (BIN / "troth", "trace", "--dir", self.dir, "j")
+        for out in ((), ("--out", "in.txt")):
+            done = self.call(*trace, *out)
+            self.assertEqual(done.returncode, 1)
+            self.assertIn("is an input of the job", done.stderr)
+        self.assertEqual((self.home / "j.trace.json").read_text(), "mine")
+        self.assertEqual(self.call(*trace, "--out", "out.txt").returncode, 0)
+        self.assertIn("traceEvents", self.file.read_text())

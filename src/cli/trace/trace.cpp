@@ -8,6 +8,7 @@
 
 #include "cli/commands/logs.hpp"
 #include "cli/trace/path_summary.hpp"
+#include "keeper/store/job_inputs.hpp"
 #include "launch/trace_event.hpp"
 
 namespace troth::cli {
@@ -242,6 +243,12 @@ std::string write_trace(Client& client, const Json& job, const TraceFilter& filt
   std::error_code absent;
   const bool is_stream = fs::is_other(out) || fs::equivalent(out, "/dev/stdout", absent);
   const fs::path target = fs::is_regular_file(out) ? fs::canonical(out) : fs::absolute(file);
+  const Json inputs = client.call("wait", {{"job", job.at("id")}, {"current", true}, {"inputs", true}});
+  if (!is_stream && keeper::JobInputs(inputs.value("inputs", Json::array())).contains(target)) {
+    throw std::runtime_error(
+        fmt::format("{} is an input of the job, and a trace would replace it; name another place with --out",
+                    file.string()));
+  }
   const fs::path folder = is_stream ? fs::temp_directory_path() : target.parent_path();
   const std::uint32_t attempt =
       filter.attempt != 0 ? filter.attempt : job.at("attempts").get<std::uint32_t>();
