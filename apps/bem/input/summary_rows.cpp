@@ -215,7 +215,8 @@ void SummaryRows::find_odd_labels(const Answers& answers,
     std::ranges::transform(indices, forms.begin(), form);
     std::ranges::nth_element(forms, forms.begin() + std::ssize(forms) / 2);
     const std::uint32_t usual = forms[count / 2];
-    if (2 * static_cast<std::size_t>(std::ranges::count(indices, usual, form)) <= count) continue;
+    const auto sharing = static_cast<std::size_t>(std::ranges::count(forms, usual));
+    if (sharing < least_summed || 2 * sharing <= count) continue;
     const auto is_usual = [&](std::size_t index) { return form(index) == usual; };
     const std::size_t first = *std::ranges::find_if(indices, is_usual);
     const std::size_t last = *std::ranges::find_if(indices | std::views::reverse, is_usual);
