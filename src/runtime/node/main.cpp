@@ -234,8 +234,10 @@ int troth::detail::run_job(int argc, char** argv, Entry entry) {
     launch::Launch launch = runtime::read_launch();
     const runtime::Processes processes(launch);
     runtime::fit_process_limits(launch);
+    // It notes which file the standard input is, so it comes before that is taken.
+    const runtime::Attempt attempt = runtime::attempt_of(launch, {argv + 1, argv + argc}, entry);
     runtime::take_standard_input(launch);
-    runtime::run_domain(launch, runtime::attempt_of(launch, {argv + 1, argv + argc}, entry), processes);
+    runtime::run_domain(launch, attempt, processes);
     runtime::give_back_standard_input();
     return 0;
   } catch (const std::exception& problem) {
