@@ -115,7 +115,7 @@ class ErrorLedger {
   std::atomic<bool> any_thrown_{false};
 };
 
-inline std::string_view message_of(const Parcel& failure) {
+inline std::string_view message_of(const detail::Parcel& failure) {
   return {reinterpret_cast<const char*>(failure.body), failure.body_bytes};
 }
 
