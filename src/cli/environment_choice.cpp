@@ -15,8 +15,14 @@ bool fits_any(const std::string& name, std::initializer_list<const char*> patter
       patterns, [&](const char* each) { return ::fnmatch(each, name.c_str(), FNM_EXTMATCH) == 0; });
 }
 
+// The first node's value would be false on the others.
+bool names_this_node(const std::string& name) {
+  return fits_any(name, {"@(SLURMD|PMI|PMIX)_*", "SLURM_@(NODEID|LOCALID|GTIDS|TASK_PID|*_ON_NODE)",
+                         "SLURM_@(CPU_BIND*|MEM_BIND*|TOPOLOGY_*|STEP_GPUS|JOB_GPUS)"});
+}
+
 // A variable that these two leave out is not given to the job either, so neither can hide a difference. They
-// only let the same command be the same job in another shell or allocation.
+// only let a job with --resume be the same job in another shell or allocation.
 bool names_this_shell(const std::string& name) {
   return fits_any(name,
                   {"@(_|SHLVL|OLDPWD|HOST|HOSTNAME|TMUX|TMUX_PANE|STY|WINDOWID|GPG_TTY|MOTD_SHOWN)",
@@ -28,8 +34,8 @@ bool names_this_allocation(const std::string& name, const std::string& value) {
   // The user chose these, or they tell apart the jobs of an array and the tasks of a step that each run one.
   if (fits_any(name, {"SLURM_@(ARRAY_TASK_*|PROCID|JOB_NAME|SUBMIT_DIR|CONF)"})) return false;
   return (name == "ENVIRONMENT" && value == "BATCH") ||
-         fits_any(name, {"@(SLURM|SLURMD|SRUN|SBATCH|SALLOC|PMI|PMIX)_*",
-                         "?(I_MPI_)HYDRA_@(BOOTSTRAP*|LAUNCHER_*)", "@(OMPI|PRTE)_MCA_plm_slurm_args",
+         fits_any(name, {"@(SLURM|SRUN|SBATCH|SALLOC)_*", "?(I_MPI_)HYDRA_@(BOOTSTRAP*|LAUNCHER_*)",
+                         "@(OMPI|PRTE)_MCA_plm_slurm_args",
                          // Those of the login that asked for it
                          "@(SSH_*|DBUS_*|XDG_RUNTIME_DIR|KRB5CCNAME|DISPLAY|XAUTHORITY)"});
 }
@@ -47,15 +53,15 @@ std::string own_time_zone() {
 }
 
 // As a program that the caller ran directly would have it, with no locale or PATH if the caller has none.
-keeper::Environment as_callers(keeper::Environment own) {
+keeper::Environment as_callers(keeper::Environment own, bool may_resume) {
   const bool in_slurm = own.contains("SLURM_JOB_ID");
   std::erase_if(own, [&](const auto& variable) {
     const auto& [name, value] = variable;
+    if (name.starts_with("TROTH_")) return false;
+    if (keeper::belongs_to_machine(name) || (in_slurm && names_this_node(name))) return true;
     // A batch script sets a count of threads for all of its cores, which the workers fill.
-    return !name.starts_with("TROTH_") &&
-           (keeper::belongs_to_machine(name) ||
-            std::ranges::count(launch::thread_count_variables, name) != 0 || names_this_shell(name) ||
-            (in_slurm && names_this_allocation(name, value)));
+    if (std::ranges::count(launch::thread_count_variables, name) != 0) return true;
+    return may_resume && (names_this_shell(name) || (in_slurm && names_this_allocation(name, value)));
   });
   own.try_emplace("TZ", own_time_zone());
   return own;
@@ -96,7 +102,8 @@ keeper::Environment choose_environment(const JobOptions& options) {
   for (const Names& listed : {keeper::keeper_names(own), keeper::keeper_names(wished)})
     from_keeper.insert(listed.begin(), listed.end());
 
-  keeper::Environment chosen = options.has_callers_environment ? as_callers(own) : base_with_settings(own);
+  keeper::Environment chosen =
+      options.has_callers_environment ? as_callers(own, !options.resume.empty()) : base_with_settings(own);
   for (const std::string& name : from_keeper) chosen.erase(name);
   for (const auto& [name, value] : wished) chosen[name] = value;
   chosen[keeper::keeper_names_variable] = fmt::format("{}", fmt::join(from_keeper, ","));

@@ -64,11 +64,14 @@ class EnvironmentTest(ClusterTest):
         del self.environment["TZ"]
         self.assertNotEqual(self.seen_by_run("TZ"), ["unset"])
 
-    def test_run_leaves_out_what_names_an_allocation(self) -> None:
+    def test_run_leaves_out_what_names_a_shell_or_allocation_only_if_it_may_resume(self) -> None:
         self.environment |= {"SLURM_JOB_ID": "1001", "SLURMD_NODENAME": "a", "SLURM_ARRAY_TASK_ID": "7"}
-        names = "SLURM_JOB_ID SLURMD_NODENAME SLURM_ARRAY_TASK_ID"
-        self.assertEqual(self.seen_by_run(names, "--no-slurm"), ["unset", "unset", "7"])
-        self.assertEqual(self.seen_by_run(names, "--no-slurm", "--env", "SLURM_JOB_ID"), ["1001", "unset", "7"])
+        self.environment |= {"HOST": "tables", "TERM": "30"}
+        names = "SLURM_JOB_ID SLURMD_NODENAME SLURM_ARRAY_TASK_ID HOST TERM"
+        self.assertEqual(self.seen_by_run(names, "--no-slurm"), ["1001", "unset", "7", "tables", "30"])
+        named = ("--no-slurm", "--checkpoint-dir", "saved", "--resume", "mine")
+        self.assertEqual(self.seen_by_run(names, *named), ["unset", "unset", "7", "unset", "unset"])
+        self.assertEqual(self.seen_by_run("SLURM_JOB_ID", *named, "--env", "SLURM_JOB_ID"), ["1001"])
 
     def test_an_id_is_refused_with_another_environment(self) -> None:
         self.up()
