@@ -145,6 +145,15 @@ class NameTest(AllocationTest):
         self.release()
         self.assertEqual(json.loads(first.communicate(timeout=PATIENCE_SECONDS)[0])["result"], "1")
 
+    def test_a_twin_of_a_running_job_says_that_it_does_not_resume(self) -> None:
+        first, twin = self.start(), self.start()
+        self.release()
+        for job in (first, twin):
+            output, said = job.communicate(timeout=PATIENCE_SECONDS)
+            report = json.loads(output)
+            self.assertEqual((report["result"], report["restored_tasks"]), ("1", 0))
+            self.assertEqual("another run with this name" in said, job is twin, said)
+
     def test_no_run_takes_an_earlier_ones_id_or_answer(self) -> None:
         self.release()
         self.command = (GUEST, self.scratch, "getenv", "SEED")

@@ -123,10 +123,15 @@ struct Abandoned {
       difference, run.parent_path().string()));
 }
 
-// The runs beside `own` that no command holds. Throws if a run of another job is held or has a checkpoint.
-std::map<fs::path, Abandoned> abandoned_beside(const fs::path& own) {
-  const RunNote ours = note_of(own).value_or(RunNote{});
+struct OtherRuns {
   std::map<fs::path, Abandoned> abandoned;
+  std::vector<fs::path> held;
+};
+
+// Throws if a run of another job is held or has a checkpoint.
+OtherRuns runs_beside(const fs::path& own) {
+  const RunNote ours = note_of(own).value_or(RunNote{});
+  OtherRuns others;
   for (const fs::path& run : keeper::read_folder(own.parent_path())) {
     if (run == own || !fs::exists(run / lock_file)) continue;
     keeper::Descriptor lock(run / lock_file, O_RDWR);
@@ -136,12 +141,16 @@ std::map<fs::path, Abandoned> abandoned_beside(const fs::path& own) {
       const std::optional<RunNote> note = note_of(run);
       const std::string difference = note ? differences(note->fingerprint, ours.fingerprint) : "";
       if (!difference.empty() && (is_held || has_checkpoint(run))) refuse_name(run, is_held, difference);
-      if (!is_held) abandoned[run] = {std::move(lock), note && difference.empty() ? note->job : ""};
+      if (is_held) {
+        others.held.push_back(run);
+      } else {
+        others.abandoned[run] = {std::move(lock), note && difference.empty() ? note->job : ""};
+      }
     } catch (const Json::exception&) {
       remark("troth: {} is damaged, so its checkpoint is left alone\n", (run / job_file).string());
     }
   }
-  return abandoned;
+  return others;
 }
 
 // NFS keeps a file that is still open.
@@ -151,7 +160,7 @@ void remove_run(const fs::path& run, keeper::Descriptor& lock) {
 }
 
 std::optional<Resumption> take_over(const fs::path& own, const std::string& job) {
-  auto abandoned = abandoned_beside(own);
+  auto [abandoned, running] = runs_beside(own);
   std::vector<Holding> holdings;
   for (const auto& [run, held] : abandoned) {
     for (const fs::path& store : held.job.empty() ? std::vector<fs::path>() : stores_in(run))
@@ -171,6 +180,11 @@ std::optional<Resumption> take_over(const fs::path& own, const std::string& job)
     } else {
       remark("troth: the checkpoint in {} is not whole, so the job starts from its root\n", run.string());
     }
+  }
+  // That run may be on a node that has died, whose lock lingers, so this one is not refused.
+  for (const fs::path& run : running) {
+    remark("troth: another run with this name still holds {}, so this one does not resume from there\n",
+           run.string());
   }
   return found ? std::optional(found->resumption) : std::nullopt;
 }
@@ -226,7 +240,8 @@ LastingCheckpoints::~LastingCheckpoints() {
     }
     // Of a step's tasks, the first to get here does this.
     if ((ending_ == "done" || ending_ == "cancelled") && note_of(folder_)) {
-      for (auto& [run, held] : abandoned_beside(folder_)) remove_run(run, held.lock);
+      OtherRuns others = runs_beside(folder_);
+      for (auto& [run, held] : others.abandoned) remove_run(run, held.lock);
     }
   } catch (const std::exception& error) {
     remark("troth: checkpoints may remain in {}: {}\n", folder_.parent_path().string(), error.what());
