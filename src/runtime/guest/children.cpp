@@ -40,18 +40,31 @@ void each_child_of(int threads, const char* thread, const Visit& visit) {
   close(folder);
 }
 
-bool has_own_child() {
-  std::size_t nodes = 1;
-  std::size_t others = 0;
+template <class Visit>
+void each_child(const Visit& visit) {
   const int threads = open("/proc/self/task", O_RDONLY | O_CLOEXEC);
   alignas(dirent64) std::array<char, 1024> entries{};
   for (long size = 0; (size = syscall(SYS_getdents64, threads, entries.data(), entries.size())) > 0;) {
-    for (long at = 0; at < size; at += reinterpret_cast<const dirent64*>(&entries.at(at))->d_reclen) {
-      each_child_of(threads, &entries.at(at + offsetof(dirent64, d_name)),
-                    [&](pid_t child) { ++(std::ranges::count(*all_nodes, child) != 0 ? nodes : others); });
-    }
+    for (long at = 0; at < size; at += reinterpret_cast<const dirent64*>(&entries.at(at))->d_reclen)
+      each_child_of(threads, &entries.at(at + offsetof(dirent64, d_name)), visit);
   }
   close(threads);
+}
+
+// A shell leaves some to the program that takes its place, as for `program < <(command)`.
+constinit std::array<pid_t, 64> inherited_children{};
+
+[[gnu::constructor(102)]] void note_inherited_children() {
+  const int before = errno;
+  std::size_t count = 0;
+  each_child([&](pid_t child) { inherited_children.at(count++ % inherited_children.size()) = child; });
+  errno = before;
+}
+
+bool has_own_child() {
+  std::size_t nodes = 1;
+  std::size_t others = 0;
+  each_child([&](pid_t child) { ++(std::ranges::count(*all_nodes, child) != 0 ? nodes : others); });
   // A list that lacks a node cannot be trusted to have the others.
   return others != 0 || nodes < all_nodes->size();
 }
@@ -68,6 +81,12 @@ pid_t wait_for_own_child(bool any_child, int options, const Wait& wait) {
 }
 
 }  // namespace
+
+bool has_started_child() {
+  bool found = false;
+  each_child([&](pid_t child) { found = found || std::ranges::count(inherited_children, child) == 0; });
+  return found;
+}
 
 pid_t wait_for(pid_t child, int* status, int options, rusage* usage) {
   return wait_for_own_child(child <= 0, options, [&](int with) {

@@ -9,6 +9,9 @@
 
 namespace troth::runtime {
 
+// Whether the program has started a process, and has yet to wait for it. Requires: no node has been forked.
+[[nodiscard]] bool has_started_child();
+
 // `nodes` has this process first. Requires: no other thread runs yet.
 void hide_nodes_from_waits(const std::vector<pid_t>& nodes);
 

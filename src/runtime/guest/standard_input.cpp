@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "base/whole_file.hpp"
+#include "runtime/guest/children.hpp"
 #include "runtime/guest/input_decoy.hpp"
 #include "runtime/guest/read_ahead.hpp"
 #include "runtime/guest/seeks.hpp"
@@ -21,6 +22,9 @@ constexpr const char* late_read =
 constexpr const char* stream_left_open =
     "main() left a stream of its own open on the standard input, from whose buffer each node could read the "
     "same; close it before troth::run, and await troth::standard_input() in a task that needs the input";
+constexpr const char* shared_with_child =
+    "standard_input() cannot tell how much of a pipe or terminal goes to a process that main() has started; "
+    "wait for that process before troth::run, read the input in main(), or give the input as a file";
 
 void require(bool succeeded) {
   if (!succeeded) throw std::system_error(errno, std::generic_category(), "cannot read the standard input");
@@ -57,13 +61,18 @@ class TakenInput {
     const auto path = launch.inputs.find(launch::standard_input);
     was_sent_ = path != launch.inputs.end() && stat(path->second.c_str(), &sent) == 0 &&
                 file_of(decoy_.real()) == std::pair(sent.st_dev, sent.st_ino);
+    // A keeper's pipe stands for an input that was not sent, and the keeper must see it read.
+    const bool is_used_up_by_reading =
+        S_ISFIFO(input.st_mode) || S_ISSOCK(input.st_mode) || isatty(decoy_.real()) != 0;
+    is_shared_ = launch.control_fd < 0 && (start_ >= 0 || is_used_up_by_reading) && has_started_child();
   }
 
-  // A process that main() started still has the real input. Only for one that was sent can nothing else move
-  // its place, as a shell's loop may in a direct run.
+  // A process that main() started still has the real input. With no such process, only a shell's loop can
+  // have moved its place in a direct run.
   [[nodiscard]] const char* misuse() const {
     if (misuse_ != nullptr) return misuse_;
-    return decoy_.was_read() || (was_sent_ && lseek(decoy_.real(), 0, SEEK_CUR) != start_) ? late_read
+    const bool must_stay = was_sent_ || (is_shared_ && start_ >= 0);
+    return decoy_.was_read() || (must_stay && lseek(decoy_.real(), 0, SEEK_CUR) != start_) ? late_read
                                                                                            : nullptr;
   }
 
@@ -72,6 +81,7 @@ class TakenInput {
   }
 
   [[nodiscard]] buffer<char> rest() {
+    if (is_shared_ && start_ < 0) throw error(shared_with_child);
     const std::string& ahead = ahead_.bytes();
     const auto after_ahead = [&](std::uint64_t more) {
       require_within_limit(ahead.size() + more);
@@ -146,8 +156,9 @@ class TakenInput {
   const InputDecoy decoy_;  // first, so that the streams can get no more
   ReadAhead ahead_;
   const char* misuse_ = nullptr;
-  off_t start_ = -1;       // of what follows `ahead_`, in a file
-  bool was_sent_ = false;  // with the job, and so every machine has it
+  off_t start_ = -1;        // of what follows `ahead_`, in a file
+  bool was_sent_ = false;   // with the job, and so every machine has it
+  bool is_shared_ = false;  // with a process that main() started, in a direct run
   const int copy_ = make_file_in_memory();
   std::mutex copying_;
 };

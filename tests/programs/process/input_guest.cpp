@@ -162,6 +162,7 @@ int main(int argc, char** argv) {
   if (has("dead-buffer")) give_cin_a_dead_buffer();
   if (has("waiting-thread")) start_waiting_reader();
   if (has("reading-process")) start_reading_process(argv[2]);
+  if (has("idle-process") && fork() == 0) _exit(0);
   if (has("loading-thread")) {
     std::packaged_task<long()> load([asked = wanted.get_future()] {
       asked.wait();

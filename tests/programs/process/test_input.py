@@ -95,6 +95,16 @@ class DirectTest(InputTest):
         self.assert_fails("$GUEST rest - untied header both <numbers", "use one of them")
         self.assert_fails("$GUEST rest - wide header <numbers", "wide characters")
 
+    def test_a_process_that_main_started_takes_nothing_in_silence(self) -> None:
+        self.assert_fails("$GUEST nothing gate reading-process <numbers")
+        self.assert_fails("cat numbers | $GUEST rest - idle-process", "a process that main() has started")
+
+    def test_a_process_that_cannot_have_taken_anything_is_no_bar(self) -> None:
+        self.assert_prints("$GUEST rest - idle-process <numbers", "<1 2 3\n>" * 2 + "\n")
+        self.assert_prints("$GUEST rest - idle-process", "<><>\n")
+        self.assert_prints("cat numbers | $GUEST nothing . idle-process", "0\n")
+        self.assert_prints("bash -c 'exec $GUEST rest - < <(cat numbers)'", "<1 2 3\n>" * 2 + "\n")
+
     def test_a_closed_input_is_empty(self) -> None:
         self.assert_prints("$GUEST rest - own-file <&-", "<><>\n")
 
