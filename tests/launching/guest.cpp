@@ -80,12 +80,18 @@ future<long> hold(const std::string& release, long round) {
                             round + 1);
 }
 
+troth::task<report> say_input() {
+  const troth::buffer<char> bytes = co_await troth::standard_input();
+  co_return say({bytes.data(), bytes.size()});
+}
+
 future<report> root(std::vector<std::string> arguments) {
   const std::string what = arguments.at(0);
   const auto number = [](future<long> value) { return troth::spawn<say_number>(std::move(value)); };
   if (what == "latin1") return troth::ready(say("5 \xb5s"));
   if (what == "files") return troth::ready(with_files({arguments.begin() + 1, arguments.end()}));
   if (what == "sum") return troth::ready(say_number(sum_of_input));
+  if (what == "rest") return troth::spawn<say_input>({.place = troth::on_machine(1), .pinned = true});
   if (what == "stack") return number(troth::spawn<large_locals>(0));
   if (what == "leave") return number(troth::spawn<leaves>(arguments.at(1)));
   if (what == "children") return number(troth::spawn<outlives_children>());

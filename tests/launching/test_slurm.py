@@ -109,6 +109,11 @@ class StepsTest(SlurmTest):
         self.assertEqual((shared["result"], shared["copies_share_file_system"]), ("42", True))
         self.assertEqual(self.ada(f"troth result --dir disk {shared['id']}").stdout, "42\n")
 
+    def test_a_task_on_another_node_gets_the_standard_input(self) -> None:
+        for source, text in (("echo 1 2 |", "1 2\n"), ("(echo 1; sleep 3; echo 2) |", "1\n2\n"), ("</dev/null", "")):
+            step = self.ada(f"{source} {SRUN} --nodes=2 troth run --json -- guest rest")
+            self.assertEqual(json.loads(step.stdout)["result"], text, step.stderr)
+
     def test_there_is_no_report_until_the_files_are_in_place(self) -> None:
         self.ada("mkdir closed; echo earlier >closed/a; chmod 555 closed")
         for number, name, report in ((1, "a", "undelivered.json"), (2, "b", "report.json")):
