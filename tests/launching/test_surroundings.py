@@ -181,6 +181,7 @@ class ProcessTest(ShellTest):
         for how in ("exit", "quick_exit", "_exit", "thread", "thread-abort"):
             self.assert_fails(f"guest leave {how}", "in the task of .*leaves")
         self.assert_fails("run -- guest leave exit", r"after 3 crashes.*leaves.*called exit\(0\)")
+        self.assert_fails("run --machines 3 -- guest leave exit", r"after 3 crashes.*leaves.*called exit\(0\)")
         self.assert_fails("run -- guest leave thread-abort", "after 3 crashes.*leaves.*SIGABRT.*in a thread")
 
     def test_a_tasks_children_are_its_own_affair(self) -> None:

@@ -90,6 +90,9 @@ int find_key(SSL* ssl, const unsigned char* /*name*/, std::size_t /*size*/, SSL_
 }  // namespace
 
 Digest digest_of(std::string_view text) {
+  // This is a node's first use of OpenSSL, which would otherwise free itself under the other threads when a
+  // task calls exit(), and crash the node before that task had been named.
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
   Digest digest{};
   SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data());
   return digest;
