@@ -97,11 +97,12 @@ const std::string& ReadAhead::bytes() const {
   return of_cin_.empty() ? of_stdio_ : of_cin_;
 }
 
-bool has_other_stream_on(const std::vector<int>& descriptors) {
+// ThreadSanitizer does not see the C library's lock.
+__attribute__((no_sanitize("thread"))) bool has_other_stream_on(const std::vector<int>& descriptors) {
   bool found = false;
   _IO_list_lock();
   for (std::FILE* stream = _IO_iter_begin(); stream != nullptr; stream = _IO_iter_next(stream))
-    found = found || (stream != stdin && std::ranges::count(descriptors, stream->_fileno) != 0);
+    found = found || (stream != stdin && std::ranges::count(descriptors, int{stream->_fileno}) != 0);
   _IO_list_unlock();
   return found;
 }

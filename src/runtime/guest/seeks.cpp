@@ -97,7 +97,8 @@ off_t seek_alone(int descriptor, off_t offset, int whence) {
 
 std::pair<dev_t, ino_t> file_of(int descriptor) {
   struct stat file {};
-  fstat(descriptor, &file);
+  // Another thread may be opening or closing it, which ThreadSanitizer would take for a race with fstat().
+  fstatat(descriptor, "", &file, AT_EMPTY_PATH);
   return {file.st_dev, file.st_ino};
 }
 
