@@ -85,7 +85,7 @@ struct SlurmAllotment {
  private:
   static constexpr std::uint64_t none = UINT32_MAX;
 
-  // 0, as in --mem=0, also means no limit. A whole name in a program's bytes counts as read by it.
+  // 0, as in --mem=0, also means no limit.
   static std::uint64_t number(std::string name) {
     const char* const text =
         variable("SLURMD_NODENAME") != nullptr ? variable(name.insert(0, "SLURM_")) : nullptr;
