@@ -24,6 +24,17 @@ and a job that lacks it is from an earlier release. Such a job keeps its keeper'
 - With nothing but `--env`, a site that exports `OPENBLAS_CORETYPE` got 4937.954285750874 from `submit` and 4937.954285750211 from a direct run. `submit` now records the five variables that choose kernels.
 - One `TZ` is not one zone: a machine without the zone's file uses UTC in silence. Sending the file would need a path in `TZ` that differs by machine. So the zone's offsets are a word of the machine's identity.
 - `getenv` is still replaced, only to default the counts of threads. A `setenv` in `.preinit_array` would be undone when the C library starts.
+- `run` first left out the shell's and the allocation's variables always. Only `--resume` compares two runs, so without it that gained nothing, and `HOST=tables troth run` gave the program's default in silence.
+
+## A program that relied on a keeper's variable
+
+It now finds that variable unset, and one with a default says nothing. No way to make that loud was sound:
+
+| Option | Why not |
+|---|---|
+| Refuse a job while its keeper has a variable that it lacks | Every shell has dozens, so every job would be refused. |
+| Refuse only if the program's bytes have that name | It is a guess, which misses libraries and names that are put together, and refuses programs that never read it. |
+| Give the variable a value that says what to do | `atoi` makes that 0, where the default was at least the program's own. |
 
 ## Pinning
 

@@ -31,6 +31,9 @@ target_link_libraries(openmp_guest PRIVATE gomp)
 
 add_executable(pinned_guest pinned_guest.cpp)
 target_link_libraries(pinned_guest PRIVATE process_pinner gomp)
+add_library(pinned_solver MODULE pinned_guest.cpp)
+target_compile_definitions(pinned_solver PRIVATE AS_LIBRARY)
+target_link_libraries(pinned_solver PRIVATE gomp)
 
 find_library(TROTH_STATIC_OPENBLAS libopenblas.a)
 if(TROTH_STATIC_OPENBLAS)

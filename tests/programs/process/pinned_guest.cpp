@@ -19,7 +19,11 @@ int root(const std::vector<std::string>& /*arguments*/) {
 
 }  // namespace
 
+#ifdef AS_LIBRARY
+extern "C" int solve(int argc, char** argv) { return troth::run<root>(argc, argv); }
+#else
 int main(int argc, char** argv) {
   if (argc > 1) pin_this_thread();
   return troth::run<root>(argc, argv);
 }
+#endif
