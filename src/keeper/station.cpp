@@ -68,6 +68,10 @@ Station open_station(const Config& config) {
     station.advertised_host = station.listen_host.empty() ? "127.0.0.1" : station.listen_host;
   }
   if (station.listen_host.empty()) station.listen_host = station.advertised_host;
+  // Keepers and commands on this host still find that name on loopback.
+  const std::string& name = wanted.host.empty() ? config.advertise : wanted.host;
+  if (!name.empty() && is_own_name_on_loopback(name) && outer_addresses() == Names{station.listen_host})
+    station.listen_host = any_host;
   if (is_loopback(station.advertised_host) && !config.join.empty() &&
       !is_loopback(number_of(config.join.front()))) {
     throw std::runtime_error(parse_endpoint(config.join.front()).host +

@@ -32,14 +32,16 @@ class NameTest(ClusterTest):
             lines += [f"10.0.0.{each + 1} m{each}" for each in named if not own_on_loopback or each != index]
             (self.scratch / f"hosts{index}").write_text("\n".join(["127.0.0.1 localhost", *lines, ""]))
 
-    def keeper(self, index: int, join: str = "m0", advertise: str = "") -> None:
-        script = (f"hostname m{index}; mount --bind {self.scratch}/hosts{index} /etc/hosts; "
+    def keeper(self, index: int, join: str = "m0", advertise: str = "", host: int | None = None,
+               listen: str = "0.0.0.0:7000") -> None:
+        host = index if host is None else host
+        script = (f"hostname m{host}; mount --bind {self.scratch}/hosts{host} /etc/hosts; "
                   f'mount --bind {self.scratch}/nsswitch /etc/nsswitch.conf; exec "$@"')
-        options = (f"--name m{index} --machines 3 --join {join}:7000 --listen 0.0.0.0:7000 --ports 7001-7099 "
-                   f"--workers 1 --advertise {advertise or f'm{index}'}")
+        options = (f"--name m{index} --machines 3 --join {join}:7000 --listen {listen} --ports 7001-7099 "
+                   f"--workers 1 --advertise {advertise or f'm{host}'}")
         with open(self.scratch / f"said{index}", "w") as said:
             self.keepers[index] = subprocess.Popen(
-                ["nsenter", f"--net=/run/netns/m{index}", "unshare", "-mu", "sh", "-c", script, "-", BIN / "troth",
+                ["nsenter", f"--net=/run/netns/m{host}", "unshare", "-mu", "sh", "-c", script, "-", BIN / "troth",
                  "keeper", "--dir", self.folder(f"m{index}"), "--credentials", self.scratch / "secret",
                  *options.split()], env=self.environment, stderr=said)
         self.addCleanup(self.end, self.keepers[index])
@@ -83,6 +85,13 @@ class NameTest(ClusterTest):
         shell("ip -n m1 address add 10.9.0.1/24 dev wire")
         for index in range(3):
             self.keeper(index)
+        self.assert_works(3, through=1)
+
+    def test_keepers_that_listen_at_such_a_name_are_found_from_their_own_host_and_others(self) -> None:
+        self.publish(0, 1, 2, own_on_loopback=True)
+        self.keeper(0, listen="m0:7000")
+        self.keeper(1, host=0, listen="m0:7100")
+        self.keeper(2, listen="m2:7000")
         self.assert_works(3, through=1)
 
     def test_a_first_machine_with_two_such_addresses_asks_which(self) -> None:
