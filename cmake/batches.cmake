@@ -23,5 +23,7 @@ function(troth_batch target)
     math(EXPR number "(${count} - 1) / ${sources_each}")
     set_source_files_properties(${source} PROPERTIES UNITY_GROUP ${folder}_${number})
   endforeach()
+  # GCC takes a source in a batch for a header, and warns of its private types.
+  target_compile_options(${target} PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>)
   set_target_properties(${target} PROPERTIES UNITY_BUILD ON UNITY_BUILD_MODE GROUP)
 endfunction()
