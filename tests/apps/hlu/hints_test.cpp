@@ -38,12 +38,15 @@ void expect_keepers(std::uint32_t machines, std::uint32_t cores, std::uint64_t e
 // The first strip has no tile left of its pivots, and the second has one.
 TEST(Hints, SmallMachinesShareTheRowsThatLargerOnesKeepWhole) {
   expect_keepers<65536, 1024>(64, 8, 7);
-  expect_keepers<65536, 1024>(64, 1, 1 + 3 + 6 * 5);
+  expect_keepers<65536, 1024>(64, 1, 1 + 3 + 2 * 5);
 }
+
+TEST(Hints, AStripHasAsManyLeavesAtAnySize) { expect_keepers<40001, 1024>(64, 8, 7); }
 
 TEST(Hints, FewSmallMachinesKeepWholeStrips) { expect_keepers<65536, 1024>(16, 1, 7); }
 
 TEST(Hints, OneSystemLeavesMostOfAHugeClusterAloneUnlessItNeedsTheMemory) {
+  expect_keepers<1 << 18, 1 << 18>(600, 1, 128);
   expect_keepers<1 << 21, 1 << 21>(200, 1, 200);
   expect_keepers<1 << 21, 1 << 21>(600, 1, 256);
   expect_keepers<1 << 22, 1 << 22>(600, 1, 512);
