@@ -36,6 +36,13 @@ ssl::context make_tls_context(const std::filesystem::path& authority, const Cert
   check(own.certificate);
   (void)context.use_private_key(boost::asio::buffer(read_whole_file(own.key)), ssl::context::pem, failure);
   check(own.key);
+  // OpenSSL decodes a certificate's extensions at its first use, for which two handshakes would race.
+  const auto* trusted = X509_STORE_get0_objects(SSL_CTX_get_cert_store(context.native_handle()));
+  for (int index = 0; index < sk_X509_OBJECT_num(trusted); ++index) {
+    if (X509* const certificate = X509_OBJECT_get0_X509(sk_X509_OBJECT_value(trusted, index)))
+      (void)X509_get_extension_flags(certificate);
+  }
+  (void)X509_get_extension_flags(SSL_CTX_get0_certificate(context.native_handle()));
   return context;
 }
 
