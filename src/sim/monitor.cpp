@@ -44,7 +44,7 @@ void check_waiters(const Cell& cell) {
 }
 
 void check_window(const runtime::Domain& domain, const Cell& cell) {
-  if (cell.away || cell.link == nullptr || !cell.link->offered) return;
+  if (cell.away || !cell.link.open || !cell.link.offered) return;
   const runtime::Window window = domain.windows[runtime::WindowId::at_home(cell.locator)];
   expect(cell.is_set() == (window[runtime::Field::waiting].load() == rma::closed_list),
          "G2: a promise is set, and its window still keeps other domains waiting");
@@ -72,7 +72,7 @@ void Monitor::check_value(Cell& cell, Shadow& shadow) {
   }
   check_handles(*cell.value);
   if (!cell.away && cell.value_epoch.load() == 0) {
-    return expect(cell.references.load() <= 1 && cell.link == nullptr && cell.value->references.load() <= 1,
+    return expect(cell.references.load() <= 1 && !cell.link.open && cell.value->references.load() <= 1,
                   "G1: a value that another could read was taken to be updated in place");
   }
   const std::uint64_t seen = fingerprint(*cell.value);
@@ -84,7 +84,7 @@ void Monitor::check_value(Cell& cell, Shadow& shadow) {
 }
 
 void Monitor::check_lifetime(const Cell& cell, Shadow& shadow) {
-  const bool linked = cell.link != nullptr;
+  const bool linked = cell.link.open;
   const bool reused = cell.address != shadow.address;
   if (shadow.shared_home && (reused || !linked) && running_) freed_.insert(shadow.address);
   if (reused) shadow = {cell.address};

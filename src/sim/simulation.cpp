@@ -156,7 +156,7 @@ class AttemptRun {
     if (seen.topic == Topic::value) {
       seen.is_attach = notice.words[0].is_result;
       seen.about = machines_[seen.is_attach ? from : to]->domain().cells.touched()[seen.subject].address;
-    } else if (seen.topic == Topic::release || seen.topic == Topic::relayed_release) {
+    } else if (seen.topic == Topic::relayed_release) {
       seen.about = std::bit_cast<runtime::Address>(std::array{notice.words[0].value, notice.words[1].value});
     }
     return seen;
@@ -172,11 +172,25 @@ class AttemptRun {
       ++job_.probes[Probe::relayed_values];
     }
     if (!job_.program.watch) return {};
+    if (seen.topic == Topic::release) return watch_releases(seen, runtime::ByteReader(head));
     const bool lists = seen.topic == Topic::locate || seen.topic == Topic::located;
     return lists ? watch_claims(seen, runtime::ByteReader(head)) : job_.program.watch(seen);
   }
 
-  // Each promise of a batch is seen by itself.
+  // In these two, each promise of a batch is seen by itself. A home may not have heard of its promise yet.
+  Duration watch_releases(Sighting seen, runtime::ByteReader batch) const {
+    const runtime::Domain& home = machines_[seen.to]->domain();
+    Duration delay{};
+    while (!batch.rest().empty()) {
+      const auto slot = batch.get<std::uint32_t>();
+      const runtime::Cell* const cell = home.cells.at(home.windows.cell_slot_at(slot));
+      const bool is_known = cell != nullptr && !cell->away && cell->locator.slot == slot;
+      seen.about = is_known ? std::optional(cell->address) : std::nullopt;
+      delay = std::max(delay, job_.program.watch(seen));
+    }
+    return delay;
+  }
+
   Duration watch_claims(Sighting seen, runtime::ByteReader batch) const {
     Duration delay{};
     for (; batch.rest().size() > sizeof(runtime::Address); batch.get<std::uint64_t>()) {

@@ -118,10 +118,15 @@ std::size_t foreign_input_bytes(Task& task) {
   boost::unordered_flat_set<std::uint64_t> counted;  // values and buffers that several inputs may share
   for (const Waiter& waiter : task.awaited()) {
     const Cell& cell = *waiter.cell;
-    if (!cell.away || (cell.references.load(std::memory_order_acquire) & linked_bit) == 0) continue;
-    const Link& link = *cell.link;
+    if (!cell.away) continue;
+    const LinkDetails* const details = cell.link.details.load(std::memory_order_acquire);
+    if (details == nullptr) {
+      bytes += cell.value_bytes.load(std::memory_order_relaxed);
+      continue;
+    }
+    const LinkDetails& link = *details;
     const std::size_t own = link.own_bytes();
-    if (own >= least_named_bytes && !counted.insert(link.hash).second) continue;
+    if (own >= least_named_bytes && !counted.insert(hash_of(cell.address)).second) continue;
     const std::size_t lacked = std::min<std::size_t>(own, link.lacked_bytes.load(std::memory_order_relaxed));
     const bool is_new =
         lacked == 0 || counted.insert(link.lacked_name.load(std::memory_order_relaxed)).second;

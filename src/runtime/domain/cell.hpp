@@ -31,7 +31,7 @@ using detail::Role;
 using detail::SavedAt;
 using detail::Slice;
 
-struct Link;
+struct LinkDetails;
 struct Task;
 
 // Names one domain of one attempt. After a failure, some domain of the new attempt takes it over.
@@ -84,7 +84,7 @@ struct Origin {
 
 struct Waiter {
   Waiter* next = nullptr;
-  Task* task = nullptr;  // null for a window, which waits on behalf of other domains
+  Task* task = nullptr;
   Cell* cell = nullptr;
   // Only for prefetching, which then need not wait for the cell. It is odd if the parcel has a second line.
   std::uintptr_t likely_value = 0;
@@ -109,8 +109,59 @@ struct BlockName {
   friend std::size_t hash_value(const BlockName& name) { return name.serial ^ name.space << 40; }
 };
 
+// What a domain knows of a promise that crosses its border. It lies in the cell, so it costs no allocation
+// and no cache miss of its own. See link.hpp.
+struct Link {
+  enum class State : std::uint8_t {
+    used,       // it has references, or the thread that dropped the last has yet to say so
+    lingering,  // it has none, but keeps its weight in case another handle comes
+    cached,     // it has only a copy of the value
+    recent,     // the same for a tiny one, which some thread's Outlet lists
+  };
+  static constexpr std::uint16_t no_peer = UINT16_MAX;
+
+  // The second of each pair is for the CellTable's free cells.
+  union {
+    std::uint64_t weight;  // a proxy's; a home's is in its window
+    Cell* second_child;
+  };
+  union {
+    std::int64_t priority;  // of a proxy's attach
+    Cell* next_batch;
+  };
+  std::atomic<LinkDetails*> details;  // null until they are needed
+  SpinLock lock;                      // guards the rest
+  std::uint8_t steps;                 // see Spread
+  std::uint16_t peer;                 // where a proxy's attach went, or who sent a home its value
+  std::uint16_t first_passed_to;      // or no_peer, if that was in a value
+  State state : 2;
+  bool open : 1;     // the cell is linked
+  bool indexed : 1;  // in the LinkIndex
+  bool held : 1;     // by one reference on behalf of other domains
+  bool wide : 1;     // it attaches and releases by the tree
+  bool by_tree : 1;  // it was wide when its attach left
+  bool has_passed : 1;
+  bool has_received : 1;
+  bool has_released : 1;
+  bool is_child : 1;  // its parent in the tree counts it among its children
+  bool evicted : 1;   // at least once, so a copy is here again because it is being read
+  // A home's value goes to its window as soon as there is one. A proxy has this if it knows that of its home.
+  bool offered : 1;
+  bool is_kept : 1;  // an Outlet lists it, and only that one's thread may free it
+};
+
+// For a field that another thread may be writing, or may have freed. The result is only fit to prefetch by.
+template <class T>
+T racy_load(const T& field) {
+  T value;
+  asm volatile("mov %1, %0" : "=r"(value) : "m"(field));
+  return value;
+}
+
 inline constexpr std::uintptr_t set_state = 1;
-// In `references`: the cell has a Link, so only the Directory may free it.
+// In any other state: a window waits too, on behalf of other domains.
+inline constexpr std::uintptr_t window_bit = 2;
+// In `references`: the cell is linked, so only the Directory may free it.
 inline constexpr std::uint32_t linked_bit = 1U << 31;
 
 }  // namespace troth::runtime
@@ -135,32 +186,35 @@ struct alignas(64) Cell {
   // A promise that is never named, saved or sent does not touch this second cache line.
   runtime::Origin* origin;
   runtime::SavedAt saved;
-  Cell* next;  // in a list of free or retained cells
-  runtime::Link* link;
+  Cell* next;                // in a list of free or retained cells
   runtime::Locator locator;  // a proxy's from its birth, and a home's once it is linked
-  Cell* second_child;        // these two are for the CellTable's free cells
-  Cell* next_batch;
+  runtime::Link link;
 
   [[nodiscard]] bool is_set() const { return state.load(std::memory_order_acquire) == runtime::set_state; }
 
   static runtime::Waiter* waiters_in(std::uintptr_t state) {
-    return state == runtime::set_state
-               ? nullptr
-               : reinterpret_cast<runtime::Waiter*>(state);  // NOLINT(*-no-int-to-ptr)
+    // NOLINTNEXTLINE(*-no-int-to-ptr)
+    return reinterpret_cast<runtime::Waiter*>(state & ~(runtime::set_state | runtime::window_bit));
   }
 
-  // Returns false if the value is already there.
+  // These two return false if the value is already there.
   bool add_waiter(runtime::Waiter& waiter) {
     // Acquire pairs with the setter's exchange; release publishes the waiter to it.
     std::uintptr_t seen = state.load(std::memory_order_acquire);
     while (seen != runtime::set_state) {
-      waiter.next = reinterpret_cast<runtime::Waiter*>(seen);  // NOLINT(performance-no-int-to-ptr)
-      if (state.compare_exchange_weak(seen, reinterpret_cast<std::uintptr_t>(&waiter),
-                                      std::memory_order_acq_rel, std::memory_order_acquire)) {
+      waiter.next = waiters_in(seen);
+      const std::uintptr_t longer = reinterpret_cast<std::uintptr_t>(&waiter) | (seen & runtime::window_bit);
+      if (state.compare_exchange_weak(seen, longer, std::memory_order_acq_rel, std::memory_order_acquire)) {
         return true;
       }
     }
     return false;
+  }
+  bool add_window() {
+    std::uintptr_t seen = state.load(std::memory_order_acquire);
+    while (seen != runtime::set_state && !state.compare_exchange_weak(seen, seen | runtime::window_bit)) {
+    }
+    return seen != runtime::set_state;
   }
 };
 static_assert(sizeof(Cell) == 128);

@@ -18,7 +18,7 @@ Cell& link_batch(std::vector<Cell*>& from) {
   const auto child = [&](std::size_t index) { return index < given.size() ? given[index] : nullptr; };
   for (std::size_t i = 0; i < given.size(); ++i) {
     given[i]->next = child(2 * i + 1);
-    given[i]->second_child = child(2 * i + 2);
+    given[i]->link.second_child = child(2 * i + 2);
   }
   Cell& head = *given.front();
   from.resize(from.size() - given.size());
@@ -36,20 +36,20 @@ void unlink_batch(Cell& head, std::vector<Cell*>& into) {
   for (add(&head, into); visited < into.size(); ++visited) {
     const Cell& parent = *into[visited];
     add(parent.next, into);
-    add(parent.second_child, into);
+    add(parent.link.second_child, into);
   }
 }
 
 }  // namespace
 
 void CellTable::push_batch(Cell& head) {
-  head.next_batch = std::exchange(batches_, &head);
+  head.link.next_batch = std::exchange(batches_, &head);
   ++batch_count_;
 }
 
 Cell& CellTable::pop_batch() {
   scattered_batches_ = std::min(scattered_batches_, --batch_count_);
-  return *std::exchange(batches_, batches_->next_batch);
+  return *std::exchange(batches_, batches_->link.next_batch);
 }
 
 void CellTable::take(std::vector<Cell*>& into) {

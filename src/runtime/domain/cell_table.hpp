@@ -50,6 +50,10 @@ class CellTable {
   [[nodiscard]] std::span<Cell> touched() const {
     return cells_.first(touched_.load(std::memory_order_acquire));
   }
+  // Null unless it is one of those.
+  [[nodiscard]] Cell* at(std::uint64_t slot) const {
+    return slot < touched().size() ? &cells_[slot] : nullptr;
+  }
   [[nodiscard]] std::uint32_t slot_of(const Cell& cell) const {
     return static_cast<std::uint32_t>(&cell - cells_.data());
   }

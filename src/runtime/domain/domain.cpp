@@ -24,9 +24,6 @@ std::size_t thread_count(Topology::Shape shape) {
   return std::size_t{shape.nodes} * shape.workers + Scheduler::other_threads;
 }
 
-// Enough that two threads seldom want the same.
-std::size_t link_shards(Topology::Shape shape) { return std::bit_ceil(4 * thread_count(shape)); }
-
 // Cuts room for `count` objects off the front of `rest`, without touching it.
 template <class T>
 std::span<T> carve(std::span<std::byte>& rest, std::size_t count) {
@@ -66,8 +63,8 @@ Domain& Domain::create(std::span<std::byte> zeroed, const Attempt& attempt, Doma
       carve<LogicalMachines::LogicalMachine>(rest, attempt.topology.most_logical_machines() + 1);
   const auto logical_of_domain = carve<std::uint32_t>(rest, attempt.topology.domains());
   const std::uint32_t peers = attempt.topology.domains() == 1 ? 0 : attempt.topology.domains();
-  const auto shards = construct<Shard>(rest, link_shards(shape));
   const auto ports = construct<rma::Port>(rest, threads.size() + 1);
+  const auto owed = construct<OwedReleases>(rest, peers != 0 ? threads.size() : 0);
   const auto transits = construct<Transit>(rest, threads.size());
   const auto unclaimed = carve<std::atomic<std::uint64_t>>(rest, peers);
   const auto ungranted = carve<std::atomic<std::uint64_t>>(rest, peers);
@@ -98,7 +95,9 @@ Domain& Domain::create(std::span<std::byte> zeroed, const Attempt& attempt, Doma
       .scheduler = Scheduler(threads, shape.nodes, signals),
       .budget = Budget(budget_bytes, *domain),
       .windows = Windows(index, homes, relays, leases),
-      .links = {.shards = shards, .cache_size = CacheSize(budget_bytes, dropped_copies)},
+      .links = {.index = LinkIndex(cells.data()),
+                .owed = owed,
+                .cache_size = CacheSize(budget_bytes, dropped_copies)},
       .uplink = {.ports = ports, .transits = transits, .unclaimed = unclaimed, .ungranted = ungranted}};
 }
 

@@ -16,7 +16,7 @@
 #include "runtime/domain/decoded_cache.hpp"
 #include "runtime/domain/disk.hpp"
 #include "runtime/domain/error_ledger.hpp"
-#include "runtime/domain/link.hpp"
+#include "runtime/domain/links.hpp"
 #include "runtime/domain/logical_machines.hpp"
 #include "runtime/domain/outlet.hpp"
 #include "runtime/domain/peer_loads.hpp"
@@ -102,6 +102,10 @@ struct Domain {
   void fail(std::string_view message);
   [[nodiscard]] bool has_failed() const { return failure_state.load(std::memory_order_acquire) == 2; }
   [[nodiscard]] bool alone() const { return attempt.topology.domains() == 1; }
+  // Then the promise's cell is in the slot that its address names, for as long as there is any handle to it.
+  [[nodiscard]] bool made_and_houses(const Address& address) const {
+    return address.home == space && address.creator == space;
+  }
   [[nodiscard]] std::uint32_t cores() const { return std::min(scheduler.workers(), attempt.host_cores); }
   [[nodiscard]] std::int64_t total(Tally WorkerState::*tally) const;
 

@@ -1,6 +1,7 @@
 // One thread's way out of its domain: where it posts chains, and the memory that the transport takes for it.
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "runtime/domain/shared_buffers.hpp"
@@ -53,6 +54,7 @@ class Outlet final : public rma::Allocator {
 
   // Until it has a port of its own, it takes turns at the shared one.
   void take_port(rma::Port& port) { port_ = &port; }
+  [[nodiscard]] bool has_port() const { return port_ != nullptr; }
   [[nodiscard]] rma::Port& port() const { return *port_; }
   void post(Peer to, const rma::Chain& chain, const rma::Delivery& delivery);
   // For what a task may be waiting for.
@@ -74,6 +76,8 @@ class Outlet final : public rma::Allocator {
   // Homes that this thread has made known to peers, each with a reference, until Publisher::catch_up().
   std::vector<Cell*> newly_shared;
   bool leaves_dormant = false;  // those that have their values are not added to that for now
+  // Proxies that have only a tiny copy, unless they have been used again since. The oldest is first.
+  std::optional<std::deque<Cell*>> tiny_copies;
   // The parcel whose head this thread read last, and the buffers that it named.
   std::pair<const Parcel*, NamedBuffers> arriving;
 

@@ -29,6 +29,13 @@ void ThreadContext::run_out(std::size_t needed_bytes) {
   for (;;) domain_.clock.sleep(std::chrono::hours(1));
 }
 
+void* ThreadContext::allocate_holding(std::size_t bytes, std::initializer_list<SpinLock*> locks) {
+  if (void* const memory = try_allocate(bytes)) return memory;
+  domain_.budget.fail(domain_.budget.used() + bytes);
+  for (SpinLock* const lock : locks) lock->unlock();
+  run_out(domain_.budget.used() + bytes);
+}
+
 Block* ThreadContext::new_block(std::size_t bytes) {
   auto* block = new (allocate(sizeof(Block) + bytes)) Block;
   block->size = bytes;

@@ -9,6 +9,9 @@ namespace troth::runtime {
 // is.
 inline constexpr std::size_t inline_body_bytes = 512;
 
+// More cache misses than this do not overlap.
+inline constexpr std::size_t look_ahead_batch = 16;
+
 // What the tables of a parcel add to its size. Small ones are left out, like all small allocations.
 inline std::size_t notable_table_bytes(std::size_t handles, std::size_t buffers) {
   const std::size_t bytes = handles * sizeof(Handle) + buffers * sizeof(Slice);
@@ -39,6 +42,8 @@ class ThreadContext {
     }
     return memory;
   }
+  // The same, but it lets go of `locks` once the job has failed, so that others can report that.
+  void* allocate_holding(std::size_t bytes, std::initializer_list<SpinLock*> locks);
   void* try_allocate(std::size_t bytes) { return heap_.allocate(bytes); }
   void deallocate(void* memory, std::size_t bytes) { heap_.deallocate(memory, bytes); }
   // Ends the job for lack of memory.
@@ -70,6 +75,10 @@ class ThreadContext {
       refill_cells();
     }
   }
+  // Up to `count` of the cells that new_cell() will give next.
+  [[nodiscard]] std::span<Cell* const> next_cells(std::size_t count) const {
+    return std::span(free_cells_).last(std::min(count, free_cells_.size()));
+  }
   void set_origin(Cell& cell, std::uint64_t name, std::uint32_t maker, Site site, std::string_view label);
 
   static void retain(Cell& cell) { cell.references.fetch_add(1, std::memory_order_relaxed); }
@@ -82,6 +91,16 @@ class ThreadContext {
     return &block;
   }
   void release(Cell& cell);
+  // The same, with up to a batch of others, so that their cache misses overlap. The caller must call
+  // release_deferred() before it does much else.
+  void release_soon(Cell& cell) {
+    prefetch_to_write<2>(&cell);
+    deferred_[deferred_count_++] = &cell;
+    if (deferred_count_ == deferred_.size()) release_batch();
+  }
+  void release_deferred() {
+    if (deferred_count_ != 0) release_batch();
+  }
   void release(Parcel& parcel);
   void release(Block& block);
   // Requires: nothing refers to the cell, and it has no link.
@@ -98,6 +117,7 @@ class ThreadContext {
   [[gnu::noinline]] void refill_cells();
   [[gnu::noinline]] void free_with_tables(Parcel& parcel);
   [[gnu::noinline]] void drop_linked(Cell& cell);
+  [[gnu::noinline]] void release_batch();
   [[gnu::noinline]] void return_locator(Cell& cell);
   bool retain_for_checkpoint(Cell& cell);
 
@@ -106,6 +126,8 @@ class ThreadContext {
   std::vector<Cell*> free_cells_;
   std::vector<Parcel*> dying_;  // a long chain of values is freed by a loop, not a recursion
   bool freeing_ = false;
+  std::uint8_t deferred_count_ = 0;
+  std::array<Cell*, look_ahead_batch> deferred_{};
   std::uint64_t next_serial_ = 0;
   std::uint64_t end_of_serials_ = 0;
   Outlet outlet_;

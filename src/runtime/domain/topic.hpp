@@ -22,7 +22,7 @@ enum class Topic : std::uint8_t {
   value,            // ends an attach, like the next two
   redirect,         // the home has served enough readers, or the relay has no room
   recheck,          // the value came from the reader's own domain
-  release,          // the weight at a home has reached zero
+  release,          // lists windows whose weights may have reached zero
   relayed_release,  // weight on its way up the tree
   wanted,           // a home that may be dormant has a reader
   relay_opened,

@@ -111,9 +111,11 @@ Locator Windows::locator_of(std::uint32_t slot) const {
   return {slot, static_cast<std::uint16_t>(self_), static_cast<std::uint16_t>(attaches >> 32)};
 }
 
-Locator Windows::own(std::uint32_t cell_slot) const { return locator_of(first_own_slot_ + cell_slot); }
+Locator Windows::own(std::uint32_t cell_slot) const { return locator_of(own_slot(cell_slot)); }
 
-void Windows::occupy(Locator locator) {
+void Windows::occupy(Locator locator, std::uint32_t cell_slot) {
+  // Readers of a leased window may have come first.
+  (*this)[WindowId::at_home(locator)][Field::tree_attaches].fetch_add(std::uint64_t{cell_slot} << 32);
   if (locator.generation == 0) resident_bytes_.fetch_add(window_bytes, std::memory_order_relaxed);
 }
 

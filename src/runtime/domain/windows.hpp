@@ -35,7 +35,7 @@ enum class Field : std::uint8_t {
   // Only at a home.
   weight = 5,
   releases,       // a count, beneath the generation
-  tree_attaches,  // which the limit on direct readers leaves out
+  tree_attaches,  // a count that the limit on direct readers leaves out, beneath the slot of the cell
 
   // Only at a relay.
   children = 5,  // that will release through this relay, and that it has not counted before
@@ -130,10 +130,20 @@ class Windows {
   // Throws Malformed if there is no such window.
   Window operator[](WindowId id) const;
 
+  // For any slot of a home's, even one that does not exist.
+  void prefetch(std::uint32_t slot) const {
+    if (slot * home_words < homes_.size()) prefetch_to_write(&homes_[slot * home_words]);
+  }
+
+  [[nodiscard]] std::uint32_t own_slot(std::uint32_t cell_slot) const { return first_own_slot_ + cell_slot; }
   // The window that goes with a cell's slot, for a promise whose maker or heir is this domain.
   [[nodiscard]] Locator own(std::uint32_t cell_slot) const;
   // Call when a window of this domain gets its promise.
-  void occupy(Locator locator);
+  void occupy(Locator locator, std::uint32_t cell_slot);
+  // The slot of the cell whose window this is, or was. If it is free, that of any cell.
+  [[nodiscard]] std::uint32_t cell_slot_at(std::uint32_t slot) const {
+    return static_cast<std::uint32_t>((*this)[{WindowId::homes, slot}][Field::tree_attaches].load() >> 32);
+  }
   // Makes it an unset promise of the next generation. Requires: no peer can still name this one.
   void vacate(ThreadContext& context, Locator locator);
 

@@ -192,8 +192,8 @@ std::optional<CellSight> Inspector::find(const Address& address) const {
   const bool in_own_slot = address.creator == domain_.space && address.slot < cells.size();
   auto found = in_own_slot ? peek_.cell(&cells[address.slot]) : std::nullopt;
   if (!found || found->address != address) {
-    const LockedLink link = Directory::find(domain_.links, address);
-    found = peek_.cell(link ? link->cell : nullptr);
+    const LockedLink link = domain_.links.index.find(address);
+    found = peek_.cell(link ? &link.cell() : nullptr);
   }
   // A restored promise that no peer knows has no link, and is not in the slot that its address names.
   if (!found && address != root_address && address.creator >> 16 != domain_.attempt.number) {

@@ -19,9 +19,8 @@ Answer sizes_at_home(const Domain& domain, const Words& question) {
   Answer answer;
   std::uint64_t position = 0;
   for (ByteReader in(std::as_bytes(std::span(question))); !in.rest().empty(); ++position) {
-    const LockedLink link = Directory::find(domain.links, in.get<Address>());
-    if (link && !link->cell->away)
-      answer.items.insert(answer.items.end(), {position, link->cell->value_bytes.load()});
+    if (const auto bytes = Directory::bytes_at_home(domain, in.get<Address>()))
+      answer.items.insert(answer.items.end(), {position, *bytes});
   }
   return answer;
 }

@@ -40,7 +40,7 @@ Task* readiest_reader(const Cell& cell) {
   Task* best = nullptr;
   for (const Waiter* waiter = Cell::waiters_in(cell.state.load()); waiter != nullptr; waiter = waiter->next) {
     Task* const task = waiter->task;
-    if (task != nullptr && (best == nullptr || task->missing.load() < best->missing.load())) best = task;
+    if (best == nullptr || task->missing.load() < best->missing.load()) best = task;
   }
   return best;
 }

@@ -2,32 +2,13 @@
 
 #include <fmt/format.h>
 
+#include "runtime/promise/look_ahead.hpp"
 #include "runtime/promise/publisher.hpp"
 #include "runtime/promise/shipping.hpp"
 #include "runtime/task/fetch_ahead.hpp"
 #include "runtime/task/offers.hpp"
 
 namespace troth::runtime {
-namespace {
-
-// What a value's completion touches was last written by another core, or long ago. Each stage follows the
-// pointers that the one before brought in.
-void look_ahead(const Domain& domain, std::span<const rma::Completion> coming) {
-  constexpr std::size_t stage = 3;
-  const auto proxy_at = [&](std::size_t index) -> const Cell* {
-    if (index >= coming.size() || coming[index].kind != rma::Completion::Kind::notice) return nullptr;
-    const std::span<Cell> cells = domain.cells.touched();
-    const std::uint64_t slot = subject_in(coming[index].tag);
-    return topic_in(coming[index].tag) == Topic::value && slot < cells.size() ? &cells[slot] : nullptr;
-  };
-  if (const Cell* const proxy = proxy_at(2 * stage)) prefetch_to_write<2>(proxy);
-  if (const Cell* const proxy = proxy_at(stage)) {
-    prefetch_to_write<3>(proxy->link);
-    prefetch_to_write(Cell::waiters_in(proxy->state.load(std::memory_order_relaxed)));
-  }
-}
-
-}  // namespace
 
 Poller::Poller(Dataflow& flow, Messenger& messenger, Exchange& exchange, NetworkWait& network_wait)
     : flow_(flow),
@@ -50,7 +31,9 @@ bool Poller::drive() {
   const std::span<const rma::Completion> completions = driver_->poll();
   try {
     for (std::size_t index = 0; index < completions.size(); ++index) {
-      look_ahead(domain_, completions.subspan(index));
+      if (index % look_ahead_batch == 0)
+        prefetch_for_completions(
+            domain_, completions.subspan(index, std::min(look_ahead_batch, completions.size() - index)));
       handle(completions[index]);
     }
   } catch (const Malformed& problem) {

@@ -18,7 +18,7 @@ void join(rma::Chain& chain, WindowId window, std::uint64_t seed, const RemoteRe
               value_extent);
 }
 
-void join_home(rma::Chain& chain, const Cell& proxy, const Link::Attach& attach, const RemoteReader& me,
+void join_home(rma::Chain& chain, const Cell& proxy, const Attach& attach, const RemoteReader& me,
                std::uint32_t direct_readers) {
   const Locator home = proxy.locator;
   const WindowId window = WindowId::at_home(home);
@@ -45,7 +45,7 @@ void stop_using(rma::Chain& chain, WindowId window) {
 }
 
 // `users` rises before `key` is read, and a window closes only from 0 users, so none is joined as it closes.
-void join_relay(rma::Chain& chain, const Cell& proxy, const Link::Attach& attach, const RemoteReader& me) {
+void join_relay(rma::Chain& chain, const Cell& proxy, const Attach& attach, const RemoteReader& me) {
   const WindowId window = WindowId::at_relay(proxy.address, attach.source);
   const std::uint64_t key = hash_of(proxy.address) | 1;
   const auto closing = chain.skip_if((chain.fetch_add(window[Field::users], 1) & closing_bit) != 0);
@@ -70,12 +70,14 @@ void post_attach(ThreadContext& context, Cell& proxy, std::optional<std::int64_t
   Outlet& outlet = context.outlet();
   Directory directory(context);
   const Peer home = proxy.locator.domain;
-  Link::Attach attach;
+  Attach attach;
   {
     const LockedLink link = directory.lock(proxy);
     if (source == nobody) source = link->wide ? directory.overlay().parent(home) : home;
-    attach = link->attach = {outlet.random(), priority.value_or(link->attach.priority), source, link->wide,
-                             !link->offered};
+    if (priority) link->priority = *priority;
+    link->peer = static_cast<std::uint16_t>(source);
+    link->by_tree = link->wide;
+    attach = Attach::of(directory, *link);
   }
   const RemoteReader me{attach.priority, domain.cells.slot_of(proxy), domain.index};
   rma::Chain chain;
@@ -105,15 +107,18 @@ void attach_again(ThreadContext& context, Cell& proxy, Peer source) {
   post_attach(context, proxy, std::nullopt, source);
 }
 
-void leave_source(ThreadContext& context, Cell& proxy, const Link::Attach& attach) {
+void leave_source(ThreadContext& context, Cell& proxy, const Attach& attach) {
   if (attach.source == proxy.locator.domain) return;
   Directory directory(context);
   const WindowId window = WindowId::at_relay(proxy.address, attach.source);
   rma::Chain chain;
   // The relay keeps its proxy until every child has released, so it passes their weight on as one.
   const bool from_parent = attach.source == directory.overlay().parent(proxy.locator.domain);
-  if (from_parent && !std::exchange(directory.lock(proxy)->is_child, true))
-    chain.fetch_add(window[Field::children], 1);
+  if (from_parent) {
+    const LockedLink link = directory.lock(proxy);
+    if (!link->is_child) chain.fetch_add(window[Field::children], 1);
+    link->is_child = true;
+  }
   stop_using(chain, window);
   context.outlet().post(attach.source, chain,
                         {.priority = rma::control_priority, .patience = leave_patience});

@@ -6,12 +6,26 @@
 
 namespace troth::runtime {
 
+// A proxy has one at a time, from when Cell::wanted is raised.
+struct Attach {
+  // Requires: the link's lock.
+  static Attach of(const Directory& directory, Link& link) {
+    return {directory.seed_of(link), link.priority, link.peer, link.by_tree, !link.offered};
+  }
+
+  std::uint64_t seed = 0;  // of the Shares of the value's handles
+  std::int64_t priority = 0;
+  Peer source = nobody;  // the home or a relay
+  bool by_tree = false;
+  bool may_be_dormant = false;
+};
+
 // Asks for the value of a proxy, unless it is here or someone has. The attach holds a reference.
 void attach_proxy(ThreadContext& context, Cell& proxy, std::int64_t priority);
 // Posts an attach that has been turned away again. `source` is nobody to leave the choice to the link.
 void attach_again(ThreadContext& context, Cell& proxy, Peer source);
 // For an attach that has its value. A relay keeps its window open until then.
-void leave_source(ThreadContext& context, Cell& proxy, const Link::Attach& attach);
+void leave_source(ThreadContext& context, Cell& proxy, const Attach& attach);
 // The same for one that a relay has answered with no value, since it has no room for it.
 void leave_refusing_relay(ThreadContext& context, const Cell& proxy, Peer relay);
 

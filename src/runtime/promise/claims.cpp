@@ -24,8 +24,8 @@ std::vector<Shards> Claims::own_spaces() const {
 Cell& Claims::resolve(ThreadContext& context, const Address& address) const {
   Directory directory(context);
   Cell& cell = restored_ != nullptr
-                   ? *directory.lock(restored_->resolve(context, address))->cell
-                   : *directory.resolve(address, {}, inherited_.heir_of(address) != domain_.index)->cell;
+                   ? directory.lock(restored_->resolve(context, address)).cell()
+                   : directory.resolve(address, {}, inherited_.heir_of(address) != domain_.index).cell();
   Publisher(context).catch_up();
   return cell;
 }
@@ -34,8 +34,8 @@ std::vector<Address> Claims::wide_proxies() const {
   std::vector<Address> wide;
   Directory directory(context_);
   if (!directory.overlay().is_large()) return wide;
-  directory.each([&](const Link& link) {
-    if (link.cell->away && link.wide) wide.push_back(link.cell->address);
+  directory.each([&](Cell& cell) {
+    if (cell.away && cell.link.wide) wide.push_back(cell.address);
   });
   return wide;
 }
@@ -43,7 +43,7 @@ std::vector<Address> Claims::wide_proxies() const {
 void Claims::widen(const Address& address) {
   Directory directory(context_);
   const LockedLink link = directory.find(address);
-  if (link && link->cell->away && directory.overlay().is_large()) link->wide = true;
+  if (link && link.cell().away && directory.overlay().is_large()) directory.widen(*link);
 }
 
 Claims::Outbox& Claims::outbox_to(Peer peer) {
@@ -63,8 +63,8 @@ void Claims::claim(Cell& proxy) {
 
 void Claims::claim_all() {
   const std::size_t first = proxies_.size();  // a child's claim may have come already
-  Directory(context_).each([&](const Link& link) {
-    if (link.cell->away && retain_if_used(*link.cell)) proxies_.push_back(link.cell);
+  Directory(context_).each([&](Cell& cell) {
+    if (cell.away && retain_if_used(cell)) proxies_.push_back(&cell);
   });
   for (std::size_t index = first; index < proxies_.size(); ++index) claim(*proxies_[index]);
   send_all();
@@ -108,7 +108,7 @@ void Claims::on_claim(Peer claimant, Cell& cell, std::uint64_t share) {
     const LockedLink link = directory.lock(cell);
     directory.add_weight(*link, share);
     // Weight that came up the tree goes on up it.
-    if (cell.away) link->wide = true;
+    if (cell.away) directory.widen(*link);
   }
   if (cell.away && !relayed_.contains(&cell)) {
     ThreadContext::retain(*proxies_.emplace_back(&cell));
@@ -118,7 +118,7 @@ void Claims::on_claim(Peer claimant, Cell& cell, std::uint64_t share) {
 }
 
 void Claims::on_answer(Cell& proxy, Locator home) {
-  Directory(context_).lock(proxy)->cell->locator = home;
+  Directory(context_).lock(proxy).cell().locator = home;
   const auto relayed = relayed_.find(&proxy);
   if (relayed == relayed_.end()) return;
   for (const Peer child : std::exchange(relayed->second, {})) outbox_to(child).answers.push_back(&proxy);
@@ -143,15 +143,17 @@ void Claims::on_message(Message& message) {
 void Claims::settle() {
   std::set<Space> in_use;
   restored_->each([&](const Cell& cell) { in_use.insert(cell.address.home); });
-  std::vector<Link*> unclaimed;
+  std::vector<Cell*> unclaimed;
   Directory directory(context_);
-  directory.each([&](Link& link) {
-    if (link.cell->away) return;
-    in_use.insert(link.cell->address.home);
+  directory.each([&](Cell& cell) {
+    if (cell.away) return;
+    in_use.insert(cell.address.home);
     // A promise that is not set keeps its link, by which a diagnosis finds it quickly.
-    if (!link.held && link.stale_drops == 0 && link.cell->is_set()) unclaimed.push_back(&link);
+    const LinkDetails* const details = cell.link.details.load();
+    if (!cell.link.held && (details == nullptr || details->stale_drops == 0) && cell.is_set())
+      unclaimed.push_back(&cell);
   });
-  for (Link* const link : unclaimed) directory.make_private(*link);
+  for (Cell* const cell : unclaimed) directory.make_private(*cell);
   // Every promise that is left now has a cell at its home, so a space with none need never be saved again.
   inherited_.forget(domain_.index, [&](Space space) { return !in_use.contains(space); });
 }
@@ -159,8 +161,8 @@ void Claims::settle() {
 void Claims::end() {
   domain_.links.restoring.store(false);
   Directory directory(context_);
-  directory.each([&](Link& link) {
-    if (!link.cell->away) directory.offer(link);
+  directory.each([&](Cell& cell) {
+    if (!cell.away) directory.offer(cell.link);
   });
   Publisher(context_).catch_up();
   outboxes_.clear();

@@ -31,11 +31,11 @@ class CopyCache {
   // The rest are for the Directory, which holds the link's lock.
   // For a proxy that has lost its last reference. Returns false if it should release at once.
   bool linger(Link& link);
-  // For a proxy that has released. Returns the link that must now go, which may be this one, or null.
-  Link* keep(Link& link);
+  // For a proxy that has released. It frees the proxy, unless its copy is worth keeping.
+  void keep(LockedLink link);
   // For a proxy that has a reference again.
   void revive(Link& link);
-  void count_copy(Link& link, std::uint32_t bytes);
+  void count_copy(LinkDetails& details, std::uint32_t bytes);
 
  private:
   template <class Choose>
@@ -43,6 +43,7 @@ class CopyCache {
   void list(Link& link, LinkList& list, bool in_front);
   void unlist(Link& link);
   void list_copy(Link& link);
+  void keep_tiny(LockedLink link);
   bool uncache_oldest();
   void evict(LockedLink link);
 

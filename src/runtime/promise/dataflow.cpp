@@ -204,7 +204,7 @@ bool Dataflow::announce(Cell& cell, std::size_t value_bytes) {
     waiters = cell.state.load();
     do {
       for (const Waiter* waiter = Cell::waiters_in(waiters); waiter != nullptr; waiter = waiter->next) {
-        if (waiter->task == nullptr || !waiter->task->pins_on_wake) continue;
+        if (!waiter->task->pins_on_wake) continue;
         cell.wanted.store(true);
         return false;
       }
@@ -216,26 +216,25 @@ bool Dataflow::announce(Cell& cell, std::size_t value_bytes) {
 
 void Dataflow::wake(Cell& cell, std::uintptr_t waiters, Parcel* value) {
   Waiter* waiter = Cell::waiters_in(waiters);
+  const bool has_window = (waiters & window_bit) != 0;
   if (waiter != nullptr) prefetch_to_write(waiter);
   while (waiter != nullptr) {
     // Once counted off, the waiter may be freed by whoever runs its task.
     Waiter* const next = waiter->next;
     if (next != nullptr) prefetch_to_write(next);
-    if (Task* const task = waiter->task) {
-      prefetch(task);
-      prefetch_to_write(&task->missing);
-      waiter->expect(value, value != nullptr ? value->total_bytes : 0);
-      if (task->pins_on_wake) task->value_for(*waiter) = cell.away ? retain(*value) : value;
-      if (count_down(*task, 1)) {
-        const auto position = task->coroutine != nullptr ? 1 : waiter - task->waiters().data() + 1;
-        task->missing.store(static_cast<std::uint32_t>(position), std::memory_order_relaxed);
-        make_ready(*task);
-      }
-    } else {
-      publish(cell, value);
+    Task& task = *waiter->task;
+    prefetch(&task);
+    prefetch_to_write(&task.missing);
+    waiter->expect(value, value != nullptr ? value->total_bytes : 0);
+    if (task.pins_on_wake) task.value_for(*waiter) = cell.away ? retain(*value) : value;
+    if (count_down(task, 1)) {
+      const auto position = task.coroutine != nullptr ? 1 : waiter - task.waiters().data() + 1;
+      task.missing.store(static_cast<std::uint32_t>(position), std::memory_order_relaxed);
+      make_ready(task);
     }
     waiter = next;
   }
+  if (has_window) publish(cell, value);
 }
 
 }  // namespace troth::runtime

@@ -2,131 +2,122 @@
 
 #include "base/require.hpp"
 #include "runtime/promise/copy_cache.hpp"
+#include "runtime/promise/look_ahead.hpp"
 #include "runtime/promise/publisher.hpp"
+#include "runtime/promise/releases.hpp"
 
 namespace troth::runtime {
 namespace {
 
-constexpr std::chrono::milliseconds least_release_patience{20};
-constexpr std::chrono::milliseconds most_release_patience{250};
-constexpr std::chrono::milliseconds release_patience_each_peer{2};
-
 // Beside a handle's steps: its home has been offered.
 constexpr std::uint8_t offered_bit = 0x80;
 
-struct WireHandle {
-  Address address;
-  Locator locator;
-};
+// A parcel's handles come in a table before its head, so that their cells can be sought all at once.
+constexpr std::size_t table_row_bytes = sizeof(WireHandle) + sizeof(std::uint8_t);
 
-// Memory for a link, taken before the lock that shows whether one is needed.
-class SpareLink {
- public:
-  explicit SpareLink(ThreadContext& context) : context_(context), memory_(context.allocate(sizeof(Link))) {}
-  ~SpareLink() {
-    if (memory_ != nullptr) context_.deallocate(memory_, sizeof(Link));
+// Adds a reference, unless the cell has none or is not linked. The cell may be free.
+bool retain_if_linked(Cell& cell) {
+  std::uint32_t seen = cell.references.load(std::memory_order_relaxed);
+  while (seen > linked_bit) {
+    if (cell.references.compare_exchange_weak(seen, seen + 1, std::memory_order_acquire)) return true;
   }
-  SpareLink(const SpareLink&) = delete;
-  SpareLink& operator=(const SpareLink&) = delete;
+  return false;
+}
 
-  Link& take() { return *new (std::exchange(memory_, nullptr)) Link; }
-
- private:
-  ThreadContext& context_;
-  void* memory_;
-};
+Service service_of(Link& link) {
+  const LinkDetails* const details = link.details.load(relaxed);
+  Service service = details != nullptr ? details->service : Service{};
+  if (link.has_received) service.add({.operations = 1, .copies_received = 1});
+  if (!cell_of(link).away && link.peer != Link::no_peer) service.add({.operations = 1});
+  return service;
+}
 
 }  // namespace
 
-Link* Directory::find_in(Shard& shard, std::uint64_t hash, const Address& address) {
-  Link* link = shard.bucket(hash);
-  while (link != nullptr && (link->hash != hash || link->cell->address != address))
-    link = link->next_in_bucket;
+LockedLink Directory::new_link(LockedLink link) {
+  link->weight = 0;
+  link->priority = 0;
+  link->steps = 0;
+  link->peer = Link::no_peer;
+  link->state = Link::State::used;
+  link->indexed = link->held = link->wide = link->by_tree = link->has_passed = link->has_received = false;
+  link->has_released = link->is_child = link->evicted = link->offered = link->is_kept = false;
+  link->open = true;
+  // Release: whoever sees the bit as it drops the last reference sees the link.
+  link.cell().references.fetch_or(linked_bit, std::memory_order_release);
   return link;
 }
 
-// Without the memory, chains only get longer.
-void Directory::grow(Shard& shard) {
-  const std::size_t size = 4 * std::max(shard.buckets.size(), shard.first_buckets.size());
-  auto* const memory = static_cast<Link**>(context_.try_allocate(size * sizeof(Link*)));
-  if (memory == nullptr) return;
-  std::fill_n(memory, size, nullptr);
-  const std::span<Link*> old = std::exchange(shard.buckets, {memory, size});
-  for (Link* link : old.empty() ? std::span<Link*>(shard.first_buckets) : old) {
-    while (link != nullptr) {
-      Link* const moved = std::exchange(link, link->next_in_bucket);
-      moved->next_in_bucket = std::exchange(shard.bucket(moved->hash), moved);
-    }
+LinkDetails& Directory::details(Link& link) {
+  LinkDetails* details = link.details.load(relaxed);
+  if (details == nullptr) {
+    details = new (context_.allocate_holding(sizeof(LinkDetails), {&link.lock})) LinkDetails(cell_of(link));
+    link.details.store(details, std::memory_order_release);
   }
-  if (!old.empty()) context_.deallocate(old.data(), old.size_bytes());
+  return *details;
 }
 
-void Directory::insert(Shard& shard, Link& link, Cell& cell, std::uint64_t hash) {
-  link.cell = &cell;
-  link.hash = hash;
-  link.next_in_bucket = std::exchange(shard.bucket(hash), &link);
-  if (++shard.count > std::max(shard.buckets.size(), shard.first_buckets.size())) grow(shard);
-  cell.link = &link;
-  // Release: whoever sees the bit as it drops the last reference sees the link.
-  cell.references.fetch_or(linked_bit, std::memory_order_release);
+void Directory::open_window(Link& link) {
+  Cell& cell = cell_of(link);
   if (cell.away) link.offered = cell.address.creator == domain_.space;
   if (cell.away || domain_.alone()) return;
   if (!cell.locator) cell.locator = domain_.windows.own(domain_.cells.slot_of(cell));
-  domain_.windows.occupy(cell.locator);
+  domain_.windows.occupy(cell.locator, domain_.cells.slot_of(cell));
   if (!context_.outlet().leaves_dormant || !cell.is_set()) offer(link);
 }
 
 void Directory::offer(Link& link) {
-  if (!link.cell->locator || links_.restoring.load() || std::exchange(link.offered, true)) return;
+  Cell& cell = cell_of(link);
+  if (!cell.locator || links_.restoring.load() || link.offered) return;
+  link.offered = true;
   revive(link);
-  context_.outlet().newly_shared.push_back(link.cell);
-}
-
-void Directory::remove(Link& link) {
-  Shard& shard = links_.shard_of(link.hash);
-  Link** place = &shard.bucket(link.hash);
-  while (*place != &link) place = &(*place)->next_in_bucket;
-  *place = link.next_in_bucket;
-  --shard.count;
+  context_.outlet().newly_shared.push_back(&cell);
 }
 
 LockedLink Directory::lock(Cell& cell) {
-  const std::uint64_t hash = hash_of(cell.address);
-  Shard& shard = links_.shard_of(hash);
-  if ((cell.references.load(std::memory_order_acquire) & linked_bit) != 0) {
-    prefetch_to_write<3>(cell.link);
-    return {cell.link, std::unique_lock(shard.lock)};
-  }
-  prefetch_to_write(&shard);
-  SpareLink spare(context_);
-  std::unique_lock hold(shard.lock);
-  if (cell.link == nullptr) insert(shard, spare.take(), cell, hash);
-  return {cell.link, std::move(hold)};
+  LockedLink link(cell);
+  if (link->open) return link;
+  link = new_link(std::move(link));
+  // The end of a restore offers the homes that it finds in the index.
+  if (cell.address.creator != domain_.space || links_.restoring.load()) links_.index.add(context_, cell);
+  open_window(*link);
+  return link;
 }
 
-LockedLink Directory::find(const Links& links, const Address& address) {
-  const std::uint64_t hash = hash_of(address);
-  Shard& shard = links.shard_of(hash);
-  std::unique_lock hold(shard.lock);
-  return {find_in(shard, hash, address), std::move(hold)};
+bool Directory::make_findable(Link& link) {
+  if (!link.indexed) links_.index.add(context_, cell_of(link));
+  return link.indexed;
 }
 
-void Directory::each(const std::function<void(Link&)>& visit) {
-  for (Shard& shard : links_.shards) {
-    const std::lock_guard hold(shard.lock);
-    for (Link* link : shard.buckets.empty() ? std::span<Link*>(shard.first_buckets) : shard.buckets) {
-      for (; link != nullptr; link = link->next_in_bucket) visit(*link);
-    }
-  }
+// A checkpoint lists the wide proxies that it finds in the index.
+void Directory::widen(Link& link) {
+  link.wide = true;
+  make_findable(link);
+}
+
+std::optional<std::uint32_t> Directory::bytes_at_home(const Domain& domain, const Address& address) {
+  if (const Cell* const own = domain.made_and_houses(address) ? domain.cells.at(address.slot) : nullptr)
+    return own->value_bytes.load();
+  const LockedLink link = domain.links.index.find(address);
+  return link && !link.cell().away ? std::optional(link.cell().value_bytes.load()) : std::nullopt;
 }
 
 void Directory::revive(Link& link) {
-  if (link.cell->references.fetch_add(1, std::memory_order_acq_rel) != linked_bit) return;
+  if (cell_of(link).references.fetch_add(1, std::memory_order_acq_rel) != linked_bit) return;
   if (link.state == Link::State::used) {
-    ++link.stale_drops;
+    ++details(link).stale_drops;
   } else {
     CopyCache(context_).revive(link);
   }
+}
+
+// For a promise that was made here: its first cell, with a reference, unless that has none left.
+Cell* Directory::retain_in_slot(const Address& address) {
+  Cell* const cell = domain_.cells.at(address.slot);
+  if (cell == nullptr || !retain_if_linked(*cell)) return nullptr;
+  if (cell->address == address) return cell;
+  context_.release(*cell);
+  return nullptr;
 }
 
 LockedLink Directory::resolve(const Address& address, Locator locator) {
@@ -135,36 +126,44 @@ LockedLink Directory::resolve(const Address& address, Locator locator) {
   return resolve(address, locator, locator.domain != domain_.index);
 }
 
-LockedLink Directory::resolve(const Address& address, Locator locator, bool away) {
-  const std::uint64_t hash = hash_of(address);
-  Shard& shard = links_.shard_of(hash);
-  SpareLink spare(context_);
-  context_.reserve_cell();
-  std::unique_lock hold(shard.lock);
-  if (Link* const link = find_in(shard, hash, address)) {
-    // A proxy that a restore only passed by was never told where its home is.
-    if (locator && !link->cell->locator) link->cell->locator = locator;
-    revive(*link);
-    return {link, std::move(hold)};
+// Whatever names the promise has weight, which keeps its home.
+LockedLink Directory::resolve_own(const Address& address) {
+  if (Cell* const cell = domain_.cells.at(address.slot)) {
+    LockedLink link(*cell);
+    if (link->open && cell->address == address) {
+      revive(*link);
+      return link;
+    }
   }
-  if (address.home == domain_.space && address.creator == domain_.space)
-    throw Malformed("a peer names a promise that has been freed");
-  Cell& cell = context_.new_cell(address, away);
-  cell.locator = locator;
-  insert(shard, spare.take(), cell, hash);
-  return {cell.link, std::move(hold)};
+  throw Malformed("a peer names a promise that has been freed");
+}
+
+LockedLink Directory::resolve(const Address& address, Locator locator, bool away) {
+  if (domain_.made_and_houses(address)) return resolve_own(address);
+  // If the first proxy is just losing its last reference, this makes a second. Each has a weight of its own,
+  // and no handle can find the first again.
+  if (Cell* const first = address.creator == domain_.space ? retain_in_slot(address) : nullptr)
+    return LockedLink(*first);
+  context_.reserve_cell();
+  auto [link, is_new] = links_.index.find_or_add(
+      context_, address, [&] { return new_link(LockedLink(context_.new_cell(address, away))); });
+  // A proxy that a restore only passed by was never told where its home is.
+  if (locator && !link.cell().locator) link.cell().locator = locator;
+  is_new ? open_window(*link) : revive(*link);
+  return std::move(link);
 }
 
 // The caller's own reference means that the hold is never the last.
 void Directory::update_hold(Link& link, bool needed) {
-  if (needed == std::exchange(link.held, needed)) return;
-  link.cell->references.fetch_add(needed ? 1 : -1, std::memory_order_acq_rel);
+  if (needed == link.held) return;
+  link.held = needed;
+  cell_of(link).references.fetch_add(needed ? 1 : -1, std::memory_order_acq_rel);
 }
 
 // Peers change a home's weight without the lock. But they cannot raise it from zero unless the promise is
 // held in some other way, and whoever brings it to zero says so.
 void Directory::add_weight(Link& link, std::uint64_t weight) {
-  const Cell& cell = *link.cell;
+  const Cell& cell = cell_of(link);
   if (cell.away) {
     link.weight += weight;
     return;
@@ -174,26 +173,48 @@ void Directory::add_weight(Link& link, std::uint64_t weight) {
 }
 
 void Directory::add_children(Link& link, std::int32_t change) {
-  link.children += change;
-  update_hold(link, link.children != 0);
+  update_hold(link, (details(link).children += change) != 0);
 }
 
 void Directory::count(Link& link, Service service) {
-  link.service.add(service);
-  if (link.cell->away) links_.burden.relay.include(link.service);
+  details(link).service.add(service);
+  links_.burden.relay.include(service_of(link));
+}
+
+void Directory::count_copy(Link& link) {
+  if (link.has_received) return count(link, {.operations = 1, .copies_received = 1});
+  link.has_received = true;
+  links_.burden.relay.include(service_of(link));
+}
+
+// No two cells of an attempt have the same space, slot and generation.
+std::uint64_t Directory::seed_of(Link& link) const {
+  const Cell& proxy = cell_of(link);
+  const Address place{0, domain_.space, domain_.cells.slot_of(proxy), proxy.generation};
+  return child_name(child_name(hash_of(place), 0), service_of(link).copies_received);
+}
+
+// Returns the marks of the handle that goes.
+std::uint8_t Directory::pass_on(Cell& cell, std::uint64_t share, Peer to) {
+  const LockedLink link = lock(cell);
+  if (share != 0) add_weight(*link, -share);
+  const std::uint8_t offered = link->offered ? offered_bit : 0;
+  if (link->wide || link->steps >= Spread::wide) return Spread::wide | offered;
+  if (!link->has_passed || (to != nobody && to == link->first_passed_to)) {
+    link->has_passed = true;
+    link->first_passed_to = static_cast<std::uint16_t>(to);
+    return (link->steps + 1) | offered;
+  }
+  Spread& spread = details(*link).spread;
+  spread.arrive(link->steps);
+  if (!spread.has_passed()) spread.pass_to(link->first_passed_to);
+  return (to != nobody ? spread.pass_to(to) : spread.pass_in_value()) | offered;
 }
 
 void Directory::write_handle(ByteWriter& out, Cell& cell, Shares& shares, Peer to) {
-  const std::uint64_t share = shares.next();
-  std::uint8_t steps = Spread::wide;
-  {
-    const LockedLink link = lock(cell);
-    if (share != 0) add_weight(*link, -share);
-    if (!link->wide) steps = to != nobody ? link->spread.pass_to(to) : link->spread.pass_in_value();
-    if (link->offered) steps |= offered_bit;
-  }
+  const std::uint8_t marks = pass_on(cell, shares.next(), to);
   out.put(WireHandle{cell.address, cell.locator});
-  out.put(steps);
+  out.put(marks);
 }
 
 Cell& Directory::read_handle(ByteReader& in, Shares& shares, std::uint32_t further) {
@@ -201,14 +222,15 @@ Cell& Directory::read_handle(ByteReader& in, Shares& shares, std::uint32_t furth
   const auto marks = in.get<std::uint8_t>();
   const std::uint32_t steps = std::min<std::uint32_t>((marks & ~offered_bit) + further, Spread::wide);
   const LockedLink link = resolve(address, locator);
-  if (link->cell->away && (marks & offered_bit) != 0) link->offered = true;
+  Cell& cell = link.cell();
+  if (cell.away && (marks & offered_bit) != 0) link->offered = true;
   add_weight(*link, shares.next());
   // Only the first handle to come counts, so one that goes back and forth does not seem to spread.
-  if (link->spread.steps() == 0 && address.creator != domain_.space) {
-    link->spread.arrive(static_cast<std::uint8_t>(steps));
-    if (steps == Spread::wide && overlay().is_large() && link->cell->away) link->wide = true;
+  if (link->steps == 0 && address.creator != domain_.space) {
+    link->steps = static_cast<std::uint8_t>(steps);
+    if (steps == Spread::wide && overlay().is_large() && cell.away) widen(*link);
   }
-  return *link->cell;
+  return cell;
 }
 
 void Directory::write_parcel(ByteWriter& out, Parcel& parcel, Shares& shares, Peer to) {
@@ -218,36 +240,73 @@ void Directory::write_parcel(ByteWriter& out, Parcel& parcel, Shares& shares, Pe
 void Directory::write_parcel(ByteWriter& out, Parcel& parcel, const NamedBuffers& names, Shares& shares,
                              Peer to) {
   if (parcel.failed) context_.domain().errors.note_sent(parcel);
-  write_head(out, parcel, [&](Cell& cell) { write_handle(out, cell, shares, to); });
+  std::span<const Handle> rest = parcel.handles();
+  out.put(static_cast<std::uint32_t>(rest.size() - std::ranges::count(rest, nullptr, &Handle::cell)));
+  while (!rest.empty()) {
+    const std::span<const Handle> batch = rest.first(std::min(rest.size(), look_ahead_batch));
+    rest = rest.subspan(batch.size());
+    prefetch_for_sending(domain_, batch);
+    for (const Handle& handle : batch) {
+      if (handle.cell != nullptr) write_handle(out, *handle.cell, shares, to);
+    }
+  }
+  write_head(out, parcel, [](Cell& /*cell*/) {});
   SharedBuffers::write_names(out, parcel, names);
 }
 
 Parcel& Directory::read_parcel(ByteReader& in, Shares& shares, std::uint32_t further) {
-  Parcel& parcel = read_head(context_, in, [&]() -> Cell& { return read_handle(in, shares, further); });
+  ByteReader table(in.take(in.get<std::uint32_t>() * table_row_bytes));
+  std::size_t rows_read = 0;
+  Parcel& parcel = read_head(context_, in, [&]() -> Cell& {
+    if (rows_read++ % look_ahead_batch == 0) {
+      std::array<WireHandle, look_ahead_batch> batch;
+      const std::size_t count = std::min(batch.size(), table.rest().size() / table_row_bytes);
+      for (std::size_t row = 0; row < count; ++row)
+        std::memcpy(&batch[row], &table.rest()[row * table_row_bytes], sizeof(WireHandle));
+      prefetch_for_arrival(context_, std::span(batch).first(count));
+    }
+    return read_handle(table, shares, further);
+  });
   SharedBuffers(context_).read_names(in, parcel);
   return parcel;
 }
 
-void Directory::on_release(const Message& message) {
-  LockedLink link = find(message.address());
-  if (!link || !link->held) return;
-  Cell& cell = *link->cell;
-  if (domain_.windows[WindowId::at_home(cell.locator)][Field::weight].load() != 0) return;
-  link->held = false;
-  link.unlock();
-  context_.release(cell);
+// A window may have been freed since the release, and even used again. Then this looks at some other
+// promise's weight, which is always allowed.
+void Directory::on_release(Message& message) {
+  boost::container::small_vector<Cell*, look_ahead_batch> cells;
+  while (!message.in.rest().empty()) {
+    const auto slot = message.in.get<std::uint32_t>();
+    if (domain_.windows[{WindowId::homes, slot}][Field::weight].load() != 0) continue;
+    if (Cell* const cell = domain_.cells.at(domain_.windows.cell_slot_at(slot)))
+      prefetch_to_write<2>(cells.emplace_back(cell));
+  }
+  for (Cell* const cell : cells) {
+    if (!retain_if_linked(*cell)) continue;
+    if (const LockedLink link(*cell);
+        link->open && link->held && !cell->away &&
+        domain_.windows[WindowId::at_home(cell->locator)][Field::weight].load() == 0)
+      update_hold(*link, false);
+    context_.release_soon(*cell);
+  }
+  context_.release_deferred();
 }
 
 void Directory::on_wanted(const Message& message) {
-  const LockedLink link = find(message.address());
-  if (link && !link->cell->away) offer(*link);
+  if (!domain_.made_and_houses(message.address())) {
+    const LockedLink link = find(message.address());
+    if (link && !link.cell().away) offer(*link);
+  } else if (Cell* const cell = retain_in_slot(message.address())) {
+    offer(*LockedLink(*cell));
+    context_.release(*cell);
+  }
 }
 
 void Directory::on_relayed_release(const Message& message) {
   LockedLink link = resolve(message.address(), std::bit_cast<Locator>(message.words[2]), true);
-  Cell& cell = *link->cell;
+  Cell& cell = link.cell();
   // Weight that came up the tree goes on up it.
-  link->wide = true;
+  widen(*link);
   add_weight(*link, message.words[3]);
   if (message.subject != 0) add_children(*link, -1);
   count(*link, {.operations = 1});
@@ -256,122 +315,99 @@ void Directory::on_relayed_release(const Message& message) {
 }
 
 void Directory::on_dropped(Cell& cell) {
-  Link& known = *cell.link;
-  prefetch_to_write<3>(&known);
-  if (!cell.away && cell.locator) domain_.windows[WindowId::at_home(cell.locator)].prefetch();
-  LockedLink link(&known, std::unique_lock(links_.shard_of(known.hash).lock));
-  if (link->stale_drops != 0) {
-    --link->stale_drops;
+  LockedLink link(cell);
+  if (LinkDetails* const details = link->details.load(relaxed);
+      details != nullptr && details->stale_drops != 0) {
+    --details->stale_drops;
     return;
   }
   require(cell.references.load(std::memory_order_acquire) == linked_bit, "a dropped promise has a reference");
   if (!cell.away) return destroy(std::move(link));
-  if (!CopyCache(context_).linger(known)) retire(std::move(link));
-}
-
-// A slow network's packets cost the most, and the more peers there are, the longer until one can be shared.
-rma::Delivery Directory::release_delivery() const {
-  Duration patience = least_release_patience;
-  if (links_.hurried.load(std::memory_order_relaxed)) {
-    patience = {};
-  } else if (domain_.uplink.slow.load(std::memory_order_relaxed)) {
-    patience = std::clamp(release_patience_each_peer * domain_.attempt.topology.domains(),
-                          least_release_patience, most_release_patience);
-  }
-  return {.priority = rma::control_priority, .patience = patience};
+  if (!CopyCache(context_).linger(*link)) retire(std::move(link));
 }
 
 void Directory::retire(LockedLink link) {
-  const auto [first, second] = std::bit_cast<std::array<std::uint64_t, 2>>(link->cell->address);
-  const Locator home = link->cell->locator;
-  const std::uint64_t weight = std::exchange(link->weight, 0);
-  const bool was_child = std::exchange(link->is_child, false);
+  const Cell& cell = link.cell();
+  const auto [first, second] = std::bit_cast<std::array<std::uint64_t, 2>>(cell.address);
+  const Release release{cell.locator, std::exchange(link->weight, 0)};
+  const bool is_tiny =
+      cell.is_set() && cell.value_bytes.load(relaxed) <= tiny_value_bytes && cell.value->handle_count == 0;
+  const bool was_child = link->is_child;
   const bool by_tree = was_child || (link->wide && overlay().is_large());
-  const bool owes = weight != 0 || was_child;
+  const bool owes = release.weight != 0 || was_child;
+  link->is_child = false;
   link->has_released = link->has_released || owes;
-  if (Link* const unwanted = CopyCache(context_).keep(*link)) {
-    remove(*unwanted);
-    link.unlock();
-    free(*unwanted);
-  } else {
-    link.unlock();
-  }
+  CopyCache(context_).keep(std::move(link));
   if (!owes) return;
 
   // A relay adds its children's weight to its own, so the home hears from few.
-  const Peer to = by_tree ? overlay().parent(home.domain) : home.domain;
+  const Peer to = by_tree ? overlay().parent(release.home.domain) : release.home.domain;
+  Releases releases(context_);
+  if (to == release.home.domain) return is_tiny ? releases.owe(release) : releases.post({&release, 1});
   rma::Chain chain;
-  if (to != home.domain) {
-    chain.notify({tag_of(Topic::relayed_release, was_child ? 1 : 0),
-                  {first, second, std::bit_cast<std::uint64_t>(home), weight}});
-  } else {
-    const WindowId window = WindowId::at_home(home);
-    chain.fetch_add(window[Field::releases], 1, home.generation);
-    chain.end_if(chain.fetch_add(window[Field::weight], weight) != -weight);
-    chain.notify({tag_of(Topic::release), {first, second}});
-  }
-  context_.outlet().post(to, chain, release_delivery());
+  chain.notify({tag_of(Topic::relayed_release, was_child ? 1 : 0),
+                {first, second, std::bit_cast<std::uint64_t>(release.home), release.weight}});
+  context_.outlet().post(to, chain, releases.delivery());
 }
 
-void Directory::destroy(LockedLink link) {
-  remove(*link);
-  link.unlock();
-  free(*link);
-}
+void Directory::destroy(LockedLink link) { context_.recycle(unlink(std::move(link))); }
 
-void Directory::close_window(Cell& cell, Link& link) {
+void Directory::close_window(Cell& cell) {
   const Window window = domain_.windows[WindowId::at_home(cell.locator)];
   const auto count_in = [&](Field field) { return static_cast<std::uint32_t>(window[field].load()); };
   const std::uint32_t direct = count_in(Field::attaches);
   const std::uint32_t by_tree = count_in(Field::tree_attaches);
   const std::uint32_t copies = std::min(direct, overlay().direct_readers()) + by_tree;
-  link.service.add({direct + by_tree + copies + count_in(Field::releases), copies});
-  links_.burden.home.include(link.service);
+  Service service = service_of(cell.link);
+  service.add({direct + by_tree + copies + count_in(Field::releases), copies});
+  links_.burden.home.include(service);
   if (cell.value != nullptr) Publisher(context_).withdraw(window, *cell.value);
   domain_.windows.vacate(context_, cell.locator);
 }
 
-// Requires: no other thread can find the link.
-void Directory::free(Link& link) { context_.recycle(unlink(link)); }
+void Directory::make_private(Cell& cell) { unlink(LockedLink(cell)).references.fetch_and(~linked_bit); }
 
-void Directory::make_private(Link& link) {
-  {
-    const std::lock_guard hold(links_.shard_of(link.hash).lock);
-    remove(link);
-  }
-  unlink(link).references.fetch_and(~linked_bit);
-}
-
-Cell& Directory::unlink(Link& link) {
-  Cell& cell = *link.cell;
-  if (!cell.away && cell.locator) close_window(cell, link);
-  CopyCache(context_).count_copy(link, 0);
-  cell.link = nullptr;
+Cell& Directory::unlink(LockedLink link) {
+  Cell& cell = link.cell();
+  if (link->indexed) links_.index.remove(context_, cell);
+  link->open = false;
+  // No other thread can find it now.
+  link.unlock();
+  if (!cell.away && cell.locator) close_window(cell);
+  free_details(*link);
   cell.locator = {};
-  link.~Link();
-  context_.deallocate(&link, sizeof(Link));
   return cell;
 }
 
-void Directory::clear() {
-  for (Shard& shard : links_.shards) {
-    for (Link* link : shard.buckets.empty() ? std::span<Link*>(shard.first_buckets) : shard.buckets) {
-      while (link != nullptr) {
-        Link& known = *std::exchange(link, link->next_in_bucket);
-        Cell& cell = *known.cell;
-        if (!cell.away && cell.locator)
-          Publisher(context_).free_exports(domain_.windows[WindowId::at_home(cell.locator)]);
-        known.~Link();
-        context_.deallocate(&known, sizeof(Link));
-        cell.link = nullptr;
-        cell.references.fetch_and(~linked_bit);
-      }
-    }
-    if (!shard.buckets.empty()) context_.deallocate(shard.buckets.data(), shard.buckets.size_bytes());
-  }
+void Directory::free_details(Link& link) {
+  LinkDetails* const details = link.details.load(relaxed);
+  if (details == nullptr) return;
+  CopyCache(context_).count_copy(*details, 0);
+  link.details.store(nullptr, relaxed);
+  details->~LinkDetails();
+  context_.deallocate(details, sizeof(LinkDetails));
 }
 
-// ThreadContext leaves this to its layer above, which alone knows the peers' handles.
+void Directory::clear() {
+  domain_.cells.each([&](Cell& cell) {
+    if (!cell.link.open) return;
+    if (!cell.away && cell.locator)
+      Publisher(context_).free_exports(domain_.windows[WindowId::at_home(cell.locator)]);
+    if (cell.link.indexed) links_.index.remove(context_, cell);
+    free_details(cell.link);
+    cell.link.open = false;
+    cell.references.fetch_and(~linked_bit);
+  });
+  links_.index.clear(context_);
+}
+
+// ThreadContext leaves these to its layer above, which alone knows the peers' handles.
 void ThreadContext::drop_linked(Cell& cell) { Directory(*this).on_dropped(cell); }
+
+void ThreadContext::release_batch() {
+  const std::span<Cell* const> cells = std::span(deferred_).first(std::exchange(deferred_count_, 0));
+  if (cells.size() > 1) prefetch_for_freeing(domain_, cells);
+  for (Cell* const cell : cells) release(*cell);
+}
 
 }  // namespace troth::runtime

@@ -28,22 +28,6 @@ class Shares {
   std::uint64_t position_ = 0;
 };
 
-// A link, with its shard locked.
-class LockedLink {
- public:
-  LockedLink() = default;
-  LockedLink(Link* link, std::unique_lock<SpinLock> lock) : link_(link), lock_(std::move(lock)) {}
-
-  explicit operator bool() const { return link_ != nullptr; }
-  Link* operator->() const { return link_; }
-  Link& operator*() const { return *link_; }
-  void unlock() { lock_.unlock(); }
-
- private:
-  Link* link_ = nullptr;
-  std::unique_lock<SpinLock> lock_;
-};
-
 // One thread's view of its domain's Links, which costs nothing to make.
 class Directory {
  public:
@@ -54,18 +38,19 @@ class Directory {
 
   // Links the cell if need be. Requires: the caller has a reference.
   LockedLink lock(Cell& cell);
-  // Null unless other domains know the promise. It comes without a reference.
-  LockedLink find(const Address& address) { return find(links_, address); }
-  static LockedLink find(const Links& links, const Address& address);
+  // Null unless the promise is in the index. It comes without a reference.
+  LockedLink find(const Address& address) { return links_.index.find(address); }
+  // The size of a promise's value, if this is its home. Requires: some domain keeps a handle meanwhile.
+  static std::optional<std::uint32_t> bytes_at_home(const Domain& domain, const Address& address);
   // These find or make the promise's cell, and give it a reference. A restore has no Locator to give.
   LockedLink resolve(const Address& address, Locator locator);
   LockedLink resolve(const Address& address, Locator locator, bool away);
   // Queues a home for Publisher::catch_up(), unless it has been, or the attempt is being restored.
   void offer(Link& link);
-  // `visit` runs under the link's lock.
-  void each(const std::function<void(Link&)>& visit);
+  // Visits, under its lock, each link that is wide or that a restore has made, and some others.
+  void each(const std::function<void(Cell&)>& visit) { links_.index.each(visit); }
   // Requires: it is a home that has not been offered, no peer has a handle to it, and no task runs.
-  void make_private(Link& link);
+  void make_private(Cell& cell);
 
   // Whoever writes or reads handles must then call Publisher::catch_up(). An image for anyone to read is
   // written `to` nobody, with a seed of 0.
@@ -77,7 +62,14 @@ class Directory {
   Cell& read_handle(ByteReader& in, Shares& shares, std::uint32_t further = 0);
   Parcel& read_parcel(ByteReader& in, Shares& shares, std::uint32_t further = 0);
 
-  // These three require that the caller has a reference.
+  // These require the link's lock, and that the caller has a reference.
+  LinkDetails& details(Link& link);
+  // From now on the proxy goes by the tree.
+  void widen(Link& link);
+  // For a proxy whose value has come. That changes its seed.
+  void count_copy(Link& link);
+  // Of the Shares of the handles in the value that a proxy is asking for.
+  [[nodiscard]] std::uint64_t seed_of(Link& link) const;
   void add_weight(Link& link, std::uint64_t weight);
   void add_children(Link& link, std::int32_t change);
   void count(Link& link, Service service);
@@ -85,26 +77,28 @@ class Directory {
   // For the thread that dropped the last reference to a linked cell.
   void on_dropped(Cell& cell);
   void on_wanted(const Message& message);
-  void on_release(const Message& message);
+  void on_release(Message& message);
   void on_relayed_release(const Message& message);
 
   // For a proxy with no references that is on no list. retire() passes on its weight and may keep its copy.
   void retire(LockedLink link);
   void destroy(LockedLink link);
+  // Lets handles find a proxy that has no references. Returns false if another has taken its place.
+  bool make_findable(Link& link);
   // Frees the table itself, when no thread runs.
   void clear();
 
  private:
-  [[nodiscard]] static Link* find_in(Shard& shard, std::uint64_t hash, const Address& address);
-  void insert(Shard& shard, Link& link, Cell& cell, std::uint64_t hash);
-  void remove(Link& link);
-  void grow(Shard& shard);
+  static LockedLink new_link(LockedLink link);
+  void open_window(Link& link);
+  Cell* retain_in_slot(const Address& address);
+  LockedLink resolve_own(const Address& address);
+  std::uint8_t pass_on(Cell& cell, std::uint64_t share, Peer to);
   void revive(Link& link);
   void update_hold(Link& link, bool needed);
-  void free(Link& link);
-  Cell& unlink(Link& link);
-  void close_window(Cell& cell, Link& link);
-  [[nodiscard]] rma::Delivery release_delivery() const;
+  Cell& unlink(LockedLink link);
+  void free_details(Link& link);
+  void close_window(Cell& cell);
 
   ThreadContext& context_;
   Domain& domain_;

@@ -3,6 +3,7 @@
 #include "runtime/promise/attach.hpp"
 #include "runtime/promise/copy_cache.hpp"
 #include "runtime/promise/publisher.hpp"
+#include "runtime/promise/releases.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -26,7 +27,7 @@ Cell& attached_proxy(const Domain& domain, const Message& message) {
   return cells[message.subject];
 }
 
-void end_attach(Dataflow& flow, Cell& proxy, Parcel& value, const Link::Attach& attach) {
+void end_attach(Dataflow& flow, Cell& proxy, Parcel& value, const Attach& attach) {
   leave_source(flow, proxy, attach);
   flow.fill(proxy, value, true);
   CopyCache(flow).note_copy(proxy);
@@ -36,7 +37,8 @@ void end_attach(Dataflow& flow, Cell& proxy, Parcel& value, const Link::Attach& 
 void on_redirect(Dataflow& flow, const Message& message) {
   Cell& proxy = attached_proxy(flow.domain(), message);
   const Peer home = proxy.locator.domain;
-  Directory(flow).lock(proxy)->wide = true;
+  Directory directory(flow);
+  directory.widen(*directory.lock(proxy));
   const Overlay theirs(flow.domain().attempt.topology.domains(), message.from);
   attach_again(flow, proxy, message.from == home ? nobody : theirs.parent(home));
 }
@@ -80,11 +82,7 @@ void Exchange::on_set(Dataflow& flow, Message& message) {
   Cell& cell = directory.read_handle(message.in, shares);
   if (cell.away) throw Malformed("a set came to a domain that is not its home");
   Parcel& value = directory.read_parcel(message.in, shares);
-  {
-    const LockedLink link = directory.lock(cell);
-    link->setter = message.from;
-    directory.count(*link, {.operations = 1});
-  }
+  directory.lock(cell)->peer = static_cast<std::uint16_t>(message.from);
   pulls_.receive(flow, message, value, {.cell = &cell, .priority = header.priority, .epoch = epoch},
                  [&cell, &value, epoch, header](Dataflow& lander) {
                    lander.set(cell, value.failed ? lander.domain().errors.share(lander, value) : value, epoch,
@@ -109,20 +107,24 @@ void Exchange::on_value(Dataflow& flow, Message& message) {
 
   Directory directory(flow);
   LockedLink link = directory.lock(proxy);
-  const Link::Attach attach = link->attach;
+  const Attach attach = Attach::of(directory, *link);
   link->offered = true;
-  directory.count(*link, {.operations = 1, .copies_received = 1});
+  directory.count_copy(*link);
   link.unlock();
   // Every seed that was lent is taken, whether or not the value is kept.
   Shares shares(attach.seed);
   const auto further = static_cast<std::uint32_t>(attach.by_tree ? Spread::wide : ordinal & count_bits);
   Parcel& value = directory.read_parcel(message.in, shares, further);
-  domain.links.cache_size.note_fetched(link->hash, value.total_bytes);
-  SharedBuffers(flow).use_aliases(proxy.address, value);
-  const SharedBuffers::Presence shared = SharedBuffers(flow).presence(value);
-  link->known_bytes.store(shared.known_bytes, std::memory_order_relaxed);
-  link->lacked_bytes.store(shared.lacked_bytes, std::memory_order_relaxed);
-  link->lacked_name.store(shared.lacked_name, std::memory_order_relaxed);
+  SharedBuffers::Presence shared;
+  if (value.total_bytes > tiny_value_bytes) {
+    domain.links.cache_size.note_fetched(hash_of(proxy.address), value.total_bytes);
+    SharedBuffers(flow).use_aliases(proxy.address, value);
+    shared = SharedBuffers(flow).presence(value);
+    LinkDetails& details = directory.details(*directory.lock(proxy));
+    details.known_bytes.store(shared.known_bytes, std::memory_order_relaxed);
+    details.lacked_bytes.store(shared.lacked_bytes, std::memory_order_relaxed);
+    details.lacked_name.store(shared.lacked_name, std::memory_order_relaxed);
+  }
   if (header.pulled == 0 && !message.head_only) {
     take_bulk(flow, value, message.in.rest(), message.block);
     return end_attach(flow, proxy, value, attach);
@@ -196,10 +198,17 @@ void Exchange::tend(Dataflow& flow, Instant now) {
   tended_at_ = now;
   relays_.tend(flow, now);
   CopyCache(flow).tend(now);
+  const Links& links = domain_.links;
+  if (links.owing.load() != 0 && (links.hurried.load() || now >= next_releases_)) {
+    next_releases_ = now + CopyCache::linger_time;
+    Releases(flow).post_all_owed();
+  }
   pulls_.resume(flow);
 }
 
-bool Exchange::idle() const { return relays_.idle() && domain_.links.lingering_count.load() == 0; }
+bool Exchange::idle() const {
+  return relays_.idle() && domain_.links.lingering_count.load() == 0 && domain_.links.owing.load() == 0;
+}
 
 // One wakeup serves all that have become due since the last.
 Instant Exchange::next_deadline() const {

@@ -33,6 +33,7 @@ class Exchange {
   Pulls pulls_;
   std::atomic<std::uint64_t> relays_opened_{0};
   Instant tended_at_;
+  Instant next_releases_;
 };
 
 }  // namespace troth::runtime

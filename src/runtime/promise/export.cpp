@@ -16,7 +16,7 @@ std::uint64_t lend_bulk(ThreadContext& context, Parcel& parcel) {
   Domain& domain = context.domain();
   const Cell& holder = context.new_cell(domain.index, 1);
   const Locator locator = domain.windows.own(domain.cells.slot_of(holder));
-  domain.windows.occupy(locator);
+  domain.windows.occupy(locator, domain.cells.slot_of(holder));
   const Window window = domain.windows[WindowId::at_home(locator)];
   window.point(Field::bulk, &Export::create(context, {}, &parcel));
   window.point(Field::waiting, &holder);

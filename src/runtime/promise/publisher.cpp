@@ -36,9 +36,9 @@ void Publisher::offer_all() {
     outlet.leaves_dormant = published >= most_published_at_once;
     Cell& cell = *homes.back();
     homes.pop_back();
-    // The waiter holds no reference. Whoever sets the cell has one, and a cell that is freed unset has no
+    // The window holds no reference. Whoever sets the cell has one, and a cell that is freed unset has no
     // waker.
-    if (!cell.add_waiter(cell.link->waiter)) publish_at_home(cell, *cell.value);
+    if (!cell.add_window()) publish_at_home(cell, *cell.value);
     context_.release(cell);
   }
   outlet.leaves_dormant = false;
@@ -59,7 +59,7 @@ void Publisher::on_set(Cell& cell, Parcel& value) {
 void Publisher::publish_at_home(Cell& cell, Parcel& value) {
   publish(domain_.windows[WindowId::at_home(cell.locator)], value,
           SharedBuffers(context_).give_names(value, true), cell.value_epoch.load(std::memory_order_relaxed),
-          cell.link->setter, UINT64_MAX);
+          cell.link.peer, UINT64_MAX);
 }
 
 bool Publisher::publish_at_relay(Cell& proxy, Parcel& value, const NamedBuffers& names,

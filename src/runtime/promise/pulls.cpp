@@ -17,7 +17,7 @@ bool is_wanted_now(const Domain& domain, const Pulls::Landing& landing) {
   if (landing.task != nullptr) return landing.task->input_count == 0;
   const Cell& cell = *landing.cell;
   for (const Waiter* waiter = Cell::waiters_in(cell.state.load()); waiter != nullptr; waiter = waiter->next) {
-    if (waiter->task != nullptr && waiter->task->missing.load() == 1) return true;
+    if (waiter->task->missing.load() == 1) return true;
   }
   return domain.windows[WindowId::at_home(cell.locator)][Field::waiting].load() != 0;
 }

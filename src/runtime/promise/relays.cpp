@@ -8,17 +8,17 @@ namespace troth::runtime {
 
 // The proxy needs no weight of its own. The child that waits has some, and releases through here.
 Cell& Relays::on_opened(ThreadContext& context, const Message& message) {
-  LockedLink link =
-      Directory(context).resolve(message.address(), std::bit_cast<Locator>(message.words[2]), true);
-  Cell& proxy = *link->cell;
-  link->wide = true;
+  Directory directory(context);
+  LockedLink link = directory.resolve(message.address(), std::bit_cast<Locator>(message.words[2]), true);
+  Cell& proxy = link.cell();
+  directory.widen(*link);
   link.unlock();
   const Window window = domain_.windows[WindowId::at_relay(proxy.address, domain_.index)];
   ThreadContext::retain(proxy);
   window[Field::awaits].store(1);
   window.point(Field::proxy, &proxy);
   // A copy may be evicted between the two looks.
-  while (!proxy.add_waiter(link->waiter)) {
+  while (!proxy.add_window()) {
     Parcel* const value = ThreadContext::pin(proxy);
     if (value == nullptr) continue;
     Publisher(context).on_set(proxy, *value);

@@ -72,7 +72,7 @@ Cell& RestoredCells::keep(Cell& cell) {
 Cell& RestoredCells::resolve(ThreadContext& context, const Address& address) const {
   const bool here = is_home(address);
   if (Cell* const kept = here ? find(address) : nullptr) return retained(*kept);
-  Cell& cell = *Directory(context).resolve(address, {}, !here)->cell;
+  Cell& cell = Directory(context).resolve(address, {}, !here).cell();
   Publisher(context).catch_up();
   return cell;
 }
@@ -87,8 +87,8 @@ Cell& RestoredCells::resolve_live(ThreadContext& context, const Address& address
 }
 
 void RestoredCells::keep_linked(ThreadContext& context) {
-  Directory(context).each([&](const Link& link) {
-    if (!link.cell->away && retain_if_used(*link.cell)) keep(*link.cell);
+  Directory(context).each([&](Cell& cell) {
+    if (!cell.away && retain_if_used(cell)) keep(cell);
   });
 }
 

@@ -1,5 +1,5 @@
 /* One promise, its window, and three other domains that may read it. Each atomic is one step, and so is whatever is
- * done under a shard's lock. cell.pml has the races inside a proxy.
+ * done under a link's lock. cell.pml has the races inside a proxy.
  *
  * The promise is set by a task at its home, or by domain 2, before or after the home first shares it. Domain 1 may
  * hand its handle back to the home, and domain 3 may drop its own unread. Each copy may be evicted once.
@@ -11,7 +11,7 @@
 #define FAULT_CLOSED_BEFORE_SOURCE 2 /* the list is closed before the value is in the window */
 #define FAULT_SET_NOT_PUBLISHED 3    /* a promise that is set when it is first shared does not reach its window */
 #define FAULT_RELEASE_WHILE_ASKING 4 /* an attach holds no reference, so its proxy may release before the answer */
-#define FAULT_NOTICE_BELIEVED 5      /* a notice of zero drops the hold without another look at the weight */
+#define FAULT_NOTICE_BELIEVED 5      /* a release's notice drops the hold without a look at the weight */
 #define FAULT_SET_HAS_NO_WEIGHT 6    /* a remote set carries none, so its sender's release can overtake it */
 #define FAULT_RECHECK_IGNORED 7      /* the setter's domain is taken to have its copy still */
 
@@ -33,8 +33,8 @@ byte weight[4], handles[4], answer[4];
 bit has_copy[4], attached[4], asking[4];
 
 /* In flight. */
-byte release[4], notices;
-bit set_sent, returned;
+byte release[4];
+bit notices, set_sent, returned;
 
 /* For the checks and the bounds. */
 byte done, evictions;
@@ -116,12 +116,13 @@ end:
   drop()
 }
 
+/* Every release raises one, and any number can be handled as one. A stray one can do only what these could. */
 proctype Notice() {
   bit last;
 end:
   do
   :: d_step {
-       notices -> notices--;
+       notices -> notices = 0;
        last = (!freed && held && (weight[0] == 0 || fault == FAULT_NOTICE_BELIEVED)); held = held && !last
      };
      if
@@ -190,7 +191,7 @@ end:
   :: d_step { handles[d] == 0 && weight[d] != 0 -> release[d] = weight[d]; weight[d] = 0 }
   :: d_step {
        release[d] != 0 -> assert(!freed);
-       weight[0] = weight[0] ^ release[d]; release[d] = 0; notices = notices + (weight[0] == 0)
+       weight[0] = weight[0] ^ release[d]; release[d] = 0; notices = 1
      }
   od
 }

@@ -3,19 +3,23 @@
  *
  * Two tasks read the value; the second's handle arrives at any time. The value comes from a completion, and perhaps
  * also from a local task that sets it. Memory is sequentially consistent.
+ *
+ * A proxy that was made here is found by its slot, with no lock, and enters the index only if it lingers. A handle that
+ * finds it in neither way makes a second proxy, which is outside the model.
  */
 #define FAULT_CHECK_THEN_WAIT 1  /* a waiter is stored without compare-and-swap */
 #define FAULT_ENDS_UNLOCKED 2    /* an attach clears `wanted` after its fill has let go of the lock */
 #define FAULT_NO_STALE_DROPS 3   /* the last drop is believed although a handle overtook it */
 #define FAULT_FETCH_UNCOUNTED 4  /* an attach holds no reference */
 #define FAULT_ANNOUNCE_LATE 5    /* a declined value clears `wanted` after it takes the waiters */
+#define FAULT_SLOT_REVIVES 6     /* a proxy that is found by its slot is retained although it has no references */
 
 #define EVICTIONS 2
 #define SET 4 /* otherwise the state has a bit for each waiting task */
 #define PINNING(waiters) ((waiters & 1) && pins_on_wake[0] || (waiters & 2) && pins_on_wake[1])
 
 byte fault, state, references, evictions;
-bit value, locked, wanted, freed, lingering;
+bit indexed, value, locked, wanted, freed, lingering;
 byte fetches, replies, drops, stale_drops; /* on their way */
 bit woken[2], pins_on_wake[2], pinned[2], has_handle[2];
 
@@ -57,7 +61,7 @@ inline fill(ends_attach) {
 inline revive() {
   atomic {
     if
-    :: freed -> freed = 0; state = 0; value = 0; wanted = 0
+    :: freed -> freed = 0; state = 0; value = 0; wanted = 0; indexed = 1
     :: else -> stale_drops = stale_drops + (references == 0 && !lingering && fault != FAULT_NO_STALE_DROPS)
     fi;
     references++; lingering = 0
@@ -123,12 +127,27 @@ end:
   od
 }
 
+/* Directory::resolve */
+proctype Arrival() {
+  if
+  :: atomic { !indexed && !freed && (references > 0 || fault == FAULT_SLOT_REVIVES) -> references++ }
+  :: indexed || references == 0 ->
+     if
+     :: atomic { indexed || freed -> revive() }
+     :: atomic { !indexed && !freed -> goto elsewhere }
+     fi
+  fi;
+  has_handle[1] = 1;
+  run Reader(1);
+elsewhere:
+  skip
+}
+
 proctype Poller() {
   byte seen;
   bit last;
 end:
   do
-  :: !has_handle[1] -> revive(); has_handle[1] = 1
   :: fetches > 0 ->
      fetches--;
      assert(!freed);
@@ -154,12 +173,14 @@ end:
   /* Directory::on_dropped */
   :: drops > 0 ->
      drops--;
-     if
-     :: stale_drops > 0 -> stale_drops--
-     :: else -> assert(references == 0 && !freed); lingering = 1
-     fi
+     atomic {
+       if
+       :: stale_drops > 0 -> stale_drops--
+       :: else -> assert(references == 0 && !freed); lingering = 1; indexed = 1
+       fi
+     }
   /* G3 */
-  :: lingering -> atomic { assert(references == 0); lingering = 0; freed = 1 }
+  :: atomic { lingering -> assert(references == 0); lingering = 0; freed = 1 }
   od
 }
 
@@ -167,7 +188,11 @@ init {
   atomic {
     c_code { now.fault = atoi(getenv("FAULT")); };
     references = 2; has_handle[0] = 1;
-    run Poller(); run Evictor(); run Reader(0); run Reader(1); run Setter()
+    if
+    :: indexed = 1
+    :: skip
+    fi;
+    run Poller(); run Evictor(); run Reader(0); run Arrival(); run Setter()
   };
   timeout;
   assert(freed && drops == 0 && stale_drops == 0)

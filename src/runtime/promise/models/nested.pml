@@ -30,7 +30,7 @@ byte handles = 1;
 
 inline free_inner() { assert(!freed && handles == 0); freed = 1 } /* G3 */
 
-/* Directory::add_weight, under the shard's lock. */
+/* Directory::add_weight, under the link's lock. */
 inline add_weight(d, share) {
   weight[d] = weight[d] ^ share;
   if
