@@ -37,12 +37,15 @@ struct TaskSpec {
 };
 static_assert(std::has_unique_object_representations_v<TaskSpec>);
 
+class HandleOrder;
+
 // The state of a coroutine that has started, and so belongs to one node.
 struct Coroutine {
   detail::Frame* frame = nullptr;
   FloatMode float_mode;  // as it left it
   Waiter waiter;         // for what it awaits
   Parcel* awaited = nullptr;
+  HandleOrder* handle_order = nullptr;
   std::uint32_t children = 0;
   std::uint32_t worker = any_worker;  // the only one that may resume it
   // These five are that worker's; see task/residents.hpp.

@@ -22,6 +22,7 @@ void apply_hints(TaskSpec& spec, const hints& wishes) {
 }  // namespace
 
 void Worker::note_allocation(std::size_t bytes, bool is_table) {
+  release_deferred();
   if (recorder_.replaying()) return recorder_.make_room_to_replay(bytes);
   recorder_.note_taken(bytes);
   if (task_ != nullptr) reservation_.spend(*task_, bytes, is_table);
@@ -146,6 +147,8 @@ void Worker::budget_for_set(const Cell& cell, Parcel& value) {
 
 void Worker::set_promise(Cell& cell, Parcel& value) {
   prefetch_to_write(&cell);
+  if (task_->coroutine != nullptr && task_->coroutine->handle_order != nullptr)
+    task_->coroutine->handle_order->note_set(cell);
   budget_for_set(cell, value);
   meter_.stamp(value);
   if (recorder_.active()) {

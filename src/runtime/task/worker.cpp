@@ -173,6 +173,8 @@ void Worker::prefetch_needs(Task& task) {
     prefetch_to_write(waiter.cell);
     waiter.prefetch_value();
   }
+  if (task.coroutine != nullptr && task.coroutine->handle_order != nullptr)
+    task.coroutine->handle_order->prefetch_next(domain());
 }
 
 // These arrive while a long task runs: the start of each input's data, and the readers of what it will set.
@@ -237,6 +239,8 @@ void Worker::start(Task& task) {
     invoke(task);
   } else {
     task.coroutine = new (allocate(sizeof(Coroutine))) Coroutine;
+    if (task.arguments->handle_count >= HandleOrder::least_handles)
+      task.coroutine->handle_order = &HandleOrder::create(*this, task.arguments->handles());
     task.node = node_;
     if (task.spec.keeps_worker()) residents_.add(*task.coroutine, task.arguments->maker);
     if (domain().attempt.checkpoints) recorder_.begin(task);
@@ -264,6 +268,7 @@ void Worker::invoke(Task& task) {
     return_exception(std::current_exception());
   }
   FloatMode().apply();
+  release_deferred();
 }
 
 void Worker::drop_arguments(Task& task) {
@@ -287,6 +292,7 @@ void Worker::step_coroutine(Coroutine& coroutine) {
   const bool ended = step_frames(*coroutine.frame);
   if (!ended) coroutine.float_mode = FloatMode::of_thread();
   FloatMode().apply();
+  release_deferred();
   if (ended) {
     coroutine.frame = nullptr;
     return;
@@ -368,6 +374,7 @@ void Worker::finish(Task& task) {
   if (task.coroutine != nullptr) {
     if (task.spec.keeps_worker()) residents_.remove(*task.coroutine, task.spec.kind);
     recorder_.discard(task.coroutine->history);
+    if (HandleOrder* const order = task.coroutine->handle_order) order->destroy(*this);
     deallocate(std::exchange(task.coroutine, nullptr), sizeof(Coroutine));
   }
   Cell& result = *task.result;
