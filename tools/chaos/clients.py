@@ -16,7 +16,7 @@ import jobs
 from checker import ENDED
 from cluster import PATIENCE_SECONDS, Cluster, eventually, remarks
 from jobs import Job
-from machine import Machine
+from machine import MACHINE_VARIABLES, Machine
 from record import Json
 
 
@@ -37,7 +37,8 @@ class Client:
     def offer(self, job: Job, *options: str, seconds: float = 70, checkpoint_ms: int = 100) -> str:
         """One try at submitting an announced job. Gives its id, or nothing."""
         program = self.cluster.site.build / ("bin/troth-hlu" if job.kind == "hlu" else "tests/chaos_job")
-        words = [*options, "--", program, *job.arguments()]
+        kept = [word for name in MACHINE_VARIABLES for word in ("--keeper-env", name)]
+        words = [*options, *kept, "--", program, *job.arguments()]
         answer = self.cluster.troth(
             "submit", *words, via=self.via, seconds=seconds, checkpoint_ms=checkpoint_ms
         )

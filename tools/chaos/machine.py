@@ -21,6 +21,8 @@ PORT = 7000
 EXT4_IOC_SHUTDOWN = 0x8004587D
 WITHOUT_FLUSHING = struct.pack("I", 2)
 LOOP_DEVICE_MAJOR = 7
+# Those that start() sets. A job must ask for them, or its nodes would be out of the faults' reach.
+MACHINE_VARIABLES = ("CHAOS_MACHINE", "CHAOS_CLOCK_SKEW", "CHAOS_SYNC_LOG", "CHAOS_TRAP", "LD_PRELOAD")
 
 
 def shell(*words: object, text: str | None = None) -> None:
