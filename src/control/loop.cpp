@@ -38,10 +38,12 @@ double unix_seconds() {
   return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
 }
 
+std::string log_time(std::int64_t unix_milliseconds) {
+  return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(unix_milliseconds / 1000), unix_milliseconds % 1000);
+}
+
 void log_line(const std::string& text) {
-  const auto milliseconds = static_cast<std::time_t>(unix_seconds() * 1000);
-  const std::string line =
-      fmt::format("{:%FT%T}.{:03}Z {}\n", fmt::gmtime(milliseconds / 1000), milliseconds % 1000, text);
+  const std::string line = log_time(static_cast<std::int64_t>(unix_seconds() * 1000)) + " " + text + "\n";
   if (unwritten_lines >= max_unwritten_lines) return;
   ++unwritten_lines;
   log_queue().post([line] {

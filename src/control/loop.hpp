@@ -22,6 +22,8 @@ using Action = std::function<void()>;
 // Writes one line, with the time, to the keeper's log. Any thread may call it.
 // It does not wait for the disk.
 void log_line(const std::string& text);
+// As such a line begins. Later times sort later.
+[[nodiscard]] std::string log_time(std::int64_t unix_milliseconds);
 // Waits a moment for those lines to be written, before the process exits.
 void flush_log();
 
