@@ -31,5 +31,16 @@ met only strangers at its next start, and stopped. A copy now notes only address
 `--copy` is refused in a folder whose keeper has run there. Otherwise a flag that was left in a service's command would take a keeper out of its cluster.
 For the same reason the check that the original is not running comes before `--restored` is recorded: at first it came after, and a refused restore could no longer be called a copy.
 
-Folders that an earlier version last ran in have no mark, and start unasked. The exception has `copied_from`: it is a copy that shares its original's id and keys,
-and the code that kept the two apart is gone.
+A copy whose `kept` was a link to another disk shared its original's results, and `troth delete` in the copy removed both copies of the original's. `--copy` now refuses such a link.
+
+## Folders of earlier versions
+
+They have no mark. At first they all started unasked, except one with `copied_from`, and so a copy of one could mix with its original, which 4e8ca06 had guarded against.
+
+| Option | Outcome |
+|---|---|
+| Ask all of them | Every upgrade in place would stop, also under a service manager |
+| Only what 4e8ca06 compared: inodes, path and address | Releases before it noted no inodes or path, so a copy on the same host shows nothing |
+| **Those, and whether the keeper last ran before its folder was made** | Chosen. `cp -a`, `tar` and `rsync -a` keep the time of `address`, and `cp -r` keeps the times in the log. A rename changes neither. |
+
+What is left is a copy on the same host, of a folder from e7665cb or before, that has kept neither times nor log, or is on a file system with no birth times. It has the very bytes and dates of an original.

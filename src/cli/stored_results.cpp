@@ -19,6 +19,15 @@ struct Found {
   std::vector<fs::path> keepers;
 };
 
+// A user may have moved one of a cluster's folders to another disk. Other links may lead anywhere.
+bool should_enter(const fs::path& entry) {
+  const fs::path above = entry.parent_path().filename();
+  const bool is_clusters = entry.filename() == keeper::kept_folder || above == keeper::kept_folder ||
+                           above == "machines" || above == hosts_folder;
+  std::error_code ignored;
+  return fs::is_directory(is_clusters ? fs::status(entry, ignored) : fs::symlink_status(entry, ignored));
+}
+
 void collect(const fs::path& folder, int depth, Found& found) {
   const bool holds_copies = folder.parent_path().filename() == keeper::kept_folder;
   if (folder.filename() == keeper::kept_folder) found.keepers.push_back(folder.parent_path());
@@ -32,7 +41,7 @@ void collect(const fs::path& folder, int depth, Found& found) {
       } catch (const std::system_error&) {
         found.results[entry] = "";  // for all that is known, it is one
       }
-    } else if (depth > 1 && fs::is_directory(fs::symlink_status(entry, ignored))) {
+    } else if (depth > 1 && should_enter(entry)) {
       collect(entry, depth - 1, found);
     }
   }

@@ -10,6 +10,9 @@
 #include <algorithm>
 #include <array>
 
+#include "control/loop.hpp"
+#include "control/process.hpp"
+
 namespace troth::keeper {
 
 namespace {
@@ -55,6 +58,40 @@ bool is_of_this_host(const std::string& address) {
   }
 }
 
+std::int64_t nanoseconds_of(const statx_timestamp& time) {
+  return time.tv_sec * 1'000'000'000 + time.tv_nsec;
+}
+
+// Every start writes the address, whose time a copy may have kept. A line of the log begins with its own.
+bool ran_before_birth(const fs::path& dir) {
+  const std::int64_t born = home_of(dir).born;
+  struct statx state {};
+  if (::statx(AT_FDCWD, (dir / address_file).c_str(), 0, STATX_MTIME, &state) == 0 &&
+      nanoseconds_of(state.stx_mtime) < born)
+    return true;
+  const std::string birth = log_time(born / 1'000'000);
+  const std::string logged = last_line(dir / log_file).substr(0, birth.size());
+  return logged.starts_with('2') && logged.ends_with('Z') && logged < birth;
+}
+
+// For a folder with no Home. Each release has left a little more than the one before.
+bool shows_copying(const fs::path& dir, const Config& config) {
+  // The last release ran copies under their originals' id and keys, and left this file in them.
+  if (fs::exists(dir / "copied_from") || ran_before_birth(dir) || shares_anothers_lock(dir)) return true;
+  const Place now = place_of(dir);
+  const Place then = noted_place(dir);
+  // An overlay may number a folder anew, and a file that is put back has another number.
+  if (then.lock_inode != 0 && now.folder_inode != then.folder_inode && now.lock_inode != then.lock_inode)
+    return true;
+  if (std::error_code absent;
+      then.lock_inode == 0 && !config.last_dir.empty() && !fs::equivalent(dir, config.last_dir, absent))
+    return true;
+  // With both options, the address may be a gateway's.
+  const bool was_bound = config.advertise.empty() || parse_endpoint(config.listen).host.empty();
+  return now.on_hosts_disk && now.host_boot != then.host_boot && was_bound &&
+         !std::ranges::all_of(read_addresses(dir / address_file), is_of_this_host);
+}
+
 }  // namespace
 
 Home home_of(const fs::path& dir) {
@@ -62,13 +99,12 @@ Home home_of(const fs::path& dir) {
   if (::statx(AT_FDCWD, dir.c_str(), 0, STATX_INO | STATX_BTIME, &state) != 0)
     throw_errno("cannot examine " + dir.string());
   const bool has_birth = (state.stx_mask & STATX_BTIME) != 0;
-  return {state.stx_ino, has_birth ? state.stx_btime.tv_sec * 1'000'000'000 + state.stx_btime.tv_nsec : 0};
+  return {state.stx_ino, has_birth ? nanoseconds_of(state.stx_btime) : 0};
 }
 
 bool is_copied(const fs::path& dir, const Config& config) {
   const Home& then = config.home;
-  // The last release ran copies under their originals' id and keys, and left this file in them.
-  if (then.inode == 0) return fs::exists(dir / "copied_from");
+  if (then.inode == 0) return shows_copying(dir, config);
   const Home now = home_of(dir);
   // Inodes are reused, and some file systems number them anew at each mount.
   return then.born != 0 && now.born != 0 ? then.born != now.born : then.inode != now.inode;

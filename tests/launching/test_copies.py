@@ -4,6 +4,7 @@ import json
 import pathlib
 import shutil
 import subprocess
+import time
 
 from harness import BIN, ClusterTest, eventually
 
@@ -174,14 +175,66 @@ class CopyTest(ClusterTest):
         self.troth("up", "--restored")
         self.assertEqual(self.troth("result", "nightly"), "tuesday\n")
 
-    def test_an_earlier_versions_folder_is_asked_only_if_it_ran_as_a_copy(self) -> None:
-        self.make_backup_as_old_as_e7665cb()
+    def outdate(self, *fields: str) -> None:
+        """Leaves the cluster as a release did whose settings lacked those."""
         self.troth("down")
-        note = self.backup / "machines/m1/copied_from"
-        note.touch()
-        self.assert_refused("--restored", "up", "--dir", self.backup)
-        note.unlink()
-        self.succeed("up", "--dir", self.backup)
+        for folder in self.dir.glob("machines/*"):
+            if "last_dir" in fields:
+                (folder / "keeper.lock").write_text("")
+            (folder / "keeper.spare").unlink()
+            settings = json.loads((folder / "keeper.json").read_text())
+            (folder / "keeper.json").write_text(json.dumps({key: settings[key] for key in settings.keys() - fields}))
+
+    def assert_copies_are_asked(self, *ways: str) -> None:
+        for how in ways:
+            copy = self.scratch / f"copy{how}"
+            subprocess.run(["cp", how, self.dir, copy], check=True)
+            self.assert_refused("--restored", "up", "--dir", copy)
+            self.assert_refused("--restored", "keeper", "--dir", copy / "machines/m1", "--detach")
+        self.dir = self.dir.rename(self.scratch / "renamed")
+        self.troth("up")
+        self.succeed("up", "--dir", copy, "--copy")
+        self.succeed("delete", "--dir", copy, "nightly")
+        self.assertEqual(self.troth("result", "nightly"), "tuesday\n")
+
+    def test_a_copy_of_4e8ca06s_folder_is_asked_and_the_original_is_not(self) -> None:
+        self.outdate("home")
+        self.assert_copies_are_asked("-a", "-al", "-r")
+
+    def test_so_is_one_of_an_older_releases_by_its_log(self) -> None:
+        self.outdate("home", "last_dir", "last_address")
+        time.sleep(0.1)  # the clock that dates a folder lags by a tick
+        self.assert_copies_are_asked("-r")
+
+    def test_or_by_the_times_that_the_copy_has_kept(self) -> None:
+        self.outdate("home", "last_dir", "last_address")
+        for log in self.dir.glob("machines/*/keeper.log"):
+            log.unlink()
+        self.assert_copies_are_asked("-a")
+
+    def test_so_is_one_from_another_host(self) -> None:
+        self.outdate("home", "last_dir")
+        (self.folder("m1") / "address").write_text("192.0.2.1:7000\n")
+        self.assert_refused("--restored", "up", "--dir", self.dir)
+
+    def test_so_is_one_that_4e8ca06_ran_as_a_copy(self) -> None:
+        self.outdate("home")
+        (self.folder("m1") / "copied_from").touch()
+        self.assert_refused("--restored", "up", "--dir", self.dir)
+        self.troth("up", "--restored")
+
+    def test_results_behind_a_link_are_read_and_are_not_shared_with_a_copy(self) -> None:
+        self.troth("down")
+        for part, disk in ((self.folder("m0"), "one"), (self.folder("m1") / "kept", "two")):
+            part.symlink_to(part.rename(self.scratch / disk))
+        for folder in (self.folder("m0"), self.folder("m1")):
+            self.assertEqual(self.succeed("result", "--dir", folder, "nightly"), "tuesday\n")
+        copy = shutil.copytree(self.folder("m1"), self.scratch / "linked", symlinks=True)
+        self.assert_refused("kept is a link", "keeper", "--dir", copy, "--copy", "--detach")
+        copy = shutil.copytree(self.dir, self.scratch / "whole")
+        self.succeed("up", "--dir", copy, "--copy")
+        self.folder("m1").rename(self.scratch / "away")
+        self.assertEqual(self.troth("result", "nightly"), "tuesday\n")
 
     def test_a_stopped_keepers_own_folder_serves_by_any_path(self) -> None:
         (self.scratch / "link").symlink_to(self.folder("m1"))

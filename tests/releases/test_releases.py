@@ -35,6 +35,14 @@ def blob_hash(data: bytes) -> str:
 
 
 class ReleasesTest(ReleaseCase):
+    def pass_for_the_original(self, machine: pathlib.Path) -> None:
+        """Leaves what that release would have noted in this very folder, so that it is upgraded in place."""
+        (machine / "address").touch()
+        lock = machine / "keeper.lock"
+        if note := lock.read_text():
+            inodes = {"folder_inode": machine.stat().st_ino, "lock_inode": lock.stat().st_ino}
+            lock.write_text(json.dumps({**json.loads(note), **inodes}))
+
     def give_credentials(self) -> None:
         """No key is kept in the repository. So the cluster gets new ones, and its files their cluster's id."""
         if not (self.dir / "credentials").exists():
@@ -43,6 +51,7 @@ class ReleasesTest(ReleaseCase):
         new_id = hashlib.sha256(authority).hexdigest()[:16].encode()
         for machine in (self.dir / "machines").iterdir():
             shutil.copytree(self.dir / "credentials", machine / "credentials")
+            self.pass_for_the_original(machine)
             for file in (*machine.glob("catalog/records*"), *machine.glob("catalog/peers")):
                 heading, rest = file.read_bytes()[16:].split(b"\n", 1)
                 covered = heading[:-16] + new_id + b"\n" + rest
@@ -120,6 +129,13 @@ class ReleasesTest(ReleaseCase):
 
     def test_4e8ca06_with_its_catalog_in_etcd(self) -> None:
         self.assert_opens(HERE / "4e8ca06/3.tar.xz", HELD_SUM)
+
+    def test_a_backup_of_an_earlier_release_is_asked_what_it_is(self) -> None:
+        self.unpack(HERE / "0.1.0/2.tar.xz")
+        self.dir = shutil.copytree(self.dir, self.scratch / "backup")
+        self.assert_refused("--restored", "up", "--dir", self.dir)
+        self.troth("up", "--copy")
+        self.assertEqual({job: self.wait(job)["result"] for job in TEXTS}, TEXTS)
 
     def test_a_result_that_an_earlier_version_deleted_is_not_read_from_a_machine_that_was_away(self) -> None:
         self.unpack(HERE / "e7665cb/1.tar.xz")
@@ -291,6 +307,7 @@ class ReleasesTest(ReleaseCase):
     def restore_m1(self, old: pathlib.Path) -> None:
         shutil.rmtree(self.folder("m1"))
         shutil.move(old, self.folder("m1"))
+        self.pass_for_the_original(self.folder("m1"))
 
     def assert_m1_rejoins(self) -> None:
         self.troth("up")

@@ -46,7 +46,22 @@ void draw_new_keys(const fs::path& dir, std::uint64_t after) {
   take_next_keys(dir);
 }
 
-void require_own_catalog(const FolderFacts& folder) {
+// A copy of such a link leads to the original's files. "" if there is none.
+std::string linked_part_of(const fs::path& folder) {
+  std::vector<fs::path> parts = keeper::list_folder(folder / keeper::kept_folder);
+  for (const char* name : {keeper::kept_folder, "catalog", "checkpoints", "logs"})
+    parts.push_back(folder / name);
+  const auto link = std::ranges::find_if(parts, [](const fs::path& part) { return fs::is_symlink(part); });
+  return link == parts.end() ? "" : link->string();
+}
+
+void require_nothing_shared(const FolderFacts& folder) {
+  if (!folder.linked_part.empty()) {
+    throw std::runtime_error(
+        fmt::format("{} is a link, so the copy could change its original's files; put a copy of that folder "
+                    "in its place, as cp -aL does",
+                    folder.linked_part));
+  }
   if (!folder.uses_site_etcd) return;
   throw std::runtime_error(
       fmt::format("the catalog of {} is in the site's etcd, so a copy of the folder cannot become another "
@@ -95,6 +110,7 @@ FolderFacts facts_of(const fs::path& folder) {
     if (!saved) return facts;
     const keeper::Config config = *saved;
     facts = {folder, keeper::is_copied(folder, config), false, config.copy, !config.etcd_endpoints.empty()};
+    facts.linked_part = linked_part_of(folder);
     facts.is_own =
         !facts.must_be_told && (config.home.inode != 0 || keeper::running_keeper(folder) ||
                                 keeper::seems_own_folder(folder, config.last_address, config.last_dir));
@@ -115,7 +131,7 @@ void settle_cluster_origin(const fs::path& dir, Origin origin, const std::vector
   if (std::ranges::none_of(folders, is_new)) refuse_as_no_copy(dir);
   const std::string present = copy_name_of(Credentials::load(dir / keeper::credentials_folder));
   for (const FolderFacts& folder : folders) {
-    require_own_catalog(folder);
+    require_nothing_shared(folder);
     if (folder.is_own && folder.copy != present) refuse_as_no_copy(folder.path);
   }
   if (std::ranges::none_of(folders, &FolderFacts::is_own))
@@ -154,7 +170,7 @@ void settle_keeper_origin(const fs::path& folder, Origin origin, const fs::path&
   if (facts.path.empty() || (facts.is_own && facts.copy == copy_name_of(given))) return;
   // One that has drawn keys of its own by mistake may still take the others'.
   if (facts.is_own && facts.copy.empty()) refuse_as_no_copy(facts.path);
-  require_own_catalog(facts);
+  require_nothing_shared(facts);
   const Credentials own = Credentials::load(secrets);
   if (given.cluster_id() != own.cluster_id() || copy_name_of(given) == copy_name_of(own) ||
       given.generation() < facts.generation + (facts.is_own ? 0 : 1)) {

@@ -20,8 +20,10 @@ struct FolderFacts {
   bool uses_site_etcd = false;
   bool has_credentials = false;  // that are sound
   std::uint64_t generation = 0;  // of those
+  std::string linked_part;
 };
-TROTH_JSON(FolderFacts, path, must_be_told, is_own, copy, uses_site_etcd, has_credentials, generation)
+TROTH_JSON(FolderFacts, path, must_be_told, is_own, copy, uses_site_etcd, has_credentials, generation,
+           linked_part)
 
 [[nodiscard]] FolderFacts facts_of(const fs::path& folder);
 
