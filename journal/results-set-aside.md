@@ -25,7 +25,11 @@ A surplus copy now takes two releases to go, since the keeper reports it and the
 |---|---|
 | Merge the other side's ended jobs into the catalog | Needs records that the losing holder has overwritten, and a restore can undo the merge |
 | A record for each set-aside result | The same, and a second truth to keep in step with the disks |
-| **What machines report to each coordinator** | Chosen. They already reported strays. It cannot go back with the catalog. It lags a start by a few seconds, lists no machine that has been down since, and does not repair copies. |
+| **What machines report to each coordinator** | Chosen. They already reported strays. It cannot go back with the catalog. It lags a start by a few seconds, and lists no machine that has been down since. |
+
+At first the copies were not repaired, so two losses in turn, however far apart, took a result. The replicator of a job's result now serves for these too, and the new holder simply reports one more stray.
+The lag let a client with no receipt read, or delete, the later of two namesakes just after a start. Such a request now asks the machines at once and waits for them, for at most two seconds, since one whose disk hangs never answers.
+Answering "again" would have made `wait --timeout` report a done job as running. `delete ID` had ignored receipts, and removed another client's job that had taken the id after a restore.
 
 ## The split
 

@@ -38,6 +38,16 @@ Json first_inquiry(const Client& client, const std::string& job) {
   return {{"job", job}, {"current", true}, {"receipt", read_receipt(client.dir(), job)}};
 }
 
+Json glance_at(const Client& client, const std::string& job) {
+  return {{"job", job}, {"at_once", true}, {"receipt", read_receipt(client.dir(), job)}};
+}
+
+Json naming(const Client& client, const Names& jobs) {
+  Json receipts = Json::object();
+  for (const std::string& job : jobs) receipts[job] = read_receipt(client.dir(), job);
+  return {{"jobs", jobs}, {"receipts", receipts}};
+}
+
 void remark_on_namesakes(const Json& answer) {
   if (!answer.contains("namesakes")) return;
   remark("troth: this is {}@{}, the last that was submitted through this folder; set aside: {}\n",

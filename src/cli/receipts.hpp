@@ -16,6 +16,10 @@ void drop_receipt(const fs::path& dir, const std::string& id, const std::string&
 
 // A command's first "wait" for `job`, which is an id or ID@LIFE.
 [[nodiscard]] Json first_inquiry(const Client& client, const std::string& job);
+// The same for a command that does not wait for the job, and makes do with a coordinator in trouble.
+[[nodiscard]] Json glance_at(const Client& client, const std::string& job);
+// The request for the lives that `jobs` mean.
+[[nodiscard]] Json naming(const Client& client, const Names& jobs);
 // Says so if the answer to that names other jobs of the same id.
 void remark_on_namesakes(const Json& answer);
 

@@ -6,7 +6,8 @@
 #include <sstream>
 
 #include "cli/commands/unlisted.hpp"
-#include "keeper/coordinator/lives.hpp"
+#include "cli/receipts.hpp"
+#include "keeper/coordinator/set_aside.hpp"
 
 namespace troth::cli {
 
@@ -33,10 +34,12 @@ void gather_files(Client& client, const std::string& job, const std::string& ext
   std::mutex mutex;
   std::exception_ptr own_failure;
   // This refuses an unknown job. Logs are wanted most when there is no coordinator, so none is needed.
-  const Json summary = client.try_call("wait", {{"job", job}, {"at_once", true}}, Duration());
-  Json request{{"job", job},
+  const Json summary = client.try_call("wait", glance_at(client, job), Duration());
+  const keeper::JobName name(job);
+  const std::string life = summary.value("life", "");
+  Json request{{"job", name.id},
                {"extension", extension},
-               {"life", summary.value("life", "")},
+               {"life", life.empty() ? name.key : life},
                {"submitted_at", summary.value("submitted_at", 0.0)}};
   const Json status = client.try_call("status", {{"jobs", false}}, std::chrono::seconds(3));
   Json machines = every_machine(client, status);

@@ -42,6 +42,13 @@ std::string describe_stranded(Names jobs, const Names& machines) {
       fmt::join(machines, ", "));
 }
 
+// Whether its answer could differ if something were set aside.
+bool needs_canvass(const Json& request) {
+  const std::string type = request.at("type");
+  return type == "lives" || type == "retire" || (type == "forget" && !request.value("force", false)) ||
+         (request.contains("receipt") && request.value("life", "").empty());
+}
+
 // "", or why the others could not go on if `machine` stopped now. One that departs may be up and yet be as
 // good as gone, and any machine may become a holder, so all go one at a time.
 std::string need_of_cluster(const Leadership& leadership, const std::string& machine) {
@@ -190,6 +197,18 @@ void Coordinator::tick() {
   });
   std::erase_if(queue_, [](const auto& entry) { return entry.second->ended(); });
   repairer_.tick();
+  resume_put_off();
+}
+
+void Coordinator::resume_put_off() {
+  if (put_off_.empty() || repairer_.is_canvassing()) return;
+  for (const auto& [request, reply] : std::exchange(put_off_, {})) {
+    try {
+      handle(request, reply);
+    } catch (const std::exception& error) {
+      reply(refusal(error.what()));
+    }
+  }
 }
 
 void Coordinator::erase(const std::string& id) {
@@ -212,6 +231,7 @@ void Coordinator::advance() {
   repairer_.advance();
   schedule();
   answer_waiters();
+  resume_put_off();
 }
 
 std::size_t Coordinator::count_free() const {
@@ -260,6 +280,8 @@ bool Coordinator::offer_machines(Job& job) {
 
 void Coordinator::handle(const Json& request, const Reply& reply) {
   const std::string type = request.at("type");
+  if (needs_canvass(request) && !has_receipt_for_present(request) && repairer_.is_canvassing())
+    return (void)put_off_.emplace_back(request, reply);
   if (type == "status" && request.value("census", false))
     return reply({{"up", roster_.count_settled()}, {"problem", catalog_problem()}});
   if (type == "status" && request.value("records", false)) {
@@ -299,11 +321,9 @@ void Coordinator::handle_for_job(const Json& request, const Reply& reply) {
   Job* const job = find_job(id, life);
   Names namesakes;
   if (life.empty() && request.contains("receipt")) {
-    const std::string receipt = deleted_.may_have(request["receipt"]) ? "" : request["receipt"];
-    const std::vector<SetAside> others = repairer_.set_aside(id);
-    const std::string doubt = doubt_about(id, job == nullptr ? "" : job->record().life, receipt, others);
-    if (!doubt.empty()) return reply_from_catalog(refusal(doubt), reply);
-    namesakes = names_of(others);
+    if (const std::string doubt = doubt_of(id, request["receipt"]); !doubt.empty())
+      return reply_from_catalog(refusal(doubt), reply);
+    namesakes = names_of(repairer_.set_aside(id));
   }
   if (job == nullptr) {
     if (life.empty()) return reply_from_catalog(refusal("there is no job " + id), reply);
@@ -336,6 +356,17 @@ Job* Coordinator::find_job(const std::string& id, const std::string& life) const
   return life.empty() || life == found->second->record().life ? found->second.get() : nullptr;
 }
 
+bool Coordinator::has_receipt_for_present(const Json& request) const {
+  const std::string receipt = request.value("receipt", "");
+  return !receipt.empty() && find_job(request.at("job"), receipt) != nullptr;
+}
+
+std::string Coordinator::doubt_of(const std::string& id, const std::string& receipt) const {
+  const Job* const job = find_job(id, "");
+  return doubt_about(id, job == nullptr ? "" : job->record().life, deleted_.may_have(receipt) ? "" : receipt,
+                     repairer_.set_aside(id));
+}
+
 std::optional<SetAside> Coordinator::find_set_aside(const JobName& name) const {
   if (name.key.empty()) return std::nullopt;
   for (SetAside& entry : repairer_.set_aside(name.id)) {
@@ -362,6 +393,7 @@ void Coordinator::list_lives(const Json& request, const Reply& reply) {
   for (const SetAside& entry : repairer_.set_aside("")) others.emplace(entry.life, entry.name);
   Json lives = Json::array();
   std::map<std::uint64_t, const Job*> chosen;
+  const Json receipts = request.value("receipts", Json::object());
   for (const std::string& text : request.value("jobs", Names())) {
     const JobName name(text);
     if (const std::optional<SetAside> entry = find_set_aside(name)) {
@@ -375,10 +407,9 @@ void Coordinator::list_lives(const Json& request, const Reply& reply) {
     }
     const Job* const job = find_job(name.id, name.key);
     if (job == nullptr && !name.key.empty()) return reply_if_current(absence_of(name), reply);
-    if (job == nullptr) {
-      const std::string doubt = doubt_about(name.id, "", "", repairer_.set_aside(name.id));
-      return reply_if_current(refusal(doubt.empty() ? "there is no job " + name.id : doubt), reply);
-    }
+    const std::string doubt = name.key.empty() ? doubt_of(text, receipts.value(text, "")) : "";
+    if (!doubt.empty()) return reply_if_current(refusal(doubt), reply);
+    if (job == nullptr) return reply_if_current(refusal("there is no job " + text), reply);
     if (!job->ended()) return reply_if_current(unended(text), reply);
     if (const auto other = others.find(job->record().life); other != others.end()) {
       return reply_if_current(

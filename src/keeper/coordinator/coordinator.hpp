@@ -66,6 +66,10 @@ class Coordinator {
   // Answers, and returns false, unless the request may make a new job.
   bool admits(const Json& request, const Submission& submission, const Reply& reply);
   void handle_for_job(const Json& request, const Reply& reply);
+  void resume_put_off();
+  [[nodiscard]] bool has_receipt_for_present(const Json& request) const;
+  // Why `id` alone must not be taken for the catalog's job, or "".
+  [[nodiscard]] std::string doubt_of(const std::string& id, const std::string& receipt) const;
   [[nodiscard]] std::optional<SetAside> find_set_aside(const JobName& name) const;
   // The answer for a name with a key that nothing has.
   [[nodiscard]] Json absence_of(const JobName& name) const;
@@ -107,6 +111,7 @@ class Coordinator {
   std::map<std::string, Instant>
       asked_at_;  // when a client last asked after each job that is not yet accepted
   std::vector<Waiter> waiters_;
+  std::vector<std::pair<Json, Reply>> put_off_;  // until the machines have said what they keep
 };
 
 }  // namespace troth::keeper

@@ -6,6 +6,8 @@ namespace {
 
 constexpr std::size_t max_repairs = 8;
 constexpr Timeout holder_patience{500};
+// A machine whose disk hangs stays up for a while, and must not hold up every client.
+constexpr Timeout canvass_patience{2000};
 // A release lists every job's files, so it comes more seldom as they grow.
 constexpr std::size_t least_release_ticks = 3;
 constexpr std::size_t jobs_for_each_further_tick = 500;
@@ -22,6 +24,7 @@ void Repairer::advance() {
     if (has_concluded) note_unwanted();
     return !job.repairing();
   });
+  if (copier_.advance()) note_unwanted();  // so that machines report the new copies
   if (!last_visited_) return;
   auto next = jobs_.upper_bound(*last_visited_);
   for (; next != jobs_.end() && busy_.size() < max_repairs; ++next) {
@@ -59,8 +62,21 @@ void Repairer::tell_holders(const Job& job, Action then) {
 void Repairer::tick() {
   if (!last_visited_) last_visited_ = "";
   advance();
-  if (++ticks_since_release_ >= least_release_ticks + jobs_.size() / jobs_for_each_further_tick)
-    release_files();
+  if (++ticks_since_release_ < least_release_ticks + jobs_.size() / jobs_for_each_further_tick) return;
+  guard_set_aside();
+  release_files();
+}
+
+void Repairer::guard_set_aside() {
+  const Roster& roster = leadership_.roster;
+  const std::vector<SetAside> entries = set_aside("");
+  // One of the copies may have been lost since its machine reported it.
+  if (std::exchange(guarded_version_, roster.version()) != roster.version() && !entries.empty())
+    note_unwanted();
+  // A machine that is yet to report may have the second copy.
+  if (awaits_any()) return;
+  canvass_ends_.reset();
+  if (roster.any_suspect().empty()) copier_.take(entries);
 }
 
 // Tells machines which kept files are still wanted, and which jobs have been deleted. The other files belong
@@ -168,6 +184,22 @@ bool Repairer::has_heard_all() const {
     const Roster::Entry& entry = each.second;
     return entry.state == "up" && entry.report.keeps_files && strays_on(entry) == nullptr;
   });
+}
+
+// A new coordinator has every machine as suspect, until it reports.
+bool Repairer::awaits_any() const {
+  const auto is_unmet = [this](const auto& each) {
+    return each.second.state == "suspect" && !told_.contains(each.first);
+  };
+  return !has_heard_all() || std::ranges::any_of(leadership_.roster.entries(), is_unmet);
+}
+
+bool Repairer::is_canvassing() {
+  if (!awaits_any() || leadership_.is_ailing()) return false;
+  if (!canvass_ends_) canvass_ends_ = now() + canvass_patience;
+  if (now() > *canvass_ends_) return false;
+  release_files();
+  return true;
 }
 
 bool Repairer::is_set_aside(const Stray& stray) const {
@@ -309,6 +341,7 @@ void Repairer::send(const std::vector<Release>& releases) {
   const auto conclude = lifetime_.bind([this](const std::map<std::string, Json>& answers) {
     for (const auto& [machine, answer] : answers) note_answer(machine, answer);
     releasing_ = false;
+    if (!awaits_any()) canvass_ends_.reset();
     leadership_.wake();
   });
   in_background([caller = leadership_.machine.caller, releases, conclude] {

@@ -9,7 +9,7 @@
 #pragma once
 
 #include "keeper/coordinator/job.hpp"
-#include "keeper/coordinator/set_aside.hpp"
+#include "keeper/coordinator/set_aside_copier.hpp"
 
 namespace troth::keeper {
 
@@ -37,6 +37,8 @@ class Repairer {
   [[nodiscard]] std::vector<SetAside> set_aside(const std::string& id) const;
   // Whether every machine that is up has said what it keeps.
   [[nodiscard]] bool has_heard_all() const;
+  // Asks those that have not, and returns whether their answers are still worth waiting for.
+  [[nodiscard]] bool is_canvassing();
 
  private:
   // What a machine was last told.
@@ -73,6 +75,8 @@ class Repairer {
   [[nodiscard]] std::string latest_deleted(const std::string& id) const;
   [[nodiscard]] bool has_successor(const Stray& stray) const;
   void note_superseded();
+  void guard_set_aside();
+  [[nodiscard]] bool awaits_any() const;
   void note_answer(const std::string& machine, const Json& answer);
   void send(const std::vector<Release>& releases);
 
@@ -87,6 +91,9 @@ class Repairer {
   std::map<std::string, Lost> lost_;          // by life
   std::set<std::string> superseded_;          // those lives whose id another job has had since
   std::set<std::string> superseded_results_;  // the same for results that name no life, by hash
+  SetAsideCopier copier_{leadership_};
+  std::uint64_t guarded_version_ = 0;  // of the roster
+  std::optional<Instant> canvass_ends_;
   std::string last_told_;
   std::uint64_t version_ = 1;  // grows when some kept files are no longer wanted
   bool releasing_ = false;

@@ -8,3 +8,4 @@ troth_cluster_test(lives_departures -m unittest -v test_departures.DepartureTest
 troth_cluster_test(lives_cut_off test_cut_off.py)
 troth_cluster_test(lives_restores -m unittest -v test_set_aside.RestoreTest)
 troth_cluster_test(lives_splits -m unittest -v test_set_aside.SplitTest)
+troth_cluster_test(lives_namesakes -m unittest -v test_set_aside.NamesakeTest)

@@ -214,6 +214,63 @@ class RestoreTest(SetAsideCase):
         eventually("it is gone", lambda: not file.exists())
 
 
+class NamesakeTest(SetAsideCase):
+    def lose_monday(self, machines: int) -> str:
+        self.up(machines)
+        catalogs = [f"m{index}/catalog" for index in range(machines)]
+        self.back_up(*catalogs)
+        self.troth("up")
+        monday = self.finish("a", "monday")
+        self.restore(*catalogs)
+        self.troth("up")
+        return monday
+
+    def take_id_through(self, folder: pathlib.Path) -> str:
+        self.succeed("submit", "--dir", folder, "--id", "a", *self.scripted("--say", "tuesday"))
+        return "a@" + str(json.loads(self.succeed("wait", "--dir", folder, "a", "--json"))["life"])
+
+    def test_an_id_does_not_delete_or_show_another_clients_job(self) -> None:
+        monday = self.lose_monday(2)
+        self.assert_refused("is set aside", "trace", "--dir", self.dir, monday)
+        tuesday = self.take_id_through(self.folder("m0"))
+        for command in ("delete", "logs", "why"):
+            self.assert_refused("gone back", command, "--dir", self.dir, "a")
+            self.assert_refused("several jobs", command, "--dir", self.folder("m1"), "a")
+        logs = self.succeed("logs", "--dir", self.folder("m0"), "a")
+        self.assertIn("began", logs)
+        self.assertEqual((self.troth("logs", tuesday), self.troth("result", tuesday)), (logs, "tuesday\n"))
+        self.succeed("delete", "--dir", self.folder("m0"), "a")
+
+    def test_a_client_with_no_receipt_is_told_of_a_namesake_just_after_a_start(self) -> None:
+        self.lose_monday(1)
+        self.take_id_through(self.dir)
+        for command in ("result", "delete"):
+            self.troth("down")
+            self.troth("up")
+            self.assert_refused("several jobs", command, "--dir", self.folder("m0"), "a")
+
+    def test_what_is_set_aside_outlives_its_holders_one_after_another(self) -> None:
+        monday = self.lose_monday(4)
+
+        def holders() -> set[str]:
+            status = self.status()
+            up = {each["name"] for each in status["machines"] if each["state"] == "up"}
+            if status["catalog"]["healing"] or not up.issuperset(status["catalog"]["holders"]):
+                return set()
+            return {copy["machine"] for each in status["set_aside"] for copy in each["copies"]} & up
+
+        eventually("both copies are listed", lambda: len(holders()) == 2)
+        for name in holders():
+            self.kill_machines(name)
+            shutil.rmtree(self.folder(name) / "kept")
+            eventually("it has two copies again", lambda: len(holders() - {name}) == 2)
+        self.assertEqual(self.troth("result", monday), "monday\n")
+        self.kept("a")[0].unlink()
+        eventually("a lost file is made again", lambda: len(self.kept("a")) == 2)
+        self.troth("delete", monday)
+        eventually("the new copies go too", lambda: not self.kept("a"))
+
+
 class SplitTest(SetAsideCase):
     def cluster_of(self, machine: str) -> str:
         return str(json.loads((self.folder(machine) / "keeper.json").read_text())["cluster"])
