@@ -2,8 +2,6 @@
 
 #include <fmt/ranges.h>
 
-#include "keeper/membership/succession.hpp"
-
 namespace troth::cli {
 
 std::string Sides::advice() const {
@@ -17,23 +15,36 @@ std::string Sides::advice() const {
       fmt::join(names, ", "), left.front().string());
 }
 
+Allegiance allegiance_of(const fs::path& folder) {
+  return {setting_of(folder, "name"), setting_of(folder, "cluster"), keeper::read_succession(folder)};
+}
+
+keeper::Succession latest_split(const std::vector<Allegiance>& folders) {
+  keeper::Succession latest;
+  for (const Allegiance& folder : folders) {
+    // A copy of the folder has another id, and so has one that was restored from before the split.
+    if (folder.succession.former.size() > latest.former.size() && folder.succession.cluster == folder.cluster)
+      latest = folder.succession;
+  }
+  return latest;
+}
+
 Sides sides_in(const fs::path& dir) {
   const std::vector<fs::path> folders = keeper_folders(dir);
-  keeper::Succession latest;
-  for (const fs::path& folder : folders) {
-    keeper::Succession own = keeper::read_succession(folder);
-    // A copy of the folder has another id, and so has one that was restored from before the split.
-    if (own.former.size() > latest.former.size() && own.cluster == setting_of(folder, "cluster"))
-      latest = std::move(own);
-  }
+  const auto has_split = [](const fs::path& folder) {
+    return !keeper::read_succession(folder).former.empty();
+  };
+  if (std::ranges::none_of(folders, has_split)) return {};
+  std::vector<Allegiance> allegiances;
+  std::ranges::transform(folders, std::back_inserter(allegiances), allegiance_of);
+  const keeper::Succession latest = latest_split(allegiances);
   if (latest.cluster.empty()) return {};
   Sides sides{.former = latest.former};
-  for (const fs::path& folder : folders) {
-    const std::string cluster = setting_of(folder, "cluster");
-    if (!latest.succeeds(cluster) && cluster != latest.cluster) continue;
-    if (cluster != latest.cluster && latest.has_left(setting_of(folder, "name")))
-      sides.left.push_back(folder);
-    if (sides.cluster != latest.cluster && keeper::running_keeper(folder)) sides.cluster = cluster;
+  for (auto next = allegiances.begin(); const fs::path& folder : folders) {
+    const Allegiance& own = *next++;
+    if (!latest.succeeds(own.cluster) && own.cluster != latest.cluster) continue;
+    if (own.is_left_by(latest)) sides.left.push_back(folder);
+    if (sides.cluster != latest.cluster && keeper::running_keeper(folder)) sides.cluster = own.cluster;
   }
   if (sides.cluster.empty()) sides.cluster = latest.cluster;
   return sides;

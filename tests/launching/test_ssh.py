@@ -55,6 +55,27 @@ class SshTest(SshLab):
             self.troth("down")
         self.assert_nothing_runs()
 
+    def test_hosts_that_a_split_has_left_are_neither_started_nor_asked(self) -> None:
+        self.troth("up", *self.options)
+        folders = {each["name"]: each["dir"] for each in self.status()["machines"]}
+        self.troth("down")
+        self.succeed("keeper", "--dir", folders["gamma"], "--detach")
+        self.troth("forget", "--force", "alpha", "beta")
+
+        def listed() -> list[str]:
+            return [each["name"] for each in self.status()["machines"]]
+
+        self.succeed("keeper", "--dir", folders["alpha"], "--detach")
+        self.succeed("down", "--dir", folders["gamma"])
+        self.assert_refused("is not running", "status", "--dir", self.dir)
+        self.troth("up")
+        self.assertEqual(listed(), ["gamma"])
+        self.assertIn("left beta in a cluster apart", self.attempt("up", "--dir", self.dir, *self.options)[2])
+        self.assertEqual(listed(), ["gamma"])
+        shutil.rmtree(folders["beta"])
+        self.troth("up", *self.options)
+        self.assertEqual(listed(), ["beta", "gamma"])
+
     def test_run_leaves_only_the_result(self) -> None:
         self.hosts.write_text("alpha slots=1\nbeta slots=1\n", encoding="utf-16")
         report = json.loads(self.succeed("run", *self.options, "--json", *self.scripted()))

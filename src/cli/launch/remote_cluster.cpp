@@ -8,6 +8,7 @@
 #include "cli/launch/host.hpp"
 #include "cli/launch/lease.hpp"
 #include "cli/launch/lost_machines.hpp"
+#include "cli/sides.hpp"
 #include "keeper/shared_disk.hpp"
 
 namespace troth::cli {
@@ -77,6 +78,8 @@ struct Arrival {
   SshSession* session;
   std::string address;  // "" unless its keeper runs
   bool has_disk;
+  Allegiance allegiance;
+  FolderFacts facts;
 };
 
 // One `up`, from the hosts' first answers until their keepers listen.
@@ -86,7 +89,11 @@ class Launch {
       : plan_(plan), order_{.origin = origin}, founded_(founded), needs_all_(needs_all) {}
 
   [[nodiscard]] const Names& retired() const { return retired_; }
-  [[nodiscard]] const std::vector<FolderFacts>& folders() const { return folders_; }
+  [[nodiscard]] std::vector<FolderFacts> folders() const {
+    std::vector<FolderFacts> all;
+    std::ranges::transform(arrivals_, std::back_inserter(all), &Arrival::facts);
+    return all;
+  }
   [[nodiscard]] bool has_failures() const { return !failures_.empty(); }
 
   void meet(SshSession& session, bool revives_retired) {
@@ -94,8 +101,21 @@ class Launch {
       const Json answer = session.receive();
       if (answer.value("retired", false) && !revives_retired) return retired_.push_back(session.host().name);
       order_.hints.push_back(answer.at("hint"));
-      folders_.push_back(answer.value("facts", FolderFacts()));
-      arrivals_.push_back({&session, answer.at("address"), answer.at("has_disk")});
+      arrivals_.push_back({&session, answer.at("address"), answer.at("has_disk"),
+                           answer.value("allegiance", Allegiance()), answer.value("facts", FolderFacts())});
+    });
+  }
+
+  // Hosts that a split has left behind are another cluster, so they are passed over like retired ones.
+  void leave_other_side() {
+    std::vector<Allegiance> all;
+    std::ranges::transform(arrivals_, std::back_inserter(all), &Arrival::allegiance);
+    const keeper::Succession latest = latest_split(all);
+    std::erase_if(arrivals_, [&](const Arrival& arrival) {
+      if (!arrival.allegiance.is_left_by(latest)) return false;
+      remark("troth: `troth forget --force` left {} in a cluster apart; move {} away there to use it again\n",
+             retired_.emplace_back(arrival.session->host().name), arrival.facts.path);
+      return true;
     });
   }
 
@@ -163,7 +183,6 @@ class Launch {
   bool needs_all_;
   bool for_good_ = false;
   std::vector<Arrival> arrivals_;
-  std::vector<FolderFacts> folders_;
   Names addresses_;
   Names retired_;
   Names failures_;
@@ -190,6 +209,22 @@ void drop_host(const fs::path& dir, const std::string& name) {
   replace_whole_file(dir / hosts_file, Json(plan).dump(2) + "\n");
 }
 
+void drop_other_side(Client& client, const Names& forgotten) {
+  const fs::path& dir = client.dir();
+  if (!fs::exists(dir / hosts_file)) return;
+  const Json status = client.call("status", {{"most_jobs", 0}});
+  const Names left = status.value("split_from", Names());
+  if (std::ranges::find_first_of(forgotten, left) == forgotten.end()) return;
+  // None is added, since `rekey` trusts them.
+  Names addresses = keeper::read_addresses(dir / keeper::peers_file);
+  std::erase_if(addresses, [&](const std::string& address) {
+    return std::ranges::none_of(status.at("machines"),
+                                [&](const Json& machine) { return machine.at("address") == address; });
+  });
+  write_peers(dir, addresses);
+  for (const std::string& name : forgotten) drop_host(dir, name);
+}
+
 RemoteCluster::RemoteCluster(const ClusterOptions& options, Life life)
     : dir_(fs::absolute(options.dir).lexically_normal()) {
   const fs::path& dir = dir_;
@@ -214,6 +249,7 @@ RemoteCluster::RemoteCluster(const ClusterOptions& options, Life life)
   Launch launch(plan, options.origin, founded, life != Life::lasting);
   // A host that was retired through another folder is still listed here. Only --hosts brings one back.
   for (SshSession& session : *sessions_) launch.meet(session, !options.hosts.empty());
+  launch.leave_other_side();
   settle_cluster_origin(dir, options.origin, launch.folders());
   std::erase_if(plan.hosts,
                 [&](const HostEntry& host) { return std::ranges::count(launch.retired(), host.name) > 0; });
@@ -296,6 +332,7 @@ void serve_launch(const Json& greeting) {
   tell_launcher({{"hint", ssh_hint()},
                  {"has_disk", has_disk},
                  {"facts", facts_of(folder)},
+                 {"allegiance", allegiance_of(folder)},
                  {"retired", fs::exists(folder / keeper::retired_file)},
                  {"address", running.empty() ? "" : running.front()}});
 

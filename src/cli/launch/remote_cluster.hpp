@@ -20,6 +20,8 @@ namespace troth::cli {
 
 // Has a later `up` of the folder leave this host out.
 void drop_host(const fs::path& dir, const std::string& name);
+// If forgetting those hosts has split the cluster, has the client's folder lead only to the new one.
+void drop_other_side(Client& client, const Names& forgotten);
 
 class RemoteCluster {
  public:
