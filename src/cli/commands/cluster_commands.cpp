@@ -189,7 +189,7 @@ void add_forget(CLI::App& app) {
     for (bool is_first = true;; is_first = false) {
       const Json answer =
           try_to_forget(client, options->machines, options->force, deadline - keeper::now(), is_first);
-      if (!answer.contains("again")) return;
+      if (!answer.contains("again")) return drop_other_side(client, options->machines);
       if (keeper::now() > deadline) throw std::runtime_error(answer["again"].get<std::string>());
     }
   });

@@ -124,7 +124,10 @@ void run_why(const JobCommandOptions& options) {
 
 void run_trace(const JobCommandOptions& options) {
   Client client = options.where.connect();
-  print_text(write_trace(client, summary_of(client, options.job), options.filter, options.out));
+  const Json job = summary_of(client, options.job);
+  if (!job.contains("submitted_at"))
+    throw std::runtime_error("job " + options.job + " is set aside, so its attempts are not known");
+  print_text(write_trace(client, job, options.filter, options.out));
 }
 
 void run_jobs(const JobCommandOptions& options) {
@@ -140,7 +143,7 @@ void run_delete(const JobCommandOptions& options) {
   if (options.jobs.empty() && !options.all) throw CLI::RequiredError("a job or --all");
   Client client = options.where.connect();
   const Json lives =
-      client.call("lives", options.all ? Json::object() : Json{{"jobs", options.jobs}}).at("lives");
+      client.call("lives", options.all ? Json::object() : naming(client, options.jobs)).at("lives");
   keeper::Deletions deleted;
   for (const Json& each : lives) {
     client.call("delete", each);

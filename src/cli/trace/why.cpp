@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cli/output.hpp"
+#include "cli/receipts.hpp"
 #include "cli/trace/inquiry.hpp"
 
 namespace troth::cli {
@@ -247,7 +248,7 @@ void inquire(Client& client, const std::string& id) {
 }
 
 Json report_on(Client& client, const std::string& id, Duration patience) {
-  return client.try_call("wait", {{"job", id}, {"at_once", true}}, patience);
+  return client.try_call("wait", glance_at(client, id), patience);
 }
 
 void say_last_failure(const Json& job) {
@@ -266,7 +267,7 @@ void explain_job(Client& client, const std::string& id) {
   if (job.contains("advice")) print_text(describe_efficiency(job));
   if (keeper::has_ended(job.at("state"))) return;
 
-  inquire(client, id);
+  inquire(client, job.at("id"));
   try {
     // An attempt that ended just after the first report left nobody to ask.
     const Json later = report_on(client, id, 0s);
