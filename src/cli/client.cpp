@@ -10,7 +10,7 @@
 #include <set>
 
 #include "cli/sides.hpp"
-#include "keeper/own_folder.hpp"
+#include "folder/own_folder.hpp"
 
 namespace troth::cli {
 

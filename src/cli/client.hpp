@@ -5,7 +5,7 @@
 #include "control/connection.hpp"
 #include "control/loop.hpp"
 
-#include "keeper/config.hpp"
+#include "folder/config.hpp"
 
 namespace troth::cli {
 

@@ -1,7 +1,7 @@
 // Telling the user where a result's files went.
 #pragma once
 
-#include "keeper/store/result_file.hpp"
+#include "folder/result_file.hpp"
 
 namespace troth::cli {
 

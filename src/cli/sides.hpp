@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/client.hpp"
-#include "keeper/membership/succession.hpp"
+#include "folder/succession.hpp"
 
 namespace troth::cli {
 

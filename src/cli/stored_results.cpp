@@ -4,8 +4,8 @@
 #include <fmt/ranges.h>
 
 #include "cli/receipts.hpp"
-#include "keeper/config.hpp"
-#include "keeper/coordinator/set_aside.hpp"
+#include "folder/config.hpp"
+#include "folder/set_aside.hpp"
 
 namespace troth::cli {
 

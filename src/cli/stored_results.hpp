@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/client.hpp"
-#include "keeper/store/result_file.hpp"
+#include "folder/result_file.hpp"
 
 namespace troth::cli {
 

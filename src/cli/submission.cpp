@@ -12,9 +12,9 @@
 #include "cli/launch/standard_input.hpp"
 #include "cli/output.hpp"
 #include "cli/receipts.hpp"
-#include "keeper/coordinator/stored_job.hpp"
-#include "keeper/membership/identity.hpp"
-#include "keeper/store/blob_store.hpp"
+#include "control/checks.hpp"
+#include "folder/blob_store.hpp"
+#include "folder/identity.hpp"
 #include "launch/file_names.hpp"
 #include "launch/spared_inputs.hpp"
 

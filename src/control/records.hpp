@@ -108,7 +108,7 @@ TROTH_JSON(Copy, machine, node, path)
 struct JobRecord {
   int format = format_version;
   Submission submission;
-  std::string life;  // tells the job from every other that has had its id; see keeper/coordinator/lives.hpp
+  std::string life;  // tells the job from every other that has had its id; see folder/lives.hpp
   std::uint64_t sequence = 0;
   double submitted_at = 0;       // seconds of the Unix clock
   std::string state = "queued";  // or running, done, failed, cancelled

@@ -1,4 +1,4 @@
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 add_library(troth_keeper STATIC ${sources})
-target_link_libraries(troth_keeper PUBLIC troth_catalog troth_control troth_dashboard)
+target_link_libraries(troth_keeper PUBLIC troth_folder troth_dashboard)
 troth_batch(troth_keeper)

@@ -13,11 +13,11 @@
 #include "base/c_strings.hpp"
 #include "base/limits.hpp"
 #include "base/linux.hpp"
+#include "folder/own_folder.hpp"
+#include "folder/succession.hpp"
 #include "keeper/membership/election.hpp"
 #include "keeper/membership/lineage.hpp"
 #include "keeper/membership/recall.hpp"
-#include "keeper/membership/succession.hpp"
-#include "keeper/own_folder.hpp"
 #include "keeper/requests.hpp"
 
 namespace troth::keeper {

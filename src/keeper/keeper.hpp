@@ -2,8 +2,7 @@
 // clients. It never runs a user's code itself.
 //
 // Read control/records.hpp first, for the board, orders, reports and tallies. Then, by folder:
-//   (here)        Requests answers callers. policy.hpp has the decisions, as plain functions.
-//   store/        The disk: BlobStore, CheckpointStore, result files, logs, and DiskWatch.
+//   (here)        Requests answers callers. control/policy.hpp has the decisions, and folder/ the disk.
 //   membership/   Election finds the coordinator or becomes it, and Tree is the link to it.
 //   node/         Supervisor obeys the board, with an Attempt for each job that runs here. Launcher starts
 //                 each DomainProcess, Sampler watches it, and CheckpointCopier copies its parts.
@@ -12,7 +11,7 @@
 //   monitor/      What the dashboard and `troth why` ask for.
 #pragma once
 
-#include "keeper/config.hpp"
+#include "folder/config.hpp"
 #include "security/credentials.hpp"
 
 namespace troth::keeper {

@@ -2,16 +2,16 @@
 #pragma once
 
 #include "control/caller.hpp"
-#include "keeper/config.hpp"
-#include "keeper/membership/identity.hpp"
+#include "folder/blob_store.hpp"
+#include "folder/checkpoint_store.hpp"
+#include "folder/config.hpp"
+#include "folder/disk_watch.hpp"
+#include "folder/identity.hpp"
 #include "keeper/membership/join_probe.hpp"
 #include "keeper/membership/leader_hint.hpp"
 #include "keeper/monitor/stall_watch.hpp"
 #include "keeper/node/domain_process.hpp"
 #include "keeper/station.hpp"
-#include "keeper/store/blob_store.hpp"
-#include "keeper/store/checkpoint_store.hpp"
-#include "keeper/store/disk_watch.hpp"
 
 namespace troth::keeper {
 

@@ -6,16 +6,17 @@
 #include <thread>
 
 #include "control/acceptor.hpp"
+#include "control/checks.hpp"
 #include "dashboard/site.hpp"
-#include "keeper/leftovers.hpp"
+#include "folder/leftovers.hpp"
+#include "folder/log_folder.hpp"
+#include "folder/own_folder.hpp"
+#include "folder/result_file.hpp"
+#include "folder/shared_disk.hpp"
+#include "folder/succession.hpp"
 #include "keeper/membership/election.hpp"
 #include "keeper/membership/lineage.hpp"
 #include "keeper/membership/link_check.hpp"
-#include "keeper/membership/succession.hpp"
-#include "keeper/own_folder.hpp"
-#include "keeper/shared_disk.hpp"
-#include "keeper/store/log_folder.hpp"
-#include "keeper/store/result_file.hpp"
 #include "launch/result_room.hpp"
 
 namespace troth::keeper {

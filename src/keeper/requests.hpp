@@ -3,8 +3,8 @@
 
 #include <shared_mutex>
 
+#include "folder/leftovers.hpp"
 #include "keeper/coordinator/coordinator.hpp"
-#include "keeper/leftovers.hpp"
 #include "keeper/membership/join_redirect.hpp"
 #include "keeper/monitor/metrics_collector.hpp"
 #include "keeper/monitor/why_query.hpp"

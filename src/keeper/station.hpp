@@ -2,7 +2,7 @@
 #pragma once
 
 #include "control/addresses.hpp"
-#include "keeper/config.hpp"
+#include "folder/config.hpp"
 
 namespace troth::keeper {
 

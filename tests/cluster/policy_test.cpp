@@ -1,10 +1,10 @@
-#include "keeper/policy.hpp"
+#include "control/policy.hpp"
 
 #include <gtest/gtest.h>
 
 #include <random>
 
-#include "keeper/config.hpp"
+#include "folder/config.hpp"
 #include "keeper/coordinator/fault_record.hpp"
 #include "keeper/coordinator/history.hpp"
 #include "keeper/coordinator/spreading.hpp"

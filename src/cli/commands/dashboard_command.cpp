@@ -12,9 +12,9 @@
 
 #include "cli/options.hpp"
 #include "control/acceptor.hpp"
+#include "control/checks.hpp"
 #include "dashboard/door.hpp"
 #include "dashboard/secrets.hpp"
-#include "keeper/monitor/metrics_collector.hpp"
 
 namespace troth::cli {
 

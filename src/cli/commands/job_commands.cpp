@@ -10,7 +10,7 @@
 #include "cli/trace/trace.hpp"
 #include "cli/trace/why.hpp"
 #include "control/unfinished_files.hpp"
-#include "keeper/coordinator/set_aside.hpp"
+#include "folder/set_aside.hpp"
 
 namespace troth::cli {
 

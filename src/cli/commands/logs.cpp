@@ -7,7 +7,7 @@
 
 #include "cli/commands/unlisted.hpp"
 #include "cli/receipts.hpp"
-#include "keeper/coordinator/set_aside.hpp"
+#include "folder/set_aside.hpp"
 
 namespace troth::cli {
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "keeper/membership/identity.hpp"
+#include "folder/identity.hpp"
 
 namespace troth::cli {
 

@@ -5,7 +5,7 @@
 #pragma once
 
 #include "cli/client.hpp"
-#include "keeper/own_folder.hpp"
+#include "folder/own_folder.hpp"
 
 namespace troth::cli {
 

@@ -1,7 +1,7 @@
 // The file that `--hosts` names: one [USER@]HOST a line, with an optional slots=N.
 #pragma once
 
-#include "keeper/config.hpp"
+#include "folder/config.hpp"
 
 namespace troth::cli {
 

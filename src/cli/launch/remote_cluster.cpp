@@ -9,7 +9,7 @@
 #include "cli/launch/lease.hpp"
 #include "cli/launch/lost_machines.hpp"
 #include "cli/sides.hpp"
-#include "keeper/shared_disk.hpp"
+#include "folder/shared_disk.hpp"
 
 namespace troth::cli {
 

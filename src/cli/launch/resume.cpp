@@ -7,7 +7,7 @@
 
 #include "cli/launch/job_fingerprint.hpp"
 #include "cli/output.hpp"
-#include "keeper/store/checkpoint_store.hpp"
+#include "folder/checkpoint_store.hpp"
 #include "launch/resuming.hpp"
 
 namespace troth::cli {

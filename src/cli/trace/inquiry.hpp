@@ -4,7 +4,7 @@
 #include <set>
 
 #include "cli/client.hpp"
-#include "keeper/monitor/findings.hpp"
+#include "control/findings.hpp"
 
 namespace troth::cli {
 

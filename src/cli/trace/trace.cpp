@@ -8,7 +8,7 @@
 
 #include "cli/commands/logs.hpp"
 #include "cli/trace/path_summary.hpp"
-#include "keeper/store/job_inputs.hpp"
+#include "folder/job_inputs.hpp"
 #include "launch/trace_event.hpp"
 
 namespace troth::cli {

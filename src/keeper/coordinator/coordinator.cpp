@@ -5,9 +5,10 @@
 
 #include <algorithm>
 
+#include "control/checks.hpp"
 #include "control/job_environment.hpp"
-#include "keeper/leftovers.hpp"
-#include "keeper/store/job_inputs.hpp"
+#include "folder/job_inputs.hpp"
+#include "folder/leftovers.hpp"
 
 namespace troth::keeper {
 

@@ -2,9 +2,9 @@
 #pragma once
 
 #include "catalog/service.hpp"
+#include "folder/leftovers.hpp"
+#include "folder/shared_disk.hpp"
 #include "keeper/coordinator/roster.hpp"
-#include "keeper/leftovers.hpp"
-#include "keeper/shared_disk.hpp"
 
 namespace troth::keeper {
 

@@ -7,8 +7,8 @@
 // 3. A machine on which a job has failed is tried again only when no other is left to try.
 #pragma once
 
+#include "control/policy.hpp"
 #include "keeper/coordinator/fault_record.hpp"
-#include "keeper/policy.hpp"
 
 namespace troth::keeper {
 

@@ -2,8 +2,8 @@
 // copies: their machines report them, as they did the first. For the loop's thread only.
 #pragma once
 
+#include "folder/set_aside.hpp"
 #include "keeper/coordinator/blob_replicator.hpp"
-#include "keeper/coordinator/set_aside.hpp"
 
 namespace troth::keeper {
 

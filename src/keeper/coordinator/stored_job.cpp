@@ -2,13 +2,10 @@
 
 #include <fmt/format.h>
 
-#include <set>
-
 namespace troth::keeper {
 
 namespace {
 
-constexpr std::size_t max_argument_bytes = std::size_t{256} << 10;
 constexpr std::size_t piece_bytes = std::size_t{256} << 10;
 constexpr std::string_view piece_prefix = "submission/";
 
@@ -22,21 +19,6 @@ std::size_t count_pieces(const std::string& text) {
 }
 
 }  // namespace
-
-std::string excess_of(const Submission& submission) {
-  std::size_t bytes = 0;
-  std::set<std::string_view> arguments;
-  for (const std::string_view argument : submission.command) {
-    bytes += argument.size() + 1;
-    arguments.insert({argument, argument.substr(argument.find('=') + 1)});
-  }
-  for (const auto& [name, value] : submission.environment) bytes += name.size() + value.size() + 2;
-  for (const auto& [name, blob] : submission.inputs) bytes += arguments.contains(name) ? 0 : name.size() + 1;
-  return bytes > max_argument_bytes
-             ? "a job's arguments, variables and input names may take up to 256 KiB; `troth run` records all "
-               "of its caller's variables, except those given to --keeper-env"
-             : "";
-}
 
 std::vector<Blob> kept_blobs(const JobRecord& record) {
   if (has_ended(record.state)) return {record.result};

@@ -7,9 +7,6 @@
 
 namespace troth::keeper {
 
-// Why the submission is too large for any cluster, or "".
-[[nodiscard]] std::string excess_of(const Submission& submission);
-
 // What its `copies` hold: the result once it has ended, and until then the program and inputs.
 [[nodiscard]] std::vector<Blob> kept_blobs(const JobRecord& record);
 

@@ -9,8 +9,8 @@
 // For the loop's thread only, except where it says otherwise.
 #pragma once
 
+#include "control/policy.hpp"
 #include "keeper/machine.hpp"
-#include "keeper/policy.hpp"
 
 namespace troth::keeper {
 

@@ -106,10 +106,4 @@ Json overview_of(const Json& status, Json sight) {
   return overview;
 }
 
-std::string overview_text(const Json& answer) {
-  if (!answer.contains("history"))
-    throw std::runtime_error(answer.value("again", "the coordinator is changing"));
-  return to_text(answer);
-}
-
 }  // namespace troth::keeper

@@ -39,7 +39,5 @@ class MetricsCollector {
 
 // What the dashboard shows: an answer to "status", with its long texts cut short, and what look() gave.
 [[nodiscard]] Json overview_of(const Json& status, Json sight);
-// Throws if a keeper's answer to "overview" is none, and says why.
-[[nodiscard]] std::string overview_text(const Json& answer);
 
 }  // namespace troth::keeper

@@ -5,8 +5,8 @@
 // home's "keeper": {machine, address}.
 #pragma once
 
+#include "control/findings.hpp"
 #include "keeper/membership/tree_query.hpp"
-#include "keeper/monitor/findings.hpp"
 #include "keeper/node/supervisor.hpp"
 
 namespace troth::keeper {

@@ -10,11 +10,11 @@
 
 #include "base/linux.hpp"
 #include "control/job_environment.hpp"
+#include "control/policy.hpp"
 #include "control/process.hpp"
+#include "folder/result_file.hpp"
 #include "keeper/membership/probe.hpp"
 #include "keeper/node/packed_layout.hpp"
-#include "keeper/policy.hpp"
-#include "keeper/store/result_file.hpp"
 #include "launch/backtrace.hpp"
 
 namespace troth::keeper {

@@ -3,8 +3,8 @@
 
 #include <algorithm>
 
+#include "control/policy.hpp"
 #include "keeper/node/attempt.hpp"
-#include "keeper/policy.hpp"
 
 namespace troth::keeper {
 

@@ -9,7 +9,7 @@
 
 #include "control/job_environment.hpp"
 #include "control/process.hpp"
-#include "keeper/store/log_folder.hpp"
+#include "folder/log_folder.hpp"
 
 namespace troth::keeper {
 

@@ -2,7 +2,7 @@
 // attempt's Order or a machine's own disk says already: a domain costs an address and a few numbers.
 #pragma once
 
-#include "keeper/store/checkpoint_store.hpp"
+#include "folder/checkpoint_store.hpp"
 
 namespace troth::keeper {
 

@@ -7,7 +7,7 @@
 #include <iterator>
 #include <sstream>
 
-#include "keeper/policy.hpp"
+#include "control/policy.hpp"
 
 namespace troth::keeper {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "keeper/store/log_folder.hpp"
+#include "folder/log_folder.hpp"
 
 namespace troth::keeper {
 

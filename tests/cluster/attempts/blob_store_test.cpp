@@ -1,4 +1,4 @@
-#include "keeper/store/blob_store.hpp"
+#include "folder/blob_store.hpp"
 
 #include <sys/socket.h>
 #include <sys/stat.h>

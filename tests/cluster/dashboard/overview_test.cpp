@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "control/checks.hpp"
 #include "dashboard/metrics.hpp"
 #include "keeper/monitor/metrics_collector.hpp"
 

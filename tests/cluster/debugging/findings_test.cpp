@@ -1,5 +1,5 @@
 // How keepers add up the answers to `troth why`.
-#include "keeper/monitor/findings.hpp"
+#include "control/findings.hpp"
 
 #include <gtest/gtest.h>
 

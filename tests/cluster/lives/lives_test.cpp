@@ -1,4 +1,4 @@
-#include "keeper/coordinator/lives.hpp"
+#include "folder/lives.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "keeper/monitor/findings.hpp"
+#include "control/findings.hpp"
 
 #include <fmt/format.h>
 

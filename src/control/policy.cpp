@@ -1,4 +1,4 @@
-#include "keeper/policy.hpp"
+#include "control/policy.hpp"
 
 #include <algorithm>
 #include <bit>

@@ -1,4 +1,4 @@
-#include "keeper/coordinator/set_aside.hpp"
+#include "folder/set_aside.hpp"
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>

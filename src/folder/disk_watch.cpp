@@ -1,6 +1,6 @@
-#include "keeper/store/disk_watch.hpp"
+#include "folder/disk_watch.hpp"
 
-#include "keeper/policy.hpp"
+#include "control/policy.hpp"
 
 namespace troth::keeper {
 

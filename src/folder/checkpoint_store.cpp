@@ -1,4 +1,4 @@
-#include "keeper/store/checkpoint_store.hpp"
+#include "folder/checkpoint_store.hpp"
 
 #include "launch/launch.hpp"
 

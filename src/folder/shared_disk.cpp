@@ -1,4 +1,4 @@
-#include "keeper/shared_disk.hpp"
+#include "folder/shared_disk.hpp"
 
 #include <fmt/format.h>
 #include <sys/stat.h>

@@ -8,7 +8,7 @@
 
 #include <deque>
 
-#include "keeper/store/job_inputs.hpp"
+#include "folder/job_inputs.hpp"
 
 namespace troth::keeper {
 

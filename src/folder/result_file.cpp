@@ -1,4 +1,4 @@
-#include "keeper/store/result_file.hpp"
+#include "folder/result_file.hpp"
 
 #include <fmt/format.h>
 

@@ -1,4 +1,4 @@
-#include "keeper/membership/identity.hpp"
+#include "folder/identity.hpp"
 
 #include <fmt/format.h>
 

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "control/files.hpp"
-#include "keeper/coordinator/lives.hpp"
+#include "folder/lives.hpp"
 
 namespace troth::keeper {
 

@@ -1,4 +1,4 @@
-#include "keeper/membership/succession.hpp"
+#include "folder/succession.hpp"
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>

@@ -1,4 +1,4 @@
-#include "keeper/store/job_inputs.hpp"
+#include "folder/job_inputs.hpp"
 
 #include <sys/stat.h>
 

@@ -1,4 +1,4 @@
-#include "keeper/store/blob_store.hpp"
+#include "folder/blob_store.hpp"
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -8,7 +8,7 @@
 #include <algorithm>
 
 #include "control/loop.hpp"
-#include "keeper/config.hpp"
+#include "folder/config.hpp"
 
 namespace troth::keeper {
 

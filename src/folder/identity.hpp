@@ -13,7 +13,7 @@
 #include <mutex>
 
 #include "control/connection.hpp"
-#include "keeper/config.hpp"
+#include "folder/config.hpp"
 
 namespace troth::keeper {
 

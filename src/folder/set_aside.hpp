@@ -4,7 +4,7 @@
 // Its name is ID@LIFE, or ID@HASH for a result that its life does not single out.
 #pragma once
 
-#include "keeper/leftovers.hpp"
+#include "folder/leftovers.hpp"
 
 namespace troth::keeper {
 

@@ -21,7 +21,7 @@
 
 #include "base/clock.hpp"
 #include "control/connection.hpp"
-#include "keeper/store/disk_watch.hpp"
+#include "folder/disk_watch.hpp"
 
 namespace troth::keeper {
 

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "catalog/service.hpp"
-#include "keeper/membership/identity.hpp"
+#include "folder/identity.hpp"
 
 namespace troth::keeper {
 

@@ -1,4 +1,4 @@
-#include "keeper/store/log_folder.hpp"
+#include "folder/log_folder.hpp"
 
 #include <fmt/format.h>
 

@@ -1,13 +1,13 @@
-#include "keeper/leftovers.hpp"
+#include "folder/leftovers.hpp"
 
 #include <algorithm>
 #include <fstream>
 #include <mutex>
 
 #include "control/loop.hpp"
-#include "keeper/config.hpp"
-#include "keeper/store/blob_store.hpp"
-#include "keeper/store/log_folder.hpp"
+#include "folder/blob_store.hpp"
+#include "folder/config.hpp"
+#include "folder/log_folder.hpp"
 
 namespace troth::keeper {
 

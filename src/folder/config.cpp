@@ -1,4 +1,4 @@
-#include "keeper/config.hpp"
+#include "folder/config.hpp"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -10,7 +10,7 @@
 
 #include "base/limits.hpp"
 #include "catalog/checked_value.hpp"
-#include "keeper/own_folder.hpp"
+#include "folder/own_folder.hpp"
 #include "security/ownership.hpp"
 
 namespace troth::keeper {

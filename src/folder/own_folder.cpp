@@ -1,4 +1,4 @@
-#include "keeper/own_folder.hpp"
+#include "folder/own_folder.hpp"
 
 #include <fcntl.h>
 #include <fmt/format.h>

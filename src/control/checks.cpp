@@ -1,0 +1,29 @@
+#include "control/checks.hpp"
+
+#include <set>
+
+namespace troth::keeper {
+
+std::string excess_of(const Submission& submission) {
+  constexpr std::size_t max_argument_bytes = std::size_t{256} << 10;
+  std::size_t bytes = 0;
+  std::set<std::string_view> arguments;
+  for (const std::string_view argument : submission.command) {
+    bytes += argument.size() + 1;
+    arguments.insert({argument, argument.substr(argument.find('=') + 1)});
+  }
+  for (const auto& [name, value] : submission.environment) bytes += name.size() + value.size() + 2;
+  for (const auto& [name, blob] : submission.inputs) bytes += arguments.contains(name) ? 0 : name.size() + 1;
+  return bytes > max_argument_bytes
+             ? "a job's arguments, variables and input names may take up to 256 KiB; `troth run` records all "
+               "of its caller's variables, except those given to --keeper-env"
+             : "";
+}
+
+std::string overview_text(const Json& answer) {
+  if (!answer.contains("history"))
+    throw std::runtime_error(answer.value("again", "the coordinator is changing"));
+  return to_text(answer);
+}
+
+}  // namespace troth::keeper
