@@ -23,15 +23,10 @@ std::span<std::byte> take_room(Allocator& allocator, std::size_t size, std::size
   return {front, front != nullptr ? head : 0};
 }
 
-bool Agent::prepare(Post& post) {
-  if (exposure_.sealed.load(std::memory_order_relaxed)) return false;
-  require(post.to != exposure_.endpoint.self, "a chain was posted to its own domain");
-  if (!post.into.empty()) {
-    const std::uint32_t ticket = exposure_.landings.expect(post.to, post.into);
-    std::memcpy(reinterpret_cast<std::byte*>(&post) + post.frame_offset() + offsetof(Frame, ticket), &ticket,
-                sizeof ticket);
-  }
-  return true;
+void Agent::give_ticket(Post& post) {
+  const std::uint32_t ticket = exposure_.landings.expect(post.to, post.into);
+  std::memcpy(reinterpret_cast<std::byte*>(&post) + post.frame_offset() + offsetof(Frame, ticket), &ticket,
+              sizeof ticket);
 }
 
 std::span<std::byte> Agent::take_view(std::size_t size) {
@@ -74,7 +69,8 @@ std::string_view Agent::begin(Peer from, const ParsedFrame& parsed, Room& room) 
   return {};
 }
 
-std::string_view Agent::apply_whole(Peer from, const ParsedFrame& parsed) {
+// One function for the whole of a small chain's way, but for its answer.
+[[gnu::flatten]] std::string_view Agent::apply_whole(Peer from, const ParsedFrame& parsed) {
   Room room;
   if (const auto error = begin(from, parsed, room); !error.empty() || room.refused) return error;
   std::ranges::copy(parsed.payload, room.bytes.begin());
@@ -94,8 +90,8 @@ void Agent::apply_rest(Peer from, const Frame& frame, Bytes code, const Room& ro
 // Runs `program_`.
 void Agent::run(Peer from, const Frame& frame, const Room& room) {
   const std::span<const Step> steps = program_.steps();
-  std::fill_n(results_.begin(), steps.size(), 0);
-  std::fill_n(sources_.begin(), steps.size(), nullptr);
+  results_ = {};
+  fetchable_ = 0;
   bool delivered = false;
   for (std::size_t index = 0; index < steps.size();) {
     const Step& step = steps[index];
@@ -113,11 +109,7 @@ void Agent::run(Peer from, const Frame& frame, const Room& room) {
       next = steps.size();
     }
     if (status != Status::ok) {
-      const Word word = has_word(step.verb) ? step.word : Word{};
-      Chain answer;
-      answer.notify({static_cast<std::uint64_t>(status), {word.table, word.index, word.slot}});
-      answer.frame_flags_ |= Frame::failure;
-      post_answer(from, frame, answer);
+      refuse(from, frame, step, status);
       break;
     }
     index = next;
@@ -132,8 +124,7 @@ Status Agent::touch(const Step& step, std::size_t index) {
   if (word == nullptr) return Status::not_allowed;
   (step.verb == Verb::get ? port_.gets : step.verb == Verb::put ? port_.puts : port_.atomics).add(1);
   if (step.verb == Verb::enlist) return enlist(*word, step.contents, results_[index]);
-  const Table& table = tables[step.word.table];
-  if ((table.allowed[step.word.index] & allow::fetch) != 0) sources_[index] = &table;
+  if ((tables[step.word.table].allowed[step.word.index] & allow::fetch) != 0) fetchable_ |= 1U << index;
   const Status status = update(*word, step, results_[index]);
   if (step.verb == Verb::put) results_[index] = 0;
   return status;
@@ -189,10 +180,10 @@ Status Agent::reply(Peer to, const Frame& frame, const Step& step) {
   if (step.verb == Verb::answer || results_[step.source] == 0) {
     answer.notify(notice);
   } else {
-    const Table* const table = sources_[step.source];
-    if (table == nullptr) return Status::not_allowed;
+    if ((fetchable_ >> step.source & 1) == 0) return Status::not_allowed;
+    const Table& table = exposure_.endpoint.tables[program_.steps()[step.source].word.table];
     // NOLINTNEXTLINE(*-no-int-to-ptr): only this domain writes an address in such a word
-    const auto& source = *reinterpret_cast<const Source*>(results_[step.source] + table->source_offset);
+    const auto& source = *reinterpret_cast<const Source*>(results_[step.source] + table.source_offset);
     Extent extent = step.extent;
     extent.limit = std::min(extent.limit, max_payload_bytes);
     answer.deliver(notice, source, extent);
@@ -200,6 +191,14 @@ Status Agent::reply(Peer to, const Frame& frame, const Step& step) {
   }
   post_answer(to, frame, answer);
   return Status::ok;
+}
+
+void Agent::refuse(Peer to, const Frame& frame, const Step& step, Status status) {
+  const Word word = has_word(step.verb) ? step.word : Word{};
+  Chain answer;
+  answer.notify({static_cast<std::uint64_t>(status), {word.table, word.index, word.slot}});
+  answer.frame_flags_ |= Frame::failure;
+  post_answer(to, frame, answer);
 }
 
 void Agent::post_answer(Peer to, const Frame& frame, Chain& answer) {

@@ -49,7 +49,10 @@ class Agent {
   template <class Send>
   void drain(Port& port, Send send) {
     port.ring.drain(allocator_, [&](Post& post) {
-      if (prepare(post)) send(std::as_const(post));
+      if (exposure_.sealed.load(std::memory_order_relaxed)) return;
+      require(post.to != exposure_.endpoint.self, "a chain was posted to its own domain");
+      if (!post.into.empty()) give_ticket(post);
+      send(std::as_const(post));
     });
     lost_post_ |= port.ring.take_loss();
   }
@@ -65,13 +68,14 @@ class Agent {
   static constexpr std::size_t view_block_bytes = 32 << 10;
   using ViewBlock = std::array<std::byte, view_block_bytes>;
 
-  bool prepare(Post& post);
+  void give_ticket(Post& post);
   std::span<std::byte> take_view(std::size_t size);
   void run(Peer from, const Frame& frame, const Room& room);
   Status touch(const Step& step, std::size_t index);
   Status enlist(std::uint64_t& list, Bytes contents, std::uint64_t& result);
   void raise_notice(Peer from, const Frame& frame, const Notice& notice, const Room& room);
-  Status reply(Peer to, const Frame& frame, const Step& step);
+  [[gnu::noinline]] Status reply(Peer to, const Frame& frame, const Step& step);
+  [[gnu::noinline]] void refuse(Peer to, const Frame& frame, const Step& step, Status status);
   void post_answer(Peer to, const Frame& frame, Chain& answer);
   [[nodiscard]] std::uint64_t value_of(const Operand& operand) const;
 
@@ -80,7 +84,7 @@ class Agent {
   Allocator& allocator_;
   Program program_;
   std::array<std::uint64_t, max_steps> results_{};
-  std::array<const Table*, max_steps> sources_{};  // by step: set if its result may be fetched
+  std::uint32_t fetchable_ = 0;  // a bit for each step whose result may be fetched
   std::vector<Completion> completions_;
   std::uint64_t unfinished_ = 0;  // counted chains applied since the last finish()
   bool lost_post_ = false;

@@ -11,10 +11,13 @@
 //   port.post(allocator, home, chain, {.priority = priority});
 #pragma once
 
+#include <algorithm>
 #include <boost/container/small_vector.hpp>
 #include <optional>
 
+#include "base/require.hpp"
 #include "rma/memory.hpp"
+#include "rma/step_layout.hpp"
 
 namespace troth::rma {
 
@@ -133,27 +136,114 @@ class Chain {
   // `into` if it is given, and then every way through the chain must answer.
   void fetch(Result source, const Notice& notice, const Extent& extent = {}, std::span<std::byte> into = {});
 
-  // The steps as they go on the wire; see code.hpp.
+  // The steps as they go on the wire; see step_layout.hpp.
   [[nodiscard]] Bytes code() const { return Bytes(code_).first(size_); }
 
  private:
   friend class Agent;
   friend class Port;
 
-  std::byte* begin_step(Verb verb);
-  std::byte* begin_step(Verb verb, Word word, Generation generation);
-  Result end_step(const std::byte* end);
-  std::byte* begin_step(Verb verb, const Notice& notice);
+  StepWriter begin_step(Verb verb, Word word, Generation generation);
+  StepWriter begin_step(Verb verb, const Notice& notice);
+  Result end_step(StepWriter out);
 
   std::uint16_t size_ = 0;
   std::uint8_t steps_ = 0;
   bool delivers_ = false;
-  std::uint8_t frame_flags_ = 0;
+  bool head_only_ = false;
+  bool may_answer_ = false;
+  std::uint8_t frame_flags_ = 0;  // of an answer
   std::uint32_t head_bytes_ = 0;
   std::uint32_t ticket_ = 0;
   std::span<std::byte> into_;
   boost::container::small_vector<Bytes, 8> payload_;
   std::array<std::byte, max_code_bytes + 128> code_;  // the longest step fits past the limit
 };
+
+// These are inline so that the compiler works out each caller's layout, and leaves little but its stores.
+
+[[gnu::always_inline]] inline StepWriter Chain::begin_step(Verb verb, Word word, Generation generation) {
+  require(word.table < max_tables && word.index < Table::max_words, "a chain names no possible word");
+  StepWriter out(&code_[size_]);
+  out.byte(static_cast<unsigned>(verb) | (generation ? checks_generation : 0));
+  out.byte(word.table << table_shift | word.index).fixed(word.slot);
+  return generation ? out.fixed(*generation) : out;
+}
+
+[[gnu::always_inline]] inline StepWriter Chain::begin_step(Verb verb, const Notice& notice) {
+  StepWriter out(&code_[size_]);
+  StepWriter masks_at = out.byte(static_cast<unsigned>(verb));
+  out.byte(0).number(notice.tag);
+  unsigned masks = 0;
+  for (unsigned index = 0; index < max_notice_words; ++index) {
+    const Operand& word = notice.words[index];
+    if (!word.is_result && word.value == 0) continue;
+    masks |= 1U << (word.is_result ? index + result_shift : index);
+    out.number(word.value);
+  }
+  masks_at.byte(masks);
+  return out;
+}
+
+[[gnu::always_inline]] inline Result Chain::end_step(StepWriter out) {
+  size_ = static_cast<std::uint16_t>(out.place() - code_.data());
+  require(steps_ < max_steps && size_ <= max_code_bytes, "a chain is too long");
+  return {steps_++};
+}
+
+inline Result Chain::get(Word word, Generation generation) {
+  return end_step(begin_step(Verb::get, word, generation));
+}
+
+inline void Chain::put(Word word, std::uint64_t value, Generation generation) {
+  end_step(begin_step(Verb::put, word, generation).number(value));
+}
+
+inline Result Chain::fetch_add(Word word, std::uint64_t amount, Generation generation) {
+  return end_step(begin_step(Verb::fetch_add, word, generation).number(amount));
+}
+
+inline Result Chain::swap(Word word, std::uint64_t value, Generation generation) {
+  return end_step(begin_step(Verb::swap, word, generation).number(value));
+}
+
+inline Result Chain::compare_swap(Word word, std::uint64_t expected, std::uint64_t value,
+                                  Generation generation) {
+  return end_step(begin_step(Verb::compare_swap, word, generation).number(expected).number(value));
+}
+
+inline Result Chain::enlist(Word list, Bytes contents) {
+  require(contents.size() <= max_node_contents, "a list's node is too large");
+  return end_step(begin_step(Verb::enlist, list, {}).byte(contents.size()).bytes(contents));
+}
+
+inline Chain::Branch Chain::skip_if(Condition condition) {
+  const Branch branch{static_cast<std::uint16_t>(size_ + 1)};
+  StepWriter out(&code_[size_]);
+  out.byte(static_cast<unsigned>(Verb::branch)).byte(end_of_chain).byte(condition.step);
+  end_step(
+      out.byte(static_cast<unsigned>(condition.test)).number(condition.mask + 1).number(condition.value));
+  return branch;
+}
+
+inline void Chain::resume(Branch branch) { code_[branch.place] = std::byte{steps_}; }
+
+inline void Chain::notify(const Notice& notice) { end_step(begin_step(Verb::notify, notice)); }
+
+inline void Chain::answer(const Notice& notice) {
+  may_answer_ = true;
+  end_step(begin_step(Verb::answer, notice));
+}
+
+inline void Chain::fetch(Result source, const Notice& notice, const Extent& extent,
+                         std::span<std::byte> into) {
+  require(
+      into.empty() || std::min(extent.size, std::max<std::size_t>(extent.limit, extent.head)) <= into.size(),
+      "a fetch could overrun where it lands");
+  may_answer_ = true;
+  into_ = into;
+  StepWriter out = begin_step(Verb::fetch, notice).byte(source.step).number(extent.offset);
+  end_step(out.number(extent.size + 1).number(extent.limit + 1).number(extent.head + 1));
+}
 
 }  // namespace troth::rma

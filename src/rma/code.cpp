@@ -7,43 +7,34 @@
 namespace troth::rma {
 namespace {
 
-// Past the end it gives zeros, and remembers that it failed.
+// Past the end it gives zeros, and remembers that it failed. Its users are inline, so it stays in registers.
 class Reader {
  public:
-  explicit Reader(Bytes code) : rest_(code) {}
+  explicit Reader(Bytes code) : place_(code.data()), end_(code.data() + code.size()) {}
 
-  [[nodiscard]] bool at_end() const { return rest_.empty(); }
+  [[nodiscard]] bool at_end() const { return place_ == end_; }
   [[nodiscard]] bool failed() const { return failed_; }
   void check(bool holds) { failed_ |= !holds; }
 
   Bytes bytes(std::size_t size) {
-    check(size <= rest_.size());
-    const Bytes front = rest_.first(std::min(size, rest_.size()));
-    rest_ = rest_.subspan(front.size());
-    return front;
-  }
-  std::uint8_t byte() {
-    if (rest_.empty()) [[unlikely]] {
+    if (size > static_cast<std::size_t>(end_ - place_)) [[unlikely]] {
       failed_ = true;
-      return 0;
+      return {};
     }
-    return std::to_integer<std::uint8_t>(std::exchange(rest_, rest_.subspan(1)).front());
+    return {std::exchange(place_, place_ + size), size};
   }
-  std::uint64_t fixed() {
-    std::uint64_t value = 0;
-    if (const Bytes front = bytes(sizeof value); front.size() == sizeof value)
+  template <class T>
+  T fixed() {
+    T value = 0;
+    if (const Bytes front = bytes(sizeof value); !front.empty())
       std::memcpy(&value, front.data(), sizeof value);
     return value;
   }
-  [[gnu::always_inline]] std::uint64_t number() {
-    std::uint64_t value = 0;
-    for (unsigned shift = 0; shift < 64; shift += 7) {
-      const std::uint8_t part = byte();
-      value |= std::uint64_t{part & 0x7fU} << shift;
-      if (part < 0x80) return value;
-    }
-    check(false);
-    return 0;
+  std::uint8_t byte() { return fixed<std::uint8_t>(); }
+  std::uint64_t number() {
+    const std::uint8_t first = byte();
+    if (first < four_bytes_mark) return first;
+    return first == four_bytes_mark ? fixed<std::uint32_t>() : fixed<std::uint64_t>();
   }
   std::uint32_t short_number() {
     const std::uint64_t value = number();
@@ -57,17 +48,12 @@ class Reader {
   }
 
  private:
-  Bytes rest_;
+  const std::byte* place_;
+  const std::byte* end_;
   bool failed_ = false;
 };
 
-Word read_word(Reader& in) {
-  const std::uint8_t place = in.byte();
-  return {static_cast<std::uint8_t>(place >> table_shift),
-          static_cast<std::uint8_t>(place % Table::max_words), in.short_number()};
-}
-
-void read_notice(Reader& in, Notice& notice, std::size_t index) {
+[[gnu::always_inline]] inline void read_notice(Reader& in, Notice& notice, std::size_t index) {
   unsigned masks = in.byte();
   notice.tag = in.number();
   for (Operand& word : notice.words) {
@@ -80,18 +66,16 @@ void read_notice(Reader& in, Notice& notice, std::size_t index) {
   }
 }
 
-void read_arguments(Reader& in, Step& step, std::size_t index) {
+[[gnu::always_inline]] inline void read_arguments(Reader& in, Step& step, std::size_t index) {
   switch (step.verb) {
     case Verb::get:
-      return;
-    case Verb::fetch_add:
-      step.operand = in.fixed();
       return;
     case Verb::compare_swap:
       step.expected = in.number();
       [[fallthrough]];
     case Verb::put:
     case Verb::swap:
+    case Verb::fetch_add:
       step.operand = in.number();
       return;
     case Verb::enlist:
@@ -99,7 +83,7 @@ void read_arguments(Reader& in, Step& step, std::size_t index) {
       return in.check(step.contents.size() <= max_node_contents);
     case Verb::branch:
       step.target = in.byte();
-      step.condition = {in.step_before(index), static_cast<Test>(in.byte()), ~in.number(), in.number()};
+      step.condition = {in.step_before(index), static_cast<Test>(in.byte()), in.number() - 1, in.number()};
       return in.check(step.target > index && step.condition.test <= Test::at_least);
     case Verb::notify:
     case Verb::deliver:
@@ -108,7 +92,7 @@ void read_arguments(Reader& in, Step& step, std::size_t index) {
     case Verb::fetch:
       read_notice(in, step.notice, index);
       step.source = in.step_before(index);
-      step.extent = {in.number(), ~in.number(), ~in.number(), in.short_number()};
+      step.extent = {in.number(), in.number() - 1, in.number() - 1, in.short_number() - 1};
       return;
   }
   in.check(false);
@@ -116,28 +100,27 @@ void read_arguments(Reader& in, Step& step, std::size_t index) {
 
 }  // namespace
 
-std::optional<Word> first_word(Bytes code) {
-  Reader in(code);
-  if (!has_word(static_cast<Verb>(in.byte() & ~checks_generation))) return {};
-  return read_word(in);
-}
-
 std::string_view Program::read(Bytes code) {
   Reader in(code);
-  delivers_ = false;
-  for (count_ = 0; !in.at_end() && !in.failed(); ++count_) {
-    if (count_ == max_steps) return "a chain has too many steps";
-    Step& step = steps_[count_];
+  std::size_t count = 0;
+  std::size_t deliveries = 0;
+  for (; !in.at_end() && !in.failed(); ++count) {
+    if (count == max_steps) return "a chain has too many steps";
+    Step& step = steps_[count];
     const std::uint8_t first = in.byte();
-    step.verb = static_cast<Verb>(first & ~checks_generation);
+    step.verb = verb_in(first);
     if (has_word(step.verb)) {
-      step.word = read_word(in);
-      step.generation = (first & checks_generation) != 0 ? Generation(in.short_number()) : std::nullopt;
+      const std::uint8_t place = in.byte();
+      step.word = word_at(place, in.fixed<std::uint32_t>());
+      step.generation =
+          (first & checks_generation) != 0 ? Generation(in.fixed<std::uint32_t>()) : std::nullopt;
     }
-    read_arguments(in, step, count_);
-    if (step.verb == Verb::deliver) in.check(!std::exchange(delivers_, true));
+    read_arguments(in, step, count);
+    deliveries += step.verb == Verb::deliver ? 1 : 0;
   }
-  return in.failed() ? "a chain has a malformed step" : "";
+  count_ = count;
+  delivers_ = deliveries != 0;
+  return in.failed() || deliveries > 1 ? "a chain has a malformed step" : "";
 }
 
 }  // namespace troth::rma

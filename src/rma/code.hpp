@@ -1,14 +1,4 @@
-// A chain's steps as they go on the wire. Chain writes this form, and Program reads it.
-//
-// A step is its verb, and then:
-//   get                  word                     word:   table and index in a byte, slot, [generation]
-//   put, swap            word, number             number: 7 bits a byte, the lowest first
-//   fetch_add            word, 8 bytes
-//   compare_swap         word, number, number
-//   enlist               word, length, contents
-//   branch               target step, step, test, ~mask, value
-//   notify, deliver, answer   notice              notice: a byte of masks, tag, the words that are not 0
-//   fetch                notice, step, offset, ~size, ~limit, head
+// Reads and checks a chain's steps, whose form step_layout.hpp gives.
 #pragma once
 
 #include <string_view>
@@ -17,13 +7,12 @@
 
 namespace troth::rma {
 
-inline constexpr unsigned checks_generation = 0x10;  // in a verb's byte
-inline constexpr unsigned table_shift = 5;
-inline constexpr unsigned result_shift = 4;  // in a notice's masks, above those of the words present
-inline constexpr std::uint8_t end_of_chain = 0xff;
-inline constexpr std::size_t max_node_contents = list_node_bytes - sizeof(std::uint64_t);
-
 constexpr bool has_word(Verb verb) { return verb <= Verb::enlist; }
+constexpr Verb verb_in(std::uint8_t first_byte) { return static_cast<Verb>(first_byte & ~checks_generation); }
+constexpr Word word_at(std::uint8_t place, std::uint32_t slot) {
+  return {static_cast<std::uint8_t>(place >> table_shift),
+          static_cast<std::uint8_t>(place % Table::max_words), slot};
+}
 
 // Only the fields that the verb uses are written.
 struct Step {
@@ -41,7 +30,12 @@ struct Step {
 };
 
 // The word of the first step, if it has one. The code need not be well formed.
-std::optional<Word> first_word(Bytes code);
+inline std::optional<Word> first_word(Bytes code) {
+  std::uint32_t slot = 0;
+  if (code.size() < 2 + sizeof slot || !has_word(verb_in(std::to_integer<std::uint8_t>(code[0])))) return {};
+  std::memcpy(&slot, &code[2], sizeof slot);
+  return word_at(std::to_integer<std::uint8_t>(code[1]), slot);
+}
 
 class Program {
  public:

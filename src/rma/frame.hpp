@@ -6,6 +6,8 @@
 // needs, since a chain is passed only by a more urgent one.
 #pragma once
 
+#include <bit>
+#include <cstring>
 #include <string_view>
 
 #include "rma/chain.hpp"
@@ -46,8 +48,33 @@ struct Ack {
   std::uint64_t echo = 0;      // the last time heard from the receiver, plus how long ago that was
 };
 
+static_assert(std::endian::native == std::endian::little);
+inline constexpr std::size_t least_header_bytes = offsetof(Frame, priority);
+
+inline std::size_t header_size(const Frame& frame) {
+  if (frame.has(Frame::has_all_fields)) return sizeof(Frame);
+  return frame.has(Frame::has_priority) ? offsetof(Frame, head_bytes) : least_header_bytes;
+}
+
+inline std::string_view find_fault(const Frame& frame) {
+  switch (frame.kind) {
+    case Frame::Kind::chain:
+      if (frame.flags >= 2 * Frame::returns_ticket) return "a frame has unknown flags";
+      return frame.code_bytes <= max_code_bytes ? "" : "a frame is over the size limit";
+    case Frame::Kind::more:
+    case Frame::Kind::ack:
+      if (frame.flags != 0) return "a frame has unknown flags";
+      const bool fits =
+          frame.kind == Frame::Kind::ack ? frame.payload_bytes == sizeof(Ack) : frame.payload_bytes != 0;
+      return fits && frame.code_bytes == 0 ? "" : "a frame's lengths disagree";
+  }
+  return "a frame is of no known kind";
+}
+
 // The bytes of `frame` that go on the wire.
-Bytes header_of(const Frame& frame);
+inline Bytes header_of(const Frame& frame) {
+  return std::as_bytes(std::span(&frame, 1)).first(header_size(frame));
+}
 
 struct ParsedFrame {
   Frame frame;
@@ -58,7 +85,25 @@ struct ParsedFrame {
 };
 
 // Parses the frame at the front of `input`.
-ParsedFrame parse_frame(Bytes input);
+[[gnu::always_inline]] inline ParsedFrame parse_frame(Bytes input) {
+  ParsedFrame parsed;
+  Frame& frame = parsed.frame;
+  if (input.size() < least_header_bytes) return parsed;
+  std::memcpy(static_cast<void*>(&frame), input.data(), least_header_bytes);
+  parsed.error = find_fault(frame);
+  const std::size_t header = header_size(frame);
+  const std::size_t payload = frame.kind != Frame::Kind::more && frame.is_whole() ? frame.payload_bytes : 0;
+  if (!parsed.error.empty() || input.size() < header + frame.code_bytes + payload) return parsed;
+  if (header == sizeof frame) {
+    std::memcpy(static_cast<void*>(&frame), input.data(), sizeof frame);
+  } else if (header != least_header_bytes) {
+    std::memcpy(&frame.priority, &input[least_header_bytes], sizeof frame.priority);
+  }
+  parsed.code = input.subspan(header, frame.code_bytes);
+  parsed.payload = input.subspan(header + frame.code_bytes, payload);
+  parsed.size = header + frame.code_bytes + payload;
+  return parsed;
+}
 
 // The most input that parse_frame may find too short.
 inline constexpr std::size_t max_unparsed_bytes = sizeof(Frame) + max_code_bytes + inline_bytes;

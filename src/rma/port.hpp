@@ -44,6 +44,18 @@ class alignas(64) Port {
   // Whether there is anything to flush. Any thread may ask.
   [[nodiscard]] bool has_posts() const { return !ring.empty(); }
 
+  // For the thread that posts, while it runs brief tasks of this priority: flushes pass over the port until
+  // then, so that its chains share packets. The hold ends early if a batch is full, or if a chain is large,
+  // or is more urgent and has no patience.
+  void hold(Instant until, std::int64_t priority) {
+    if (urgency_ != last_priority && !has_posts()) urgency_ = last_priority;
+    holder_priority_ = priority;
+    hold_until(urgency_ < priority ? Instant{} : until);
+  }
+  void release() { hold_until({}); }
+  // Any thread may ask. It need not look at the ring meanwhile, which would take the poster's cache lines.
+  [[nodiscard]] Instant held_until() const { return held_until_.load(std::memory_order_relaxed); }
+
   // Over all ports of all domains, these two are equal when no counted chain is under way.
   Count posted;    // chains and answers
   Count finished;  // peers' chains that were applied, with their completions handled
@@ -53,6 +65,19 @@ class alignas(64) Port {
   Count gets;  // with fetches
 
   Ring ring;  // the transport's own
+
+ private:
+  void hold_until(Instant time) {
+    if (held_until() != time) held_until_.store(time, std::memory_order_relaxed);
+  }
+
+  // The poster's. The first is of the most urgent chain without patience since the ring was last seen empty.
+  std::int64_t urgency_ = last_priority;
+  std::int64_t holder_priority_ = 0;
+  alignas(64) std::atomic<Instant> held_until_{};
 };
+
+// When a flush of all these ports could next send something, which may be in the past.
+Instant next_flush(std::span<const Port> ports);
 
 }  // namespace troth::rma

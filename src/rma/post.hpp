@@ -8,6 +8,7 @@
 namespace troth::rma {
 
 struct Post {
+  static constexpr std::size_t padded(std::size_t size) { return (size + 7) / 8 * 8; }
   static const Post& at(Bytes records) { return *reinterpret_cast<const Post*>(records.data()); }
 
   [[nodiscard]] Bytes record() const { return {reinterpret_cast<const std::byte*>(this), record_bytes}; }

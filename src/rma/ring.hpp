@@ -5,6 +5,7 @@
 #include "rma/flag_lock.hpp"
 #include "rma/post.hpp"
 #include "rma/stack.hpp"
+#include "troth/detail/prefetch.hpp"
 
 namespace troth::rma {
 
@@ -17,16 +18,17 @@ class Ring {
   void push(Allocator& allocator, std::size_t size, Write write) {
     const std::uint64_t end = end_.load(std::memory_order_relaxed);
     // A record that begins near the end runs on into the slack, so that it is in one piece.
-    if (size <= longest_record && has_room(end + size)) {
-      write(&bytes_[end % capacity]);
-      end_.store(end + size, std::memory_order_release);
-    } else if (void* const memory = allocator.allocate(sizeof(Spilled) + size)) {
-      auto* const node = new (memory) Spilled;
-      write(reinterpret_cast<std::byte*>(node + 1));
-      spilled_.push(*node);
-    } else {
-      lost_.store(true);
+    Spilled* node = nullptr;
+    if (size > longest_record || !has_room(end + size)) [[unlikely]] {
+      void* const memory = allocator.allocate(sizeof(Spilled) + size);
+      if (memory == nullptr) return lost_.store(true);
+      node = new (memory) Spilled;
     }
+    write(node != nullptr ? reinterpret_cast<std::byte*>(node + 1) : &bytes_[end % capacity]);
+    if (node != nullptr) return spilled_.push(*node);
+    end_.store(end + size, std::memory_order_release);
+    // Another core may have read the next lines last.
+    detail::prefetch_to_write<3>(&bytes_[(end + size) % capacity + 64]);
   }
 
   // Calls `take` with each Post, unless another thread is doing so and will take these too.
@@ -51,11 +53,13 @@ class Ring {
   }
 
   [[nodiscard]] bool empty() const { return begin_.load() == end_.load() && spilled_.empty(); }
+  // For the filler: whether it has little room left.
+  [[nodiscard]] bool is_filling() { return !has_room(end_.load(std::memory_order_relaxed) + capacity / 4); }
   // Whether a post was dropped for want of memory. It says so once.
   bool take_loss() { return lost_.load(std::memory_order_relaxed) && lost_.exchange(false); }
 
  private:
-  static constexpr std::size_t capacity = 32 << 10;
+  static constexpr std::size_t capacity = 64 << 10;
   static constexpr std::size_t longest_record = 2 << 10;
 
   struct Spilled {

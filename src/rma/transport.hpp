@@ -53,11 +53,12 @@ class Driver {
  public:
   virtual ~Driver() = default;
 
-  // Sends what is in this thread's port, without reading. Do it before a long task, or a sleep.
+  // Sends what is in this thread's port unless that is held, without reading. Do it before a long task, or a
+  // sleep.
   virtual void flush() = 0;
   // The same for every port, for threads that are in a task or in another node.
   virtual void flush_all() = 0;
-  // The same, and nothing that is queued waits out its patience.
+  // The same, and nothing waits out a hold or its patience.
   virtual void flush_without_patience() = 0;
   // Reads, applies peers' chains, does the timed work and returns what happened. Call finish() next, or
   // poll() again, which adds to the same list.

@@ -18,6 +18,9 @@ constexpr std::size_t short_write_bytes = 8 << 10;
 constexpr unsigned polls_before_yield = 4;
 constexpr std::size_t max_ready = 64;
 constexpr std::size_t first_batch_bytes = 1000;
+constexpr std::size_t second_batch_bytes = 16 << 10;
+// Nothing can pass between joined chains.
+constexpr std::size_t joined_bytes = 4 << 10;
 
 class TcpDriver final : public Driver {
  public:
@@ -26,7 +29,7 @@ class TcpDriver final : public Driver {
   void flush() override { flush({&agent_.port(), 1}); }
   void flush_all() override { flush(hub_.exposure.endpoint.ports); }
   void flush_without_patience() override {
-    flush_all();
+    flush(hub_.exposure.endpoint.ports, true);
     hub_.end_patience();
     flush();
   }
@@ -70,6 +73,7 @@ class TcpDriver final : public Driver {
   struct Route {
     Lanes* lanes = nullptr;
     Batch* small = nullptr;
+    std::size_t last_small = SIZE_MAX;  // where the last record of that begins, if it is a small chain's
   };
 
   // Returns how far the peer's stream advanced. Requires: the lane's lock, which it lets go of.
@@ -86,9 +90,12 @@ class TcpDriver final : public Driver {
     return advance;
   }
 
-  void flush(std::span<Port> ports) {
+  void flush(std::span<Port> ports, bool even_held = false) {
     const Instant now = hub_.clock.now();
-    for (Port& port : ports) agent_.drain(port, [&](const Post& post) { stage(post, now); });
+    for (Port& port : ports) {
+      if (even_held || now >= port.held_until())
+        agent_.drain(port, [&](const Post& post) { stage(post, now); });
+    }
     if (!staged_.empty()) mail_staged();
     if (hub_.may_have_due(now)) {
       found_.clear();
@@ -104,6 +111,7 @@ class TcpDriver final : public Driver {
     Route& route = routes_[post.to];
     if (route.lanes == nullptr) route.lanes = &hub_.lanes_to(post.to);
     const bool small = post.large_bytes == 0 && post.priority != last_priority;
+    if (small && join(route, post)) return;
     if (small && route.small == nullptr) route.small = &batch_for(route.lanes->choose_for_small());
     Lane* const lane =
         small ? nullptr : &route.lanes->choose_for_large(post.wire_bytes(), post.priority, now);
@@ -113,10 +121,33 @@ class TcpDriver final : public Driver {
       lane->backlog.fetch_add(post.wire_bytes(), std::memory_order_relaxed);
       batch.wire_bytes += post.wire_bytes();
     }
-    batch.records.insert(batch.records.end(), post.record().begin(), post.record().end());
+    pad(batch);
+    if (&batch == route.small) route.last_small = small ? batch.records.size() : SIZE_MAX;
+    append(batch, post, small ? post.record().first(sizeof post + post.frame_bytes) : post.record());
     batch.urgency = std::min(batch.urgency, post.priority);
+  }
+
+  // Small chains of one priority become one long frame, so that all that follows is done once for them.
+  static bool join(const Route& route, const Post& post) {
+    if (route.last_small == SIZE_MAX) return false;
+    Post& last = *reinterpret_cast<Post*>(&route.small->records[route.last_small]);
+    if (last.priority != post.priority || last.receipt != 0 || last.frame_bytes >= joined_bytes) return false;
+    last.receipt = post.receipt;
+    last.frame_bytes += post.frame_bytes;
+    last.record_bytes = static_cast<std::uint32_t>(Post::padded(sizeof last + last.frame_bytes));
+    append(*route.small, post, post.frame());
+    return true;
+  }
+
+  static void append(Batch& batch, const Post& post, Bytes bytes) {
+    std::vector<std::byte>& records = batch.records;
+    if (records.size() + bytes.size() > records.capacity())
+      records.reserve(std::max(second_batch_bytes, 2 * (records.size() + bytes.size())));
+    records.insert(records.end(), bytes.begin(), bytes.end());
     batch.patience = std::min(batch.patience, post.patience);
   }
+
+  static void pad(Batch& batch) { batch.records.resize(Post::padded(batch.records.size())); }
 
   Batch& batch_for(Lane& lane) {
     std::unique_ptr<Batch>& batch = staged_[&lane];
@@ -129,6 +160,7 @@ class TcpDriver final : public Driver {
 
   void mail_staged() {
     for (auto& [lane, batch] : staged_) {
+      pad(*batch);
       writers_.emplace_back(batch->urgency, lane);
       lane->mail.push(*batch.release());
     }

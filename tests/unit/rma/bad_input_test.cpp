@@ -200,11 +200,11 @@ Bytes repeat(const Bytes& bytes, std::size_t count) {
 std::vector<Malformed> malformed_streams() {
   using Code = std::vector<std::uint8_t>;
   const auto verb = [](Verb which) { return static_cast<std::uint8_t>(which); };
-  const Code get{verb(Verb::get), 0, 0};
+  const Code get{verb(Verb::get), 0, 0, 0, 0, 0};
   const Code deliver{verb(Verb::deliver), 0, 0};
   // Its first step would change a word.
   const auto after_put = [&](Code code) {
-    code.insert(code.begin(), {verb(Verb::put), 0, 0, 99});
+    code.insert(code.begin(), {verb(Verb::put), 0, 0, 0, 0, 0, 99});
     return frame({}, code);
   };
   const Payload large = frame({.payload_bytes = 8000}, deliver);
@@ -222,7 +222,7 @@ std::vector<Malformed> malformed_streams() {
           {repeat(large, max_open_chains + 1), "too many chains"},
           {after_put(repeat(get, max_steps)), "too many steps"},
           {after_put({0x0f}), "malformed step"},
-          {after_put({verb(Verb::fetch_add), 0, 0, 1}), "malformed step"},
+          {after_put({verb(Verb::fetch_add), 0, 0, 0, 0, 0, eight_bytes_mark, 1}), "malformed step"},
           {after_put({verb(Verb::branch), 1, 0, 0, 0, 0}), "malformed step"},
           {after_put({verb(Verb::answer), 1 << result_shift, 0, 1}), "malformed step"},
           {after_put(repeat(deliver, 2)), "malformed step"}};
@@ -247,7 +247,7 @@ TEST_F(BadCaller, GarbageAfterWhichThePeerStartsAgain) {
 
 TEST_F(BadCaller, AFrameThatIsNotSealed) {
   resume_at(0);
-  write(frame({}, {static_cast<std::uint8_t>(Verb::put), 0, 0, 99}));
+  write(frame({}, {static_cast<std::uint8_t>(Verb::put), 0, 0, 0, 0, 0, 99}));
   expect_closed("changed in transit");
 }
 

@@ -38,6 +38,99 @@ class Operations : public testing::Test {
   Node& target = network.start(1);
 };
 
+TEST_F(Operations, NumbersOfEveryWidthArriveUnchanged) {
+  for (const std::uint64_t number :
+       std::initializer_list<std::uint64_t>{1, four_bytes_mark - 1, four_bytes_mark, eight_bytes_mark, 256,
+                                            UINT32_MAX, 1ULL << 32, UINT64_MAX}) {
+    Chain chain;
+    chain.put(word(0), number);
+    const Result found = chain.fetch_add(word(0), number);
+    const auto same = chain.skip_if((found & number) == number);
+    chain.answer({number});
+    chain.resume(same);
+    chain.answer({number, {found, number, chain.compare_swap(word(0), 2 * number, number)}});
+    const Seen seen = run(chain);
+    EXPECT_EQ(seen.tag, number);
+    EXPECT_EQ(seen.words, (Words{number, number, 2 * number}));
+    EXPECT_EQ(target.region[0], number);
+  }
+}
+
+TEST_F(Operations, ChainsOfOneFlushKeepTheirBytesAndReceipts) {
+  constexpr std::uint64_t chains = 600;
+  std::vector<Payload> payloads;
+  std::multiset<std::uint64_t> receipts;
+  for (std::uint64_t index = 1; index <= chains; ++index) {
+    const Payload& payload = payloads.emplace_back(pattern(index % 97 == 0 ? 3000 : index % 150, index));
+    if (index % 71 < 2) receipts.insert(index);
+    sender.send(1, payload,
+                {.priority = static_cast<std::int64_t>(index / 250), .receipt = index % 71 < 2 ? index : 0});
+  }
+  EXPECT_TRUE(
+      network.run_until([&] { return sender.completed == receipts && target.received.size() == chains; }));
+  EXPECT_TRUE(std::ranges::is_permutation(target.received, payloads));
+}
+
+class Holds : public Operations {
+ protected:
+  Holds() {
+    Chain chain;
+    chain.answer({1});
+    run(chain);
+    network.step = {};
+    sender.port.hold(network.clock.now() + 1ms, 5);
+    sender.send(1, {}, {.priority = 5});
+  }
+  bool is_passed_over() {
+    sender.driver->flush();
+    sender.driver->flush_all();
+    sender.poll();
+    return sender.port.has_posts();
+  }
+  void TearDown() override {
+    EXPECT_FALSE(is_passed_over());
+    EXPECT_TRUE(network.run_until([&] { return target.port.finished.get() == sender.port.posted.get(); }));
+  }
+
+  const Payload large = pattern(inline_bytes + 1, 0);
+};
+
+TEST_F(Holds, LastUntilTheirTime) {
+  sender.send(1, {}, {.priority = 6});
+  sender.send(1, {}, {.priority = control_priority, .patience = 1ns});
+  EXPECT_EQ(next_flush({&sender.port, 1}), network.clock.now() + 1ms);
+  network.clock.advance(1ms - 1ns);
+  EXPECT_TRUE(is_passed_over());
+  network.clock.advance(1ns);
+}
+
+TEST_F(Holds, EndWithAMoreUrgentChain) {
+  EXPECT_TRUE(is_passed_over());
+  sender.send(1, {}, {.priority = 4});
+}
+
+TEST_F(Holds, EndWithALessUrgentTask) {
+  EXPECT_TRUE(is_passed_over());
+  sender.port.hold(network.clock.now() + 1ms, 6);
+}
+
+TEST_F(Holds, EndWithALargePayload) {
+  EXPECT_TRUE(is_passed_over());
+  sender.send(1, large, {.priority = 5});
+}
+
+TEST_F(Holds, EndBeforeTheRingSpills) {
+  sender.allocator.is_full = true;
+  int posts = 0;
+  for (; posts < 10'000 && is_passed_over(); ++posts) sender.send(1, {}, {.priority = 5});
+  EXPECT_GT(posts, 100);
+}
+
+TEST_F(Holds, EndWithAFlushWithoutPatience) {
+  EXPECT_TRUE(is_passed_over());
+  sender.driver->flush_without_patience();
+}
+
 class Transfers : public Operations, public testing::WithParamInterface<std::size_t> {
  protected:
   const Payload payload = pattern(GetParam(), 7);
