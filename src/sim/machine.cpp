@@ -127,7 +127,8 @@ void Machine::rouse_spinners() {
     // A task may be tied to a node, so with several they all look.
     if (around_.timeline.rouse(process_, ++last_roused_ % workers) && pools_.size() == 1) --wanted;
   }
-  if (domain_.uplink.has_posts() || around_.network.has_input(domain_.index)) rouse_poller();
+  const bool may_flush = rma::next_flush(domain_.uplink.ports) <= around_.timeline.now();
+  if (may_flush || around_.network.has_input(domain_.index)) rouse_poller();
 }
 
 void Machine::rouse_poller() {

@@ -110,6 +110,7 @@ class Network::Card final : public rma::Transport {
   [[nodiscard]] int descriptor() const override { return -1; }
   [[nodiscard]] rma::Traffic traffic() const override { return traffic_; }
 
+  [[nodiscard]] Instant now() const { return timeline_.now(); }
   [[nodiscard]] bool has_input() const { return !arrived_.empty() || !completions_.empty(); }
 
   rma::Exposure exposure;
@@ -295,8 +296,10 @@ class Network::Driver final : public rma::Driver {
 
  private:
   void flush(std::span<rma::Port> ports, bool all) {
-    for (rma::Port& port : ports)
-      poller_.agent.drain(port, [&](const Post& post) { card_.send(post, poller_); });
+    for (rma::Port& port : ports) {
+      if (all || card_.now() >= port.held_until())
+        poller_.agent.drain(port, [&](const Post& post) { card_.send(post, poller_); });
+    }
     for (const FlightPointer& flight : std::exchange(poller_.outgoing, {})) card_.enqueue(flight);
     card_.release(all);
   }
