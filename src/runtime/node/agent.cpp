@@ -8,6 +8,8 @@ namespace {
 constexpr std::uint32_t coarse_clock_step = 64;  // microseconds
 constexpr Duration least_patience = std::chrono::microseconds(50);
 constexpr Duration most_patience = std::chrono::milliseconds(1);
+// A scan takes cache lines from every busy worker, so with more of them it comes less often.
+constexpr Duration scan_interval_each = std::chrono::microseconds(12);
 
 void advance_coarse_clock(Domain& domain, Instant now) {
   const auto coarse = static_cast<std::uint32_t>(now.time_since_epoch().count() / 1000);
@@ -67,7 +69,7 @@ void Agent::step(bool by_worker) {
   Domain& domain = domain_;
   const Instant now = domain.clock.now();
   advance_coarse_clock(domain, now);
-  if (!domain.alone()) measure_network();
+  if (!domain.alone()) measure_network(now);
   network_wait_.note_pulls(context_.thread(), now, exchange_.pulls().any());
   messenger_.dispatch([this](Message& message) { on_message(message); });
   restorer_.tend();
@@ -100,11 +102,12 @@ void Agent::step(bool by_worker) {
 
 Instant Agent::next_deadline() const {
   if (reported_failure_) return Instant::max();
-  if (domain_.uplink.has_posts() || messenger_.has_mail() || waves_.has_news()) return {};
+  if (messenger_.has_mail() || waves_.has_news()) return {};
   const rma::Transport* const transport = messenger_.transport();
   return std::min({transport != nullptr ? transport->next_deadline() : Instant::max(),
-                   exchange_.next_deadline(), supervisor_.next_deadline(), checkpointer_.next_deadline(),
-                   balancer_.next_deadline(), survey_.next_deadline()});
+                   rma::next_flush(domain_.uplink.ports), exchange_.next_deadline(),
+                   supervisor_.next_deadline(), checkpointer_.next_deadline(), balancer_.next_deadline(),
+                   survey_.next_deadline()});
 }
 
 std::string Agent::explain() const {
@@ -121,12 +124,20 @@ std::string Agent::explain() const {
 }
 
 // Workers read these at every post, so they are written only when they change.
-void Agent::measure_network() {
+void Agent::measure_network(Instant now) {
   Uplink& uplink = domain_.uplink;
   const Scheduler& scheduler = domain_.scheduler;
   const rma::Traffic traffic = messenger_.traffic();
   domain_.budget.count_backlog(traffic.held_bytes);
-  const bool short_of_work = scheduler.idle_workers() != 0 || scheduler.ready_tasks() < scheduler.workers();
+  const bool slow = traffic.least_round_trip > rma::long_round_trip;
+  if (uplink.slow.load(std::memory_order_relaxed) != slow) uplink.slow.store(slow, std::memory_order_relaxed);
+
+  const bool all_busy = scheduler.idle_workers() == 0;
+  if (all_busy) {
+    if (now < next_scan_) return;
+    next_scan_ = now + scheduler.workers() * scan_interval_each;
+  }
+  const bool short_of_work = !all_busy || scheduler.ready_tasks() < scheduler.workers();
   const Duration patience =
       short_of_work ? Duration{} : std::clamp(traffic.round_trip / 2, least_patience, most_patience);
   if (uplink.patience.load(std::memory_order_relaxed) != patience)
@@ -134,8 +145,6 @@ void Agent::measure_network() {
   if (const std::int64_t top = patience != Duration{} ? scheduler.top() : 0;
       uplink.top_priority.load(std::memory_order_relaxed) != top)
     uplink.top_priority.store(top, std::memory_order_relaxed);
-  const bool slow = traffic.least_round_trip > rma::long_round_trip;
-  if (uplink.slow.load(std::memory_order_relaxed) != slow) uplink.slow.store(slow, std::memory_order_relaxed);
 }
 
 void Agent::on_message(Message& message) {

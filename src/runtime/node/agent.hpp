@@ -48,7 +48,7 @@ class Agent {
  private:
   void on_message(Message& message);
   void step(bool by_worker);
-  void measure_network();
+  void measure_network(Instant now);
   void release_last_spawns();
   void resume_held();
 
@@ -70,6 +70,7 @@ class Agent {
   ClockComparison clocks_;
   std::vector<std::uint64_t> last_spawns_;  // how many each worker had kept back by the last tick
   Instant next_tick_;
+  Instant next_scan_;  // of the workers' queues
   bool reported_failure_ = false;
 };
 

@@ -8,14 +8,23 @@ using std::chrono::microseconds;
 // Waking a sleeper takes about 40 µs, and much longer on a virtual machine whose core has halted.
 constexpr microseconds long_spin{500};
 // Beside a slow network a wakeup matters less, and its packets need a core. So workers sleep almost
-// at once, and the progress thread waits for the sockets.
+// at once, and the progress thread waits for the sockets unless one of them is watching.
 constexpr microseconds short_spin{20};
 // A message to a sleeping domain costs two wakeups, which on a fast network is many times the trip itself.
 constexpr microseconds watch_time{5000};
+// Beside a slow one, the next urgent value may be several trips away.
+constexpr microseconds slow_watch_time{20'000};
+// A watcher asks this often whether its core can still be spared.
+constexpr microseconds watch_turn{250};
 // The count of searchers is one cache line for all, which a wait this short is better off without.
 constexpr microseconds unannounced_spin{10};
 // Short tasks leave their messages for this long, so that they go in batches.
 constexpr microseconds pump_interval{25};
+// A packet costs about as much as one of the longest brief tasks, so a run of them holds its messages longer.
+constexpr microseconds brief_task{8};
+constexpr microseconds longest_run{250};
+// One idle worker looks at a quiet network, and another takes over once it has not done so for this long.
+constexpr microseconds lookout_lease{10};
 constexpr microseconds housekeeping_interval{50};
 // Reading the clock costs a quarter of an empty task. With nothing to send, it is read after this much work.
 constexpr std::int64_t unclocked_nanoseconds = 2000;
@@ -43,6 +52,43 @@ void WorkerPool::keep_house(Instant time) {
   agent_->pump(true);
 }
 
+// The kernel serves the callers of one epoll set in turn, and a sweep reads every port. Nobody waits for a
+// lookout that is handling what came, or has lost its core.
+bool WorkerPool::is_lookout(Own& own, Instant time) {
+  Instant until = lookout_until_.load(std::memory_order_relaxed);
+  if (until != own.lookout_until && time < until) return false;
+  if (time + lookout_lease / 2 < until) return true;
+  own.lookout_until = time + lookout_lease;
+  return lookout_until_.compare_exchange_strong(until, own.lookout_until, std::memory_order_relaxed);
+}
+
+void WorkerPool::end_lookout(const Own& own) {
+  if (lookout_until_.load(std::memory_order_relaxed) == own.lookout_until)
+    lookout_until_.store({}, std::memory_order_relaxed);
+}
+
+// What has been posted waits behind `task` while the run's tasks are brief on average. A kind that has yet to
+// be timed counts as long.
+void WorkerPool::pace_posts(Own& own, const Task& task) {
+  rma::Port& port = own.worker.outlet().port();
+  const Duration usual(domain_.kinds[task.spec.kind].nanoseconds.load(std::memory_order_relaxed) - 1);
+  own.run.slack += brief_task - usual;
+  if (own.run.slack >= Duration{} && usual < longest_run)
+    return port.hold(own.run.began + longest_run, task.spec.priority);
+  own.run.slack = {};
+  port.release();
+  if (usual >= pump_interval && send_posts(own)) hand_over_writing(now());
+}
+
+// Returns whether there were any.
+bool WorkerPool::send_posts(Own& own) {
+  rma::Port& port = own.worker.outlet().port();
+  port.release();
+  if (!port.has_posts()) return false;
+  own.poller->flush();
+  return true;
+}
+
 void WorkerPool::use_network(Own& own, Instant time, bool idle) {
   std::atomic<Instant>& pumped_at = shared_.worker_pumped_at;
   const Duration unwatched = time - pumped_at.load(std::memory_order_relaxed);
@@ -52,12 +98,20 @@ void WorkerPool::use_network(Own& own, Instant time, bool idle) {
     if (needed) domain_.signals.wake_agent();
     return;
   }
+  if (idle && !own.network_is_busy && !is_lookout(own, time)) {
+    send_posts(own);
+    return;
+  }
   // Busy workers take turns to look at a quiet network, and all help with a busy one.
   if (!idle && !own.network_is_busy && unwatched < pump_interval) return own.poller->flush();
   if (unwatched > pump_interval / 4) pumped_at.store(time, std::memory_order_relaxed);
   own.network_is_busy = own.poller->drive();
   keep_house(time);
-  // This worker may be gone for a long task, so writing that is left over goes to a core that is free.
+  hand_over_writing(time);
+}
+
+// This worker may be gone for a long task, so writing that is left over goes to a core that is free.
+void WorkerPool::hand_over_writing(Instant time) {
   if (has_free_core() && agent_->messenger().transport()->next_deadline() < time + soon)
     domain_.signals.wake_agent();
 }
@@ -79,12 +133,16 @@ bool WorkerPool::work(Own& own) {
     if (task == nullptr) task = search(own);
     if (task == nullptr) return !shared_.stopping.load();
     own.backoff.count_task();
+    if (own.poller) pace_posts(own, *task);
     worker.run(*task);
     if (charges_tasks) [[unlikely]]
       processor_.charge_task();
     if (!networked) continue;
     const std::int64_t work = worker.thread().work_nanoseconds.get();
-    if (work - clocked_work < unclocked_nanoseconds && !port.has_posts()) continue;
+    const bool holds = port.held_until() != Instant{};
+    if (work - clocked_work < unclocked_nanoseconds && (holds || !port.has_posts())) continue;
+    // A run may well end with its first task, and a poll that sends nothing must not delay that.
+    if (holds) next_pump = std::max(next_pump, own.run.began + pump_interval);
     clocked_work = work;
     if (const Instant time = now(); time >= next_pump) {
       worker.share_successor();
@@ -92,6 +150,7 @@ bool WorkerPool::work(Own& own) {
       const Instant pumped = now();
       worker.thread().network_nanoseconds.add((pumped - time).count());
       next_pump = pumped + pump_interval;
+      if (time >= own.run.began + longest_run) own.run = {pumped};
     }
   }
 }
@@ -101,6 +160,7 @@ Task* WorkerPool::search(Own& own) {
   Scheduler& scheduler = domain_.scheduler;
   Task* task = nullptr;
   if (!own.searching) {
+    if (own.poller) send_posts(own);
     own.backoff.begin_search(now());
     // A pusher that sees no searcher wakes a sleeper, so a search goes unannounced only while there is none.
     const bool may_be_quiet = !crowded_ && domain_.alone() && scheduler.sleepers() == 0;
@@ -112,14 +172,16 @@ Task* WorkerPool::search(Own& own) {
   do {
     const bool slow_network = domain_.uplink.slow.load(std::memory_order_relaxed);
     task = spin(own, crowded_ ? Duration{} : slow_network ? short_spin : long_spin);
-    if (task == nullptr && !crowded_ && !slow_network) task = watch_network(own);
+    if (task == nullptr && !crowded_) task = watch_network(own, slow_network);
+    if (own.poller) end_lookout(own);
   } while (task == nullptr && !fall_asleep(own));
   if (task == nullptr) return nullptr;
   own.searching = false;
   scheduler.end_search(own.thread);
   // The agent's thread may have left the network to this worker. On a fast one the call would cost too much.
   if (domain_.uplink.slow.load(std::memory_order_relaxed) && left_to_workers_.load() && has_free_core()) {
-    domain_.signals.wake_agent();
+    // A sleeper that takes up the watch saves the next value both of its wakeups.
+    may_watch_slow_network(2) ? scheduler.wake_one() : domain_.signals.wake_agent();
   }
   return task;
 }
@@ -135,7 +197,9 @@ Task* WorkerPool::spin(Own& own, Duration limit) {
     if (!domain_.alone()) use_network(own, time, true);
     const bool last = time >= give_up;
     if (Task* const task = last || backoff.may_look(time) ? worker.find() : worker.find_near()) {
-      backoff.end_search(now());
+      time = now();
+      backoff.end_search(time);
+      own.run = {time};
       return task;
     }
     if (last) return nullptr;
@@ -147,11 +211,24 @@ Task* WorkerPool::spin(Own& own, Duration limit) {
   }
 }
 
+// Most of such a watch is spent waiting, so it pays only if some tasks are more urgent than others. It leaves
+// a core for the kernel's packets.
+bool WorkerPool::may_watch_slow_network(std::uint32_t sleepers_needed) const {
+  return agent_ != nullptr && !crowded_ && domain_.scheduler.uses_priorities() &&
+         domain_.scheduler.sleepers() >= sleepers_needed && !domain_.budget.is_short();
+}
+
 // One idle worker of the first node spins on for a while, unless the agent needs rest to relieve memory.
-Task* WorkerPool::watch_network(Own& own) {
-  if (agent_ == nullptr || domain_.alone() || domain_.budget.is_short() || watching_.exchange(true))
-    return nullptr;
-  Task* const task = spin(own, watch_time);
+Task* WorkerPool::watch_network(Own& own, bool slow) {
+  const auto may_watch = [&] {
+    if (!slow) return !domain_.budget.is_short();
+    // With no task here that waits, a watch would only delay the job's end.
+    return may_watch_slow_network(1) && domain_.total(&WorkerState::unfinished) != 0;
+  };
+  if (!own.poller || !may_watch() || watching_.exchange(true)) return nullptr;
+  const Instant give_up = now() + (slow ? slow_watch_time : watch_time);
+  Task* task = nullptr;
+  while (task == nullptr && may_watch() && now() < give_up) task = spin(own, watch_turn);
   watching_.store(false);
   return task;
 }

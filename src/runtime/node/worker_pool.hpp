@@ -36,12 +36,19 @@ class WorkerPool {
     alignas(64) std::atomic<bool> agent_rung{false};
     std::atomic<bool> stopping{false};
   };
+  // Tasks that follow one another on a worker, and whose posts go out together.
+  struct Run {
+    Instant began;
+    Duration slack{};  // by how much they have been shorter than as many brief ones
+  };
   // What one worker's thread has.
   struct Own {
     Worker& worker;
     const std::uint32_t thread;
     std::optional<Poller> poller;  // only in the first node of a domain that has peers
     StealBackoff backoff;
+    Run run{};
+    Instant lookout_until{};       // the last lease that it asked for
     bool network_is_busy = false;  // its last poll brought something
     bool searching = false;        // the scheduler counts it as searching or asleep
   };
@@ -75,10 +82,16 @@ class WorkerPool {
   [[nodiscard]] Instant now() const { return domain_.clock.now(); }
   Task* search(Own& own);
   Task* spin(Own& own, Duration limit);
-  Task* watch_network(Own& own);
+  [[nodiscard]] bool may_watch_slow_network(std::uint32_t sleepers_needed) const;
+  Task* watch_network(Own& own, bool slow);
   bool fall_asleep(Own& own);
   [[nodiscard]] bool has_free_core() const;
+  bool is_lookout(Own& own, Instant time);
+  void end_lookout(const Own& own);
+  void pace_posts(Own& own, const Task& task);
+  static bool send_posts(Own& own);
   void use_network(Own& own, Instant time, bool idle);
+  void hand_over_writing(Instant time);
   void keep_house(Instant time);
 
   Domain& domain_;
@@ -87,6 +100,7 @@ class WorkerPool {
   Agent* const agent_;
   const bool crowded_;
   Duration gap_ = Agent::tick;  // between the progress thread's looks
+  alignas(64) std::atomic<Instant> lookout_until_{};
   alignas(64) std::atomic<Instant> house_kept_at_{};
   SpinLock agent_lock_;                       // guards *agent_, which no task or value waits for
   std::atomic<bool> left_to_workers_{false};  // the agent's thread is not watching the network
