@@ -5,8 +5,6 @@
 
 namespace troth::runtime {
 
-bool Uplink::has_posts() const { return std::ranges::any_of(ports, &rma::Port::has_posts); }
-
 std::uint64_t Uplink::total(rma::Count rma::Port::*count) const {
   std::uint64_t sum = 0;
   for (const rma::Port& port : ports) sum += (port.*count).get();

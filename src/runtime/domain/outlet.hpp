@@ -44,7 +44,6 @@ struct Uplink {
   std::atomic<bool> withholds_credit{false};
 
   [[nodiscard]] std::uint32_t deferred() const { return deferred_in[0].load() + deferred_in[1].load(); }
-  [[nodiscard]] bool has_posts() const;
   [[nodiscard]] std::uint64_t total(rma::Count rma::Port::*count) const;
 };
 
