@@ -72,12 +72,23 @@ void WorkerPool::end_lookout(const Own& own) {
 void WorkerPool::pace_posts(Own& own, const Task& task) {
   rma::Port& port = own.worker.outlet().port();
   const Duration usual(domain_.kinds[task.spec.kind].nanoseconds.load(std::memory_order_relaxed) - 1);
+  ++own.run.tasks;
   own.run.slack += brief_task - usual;
   if (own.run.slack >= Duration{} && usual < longest_run)
     return port.hold(own.run.began + longest_run, task.spec.priority);
   own.run.slack = {};
   port.release();
   if (usual >= pump_interval && send_posts(own)) hand_over_writing(now());
+}
+
+// Peers that are near may be waiting for these posts. If they went only when the work ran out, each side
+// would be idle while the other worked. So they go half way.
+bool WorkerPool::is_run_over(const Own& own, Instant time) const {
+  if (time >= own.run.began + longest_run) return true;
+  const WorkerState& thread = own.worker.thread();
+  const std::size_t left =
+      thread.queue.size() + thread.tied.size() + thread.bound.size() + thread.dealt.size();
+  return own.run.tasks >= left && !domain_.uplink.slow.load(std::memory_order_relaxed);
 }
 
 // Returns whether there were any.
@@ -146,11 +157,13 @@ bool WorkerPool::work(Own& own) {
     clocked_work = work;
     if (const Instant time = now(); time >= next_pump) {
       worker.share_successor();
+      const bool ends_run = is_run_over(own, time);
+      if (ends_run && holds) worker.outlet().port().release();
       use_network(own, time, false);
       const Instant pumped = now();
       worker.thread().network_nanoseconds.add((pumped - time).count());
       next_pump = pumped + pump_interval;
-      if (time >= own.run.began + longest_run) own.run = {pumped};
+      if (ends_run) own.run = {pumped};
     }
   }
 }

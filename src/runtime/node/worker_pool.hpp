@@ -39,6 +39,7 @@ class WorkerPool {
   // Tasks that follow one another on a worker, and whose posts go out together.
   struct Run {
     Instant began;
+    std::size_t tasks = 0;
     Duration slack{};  // by how much they have been shorter than as many brief ones
   };
   // What one worker's thread has.
@@ -89,6 +90,7 @@ class WorkerPool {
   bool is_lookout(Own& own, Instant time);
   void end_lookout(const Own& own);
   void pace_posts(Own& own, const Task& task);
+  [[nodiscard]] bool is_run_over(const Own& own, Instant time) const;
   static bool send_posts(Own& own);
   void use_network(Own& own, Instant time, bool idle);
   void hand_over_writing(Instant time);
