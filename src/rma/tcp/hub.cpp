@@ -14,9 +14,6 @@ constexpr auto relaxed = std::memory_order_relaxed;
 constexpr Duration ack_delay = 40ms;
 constexpr std::size_t ack_bytes = 2 << 20;
 
-// Silence is counted in ticks, so time when this process was not running adds at most one.
-constexpr Duration tick_time = 100ms;
-constexpr unsigned unreachable_ticks = 30;
 constexpr unsigned hang_up_ticks = 2 * unreachable_ticks;
 // A record whose length was changed in transit may never end. Giving it up must beat `unreachable`.
 constexpr unsigned stalled_record_ticks = 15;
@@ -35,6 +32,11 @@ void bring_forward(std::atomic<Instant>& deadline, Instant time) {
 void smooth(std::atomic<Duration>& shared, Duration sample) {
   const Duration average = shared.load(relaxed);
   shared.store(average == 0ns ? sample : average + (std::min(sample, 4 * average) - average) / 8, relaxed);
+}
+
+void end_silence(Lane& lane) {
+  lane.silent_ticks = 0;
+  lane.heard = lane.reconnected = false;
 }
 
 void adjust(std::atomic<std::uint64_t>& total, std::size_t from, std::size_t to) {
@@ -136,7 +138,11 @@ void Hub::note_heard(Lane& lane, std::size_t bytes, Instant now) {
     connection->heard.store(true, relaxed);
     connection->last_used.store(now, relaxed);
   }
-  lane.silent_ticks = lane.excused_ticks = lane.stalled_ticks = lane.stalls = 0;
+  lane.heard = true;
+  const std::uint64_t acknowledged = lane.link.outbox.log().released();
+  if (std::exchange(lane.acknowledged, acknowledged) != acknowledged || lane.excused_ticks != 0)
+    end_silence(lane);
+  lane.excused_ticks = lane.stalled_ticks = lane.stalls = 0;
   lane.remembered_until = now + forgotten_after;
   lane.used = true;
   if (const auto sample = inbox.take_round_trip(); sample && lane_of(lane.channel) == main_lane) {
@@ -268,7 +274,10 @@ void Hub::answer_call(Channel channel, Instant now) {
 
 void Hub::connected(Connection& connection) {
   Lane& taker = lane(connection.channel);
-  with_lane(taker, [&] { taker.link.attach(connection); });
+  with_lane(taker, [&] {
+    taker.link.attach(connection);
+    taker.reconnected = taker.silent_ticks != 0;
+  });
 }
 
 void Hub::disconnected(Channel channel) {
@@ -296,12 +305,21 @@ void Hub::tick(Instant now, Agent& agent) {
     bool stays = true;
     if (watched.lock.try_lock()) {
       hangs_up = count_silence(watched, now, agent);
+      note_silence(watched, now);
       stays = watched.watched;
       use_and_unlock(watched, now, [] {});
     }
     if (stays) bring_forward(next_tick_, now + tick_time);
     if (hangs_up) switchboard_.hang_up(channel, now);
   });
+}
+
+void Hub::note_silence(Lane& lane, Instant now) {
+  // A first contact is no stall until it is as near to `unreachable` as one.
+  const unsigned excused = std::max(lane.excused_ticks, unreachable_ticks) - unreachable_ticks;
+  const unsigned ticks = lane.silent_ticks - std::min(lane.silent_ticks, excused);
+  const bool was_in_stall = std::exchange(lane.in_stall, ticks >= Stall::first_tick);
+  if (lane.in_stall || was_in_stall) switchboard_.note_silence(lane.channel, ticks, now);
 }
 
 // Returns whether to hang up. A live peer acknowledges even part of a transfer, so a slow link is not silent.
@@ -314,7 +332,7 @@ bool Hub::count_silence(Lane& lane, Instant now, Agent& agent) {
     link.fail({});
   }
   if (!link.needs_peer()) {
-    lane.silent_ticks = 0;
+    end_silence(lane);
     lane.watched = used;
     if (used) return false;
     watched_.erase(lane.channel);
@@ -323,6 +341,15 @@ bool Hub::count_silence(Lane& lane, Instant now, Agent& agent) {
   }
   const bool patient = !link.outbox.is_owed() && lane.due > now && link.connection() != nullptr;
   if (patient || switchboard_.awaits_room(lane.channel)) return false;
+  // The peer's ack may be behind its own bulk. But its words prove nothing while ours are being lost, and
+  // each new connection brings a few.
+  if (std::exchange(lane.heard, false) && link.connection() != nullptr && !is_resending(link.socket())) {
+    if (lane.reconnected) return false;
+    end_silence(lane);
+  }
+  // A write shows whether the peer's machine still answers.
+  if (link.outbox.is_owed() && lane.silent_ticks % Stall::step_ticks == Stall::first_tick - 1)
+    lane.due = at_once;
   if (++lane.silent_ticks % unreachable_ticks == 0 && lane.silent_ticks > lane.excused_ticks)
     agent.raise({.kind = Completion::Kind::unreachable, .peer = peer_of(lane.channel)});
   // A new connection does not wait out TCP's backoff, and gets around a middlebox that forgot the old one.

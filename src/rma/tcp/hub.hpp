@@ -74,6 +74,7 @@ class Hub final : public Transport, private Switchboard::Streams {
   void call_switchboard(Lane& lane);
   void answer_call(Channel channel, Instant now);
   void tick(Instant now, Agent& agent);
+  void note_silence(Lane& lane, Instant now);
   bool count_silence(Lane& lane, Instant now, Agent& agent);
 
   const std::uint32_t threads_;

@@ -47,6 +47,10 @@ struct alignas(64) Lane {
   bool used = false;         // since the last tick
   bool watched = false;
   Instant remembered_until;
+  std::uint64_t acknowledged = 0;  // of our stream, when the peer was last heard
+  bool heard = false;              // since the last tick, though it acknowledged nothing new
+  bool reconnected = false;        // during this silence
+  bool in_stall = false;           // as far as the switchboard knows
   unsigned silent_ticks = 0;
   unsigned excused_ticks = 0;
   unsigned stalled_ticks = 0;  // for which a record has been part way in

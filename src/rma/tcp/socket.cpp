@@ -72,6 +72,13 @@ Descriptor accept_from(int listener, sockaddr_in& address) {
   return result;
 }
 
+bool is_resending(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_retransmits != 0 || info.tcpi_probes != 0;
+}
+
 bool would_block() { return errno == EAGAIN || errno == EINTR; }
 
 }  // namespace troth::rma

@@ -35,6 +35,9 @@ std::string host_of(const sockaddr_in& address);
 Descriptor dial(const sockaddr_in& address);
 Descriptor accept_from(int listener, sockaddr_in& address);
 
+// Whether the kernel has timed out waiting for the other machine's, and has had no answer since.
+bool is_resending(int socket);
+
 // Whether errno says that a non-blocking call should simply be tried again.
 bool would_block();
 

@@ -17,6 +17,8 @@ using Stage = Connection::Stage;
 
 constexpr Duration first_backoff = 1ms;
 constexpr Duration longest_backoff = 250ms;
+// Longer than it takes to be refused again.
+constexpr Duration refusal_memory = 2 * longest_backoff;
 constexpr Duration room_retry = 5ms;
 constexpr Duration greeting_limit = 10s;
 constexpr std::size_t small_cluster_peers = 64;
@@ -27,6 +29,7 @@ constexpr Duration longest_turn = 64s;
 constexpr Duration complaint_gap = 60s;
 constexpr std::size_t max_complaints = 256;
 constexpr std::size_t handshake_bytes = 4096;
+constexpr std::string_view other_addresses = "its table of addresses differs from ours";
 
 std::size_t connection_limit(const TcpOptions& options) {
   rlimit limit{};
@@ -78,6 +81,8 @@ void Switchboard::serve(Instant now) {
       accept_callers(now);
     } else if (connection->stage < Stage::established) {
       shake_hands(*connection, now);
+    } else if (connection->stage == Stage::spliced) {
+      pump(*connection, event.events);
     }
   }
 }
@@ -118,22 +123,29 @@ bool Switchboard::dial_peer(Channel channel, Instant now) {
   // A quarter is left for callers. Otherwise peers that are full of dials to each other would never answer.
   if (!make_room(max_connections_ * 3 / 4, now)) return false;
   Line& line = lines_[channel];
-  const sockaddr_in& address = addresses_[peer_of(channel)];
-  Descriptor socket = dial(address);
-  if (!socket && out_of_descriptors()) {
+  line.connection = start_dial(channel, no_peer, now);
+  if (line.connection == nullptr && out_of_descriptors()) {
     make_room(open_.size(), now);
     return open_.empty();  // With nothing left to close, the wait counts toward `unreachable`.
   }
   line.backoff = std::clamp(2 * line.backoff, first_backoff, longest_backoff);
   line.next_dial = now + line.backoff;
-  if (socket) {
-    line.connection = &add(std::move(socket), address, now, EPOLLOUT);
-    line.connection->stage = Stage::connecting;
-    line.connection->dialled = true;
-    line.connection->channel = channel;
-    line.connection->turn_ends = now + line.turn;
-  }
   return true;
+}
+
+// Returns null and sets errno if it fails.
+Connection* Switchboard::start_dial(Channel channel, Peer third, Instant now) {
+  const sockaddr_in& address = addresses_[third != no_peer ? third : peer_of(channel)];
+  Descriptor socket = dial(address);
+  if (!socket) return nullptr;
+  Connection& connection = add(std::move(socket), address, now, EPOLLOUT);
+  connection.stage = Stage::connecting;
+  connection.dialled = true;
+  connection.channel = channel;
+  connection.third = third;
+  connection.asks_third = third != no_peer;
+  connection.turn_ends = now + lines_[channel].turn;
+  return &connection;
 }
 
 void Switchboard::accept_callers(Instant now) {
@@ -143,7 +155,7 @@ void Switchboard::accept_callers(Instant now) {
     sockaddr_in address{};
     Descriptor socket = accept_from(listener_.get(), address);
     if (socket) {
-      add(std::move(socket), address, now, EPOLLIN);
+      add(std::move(socket), address, now, EPOLLIN).expires = now + greeting_limit + first_contact_time();
       next_sweep_ = std::min(next_sweep_, now + greeting_limit);
     } else if (out_of_descriptors() && count == 0) {
       room = make_room(open_.size(), now);
@@ -157,17 +169,17 @@ void Switchboard::accept_callers(Instant now) {
   next_sweep_ = std::min(next_sweep_, now + room_retry);
 }
 
-// Listens again, and closes callers that have proved nothing.
+// Listens again, closes callers and spare dials that have proved nothing, and tries to end detours.
 void Switchboard::sweep(Instant now) {
   if (!std::exchange(listening_, true)) watch(EPOLL_CTL_MOD, listener_.get(), EPOLLIN, nullptr);
   next_sweep_ = Instant::max();
   for (std::size_t index = open_.size(); index-- != 0;) {
     Connection& connection = *open_[index];
-    if (connection.dialled || connection.stage == Stage::established) continue;
-    if (const Instant limit = connection.opened + greeting_limit + first_contact_time(); now < limit) {
-      next_sweep_ = std::min(next_sweep_, limit);
+    if (now < connection.expires) {
+      next_sweep_ = std::min(next_sweep_, connection.expires);
+      try_return(connection, now);
     } else {
-      close(connection, now, "it did not prove the key in time");
+      close(connection, now, connection.dialled ? "" : "it did not prove the key in time");
     }
   }
 }
@@ -224,14 +236,22 @@ void Switchboard::shake_hands(Connection& connection, Instant now) {
       close(connection, now, stranger ? "it left without proving the key" : "");
     return;
   }
+  answer(connection, input, now);
+}
+
+void Switchboard::answer(Connection& connection, Bytes input, Instant now) {
   if (!connection.tls) connection.tls.emplace(tls_, connection.dialled);
 
   TlsStream::Output output;
-  std::string_view fault = read_greeting(connection, input, output);
+  std::string_view fault = read_greeting(connection, input, output, now);
   const bool greeted = fault.empty() && connection.greeting_bytes == sizeof(Greeting);
   if (greeted) fault = check_greeting(connection);
-  if (greeted && !connection.dialled) {
+  const bool is_for_other = greeted && fault.empty() && connection.greeting.third == self_;
+  if (is_for_other) {
+    connection.tls->seal(std::as_bytes(std::span(&connection.greeting, 1)), output);
+  } else if (greeted && !connection.dialled) {
     connection.channel = channel_of(connection.greeting.from, connection.greeting.lane);
+    connection.third = connection.greeting.third;
     if (fault.empty() && loses_crossing(connection, now)) return close(connection);
     // After a fault too. The dialler finds the same one in this, so that both ends can say what is wrong.
     greet(connection, output);
@@ -241,14 +261,21 @@ void Switchboard::shake_hands(Connection& connection, Instant now) {
                                            MSG_NOSIGNAL) == std::ssize(output);
   connection.answered |= !output.empty();
   if (!fault.empty() || !sent) {
+    if (!fault.empty() && connection.dialled && connection.third == no_peer)
+      lines_[connection.channel].refused_until = now + refusal_memory;
     close(connection, now, fault);
+  } else if (is_for_other) {
+    splice(connection, now);
+  } else if (greeted && connection.asks_third) {
+    pass_third(connection, now);
   } else if (greeted) {
     establish(connection, now);
   }
 }
 
 // Goes on with TLS, and then with the peer's greeting. Returns what is wrong, if anything.
-std::string_view Switchboard::read_greeting(Connection& connection, Bytes input, TlsStream::Output& output) {
+std::string_view Switchboard::read_greeting(Connection& connection, Bytes input, TlsStream::Output& output,
+                                            Instant now) {
   if (connection.stage == Stage::proving) {
     switch (connection.tls->shake(input, output)) {
       case TlsStream::Handshake::unfinished:
@@ -259,6 +286,7 @@ std::string_view Switchboard::read_greeting(Connection& connection, Bytes input,
         return "it does not speak this version of Troth's protocol";
       case TlsStream::Handshake::done:
         connection.stage = Stage::greeting;
+        if (connection.dialled && !connection.asks_third) prefer(connection, now);
         if (connection.dialled) greet(connection, output);
     }
   }
@@ -273,15 +301,19 @@ std::string_view Switchboard::check_greeting(const Connection& connection) const
   const Greeting& greeting = connection.greeting;
   if (greeting.identity != identity_) return "its build or numerical fingerprint differs from ours";
   if (greeting.from >= addresses_.size() || greeting.lane >= max_lanes) return "it belongs to another run";
-  if (greeting.to != self_ || greeting.from == self_ ||
+  if (connection.asks_third) return greeting.third == connection.third ? "" : other_addresses;
+  if (greeting.third == self_ && !connection.dialled)
+    return greeting.to < addresses_.size() && greeting.to != self_ ? "" : other_addresses;
+  if (greeting.to != self_ || greeting.third == self_ || greeting.from == self_ ||
       (connection.dialled && channel_of(greeting.from, greeting.lane) != connection.channel)) {
-    return "its table of addresses differs from ours";
+    return other_addresses;
   }
   return {};
 }
 
 void Switchboard::greet(Connection& connection, TlsStream::Output& output) {
-  const Greeting greeting{self_, peer_of(connection.channel), lane_of(connection.channel), identity_};
+  const Greeting greeting{self_, peer_of(connection.channel), lane_of(connection.channel), identity_,
+                          connection.third};
   connection.tls->seal(std::as_bytes(std::span(&greeting, 1)), output);
 }
 
@@ -294,13 +326,20 @@ bool Switchboard::loses_crossing(const Connection& caller, Instant now) {
 
 void Switchboard::establish(Connection& connection, Instant now) {
   Line& line = lines_[connection.channel];
-  if (line.connection != nullptr && line.connection != &connection) discard(*line.connection);
-  line.connection = &connection;
+  replace(line, connection);
+  note_route(line, connection, now);
+  connection.expires = Instant::max();
   watch(EPOLL_CTL_DEL, connection.socket.get(), 0, nullptr);
   connection.stage = Stage::established;
   connection.turn_ends = std::max(connection.turn_ends, connection.opened + line.turn);
   connection.last_used.store(now);
   streams_.connected(connection);
+}
+
+void Switchboard::replace(Line& line, Connection& connection) {
+  if (line.connection != nullptr && line.connection != &connection) discard(*line.connection);
+  line.connection = &connection;
+  drop_spares(line);
 }
 
 void Switchboard::hang_up(Channel channel, Instant now) {
@@ -310,24 +349,34 @@ void Switchboard::hang_up(Channel channel, Instant now) {
 
 void Switchboard::close(Connection& connection, Instant now, std::string_view complaint) {
   if (!complaint.empty()) {
-    const std::string line = fmt::format(
-        "troth: domain {} closed its connection with {} at {}: {}\n", self_,
-        connection.is_known() ? fmt::format("domain {}", peer_of(connection.channel)) : "a caller",
-        host_of(connection.address), complaint);
-    if (complaints_.size() >= max_complaints) complaints_.clear();
-    if (Instant& allowed = complaints_[line]; now >= allowed) {
-      allowed = now + complaint_gap;
-      (void)std::fputs(line.c_str(), stderr);
-    }
+    const Peer peer = connection.asks_third ? connection.third : peer_of(connection.channel);
+    const std::string text = fmt::format("domain {} closed its connection with {} at {}: {}", self_,
+                                         connection.is_known() ? fmt::format("domain {}", peer) : "a caller",
+                                         host_of(connection.address), complaint);
+    if (may_complain(text, now)) say(text);
   }
   close(connection);
 }
 
+bool Switchboard::may_complain(const std::string& about, Instant now) {
+  if (complaints_.size() >= max_complaints) complaints_.clear();
+  Instant& allowed = complaints_[about];
+  if (now < allowed) return false;
+  allowed = now + complaint_gap;
+  return true;
+}
+
+void Switchboard::say(std::string_view text) {
+  (void)std::fputs(fmt::format("troth: {}\n", text).c_str(), stderr);
+}
+
 void Switchboard::close(Connection& connection) {
   const bool known = connection.is_known();
+  if (connection.spliced_to != nullptr) discard(*connection.spliced_to);
   discard(connection);
   if (!known) return;
   Line& line = lines_[connection.channel];
+  std::erase(line.spares, &connection);
   if (line.connection != &connection) return;
   line.connection = nullptr;
   if (connection.heard.load()) {

@@ -1,5 +1,6 @@
 // Keeps at most one proved connection for each channel: dials, accepts, shakes hands and stays within a
-// limit. One thread at a time uses it, and it is off the path of data.
+// limit. One thread at a time uses it, and the only data that it moves is of peers that cannot reach each
+// other.
 //
 // Closing a connection loses nothing, because the streams live above it. So any doubt is settled by closing.
 #pragma once
@@ -10,6 +11,7 @@
 #include <unordered_map>
 
 #include "rma/tcp/connection.hpp"
+#include "rma/tcp/stall.hpp"
 #include "rma/tcp/tcp.hpp"
 
 namespace troth::rma {
@@ -38,6 +40,9 @@ class Switchboard {
   void want(Channel channel);
   // Gives up the connection or the dial, unless its turn has not ended.
   void hang_up(Channel channel, Instant now);
+  // Call it at each tick of a silence, and once after. It looks for another way to the peer, and calls
+  // nothing of `streams`.
+  void note_silence(Channel channel, unsigned ticks, Instant now);
   // A `complaint` goes to stderr.
   void close(Connection& connection, Instant now, std::string_view complaint);
 
@@ -66,10 +71,16 @@ class Switchboard {
     Duration turn =
         first_turn;  // doubles until one is long enough, so that a slow peer is reached in the end
     bool wanted = false;
+    Instant refused_until;
+    std::optional<Stall> stall;
+    std::vector<Connection*> spares;  // dials that take the place of `connection` if they get through
+    Peer last_third = no_peer;
+    Duration return_wait{0};
   };
 
   void dial_wanted(Instant now);
   bool dial_peer(Channel channel, Instant now);
+  Connection* start_dial(Channel channel, Peer third, Instant now);
   void accept_callers(Instant now);
   void sweep(Instant now);
   void end_turn(Connection& connection);
@@ -77,13 +88,29 @@ class Switchboard {
   Connection& add(Descriptor socket, const sockaddr_in& address, Instant now, std::uint32_t events);
   void watch(int operation, int descriptor, std::uint32_t events, Connection* connection);
   void shake_hands(Connection& connection, Instant now);
-  std::string_view read_greeting(Connection& connection, Bytes input, TlsStream::Output& output);
+  void answer(Connection& connection, Bytes input, Instant now);
+  std::string_view read_greeting(Connection& connection, Bytes input, TlsStream::Output& output, Instant now);
   [[nodiscard]] std::string_view check_greeting(const Connection& connection) const;
   void greet(Connection& connection, TlsStream::Output& output);
   bool loses_crossing(const Connection& caller, Instant now);
   void establish(Connection& connection, Instant now);
+  void replace(Line& line, Connection& connection);
+  bool may_complain(const std::string& about, Instant now);
+  static void say(std::string_view text);
   void close(Connection& connection);
   void discard(Connection& connection);
+
+  // In detours.cpp.
+  void report_stall(Channel channel, std::string_view when, Instant now);
+  Peer next_third(Channel channel);
+  void dial_spare(Channel channel, Peer third, Instant now);
+  void drop_spares(Line& line);
+  void prefer(Connection& dial, Instant now);
+  void note_route(Line& line, Connection& connection, Instant now);
+  void try_return(Connection& detour, Instant now);
+  void pass_third(Connection& dial, Instant now);
+  void splice(Connection& caller, Instant now);
+  void pump(Connection& end, std::uint32_t events);
 
   Peer self_;
   Streams& streams_;
