@@ -176,7 +176,7 @@ void Hub::publish(Lane& lane, Instant now) {
   if (connection != nullptr) {
     watch_socket(lane, connection->socket.get(), link.blocked ? EPOLLIN | EPOLLOUT : EPOLLIN);
     connection->idle.store(!link.needs_peer() && lane.due == Instant::max(), relaxed);
-    lane.used |= connection->tls->is_mid_record();
+    lane.used |= connection->tls->reader().is_mid_record();
   } else if (link.fault()) {
     call_switchboard(lane);
   }
@@ -326,7 +326,7 @@ void Hub::note_silence(Lane& lane, Instant now) {
 bool Hub::count_silence(Lane& lane, Instant now, Agent& agent) {
   Link& link = lane.link;
   const bool used = std::exchange(lane.used, false);
-  if (link.connection() != nullptr && link.connection()->tls->is_mid_record() &&
+  if (link.connection() != nullptr && link.connection()->tls->reader().is_mid_record() &&
       ++lane.stalled_ticks > stalled_record_ticks << lane.stalls) {
     lane.stalls = std::min(lane.stalls + 1, most_stall_doublings);
     link.fail({});

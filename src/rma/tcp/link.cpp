@@ -6,12 +6,6 @@
 #include <cstring>
 
 namespace troth::rma {
-namespace {
-
-// A payload with this much to come is opened in place.
-constexpr std::size_t in_place_bytes = 4 << 10;
-
-}  // namespace
 
 void Link::attach(Connection& connection) {
   connection_ = &connection;
@@ -31,7 +25,7 @@ void Link::shrink() {
   outbox.shrink();
   unsent_.shrink_to_fit();
   unparsed_.shrink_to_fit();
-  if (connection() != nullptr) connection_->tls->shrink();
+  if (connection() != nullptr) connection_->tls->reader().shrink();
 }
 
 bool Link::is_behind() const {
@@ -59,21 +53,20 @@ void Link::read(std::size_t budget, Scratch& scratch, Agent& agent, const Clock&
   }
 }
 
-// No byte has any effect before its record has passed the check.
+// No byte has any effect before its record has passed the check. Nobody reads a landing until it is whole,
+// and what a damaged record left there is sent again.
 std::string_view Link::open(Bytes input, Scratch& scratch, Agent& agent, Instant now) {
   for (;;) {
     const auto landing = heard_position_ ? inbox.landing() : std::span<std::byte>();
-    const bool in_place = landing.size() >= in_place_bytes;
-    const auto size = connection_->tls->open(
-        input, in_place ? landing : std::span(scratch.plain).subspan(unparsed_.size()));
+    const auto size =
+        connection_->tls->reader().open(input, landing, std::span(scratch.plain).subspan(unparsed_.size()));
     if (!size) return damaged_record;
     if (*size == 0) return {};
-    if (in_place) {
-      inbox.landed(*size, agent);
-      continue;
-    }
+    const std::size_t landed = std::min(*size, landing.size());
+    if (landed != 0) inbox.landed(landed, agent);
+    if (landed == *size) continue;
     std::ranges::copy(unparsed_, scratch.plain.begin());
-    Bytes plain = Bytes(scratch.plain).first(unparsed_.size() + *size);
+    Bytes plain = Bytes(scratch.plain).first(unparsed_.size() + *size - landed);
     std::string_view error = heard_position_ ? "" : resume(plain, agent);
     if (error.empty() && heard_position_) error = inbox.consume(plain, now, agent);
     if (!error.empty()) return error;
@@ -108,35 +101,25 @@ std::size_t Link::write(Scratch& scratch, Instant now) {
     outbox.fill(inbox.take_ack(now), batch_bytes - std::min(batch_bytes, log.end() - write_position_));
     end = std::min(log.end(), write_position_ + batch_bytes + record_bytes);
   }
-  seal(first, end, scratch);
+  const Bytes sealed = seal(first, end, scratch);
   furthest_written_ = std::max(furthest_written_, write_position_);
-  const std::size_t sent = send(scratch.sealed, may_stream() && (outbox.has_queued() || end < log.end()));
-  unsent_.assign(scratch.sealed.begin() + static_cast<std::ptrdiff_t>(sent), scratch.sealed.end());
+  const std::size_t sent = send(sealed, may_stream() && (outbox.has_queued() || end < log.end()));
+  unsent_.assign(sealed.begin() + static_cast<std::ptrdiff_t>(sent), sealed.end());
   return sent;
 }
 
-// Seals `first`, and the log up to `end`. Short runs are gathered, so that every record but the last is full.
-void Link::seal(Bytes first, std::uint64_t end, Scratch& scratch) {
-  TlsStream& tls = *connection_->tls;
-  scratch.sealed.clear();
-  std::ranges::copy(first, scratch.plain.begin());
-  std::size_t staged = first.size();
+// Seals `first`, and the log up to `end`.
+Bytes Link::seal(Bytes first, std::uint64_t end, Scratch& scratch) {
+  RecordWriter& writer = connection_->tls->writer();
+  writer.expect(first.size() + end - write_position_, scratch.sealed.data());
+  writer.add(first);
   while (write_position_ < end) {
-    const std::size_t left = end - write_position_;
     Bytes run = outbox.log().run_at(write_position_);
-    if (staged == 0 && run.size() >= std::min(left, record_bytes)) {
-      run = run.first(run.size() >= left ? left : run.size() / record_bytes * record_bytes);
-      tls.seal(run, scratch.sealed);
-    } else {
-      run = run.first(std::min({run.size(), left, record_bytes - staged}));
-      std::ranges::copy(run, &scratch.plain[staged]);
-      staged += run.size();
-    }
+    run = run.first(std::min(run.size(), end - write_position_));
+    writer.add(run);
     write_position_ += run.size();
-    if (staged == record_bytes)
-      tls.seal(Bytes(scratch.plain).first(std::exchange(staged, 0)), scratch.sealed);
   }
-  if (staged != 0) tls.seal(Bytes(scratch.plain).first(staged), scratch.sealed);
+  return {scratch.sealed.data(), writer.end()};
 }
 
 std::size_t Link::send(Bytes bytes, bool more) {

@@ -18,7 +18,7 @@ struct Scratch {
 
   std::array<std::byte, 68 << 10> received;
   std::array<std::byte, record_bytes + max_unparsed_bytes> plain;
-  TlsStream::Output sealed;
+  std::array<std::byte, sealed_bytes(batch_bytes + record_bytes + sizeof(std::uint64_t))> sealed;
 };
 
 // One thread at a time.
@@ -62,7 +62,7 @@ class Link {
   [[nodiscard]] bool may_stream() const { return told_peer_ && (heard_position_ || starts_clean_); }
   std::string_view open(Bytes input, Scratch& scratch, Agent& agent, Instant now);
   std::string_view resume(Bytes& plain, Agent& agent);
-  void seal(Bytes first, std::uint64_t end, Scratch& scratch);
+  Bytes seal(Bytes first, std::uint64_t end, Scratch& scratch);
   std::size_t send(Bytes bytes, bool more);
 
   Connection* connection_ = nullptr;

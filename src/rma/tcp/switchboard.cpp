@@ -292,7 +292,7 @@ std::string_view Switchboard::read_greeting(Connection& connection, Bytes input,
   }
   // Neither end says more until it has heard the other's greeting, so no input is left over.
   const auto room = std::as_writable_bytes(std::span(&connection.greeting, 1));
-  const auto size = connection.tls->open(input, room.subspan(connection.greeting_bytes));
+  const auto size = connection.tls->reader().open(input, room.subspan(connection.greeting_bytes));
   connection.greeting_bytes += size.value_or(0);
   return size ? "" : damaged_record;
 }

@@ -11,15 +11,14 @@
 
 namespace troth::rma {
 
-// Joins OpenSSL to a stream's two buffers.
-struct TlsBio {
+// Joins OpenSSL to a stream's two buffers, and to its records.
+struct TlsHooks {
   static TlsStream& stream_of(BIO* bio) { return *static_cast<TlsStream*>(BIO_get_data(bio)); }
 
   static int write(BIO* bio, const char* data, int size) {
     const auto* const bytes = reinterpret_cast<const std::byte*>(data);
-    // While reading there is nowhere to put an alert, and the connection is about to close.
-    if (TlsStream::Output* const output = stream_of(bio).output_)
-      output->insert(output->end(), bytes, bytes + size);
+    TlsStream::Output& output = *stream_of(bio).output_;
+    output.insert(output.end(), bytes, bytes + size);
     return size;
   }
 
@@ -35,8 +34,25 @@ struct TlsBio {
     const std::size_t size = std::min(input.size(), static_cast<std::size_t>(room));
     std::memcpy(data, input.data(), size);
     input = input.subspan(size);
-    stream.mid_record_ = true;
     return static_cast<int>(size);
+  }
+
+  // OpenSSL gives out secrets only as lines of a log: a name, and last the secret in hexadecimal.
+  static void take_secret(const SSL* ssl, const char* line) {
+    const std::string_view text = line;
+    const bool is_servers = text.starts_with("SERVER_TRAFFIC_SECRET_0 ");
+    if (!is_servers && !text.starts_with("CLIENT_TRAFFIC_SECRET_0 ")) return;
+    Digest secret{};
+    std::size_t size = 0;
+    require(OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), &size, line + text.rfind(' ') + 1, 0) == 1 &&
+                size == secret.size(),
+            "TLS gave no secret");
+    TlsStream& stream = stream_of(SSL_get_rbio(ssl));
+    if (is_servers == (SSL_is_server(ssl) == 1)) {
+      stream.writer_.emplace(secret);
+    } else {
+      stream.reader_.emplace(secret);
+    }
   }
 
   static BIO* make(TlsStream& stream) {
@@ -59,8 +75,6 @@ struct TlsBio {
 
 namespace {
 
-// RFC 8446 allows AES-GCM about 24 million full records under one key.
-constexpr std::size_t records_for_key = std::size_t{1} << 22;
 constexpr std::array<unsigned char, 2> aes_128_gcm{0x13, 0x01};
 constexpr std::array<unsigned char, 5> key_name{'t', 'r', 'o', 't', 'h'};
 
@@ -108,6 +122,7 @@ TlsContext::TlsContext(std::string_view key)
   SSL_CTX_set_app_data(context, secret_.data());
   SSL_CTX_set_psk_use_session_callback(context, offer_key);
   SSL_CTX_set_psk_find_session_callback(context, find_key);
+  SSL_CTX_set_keylog_callback(context, TlsHooks::take_secret);
   SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
 }
@@ -115,7 +130,7 @@ TlsContext::TlsContext(std::string_view key)
 TlsStream::TlsStream(const TlsContext& context, bool dialled)
     : ssl_(SSL_new(context.context_.get()), SSL_free) {
   require(ssl_ != nullptr, "SSL_new failed");
-  BIO* const bio = TlsBio::make(*this);
+  BIO* const bio = TlsHooks::make(*this);
   SSL_set_bio(ssl_.get(), bio, bio);
   if (!dialled) {
     SSL_set_accept_state(ssl_.get());
@@ -130,8 +145,12 @@ TlsStream::Handshake TlsStream::shake(Bytes& input, Output& output) {
   input_ = &input;
   output_ = &output;
   starved_ = false;
-  if (SSL_do_handshake(ssl_.get()) == 1)
-    return SSL_session_reused(ssl_.get()) == 1 ? Handshake::done : Handshake::wrong_key;
+  if (SSL_do_handshake(ssl_.get()) == 1) {
+    if (SSL_session_reused(ssl_.get()) != 1) return Handshake::wrong_key;
+    require(writer_ && reader_, "TLS gave no secret");
+    ssl_.reset();
+    return Handshake::done;
+  }
   if (starved_) return Handshake::unfinished;
   const int reason = ERR_GET_REASON(ERR_peek_error());
   ERR_clear_error();
@@ -143,33 +162,11 @@ TlsStream::Handshake TlsStream::shake(Bytes& input, Output& output) {
 }
 
 void TlsStream::seal(Bytes plain, Output& output) {
-  output_ = &output;
-  sealed_records_ += 1 + plain.size() / record_bytes;
-  if (sealed_records_ > records_for_key) {
-    require(SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1, "SSL_key_update failed");
-    sealed_records_ = 0;
-  }
-  std::size_t written = 0;
-  require(SSL_write_ex(ssl_.get(), plain.data(), plain.size(), &written) == 1, "SSL_write failed");
-}
-
-std::optional<std::size_t> TlsStream::open(Bytes& input, std::span<std::byte> plain) {
-  if (input.empty() && SSL_pending(ssl_.get()) == 0) return 0;
-  input_ = &input;
-  output_ = nullptr;
-  starved_ = false;
-  std::size_t size = 0;
-  if (SSL_read_ex(ssl_.get(), plain.data(), plain.size(), &size) == 1) {
-    mid_record_ = false;
-    return size;
-  }
-  if (starved_) return 0;
-  ERR_clear_error();
-  return std::nullopt;
-}
-
-void TlsStream::shrink() {
-  if (!mid_record_) SSL_free_buffers(ssl_.get());
+  const std::size_t start = output.size();
+  output.resize(start + sealed_bytes(plain.size()));
+  writer().expect(plain.size(), &output[start]);
+  writer().add(plain);
+  output.resize(static_cast<std::size_t>(writer().end() - output.data()));
 }
 
 }  // namespace troth::rma

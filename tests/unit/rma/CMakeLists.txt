@@ -3,8 +3,8 @@ target_link_libraries(rma_test_support PUBLIC troth_rma Threads::Threads)
 
 troth_test(rma_test
   SOURCES operations_test.cpp scheduling_test.cpp connections_test.cpp bad_input_test.cpp
-          send_log_test.cpp large_cluster_test.cpp lanes_test.cpp threads_test.cpp
-  LIBRARIES rma_test_support)
+          records_test.cpp send_log_test.cpp large_cluster_test.cpp lanes_test.cpp threads_test.cpp
+  LIBRARIES rma_test_support OpenSSL::SSL)
 string(COMPARE NOTEQUAL "${TROTH_SANITIZE}" "" sanitized)
 target_compile_definitions(rma_test PRIVATE TROTH_SANITIZED=${sanitized})
 

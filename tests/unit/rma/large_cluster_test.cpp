@@ -107,8 +107,8 @@ void serve_all(std::size_t tls_bytes) {
   EXPECT_TRUE(std::ranges::all_of(network.nodes, [](const auto& node) { return node->region[0] == 2; }));
 }
 
-// Three eighths of the descriptors are dialled connections, and OpenSSL keeps state for each.
-TEST(LargeCluster, TwoThousandPeersNeedFewDescriptorsAndLeaveLittleMemory) { serve_all(384 * (16 << 10)); }
+// Three eighths of the descriptors are dialled connections, and each has two ciphers.
+TEST(LargeCluster, TwoThousandPeersNeedFewDescriptorsAndLeaveLittleMemory) { serve_all(384 * (4 << 10)); }
 
 // The bound from before connections were encrypted. tests/open runs it.
 TEST(LargeCluster, DISABLED_TwoThousandPeersLeaveFourMebibytes) { serve_all(0); }
