@@ -22,3 +22,28 @@ says its position after it has let go of any older connection, and the other res
 - A connection that is open keeps about 15 kB of OpenSSL's state. A node that has spoken to 2,000 peers through 384 connections holds 9.3 MB, where the test had allowed 4.
 
 **Cost.** [The transport's page](../docs/transport.md#speed) has the figures. They compare with `experiments/clear-wire`, which is the same code with no records.
+
+## Records of our own
+
+**Problem.** `stream` over TCP had a third of bare MPI's rate, and TLS was 42% of its CPU. `SSL_write` copies each byte before it seals it, and our buffer took a second copy. Reading was the same in reverse.
+
+| For each byte, over both ends | ns |
+|---|---|
+| AES-128-GCM in OpenSSL 3.0, at 3.8 GB/s (`openssl speed`, 16 KiB, a busy EPYC with VAES) | 0.53 |
+| The same in OpenSSL 4.0, at 17.1 GB/s | 0.12 |
+| AES-OCB and ChaCha20-Poly1305 in 3.0, at 6.4 and 4.3 GB/s | 0.31; 0.47 |
+| The kernel, from `stream`'s system time | 0.4 |
+
+| Option | Outcome |
+|---|---|
+| The kernel's TLS | Not tried: this kernel has no `tls` module. |
+| Larger records; OCB | Neither is TLS 1.3, so nothing could check them against OpenSSL. OCB would lose to GCM on a current library. Not built. |
+| **TLS's own records, framed by us over OpenSSL's cipher** | Chosen. It is what the kernel's TLS does: the library shakes hands and gives up its keys. Tests exchange records and changes of key with `SSL_read` and `SSL_write`. |
+| A current OpenSSL | The largest gain, and the builder's choice, since Troth links what the system has. Debian 12 has 3.0. |
+
+| `stream`, 2 × 3 on six busy cores, alternating | GB/s | User CPU, s |
+|---|---|---|
+| `SSL_write` and `SSL_read` | 3.65, 3.60, 4.55 | 17.9, 19.1, 15.0 |
+| Our records | 3.99, 4.40, 5.00 | 15.8, 14.1, 12.8 |
+
+The session is freed after the handshake, so the node of 2,000 peers keeps 4.4 MB, where it kept 8.4.

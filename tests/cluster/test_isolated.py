@@ -148,7 +148,8 @@ class PartitionTest(IsolatedCase):
         self.await_checkpoint(job)
         first, second = self.bystanders()
         self.mute([first], [second])
-        self.assertEqual(self.assert_hlu_resumed(job)["machines"], 2)
+        report = self.assert_hlu_right(job)
+        self.assertEqual((report["attempts"], report["machines"]), (1, 3), report["history"])
 
     def test_separate_systems_end_whether_or_not_they_need_a_broken_link(self) -> None:
         self.up_apart(3)

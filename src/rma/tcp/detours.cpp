@@ -29,8 +29,9 @@ void Switchboard::note_silence(Channel channel, unsigned ticks, Instant now) {
   const bool machine_answers = current != nullptr && current->stage != Connection::Stage::connecting &&
                                current->third == no_peer && !is_resending(current->socket.get());
   const Stall::Step step = line.stall->advance(ticks, machine_answers);
-  if (step.direct) dial_spare(channel, no_peer, now);
-  if (step.detour && addresses_.size() > 2) dial_spare(channel, next_third(channel), now);
+  if (step != Stall::Step::none) dial_spare(channel, no_peer, now);
+  if (step == Stall::Step::direct_and_detour && addresses_.size() > 2)
+    dial_spare(channel, next_third(channel), now);
   if (ticks == unreachable_ticks) report_stall(channel, "yet, after", now);
 }
 
@@ -49,7 +50,7 @@ Peer Switchboard::next_third(Channel channel) {
   const Peer peer = peer_of(channel);
   const auto count = static_cast<Peer>(addresses_.size());
   const auto host = [&](Peer which) { return addresses_[which].sin_addr.s_addr; };
-  Peer& last = lines_[channel].last_third;
+  Peer& last = lines_[channel].third_tried;
   const Peer start = last != no_peer ? last : self_ + peer;
   last = no_peer;
   for (Peer step = 1; step <= std::min(count, thirds_considered); ++step) {
@@ -76,21 +77,21 @@ void Switchboard::drop_spares(Line& line) {
 }
 
 // The peer has proved the key over this dial. It is greeted over no other, or the ends could each keep one.
-void Switchboard::prefer(Connection& dial, Instant now) {
+void Switchboard::prefer(Connection& dial) {
   Line& line = lines_[dial.channel];
   std::erase(line.spares, &dial);
   dial.expires = Instant::max();
-  if (line.connection != nullptr && line.connection->third != no_peer && dial.third == no_peer) {
-    const std::string text =
-        fmt::format("domain {} reaches domain {} directly again", self_, peer_of(dial.channel));
-    if (may_complain(text, now)) say(text);
-  }
   replace(line, dial);
 }
 
 void Switchboard::note_route(Line& line, Connection& connection, Instant now) {
   const bool is_direct = connection.third == no_peer;
   if (line.stall) line.stall->note_connection(is_direct ? std::nullopt : std::optional(connection.third));
+  if (std::exchange(line.third, connection.third) != no_peer && is_direct) {
+    const std::string text =
+        fmt::format("domain {} reaches domain {} directly again", self_, peer_of(connection.channel));
+    if (may_complain(text, now)) say(text);
+  }
   if (is_direct || !connection.dialled) return;
   // A path may pass a handshake and nothing more, so each return that does not last puts off the next.
   line.return_wait = std::clamp(2 * line.return_wait, first_return_wait, longest_return_wait);

@@ -7,11 +7,11 @@ namespace troth::rma {
 Stall::Step Stall::advance(unsigned ticks, bool machine_answers) {
   ticks_ = ticks;
   // What answered may be a middlebox, so in the end everything is tried.
-  if (ticks < next_step_tick_ || (machine_answers && ticks < unreachable_ticks)) return {};
+  if (ticks < next_step_tick_ || (machine_answers && ticks < unreachable_ticks)) return Step::none;
   next_step_tick_ = ticks + step_ticks;
   machine_answered_ &= machine_answers;
-  const unsigned step = steps_++;
-  return {.direct = step % 2 == 0, .detour = step != 0};
+  // A direct dial has fewer trips to make, so a detour wins only where it is needed.
+  return steps_++ == 0 ? Step::direct : Step::direct_and_detour;
 }
 
 void Stall::note_connection(std::optional<Peer> third) {

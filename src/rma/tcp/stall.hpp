@@ -19,11 +19,8 @@ class Stall {
   static constexpr unsigned first_tick = 2;
   static constexpr unsigned step_ticks = 5;
 
-  // Spare dials, which race the connection that has stalled.
-  struct Step {
-    bool direct = false;
-    bool detour = false;
-  };
+  // Which spare dials to make now. They race the connection that has stalled.
+  enum class Step : std::uint8_t { none, direct, direct_and_detour };
 
   // `machine_answers` if the peer's kernel has all that we sent. Then its process is only late, and dials
   // would add to its work.

@@ -130,6 +130,7 @@ bool Switchboard::dial_peer(Channel channel, Instant now) {
   }
   line.backoff = std::clamp(2 * line.backoff, first_backoff, longest_backoff);
   line.next_dial = now + line.backoff;
+  if (line.third != no_peer && line.spares.empty()) dial_spare(channel, line.third, now);
   return true;
 }
 
@@ -243,7 +244,7 @@ void Switchboard::answer(Connection& connection, Bytes input, Instant now) {
   if (!connection.tls) connection.tls.emplace(tls_, connection.dialled);
 
   TlsStream::Output output;
-  std::string_view fault = read_greeting(connection, input, output, now);
+  std::string_view fault = read_greeting(connection, input, output);
   const bool greeted = fault.empty() && connection.greeting_bytes == sizeof(Greeting);
   if (greeted) fault = check_greeting(connection);
   const bool is_for_other = greeted && fault.empty() && connection.greeting.third == self_;
@@ -274,8 +275,7 @@ void Switchboard::answer(Connection& connection, Bytes input, Instant now) {
 }
 
 // Goes on with TLS, and then with the peer's greeting. Returns what is wrong, if anything.
-std::string_view Switchboard::read_greeting(Connection& connection, Bytes input, TlsStream::Output& output,
-                                            Instant now) {
+std::string_view Switchboard::read_greeting(Connection& connection, Bytes input, TlsStream::Output& output) {
   if (connection.stage == Stage::proving) {
     switch (connection.tls->shake(input, output)) {
       case TlsStream::Handshake::unfinished:
@@ -286,7 +286,7 @@ std::string_view Switchboard::read_greeting(Connection& connection, Bytes input,
         return "it does not speak this version of Troth's protocol";
       case TlsStream::Handshake::done:
         connection.stage = Stage::greeting;
-        if (connection.dialled && !connection.asks_third) prefer(connection, now);
+        if (connection.dialled && !connection.asks_third) prefer(connection);
         if (connection.dialled) greet(connection, output);
     }
   }
@@ -300,7 +300,9 @@ std::string_view Switchboard::read_greeting(Connection& connection, Bytes input,
 std::string_view Switchboard::check_greeting(const Connection& connection) const {
   const Greeting& greeting = connection.greeting;
   if (greeting.identity != identity_) return "its build or numerical fingerprint differs from ours";
-  if (greeting.from >= addresses_.size() || greeting.lane >= max_lanes) return "it belongs to another run";
+  if (greeting.from >= addresses_.size() || greeting.lane >= max_lanes ||
+      (greeting.third != no_peer && greeting.third >= addresses_.size()))
+    return "it belongs to another run";
   if (connection.asks_third) return greeting.third == connection.third ? "" : other_addresses;
   if (greeting.third == self_ && !connection.dialled)
     return greeting.to < addresses_.size() && greeting.to != self_ ? "" : other_addresses;

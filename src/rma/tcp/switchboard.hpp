@@ -74,7 +74,8 @@ class Switchboard {
     Instant refused_until;
     std::optional<Stall> stall;
     std::vector<Connection*> spares;  // dials that take the place of `connection` if they get through
-    Peer last_third = no_peer;
+    Peer third = no_peer;             // of the latest connection
+    Peer third_tried = no_peer;
     Duration return_wait{0};
   };
 
@@ -89,7 +90,7 @@ class Switchboard {
   void watch(int operation, int descriptor, std::uint32_t events, Connection* connection);
   void shake_hands(Connection& connection, Instant now);
   void answer(Connection& connection, Bytes input, Instant now);
-  std::string_view read_greeting(Connection& connection, Bytes input, TlsStream::Output& output, Instant now);
+  std::string_view read_greeting(Connection& connection, Bytes input, TlsStream::Output& output);
   [[nodiscard]] std::string_view check_greeting(const Connection& connection) const;
   void greet(Connection& connection, TlsStream::Output& output);
   bool loses_crossing(const Connection& caller, Instant now);
@@ -105,7 +106,7 @@ class Switchboard {
   Peer next_third(Channel channel);
   void dial_spare(Channel channel, Peer third, Instant now);
   void drop_spares(Line& line);
-  void prefer(Connection& dial, Instant now);
+  void prefer(Connection& dial);
   void note_route(Line& line, Connection& connection, Instant now);
   void try_return(Connection& detour, Instant now);
   void pass_third(Connection& dial, Instant now);

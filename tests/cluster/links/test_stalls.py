@@ -1,8 +1,6 @@
 """A connection or a path that stalls ends no attempt, and the job's log says which it was."""
 
-import os
 import re
-import signal
 import subprocess
 import time
 import unittest
@@ -94,11 +92,19 @@ class StallTest(IsolatedCase):
         self.drop(one, other, "meta length > 1400")
         self.assert_unharmed()
 
-    def test_a_stalled_process_is_told_from_a_stalled_path(self) -> None:
-        pid = self.machine(self.begin()[0])["node_pids"][0]
-        os.kill(pid, signal.SIGSTOP)
-        self.await_words("its process stalled, for its machine answered")
-        self.assertNotIn("the path stalled", self.troth("logs", self.job_id))
+    def test_nodes_with_no_way_round_end_the_attempt(self) -> None:
+        self.up_apart(3)
+        job = self.submit_hlu("small", systems=1)
+        self.await_checkpoint(job)
+        victim = self.bystanders()[0]
+        for name in self.names:
+            pid = self.machine(name)["node_pids"][0]
+            (port,) = re.findall(rf":(\d+) .*pid={pid},", self.inside(name, "ss", "-Htlnp"))
+            for caller in set(self.names) - {name} if name == victim else [victim]:
+                self.drop(caller, name, f"tcp dport {port}")
+        eventually("the attempt ends", lambda: self.job(job)["attempts"] > 1)
+        self.mend(*self.names)
+        self.assert_hlu_resumed(job)
 
 
 if __name__ == "__main__":

@@ -1,4 +1,5 @@
 // Dialling, broken connections, silence and the limit on descriptors.
+#include <gmock/gmock-matchers.h>
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
@@ -256,6 +257,91 @@ TEST_P(Damage, CostsOnlyAResend) {
   for (Proxy& proxy : pair.proxies) proxy.damage_chance = 0.02;
   EXPECT_NE(run_loads(pair, GetParam()).find("changed in transit"), std::string::npos);
   EXPECT_GT(pair.proxies[0].damages + pair.proxies[1].damages, 50);
+}
+
+// Nodes 0 and 1 have a closed port for each other's. Both reach node 2 through a proxy.
+class Detour : public testing::Test {
+ protected:
+  Detour() {
+    for (const Peer self : {0, 1}) {
+      TcpOptions options = network.options();
+      options.addresses = {closed.address, closed.address, proxy.address()};
+      network.start(self, options);
+    }
+    network.start(2);
+    network.step = 1ms;
+    network.also = [this] { proxy.step(); };
+    testing::internal::CaptureStderr();
+  }
+  void TearDown() override {
+    EXPECT_THAT(testing::internal::GetCapturedStderr(), testing::HasSubstr("through domain 2"));
+  }
+
+  const Listener closed;
+  Network network{3};
+  Proxy proxy{network.ports[2].address, 1};
+};
+
+TEST_F(Detour, IsFoundBeforeAPeerIsUnreachableAndStaysSealed) {
+  Payload wire;
+  proxy.watch = [&](Payload& bytes) { wire.insert(wire.end(), bytes.begin(), bytes.end()); };
+  const Payload payload = pattern(4 << 20, 1);
+  network.nodes[0]->send(1, payload, {.receipt = 1});
+  ASSERT_TRUE(network.run_until([&] { return network.nodes[0]->completed.contains(1); }));
+  network.run_for(200ms);
+  EXPECT_TRUE(network.nodes[1]->received == std::vector<Payload>{payload});
+  EXPECT_TRUE(network.nodes[0]->unreachable.empty());
+  EXPECT_EQ(network.nodes[2]->transport->traffic().bytes_received, 0);
+  EXPECT_GT(wire.size(), payload.size());
+  EXPECT_TRUE(std::ranges::search(wire, Bytes(payload).subspan(50'000, 16)).empty());
+}
+
+TEST_F(Detour, ThatKeepsBreakingLosesNothingAndAppliesNothingTwice) {
+  proxy.reset_chance = 0.02;
+  proxy.reset_one_end = true;
+  Load up(network, 0, 1);
+  Load down(network, 1, 2);
+  EXPECT_TRUE(network.run_until([&] {
+    const bool up_done = up.step();
+    return down.step() && up_done;
+  }));
+  up.check();
+  down.check();
+  EXPECT_GT(proxy.resets, 20);
+}
+
+TEST(Connections, ALateProcessIsNotDialledAgainAndIsToldFromALostMachine) {
+  Network network(3);
+  Node& sender = network.start(0);
+  network.start(1);
+  sender.send(1, {}, {.receipt = 1});
+  ASSERT_TRUE(network.run_until([&] { return sender.completed.contains(1); }));
+  const Node& third = network.start(2);
+  const auto run_without_it = [&](Duration time) {
+    for (const Instant end = network.clock.now() + time; network.clock.now() < end;
+         network.clock.advance(1ms)) {
+      sender.poll();
+      network.nodes[2]->poll();
+    }
+  };
+  testing::internal::CaptureStderr();
+  const auto before = open_descriptors();
+  sender.send(1, {});
+  run_without_it(2800ms);
+  EXPECT_EQ(open_descriptors(), before);
+  run_without_it(400ms);
+  EXPECT_EQ(sender.unreachable, std::vector<Peer>{1});
+  EXPECT_THAT(testing::internal::GetCapturedStderr(), testing::HasSubstr("its process stalled"));
+
+  network.run_for(1s);
+  network.nodes[1].reset();
+  network.ports[1] = Listener();
+  testing::internal::CaptureStderr();
+  sender.send(1, {});
+  run_without_it(3100ms);
+  EXPECT_EQ(sender.unreachable, (std::vector<Peer>{1, 1}));
+  EXPECT_TRUE(third.unreachable.empty());
+  EXPECT_THAT(testing::internal::GetCapturedStderr(), testing::HasSubstr("domain 2 did not reach it either"));
 }
 
 TEST(Connections, NoChangedByteOfARecordIsAppliedOrMakesAPeerUnreachable) {
