@@ -20,6 +20,7 @@ evidence from our own kernel that the other's is silent. A path can break after 
 have dialled for ever with no progress and no `unreachable`. Now only an ack of ours ends a silence outright. Other words end it if our kernel is not resending and the connection is older than the silence.
 
 **A wrong first order.** Direct dials and detours first took turns. But a machine that wakes from a pause would then often be reached by a detour first, and the log would blame the path. Each step now has both.
+That broke the path which drops large packets, where the direct dial won every time, and a test caught it. So direct dials stop once one has got through in vain.
 
 **The keepers.** `link_check` runs only between the coordinator and another machine, and the tree already goes round a broken link there, so it is unchanged. The checkpoint copier falls back on a spare partner and stays with it.
 A cut in the middle of a copy holds up that one checkpoint for 30 s. That was left.

@@ -29,9 +29,8 @@ void Switchboard::note_silence(Channel channel, unsigned ticks, Instant now) {
   const bool machine_answers = current != nullptr && current->stage != Connection::Stage::connecting &&
                                current->third == no_peer && !is_resending(current->socket.get());
   const Stall::Step step = line.stall->advance(ticks, machine_answers);
-  if (step != Stall::Step::none) dial_spare(channel, no_peer, now);
-  if (step == Stall::Step::direct_and_detour && addresses_.size() > 2)
-    dial_spare(channel, next_third(channel), now);
+  if (step.direct) dial_spare(channel, no_peer, now);
+  if (step.detour && addresses_.size() > 2) dial_spare(channel, next_third(channel), now);
   if (ticks == unreachable_ticks) report_stall(channel, "yet, after", now);
 }
 

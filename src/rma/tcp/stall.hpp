@@ -20,7 +20,10 @@ class Stall {
   static constexpr unsigned step_ticks = 5;
 
   // Which spare dials to make now. They race the connection that has stalled.
-  enum class Step : std::uint8_t { none, direct, direct_and_detour };
+  struct Step {
+    bool direct = false;
+    bool detour = false;
+  };
 
   // `machine_answers` if the peer's kernel has all that we sent. Then its process is only late, and dials
   // would add to its work.
@@ -39,7 +42,7 @@ class Stall {
   unsigned next_step_tick_ = step_ticks;
   unsigned steps_ = 0;
   bool machine_answered_ = true;  // at every step
-  bool reconnected_ = false;      // directly, and at the first try
+  unsigned reconnected_at_ = 0;   // the step whose direct dial first got through
   std::optional<Peer> third_;     // the last that agreed to pass our bytes on
   std::optional<Peer> detour_;
 };
