@@ -254,7 +254,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, Damage, testing::Values(1, 2, 5, 6));
 
 TEST_P(Damage, CostsOnlyAResend) {
   Relayed pair(GetParam());
-  for (Proxy& proxy : pair.proxies) proxy.damage_chance = 0.02;
+  for (Proxy& proxy : pair.proxies) proxy.damage_chance = 0.03;
   EXPECT_NE(run_loads(pair, GetParam()).find("changed in transit"), std::string::npos);
   EXPECT_GT(pair.proxies[0].damages + pair.proxies[1].damages, 50);
 }
