@@ -62,6 +62,7 @@ class OneSided : public testing::Test {
       agent_->poll();
       agent_->finish();
       poller_.drive();
+      reader_.exchange.tend(reader_.flow, timeline_.now());
       reader_.messenger.flush_without_patience();
       if (timeline_.idle()) timeline_.at(timeline_.now() + std::chrono::milliseconds(100), [] {});
       timeline_.step();
@@ -94,7 +95,7 @@ class OneSided : public testing::Test {
 };
 
 TEST_F(OneSided, AValueThatIsSetCanBeRead) {
-  for (const std::size_t bytes : {8, 100'000, 3'000'000}) {
+  for (const std::size_t bytes : {8, 300, 100'000, 3'000'000}) {
     Cell& cell = home_.flow.new_cell(0, 1);
     set(cell, bytes);
     home_.flow.submit(reader_of(cell), 1);
