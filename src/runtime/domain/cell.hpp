@@ -147,7 +147,8 @@ struct Link {
   bool evicted : 1;   // at least once, so a copy is here again because it is being read
   // A home's value goes to its window as soon as there is one. A proxy has this if it knows that of its home.
   bool offered : 1;
-  bool is_kept : 1;  // an Outlet lists it, and only that one's thread may free it
+  bool is_passing : 1;  // it is a link of a list or a tree, and will probably be read once
+  bool is_kept : 1;     // an Outlet lists it, and only that one's thread may free it
 };
 
 // For a field that another thread may be writing, or may have freed. The result is only fit to prefetch by.

@@ -84,8 +84,8 @@ bool CopyCache::linger(Link& link) {
   // Most proxies never get a second handle: a spawner's for a result that it does not read, and a copy that
   // is read once. A cached copy remembers that it has released, so one that is read often lingers from then
   // on.
-  const bool may_be_once =
-      cell.is_set() ? is_cacheable(cell) && !link.has_released : cell.address.creator == domain_.space;
+  const bool may_be_once = cell.is_set() ? (link.is_passing || is_cacheable(cell)) && !link.has_released
+                                         : cell.address.creator == domain_.space;
   if (links_.hurried.load() || (may_be_once && !link.wide)) return false;
   Directory directory(context_);
   if (!directory.make_findable(link)) return false;

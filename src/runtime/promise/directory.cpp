@@ -41,7 +41,8 @@ LockedLink Directory::new_link(LockedLink link) {
   link->peer = Link::no_peer;
   link->state = Link::State::used;
   link->indexed = link->held = link->wide = link->by_tree = link->has_passed = link->has_received = false;
-  link->has_released = link->is_child = link->evicted = link->offered = link->is_kept = false;
+  link->has_released = link->is_child = link->evicted = link->offered = link->is_kept = link->is_passing =
+      false;
   link->open = true;
   // Release: whoever sees the bit as it drops the last reference sees the link.
   link.cell().references.fetch_or(linked_bit, std::memory_order_release);
@@ -240,6 +241,11 @@ void Directory::write_parcel(ByteWriter& out, Parcel& parcel, Shares& shares, Pe
 void Directory::write_parcel(ByteWriter& out, Parcel& parcel, const NamedBuffers& names, Shares& shares,
                              Peer to) {
   if (parcel.failed) context_.domain().errors.note_sent(parcel);
+  write_head(out, parcel, shares, to);
+  SharedBuffers::write_names(out, parcel, names);
+}
+
+void Directory::write_head(ByteWriter& out, Parcel& parcel, Shares& shares, Peer to) {
   std::span<const Handle> rest = parcel.handles();
   out.put(static_cast<std::uint32_t>(rest.size() - std::ranges::count(rest, nullptr, &Handle::cell)));
   while (!rest.empty()) {
@@ -250,14 +256,19 @@ void Directory::write_parcel(ByteWriter& out, Parcel& parcel, const NamedBuffers
       if (handle.cell != nullptr) write_handle(out, *handle.cell, shares, to);
     }
   }
-  write_head(out, parcel, [](Cell& /*cell*/) {});
-  SharedBuffers::write_names(out, parcel, names);
+  runtime::write_head(out, parcel, [](Cell& /*cell*/) {});
 }
 
 Parcel& Directory::read_parcel(ByteReader& in, Shares& shares, std::uint32_t further) {
+  Parcel& parcel = read_head(in, shares, further);
+  SharedBuffers(context_).read_names(in, parcel);
+  return parcel;
+}
+
+Parcel& Directory::read_head(ByteReader& in, Shares& shares, std::uint32_t further) {
   ByteReader table(in.take(in.get<std::uint32_t>() * table_row_bytes));
   std::size_t rows_read = 0;
-  Parcel& parcel = read_head(context_, in, [&]() -> Cell& {
+  return runtime::read_head(context_, in, [&]() -> Cell& {
     if (rows_read++ % look_ahead_batch == 0) {
       std::array<WireHandle, look_ahead_batch> batch;
       const std::size_t count = std::min(batch.size(), table.rest().size() / table_row_bytes);
@@ -267,8 +278,6 @@ Parcel& Directory::read_parcel(ByteReader& in, Shares& shares, std::uint32_t fur
     }
     return read_handle(table, shares, further);
   });
-  SharedBuffers(context_).read_names(in, parcel);
-  return parcel;
 }
 
 // A window may have been freed since the release, and even used again. Then this looks at some other
@@ -330,8 +339,8 @@ void Directory::retire(LockedLink link) {
   const Cell& cell = link.cell();
   const auto [first, second] = std::bit_cast<std::array<std::uint64_t, 2>>(cell.address);
   const Release release{cell.locator, std::exchange(link->weight, 0)};
-  const bool is_tiny =
-      cell.is_set() && cell.value_bytes.load(relaxed) <= tiny_value_bytes && cell.value->handle_count == 0;
+  const bool can_wait = cell.is_set() && cell.value_bytes.load(relaxed) <= tiny_value_bytes &&
+                        (cell.value->handle_count == 0 || link->is_passing);
   const bool was_child = link->is_child;
   const bool by_tree = was_child || (link->wide && overlay().is_large());
   const bool owes = release.weight != 0 || was_child;
@@ -343,7 +352,7 @@ void Directory::retire(LockedLink link) {
   // A relay adds its children's weight to its own, so the home hears from few.
   const Peer to = by_tree ? overlay().parent(release.home.domain) : release.home.domain;
   Releases releases(context_);
-  if (to == release.home.domain) return is_tiny ? releases.owe(release) : releases.post({&release, 1});
+  if (to == release.home.domain) return can_wait ? releases.owe(release) : releases.post({&release, 1});
   rma::Chain chain;
   chain.notify({tag_of(Topic::relayed_release, was_child ? 1 : 0),
                 {first, second, std::bit_cast<std::uint64_t>(release.home), release.weight}});

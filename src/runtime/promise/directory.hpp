@@ -58,8 +58,11 @@ class Directory {
   void write_parcel(ByteWriter& out, Parcel& parcel, Shares& shares, Peer to);
   // The same under names that it already has, which alone is right while its bulk is arriving.
   void write_parcel(ByteWriter& out, Parcel& parcel, const NamedBuffers& names, Shares& shares, Peer to);
+  // Either without the names, for a parcel that has no bulk.
+  void write_head(ByteWriter& out, Parcel& parcel, Shares& shares, Peer to);
   // The handles have come `further` steps than they say; see Spread.
   Cell& read_handle(ByteReader& in, Shares& shares, std::uint32_t further = 0);
+  Parcel& read_head(ByteReader& in, Shares& shares, std::uint32_t further);
   Parcel& read_parcel(ByteReader& in, Shares& shares, std::uint32_t further = 0);
 
   // These require the link's lock, and that the caller has a reference.

@@ -1,6 +1,7 @@
 #include "runtime/promise/exchange.hpp"
 
 #include "runtime/promise/attach.hpp"
+#include "runtime/promise/carried.hpp"
 #include "runtime/promise/copy_cache.hpp"
 #include "runtime/promise/publisher.hpp"
 #include "runtime/promise/releases.hpp"
@@ -115,6 +116,9 @@ void Exchange::on_value(Dataflow& flow, Message& message) {
   Shares shares(attach.seed);
   const auto further = static_cast<std::uint32_t>(attach.by_tree ? Spread::wide : ordinal & count_bits);
   Parcel& value = directory.read_parcel(message.in, shares, further);
+  // If a link of a long list lingered, it would keep the rest.
+  if (read_carried(flow, message.in, value, shares, further) == most_carried && further == 0)
+    directory.lock(proxy)->is_passing = true;
   SharedBuffers::Presence shared;
   if (value.total_bytes > tiny_value_bytes) {
     domain.links.cache_size.note_fetched(hash_of(proxy.address), value.total_bytes);

@@ -25,21 +25,27 @@ std::uint64_t lend_bulk(ThreadContext& context, Parcel& parcel) {
 
 }  // namespace
 
-Export& Export::create(ThreadContext& context, Bytes head, Parcel* bulk) {
+Export& Export::create(ThreadContext& context, Bytes head, Parcel* bulk, std::span<Parcel* const> carried) {
   std::uint32_t pieces = 0;
   if (bulk != nullptr) visit_bulk(*bulk, [&](std::size_t /*offset*/, const Slice& /*slice*/) { ++pieces; });
   const std::size_t head_bytes = round_up(head.size(), alignof(rma::Piece));
-  const std::size_t bytes = sizeof(Export) + head_bytes + pieces * sizeof(rma::Piece);
-  auto* const made =
-      new (context.allocate(bytes)) Export{bytes, {static_cast<std::uint32_t>(head.size()), pieces}};
+  const std::size_t bytes = sizeof(Export) + head_bytes + pieces * sizeof(rma::Piece) + carried.size_bytes();
+  auto* const made = new (context.allocate(bytes))
+      Export{bytes, carried.size(), {static_cast<std::uint32_t>(head.size()), pieces}};
   auto* const rest = reinterpret_cast<std::byte*>(made + 1);
   std::ranges::copy(head, rest);
+  std::ranges::copy(carried, made->carried().begin());
   if (pieces == 0) return *made;
   auto* piece = reinterpret_cast<rma::Piece*>(rest + head_bytes);
   visit_bulk(*bulk, [&](std::size_t /*offset*/, const Slice& slice) {
     new (piece++) rma::Piece{ThreadContext::retain(*slice.owner), slice.data, slice.size};
   });
   return *made;
+}
+
+std::span<Parcel*> Export::carried() {
+  auto* const end = reinterpret_cast<Parcel**>(reinterpret_cast<std::byte*>(this) + allocated_bytes);
+  return {end - carried_count, carried_count};
 }
 
 void Export::destroy(ThreadContext& context) {

@@ -10,11 +10,14 @@ namespace troth::runtime {
 inline constexpr std::size_t pushed_bulk_bytes = std::size_t{1} << 20;
 
 struct Export {
-  // `bulk` may be null.
-  static Export& create(ThreadContext& context, Bytes head, Parcel* bulk);
+  // `bulk` may be null. `carried` are the other values in the head; see carried.hpp.
+  static Export& create(ThreadContext& context, Bytes head, Parcel* bulk,
+                        std::span<Parcel* const> carried = {});
   void destroy(ThreadContext& context);
+  [[nodiscard]] std::span<Parcel*> carried();
 
-  std::size_t allocated_bytes = 0;
+  std::size_t allocated_bytes : 56 = 0;
+  std::size_t carried_count : 8 = 0;
   rma::Source source;  // last, since its bytes and pieces follow it
 };
 static_assert(offsetof(Export, source) == export_source_offset);

@@ -35,6 +35,11 @@ inline std::size_t bulk_bytes(Parcel& parcel) {
   return visit_bulk(parcel, [](std::size_t, const Slice&) {});
 }
 
+// Its head is all of it, and is short.
+inline bool is_tiny(Parcel& parcel) {
+  return parcel.total_bytes <= tiny_value_bytes && bulk_bytes(parcel) == 0;
+}
+
 // As visit_bulk(), for a visitor that may point the slice at other bytes.
 template <class Visit>
 void rebind_slices(Parcel& parcel, const Visit& visit) {

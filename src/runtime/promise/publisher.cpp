@@ -1,5 +1,7 @@
 #include "runtime/promise/publisher.hpp"
 
+#include "runtime/promise/carried.hpp"
+
 namespace troth::runtime {
 namespace {
 
@@ -98,8 +100,9 @@ void Publisher::publish(Window window, Parcel& value, const NamedBuffers& names,
   ByteWriter& head = outlet.begin_head();
   head.put(ValueHeader{epoch, pulled ? 1U : 0U});
   Shares none(0);
-  Directory(context_).write_parcel(head, value, names, none, nobody);
-  const Export& image = Export::create(context_, head.bytes(), pulled ? nullptr : &value);
+  const Carried carried = write_carrying(context_, head, value, names, none, nobody, epoch);
+  const Export& image =
+      Export::create(context_, head.bytes(), pulled ? nullptr : &value, {carried.data(), carried.size()});
   window.point(Field::source, &image);
   if (pulled) window.point(Field::bulk, &Export::create(context_, {}, &value));
 
@@ -123,9 +126,13 @@ void Publisher::withdraw(Window window, Parcel& value) {
   if (const std::uint64_t lent = value.handle_count != 0 ? window[Field::lent].load() : 0; lent != 0) {
     Directory directory(context_);
     Shares shares(lent);
-    for (const Handle& handle : value.handles()) {
-      if (handle.cell != nullptr) directory.add_weight(*directory.lock(*handle.cell), -shares.next());
-    }
+    const auto settle = [&](Parcel& parcel) {
+      for (const Handle& handle : parcel.handles()) {
+        if (handle.cell != nullptr) directory.add_weight(*directory.lock(*handle.cell), -shares.next());
+      }
+    };
+    settle(value);
+    for (Parcel* const carried : window.pointer<Export>(Field::source)->carried()) settle(*carried);
   }
   free_exports(window);
 }

@@ -1,5 +1,6 @@
 #include "runtime/promise/shipping.hpp"
 
+#include "runtime/promise/carried.hpp"
 #include "runtime/promise/publisher.hpp"
 
 namespace troth::runtime {
@@ -14,7 +15,8 @@ void write_task(Dataflow& flow, ByteWriter& head, Task& task, Peer to, Epoch epo
   Directory directory(flow);
   Shares shares(seed);
   directory.write_handle(head, *task.result, shares, to);
-  directory.write_parcel(head, *task.arguments, shares, to);
+  write_carrying(flow, head, *task.arguments, SharedBuffers(flow).give_names(*task.arguments, false), shares,
+                 to, epoch);
   flow.transit().sent.at(epoch % 2).add(1);
 }
 
@@ -40,6 +42,7 @@ ArrivedTask read_task(Dataflow& flow, ByteReader& in, Peer from) {
   Directory directory(flow);
   Cell& result = directory.read_handle(in, shares);
   Task& task = flow.new_task(spec, directory.read_parcel(in, shares));
+  read_carried(flow, in, *task.arguments, shares);
   task.result = &result;
   flow.route(task);
   if (task.start_domain != domain.index) task.node = any_node;
