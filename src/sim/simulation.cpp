@@ -166,6 +166,7 @@ class AttemptRun {
     const Sighting seen = sight(from, to, notice);
     if (seen.topic == Topic::redirect) ++job_.probes[Probe::redirects];
     if (seen.topic == Topic::recheck) ++job_.probes[Probe::rechecks];
+    if (seen.topic == Topic::subscribed_value) ++job_.probes[Probe::subscriptions];
     if (seen.topic == Topic::progress) ++job_.probes[Probe::pipelined_waits];
     if (seen.is_copy() && seen.about->home >> 16 == attempt_.number &&
         seen.about->home != attempt_.space_of(from)) {

@@ -1,6 +1,6 @@
 troth_test(sim_test UNSANITIZED SHARDS 6 LIBRARIES troth_sim
   SOURCES balance_test.cpp chain_test.cpp helper_test.cpp in_place_test.cpp checkpoint_test.cpp loss_test.cpp memory_test.cpp network_test.cpp one_sided_test.cpp promise_test.cpp
-    replay_test.cpp resident_test.cpp room_test.cpp salvage_test.cpp simulator_test.cpp)
+    replay_test.cpp resident_test.cpp room_test.cpp salvage_test.cpp simulator_test.cpp trips_test.cpp)
 # One case takes as long as a whole shard, so it runs by itself.
 set(largest Simulator.ReachesTwoThousandNodesOfSixtyFourWorkers)
 foreach(shard RANGE 1 6)
@@ -9,7 +9,7 @@ endforeach()
 add_test(NAME largest_simulation COMMAND sim_test --gtest_filter=${largest})
 set_tests_properties(largest_simulation PROPERTIES TIMEOUT 600)
 # The promise tests with every chain lowered, less one that counts packets and one that has no network.
-add_test(NAME sim_plain_verbs COMMAND sim_test --gtest_filter=Promise*-*FewPackets*:*AWakerThat*)
+add_test(NAME sim_plain_verbs COMMAND sim_test --gtest_filter=Promise*:Carried*:Subscribed*-*FewPackets*:*AWakerThat*)
 set_tests_properties(sim_plain_verbs PROPERTIES TIMEOUT 600 ENVIRONMENT TROTH_TEST_PLAIN_VERBS=1)
 
 # AddressSanitizer sees into every domain's heap here. ThreadSanitizer has nothing to see in one thread.

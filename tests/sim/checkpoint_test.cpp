@@ -12,15 +12,6 @@ namespace {
 using Count = std::uint64_t;
 constexpr Count links = 100;
 
-Settings often_restored(std::uint32_t domains) {
-  Settings settings = unruly(domains);
-  settings.checkpoints = true;
-  settings.checkpoint_interval = 100us;
-  settings.commit_time = 20us;
-  settings.faults.ended_attempts = 8;
-  return settings;
-}
-
 void expect_restores(const Settings& settings, const Program& program) {
   const Probes probes = run_seeds(60, settings, program);
   EXPECT_GT(probes[Probe::restores], probes[Probe::runs]);

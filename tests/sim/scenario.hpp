@@ -58,6 +58,15 @@ inline Settings unruly(std::uint32_t domains) {
           .preemption = {16, 100us}};
 }
 
+inline Settings often_restored(std::uint32_t domains) {
+  Settings settings = unruly(domains);
+  settings.checkpoints = true;
+  settings.checkpoint_interval = 100us;
+  settings.commit_time = 20us;
+  settings.faults.ended_attempts = 8;
+  return settings;
+}
+
 inline hints pinned_to(std::uint64_t machine) { return {.place = on_machine(machine), .pinned = true}; }
 
 inline std::uint64_t add_up(const std::vector<std::uint64_t>& terms) {

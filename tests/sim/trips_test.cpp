@@ -20,13 +20,6 @@ void expect_attaches(Program program, std::uint64_t most) {
   });
 }
 
-Settings often_restored_among(std::uint32_t domains) {
-  Settings settings = unruly(domains);
-  settings.checkpoint_interval = 200us;
-  settings.faults.ended_attempts = 3;
-  return settings;
-}
-
 struct ListLink {
   Number number;
   future<ListLink> next;
@@ -58,7 +51,7 @@ TEST(Carried, AListTakesOneAttachForManyLinks) {
 }
 
 TEST(Carried, AHandleFromTheMiddleOfAnImageCanBePassedOn) {
-  run_seeds(30, often_restored_among(3), program_of<read_a_list<21>>(list_sum, 3));
+  run_seeds(30, often_restored(3), program_of<read_a_list<21>>(list_sum, 3));
 }
 
 future<Number> add_ready_values(const Arguments& /*unused*/) {
@@ -66,6 +59,61 @@ future<Number> add_ready_values(const Arguments& /*unused*/) {
 }
 
 TEST(Carried, ATaskBringsItsReadyInputs) { expect_attaches(program_of<add_ready_values>(7, 2), 0); }
+
+constexpr Number strokes = 20;
+
+task<> return_strokes(std::vector<future<Number>> served, std::vector<promise<Number>> returned) {
+  for (Number i = 0; i < strokes; ++i) returned[i].set_value(co_await served[i] + 1);
+}
+
+task<Number> rally(const Arguments& /*unused*/) {
+  std::vector<promise<Number>> serves;
+  std::vector<promise<Number>> returns;
+  std::vector<future<Number>> served;
+  std::vector<future<Number>> returned;
+  for (Number i = 0; i < strokes; ++i) {
+    served.push_back(serves.emplace_back().get_future());
+    returned.push_back(returns.emplace_back(promise_options{.place = on_machine(1)}).get_future());
+  }
+  spawn<return_strokes>(pinned_to(1), served, std::move(returns));
+  Number count = 0;
+  for (Number i = 0; i < strokes; ++i) {
+    serves[i].set_value(count + 1);
+    count = co_await returned[i];
+  }
+  co_return count;
+}
+
+TEST(Subscribed, ARallyNeedsNoAttach) { expect_attaches(program_of<rally>(2 * strokes, 2), 0); }
+
+TEST(Subscribed, AValueMayOvertakeItsTask) {
+  const Program program = delaying(program_of<rally>(2 * strokes, 2), Topic::task, 2ms);
+  EXPECT_GT(run_seeds(30, often_restored(2), program)[Probe::subscriptions], 0U);
+}
+
+Number throw_at_length() {
+  spend(1ms);
+  throw std::runtime_error(std::string(2000, 'x'));
+}
+
+task<Number> count_letters(future<Number> failing) {
+  try {
+    co_return co_await failing;
+  } catch (const error& caught) {
+    co_return std::string_view(caught.what()).find_first_not_of('x');
+  }
+}
+
+future<Number> read_a_long_error(const Arguments& /*unused*/) {
+  return spawn<count_letters>(pinned_to(1), spawn<throw_at_length>(pinned_to(0)));
+}
+
+TEST(Subscribed, AValueThatIsNotTinyIsFetched) {
+  for (const Duration delay : {0ms, 5ms}) {
+    const Program program = delaying(program_of<read_a_long_error>(2000, 3), Topic::task, delay);
+    EXPECT_GT(run_seeds(10, unruly(2), program)[Probe::subscriptions], 0U);
+  }
+}
 
 }  // namespace
 }  // namespace troth::sim

@@ -84,10 +84,10 @@ class Argument {
       write_value(sink);
     } else if (passing_ == Passing::future) {
       movable_input_ != nullptr ? sink.moved(*movable_input_, Role::input)
-                                : sink.shared(Access::cell(*input_), Role::input);
+                                : sink.shared(*input_, Role::input);
     } else if constexpr (is_a<T, std::vector>) {
       detail::encode(sink, std::uint64_t{inputs_->size()});
-      for (const auto& input : *inputs_) sink.shared(Access::cell(input), Role::input);
+      for (const auto& input : *inputs_) sink.shared(input, Role::input);
     }
   }
 

@@ -33,7 +33,8 @@ struct Access {
   }
   template <class T>
   static Handle take(const promise<T>& from) {
-    return {std::exchange(from.cell_, nullptr), from.set_ ? Role::spent : Role::promise};
+    return {std::exchange(from.cell_, nullptr), from.set_ ? Role::spent : Role::promise,
+            has_small_values<T>()};
   }
   template <class Future>
   static Future adopt(Cell* cell, bool borrowed = false) {
@@ -75,8 +76,9 @@ struct Measurer : Pass {
   ParcelShape shape;
 
   void bytes(const void* /*from*/, std::size_t size) { shape.body_bytes += size; }
-  void shared(Cell* cell, Role /*role*/) {
-    prefetch_to_write(cell);  // the second pass counts a reference
+  template <class T>
+  void shared(const future<T>& from, Role /*role*/) {
+    prefetch_to_write(Access::cell(from));  // the second pass counts a reference
     ++shape.handles;
   }
   template <class T>
@@ -106,13 +108,15 @@ class Writer : public Pass {
     if constexpr (holds<AnyAsBytes, T>) note_padded(parcel_, {body_, size}, from, size, &Digest::of<T>);
     body_ += size;
   }
-  void shared(Cell* cell, Role role) {
+  template <class T>
+  void shared(const future<T>& from, Role role) {
+    Cell* const cell = Access::cell(from);
     if (cell != nullptr) retain(cell);
-    *handle_++ = {cell, role};
+    *handle_++ = {cell, role, has_small_values<T>()};
   }
   template <class T>
   void moved(future<T>& from, Role role) {
-    *handle_++ = {Access::take(from), role};
+    *handle_++ = {Access::take(from), role, has_small_values<T>()};
   }
   template <class T>
   void moved(const promise<T>& from) {
@@ -194,7 +198,7 @@ void encode(Sink& sink, const T& value) {
   } else if constexpr (Scalar<T>) {
     detail::encode(sink, std::array{value.real(), value.imag()});
   } else if constexpr (is_a<T, future>) {
-    sink.shared(Access::cell(value), Role::future);
+    sink.shared(value, Role::future);
   } else if constexpr (is_a<T, promise>) {
     sink.moved(value);
   } else if constexpr (is_a<T, buffer>) {

@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <type_traits>
 
 #include "troth/detail/prefetch.hpp"
 
@@ -65,7 +66,17 @@ enum class Role : std::uint8_t {
 struct Handle {
   Cell* cell = nullptr;  // null for an empty future
   Role role = Role::future;
+  bool is_small = false;  // a guess from its type, which changes only how the value is sent
 };
+
+template <class T>
+bool has_small_values() {
+  if constexpr (requires { sizeof(T); }) {
+    return std::is_trivially_copyable_v<T> && sizeof(T) <= 256;
+  } else {
+    return std::is_void_v<T>;
+  }
+}
 
 // For a loop that updates the cells of `items` in turn, and has got to `index`. Each update would otherwise
 // wait out its own cache miss.

@@ -120,18 +120,21 @@ struct Link {
   };
   static constexpr std::uint16_t no_peer = UINT16_MAX;
 
-  // The second of each pair is for the CellTable's free cells.
+  // The last of each union is for the CellTable's free cells.
   union {
-    std::uint64_t weight;  // a proxy's; a home's is in its window
+    std::uint64_t weight;      // a proxy's; a home's is in its window
+    std::uint64_t subscriber;  // a home's, plus 1, or 0; see promise/subscriptions.hpp
     Cell* second_child;
   };
   union {
-    std::int64_t priority;  // of a proxy's attach
+    std::int64_t priority;  // of a proxy's attach, or a home's subscriber
     Cell* next_batch;
   };
   std::atomic<LinkDetails*> details;  // null until they are needed
   SpinLock lock;                      // guards the rest
-  std::uint8_t steps;                 // see Spread
+  std::uint8_t steps : 3;             // see Spread
+  bool is_half_met : 1;               // one end of a subscription has come, and holds a reference
+  bool is_subscribed : 1;             // that stands for its attach
   std::uint16_t peer;                 // where a proxy's attach went, or who sent a home its value
   std::uint16_t first_passed_to;      // or no_peer, if that was in a value
   State state : 2;

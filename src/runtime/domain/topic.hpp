@@ -19,6 +19,7 @@ enum class Topic : std::uint8_t {
   task,
   stolen,  // the tasks of an offer
   set,
+  subscribed_value,
   value,            // ends an attach, like the next two
   redirect,         // the home has served enough readers, or the relay has no room
   recheck,          // the value came from the reader's own domain

@@ -15,18 +15,18 @@ struct Holder {
 constexpr std::uint8_t end_of_carried = UINT8_MAX;
 
 bool is_tiny_and_set(const Cell& cell, Epoch epoch) {
-  if (!cell.is_set() || cell.value_epoch.load(std::memory_order_relaxed) > epoch) return false;
+  if (!cell.is_set() || cell.link.subscriber != 0 || cell.value_epoch.load(std::memory_order_relaxed) > epoch)
+    return false;
   return !cell.value->failed && is_tiny(*cell.value);
 }
 
 }  // namespace
 
-Carried write_carrying(ThreadContext& context, ByteWriter& out, Parcel& parcel, const NamedBuffers& names,
+Carried write_carrying(Directory& directory, ByteWriter& out, Parcel& parcel, const NamedBuffers& names,
                        Shares& shares, Peer to, Epoch epoch) {
   // Writing a parcel adds to this, in the order of its handles.
-  const std::vector<Cell*>& homes = context.outlet().newly_shared;
+  const std::vector<Cell*>& homes = directory.context().outlet().newly_shared;
   std::size_t next_home = homes.size();
-  Directory directory(context);
   directory.write_parcel(out, parcel, names, shares, to);
   Carried carried;
   if (parcel.handle_count == 0) return carried;

@@ -18,7 +18,7 @@ inline constexpr std::size_t most_carried = 15;
 using Carried = boost::container::static_vector<Parcel*, most_carried>;
 
 // Directory::write_parcel(), and then values that are no newer than `epoch`.
-Carried write_carrying(ThreadContext& context, ByteWriter& out, Parcel& parcel, const NamedBuffers& names,
+Carried write_carrying(Directory& directory, ByteWriter& out, Parcel& parcel, const NamedBuffers& names,
                        Shares& shares, Peer to, Epoch epoch);
 // For the parcel that Directory::read_parcel() has just given. Gives the values to their proxies, and returns
 // how many there were.

@@ -5,12 +5,14 @@
 #include "runtime/promise/look_ahead.hpp"
 #include "runtime/promise/publisher.hpp"
 #include "runtime/promise/releases.hpp"
+#include "runtime/promise/subscriptions.hpp"
 
 namespace troth::runtime {
 namespace {
 
-// Beside a handle's steps: its home has been offered.
-constexpr std::uint8_t offered_bit = 0x80;
+// Beside a handle's steps.
+constexpr std::uint8_t offered_bit = 0x80;  // its home has been offered
+constexpr std::uint8_t subscribed_bit = 0x40;
 
 // A parcel's handles come in a table before its head, so that their cells can be sought all at once.
 constexpr std::size_t table_row_bytes = sizeof(WireHandle) + sizeof(std::uint8_t);
@@ -43,6 +45,7 @@ LockedLink Directory::new_link(LockedLink link) {
   link->indexed = link->held = link->wide = link->by_tree = link->has_passed = link->has_received = false;
   link->has_released = link->is_child = link->evicted = link->offered = link->is_kept = link->is_passing =
       false;
+  link->is_half_met = link->is_subscribed = false;
   link->open = true;
   // Release: whoever sees the bit as it drops the last reference sees the link.
   link.cell().references.fetch_or(linked_bit, std::memory_order_release);
@@ -195,37 +198,68 @@ std::uint64_t Directory::seed_of(Link& link) const {
   return child_name(child_name(hash_of(place), 0), service_of(link).copies_received);
 }
 
+// For the first handle to leave. Returns false if it is not worth it.
+bool Directory::subscribe(Link& link, Role role, Peer to) {
+  const Cell& cell = cell_of(link);
+  if (cell.is_set() || links_.restoring.load(relaxed)) return false;
+  if (cell.away) {
+    const bool has_future = cell.references.load(relaxed) != (linked_bit | 1);
+    if (role != Role::promise || cell.locator.domain != to || !has_future) return false;
+    subscribe_at_proxy(link, subscribing_->priority);
+    return true;
+  }
+  const bool will_be_read =
+      role == Role::input || (role == Role::future && task_kinds()[subscribing_->kind].coroutine);
+  // Only then is it this thread that lets it be published.
+  const std::vector<Cell*>& offered = context_.outlet().newly_shared;
+  if (!will_be_read || offered.empty() || offered.back() != &cell) return false;
+  subscribe_at_home(link, to, subscribing_->priority);
+  return true;
+}
+
 // Returns the marks of the handle that goes.
-std::uint8_t Directory::pass_on(Cell& cell, std::uint64_t share, Peer to) {
+std::uint8_t Directory::pass_on(const Handle& handle, std::uint64_t share, Peer to) {
+  Cell& cell = *handle.cell;
   const LockedLink link = lock(cell);
+  const bool is_first =
+      !link->has_passed && !link->wide && cell.address.creator == domain_.space && !link->indexed;
+  const bool subscribes =
+      is_first && subscribing_ != nullptr && handle.is_small && subscribe(*link, handle.role, to);
   if (share != 0) add_weight(*link, -share);
-  const std::uint8_t offered = link->offered ? offered_bit : 0;
-  if (link->wide || link->steps >= Spread::wide) return Spread::wide | offered;
+  const std::uint8_t marks = (link->offered ? offered_bit : 0) | (subscribes ? subscribed_bit : 0);
+  if (link->wide || link->steps >= Spread::wide) return Spread::wide | marks;
   if (!link->has_passed || (to != nobody && to == link->first_passed_to)) {
     link->has_passed = true;
     link->first_passed_to = static_cast<std::uint16_t>(to);
-    return (link->steps + 1) | offered;
+    return (link->steps + 1) | marks;
   }
   Spread& spread = details(*link).spread;
   spread.arrive(link->steps);
   if (!spread.has_passed()) spread.pass_to(link->first_passed_to);
-  return (to != nobody ? spread.pass_to(to) : spread.pass_in_value()) | offered;
+  return (to != nobody ? spread.pass_to(to) : spread.pass_in_value()) | marks;
 }
 
-void Directory::write_handle(ByteWriter& out, Cell& cell, Shares& shares, Peer to) {
-  const std::uint8_t marks = pass_on(cell, shares.next(), to);
-  out.put(WireHandle{cell.address, cell.locator});
+void Directory::write_handle(ByteWriter& out, const Handle& handle, Shares& shares, Peer to) {
+  const std::uint8_t marks = pass_on(handle, shares.next(), to);
+  out.put(WireHandle{handle.cell->address, handle.cell->locator});
   out.put(marks);
 }
 
 Cell& Directory::read_handle(ByteReader& in, Shares& shares, std::uint32_t further) {
   const auto [address, locator] = in.get<WireHandle>();
   const auto marks = in.get<std::uint8_t>();
-  const std::uint32_t steps = std::min<std::uint32_t>((marks & ~offered_bit) + further, Spread::wide);
+  const std::uint32_t steps =
+      std::min<std::uint32_t>((marks & ~(offered_bit | subscribed_bit)) + further, Spread::wide);
   const LockedLink link = resolve(address, locator);
   Cell& cell = link.cell();
   if (cell.away && (marks & offered_bit) != 0) link->offered = true;
   add_weight(*link, shares.next());
+  if ((marks & subscribed_bit) != 0) {
+    if (subscribing_ == nullptr) throw Malformed("a handle outside a task is subscribed");
+    // At a home, the task has the right to set, and the subscriber is the maker.
+    cell.away ? subscribe_at_proxy(*link, subscribing_->priority)
+              : subscribe_at_home(*link, address.creator & UINT16_MAX, subscribing_->priority);
+  }
   // Only the first handle to come counts, so one that goes back and forth does not seem to spread.
   if (link->steps == 0 && address.creator != domain_.space) {
     link->steps = static_cast<std::uint8_t>(steps);
@@ -253,9 +287,10 @@ void Directory::write_head(ByteWriter& out, Parcel& parcel, Shares& shares, Peer
     rest = rest.subspan(batch.size());
     prefetch_for_sending(domain_, batch);
     for (const Handle& handle : batch) {
-      if (handle.cell != nullptr) write_handle(out, *handle.cell, shares, to);
+      if (handle.cell != nullptr) write_handle(out, handle, shares, to);
     }
   }
+  subscribing_ = nullptr;
   runtime::write_head(out, parcel, [](Cell& /*cell*/) {});
 }
 
@@ -368,6 +403,7 @@ void Directory::close_window(Cell& cell) {
   const std::uint32_t by_tree = count_in(Field::tree_attaches);
   const std::uint32_t copies = std::min(direct, overlay().direct_readers()) + by_tree;
   Service service = service_of(cell.link);
+  if (cell.link.subscriber != 0) service.add({.operations = 1, .copies_sent = 1});
   service.add({direct + by_tree + copies + count_in(Field::releases), copies});
   links_.burden.home.include(service);
   if (cell.value != nullptr) Publisher(context_).withdraw(window, *cell.value);

@@ -36,6 +36,10 @@ class Directory {
 
   [[nodiscard]] Overlay overlay() const { return {domain_.attempt.topology.domains(), domain_.index}; }
 
+  [[nodiscard]] ThreadContext& context() const { return context_; }
+  // The next parcel is the arguments of this task, whose handles may be subscribed.
+  void allow_subscriptions(const TaskSpec& task) { subscribing_ = &task; }
+
   // Links the cell if need be. Requires: the caller has a reference.
   LockedLink lock(Cell& cell);
   // Null unless the promise is in the index. It comes without a reference.
@@ -54,7 +58,7 @@ class Directory {
 
   // Whoever writes or reads handles must then call Publisher::catch_up(). An image for anyone to read is
   // written `to` nobody, with a seed of 0.
-  void write_handle(ByteWriter& out, Cell& cell, Shares& shares, Peer to);
+  void write_handle(ByteWriter& out, const Handle& handle, Shares& shares, Peer to);
   void write_parcel(ByteWriter& out, Parcel& parcel, Shares& shares, Peer to);
   // The same under names that it already has, which alone is right while its bulk is arriving.
   void write_parcel(ByteWriter& out, Parcel& parcel, const NamedBuffers& names, Shares& shares, Peer to);
@@ -96,7 +100,8 @@ class Directory {
   void open_window(Link& link);
   Cell* retain_in_slot(const Address& address);
   LockedLink resolve_own(const Address& address);
-  std::uint8_t pass_on(Cell& cell, std::uint64_t share, Peer to);
+  std::uint8_t pass_on(const Handle& handle, std::uint64_t share, Peer to);
+  bool subscribe(Link& link, Role role, Peer to);
   void revive(Link& link);
   void update_hold(Link& link, bool needed);
   Cell& unlink(LockedLink link);
@@ -106,6 +111,7 @@ class Directory {
   ThreadContext& context_;
   Domain& domain_;
   Links& links_;
+  const TaskSpec* subscribing_ = nullptr;
 };
 
 }  // namespace troth::runtime

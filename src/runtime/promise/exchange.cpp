@@ -5,6 +5,7 @@
 #include "runtime/promise/copy_cache.hpp"
 #include "runtime/promise/publisher.hpp"
 #include "runtime/promise/releases.hpp"
+#include "runtime/promise/subscriptions.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -66,7 +67,7 @@ void send_set(Dataflow& flow, Cell& proxy, Parcel& value, Epoch epoch, std::int6
   head.put(header);
   Directory directory(flow);
   Shares shares(header.seed);
-  directory.write_handle(head, proxy, shares, home);
+  directory.write_handle(head, {&proxy}, shares, home);
   directory.write_parcel(head, value, shares, home);
   flow.transit().sent.at(epoch % 2).add(1);
   send_image(flow, home, Topic::set, head.bytes(), &value, outlet.paced(priority));
@@ -164,6 +165,8 @@ void Exchange::on_message(Dataflow& flow, Message& message) {
   switch (message.topic) {
     case Topic::set:
       return on_set(flow, message);
+    case Topic::subscribed_value:
+      return on_subscribed_value(flow, message);
     case Topic::value:
       return on_value(flow, message);
     case Topic::redirect:

@@ -14,6 +14,9 @@ struct Export {
   static Export& create(ThreadContext& context, Bytes head, Parcel* bulk,
                         std::span<Parcel* const> carried = {});
   void destroy(ThreadContext& context);
+  [[nodiscard]] Bytes head() const {
+    return {reinterpret_cast<const std::byte*>(this + 1), source.inline_bytes};
+  }
   [[nodiscard]] std::span<Parcel*> carried();
 
   std::size_t allocated_bytes : 56 = 0;

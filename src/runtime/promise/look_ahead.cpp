@@ -34,14 +34,26 @@ void prefetch_readers(const Domain& domain, const Few<const Cell*>& proxies) {
 
 void prefetch_for_completions(const Domain& domain, std::span<const rma::Completion> completions) {
   Few<const Cell*> proxies;
+  Few<Address> indexed;
+  const auto add = [&](const Cell* proxy) {
+    if (proxy == nullptr) return;
+    prefetch_to_write<2>(proxy);
+    proxies.push_back(proxy);
+  };
   for (const rma::Completion& completion : completions) {
-    if (completion.kind != rma::Completion::Kind::notice || topic_in(completion.tag) != Topic::value)
-      continue;
-    if (const Cell* const proxy = domain.cells.at(subject_in(completion.tag))) {
-      prefetch_to_write<2>(proxy);
-      proxies.push_back(proxy);
+    if (completion.kind != rma::Completion::Kind::notice) continue;
+    const Topic topic = topic_in(completion.tag);
+    if (topic == Topic::value) add(domain.cells.at(subject_in(completion.tag)));
+    if (topic != Topic::subscribed_value || completion.bytes.size() < sizeof(Address)) continue;
+    const auto address = ByteReader(completion.bytes).get<Address>();
+    if (address.creator == domain.space) {
+      add(domain.cells.at(address.slot));
+    } else {
+      domain.links.index.prefetch(address);
+      indexed.push_back(address);
     }
   }
+  for (const Address& address : indexed) add(domain.links.index.guess(address));
   prefetch_readers(domain, proxies);
 }
 

@@ -1,6 +1,7 @@
 #include "runtime/promise/publisher.hpp"
 
 #include "runtime/promise/carried.hpp"
+#include "runtime/promise/subscriptions.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -59,9 +60,10 @@ void Publisher::on_set(Cell& cell, Parcel& value) {
 }
 
 void Publisher::publish_at_home(Cell& cell, Parcel& value) {
-  publish(domain_.windows[WindowId::at_home(cell.locator)], value,
-          SharedBuffers(context_).give_names(value, true), cell.value_epoch.load(std::memory_order_relaxed),
-          cell.link.peer, UINT64_MAX);
+  const Window window = domain_.windows[WindowId::at_home(cell.locator)];
+  publish(window, value, SharedBuffers(context_).give_names(value, true),
+          cell.value_epoch.load(std::memory_order_relaxed), cell.link.peer, UINT64_MAX);
+  if (cell.link.subscriber != 0) send_to_subscriber(context_, cell, *window.pointer<Export>(Field::source));
 }
 
 bool Publisher::publish_at_relay(Cell& proxy, Parcel& value, const NamedBuffers& names,
@@ -100,7 +102,8 @@ void Publisher::publish(Window window, Parcel& value, const NamedBuffers& names,
   ByteWriter& head = outlet.begin_head();
   head.put(ValueHeader{epoch, pulled ? 1U : 0U});
   Shares none(0);
-  const Carried carried = write_carrying(context_, head, value, names, none, nobody, epoch);
+  Directory directory(context_);
+  const Carried carried = write_carrying(directory, head, value, names, none, nobody, epoch);
   const Export& image =
       Export::create(context_, head.bytes(), pulled ? nullptr : &value, {carried.data(), carried.size()});
   window.point(Field::source, &image);

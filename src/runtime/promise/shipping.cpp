@@ -5,7 +5,7 @@
 
 namespace troth::runtime {
 
-void write_task(Dataflow& flow, ByteWriter& head, Task& task, Peer to, Epoch epoch) {
+void write_task(Dataflow& flow, ByteWriter& head, Task& task, Peer to, Epoch epoch, bool is_sure) {
   const Domain& domain = flow.domain();
   const std::uint64_t seed = flow.outlet().random();
   head.put(seed);
@@ -14,16 +14,17 @@ void write_task(Dataflow& flow, ByteWriter& head, Task& task, Peer to, Epoch epo
   head.put(domain.peer_loads.standing(domain.index));
   Directory directory(flow);
   Shares shares(seed);
-  directory.write_handle(head, *task.result, shares, to);
-  write_carrying(flow, head, *task.arguments, SharedBuffers(flow).give_names(*task.arguments, false), shares,
-                 to, epoch);
+  directory.write_handle(head, {task.result}, shares, to);
+  if (is_sure) directory.allow_subscriptions(task.spec);
+  write_carrying(directory, head, *task.arguments, SharedBuffers(flow).give_names(*task.arguments, false),
+                 shares, to, epoch);
   flow.transit().sent.at(epoch % 2).add(1);
 }
 
 void send_task(Dataflow& flow, Task& task, Peer to, Epoch epoch) {
   Outlet& outlet = flow.outlet();
   ByteWriter& head = outlet.begin_head();
-  write_task(flow, head, task, to, epoch);
+  write_task(flow, head, task, to, epoch, true);
   send_image(flow, to, Topic::task, head.bytes(), task.arguments, outlet.paced(task.spec.priority));
   Publisher(flow).catch_up();
   flow.free_task(task);
@@ -41,6 +42,7 @@ ArrivedTask read_task(Dataflow& flow, ByteReader& in, Peer from) {
   if (spec.has_given_priority()) domain.peer_loads.note_priority();
   Directory directory(flow);
   Cell& result = directory.read_handle(in, shares);
+  directory.allow_subscriptions(spec);
   Task& task = flow.new_task(spec, directory.read_parcel(in, shares));
   read_carried(flow, in, *task.arguments, shares);
   task.result = &result;

@@ -13,8 +13,9 @@ struct ArrivedTask {
   Epoch epoch;
 };
 
-// A task counts as sent from when it is written until it lands.
-void write_task(Dataflow& flow, ByteWriter& head, Task& task, Peer to, Epoch epoch);
+// A task counts as sent from when it is written until it lands. Unless it `is_sure` to go, it may be taken
+// back.
+void write_task(Dataflow& flow, ByteWriter& head, Task& task, Peer to, Epoch epoch, bool is_sure = false);
 ArrivedTask read_task(Dataflow& flow, ByteReader& in, Peer from);
 
 // Takes the task. `epoch` is the one in which it was spawned.

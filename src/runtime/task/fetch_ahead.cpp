@@ -37,7 +37,7 @@ void fetch_to(Dataflow& flow, Peer to, std::span<Cell* const> cells, std::int64_
   Directory directory(flow);
   Shares shares(seed);
   for (Cell* const cell : cells) {
-    if (lies_elsewhere(cell)) directory.write_handle(head, *cell, shares, to);
+    if (lies_elsewhere(cell)) directory.write_handle(head, {cell}, shares, to);
   }
   send_image(flow, to, Topic::fetch_ahead, head.bytes(), nullptr, outlet.paced(priority));
   Publisher(flow).catch_up();

@@ -33,6 +33,18 @@ struct Value {
 };
 using Futures = std::vector<future<Value>>;
 
+}  // namespace
+}  // namespace troth::sim
+
+// In a third of the programs handles are subscribed, whether or not their values turn out tiny.
+template <>
+bool troth::detail::has_small_values<troth::sim::Value>() {
+  return sim::mix(sim::plan.steps.back().salt, 1) % 3 == 0;
+}
+
+namespace troth::sim {
+namespace {
+
 struct Box {
   Futures contents;
   future<Box> inner;

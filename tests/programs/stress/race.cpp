@@ -22,9 +22,10 @@ using Value = std::uint64_t;
 struct Style {
   std::uint32_t width;  // inputs of one reading task; 0 for a coroutine that awaits each in turn
   bool home_at_reader;
+  bool subscribed = false;  // the futures leave with their attaches made
 };
 constexpr std::array styles{Style{1, false}, Style{4, true},  Style{16, false}, Style{16, true},
-                            Style{8, false}, Style{32, true}, Style{0, true}};
+                            Style{8, false}, Style{32, true}, Style{0, true},   Style{0, false, true}};
 
 // All in nanoseconds.
 struct Aim {
@@ -102,7 +103,8 @@ void conclude(State state, const std::vector<std::uint32_t>& checked, promise<st
   for (const std::uint32_t count : checked) state.checked += count;
   // At a home in another domain the agent decides the order, and the value that it sends says which it was.
   const std::int64_t early = domain().total(&WorkerState::attached_early);
-  if (!domain().alone() && !state.style().home_at_reader) state.at_reader = {early - state.attached_early, 0};
+  if (!domain().alone() && !state.style().home_at_reader && !state.style().subscribed)
+    state.at_reader = {early - state.attached_early, 0};
   state.attached_early = early;
   troth::spawn<set_round>(at_setter(), state, std::move(result));
 }
@@ -127,6 +129,11 @@ troth::task<> read_round(State state, std::vector<future<Value>> futures, promis
   state.ended_late = static_cast<double>(lateness) > state.aim().period;
   state.at_reader = orders_at(workers, before);
   troth::spawn<conclude>(at_reader(), state, checked, std::move(result));
+}
+
+// Futures that go to a plain task are not subscribed.
+void pass_on_round(State state, const std::vector<future<Value>>& futures, promise<std::string> result) {
+  troth::spawn<read_round>(at_reader(), state, futures, std::move(result));
 }
 
 void count_and_steer(State& state) {
@@ -172,7 +179,11 @@ void set_round(State state, promise<std::string> result) {
     futures.push_back(promises.back().get_future());
   }
   state.start = now() + static_cast<std::int64_t>(state.aim().lead);
-  troth::spawn<read_round>(at_reader(), state, futures, std::move(result));
+  if (domain().alone() || state.style().subscribed) {
+    troth::spawn<read_round>(at_reader(), state, futures, std::move(result));
+  } else {
+    troth::spawn<pass_on_round>(at_reader(), state, futures, std::move(result));
+  }
   futures.clear();
   for (std::uint32_t index = 0; index < round_size(); ++index) {
     const Value value = value_of(state.round, index);
