@@ -118,7 +118,7 @@ std::size_t foreign_input_bytes(Task& task) {
   boost::unordered_flat_set<std::uint64_t> counted;  // values and buffers that several inputs may share
   for (const Waiter& waiter : task.awaited()) {
     const Cell& cell = *waiter.cell;
-    if (!cell.away) continue;
+    if (!cell.away || cell.value_bytes.load(std::memory_order_relaxed) == 0) continue;
     const LinkDetails* const details = cell.link.details.load(std::memory_order_acquire);
     if (details == nullptr) {
       bytes += cell.value_bytes.load(std::memory_order_relaxed);

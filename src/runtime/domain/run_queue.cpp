@@ -92,12 +92,33 @@ void RunQueue::push(ThreadContext& context, std::span<Task* const> tasks) {
   publish();
 }
 
+// A coroutine that resumes follows a row of pointers to lines that others wrote. Each of the next few takes
+// one step along it at each pop, so its misses pass while those before it run.
+void RunQueue::prefetch_oldest() {
+  const auto coroutine_at = [&](std::uint32_t index) {
+    return index < list_.size() ? list_.at(index)->coroutine : nullptr;
+  };
+  if (list_.size() > 3) list_.at(3)->prefetch_record(false);
+  if (const Coroutine* const third = coroutine_at(2)) prefetch_to_write<3>(third);
+  if (const Coroutine* const second = coroutine_at(1)) {
+    prefetch_to_write<3>(second->frame);
+    prefetch_to_write<2>(second->waiter.cell);
+    second->waiter.prefetch_value();
+    if (second->handle_order != nullptr) prefetch_to_write(second->handle_order);
+    const std::span<std::byte> events = second->history.events.items();
+    if (!events.empty()) prefetch_to_write<2>(&events.back());
+  }
+  if (const Coroutine* const first = coroutine_at(0); first != nullptr && first->handle_order != nullptr)
+    first->handle_order->prefetch_next();
+}
+
 Task* RunQueue::pop() {
   const std::lock_guard hold(lock_);
   Task* task = nullptr;
   if (list_comes_first() && equals_ == Equals::oldest_first) {
     task = list_.at(0);
     list_.drop_oldest(1);
+    if (list_.size() != 0) prefetch_oldest();
   } else if (list_comes_first()) {
     task = &list_.pop_newest();
     if (list_.size() != 0) list_.newest()->prefetch_record(false);

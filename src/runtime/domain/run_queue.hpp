@@ -94,6 +94,7 @@ class alignas(64) RunQueue {
 
  private:
   [[nodiscard]] bool list_comes_first() const { return list_.size() != 0 && heap_.top() > 0; }
+  [[gnu::noinline]] void prefetch_oldest();
   void publish();
 
   // All that a task's passage through an empty queue needs is in the first cache line.

@@ -5,6 +5,7 @@
 
 #include "runtime/domain/cell.hpp"
 #include "runtime/domain/float_mode.hpp"
+#include "runtime/domain/handle_order.hpp"
 #include "runtime/domain/history.hpp"
 #include "runtime/domain/logical_machines.hpp"
 #include "troth/detail/calls.hpp"
@@ -36,8 +37,6 @@ struct TaskSpec {
   [[nodiscard]] bool keeps_worker() const { return (flags & roams) == 0; }
 };
 static_assert(std::has_unique_object_representations_v<TaskSpec>);
-
-class HandleOrder;
 
 // The state of a coroutine that has started, and so belongs to one node.
 struct Coroutine {

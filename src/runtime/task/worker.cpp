@@ -173,8 +173,11 @@ void Worker::prefetch_needs(Task& task) {
     prefetch_to_write(waiter.cell);
     waiter.prefetch_value();
   }
-  if (task.coroutine != nullptr && task.coroutine->handle_order != nullptr)
-    task.coroutine->handle_order->prefetch_next(domain());
+  if (const HandleOrder* const order = task.coroutine != nullptr ? task.coroutine->handle_order : nullptr) {
+    order->prefetch_next();
+    if (has_peers_ && order->next_to_set() != nullptr)
+      domain().windows.prefetch(racy_load(order->next_to_set()->locator.slot));
+  }
 }
 
 // These arrive while a long task runs: the start of each input's data, and the readers of what it will set.
