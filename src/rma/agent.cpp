@@ -12,6 +12,15 @@ namespace troth::rma {
 namespace {
 
 constexpr std::size_t kept_completions = 4096;
+// A shorter chain is mostly about one record, which is prefetched with those of its neighbours.
+constexpr std::size_t least_long_chain = 12;
+
+void prefetch_words(const Tables& tables, std::span<const Step> steps) {
+  for (const Step& step : steps) {
+    if (const std::uint64_t* const word = has_word(step.verb) ? locate(tables, step) : nullptr)
+      detail::prefetch_to_write(word);
+  }
+}
 
 }  // namespace
 
@@ -97,6 +106,7 @@ void Agent::run(Peer from, const Frame& frame, const Room& room) {
   std::fill_n(results_.begin(), steps.size(), 0);
   std::fill_n(sources_.begin(), steps.size(), nullptr);
   bool delivered = false;
+  if (steps.size() >= least_long_chain) prefetch_words(exposure_.endpoint.tables, steps);
   for (std::size_t index = 0; index < steps.size();) {
     const Step& step = steps[index];
     Status status = Status::ok;
