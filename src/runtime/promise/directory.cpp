@@ -14,6 +14,9 @@ namespace {
 constexpr std::uint8_t offered_bit = 0x80;  // its home has been offered
 constexpr std::uint8_t subscribed_bit = 0x40;
 
+// Tiny copies cannot be evicted, so a coroutine is not sent too many that it has yet to ask for.
+constexpr std::size_t most_subscribed_handles = 4096;
+
 // A parcel's handles come in a table before its head, so that their cells can be sought all at once.
 constexpr std::size_t table_row_bytes = sizeof(WireHandle) + sizeof(std::uint8_t);
 
@@ -284,6 +287,7 @@ void Directory::write_head(ByteWriter& out, Parcel& parcel, Shares& shares, Peer
   out.put(static_cast<std::uint32_t>(rest.size() - std::ranges::count(rest, nullptr, &Handle::cell)));
   while (!rest.empty()) {
     const std::span<const Handle> batch = rest.first(std::min(rest.size(), look_ahead_batch));
+    if (parcel.handle_count - rest.size() >= most_subscribed_handles) subscribing_ = nullptr;
     rest = rest.subspan(batch.size());
     prefetch_for_sending(domain_, batch);
     for (const Handle& handle : batch) {
