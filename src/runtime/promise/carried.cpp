@@ -32,7 +32,7 @@ Carried write_carrying(Directory& directory, ByteWriter& out, Parcel& parcel, co
   if (parcel.handle_count == 0) return carried;
   std::size_t bytes = 0;
   std::size_t handles = 0;
-  for (std::uint8_t holder = 0; holder <= carried.size(); ++holder) {
+  for (std::size_t holder = 0; holder <= carried.size(); ++holder) {
     const std::span<Handle> held = (holder == 0 ? parcel : *carried[holder - 1]).handles();
     for (std::size_t index = 0; index < held.size() && next_home < homes.size(); ++index) {
       if (held[index].cell != homes[next_home]) continue;
@@ -45,7 +45,7 @@ Carried write_carrying(Directory& directory, ByteWriter& out, Parcel& parcel, co
       bytes += shape_bytes(value);
       handles += value.handle_count;
       carried.push_back(&value);
-      out.put(Holder{holder, static_cast<std::uint8_t>(index)});
+      out.put(Holder{static_cast<std::uint8_t>(holder), static_cast<std::uint8_t>(index)});
       directory.write_head(out, value, shares, to);
     }
   }
