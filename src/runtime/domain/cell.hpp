@@ -120,18 +120,21 @@ struct Link {
   };
   static constexpr std::uint16_t no_peer = UINT16_MAX;
 
-  // The second of each pair is for the CellTable's free cells.
+  // The last of each union is for the CellTable's free cells.
   union {
-    std::uint64_t weight;  // a proxy's; a home's is in its window
+    std::uint64_t weight;      // a proxy's; a home's is in its window
+    std::uint64_t subscriber;  // a home's, plus 1, or 0; see promise/subscriptions.hpp
     Cell* second_child;
   };
   union {
-    std::int64_t priority;  // of a proxy's attach
+    std::int64_t priority;  // of a proxy's attach, or a home's subscriber
     Cell* next_batch;
   };
   std::atomic<LinkDetails*> details;  // null until they are needed
   SpinLock lock;                      // guards the rest
-  std::uint8_t steps;                 // see Spread
+  std::uint8_t steps : 3;             // see Spread
+  bool is_half_met : 1;               // one end of a subscription has come, and holds a reference
+  bool is_subscribed : 1;             // that stands for its attach
   std::uint16_t peer;                 // where a proxy's attach went, or who sent a home its value
   std::uint16_t first_passed_to;      // or no_peer, if that was in a value
   State state : 2;
@@ -147,7 +150,8 @@ struct Link {
   bool evicted : 1;   // at least once, so a copy is here again because it is being read
   // A home's value goes to its window as soon as there is one. A proxy has this if it knows that of its home.
   bool offered : 1;
-  bool is_kept : 1;  // an Outlet lists it, and only that one's thread may free it
+  bool is_passing : 1;  // it is a link of a list or a tree, and will probably be read once
+  bool is_kept : 1;     // an Outlet lists it, and only that one's thread may free it
 };
 
 // For a field that another thread may be writing, or may have freed. The result is only fit to prefetch by.

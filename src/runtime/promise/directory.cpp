@@ -5,12 +5,17 @@
 #include "runtime/promise/look_ahead.hpp"
 #include "runtime/promise/publisher.hpp"
 #include "runtime/promise/releases.hpp"
+#include "runtime/promise/subscriptions.hpp"
 
 namespace troth::runtime {
 namespace {
 
-// Beside a handle's steps: its home has been offered.
-constexpr std::uint8_t offered_bit = 0x80;
+// Beside a handle's steps.
+constexpr std::uint8_t offered_bit = 0x80;  // its home has been offered
+constexpr std::uint8_t subscribed_bit = 0x40;
+
+// Tiny copies cannot be evicted, so a coroutine is not sent too many that it has yet to ask for.
+constexpr std::size_t most_subscribed_handles = 4096;
 
 // A parcel's handles come in a table before its head, so that their cells can be sought all at once.
 constexpr std::size_t table_row_bytes = sizeof(WireHandle) + sizeof(std::uint8_t);
@@ -41,7 +46,9 @@ LockedLink Directory::new_link(LockedLink link) {
   link->peer = Link::no_peer;
   link->state = Link::State::used;
   link->indexed = link->held = link->wide = link->by_tree = link->has_passed = link->has_received = false;
-  link->has_released = link->is_child = link->evicted = link->offered = link->is_kept = false;
+  link->has_released = link->is_child = link->evicted = link->offered = link->is_kept = link->is_passing =
+      false;
+  link->is_half_met = link->is_subscribed = false;
   link->open = true;
   // Release: whoever sees the bit as it drops the last reference sees the link.
   link.cell().references.fetch_or(linked_bit, std::memory_order_release);
@@ -194,37 +201,68 @@ std::uint64_t Directory::seed_of(Link& link) const {
   return child_name(child_name(hash_of(place), 0), service_of(link).copies_received);
 }
 
+// For the first handle to leave. Returns false if it is not worth it.
+bool Directory::subscribe(Link& link, Role role, Peer to) {
+  const Cell& cell = cell_of(link);
+  if (cell.is_set() || links_.restoring.load(relaxed)) return false;
+  if (cell.away) {
+    const bool has_future = cell.references.load(relaxed) != (linked_bit | 1);
+    if (role != Role::promise || cell.locator.domain != to || !has_future) return false;
+    subscribe_at_proxy(link, subscribing_->priority);
+    return true;
+  }
+  const bool will_be_read =
+      role == Role::input || (role == Role::future && task_kinds()[subscribing_->kind].coroutine);
+  // Only then is it this thread that lets it be published.
+  const std::vector<Cell*>& offered = context_.outlet().newly_shared;
+  if (!will_be_read || offered.empty() || offered.back() != &cell) return false;
+  subscribe_at_home(link, to, subscribing_->priority);
+  return true;
+}
+
 // Returns the marks of the handle that goes.
-std::uint8_t Directory::pass_on(Cell& cell, std::uint64_t share, Peer to) {
+std::uint8_t Directory::pass_on(const Handle& handle, std::uint64_t share, Peer to) {
+  Cell& cell = *handle.cell;
   const LockedLink link = lock(cell);
+  const bool is_first =
+      !link->has_passed && !link->wide && cell.address.creator == domain_.space && !link->indexed;
+  const bool subscribes =
+      is_first && subscribing_ != nullptr && handle.is_small && subscribe(*link, handle.role, to);
   if (share != 0) add_weight(*link, -share);
-  const std::uint8_t offered = link->offered ? offered_bit : 0;
-  if (link->wide || link->steps >= Spread::wide) return Spread::wide | offered;
+  const std::uint8_t marks = (link->offered ? offered_bit : 0) | (subscribes ? subscribed_bit : 0);
+  if (link->wide || link->steps >= Spread::wide) return Spread::wide | marks;
   if (!link->has_passed || (to != nobody && to == link->first_passed_to)) {
     link->has_passed = true;
     link->first_passed_to = static_cast<std::uint16_t>(to);
-    return (link->steps + 1) | offered;
+    return (link->steps + 1) | marks;
   }
   Spread& spread = details(*link).spread;
   spread.arrive(link->steps);
   if (!spread.has_passed()) spread.pass_to(link->first_passed_to);
-  return (to != nobody ? spread.pass_to(to) : spread.pass_in_value()) | offered;
+  return (to != nobody ? spread.pass_to(to) : spread.pass_in_value()) | marks;
 }
 
-void Directory::write_handle(ByteWriter& out, Cell& cell, Shares& shares, Peer to) {
-  const std::uint8_t marks = pass_on(cell, shares.next(), to);
-  out.put(WireHandle{cell.address, cell.locator});
+void Directory::write_handle(ByteWriter& out, const Handle& handle, Shares& shares, Peer to) {
+  const std::uint8_t marks = pass_on(handle, shares.next(), to);
+  out.put(WireHandle{handle.cell->address, handle.cell->locator});
   out.put(marks);
 }
 
 Cell& Directory::read_handle(ByteReader& in, Shares& shares, std::uint32_t further) {
   const auto [address, locator] = in.get<WireHandle>();
   const auto marks = in.get<std::uint8_t>();
-  const std::uint32_t steps = std::min<std::uint32_t>((marks & ~offered_bit) + further, Spread::wide);
+  const std::uint32_t steps =
+      std::min<std::uint32_t>((marks & ~(offered_bit | subscribed_bit)) + further, Spread::wide);
   const LockedLink link = resolve(address, locator);
   Cell& cell = link.cell();
   if (cell.away && (marks & offered_bit) != 0) link->offered = true;
   add_weight(*link, shares.next());
+  if ((marks & subscribed_bit) != 0) {
+    if (subscribing_ == nullptr) throw Malformed("a handle outside a task is subscribed");
+    // At a home, the task has the right to set, and the subscriber is the maker.
+    cell.away ? subscribe_at_proxy(*link, subscribing_->priority)
+              : subscribe_at_home(*link, address.creator & UINT16_MAX, subscribing_->priority);
+  }
   // Only the first handle to come counts, so one that goes back and forth does not seem to spread.
   if (link->steps == 0 && address.creator != domain_.space) {
     link->steps = static_cast<std::uint8_t>(steps);
@@ -240,24 +278,36 @@ void Directory::write_parcel(ByteWriter& out, Parcel& parcel, Shares& shares, Pe
 void Directory::write_parcel(ByteWriter& out, Parcel& parcel, const NamedBuffers& names, Shares& shares,
                              Peer to) {
   if (parcel.failed) context_.domain().errors.note_sent(parcel);
+  write_head(out, parcel, shares, to);
+  SharedBuffers::write_names(out, parcel, names);
+}
+
+void Directory::write_head(ByteWriter& out, Parcel& parcel, Shares& shares, Peer to) {
   std::span<const Handle> rest = parcel.handles();
   out.put(static_cast<std::uint32_t>(rest.size() - std::ranges::count(rest, nullptr, &Handle::cell)));
   while (!rest.empty()) {
     const std::span<const Handle> batch = rest.first(std::min(rest.size(), look_ahead_batch));
+    if (parcel.handle_count - rest.size() >= most_subscribed_handles) subscribing_ = nullptr;
     rest = rest.subspan(batch.size());
     prefetch_for_sending(domain_, batch);
     for (const Handle& handle : batch) {
-      if (handle.cell != nullptr) write_handle(out, *handle.cell, shares, to);
+      if (handle.cell != nullptr) write_handle(out, handle, shares, to);
     }
   }
-  write_head(out, parcel, [](Cell& /*cell*/) {});
-  SharedBuffers::write_names(out, parcel, names);
+  subscribing_ = nullptr;
+  runtime::write_head(out, parcel, [](Cell& /*cell*/) {});
 }
 
 Parcel& Directory::read_parcel(ByteReader& in, Shares& shares, std::uint32_t further) {
+  Parcel& parcel = read_head(in, shares, further);
+  SharedBuffers(context_).read_names(in, parcel);
+  return parcel;
+}
+
+Parcel& Directory::read_head(ByteReader& in, Shares& shares, std::uint32_t further) {
   ByteReader table(in.take(in.get<std::uint32_t>() * table_row_bytes));
   std::size_t rows_read = 0;
-  Parcel& parcel = read_head(context_, in, [&]() -> Cell& {
+  return runtime::read_head(context_, in, [&]() -> Cell& {
     if (rows_read++ % look_ahead_batch == 0) {
       std::array<WireHandle, look_ahead_batch> batch;
       const std::size_t count = std::min(batch.size(), table.rest().size() / table_row_bytes);
@@ -267,8 +317,6 @@ Parcel& Directory::read_parcel(ByteReader& in, Shares& shares, std::uint32_t fur
     }
     return read_handle(table, shares, further);
   });
-  SharedBuffers(context_).read_names(in, parcel);
-  return parcel;
 }
 
 // A window may have been freed since the release, and even used again. Then this looks at some other
@@ -330,8 +378,8 @@ void Directory::retire(LockedLink link) {
   const Cell& cell = link.cell();
   const auto [first, second] = std::bit_cast<std::array<std::uint64_t, 2>>(cell.address);
   const Release release{cell.locator, std::exchange(link->weight, 0)};
-  const bool is_tiny =
-      cell.is_set() && cell.value_bytes.load(relaxed) <= tiny_value_bytes && cell.value->handle_count == 0;
+  const bool can_wait = cell.is_set() && cell.value_bytes.load(relaxed) <= tiny_value_bytes &&
+                        (cell.value->handle_count == 0 || link->is_passing);
   const bool was_child = link->is_child;
   const bool by_tree = was_child || (link->wide && overlay().is_large());
   const bool owes = release.weight != 0 || was_child;
@@ -343,7 +391,7 @@ void Directory::retire(LockedLink link) {
   // A relay adds its children's weight to its own, so the home hears from few.
   const Peer to = by_tree ? overlay().parent(release.home.domain) : release.home.domain;
   Releases releases(context_);
-  if (to == release.home.domain) return is_tiny ? releases.owe(release) : releases.post({&release, 1});
+  if (to == release.home.domain) return can_wait ? releases.owe(release) : releases.post({&release, 1});
   rma::Chain chain;
   chain.notify({tag_of(Topic::relayed_release, was_child ? 1 : 0),
                 {first, second, std::bit_cast<std::uint64_t>(release.home), release.weight}});
@@ -359,6 +407,7 @@ void Directory::close_window(Cell& cell) {
   const std::uint32_t by_tree = count_in(Field::tree_attaches);
   const std::uint32_t copies = std::min(direct, overlay().direct_readers()) + by_tree;
   Service service = service_of(cell.link);
+  if (cell.link.subscriber != 0) service.add({.operations = 1, .copies_sent = 1});
   service.add({direct + by_tree + copies + count_in(Field::releases), copies});
   links_.burden.home.include(service);
   if (cell.value != nullptr) Publisher(context_).withdraw(window, *cell.value);

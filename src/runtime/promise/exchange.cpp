@@ -1,9 +1,11 @@
 #include "runtime/promise/exchange.hpp"
 
 #include "runtime/promise/attach.hpp"
+#include "runtime/promise/carried.hpp"
 #include "runtime/promise/copy_cache.hpp"
 #include "runtime/promise/publisher.hpp"
 #include "runtime/promise/releases.hpp"
+#include "runtime/promise/subscriptions.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -65,7 +67,7 @@ void send_set(Dataflow& flow, Cell& proxy, Parcel& value, Epoch epoch, std::int6
   head.put(header);
   Directory directory(flow);
   Shares shares(header.seed);
-  directory.write_handle(head, proxy, shares, home);
+  directory.write_handle(head, {&proxy}, shares, home);
   directory.write_parcel(head, value, shares, home);
   flow.transit().sent.at(epoch % 2).add(1);
   send_image(flow, home, Topic::set, head.bytes(), &value, outlet.paced(priority));
@@ -115,6 +117,9 @@ void Exchange::on_value(Dataflow& flow, Message& message) {
   Shares shares(attach.seed);
   const auto further = static_cast<std::uint32_t>(attach.by_tree ? Spread::wide : ordinal & count_bits);
   Parcel& value = directory.read_parcel(message.in, shares, further);
+  // If a link of a long list lingered, it would keep the rest.
+  if (read_carried(flow, message.in, value, shares, further) == most_carried && further == 0)
+    directory.lock(proxy)->is_passing = true;
   SharedBuffers::Presence shared;
   if (value.total_bytes > tiny_value_bytes) {
     domain.links.cache_size.note_fetched(hash_of(proxy.address), value.total_bytes);
@@ -160,6 +165,8 @@ void Exchange::on_message(Dataflow& flow, Message& message) {
   switch (message.topic) {
     case Topic::set:
       return on_set(flow, message);
+    case Topic::subscribed_value:
+      return on_subscribed_value(flow, message);
     case Topic::value:
       return on_value(flow, message);
     case Topic::redirect:

@@ -1,5 +1,8 @@
 #include "runtime/promise/publisher.hpp"
 
+#include "runtime/promise/carried.hpp"
+#include "runtime/promise/subscriptions.hpp"
+
 namespace troth::runtime {
 namespace {
 
@@ -57,9 +60,10 @@ void Publisher::on_set(Cell& cell, Parcel& value) {
 }
 
 void Publisher::publish_at_home(Cell& cell, Parcel& value) {
-  publish(domain_.windows[WindowId::at_home(cell.locator)], value,
-          SharedBuffers(context_).give_names(value, true), cell.value_epoch.load(std::memory_order_relaxed),
-          cell.link.peer, UINT64_MAX);
+  const Window window = domain_.windows[WindowId::at_home(cell.locator)];
+  publish(window, value, SharedBuffers(context_).give_names(value, true),
+          cell.value_epoch.load(std::memory_order_relaxed), cell.link.peer, UINT64_MAX);
+  if (cell.link.subscriber != 0) send_to_subscriber(context_, cell, *window.pointer<Export>(Field::source));
 }
 
 bool Publisher::publish_at_relay(Cell& proxy, Parcel& value, const NamedBuffers& names,
@@ -98,8 +102,10 @@ void Publisher::publish(Window window, Parcel& value, const NamedBuffers& names,
   ByteWriter& head = outlet.begin_head();
   head.put(ValueHeader{epoch, pulled ? 1U : 0U});
   Shares none(0);
-  Directory(context_).write_parcel(head, value, names, none, nobody);
-  const Export& image = Export::create(context_, head.bytes(), pulled ? nullptr : &value);
+  Directory directory(context_);
+  const Carried carried = write_carrying(directory, head, value, names, none, nobody, epoch);
+  const Export& image =
+      Export::create(context_, head.bytes(), pulled ? nullptr : &value, {carried.data(), carried.size()});
   window.point(Field::source, &image);
   if (pulled) window.point(Field::bulk, &Export::create(context_, {}, &value));
 
@@ -123,9 +129,13 @@ void Publisher::withdraw(Window window, Parcel& value) {
   if (const std::uint64_t lent = value.handle_count != 0 ? window[Field::lent].load() : 0; lent != 0) {
     Directory directory(context_);
     Shares shares(lent);
-    for (const Handle& handle : value.handles()) {
-      if (handle.cell != nullptr) directory.add_weight(*directory.lock(*handle.cell), -shares.next());
-    }
+    const auto settle = [&](Parcel& parcel) {
+      for (const Handle& handle : parcel.handles()) {
+        if (handle.cell != nullptr) directory.add_weight(*directory.lock(*handle.cell), -shares.next());
+      }
+    };
+    settle(value);
+    for (Parcel* const carried : window.pointer<Export>(Field::source)->carried()) settle(*carried);
   }
   free_exports(window);
 }
