@@ -11,10 +11,21 @@ extern "C" int library_seed;  // in seed_library.cpp
 
 namespace {
 
+std::string seed_in(void* library) {
+  return std::to_string(*static_cast<int*>(dlsym(library, "library_seed")));
+}
+
 std::string seed_from(const std::string& how, std::string word) {
   if (how == "library") return std::to_string(library_seed);
-  if (how == "plugin")
-    return std::to_string(*static_cast<int*>(dlsym(dlopen(word.c_str(), RTLD_NOW), "library_seed")));
+  if (how == "plugin") return seed_in(dlopen(word.c_str(), RTLD_NOW));
+  if (how == "newest") {
+    void* const newer = dlopen("libnewer.so", RTLD_NOW);
+    return seed_in(newer != nullptr ? newer : dlopen(word.c_str(), RTLD_NOW));
+  }
+  if (how == "opener") {
+    void* const open_seed = dlsym(dlopen(word.c_str(), RTLD_NOW), "open_seed");
+    return std::to_string(reinterpret_cast<int (*)()>(open_seed)());
+  }
   if (how == "getenv") return std::getenv(word.c_str());  // NOLINT(concurrency-mt-unsafe)
   if (how == "file") std::ifstream(word) >> word;
   return word;

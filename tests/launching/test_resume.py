@@ -224,3 +224,66 @@ class DifferenceTest(AllocationTest):
         self.command = (GUEST, self.scratch, "plugin", "libplugin.so")
         self.variables["LD_LIBRARY_PATH"] = str(self.scratch / "lib")
         self.assert_told_apart(lambda seed: self.copy_library(seed, "libplugin.so"), "libplugin.so")
+
+
+class SearchTest(AllocationTest):
+    """A task opens late/libplugin.so, and no task that remains after the checkpoint does."""
+
+    def setUp(self) -> None:
+        super().setUp()
+        self.variables["LD_LIBRARY_PATH"] = f"{self.scratch}/early:{self.scratch}/late"
+        self.command = (GUEST, self.scratch, "plugin", "libplugin.so")
+        self.install("1", "late/libplugin.so")
+
+    def install(self, seed: str, path: str) -> None:
+        (self.scratch / path).parent.mkdir(parents=True, exist_ok=True)
+        shutil.copyfile(GUEST.parent / f"seed_{seed}/libseed.so", self.scratch / path)
+
+    def assert_noticed(self, path: str = "early/libplugin.so") -> None:
+        self.preempt()
+        self.install("2", path)
+        self.assert_refused(path, "another name")
+        (self.scratch / path).unlink()
+        self.assertEqual(self.finish(), ("1", True))
+
+    def open_through(self, library: str, how: str) -> None:
+        del self.variables["LD_LIBRARY_PATH"]
+        shutil.copyfile(GUEST.parent / library, self.scratch / library)
+        self.command = (self.script(f"exec {GUEST} {self.scratch} {how} {self.scratch / library}"),)
+
+    def test_a_library_that_now_hides_the_one_that_a_task_opened_is_noticed(self) -> None:
+        self.assert_noticed()
+
+    def test_so_is_a_variant_for_the_processor(self) -> None:
+        self.assert_noticed("late/glibc-hwcaps/x86-64-v2/libplugin.so")
+
+    def test_so_is_one_in_the_runpath_of_the_library_that_opened_it(self) -> None:
+        self.open_through("libopener.so", "opener")
+        self.assert_noticed()
+
+    def test_so_is_one_that_hides_what_the_library_needs(self) -> None:
+        self.open_through("libdependent.so", "plugin")
+        self.assert_noticed()
+
+    def test_so_is_one_that_the_task_had_tried_first(self) -> None:
+        self.command = (GUEST, self.scratch, "newest", "libplugin.so")
+        self.assert_noticed("late/libnewer.so")
+
+    def test_so_is_one_that_was_hidden_until_the_other_went(self) -> None:
+        self.install("2", "early/libplugin.so")
+        self.preempt()
+        (self.scratch / "early/libplugin.so").unlink()
+        self.assert_refused("late/libplugin.so")
+
+    def test_the_same_build_may_be_found_elsewhere(self) -> None:
+        self.preempt()
+        self.install("1", "early/libplugin.so")
+        self.assertEqual(self.finish(), ("1", True))
+
+    def test_nothing_hides_one_that_was_opened_by_its_path(self) -> None:
+        self.install("1", "my own/libplugin.so")
+        self.install("2", "early/libplugin.so")
+        for folder in ("late", "my own"):
+            self.command = (self.script(f"exec {GUEST} {self.scratch} plugin '{self.scratch / folder}/libplugin.so'"),)
+            self.preempt()
+            self.assertEqual(self.finish(), ("1", True))

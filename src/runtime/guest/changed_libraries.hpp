@@ -6,7 +6,8 @@
 
 namespace troth::runtime {
 
-// The job's error if it is such a job, and a file in its checkpoint's list differs now. Otherwise "".
+// The job's error if it is such a job, and a file in its checkpoint's list differs now, or the loader would
+// now give another for what a task asked. Otherwise "".
 [[nodiscard]] std::string error_if_changed(const OpenedLibraries& earlier);
 
 }  // namespace troth::runtime

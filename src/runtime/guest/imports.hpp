@@ -7,7 +7,7 @@ namespace troth::runtime {
 
 // `choose` is given each version of each function, and returns what should be called in its place, or null.
 // That holds for libraries that are opened later too, and for dlsym(). Code to which the name means something
-// else is left alone. Requires: no other thread runs.
-void redirect_calls(void* (*choose)(std::string_view name));
+// else is left alone. Requires: no other thread is opening a library.
+void redirect_calls(void* (*choose)(std::string_view name, void* function));
 
 }  // namespace troth::runtime

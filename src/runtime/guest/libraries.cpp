@@ -19,6 +19,7 @@
 
 #include "base/environment.hpp"
 #include "launch/launch.hpp"
+#include "runtime/guest/library_requests.hpp"
 #include "runtime/guest/loaded_files.hpp"
 #include "runtime/guest/processor.hpp"
 
@@ -182,7 +183,7 @@ struct Watch {
         [](dl_phdr_info* library, std::size_t, void* found) {
           const std::filesystem::path path(library->dlpi_name);
           const std::string name = path.filename();
-          if (name.empty() || is_plumbing(name) || is_system_module(path)) return 0;
+          if (!is_watched_library(path)) return 0;
           std::string build = fmt::format("build {:016x}", hash_of_library(*library));
           if (!has_fixed_kernels(name) && !runs_on_any_processor())
             build += fmt::format(" on {}", instruction_set());
@@ -204,6 +205,7 @@ void watch_libraries() {
   watch->look();
   watch->at_start = watch->seen;
   library_watch.store(watch);
+  watch_library_requests();
 }
 
 LibraryCopies libraries_opened_since() {
@@ -214,6 +216,15 @@ LibraryCopies libraries_opened_since() {
   LibraryCopies opened = watch->seen;
   for (const auto& copy : watch->at_start) opened.erase(copy);
   return opened;
+}
+
+LibraryCopies libraries_at_start() {
+  const Watch* const watch = library_watch.load();
+  return watch != nullptr ? watch->at_start : LibraryCopies();
+}
+
+bool is_watched_library(const std::filesystem::path& path) {
+  return path.has_filename() && !is_plumbing(path.filename().string()) && !is_system_module(path);
 }
 
 void limit_openmp_threads() {

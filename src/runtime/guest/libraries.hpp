@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <set>
 #include <string>
 #include <utility>
@@ -26,5 +27,9 @@ using LibraryCopies = std::set<std::pair<std::string, std::string>>;  // each a 
 // since, even those that it has closed again.
 void watch_libraries();
 [[nodiscard]] LibraryCopies libraries_opened_since();
+[[nodiscard]] LibraryCopies libraries_at_start();
+
+// Whether such lists would hold it. They leave out the system's own, which compute nothing that rounds.
+[[nodiscard]] bool is_watched_library(const std::filesystem::path& path);
 
 }  // namespace troth::runtime

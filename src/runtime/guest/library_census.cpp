@@ -8,6 +8,7 @@
 #include <system_error>
 
 #include "runtime/guest/libraries.hpp"
+#include "runtime/guest/library_requests.hpp"
 #include "runtime/inspect/output_files.hpp"
 
 namespace troth::runtime {
@@ -69,6 +70,7 @@ void LibraryCensus::dismiss_nodes() const {
 
 OpenedLibraries LibraryCensus::of_this_process() const {
   OpenedLibraries libraries;
+  for (const LibraryRequest& request : library_requests()) libraries.add(request);
   for (const auto& [path, build] : libraries_opened_since()) libraries.add(path, build, machine_);
   return libraries;
 }

@@ -8,6 +8,8 @@
 namespace troth::runtime {
 namespace {
 
+enum class LibraryEntry : std::uint8_t { copy, request };
+
 std::string file_name(const std::string& path) { return path.substr(path.rfind('/') + 1); }
 
 }  // namespace
@@ -19,6 +21,7 @@ void OpenedLibraries::add(const std::string& path, const std::string& build, con
 void OpenedLibraries::merge(const OpenedLibraries& more) {
   for (const auto& [copy, use] : more.uses_)
     uses_.try_emplace(copy, use).first->second.has_namesake |= use.has_namesake;
+  requests_.insert(more.requests_.begin(), more.requests_.end());
 }
 
 void OpenedLibraries::mark_namesakes() {
@@ -57,7 +60,13 @@ std::vector<std::pair<std::string, std::string>> OpenedLibraries::copies() const
 }
 
 void OpenedLibraries::encode(ByteWriter& out) const {
+  for (const auto& [name, opener] : requests_) {
+    out.put(LibraryEntry::request);
+    out.put_all(name);
+    out.put_all(opener);
+  }
   for (const auto& [copy, use] : uses_) {
+    out.put(LibraryEntry::copy);
     out.put_all(copy.first);
     out.put_all(copy.second);
     out.put_all(use.machine);
@@ -68,6 +77,10 @@ void OpenedLibraries::encode(ByteWriter& out) const {
 OpenedLibraries OpenedLibraries::decode(ByteReader& in) {
   OpenedLibraries libraries;
   while (!in.rest().empty()) {
+    if (in.get<LibraryEntry>() == LibraryEntry::request) {
+      libraries.add(LibraryRequest{in.get_all<std::string>(), in.get_all<std::string>()});
+      continue;
+    }
     const auto path = in.get_all<std::string>();
     const auto build = in.get_all<std::string>();
     Use& use = libraries.uses_[{path, build}];

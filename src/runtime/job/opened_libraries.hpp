@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -10,10 +11,19 @@
 
 namespace troth::runtime {
 
+// A call of dlopen().
+struct LibraryRequest {
+  std::string name;
+  std::string opener;  // the path of the library that made it, or "" for the program
+
+  auto operator<=>(const LibraryRequest&) const = default;
+};
+
 class OpenedLibraries {
  public:
   // Copies that have one `build` round alike.
   void add(const std::string& path, const std::string& build, const std::string& machine);
+  void add(const LibraryRequest& request) { requests_.insert(request); }
   void merge(const OpenedLibraries& more);
   // For one machine's list. Two files of one name there are two libraries, and not two copies of one.
   void mark_namesakes();
@@ -21,6 +31,7 @@ class OpenedLibraries {
   [[nodiscard]] std::string conflict() const;
   // Each is a path and a build.
   [[nodiscard]] std::vector<std::pair<std::string, std::string>> copies() const;
+  [[nodiscard]] const std::set<LibraryRequest>& requests() const { return requests_; }
 
   // It comes last, since an empty list takes no bytes.
   void encode(ByteWriter& out) const;
@@ -35,6 +46,7 @@ class OpenedLibraries {
   [[nodiscard]] std::string cause_of_conflict() const;
 
   std::map<std::pair<std::string, std::string>, Use> uses_;  // by path and build
+  std::set<LibraryRequest> requests_;
 };
 
 }  // namespace troth::runtime
