@@ -4,7 +4,7 @@ target_link_libraries(bem_numerics PUBLIC troth::hmatrix)
 
 file(GLOB formats CONFIGURE_DEPENDS input/*.cpp output/*.cpp)
 add_library(bem_files STATIC ${formats})
-target_link_libraries(bem_files PUBLIC hmatrix_settings)
+target_link_libraries(bem_files PUBLIC hmatrix_settings PRIVATE OpenSSL::Crypto)
 
 add_executable(troth-bem geometry.cpp main.cpp options.cpp report.cpp)
 target_link_libraries(troth-bem PRIVATE bem_files bem_numerics)

@@ -55,40 +55,39 @@ troth::future<std::uint64_t> digest_of(const troth::file& file) {
   return troth::spawn<finish_hash>(state);
 }
 
-// In the order of the values in the solutions. Frequencies are numbered too, since two may print alike.
-std::vector<std::string> field_names(const SolutionShape& shape, std::size_t systems) {
+// In the order of the system's values. Frequencies are numbered too, since two may print alike.
+std::vector<std::string> field_names(const SolutionShape& shape, std::size_t system, std::size_t systems) {
   std::vector<std::string> names;
-  for (std::size_t system = 0; system < systems; ++system) {
-    for (std::size_t side = 0; side < shape.right_hand_sides; ++side) {
-      std::string name = "density";
-      if (systems > 1) name += fmt::format("_f{}_{:g}Hz", system + 1, shape.frequencies[system]);
-      if (shape.right_hand_sides > 1) name += fmt::format("_rhs{}", side + 1);
-      names.push_back(shape.is_complex ? name + "_real" : name);
-      if (shape.is_complex) names.push_back(name + "_imag");
-    }
+  for (std::size_t side = 0; side < shape.right_hand_sides; ++side) {
+    std::string name = "density";
+    if (systems > 1) name += fmt::format("_f{}_{:g}Hz", system + 1, shape.frequencies[system]);
+    if (shape.right_hand_sides > 1) name += fmt::format("_rhs{}", side + 1);
+    names.push_back(shape.is_complex ? name + "_real" : name);
+    if (shape.is_complex) names.push_back(name + "_imag");
   }
   return names;
 }
 
-// One system's fields, from last to first.
-Bytes vtu_fields(std::size_t cells, const Bytes& densities) {
-  const std::uint64_t field_bytes = cells * sizeof(double);
-  const std::size_t fields = densities.size() / field_bytes;
-  Bytes result(fields * sizeof field_bytes + densities.size());
+// One system's fields.
+Bytes vtu_fields(const std::vector<std::string>& names, const Bytes& densities) {
+  std::vector<double> values(densities.size() / sizeof(double) / names.size());
+  std::size_t size = 0;
+  for (const std::string& name : names) size += vtu_field_bytes(name, values.size());
+  Bytes result(size);
   char* out = result.mutable_data();
-  for (std::size_t field = fields; field-- > 0;) {
-    out = std::copy_n(reinterpret_cast<const char*>(&field_bytes), sizeof field_bytes, out);
-    for (std::size_t cell = 0; cell < cells; ++cell)
-      out = std::copy_n(&densities[(cell * fields + field) * sizeof(double)], sizeof(double), out);
+  for (std::size_t field = 0; field < names.size(); ++field) {
+    for (std::size_t cell = 0; cell < values.size(); ++cell)
+      std::memcpy(&values[cell], &densities[(cell * names.size() + field) * sizeof(double)], sizeof(double));
+    out = std::ranges::copy(vtu_field(names[field], values), out).out;
   }
   return result;
 }
 
-troth::file make_vtu(const SolutionShape& shape, const Drawing& drawing, const Pieces& systems) {
-  troth::file file{"solution.vtu", to_buffer(vtu_header(drawing.sizes, field_names(shape, systems.size())))};
-  for (std::size_t system = systems.size(); system-- > 0;)
-    file.pieces.push_back(troth::spawn<vtu_fields>(shape.cells, systems[system]));
-  file.pieces.push_back(troth::ready(drawing.arrays));
+troth::file make_vtu(const SolutionShape& shape, const troth::future<Drawing>& drawing, const Pieces& systems) {
+  const std::string shown = field_names(shape, 0, systems.size()).front();
+  troth::file file{"solution.vtu", {}, {drawing, troth::ready(to_buffer(vtu_fields_header(shown)))}};
+  for (std::size_t system = 0; system < systems.size(); ++system)
+    file.pieces.push_back(troth::spawn<vtu_fields>(field_names(shape, system, systems.size()), systems[system]));
   file.pieces.push_back(troth::ready(to_buffer(vtu_footer)));
   return file;
 }
@@ -129,9 +128,7 @@ troth::report make_report(const SolutionShape& shape, const std::vector<Solution
 }  // namespace
 
 Drawing draw_mesh(const Mesh& mesh) {
-  Drawing drawing;
-  drawing.arrays = to_buffer(vtu_geometry(mesh, drawing.sizes));
-  return drawing;
+  return to_buffer(vtu_geometry(mesh));
 }
 
 troth::future<troth::report> start_report(const SolutionShape& shape, const troth::future<Drawing>& drawing,
@@ -147,7 +144,7 @@ troth::future<troth::report> start_report(const SolutionShape& shape, const trot
     if (solution.factors.valid()) files.push_back(solution.factors);
   }
   const troth::file npy = make_npy("solution.npy", shape, shape.cells, densities);
-  files.insert(files.begin(), {troth::ready(npy), troth::spawn<make_vtu>(shape, drawing, densities)});
+  files.insert(files.begin(), {troth::ready(npy), troth::ready(make_vtu(shape, drawing, densities))});
   if (!fields.empty()) files.push_back(troth::ready(make_npy("field.npy", shape, shape.receivers, fields)));
   return troth::spawn<make_report>(shape, solutions, digest_of(npy), censuses, files);
 }

@@ -8,10 +8,7 @@
 
 namespace bem {
 
-struct Drawing {
-  VtuGeometry sizes;
-  troth::buffer<char> arrays;
-};
+using Drawing = troth::buffer<char>;  // the start of solution.vtu
 
 struct SolutionShape {
   std::size_t cells = 0;

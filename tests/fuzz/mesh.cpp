@@ -12,8 +12,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   try {
     const std::array units{bem::Unit{}, bem::metres, bem::degrees};
     const bem::Mesh mesh = bem::read_mesh(source, {units[size % 3]});
-    bem::VtuGeometry sizes;
-    bem::vtu_geometry(mesh, sizes);
+    bem::vtu_geometry(mesh);
     if (sizes.cells == 0 || sizes.points < 3) std::abort();
   } catch (const bem::InputError&) {
   }

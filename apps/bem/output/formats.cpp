@@ -2,19 +2,36 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <openssl/evp.h>
 
 #include <cmath>
 
 namespace bem {
 namespace {
 
-constexpr std::size_t size_prefix = sizeof(std::uint64_t);
+std::size_t base64_bytes(std::size_t bytes) { return (bytes + 2) / 3 * 4; }
+
+void append_base64(std::string& out, std::string_view bytes) {
+  constexpr std::size_t step = 3 << 20;  // whole groups of three, and few enough for an int
+  for (std::size_t start = 0; start < bytes.size(); start += step) {
+    const std::string_view part = bytes.substr(start, step);
+    const std::size_t end = out.size();
+    out.resize(end + base64_bytes(part.size()));
+    EVP_EncodeBlock(reinterpret_cast<unsigned char*>(&out[end]),
+                    reinterpret_cast<const unsigned char*>(part.data()), static_cast<int>(part.size()));
+  }
+}
 
 template <class T>
-void append_array(std::string& out, const std::vector<T>& values) {
-  const std::uint64_t bytes = values.size() * sizeof(T);
-  out.append(reinterpret_cast<const char*>(&bytes), size_prefix);
-  out.append(reinterpret_cast<const char*>(values.data()), bytes);
+void append_array(std::string& out, std::string_view type, std::string_view name, std::span<const T> values) {
+  out += fmt::format(R"(<DataArray type="{}" Name="{}"{} format="binary">)", type, name,
+                     std::is_same_v<T, Point> ? R"( NumberOfComponents="3")" : "");
+  const std::uint64_t size = values.size_bytes();
+  const std::string_view bytes(reinterpret_cast<const char*>(values.data()), size);
+  // The size and the values are one stream, so the first byte completes the size's last group of three.
+  append_base64(out, std::string(reinterpret_cast<const char*>(&size), sizeof size).append(bytes, 0, 1));
+  append_base64(out, bytes.substr(std::min<std::size_t>(size, 1)));
+  out += "</DataArray>\n";
 }
 
 }  // namespace
@@ -31,7 +48,7 @@ std::string npy_header(bool is_complex, std::span<const std::size_t> shape) {
   return header;
 }
 
-std::string vtu_geometry(const Mesh& mesh, VtuGeometry& sizes) {
+std::string vtu_geometry(const Mesh& mesh) {
   constexpr std::uint8_t vtk_triangle = 5;
   constexpr std::uint8_t vtk_quadrangle = 9;
   std::vector<std::int32_t> renumbered(mesh.points.size(), -1);
@@ -50,44 +67,36 @@ std::string vtu_geometry(const Mesh& mesh, VtuGeometry& sizes) {
   for (std::size_t cell = 0; cell < ends.size(); ++cell) {
     ends[cell] = static_cast<std::int32_t>((cell + 1) * mesh.corners_per_cell);
   }
-  sizes = {points.size(), mesh.cells(), mesh.corners_per_cell};
-  std::string out;
-  append_array(out, std::vector(mesh.cells(), mesh.corners_per_cell == 3 ? vtk_triangle : vtk_quadrangle));
-  append_array(out, ends);
-  append_array(out, corners);
-  append_array(out, points);
-  return out;
-}
-
-std::string vtu_header(const VtuGeometry& sizes, std::span<const std::string> field_names) {
-  std::string xml = fmt::format(R"(<?xml version="1.0"?>
+  std::string out = fmt::format(R"(<?xml version="1.0"?>
 <VTKFile type="UnstructuredGrid" version="1.0" byte_order="LittleEndian" header_type="UInt64">
 <UnstructuredGrid>
 <Piece NumberOfPoints="{}" NumberOfCells="{}">
+<Points>
 )",
-                                sizes.points, sizes.cells);
-  struct Array {
-    std::string_view before, type, name;
-    std::size_t bytes;
-  };
-  const std::string cell_data = fmt::format("</Cells>\n<CellData Scalars=\"{}\">\n", field_names.front());
-  std::vector<Array> arrays{{"<Points>\n", "Float64", "Points", sizes.points * sizeof(Point)},
-                            {"</Points>\n<Cells>\n", "Int32", "connectivity",
-                             sizes.cells * sizes.corners_per_cell * sizeof(std::int32_t)},
-                            {"", "Int32", "offsets", sizes.cells * sizeof(std::int32_t)},
-                            {"", "UInt8", "types", sizes.cells}};
-  for (const std::string& name : field_names)
-    arrays.push_back({arrays.size() == 4 ? std::string_view(cell_data) : "", "Float64", name,
-                      sizes.cells * sizeof(double)});
-  std::size_t offset = 0;
-  for (const Array& array : arrays) offset += size_prefix + array.bytes;
-  for (const Array& array : arrays) {
-    offset -= size_prefix + array.bytes;
-    xml += fmt::format("{}<DataArray type=\"{}\" Name=\"{}\"{} format=\"appended\" offset=\"{}\"/>\n",
-                       array.before, array.type, array.name,
-                       array.name == "Points" ? " NumberOfComponents=\"3\"" : "", offset);
-  }
-  return xml + "</CellData>\n</Piece>\n</UnstructuredGrid>\n<AppendedData encoding=\"raw\">\n_";
+                                points.size(), mesh.cells());
+  append_array<Point>(out, "Float64", "Points", points);
+  out += "</Points>\n<Cells>\n";
+  append_array<std::int32_t>(out, "Int32", "connectivity", corners);
+  append_array<std::int32_t>(out, "Int32", "offsets", ends);
+  const std::vector types(mesh.cells(), mesh.corners_per_cell == 3 ? vtk_triangle : vtk_quadrangle);
+  append_array<std::uint8_t>(out, "UInt8", "types", types);
+  out += "</Cells>\n";
+  return out;
+}
+
+std::string vtu_fields_header(std::string_view shown) {
+  return fmt::format("<CellData Scalars=\"{}\">\n", shown);
+}
+
+std::string vtu_field(std::string_view name, std::span<const double> values) {
+  std::string out;
+  append_array(out, "Float64", name, values);
+  return out;
+}
+
+std::size_t vtu_field_bytes(std::string_view name, std::size_t cells) {
+  return vtu_field(name, {}).size() - base64_bytes(sizeof(std::uint64_t)) +
+         base64_bytes(sizeof(std::uint64_t) + cells * sizeof(double));
 }
 
 }  // namespace bem

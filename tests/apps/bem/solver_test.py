@@ -1,5 +1,6 @@
 """troth-bem as a user runs it, checked with numpy and meshio: solver_test.py FOLDER_OF_PROGRAMS."""
 
+import base64
 import json
 import os
 import shutil
@@ -322,13 +323,17 @@ class Files(SolverCase):
             self.assertIn("input.txt: ", (self.folder / "input-read.txt").read_text())
 
     def test_meshio_reads_every_field_of_a_sweep(self) -> None:
-        # meshio's own offsets, in base 64, meet those of the file at some sizes and not at others.
+        # Base 64 pads an array in each of its three ways at these sizes.
         for columns, rows in ((11, 9), (4, 4), (7, 3), (13, 10)):
             header = f"ncols {columns}\nnrows {rows}\nxllcorner 5000\nyllcorner 5000\ncellsize 5"
             np.savetxt(self.folder / "bay.asc", np.full((rows, columns), -30), header=header, comments="")
             densities = self.densities("bay.asc --frequencies 10:40:8")
             found = [field for (field,) in meshio.read(self.folder / "solution.vtu").cell_data.values()]
             np.testing.assert_array_equal(found, [part for row in densities for part in (row.real, row.imag)])
+            # Newer Pythons do not stop at padding, so each array must be a stream by itself.
+            for array in ElementTree.parse(self.folder / "solution.vtu").iter("DataArray"):
+                data = base64.b64decode(array.text, validate=True)
+                self.assertEqual(int.from_bytes(data[:8], "little"), len(data) - 8)
 
     def test_saved_factors_solve_new_loads_to_the_same_bits(self) -> None:
         job = "--seafloor 5000 --panel-size 256 --max-rank 9 --frequencies 900,2000"
