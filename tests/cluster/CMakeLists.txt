@@ -1,5 +1,5 @@
 troth_test(keeper_test UNSANITIZED SOURCES addresses_test.cpp job_environment_test.cpp policy_test.cpp
-           stored_job_test.cpp
+           sampler_test.cpp stored_job_test.cpp
            LIBRARIES troth_keeper)
 
 foreach(program IN ITEMS hoarder late_reader loners places replayer)

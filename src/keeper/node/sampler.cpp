@@ -32,11 +32,22 @@ std::uint64_t field_bytes(const std::string& status, const std::string& name) {
   return start == std::string::npos ? 0 : std::stoull(status.substr(start + name.size())) * 1024;
 }
 
-// A killed process is seen here long before waitpid() has it, since that waits for its memory to be freed.
-Verdict examine(Node& node, Duration interval) {
+Names stat_fields(const Node& node) {
   const std::string stat = read_text(fmt::format("/proc/{}/stat", node.pid)).value_or("");
   std::istringstream after_name(stat.substr(stat.rfind(')') + 1));
-  const Names fields{std::istream_iterator<std::string>(after_name), {}};
+  return {std::istream_iterator<std::string>(after_name), {}};
+}
+
+bool has_begun_to_exit(const Node& node) {
+  constexpr std::size_t flags_field = 6;
+  constexpr std::uint64_t exiting = 4;  // the kernel's PF_EXITING
+  const Names fields = stat_fields(node);
+  return fields.size() <= flags_field || (std::stoull(fields[flags_field]) & exiting) != 0;
+}
+
+// A killed process is seen here long before waitpid() has it, since that waits for its memory to be freed.
+Verdict examine(Node& node, const Node& first, Duration interval) {
+  const Names fields = stat_fields(node);
   constexpr std::size_t exit_code_field = 49;
   constexpr std::size_t user_ticks_field = 11;
   constexpr std::size_t system_ticks_field = 12;
@@ -47,6 +58,8 @@ Verdict examine(Node& node, Duration interval) {
   node.system_seconds = seconds_in(system_ticks_field);
   if (!node.early) node.early = {seconds_in(user_ticks_field) + node.system_seconds, node.system_seconds};
   if (fields[exit_code_field] == std::to_string(SIGKILL)) {
+    // However a domain's first node ends, the kernel kills the others. That is no kill from outside.
+    if (&node != &first && has_begun_to_exit(first)) return {};
     return {Trouble::exited, fmt::format("node {} was killed", node.index), signalled};
   }
   node.stopped_for = fields.front() == "T" ? node.stopped_for + interval : 0s;
@@ -127,7 +140,7 @@ struct Sampler::State {
                              const std::function<void(Verdict)>& on_trouble) {
     for (auto& [first, domain] : domains) {
       for (Node& node : domain) {
-        if (const Verdict verdict = examine(node, interval); verdict.trouble != Trouble::none)
+        if (const Verdict verdict = examine(node, domain.front(), interval); verdict.trouble != Trouble::none)
           return on_trouble(verdict);
       }
     }

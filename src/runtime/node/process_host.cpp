@@ -5,9 +5,11 @@
 #include <sys/eventfd.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <climits>
+#include <csignal>
 #include <set>
 
 #include "base/linux.hpp"
@@ -23,6 +25,12 @@
 
 namespace troth::runtime {
 namespace {
+
+bool was_killed(pid_t child) {
+  siginfo_t ending{};
+  waitid(P_PID, static_cast<id_t>(child), &ending, WEXITED | WNOHANG | WNOWAIT);
+  return ending.si_code == CLD_KILLED && (ending.si_status == SIGKILL || ending.si_status == SIGTERM);
+}
 
 constexpr std::chrono::milliseconds progress_interval{500};
 
@@ -113,7 +121,11 @@ void ProcessHost::listen(const std::vector<pid_t>& nodes) {
     if (domain_.has_failed()) failed(domain_.failure.data());
     if (const char* const misuse = domain_.attempt.misuse_of_input()) failed(misuse);
     for (std::size_t node = 1; node < watched.size(); ++node) {
-      if (watched[node].revents != 0) leave(fmt::format("node {} (process {}) has died", node, nodes[node]));
+      if (watched[node].revents == 0) continue;
+      complain(fmt::format("node {} (process {}) has died", node, nodes[node]));
+      // The keeper hears only how this process ends, and a kill from outside is not held against the job.
+      if (has_keeper() && was_killed(nodes[node])) (void)raise(SIGKILL);
+      leave("");
     }
     if (!has_keeper()) continue;
     if (watched[0].revents != 0) {
