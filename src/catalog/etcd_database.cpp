@@ -169,11 +169,15 @@ History history_in(const Entries& changes, Entries notes) {
   return history;
 }
 
+std::string read_database(const std::filesystem::path& data_dir) {
+  const std::filesystem::path database = data_dir / "member/snap/db";
+  return std::filesystem::exists(database) ? read_whole_file(database) : "";
+}
+
 }  // namespace
 
 bool may_hide_writes(const std::filesystem::path& data_dir, bool may_be_bare) {
-  const std::filesystem::path database = data_dir / "member/snap/db";
-  const std::string file = std::filesystem::exists(database) ? read_whole_file(database) : "";
+  const std::string file = read_database(data_dir);
   const std::optional<Meta> meta = newest_meta(file);
   if (!meta || meta->transaction <= 1) return false;  // before the first transaction it has no buckets
   try {
@@ -186,6 +190,16 @@ bool may_hide_writes(const std::filesystem::path& data_dir, bool may_be_bare) {
   } catch (const std::out_of_range&) {
     return true;
   }
+}
+
+std::uint64_t last_applied_index(const std::filesystem::path& data_dir) try {
+  const std::string file = read_database(data_dir);
+  const std::optional<Meta> meta = newest_meta(file);
+  if (!meta) return 0;
+  Trees trees(file, meta->page_bytes);
+  return history_in({}, trees.read_bucket(trees.read_tree(meta->top.root)["meta"])).applied;
+} catch (const std::out_of_range&) {
+  return 0;
 }
 
 }  // namespace troth::catalog

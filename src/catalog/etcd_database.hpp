@@ -4,6 +4,7 @@
 // so hide a write or a deletion, while every value that is left passes its checksum.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 
 namespace troth::catalog {
@@ -11,5 +12,8 @@ namespace troth::catalog {
 // False, too, if the file is missing or has no sound meta page, which etcd notices by itself.
 // `may_be_bare` is as for strip_checksum().
 [[nodiscard]] bool may_hide_writes(const std::filesystem::path& data_dir, bool may_be_bare);
+
+// The index of the last entry of the log that the database reflects, or 0 if that cannot be read.
+[[nodiscard]] std::uint64_t last_applied_index(const std::filesystem::path& data_dir);
 
 }  // namespace troth::catalog

@@ -281,7 +281,7 @@ void for_each_request(const fs::path& data_dir,
   });
 }
 
-void copy_with_whole_log(const fs::path& data_dir, const fs::path& copy_dir) {
+void copy_with_whole_log(const fs::path& data_dir, const fs::path& copy_dir, std::uint64_t applied) {
   const auto fresh_identity = [] { return std::stoull(security::random_hex(7), nullptr, 16) + 1; };
   LogWriter log;
   log.append(checksum_record, "");
@@ -292,7 +292,11 @@ void copy_with_whole_log(const fs::path& data_dir, const fs::path& copy_dir) {
     if (type != checksum_record && type != metadata_record) log.append(type, bytes);
   });
   if (end.position.second == 0) throw std::runtime_error(data_dir.string() + " has no log");
-  log.append(state_record, compose({std::max(end.term, end.position.first), 0, end.position.second}));
+  const std::uint64_t term = std::max(end.term, end.position.first);
+  std::uint64_t last = end.position.second;
+  constexpr std::uint64_t most_in_logs = 1 << 22;  // an index that is further ahead is itself damaged
+  while (last < applied && applied - last < most_in_logs) log.append(entry_record, compose({0, term, ++last}));
+  log.append(state_record, compose({term, 0, last}));
 
   fs::create_directories(copy_dir / "member/wal");
   fs::copy(data_dir / "member/snap", copy_dir / "member/snap", fs::copy_options::recursive);

@@ -53,7 +53,9 @@ void for_each_request(const std::filesystem::path& data_dir,
                       const std::function<void(std::uint64_t, std::string_view)>& visit);
 
 // Copies a stopped member's folder, for --force-new-cluster to open. In the copy every entry is committed,
-// and the member and its cluster have identities that nobody has seen.
-void copy_with_whole_log(const std::filesystem::path& data_dir, const std::filesystem::path& copy_dir);
+// and the member and its cluster have identities that nobody has seen. Empty entries make up its log to
+// `applied`, since from 3.5.22 etcd panics there if its database is ahead of its log.
+void copy_with_whole_log(const std::filesystem::path& data_dir, const std::filesystem::path& copy_dir,
+                         std::uint64_t applied = 0);
 
 }  // namespace troth::catalog

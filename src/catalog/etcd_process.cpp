@@ -67,11 +67,19 @@ bool EtcdLauncher::available() const {
          fs::space(dir_, unknown).available >= etcd_room_bytes - (has_log ? etcd_log_bytes : 0);
 }
 
-std::string EtcdLauncher::objection() const {
-  const std::optional<fs::path> program = approved_ ? std::nullopt : find_program(program_);
+std::string EtcdLauncher::version() const {
+  const std::optional<fs::path> program = find_program(program_);
   if (!program) return "";
-  std::string objection = objection_to_etcd(etcd_version(*program, dir_));
-  approved_ = objection.empty();
+  std::error_code gone;
+  const fs::file_time_type written = fs::last_write_time(*program, gone);
+  const std::lock_guard hold(version_lock_);
+  if (version_.first != written || version_.second == "unknown" || refused_)
+    version_ = {written, etcd_version(*program, dir_)};
+  return version_.second;
+}
+
+std::string EtcdLauncher::objection() const {
+  std::string objection = objection_to_etcd(version());
   refused_ = !objection.empty();
   return objection;
 }
@@ -121,7 +129,7 @@ std::unique_ptr<ChildProcess> EtcdLauncher::start(const Layout& layout, const Ho
               // only learners, and makes its own check before a removal.
               "--strict-reconfig-check=false",
               // A machine with several interfaces may dial from an address that it does not listen on.
-              "--experimental-peer-skip-client-san-verification",
+              once_experimental("peer-skip-client-san-verification", version()),
               // Nobody reads history.
               "--auto-compaction-mode=periodic", "--auto-compaction-retention=30s", "--snapshot-count=2000",
               "--max-snapshots=2", "--max-wals=2"});
@@ -169,7 +177,8 @@ std::optional<Copy> EtcdLauncher::read_back(const Copy& copy, Network& network, 
   peer.lend();
   const Holder reader{.seat = "reader", .client = client.endpoint(), .peer = peer.endpoint()};
   fs::remove_all(data_dir(reader.seat));
-  copy_with_whole_log(data_dir(copy.seat), data_dir(reader.seat));
+  copy_with_whole_log(data_dir(copy.seat), data_dir(reader.seat),
+                      with_database ? last_applied_index(data_dir(copy.seat)) : 0);
   Copy recovered{.seat = copy.seat};
   if (!with_database) fs::remove_all(data_dir(reader.seat) / "member/snap");
   const auto process = run(reader, {"--initial-cluster=reader=https://" + reader.peer, "--force-new-cluster",

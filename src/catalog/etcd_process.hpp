@@ -5,6 +5,7 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 
 #include "catalog/child_process.hpp"
 #include "catalog/copy.hpp"
@@ -38,7 +39,7 @@ class EtcdLauncher {
 
   // Whether a new member could run: there is an etcd, with room, and objection() has found nothing.
   [[nodiscard]] bool available() const;
-  // "", or why this etcd must not be a member. It runs the program, unless that has passed before.
+  // "", or why this etcd must not be a member. It may run the program.
   [[nodiscard]] std::string objection() const;
   // Whether the disk refuses what a log needs. It tries, since a quota shows in no figure.
   [[nodiscard]] bool is_full() const;
@@ -64,6 +65,8 @@ class EtcdLauncher {
   void keep_only(const std::string& seat) const;
 
  private:
+  // Of the program. It is asked again once it has been replaced, as by an upgrade under a running keeper.
+  [[nodiscard]] std::string version() const;
   // None if etcd fails.
   [[nodiscard]] std::optional<Copy> read_back(const Copy& copy, Network& network, bool with_database) const;
   [[nodiscard]] std::unique_ptr<ChildProcess> run(const Holder& own, std::vector<std::string> flags) const;
@@ -73,7 +76,8 @@ class EtcdLauncher {
   std::string address_;
   security::Credentials credentials_;
   mutable std::map<std::filesystem::path, std::string> issued_;  // with their contents
-  mutable std::atomic<bool> approved_ = false;
+  mutable std::mutex version_lock_;
+  mutable std::pair<std::filesystem::file_time_type, std::string> version_;
   mutable std::atomic<bool> refused_ = false;
 };
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <sstream>
 #include <thread>
 
 #include "catalog/child_process.hpp"
@@ -28,6 +29,13 @@ std::string objection_to_etcd(const std::string& version) {
   const std::string release = version.substr(0, version.find_first_not_of("0123456789."));
   if (release != "3.5.0" && release != "3.5.1" && release != "3.5.2") return "";
   return fmt::format("etcd {} can lose a committed write in a crash; install 3.5.3 or later", version);
+}
+
+std::string once_experimental(const std::string& option, const std::string& version) {
+  std::pair<int, int> release;
+  char dot = 0;
+  std::istringstream(version) >> release.first >> dot >> release.second;
+  return (release < std::pair(3, 6) ? "--experimental-" : "--") + option;
 }
 
 }  // namespace troth::catalog

@@ -13,4 +13,7 @@ namespace troth::catalog {
 // "", or a sentence on why that version must not be given any write.
 [[nodiscard]] std::string objection_to_etcd(const std::string& version);
 
+// The name that this version has for an option which was experimental until 3.6. The old one went in 3.7.
+[[nodiscard]] std::string once_experimental(const std::string& option, const std::string& version);
+
 }  // namespace troth::catalog

@@ -6,11 +6,13 @@ import re
 import shutil
 import signal
 import struct
+import sys
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import later_etcd
 from cluster import ClusterTest, Machine, Status, is_running, wait_until
 from history import History
 
@@ -340,6 +342,32 @@ class WithoutAQuorum(ClusterTest):
         for machine in machines:
             machine.start("resume")
         self.assert_stalled(machines[0], "troth forget m0 m1 m2")
+
+    def test_a_later_etcd_starts_and_recovers_a_write_that_only_its_database_has(self) -> None:
+        etcd = self.root / "etcd"
+        etcd.write_text(f'#!/bin/sh\nexec {sys.executable} -IS {later_etcd.__file__} "$@"\n')
+        etcd.chmod(0o700)
+        machines = self.start_cluster(3, str(etcd))
+        self.wait_for_holders("etcd", machines)
+        machines[0].put("job 1", "x" * 4000)
+        (written,) = machines[0].dir.glob("etcd-*")
+        wait_until(lambda: later_etcd.logged_index(written, b"x" * 4000), "it is logged")
+        index = later_etcd.logged_index(written, b"x" * 4000)
+        folders = list(self.root.glob("m*/etcd-*"))
+        wait_until(lambda: min(map(later_etcd.applied_index, folders)) >= index, "every database has it")
+        self.kill_all()
+        self.spoil_write(machines, "job 1", lambda place: (place, b"wrong"))
+        for machine in machines:
+            machine.start("resume", etcd=str(etcd))
+        self.assert_stalled(machines[0], "troth forget m0 m1 m2")
+
+        def forget_them() -> bool:
+            for machine in machines:
+                machine.process.ask({"verb": "give_up_on", "machines": ["m0", "m1", "m2"]})
+            return bool(machines[0].list("job", 2)["status"] == Status.OK)
+
+        wait_until(forget_them, "it goes on")
+        self.assertEqual(machines[0].keys(), {"job 0", "job 1"})
 
     def test_a_last_write_that_is_damaged_in_a_quorum_of_logs_is_taken_from_the_third(self) -> None:
         machines = self.stop_with_a_long_write_in_every_log()
