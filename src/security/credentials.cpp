@@ -1,6 +1,7 @@
 #include "security/credentials.hpp"
 
 #include <fmt/format.h>
+#include <sys/statvfs.h>
 #include <fmt/ranges.h>
 #include <openssl/rand.h>
 
@@ -76,6 +77,25 @@ Lineage verify_files(const Files& files) {
   // The first set has no lineage, so one that is copied over a later set leaves that set's in place.
   if (lineage.cluster_id == fingerprint(authority.certificate)) lineage.generation = 0;
   return lineage;
+}
+
+// Nobody can change the mode of a folder that is mounted read-only, as a container's secrets are, so its files
+// must guard themselves. Their group is how a container that is not root's reads them.
+void require_private(const fs::path& folder) {
+  const auto allows = [](const fs::path& path, fs::perms these) {
+    return (fs::status(path).permissions() & these) != fs::perms::none;
+  };
+  if (!allows(folder, fs::perms::group_all | fs::perms::others_all)) return;
+  if (struct statvfs mount{}; ::statvfs(folder.c_str(), &mount) != 0 || (mount.f_flag & ST_RDONLY) == 0)
+    throw std::runtime_error("other users can open the folder; run chmod 700 on it");
+  for (const fs::path& file : fs::directory_iterator(folder)) {
+    require_own(file);
+    if (file.extension() == ".key" && allows(file, fs::perms::others_all)) {
+      throw std::runtime_error(fmt::format(
+          "other users can read {}; mount it with mode 0400, which in Kubernetes is the defaultMode",
+          file.filename().string()));
+    }
+  }
 }
 
 Files make_files() {
@@ -195,10 +215,7 @@ bool Credentials::exist_in(const fs::path& folder) {
 Credentials Credentials::load(const fs::path& folder) {
   try {
     if (!exist_in(folder) || !fs::is_directory(folder)) throw std::runtime_error("there is no such folder");
-    if ((fs::status(folder).permissions() & (fs::perms::group_all | fs::perms::others_all)) !=
-        fs::perms::none) {
-      throw std::runtime_error("other users can open the folder; run chmod 700 on it");
-    }
+    require_private(folder);
     require_own(folder);
     return {fs::absolute(folder), verify_files(read_files(folder)).cluster_id};
   } catch (const std::runtime_error& problem) {

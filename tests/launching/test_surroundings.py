@@ -184,6 +184,16 @@ class ProcessTest(ShellTest):
         self.assert_fails("run --machines 3 -- guest leave exit", r"after 3 crashes.*leaves.*called exit\(0\)")
         self.assert_fails("run -- guest leave thread-abort", "after 3 crashes.*leaves.*SIGABRT.*in a thread")
 
+    def test_a_kill_of_any_node_is_reported_as_one(self) -> None:
+        """Such deaths are not held against a job as others are."""
+        self.troth("up", "--machines", 1, "--nodes", 2, "--workers", 1)
+        job = self.troth("submit", "--", GUEST.parent / "seeded_guest", self.scratch, "word", "1").strip()
+        eventually("both nodes run", lambda: len(self.machine("m0")["node_pids"]) == 2)
+        os.kill(self.machine("m0")["node_pids"][1], signal.SIGKILL)
+        eventually("it starts again", lambda: self.job(job)["attempts"] > 1)
+        self.release()
+        self.assertIn("was killed", self.wait(job)["history"][0]["ended_because"])
+
     def test_a_tasks_children_are_its_own_affair(self) -> None:
         report = json.loads(self.shell("run --json -- guest children").stdout)
         self.assertEqual((report["result"], report["attempts"]), ("2", 1))
@@ -199,6 +209,20 @@ class ProcessTest(ShellTest):
         self.assert_fails("ulimit -v 3000000; run --machines 3 -- guest sum", "ulimit -v .* etcd")
         self.assert_fails("ulimit -v 3000000; troth doctor --machines 3 >&2", "PROBLEM +address space")
         self.assert_fails("ulimit -n 192; troth run --nodes 100 --transport tcp -- guest sum", "open files")
+
+    def test_credentials_may_be_a_containers_read_only_secret(self) -> None:
+        if self.shell("unshare -m true").returncode != 0:
+            self.skipTest("needs a mount namespace")
+        self.assertEqual(self.shell("troth credentials made; mkdir secret").returncode, 0)
+        (self.scratch / "pod").write_text(
+            "set -e; mount -t tmpfs -o mode=1777 none secret; mkdir -m 755 secret/..1; ln -s ..1 secret/..data\n"
+            "install -m $1 made/* secret/..1; (cd secret; ln -s ..data/* .); mount -o remount,$2 secret\n"
+            "troth keeper --dir $C --credentials secret --machines 1 --workers 1 --detach >&2\n"
+        )
+        self.assert_fails("unshare -m bash pod 400 rw", "chmod 700")
+        self.assert_fails("unshare -m bash pod 644 ro", "can read .*defaultMode")
+        self.assert_prints("unshare -m bash pod 400 ro", b"")
+        self.assertEqual(self.wait(self.submit())["result"], "hello")
 
     def test_limits_that_stop_a_cluster_are_named(self) -> None:
         self.assert_fails("ulimit -f 20000; run --machines 3 -- guest sum", "ulimit -f .* etcd")
