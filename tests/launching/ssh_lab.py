@@ -14,6 +14,8 @@ ADDRESSES = {"alpha": "127.0.0.2", "beta": "127.0.0.3", "gamma": "127.0.0.4", "c
 
 @unittest.skipUnless(SSHD.exists(), "needs openssh-server")
 class SshLab(ClusterTest):
+    server_settings = ""
+
     def setUp(self) -> None:
         super().setUp()
         self.hosts = self.scratch / "hosts"
@@ -46,7 +48,7 @@ class SshLab(ClusterTest):
             + f"HostKey {self.scratch}/host_key\nAuthorizedKeysFile {self.scratch}/user_key.pub\n"
             f"PidFile {self.scratch}/sshd.pid\nStrictModes no\nUsePAM no\nPasswordAuthentication no\n"
             f"KbdInteractiveAuthentication no\nLogLevel ERROR\n"
-            f"SetEnv TMPDIR={self.environment['TMPDIR']} HOME={self.scratch}\n"
+            f"SetEnv TMPDIR={self.environment['TMPDIR']} HOME={self.scratch}\n{self.server_settings}"
         )
         if os.geteuid() == 0:
             pathlib.Path("/run/sshd").mkdir(exist_ok=True)

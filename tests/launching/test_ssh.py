@@ -14,6 +14,18 @@ from ssh_lab import ADDRESSES, SshLab
 from words import awkward_words, echoed
 
 
+class BusyServerTest(SshLab):
+    server_settings = "MaxStartups 4\n"
+
+    def test_hosts_whose_calls_a_jump_host_drops_are_called_again(self) -> None:
+        self.config.write_text(
+            f"Host h*\n HostName {ADDRESSES['beta']}\n ProxyJump alpha\n{self.config.read_text()}"
+        )
+        self.hosts.write_text("".join(f"h{number} slots=1\n" for number in range(6)))
+        self.troth("up", *self.options, "--memory", "64M")
+        self.assertEqual([each["state"] for each in self.status()["machines"]], ["up"] * 6)
+
+
 class SshTest(SshLab):
     def test_a_cluster_comes_up_heals_and_keeps_its_results(self) -> None:
         self.hosts.write_bytes(

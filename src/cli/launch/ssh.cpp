@@ -11,6 +11,7 @@
 #include <csignal>
 #include <iostream>
 
+#include "base/whole_file.hpp"
 #include "catalog/child_process.hpp"
 #include "control/process.hpp"
 
@@ -25,6 +26,17 @@ constexpr Duration answer_limit = 90s;
 constexpr Duration tidying_limit = 35s;
 constexpr Duration silence_limit = 30s;
 constexpr int shell_found_nothing = 127;
+constexpr unsigned most_calls = 6;
+constexpr std::ptrdiff_t most_repeated_at_once = 8;  // sshd's MaxStartups is 10 by default
+constexpr Duration first_pause = 200ms;
+
+// ssh gives one status for every failure. A refused key must not be offered again, or the account may be locked.
+bool tells_of_a_drop(const std::string& complaints) {
+  const auto has = [&](const char* words) { return complaints.find(words) != std::string::npos; };
+  return (has("Connection closed by") || has("Connection reset by") || has("_exchange_identification")) &&
+         !has("Permission denied") && !has("verification failed") && !has("authentication failures") &&
+         !has("open failed") && !has("ssh: ");
+}
 
 std::string shell_quoted(const std::string& word) {
   return fmt::format("'{}'", boost::replace_all_copy(word, "'", R"('\'')"));
@@ -58,16 +70,8 @@ std::optional<std::string> read_line(const std::function<bool()>& goes_on) {
 
 }  // namespace
 
-SshSession::SshSession(HostEntry host, const SshOptions& options)
-    : host_(std::move(host)), complaints_(::memfd_create("ssh", MFD_CLOEXEC)), asked_(now()), heard_(now()) {
-  const std::optional<fs::path> ssh = catalog::find_program("ssh");
-  if (!ssh) throw std::runtime_error("--hosts needs ssh, which is not on PATH");
-  std::array<int, 2> ends{};
-  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0)
-    keeper::throw_errno("cannot start ssh");
-  channel_ = keeper::Descriptor(ends[0]);
-  const keeper::Descriptor far_end(ends[1]);
-
+SshSession::SshSession(HostEntry host, const SshOptions& options, SshSessions& group)
+    : host_(std::move(host)), group_(group) {
   // A host stops for good when its session ends, so that must outlast any partition which the host outlasts.
   // Its own end of the connection gives up after about 15 minutes.
   Names arguments{"ssh",
@@ -81,11 +85,46 @@ SshSession::SshSession(HostEntry host, const SshOptions& options)
   const std::string program =
       options.program.empty() ? fs::read_symlink("/proc/self/exe").string() : options.program;
   arguments.insert(arguments.end(), {"--", host_.name, fmt::format("exec {} host", shell_quoted(program))});
+  arguments_ = std::move(arguments);
+  call();
+}
+
+void SshSession::call() {
+  const std::optional<fs::path> ssh = catalog::find_program("ssh");
+  if (!ssh) throw std::runtime_error("--hosts needs ssh, which is not on PATH");
+  std::array<int, 2> ends{};
+  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0)
+    keeper::throw_errno("cannot start ssh");
+  channel_ = keeper::Descriptor(ends[0]);
+  const keeper::Descriptor far_end(ends[1]);
+  complaints_ = keeper::Descriptor(::memfd_create("ssh", MFD_CLOEXEC));
   pid_ = keeper::spawn({.program = *ssh,
-                        .arguments = arguments,
+                        .arguments = arguments_,
                         .directory = "/",
                         .descriptors = {far_end.get(), far_end.get(), complaints_.get()}});
+  stage_ = Stage::calling;
+  ++calls_;
+  asked_ = heard_ = now();
+  TEMP_FAILURE_RETRY(::send(channel_.get(), unanswered_.data(), unanswered_.size(), MSG_NOSIGNAL));
 }
+
+void SshSession::check_call() {
+  if (stage_ != Stage::calling) return;
+  char first = 0;
+  const ssize_t count = TEMP_FAILURE_RETRY(::recv(channel_.get(), &first, 1, MSG_DONTWAIT | MSG_PEEK));
+  if (count < 0 && errno == EAGAIN) return;
+  if (count > 0 || calls_ == most_calls || !tells_of_a_drop(read_whole_file(complaints_file()))) {
+    stage_ = Stage::settled;
+    unanswered_.clear();
+    return;
+  }
+  const int pid = std::exchange(pid_, -1);
+  TEMP_FAILURE_RETRY(::waitpid(pid, nullptr, 0));
+  stage_ = Stage::dropped;
+  next_call_ = now() + first_pause * (1U << (calls_ - 1));
+}
+
+std::string SshSession::complaints_file() const { return fmt::format("/proc/self/fd/{}", complaints_.get()); }
 
 SshSession::~SshSession() {
   hang_up();
@@ -104,6 +143,7 @@ void SshSession::send(Json message) {
   message["format"] = keeper::format_version;
   const std::string line = line_of(message);
   asked_ = now();
+  if (stage_ != Stage::settled) unanswered_ += line;
   TEMP_FAILURE_RETRY(::send(channel_.get(), line.data(), line.size(), MSG_NOSIGNAL));
 }
 
@@ -114,7 +154,7 @@ std::string SshSession::explain_end() {
   const int pid = std::exchange(pid_, -1);
   TEMP_FAILURE_RETRY(::waitpid(pid, &status, 0));
   const std::string words =
-      boost::trim_copy(keeper::last_line(fmt::format("/proc/self/fd/{}", complaints_.get())));
+      boost::trim_copy(keeper::last_line(complaints_file()));
   if (WIFEXITED(status) && WEXITSTATUS(status) == shell_found_nothing) {
     return words + "; install troth there, or say where it is with --remote-troth";
   }
@@ -133,11 +173,14 @@ Json SshSession::receive() {
       return message;
     }
     check_interrupt();
-    pollfd wanted{channel_.get(), POLLIN, 0};
+    pollfd wanted{stage_ != Stage::dropped ? channel_.get() : -1, POLLIN, 0};
     if (::poll(&wanted, 1, 50) <= 0) {
-      if (now() > asked_ + answer_limit) fail("it does not answer");
+      if (stage_ != Stage::dropped && now() > asked_ + answer_limit) fail("it does not answer");
+      group_.repeat_dropped_calls();
       continue;
     }
+    check_call();
+    if (stage_ != Stage::settled) continue;
     std::array<char, 4096> chunk{};
     const ssize_t count = TEMP_FAILURE_RETRY(::read(channel_.get(), chunk.data(), chunk.size()));
     if (count <= 0) fail(pid_ > 0 ? explain_end() : "it is gone");
@@ -164,7 +207,21 @@ SshSessions::SshSessions(const std::vector<HostEntry>& hosts, const SshOptions& 
     files.rlim_cur = std::min<rlim_t>(files.rlim_max, files.rlim_cur + 2 * hosts.size());
     ::setrlimit(RLIMIT_NOFILE, &files);
   }
-  for (const HostEntry& host : hosts) sessions_.emplace_back(host, options);
+  for (const HostEntry& host : hosts) sessions_.emplace_back(host, options, *this);
+}
+
+void SshSessions::repeat_dropped_calls() {
+  for (SshSession& session : sessions_) session.check_call();
+  std::ptrdiff_t repeated = std::ranges::count_if(sessions_, [](const SshSession& session) {
+    return session.stage_ == SshSession::Stage::calling && session.calls_ > 1 &&
+           now() < session.heard_ + answer_limit;
+  });
+  for (SshSession& session : sessions_) {
+    if (repeated >= most_repeated_at_once) return;
+    if (session.stage_ != SshSession::Stage::dropped || now() < session.next_call_) continue;
+    session.call();
+    ++repeated;
+  }
 }
 
 SshSessions::~SshSessions() {

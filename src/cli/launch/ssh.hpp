@@ -14,9 +14,11 @@ namespace troth::cli {
 // Marks the lines of `troth host`, since login scripts print things too.
 inline constexpr std::string_view host_line_mark = "troth-host ";
 
+class SshSessions;
+
 class SshSession {
  public:
-  SshSession(HostEntry host, const SshOptions& options);
+  SshSession(HostEntry host, const SshOptions& options, SshSessions& group);
   // Ends the conversation, and waits a while for the host to tidy up.
   ~SshSession();
   SshSession(const SshSession&) = delete;
@@ -38,10 +40,25 @@ class SshSession {
   void hang_up();
 
  private:
+  friend class SshSessions;
+
+  // sshd drops callers while ten others have yet to log in, as all hosts' do at a jump host.
+  enum class Stage : std::uint8_t { calling, dropped, settled };
+
+  void call();
+  // Moves on from `calling` if the host has spoken or ssh has ended.
+  void check_call();
+  [[nodiscard]] std::string complaints_file() const;
   [[noreturn]] void fail(const std::string& why) const;
   [[nodiscard]] std::string explain_end();
 
   HostEntry host_;
+  SshSessions& group_;
+  Names arguments_;
+  Stage stage_ = Stage::calling;
+  unsigned calls_ = 0;
+  Instant next_call_;
+  std::string unanswered_;  // what was sent before the session settled
   keeper::Descriptor channel_;
   keeper::Descriptor complaints_;
   int pid_ = -1;
@@ -62,6 +79,9 @@ class SshSessions {
 
   [[nodiscard]] auto begin() { return sessions_.begin(); }
   [[nodiscard]] auto end() { return sessions_.end(); }
+
+  // Calls again, a few at a time, the hosts whose calls were dropped. A session does so while it waits.
+  void repeat_dropped_calls();
 
  private:
   std::list<SshSession> sessions_;
