@@ -13,6 +13,7 @@
 
 #include "base/whole_file.hpp"
 #include "catalog/child_process.hpp"
+#include "control/job_environment.hpp"
 #include "control/process.hpp"
 
 namespace troth::cli {
@@ -100,6 +101,7 @@ void SshSession::call() {
   complaints_ = keeper::Descriptor(::memfd_create("ssh", MFD_CLOEXEC));
   pid_ = keeper::spawn({.program = *ssh,
                         .arguments = arguments_,
+                        .environment = keeper::own_environment(),
                         .directory = "/",
                         .descriptors = {far_end.get(), far_end.get(), complaints_.get()}});
   stage_ = Stage::calling;
