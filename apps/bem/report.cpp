@@ -83,11 +83,13 @@ Bytes vtu_fields(const std::vector<std::string>& names, const Bytes& densities) 
   return result;
 }
 
-troth::file make_vtu(const SolutionShape& shape, const troth::future<Drawing>& drawing, const Pieces& systems) {
+troth::file make_vtu(const SolutionShape& shape, const troth::future<Drawing>& drawing,
+                     const Pieces& systems) {
   const std::string shown = field_names(shape, 0, systems.size()).front();
   troth::file file{"solution.vtu", {}, {drawing, troth::ready(to_buffer(vtu_fields_header(shown)))}};
   for (std::size_t system = 0; system < systems.size(); ++system)
-    file.pieces.push_back(troth::spawn<vtu_fields>(field_names(shape, system, systems.size()), systems[system]));
+    file.pieces.push_back(
+        troth::spawn<vtu_fields>(field_names(shape, system, systems.size()), systems[system]));
   file.pieces.push_back(troth::ready(to_buffer(vtu_footer)));
   return file;
 }
@@ -127,9 +129,7 @@ troth::report make_report(const SolutionShape& shape, const std::vector<Solution
 
 }  // namespace
 
-Drawing draw_mesh(const Mesh& mesh) {
-  return to_buffer(vtu_geometry(mesh));
-}
+Drawing draw_mesh(const Mesh& mesh) { return to_buffer(vtu_geometry(mesh)); }
 
 troth::future<troth::report> start_report(const SolutionShape& shape, const troth::future<Drawing>& drawing,
                                           const std::vector<Solution>& solutions) {

@@ -295,7 +295,8 @@ void copy_with_whole_log(const fs::path& data_dir, const fs::path& copy_dir, std
   const std::uint64_t term = std::max(end.term, end.position.first);
   std::uint64_t last = end.position.second;
   constexpr std::uint64_t most_in_logs = 1 << 22;  // an index that is further ahead is itself damaged
-  while (last < applied && applied - last < most_in_logs) log.append(entry_record, compose({0, term, ++last}));
+  while (last < applied && applied - last < most_in_logs)
+    log.append(entry_record, compose({0, term, ++last}));
   log.append(state_record, compose({term, 0, last}));
 
   fs::create_directories(copy_dir / "member/wal");

@@ -1,9 +1,9 @@
 #include "security/credentials.hpp"
 
 #include <fmt/format.h>
-#include <sys/statvfs.h>
 #include <fmt/ranges.h>
 #include <openssl/rand.h>
+#include <sys/statvfs.h>
 
 #include <array>
 #include <map>
@@ -79,8 +79,8 @@ Lineage verify_files(const Files& files) {
   return lineage;
 }
 
-// Nobody can change the mode of a folder that is mounted read-only, as a container's secrets are, so its files
-// must guard themselves. Their group is how a container that is not root's reads them.
+// Nobody can change the mode of a folder that is mounted read-only, as a container's secrets are, so its
+// files must guard themselves. Their group is how a container that is not root's reads them.
 void require_private(const fs::path& folder) {
   const auto allows = [](const fs::path& path, fs::perms these) {
     return (fs::status(path).permissions() & these) != fs::perms::none;

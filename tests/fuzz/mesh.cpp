@@ -12,8 +12,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   try {
     const std::array units{bem::Unit{}, bem::metres, bem::degrees};
     const bem::Mesh mesh = bem::read_mesh(source, {units[size % 3]});
-    bem::vtu_geometry(mesh);
-    if (sizes.cells == 0 || sizes.points < 3) std::abort();
+    const std::string drawing = bem::vtu_geometry(mesh);
+    constexpr std::string_view label = "NumberOfPoints=\"";
+    const std::size_t points = std::stoul(drawing.substr(drawing.find(label) + label.size()));
+    if (mesh.cells() == 0 || points < 3) std::abort();
   } catch (const bem::InputError&) {
   }
   try {

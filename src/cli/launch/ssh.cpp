@@ -31,7 +31,8 @@ constexpr unsigned most_calls = 6;
 constexpr std::ptrdiff_t most_repeated_at_once = 8;  // sshd's MaxStartups is 10 by default
 constexpr Duration first_pause = 200ms;
 
-// ssh gives one status for every failure. A refused key must not be offered again, or the account may be locked.
+// ssh gives one status for every failure. A refused key must not be offered again, or the account may be
+// locked.
 bool tells_of_a_drop(const std::string& complaints) {
   const auto has = [&](const char* words) { return complaints.find(words) != std::string::npos; };
   return (has("Connection closed by") || has("Connection reset by") || has("_exchange_identification")) &&
@@ -155,8 +156,7 @@ std::string SshSession::explain_end() {
   int status = 0;
   const int pid = std::exchange(pid_, -1);
   TEMP_FAILURE_RETRY(::waitpid(pid, &status, 0));
-  const std::string words =
-      boost::trim_copy(keeper::last_line(complaints_file()));
+  const std::string words = boost::trim_copy(keeper::last_line(complaints_file()));
   if (WIFEXITED(status) && WEXITSTATUS(status) == shell_found_nothing) {
     return words + "; install troth there, or say where it is with --remote-troth";
   }

@@ -122,7 +122,8 @@ void redirect_calls(void* (*choose)(std::string_view, void*)) {
     for (Elf64_Sym& symbol : file.is_c_library() ? file.symbols() : std::span<Elf64_Sym>()) {
       if (symbol.st_shndx == SHN_UNDEF || ELF64_ST_TYPE(symbol.st_info) != STT_FUNC) continue;
       const std::uintptr_t from = file.base() + symbol.st_value;
-      const auto to = reinterpret_cast<std::uintptr_t>(choose(file.name_of(symbol), reinterpret_cast<void*>(from)));
+      const auto to =
+          reinterpret_cast<std::uintptr_t>(choose(file.name_of(symbol), reinterpret_cast<void*>(from)));
       if (to == 0) continue;
       changes.push_back({file.name_of(symbol), from, to});
       file.overwrite(symbol.st_value, to - file.base());
