@@ -47,6 +47,8 @@ Machine::Machine(const Surroundings& around, runtime::DomainIndex index, std::ui
   const runtime::MakeTransport make_transport = [&](const rma::Endpoint& endpoint) {
     return around_.network.connect(endpoint, [this] { on_readable(); });
   };
+  if (around.settings.network.stalls.stops_tasks)
+    process_.overrun = [this](Instant due) { return around_.network.after_stall(domain_.index, due); };
   runtime::Host& host = *this;
   agent_ = std::make_unique<runtime::Agent>(domain_, host, make_transport, options);
   progress_ = std::make_unique<runtime::Dataflow>(domain_, domain_.scheduler.workers() + 1);
@@ -189,6 +191,21 @@ void Machine::checkpoint_settled(runtime::Epoch epoch, bool committed) {
 void Machine::salvage(runtime::Epoch base) {
   salvage_base_ = base;
   wake_agent();
+}
+
+// The probe's tries are worked out afterwards, since they take too little from the job to matter.
+runtime::Lateness Machine::take_lateness(Duration time) {
+  using runtime::Lateness;
+  const Instant now = around_.timeline.now();
+  const Duration task = std::chrono::duration_cast<Duration>(Lateness::task * process_.slowness);
+  Lateness found;
+  for (Instant due; (due = probed_to_ + Lateness::nap) < std::min(now, probes_until_);) {
+    probed_to_ = around_.network.after_stall(domain_.index, due + around_.settings.wake_time + task);
+    found.add(probed_to_ - due);
+  }
+  probed_to_ = now;
+  probes_until_ = now + time;
+  return found;
 }
 
 void Machine::in_background(std::function<void()> work) {

@@ -74,6 +74,7 @@ class Machine final : private runtime::Signals, private runtime::Host, private r
   void restore_failed(const std::string& file, std::string_view error) override {
     around_.keeper.restore_failed(file, error);
   }
+  runtime::Lateness take_lateness(Duration time) override;
   void in_background(std::function<void()> work) override;
   void in_parallel(std::size_t count, const std::function<void(std::size_t)>& work) override;
 
@@ -97,6 +98,8 @@ class Machine final : private runtime::Signals, private runtime::Host, private r
   bool pumping_ = false;
   std::vector<std::pair<runtime::Epoch, bool>> verdicts_;
   std::optional<runtime::Epoch> salvage_base_;
+  Instant probed_to_;  // for lateness
+  Instant probes_until_;
   bool squeezed_ = false;
 };
 

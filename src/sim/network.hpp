@@ -29,6 +29,9 @@ class Network {
   void partition(std::vector<bool> side, bool one_way, Instant until);
   // Returns the CPU time that a domain's traffic has needed since the last call.
   Duration take_cpu_time(rma::Peer domain) { return std::exchange(cpu_times_[domain], {}); }
+  [[nodiscard]] Instant after_stall(rma::Peer machine, Instant time) const {
+    return model_.stalls.passes_at(seed_, machine, time);
+  }
 
  private:
   class Card;
@@ -41,9 +44,6 @@ class Network {
 
   [[nodiscard]] Instant open_at(rma::Peer from, rma::Peer to) const;
   Duration mishap();
-  [[nodiscard]] Instant after_stall(rma::Peer machine, Instant time) const {
-    return model_.stalls.passes_at(seed_, machine, time);
-  }
   [[nodiscard]] bool are_far(rma::Peer first, rma::Peer second) const;
 
   Timeline& timeline_;

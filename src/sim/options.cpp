@@ -12,13 +12,13 @@ void add_time(CLI::App& command, const std::string& name, Duration& time, const 
       ->check(CLI::Range(0.0, 1e9));
 }
 
-// Only the first two are fitted to measurements; docs/simulator.md has them.
+// Only the first three are fitted to measurements; docs/simulator.md has them.
 void choose_kind(Settings& settings, const std::string& kind) {
   settings.task_overhead = 6us;
   settings.wake_time = 40us;
   settings.commit_time = 20ms;
   settings.copies_take_time = true;
-  if (kind == "virtual" || kind == "noisy") {
+  if (kind == "virtual" || kind == "noisy" || kind == "shared") {
     settings.speed_spread = 0.4;
     settings.network = {.latency = 750us,
                         .mean_jitter = 750us,
@@ -35,6 +35,10 @@ void choose_kind(Settings& settings, const std::string& kind) {
       // Stalls take the place of some of the jitter.
       settings.network.mean_jitter = 420us;
       settings.network.stalls.share = 0.066;
+    } else if (kind == "shared") {
+      settings.network.pipes = {.near_bytes_per_nanosecond = 0.1, .buffer_bytes = 256 << 10};
+      settings.network.stalls = {
+          .share = 0.012, .spread = 4, .mean = 2500us, .noisy_factor = 5, .spell = 8s, .stops_tasks = true};
     }
   } else if (kind == "ethernet") {
     settings.network = {.latency = 20us,
@@ -56,7 +60,7 @@ void add_cluster_options(CLI::App& command, Settings& settings) {
       .add_option_function<std::string>(
           "--cluster", [&settings](const std::string& kind) { choose_kind(settings, kind); },
           "The machines and their network; the options below change single figures")
-      ->check(CLI::IsMember({"virtual", "noisy", "ethernet", "rdma"}));
+      ->check(CLI::IsMember({"virtual", "noisy", "shared", "ethernet", "rdma"}));
   command.add_option("--machines", settings.domains, "Domains")->check(CLI::Range(1, 4000));
   command.add_option("--nodes", settings.shape.nodes, "Nodes on each machine")->check(CLI::Range(1, 64));
   command.add_option("--workers", settings.shape.workers, "Workers on each node")->check(CLI::Range(1, 256));

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 
 #include "sim/dice.hpp"
 
@@ -17,12 +18,17 @@ struct Stalls {
     for (std::int64_t index = present - longest / slot - 1; share != 0 && index <= present; ++index) {
       Dice dice(mix(mix(seed, machine), index));
       const Instant slot_start(index * slot);
-      const double chance = share * (is_noisy(seed, machine, slot_start) ? noisy_factor : 1) * slot / mean;
+      const double chance =
+          own_share(seed, machine) * (is_noisy(seed, machine, slot_start) ? noisy_factor : 1) * slot / mean;
       if (dice.fraction() > chance) continue;
       const Instant start = slot_start + dice.up_to(slot);
       if (start <= open) open = std::max(open, start + std::min(dice.exponential(mean), longest));
     }
     return open;
+  }
+
+  [[nodiscard]] double own_share(std::uint64_t seed, std::uint32_t machine) const {
+    return spread == 1 ? share : share * std::pow(spread, 2 * Dice(mix(~seed, machine)).fraction() - 1);
   }
 
   [[nodiscard]] bool is_noisy(std::uint64_t seed, std::uint32_t machine, Instant time) const {
@@ -35,11 +41,13 @@ struct Stalls {
   static constexpr Duration slot = std::chrono::milliseconds(10);  // has one stall at most
   static constexpr Duration longest = std::chrono::milliseconds(60);
 
-  double share = 0;  // of a quiet machine's time
+  double share = 0;   // of a quiet machine's time
+  double spread = 1;  // some machines always stall up to this many times more, or less
   Duration mean = std::chrono::microseconds(3750);
   std::uint32_t noisy_one_in = 8;
   double noisy_factor = 8;
   Duration spell = std::chrono::minutes(2);  // for which a machine stays noisy or quiet
+  bool stops_tasks = false;                  // a task that would end in a stall ends with it
 };
 
 }  // namespace troth::sim

@@ -124,7 +124,9 @@ bool Timeline::rouse(Process& process, std::uint32_t id) {
 }
 
 void Timeline::compute(Duration time) const {
-  sleep(std::chrono::duration_cast<Duration>(time * running_->process->slowness));
+  const Process& process = *running_->process;
+  const Instant due = now_ + std::chrono::duration_cast<Duration>(time * process.slowness);
+  sleep((process.overrun ? process.overrun(due) : due) - now_);
 }
 
 void preemption_point() noexcept {

@@ -20,6 +20,7 @@ struct Fiber;
 struct Process {
   std::uint32_t index = 0;
   double slowness = 1;
+  std::function<Instant(Instant)> overrun;  // if set, when a task that is due to end then does
   Instant paused_until;
   std::uint32_t preempted = 0;  // threads that stopped at an atomic operation, and so may be half way
   std::vector<Fiber*> dozing;   // by thread

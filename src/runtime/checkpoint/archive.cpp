@@ -6,7 +6,7 @@
 namespace troth::runtime {
 namespace {
 
-constexpr std::string_view manifest_tag = "troth-manifest-v3\n";
+constexpr std::string_view manifest_tag = "troth-manifest-v4\n";
 
 std::uint64_t checksum(Bytes bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
@@ -30,6 +30,7 @@ ByteWriter Manifest::encode() const {
   }
   out.put_all(wide);
   out.put_all(logical_machines);
+  out.put_all(bindings);
   libraries.encode(out);
   out.put(checksum(out.bytes()));
   return out;
@@ -54,6 +55,7 @@ Manifest Manifest::decode(Bytes bytes) {
   }
   manifest.wide = in.get_all<std::vector<Address>>();
   manifest.logical_machines = in.get_all<std::vector<Holding>>();
+  manifest.bindings = in.get_all<std::vector<Binding>>();
   manifest.libraries = OpenedLibraries::decode(in);
   return manifest;
 }

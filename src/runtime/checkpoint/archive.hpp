@@ -8,7 +8,7 @@
 #include <map>
 #include <string>
 
-#include "runtime/domain/logical_machines.hpp"
+#include "runtime/domain/bindings.hpp"
 #include "runtime/job/host.hpp"
 #include "runtime/promise/homes.hpp"
 #include "runtime/store/record_file.hpp"
@@ -38,6 +38,7 @@ struct Manifest {
   std::vector<DataFile> files;
   std::vector<Address> wide;  // promises that this part reached by the tree
   std::vector<Holding> logical_machines;
+  std::vector<Binding> bindings{};  // only in the part of domain 0
   OpenedLibraries libraries{};
 
   [[nodiscard]] ByteWriter encode() const;

@@ -143,7 +143,8 @@ void Checkpointer::save(bool wanted) {
   saving_.store(true);
   const Manifest manifest{.homes = claims_.own_spaces(),
                           .wide = claims_.wide_proxies(),
-                          .logical_machines = domain_.logical_machines.held_by(domain_.index)};
+                          .logical_machines = domain_.logical_machines.held_by(domain_.index),
+                          .bindings = domain_.index == 0 ? domain_.bindings.all() : std::vector<Binding>()};
   host_.in_background([this, wanted, manifest] {
     outcome_ = write_part(wanted, manifest);
     if (outcome_.part.files.empty()) {

@@ -92,6 +92,7 @@ void Loader::read_manifest(Part& part, bool first) {
   if (share != 0) return;
   host_.inherit_libraries(manifest.libraries);
   archive_.inherited_tasks += manifest.finished_tasks;
+  std::ranges::copy(manifest.bindings, std::back_inserter(loaded_.bindings));
   for (Holding held : manifest.logical_machines) {
     // The domain keeps the logical machine that it had, rather than take that of a part which it adopts.
     if (!first) held.vacant = 1;

@@ -19,6 +19,7 @@ class Loader {
     std::vector<Shards> homes;
     std::vector<Address> wide;
     std::vector<Holding> logical_machines;
+    std::vector<Binding> bindings;
     RestoredCells* cells = nullptr;
     std::vector<Task*> tasks;
     std::vector<Task*> spread_tasks;  // of parts that were shared out

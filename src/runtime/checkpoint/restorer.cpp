@@ -4,7 +4,8 @@ namespace troth::runtime {
 namespace {
 
 // A row of the table is a space or a logical machine, and ends in the domain that has it. Only a logical
-// machine has nodes. A space's row is followed by a word of its shards.
+// machine has nodes. A space's row is followed by a word of its shards. A binding follows `binding_row`.
+constexpr std::uint64_t binding_row = UINT64_MAX;
 std::uint64_t row_of(const Shards& shards, DomainIndex domain) { return shards.space << 32 | domain; }
 std::uint64_t row_of(const Holding& held, DomainIndex domain) {
   return std::uint64_t{held.vacant} << 48 | std::uint64_t{held.logical} << 32 |
@@ -80,20 +81,26 @@ std::optional<Answer> Restorer::when_loaded() {
   for (const Shards& shards : loader_.loaded().homes)
     answer.items.insert(answer.items.end(), {row_of(shards, own), shards.bits});
   for (const Holding& held : loader_.loaded().logical_machines) answer.items.push_back(row_of(held, own));
+  for (const Binding& binding : loader_.loaded().bindings)
+    answer.items.insert(answer.items.end(), {binding_row, std::bit_cast<std::uint64_t>(binding)});
   return answer;
 }
 
 void Restorer::learn(const Words& table) {
   std::vector<Holding> holdings;
+  std::vector<Binding> bindings;
   for (ByteReader in(std::as_bytes(std::span(table))); !in.rest().empty();) {
     const auto row = in.get<std::uint64_t>();
-    if (const Holding held = holding_in(row); held.nodes != 0) {
+    if (row == binding_row) {
+      bindings.push_back(in.get<Binding>());
+    } else if (const Holding held = holding_in(row); held.nodes != 0) {
       holdings.push_back(held);
     } else {
       claims_.assign({row >> 32, in.get<std::uint64_t>()}, static_cast<DomainIndex>(row));
     }
   }
-  domain_.logical_machines.inherit(std::move(holdings));
+  if (!domain_.logical_machines.inherit(std::move(holdings))) return;
+  for (const Binding& binding : bindings) domain_.bindings.decide(binding);
 }
 
 // A claim can cause another, so the counts must balance twice at the same number.

@@ -63,6 +63,7 @@ Domain& Domain::create(std::span<std::byte> zeroed, const Attempt& attempt, Doma
       carve<LogicalMachines::LogicalMachine>(rest, attempt.topology.most_logical_machines() + 1);
   const auto logical_of_domain = carve<std::uint32_t>(rest, attempt.topology.domains());
   const std::uint32_t peers = attempt.topology.domains() == 1 ? 0 : attempt.topology.domains();
+  const auto bindings = carve<std::atomic<std::uint32_t>>(rest, peers != 0 ? Bindings::words : 0);
   const auto ports = construct<rma::Port>(rest, threads.size() + 1);
   const auto owed = construct<OwedReleases>(rest, peers != 0 ? threads.size() : 0);
   const auto transits = construct<Transit>(rest, threads.size());
@@ -91,6 +92,7 @@ Domain& Domain::create(std::span<std::byte> zeroed, const Attempt& attempt, Doma
       .kinds = kinds,
       .profiles = profiles,
       .logical_machines = LogicalMachines(attempt.topology, logical_machines, logical_of_domain),
+      .bindings = Bindings(bindings),
       .cells = CellTable(cells, cell_pages),
       .scheduler = Scheduler(threads, shape.nodes, signals),
       .budget = Budget(budget_bytes, *domain),

@@ -11,6 +11,7 @@
 #include "launch/input_checksums.hpp"
 #include "launch/trace.hpp"
 #include "memory/heap.hpp"
+#include "runtime/domain/bindings.hpp"
 #include "runtime/domain/budget.hpp"
 #include "runtime/domain/cell_table.hpp"
 #include "runtime/domain/decoded_cache.hpp"
@@ -108,6 +109,9 @@ struct Domain {
   }
   [[nodiscard]] std::uint32_t cores() const { return std::min(scheduler.workers(), attempt.host_cores); }
   [[nodiscard]] std::int64_t total(Tally WorkerState::*tally) const;
+  [[nodiscard]] Location locate(Team team, place where) {
+    return logical_machines.locate(team, bindings.resolve(logical_machines, team, where));
+  }
 
   const Attempt& attempt;
   const DomainIndex index;
@@ -119,6 +123,7 @@ struct Domain {
   const std::span<KindRecord> kinds;
   const std::span<Tally> profiles;  // one for each thread; see domain/profile.hpp
   LogicalMachines logical_machines;
+  Bindings bindings;
   CellTable cells;
   Scheduler scheduler;
   Budget budget;

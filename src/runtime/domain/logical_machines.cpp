@@ -82,14 +82,16 @@ std::vector<Holding> LogicalMachines::held_by(DomainIndex domain) const {
   return holdings;
 }
 
-void LogicalMachines::inherit(std::vector<Holding> holdings) {
-  if (holdings.size() > topology_.most_logical_machines()) return;
+bool LogicalMachines::inherit(std::vector<Holding> holdings) {
+  if (holdings.size() > topology_.most_logical_machines()) return false;
   std::ranges::sort(holdings, {}, &Holding::logical);
   for (std::size_t logical = 0; logical < holdings.size(); ++logical) {
     const Holding& held = holdings[logical];
-    if (held.logical != logical || held.nodes == 0 || held.domain >= topology_.domains()) return;
+    if (held.logical != logical || held.nodes == 0 || held.domain >= topology_.domains()) return false;
   }
-  if (choose_occupants(holdings)) lay_out(holdings);
+  if (!choose_occupants(holdings)) return false;
+  lay_out(holdings);
+  return true;
 }
 
 // Returns false if a domain is left without a logical machine.
@@ -175,6 +177,10 @@ LogicalMachines::Range LogicalMachines::refuge(std::uint64_t middle, std::uint64
                         [this](std::uint32_t each) { return rows_[each].occupied_before; });
   };
   return {logical_of_rank(first), logical_of_rank(first + machines - 1) + 1};
+}
+
+std::uint32_t LogicalMachines::logical_machines_in(Team team) const {
+  return team.is_whole() ? count_ : stretch_of(team).logical_machines.size();
 }
 
 std::uint32_t LogicalMachines::machines_in(Team team) const {

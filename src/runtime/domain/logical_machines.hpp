@@ -28,6 +28,7 @@ struct Team {
   std::uint32_t last = UINT32_MAX;
 
   [[nodiscard]] Team divided(team share) const;
+  [[nodiscard]] bool is_whole() const { return first == 0 && last == UINT32_MAX; }
 };
 
 // What a checkpoint keeps of a logical machine.
@@ -54,9 +55,12 @@ class LogicalMachines {
 
   [[nodiscard]] std::vector<Holding> held_by(DomainIndex domain) const;
   // Takes a whole checkpoint's holdings, each with the domain that has now loaded it.
-  // Requires: no task has run here yet.
-  void inherit(std::vector<Holding> holdings);
+  // Returns false if the logical machines are drawn afresh instead. Requires: no task has run here yet.
+  bool inherit(std::vector<Holding> holdings);
 
+  [[nodiscard]] std::uint32_t occupied_by(DomainIndex domain) const { return logical_of_domain_[domain]; }
+  // Vacant ones too.
+  [[nodiscard]] std::uint32_t logical_machines_in(Team team) const;
   [[nodiscard]] std::uint32_t machines_in(Team team) const;
   [[nodiscard]] std::uint32_t nodes_in(Team team) const;
   [[nodiscard]] bool contains(Team team, DomainIndex domain) const;

@@ -2,6 +2,7 @@
 // its keeper and its disk; the simulator supplies its own.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <memory>
 #include <string>
@@ -62,6 +63,22 @@ struct PartToLoad {
   std::uint32_t shares = 1;
 };
 
+// How long after a nap should have ended a thread had finished a short task, over some tries.
+struct Lateness {
+  static constexpr Duration nap = std::chrono::milliseconds(2);
+  static constexpr Duration task = std::chrono::microseconds(50);
+  // One long stall says little about the next second.
+  static constexpr Duration most = std::chrono::milliseconds(20);
+
+  void add(Duration late) {
+    sum += std::min(late, most);
+    ++tries;
+  }
+
+  Duration sum{};
+  std::uint32_t tries = 0;
+};
+
 class Host {
  public:
   virtual ~Host() = default;
@@ -92,6 +109,9 @@ class Host {
   // call these.
   virtual OpenedLibraries opened_libraries() { return {}; }
   virtual void inherit_libraries(const OpenedLibraries& /*earlier*/) {}
+
+  // Returns what has been measured since the last call, and goes on measuring for `time`.
+  virtual Lateness take_lateness(Duration /*time*/) { return {}; }
 
   // Runs `work` off the agent's thread, and then wakes the agent. The agent starts one at a time.
   virtual void in_background(std::function<void()> work) = 0;

@@ -19,17 +19,34 @@ constexpr double least_busy = 0.002;
 // Fewer say too little about a machine's speed.
 constexpr double fewest_long_tasks = 48;
 
-struct Row {
-  std::uint32_t domain = 0;
-  MachineReport report;
-};
-using PackedRow = std::array<std::uint64_t, 2>;
+// A job binds many places at once, before anything has been measured. It still has few values after this many
+// surveys, so those places are then bound afresh.
+constexpr int first_surveys = 4;
+// Domain 0 reads about this many proposals in a wave at most.
+constexpr std::size_t most_proposals = 1U << 16;
 
-// The words of a question: these flags, and then the table if it has changed.
-constexpr std::uint64_t keep_probing = 1;
+// The flags of a question. The verdicts follow them, and then any new choice.
+constexpr std::uint64_t wants_reports = 1;
+constexpr std::uint64_t probe_round_trips = 2;
+constexpr std::uint64_t probe_lateness = 4;
+constexpr std::uint64_t has_choice = 8;
+constexpr std::uint64_t bind_afresh = 16;
 // The sums of an answer.
 constexpr std::size_t domains_that_place = 0;
 constexpr std::size_t domains_that_worked = 1;
+
+// A domain's part of an answer's items. Its proposals follow.
+struct SurveyRow {
+  std::uint64_t domain = 0;
+  MachineReport report;
+};
+static_assert(sizeof(SurveyRow) % sizeof(std::uint64_t) == 0);
+
+Words in_words(const ByteWriter& out) {
+  Words words((out.bytes().size() + sizeof(std::uint64_t) - 1) / sizeof(std::uint64_t));
+  std::memcpy(words.data(), out.bytes().data(), out.bytes().size());
+  return words;
+}
 
 std::uint8_t in_parts(double share) {
   return static_cast<std::uint8_t>(std::ceil(std::clamp(share, 0.0, 1.0) * PlaceShare::whole));
@@ -37,12 +54,14 @@ std::uint8_t in_parts(double share) {
 
 }  // namespace
 
-MachineSurvey::MachineSurvey(Domain& domain, Messenger& messenger, Waves& waves)
+MachineSurvey::MachineSurvey(Domain& domain, Host& host, Messenger& messenger, Waves& waves, bool restores)
     : domain_(domain),
+      host_(host),
       waves_(waves),
       round_trips_(domain, messenger),
       interval_(std::max(shortest_interval, interval_each_domain * domain.attempt.topology.domains())),
-      measured_at_(domain.clock.now()) {
+      measured_at_(domain.clock.now()),
+      surveys_to_rebind_(restores ? 0 : first_surveys) {
   time_.seen = measured_at_.time_since_epoch().count();
   waves.on(Inquiry::machines,
            {[this](const Words& question) { on_question(question); }, [this] { return own_answer(); }});
@@ -59,29 +78,44 @@ void MachineSurvey::tend(Instant now) {
 
 void MachineSurvey::ask() {
   next_wave_ = Instant::max();
-  Words question{probing_ ? keep_probing : 0};
+  const bool reports = domain_.clock.now() >= next_reports_;
+  const bool ranks = probing_ && choice_->has_room_to_choose() && domain_.bindings.in_use();
+  ByteWriter out;
+  out.put((reports ? wants_reports : 0) | (probing_ ? probe_round_trips : 0) | (ranks ? probe_lateness : 0) |
+          (has_news_ ? has_choice : 0) | (rebinds_ ? bind_afresh : 0));
+  out.put_all(std::exchange(verdicts_, {}));
   if (has_news_) {
-    const auto table = std::as_bytes(choice_->shares());
-    question.resize(1 + (table.size() + sizeof(question[0]) - 1) / sizeof(question[0]));
-    std::memcpy(&question[1], table.data(), table.size());
+    out.put_all(choice_->shares());
+    for (const Tier tier : {Tier::soon, Tier::later}) {
+      std::vector<std::uint16_t> seats;
+      for (const DomainIndex index : choice_->seats(tier))
+        seats.push_back(static_cast<std::uint16_t>(domain_.logical_machines.occupied_by(index)));
+      out.put_all(seats);
+    }
   }
-  waves_.ask(Inquiry::machines, question, [this](const Answer& answer) { on_answer(answer); });
+  waves_.ask(Inquiry::machines, in_words(out), [this](const Answer& answer) { on_answer(answer); });
 }
 
 void MachineSurvey::on_question(const Words& question) {
-  if (question.empty()) throw Malformed("a survey has no flags");
-  if ((question[0] & keep_probing) != 0) round_trips_.probe_until(domain_.clock.now() + 2 * interval_);
-  if (question.size() == 1) return;
-  ByteReader table(std::as_bytes(std::span(question).subspan(1)));
-  for (DomainIndex index = 0; index < domain_.attempt.topology.domains(); ++index)
-    domain_.peer_loads.shares.at(index).store(table.get<PlaceShare>(), relaxed);
+  ByteReader in(std::as_bytes(std::span(question)));
+  const auto flags = in.get<std::uint64_t>();
+  reports_ = (flags & wants_reports) != 0;
+  if ((flags & probe_round_trips) != 0) round_trips_.probe_until(domain_.clock.now() + 2 * interval_);
+  if (reports_) lateness_ = (flags & probe_lateness) != 0 ? host_.take_lateness(2 * interval_) : Lateness{};
+  for (const Binding& verdict : in.get_all<std::vector<Binding>>()) domain_.bindings.decide(verdict);
+  if ((flags & has_choice) == 0) return;
+  const auto shares = in.get_all<std::vector<PlaceShare>>();
+  for (std::size_t index = 0; index < shares.size(); ++index)
+    domain_.peer_loads.shares.at(index).store(shares[index], relaxed);
+  for (const Tier tier : {Tier::soon, Tier::later})
+    domain_.bindings.seat(tier, in.get_all<std::vector<std::uint16_t>>());
+  if ((flags & bind_afresh) != 0) domain_.bindings.forget();
 }
 
-Answer MachineSurvey::own_answer() {
+MachineReport MachineSurvey::own_report() {
   const Instant now = domain_.clock.now();
   const double fade = std::exp(
       -std::chrono::duration<double>(now - std::exchange(measured_at_, now)).count() / memory_seconds);
-  const std::int64_t busy_before = busy_.seen;
   time_.advance(now.time_since_epoch().count(), fade);
   busy_.advance(domain_.total(&WorkerState::work_nanoseconds), fade);
   long_tasks_.advance(domain_.total(&WorkerState::long_tasks), fade);
@@ -92,14 +126,21 @@ Answer MachineSurvey::own_answer() {
   const double busy = busy_.sum / workers / std::max(time_.sum, 1.0);
   domain_.peer_loads.busy.store(static_cast<float>(busy), relaxed);
   const Budget& budget = domain_.budget;
-  const MachineReport report{
+  return {
       .round_trip_nanoseconds = static_cast<std::uint32_t>(round_trips_.typical().count()),
       .task_nanoseconds = static_cast<std::uint32_t>(std::min(task, 4e9)),
-      .workers = static_cast<std::uint16_t>(workers),
+      .late_nanoseconds = static_cast<std::uint32_t>(lateness_.sum.count() / std::max(lateness_.tries, 1U)),
+      .cores = static_cast<std::uint16_t>(domain_.cores()),
       .busy = in_parts(busy - least_busy),
       .memory_used = in_parts(static_cast<double>(budget.used()) / static_cast<double>(budget.limit()))};
-  const auto row = std::bit_cast<PackedRow>(Row{domain_.index, report});
-  Answer answer{.items = {row.begin(), row.end()}};
+}
+
+Answer MachineSurvey::own_answer() {
+  const std::int64_t busy_before = busy_.seen;
+  ByteWriter out;
+  out.put(SurveyRow{domain_.index, reports_ ? own_report() : MachineReport{}});
+  out.put_all(domain_.bindings.proposals(most_proposals / domain_.attempt.topology.domains()));
+  Answer answer{.items = in_words(out)};
   answer.sums[domains_that_place] = domain_.peer_loads.places_afar.load(relaxed) ? 1 : 0;
   answer.sums[domains_that_worked] = busy_.seen != busy_before ? 1 : 0;
   return answer;
@@ -108,15 +149,29 @@ Answer MachineSurvey::own_answer() {
 void MachineSurvey::on_answer(const Answer& answer) {
   if (!choice_) return;
   std::vector<MachineReport> reports(domain_.attempt.topology.domains());
-  for (std::size_t at = 0; at + 1 < answer.items.size(); at += 2) {
-    const auto row = std::bit_cast<Row>(PackedRow{answer.items[at], answer.items[at + 1]});
+  for (ByteReader in(std::as_bytes(std::span(answer.items))); !in.rest().empty();) {
+    const auto row = in.get<SurveyRow>();
     if (row.domain >= reports.size()) throw Malformed("a survey names no domain");
     reports[row.domain] = row.report;
+    for (const Binding& proposal : in.get_all<std::vector<Binding>>()) {
+      if (domain_.bindings.decide(proposal)) verdicts_.push_back(proposal);
+    }
   }
+  // A new choice goes out at once. So do the verdicts on places that were bound while it was on its way.
+  const bool had_news = std::exchange(has_news_, false);
+  rebinds_ = false;
+  if (reports_) choose(reports, answer);
+  next_wave_ = has_news_ || (had_news && !verdicts_.empty()) ? domain_.clock.now() : next_reports_;
+}
+
+void MachineSurvey::choose(std::span<const MachineReport> reports, const Answer& answer) {
+  next_reports_ = domain_.clock.now() + interval_;
   probing_ = answer.sums[domains_that_place] != 0 && answer.sums[domains_that_worked] != 0;
-  // A new table goes out at once, and is then given time to show its effect.
-  has_news_ = !has_news_ && probing_ && choice_->update(reports);
-  next_wave_ = domain_.clock.now() + (has_news_ ? Duration{} : interval_);
+  if (!probing_) return;
+  has_news_ = choice_->update(reports);
+  if (surveys_to_rebind_ == 0 || !domain_.bindings.in_use() || --surveys_to_rebind_ != 0) return;
+  rebinds_ = !choice_->seats(Tier::soon).empty();
+  has_news_ = has_news_ || rebinds_;
 }
 
 }  // namespace troth::runtime

@@ -1,10 +1,12 @@
 // Follows the machines as they change, in a job that places tasks on several.
 //
-// A few times a second a wave gathers each domain's round trips, task times, load and memory. Domain 0 gives
-// them to a MachineChoice, and the next wave carries its table of declined shares to every domain's
-// PeerLoads. Domains may briefly hold different tables, which costs some trips and nothing else.
+// A few times a second a wave gathers each domain's lateness, round trips, task times, load and memory, and
+// its proposed bindings. Domain 0 gives the figures to a MachineChoice. The next wave carries the verdicts on
+// the bindings to every domain, and then the tiers' seats and the declined shares. Domains may briefly hold
+// different tables, which costs some trips and nothing else.
 #pragma once
 
+#include "runtime/job/host.hpp"
 #include "runtime/job/waves.hpp"
 #include "runtime/task/machine_choice.hpp"
 #include "runtime/task/round_trips.hpp"
@@ -13,7 +15,7 @@ namespace troth::runtime {
 
 class MachineSurvey {
  public:
-  MachineSurvey(Domain& domain, Messenger& messenger, Waves& waves);
+  MachineSurvey(Domain& domain, Host& host, Messenger& messenger, Waves& waves, bool restores);
 
   void tend(Instant now);
   // For domain 0, once the job has its result.
@@ -37,14 +39,19 @@ class MachineSurvey {
 
   void ask();
   void on_question(const Words& question);
+  [[nodiscard]] MachineReport own_report();
   [[nodiscard]] Answer own_answer();
   void on_answer(const Answer& answer);
+  void choose(std::span<const MachineReport> reports, const Answer& answer);
 
   Domain& domain_;
+  Host& host_;
   Waves& waves_;
   RoundTrips round_trips_;
   const Duration interval_;
   Instant measured_at_;
+  Lateness lateness_;     // since the last report
+  bool reports_ = false;  // to the present wave
   Recent time_;
   Recent busy_;
   Recent long_tasks_;
@@ -53,8 +60,12 @@ class MachineSurvey {
   // Only for domain 0.
   std::optional<MachineChoice> choice_;
   Instant next_wave_ = Instant::max();
+  Instant next_reports_;
+  std::vector<Binding> verdicts_;  // since the last wave
+  int surveys_to_rebind_;
+  bool rebinds_ = false;  // with the next wave
   bool probing_ = true;
-  bool has_news_ = false;  // the table has changed since the last wave
+  bool has_news_ = false;  // the choice has changed since the last wave
 };
 
 }  // namespace troth::runtime

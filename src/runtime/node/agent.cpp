@@ -33,7 +33,7 @@ Agent::Agent(Domain& domain, Host& host, const MakeTransport& make_transport, co
       checkpointer_(context_, host_, messenger_, claims_, balancer_, waves_, options.checkpoint_interval),
       supervisor_(context_, host_, messenger_, claims_, exchange_, balancer_, waves_, checkpointer_),
       restorer_(context_, host_, messenger_, claims_, waves_, checkpointer_.archive(), supervisor_),
-      survey_(domain, messenger_, waves_),
+      survey_(domain, host_, messenger_, waves_, options.restores),
       budget_watch_(context_),
       network_wait_(domain, messenger_),
       clocks_(domain, messenger_, options.compares_clocks),

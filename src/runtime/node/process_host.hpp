@@ -10,6 +10,7 @@
 #include "runtime/inspect/inspector.hpp"
 #include "runtime/node/background_work.hpp"
 #include "runtime/node/helper_threads.hpp"
+#include "runtime/node/lateness_probe.hpp"
 #include "runtime/node/result_files.hpp"
 #include "runtime/node/threads.hpp"
 #include "runtime/store/local_disk.hpp"
@@ -47,6 +48,7 @@ class ProcessHost final : public Host {
     if (libraries_ != nullptr) libraries_->inherit(earlier);
     if (const std::string error = error_if_changed(earlier); !error.empty()) domain_.fail(error);
   }
+  Lateness take_lateness(Duration time) override { return lateness_.take(time); }
   void in_background(std::function<void()> work) override;
   void in_parallel(std::size_t count, const std::function<void(std::size_t)>& work) override;
 
@@ -73,6 +75,7 @@ class ProcessHost final : public Host {
   std::mutex telling_;
   HelperThreads helpers_;  // the background's
   BackgroundWork background_;
+  LatenessProbe lateness_;
   std::thread listener_;
   int ending_ = -1;              // wakes the listener
   bool refused_result_ = false;  // the background's

@@ -77,10 +77,9 @@ void Dataflow::route(Task& task) const {
     task.spec.place = anywhere();
     task.spec.flags &= TaskSpec::roams;
   } else if ((task.spec.flags & TaskSpec::routed) != 0) {
-    start = domain().logical_machines.locate(task.spec.team, task.spec.place);
+    start = domain().locate(task.spec.team, task.spec.place);
     // These name a machine. Within it, the core that makes a task ready has more of its inputs in cache.
-    const bool any_will_do =
-        task.spec.place.by == place::rule::tile || task.spec.place.by == place::rule::machine;
+    const bool any_will_do = task.spec.place.by >= place::rule::machine;
     if (any_will_do && (task.spec.flags & TaskSpec::pinned) == 0) start.node = any_node;
   } else if ((task.spec.flags & TaskSpec::pinned) != 0) {
     start.node = domain().scheduler.node_of(thread_number_);

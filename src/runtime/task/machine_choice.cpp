@@ -8,23 +8,36 @@ namespace troth::runtime {
 namespace {
 
 constexpr double whole = PlaceShare::whole;
+
 // About this many tasks of a chain run between two crossings.
 constexpr double tasks_a_crossing = 4;
-// Every change moves places away from their values. So a machine that is out must be this much quicker than
-// one that is in to replace it, and the new choice must promise this much less time.
-constexpr double handicap = 1.35;
-constexpr double worthwhile_pace = 0.97;
-// Work comes in bursts and its messages take CPU too, so cores run short well before they are always busy.
-// The share of time that they are idle counts to this power.
-constexpr double burstiness = 2.5;
+// A machine is crippled if it delays a chain this many times as much as the median one, or more as cores get
+// dear. It is well again at `recovered` of that.
+constexpr double crippling = 2.2;
+constexpr double most_crippling = 8;
+constexpr double recovered = 0.6;
 // With fewer machines, nobody can tell which end of a path is slow.
 constexpr std::size_t fewest_kept = 3;
-// The job may widen at any moment.
-constexpr std::size_t most_dropped_for_each_kept = 2;
 constexpr double most_memory_used = 0.5;
-constexpr double least_weight = 1.0 / 40;
+constexpr double least_delay_weight = 1.0 / 40;
 // While a machine runs nothing, this much of what was known of its speed is left after each update.
 constexpr double recall = 0.98;
+
+// A chain keeps nearly one core busy wherever it is, so with fewer cores its queues matter more than stalls.
+constexpr std::uint32_t fewest_cores_to_choose = 4;
+constexpr std::size_t fewest_machines_to_choose = 9;
+constexpr double soon_part = 3.0 / 8;
+constexpr double later_part = 4.0 / 8;
+// Work comes in bursts and its messages take CPU too, so cores run short well before they are always busy.
+constexpr double most_busy_to_begin = 0.4;
+constexpr double most_busy_to_go_on = 0.5;
+constexpr double most_busy_in_tier = 0.55;
+constexpr double least_lateness_weight = 1.0 / 16;
+// Machines are alike unless the noisiest few are later than the quietest by this part.
+constexpr double unlike_to_begin = 0.4;
+constexpr double unlike_to_go_on = 0.15;
+// Neighbouring places should share their peers' connections and copies, so a seat is not lost to noise.
+constexpr double tenure = 0.9;
 
 double median(std::vector<double> values, double otherwise) {
   if (values.empty()) return otherwise;
@@ -33,54 +46,38 @@ double median(std::vector<double> values, double otherwise) {
   return *middle;
 }
 
-// Some machines, as far as the pace depends on them.
-struct Totals {
-  double count = 0;
-  double speed = 0;
-  double squared_delay = 0;
+template <class Figure>
+double mean_of(std::span<const DomainIndex> machines, const Figure& figure) {
+  double sum = 0;
+  for (const DomainIndex index : machines) sum += figure(index);
+  return sum / static_cast<double>(std::max<std::size_t>(machines.size(), 1));
+}
 
-  void add(double more_speed, double delay) {
-    ++count;
-    speed += more_speed;
-    squared_delay += delay * delay;
+// Those who were seated keep their positions, so that proposals from before and after a change mostly agree.
+std::vector<DomainIndex> reseat(std::span<const DomainIndex> before, std::span<const DomainIndex> chosen) {
+  std::vector<DomainIndex> seats(chosen.begin(), chosen.end());
+  for (std::size_t seat = 0; seat < std::min(before.size(), seats.size()); ++seat) {
+    if (const auto found = std::ranges::find(seats, before[seat]); found != seats.end())
+      std::swap(seats[seat], *found);
   }
-  // The time that the job would take on these, over its time on `now`, whose workers are `busy` of the time.
-  [[nodiscard]] double pace(const Totals& now, double busy) const {
-    const double work = busy * now.speed / speed;
-    const double chains = (1 - busy * busy) * (squared_delay / count) / (now.squared_delay / now.count);
-    return std::sqrt(work * work + chains);
-  }
-};
+  return seats;
+}
 
 }  // namespace
+
+MachineChoice::MachineChoice(std::size_t machines)
+    : machines_(machines), shares_(machines), has_room_(machines >= fewest_machines_to_choose) {}
 
 bool MachineChoice::update(std::span<const MachineReport> reports) {
   ++updates_;
   estimate(reports);
-  choose_dropped(reports);
-
-  std::vector<double> speeds;
-  double busy = 0;
-  for (const std::size_t index : ranked_) {
-    if (machines_[index].dropped) continue;
-    speeds.push_back(-machines_[index].speed);
-    busy += reports[index].busy;
-  }
-  const double usual_busy = busy / static_cast<double>(std::max<std::size_t>(speeds.size(), 1));
-  const double usual_speed = -median(std::move(speeds), -1);
-  bool changed = false;
-  for (const std::size_t index : ranked_) {
-    const PlaceShare share{.declined = machines_[index].dropped
-                                           ? PlaceShare::whole
-                                           : share_for_speed(index, reports, usual_speed, usual_busy),
-                           .stands_in = 1};
-    changed = std::exchange(shares_[index], share) != share || changed;
-  }
-  return changed;
+  drop_crippled(reports);
+  has_room_ = finds_room(reports);
+  Seats seats = has_room_ ? choose_seats(reports) : Seats{};
+  const bool reseated = seats != seats_;
+  seats_ = std::move(seats);
+  return choose_shares(reports) || reseated;
 }
-
-// The older a job, the more values a change would move, and the longer the evidence that it asks for.
-double MachineChoice::newest_weight() const { return std::max(3.0 / (updates_ + 2), least_weight); }
 
 void MachineChoice::estimate(std::span<const MachineReport> reports) {
   std::vector<double> round_trips;
@@ -91,74 +88,124 @@ void MachineChoice::estimate(std::span<const MachineReport> reports) {
   }
   const double usual_round_trip = median(std::move(round_trips), 0);
   const double usual_task = median(std::move(tasks), 0);
+  // The older a job, the more values a change would move, and the longer the evidence that it asks for.
+  const double weight = std::max(3.0 / (updates_ + 2), least_delay_weight);
 
-  ranked_.clear();
-  for (std::size_t index = 0; index < reports.size(); ++index) {
+  in_play_.clear();
+  for (DomainIndex index = 0; index < reports.size(); ++index) {
     const MachineReport& report = reports[index];
     Machine& machine = machines_[index];
+    if (report.late_nanoseconds != 0) {
+      machine.lateness += (report.late_nanoseconds - machine.lateness) *
+                          std::max(1 / ++machine.lateness_reports, least_lateness_weight);
+    }
     machine.in_play = machine.in_play || report.busy != 0;
     if (!machine.in_play) continue;
-    machine.slowness = report.task_nanoseconds != 0 ? report.task_nanoseconds / usual_task
-                                                    : std::pow(machine.slowness, recall);
-    machine.speed = report.workers / machine.slowness;
+    // The tiers run different tasks, whose times then say nothing about the machines.
+    machine.slowness = report.task_nanoseconds != 0 && !has_tiers() ? report.task_nanoseconds / usual_task
+                                                                    : std::pow(machine.slowness, recall);
     // A round trip is the sum of a part for each end.
     const double round_trip =
         report.round_trip_nanoseconds != 0 ? report.round_trip_nanoseconds : usual_round_trip;
     const double delay = std::max(round_trip - usual_round_trip / 2, usual_round_trip / 4) +
                          tasks_a_crossing * usual_task * machine.slowness + 1;
-    machine.delay += (delay - machine.delay) * (machine.delay == 0 ? 1 : newest_weight());
-    ranked_.push_back(index);
+    machine.delay += (delay - machine.delay) * (machine.delay == 0 ? 1 : weight);
+    in_play_.push_back(index);
   }
 }
 
-void MachineChoice::choose_dropped(std::span<const MachineReport> reports) {
-  const auto delay_of = [&](std::size_t index) {
-    return machines_[index].delay * (machines_[index].dropped ? handicap : 1);
+void MachineChoice::drop_crippled(std::span<const MachineReport> reports) {
+  if (in_play_.empty()) return;
+  std::ranges::sort(in_play_, {}, [&](DomainIndex index) { return machines_[index].delay; });
+  const double usual_delay = machines_[in_play_[(in_play_.size() - 1) / 2]].delay;
+  // A chain counts as one more busy core.
+  const double dear = mean_of(in_play_, [&](DomainIndex index) {
+    return reports[index].busy / whole + 1.0 / std::max<double>(reports[index].cores, 1);
+  });
+  const double limit = usual_delay * crippling / std::max(1 - dear, crippling / most_crippling);
+  const double memory_used =
+      mean_of(in_play_, [&](DomainIndex index) { return reports[index].memory_used / whole; });
+  const auto for_memory = static_cast<std::size_t>(
+      std::ceil(memory_used * static_cast<double>(in_play_.size()) / most_memory_used));
+  for (std::size_t rank = 0; rank < in_play_.size(); ++rank) {
+    Machine& machine = machines_[in_play_[rank]];
+    machine.dropped = rank >= std::max(fewest_kept, for_memory) &&
+                      machine.delay > limit * (machine.dropped ? recovered : 1);
+  }
+}
+
+bool MachineChoice::finds_room(std::span<const MachineReport> reports) const {
+  double busy = 0;
+  for (const MachineReport& report : reports) {
+    if (report.cores < fewest_cores_to_choose || report.memory_used > most_memory_used * whole) return false;
+    busy += report.busy / whole;
+  }
+  return reports.size() >= fewest_machines_to_choose &&
+         busy < static_cast<double>(reports.size()) * (has_tiers() ? most_busy_to_go_on : most_busy_to_begin);
+}
+
+MachineChoice::Seats MachineChoice::choose_seats(std::span<const MachineReport> reports) const {
+  std::vector<double> scores(machines_.size());
+  std::vector<DomainIndex> ranked;
+  for (DomainIndex index = 0; index < machines_.size(); ++index) {
+    if (machines_[index].lateness == 0) return {};
+    scores[index] = machines_[index].lateness;
+    if (!machines_[index].dropped) ranked.push_back(index);
+  }
+  for (const DomainIndex index : seats(Tier::soon)) scores[index] *= tenure * tenure;
+  for (const DomainIndex index : seats(Tier::later)) scores[index] *= tenure;
+  std::ranges::stable_sort(ranked, {}, [&](DomainIndex index) { return scores[index]; });
+
+  // A tier that is too busy grows by a machine at a time, and shrinks again with room to spare.
+  const auto size_for = [&](std::span<const DomainIndex> tier, double part) {
+    const double busy = mean_of(tier, [&](DomainIndex index) { return reports[index].busy / whole; });
+    const auto needed =
+        static_cast<std::size_t>(std::ceil(busy * static_cast<double>(tier.size()) / most_busy_in_tier));
+    const auto least = static_cast<std::size_t>(std::ceil(part * static_cast<double>(machines_.size())));
+    return std::min(std::max(least, needed + 1 == tier.size() ? tier.size() : needed), ranked.size());
   };
-  std::ranges::sort(ranked_, {}, delay_of);
+  const std::size_t soon = size_for(seats_[0], soon_part);
+  const std::size_t later = size_for(seats_[1], later_part);
+  const std::size_t end = std::min(soon + later, ranked.size());
 
-  Totals now;
-  double busy_workers = 0;
-  double workers = 0;
-  double memory_used = 0;
-  for (const std::size_t index : ranked_) {
-    busy_workers += reports[index].busy / whole * reports[index].workers;
-    memory_used += reports[index].memory_used / whole;
+  const auto lateness = [&](DomainIndex index) { return machines_[index].lateness; };
+  const double quiet = mean_of(std::span(ranked).first(soon), lateness);
+  const double noisy = mean_of(std::span(ranked).last(1 + ranked.size() / 10), lateness);
+  if (noisy - quiet < quiet * (has_tiers() ? unlike_to_go_on : unlike_to_begin)) return {};
+  return {reseat(seats_[0], std::span(ranked).first(soon)),
+          reseat(seats_[1], std::span(ranked).subspan(end - later, later))};
+}
+
+bool MachineChoice::choose_shares(std::span<const MachineReport> reports) {
+  std::vector<double> speeds;
+  double busy = 0;
+  for (const DomainIndex index : in_play_) {
     if (machines_[index].dropped) continue;
-    now.add(machines_[index].speed, machines_[index].delay);
-    workers += reports[index].workers;
+    speeds.push_back(-reports[index].cores / machines_[index].slowness);
+    busy += reports[index].busy;
   }
-  if (busy_workers == 0 || workers == 0) return;
-  busy_workers_ += (busy_workers - busy_workers_) * newest_weight();
-  const double busy = std::min(1 - std::pow(1 - std::min(busy_workers_ / workers, 1.0), burstiness), 0.99);
-
-  const auto for_memory = static_cast<std::size_t>(std::ceil(memory_used / most_memory_used));
-  const std::size_t fewest = std::min(
-      std::max({fewest_kept, ranked_.size() / (1 + most_dropped_for_each_kept), for_memory}), ranked_.size());
-  double best_pace = now.count >= static_cast<double>(fewest) ? worthwhile_pace : HUGE_VAL;
-  std::size_t best_count = 0;
-  Totals kept;
-  for (std::size_t count = 1; count <= ranked_.size(); ++count) {
-    kept.add(machines_[ranked_[count - 1]].speed, delay_of(ranked_[count - 1]));
-    if (const double pace = kept.pace(now, busy); count >= fewest && pace < best_pace) {
-      best_pace = pace;
-      best_count = count;
-    }
+  const double usual_busy = busy / static_cast<double>(std::max<std::size_t>(speeds.size(), 1));
+  const double usual_speed = -median(std::move(speeds), -1);
+  bool changed = false;
+  for (const DomainIndex index : in_play_) {
+    const PlaceShare share{.declined = machines_[index].dropped
+                                           ? PlaceShare::whole
+                                           : share_for_speed(index, reports[index], usual_speed, usual_busy),
+                           .stands_in = 1};
+    changed = std::exchange(shares_[index], share) != share || changed;
   }
-  if (best_count == 0) return;
-  for (std::size_t rank = 0; rank < ranked_.size(); ++rank)
-    machines_[ranked_[rank]].dropped = rank >= best_count;
+  return changed;
 }
 
 // A machine that is both slower and busier than the rest declines in proportion, in steps that are worth
 // making.
-std::uint8_t MachineChoice::share_for_speed(std::size_t index, std::span<const MachineReport> reports,
+std::uint8_t MachineChoice::share_for_speed(std::size_t index, const MachineReport& report,
                                             double usual_speed, double usual_busy) const {
   constexpr int step = PlaceShare::whole / 10;
   const int before = shares_[index].is_dropped() ? 0 : shares_[index].declined;
-  const double ratio = machines_[index].speed / usual_speed;
+  const double ratio = report.cores / machines_[index].slowness / usual_speed;
   const auto wanted = static_cast<int>(std::clamp(1 - ratio, 0.0, 0.9) * whole);
-  const double busy = reports[index].busy;
+  const double busy = report.busy;
   int share = before;
   if (ratio < 0.85 && wanted > before + step && busy > whole / 2 && busy > 1.07 * usual_busy) {
     share = wanted;

@@ -1,38 +1,47 @@
-// Decides what share of its places each machine declines, from what all of them have measured.
+// Decides, from what all machines have measured, which of them take the places of each tier, and what share
+// of its places each declines.
 //
-// A job's pace is taken to be the hypotenuse of two times. One is its work over the speed of the machines in
-// use. The other is its chains of dependencies, which cross every one of those machines and so grow with the
-// root mean square of their delays. The share of time that workers are busy gives the ratio of the two. The
-// machines are ranked by delay, and the job keeps as many of the quickest as make that pace least. So a busy
-// job keeps all but a crippled machine, and one that mostly waits keeps only the quick ones.
+// A job that mostly waits is paced by its chains, which meet every stall of every machine that they cross. So
+// the places that are due soon go to the quietest machines, those due later to the next, and none to the
+// noisiest. That changes only where new places go. Declining moves places away from their values, so it is
+// kept for a machine that is crippled, or slow and overworked.
 //
-// journal/choosing-machines.md has the measurements.
+// journal/following-quiet-machines.md has the measurements.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 #include <vector>
 
+#include "runtime/domain/bindings.hpp"
 #include "runtime/domain/place_share.hpp"
 
 namespace troth::runtime {
 
-// What a machine has measured in the last few seconds.
+// What a machine has measured lately.
 struct MachineReport {
   std::uint32_t round_trip_nanoseconds = 0;  // the mean, to its median neighbour; 0 if unknown
   std::uint32_t task_nanoseconds = 0;        // the mean of its long tasks; 0 if it ran too few
-  std::uint16_t workers = 0;
+  std::uint32_t late_nanoseconds = 0;        // the mean since its last report; 0 if unknown. See Lateness.
+  std::uint16_t cores = 0;
   std::uint8_t busy = 0;  // this and the next are in parts of PlaceShare::whole
   std::uint8_t memory_used = 0;
 };
 
 class MachineChoice {
  public:
-  explicit MachineChoice(std::size_t machines) : machines_(machines), shares_(machines) {}
+  explicit MachineChoice(std::size_t machines);
 
-  // Takes a report for each machine. Returns true if a share changed.
+  // Takes a report for each machine. Returns true if a share or a seat changed.
   bool update(std::span<const MachineReport> reports);
   [[nodiscard]] std::span<const PlaceShare> shares() const { return shares_; }
+  // Empty if the tier is best dealt to all machines.
+  [[nodiscard]] std::span<const DomainIndex> seats(Tier tier) const {
+    return seats_[static_cast<std::size_t>(tier)];
+  }
+  // Whether lateness could make a difference to the seats.
+  [[nodiscard]] bool has_room_to_choose() const { return has_room_; }
 
  private:
   struct Machine {
@@ -40,20 +49,26 @@ class MachineChoice {
     bool dropped = false;
     double slowness = 1;  // its tasks' time over the median machine's
     double delay = 0;     // nanoseconds that a chain spends on its way through
-    double speed = 0;     // in median workers
+    double lateness = 0;
+    double lateness_reports = 0;
   };
+  using Seats = std::array<std::vector<DomainIndex>, 2>;
 
-  [[nodiscard]] double newest_weight() const;
+  [[nodiscard]] bool has_tiers() const { return !seats_[0].empty(); }
   void estimate(std::span<const MachineReport> reports);
-  void choose_dropped(std::span<const MachineReport> reports);
-  [[nodiscard]] std::uint8_t share_for_speed(std::size_t index, std::span<const MachineReport> reports,
+  void drop_crippled(std::span<const MachineReport> reports);
+  [[nodiscard]] bool finds_room(std::span<const MachineReport> reports) const;
+  [[nodiscard]] Seats choose_seats(std::span<const MachineReport> reports) const;
+  bool choose_shares(std::span<const MachineReport> reports);
+  [[nodiscard]] std::uint8_t share_for_speed(std::size_t index, const MachineReport& report,
                                              double usual_speed, double usual_busy) const;
 
   std::vector<Machine> machines_;
-  std::vector<std::size_t> ranked_;  // those in play, quickest first
+  std::vector<DomainIndex> in_play_;
   std::vector<PlaceShare> shares_;
+  Seats seats_;
+  bool has_room_;
   double updates_ = 0;
-  double busy_workers_ = 0;  // a mean, like each delay
 };
 
 }  // namespace troth::runtime

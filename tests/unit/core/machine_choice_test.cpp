@@ -1,9 +1,11 @@
-// Which machines a job leaves out, given what they report.
+// Which machines a job seats and which it leaves out, given what they report.
 #include "runtime/task/machine_choice.hpp"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <ranges>
+#include <set>
 
 namespace troth::runtime {
 namespace {
@@ -13,9 +15,34 @@ constexpr std::uint8_t nearly_full = 235;
 constexpr std::uint32_t millisecond = 1'000'000;
 
 std::vector<MachineReport> alike(std::size_t count, std::uint8_t busy) {
-  return {
-      count,
-      {.round_trip_nanoseconds = 2 * millisecond, .task_nanoseconds = 200'000, .workers = 8, .busy = busy}};
+  return {count,
+          {.round_trip_nanoseconds = 2 * millisecond,
+           .task_nanoseconds = 200'000,
+           .late_nanoseconds = 150'000,
+           .cores = 8,
+           .busy = busy}};
+}
+
+// The higher a machine's number, the later it runs its threads.
+std::vector<MachineReport> graded(std::size_t count, std::uint8_t busy) {
+  std::vector<MachineReport> reports = alike(count, busy);
+  for (std::uint32_t index = 0; index < count; ++index) reports[index].late_nanoseconds += index * 20'000;
+  return reports;
+}
+
+std::set<DomainIndex> seated(const MachineChoice& choice, Tier tier) {
+  return {choice.seats(tier).begin(), choice.seats(tier).end()};
+}
+
+std::set<DomainIndex> from_to(DomainIndex begin, DomainIndex end) {
+  const auto numbers = std::views::iota(begin, end);
+  return {numbers.begin(), numbers.end()};
+}
+
+bool has_seats_after(const std::vector<MachineReport>& reports) {
+  MachineChoice choice(reports.size());
+  choice.update(reports);
+  return !choice.seats(Tier::soon).empty() || !choice.seats(Tier::later).empty();
 }
 
 std::vector<std::size_t> dropped(const MachineChoice& choice) {
@@ -30,6 +57,68 @@ std::vector<std::size_t> dropped_after(const std::vector<MachineReport>& reports
   MachineChoice choice(reports.size());
   choice.update(reports);
   return dropped(choice);
+}
+
+TEST(MachineChoice, SeatsTheQuietestForWhatIsDueSoonAndTheNoisiestForNothing) {
+  MachineChoice choice(32);
+  EXPECT_TRUE(choice.update(graded(32, mostly_idle)));
+  EXPECT_EQ(seated(choice, Tier::soon), from_to(0, 12));
+  EXPECT_EQ(seated(choice, Tier::later), from_to(12, 28));
+  EXPECT_TRUE(dropped(choice).empty());
+  EXPECT_FALSE(choice.update(graded(32, mostly_idle)));
+}
+
+TEST(MachineChoice, SeatsNobodyWhereMachinesAreAlikeOrAllNeeded) {
+  EXPECT_FALSE(has_seats_after(alike(32, mostly_idle)));
+  EXPECT_FALSE(has_seats_after(graded(32, PlaceShare::whole / 2)));
+  EXPECT_FALSE(has_seats_after(graded(8, mostly_idle)));
+  std::vector<MachineReport> reports = graded(32, mostly_idle);
+  reports[3].memory_used = 150;
+  EXPECT_FALSE(has_seats_after(reports));
+  reports = graded(32, mostly_idle);
+  for (MachineReport& report : reports) report.cores = 1;
+  EXPECT_FALSE(has_seats_after(reports));
+}
+
+TEST(MachineChoice, SeatsFollowMachinesThatChange) {
+  std::vector<MachineReport> reports = graded(32, mostly_idle);
+  MachineChoice choice(reports.size());
+  for (int survey = 0; survey < 100; ++survey) choice.update(reports);
+  std::vector<DomainIndex> expected(choice.seats(Tier::soon).begin(), choice.seats(Tier::soon).end());
+  std::ranges::replace(expected, 2, 12);
+  reports[2].late_nanoseconds = 2 * millisecond;
+  for (int survey = 0; survey < 15; ++survey) choice.update(reports);
+  EXPECT_TRUE(std::ranges::equal(choice.seats(Tier::soon), expected));
+  EXPECT_FALSE(seated(choice, Tier::later).contains(2));
+  reports[2].late_nanoseconds = 100'000;
+  for (int survey = 0; survey < 100; ++survey) choice.update(reports);
+  EXPECT_TRUE(seated(choice, Tier::soon).contains(2));
+}
+
+TEST(MachineChoice, ABusyTierGetsMoreSeats) {
+  std::vector<MachineReport> reports = graded(32, mostly_idle);
+  MachineChoice choice(reports.size());
+  choice.update(reports);
+  for (DomainIndex index = 0; index < reports.size(); ++index) reports[index].busy = index < 12 ? 200 : 10;
+  choice.update(reports);
+  EXPECT_GT(choice.seats(Tier::soon).size(), 15);
+}
+
+TEST(MachineChoice, ACrippledMachineHasNoSeatHoweverPunctualItsThreads) {
+  std::vector<MachineReport> reports = graded(32, mostly_idle);
+  reports[0].round_trip_nanoseconds = 12 * millisecond;
+  MachineChoice choice(reports.size());
+  choice.update(reports);
+  EXPECT_EQ(dropped(choice), std::vector<std::size_t>{0});
+  EXPECT_EQ(seated(choice, Tier::soon), from_to(1, 13));
+}
+
+TEST(MachineChoice, ABusyCoreDoesNotMakeAMachineOfOneCoreLookCrippled) {
+  std::vector<MachineReport> reports = alike(64, mostly_idle);
+  for (MachineReport& report : reports) report.cores = 1;
+  reports[5].round_trip_nanoseconds = 8 * millisecond;
+  reports[6].round_trip_nanoseconds = 22 * millisecond;
+  EXPECT_EQ(dropped_after(reports), std::vector<std::size_t>{6});
 }
 
 TEST(MachineChoice, KeepsMachinesThatAreAlike) {
