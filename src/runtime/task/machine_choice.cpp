@@ -171,7 +171,8 @@ MachineChoice::Seats MachineChoice::choose_seats(std::span<const MachineReport> 
   const auto lateness = [&](DomainIndex index) { return machines_[index].lateness; };
   const double quiet = mean_of(std::span(ranked).first(soon), lateness);
   const double noisy = mean_of(std::span(ranked).last(1 + ranked.size() / 10), lateness);
-  if (noisy - quiet < quiet * (has_tiers() ? unlike_to_go_on : unlike_to_begin)) return {};
+  const bool alike = noisy - quiet < quiet * (has_tiers() ? unlike_to_go_on : unlike_to_begin);
+  if (alike && ranked.size() == machines_.size()) return {};
   return {reseat(seats_[0], std::span(ranked).first(soon)),
           reseat(seats_[1], std::span(ranked).subspan(end - later, later))};
 }

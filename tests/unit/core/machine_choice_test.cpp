@@ -111,6 +111,8 @@ TEST(MachineChoice, ACrippledMachineHasNoSeatHoweverPunctualItsThreads) {
   choice.update(reports);
   EXPECT_EQ(dropped(choice), std::vector<std::size_t>{0});
   EXPECT_EQ(seated(choice, Tier::soon), from_to(1, 13));
+  for (MachineReport& report : reports) report.late_nanoseconds = 150'000;
+  EXPECT_TRUE(has_seats_after(reports));
 }
 
 TEST(MachineChoice, ABusyCoreDoesNotMakeAMachineOfOneCoreLookCrippled) {
