@@ -4,6 +4,7 @@
 #include <set>
 
 #include "../../sim/scenario.hpp"
+#include "runtime/task/worker.hpp"
 
 namespace troth::sim {
 namespace {
@@ -17,12 +18,13 @@ std::uint64_t count_keepers(const Arguments& /*arguments*/) {
   const hmatrix::Tree tree = hmatrix::make_tree(Unknowns, 64, 512);
   hmatrix::Hints hints;
   hints.fit_to_team();
+  runtime::Domain& domain = runtime::Worker::current()->domain();
   std::set<std::uint32_t> keepers;
   for (std::uint32_t row = 0; row < Rows / 64; ++row) {
     for (std::uint32_t column = row - std::min(row, 8U); column <= row; ++column) {
       for (const Side side : {Side::lower, Side::upper}) {
         const hmatrix::BlockId leaf{{tree.leaf_level, row}, {tree.leaf_level, column}, side};
-        keepers.insert(hints.place(tree, {Job::sum, leaf}).first % machines());
+        keepers.insert(domain.locate({}, hints.place(tree, {Job::sum, leaf})).domain);
       }
     }
   }
