@@ -1,5 +1,7 @@
 # Choosing machines by their delay
 
+*[A later design](following-quiet-machines.md) replaced this choice of machines.*
+
 ## The problem
 
 On 32 real machines of 8 cores a pivot of the H-LU took 5 to 7 ms, where a model of the same network gave 2.9. Earlier work had put that
