@@ -141,7 +141,8 @@ Answer MachineSurvey::own_answer() {
   out.put(SurveyRow{domain_.index, reports_ ? own_report() : MachineReport{}});
   out.put_all(domain_.bindings.proposals(most_proposals / domain_.attempt.topology.domains()));
   Answer answer{.items = in_words(out)};
-  answer.sums[domains_that_place] = domain_.peer_loads.places_afar.load(relaxed) ? 1 : 0;
+  const bool places = domain_.peer_loads.places_afar.load(relaxed) || domain_.bindings.in_use();
+  answer.sums[domains_that_place] = places ? 1 : 0;
   answer.sums[domains_that_worked] = busy_.seen != busy_before ? 1 : 0;
   return answer;
 }
