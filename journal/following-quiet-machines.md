@@ -96,6 +96,7 @@ blocks handed that down. Bound places need no such guard, so it is gone. The las
 | Now | 2.56 | 3.02 | 5.30 |
 
 These deal the places to all machines as before, by another hash. Machines of one core were not timed for real.
+The simulator's new `shared` cluster has that set's spread of stalls. It runs 65,536 unknowns in 3.3 s, where the set took 4.6 with its start.
 A program that uses only `tile` or `on_machine` now loses only its crippled machines, where the survey left out up to two thirds. That had gained from -29% to 24%.
 
 ## What is left
