@@ -27,7 +27,8 @@ struct Frame {
   static constexpr std::uint8_t has_priority = 8;
   static constexpr std::uint8_t has_all_fields = 16;
   static constexpr std::uint8_t returns_ticket =
-      32;  // `ticket` is the receiver's, and otherwise the sender's
+      32;                                        // `ticket` is the receiver's, and otherwise the sender's
+  static constexpr std::uint8_t awaits_ack = 1;  // of an ack alone: its sender has receipts to come
 
   [[nodiscard]] bool has(std::uint8_t flag) const { return (flags & flag) != 0; }
   [[nodiscard]] bool is_whole() const { return payload_bytes <= inline_bytes; }
@@ -63,7 +64,8 @@ inline std::string_view find_fault(const Frame& frame) {
       return frame.code_bytes <= max_code_bytes ? "" : "a frame is over the size limit";
     case Frame::Kind::more:
     case Frame::Kind::ack:
-      if (frame.flags != 0) return "a frame has unknown flags";
+      if (frame.flags > (frame.kind == Frame::Kind::ack ? Frame::awaits_ack : 0))
+        return "a frame has unknown flags";
       const bool fits =
           frame.kind == Frame::Kind::ack ? frame.payload_bytes == sizeof(Ack) : frame.payload_bytes != 0;
       return fits && frame.code_bytes == 0 ? "" : "a frame's lengths disagree";

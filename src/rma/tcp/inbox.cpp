@@ -64,7 +64,10 @@ void Inbox::landed(std::size_t size, Agent& agent) {
 
 std::string_view Inbox::take_frame(const ParsedFrame& parsed, Instant now, Agent& agent) {
   const Frame& frame = parsed.frame;
-  if (frame.kind == Frame::Kind::ack) return take_in_ack(parsed.payload, now, agent);
+  if (frame.kind == Frame::Kind::ack) {
+    is_ack_awaited_ = frame.has(Frame::awaits_ack);
+    return take_in_ack(parsed.payload, now, agent);
+  }
   owes_ack_ = true;
   if (frame.kind == Frame::Kind::more) {
     if (depth_ == 0) return "a frame continues no chain";

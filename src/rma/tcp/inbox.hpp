@@ -36,6 +36,8 @@ class Inbox {
   }
   // Bytes since the last ack, or 0 if the peer waits for none.
   [[nodiscard]] std::uint64_t unacknowledged() const { return owes_ack_ ? position_ - acknowledged_ : 0; }
+  // Whether the peer wants more of an ack than a sign of life.
+  [[nodiscard]] bool is_ack_awaited() const { return is_ack_awaited_; }
 
  private:
   struct OpenChain {
@@ -56,6 +58,7 @@ class Inbox {
   std::uint64_t position_ = 0;
   std::uint64_t acknowledged_ = 0;
   bool owes_ack_ = false;
+  bool is_ack_awaited_ = false;
   std::optional<std::uint64_t> clock_difference_;  // the peer's last time, less ours when it came
   std::optional<Duration> round_trip_;
 };
