@@ -46,4 +46,7 @@ says its position after it has let go of any older connection, and the other res
 | `SSL_write` and `SSL_read` | 3.65, 3.60, 4.55 | 17.9, 19.1, 15.0 |
 | Our records | 3.99, 4.40, 5.00 | 15.8, 14.1, 12.8 |
 
+In three more rounds under a heavier load, user CPU was 13.9, 18.3 and 17.2 s before; 14.1, 14.2 and 12.3 with our records; and 8.4, 6.8 and 7.3 with those and OpenSSL 3.6. System time was 6 to 8 s in all.
+With 3.6 the kernel is 48% of the profile, the cipher 27%, and copies outside the kernel under 1%.
+
 The session is freed after the handshake, so the node of 2,000 peers keeps 4.4 MB, where it kept 8.4.

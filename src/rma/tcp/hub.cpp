@@ -12,6 +12,9 @@ using namespace std::chrono_literals;
 constexpr auto relaxed = std::memory_order_relaxed;
 
 constexpr Duration ack_delay = 40ms;
+// Over a long path a lone ack is two costly packets, so one that only shows a sign of life waits longer.
+constexpr Duration lazy_ack_delay = 250ms;
+static_assert(lazy_ack_delay < (Stall::first_tick - 1) * tick_time);
 constexpr std::size_t ack_bytes = 2 << 20;
 
 constexpr unsigned hang_up_ticks = 2 * unreachable_ticks;
@@ -151,13 +154,24 @@ void Hub::note_heard(Lane& lane, std::size_t bytes, Instant now) {
     smooth(round_trip_, *sample);
     smooth(least_round_trip_, lanes.round_trip());
   }
-  if (inbox.unacknowledged() != 0)
-    lane.due = std::min(lane.due, inbox.unacknowledged() >= ack_bytes ? at_once : now + ack_delay);
+  delay_tcp_acks_on(lane, now);
+  if (inbox.unacknowledged() == 0) return;
+  const bool is_lazy = paths_are_long() && !inbox.is_ack_awaited() && !short_of_connections_.load(relaxed);
+  const Instant ack_at = now + (is_lazy ? lazy_ack_delay : ack_delay);
+  lane.due = std::min(lane.due, inbox.unacknowledged() >= ack_bytes ? at_once : ack_at);
+}
+
+bool Hub::paths_are_long() const { return least_round_trip_.load(relaxed) > long_round_trip; }
+
+void Hub::delay_tcp_acks_on(Lane& lane, Instant now) {
+  if (Connection* const connection = lane.link.connection(); connection != nullptr && paths_are_long())
+    connection->tcp_acks.delay(connection->socket.get(), now);
 }
 
 void Hub::note_written(Lane& lane, std::size_t bytes, Instant now) {
   lane.link.connection()->last_used.store(now, relaxed);
   if (bytes == 0) return;
+  delay_tcp_acks_on(lane, now);
   bytes_sent_.fetch_add(bytes, relaxed);
   packets_sent_.fetch_add(1, relaxed);
 }
@@ -248,6 +262,7 @@ bool Hub::tend(Instant now, bool readable, Agent* agent) {
   if (readable) switchboard_.serve(now);
   switchboard_.work(now);
   bring_forward(next_tend_, switchboard_.next_deadline());
+  short_of_connections_.store(!switchboard_.has_spare_room(), relaxed);
   --recounting_;
   switchboard_lock_.unlock();
   return true;
@@ -304,6 +319,7 @@ void Hub::tick(Instant now, Agent& agent) {
     bool hangs_up = false;
     bool stays = true;
     if (watched.lock.try_lock()) {
+      tune_socket(watched, now);
       hangs_up = count_silence(watched, now, agent);
       note_silence(watched, now);
       stays = watched.watched;
@@ -312,6 +328,12 @@ void Hub::tick(Instant now, Agent& agent) {
     if (stays) bring_forward(next_tick_, now + tick_time);
     if (hangs_up) switchboard_.hang_up(channel, now);
   });
+}
+
+void Hub::tune_socket(Lane& lane, Instant now) {
+  delay_tcp_acks_on(lane, now);
+  if (lane.link.connection() != nullptr && lane.clear_at.load(relaxed) > now - tick_time)
+    lane.rate.store(pacing_rate(lane.link.socket()), relaxed);
 }
 
 void Hub::note_silence(Lane& lane, Instant now) {

@@ -74,6 +74,9 @@ class Hub final : public Transport, private Switchboard::Streams {
   void call_switchboard(Lane& lane);
   void answer_call(Channel channel, Instant now);
   void tick(Instant now, Agent& agent);
+  [[nodiscard]] bool paths_are_long() const;
+  void delay_tcp_acks_on(Lane& lane, Instant now);
+  void tune_socket(Lane& lane, Instant now);
   void note_silence(Lane& lane, Instant now);
   bool count_silence(Lane& lane, Instant now, Agent& agent);
 
@@ -96,6 +99,7 @@ class Hub final : public Transport, private Switchboard::Streams {
   std::atomic<std::uint64_t> held_bytes_{0};
   std::atomic<Duration> round_trip_{};
   std::atomic<Duration> least_round_trip_{};
+  std::atomic<bool> short_of_connections_{false};  // one is closed for another only once it owes no ack
 
   alignas(64) SpinLock switchboard_lock_;
   Switchboard switchboard_;  // guarded by switchboard_lock_

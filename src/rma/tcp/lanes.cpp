@@ -11,17 +11,13 @@ constexpr auto relaxed = std::memory_order_relaxed;
 constexpr std::uint32_t crowded = 32;
 constexpr std::uint32_t missed_choice = 2;
 
-// The rest is for long paths. The cautious pace: any connection is taken to carry this much in a round trip.
-constexpr std::int64_t round_trip_bytes = 96 << 10;
+// The rest is for long paths. Until it is measured, a connection is taken to carry this much in a round trip.
+constexpr std::uint64_t first_round_trip_bytes = 96 << 10;
 // Up to here, one packet is better than two.
-constexpr std::int64_t unsplit_bytes = 24 << 10;
-// Nothing can pass a byte that a connection has been given, so the main lane, which small chains take, is
-// given no more than this.
-constexpr std::int64_t main_bytes = 192 << 10;
-// For a chain that is more urgent than what the others were last given, and so should not queue behind it.
-constexpr std::int64_t urgent_main_bytes = 2 * main_bytes;
-// A connection may be much faster than the cautious pace, so no more than this is held against it.
-constexpr std::int64_t most_paced_bytes = urgent_main_bytes;
+constexpr std::size_t unsplit_bytes = 24 << 10;
+// An estimate that is too low is held against a lane for no more round trips than this.
+constexpr int most_booked_trips = 4;
+// The lanes of a pair share a path, which more than this many were not seen to fill any better.
 constexpr std::uint32_t most_long_lanes = 4;
 
 }  // namespace
@@ -96,39 +92,64 @@ Lane& Lanes::choose_on_short_path() {
   return *best;
 }
 
-Lane& Lanes::choose_on_long_path(std::size_t bytes, std::int64_t priority, Instant now) {
-  const Duration trip = round_trip();
-  const auto size = static_cast<std::int64_t>(bytes);
-  const auto paced = [&](const Lane& lane) {
-    return (std::max(lane.clear_at.load(relaxed), now) - now) * round_trip_bytes / trip;
-  };
-  const auto load = [&](const Lane& lane) {
-    return std::max(paced(lane), static_cast<std::int64_t>(lane.backlog.load(relaxed)));
-  };
+Duration Lanes::time_for(const Lane& lane, std::size_t bytes) const {
+  const std::uint64_t rate = lane.rate.load(relaxed);
+  const double nanoseconds_a_byte = rate != 0
+                                        ? 1e9 / static_cast<double>(rate)
+                                        : static_cast<double>(round_trip().count()) / first_round_trip_bytes;
+  return Duration(static_cast<Duration::rep>(static_cast<double>(bytes) * nanoseconds_a_byte));
+}
 
+// How long a chain would queue. It is 0 for a lane that is clear.
+Duration Lanes::wait_on(const Lane& lane, Instant now) const {
+  const std::size_t backlog = lane.backlog.load(relaxed);
+  return std::max(std::max(lane.clear_at.load(relaxed), now) - now,
+                  backlog > unsplit_bytes ? time_for(lane, backlog) : Duration());
+}
+
+void Lanes::book(Lane& lane, std::size_t bytes, std::int64_t priority, Instant now) const {
+  const bool is_busy = wait_on(lane, now) > Duration();
+  lane.laxest.store(is_busy ? std::max(priority, lane.laxest.load(relaxed)) : priority, relaxed);
+  const Instant clear_at = std::max(lane.clear_at.load(relaxed), now) + time_for(lane, bytes);
+  lane.clear_at.store(std::min(clear_at, now + most_booked_trips * round_trip()), relaxed);
+}
+
+// Nothing can pass a byte that a connection has been given, so a chain avoids lanes with less urgent ones.
+// And it fills one lane before the next: the kernel paces each, which leaves the path free for a later chain.
+Lane& Lanes::choose_on_long_path(std::size_t bytes, std::int64_t priority, Instant now) {
   Lane& main = at(main_lane);
-  Lane* bulk = nullptr;
+  Lane* fitting = nullptr;
+  Lane* soonest = nullptr;
+  bool bulk_is_busy = false;
+  bool passes_bulk = false;
   for (const auto& entry : made()) {
     Lane* const lane = entry.load();
-    if (lane != nullptr && lane != &main && lane->connected.load(relaxed) &&
-        (bulk == nullptr || load(*lane) < load(*bulk)))
-      bulk = lane;
+    if (lane == nullptr || lane == &main || !lane->connected.load(relaxed)) continue;
+    const Duration wait = wait_on(*lane, now);
+    const bool passes = wait > Duration() && priority < lane->laxest.load(relaxed);
+    bulk_is_busy |= wait > Duration();
+    passes_bulk |= passes;
+    if (fitting == nullptr && !passes && wait <= round_trip() / 4 && !lane->full.load(relaxed))
+      fitting = lane;
+    if (soonest == nullptr || wait < wait_on(*soonest, now)) soonest = lane;
   }
-  const std::int64_t main_load = load(main);
-  const bool is_light = main_load + size <= unsplit_bytes;
-  const bool is_urgent = priority < last_bulk_priority_.load(relaxed);
-  const bool main_can = main_load + size <= (is_urgent ? urgent_main_bytes : main_bytes);
-  Lane& chosen = bulk == nullptr || is_light || (main_can && main_load <= load(*bulk)) ? main : *bulk;
 
-  if (bulk == nullptr) {
-    if (!is_light && (main_load != 0 || size > main_bytes)) note_crowding(crowded);
-  } else {
-    note_crowding(load(*bulk) > round_trip_bytes ? missed_choice : 0);
+  // Small chains take the main lane, so it stays short, and takes no part in a lasting flow.
+  const Duration main_wait = wait_on(main, now);
+  const Duration main_time = main_wait + time_for(main, bytes);
+  const bool main_can =
+      main_time <= round_trip() / 2 && !main.full.load(relaxed) && (passes_bulk || !bulk_is_busy);
+  Lane* chosen = &main;
+  if (main_time > time_for(main, unsplit_bytes) && (!main_can || main_wait > Duration())) {
+    if (fitting != nullptr) {
+      chosen = fitting;
+    } else if (soonest != nullptr && (!main_can || main_wait >= wait_on(*soonest, now))) {
+      chosen = soonest;
+    }
+    note_crowding(fitting != nullptr ? 0 : soonest != nullptr ? crowded / 4 : crowded);
   }
-  if (&chosen != &main) last_bulk_priority_.store(priority, relaxed);
-  chosen.clear_at.store(now + trip * std::min(paced(chosen) + size, most_paced_bytes) / round_trip_bytes,
-                        relaxed);
-  return chosen;
+  book(*chosen, bytes, priority, now);
+  return *chosen;
 }
 
 }  // namespace troth::rma

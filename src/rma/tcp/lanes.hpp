@@ -37,6 +37,9 @@ class Lanes {
   Lane& most_behind();
   Lane& choose_on_short_path();
   Lane& choose_on_long_path(std::size_t bytes, std::int64_t priority, Instant now);
+  [[nodiscard]] Duration time_for(const Lane& lane, std::size_t bytes) const;
+  [[nodiscard]] Duration wait_on(const Lane& lane, Instant now) const;
+  void book(Lane& lane, std::size_t bytes, std::int64_t priority, Instant now) const;
   void note_crowding(std::uint32_t amount);
 
   const Peer peer_;
@@ -45,7 +48,6 @@ class Lanes {
   std::atomic<std::uint32_t> made_{0};  // one past the last that is not null
   std::atomic<Duration> round_trip_{};
   alignas(64) std::atomic<std::uint32_t> crowding_{0};
-  std::atomic<std::int64_t> last_bulk_priority_{control_priority};
 };
 
 }  // namespace troth::rma

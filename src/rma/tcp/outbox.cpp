@@ -17,6 +17,7 @@ constexpr std::size_t max_passed_chains = max_open_chains - 1;
 void Outbox::add(Bytes records) {
   while (!records.empty()) {
     const Post& post = Post::at(records);
+    unsettled_receipts_ += post.receipt != 0 ? 1 : 0;
     const bool may_go_first =
         note_bytes_ < max_note_bytes && (!has_chains() || post.priority < best_chain_priority());
     if (post.large_bytes != 0 || (!may_go_first && post.priority != control_priority)) {
@@ -75,7 +76,8 @@ bool Outbox::next_passes_open() const {
 void Outbox::fill(const Ack& ack, std::size_t budget) {
   if (std::exchange(note_bytes_, 0) != 0) owed_until_ = log_.end();
   best_note_priority_ = INT64_MAX;
-  log_.append(header_of({.kind = Frame::Kind::ack, .payload_bytes = sizeof ack}));
+  const std::uint8_t flags = unsettled_receipts_ != 0 ? Frame::awaits_ack : 0;
+  log_.append(header_of({.kind = Frame::Kind::ack, .flags = flags, .payload_bytes = sizeof ack}));
   log_.append(std::as_bytes(std::span(&ack, 1)));
   for (const std::uint64_t limit = log_.end() + budget; has_chains() && log_.end() < limit;) {
     if (next_passes_open()) {
@@ -119,8 +121,10 @@ void Outbox::await_ack(const Post& post) {
 
 void Outbox::acknowledge(std::uint64_t position, Agent& agent) {
   log_.release(position);
-  for (; !receipts_.empty() && receipts_.front().position <= position; receipts_.pop_front())
+  for (; !receipts_.empty() && receipts_.front().position <= position; receipts_.pop_front()) {
+    --unsettled_receipts_;
     agent.raise({.kind = Completion::Kind::sent, .peer = peer_, .tag = receipts_.front().tag});
+  }
 }
 
 void Outbox::shrink() {

@@ -72,6 +72,7 @@ class Outbox {
   std::uint64_t queued_ever_ = 0;
   std::vector<Open> open_;  // each more urgent than the one before
   boost::circular_buffer<Receipt> receipts_;
+  std::size_t unsettled_receipts_ = 0;  // those, and those of chains that are not in the log yet
   SendLog log_;
   std::uint64_t owed_until_ = 0;
   std::size_t chain_bytes_ = 0;

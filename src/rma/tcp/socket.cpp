@@ -1,7 +1,7 @@
 #include "rma/tcp/socket.hpp"
 
 #include <arpa/inet.h>
-#include <netinet/tcp.h>
+#include <linux/tcp.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -26,6 +26,13 @@ void tune(const Descriptor& socket, const sockaddr_in& peer) {
   const int on = 1;
   setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
   setsockopt(socket.get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &max_unsent_bytes, sizeof max_unsent_bytes);
+}
+
+tcp_info info_of(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
 }
 
 }  // namespace
@@ -72,10 +79,20 @@ Descriptor accept_from(int listener, sockaddr_in& address) {
   return result;
 }
 
+void delay_tcp_acks(int socket) {
+  const int quick = 0;
+  setsockopt(socket, IPPROTO_TCP, TCP_QUICKACK, &quick, sizeof quick);
+}
+
+void send_tcp_ack(int socket) {
+  const int once = 2;
+  setsockopt(socket, IPPROTO_TCP, TCP_QUICKACK, &once, sizeof once);
+}
+
+std::uint64_t pacing_rate(int socket) { return info_of(socket).tcpi_pacing_rate; }
+
 bool is_resending(int socket) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  const tcp_info info = info_of(socket);
   return info.tcpi_retransmits != 0 || info.tcpi_probes != 0;
 }
 

@@ -35,6 +35,13 @@ std::string host_of(const sockaddr_in& address);
 Descriptor dial(const sockaddr_in& address);
 Descriptor accept_from(int listener, sockaddr_in& address);
 
+// Has TCP's acks wait up to 40 ms for a write to ride on.
+void delay_tcp_acks(int socket);
+// Sends the ack that is waiting, if all input has been read, and goes on delaying the rest.
+void send_tcp_ack(int socket);
+
+// The bytes a second at which the kernel lets the connection send, from what it has measured.
+std::uint64_t pacing_rate(int socket);
 // Whether the kernel has timed out waiting for the other machine's, and has had no answer since.
 bool is_resending(int socket);
 

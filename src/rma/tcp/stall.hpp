@@ -16,7 +16,7 @@ inline constexpr unsigned unreachable_ticks = 30;
 class Stall {
  public:
   // A live peer has acknowledged by then.
-  static constexpr unsigned first_tick = 2;
+  static constexpr unsigned first_tick = 4;
   static constexpr unsigned step_ticks = 5;
 
   // Which spare dials to make now. They race the connection that has stalled.

@@ -353,7 +353,7 @@ TEST(Connections, NoChangedByteOfARecordIsAppliedOrMakesAPeerUnreachable) {
   for (std::uint64_t place = 0; place < 70; ++place) {
     sender.add(1, 0, 1000 + place);
     ASSERT_TRUE(pair.network.run_until([&] { return sender.completed.contains(1000 + place); }));
-    pair.network.run_for(50ms);
+    pair.network.run_for(300ms);  // until every ack has gone
     std::size_t passed = 0;
     pair.proxies[1].watch = [&](Payload& bytes) {
       if (place >= passed && place - passed < bytes.size()) bytes[place - passed] ^= std::byte{0x10};

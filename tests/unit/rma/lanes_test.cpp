@@ -9,22 +9,51 @@
 namespace troth::rma::test {
 namespace {
 
-// How many bytes of a burst of equal chains each lane is given at once.
-using Shares = std::array<std::size_t, 2>;
-Shares shares_of(std::size_t count, std::size_t bytes) {
-  Lanes lanes(1, 1);
-  lanes.note_round_trip(2ms);
-  for (const std::uint32_t index : {0, 1}) lanes.at(index).connected = true;
-  while (count-- != 0) lanes.choose_for_large(bytes, 0, Instant(1h)).backlog += bytes;
-  return {lanes.at(0).backlog, lanes.at(1).backlog};
+// Four lanes over 2 ms, each of which sends 100 kB in 1 ms.
+class FourLanes : public testing::Test {
+ protected:
+  using Choices = std::vector<std::uint32_t>;
+
+  FourLanes() {
+    lanes.note_round_trip(2ms);
+    for (const std::uint32_t index : {0, 1, 2, 3}) lanes.at(index).connected = true;
+    set_rate(100'000'000);
+  }
+  void set_rate(std::uint64_t rate) {
+    for (const std::uint32_t index : {0, 1, 2, 3}) lanes.at(index).rate = rate;
+  }
+  Choices post(std::size_t count, std::size_t bytes, std::int64_t priority = 5) {
+    Choices choices;
+    while (count-- != 0) choices.push_back(lane_of(lanes.choose_for_large(bytes, priority, now).channel));
+    return choices;
+  }
+
+  Lanes lanes{1, 4};
+  Instant now{1h};
+};
+
+TEST_F(FourLanes, ALightBurstSharesTheMainOnesPacket) { EXPECT_EQ(post(10, 2000), Choices(10, main_lane)); }
+
+TEST_F(FourLanes, ABurstFillsOneAfterAnotherAndKeepsTheMainOneShort) {
+  EXPECT_EQ(post(7, 32'000), (Choices{0, 1, 1, 2, 2, 3, 3}));
+  EXPECT_EQ(std::ranges::count(post(100, 32'000), main_lane), 0);
+  now += 1ms;
+  EXPECT_NE(post(1, 32'000), Choices{main_lane});
+  now += 1s;
+  EXPECT_NE(post(1, 1'000'000), Choices{main_lane});
 }
 
-TEST(Lanes, ShareABurstButKeepTheMainOneShort) {
-  EXPECT_EQ(shares_of(10, 2000), (Shares{20'000, 0}));
-  EXPECT_EQ(shares_of(1, 100'000), (Shares{100'000, 0}));
-  EXPECT_EQ(shares_of(8, 32'000), (Shares{128'000, 128'000}));
-  EXPECT_EQ(shares_of(100, 32'000), (Shares{192'000, 3'008'000}));
-  EXPECT_EQ(shares_of(1, 1'000'000), (Shares{0, 1'000'000}));
+TEST_F(FourLanes, FasterOnesAreFewer) {
+  set_rate(400'000'000);
+  EXPECT_EQ(post(7, 32'000), (Choices{0, 1, 1, 1, 1, 1, 1}));
+}
+
+TEST_F(FourLanes, AChainDoesNotFollowALessUrgentOne) {
+  EXPECT_EQ(post(2, 32'000, 9), (Choices{0, 1}));
+  EXPECT_EQ(post(1, 32'000, 5), Choices{2});
+  EXPECT_EQ(post(1, 32'000, 1), Choices{3});
+  post(100, 32'000, 9);
+  EXPECT_EQ(post(2, 32'000, 0), (Choices{0, 0}));
 }
 
 TEST(Lanes, AChainThatAsksToGoLastTakesTheLongestQueue) {
@@ -140,6 +169,26 @@ TEST_F(LongPath, UrgentSendsPassBulkThatIsAlreadyInTheNetwork) {
   ASSERT_TRUE(network.run_until([&] { return target->received.size() == burst + 2; }));
   for (const Payload& urgent : {small, large})
     EXPECT_LE(std::ranges::find(target->received, urgent) - target->received.begin(), 20);
+}
+
+TEST_F(LongPath, AnAckWaitsLongerUnlessAReceiptNeedsIt) {
+  connect(1ms);
+  network.run_for(1s);
+  const auto acks_within = [&](Duration time) {
+    const auto before = target->transport->traffic().packets_sent;
+    network.run_for(time);
+    return target->transport->traffic().packets_sent - before;
+  };
+  const auto deliver = [&](const Delivery& delivery) {
+    target->received.clear();
+    sender->send(1, Bytes(bulk).first(100), delivery);
+    return network.run_until([&] { return !target->received.empty(); });
+  };
+  ASSERT_TRUE(deliver({}));
+  EXPECT_EQ(acks_within(200ms), 0);
+  EXPECT_EQ(acks_within(100ms), 1);
+  ASSERT_TRUE(deliver({.receipt = 2}));
+  EXPECT_EQ(acks_within(50ms), 1);
 }
 
 TEST_F(LongPath, ALargeChainWaitsOutItsPatience) {
