@@ -50,8 +50,7 @@ void Lanes::note_crowding(std::uint32_t amount) {
 Lane* Lanes::take_wanted() {
   if (crowding_.load(relaxed) < crowded) return nullptr;
   crowding_.store(0, relaxed);
-  const std::uint32_t most =
-      is_long() ? std::clamp(threads_, 2U, most_long_lanes) : std::min(threads_, max_lanes);
+  const std::uint32_t most = std::min(threads_, is_long() ? most_long_lanes : max_lanes);
   for (std::uint32_t index = 0; index < most; ++index) {
     if (Lane& lane = at(index); !lane.connected.load(relaxed)) return &lane;
   }

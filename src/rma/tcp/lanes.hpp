@@ -1,7 +1,7 @@
 // One peer's lanes, and the choice among them. Any thread may call anything here.
 //
-// One thread at a time can drive a connection, and a long path limits each connection rather than each pair
-// of machines. So a peer starts with one, which batches best, and is given more while they are all behind.
+// One thread at a time can drive a connection, and on a long path a burst delays what follows it on its
+// connection. So a peer starts with one, which batches best, and is given more while they are all behind.
 #pragma once
 
 #include "rma/tcp/lane.hpp"

@@ -25,6 +25,7 @@ struct Relayed {
     for (const Peer self : {0, 1}) {
       TcpOptions options = network.options();
       options.addresses = {proxies[0].address(), proxies[1].address()};
+      options.threads = seed > 4 ? 2 : 1;  // as run_loads() expects
       network.start(self, options);
     }
     network.also = [this] {

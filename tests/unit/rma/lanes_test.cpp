@@ -99,7 +99,7 @@ TEST(Lanes, APauseBeforeAReadDoesNotMakeAPathSeemShort) {
 // Node 0 reaches node 1 through a proxy that limits each connection, as a long path does.
 class LongPath : public testing::Test {
  protected:
-  void connect(Duration step, std::size_t max_connections = 0, std::uint32_t threads = 1) {
+  void connect(Duration step, std::size_t max_connections = 0, std::uint32_t threads = 2) {
     TcpOptions options = network.options();
     options.addresses[1] = proxy.address();
     options.max_connections = max_connections;
@@ -139,14 +139,19 @@ TEST_F(LongPath, ABurstOpensASecondConnectionAndBothCarryIt) {
 }
 
 TEST_F(LongPath, AShortOneGetsNoSecondConnection) {
-  connect(1us);
+  connect(1us, 0, 1);
   EXPECT_EQ(proxy.accepted, 1);
 }
 
-TEST_F(LongPath, UnlessItHasABacklogAndThreadsToDriveMore) {
+TEST_F(LongPath, AShortOneGetsMoreIfItHasABacklogAndThreadsToDriveMore) {
   connect(1us, 0, 3);
   for (int round = 0; round < 3; ++round) ASSERT_TRUE(burst_arrives());
   EXPECT_EQ(proxy.accepted, 3);
+}
+
+TEST_F(LongPath, ALoneThreadGetsNone) {
+  connect(1ms, 0, 1);
+  EXPECT_EQ(proxy.accepted, 1);
 }
 
 TEST_F(LongPath, ANodeThatIsShortOfDescriptorsGetsNone) {
