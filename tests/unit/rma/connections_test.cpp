@@ -25,6 +25,7 @@ struct Relayed {
     for (const Peer self : {0, 1}) {
       TcpOptions options = network.options();
       options.addresses = {proxies[0].address(), proxies[1].address()};
+      options.threads = seed > 4 ? 2 : 1;  // as run_loads() expects
       network.start(self, options);
     }
     network.also = [this] {
@@ -353,7 +354,7 @@ TEST(Connections, NoChangedByteOfARecordIsAppliedOrMakesAPeerUnreachable) {
   for (std::uint64_t place = 0; place < 70; ++place) {
     sender.add(1, 0, 1000 + place);
     ASSERT_TRUE(pair.network.run_until([&] { return sender.completed.contains(1000 + place); }));
-    pair.network.run_for(50ms);
+    pair.network.run_for(300ms);  // until every ack has gone
     std::size_t passed = 0;
     pair.proxies[1].watch = [&](Payload& bytes) {
       if (place >= passed && place - passed < bytes.size()) bytes[place - passed] ^= std::byte{0x10};
