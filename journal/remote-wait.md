@@ -1,0 +1,74 @@
+# The bookkeeping of a remote wait
+
+## Problem
+
+`troth-bench wait-remote` over TCP took 10 µs of CPU, against an aim of 2, and the encrypted wire alone needs 0.6. A wait was three chains (attach, value, release), seven operations,
+275 bytes, seven locks that threads shared, and about twenty cache misses in a row. A [shelved patch](scale-and-segments/remote-wait.md) had reached 4.3 to 6 µs by overlapping the misses.
+This entry covers what lies above the transport. The benchmark is unchanged.
+
+## Roofline
+
+Each node of the benchmark keeps 25,000 promises alive, so every step finds its promise cold, and a miss costs 200 to 300 ns here. A wait must make a promise, ship its handle, set it, wake a
+coroutine and free both ends. That is a local wait (0.3 µs), the wire (0.6) and what the second domain adds. So 2 µs leaves room for four misses that do not overlap, and for one chain.
+
+## What was built
+
+| Change | Why |
+|---|---|
+| The link is the cell's last 32 bytes, with its own lock. A window waits by a bit of the cell's state. | No allocation of 192 bytes, no pointer to follow, and no lock line that threads share. What only large, hot or lingering values need is in `LinkDetails`, made on demand. |
+| An attach's seed is a hash of the proxy's slot, generation and count of copies | It need not be stored, which is what let the link fit. |
+| A promise that was made here is found by its slot, home or proxy. The others have one line of an index. | Half of all links touch no hash table. A proxy joins the index only if it outlives its handles, or is wide. |
+| Releases of tiny values gather in their thread, and 11 share a chain | It has plain `fetch_add`s and one put with a notice, so it needs no new verb. Each still checks its generation. The window names its cell, so the notice needs no lookup. |
+| Handles, completions, frees and a task's last drops go in prefetched batches of 16. A coroutine's next handles, and the next coroutines in a queue, are prefetched. | The misses that remain overlap. |
+| [Subscriptions](../src/runtime/promise/subscriptions.hpp): a first handle of a small type leaves attached | No attach chain, list node or trip. |
+| [Tiny values are carried](../src/runtime/promise/carried.hpp) by values and by tasks | A list of 160 links takes 10 attaches and not 160. A task with three ready inputs takes none. |
+
+A wait is now 1.1 chains, 3.2 operations and 171 bytes.
+
+## What each change gained
+
+These are of 3 nodes of 2 workers on 6 cores of an EPYC virtual machine whose load was 50 to 70 from other work, which adds cache misses and idle polling. No quiet host was to be had, and 8 × 2 was not run.
+Each row adds to the one above, and the five runs of all rows alternated.
+
+| `wait-remote` over TCP | Median, µs | Range | Bytes | Operations |
+|---|---|---|---|---|
+| Before | 8.6 | 7.6 to 8.9 | 275 | 7.1 |
+| Links in cells, lookup by slot, batched releases, and prefetching for batches | 5.7 | 4.5 to 6.4 | 246 | 6.2 |
+| A coroutine's next handles, and a task's last drops | 5.0 | 4.5 to 5.4 | 245 | 6.2 |
+| Subscriptions, and carried values, which it does not use | 4.4 | 3.4 to 5.1 | 171 | 3.2 |
+| The next coroutines in a queue, and the words of a long chain | 4.2 | 3.7 to 4.5 | 171 | 3.2 |
+| With the transport's cheaper chains and larger batches | 3.4 | 2.9 to 4.1 | 167 | 3.2 to 3.5 |
+
+After the first step, each gain is within the noise by itself. In shared memory five runs gave 1.8 µs (0.9 to 2.4) against 2.3 (2.0 to 5.2), and four later ones 2.4 against 2.7, so no gain is proved.
+`wait-local` on one worker took 278 ns against 287 in eight runs, after six had given 304 against 262. `empty`, `coroutine`, `fan-in` and `hop` stayed within their noise.
+
+The H-LU holds. Simulated on 8 × 4 with 32,768 unknowns and two seeds, it took 3.13 to 3.14 s against 3.14 to 3.15 on the virtual cluster, and 1.49 s both ways on Ethernet. On 8 × 4 stand-ins that shared 6 cores,
+16,384 unknowns took 34 to 39 s of CPU against 35 to 38, with the same digest. It counts 17% more operations. That is probably because every chain of releases now raises a notice, where only the last used to.
+
+`campaign.py` ran 1.2 × 10^8 racing waits over TCP and 2.5 × 10^7 between processes, with no fault. That is short of 10^9.
+
+## Designs that were weighed and not built
+
+- **Links in a parallel table,** as in the shelved patch. It takes two more lines and another page for each promise, and its pages need accounts of their own.
+- **Attaching in batches** as a coroutine starts. A chain has one answer, so each future needs a branch and an answer of its own for the late case. That is four steps, as many as an attach runs.
+- **Subscribing whatever the type,** and turning large values away. A large value's reader would then attach only after the set, a round trip later than today. So the encoder says whether the type is small.
+  It is only a hint: a value that turns out large is withheld, and a third of the simulator's programs claim it falsely.
+- **Subscribing a spawner to its child's result.** A spawner usually hands that future on, so it would add a chain to most tasks.
+- **A release that rides with the delivery.** The home would free the promise as it sent the value, and the reader's copy would be the only one. But checkpoints save values at their homes, and a reader
+  that has not yet resumed at the cut would be saved without its input. Proxies would have to save such orphans, a restore would have to know not to claim them, and a handle that is passed on
+  would have to take the value along. Batched, a release now costs 30 bytes and about 3% of the CPU, so that was not worth the risk.
+
+## Wrong guesses
+
+- We expected to remove the index for homes in leased windows too, by keeping the cell's slot in the window. Releases do use that. But `troth why` and the result's writer ask by address alone, so those homes kept their entries.
+- Prefetching a coroutine's next handles as it resumed only moved the stall: `Worker::run` became 7% of all CPU, in a row of five dependent loads. Spreading that row over the next four tasks of the queue made it under 4%.
+
+## What is left
+
+The aim is **missed**. With the transport's new batching, one run's CPU was: kernel 28%, promises 17%, TLS, copies and the job's start 15%, idle polling 14%, tasks 12%, chains 7%, and the benchmark's own misses 4%.
+No function of ours has over 1.6%. So promises and tasks, are now about 1 µs, and most of the rest is paid by the packet: only 12 to 16 waits share one.
+
+- **Larger packets** come first. The bare wire puts 63 waits in one.
+- **Fewer bytes.** A subscribed value is about 96, of which 24 name the promise and 32 are its shape. A maker could be told just its slot.
+- **A lazy export.** A subscribed value is still written out for other readers, and that is freed cold.
+- **In shared memory** a wait is a row of lines that the other core wrote: the cell, the waiter, the task and the queue. Wakes would have to be handed over in batches.
