@@ -41,6 +41,12 @@ TEST(Hints, SmallMachinesShareTheRowsThatLargerOnesKeepWhole) {
   expect_keepers<65536, 1024>(64, 1, 1 + 3 + 2 * 5);
 }
 
+TEST(Hints, LargeMachinesKeepWiderStrips) {
+  expect_keepers<65536, 1024>(16, 24, 7);
+  expect_keepers<65536, 1024>(16, 32, 3);
+  expect_keepers<65536, 1024>(16, 64, 1);
+}
+
 TEST(Hints, AStripHasAsManyLeavesAtAnySize) { expect_keepers<40001, 1024>(64, 8, 7); }
 
 TEST(Hints, FewSmallMachinesKeepWholeStrips) { expect_keepers<65536, 1024>(16, 1, 7); }

@@ -35,6 +35,9 @@ class Direct(Agreement):
     def test_without_hints(self) -> None:
         self.assert_agrees(Shape(nodes=1, workers=4), *TINY, hints=["--no-hints"])
 
+    def test_wrong_guesses_at_rank_tests_change_nothing(self) -> None:
+        self.assert_agrees(Shape(nodes=1, workers=4), *UNEVEN, hints=["--lookahead", "4096"])
+
     def test_a_wrong_profile_is_named(self) -> None:
         ended = subprocess.run([HLU, "--profile", "huge"], capture_output=True, text=True, timeout=60)
         self.assertNotEqual(ended.returncode, 0)
@@ -65,10 +68,11 @@ class Simulated(unittest.TestCase):
         self.assertGreater(self.simulate(*cluster, "--plain-verbs")["packets"], self.simulate(*cluster)["packets"])
 
     def test_a_lost_machine(self) -> None:
-        counts = self.simulate("--cluster", "virtual", "--machines", "8", "--checkpoints", "--checkpoint-ms", "30",
-                               "--lose-at-us", "300000")
-        self.assertEqual(counts["attempts_ended"], 1)
-        self.assertGreater(counts["restored_tasks"], 0)
+        for machines in ("8", "12"):  # The second number looks ahead.
+            counts = self.simulate("--cluster", "virtual", "--machines", machines, "--checkpoints", "--checkpoint-ms",
+                                   "30", "--lose-at-us", "300000")
+            self.assertEqual(counts["attempts_ended"], 1)
+            self.assertGreater(counts["restored_tasks"], 0)
 
 
 class Cluster(Agreement):
