@@ -38,7 +38,7 @@ void expect_keepers(std::uint32_t machines, std::uint32_t cores, std::uint64_t e
 // The first strip has no tile left of its pivots, and the second has one.
 TEST(Hints, SmallMachinesShareTheRowsThatLargerOnesKeepWhole) {
   expect_keepers<65536, 1024>(64, 8, 7);
-  expect_keepers<65536, 1024>(64, 1, 1 + 3 + 2 * 5);
+  expect_keepers<65536, 1024>(64, 1, 1 + 3 + 6 * 5);
 }
 
 TEST(Hints, LargeMachinesKeepWiderStrips) {
