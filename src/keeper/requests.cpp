@@ -318,7 +318,7 @@ Json Requests::give_part(const Json& request) {
   const SavedPart part = machine_.checkpoints.find(job, request.at("checkpoint"), request.at("part"));
   Connection asker(machine_.tls, request.at("address").get<std::string>());
   asker.set_timeout(bulk_timeout);
-  machine_.checkpoints.send(asker, job, request.at("attempt"), {part}, 0);
+  machine_.checkpoints.send(asker, job, request.at("attempt"), {part});
   return {{"part", part}};
 }
 

@@ -23,6 +23,7 @@
 //                `files` has all that the part needs, the manifest included. Files never
 //                change, and a name is never used twice in a job. The keeper copies new ones to a second
 //                machine, and deletes those that no committed or pending part lists.
+//   checkpoint_file {epoch, file, bytes}  a file of that part is finished, and may be copied ahead of it
 //   checkpoint_failed {epoch, error}  such as a full disk
 //   salvaged     the same, as the reply to `salvage`, with no files if that failed
 //   restored     {tasks}  from domain 0: every domain has resumed, and the checkpoint had finished `tasks`

@@ -62,6 +62,9 @@ class Machine final : private runtime::Signals, private runtime::Host, private r
   }
   void failed(std::string_view error) override { around_.keeper.ended({true, std::string(error)}); }
   void unreachable(runtime::DomainIndex /*peer*/) override { around_.keeper.unreachable(); }
+  void saved_file(runtime::Epoch epoch, const std::string& name, std::uint64_t /*bytes*/) override {
+    around_.keeper.copy(domain_.index, epoch, name);
+  }
   void saved(runtime::Epoch epoch, const runtime::SavedPart& part) override {
     around_.keeper.saved(domain_.index, epoch, part.files);
   }

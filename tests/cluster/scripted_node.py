@@ -61,6 +61,9 @@ class Domain:
         manifest, values = f"{stem}-e{self.round}.manifest", f"{stem}.values"
         if not (self.folder / values).exists():
             (self.folder / values).write_bytes(os.urandom(self.options.checkpoint_bytes))
+        if self.options.never_ends_its_part:
+            size = self.options.checkpoint_bytes
+            return self.send("checkpoint_file", epoch=self.round, file=values, bytes=size)
         digest = hashlib.sha256((self.folder / values).read_bytes()).hexdigest()
         (self.folder / manifest).write_text(json.dumps([self.round, values, digest]))
         self.send("checkpoint", epoch=self.round, manifest=manifest, files=[manifest, values])
@@ -207,6 +210,7 @@ def main() -> None:
     parser.add_argument("--needs-mib", type=int, default=0, help="with a smaller budget it does too")
     parser.add_argument("--fits-only-from-root", action="store_true")
     parser.add_argument("--print-mib", type=int, default=0)
+    parser.add_argument("--never-ends-its-part", action="store_true")
     parser.add_argument("--odd-machine")
     parser.add_argument("--mute-machine", help="its domains answer no question")
     parser.add_argument("files", nargs="*")

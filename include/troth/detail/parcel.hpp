@@ -17,7 +17,7 @@ struct Cell;
 struct Listing;
 
 // Where a checkpoint holds a block, task or value. File 0 is nowhere.
-struct SavedAt {
+struct alignas(8) SavedAt {
   std::uint32_t file = 0;
   std::uint32_t record = 0;
 };

@@ -36,9 +36,11 @@ class CellTable {
   [[nodiscard]] std::size_t cells_in_use();
   // Visits every cell that may be in use. Reading a blank page would bring it back.
   template <class Visit>
-  void each(const Visit& visit) const {
+  void each(const Visit& visit, std::size_t share = 0, std::size_t shares = 1) const {
+    constexpr std::size_t run = 256;  // of pages, which go to each share in turn
     const std::span<Cell> all = touched();
-    for (std::size_t page = 0; page < all.size() / batch; ++page) {
+    for (std::size_t page = share * run; page < all.size() / batch;
+         page += (page + 1) % run != 0 ? 1 : 1 + (shares - 1) * run) {
       if (pages_[page].blank.load(std::memory_order_relaxed)) continue;
       for (Cell& cell : all.subspan(page * batch, batch)) visit(cell);
     }

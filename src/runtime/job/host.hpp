@@ -76,6 +76,8 @@ class Host {
   virtual void failed(std::string_view error) = 0;
   virtual void unreachable(DomainIndex peer) = 0;
 
+  // Any thread may call this, for a finished file of a part that is still being written.
+  virtual void saved_file(Epoch epoch, const std::string& name, std::uint64_t bytes) = 0;
   virtual void saved(Epoch epoch, const SavedPart& part) = 0;
   virtual void save_failed(Epoch epoch, std::string_view error) = 0;
   // The answer to Agent::salvage(). The part has no files if it failed.

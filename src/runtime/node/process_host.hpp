@@ -33,6 +33,9 @@ class ProcessHost final : public Host {
   void finished(const report& result, const Totals& totals) override;
   void failed(std::string_view cause) override;
   void unreachable(DomainIndex peer) override { tell({{"type", "unreachable"}, {"domain", peer}}); }
+  void saved_file(Epoch epoch, const std::string& name, std::uint64_t bytes) override {
+    tell({{"type", "checkpoint_file"}, {"epoch", epoch}, {"file", name}, {"bytes", bytes}});
+  }
   void saved(Epoch epoch, const SavedPart& part) override;
   void salvaged(Epoch epoch, const SavedPart& part) override;
   void save_failed(Epoch epoch, std::string_view error) override;
