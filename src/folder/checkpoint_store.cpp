@@ -42,7 +42,22 @@ SavedPart decode_index(const std::string& text) {
   return part;
 }
 
+FileSizes ask_to_copy(Connection& receiver, Json request, const std::vector<SavedPart>& parts) {
+  FileSizes all;
+  for (const SavedPart& part : parts) all.insert(part.files.begin(), part.files.end());
+  FileSizes lacking;
+  for (const std::string& name : receiver.call("copy", std::move(request)).at("lacking").get<Names>())
+    lacking[name] = all.at(name);
+  return lacking;
+}
+
 }  // namespace
+
+std::uint64_t total_bytes(const FileSizes& files) {
+  std::uint64_t total = 0;
+  for (const auto& [name, bytes] : files) total += bytes;
+  return total;
+}
 
 Names CheckpointStore::jobs() const {
   Names names;
@@ -86,6 +101,7 @@ std::vector<SavedPart> CheckpointStore::begin_attempt(const std::string& job, co
                                                       const Checkpoint& restore) {
   const std::lock_guard lock(mutex_);
   tokens_[job] = token;
+  received_.erase(job);
   fs::create_directories(files_of(job));
   fs::create_directories(root_ / job / "parts");
   try {
@@ -127,7 +143,7 @@ SavedPart CheckpointStore::find(const std::string& job, const Checkpoint& checkp
 
 void CheckpointStore::measure(const std::string& job, std::vector<SavedPart>& parts) {
   const std::lock_guard lock(mutex_);
-  std::map<std::string, std::uint64_t> known;
+  FileSizes known;
   for (SavedPart& earlier : load(job)) known.merge(earlier.files);
   failed_reads_.erase(job);
   for (SavedPart& part : parts) {
@@ -150,8 +166,16 @@ void CheckpointStore::add(const std::string& job, const std::string& token,
   }
 }
 
-void CheckpointStore::sync(const std::string& job, const std::vector<SavedPart>& parts) const {
-  for (const std::string& name : names_in(parts)) OpenFile(files_of(job) / name, O_RDONLY).sync();
+void CheckpointStore::begin_sync(const std::string& job, const std::string& name) const {
+  ::sync_file_range(OpenFile(files_of(job) / plain_name(name), O_RDONLY).descriptor(), 0, 0,
+                    SYNC_FILE_RANGE_WRITE);
+}
+
+void CheckpointStore::sync(const std::string& job, const std::vector<SavedPart>& parts,
+                           const FileSizes& synced) const {
+  for (const std::string& name : names_in(parts)) {
+    if (!synced.contains(name)) OpenFile(files_of(job) / name, O_RDONLY).sync();
+  }
   for (const SavedPart& part : parts) OpenFile(index_of(job, part), O_RDONLY).sync();
   for (const fs::path& folder : {files_of(job), root_ / job / "parts", root_ / job, root_})
     OpenFile(folder, O_RDONLY | O_DIRECTORY).sync();
@@ -161,18 +185,26 @@ void CheckpointStore::collect(const std::string& job, const Signal& signal) {
   std::unique_lock lock(mutex_);
   std::vector<SavedPart> old;
   std::vector<SavedPart> current;
-  const std::pair committed(signal.committed.attempt, signal.committed.epoch);
+  const Age committed(signal.committed.attempt, signal.committed.epoch);
+  const auto is_abandoned = [&](const Age& age) {
+    return age.first == signal.attempt && age.second <= signal.abandoned_epoch && age != committed;
+  };
   for (const SavedPart& part : load(job)) {
-    const std::pair age(part.attempt, part.epoch);
-
-    const bool abandoned = part.attempt == signal.attempt && part.epoch <= signal.abandoned_epoch &&
-                           age != committed && part.base_epoch == 0;
-    (age < committed || abandoned ? old : current).push_back(part);
+    const Age age(part.attempt, part.epoch);
+    (age < committed || (is_abandoned(age) && part.base_epoch == 0) ? old : current).push_back(part);
   }
   for (const SavedPart& part : old) discard(index_of(job, part));
+  std::set<std::string> doomed = names_in(old);
+  if (const auto received = received_.find(job); received != received_.end()) {
+    std::erase_if(received->second, [&](const auto& entry) {
+      const bool is_over = entry.first < committed || is_abandoned(entry.first);
+      if (is_over) doomed.insert(entry.second.begin(), entry.second.end());
+      return is_over;
+    });
+  }
   lock.unlock();
   const std::set<std::string> needed = names_in(current);
-  for (const std::string& name : names_in(old)) {
+  for (const std::string& name : doomed) {
     if (!needed.contains(name)) discard(files_of(job) / name);
   }
 }
@@ -220,6 +252,7 @@ void CheckpointStore::remove(const std::string& job) {
   {
     const std::lock_guard lock(mutex_);
     tokens_.erase(job);
+    received_.erase(job);
     failed_reads_.erase(job);
   }
   // A dying node or a late copy may still be writing. Under another name, the folder gets no new files.
@@ -230,13 +263,18 @@ void CheckpointStore::remove(const std::string& job) {
 }
 
 void CheckpointStore::send(Connection& receiver, const std::string& job, const std::string& token,
-                           const std::vector<SavedPart>& parts, std::size_t receivers) const {
-  const Names lacking =
-      receiver.call("copy", {{"job", job}, {"attempt", token}, {"parts", parts}}).at("lacking");
-  std::uint64_t bytes = 0;
-  for (const std::string& name : lacking) bytes += fs::file_size(files_of(job) / plain_name(name));
-  if (receivers > 0) receiver.pace(launch::copy_pace(bytes * receivers));
-  for (const std::string& name : lacking) {
+                           const std::vector<SavedPart>& parts) const {
+  send_offered(receiver, job, offer(receiver, job, token, parts));
+}
+
+FileSizes CheckpointStore::offer(Connection& receiver, const std::string& job, const std::string& token,
+                                 const std::vector<SavedPart>& parts) {
+  return ask_to_copy(receiver, {{"job", job}, {"attempt", token}, {"parts", parts}}, parts);
+}
+
+void CheckpointStore::send_offered(Connection& receiver, const std::string& job,
+                                   const FileSizes& lacking) const {
+  for (const auto& [name, bytes] : lacking) {
     const fs::path file = files_of(job) / plain_name(name);
     receiver.send({{"bytes", fs::file_size(file)}});
     read_chunks(file, [&](std::string_view chunk) { receiver.send_bytes(chunk); });
@@ -244,21 +282,35 @@ void CheckpointStore::send(Connection& receiver, const std::string& job, const s
   (void)receiver.reply();
 }
 
+void CheckpointStore::send_ahead(Connection& receiver, const std::string& job, const std::string& token,
+                                 const SavedPart& piece, std::uint64_t later_bytes) const {
+  Json request{{"job", job},
+               {"attempt", token},
+               {"parts", Json::array()},
+               {"piece", piece},
+               {"later_bytes", later_bytes}};
+  send_offered(receiver, job, ask_to_copy(receiver, std::move(request), {piece}));
+}
+
 void CheckpointStore::receive(Connection& sender, const Json& request) {
   const std::string job = plain_name(request.at("job"));
   const std::vector<SavedPart> parts = request.at("parts");
   const std::string token = request.at("attempt");
-  std::set<std::string> lacking;
-  std::uint64_t lacking_bytes = 0;
-  for (const SavedPart& part : parts) {
+  const std::vector<SavedPart> offered =
+      request.contains("piece") ? std::vector{request["piece"].get<SavedPart>()} : parts;
+  FileSizes lacking;
+  for (const SavedPart& part : offered) {
     for (const auto& [name, bytes] : part.files) {
-      if (!has_file(job, name, bytes) && lacking.insert(name).second) lacking_bytes += bytes;
+      if (!has_file(job, name, bytes)) lacking.emplace(name, bytes);
     }
   }
-  if (fs::space(files_of(job)).available < lacking_bytes + launch::spare_disk_bytes)
+  const std::uint64_t wanted_bytes = total_bytes(lacking) + request.value("later_bytes", std::uint64_t{0});
+  if (fs::space(files_of(job)).available < wanted_bytes + launch::spare_disk_bytes)
     throw std::runtime_error("its disk is full");
-  sender.send({{"lacking", lacking}});
-  for (const std::string& name : lacking) {
+  Names names;
+  for (const auto& [name, bytes] : lacking) names.push_back(name);
+  sender.send({{"lacking", names}});
+  for (const std::string& name : names) {
     const std::uint64_t bytes = sender.receive().at("bytes");
     Draft draft(files_of(job));
     sender.receive_bytes(bytes, [&](std::string_view chunk) { draft.append(chunk); });
@@ -266,6 +318,7 @@ void CheckpointStore::receive(Connection& sender, const Json& request) {
     const std::lock_guard lock(mutex_);
     require_current(job, token);
     draft.publish_private(files_of(job) / name);
+    received_[job][{offered.front().attempt, offered.front().epoch}].push_back(name);
   }
   add(job, token, parts);
   sender.send(Json::object());

@@ -10,10 +10,15 @@
 #pragma once
 
 #include <mutex>
+#include <set>
 
 #include "control/connection.hpp"
 
 namespace troth::keeper {
+
+using FileSizes = std::map<std::string, std::uint64_t>;  // by name
+
+[[nodiscard]] std::uint64_t total_bytes(const FileSizes& files);
 
 struct SavedPart {
   int format = format_version;
@@ -23,7 +28,7 @@ struct SavedPart {
   std::string token;
   std::string machine;
   std::string manifest;
-  std::map<std::string, std::uint64_t> files;  // name to size
+  FileSizes files;
   // Not 0 in a salvaged part, which may stand in for the domain's part of that checkpoint. It is never
   // copied.
   std::int64_t base_epoch = 0;
@@ -60,10 +65,13 @@ class CheckpointStore {
   // Records parts whose files are here. Throws if one is not, or if the attempt is over.
   void add(const std::string& job, const std::string& token, const std::vector<SavedPart>& parts);
 
-  // Makes parts that have been added outlast a power cut.
-  void sync(const std::string& job, const std::vector<SavedPart>& parts) const;
+  // Has the disk begin on a file, so that sync() has less to wait for. That also reports any error.
+  void begin_sync(const std::string& job, const std::string& name) const;
+  // Makes parts that have been added outlast a power cut. The `synced` files already would.
+  void sync(const std::string& job, const std::vector<SavedPart>& parts, const FileSizes& synced) const;
 
-  // Deletes the parts that can no longer be restored, and the files that only they need.
+  // Deletes the parts that can no longer be restored, and the files that only they need or that were
+  // sent ahead of them.
   void collect(const std::string& job, const Signal& signal);
 
   // These four let a later cluster resume the job. `adopt` records a part whose files are here.
@@ -78,13 +86,22 @@ class CheckpointStore {
   void condemn(const std::string& job, const SavedPart& part, const std::string& file);
   void remove(const std::string& job);
 
-  // Gives the other machine the parts, sending only the files that it lacks. It is one of `receivers` in
-  // turn, and with 0 the copy is not paced.
+  // Gives the other machine the parts, sending only the files that it lacks.
   void send(Connection& receiver, const std::string& job, const std::string& token,
-            const std::vector<SavedPart>& parts, std::size_t receivers) const;
+            const std::vector<SavedPart>& parts) const;
+  // Its two steps. The first returns the files that are lacking, and the connection may be dropped after it.
+  [[nodiscard]] static FileSizes offer(Connection& receiver, const std::string& job, const std::string& token,
+                                       const std::vector<SavedPart>& parts);
+  void send_offered(Connection& receiver, const std::string& job, const FileSizes& lacking) const;
+  // Sends the files of `piece`, which is some of a part that will follow. The other machine refuses unless it
+  // has room for `later_bytes` too.
+  void send_ahead(Connection& receiver, const std::string& job, const std::string& token,
+                  const SavedPart& piece, std::uint64_t later_bytes) const;
   void receive(Connection& sender, const Json& request);
 
  private:
+  using Age = std::pair<std::uint32_t, std::int64_t>;  // attempt and epoch
+
   [[nodiscard]] fs::path index_of(const std::string& job, const SavedPart& part) const;
   [[nodiscard]] bool has_file(const std::string& job, const std::string& name, std::uint64_t bytes) const;
   [[nodiscard]] bool is_whole(const std::string& job, const SavedPart& part) const;
@@ -96,6 +113,8 @@ class CheckpointStore {
   std::mutex mutex_;                              // held while the set of parts changes
   std::map<std::string, std::string> tokens_;     // of each job's current attempt
   std::map<std::string, unsigned> failed_reads_;  // since the job last saved a part here
+  // By job, the files that came for each checkpoint. Their parts may never follow.
+  std::map<std::string, std::map<Age, Names>> received_;
 };
 
 }  // namespace troth::keeper

@@ -11,12 +11,12 @@ namespace troth::launch {
 // several at once, and again after it has shrunk.
 constexpr std::size_t partners_wanted(std::size_t machines) { return machines > 64 ? 2 : 1; }
 
-// The bytes a second at which a keeper sends this much of a checkpoint. At full speed it would fill the
-// link's queue, and the job's urgent messages would wait behind it.
-constexpr std::uint64_t copy_pace(std::uint64_t bytes) {
-  constexpr std::uint64_t slowest = std::uint64_t{48} << 20;
-  constexpr std::uint64_t longest_seconds = 2;
-  return std::max(slowest, bytes / longest_seconds);
-}
+// The bytes a second of one connection. On slow networks each is a pipe of its own, of little more than this.
+inline constexpr std::uint64_t stream_pace = std::uint64_t{48} << 20;
+
+// The bytes a second at which a keeper sends this much of a checkpoint to one partner. At full speed it would
+// fill the link's queue, and the job's urgent messages would wait behind it. But a loss repeats the time that
+// the copy took, so that is about a second at most.
+constexpr std::uint64_t copy_pace(std::uint64_t bytes) { return std::max(2 * stream_pace, bytes); }
 
 }  // namespace troth::launch

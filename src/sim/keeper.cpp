@@ -14,6 +14,7 @@ std::vector<runtime::Agent::Options> Keeper::begin_attempt(const Members& member
   settled_ = std::move(settled);
   decided_through_ = 0;
   pending_.clear();
+  copying_.clear();
   copied_at_ = {};
   committed_epoch_.reset();
   salvage_answers_ = 0;
@@ -88,15 +89,23 @@ void Keeper::ended(Ending ending) {
   if (!ending_ && !stopped_) ending_ = std::move(ending);
 }
 
+void Keeper::copy(runtime::DomainIndex domain, Epoch epoch, const std::string& file) {
+  if (epoch <= decided_through_) return;
+  const std::uint64_t bytes = storage_.seal(file);
+  probes_[Probe::saved_bytes] += bytes;
+  if (!settings_.copies_take_time || bytes == 0) return;
+  const Instant now = Timeline::current().now();
+  Copying& all = copying_.try_emplace(domain, Copying{now}).first->second;
+  all.bytes += bytes;
+  const auto time_for = [pace = static_cast<double>(launch::copy_pace(all.bytes))](std::uint64_t some) {
+    return std::chrono::round<Duration>(static_cast<double>(some) / pace * 1s);
+  };
+  copied_at_ = std::max({copied_at_, all.began + time_for(all.bytes), now + time_for(bytes)});
+}
+
 void Keeper::saved(runtime::DomainIndex domain, Epoch epoch, const std::vector<std::string>& files) {
   if (epoch <= decided_through_) return;
-  std::uint64_t bytes = 0;
-  for (const std::string& name : files) bytes += storage_.seal(name);
-  probes_[Probe::saved_bytes] += bytes;
-  if (settings_.copies_take_time) {
-    const double seconds = static_cast<double>(bytes) / static_cast<double>(launch::copy_pace(bytes));
-    copied_at_ = std::max(copied_at_, Timeline::current().now() + std::chrono::round<Duration>(seconds * 1s));
-  }
+  for (const std::string& name : files) copy(domain, epoch, name);
   pending_[domain] = files;
   if (dice_.one_in(std::uint64_t{settings_.faults.abandon_one_in} * members_.size()))
     return settle_later(epoch, false);
@@ -110,6 +119,7 @@ void Keeper::save_failed(Epoch epoch) {
 
 void Keeper::settle_later(Epoch epoch, bool commit) {
   decided_through_ = epoch;
+  copying_.clear();
   Timeline& timeline = Timeline::current();
   std::vector<Part> parts;
   for (auto& [domain, part] : std::exchange(pending_, {})) parts.push_back(std::move(part));

@@ -32,6 +32,7 @@ class Keeper {
   // What domains report; see runtime::Host.
   void ended(Ending ending);
   void unreachable() { wants_new_attempt_ = wants_new_attempt_ || dice_.one_in(2); }
+  void copy(runtime::DomainIndex domain, runtime::Epoch epoch, const std::string& file);
   void saved(runtime::DomainIndex domain, runtime::Epoch epoch, const std::vector<std::string>& files);
   void save_failed(runtime::Epoch epoch);
   void salvaged(runtime::DomainIndex domain, const std::vector<std::string>& files);
@@ -39,6 +40,10 @@ class Keeper {
 
  private:
   using Part = std::vector<std::string>;  // the manifest is last
+  struct Copying {
+    Instant began;
+    std::uint64_t bytes = 0;
+  };
 
   std::uint32_t loader_of(std::uint32_t part);
   void settle_later(runtime::Epoch epoch, bool commit);
@@ -58,6 +63,7 @@ class Keeper {
   Settled settled_;
   runtime::Epoch decided_through_ = 0;
   std::map<runtime::DomainIndex, Part> pending_;
+  std::map<runtime::DomainIndex, Copying> copying_;
   Instant copied_at_;
   std::optional<runtime::Epoch> committed_epoch_;
   std::size_t salvage_answers_ = 0;

@@ -236,6 +236,8 @@ void Attempt::on_message(Domain& domain, const Json& message) {
     domain.progress.attempt = order_.attempt;
     domain.activity.note(message, now());
     domain.progress.task_rate = domain.activity.task_rate();
+  } else if (type == "checkpoint_file") {
+    on_checkpoint_file(message);
   } else if (type == "checkpoint") {
     on_checkpoint(domain, message);
   } else if (type == "checkpoint_failed") {

@@ -77,6 +77,7 @@ class Attempt {
   void on_message(Domain& domain, const Json& message);
   void on_crashed(const Domain& domain, const Json& message);
   void on_started(Domain& domain, const Json& message);
+  void on_checkpoint_file(const Json& message);
   void on_checkpoint(const Domain& domain, const Json& message);
   void copy_parts();
   void on_salvaged(const Domain& domain, const Json& message);

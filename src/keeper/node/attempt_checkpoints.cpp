@@ -74,6 +74,12 @@ SavedPart Attempt::part_of(const Domain& domain, const Json& message) const {
   return part;
 }
 
+void Attempt::on_checkpoint_file(const Json& message) {
+  SavedPart piece{.attempt = order_.attempt, .epoch = message.at("epoch")};
+  piece.files[plain_name(message.at("file"))] = message.at("bytes");
+  copier_->begin(piece);
+}
+
 void Attempt::on_checkpoint(const Domain& domain, const Json& message) {
   SavedPart part = part_of(domain, message);
   uncopied_[part.epoch].push_back(std::move(part));

@@ -1,29 +1,59 @@
 #include "keeper/node/checkpoint_copier.hpp"
 
 #include <algorithm>
+#include <future>
+
+#include "keeper/node/file_streams.hpp"
 
 namespace troth::keeper {
 
 struct CheckpointCopier::State {
+  // Less than this is sent with its parts, which saves a connection.
+  static constexpr std::uint64_t least_streamed_bytes = std::uint64_t{4} << 20;
+
   Machine& machine;
   std::string job;
   std::string token;
-  Names partners;
+  Names partners;  // only the queue's thread changes it, and under the mutex
   std::size_t wanted;
+
+  std::map<std::uint32_t, FileSizes> synced;  // the files of each domain's last part
 
   std::mutex mutex;
   std::weak_ptr<Connection> current;
+  std::map<std::string, std::shared_ptr<FileStreams>> streams;  // by address
   bool cancelled = false;
+
+  // Requires: the mutex.
+  FileStreams& streams_to(const std::string& address) {
+    std::shared_ptr<FileStreams>& found = streams[address];
+    if (!found) found = std::make_shared<FileStreams>(machine, job, token, address);
+    return *found;
+  }
 
   void secure(std::vector<SavedPart> parts) {
     if (parts.front().token == token) machine.checkpoints.measure(job, parts);
     machine.checkpoints.add(job, token, parts);
+    std::future<void> on_disk = std::async(std::launch::async, [&] { sync(parts); });
+    copy(parts);
+    on_disk.get();
+  }
+
+  void sync(const std::vector<SavedPart>& parts) {
+    FileSizes known;
+    for (const auto& [domain, files] : synced) known.insert(files.begin(), files.end());
+    machine.checkpoints.sync(job, parts, known);
+    for (const SavedPart& part : parts) synced[part.domain] = part.files;
+  }
+
+  void copy(const std::vector<SavedPart>& parts) {
     std::size_t made = 0;
     std::string refusal;
     for (std::size_t next = 0; next < partners.size() && made < wanted; ++next) {
       try {
         send(partners[next], parts);
         // Stay with this one, which has the files that later parts reuse.
+        const std::lock_guard lock(mutex);
         std::swap(partners[made++], partners[next]);
       } catch (const std::system_error&) {
         throw;  // this machine's own trouble, such as a part that was abandoned and deleted meanwhile
@@ -32,7 +62,6 @@ struct CheckpointCopier::State {
       }
     }
     if (made == 0 && wanted != 0) throw std::runtime_error("no second machine took a copy: " + refusal);
-    machine.checkpoints.sync(job, parts);
   }
 
   // Damage on the way breaks the connection. The next one carries only the files that have not arrived.
@@ -47,14 +76,37 @@ struct CheckpointCopier::State {
   }
 
   void send_once(const std::string& address, const std::vector<SavedPart>& parts) {
-    const auto partner = std::make_shared<Connection>(machine.tls, address);
-    partner->set_timeout(bulk_timeout);
-    {
-      const std::lock_guard lock(mutex);
-      if (cancelled) return;
-      current = partner;
+    std::unique_lock lock(mutex);
+    require_wanted();
+    FileStreams& ahead = streams_to(address);
+    lock.unlock();
+    ahead.wait();
+    std::shared_ptr<Connection> partner = connect(address);
+    FileSizes lacking = CheckpointStore::offer(*partner, job, token, parts);
+    if (total_bytes(lacking) >= least_streamed_bytes) {
+      partner.reset();
+      ahead.add({.attempt = parts.front().attempt, .epoch = parts.front().epoch, .files = lacking},
+                parts.front().token != token);
+      ahead.wait();
+      partner = connect(address);
+      lacking = CheckpointStore::offer(*partner, job, token, parts);
     }
-    machine.checkpoints.send(*partner, job, token, parts, wanted);
+    partner->pace(launch::copy_pace(total_bytes(lacking)));
+    machine.checkpoints.send_offered(*partner, job, lacking);
+  }
+
+  std::shared_ptr<Connection> connect(const std::string& address) {
+    auto partner = std::make_shared<Connection>(machine.tls, address);
+    partner->set_timeout(bulk_timeout);
+    const std::lock_guard lock(mutex);
+    require_wanted();
+    current = partner;
+    return partner;
+  }
+
+  // Requires: the mutex.
+  void require_wanted() const {
+    if (cancelled) throw std::system_error(std::make_error_code(std::errc::operation_canceled));
   }
 };
 
@@ -66,6 +118,20 @@ CheckpointCopier::~CheckpointCopier() {
   const std::lock_guard lock(state_->mutex);
   state_->cancelled = true;
   if (const auto connection = state_->current.lock()) connection->interrupt();
+  for (const auto& [address, streams] : state_->streams) streams->cancel();
+}
+
+void CheckpointCopier::begin(const SavedPart& piece) {
+  disk_queue_.post([&store = state_->machine.checkpoints, job = state_->job, files = piece.files] {
+    try {
+      for (const auto& [name, bytes] : files) store.begin_sync(job, name);
+    } catch (const std::system_error&) {
+      return;  // the node gave the part up, or else secure() will say what is wrong
+    }
+  });
+  const std::lock_guard lock(state_->mutex);
+  for (std::size_t next = 0; next < std::min(state_->wanted, state_->partners.size()); ++next)
+    state_->streams_to(state_->partners[next]).add(piece, false);
 }
 
 void CheckpointCopier::secure(std::vector<SavedPart> parts, Then then) {

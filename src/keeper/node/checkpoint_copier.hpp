@@ -1,4 +1,5 @@
-// Gives one attempt's checkpoint parts their other copies, in order, on a thread of its own.
+// Gives one attempt's checkpoint parts their other copies, in order, on a thread of its own. Their files
+// are sent ahead, and started on their way to the disk, as the domains write them.
 #pragma once
 
 #include "keeper/machine.hpp"
@@ -20,6 +21,8 @@ class CheckpointCopier {
   // `error` is "" or what went wrong. After `damage`, no later checkpoint of this attempt could be whole.
   using Then = std::function<void(std::string error, bool damage)>;
 
+  // `piece` is a part that is still being written, with only the files that have just been finished.
+  void begin(const SavedPart& piece);
   // Records the parts, which are of one attempt, here and on the partners. Calls `then` from its thread.
   // They are on this machine's disk by then.
   void secure(std::vector<SavedPart> parts, Then then);
@@ -28,6 +31,7 @@ class CheckpointCopier {
   struct State;
   std::shared_ptr<State> state_;
   SerialQueue queue_;
+  SerialQueue disk_queue_;
 };
 
 }  // namespace troth::keeper

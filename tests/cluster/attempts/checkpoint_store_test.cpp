@@ -36,6 +36,36 @@ class Checkpoints : public InScratchFolder {
     fs::rename(dir / "aside", index);
   }
 
+  // Gives `store` the next request that `send` makes, and returns the sender's outcome.
+  std::future<void> receive(const std::function<void(Connection&)>& send) {
+    const Listener listener = listen_on("127.0.0.1", {});
+    std::future<void> sent = std::async(std::launch::async, [&send, port = listener.port, this] {
+      Connection receiver(tls, Endpoint{"127.0.0.1", port}.text());
+      send(receiver);
+    });
+    try {
+      Connection sender(tls, Descriptor(::accept(listener.socket.get(), nullptr, nullptr)));
+      store.receive(sender, sender.receive());
+    } catch (const std::exception& error) {
+      refusal = error.what();
+    }
+    sent.wait();
+    return sent;
+  }
+
+  void send_ahead(std::int64_t epoch, const std::string& name, std::uint64_t later_bytes = 0) {
+    CheckpointStore other(dir / "other");
+    other.begin_attempt("job", "first", {});
+    replace_file(other.files_of("job") / name, "first");
+    receive([&](Connection& receiver) {
+      other.send_ahead(receiver, "job", "first", {.attempt = 1, .epoch = epoch, .files = {{name, 5}}},
+                       later_bytes);
+    }).get();
+  }
+
+  [[nodiscard]] bool has(const std::string& name) const { return fs::exists(store.files_of("job") / name); }
+
+  std::string refusal;
   CheckpointStore store{dir / "checkpoints"};
 };
 
@@ -67,18 +97,34 @@ TEST_F(Checkpoints, ALateCopyOfADeletedJobLeavesNoFile) {
   const SavedPart part = save(late, "deleted", 1);
   store.begin_attempt("job", "current", {});
 
-  const Listener listener = listen_on("127.0.0.1", {});
-  std::future<void> sent = std::async(std::launch::async, [&] {
-    Connection receiver(tls, Endpoint{"127.0.0.1", listener.port}.text());
-    late.send(receiver, "job", "deleted", {part}, 0);
-  });
-  {
-    Connection sender(tls, Descriptor(::accept(listener.socket.get(), nullptr, nullptr)));
-    const Json request = sender.receive();
-    EXPECT_ANY_THROW(store.receive(sender, request));
-  }
-  EXPECT_ANY_THROW(sent.get());
+  EXPECT_ANY_THROW(
+      receive([&](Connection& receiver) { late.send(receiver, "job", "deleted", {part}); }).get());
+  EXPECT_EQ(refusal, "the attempt is over");
   EXPECT_TRUE(list_folder(store.files_of("job")).empty());
+}
+
+TEST_F(Checkpoints, AFileWhosePartNeverComesGoesWithItsCheckpoint) {
+  store.begin_attempt("job", "first", {});
+  send_ahead(1, "of-an-abandoned-part");
+  send_ahead(2, "of-a-part-that-went-elsewhere");
+  send_ahead(2, "values");
+  store.collect("job", {.attempt = 1, .abandoned_epoch = 1});
+  EXPECT_FALSE(has("of-an-abandoned-part"));
+  EXPECT_TRUE(has("of-a-part-that-went-elsewhere"));
+
+  save(store, "first", 3);
+  send_ahead(4, "of-the-next-part");
+  store.collect("job", {.attempt = 1, .committed = {.attempt = 1, .epoch = 3, .parts = 1, .token = "first"}});
+  EXPECT_FALSE(has("of-a-part-that-went-elsewhere"));
+  EXPECT_TRUE(has("values"));
+  EXPECT_TRUE(has("of-the-next-part"));
+}
+
+TEST_F(Checkpoints, AFileIsRefusedIfThoseBehindItWouldNotFit) {
+  store.begin_attempt("job", "first", {});
+  EXPECT_ANY_THROW(send_ahead(1, "values", fs::space(dir).capacity));
+  EXPECT_EQ(refusal, "its disk is full");
+  EXPECT_FALSE(has("values"));
 }
 
 }  // namespace

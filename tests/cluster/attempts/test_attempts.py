@@ -236,6 +236,14 @@ class CheckTest(ErrandTest):
         copies = self.dir.glob(f"machines/*/checkpoints/{job}/files/*-d0.values")
         self.assertEqual({copy.stat().st_size for copy in copies}, {300_000})
 
+    def test_a_file_is_copied_before_its_part_ends_but_commits_nothing(self) -> None:
+        self.up(2)
+        job = self.submit_held("--never-ends-its-part")
+        own, copy = (self.folder(machine) / f"checkpoints/{job}/files/a1-d0.values" for machine in ("m0", "m1"))
+        eventually("both have it", lambda: own.exists() and copy.exists())
+        self.assertEqual(copy.read_bytes(), own.read_bytes())
+        self.assertEqual(self.job(job)["checkpoints"], 0)
+
     def test_a_read_error_in_a_restore_does_not_cost_the_checkpoint(self) -> None:
         self.up()
         job = self.submit_held("--cannot-read-in-attempt", 2)

@@ -1,0 +1,113 @@
+#include "keeper/node/file_streams.hpp"
+
+#include <algorithm>
+
+namespace troth::keeper {
+namespace {
+
+// A connection that is kept for the next checkpoint needs no handshake.
+constexpr std::chrono::seconds stream_linger{3};
+constexpr std::uint32_t most_streams = 16;
+// A repair goes out just as the job has all its inputs to fetch again, so it may take this much longer.
+constexpr std::uint64_t repair_slowness = 4;
+
+}  // namespace
+
+std::size_t FileStreams::streams_wanted() const {
+  const std::uint32_t workers = machine_.shape.nodes * machine_.shape.workers;
+  return std::min<std::size_t>((launch::copy_pace(burst_bytes_) - 1) / launch::stream_pace + 1,
+                               std::clamp(workers, 2U, most_streams));
+}
+
+void FileStreams::add(const SavedPart& piece, bool is_repair) {
+  const std::lock_guard lock(mutex_);
+  if (failed_ || cancelled_) return;
+  for (const auto& file : piece.files)
+    queue_.push_back({.attempt = piece.attempt, .epoch = piece.epoch, .files = {file}});
+  const std::uint64_t bytes = total_bytes(piece.files);
+  unsent_bytes_ += bytes;
+  burst_bytes_ += is_repair ? bytes / repair_slowness : bytes;
+  start_streams();
+  changed_.notify_all();
+}
+
+void FileStreams::start_streams() {
+  try {
+    for (; threads_ < std::min(streams_wanted(), sending_ + queue_.size()); ++threads_)
+      in_background([self = shared_from_this()] { self->serve(); });
+  } catch (const std::system_error&) {
+    if (threads_ == 0) drop_queue();
+  }
+}
+
+void FileStreams::drop_queue() {
+  for (const SavedPart& piece : std::exchange(queue_, {})) unsent_bytes_ -= total_bytes(piece.files);
+}
+
+void FileStreams::wait() {
+  std::unique_lock lock(mutex_);
+  changed_.wait(lock, [this] { return queue_.empty() && sending_ == 0; });
+  burst_bytes_ = 0;
+  failed_ = false;
+  if (silence_) std::rethrow_exception(std::exchange(silence_, nullptr));
+}
+
+void FileStreams::cancel() {
+  const std::lock_guard lock(mutex_);
+  cancelled_ = true;
+  drop_queue();
+  for (const std::weak_ptr<Connection>& each : connections_) {
+    if (const auto connection = each.lock()) connection->interrupt();
+  }
+  changed_.notify_all();
+}
+
+void FileStreams::serve() {
+  std::shared_ptr<Connection> partner;
+  std::unique_lock lock(mutex_);
+  const auto has_news = [this] { return cancelled_ || (!queue_.empty() && sending_ < streams_wanted()); };
+  // While others are sending, one of them will take what is left.
+  while (changed_.wait_for(lock, stream_linger, has_news) && !cancelled_) {
+    const SavedPart piece = std::move(queue_.front());
+    queue_.pop_front();
+    ++sending_;
+    lock.unlock();
+    bool sent = false;
+    std::exception_ptr silence;
+    try {
+      send(partner, piece);
+      sent = true;
+    } catch (const NetworkError& error) {
+      if (error.cause() == NetworkError::Cause::silent) silence = std::current_exception();
+    } catch (const std::exception&) {
+      sent = false;  // the part's own copy will meet the same trouble, if it lasts
+    }
+    if (!sent) partner.reset();
+    lock.lock();
+    --sending_;
+    unsent_bytes_ -= total_bytes(piece.files);
+    if (silence) silence_ = silence;
+    failed_ = failed_ || !sent;
+    if (failed_) drop_queue();
+    changed_.notify_all();
+  }
+  --threads_;
+}
+
+void FileStreams::send(std::shared_ptr<Connection>& partner, const SavedPart& piece) {
+  const bool is_new = !partner;
+  if (is_new) partner = std::make_shared<Connection>(machine_.tls, address_);
+  std::unique_lock lock(mutex_);
+  if (cancelled_) return;
+  if (is_new) {
+    std::erase_if(connections_, [](const std::weak_ptr<Connection>& each) { return each.expired(); });
+    connections_.push_back(partner);
+    partner->set_timeout(bulk_timeout);
+  }
+  partner->pace(launch::copy_pace(burst_bytes_) / streams_wanted());
+  const std::uint64_t later_bytes = unsent_bytes_ - total_bytes(piece.files);
+  lock.unlock();
+  machine_.checkpoints.send_ahead(*partner, job_, token_, piece, later_bytes);
+}
+
+}  // namespace troth::keeper

@@ -1,0 +1,52 @@
+// Sends checkpoint files to one partner ahead of their parts, at a pace, over as many connections and threads
+// as that needs. Nothing depends on it: a file that does not arrive is sent with its part.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+
+#include "keeper/machine.hpp"
+
+namespace troth::keeper {
+
+// Any thread may use it. Its own threads keep it until they have been idle for a while.
+class FileStreams : public std::enable_shared_from_this<FileStreams> {
+ public:
+  FileStreams(Machine& machine, std::string job, std::string token, std::string address)
+      : machine_(machine), job_(std::move(job)), token_(std::move(token)), address_(std::move(address)) {}
+
+  // Queues the files of `piece`, and does not block. A repair is of a checkpoint that has lost a copy.
+  void add(const SavedPart& piece, bool is_repair);
+  // Returns when nothing is left to send. Throws NetworkError if the partner fell silent, since another try
+  // would wait as long again.
+  void wait();
+  // Breaks off what is under way, for good.
+  void cancel();
+
+ private:
+  // These three require the mutex.
+  [[nodiscard]] std::size_t streams_wanted() const;
+  void start_streams();
+  void drop_queue();
+  void serve();
+  void send(std::shared_ptr<Connection>& partner, const SavedPart& piece);
+
+  Machine& machine_;
+  const std::string job_;
+  const std::string token_;
+  const std::string address_;
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::deque<SavedPart> queue_;  // of one file each
+  std::uint64_t unsent_bytes_ = 0;
+  std::uint64_t burst_bytes_ = 0;  // since the last wait(); they set the pace
+  std::size_t threads_ = 0;
+  std::size_t sending_ = 0;
+  std::vector<std::weak_ptr<Connection>> connections_;
+  bool failed_ = false;  // no more files are taken until the next wait()
+  std::exception_ptr silence_;
+  bool cancelled_ = false;
+};
+
+}  // namespace troth::keeper
