@@ -683,6 +683,34 @@ TEST(Checkpoint, IdleCoresShortenTheInterval) {
             5U);
 }
 
+TEST(Checkpoint, TheIntervalRunsWhileTheCommitIsAwaited) {
+  const Settings slow_catalog{.domains = 2, .checkpoints = true, .commit_time = 350ms};
+  EXPECT_GE(run_seeds(1, slow_catalog, program_of<take_turns<false>>(turns, turns + 1))[Probe::commits], 24U);
+}
+
+constexpr Count few_turns = 120;
+
+future<Count> renew(std::vector<future<Block>> blocks, Count done) {
+  spend(50ms);
+  if (done == few_turns) return ready(done);
+  blocks[done % blocks.size()] = ready(filled(2 * state_bytes, done));
+  return spawn<renew>(pinned_to(0), std::move(blocks), done + 1);
+}
+
+future<Count> keep_renewing(const Arguments& /*unused*/) {
+  return spawn<renew>(std::vector<future<Block>>(4), Count{1});
+}
+
+// The job lasts 6 s. Each checkpoint takes a third of a second to write, and as long to copy.
+TEST(Checkpoint, AFileIsCopiedWhileTheNextIsWritten) {
+  const Settings settings{.domains = 2,
+                          .checkpoints = true,
+                          .checkpoint_interval = 1ms,
+                          .disk_bytes_per_nanosecond = 0.1,
+                          .copies_take_time = true};
+  EXPECT_GE(run_seeds(1, settings, program_of<keep_renewing>(few_turns, few_turns + 1))[Probe::commits], 11U);
+}
+
 // Each block lasts for three seconds, and so outlives the checkpoint after its first.
 future<Count> slide(std::vector<future<Block>> window, Count done) {
   spend(100ms);

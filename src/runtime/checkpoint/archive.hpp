@@ -23,12 +23,10 @@ struct DataFile : RecordFile {
   [[nodiscard]] bool is_live(std::uint32_t record) const {
     return is_spill() || (live.at(record / 8) >> record % 8 & 1) != 0;
   }
-  // Returns false if it was live already.
+  // Returns false if it was live already. Several threads may call it at once.
   bool mark(std::uint32_t record) {
-    if (record / 8 >= live.size()) live.resize(record / 8 + 1);
-    const bool was_live = is_live(record);
-    live[record / 8] |= static_cast<std::uint8_t>(1U << record % 8);
-    return !was_live;
+    const auto bit = static_cast<std::uint8_t>(1U << record % 8);
+    return (std::atomic_ref(live.at(record / 8)).fetch_or(bit, std::memory_order_relaxed) & bit) == 0;
   }
 };
 

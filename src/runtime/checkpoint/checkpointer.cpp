@@ -10,14 +10,15 @@ namespace {
 using std::chrono::microseconds;
 using std::chrono::milliseconds;
 
-// From one commit to the next cut. A failure repeats half of this, and the time that the commit took.
+// From one cut to the next, unless the commit takes longer. A failure repeats half of this, and the time that
+// the commit took.
 constexpr milliseconds shortest_interval{700};
 constexpr milliseconds longest_interval{20000};
 // A job that ends this soon pays for no checkpoint.
 constexpr milliseconds first_interval{2000};
 // What a longer interval would save may take one part in this many of the cores' time. That is the scan,
 // and the bytes that soon die: those that last are written once, whatever the interval.
-constexpr std::int64_t cost_share = 30;
+constexpr std::int64_t cost_share = 60;
 constexpr std::int64_t lone_cost_share = 120;  // one machine fails less often than one of many does
 constexpr double least_busy_share = 0.25;
 // A cut that keeps one part in this many of the budget may hold running tasks up for this long.
@@ -109,9 +110,8 @@ Duration Checkpointer::cost_of_keeping(std::uint64_t bytes, Duration writing) co
 
 Checkpointer::Outcome Checkpointer::write_part(bool wanted, Manifest manifest) {
   Domain& domain = domain_;
-  const Instant began = domain.clock.now();
   Outcome outcome;
-  Saver saver(domain, archive_, epoch_);
+  Saver saver(domain, host_, archive_, epoch_);
   const auto noting_errors = [&](const auto& step) {
     try {
       step();
@@ -129,13 +129,13 @@ Checkpointer::Outcome Checkpointer::write_part(bool wanted, Manifest manifest) {
     ThreadContext context(domain);
     disarm(context);
   }
-  const Instant scanned_at = domain.clock.now();
+  const Duration scanning = saver.time_spent();
   const double fleeting = saver.fleeting_share();
   if (scans) manifest.libraries = outcome.libraries = host_.opened_libraries();
   if (scans && outcome.error.empty())
     noting_errors([&] { outcome.part = saver.write(std::move(manifest), cancelled_); });
-  const Duration keeping = cost_of_keeping(saver.new_bytes(), domain.clock.now() - scanned_at);
-  outcome.cost = scanned_at - began + std::chrono::duration_cast<Duration>(keeping * fleeting);
+  const Duration keeping = cost_of_keeping(saver.new_bytes(), saver.time_spent() - scanning);
+  outcome.cost = scanning + std::chrono::duration_cast<Duration>(keeping * fleeting);
   return outcome;
 }
 
@@ -157,26 +157,30 @@ void Checkpointer::save(bool wanted) {
   });
 }
 
-// Idle cores do a checkpoint's work for nothing, although its copies still share the network.
-double Checkpointer::busy_share() const {
+// The share of a checkpoint's work that the job pays for. That work takes a core from a task only while all
+// are busy, and the delay matters only as far as the job is short of cores, so the busy share counts twice.
+// It never falls to nothing, since the copies still share the network.
+double Checkpointer::paid_share() const {
   const Domain& domain = domain_;
   if (domain.alone()) return 1;
   const double busy_workers =
       1.0 * domain.scheduler.workers() * domain.peer_loads.busy.load(std::memory_order_relaxed);
-  return std::clamp(busy_workers / domain.cores(), least_busy_share, 1.0);
+  const double busy = std::clamp(busy_workers / domain.cores(), least_busy_share, 1.0);
+  return busy * busy;
 }
 
 std::optional<Answer> Checkpointer::when_saved() {
   if (saving_.load()) return std::nullopt;
   if (!outcome_.error.empty()) host_.save_failed(epoch_, outcome_.error);
   if (!outcome_.part.files.empty() && domain_.index != 0) host_.saved(epoch_, outcome_.part);
-  const auto each_core = std::chrono::duration_cast<Duration>(outcome_.cost * busy_share() / domain_.cores());
+  const auto each_core = std::chrono::duration_cast<Duration>(outcome_.cost * paid_share() / domain_.cores());
   const auto cost =
       static_cast<std::uint64_t>(std::min<Duration>(each_core, longest_interval) / microseconds(1));
   return Answer{.sums = {cost, cost * cost}, .libraries = outcome_.libraries};
 }
 
 void Checkpointer::start() {
+  cut_at_ = domain_.clock.now();
   if (domain_.attempt.checkpoints && domain_.index == 0) schedule();
 }
 
@@ -184,8 +188,10 @@ void Checkpointer::schedule() {
   if (!wave_done_ || !committed_) return;
   const Duration shortest = domain_.attempt.number == 1 && epoch_ == 0 ? first_interval : shortest_interval;
   const std::int64_t share = domain_.alone() ? lone_cost_share : cost_share;
-  next_ = domain_.clock.now() +
-          fixed_interval_.value_or(std::clamp<Duration>(last_cost_ * share, shortest, longest_interval));
+  // One that failed may have been short of memory or room, so the job gets a whole interval without one.
+  const Instant from = *committed_ && !fixed_interval_ ? cut_at_ : domain_.clock.now();
+  next_ =
+      from + fixed_interval_.value_or(std::clamp<Duration>(last_cost_ * share, shortest, longest_interval));
 }
 
 void Checkpointer::settled(Epoch epoch, bool committed) {
@@ -225,6 +231,7 @@ void Checkpointer::tend(Instant now) {
   next_ = Instant::max();
   if (cancelled_.load()) return;
   wave_done_ = false;
+  cut_at_ = now;
   const bool last_committed = *std::exchange(committed_, std::nullopt);
   waves_.ask(Inquiry::arm, {domain_.cut.epoch.load(), last_committed ? 1U : 0U},
              [this](const Answer&) { drain(); });

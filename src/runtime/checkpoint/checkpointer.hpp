@@ -60,7 +60,7 @@ class Checkpointer final : public Checkpoints {
   void save(bool wanted);
   Outcome write_part(bool wanted, Manifest manifest);
   [[nodiscard]] Duration cost_of_keeping(std::uint64_t bytes, Duration writing) const;
-  [[nodiscard]] double busy_share() const;
+  [[nodiscard]] double paid_share() const;
   std::optional<Answer> when_saved();
   void drain();
   void schedule();
@@ -88,6 +88,7 @@ class Checkpointer final : public Checkpoints {
   const std::optional<Duration> fixed_interval_;
   Instant next_ = Instant::max();
   Instant not_before_;
+  Instant cut_at_;
   Duration last_cost_{};
   bool wave_done_ = true;
   std::optional<bool> committed_ = true;

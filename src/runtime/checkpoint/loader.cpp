@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "runtime/checkpoint/in_parallel.hpp"
+
 namespace troth::runtime {
 namespace {
 
@@ -99,20 +101,6 @@ void Loader::read_manifest(Part& part, bool first) {
   }
 }
 
-// Throws the first exception, once every thread has stopped.
-void Loader::in_parallel(std::size_t count, const std::function<void(std::size_t)>& work) {
-  std::atomic<bool> stopped{false};
-  std::exception_ptr problem;
-  host_.in_parallel(count, [&](std::size_t index) {
-    try {
-      if (!stopped.load()) work(index);
-    } catch (...) {
-      if (!stopped.exchange(true)) problem = std::current_exception();
-    }
-  });
-  if (problem) std::rethrow_exception(problem);
-}
-
 void Loader::read(const std::vector<PartToLoad>& parts) {
   for (const PartToLoad& source : parts) parts_.push_back({source, {}, {}});
   for (Part& part : parts_) read_manifest(part, &part == &parts_.front());
@@ -120,7 +108,7 @@ void Loader::read(const std::vector<PartToLoad>& parts) {
   ThreadContext context(domain_);
   loaded_.cells = &RestoredCells::create(context, loaded_.homes);
   replays_ = new (context.allocate(sizeof(Replays))) Replays(*loaded_.cells);
-  in_parallel(files_.size(), [&](std::size_t index) { survey(files_[index]); });
+  in_parallel(host_, files_.size(), [&](std::size_t index) { survey(files_[index]); });
 }
 
 // `visit` ends each record.
@@ -179,7 +167,7 @@ boost::unordered_flat_set<BlockName> Loader::take_names(std::vector<BlockName> F
 }
 
 void Loader::read_small_blocks(const std::function<bool(const File&, const BlockName&)>& wants) {
-  in_parallel(files_.size(), [&](std::size_t index) {
+  in_parallel(host_, files_.size(), [&](std::size_t index) {
     const File& file = files_[index];
     if (!file.has_small_blocks) return;
     ThreadContext context(domain_);
@@ -247,7 +235,7 @@ void Loader::rebuild() {
 }
 
 void Loader::each_record(const Rebuild& rebuild) {
-  in_parallel(files_.size(), [&](std::size_t number) {
+  in_parallel(host_, files_.size(), [&](std::size_t number) {
     File& file = files_[number];
     if (file.cells == 0) return;
     // None of this touches the state of the thread that the worker is made for.

@@ -56,7 +56,6 @@ class Loader {
   using Rebuild = std::function<void(Worker&, Resolver&, Record&, File&)>;
 
   void read_manifest(Part& part, bool first);
-  void in_parallel(std::size_t count, const std::function<void(std::size_t)>& work);
   void each_live_record(const File& file,
                         const std::function<void(RecordReader&, RecordKind, RecordPlace)>& visit);
   void survey(File& file);

@@ -50,7 +50,7 @@ void RecordWriter::emit(Bytes bytes) {
     XXH3_64bits_update(&checksum_, some.data(), some.size());
     const bool is_staged = some.size() < unbuffered_bytes;
     if (is_staged) staged_.append(some);
-    if (!is_staged || staged_.size() >= unbuffered_bytes) write_staged();
+    if (!is_staged || staged_.size() >= step_bytes) write_staged();
     if (is_staged) continue;
     disk_.append(file_.name, some);
     file_.bytes += some.size();
@@ -133,6 +133,8 @@ void RecordReader::skip() {
   const std::size_t buffered = std::min<std::uint64_t>(count, buffered_.size());
   buffered_ = buffered_.subspan(buffered);
   offset_ += count - buffered;
+  // The next record may well be as long and as unwanted, so little is read ahead.
+  if (count > buffered && count >= 2 * first_buffer_bytes) buffer_.clear();
 }
 
 }  // namespace troth::runtime

@@ -373,6 +373,21 @@ task<long> blocks(Job job) {
   co_return co_await spawn<add>(all);
 }
 
+long add_firsts(const std::vector<Block>& blocks, long sum) {
+  for (const Block& block : blocks) sum += block[0];
+  return sum;
+}
+
+// Every part of the table of cells has values with each of the blocks, which are 64 MiB together.
+future<long> few_blocks_in_many_values(const Job& job) {
+  std::vector<Block> blocks;
+  for (long word = 0; word < 1024; ++word) blocks.push_back(filled(64 * kibibyte, word % 2));
+  std::vector<future<Block>> values;
+  for (long made = 0; made < job.count; ++made) values.push_back(troth::ready(blocks[made % blocks.size()]));
+  job.announce();
+  return spawn<add_firsts>(std::move(values), job.open);
+}
+
 template <auto Case>
 future<long> start(const Job& job) {
   return spawn<Case>(here, job);
@@ -389,6 +404,7 @@ future<long> root(const std::vector<std::string>& arguments) {
       {"long_history", start<long_history>},
       {"history_then_block", start<history_then_block>},
       {"small_values", start<small_values>},
+      {"few_blocks", start<few_blocks_in_many_values>},
       {"small_tasks", start<small_tasks>},
       {"own_count", start<own_count>},
       {"forwarded", start<forwarded>},

@@ -209,6 +209,17 @@ class ThreadTest(CrowdTest):
     def test_replays_share_a_spilled_table(self) -> None:
         self.assert_resumes("shared_table", 200, 13 * 200)
 
+    def test_threads_that_save_side_by_side_write_each_block_once(self) -> None:
+        self.troth("up", "--machines", 1, "--nodes", 1, "--workers", 4, "--memory", "1G")
+        job = self.saved_at_its_fullest("few_blocks", 200_000)
+        files = (self.folder("m0") / "checkpoints" / job / "files").glob("*.data")
+        written = 0
+        for file in files:
+            with contextlib.suppress(FileNotFoundError):
+                written += file.stat().st_size
+        self.assertLess(written, 120 * MIB)
+        self.resumed_after_a_kill(job, 100_000)
+
 
 class LossTest(CrowdTest):
     def assert_shared_out(self, case: str) -> None:
