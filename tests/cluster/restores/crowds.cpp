@@ -385,7 +385,7 @@ future<long> few_blocks_in_many_values(const Job& job) {
   std::vector<future<Block>> values;
   for (long made = 0; made < job.count; ++made) values.push_back(troth::ready(blocks[made % blocks.size()]));
   job.announce();
-  return spawn<add_firsts>(std::move(values), job.open);
+  return spawn<add_firsts>(values, job.open);
 }
 
 template <auto Case>
