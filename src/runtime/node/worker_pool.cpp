@@ -193,8 +193,9 @@ Task* WorkerPool::search(Own& own) {
   scheduler.end_search(own.thread);
   // The agent's thread may have left the network to this worker. On a fast one the call would cost too much.
   if (domain_.uplink.slow.load(std::memory_order_relaxed) && left_to_workers_.load() && has_free_core()) {
-    // A sleeper that takes up the watch saves the next value both of its wakeups.
-    may_watch_slow_network(2) ? scheduler.wake_one() : domain_.signals.wake_agent();
+    // A sleeper that takes up the watch saves the next value both of its wakeups. One of another node cannot.
+    const bool hands_on = scheduler.is_one_node() && may_watch_slow_network(2);
+    hands_on ? scheduler.wake_one() : domain_.signals.wake_agent();
   }
   return task;
 }
