@@ -64,6 +64,10 @@ The housekeeper's scan of the queues now comes once in 12 µs for each worker, s
 In the same runs `metg` on 8 × 2 went from 44, 55 and 44 µs to 39, 42 and 41, and `tiled-lu` from 60, 57 and 61% to 60, 68 and 64. The H-LU at 32,768 on 8 machines of 4 took 2.29 s and then 2.31,
 and `troth-bem --seafloor 65536` on 8 of 2 took 2.10 and 2.08: no change.
 
+A second comparison, of the final design with the new promises, met a host that took much of the machine's time away. `wait-remote` on 2 × 16 went from 15.3, 22.1 and 9.3 µs to 7.2, 7.8 and 10.1.
+`hop`, `metg`, `tiled-lu` and both solvers were within its noise. But `stream` on 2 × 16 went from 10.0, 10.4 and 4.0 GB/s to 4.8, 7.4 and 5.7. Whether that is real is not known: on 2 × 2 it went from 2.6, 2.8 and 3.1 to 2.7, 2.9 and 3.1.
+The housekeeper's step had under 0.1% of the samples on 2 × 16.
+
 ## Watching a slow network
 
 With loopback forced to count as slow, a watcher took `hop` on 2 × 2 from 61, 30 and 57 µs to 24, 23 and 22. It costs up to one core while a machine has idle workers. So it is only for programs with priorities:
