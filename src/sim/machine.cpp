@@ -11,6 +11,8 @@ using runtime::Worker;
 using runtime::WorkerState;
 
 constexpr Duration pump_overhead = 1us;
+constexpr std::uint32_t turns_before_braking = 10'000;
+constexpr Duration braking_pause = 50us;
 // Well short of the time after which the progress thread takes a spinning worker for absent.
 constexpr Duration longest_doze = 400us;
 
@@ -180,7 +182,10 @@ void Machine::pump() {
   const Instant now = around_.timeline.now();
   if (watches_network && around_.network.has_input(domain_.index) && !domain_.has_failed()) deadline = now;
   deadline = std::min(deadline, std::exchange(next_pump_, Instant::max()));
-  if (deadline != Instant::max()) pump_at(std::max(deadline, now + pump_overhead) + lateness());
+  // What stays overdue may be in a preempted thread's hands. A real agent then brakes too; see SpinBrake.
+  overdue_turns_ = deadline <= now && process_.preempted != 0 ? overdue_turns_ + 1 : 0;
+  const Duration pause = overdue_turns_ > turns_before_braking ? braking_pause : pump_overhead;
+  if (deadline != Instant::max()) pump_at(std::max(deadline, now + pause) + lateness());
 }
 
 void Machine::checkpoint_settled(runtime::Epoch epoch, bool committed) {

@@ -99,6 +99,7 @@ class Machine final : private runtime::Signals, private runtime::Host, private r
   std::uint32_t last_roused_ = 0;
   Instant next_pump_ = Instant::max();
   bool pumping_ = false;
+  std::uint32_t overdue_turns_ = 0;
   std::vector<std::pair<runtime::Epoch, bool>> verdicts_;
   std::optional<runtime::Epoch> salvage_base_;
   Instant probed_to_;  // for lateness
