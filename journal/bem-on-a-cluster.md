@@ -32,6 +32,46 @@ takes only the machines that its factors need. Given 32, it then took 13.6 s.
 **The tail.** In a trace at 262,144 unknowns, three substitutions were 0.6 s of one worker's time, and freeing the factors in their last reader 0.2 s. Each panel now applies its older blocks
 off the chain, and the factors are freed by a tree of tasks. Together they made no difference beyond the noise at 1 × 32 (4.72 s before and 4.77 after, with other changes to the runtime between).
 
+## Sizing the team
+
+The first rule took machines for up to 32 cores if a trip took under 0.5 ms. So a machine of 64 cores never had a partner, whatever the work, and 131,072 unknowns were spread over 2 × 4, which is slower than one of the two.
+In [a trial](../experiments/solver-team), eight sampled rows give the ranks and time the kernel. From them come the seconds of factoring, F, and of residuals, R. For N rows on m machines of c cores, `solver/team.cpp` expects
+
+    max((0.4 + 1/m) F/c, 3 µs N) + R/(m c) + N (4 µs + trip/64) + the cost of joining m machines
+
+and F/c + R/c on one. In the first term m counts no more than one machine for four strips. The constants were fitted by hand to these runs, so the agreement is no test. Nothing was timed on machines of 64 cores.
+
+| Unknowns; F, R | Machines | Expected, s | Measured, s |
+|---|---|---|---|
+| 131,072; 8.5, 2 | 8 × 1 | 5.7 | 6.2, 6.4, 6.7 |
+| | 4 × 2; one of them | 3.9; 5.3 | 4.4, 4.8; 5.8 |
+| | 2 × 4; one of them | 2.9; 2.6 | 3.2; 3.0 |
+| 524,288; 70, 15 | 2 × 16; one of them | 7.4; 5.3 | 7.1; 6.4 |
+| | 4 × 8 | 9.4 | 8.2 to 9.6 |
+| | 4 × 8 with trips of 2 ms; one of them | 25; 10.6 | 24.4; 12.5 |
+
+On a heavily loaded host, three alternating runs on 2 × 4 took 5.14, 5.18 and 4.00 s with both machines, and 4.05, 2.98 and 3.43 s with the one that the trial chooses.
+But on 8 × 1, 65,536 unknowns took 5.1 to 5.5 s against 4.4 to 5.3, and 24,000 took 1.7 times the CPU. No shape may get slower, so the first rule stays until a quiet host has fitted the constants.
+
+## Why 8 × 1 is idle
+
+In a trace at 131,072 unknowns, 7.8 of the critical path's 8.3 s are spent queued and 0.4 s on the network. The simulator, charging each task its real CPU time, shows why: the machines take turns.
+Most of a strip's work lies in its own diagonal block, and one machine does all of that before the next can begin. Spreading it costs about as much in messages as it gains.
+
+| Placement, on 8 × 1 | Simulated at 65,536 unknowns, s | Measured at 131,072, s | GB | Remote atomics |
+|---|---|---|---|---|
+| Strips of 4,096, as kept | 5.2 | 6.2, 6.4 | 0.7 | 0.7M |
+| Strips of 1,024 | 4.2 | 5.8, 6.3 | 1.3 | 1.3M |
+| The same, with no place ever declined | 3.9 | 5.3, 6.0, 7.1 | 1.8 | 1.7M |
+| Strips of 512, likewise | 3.5 | 6.1 | 2.2 | 2.5M |
+| Strips of 1,024, and W's small blocks four machines on from L's | 3.5 | 7.5 | 2.2 | 2.1M |
+| `troth-hlu`'s placement | 3.2 | 6.5 | 2.7 | 2.5M |
+| Each small block kept with its rows | 3.9 to 4.4 | | | |
+| Strips of 4,096, with large blocks first, unfolding first, or by columns | 5.6 to 5.8 | | | |
+
+1 × 8 takes 1.4 s simulated and 2.3 s measured. The simulator charged 2.5 ns a byte and nothing for the protocol's operations, and the host was loaded. With RDMA's costs, small blocks kept with their rows took 2.3 s.
+So narrower strips should be tried again once an operation costs much less than today's 5 µs. The simulator also showed the runtime leaving out three of eight equal machines when strips were narrow.
+
 ## Patches
 
 The first design stored the matrix for the iteration, and took three times the H-LU's memory. This one computes each product afresh, more roughly as the residual falls, with the routine
