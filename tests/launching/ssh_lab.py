@@ -6,7 +6,7 @@ import socket
 import subprocess
 import unittest
 
-from harness import ClusterTest, eventually
+from harness import BIN, ClusterTest, eventually
 
 SSHD = pathlib.Path("/usr/sbin/sshd")
 ADDRESSES = {"alpha": "127.0.0.2", "beta": "127.0.0.3", "gamma": "127.0.0.4", "closed": "127.0.0.5"}
@@ -56,6 +56,14 @@ class SshLab(ClusterTest):
         self.addCleanup(server.wait)
         self.addCleanup(server.terminate)
         eventually("sshd listens", (self.scratch / "sshd.pid").exists)
+
+    def as_separate_hosts(self) -> tuple[object, ...]:
+        if subprocess.run(["unshare", "-u", "true"], capture_output=True, check=False).returncode != 0:
+            self.skipTest("needs root, to give each host a name")
+        remote = self.scratch / "troth"
+        remote.write_text(f"#!/bin/sh\nexec unshare -u sh -c 'hostname h$$; exec {BIN}/troth \"$@\"' - \"$@\"\n")
+        remote.chmod(0o755)
+        return (*self.options, "--remote-troth", remote)
 
     def assert_nothing_runs(self) -> None:
         eventually("every process is gone", lambda: not self.processes())

@@ -108,6 +108,11 @@ class NameTest(AllocationTest):
         self.preempt()
         self.assertEqual(self.finish(), ("1", True))
 
+    def test_the_longest_name_serves(self) -> None:
+        self.options = (*NAMED[:-1], "n" * 200)
+        self.preempt()
+        self.assertEqual(self.finish(), ("1", True))
+
     def test_an_edited_model_is_never_answered_for_unless_its_name_is_given_again(self) -> None:
         model = self.scratch / "troth-run-7/model"
         model.parent.mkdir()

@@ -7,7 +7,6 @@ import pathlib
 import random
 import shutil
 import signal
-import subprocess
 
 from harness import BIN, eventually
 from ssh_lab import ADDRESSES, SshLab
@@ -196,14 +195,6 @@ class SshTest(SshLab):
         keys = [(self.dir / each / "credentials/authority.key").read_bytes() for each in (".", "hosts/gamma")]
         self.assertNotEqual(*keys)
         self.assertEqual(self.wait(self.submit())["machines"], 2)
-
-    def as_separate_hosts(self) -> tuple[object, ...]:
-        if subprocess.run(["unshare", "-u", "true"], capture_output=True, check=False).returncode != 0:
-            self.skipTest("needs root, to give each host a name")
-        remote = self.scratch / "troth"
-        remote.write_text(f"#!/bin/sh\nexec unshare -u sh -c 'hostname h$$; exec {BIN}/troth \"$@\"' - \"$@\"\n")
-        remote.chmod(0o755)
-        return (*self.options, "--remote-troth", remote)
 
     def test_hosts_that_share_the_folder_must_be_told_where_to_keep_results(self) -> None:
         options = self.as_separate_hosts()

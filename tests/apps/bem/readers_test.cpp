@@ -136,6 +136,16 @@ TEST(Readers, AColumnIsNotChosenBesideAnotherThatMayBeItsAxis) {
   EXPECT_EQ(triangles("x,y,z,Depth Sensor\n0,0,-5,EM\n100,0,-6,EM\n0,100,-7,EM\n"), plain);
 }
 
+TEST(Readers, AColumnThatMentionsXOrYIsAskedAboutToo) {
+  const Triangles plain = triangles("0 0 -5\n100 0 -6\n0 100 -7\n");
+  for (const std::string name : {"normal_x", "n_hits", "East Velocity", "x_uncertainty"}) {
+    const std::string file = "x,y,z," + name + "\n0,0,-5,1\n100,0,-6,2\n0,100,-7,3\n";
+    EXPECT_THAT(refusal(file), HasSubstr("give --columns 1,2,3")) << name;
+    EXPECT_EQ(triangles(file, {.columns = {"1", "2", "3"}}), plain) << name;
+  }
+  EXPECT_THAT(refusal("x,y,band\n0,0,-5\n100,0,-6\n0,100,-7\n"), HasSubstr("--columns"));
+}
+
 TEST(Readers, NoWordSettlesWhichOfTwoColumnsIsAnAxis) {
   const Triangles plain = triangles("0 0 -5\n100 0 -6\n0 100 -7\n");
   for (const std::string name :

@@ -141,6 +141,7 @@ TEST_F(LongPath, ABurstOpensASecondConnectionAndBothCarryIt) {
 TEST_F(LongPath, AShortOneGetsNoSecondConnection) {
   connect(1us, 0, 1);
   EXPECT_EQ(proxy.accepted, 1);
+  EXPECT_LE(sender->transport->traffic().least_round_trip, long_round_trip);
 }
 
 TEST_F(LongPath, AShortOneGetsMoreIfItHasABacklogAndThreadsToDriveMore) {
