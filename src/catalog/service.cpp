@@ -84,7 +84,7 @@ class OwnCatalog {
       if (!replica_.view().doubts) pace_.quicken();
       replica_.note_doubt(2 * holder_tick);
     });
-    repeat([this] { notebook_.update(page()); });
+    repeat([this] { update_notebook(); });
     repeat([this] { scrubber_.step(); });
   }
 
@@ -167,7 +167,17 @@ class OwnCatalog {
     });
   }
 
+  // The lock keeps an older page from being written after a newer.
+  void update_notebook() {
+    const std::scoped_lock lock(page_mutex_);
+    notebook_.update(page());
+  }
+
   json act(const std::string& verb, const json& question) {
+    if (verb == "update_notebook") {
+      update_notebook();
+      return nullptr;
+    }
     if (verb == "read") return router_.serve_read(question);
     if (verb == "write") return router_.serve_write(question);
     if (verb == "fetch") return replica_.fetch(question.at("offer"));
@@ -207,6 +217,7 @@ class OwnCatalog {
   Pace pace_;
   const std::unique_ptr<OpenFile> lock_;
   Notebook notebook_;
+  std::mutex page_mutex_;
   BoundPort port_;
   Peers peers_;
   Replica replica_;
@@ -304,8 +315,12 @@ std::string Service::give_up_on(const std::vector<std::string>& lost, bool force
 void Service::note_forgotten(const std::vector<std::string>& machines) {
   if (!parts_->own) return;
   Peers& peers = parts_->own->peers();
-  if (peers.note_forgotten(machines))
-    (void)peers.ask(peers.layout().holders, "greet", nullptr, now() + Peers::holder_silence);
+  const auto ask_holders = [&](const char* verb) {
+    (void)peers.ask(peers.layout().holders, verb, nullptr, now() + Peers::holder_silence);
+  };
+  // The note belongs to an era, so this machine first hears of the newest.
+  ask_holders("greet");
+  if (peers.note_forgotten(machines)) ask_holders("update_notebook");
 }
 
 void Service::vouch_for(const std::vector<Record>& records, Canvass canvass) {
