@@ -18,15 +18,20 @@ bool FileSeat::confirm(Instant deadline) {
     if (!peers_.ask(copy_.layout.holders[1], "mirror", question, deadline).value) return false;
   }
   unconfirmed_.clear();
-  confirmed_ = {};
+  replaced_.clear();
   return true;
 }
 
-Table FileSeat::save(const std::vector<Write>& writes) {
-  Copy next = copy_;
-  next.table.apply(writes);
-  file_.save(next);
-  return std::exchange(copy_, std::move(next)).table;
+// In place: a new table at each write would scatter the records over pages that are otherwise free.
+Table::Replaced FileSeat::save(const std::vector<Write>& writes) {
+  Table::Replaced replaced = copy_.table.apply(writes);
+  try {
+    file_.save(copy_);
+  } catch (...) {
+    copy_.table.undo(replaced);
+    throw;
+  }
+  return replaced;
 }
 
 Listing FileSeat::read(const std::string& key, bool as_prefix, Instant deadline) {
@@ -35,16 +40,18 @@ Listing FileSeat::read(const std::string& key, bool as_prefix, Instant deadline)
   if (confirm(deadline)) return {Status::ok, copy_.table.select(key, as_prefix)};
   // A mirror whose disk is full cannot take the last write, which has then not happened yet.
   if (closed_ || unconfirmed_.empty() || now() >= deadline) return {};
-  const json question{{"token", token_}, {"version", confirmed_.version}};
+  Table confirmed = copy_.table;
+  confirmed.undo(replaced_);
+  const json question{{"token", token_}, {"version", confirmed.version}};
   if (peers_.ask(copy_.layout.holders[1], "is_at", question, deadline).value != json(true)) return {};
-  return {Status::ok, confirmed_.select(key, as_prefix)};
+  return {Status::ok, confirmed.select(key, as_prefix)};
 }
 
 Outcome FileSeat::write(const Transaction& transaction, Instant deadline) {
   const auto lock = lock_by(mutex_, deadline);
   if (!lock || !confirm(deadline)) return {};
   if (!copy_.table.allows(transaction.conditions)) return {Status::conflict};
-  confirmed_ = save(transaction.writes);
+  replaced_ = save(transaction.writes);
   unconfirmed_ = transaction.writes;
   return confirm(deadline) ? Outcome{Status::ok, copy_.table.version} : Outcome{Status::unknown};
 }

@@ -39,7 +39,7 @@ class FileSeat {
  private:
   // These require mutex_.
   [[nodiscard]] bool confirm(Instant deadline);
-  Table save(const std::vector<Write>& writes);  // returns the table that it replaced
+  Table::Replaced save(const std::vector<Write>& writes);
 
   const CopyFile& file_;
   Peers& peers_;
@@ -49,7 +49,7 @@ class FileSeat {
   bool closed_ = false;
   Copy copy_;
   std::vector<Write> unconfirmed_;
-  Table confirmed_;  // as it was before those, while there are any
+  Table::Replaced replaced_;  // by those
 };
 
 }  // namespace troth::catalog

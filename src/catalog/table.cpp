@@ -24,13 +24,28 @@ bool Table::allows(const std::vector<Condition>& conditions) const {
   });
 }
 
-void Table::apply(const std::vector<Write>& writes) {
+Table::Replaced Table::apply(const std::vector<Write>& writes) {
+  Replaced replaced;
   ++version;
   for (const Write& write : writes) {
+    const auto old = records.find(write.key);
+    replaced.push_back(old == records.end() ? Record{write.key, "", absent} : std::move(old->second));
     if (write.value) {
       records[write.key] = {write.key, *write.value, version};
     } else {
       records.erase(write.key);
+    }
+  }
+  return replaced;
+}
+
+void Table::undo(const Replaced& replaced) {
+  --version;
+  for (const Record& record : replaced) {
+    if (record.version == absent) {
+      records.erase(record.key);
+    } else {
+      records[record.key] = record;
     }
   }
 }

@@ -19,8 +19,13 @@ struct Table {
   Version version = 0;  // of the last write
   std::map<std::string, Record> records;
 
+  // What one apply() replaced. A key that was not there has the version `absent`.
+  using Replaced = std::vector<Record>;
+
   [[nodiscard]] bool allows(const std::vector<Condition>& conditions) const;
-  void apply(const std::vector<Write>& writes);
+  Replaced apply(const std::vector<Write>& writes);
+  // Takes back the last apply().
+  void undo(const Replaced& replaced);
   [[nodiscard]] std::vector<Record> select(const std::string& key, bool as_prefix) const;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Table, version, records)

@@ -27,7 +27,7 @@ struct Writers {
   bool is_known = false;
 
   std::mutex mutex;
-  std::set<fs::path> swept;
+  std::set<std::string> swept;  // a path would take five times the room
 };
 
 std::string tag_of(const std::string& text) {
@@ -66,7 +66,7 @@ bool is_abandoned(const std::string& name, const Writers& here) {
 bool is_first_use(const fs::path& folder, Writers& here) {
   const std::lock_guard lock(here.mutex);
   if (here.swept.size() == remembered_folders) here.swept.clear();
-  return here.swept.insert(folder).second;
+  return here.swept.insert(folder.native()).second;
 }
 
 }  // namespace

@@ -189,7 +189,7 @@ std::vector<fs::path> BlobStore::copies_of(const Blob& blob) {
   std::vector<fs::path> paths{cache_ / plain_name(blob.hash)};
   const std::lock_guard lock(mutex_);
   for (const auto& [path, stamp] : stamps_) {
-    if (path.native().ends_with(blob.hash)) paths.push_back(path);
+    if (path.ends_with(blob.hash)) paths.emplace_back(path);
   }
   return paths;
 }
@@ -505,7 +505,7 @@ std::set<std::string> BlobStore::sound_among(const std::set<std::string>& names)
 std::vector<fs::path> BlobStore::kept_files() {
   const std::lock_guard lock(mutex_);
   std::vector<fs::path> files;
-  for (const auto& [path, stamp] : stamps_) files.push_back(path);
+  for (const auto& [path, stamp] : stamps_) files.emplace_back(path);
   return files;
 }
 
@@ -513,7 +513,7 @@ bool BlobStore::release(const std::set<std::string>& names, Stamp stamp,
                         const std::function<void(const std::set<std::string>&)>& then) {
   const std::lock_guard keeping(keeping_);
   std::unique_lock lock(mutex_);
-  const std::map<fs::path, Stamp> kept = stamps_;
+  const std::map<fs::path, Stamp> kept(stamps_.begin(), stamps_.end());
   lock.unlock();
   std::set<std::string> gone = names;
   bool complete = true;
@@ -534,7 +534,7 @@ void BlobStore::drop_cached(const Blob& blob) {
 
 void BlobStore::scrub(const std::set<std::string>& in_use) {
   std::unique_lock lock(mutex_);
-  const std::map<fs::path, Stamp> kept = stamps_;
+  const std::map<std::string, Stamp> kept = stamps_;
   in_use_ = in_use;
   in_use_at_ = now();
   lock.unlock();

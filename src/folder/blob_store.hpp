@@ -159,7 +159,7 @@ class BlobStore {
   std::mutex admitting_;  // held while a file takes its name in the cache
   std::mutex mutex_;
   std::condition_variable arrived_;
-  std::map<fs::path, Stamp> stamps_;          // every kept file; zero until this process has synced it
+  std::map<std::string, Stamp> stamps_;       // every kept file; zero until this process has synced it
   std::map<Fingerprint, Verified> verified_;  // so the hard links of many jobs share one entry
   std::map<fs::path, Instant> doubted_;       // kept files, and when to read each again
   std::set<fs::path> unsynced_;               // kept files whose sync failed

@@ -156,7 +156,7 @@ class Job {
   Lifetime lifetime_;
   std::optional<BlobReplicator> inputs_;
   std::optional<BlobReplicator> result_;
-  std::optional<Current> current_;
+  std::unique_ptr<Current> current_;       // apart, so that an ended job keeps no room for it
   Instant latest_began_ = Instant::min();  // or the least, if an earlier coordinator began it
   Names latest_;                           // the machines of the latest attempt
   Names checkpointed_on_;                  // the machines that have the latest checkpoint

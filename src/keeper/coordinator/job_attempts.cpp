@@ -130,10 +130,10 @@ void Job::begin_attempt(Placement::Choice choice) {
   history().begin(order.attempt, order.working, unix_seconds());
   order.token = security::random_hex(8);
   record_.state = "running";
-  current_.emplace(Current{Run(leadership_.roster, order),
-                           now(),
-                           {.attempt = order.attempt, .committed = order.restore},
-                           JobProgress(record_.checkpoint_effort)});
+  current_ = std::make_unique<Current>(Current{Run(leadership_.roster, order),
+                                               now(),
+                                               {.attempt = order.attempt, .committed = order.restore},
+                                               JobProgress(record_.checkpoint_effort)});
   current_->on_trial = choice.from_root;
   record_.cores = current_->run.cores();
   waiting_ = "starting an attempt";
