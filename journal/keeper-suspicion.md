@@ -44,3 +44,32 @@ for rejoining could pass while another keeper was still in those waits.
 | Wait 0.5 s for a witness that was down, and 2 s for a member's greeting | Chosen. No eviction in 90 runs under the same load. |
 
 A keeper that falls silent at the same moment as the coordinator dies still costs 5 s for each round of witnesses.
+
+## The call no longer follows the silence
+
+A silent machine was given up after 2.1 s among 10 and 4.6 s among 500, and by the code after 14 s among 2,000. The link's patience and the
+call's timeout ran one after the other, and both grew with the cluster whether or not anything in it was slow.
+
+| Option | Verdict |
+|---|---|
+| Shorter timeouts | Either witness alone would then judge a gap of under a second. Reasoned. |
+| Quicker heartbeats | The idle cost of a relay already misses its aim. Reasoned. |
+| A suspect as soon as it is late | Every hiccup would go to every keeper, and unsettle the copies of files. Reasoned. |
+| Call it when half of the link's patience is gone, and judge both together | Chosen |
+
+Each witness watches for at least as long as before in a small cluster, but a pause of the whole machine is now survived for 1.2 s, not 1.8 s.
+A finished handshake is a sign of life, so a keeper whose loop is busy is never given up this way. The call is timed in the coordinator's own ticks.
+Size adds 0.9 s at most. The rest of the old allowance must be earned: a call gets four times what the second slowest machine took in the last 30 s.
+
+The test of a short pause then failed. Its pause lasted for one `troth status`, which waited 1.5 s for the very keeper that was paused.
+A command now gives its first few keepers 0.3 s each, and jumps over their neighbours.
+
+## Suspects held up every job
+
+No attempt began while any machine was suspect. With unused machines falling silent every 4, 2 and 1 s, jobs in 12 s fell from 71 to 66, 57 and 37.
+Leaving all suspects out would be wrong: a new coordinator suspects everybody, and a job would start on the first to report. So a job waits for those
+that have its checkpoint, and for any while it could use more machines, but never for one that became suspect after its wait began.
+
+That was not the whole cause. Each job's files went to machines that were drawn afresh, so at that rate about one job in eight would meet one that was silent
+and not yet suspected (calculated). One machine now takes the second copies of up to 128 small sets of files in a row.
+On 48 stand-ins the counts were then 55, 92, 81 and 141, as the host's other load came and went. One job of the 369 met a silent machine.

@@ -23,6 +23,8 @@ namespace {
 
 constexpr std::size_t max_threads = 64;
 constexpr std::size_t keepers_in_a_round = 12;
+constexpr std::size_t hasty_dials = 4;
+constexpr keeper::Timeout hasty_dial_timeout = 300ms;
 
 constexpr int stall_milliseconds = 5000;
 
@@ -183,6 +185,20 @@ void Client::refresh_addresses() {
   }
 }
 
+// Any keeper will do, so the first few get little time. Neighbours tend to be silent together.
+void Client::pass_over_silent_keepers(keeper::Timeout timeout) {
+  for (std::size_t tried = 1; tried <= hasty_dials && tried < addresses_.size(); ++tried) {
+    try {
+      dialled_ = addresses_.front();
+      connection_ = std::make_unique<Connection>(tls_, dialled_, hasty_dial_timeout);
+      return connection_->set_timeout(timeout);
+    } catch (const NetworkError& error) {
+      if (error.cause() != NetworkError::Cause::silent) return;
+    }
+    std::ranges::rotate(addresses_, addresses_.begin() + std::ssize(addresses_) * 3 / 8 + 1);
+  }
+}
+
 // It is a copy if the cluster has one of its keepers in another folder, and none in this one.
 std::optional<Json> Client::refuse_if_copy() {
   std::vector<fs::path> folders = keeper_folders(dir_);
@@ -271,6 +287,7 @@ Json Client::try_call(const std::string& type, const Json& request, Duration pat
   Duration pause = 2ms;
   for (keeper::Timeout timeout = 1500ms;; timeout = std::min(timeout + 1000ms, keeper::usual_timeout)) {
     if (!connection_) refresh_addresses();
+    if (!connection_ && dialled_.empty()) pass_over_silent_keepers(timeout);
     Round round;
     for (std::size_t tried = 0; tried < addresses_.size(); ++tried) {
       check_interrupt();

@@ -116,6 +116,7 @@ class Client {
   // Returns whether `troth forget --force` has made a new cluster of the folder's keepers.
   bool follow_split();
   void refresh_addresses();
+  void pass_over_silent_keepers(keeper::Timeout timeout);
   // Returns the keeper's answer if it cannot tell, and has to be asked again or names another.
   [[nodiscard]] std::optional<Json> refuse_if_copy();
   [[nodiscard]] std::optional<Json> ask(std::string address, const std::string& type, const Json& request,

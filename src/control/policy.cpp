@@ -12,6 +12,7 @@ namespace {
 
 constexpr unsigned least_patience_ticks = 5;
 constexpr unsigned most_patience_ticks = 40;
+constexpr unsigned most_spare_ticks = 3;
 constexpr unsigned gap_memory_ticks = 100;
 constexpr std::size_t word_bits = 64;
 
@@ -50,6 +51,10 @@ std::chrono::milliseconds allowance_for(std::size_t machines) {
   return 5ms * static_cast<int>(std::clamp(machines, few, many) - few) / 2;
 }
 
+unsigned spare_ticks(Duration allowance) {
+  return std::min(static_cast<unsigned>(allowance / tick_period), most_spare_ticks);
+}
+
 void Silence::heard() {
   if (quiet_ >= longest_gap_) {
     longest_gap_ = quiet_;
@@ -58,14 +63,34 @@ void Silence::heard() {
   quiet_ = 0;
 }
 
-bool Silence::tick(Duration allowance) {
+bool Silence::tick(unsigned extra_ticks) {
   if (++gap_age_ > gap_memory_ticks) {
     longest_gap_ /= 2;
     gap_age_ = 0;
   }
-  // A healthy link shows gaps of two ticks, whenever the two sides' timers cross.
-  const unsigned patience = longest_gap_ <= 2 ? least_patience_ticks : 3 * longest_gap_;
-  return ++quiet_ > std::min(patience, most_patience_ticks) + allowance / 2 / tick_period;
+  return ++quiet_ > patience() + extra_ticks;
+}
+
+// A healthy link shows gaps of two ticks, whenever the two sides' timers cross.
+unsigned Silence::patience() const {
+  return longest_gap_ <= 2 ? least_patience_ticks : std::min(3 * longest_gap_, most_patience_ticks);
+}
+
+void Sluggishness::note(const std::string& machine, std::uint64_t asked, std::uint64_t answered) {
+  std::erase_if(slowest_, [&](const auto& each) { return each.second.at + gap_memory_ticks < answered; });
+  if (Answer& slowest = slowest_[machine]; answered - asked >= slowest.took)
+    slowest = {answered - asked, answered};
+}
+
+std::uint64_t Sluggishness::patience(std::uint64_t now) const {
+  std::uint64_t first = 0;
+  std::uint64_t second = 0;
+  for (const auto& [machine, answer] : slowest_) {
+    if (answer.at + gap_memory_ticks < now) continue;
+    second = std::max(second, std::min(first, answer.took));
+    first = std::max(first, answer.took);
+  }
+  return 4 * second;
 }
 
 void Bench::strike(Instant now, Duration least) {

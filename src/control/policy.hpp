@@ -19,19 +19,41 @@ inline constexpr std::chrono::milliseconds tick_period{300};
 // to a peer can take seconds when all start sending at once. Up to 64 machines it is nothing.
 [[nodiscard]] std::chrono::milliseconds allowance_for(std::size_t machines);
 
+// How much of that a machine gets before it is given up, unless the cluster has shown that it needs more.
+[[nodiscard]] unsigned spare_ticks(Duration allowance);
+
 // Judges one link. It counts the observer's own ticks and not the time, so an observer that was paused or
 // starved suspects nobody for it. Its patience grows with the gaps that the link has recently survived.
 class Silence {
  public:
   void heard();
   // Returns whether the other side should now be suspected.
-  [[nodiscard]] bool tick(Duration allowance = {});
+  [[nodiscard]] bool tick(unsigned extra_ticks = 0);
   [[nodiscard]] unsigned quiet_ticks() const { return quiet_; }
+  // True after just one tick of a silence: the one that uses up half of the patience.
+  [[nodiscard]] bool has_become_late() const { return quiet_ == patience() / 2 + 1; }
 
  private:
+  [[nodiscard]] unsigned patience() const;
+
   unsigned quiet_ = 0;
   unsigned longest_gap_ = 0;
   unsigned gap_age_ = 0;
+};
+
+// How long the machines of a cluster have lately taken to answer a call, all in the caller's own ticks.
+class Sluggishness {
+ public:
+  void note(const std::string& machine, std::uint64_t asked, std::uint64_t answered);
+  // For how long to wait for an answer. One slow machine says nothing about the others, but two do.
+  [[nodiscard]] std::uint64_t patience(std::uint64_t now) const;
+
+ private:
+  struct Answer {
+    std::uint64_t took = 0;
+    std::uint64_t at = 0;
+  };
+  std::map<std::string, Answer> slowest_;
 };
 
 // Keeps a machine out of new attempts, for longer each time that it fails soon after the last.

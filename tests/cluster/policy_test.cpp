@@ -40,6 +40,30 @@ TEST(Silence, GrowsPatientUnderLoadAndThenForgets) {
   EXPECT_EQ(ticks_until_suspected(silence), 6U);
 }
 
+TEST(Silence, IsLateOnceAndInTimeForACallBeforeTheSuspicion) {
+  for (const std::size_t machines : {2U, 500U, 2000U, 100'000U}) {
+    Silence silence;
+    std::vector<unsigned> late;
+    while (!silence.tick(spare_ticks(allowance_for(machines)))) {
+      if (silence.has_become_late()) late.push_back(silence.quiet_ticks());
+    }
+    EXPECT_EQ(late, std::vector{3U});
+    EXPECT_EQ(silence.quiet_ticks() * tick_period, machines == 2 ? 1800ms : 2700ms);
+  }
+}
+
+TEST(Sluggishness, TakesTwoSlowMachinesAndIsForgotten) {
+  Sluggishness cluster;
+  cluster.note("quick", 0, 0);
+  cluster.note("slow", 0, 9);
+  cluster.note("slow", 10, 18);
+  EXPECT_EQ(cluster.patience(20), 0U);
+  cluster.note("also slow", 20, 25);
+  cluster.note("also slow", 26, 26);
+  EXPECT_EQ(cluster.patience(30), 20U);
+  EXPECT_EQ(cluster.patience(200), 0U);
+}
+
 TEST(Allowance, IsNothingForASmallClusterAndBoundedForAnyOther) {
   EXPECT_EQ(allowance_for(64), 0ms);
   EXPECT_GT(allowance_for(1000), 2s);

@@ -129,11 +129,13 @@ std::vector<BlobReplicator::Candidate> BlobReplicator::candidates(const Names& h
   for (const auto& [name, entry] : leadership_.roster.entries()) {
     if (entry.state == "up") names.push_back(name);
   }
-  // Spread the copies of different jobs over the cluster. Each try that fails goes on to other machines.
-  if (!names.empty())
-    std::ranges::rotate(
-        names, names.begin() + static_cast<std::ptrdiff_t>((std::hash<std::string>()(charge_.job) + turn_) %
-                                                           names.size()));
+  // Each try that fails goes on to other machines.
+  const std::size_t place = leadership_.rota.place_for(charge_.job, charge_.blobs) + turn_;
+  const Roster::Entries& entries = leadership_.roster.entries();
+  if (!names.empty()) {
+    const auto first = std::next(entries.begin(), static_cast<std::ptrdiff_t>(place % entries.size()));
+    std::ranges::rotate(names, std::ranges::lower_bound(names, first->first, NaturalOrder()));
+  }
   std::erase_if(names, [&](const std::string& name) { return std::ranges::count(having, name) > 0; });
   names.insert(names.begin(), having.begin(), having.end());
   std::erase_if(names, [&](const std::string& name) { return is_leaving(name); });

@@ -20,8 +20,9 @@ namespace {
 constexpr std::size_t max_jobs = 20000;
 constexpr std::size_t max_total_submission_bytes = std::size_t{64} << 20;
 constexpr std::size_t page_bytes = std::size_t{8} << 20;  // of a list of jobs
-constexpr std::size_t few_jobs = 500;  // with more, a release is too dear to follow each deletion
-constexpr std::size_t named_jobs = 5;  // in one message
+constexpr std::size_t few_jobs = 500;             // with more, a release is too dear to follow each deletion
+constexpr std::size_t named_jobs = 5;             // in one message
+constexpr Duration one_outage = 2 * tick_period;  // machines that fail together are suspected within this
 
 Json refusal(const std::string& why) { return {{"refused", why}}; }
 
@@ -172,6 +173,7 @@ Coordinator::Coordinator(Machine& machine, Tree& tree, catalog::Service& catalog
   tree.lead(leadership_.stamp.term, board,
             {.on_report = [this](const Report& report) { roster_.on_report(report); },
              .on_gone = [this](const std::string& name, Absence absence) { roster_.on_gone(name, absence); },
+             .on_late = [this](const std::string& name) { roster_.on_late(name); },
              .on_tallies = leadership_.wake});
 }
 
@@ -217,6 +219,7 @@ void Coordinator::erase(const std::string& id) {
   submission_bytes_ -= to_text(record.submission).size();
   queue_.erase(record.sequence);
   active_.erase(record.sequence);
+  awaiting_suspects_.erase(record.sequence);
   jobs_.erase(id);
 }
 
@@ -251,8 +254,7 @@ std::vector<Claim> Coordinator::claims() const {
 
 // First come, first served. A job that has run before makes do with the machines that are left.
 void Coordinator::schedule() {
-  const std::string suspect = roster_.any_suspect();
-  hold_up_ = {0, suspect.empty() ? "" : "checking whether " + suspect + " is alive"};
+  hold_up_ = {};
   for (const auto& [sequence, job] : queue_) {
     if (!hold_up_.reason.empty()) break;
     if (job->wants_machines() && !offer_machines(*job))
@@ -261,17 +263,37 @@ void Coordinator::schedule() {
   if (hold_up_.reason.empty()) return;
   for (auto later = active_.upper_bound(hold_up_.after); later != active_.end(); ++later) {
     Job& job = *later->second;
-    if (!job.wants_machines() || job.record().attempts == 0) continue;
-    if (suspect.empty()) {
-      offer_machines(job);
-    } else {
-      job.set_waiting(hold_up_.reason);
+    if (job.wants_machines() && job.record().attempts > 0) offer_machines(job);
+  }
+}
+
+// A job waits for the suspects that have its checkpoint or its only files, and for any while it could use
+// more machines than are up. In a large cluster there is always one, so it waits for no later ones.
+std::string Coordinator::suspect_awaited_by(const Job& job) {
+  const JobRecord& record = job.record();
+  const Instant began = awaiting_suspects_.try_emplace(record.sequence, now()).first->second;
+  if (!roster_.suspects().empty()) {
+    Names own = job.claim().machines;
+    own.insert(own.end(), record.checkpointed_on.begin(), record.checkpointed_on.end());
+    if (std::ranges::none_of(record.copies, [this](const Copy& copy) { return roster_.is_up(copy.machine); }))
+      std::ranges::transform(record.copies, std::back_inserter(own), &Copy::machine);
+    // Until most have reported to a new coordinator, those that have are no fair choice.
+    const std::size_t enough = std::max<std::size_t>(record.submission.machines, roster_.suspects().size());
+    const bool wants_any = record.submission.machines == 0 || roster_.up(false).size() <= enough;
+    for (const auto& [name, since] : roster_.suspects()) {
+      if (since < began + one_outage && (wants_any || std::ranges::count(own, name) > 0)) return name;
     }
   }
+  awaiting_suspects_.erase(record.sequence);
+  return "";
 }
 
 bool Coordinator::offer_machines(Job& job) {
   const std::uint64_t sequence = job.record().sequence;
+  if (const std::string suspect = suspect_awaited_by(job); !suspect.empty()) {
+    job.set_waiting("checking whether " + suspect + " is alive");
+    return job.record().attempts > 0 && job.record().submission.machines > 0;
+  }
   const auto place = active_.emplace(sequence, &job).first;
   const bool others_may =
       job.start(claims(), static_cast<std::size_t>(std::distance(active_.begin(), place)));

@@ -60,6 +60,8 @@ class Coordinator {
   void schedule();
   // Returns whether later jobs may start.
   bool offer_machines(Job& job);
+  // The suspect whose fate the job should wait for, or "".
+  [[nodiscard]] std::string suspect_awaited_by(const Job& job);
   void answer_waiters();
   void erase(const std::string& id);
   void submit(const Json& request, const Reply& reply);
@@ -107,6 +109,7 @@ class Coordinator {
   // Those of them that are not dormant. Only these cost anything at each report.
   std::map<std::uint64_t, Job*> active_;
   HoldUp hold_up_;
+  std::map<std::uint64_t, Instant> awaiting_suspects_;  // by a job's sequence, since when
   std::uint64_t last_sequence_ = 0;
   std::map<std::string, Instant>
       asked_at_;  // when a client last asked after each job that is not yet accepted

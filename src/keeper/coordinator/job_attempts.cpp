@@ -153,10 +153,8 @@ void Job::drive() {
   if (current_->identity.empty() && !check_identities()) return;
   note_running();
   if (now() > current_->began + straggler_patience) leadership_.roster.check_in_turn(run.order().machines);
-  const std::string suspect = leadership_.roster.any_suspect();
-  waiting_ = std::ranges::count(run.order().machines, suspect) > 0
-                 ? "checking whether " + suspect + " is alive"
-                 : "";
+  const std::string suspect = leadership_.roster.suspect_among(run.order().machines);
+  waiting_ = suspect.empty() ? "" : "checking whether " + suspect + " is alive";
 
   const Share& root = *run.share_of(0);
   if (root.result.hash.empty()) return settle_checkpoint();
@@ -192,7 +190,8 @@ bool Job::handle_trouble() {
   } else if (!findings.empty()) {
     // Hear every side first, and let a machine that is simply dead be found so.
     if (!current_->complained_at) current_->complained_at = now();
-    if (now() < *current_->complained_at + complaint_window || !leadership_.roster.any_suspect().empty())
+    if (now() < *current_->complained_at + complaint_window ||
+        !leadership_.roster.suspect_among(run.order().machines).empty())
       return true;
     std::vector<Complaint> complaints;
     for (const Run::Finding& finding : findings)

@@ -4,6 +4,7 @@
 #include "catalog/service.hpp"
 #include "folder/leftovers.hpp"
 #include "folder/shared_disk.hpp"
+#include "keeper/coordinator/copy_rota.hpp"
 #include "keeper/coordinator/roster.hpp"
 
 namespace troth::keeper {
@@ -27,6 +28,7 @@ struct Leadership {
   Stamp stamp;
   std::string upgrade;  // as in Deletions
   std::shared_ptr<DiskPairs> disks = std::make_shared<DiskPairs>();
+  CopyRota rota;
 
   [[nodiscard]] Stamp next_stamp() {
     ++stamp.serial;

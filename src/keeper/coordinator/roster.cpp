@@ -21,7 +21,11 @@ constexpr Duration flapping_window = 20s;
 constexpr int max_examinations = 16;
 constexpr std::size_t remembered_forgotten = 2048;
 // A coordinator that has lost everyone needs its CPU to find out that it is deposed.
-constexpr std::size_t max_probes = 128;
+constexpr std::size_t max_probes = 256;
+constexpr std::size_t handshakes_a_tick = 16;  // on a core that a job is using too
+// How long a call may show no life: if the machine's heartbeat has stopped too, and otherwise.
+constexpr std::uint64_t silent_call_ticks = 3;
+constexpr std::uint64_t other_call_ticks = 7;
 
 Presence presence(const Roster::Entry& entry) {
   return {entry.report.member.address, entry.report.member.boot, entry.state};
@@ -58,12 +62,15 @@ Roster::Roster(Machine& machine, Tree& tree, Ledger& ledger, const Json& saved, 
     if (last.state == "down") {
       entry.state = "down";
       entry.down_since = now();
+    } else {
+      suspects_[name] = now();
     }
     if (starting || last.state == "down") continue;
     entry.heard_at = tree.rooted_at();
     // Most will have reported by then. The last coordinator has been suspected already.
     const bool deposed = name == tree.last_coordinator();
     probe(name, deposed ? 0ms : 300ms + 3 * allowance, deposed ? 200ms + allowance : 1500ms + 3 * allowance);
+    entry.call->runs_its_course = true;  // everybody is calling this keeper
   }
 }
 
@@ -120,35 +127,63 @@ void Roster::on_gone(const std::string& name, Absence absence) {
       std::ranges::count_if(entries_, is_examined) < max_examinations)
     examine(name);
   entries_[name].deadline = now() + rejoin_patience + 4 * allowance();
-  // Those who have only lost their relay are many, and will be back before long. Nothing speaks against them,
-  // and the calls to them all begin together on a core that the job is using too.
-  if (loss == Loss::indirect) return probe(name, allowance() / 2, 2000ms + 3 * allowance());
-  probe(name, 0ms, (loss == Loss::silent ? 600ms : 2000ms) + 2 * allowance());
+  entries_[name].loss = loss;
+  // It may have been heard since a call began that is still under way.
+  if (const auto call = entries_[name].call;
+      call && call->began &&
+      (ticks_ - *call->began) * tick_period > std::chrono::duration<double>(absence.quiet_seconds))
+    entries_[name].call.reset();
+  // Those who have only lost their relay are many, and will be back before long.
+  probe(name, loss == Loss::indirect ? spare_ticks(allowance()) * tick_period : 0ms, 2s + 3 * allowance());
+  give_up_if_silent(name);
+}
+
+void Roster::on_late(const std::string& name) {
+  if (is_up(name) && probes_ < max_probes) probe(name, 0ms, 2s + 3 * allowance());
 }
 
 void Roster::probe(const std::string& name, Duration delay, Timeout timeout) {
-  entries_[name].probed_doubts = entries_[name].doubts;
-  const auto still_suspect = [this, name, doubts = entries_[name].doubts] {
-    const Entry* entry = find(name);
-    return entry != nullptr && entry->doubts == doubts;
-  };
-  const auto conclude = lifetime_.bind([this, name, still_suspect](bool answered) {
+  std::shared_ptr<Call>& call = entries_[name].call;
+  if (call) return;
+  call = std::make_shared<Call>();
+  machine_.loop.after(delay, lifetime_.bind([this, name, call, timeout] { dial(name, call, timeout); }));
+}
+
+void Roster::dial(const std::string& name, const std::shared_ptr<Call>& call, Timeout timeout) {
+  const auto still_matters = [this, name, call] { return find(name) != nullptr && find(name)->call == call; };
+  if (!still_matters()) return;
+  if (probes_ == max_probes)
+    return machine_.loop.after(tick_period, lifetime_.bind([=, this] { dial(name, call, timeout); }));
+  ++probes_;
+  call->began = ticks_;
+  const auto note_life = lifetime_.bind([this, name, call, began = ticks_] {
+    call->found_life = true;
+    sluggishness_.note(name, began, ticks_);
+  });
+  const auto conclude = lifetime_.bind([this, name, still_matters](bool answered) {
     --probes_;
-    if (!still_suspect()) return;
-    if (!answered) return set_state(name, "down");
+    if (!still_matters()) return;
     Entry& entry = entries_[name];
-    entry.probed_doubts.reset();
+    entry.call.reset();
+    if (entry.state != "suspect") return;
+    if (!answered) return set_state(name, "down");
     // Its way back may lead past relays that have gone too, and each of those costs it a timeout.
     if (entries_.size() > Tree::fan_out)
       entry.deadline = std::max(entry.deadline, now()) + rejoin_patience + 4 * allowance();
   });
-  machine_.loop.after(delay, lifetime_.bind([=, this] {
-    if (!still_suspect()) return;
-    if (probes_ == max_probes) return probe(name, tick_period, timeout);
-    ++probes_;
-    const Leader self{.term = tree_.version().term, .address = machine_.self.address};
-    keeper::probe(machine_.tls, find(name)->report.member, {{"leader_hint", self}}, timeout, conclude);
-  }));
+  const Leader self{.term = tree_.version().term, .address = machine_.self.address};
+  keeper::probe(machine_.tls, find(name)->report.member, {{"leader_hint", self}}, timeout, conclude,
+                note_life);
+}
+
+void Roster::give_up_if_silent(const std::string& name) {
+  const Entry& entry = entries_.at(name);
+  const Call call = entry.call ? *entry.call : Call();
+  if (!call.began || call.found_life || call.runs_its_course) return;
+  const std::uint64_t least =
+      entry.loss == Loss::silent ? silent_call_ticks : other_call_ticks + probes_ / handshakes_a_tick;
+  if (ticks_ - *call.began >= std::max(least + spare_ticks(allowance()), sluggishness_.patience(ticks_)))
+    set_state(name, "down");
 }
 
 void Roster::examine(const std::string& name) {
@@ -219,11 +254,17 @@ void Roster::set_state(const std::string& name, const std::string& state) {
   Entry& entry = entries_[name];
   if (state == "down" && !entry.report.member.boot.empty()) entry.bench.strike(now(), 0s);
   if (state == "down" && entry.state != state) entry.give_up();
-  if (entry.state != state && (entry.doubts > 0 || state != "up"))
+  if (entry.state != state && (entry.has_had_state || state != "up"))
     log_line(fmt::format("{} is {}", name, state));
   entry.down_since = state == "down" ? std::min(entry.down_since, now()) : Instant::max();
   entry.state = state;
-  ++entry.doubts;
+  if (state == "suspect") {
+    suspects_[name] = now();
+  } else {
+    suspects_.erase(name);
+    entry.call.reset();
+  }
+  entry.has_had_state = true;
   ++version_;
   tree_.publish(board_key(member_prefix, name), presence(entry));
   on_change_();
@@ -238,10 +279,14 @@ void Roster::tick() {
     ++version_;
     on_change_();
   }
-  for (const auto& [name, entry] : entries_) {
+  ++ticks_;
+  for (const auto& [name, since] : std::map(suspects_)) {
     // Among hundreds of suspects, its turn to be called may not have come.
-    if (entry.state == "suspect" && now() > entry.deadline && entry.probed_doubts != entry.doubts)
+    if (find(name)->call) {
+      give_up_if_silent(name);
+    } else if (now() > find(name)->deadline) {
       set_state(name, "down");
+    }
   }
 }
 
@@ -279,6 +324,7 @@ void Roster::forget(const std::string& name) {
   retiring_.erase(name);
   if (departure_.name == name) departure_ = {};
   entries_.erase(name);
+  suspects_.erase(name);
   std::erase(forgotten_, name);
   if (forgotten_.size() == remembered_forgotten) forgotten_.erase(forgotten_.begin());
   forgotten_.push_back(name);
@@ -351,11 +397,10 @@ std::size_t Roster::count_settled() const {
       entries_, [](const auto& each) { return each.second.state == "up" && each.second.saved; }));
 }
 
-std::string Roster::any_suspect() const {
-  for (const auto& [name, entry] : entries_) {
-    if (entry.state == "suspect") return name;
-  }
-  return "";
+std::string Roster::suspect_among(const Names& names) const {
+  const auto found =
+      std::ranges::find_if(names, [this](const std::string& name) { return suspects_.contains(name); });
+  return found == names.end() ? "" : *found;
 }
 
 Json Roster::board() const {

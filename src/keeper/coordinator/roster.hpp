@@ -1,7 +1,8 @@
 // The coordinator's view of the machines.
 //
-// A machine is up while its reports arrive. When its link is lost it is a suspect, and the coordinator calls
-// it directly, as a second observer. It is down if that fails too, or if it does not rejoin the tree soon.
+// A machine is up while its reports arrive, and a suspect when its link is lost. The coordinator calls it
+// directly, as a second observer, as soon as its heartbeat is late. A suspect is down if that call shows no
+// life either, or if it does not rejoin the tree soon.
 // One that reports is down all the same while its disk has a fault, it takes no calls, or it keeps stalling.
 #pragma once
 
@@ -13,15 +14,21 @@ namespace troth::keeper {
 
 class Roster {
  public:
+  struct Call {
+    std::optional<std::uint64_t> began;  // in ticks, so that a coordinator that stood still blames nobody
+    bool found_life = false;
+    bool runs_its_course = false;  // only its timeout ends it
+  };
   struct Entry {
     Report report;
     std::string state = "suspect";
     Instant deadline;  // of a suspect
     Instant down_since = Instant::max();
     Bench bench;
-    std::uint64_t doubts = 0;
-    std::optional<std::uint64_t> probed_doubts;  // `doubts`, while a call about them is due or under way
-    bool saved = false;                          // in the catalog
+    bool has_had_state = false;  // other than the doubt with which a coordinator begins
+    Loss loss = Loss::closed;    // of a suspect
+    std::shared_ptr<Call> call;  // that is due or under way
+    bool saved = false;          // in the catalog
     // Of the last time that it was lost, by the Unix clock.
     double heard_at = 0;
     double given_up_at = 0;
@@ -50,6 +57,7 @@ class Roster {
 
   void on_report(const Report& report);
   void on_gone(const std::string& name, Absence absence);
+  void on_late(const std::string& name);
   void tick();
   void sit_out(const std::string& name, Duration least);
   // Tests the link to a machine that others have failed to reach or wait for, and goes on until it passes.
@@ -87,14 +95,19 @@ class Roster {
   [[nodiscard]] Fleet fleet() const;
   // Those that are up, and that the next coordinator would wait for.
   [[nodiscard]] std::size_t count_settled() const;
-  [[nodiscard]] std::string any_suspect() const;
+  [[nodiscard]] std::string any_suspect() const { return suspects_.empty() ? "" : suspects_.begin()->first; }
+  [[nodiscard]] std::string suspect_among(const Names& names) const;
+  // With the time at which each became one.
+  [[nodiscard]] const std::map<std::string, Instant>& suspects() const { return suspects_; }
   [[nodiscard]] Json board() const;
   // Grows when a machine comes, goes, or loses a file.
   [[nodiscard]] std::uint64_t version() const { return version_; }
 
  private:
-  // Calls a suspect after `delay`, unless it has been heard from by then.
+  // Calls a machine after `delay`, unless its state has been settled by then, or it is being called already.
   void probe(const std::string& name, Duration delay, Timeout timeout);
+  void dial(const std::string& name, const std::shared_ptr<Call>& call, Timeout timeout);
+  void give_up_if_silent(const std::string& name);
   void set_state(const std::string& name, const std::string& state);
   void conclude_examination(const std::string& name, bool answered);
   [[nodiscard]] std::string address_besides(const std::string& name);
@@ -107,6 +120,9 @@ class Roster {
   Action on_change_;
   Lifetime lifetime_;
   Entries entries_;
+  std::map<std::string, Instant> suspects_;
+  Sluggishness sluggishness_;
+  std::uint64_t ticks_ = 0;
   std::set<std::string> founders_;
   Names forgotten_;  // oldest first
   struct Retirement {

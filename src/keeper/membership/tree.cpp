@@ -103,6 +103,10 @@ void Tree::hear_child(const LinkPointer& child, const Json& message) {
   child->tallies = message.at("tallies");
   for (const Json& report : message.at("reports")) note_report(report, child.get());
   for (const auto& [machine, absence] : message.at("gone").items()) note_gone(machine, child.get(), absence);
+  for (const Json& machine : message.value("late", Json::array())) {
+    unsent_late_.push_back(machine);
+    upward_.request();
+  }
   if (message.at("urgent")) set_tallies(own_tallies_, true);
 }
 
@@ -161,16 +165,19 @@ void Tree::request_up() { upward_.request(root_ || children_.empty() ? Duration(
 void Tree::send_up() {
   const std::set<std::string> reported = std::exchange(unsent_reports_, {});
   const std::map<std::string, Absence> gone = std::exchange(unsent_losses_, {});
+  const Names late = std::exchange(unsent_late_, {});
   const bool urgent = std::exchange(urgent_, false);
   if (root_) {
     for (const std::string& machine : reported) root_->on_report(entries_.at(machine).report);
     for (const auto& [machine, absence] : gone) root_->on_gone(machine, absence);
+    for (const std::string& machine : late) root_->on_late(machine);
     root_->on_tallies();
   } else if (parent_) {
     Json reports = Json::array();
     for (const std::string& machine : reported) reports.push_back(entries_.at(machine).report);
-    parent_->connection->post(
-        encode_frame({{"reports", reports}, {"gone", gone}, {"tallies", tallies()}, {"urgent", urgent}}));
+    Json message{{"reports", reports}, {"gone", gone}, {"tallies", tallies()}, {"urgent", urgent}};
+    if (!late.empty()) message["late"] = late;
+    parent_->connection->post(encode_frame(message));
   }
 }
 
@@ -327,13 +334,18 @@ void Tree::tell_parent(const Json& aside) {
 
 void Tree::tick() {
   for (const LinkPointer& child : std::vector(children_)) {
-    if (!child->silence.tick(allowance())) continue;
+    const bool is_silent = child->silence.tick(spare_ticks(allowance()));
+    if (child->silence.has_become_late()) unsent_late_.push_back(child->name);
+    if (!is_silent) continue;
     log_line("no word from the keeper at " + child->address);
     child->loss = Loss::silent;
     drop_child(child);
   }
   cut_off_ticks_ = rooted() ? 0 : cut_off_ticks_ + 1;
-  if (parent_ && parent_->silence.tick(allowance())) parent_->loss = Loss::silent;
+  // To leave a relay costs little, but to leave the coordinator may restart every job.
+  const auto extra_ticks =
+      is_remote() ? spare_ticks(allowance()) : static_cast<unsigned>(allowance() / 2 / tick_period);
+  if (parent_ && parent_->silence.tick(extra_ticks)) parent_->loss = Loss::silent;
   const bool cut_off = cut_off_ticks_ > cut_off_patience_ticks + 6 * allowance() / tick_period;
   if (parent_ && (parent_->loss == Loss::silent || cut_off)) leave_parent();
   if (root_ && !unsent_board_.empty()) send_down();

@@ -35,6 +35,7 @@ class Tree {
   struct Root {
     std::function<void(const Report&)> on_report;
     std::function<void(const std::string& machine, Absence)> on_gone;
+    std::function<void(const std::string& machine)> on_late;  // it may soon be gone
     Action on_tallies;
   };
 
@@ -156,6 +157,7 @@ class Tree {
   std::map<std::string, Entry> entries_;  // of the subtree
   std::set<std::string> unsent_reports_;
   std::map<std::string, Absence> unsent_losses_;
+  Names unsent_late_;
   Tallies own_tallies_;
   bool urgent_ = false;
   Deferred upward_;

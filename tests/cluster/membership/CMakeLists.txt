@@ -1,0 +1,1 @@
+troth_cluster_test(membership_suspects -m unittest -v test_suspects)
