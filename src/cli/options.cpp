@@ -1,5 +1,7 @@
 #include "cli/options.hpp"
 
+#include "control/failure_domains.hpp"
+
 namespace troth::cli {
 
 namespace {
@@ -67,6 +69,14 @@ void add_machine_options(CLI::App& command, Json& settings) {
   command.add_flag_callback(
       "--one-disk", [&settings] { settings["one_disk"] = true; },
       "Let both copies of a result lie on a file system that the hosts share");
+  command
+      .add_option_function<std::string>(
+          "--failure-domain",
+          [&settings](const std::string& label) {
+            settings["failure_domain"] = keeper::checked_failure_domain(label);
+          },
+          "The rack or zone with which this machine may fail")
+      ->type_name("LABEL");
   add_setting<std::string>(command, settings, "--listen", "listen",
                            "HOST[:PORT] to listen on; the default is loopback and any port");
   add_setting<std::string>(command, settings, "--advertise", "advertise",
@@ -104,6 +114,11 @@ void add_cluster_options(CLI::App& command, ClusterOptions& options) {
       ->excludes(machines);
   add_origin_options(command, options.origin);
   add_machine_options(command, options.settings);
+  add_setting<std::uint32_t>(command, options.settings, "--failure-domains", "failure_domains",
+                             "Put the stand-in machines in this many racks")
+      ->check(CLI::Range(1U, max_stand_in_machines))
+      ->needs(machines)
+      ->excludes("--failure-domain");
 }
 
 void add_job_options(CLI::App& command, JobOptions& options) {

@@ -183,6 +183,10 @@ void print_status(const Json& status) {
              text_of(catalog, "backend"), fmt::join(catalog.at("holders").get<Names>(), ", "),
              text_of(catalog, "problem").empty() ? "" : " (" + text_of(catalog, "problem") + ")");
   std::vector<Names> rows{{"MACHINE", "STATE", "NODES", "WORKERS", "ADDRESS", "JOBS"}};
+  const bool has_labels =
+      std::any_of(status.at("machines").begin(), status.at("machines").end(),
+                  [](const Json& each) { return !each.value("failure_domain", "").empty(); });
+  if (has_labels) rows.back().insert(rows.back().end() - 1, "FAILURE DOMAIN");
   for (const Json& machine : status.at("machines")) {
     const bool benched = machine.value("sitting_out", false) && machine.at("state") == "up";
     rows.push_back({text_of(machine, "name"),
@@ -191,6 +195,7 @@ void print_status(const Json& status) {
                                                      : text_of(machine, "state"),
                     text_of(machine, "nodes"), text_of(machine, "workers"), text_of(machine, "address"),
                     fmt::format("{}", fmt::join(machine.value("jobs", Names()), " "))});
+    if (has_labels) rows.back().insert(rows.back().end() - 1, machine.value("failure_domain", ""));
   }
   print_table(rows);
   if (const Names left = status.value("split_from", Names()); !left.empty()) {

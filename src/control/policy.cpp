@@ -16,22 +16,37 @@ constexpr unsigned most_spare_ticks = 3;
 constexpr unsigned gap_memory_ticks = 100;
 constexpr std::size_t word_bits = 64;
 
-// The machines that would best hold each other's copies. The middle third is taken backwards, so that the
-// same slot of every rack of ten or a hundred is never a whole group.
+// The machines that would best hold each other's copies: one from each slice of the order. Every other slice
+// is taken backwards, so that the same slot of every rack of ten or a hundred is never a whole group.
 std::vector<std::uint32_t> group_of(std::uint32_t machine, std::uint32_t count) {
-  if (partners_wanted(count) == 1) return {(machine + count / 2) % count};
-  const std::uint32_t third = count / 3;
-  const std::uint32_t group = machine / third == 1 ? 2 * third - 1 - machine : machine % third;
-  // The last is a reserve, for when another's place has gone to its neighbour in the group.
-  return {group, 2 * third - 1 - group, 2 * third + group, (machine + count / 2) % count};
+  std::vector<std::uint32_t> group;
+  if (const auto slices = static_cast<std::uint32_t>(partners_wanted(count) + 1); slices > 2) {
+    const std::uint32_t width = count / slices;
+    const auto slot_in = [&](std::uint32_t slice, std::uint32_t slot) {
+      return slice % 2 == 1 ? width - 1 - slot : slot;
+    };
+    for (std::uint32_t slice = 0; slice < slices; ++slice)
+      group.push_back(slice * width + slot_in(slice, slot_in(machine / width, machine % width)));
+  }
+  // In a group this is a reserve, for when another's place has gone to its neighbour.
+  group.push_back((machine + count / 2) % count);
+  return group;
 }
 
-// Whether one fifth of the ring has all three. That leaves a tenth no chance, even after many have gone.
-bool are_close(std::array<std::uint32_t, 3> machines, std::uint32_t count) {
+// Whether one fifth of the ring has them all. That leaves a tenth no chance, even after many have gone.
+bool are_close(std::vector<std::uint32_t> machines, std::uint32_t count) {
   std::ranges::sort(machines);
-  const std::uint32_t widest_gap =
-      std::max({machines[1] - machines[0], machines[2] - machines[1], machines[0] + count - machines[2]});
+  std::uint32_t widest_gap = machines.front() + count - machines.back();
+  for (std::size_t next = 1; next < machines.size(); ++next)
+    widest_gap = std::max(widest_gap, machines[next] - machines[next - 1]);
   return count - widest_gap < count / 5;
+}
+
+// Whether one failure may well take all of `machines`. `labels` are none unless they differ.
+bool fail_together(const std::vector<std::uint32_t>& machines, const Names& labels, std::uint32_t count) {
+  if (labels.empty()) return machines.size() > 2 && are_close(machines, count);
+  const auto is_with_first = [&](std::uint32_t other) { return labels[other] == labels[machines.front()]; };
+  return std::ranges::all_of(machines, is_with_first);
 }
 
 Partners renumbered(const Partners& partners, const std::vector<std::uint32_t>& number_of) {
@@ -180,15 +195,23 @@ std::optional<std::vector<launch::Part>> assign_parts(
   return assigned;
 }
 
-Partners choose_partners(Partners previous) {
+Partners choose_partners(Partners previous, const Names& failure_domains) {
   Partners partners = std::move(previous);
   const auto count = static_cast<std::uint32_t>(partners.size());
   const std::size_t wanted = std::min<std::size_t>(partners_wanted(count), count - 1);
+  const bool labels_differ =
+      std::ranges::adjacent_find(failure_domains, std::not_equal_to()) != failure_domains.end();
+  const Names labels = labels_differ ? failure_domains : Names();
+  // Only the last partner can leave a part exposed.
+  const auto exposes = [&](std::uint32_t machine, std::vector<std::uint32_t> holders, std::uint32_t next) {
+    holders.insert(holders.end(), {machine, next});
+    return holders.size() > wanted && fail_together(holders, labels, count);
+  };
   std::vector<std::uint32_t> load(count);
   for (std::uint32_t machine = 0; machine < count; ++machine) {
     std::vector<std::uint32_t>& own = partners[machine];
     own.resize(std::min(own.size(), wanted));
-    if (own.size() == 2 && are_close({machine, own[0], own[1]}, count)) own.pop_back();
+    if (!own.empty() && exposes(machine, {own.begin(), own.end() - 1}, own.back())) own.pop_back();
     for (const std::uint32_t partner : own) ++load[partner];
   }
   for (std::uint32_t machine = 0; machine < count; ++machine) {
@@ -196,15 +219,15 @@ Partners choose_partners(Partners previous) {
     const auto is_free = [&](std::uint32_t other) {
       return other != machine && std::ranges::count(own, other) == 0;
     };
-    const auto suits = [&](std::uint32_t other) {
-      return is_free(other) && (own.empty() || !are_close({machine, own[0], other}, count));
-    };
-    for (const std::uint32_t first_choice : group_of(machine, count)) {
-      if (own.size() == wanted || !is_free(first_choice)) continue;
+    const auto suits = [&](std::uint32_t other) { return is_free(other) && !exposes(machine, own, other); };
+    const std::vector<std::uint32_t> group = group_of(machine, count);
+    for (std::size_t turn = 0; own.size() < wanted; ++turn) {
+      const std::uint32_t first_choice = group[std::min(turn, group.size() - 1)];
+      if (turn < group.size() && !is_free(first_choice)) continue;
       std::optional<std::uint32_t> best;
       for (std::uint32_t step = 0; step < count && (!best || load[*best] >= wanted); ++step) {
         const std::uint32_t other = (first_choice + step) % count;
-        if (suits(other) && (!best || load[other] < load[*best])) best = other;
+        if ((!best || load[other] < load[*best]) && suits(other)) best = other;
       }
       if (!best) break;
       ++load[*best];
@@ -214,13 +237,17 @@ Partners choose_partners(Partners previous) {
   return partners;
 }
 
-Partners choose_partners(const Names& machines, const Partners& previous) {
+Partners choose_partners(const Names& machines, const Partners& previous, Names failure_domains) {
+  failure_domains.resize(machines.size());
   std::vector<std::uint32_t> position_of(machines.size());
   std::iota(position_of.begin(), position_of.end(), 0U);
   std::ranges::sort(position_of, NaturalOrder(), [&](std::uint32_t position) { return machines[position]; });
+  std::ranges::stable_sort(position_of, NaturalOrder(),
+                           [&](std::uint32_t position) { return failure_domains[position]; });
+  std::ranges::sort(failure_domains, NaturalOrder());
   std::vector<std::uint32_t> rank_of(machines.size());
   for (std::uint32_t rank = 0; rank < machines.size(); ++rank) rank_of[position_of[rank]] = rank;
-  return renumbered(choose_partners(renumbered(previous, rank_of)), position_of);
+  return renumbered(choose_partners(renumbered(previous, rank_of), failure_domains), position_of);
 }
 
 std::string blame(const std::vector<Complaint>& complaints, const std::vector<Complaint>& earlier) {

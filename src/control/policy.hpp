@@ -6,7 +6,7 @@
 #include <set>
 
 #include "base/clock.hpp"
-#include "control/records.hpp"
+#include "control/failure_domains.hpp"
 
 namespace troth::keeper {
 
@@ -68,13 +68,6 @@ class Bench {
   Instant until_;
 };
 
-// Puts "m2" before "m10".
-struct NaturalOrder {
-  bool operator()(const std::string& left, const std::string& right) const {
-    return left.size() != right.size() ? left.size() < right.size() : left < right;
-  }
-};
-
 // The machines that a job is running on, or else the ones that it last ran on, which have its checkpoint.
 struct Claim {
   Names machines;
@@ -105,11 +98,14 @@ using launch::partners_wanted;
 using Partners = std::vector<std::vector<std::uint32_t>>;
 
 // A machine keeps the partners that it had, so that a failure elsewhere does not make everybody copy
-// everything again. Others are far away in the order, because neighbours tend to share a rack and fail
-// together. Partners form closed groups, which leaves the fewest sets of machines whose loss takes a part.
-[[nodiscard]] Partners choose_partners(Partners previous);
-// The same, with distance measured in the order of names, which positions leave when machines come and go.
-[[nodiscard]] Partners choose_partners(const Names& machines, const Partners& previous);
+// everything again. No part has all of its copies under one label, if there are several, or close together
+// in the order. Partners form closed groups, which leaves the fewest sets of machines whose loss takes a
+// part. `failure_domains` are by position too, or none.
+[[nodiscard]] Partners choose_partners(Partners previous, const Names& failure_domains = {});
+// The same, with distance measured in the order of labels and names, which positions leave when machines come
+// and go.
+[[nodiscard]] Partners choose_partners(const Names& machines, const Partners& previous,
+                                       Names failure_domains = {});
 
 struct Complaint {
   std::string from;

@@ -48,9 +48,10 @@ struct Member {
   std::string kernel;              // its host's boot id
   std::string launched_on;         // its host's name, if ssh or Slurm started it
   bool one_disk = false;           // the user lets it share a file system with another
+  std::string failure_domain;
 };
 TROTH_JSON(Member, name, address, boot, dir, pid, nodes, workers, cores, host, memory_bytes, founds_at,
-           kernel, launched_on, one_disk)
+           kernel, launched_on, one_disk, failure_domain)
 
 struct Submission {
   std::string id;  // chosen by the client, so that a retry is the same job
@@ -163,8 +164,9 @@ struct Presence {
   std::string address;
   std::string boot;
   std::string state;  // up, suspect or down
+  std::string failure_domain;
 };
-TROTH_JSON(Presence, address, boot, state)
+TROTH_JSON(Presence, address, boot, state, failure_domain)
 
 // Tells `machines` to prepare an attempt. A job's checkpoints are kept for as long as it has an order.
 struct Order {

@@ -38,6 +38,7 @@ struct Config {
   std::uint32_t machines_on_host = 1;
   bool launched = false;  // as one of several hosts, by ssh or Slurm
   bool one_disk = false;
+  std::string failure_domain;
   std::string checkpoint_dir;
   bool leaves_checkpoints = false;  // there, even when its cluster ends for good
 
@@ -47,8 +48,8 @@ struct Config {
   std::string etcd_certificate;
   std::string etcd_key;
 };
-TROTH_JSON(Config, format, name, join, cluster, founding_machines, listen, advertise, subnet, ports,
-           last_port, last_address, last_dir, nodes, workers, memory_bytes, tcp, machines_on_host,
+TROTH_JSON(Config, format, name, failure_domain, join, cluster, founding_machines, listen, advertise, subnet,
+           ports, last_port, last_address, last_dir, nodes, workers, memory_bytes, tcp, machines_on_host,
            checkpoint_dir, leaves_checkpoints, etcd_program, etcd_endpoints, etcd_authority, etcd_certificate,
            etcd_key, home, copy, launched, one_disk)
 

@@ -357,6 +357,7 @@ void run_keeper(const fs::path& dir, Config config, RunOptions options) {
   machine.self.kernel = kernel;
   if (config.launched) machine.self.launched_on = boost::asio::ip::host_name();
   machine.self.one_disk = config.one_disk;
+  machine.self.failure_domain = config.failure_domain;
   machine.rekeyed = options.rekeyed;
   machine.generation = generation;
   if (config.last_address != machine.self.address) refuse_clone(tls, dir, config);

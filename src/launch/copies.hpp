@@ -8,8 +8,11 @@
 namespace troth::launch {
 
 // How many other machines get a copy of each machine's checkpoint. A cluster of a hundred may lose
-// several at once, and again after it has shrunk.
-constexpr std::size_t partners_wanted(std::size_t machines) { return machines > 64 ? 2 : 1; }
+// several at once, and again after it has shrunk. Each further copy makes it over ten times less likely that
+// the loss of a random tenth takes a part.
+constexpr std::size_t partners_wanted(std::size_t machines) {
+  return machines > 1024 ? 4 : machines > 256 ? 3 : machines > 64 ? 2 : 1;
+}
 
 // The bytes a second of one connection. On slow networks each is a pipe of its own, of little more than this.
 inline constexpr std::uint64_t stream_pace = std::uint64_t{48} << 20;

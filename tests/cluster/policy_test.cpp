@@ -214,10 +214,12 @@ bool takes_a_part(const Partners& partners, const std::set<std::uint32_t>& lost)
 TEST(ChoosePartners, ALargeClusterSurvivesARunOrAStrideOfATenth) {
   for (const std::uint32_t count : {65U, 100U, 128U, 900U, 1000U, 1001U, 2000U}) {
     const Partners partners = choose_partners(Partners(count));
-    std::vector<int> load(count);
+    std::vector<std::size_t> load(count);
     for (std::uint32_t first = 0; first < count; ++first) {
-      ASSERT_EQ((std::set{first, partners[first].at(0), partners[first].at(1)}.size()), 3U);
-      for (const std::uint32_t partner : partners[first]) EXPECT_LE(++load[partner], 3);
+      std::set holders(partners[first].begin(), partners[first].end());
+      holders.insert(first);
+      ASSERT_EQ(holders.size(), count > 1024 ? 5U : count > 256 ? 4U : 3U);
+      for (const std::uint32_t partner : partners[first]) EXPECT_LE(++load[partner], holders.size());
       std::set<std::uint32_t> run;
       std::set<std::uint32_t> stride;
       for (std::uint32_t i = 0; i < count / 10; ++i) {
@@ -246,6 +248,7 @@ Partners carry_over(const Names& before, const Partners& partners, const Names& 
 TEST(ChoosePartners, NoTenthByNameHasEveryCopyHoweverMachinesComeAndGo) {
   std::mt19937 random(1);  // NOLINT(cert-msc*)
   for (const int count : {128, 1000}) {
+    const std::size_t wanted = count > 256 ? 3 : 2;
     Names machines;
     Partners partners;
     for (int attempt = 0; attempt < 40; ++attempt) {
@@ -258,15 +261,15 @@ TEST(ChoosePartners, NoTenthByNameHasEveryCopyHoweverMachinesComeAndGo) {
       const Names next = choose_machines(machines, usable, usable.size());
       partners = carry_over(machines, partners, next);
       machines = next;
-      std::vector<int> load(machines.size());
+      std::vector<std::size_t> load(machines.size());
       for (std::size_t position = 0; position < machines.size(); ++position) {
-        ASSERT_EQ(partners[position].size(), 2U);
+        ASSERT_EQ(partners[position].size(), wanted);
         std::set<int> numbers{std::stoi(machines[position].substr(1))};
         for (const std::uint32_t partner : partners[position]) {
           numbers.insert(std::stoi(machines[partner].substr(1)));
-          ASSERT_LE(++load[partner], 4);
+          ASSERT_LE(++load[partner], wanted + 2);
         }
-        ASSERT_EQ(numbers.size(), 3U);
+        ASSERT_EQ(numbers.size(), wanted + 1);
         ASSERT_GE(*numbers.rbegin() - *numbers.begin(), count / 10) << count << " " << attempt;
       }
     }

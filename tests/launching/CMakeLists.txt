@@ -50,6 +50,6 @@ foreach(suite blas copies doctor drafts plugins resume run_upkeep ssh ssh_losses
 endforeach()
 troth_cluster_test(launching_environment_test -m unittest -v test_environment)
 troth_cluster_test(launching_spared_inputs_test -m unittest -v test_spared_inputs)
-foreach(suite Steps Losses BatchNode Input Resume Tasks)
+foreach(suite Switches Steps Losses BatchNode Input Resume Tasks)
   troth_cluster_test(launching_slurm_${suite} -m unittest -v test_slurm.${suite}Test)
 endforeach()

@@ -29,6 +29,8 @@ def setUpModule() -> None:
 
 
 class SlurmTest(unittest.TestCase):
+    topology = "none"
+
     def setUp(self) -> None:
         self.root = pathlib.Path(tempfile.mkdtemp(prefix="troth-slurm-lab-"))
         self.home = self.root / "home" / "ada"
@@ -40,7 +42,7 @@ class SlurmTest(unittest.TestCase):
     def lab(self, *arguments: object) -> "subprocess.CompletedProcess[str]":
         return subprocess.run(
             [LAB, *map(str, arguments)],
-            env={**os.environ, "LAB": str(self.root)},
+            env={**os.environ, "LAB": str(self.root), "LAB_TOPOLOGY": self.topology},
             text=True,
             capture_output=True,
             stdin=subprocess.DEVNULL,
@@ -88,6 +90,20 @@ class SlurmTest(unittest.TestCase):
         eventually(f"only {copies} files are left", lambda: left() == ["kept"] * copies)
         for node in ("n1", "n2", "n3"):
             eventually("only Slurm runs", lambda: not self.lab("sh", "root", node, "pgrep -u ada").stdout)
+
+
+class SwitchesTest(SlurmTest):
+    topology = "tree"
+
+    def test_a_nodes_failure_domain_is_its_switch_unless_it_is_told_another(self) -> None:
+        script = '[ "$SLURMD_NODENAME" != n3 ] || told="--failure-domain told"\nshift 2\nexec troth run $told "$@"\n'
+        (self.home / "label").write_text(script)
+        self.batch(HOLD, start=f"{SRUN} sh label")
+        self.await_checkpoint(1)
+        status = json.loads(self.ada("troth status --json --dir troth-slurm-*").stdout)
+        self.assertEqual([each["failure_domain"] for each in status["machines"]], ["left", "right", "told"])
+        self.release()
+        self.await_end()
 
 
 class StepsTest(SlurmTest):

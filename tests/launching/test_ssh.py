@@ -87,6 +87,14 @@ class SshTest(SshLab):
         self.troth("up", *self.options)
         self.assertEqual(listed(), ["beta", "gamma"])
 
+    def test_a_host_file_gives_failure_domains(self) -> None:
+        self.hosts.write_text("alpha failure-domain=a\nalpha failure-domain=b\n")
+        self.assert_refused("two failure domains", "up", "--dir", self.dir, *self.options)
+        self.hosts.write_text("alpha slots=1 failure-domain=west/1\nbeta failure-domain=east slots=1\n")
+        self.troth("up", *self.options)
+        labels = {each["name"]: each["failure_domain"] for each in self.status()["machines"]}
+        self.assertEqual(labels, {"alpha": "west/1", "beta": "east"})
+
     def test_run_leaves_only_the_result(self) -> None:
         self.hosts.write_text("alpha slots=1\nbeta slots=1\n", encoding="utf-16")
         report = json.loads(self.succeed("run", *self.options, "--json", *self.scripted()))

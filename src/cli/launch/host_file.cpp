@@ -7,6 +7,8 @@
 #include <regex>
 #include <sstream>
 
+#include "control/failure_domains.hpp"
+
 namespace troth::cli {
 
 namespace {
@@ -38,12 +40,18 @@ std::string plain_text(std::string bytes) {
 HostEntry parse_entry(const std::string& text) {
   static const std::regex form(
       R"((?:(\w[\w.-]*)@)?(\w[\w.-]*)(?:\s+slots\s*=\s*(\d{1,9}))?(?:\s+max[_-]slots\s*=\s*\d+)?)");
+  static const std::regex labelling(R"(\s+failure[_-]domain\s*=\s*(\S+))");
+  std::smatch label;
+  const bool is_labelled = text.size() <= max_entry_bytes && std::regex_search(text, label, labelling);
+  const std::string rest = is_labelled ? label.prefix().str() + label.suffix().str() : text;
   std::smatch parts;
-  if (text.size() > max_entry_bytes || !std::regex_match(text, parts, form)) {
-    throw std::runtime_error(fmt::format("expected [USER@]HOST [slots=N], not {:?}", text.substr(0, 80)));
+  if (text.size() > max_entry_bytes || !std::regex_match(rest, parts, form)) {
+    throw std::runtime_error(
+        fmt::format("expected [USER@]HOST [slots=N] [failure-domain=LABEL], not {:?}", text.substr(0, 80)));
   }
   HostEntry host{parts[2], parts[1], parts[3].matched ? static_cast<std::uint32_t>(std::stoul(parts[3])) : 0};
   if (parts[3].matched && host.slots == 0) throw std::runtime_error("slots must be at least 1");
+  if (is_labelled) host.failure_domain = keeper::checked_failure_domain(label[1]);
   return host;
 }
 
@@ -53,6 +61,8 @@ void add(std::vector<HostEntry>& hosts, const HostEntry& host) {
     entry = hosts.insert(entry, host);
   } else {
     entry->slots = std::max(entry->slots, 1U) + std::max(host.slots, 1U);
+    if (entry->failure_domain != host.failure_domain)
+      throw std::runtime_error(host.name + " is listed with two failure domains");
   }
   if (entry->slots > max_slots)
     throw std::runtime_error(fmt::format("a host may have {} slots at most", max_slots));
@@ -85,6 +95,7 @@ std::vector<HostEntry> read_host_file(const std::filesystem::path& file) {
 }
 
 keeper::Json settings_for(const HostEntry& host, keeper::Json settings) {
+  if (!host.failure_domain.empty()) settings["failure_domain"] = host.failure_domain;
   if (host.slots == 0) return settings;
   if (!settings.contains("workers")) {
     settings["workers"] = std::max(1U, host.slots / settings.value("nodes", 1U));

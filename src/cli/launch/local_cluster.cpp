@@ -12,6 +12,7 @@
 #include <set>
 #include <span>
 
+#include "catalog/handover.hpp"
 #include "cli/commands/checkup.hpp"
 #include "cli/commands/rekey.hpp"
 #include "cli/sides.hpp"
@@ -55,6 +56,20 @@ std::pair<std::uint32_t, Json> settle_shape(const fs::path& dir, const ClusterOp
     (void)merge_settings(folders.front(), keeper::load_config(folders.front()), shape["settings"], 0);
   replace_whole_file(dir / cluster_file, shape.dump(2) + "\n");
   return {shape["machines"], shape["settings"]};
+}
+
+std::size_t number_of(const fs::path& stand_in) { return std::stoul(stand_in.filename().string().substr(1)); }
+
+// A new catalog takes the first machines that come. If those are far apart, it need not move. Returns how
+// many it has put in front.
+std::size_t put_holders_first(std::vector<fs::path>& folders) {
+  constexpr std::size_t holders = catalog::max_etcd_members;
+  if (folders.size() <= holders) return 0;
+  for (std::size_t place = 1; place < holders; ++place) {
+    const auto holder = folders.begin() + static_cast<std::ptrdiff_t>(place * folders.size() / holders);
+    std::rotate(folders.begin() + static_cast<std::ptrdiff_t>(place), holder, holder + 1);
+  }
+  return holders;
 }
 
 // Keepers' peers stand in for the mark if an earlier version opened the cluster, or `up` was killed.
@@ -222,6 +237,7 @@ void start_cluster(const ClusterOptions& options, int leash) {
       stopped, [](const fs::path& folder) { return fs::exists(folder / keeper::config_file); });
 
   const bool has_run = has_opened(dir, stopped);
+  const std::size_t founders = has_run ? 0 : put_holders_first(stopped);
   bool all_tried = false;
   std::vector<int> pids;
   try {
@@ -230,6 +246,9 @@ void start_cluster(const ClusterOptions& options, int leash) {
       Config config = prepare_keeper(folder, credentials, settings, addresses.empty() ? machines : 0);
       config.name = folder.filename();
       config.machines_on_host = machines;
+      if (const auto racks = settings.value("failure_domains", 0U); racks > 0)
+        config.failure_domain =
+            fmt::format("rack{}", number_of(folder) * std::min(racks, machines) / machines);
       config.join = addresses;
       if (config.name != "m0")
         config.listen = keeper::parse_endpoint(config.listen).host;  // a port is for the first
@@ -248,9 +267,15 @@ void start_cluster(const ClusterOptions& options, int leash) {
       }
     };
     std::map<fs::path, int> starting;
+    const auto await_starting = [&] {
+      for (const auto& each : std::exchange(starting, {}))
+        tolerate(each.first, [&] { await_keeper(each.first, each.second); });
+    };
     // Preparing a folder is mostly waiting for the disk, so many do it at once. A founder goes alone.
     for (std::span<const fs::path> left = stopped; !left.empty();) {
-      const auto batch = left.first(addresses.empty() ? 1 : std::min(left.size(), folders_at_once));
+      const std::size_t begun = stopped.size() - left.size();
+      const std::size_t most = addresses.empty() ? 1 : begun < founders ? founders - begun : folders_at_once;
+      const auto batch = left.first(std::min(left.size(), most));
       left = left.subspan(batch.size());
       // An empty disk must not found a second cluster.
       if (addresses.empty() && !failures.empty() && !fs::exists(batch.front() / keeper::config_file)) break;
@@ -258,6 +283,7 @@ void start_cluster(const ClusterOptions& options, int leash) {
       for (const fs::path& folder : batch)
         prepared.push_back(std::async(std::launch::async, prepare, folder));
       for (const std::future<void>& each : prepared) each.wait();
+      if (begun == founders) await_starting();
       for (auto next = prepared.begin(); const fs::path& folder : batch) {
         tolerate(folder, [&] {
           next++->get();
@@ -267,7 +293,7 @@ void start_cluster(const ClusterOptions& options, int leash) {
         });
       }
     }
-    for (const auto& each : starting) tolerate(each.first, [&] { await_keeper(each.first, each.second); });
+    await_starting();
     all_tried = true;
     if (!failures.empty()) throw std::runtime_error(fmt::format("{}", fmt::join(failures, "\ntroth: ")));
     Client client(dir);

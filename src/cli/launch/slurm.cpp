@@ -21,6 +21,14 @@ using keeper::now;
 
 namespace {
 
+// Slurm gives the path to this node as "top.leaf.node", or with no topology only the node.
+std::string nearest_switch() {
+  const std::string path = slurm_variable("SLURM_TOPOLOGY_ADDR");
+  const std::size_t end = path.rfind('.');
+  const std::string switches = end == std::string::npos ? "" : path.substr(0, end);
+  return switches.substr(switches.rfind('.') + 1);
+}
+
 constexpr Duration meeting_limit = 120s;
 constexpr Duration stall_check_interval = 5s;
 // A few tasks are enough to watch, and a thousand would be a load on Slurm.
@@ -217,6 +225,7 @@ class Task {
     export_all(plan_.limits);
     HostOrder order = plan_.order;
     order.name = step_.node;
+    order.settings["failure_domain"] = cluster_.settings.value("failure_domain", nearest_switch());
     if (!plan_.checkpoints.empty()) order.settings.update(checkpoints_.emplace(plan_.checkpoints).settings());
     std::string address = start_host(keeper_folder(), order, hint, lease_.leash());
     output_.emplace(lease_.dir(), Names{plan_.job, id_with_input(plan_.job)}, plan_.job_folder);

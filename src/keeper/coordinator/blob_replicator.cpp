@@ -125,21 +125,18 @@ void BlobReplicator::doubt(Names hints) {
 }
 
 std::vector<BlobReplicator::Candidate> BlobReplicator::candidates(const Names& having) const {
-  Names names;
-  for (const auto& [name, entry] : leadership_.roster.entries()) {
-    if (entry.state == "up") names.push_back(name);
+  const Roster& roster = leadership_.roster;
+  const auto takes_none = [&](const std::string& name) { return !roster.is_up(name) || is_leaving(name); };
+  Names names = having;
+  std::erase_if(names, takes_none);
+  // Each try that fails goes on to other machines, and in the end to worse ones.
+  Names others = spare_order(names.empty() ? "" : names.front(), roster.locations(),
+                             leadership_.rota.place_for(charge_.job, charge_.blobs));
+  for (std::size_t step = 0, most = names.size() + max_candidates;
+       step < others.size() && (must_ask_all_ || names.size() < most); ++step) {
+    std::string& name = others[(turn_ + step) % others.size()];
+    if (!takes_none(name) && std::ranges::count(having, name) == 0) names.push_back(std::move(name));
   }
-  // Each try that fails goes on to other machines.
-  const std::size_t place = leadership_.rota.place_for(charge_.job, charge_.blobs) + turn_;
-  const Roster::Entries& entries = leadership_.roster.entries();
-  if (!names.empty()) {
-    const auto first = std::next(entries.begin(), static_cast<std::ptrdiff_t>(place % entries.size()));
-    std::ranges::rotate(names, std::ranges::lower_bound(names, first->first, NaturalOrder()));
-  }
-  std::erase_if(names, [&](const std::string& name) { return std::ranges::count(having, name) > 0; });
-  names.insert(names.begin(), having.begin(), having.end());
-  std::erase_if(names, [&](const std::string& name) { return is_leaving(name); });
-  if (!must_ask_all_) names.resize(std::min(names.size(), having.size() + max_candidates));
 
   std::vector<Candidate> result;
   for (const std::string& name : names) {
@@ -151,6 +148,18 @@ std::vector<BlobReplicator::Candidate> BlobReplicator::candidates(const Names& h
     result.push_back(std::move(candidate));
   }
   return result;
+}
+
+// Copies end up in one failure domain while the others are away, or before machines have labels.
+bool BlobReplicator::should_spread() {
+  const Roster& roster = leadership_.roster;
+  if (std::exchange(spread_version_, roster.version()) == roster.version() ||
+      tried_version_ == roster.version() || roster.count_failure_domains() < 2)
+    return false;
+  std::set<std::string> labels;
+  for (const auto& [name, condition] : conditions_)
+    labels.insert(roster.find(name)->report.member.failure_domain);
+  return labels.size() == 1;
 }
 
 // A very thin link still carries heartbeats, and keeps a call alive for as long as the copy takes.
@@ -168,7 +177,8 @@ void BlobReplicator::watch_try() {
 
 void BlobReplicator::advance() {
   watch_try();
-  if (refuses_ || busy() || secure() || (now() < retry_at_ && tried_version_ == leadership_.roster.version()))
+  if (refuses_ || busy() || (secure() && !should_spread()) ||
+      (now() < retry_at_ && tried_version_ == leadership_.roster.version()))
     return;
   Names known;
   for (const Copy& copy : charge_.copies) known.push_back(copy.machine);
@@ -230,14 +240,21 @@ BlobReplicator::Outcome BlobReplicator::place(const Caller& caller, Try& progres
   std::vector<Member> holders;
   std::string lost_hash;
   std::vector<std::size_t> order(progress.candidates.size());
+  std::set<std::size_t> last_resorts;
   std::iota(order.begin(), order.end(), 0);
   for (std::size_t turn = 0; turn < order.size() && !progress.abandoned; ++turn) {
     const Candidate& candidate = progress.candidates[progress.asking = order[turn]];
+    if (!holders.empty() && turn < progress.candidates.size() &&
+        holders.front().failure_domain == candidate.member.failure_domain) {
+      order.push_back(progress.asking);
+      continue;
+    }
     try {
-      if (progress.disks && !holders.empty() && turn < progress.candidates.size() &&
+      if (progress.disks && !holders.empty() && !last_resorts.contains(order[turn]) &&
           progress.disks->share(caller, holders.front(), candidate.member)) {
         // Even where the user allows it, it comes after all the others.
         if (holders.front().one_disk || candidate.member.one_disk) {
+          last_resorts.insert(progress.asking);
           order.push_back(progress.asking);
         } else {
           outcome.sharing = describe_sharing(holders.front(), candidate.member);

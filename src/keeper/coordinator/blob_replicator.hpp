@@ -1,5 +1,6 @@
 // Keeps a job's inputs, or its result, on two machines that are not seen to share a file system, and copies
-// them again when a copy is in doubt.
+// them again when a copy is in doubt. They are in two failure domains whenever two have a machine that takes
+// them.
 #pragma once
 
 #include "keeper/coordinator/leadership.hpp"
@@ -93,6 +94,7 @@ class BlobReplicator {
   [[nodiscard]] std::string condition_of(const std::string& machine) const;
   [[nodiscard]] bool is_confirmed(const std::string& machine) const;
   [[nodiscard]] std::vector<Candidate> candidates(const Names& having) const;
+  [[nodiscard]] bool should_spread();
   [[nodiscard]] std::size_t machines_wanted() const;
   [[nodiscard]] bool is_one_machine() const;
   void on_outcome(const Outcome& outcome, std::size_t wanted);
@@ -112,6 +114,7 @@ class BlobReplicator {
   unsigned unmarkings_ = 0;  // under way
   Action on_unmarked_;
   std::uint64_t tried_version_ = 0;   // of the roster, when the latest try began
+  std::uint64_t spread_version_ = 0;  // the same, when should_spread() last looked
   std::uint64_t reread_version_ = 0;  // the same, for the latest that has reread the copies
   std::size_t turn_ = 0;              // how many machines the tries that failed have gone through
   Instant retry_at_;

@@ -653,6 +653,7 @@ Json Coordinator::status(const Json& request) const {
                         {"dir", member.dir},
                         {"node_pids", pids},
                         {"address", member.address},
+                        {"failure_domain", member.failure_domain},
                         {"parent", entry.report.parent},
                         {"nodes", member.nodes},
                         {"workers", member.workers},

@@ -28,7 +28,8 @@ constexpr std::uint64_t silent_call_ticks = 3;
 constexpr std::uint64_t other_call_ticks = 7;
 
 Presence presence(const Roster::Entry& entry) {
-  return {entry.report.member.address, entry.report.member.boot, entry.state};
+  return {entry.report.member.address, entry.report.member.boot, entry.state,
+          entry.report.member.failure_domain};
 }
 
 }  // namespace
@@ -57,7 +58,8 @@ Roster::Roster(Machine& machine, Tree& tree, Ledger& ledger, const Json& saved, 
     entry.report.member = {.name = name,
                            .address = last.boot.empty() ? address.get<std::string>() : last.address,
                            .boot = last.boot,
-                           .memory_bytes = budgets.value(name, std::uint64_t{0})};
+                           .memory_bytes = budgets.value(name, std::uint64_t{0}),
+                           .failure_domain = last.failure_domain};
     entry.deadline = now() + (starting ? cold_start_patience : rejoin_patience) + 4 * allowance;
     if (last.state == "down") {
       entry.state = "down";
@@ -385,6 +387,22 @@ Fleet Roster::fleet() const {
     fleet.push_back({name, entry.state == "up", entry.bench.holds(present), is_retiring(name),
                      entry.down_since, entry.report.member.memory_bytes});
   return fleet;
+}
+
+Locations Roster::locations() const {
+  Locations all;
+  for (const auto& [name, entry] : entries_) all.push_back({name, entry.report.member.failure_domain});
+  return all;
+}
+
+std::size_t Roster::count_failure_domains() const {
+  if (counted_domains_.first == version_) return counted_domains_.second;
+  std::set<std::string> labels;
+  for (const auto& [name, entry] : entries_) {
+    if (entry.state == "up") labels.insert(entry.report.member.failure_domain);
+  }
+  counted_domains_ = {version_, labels.size()};
+  return labels.size();
 }
 
 std::size_t Roster::count_up() const {

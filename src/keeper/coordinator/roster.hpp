@@ -93,6 +93,8 @@ class Roster {
   // Leaves out those that are retiring.
   [[nodiscard]] Names up(bool including_benched) const;
   [[nodiscard]] Fleet fleet() const;
+  [[nodiscard]] std::size_t count_failure_domains() const;  // that have a machine up
+  [[nodiscard]] Locations locations() const;                // of all, up or not
   // Those that are up, and that the next coordinator would wait for.
   [[nodiscard]] std::size_t count_settled() const;
   [[nodiscard]] std::string any_suspect() const { return suspects_.empty() ? "" : suspects_.begin()->first; }
@@ -137,8 +139,9 @@ class Roster {
   };
   Departure departure_;
   std::uint64_t version_ = 1;
-  std::size_t probes_ = 0;                        // under way
-  std::optional<Instant> next_turn_ = Instant();  // none while a look is under way
+  mutable std::pair<std::uint64_t, std::size_t> counted_domains_;  // with the version at which they were
+  std::size_t probes_ = 0;                                         // under way
+  std::optional<Instant> next_turn_ = Instant();                   // none while a look is under way
   std::size_t turn_ = 0;
   std::size_t yardstick_turn_ = 0;
   std::string deposed_;  // the last coordinator, until it has been examined

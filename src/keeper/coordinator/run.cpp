@@ -71,7 +71,10 @@ Layout Run::lay_out(std::string key, bool from_spare) const {
   if (auto parts = assign_parts(order_.restore.parts, saved_by, layout.domains, held))
     layout.restore = std::move(*parts);
   layout.spreads = spreads_for(layout, saved_by);
-  layout.partners = choose_partners(order_.machines, previous_partners());
+  Names failure_domains;
+  for (const std::string& name : order_.machines)
+    failure_domains.push_back(roster_.find(name)->report.member.failure_domain);
+  layout.partners = choose_partners(order_.machines, previous_partners(), failure_domains);
   return layout;
 }
 

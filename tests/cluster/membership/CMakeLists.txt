@@ -1,1 +1,3 @@
 troth_cluster_test(membership_suspects -m unittest -v test_suspects)
+troth_cluster_test(membership_racks -m unittest -v test_racks)
+troth_test(membership_test UNSANITIZED SOURCES failure_domains_test.cpp LIBRARIES troth_keeper)

@@ -1,0 +1,73 @@
+"""Losing a whole failure domain costs only time."""
+
+import os
+import shutil
+import signal
+import unittest
+from typing import Any
+
+from harness import ClusterTest, eventually
+
+
+class RackTest(ClusterTest):
+    def labels(self) -> dict[str, str]:
+        return {each["name"]: each["failure_domain"] for each in self.status()["machines"]}
+
+    def count_labels(self, copies: list[Any]) -> int:
+        up = {each["name"]: each["failure_domain"] for each in self.status()["machines"] if each["state"] == "up"}
+        return len({up[copy["machine"]] for copy in copies if copy["machine"] in up})
+
+    def lose(self, names: list[str], number: signal.Signals) -> None:
+        """The machines go at one moment, and so do their copies of results."""
+        for pid in [each["keeper_pid"] for each in self.status()["machines"] if each["name"] in names]:
+            os.kill(pid, number)
+        for name in names:
+            shutil.rmtree(self.folder(name) / "kept", ignore_errors=True)
+
+    def lose_rack_of(self, machine: str, number: signal.Signals) -> None:
+        labels = self.labels()
+        self.lose([name for name, label in labels.items() if label == labels[machine]], number)
+
+    def relabel(self, labels: str) -> None:
+        self.troth("down")
+        keepers = [
+            self.start("keeper", "--dir", self.folder(f"m{index}"), "--failure-domain", label, "--detach")
+            for index, label in enumerate(labels)
+        ]
+        for keeper in keepers:
+            keeper.communicate()
+        self.troth("ready", "--machines", len(labels))
+
+    def assert_resumes(self, job: str) -> None:
+        self.await_checkpoint(job, attempt=2)
+        self.release()
+        self.wait(job)
+        self.assertNotIn(0, [first for attempt, first in self.first_rounds(job).items() if attempt > 1])
+
+    def test_the_coordinators_rack_falls_silent(self) -> None:
+        self.up(9, "--failure-domains", 3)
+        self.assertEqual(list(self.labels().values()), [f"rack{index // 3}" for index in range(9)])
+        self.assertRegex(self.troth("status"), r"(?s)FAILURE DOMAIN.*\nm8 [^\n]* rack2")
+        done = self.wait(self.submit("--say", "kept"))["id"]
+        running = self.submit_held()
+        queued = self.submit("--say", "queued")
+        self.await_checkpoint(running)
+        self.lose_rack_of(self.status()["coordinator"], signal.SIGSTOP)
+        self.assert_resumes(running)
+        self.assertEqual([self.wait(job)["result"] for job in (done, queued)], ["kept", "queued"])
+        eventually("the result is in two racks again", lambda: self.count_labels(self.job(done)["result_copies"]) == 2)
+
+    def test_copies_move_apart_when_labels_put_them_together(self) -> None:
+        self.up(4)
+        report = self.wait(self.submit("--say", "kept"))
+        self.assertEqual({copy["machine"] for copy in report["result_copies"]}, {"m0", "m2"})
+        self.relabel("abac")
+        eventually("they have", lambda: self.count_labels(self.job(report["id"])["result_copies"]) == 2)
+
+    def test_a_bad_label_is_refused(self) -> None:
+        for label in ("<b>", "two words", "x" * 101):
+            self.assert_refused("a failure domain is", "up", "--dir", self.dir, "--failure-domain", label)
+
+
+if __name__ == "__main__":
+    unittest.main()
