@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "control/policy.hpp"
+
 namespace troth::keeper {
 
 namespace {
@@ -12,6 +14,31 @@ struct Stretch {
   std::uint32_t machines = 0;
 };
 TROTH_JSON(Stretch, shape, machines)
+
+// A machine's partners are nearly always next to those of the machine before, so only the steps are sent.
+using Steps = std::vector<std::vector<std::int64_t>>;
+
+Steps steps_of(const Partners& partners) {
+  Steps steps;
+  std::map<std::size_t, std::int64_t> last;
+  for (const std::vector<std::uint32_t>& own : partners) {
+    steps.emplace_back();
+    for (std::size_t index = 0; index < own.size(); ++index)
+      steps.back().push_back(own[index] - std::exchange(last[index], own[index]));
+  }
+  return steps;
+}
+
+Partners partners_from(const Steps& steps) {
+  Partners partners;
+  std::map<std::size_t, std::int64_t> last;
+  for (const std::vector<std::int64_t>& own : steps) {
+    partners.emplace_back();
+    for (std::size_t index = 0; index < own.size(); ++index)
+      partners.back().push_back(static_cast<std::uint32_t>(last[index] += own[index]));
+  }
+  return partners;
+}
 
 }  // namespace
 
@@ -35,13 +62,13 @@ Json pack_layout(const Layout& layout) {
           {"addresses", addresses},
           {"loaders", loaders},
           {"first_manifest", layout.restore.empty() ? "" : layout.restore.front().manifest},
-          {"partners", layout.partners},
+          {"partners", steps_of(layout.partners)},
           {"spreads", layout.spreads}};
 }
 
 Layout unpack_layout(const Json& packed, const Order& order, const std::vector<SavedPart>& held) {
   Layout layout{.attempt = packed.at("attempt"), .key = packed.at("key")};
-  packed.at("partners").get_to(layout.partners);
+  layout.partners = partners_from(packed.at("partners"));
   packed.at("spreads").get_to(layout.spreads);
   const Json& addresses = packed.at("addresses");
   std::size_t position = 0;
