@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "launch/copies.hpp"
 #include "launch/launch.hpp"
 
 namespace troth::runtime {
@@ -37,9 +38,11 @@ bool disk_has_room(const Domain& domain, std::uint64_t bytes) {
   const std::uint64_t spilled = domain.histories.spilled_bytes.load();
   const std::uint64_t spared =
       std::min(spared_budgets * domain.budget.limit(), (room + spilled) / spared_share);
-  return bytes + spared <= room &&
-         spilled + bytes <= (launch::spare_disk_bytes + room + spilled) /
-                                (domain.alone() ? lone_share_of_disk : share_of_disk);
+  // In a large attempt a disk has the copies of three or four others, and must still have a share left.
+  const std::uint64_t share =
+      std::max(share_of_disk, launch::partners_wanted(domain.attempt.topology.domains()) + 2);
+  return bytes + spared <= room && spilled + bytes <= (launch::spare_disk_bytes + room + spilled) /
+                                                          (domain.alone() ? lone_share_of_disk : share);
 }
 
 }  // namespace
