@@ -55,3 +55,13 @@ So it adds nothing that can be seen, but a coordinator with 32 links is well ove
 
 The page was looked at with 4, 64 and 2,000 real nodes, the last on 40 machines. Layouts of 250 to 2,000 machines were
 tested only with made-up data.
+
+## Paging, and what a loss cost
+
+Ten of 30 jobs could not be reached. Sending every job and paging in the browser would cost 600 bytes a job each second, so the coordinator chooses the page and does the search.
+The wish travels as JSON in a header. A query string would have needed a decoder that the oldest Boost we build with lacks.
+
+A loss's cost is worked out in the page from the job's `history`, and not noted by the keepers. So it outlasts them all, and it also gives the reason for an attempt that ended with its coordinator, which no keeper hears.
+
+A new coordinator cannot know when a machine died while there was none, so the event gives the whole stretch. Testing that found another fault: a restarted machine that won the election asked the others for their history once,
+before the only survivor had attached. The page then said that all three had just joined. It now asks again whenever the members have changed.

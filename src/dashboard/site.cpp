@@ -18,6 +18,7 @@ using Request = http::request<http::empty_body>;
 
 // Browsers send every cookie of every other service on localhost.
 constexpr std::uint32_t max_request_bytes = 64 << 10;
+constexpr std::size_t max_search_bytes = 1 << 10;
 constexpr const char* plain_text = "text/plain; charset=utf-8";
 // Were a user's text ever taken for markup, the browser would still run and fetch nothing for it.
 constexpr const char* content_policy =
@@ -50,6 +51,16 @@ bool shows_token(const Request& request, const std::string& token) {
   return shown.size() == wanted.size() && CRYPTO_memcmp(shown.data(), wanted.data(), wanted.size()) == 0;
 }
 
+// The header Troth-Page is {"find": TEXT, "number": PAGE}. None if it is anything else.
+std::optional<nlohmann::json> wanted_page(const Request& request) {
+  const std::string header(request["Troth-Page"]);
+  auto page = nlohmann::json::parse(header.empty() ? R"({"find":"","number":0})" : header, nullptr, false);
+  if (header.size() > max_search_bytes || !page.is_object() || !page["find"].is_string() ||
+      !page["number"].is_number_unsigned())
+    return std::nullopt;
+  return nlohmann::json{{"find", page["find"]}, {"number", page["number"]}};
+}
+
 Answer route(const Site& site, const Request& request) {
   if (request.method() != http::verb::get) return {http::status::method_not_allowed, "only GET is served\n"};
   const std::string path(request.target().substr(0, request.target().find('?')));
@@ -57,9 +68,11 @@ Answer route(const Site& site, const Request& request) {
   if (path != "/overview" && path != "/metrics") return {http::status::not_found, "there is no such page\n"};
   if (site.token && !shows_token(request, *site.token))
     return {http::status::unauthorized, "send the dashboard's token as 'Authorization: Bearer TOKEN'\n"};
+  const std::optional<nlohmann::json> page = wanted_page(request);
+  if (!page) return {http::status::bad_request, "the search is too long, or Troth-Page is malformed\n"};
   try {
-    if (path == "/overview") return {http::status::ok, site.overview(), "application/json"};
-    return {http::status::ok, metrics_of(nlohmann::json::parse(site.overview())),
+    if (path == "/overview") return {http::status::ok, site.overview({{"page", *page}}), "application/json"};
+    return {http::status::ok, metrics_of(nlohmann::json::parse(site.overview(nlohmann::json::object()))),
             "text/plain; version=0.0.4; charset=utf-8"};
   } catch (const std::exception& error) {
     return {http::status::service_unavailable, std::string(error.what()) + "\n"};

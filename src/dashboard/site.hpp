@@ -4,6 +4,7 @@
 #pragma once
 
 #include <functional>
+#include <nlohmann/json.hpp>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -11,8 +12,8 @@
 namespace troth::dashboard {
 
 struct Site {
-  // The cluster's overview, as JSON. What it throws becomes the text of a 503.
-  std::function<std::string()> overview;
+  // The cluster's answer to an "overview" with these fields, as text. What it throws becomes that of a 503.
+  std::function<std::string(const nlohmann::json&)> overview;
   // What a request for anything but the page's own files must show. None if the caller is already known.
   std::optional<std::string> token;
 };

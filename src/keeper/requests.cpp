@@ -63,18 +63,20 @@ void Requests::serve(Descriptor socket) {
 // The caller has shown one of the cluster's certificates. It need not know who coordinates, so this keeper
 // asks.
 void Requests::serve_dashboard(Connection& caller) {
-  const auto find_overview = [this] {
-    Json answer = overview();
+  const auto find_overview = [this](const Json& request) {
+    Json answer = overview(request);
     if (answer.contains("redirect"))
-      answer = Connection(machine_.tls, answer["redirect"].get<std::string>()).call("overview");
+      answer = Connection(machine_.tls, answer["redirect"].get<std::string>()).call("overview", request);
     return overview_text(answer);
   };
   caller.send_bytes(
       dashboard::answer_request({.overview = find_overview}, [&] { return caller.receive_some(); }));
 }
 
-Json Requests::overview() {
-  Json status = coordinate({{"type", "status"}, {"most_jobs", shown_jobs}});
+Json Requests::overview(const Json& request) {
+  Json question{{"type", "status"}, {"most_jobs", shown_jobs}};
+  if (request.contains("page")) question["page"] = request["page"];
+  Json status = coordinate(question);
   if (!status.contains("machines")) return status;
   return overview_of(status, on_loop([&](const Reply& reply) { metrics_.look(reply); }));
 }
@@ -196,7 +198,7 @@ Json Requests::compute(const Json& request) {
   if (type == "hello") return hello(request);
   if (type == "member") return machine_.self;
   if (type == "seek_proof") return {{"found", is_on_disk_of(machine_.dir(), request.at("file"))}};
-  if (type == "overview") return overview();
+  if (type == "overview") return overview(request);
   if (type == "give_part") return give_part(request);
   if (type == "keep") return keep(request);
   if (type == "release") return release(request);

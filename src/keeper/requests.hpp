@@ -36,7 +36,7 @@ class Requests {
   // Why the keeper that sent `request` may not have its name, or "".
   [[nodiscard]] std::string name_clash(const Json& request);
   [[nodiscard]] Json hello(const Json& request);
-  [[nodiscard]] Json overview();
+  [[nodiscard]] Json overview(const Json& request);
   // Sends a part of a checkpoint to the keeper that asks, and returns it.
   [[nodiscard]] Json give_part(const Json& request);
   [[nodiscard]] Json keep(const Json& request);

@@ -52,15 +52,18 @@ void run(const DashboardOptions& options) {
   Client client = options.where.connect();
   std::timed_mutex asking;
   Json latest;
+  Json latest_request;
   Instant latest_at;
-  const auto overview = [&] {
+  const auto overview = [&](const Json& request) {
     // Requests must not pile up behind one that is waiting for a silent machine, so they share its answer.
     const Instant arrived = keeper::now();
     const std::unique_lock turn(asking, 8s);
     if (!turn) throw std::runtime_error("the cluster is slow to answer");
     try {
-      if (latest_at < arrived) {
-        latest = client.try_call("overview", Json::object(), 1s);
+      // Without a coordinator, every request has the same answer.
+      if (latest_at < arrived || (request != latest_request && !latest.contains("again"))) {
+        latest = client.try_call("overview", request, 1s);
+        latest_request = request;
         latest_at = keeper::now();
       }
       return keeper::overview_text(latest);
@@ -71,7 +74,7 @@ void run(const DashboardOptions& options) {
   };
   const bool keeps = !options.keep.empty();
   // A service may start before its cluster, but a person should hear of a wrong folder at once.
-  if (!keeps) overview();
+  if (!keeps) overview(Json::object());
   const fs::path folder = keeps ? options.keep : users_dashboard_folder();
   keeper::make_private_folder(folder);
   const std::string token = keeps ? dashboard::token_kept_in(folder) : dashboard::new_token();

@@ -29,3 +29,7 @@ export function roundUp(value, step = 1000) {
   const unit = step ** Math.floor(Math.log(Math.max(value, 1)) / Math.log(step));
   return unit * [1, 2, 3, 4, 6, 8, 10, 15, 20, 30, 40, 60, 80, 100, 150, 200, 300, 400, 600, 800, step].find((top) => top * unit >= value);
 }
+
+export function listed(names, total) {
+  return names.join(", ") + (total > names.length ? ` and ${exact(total - names.length)} more` : "");
+}

@@ -71,10 +71,12 @@ function shortened(pen, name, width) {
   return text;
 }
 
+const isIdle = (machine) => machine.state === "up" && machine.jobs?.length === 0;
+
 function describeNode(machine, node) {
   const { name, state, activity } = machine;
   if (state !== "up") return `${name} is ${state}`;
-  if (!activity) return `${name} ${machine.sitting_out ? "sits out after a failure" : "reports no job"}`;
+  if (!activity) return `${name} ${machine.sitting_out ? "sits out after a failure" : isIdle(machine) ? "is idle" : "has given no reading"}`;
   const busy = activity.busy_percent[node];
   return [
     `${name}, node ${activity.first_node + node} of job ${activity.job}`,
@@ -129,6 +131,7 @@ export class HeatMap {
       if (!alarm && value < 0) {
         pen.strokeStyle = palette.line;
         pen.strokeRect(left + 0.5, upper + 0.5, side - 1, side - 1);
+        if (cell >= 44 && isIdle(machine)) write(pen, "idle", left + side / 2, upper + side / 2, { align: "center" });
         continue;
       }
       pen.fillStyle = alarm ?? palette.shade(value / top);

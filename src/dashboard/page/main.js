@@ -9,7 +9,9 @@ const staleMilliseconds = 4000;
 const main = document.querySelector("main");
 const door = document.getElementById("door");
 const view = new View();
+const find = document.getElementById("find");
 let answeredAt = null;
+let page = 0;
 
 // The token comes after the link's '#', which a browser does not send, and then leaves the address bar.
 function takeTokenFromLink() {
@@ -23,9 +25,15 @@ function showTrouble(text) {
   say("problem", answeredAt ? `${text}. This is how it stood at ${clock(answeredAt / 1000)}.` : text);
 }
 
+// A header may have only ASCII.
+function wantedPage() {
+  const escaped = (letter) => `\\u${letter.charCodeAt(0).toString(16).padStart(4, "0")}`;
+  return JSON.stringify({ find: find.value.trim(), number: page }).replace(/[^ -~]/g, escaped);
+}
+
 async function refresh() {
   const token = sessionStorage.getItem("token");
-  const headers = token ? { Authorization: `Bearer ${token}` } : {};
+  const headers = { "Troth-Page": wantedPage(), ...(token && { Authorization: `Bearer ${token}` }) };
   const signal = AbortSignal.timeout(patienceMilliseconds);
   const response = await fetch("overview", { headers, signal }).catch(() => null);
   if (!response) return showTrouble("troth dashboard cannot be reached");
@@ -36,6 +44,8 @@ async function refresh() {
   }
   if (!response.ok) return showTrouble((await response.text()).trim());
   const overview = await response.json();
+  if (headers["Troth-Page"] !== wantedPage()) return;
+  page = overview.page?.number ?? page;
   answeredAt = Date.now();
   main.hidden = false;
   main.classList.remove("stale");
@@ -52,6 +62,14 @@ async function poll() {
   setTimeout(poll, pollMilliseconds);
 }
 
+function turnTo(number) {
+  page = Math.max(0, number);
+  refresh().catch((error) => showTrouble(error.message));
+}
+
+find.addEventListener("input", () => turnTo(0));
+document.getElementById("newer").addEventListener("click", () => turnTo(page - 1));
+document.getElementById("older").addEventListener("click", () => turnTo(page + 1));
 door.addEventListener("submit", (event) => {
   event.preventDefault();
   sessionStorage.setItem("token", document.getElementById("token").value.trim());

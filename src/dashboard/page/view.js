@@ -1,11 +1,10 @@
 // Puts an overview on the page. Text from the cluster only ever goes into textContent or onto a canvas.
-import { bytes, count, duration, exact, moment, percent, plural, sum } from "./format.js";
+import { eventsOf } from "./events.js";
+import { bytes, count, duration, exact, listed, moment, percent, plural, sum } from "./format.js";
 import { HeatMap, measures } from "./heat_map.js";
 import { Timeline, periods } from "./timeline.js";
 
 const element = (id) => document.getElementById(id);
-const hasEnded = (job) => job.state !== "queued" && job.state !== "running";
-const endOf = (job) => job.submitted_at + job.seconds;
 
 // Text that has not changed is left alone, so that it can be selected and copied.
 function setText(node, text) {
@@ -27,7 +26,7 @@ function fillTable(id, rows, otherwise) {
       const cell = row.cells[column] ?? row.insertCell();
       if (!cell.firstChild) cell.append(document.createElement("span"), document.createElement("small"));
       cell.className = style;
-      cell.title = style === "name" ? text : "";
+      cell.dataset.heading = text ? element(id).tHead?.rows[0].cells[column].textContent ?? "" : "";
       if (style === "bar") cell.style.setProperty("--share", text);
       setText(cell.firstChild, text);
       setText(cell.lastChild, below);
@@ -52,21 +51,7 @@ function addChoice(id, choices, onChange) {
   return () => choices[chosen];
 }
 
-function listed(names, total) {
-  return names.join(", ") + (total > names.length ? ` and ${exact(total - names.length)} more` : "");
-}
-
-// Newest first. A job's end is in the catalog, so it comes from the job and not from the history.
-function eventsOf({ history, jobs }) {
-  const noted = history.events.map(({ at, kind, subjects, count: total, text }) => {
-    const ofJob = kind === "attempt" || kind === "stop";
-    return { at, kind, text: ofJob ? `job ${subjects[0]}: ${text}` : `${listed(subjects, total)} ${text}` };
-  });
-  const ends = jobs.filter(hasEnded).map((job) => ({ at: endOf(job), kind: job.state, text: `job ${job.id}: ${job.state}` }));
-  return [...noted, ...ends.filter(({ at }) => at >= history.since)].sort((left, right) => left.at - right.at).reverse();
-}
-
-function showFigures({ jobs, job_counts: counts }, machines) {
+function showFigures({ coordinator, jobs, job_counts: counts }, machines) {
   const working = machines.filter((machine) => machine.activity);
   const total = (read) => sum(working.map((machine) => read(machine.activity, machine)));
   const ofJobs = (key) => sum(jobs.map((job) => job[key] ?? 0));
@@ -74,6 +59,11 @@ function showFigures({ jobs, job_counts: counts }, machines) {
     say(id, value);
     say(`${id}-detail`, detail);
   };
+  if (coordinator === null) {
+    for (const id of ["rate", "busy", "memory", "running"]) figure(id, "?", "not known");
+    element("machines").className = "bad";
+    return figure("machines", `? of ${exact(machines.length)}`, `${machines.find(({ state }) => state !== "unknown").name} answers`);
+  }
   figure("rate", count(total((each) => sum(each.task_rate))), `${count(ofJobs("tasks_ready"))} ready, ${count(ofJobs("tasks_waiting"))} waiting`);
 
   // Machines that run no job count as idle.
@@ -99,26 +89,26 @@ function progressOf({ progress, seconds_left: left }) {
   return [percent(Math.floor(progress * 100)), "bar", typeof left === "number" ? `about ${duration(Math.ceil(left)).replace(".0", "")} left` : ""];
 }
 
-function showJobs({ jobs, job_counts: counts, activity }) {
+function showJobs({ activity }, { jobs, matches, number: page, pages }, otherwise) {
   const number = (value, show) => [value === undefined ? "" : show(value), "number"];
   const rateOf = (job) => sum(activity.machines.filter((each) => each.job === job.id).map((each) => sum(each.task_rate)));
-  const inState = (state) => jobs.filter((job) => job.state === state);
-  const ended = jobs.filter(hasEnded).sort((left, right) => endOf(right) - endOf(left));
-  fillTable("jobs", [...inState("running"), ...inState("queued"), ...ended].map((job) => [
+  fillTable("jobs", jobs.map((job) => [
     [job.id, "name"],
     [job.state, job.state],
     progressOf(job),
     [`${job.program} ${job.arguments}`, "text", job.error || job.waiting || job.note || job.advice],
     number(job.seconds, duration),
-    number(job.tasks, count),
-    number(job.state === "running" ? rateOf(job) : undefined, count),
+    [...number(job.tasks, count), job.tasks_rerun > 0 ? `${count(job.tasks_rerun)} twice` : ""],
+    number(job.state === "running" && activity ? rateOf(job) : undefined, count),
     number(job.memory_bytes || job.peak_bytes || undefined, bytes),
     number(job.machines, exact),
     number(job.attempts, exact),
     number(job.checkpoints, exact),
-  ]), "No job has been submitted.");
-  const hidden = sum(Object.values(counts)) - jobs.length;
-  say("more-jobs", hidden > 0 ? `troth jobs lists ${exact(hidden)} more` : "");
+  ]), otherwise);
+  say("page", pages > 1 ? `${plural(matches, "job")}, page ${exact(page + 1)} of ${exact(pages)}` : "");
+  element("newer").hidden = element("older").hidden = pages === 1;
+  element("newer").disabled = page === 0;
+  element("older").disabled = page + 1 === pages;
 }
 
 function withoutTemplates(name) {
@@ -140,6 +130,7 @@ function showHotPromises({ activity, job_counts: counts }) {
 
 export class View {
   #overview = null;
+  #lastPage = null; // that a coordinator gave, and when
   #nodeCounts = new Map(); // a new coordinator does not know them for machines that are down
   #timeline = new Timeline(element("timeline"));
   #heatMap = new HeatMap(element("heat-map"));
@@ -148,6 +139,7 @@ export class View {
 
   show(overview) {
     this.#overview = overview;
+    if (overview.page) this.#lastPage = { ...overview.page, at: overview.now };
     this.redraw();
   }
 
@@ -159,7 +151,7 @@ export class View {
     const events = eventsOf(overview);
     say("coordinator", overview.coordinator === null ? "no coordinator" : `coordinator ${overview.coordinator}`);
     showFigures(overview, machines);
-    showJobs(overview);
+    this.#showJobs();
     showHotPromises(overview);
     say("since", history.since ? `since ${moment(history.since, now)}` : "");
     fillTable("events", events.map(({ at, kind, text }) => [[moment(at, now), "quiet"], [text, `text ${kind}`]]), "Nothing has happened yet.");
@@ -167,6 +159,13 @@ export class View {
     const legend = this.#heatMap.draw(machines, this.#measure());
     say("scale-top", legend.top);
     say("spread", legend.spread);
+  }
+
+  #showJobs() {
+    const { page, jobs, now } = this.#overview;
+    if (page) return showJobs(this.#overview, page, element("find").value ? "No job has that text." : "No job has been submitted.");
+    showJobs({}, { jobs: this.#lastPage?.jobs ?? jobs, number: 0, pages: 1 }, "Jobs cannot be listed until there is a coordinator.");
+    say("page", this.#lastPage ? `as they stood at ${moment(this.#lastPage.at, now)}` : "only those that were running are known");
   }
 
   #machines() {

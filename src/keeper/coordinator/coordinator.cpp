@@ -9,6 +9,7 @@
 #include "control/job_environment.hpp"
 #include "folder/job_inputs.hpp"
 #include "folder/leftovers.hpp"
+#include "keeper/coordinator/job_page.hpp"
 
 namespace troth::keeper {
 
@@ -649,6 +650,10 @@ Json Coordinator::status(const Json& request) const {
   if (request.value("jobs", true) && !request.contains("after") && !request.contains("most_jobs"))
     status["set_aside"] = repairer_.set_aside("");
   if (request.contains("most_jobs")) status["job_counts"] = count_jobs();
+  if (request.contains("page")) {
+    status["page"] = page_of(jobs_, request["page"], [this](const Job& job) { return summary_of(job); });
+    status["failures"] = latest_failures(jobs_);
+  }
   return status;
 }
 

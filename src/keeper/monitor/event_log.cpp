@@ -28,17 +28,31 @@ void EventLog::note_entry(const std::string& key, const Json* value, double at) 
   if (key.starts_with(signal_prefix) && value != nullptr) note_signal(name, *value);
 }
 
+// When this keeper last heard a coordinator, if it is only now hearing one again; or 0.
+double EventLog::away_since(double at) const {
+  if (at > heard_at_ + crowd_seconds) return heard_at_;
+  return !absences_.empty() && at < absences_.back().second + longest_tick_seconds ? absences_.back().first
+                                                                                   : 0;
+}
+
 void EventLog::note_member(const std::string& name, const Json* value, double at) {
   if (value == nullptr) return;  // a new coordinator lists it again, and that is no news
   const Presence after = *value;
-  if (after.state == "suspect") return;  // a new coordinator suspects everybody for a moment
+  unseen_.try_emplace(name, away_since(at));
+  // A new coordinator suspects everybody for a moment.
+  if (after.state == "suspect") {
+    members_.try_emplace(name, after);
+    return;
+  }
   const Presence before = std::exchange(members_[name], after);
+  const double since = unseen_.extract(name).mapped();
+  if (before.state == "suspect") return;  // it was there before this keeper
   if (after.state == "down") {
-    if (before.state == "up") add({at, "down", {name}, 1, "went down"});
+    if (before.state == "up") add({at, "down", {name}, 1, "went down", since});
   } else if (before.state != "up") {
     add({at, "up", {name}, 1, before.state.empty() ? "joined" : "came back"});
   } else if (before.boot != after.boot) {
-    add({at, "down", {name}, 1, "restarted"});
+    add({at, "down", {name}, 1, "restarted", since});
   }
 }
 
@@ -77,7 +91,7 @@ void EventLog::note_signal(const std::string& id, const Signal& signal) {
 
 void EventLog::note_coordinator(const std::string& name, std::uint64_t term, double at) {
   if (std::exchange(term_, term) != term) add({at, "coordinator", {name}, 1, "became the coordinator"});
-  if (!has_begun()) since_ = heard_at_ = at;
+  if (!has_begun()) since_ = own_since_ = heard_at_ = at;
   if (at > heard_at_ + crowd_seconds) absences_.emplace_back(heard_at_, at);
   if (absences_.size() > max_absences) absences_.erase(absences_.begin());
   heard_at_ = at;
@@ -113,7 +127,7 @@ EventLog::Past EventLog::before(double time, const Absences& absences) const {
   if (!has_begun() || since_ > time - crowd_seconds) return past;
   past.since = since_;
   std::ranges::copy_if(events_, std::back_inserter(past.events),
-                       [&](const Event& event) { return event.at < time; });
+                       [&](const Event& event) { return event.earliest() < time; });
   std::ranges::copy_if(spans_, std::back_inserter(past.spans),
                        [&](const Span& span) { return span.to < time; });
   return past;
@@ -136,9 +150,11 @@ void EventLog::fill_absences(const std::vector<Event>& missed) {
 
 void EventLog::inherit(Past past) {
   fill_absences(past.missed);
-  if (past.since == 0 || past.since >= since_) return;
-  std::erase_if(past.events, [&](const Event& event) { return event.at >= since_; });
-  std::erase_if(past.spans, [&](const Span& span) { return span.to >= since_; });
+  if (past.since == 0 || past.since > since_) return;
+  std::erase_if(past.events, [&](const Event& event) { return event.earliest() >= own_since_; });
+  std::erase_if(past.spans, [&](const Span& span) { return span.to >= own_since_; });
+  std::erase_if(events_, [&](const Event& event) { return event.earliest() < own_since_; });
+  std::erase_if(spans_, [&](const Span& span) { return span.to < own_since_; });
   since_ = past.since;
   events_.insert(events_.begin(), past.events.begin(), past.events.end());
   spans_.insert(spans_.begin(), past.spans.begin(), past.spans.end());

@@ -31,6 +31,9 @@ class EventLog {
     Names subjects;    // a job, or the first few of `count` machines
     std::size_t count = 1;
     std::string text;
+    double unseen_since = 0;  // unless 0, it may have been as early as this, for there was no coordinator
+
+    [[nodiscard]] double earliest() const { return unseen_since > 0 ? unseen_since : at; }
   };
 
   using Absences = std::vector<std::pair<double, double>>;  // from and to
@@ -50,7 +53,8 @@ class EventLog {
     }
   };
 
-  [[nodiscard]] double since() const { return since_; }
+  // When this keeper's own notes begin.
+  [[nodiscard]] double since() const { return own_since_; }
   [[nodiscard]] const Absences& absences() const { return absences_; }
   [[nodiscard]] Past before(double time, const Absences& absences = {}) const;
   void inherit(Past past);
@@ -75,22 +79,25 @@ class EventLog {
   void note_member(const std::string& name, const Json* value, double at);
   void note_order(const std::string& id, const Json* value, double at);
   void note_signal(const std::string& id, const Signal& signal);
+  [[nodiscard]] double away_since(double at) const;
   void add(Event event);
   void fill_absences(const std::vector<Event>& missed);
   void drop_an_event();
   void merge_two_spans();
 
   double since_ = 0;
+  double own_since_ = 0;
   double heard_at_ = 0;
   Absences absences_;
   std::uint64_t term_ = 0;
   std::map<std::string, Presence> members_;
+  std::map<std::string, double> unseen_;  // for each suspect, away_since() when it became one
   std::map<std::string, Job> jobs_;
   std::uint32_t unplaced_checkpoints_ = 0;
   std::deque<Event> events_;
   std::vector<Span> spans_;
 };
-TROTH_JSON(EventLog::Event, at, kind, subjects, count, text)
+TROTH_JSON(EventLog::Event, at, kind, subjects, count, text, unseen_since)
 TROTH_JSON(EventLog::Span, from, to, tasks, memory_bytes, checkpoints)
 TROTH_JSON(EventLog::Past, since, events, spans, missed)
 

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <boost/algorithm/string/split.hpp>
+
 namespace troth::keeper {
 
 using namespace std::chrono_literals;
@@ -11,13 +13,27 @@ namespace {
 
 constexpr Timeout survey_patience = 800ms;
 constexpr Duration sight_lifetime = 500ms;
+constexpr Duration settling_time = 5s;  // in which every keeper hears that the members have changed
 // Relays pass on more than is shown, since a promise can be hot everywhere and hottest nowhere.
 constexpr std::size_t relayed_hot_promises = 32;
 constexpr std::size_t shown_promises = 8;
 constexpr std::size_t max_relayed_text_bytes = 400;
+constexpr int first_error_lines = 8;
+constexpr int last_error_lines = 80;
+constexpr std::size_t shown_attempts = 8;
 
 std::string clipped(const std::string& text) {
   return text.size() <= max_relayed_text_bytes ? text : text.substr(0, max_relayed_text_bytes) + "...";
+}
+
+// The message comes first, and the task and its frames last, so the middle of a long error is what goes.
+std::string abridged(const std::string& error) {
+  Names lines;
+  boost::split(lines, error, [](char each) { return each == '\n'; });
+  if (lines.size() > first_error_lines + last_error_lines + 1)
+    *lines.erase(lines.begin() + first_error_lines, lines.end() - last_error_lines - 1) = "...";
+  std::ranges::transform(lines, lines.begin(), clipped);
+  return fmt::format("{}", fmt::join(lines, "\n"));
 }
 
 Json only(const Json& object, std::initializer_list<const char*> keys) {
@@ -31,11 +47,13 @@ Json only(const Json& object, std::initializer_list<const char*> keys) {
 Json job_in_brief(const Json& job) {
   Json brief = only(job, {"id", "state", "attempts", "checkpoints", "submitted_at", "seconds", "tasks",
                           "tasks_waiting", "tasks_ready", "memory_bytes", "peak_bytes", "network_bytes",
-                          "cpu_seconds", "cores", "machines", "progress", "seconds_left"});
+                          "cpu_seconds", "cores", "machines", "progress", "seconds_left", "tasks_rerun"});
   const Names command = job.at("command");
   brief["program"] = command.front();
   brief["arguments"] = clipped(fmt::format("{}", fmt::join(command.begin() + 1, command.end(), " ")));
   for (const char* key : {"error", "waiting", "note", "advice"}) brief[key] = clipped(job.value(key, ""));
+  Json& history = brief["history"] = job.value("history", Json::array());
+  while (history.size() > shown_attempts) history.erase(0);
   return brief;
 }
 
@@ -56,7 +74,10 @@ void MetricsCollector::on_board(const Names& changed_keys) {
   const double at = unix_seconds();
   // The first board is no news. After it, an election comes before what it causes.
   if (std::exchange(has_board_, true)) note_coordinator(at);
-  for (const std::string& key : changed_keys) event_log_.note_entry(key, tree_.find(key), at);
+  for (const std::string& key : changed_keys) {
+    event_log_.note_entry(key, tree_.find(key), at);
+    if (key.starts_with(member_prefix)) members_changed_at_ = now();
+  }
 }
 
 void MetricsCollector::tick() {
@@ -76,7 +97,9 @@ void MetricsCollector::look(std::function<void(Json)> then) {
   if (now() < seen_at_ + sight_lifetime) return then(sight());
   lookers_.push_back(std::move(then));
   if (lookers_.size() > 1) return;
-  if (std::exchange(asked_in_term_, tree_.version().term) != tree_.version().term) {
+  if (std::exchange(asked_in_term_, tree_.version().term) != tree_.version().term ||
+      (asked_at_ < members_changed_at_ + settling_time && now() > asked_at_ + settling_time)) {
+    asked_at_ = now();
     elders_.ask(Json::array({event_log_.since(), event_log_.absences()}), 4 * survey_patience, {},
                 [this](EventLog::Past past) { event_log_.inherit(std::move(past)); });
   }
@@ -97,10 +120,23 @@ Json overview_of(const Json& status, Json sight) {
   overview.update(only(status, {"coordinator", "term", "problem", "again", "try_others"}));
   overview["machines"] = Json::array();
   for (const Json& machine : status.at("machines"))
-    overview["machines"].push_back(only(machine, {"name", "state", "nodes", "workers", "sitting_out"}));
+    overview["machines"].push_back(
+        only(machine, {"name", "state", "nodes", "workers", "sitting_out", "jobs"}));
 
   overview["jobs"] = Json::array();
   for (const Json& job : status.at("jobs")) overview["jobs"].push_back(job_in_brief(job));
+  if (status.contains("page")) {
+    for (Json& job : (overview["page"] = status["page"])["jobs"]) {
+      const std::string error = job.at("error");
+      job = job_in_brief(job);
+      job["error"] = abridged(error);
+      job.erase("history");
+    }
+    for (Json& failure : overview["failures"] = status.at("failures")) {
+      const std::string error = failure.at("error");
+      failure["error"] = clipped(error.substr(0, error.find('\n')));
+    }
+  }
   // Without a coordinator, only the jobs that were running are known.
   overview["job_counts"] = status.value("job_counts", Json{{"running", overview["jobs"].size()}});
   return overview;

@@ -27,9 +27,12 @@ class MetricsCollector {
 
   Tree& tree_;
   TreeQuery<Activity> query_;
-  // A coordinator that has run for less long than other keepers asks them, once, what it missed.
+  // A coordinator that has run for less long than other keepers asks them what it missed, and again if
+  // the members have changed.
   TreeQuery<EventLog::Past> elders_;
   std::uint64_t asked_in_term_ = 0;
+  Instant asked_at_;
+  Instant members_changed_at_;
   bool has_board_ = false;
   EventLog event_log_;
   std::vector<std::function<void(Json)>> lookers_;

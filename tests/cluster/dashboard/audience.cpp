@@ -16,6 +16,8 @@ troth::future<bool> work(const std::string& until) {
   return std::filesystem::exists(until) ? troth::ready(true) : troth::spawn<work>({.pinned = true}, until);
 }
 
+[[gnu::noinline]] void give_up(const std::vector<std::string>& /*args*/) { std::abort(); }
+
 void hear(bool /*news*/) {}
 
 void seat_readers(const std::vector<troth::future<bool>>& news) {
@@ -40,6 +42,7 @@ troth::task<std::string> root(std::vector<std::string> args) {
   }
   for (const troth::future<bool>& worker : workers) co_await worker;
   for (troth::promise<bool>& promise : promises) promise.set_value(true);
+  if (args.at(1) == "abort") co_await troth::spawn<give_up>(args);
   if (!args.at(1).empty()) throw std::runtime_error(args[1]);
   co_return "over";
 }

@@ -1,14 +1,11 @@
-"""The page, in a real browser. Set SCREENSHOTS to a folder to keep pictures of it."""
+"""The page, in a real browser."""
 
 import json
-import os
-import pathlib
 import time
-import unittest
 
-from browser import INSTALLED, Browser
+from browsing import BrowsingTest
 from harness import BIN, eventually
-from watching import ERROR, JOB, LABELS, PROGRAM, WatchingTest, impostor, reserved_port
+from watching import ERROR, JOB, LABELS, PROGRAM, impostor, reserved_port
 
 # How many pixels of a canvas have one of the style sheet's colours.
 COUNT_PIXELS = """
@@ -51,25 +48,9 @@ fetch = async () => new Response(JSON.stringify(overview));
 """
 
 
-@unittest.skipUnless(INSTALLED, "needs chromium and chromium-driver")
-class PageTest(WatchingTest):
-    def setUp(self) -> None:
-        super().setUp()
-        self.browser = Browser(self.scratch / "profile", self.environment)
-        self.addCleanup(self.browser.close)
-
-    def await_text(self, selector: str, *texts: str) -> None:
-        try:
-            eventually(f"{selector} shows {texts}", lambda: all(text in self.browser.text(selector) for text in texts))
-        except AssertionError as failure:
-            raise AssertionError(f"{failure}; it shows {self.browser.text(selector)!r}") from None
-
+class PageTest(BrowsingTest):
     def pixels(self, canvas: str, colour: str, top: int = 0, height: int = 0) -> int:
         return self.browser.run(COUNT_PIXELS, canvas, colour, top, height)
-
-    def keep_picture(self, name: str) -> None:
-        if folder := os.environ.get("SCREENSHOTS"):
-            self.browser.screenshot(pathlib.Path(folder) / f"{name}.png")
 
     def test_a_job_is_watched_through_the_death_of_the_coordinator(self) -> None:
         browser = self.browser
