@@ -1,10 +1,12 @@
 // What keepers tell each other and write in the catalog.
 //
 // Control is level-triggered. The coordinator publishes what should be true on the *board*, which every
-// keeper mirrors. Each keeper sends up what is true, as a Report and a Tally. A lost or repeated message
-// therefore does no harm: whoever reconnects sends the whole state again.
+// keeper mirrors, except that the entries of a job go only to its machines. Each keeper sends up what is
+// true, as a Report and a Tally. A lost or repeated message therefore does no harm: whoever reconnects sends
+// the whole state again.
 #pragma once
 
+#include <array>
 #include <compare>
 #include <cstdint>
 #include <map>
@@ -153,6 +155,8 @@ inline constexpr std::string_view member_prefix = "member/";
 inline constexpr std::string_view order_prefix = "order/";
 inline constexpr std::string_view layout_prefix = "layout/";
 inline constexpr std::string_view signal_prefix = "signal/";
+inline constexpr std::array job_prefixes{order_prefix, layout_prefix, signal_prefix};  // see job_boards.hpp
+inline constexpr std::string_view listing_prefix = "listed/";  // the life of each job that has an order
 // One more key says where the catalog is.
 inline constexpr const char* catalog_key = "catalog";
 
@@ -296,14 +300,17 @@ struct Report {
   std::uint64_t serial = 0;  // grows within one boot
   std::uint64_t damage = 0;  // how many kept files it has found missing or corrupt
   bool keeps_files = false;
+  Names stakes;           // the jobs whose checkpoints it may have
   std::string fault;      // "" or why the machine can do no work, although its keeper answers
   bool stalling = false;  // see StallWatch
   std::map<std::string, Share> shares;
 };
-TROTH_JSON(Report, member, parent, serial, damage, keeps_files, fault, stalling, shares)
+TROTH_JSON(Report, member, stakes, parent, serial, damage, keeps_files, fault, stalling, shares)
 
 // What changes all through an attempt. Relays merge tallies, so the coordinator reads one for each child.
 struct Tally {
+  bool operator==(const Tally&) const = default;
+
   std::uint32_t attempt = 0;
   std::uint64_t tasks = 0;
   double task_rate = 0;  // a second

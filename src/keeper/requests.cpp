@@ -440,12 +440,13 @@ Json Requests::without_coordinator() const {
     const std::string name = key.substr(key.find('/') + 1);
     if (key.starts_with(member_prefix) && name != machine_.self.name) {
       answer["machines"].push_back(entry({.name = name, .address = value.at("address")}, "unknown"));
-    } else if (key.starts_with(order_prefix)) {
+    } else if (const Json* order =
+                   key.starts_with(listing_prefix) ? tree_.find(board_key(order_prefix, name)) : nullptr) {
       answer["jobs"].push_back({{"id", name},
                                 {"state", "running"},
                                 {"waiting", why},
-                                {"attempts", value.at("attempt")},
-                                {"command", value.at("submission").at("command")}});
+                                {"attempts", order->at("attempt")},
+                                {"command", order->at("submission").at("command")}});
     }
   }
   return answer;

@@ -62,6 +62,17 @@ class RelayTest(ClusterTest):
         self.assertEqual(self.run_empty_job()["machines"], MACHINES - len(struck))
         self.assertEqual(self.evicted(), struck)
 
+    def test_small_jobs_go_on_when_their_machines_find_another_relay(self) -> None:
+        jobs = [self.submit_held(options=("--machines", 4)) for _ in range(MACHINES // 4)]
+        for job in jobs:
+            self.await_checkpoint(job)
+        relay = self.machines()[self.under_relays()[0]["parent"]]
+        self.kill_machines(relay["name"])
+        for job in jobs:
+            self.await_checkpoint(job)
+        self.release()
+        self.assertEqual([job for job in jobs if self.wait(job)["attempts"] > 1], relay["jobs"])
+
     def listeners(self) -> dict[str, list[str]]:
         """To whom each keeper sends, once for each connection."""
         before = bytes_sent()

@@ -21,7 +21,8 @@ namespace {
 constexpr std::size_t max_jobs = 20000;
 constexpr std::size_t max_total_submission_bytes = std::size_t{64} << 20;
 constexpr std::size_t page_bytes = std::size_t{8} << 20;  // of a list of jobs
-constexpr std::size_t few_jobs = 500;             // with more, a release is too dear to follow each deletion
+constexpr std::size_t few_jobs = 500;  // with more, a release is too dear to follow each deletion
+constexpr std::size_t few_running = 64;
 constexpr std::size_t named_jobs = 5;             // in one message
 constexpr Duration one_outage = 2 * tick_period;  // machines that fail together are suspected within this
 
@@ -129,13 +130,13 @@ Coordinator::Coordinator(Machine& machine, Tree& tree, catalog::Service& catalog
                          const catalog::Record& leadership, Stored stored, Action on_deposed)
     : advancer_(machine.loop, [this] { advance(); }),
       ledger_(machine.loop, catalog.store(), leadership, on_deposed),
-      roster_(machine, tree, ledger_, stored.members, [this] { advancer_.request(); }),
+      roster_(machine, tree, ledger_, stored.members, [this] { request_advance(); }),
       leadership_{machine,
                   tree,
                   catalog,
                   ledger_,
                   roster_,
-                  [this] { advancer_.request(); },
+                  [this] { request_advance(); },
                   [this] { return count_free(); },
                   std::bind_front(&Repairer::sight_result, &repairer_),
                   {Json::parse(leadership.value).get<Leader>().term}},
@@ -182,6 +183,7 @@ Coordinator::~Coordinator() { leadership_.tree.resign(); }
 
 void Coordinator::tick() {
   roster_.tick();
+  name_deputies();
   // Submissions go to the coordinator's disk, and everything waits for its loop.
   const Roster::Entry* own = roster_.find(leadership_.machine.self.name);
   if (own != nullptr && !own->fault().empty() && own->state == "down" && !roster_.up(true).empty())
@@ -224,7 +226,26 @@ void Coordinator::erase(const std::string& id) {
   jobs_.erase(id);
 }
 
+void Coordinator::name_deputies() {
+  deputies_version_ = roster_.version();
+  const bool any_may_stand = leadership_.machine.uses_site_etcd() || roster_.entries().size() < crowd_size;
+  Names deputies = any_may_stand ? roster_.up(true) : Names();
+  deputies.resize(std::min(deputies.size(), Tree::fan_out));
+  if (!leadership_.machine.uses_site_etcd())
+    std::ranges::copy(leadership_.catalog.health().holders, std::back_inserter(deputies));
+  leadership_.tree.set_deputies(deputies);
+}
+
+void Coordinator::request_advance() { advancer_.request(std::max(rests_until_ - now(), Duration())); }
+
+// This looks at every running job. With many, each look serves many reports, and all take a fifth of the
+// loop.
 void Coordinator::advance() {
+  const std::shared_ptr<void> resting(nullptr, [this, began = now()](void*) {
+    rests_until_ =
+        active_.size() < few_running ? now() : now() + std::min<Duration>(4 * (now() - began), tick_period);
+  });
+  if (deputies_version_ != roster_.version()) name_deputies();
   const Tallies tallies = leadership_.tree.tallies();
   for (const auto& [sequence, job] : active_) job->advance(tallies);
   std::erase_if(active_, [this](const auto& entry) {
@@ -371,7 +392,7 @@ void Coordinator::handle_for_job(const Json& request, const Reply& reply) {
   }
   if (request.value("at_once", false)) return reply(summary_of(*job));
   waiters_.push_back({id, job->record().life, true, now(), reply});
-  advancer_.request();
+  request_advance();
 }
 
 Job* Coordinator::find_job(const std::string& id, const std::string& life) const {
@@ -573,7 +594,7 @@ void Coordinator::submit(const Json& request, const Reply& reply) {
   asked_at_[submission.id] = now();
   job->look_for_files_on(request.value("uploaded_to", leadership_.machine.self.name));
   waiters_.push_back({submission.id, job->record().life, false, now(), reply});
-  advancer_.request();
+  request_advance();
 }
 
 void Coordinator::record_deletion(const std::string& id, const std::string& life, const std::string& result) {

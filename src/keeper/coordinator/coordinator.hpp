@@ -56,7 +56,9 @@ class Coordinator {
     std::string reason;
   };
 
+  void request_advance();
   void advance();
+  void name_deputies();
   void schedule();
   // Returns whether later jobs may start.
   bool offer_machines(Job& job);
@@ -96,6 +98,8 @@ class Coordinator {
   [[nodiscard]] std::string catalog_problem() const;
 
   Deferred advancer_;
+  Instant rests_until_;                 // from advancing
+  std::uint64_t deputies_version_ = 0;  // of the roster
   Ledger ledger_;
   Roster roster_;
   Leadership leadership_;

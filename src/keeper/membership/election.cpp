@@ -26,7 +26,6 @@ constexpr unsigned max_overthrows = 3;  // bids on one verdict, since the bidder
 // Keepers that hold no part of the catalog stand only after this many tries, to spare it a crowd.
 constexpr unsigned outsiders_failures = 10;
 constexpr Duration outsiders_delay = 3s;  // or this long, if the catalog answers them
-constexpr std::size_t crowd_size = 12;
 constexpr Duration guide_patience = 10s;
 constexpr Duration hint_patience = 6s;  // longer than one try through a relay that has gone
 constexpr Duration abstention = 5s;

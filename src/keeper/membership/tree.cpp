@@ -38,7 +38,8 @@ Tree::Tree(Machine& machine, std::function<void(const Names&)> on_board)
     : machine_(machine),
       on_board_(std::move(on_board)),
       upward_(machine.loop, [this] { send_up(); }),
-      downward_(machine.loop, [this] { send_down(); }) {}
+      downward_(machine.loop, [this] { send_down(); }),
+      newscaster_(machine.loop, [this] { send_news(false); }) {}
 
 void Tree::serve_child(const std::shared_ptr<Connection>& connection, const Json& request) {
   const auto child =
@@ -100,9 +101,16 @@ void Tree::hear_child(const LinkPointer& child, const Json& message) {
   if (message.contains("aside")) return hear_aside(message["aside"], child->name);
   child->loss = message.contains("leaving") ? Loss::indirect : Loss::closed;
   if (message.contains("leaving")) return drop_child(child);
-  child->tallies = message.at("tallies");
+  for (const auto& [token, tally] : message.at("tallies").items()) {
+    if (tally.is_null()) {
+      child->tallies.erase(token);
+    } else {
+      child->tallies[token] = tally;
+    }
+  }
   for (const Json& report : message.at("reports")) note_report(report, child.get());
   for (const auto& [machine, absence] : message.at("gone").items()) note_gone(machine, child.get(), absence);
+  for (const Json& machine : message.value("arrived", Json::array())) note_arrival(machine);
   for (const Json& machine : message.value("late", Json::array())) {
     unsent_late_.push_back(machine);
     upward_.request();
@@ -128,9 +136,15 @@ void Tree::note_report(Report report, const Link* via) {
   if (via != nullptr && via->boot == report.member.boot) report.parent = machine_.self.name;
   Entry& entry = entries_[name];
   if (entry.report.member.boot == report.member.boot && entry.report.serial > report.serial) return;
+  if (entry.via != via || entry.report.member.boot != report.member.boot) note_arrival(name);
   entry = {std::move(report), via};
   unsent_reports_.insert(name);
   unsent_losses_.erase(name);
+  request_up();
+}
+
+void Tree::note_arrival(const std::string& machine) {
+  unsent_arrivals_.push_back(machine);
   request_up();
 }
 
@@ -166,19 +180,40 @@ void Tree::send_up() {
   const std::set<std::string> reported = std::exchange(unsent_reports_, {});
   const std::map<std::string, Absence> gone = std::exchange(unsent_losses_, {});
   const Names late = std::exchange(unsent_late_, {});
+  const Names arrived = std::exchange(unsent_arrivals_, {});
   const bool urgent = std::exchange(urgent_, false);
   if (root_) {
-    for (const std::string& machine : reported) root_->on_report(entries_.at(machine).report);
+    for (const std::string& machine : reported) {
+      const Report& report = entries_.at(machine).report;
+      for (const std::string& job : report.stakes) {
+        if (find(board_key(order_prefix, job)) != nullptr && audiences_.add(job, machine))
+          newscaster_.request();
+      }
+      root_->on_report(report);
+    }
+    for (const std::string& machine : arrived) audiences_.note_arrival(machine, job_boards_);
+    if (!arrived.empty()) newscaster_.request();
     for (const auto& [machine, absence] : gone) root_->on_gone(machine, absence);
     for (const std::string& machine : late) root_->on_late(machine);
     root_->on_tallies();
   } else if (parent_) {
     Json reports = Json::array();
     for (const std::string& machine : reported) reports.push_back(entries_.at(machine).report);
-    Json message{{"reports", reports}, {"gone", gone}, {"tallies", tallies()}, {"urgent", urgent}};
+    Json message{{"reports", reports}, {"gone", gone}, {"tallies", changed_tallies()}, {"urgent", urgent}};
+    if (!arrived.empty()) message["arrived"] = arrived;
     if (!late.empty()) message["late"] = late;
     parent_->connection->post(encode_frame(message));
   }
+}
+
+Json Tree::changed_tallies() {
+  Json changes = Json::object();
+  Tallies before = std::exchange(sent_tallies_, tallies());
+  for (const auto& [token, tally] : sent_tallies_) {
+    if (const auto old = before.extract(token); !old || old.mapped() != tally) changes[token] = tally;
+  }
+  for (const auto& [token, tally] : before) changes[token] = nullptr;
+  return changes;
 }
 
 Loss Tree::follow_parent(const std::shared_ptr<Connection>& connection) {
@@ -188,6 +223,7 @@ Loss Tree::follow_parent(const std::shared_ptr<Connection>& connection) {
     cut_off_ticks_ = 0;
     for (const auto& [machine, entry] : entries_) unsent_reports_.insert(machine);
     unsent_losses_.clear();
+    sent_tallies_.clear();
     upward_.request();
   });
   stream_to(machine_.loop, *connection, [this, parent](const Json& message) {
@@ -204,12 +240,13 @@ Loss Tree::follow_parent(const std::shared_ptr<Connection>& connection) {
 void Tree::hear_parent(const Json& message) {
   parent_->silence.heard();
   if (message.contains("aside")) return hear_aside(message["aside"], "");
+  if (message.contains("parcels")) return hear_parcels(message["parcels"], message.at("version"));
   if (message.contains("version")) {
     version_ = message["version"];
     if (message.contains("whole")) replace_board(message["whole"]);
     for (const auto& [key, value] :
          message.value("changes", Json::object()).get<std::map<std::string, Json>>())
-      publish(key, value);
+      set_common(key, value);
     send_down();
   }
   if (!message.contains("pulse")) return;
@@ -241,7 +278,18 @@ void Tree::lead(std::uint64_t term, const Json& board, Root root) {
   version_ = {term, 0};
   last_rooted_pulse_ = {};
   pulse_ = {.path = {machine_.self.name}};
-  replace_board(board);
+  totals_.clear();
+  audiences_ = {};
+  Json common = Json::object();
+  for (const auto& [key, value] : board.items()) {
+    if (const std::string job = job_of_key(key); job.empty()) {
+      common[key] = value;
+    } else {
+      common[board_key(listing_prefix, job)] = value.at("life");
+      job_boards_.apply({job, value["life"], {{key, value}}, true}, version_, unfollowed_keys_);
+    }
+  }
+  replace_board(common);
   send_down();
   send_pulse();
   for (const auto& [machine, entry] : entries_) unsent_reports_.insert(machine);
@@ -259,11 +307,37 @@ void Tree::replace_board(const Json& board) {
   for (const auto& [key, value] : board_.items()) {
     if (!board.contains(key)) stale.push_back(key);
   }
-  for (const std::string& key : stale) publish(key, nullptr);
-  for (const auto& [key, value] : board.items()) publish(key, value);
+  for (const std::string& key : stale) set_common(key, nullptr);
+  for (const auto& [key, value] : board.items()) set_common(key, value);
 }
 
 void Tree::publish(const std::string& key, Json value) {
+  const std::string job = job_of_key(key);
+  if (job.empty()) return set_common(key, std::move(value));
+  const std::string listing = board_key(listing_prefix, job);
+  if (key.starts_with(order_prefix)) {
+    // A keeper that starts deletes the checkpoints of jobs that are not listed.
+    if (!board_.contains(listing) && !value.is_null() && value.at("restore").at("attempt") > 0)
+      downward_.request();
+    set_common(listing, value.is_null() ? Json() : value.at("life"));
+  }
+  if (value.contains("machines")) {
+    for (const Json& machine : value["machines"]) audiences_.add(job, machine);
+  }
+  ++version_.serial;
+  JobNews news{job, board_.value(listing, "")};
+  news.entries[key] = std::move(value);
+  job_boards_.apply(std::move(news), version_, unfollowed_keys_);
+  audiences_.note_change(job, key);
+  newscaster_.request();
+}
+
+void Tree::set_deputies(const Names& machines) {
+  audiences_.set_deputies(machines, job_boards_);
+  newscaster_.request();
+}
+
+void Tree::set_common(const std::string& key, Json value) {
   const Json* old = find(key);
   if (old != nullptr ? *old == value : value.is_null()) return;
   if (key.starts_with(member_prefix))
@@ -276,23 +350,89 @@ void Tree::publish(const std::string& key, Json value) {
   unsent_board_[key] = std::move(value);
   if (!root_) return;
   ++version_.serial;
-  // News of members can wait for the tick, which turns a thousand joins into a few messages.
-  if (!key.starts_with(member_prefix)) downward_.request();
+  // Lists can wait for the tick, which turns a thousand joins or jobs into a few messages.
+  if (!key.starts_with(member_prefix) && !key.starts_with(listing_prefix)) downward_.request();
 }
 
 void Tree::send_down() {
   const Json changes = std::exchange(unsent_board_, Json::object());
   broadcast({{"changes", changes}, {"version", version_}});
+  sent_version_ = version_;
   Names keys;
   for (const auto& [key, value] : changes.items()) keys.push_back(key);
+  std::ranges::move(std::exchange(unfollowed_keys_, {}), std::back_inserter(keys));
+  job_boards_.drop_unlisted(board_, version_, keys);
   on_board_(keys);
+}
+
+void Tree::send_news(bool at_tick) {
+  if (!root_) return;
+  // An order is of no use without the addresses of its machines.
+  if (const auto& unsent = unsent_board_.get_ref<const Json::object_t&>(); !unfollowed_keys_.empty()) {
+    const auto first = unsent.lower_bound(std::string(member_prefix));
+    if (first != unsent.end() && first->first.starts_with(member_prefix)) send_down();
+  }
+  Json parcels = Json::array();
+  for (const Dispatch& dispatch : audiences_.take_due(job_boards_, at_tick)) {
+    parcels.push_back({{"text", to_text(dispatch.news)}});
+    if (2 * dispatch.to.size() <= members_) parcels.back()["to"] = dispatch.to;
+  }
+  if (at_tick) {
+    Totals totals;
+    for (const auto& [token, tally] : tallies())
+      totals[token] = {tally.attempt, tally.tasks, tally.cpu_seconds, tally.network_bytes};
+    if (!totals.empty()) parcels.push_back({{"totals", to_text(totals)}, {"to", audiences_.deputies()}});
+  }
+  pass_on(parcels, version_);
+  if (!unfollowed_keys_.empty()) on_board_(std::exchange(unfollowed_keys_, {}));
+}
+
+void Tree::pass_on(const Json& parcels, Stamp version) {
+  std::map<const Link*, Json> bundles;
+  const auto flush = [&] {
+    for (auto& [link, bundle] : std::exchange(bundles, {}))
+      link->connection->post(encode_frame({{"parcels", std::move(bundle)}, {"version", version}}));
+  };
+  for (const Json& parcel : parcels) {
+    if (!parcel.contains("to")) {
+      flush();
+      broadcast({{"parcels", Json::array({parcel})}, {"version", version}});
+      continue;
+    }
+    std::map<const Link*, Json> hearers;
+    for (const Json& machine : parcel["to"]) {
+      const auto entry = entries_.find(machine.get_ref<const std::string&>());
+      if (entry != entries_.end() && entry->second.via != nullptr)
+        hearers[entry->second.via].push_back(machine);
+    }
+    const char* const content = parcel.contains("text") ? "text" : "totals";
+    for (auto& [link, names] : hearers)
+      bundles[link].push_back({{"to", std::move(names)}, {content, parcel.at(content)}});
+  }
+  flush();
+}
+
+void Tree::hear_parcels(const Json& parcels, Stamp version) {
+  pass_on(parcels, version);
+  Names keys;
+  for (const Json self = machine_.self.name; const Json& parcel : parcels) {
+    if (parcel.contains("to") && std::count(parcel["to"].begin(), parcel["to"].end(), self) == 0) continue;
+    if (parcel.contains("totals")) {
+      Json::parse(parcel["totals"].get_ref<const std::string&>()).get_to(totals_);
+      continue;
+    }
+    JobNews news = Json::parse(parcel.at("text").get_ref<const std::string&>());
+    if (version_ < version || board_.value(board_key(listing_prefix, news.job), "") == news.life)
+      job_boards_.apply(std::move(news), version, keys);
+  }
+  if (!keys.empty()) on_board_(keys);
 }
 
 void Tree::send_pulse() {
   if (root_) {
     pulse_ = {.path = pulse_.path, .ailing = pulse_.ailing};
     for (const auto& [job, tally] : tallies()) {
-      pulse_.totals[job] = {tally.attempt, tally.tasks, tally.cpu_seconds, tally.network_bytes};
+      ++pulse_.attempts;
       pulse_.task_rate += tally.task_rate;
       pulse_.memory_bytes += tally.memory_bytes;
     }
@@ -348,14 +488,15 @@ void Tree::tick() {
   if (parent_ && parent_->silence.tick(extra_ticks)) parent_->loss = Loss::silent;
   const bool cut_off = cut_off_ticks_ > cut_off_patience_ticks + 6 * allowance() / tick_period;
   if (parent_ && (parent_->loss == Loss::silent || cut_off)) leave_parent();
-  if (root_ && !unsent_board_.empty()) send_down();
+  send_news(true);
+  if (root_ && sent_version_ != version_) send_down();
   send_up();
   send_pulse();
 }
 
 Tally Tree::last_total(const std::string& job) const {
   Tally tally;
-  if (const auto total = last_rooted_pulse_.totals.find(job); total != last_rooted_pulse_.totals.end()) {
+  if (const auto total = totals_.find(job); total != totals_.end()) {
     std::tie(tally.attempt, tally.tasks, tally.cpu_seconds, tally.network_bytes) = total->second;
   }
   return tally;
@@ -366,6 +507,7 @@ bool Tree::hears_coordinator() const {
 }
 
 const Json* Tree::find(const std::string& key) const {
+  if (const std::string job = job_of_key(key); !job.empty()) return job_boards_.find(job, key);
   const auto entry = board_.find(key);
   return entry == board_.end() ? nullptr : &*entry;
 }

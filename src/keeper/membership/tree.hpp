@@ -2,7 +2,8 @@
 // tallies flow up. No keeper has more than about `fan_out` links, however large the cluster.
 //
 // Invariants:
-// 1. A keeper that attaches gets the whole board and sends all the reports of its subtree.
+// 1. A keeper that attaches gets the common board and sends all the reports of its subtree. The coordinator
+//    then sends each of those machines the entries of its jobs again. Relays only pass such news on.
 // 2. Within a term, a keeper's board never goes back to an earlier state.
 // 3. A relay takes a child only while it hears from the coordinator itself, and never its own ancestor.
 //
@@ -11,12 +12,16 @@
 
 #include "control/policy.hpp"
 #include "keeper/machine.hpp"
+#include "keeper/membership/audiences.hpp"
 
 namespace troth::keeper {
 
 inline constexpr const char* other_version_problem =
     "the cluster runs another version of Troth; give every machine the same, and if that is the newer, run "
     "`troth down` first";
+
+// In a cluster of this size, a keeper that holds no part of the catalog seldom stands for election.
+inline constexpr std::size_t crowd_size = 12;
 
 // How the link to a machine was lost.
 enum class Loss { closed, silent, indirect };
@@ -49,7 +54,10 @@ class Tree {
   // `board` replaces the last coordinator's.
   void lead(std::uint64_t term, const Json& board, Root root);
   void resign();
-  void publish(const std::string& key, Json value);  // null erases it
+  // Null erases it. An entry of a job goes to the "machines" that it names, and requires that the job has an
+  // order.
+  void publish(const std::string& key, Json value);
+  void set_deputies(const Names& machines);  // see Audiences
   void set_ailing(bool ailing) { pulse_.ailing = ailing; }
   void leave_parent();
 
@@ -65,7 +73,7 @@ class Tree {
   std::set<std::string> tell_children(const Json& aside);
   void tell_parent(const Json& aside);
 
-  [[nodiscard]] const Json& board() const { return board_; }
+  [[nodiscard]] const Json& board() const { return board_; }  // the common one
   [[nodiscard]] const Json* find(const std::string& key) const;
   [[nodiscard]] Presence presence_of(const std::string& machine) const;
   [[nodiscard]] bool is_down(const std::string& address) const;
@@ -75,7 +83,7 @@ class Tree {
   [[nodiscard]] Names machines_through(const std::string& child) const;
   [[nodiscard]] Stamp version() const { return version_; }
   [[nodiscard]] Tallies tallies() const;
-  // The whole cluster's tally for a job, as the coordinator last told it.
+  // The whole cluster's tally for a job, as the coordinator last told its deputies.
   [[nodiscard]] Tally last_total(const std::string& job) const;
   [[nodiscard]] bool rooted() const { return !pulse_.path.empty(); }
   [[nodiscard]] bool hears_coordinator() const;
@@ -98,15 +106,16 @@ class Tree {
     Names path;        // from the coordinator to the sender; empty if it is cut off
     unsigned age = 0;  // ticks for which some link of that path has been quiet
     bool ailing = false;
-    // By token: the attempt, its tasks, its CPU and its bytes.
-    std::map<std::string, std::tuple<std::uint32_t, std::uint64_t, double, std::uint64_t>> totals;
-    double task_rate = 0;  // this and the next are of all jobs
+    std::size_t attempts = 0;  // that are running
+    double task_rate = 0;      // this and the next are of all jobs
     std::uint64_t memory_bytes = 0;
   };
   // With the coordinator's latest totals, while rooted().
   [[nodiscard]] const Pulse& pulse() const { return pulse_; }
 
  private:
+  // By token: the attempt, its tasks, its CPU and its bytes.
+  using Totals = std::map<std::string, std::tuple<std::uint32_t, std::uint64_t, double, std::uint64_t>>;
   struct Link {
     std::shared_ptr<Connection> connection;
     std::string address;
@@ -131,7 +140,14 @@ class Tree {
   void hear_aside(const Json& aside, const std::string& child) const;
   void note_report(Report report, const Link* via);
   void note_gone(const std::string& machine, const Link* via, Absence absence);
+  void note_arrival(const std::string& machine);
+  void set_common(const std::string& key, Json value);
   void replace_board(const Json& board);
+  // A parcel has the "text" of some JobNews, and goes "to" those machines, or without that to all.
+  void hear_parcels(const Json& parcels, Stamp version);
+  void pass_on(const Json& parcels, Stamp version);
+  void send_news(bool at_tick);
+  [[nodiscard]] Json changed_tallies();
   void request_up();
   void send_up();
   void send_down();
@@ -153,16 +169,24 @@ class Tree {
   Json board_ = Json::object();
   std::size_t members_ = 0;
   Stamp version_;
+  Stamp sent_version_;
+  JobBoards job_boards_;
+  Audiences audiences_;
+  Names unfollowed_keys_;  // of jobs, which the coordinator has changed and its own machine is yet to see
+  Totals totals_;
   Json unsent_board_ = Json::object();
   std::map<std::string, Entry> entries_;  // of the subtree
   std::set<std::string> unsent_reports_;
   std::map<std::string, Absence> unsent_losses_;
   Names unsent_late_;
+  Names unsent_arrivals_;
   Tallies own_tallies_;
+  Tallies sent_tallies_;
   bool urgent_ = false;
   Deferred upward_;
   Deferred downward_;
+  Deferred newscaster_;
 };
-TROTH_JSON(Tree::Pulse, path, age, ailing, totals, task_rate, memory_bytes)
+TROTH_JSON(Tree::Pulse, path, age, ailing, attempts, task_rate, memory_bytes)
 
 }  // namespace troth::keeper

@@ -84,7 +84,7 @@ void MetricsCollector::tick() {
   const double at = unix_seconds();
   note_coordinator(at);
   const Tree::Pulse& pulse = tree_.pulse();
-  if (tree_.hears_coordinator() && !pulse.totals.empty())
+  if (tree_.hears_coordinator() && pulse.attempts > 0)
     event_log_.note_load(pulse.task_rate, pulse.memory_bytes, at);
 }
 

@@ -16,17 +16,28 @@ Supervisor::Supervisor(Machine& machine, Tree& tree)
     : machine_(machine),
       tree_(tree),
       report_{.member = machine.self},
-      reporter_(machine.loop, [this] { send_report(); }),
-      left_over_(machine.checkpoints.jobs()) {
+      reporter_(machine.loop, [this] { send_report(); }) {
+  for (const std::string& id : machine.checkpoints.jobs()) stakes_.insert(id);
   send_report();
 }
 
 void Supervisor::on_board(const Names& changed_keys) {
   machine_.blobs.note_term(tree_.version().term);
-  const Names left_over = std::exchange(left_over_, {});
-  std::set<std::string> ids(left_over.begin(), left_over.end());
+  std::set<std::string> ids = std::exchange(has_board_, true) ? std::set<std::string>() : stakes_;
+  std::set<std::string> ended;
   for (const std::string& key : changed_keys) {
-    if (!key.starts_with(member_prefix) && key != catalog_key) ids.insert(key.substr(key.find('/') + 1));
+    const std::string id = key.substr(key.find('/') + 1);
+    const bool is_unlisted = key.starts_with(listing_prefix) && tree_.find(key) == nullptr;
+    if (!job_of_key(key).empty() || (is_unlisted && stakes_.contains(id))) ids.insert(id);
+    if (is_unlisted && tree_.find(board_key(order_prefix, id)) == nullptr) ended.insert(id);
+  }
+  // A job that resumes may have brought a checkpoint to a machine that it then never used.
+  if (!ended.empty()) {
+    machine_.janitor.post([&store = machine_.checkpoints, ended] {
+      for (const std::string& id : store.jobs()) {
+        if (ended.contains(id)) store.remove(id);
+      }
+    });
   }
   for (const std::string& id : ids) follow(id);
 }
@@ -34,7 +45,8 @@ void Supervisor::on_board(const Names& changed_keys) {
 void Supervisor::follow(const std::string& id) {
   const Json* order = tree_.find(board_key(order_prefix, id));
   if (order == nullptr) {
-    jobs_.erase(id);
+    const bool is_awaited = jobs_.erase(id) == 0 && tree_.find(board_key(listing_prefix, id)) != nullptr;
+    if (is_awaited || stakes_.erase(id) == 0) return;
     reporter_.request();
     machine_.janitor.post([&machine = machine_, id] {
       machine.checkpoints.remove(id);
@@ -50,6 +62,8 @@ void Supervisor::follow(const std::string& id) {
     if (job.salvaging) return;
     begin(job, *order);
   }
+  if (job.share && stakes_.insert(id).second) reporter_.request();
+  if (!stakes_.contains(id)) return;
 
   const Json* layout = tree_.find(board_key(layout_prefix, id));
   if (job.share && layout != nullptr) job.share->follow_layout(*layout);
@@ -103,6 +117,7 @@ void Supervisor::send_report() {
   report_.keeps_files = machine_.blobs.keeps_files();
   report_.fault = machine_.disk.fault();
   report_.stalling = machine_.stalls.is_stalling();
+  report_.stakes.assign(stakes_.begin(), stakes_.end());
   report_.shares.clear();
   for (const auto& [id, job] : jobs_) {
     if (job.share) report_.shares[id] = job.share->share();

@@ -38,7 +38,8 @@ class Supervisor {
   std::map<std::string, Job> jobs_;
   Report report_;
   Deferred reporter_;
-  Names left_over_;  // jobs whose checkpoints were on the disk at the start
+  std::set<std::string> stakes_;  // as in Report
+  bool has_board_ = false;
   SerialQueue scrubber_;
   bool scrubbing_ = false;
   unsigned ticks_ = 0;
