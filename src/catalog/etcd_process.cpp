@@ -8,6 +8,7 @@
 #include "catalog/etcd_log.hpp"
 #include "catalog/etcd_version.hpp"
 #include "catalog/ports.hpp"
+#include "control/addresses.hpp"
 
 namespace troth::catalog {
 namespace {
@@ -43,6 +44,7 @@ EtcdLauncher::EtcdLauncher(const security::Credentials& credentials, const Optio
     : program_(options.etcd_program),
       dir_(options.dir),
       address_(options.address),
+      translated_to_(options.translated_to),
       credentials_(credentials) {}
 
 bool EtcdLauncher::is_full() const {
@@ -101,13 +103,22 @@ std::unique_ptr<ChildProcess> EtcdLauncher::run(const Holder& own, std::vector<s
     flags.push_back(fmt::format("--{}trusted-ca-file={}", side, credentials_.authority_file().string()));
     flags.push_back(fmt::format("--{}client-cert-auth", side));
   }
-  flags.insert(flags.end(),
-               {"--name=" + own.seat, "--data-dir=" + data_dir(own.seat).string(),
-                "--listen-client-urls=https://" + own.client, "--advertise-client-urls=https://" + own.client,
-                "--listen-peer-urls=https://" + own.peer, "--initial-advertise-peer-urls=https://" + own.peer,
-                "--logger=zap", "--log-outputs=stderr", "--log-level=error",
-                // With any quota but its default of 2 GiB, etcd maps that much, and not 10 GiB.
-                "--quota-backend-bytes=2147483647"});
+  const auto local = [this](const std::string& endpoint) {
+    const keeper::Endpoint outer = keeper::parse_endpoint(endpoint);
+    return translated_to_.empty() || outer.host != address_ ? endpoint
+                                                            : join_port(translated_to_, outer.port);
+  };
+  // A caller behind a translated address comes from another than the one that its certificate names.
+  if (!translated_to_.empty())
+    flags.push_back(once_experimental("peer-skip-client-san-verification", version()));
+  flags.insert(
+      flags.end(),
+      {"--name=" + own.seat, "--data-dir=" + data_dir(own.seat).string(),
+       "--listen-client-urls=https://" + local(own.client), "--advertise-client-urls=https://" + own.client,
+       "--listen-peer-urls=https://" + local(own.peer), "--initial-advertise-peer-urls=https://" + own.peer,
+       "--logger=zap", "--log-outputs=stderr", "--log-level=error",
+       // With any quota but its default of 2 GiB, etcd maps that much, and not 10 GiB.
+       "--quota-backend-bytes=2147483647"});
   // A catalog needs little, and a Go program otherwise spreads over every core that the job wants.
   return std::make_unique<ChildProcess>(std::move(flags), std::vector<std::string>{"GOMAXPROCS=1"},
                                         dir_ / "etcd.log");
@@ -171,8 +182,8 @@ Copy EtcdLauncher::recover(const Copy& copy, Network& network) const {
 }
 
 std::optional<Copy> EtcdLauncher::read_back(const Copy& copy, Network& network, bool with_database) const {
-  const BoundPort client("127.0.0.1", {});
-  const BoundPort peer("127.0.0.1", {});
+  const BoundPort client(Options{});
+  const BoundPort peer(Options{});
   client.lend();
   peer.lend();
   const Holder reader{.seat = "reader", .client = client.endpoint(), .peer = peer.endpoint()};

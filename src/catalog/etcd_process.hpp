@@ -74,6 +74,7 @@ class EtcdLauncher {
   std::string program_;
   std::filesystem::path dir_;
   std::string address_;
+  std::string translated_to_;
   security::Credentials credentials_;
   mutable std::map<std::filesystem::path, std::string> issued_;  // with their contents
   mutable std::mutex version_lock_;

@@ -1,10 +1,10 @@
 #include "catalog/ports.hpp"
 
-#include <arpa/inet.h>
 #include <fmt/format.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <boost/asio/ip/tcp.hpp>
 #include <cerrno>
 #include <system_error>
 #include <utility>
@@ -19,17 +19,19 @@ void set_shared(int socket, bool shared) {
 
 }  // namespace
 
-BoundPort::BoundPort(const std::string& address, PortRange range, std::uint16_t wanted) : address_(address) {
+BoundPort::BoundPort(const Options& options, std::uint16_t wanted) : address_(options.address) {
+  const std::string& host = options.translated_to.empty() ? options.address : options.translated_to;
+  const PortRange range = options.ports;
   const bool any = range.last == 0;
-  if (wanted != 0 && (any || (wanted >= range.first && wanted <= range.last)) && try_bind(wanted, true))
+  if (wanted != 0 && (any || (wanted >= range.first && wanted <= range.last)) && try_bind(host, wanted, true))
     return;
   for (const bool despite_lingering : {false, true}) {
     for (unsigned next = range.first; next <= range.last; ++next) {
-      if (try_bind(static_cast<std::uint16_t>(next), despite_lingering)) return;
+      if (try_bind(host, static_cast<std::uint16_t>(next), despite_lingering)) return;
     }
   }
   throw std::runtime_error(
-      fmt::format("the catalog needs three ports on {}, and too few from {} to {} are free", address,
+      fmt::format("the catalog needs three ports on {}, and too few from {} to {} are free", host,
                   range.first, range.last));
 }
 
@@ -47,24 +49,21 @@ int BoundPort::listen() {
   return std::exchange(socket_, -1);
 }
 
-bool BoundPort::try_bind(std::uint16_t port, bool despite_lingering) {
-  sockaddr_in local{.sin_family = AF_INET, .sin_port = htons(port)};
-  if (inet_pton(AF_INET, address_.c_str(), &local.sin_addr) != 1) {
-    throw std::runtime_error(fmt::format("\"{}\" is not an IPv4 address", address_));
-  }
-  auto* const name = reinterpret_cast<sockaddr*>(&local);
-  socklen_t size = sizeof local;
-  const int candidate = ::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
+bool BoundPort::try_bind(const std::string& host, std::uint16_t port, bool despite_lingering) {
+  boost::asio::ip::tcp::endpoint local(boost::asio::ip::make_address(host), port);
+  sockaddr* const name = local.data();
+  auto size = static_cast<socklen_t>(local.size());
+  const int candidate = ::socket(local.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC, 0);
   set_shared(candidate, despite_lingering);
   if (::bind(candidate, name, size) != 0 || ::getsockname(candidate, name, &size) != 0) {
     const int cause = errno;
     ::close(candidate);
     if (cause == EADDRINUSE) return false;
-    throw std::system_error(cause, std::generic_category(), "cannot listen on " + address_);
+    throw std::system_error(cause, std::generic_category(), "cannot listen on " + host);
   }
   set_shared(candidate, false);
   socket_ = candidate;
-  port_ = ntohs(local.sin_port);
+  port_ = local.port();
   return true;
 }
 

@@ -26,8 +26,8 @@ Replica::Replica(const security::Credentials& credentials, const Options& option
       file_(options.dir / "records", credentials.cluster_id()),
       offers_file_(options.dir / "offers", credentials.cluster_id()),
       launcher_(credentials, options),
-      client_port_(options.address, options.ports),
-      peer_port_(options.address, options.ports),
+      client_port_(options),
+      peer_port_(options),
       view_{.offer = {options.machine, "", contact, client_port_.endpoint(), peer_port_.endpoint()},
             .has_etcd = launcher_.available()} {
   renew_offer();

@@ -63,7 +63,7 @@ class OwnCatalog {
         network_(network),
         lock_(lock_folder(options.dir)),
         notebook_({options.dir / "peers", credentials.cluster_id()}),
-        port_(options.address, options.ports, notebook_.page().port),
+        port_(options, notebook_.page().port),
         peers_(network, pace_, options, [this] { return replica_.view(); }),
         replica_(credentials, options, port_.endpoint(), network, peers_),
         router_(options, network, peers_, replica_),

@@ -52,7 +52,8 @@ struct Split {
 struct Options {
   std::filesystem::path dir;          // for this service alone; made if missing
   std::string machine;                // unique in the cluster, and the same after a restart
-  std::string address = "127.0.0.1";  // the IPv4 address to listen on, which other machines can reach
+  std::string address = "127.0.0.1";  // the IP address at which other machines reach this one
+  std::string translated_to;          // where to listen, if that is on no interface here
   PortRange ports;
   Start start = Start::join;
 

@@ -158,8 +158,10 @@ bool Client::take_new_credentials() {
   if (present.pack() == credentials_) return false;
   credentials_ = present.pack();
   const std::string cluster = tls_.cluster();
+  const Names doors = tls_.doors();
   connection_.reset();
   tls_ = keeper::Tls(present);
+  tls_.set_doors(doors);
   tls_.set_cluster(cluster);
   may_lag_until_ = now() + 30s;
   return true;

@@ -16,7 +16,13 @@ struct Exit {
 struct ClusterAddress {
   fs::path dir;
   Names addresses;
-  [[nodiscard]] Client connect() const { return Client(dir, addresses); }
+  [[nodiscard]] Client connect() const {
+    Client client = connect_directly();
+    client.tls().set_doors(addresses);
+    return client;
+  }
+  // For a command that stops keepers, and so must not go through one.
+  [[nodiscard]] Client connect_directly() const { return Client(dir, addresses); }
 };
 
 // The words of this command, which main() sets before it parses them.

@@ -6,6 +6,7 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/network_v4.hpp>
+#include <boost/asio/ip/network_v6.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ip/udp.hpp>
 #include <charconv>
@@ -28,21 +29,22 @@ std::uint16_t parse_port(std::string_view text) {
 }
 
 [[noreturn]] void cannot_listen(const std::string& host, Ports ports, int cause) {
-  throw std::system_error(cause, std::generic_category(),
-                          ports.first == ports.last
-                              ? fmt::format("cannot listen on {}:{}", host, ports.first)
-                              : fmt::format("cannot listen on {}:{}-{}", host, ports.first, ports.last));
+  throw std::system_error(
+      cause, std::generic_category(),
+      ports.first == ports.last
+          ? fmt::format("cannot listen on {}", join_port(host, ports.first))
+          : fmt::format("cannot listen on {}-{}", join_port(host, ports.first), ports.last));
 }
 
 // Gives nothing if the port is in use. A socket that is only bound, or lingers, counts unless
 // `despite_bound`.
 std::optional<Listener> try_listen(const std::string& host, Ports range, unsigned port, bool despite_bound) {
-  Descriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  ip::tcp::endpoint endpoint(ip::make_address(host), static_cast<std::uint16_t>(port));
+  Descriptor socket(::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC, 0));
   if (socket.get() < 0) throw_errno("cannot make a socket");
   const auto share = [&](int on) {
     return ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
   };
-  ip::tcp::endpoint endpoint(ip::make_address_v4(host), static_cast<std::uint16_t>(port));
   auto size = static_cast<socklen_t>(endpoint.size());
   share(despite_bound ? 1 : 0);
   // It is shared in any case, so that the port can be had again while its connections linger.
@@ -55,28 +57,37 @@ std::optional<Listener> try_listen(const std::string& host, Ports range, unsigne
 }
 
 // Of the interfaces that have all these flags.
-std::vector<ip::address_v4> addresses_with(unsigned flags) {
+std::vector<ip::address> addresses_with(unsigned flags) {
   ifaddrs* first = nullptr;
   if (::getifaddrs(&first) != 0) throw_errno("cannot list the network interfaces");
   const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first, ::freeifaddrs);
-  std::vector<ip::address_v4> addresses;
+  std::vector<ip::address> addresses;
   for (const ifaddrs* each = first; each != nullptr; each = each->ifa_next) {
-    if (each->ifa_addr == nullptr || each->ifa_addr->sa_family != AF_INET ||
-        (each->ifa_flags & flags) != flags)
-      continue;
-    ip::tcp::endpoint endpoint;
-    *endpoint.data() = *each->ifa_addr;
-    addresses.push_back(endpoint.address().to_v4());
+    const int family = each->ifa_addr == nullptr ? AF_UNSPEC : each->ifa_addr->sa_family;
+    if ((family != AF_INET && family != AF_INET6) || (each->ifa_flags & flags) != flags) continue;
+    ip::tcp::endpoint endpoint(family == AF_INET ? ip::tcp::v4() : ip::tcp::v6(), 0);
+    std::memcpy(endpoint.data(), each->ifa_addr, endpoint.size());
+    // An address of one link means nothing to another machine without the name of its own interface.
+    if (family == AF_INET || !endpoint.address().to_v6().is_link_local())
+      addresses.push_back(endpoint.address());
   }
   return addresses;
+}
+
+// Throws boost::system::system_error if it is no subnet.
+bool is_in_subnet(const ip::address& address, const std::string& subnet) {
+  const auto has = []<class Network>(const Network& network, const auto& member) {
+    return Network(member, network.prefix_length()).canonical() == network.canonical();
+  };
+  if (is_ipv6(subnet)) return address.is_v6() && has(ip::make_network_v6(subnet), address.to_v6());
+  return address.is_v4() && has(ip::make_network_v4(subnet), address.to_v4());
 }
 
 }  // namespace
 
 Endpoint parse_endpoint(const std::string& text) {
-  const std::size_t colon = text.find(':');
-  if (colon == std::string::npos) return {text, 0};
-  return {text.substr(0, colon), parse_port(text.substr(colon + 1))};
+  const HostAndPort parts = split_port(text);
+  return {parts.host, parse_port(parts.port)};
 }
 
 Ports parse_ports(const std::string& text) {
@@ -89,23 +100,29 @@ Ports parse_ports(const std::string& text) {
 }
 
 std::string address_in_subnet(const std::string& subnet) {
-  boost::system::error_code error;
-  const ip::network_v4 network = ip::make_network_v4(subnet, error);
-  if (error) throw std::invalid_argument(fmt::format("'{}' is not a subnet, such as 10.1.0.0/16", subnet));
-  for (const ip::address_v4& address : addresses_with(0)) {
-    if (ip::network_v4(address, network.prefix_length()).canonical() == network.canonical()) {
-      return address.to_string();
+  try {
+    for (const ip::address& address : addresses_with(0)) {
+      if (is_in_subnet(address, subnet)) return address.to_string();
     }
+  } catch (const boost::system::system_error&) {
+    throw std::invalid_argument(fmt::format("'{}' is not a subnet, such as 10.1.0.0/16", subnet));
   }
   throw std::invalid_argument("this machine has no address in " + subnet);
 }
 
+bool is_own_address(const std::string& host) {
+  return is_loopback(host) || std::ranges::any_of(addresses_with(0), [&](const ip::address& address) {
+           return address.to_string() == host;
+         });
+}
+
 std::vector<std::string> outer_addresses() {
-  std::vector<std::string> outer;
-  for (const ip::address_v4& address : addresses_with(IFF_UP)) {
-    if (!address.is_loopback()) outer.push_back(address.to_string());
+  std::vector<std::string> of_v4;
+  std::vector<std::string> of_v6;
+  for (const ip::address& address : addresses_with(IFF_UP)) {
+    if (!address.is_loopback()) (address.is_v4() ? of_v4 : of_v6).push_back(address.to_string());
   }
-  return outer;
+  return of_v4.empty() ? of_v6 : of_v4;
 }
 
 std::string address_towards(const std::string& other) {
@@ -113,7 +130,7 @@ std::string address_towards(const std::string& other) {
   try {
     boost::asio::io_context io;
     ip::udp::socket socket(io);
-    socket.connect({ip::make_address_v4(other), any_port});
+    socket.connect({ip::make_address(other), any_port});
     return socket.local_endpoint().address().to_string();
   } catch (const boost::system::system_error&) {
     return "";
@@ -123,10 +140,16 @@ std::string address_towards(const std::string& other) {
 Endpoint resolve(const std::string& text) {
   Endpoint endpoint = parse_endpoint(text);
   boost::system::error_code error;
-  ip::make_address_v4(endpoint.host, error);
-  if (!error) return endpoint;
+  const ip::address number = ip::make_address(endpoint.host, error);
+  if (!error) return {number.to_string(), endpoint.port};
   boost::asio::io_context io;
-  const auto found = ip::tcp::resolver(io).resolve(ip::tcp::v4(), endpoint.host, "0", error);
+  auto found = ip::tcp::resolver(io).resolve(ip::tcp::v4(), endpoint.host, "0", error);
+  // A name server that did not answer has not said that there is no IPv4 address.
+  if (error && error != boost::asio::error::host_not_found_try_again) {
+    boost::system::error_code for_v6;
+    found = ip::tcp::resolver(io).resolve(ip::tcp::v6(), endpoint.host, "0", for_v6);
+    if (!for_v6) error.clear();
+  }
   if (error)
     throw NetworkError(NetworkError::Cause::silent, fmt::format("{}: {}", endpoint.host, error.message()));
   endpoint.host = found.begin()->endpoint().address().to_string();

@@ -76,9 +76,11 @@ struct Tls::Context {
   asio::ssl::context context;
   bool checks_host = false;
   std::atomic<bool> closed = false;
+  std::atomic<bool> needs_door = false;  // one has led where dialling did not
   std::mutex mutex;
   // These are guarded by mutex.
   std::string cluster;
+  Names doors;
   std::set<asio::io_context*> connections;
 };
 
@@ -102,6 +104,16 @@ void Tls::set_cluster(const std::string& id) const {
 std::string Tls::cluster() const {
   const std::lock_guard lock(context_->mutex);
   return context_->cluster;
+}
+
+void Tls::set_doors(Names addresses) const {
+  const std::lock_guard lock(context_->mutex);
+  context_->doors = std::move(addresses);
+}
+
+Names Tls::doors() const {
+  const std::lock_guard lock(context_->mutex);
+  return context_->doors;
 }
 
 class Connection::Socket {
@@ -134,10 +146,13 @@ class Connection::Socket {
     handshake(asio::ssl::stream_base::client);
   }
 
-  void adopt(Descriptor accepted) {
-    tls_.next_layer().assign(tcp::v4(), accepted.release());
-    handshake(asio::ssl::stream_base::server);
+  // Nothing that is done to a connected socket depends on its family.
+  void adopt(Descriptor connected, asio::ssl::stream_base::handshake_type role) {
+    tls_.next_layer().assign(tcp::v4(), connected.release());
+    handshake(role);
   }
+
+  Descriptor release() { return Descriptor(tls_.next_layer().release()); }
 
   void set_timeout(Timeout timeout) { timeout_ = timeout; }
   [[nodiscard]] const std::string& peer() const { return peer_; }
@@ -193,13 +208,12 @@ class Connection::Socket {
   std::vector<tcp::endpoint> endpoints_of_peer() {
     if (!context_->checks_host) {
       const Endpoint endpoint = resolve(peer_);
-      return {{asio::ip::make_address_v4(endpoint.host), endpoint.port}};
+      return {{asio::ip::make_address(endpoint.host), endpoint.port}};
     }
-    const std::string host = peer_.substr(0, peer_.rfind(':'));
+    const auto [host, port] = split_port(peer_);
     security::expect_host(tls_.native_handle(), host);
     error_code error;
-    const auto found = tcp::resolver(io_).resolve(host, peer_.substr(host.size() + 1),
-                                                  tcp::resolver::numeric_service, error);
+    const auto found = tcp::resolver(io_).resolve(host, port, tcp::resolver::numeric_service, error);
     if (error) fail(error);
     return {found.begin(), found.end()};
   }
@@ -299,14 +313,49 @@ class Connection::Socket {
 
 Connection::Connection(const Tls& tls, const std::string& address, Timeout timeout,
                        const std::function<Timeout()>& on_connected)
-    : tls_(tls), socket_(std::make_unique<Socket>(tls, address, timeout)) {
-  socket_->dial(on_connected);
+    : tls_(tls) {
+  const bool door_first = tls.context_->needs_door;
+  if (door_first && dial_through_door(address, timeout)) return;
+  try {
+    socket_ = std::make_unique<Socket>(tls, address, timeout);
+    socket_->dial(on_connected);
+  } catch (const NetworkError&) {
+    if (door_first || !dial_through_door(address, timeout)) throw;
+    tls.context_->needs_door = true;
+  }
 }
+
+bool Connection::dial_through_door(const std::string& address, Timeout timeout) {
+  const Names doors = tls_.doors();
+  if (std::ranges::count(doors, address) > 0) return false;
+  for (const std::string& door : doors) {
+    Json answer;
+    try {
+      socket_ = std::make_unique<Socket>(tls_, door, timeout);
+      socket_->dial({});
+      answer = call("pass", {{"to", address}});
+    } catch (const std::runtime_error&) {
+      continue;
+    }
+    if (answer.contains("unreached")) {
+      const bool refuses = answer.at("refuses");
+      throw NetworkError(refuses ? Cause::closed : Cause::silent,
+                         fmt::format("{}: {}", address, answer["unreached"].get<std::string>()), refuses);
+    }
+    Descriptor passage = leave_tls();
+    socket_ = std::make_unique<Socket>(tls_, address, timeout);
+    socket_->adopt(std::move(passage), asio::ssl::stream_base::client);
+    return true;
+  }
+  return false;
+}
+
+Descriptor Connection::leave_tls() { return socket_->release(); }
 
 Connection::Connection(const Tls& tls, Descriptor accepted, Admit admit)
     : tls_(tls), socket_(std::make_unique<Socket>(tls, "the caller", 2 * usual_timeout)) {
   if (admit == Admit::scraper_too) security::admit_scraper(socket_->session());
-  socket_->adopt(std::move(accepted));
+  socket_->adopt(std::move(accepted), asio::ssl::stream_base::server);
 }
 
 bool Connection::is_from_member() const { return security::is_member(socket_->session()); }

@@ -61,6 +61,10 @@ class Tls {
   void set_cluster(const std::string& id) const;
   [[nodiscard]] std::string cluster() const;  // "" until then
 
+  // A keeper that cannot be dialled is reached through one of these, if it can be. See keeper/passage.hpp.
+  void set_doors(Names addresses) const;
+  [[nodiscard]] Names doors() const;
+
  private:
   friend class Connection;
   struct Context;
@@ -118,8 +122,14 @@ class Connection {
   void post(std::shared_ptr<const std::string> frame);
   void interrupt();
 
+  // Gives up the bare socket. Requires: the other side does the same at the same point.
+  [[nodiscard]] Descriptor leave_tls();
+
  private:
   class Socket;
+  // Returns false if no door answers for that address.
+  bool dial_through_door(const std::string& address, Timeout timeout);
+
   Tls tls_;
   std::unique_ptr<Socket> socket_;
   std::function<bool()> is_stuck_;

@@ -50,13 +50,7 @@ Place noted_place(const fs::path& dir) {
   }
 }
 
-bool is_of_this_host(const std::string& address) {
-  try {
-    return address.starts_with("127.") || !address_in_subnet(parse_endpoint(address).host + "/32").empty();
-  } catch (const std::invalid_argument&) {
-    return false;
-  }
-}
+bool is_of_this_host(const std::string& address) { return is_own_address(split_port(address).host); }
 
 std::int64_t nanoseconds_of(const statx_timestamp& time) {
   return time.tv_sec * 1'000'000'000 + time.tv_nsec;

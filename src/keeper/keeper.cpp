@@ -77,6 +77,7 @@ catalog::Options catalog_options(Machine& machine, bool founder) {
       .dir = machine.dir() / catalog_folder,
       .machine = machine.self.name,
       .address = machine.advertised_host,
+      .translated_to = is_own_address(machine.advertised_host) ? "" : machine.listen_host,
       .ports = {config.ports.first, config.ports.last},
       .start = founder ? catalog::Start::create : otherwise,
       .expected_machines = std::max(config.founding_machines, 1U),

@@ -17,6 +17,7 @@
 #include "keeper/membership/election.hpp"
 #include "keeper/membership/lineage.hpp"
 #include "keeper/membership/link_check.hpp"
+#include "keeper/passage.hpp"
 #include "launch/result_room.hpp"
 
 namespace troth::keeper {
@@ -114,6 +115,13 @@ bool Requests::answer(const std::shared_ptr<Connection>& connection, const Json&
   if (const std::string clash = type == "attach" || type == "hello" ? name_clash(request) : "";
       !clash.empty()) {
     connection->send({{"expelled", clash}});
+    return false;
+  }
+  if (type == "pass") {
+    const std::string to = request.at("to");
+    if (machine_.loop.ask([&] { return tree_.states_at(to).empty(); }))
+      throw Refusal("no member is at " + to);
+    pass_to(*connection, to);
     return false;
   }
   if (type == "prove_folder") {

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include <boost/asio/ip/address_v4.hpp>
+#include <boost/asio/ip/address.hpp>
 #include <boost/asio/ip/host_name.hpp>
 
 #include "control/connection.hpp"
@@ -62,7 +62,7 @@ Station open_station(const Config& config) {
     station.advertised_host = address_to_advertise(config.advertise, config);
   } else if (!config.subnet.empty()) {
     station.advertised_host = address_in_subnet(config.subnet);
-  } else if (station.listen_host == any_host) {
+  } else if (is_wildcard(station.listen_host)) {
     station.advertised_host = address_to_advertise(boost::asio::ip::host_name(), config);
   } else {
     station.advertised_host = station.listen_host.empty() ? "127.0.0.1" : station.listen_host;
@@ -72,6 +72,7 @@ Station open_station(const Config& config) {
   const std::string& name = wanted.host.empty() ? config.advertise : wanted.host;
   if (!name.empty() && is_own_name_on_loopback(name) && outer_addresses() == Names{station.listen_host})
     station.listen_host = any_host;
+  if (station.listen_host == any_host && is_ipv6(station.advertised_host)) station.listen_host = "::";
   if (is_loopback(station.advertised_host) && !config.join.empty() &&
       !is_loopback(number_of(config.join.front()))) {
     throw std::runtime_error(parse_endpoint(config.join.front()).host +
@@ -102,9 +103,9 @@ FirstJoin find_first_join(const Config& config, const std::string& own_address) 
 }
 
 std::string loopback_clash(const std::string& own, const std::string& other) {
-  const std::string host = other.substr(0, other.find(':'));
+  const std::string host = split_port(other).host;
   boost::system::error_code not_a_number;
-  const bool is_outer = !boost::asio::ip::make_address_v4(host, not_a_number).is_loopback() && !not_a_number;
+  const bool is_outer = !boost::asio::ip::make_address(host, not_a_number).is_loopback() && !not_a_number;
   if (!is_loopback(own) || !is_outer || std::ranges::count(outer_addresses(), host) > 0) return "";
   return fmt::format(
       "the keeper at {} gives the others a loopback address, which {} cannot reach; start it again with "

@@ -53,8 +53,8 @@ class Cluster : public testing::Test {
 
   security::ScratchFolder scratch;
   Credentials credentials = Credentials::create(scratch / "credentials");
-  BoundPort client_port{"127.0.0.1", {}};
-  BoundPort peer_port{"127.0.0.1", {}};
+  BoundPort client_port{Options{}};
+  BoundPort peer_port{Options{}};
   SiteEtcd site;
   std::unique_ptr<ChildProcess> etcd;
   std::vector<std::unique_ptr<Service>> services;

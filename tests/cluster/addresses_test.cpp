@@ -17,7 +17,7 @@ class NodePorts : public testing::Test {
   }
 
   const std::string host = "127.0.0.1";
-  const catalog::BoundPort etcd{host, {20000, 30000}};
+  const catalog::BoundPort etcd{{.address = host, .ports = {20000, 30000}}};
 };
 
 TEST_F(NodePorts, AvoidTheEtcdOfAnotherKeeperOnTheHost) {
@@ -29,7 +29,7 @@ TEST_F(NodePorts, AvoidTheEtcdOfAnotherKeeperOnTheHost) {
 TEST_F(NodePorts, AKeeperAvoidsItToo) { EXPECT_NE(listen_on(host, range(1000)).port, etcd.port()); }
 
 TEST_F(NodePorts, TheLowestIsTheLastOfThoseThatAreBound) {
-  const catalog::BoundPort lingering(host, {etcd.port(), 30000});
+  const catalog::BoundPort lingering({.address = host, .ports = {etcd.port(), 30000}});
   lingering.lend();
   EXPECT_NE(listen_on(host, {etcd.port(), lingering.port()}).port, etcd.port());
 }

@@ -26,7 +26,7 @@ Finding dial(const std::string& name, const std::string& address) {
   boost::asio::io_context io;
   ip::tcp::socket socket(io);
   boost::system::error_code outcome = boost::asio::error::timed_out;
-  socket.async_connect({ip::make_address_v4(endpoint.host), endpoint.port},
+  socket.async_connect({ip::make_address(endpoint.host), endpoint.port},
                        [&](auto error) { outcome = error; });
   io.run_for(3s);
   if (!outcome) return {Grade::ok, "network", fmt::format("reaches {} at {}", name, address)};

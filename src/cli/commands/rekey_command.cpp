@@ -161,7 +161,7 @@ Json usual_recipients(const RekeyOptions& options, Client& client) {
 }
 
 void begin_change(const RekeyOptions& options, Claimant& claimant) {
-  Client client = options.where.connect();
+  Client client = options.where.connect_directly();
   const Json machines = options.to.empty() ? usual_recipients(options, client)
                                            : stated_recipients(options.where.dir, options.to);
   const Credentials old = Credentials::load(options.where.dir / keeper::credentials_folder);
@@ -308,7 +308,7 @@ void finish(Change& change, const RekeyOptions& options, bool repeated) {
         fmt::format("the change is unfinished on {}; run troth rekey again once they run, or with --force",
                     listed(failures)));
   }
-  Client client = options.to.empty() ? options.where.connect() : change.connect();
+  Client client = options.to.empty() ? options.where.connect_directly() : change.connect();
   // Without its state, a change that has not reached enough of the catalog's holders could not be finished.
   // Those that are left out may have the catalog even if they are few.
   const Duration patience = 2 * failures.size() >= change.machines() ? 10s : 60s;
@@ -337,7 +337,7 @@ void print_members(Client client) {
 
 void rekey(const RekeyOptions& options) {
   const fs::path& dir = options.where.dir;
-  (void)options.where.connect();  // which says what is wrong with a folder that is no cluster's
+  (void)options.where.connect_directly();  // which says what is wrong with a folder that is no cluster's
   Claimant claimant(dir);
   // The user may not know that an earlier change was never closed, and its set may have been stolen since.
   if (is_still_unfinished(dir)) {

@@ -152,7 +152,7 @@ void add_retire_command(CLI::App& app) {
   command.add_option("--timeout", options->timeout, "Seconds after which to put a machine back in use");
   command.add_option("machines", options->machines, "Their names")->required();
   command.callback([options] {
-    Client client = options->where.connect();
+    Client client = options->where.connect_directly();
     const Instant deadline = options->timeout > 0 ? now() + to_duration(options->timeout) : Instant::max();
     // One at a time, since two of them may have the only copies of something.
     for (const std::string& machine : options->machines) {

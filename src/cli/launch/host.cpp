@@ -38,7 +38,7 @@ std::string start_host(const fs::path& folder, HostOrder order, const std::strin
 
 void require_settings_for_many(const Json& settings) {
   const std::string listen = keeper::parse_endpoint(settings.value("listen", "")).host;
-  if (settings.contains("advertise") || !(listen.empty() || listen == "0.0.0.0")) {
+  if (settings.contains("advertise") || !(listen.empty() || keeper::is_wildcard(listen))) {
     throw std::runtime_error("each host has its own address; choose the network with --subnet");
   }
 }

@@ -312,7 +312,8 @@ std::string ssh_hint() {
   std::string address;
   words >> address >> address >> address;  // after the client's address and port
   if (address == "::1") return "127.0.0.1";
-  return address.find(':') == std::string::npos ? address : "";
+  // A host that has both kinds is known by its IPv4 address, however ssh came to it.
+  return !is_ipv6(address) || std::ranges::count(keeper::outer_addresses(), address) > 0 ? address : "";
 }
 
 void serve_launch(const Json& greeting) {

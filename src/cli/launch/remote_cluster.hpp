@@ -53,7 +53,7 @@ class RemoteCluster {
 // The hosts' side.
 void serve_launch(const Json& greeting);
 
-// The IPv4 address that ssh came to, or "".
+// The address that ssh came to, or "".
 [[nodiscard]] std::string ssh_hint();
 
 }  // namespace troth::cli

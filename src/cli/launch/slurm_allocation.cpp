@@ -28,7 +28,7 @@ bool is_alive(const std::string& address) {
   boost::asio::io_context io;
   ip::tcp::socket socket(io);
   bool has_answered = false;
-  socket.async_connect({ip::make_address_v4(keeper.host), keeper.port},
+  socket.async_connect({ip::make_address(keeper.host), keeper.port},
                        [&](const boost::system::error_code& error) {
                          has_answered = !error || error == boost::asio::error::connection_refused;
                        });

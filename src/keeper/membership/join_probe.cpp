@@ -103,8 +103,8 @@ bool JoinProbe::is_new(const std::string& question) {
 
 std::string JoinProbe::ring(const std::string& address, const std::string& own_address) const {
   const Endpoint other = resolve(address);
-  const ip::tcp::endpoint endpoint(ip::make_address_v4(other.host), other.port);
-  const Descriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const ip::tcp::endpoint endpoint(ip::make_address(other.host), other.port);
+  const Descriptor socket(::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC, 0));
   limit_waits(socket);
   if (::connect(socket.get(), endpoint.data(), static_cast<socklen_t>(endpoint.size())) != 0) {
     throw_if_silent();

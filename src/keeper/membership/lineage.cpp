@@ -66,7 +66,7 @@ bool rejoin_through(const std::string& address, Machine& machine, const catalog:
   const std::set<std::string> files = some_kept_files(machine.dir());
   // Clusters on fixed ports may have the same names and addresses, which is too little to risk a catalog on.
   const Config& config = machine.config;
-  const bool fixed_port = config.ports.first != 0 || config.listen.find(':') != std::string::npos;
+  const bool fixed_port = config.ports.first != 0 || parse_endpoint(config.listen).port != 0;
   const Names holders = catalog.health().holders;
   if (files.empty() && fixed_port && std::ranges::count(holders, machine.self.name) > 0) return false;
   const std::string contact = config.ports.first == 0 ? catalog.contact() : "";

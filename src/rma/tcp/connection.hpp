@@ -37,7 +37,7 @@ struct Connection {
   Peer third = no_peer;  // that passes its bytes on
 
   // The switchboard's alone.
-  sockaddr_in address{};
+  SocketAddress address{};
   Stage stage = Stage::proving;
   bool answered = false;    // we have sent something
   bool asks_third = false;  // the handshake is with `third`

@@ -48,7 +48,7 @@ void Switchboard::report_stall(Channel channel, std::string_view when, Instant n
 Peer Switchboard::next_third(Channel channel) {
   const Peer peer = peer_of(channel);
   const auto count = static_cast<Peer>(addresses_.size());
-  const auto host = [&](Peer which) { return addresses_[which].sin_addr.s_addr; };
+  const auto host = [&](Peer which) { return host_of(addresses_[which]); };
   Peer& last = lines_[channel].third_tried;
   const Peer start = last != no_peer ? last : self_ + peer;
   last = no_peer;
@@ -119,7 +119,7 @@ void Switchboard::pass_third(Connection& dial, Instant now) {
 
 // Only a caller that has proved the key gets here, and only to a peer of this attempt.
 void Switchboard::splice(Connection& caller, Instant now) {
-  const sockaddr_in& address = addresses_[caller.greeting.to];
+  const SocketAddress& address = addresses_[caller.greeting.to];
   Descriptor socket = open_.size() < max_connections_ ? dial(address) : Descriptor();
   if (!socket) return close(caller);
   Connection& onward = add(std::move(socket), address, now, EPOLLIN);

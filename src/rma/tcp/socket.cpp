@@ -11,17 +11,19 @@
 #include <stdexcept>
 #include <string_view>
 
+#include "base/host_and_port.hpp"
+
 namespace troth::rma {
 namespace {
 
 // Bytes in the kernel can no longer be passed, so it holds only enough to keep the link busy.
 constexpr int max_unsent_bytes = 64 << 10;
 
-void tune(const Descriptor& socket, const sockaddr_in& peer) {
+void tune(const Descriptor& socket, const SocketAddress& peer) {
   // Within a host there is no link to share, and the timers of a paced algorithm only delay. Any user may
   // choose Reno.
   constexpr std::string_view unpaced = "reno";
-  if (ntohl(peer.sin_addr.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET)
+  if (const std::string host = host_of(peer); host.starts_with("127.") || host == "::1")
     setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, unpaced.data(), unpaced.size());
   const int on = 1;
   setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
@@ -41,40 +43,40 @@ Descriptor::~Descriptor() {
   if (number_ >= 0) close(number_);
 }
 
-sockaddr_in parse_address(const std::string& text) {
-  sockaddr_in address{.sin_family = AF_INET};
-  const std::size_t colon = text.find(':');
-  const char* end = text.data() + text.size();
+SocketAddress parse_address(const std::string& text) {
+  const auto [host, digits] = split_port(text);
+  const char* end = digits.data() + digits.size();
   std::uint16_t port = 0;
-  if (colon == std::string::npos || std::from_chars(text.data() + colon + 1, end, port).ptr != end ||
-      port == 0 || inet_pton(AF_INET, text.substr(0, colon).c_str(), &address.sin_addr) != 1) {
-    throw std::invalid_argument("\"" + text + "\" is not an address of the form a.b.c.d:port");
+  if (std::from_chars(digits.data(), end, port).ptr == end && port != 0) {
+    if (in_addr number{}; inet_pton(AF_INET, host.c_str(), &number) == 1)
+      return {.v4 = {.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = number}};
+    if (in6_addr number{}; inet_pton(AF_INET6, host.c_str(), &number) == 1)
+      return {.v6 = {.sin6_family = AF_INET6, .sin6_port = htons(port), .sin6_addr = number}};
   }
-  address.sin_port = htons(port);
-  return address;
+  throw std::invalid_argument("\"" + text + "\" is not an address of the form a.b.c.d:port or [a:b::c]:port");
 }
 
-std::string host_of(const sockaddr_in& address) {
-  std::array<char, INET_ADDRSTRLEN> text{};
-  inet_ntop(AF_INET, &address.sin_addr, text.data(), text.size());
+std::string host_of(const SocketAddress& address) {
+  std::array<char, INET6_ADDRSTRLEN> text{};
+  const void* number = &address.v4.sin_addr;
+  if (address.any.sa_family == AF_INET6) number = &address.v6.sin6_addr;
+  inet_ntop(address.any.sa_family, number, text.data(), text.size());
   return text.data();
 }
 
-Descriptor dial(const sockaddr_in& address) {
-  Descriptor result(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+Descriptor dial(const SocketAddress& address) {
+  Descriptor result(socket(address.any.sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!result) return result;
   tune(result, address);
-  if (connect(result.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 &&
-      errno != EINPROGRESS) {
+  if (connect(result.get(), &address.any, sizeof address) != 0 && errno != EINPROGRESS) {
     return {};
   }
   return result;
 }
 
-Descriptor accept_from(int listener, sockaddr_in& address) {
+Descriptor accept_from(int listener, SocketAddress& address) {
   socklen_t size = sizeof address;
-  Descriptor result(
-      accept4(listener, reinterpret_cast<sockaddr*>(&address), &size, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  Descriptor result(accept4(listener, &address.any, &size, SOCK_NONBLOCK | SOCK_CLOEXEC));
   if (result) tune(result, address);
   return result;
 }

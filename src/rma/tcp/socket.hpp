@@ -27,13 +27,19 @@ class Descriptor {
   int number_ = -1;
 };
 
-// Throws std::invalid_argument unless `text` is "a.b.c.d:port".
-sockaddr_in parse_address(const std::string& text);
-std::string host_of(const sockaddr_in& address);
+union SocketAddress {
+  sockaddr_in6 v6;
+  sockaddr_in v4;
+  sockaddr any;
+};
+
+// Throws std::invalid_argument unless `text` is "a.b.c.d:port" or "[a:b::c]:port".
+SocketAddress parse_address(const std::string& text);
+std::string host_of(const SocketAddress& address);
 
 // Each gives an empty Descriptor and sets errno if it fails. A dial has only begun.
-Descriptor dial(const sockaddr_in& address);
-Descriptor accept_from(int listener, sockaddr_in& address);
+Descriptor dial(const SocketAddress& address);
+Descriptor accept_from(int listener, SocketAddress& address);
 
 // Has TCP's acks wait up to 40 ms for a write to ride on.
 void delay_tcp_acks(int socket);

@@ -136,7 +136,7 @@ bool Switchboard::dial_peer(Channel channel, Instant now) {
 
 // Returns null and sets errno if it fails.
 Connection* Switchboard::start_dial(Channel channel, Peer third, Instant now) {
-  const sockaddr_in& address = addresses_[third != no_peer ? third : peer_of(channel)];
+  const SocketAddress& address = addresses_[third != no_peer ? third : peer_of(channel)];
   Descriptor socket = dial(address);
   if (!socket) return nullptr;
   Connection& connection = add(std::move(socket), address, now, EPOLLOUT);
@@ -153,7 +153,7 @@ void Switchboard::accept_callers(Instant now) {
   // Only the first is known to be there, so only it is worth closing another connection for.
   bool room = make_room(max_connections_, now);
   for (std::size_t count = 0; room && count < max_ready && open_.size() < max_connections_; ++count) {
-    sockaddr_in address{};
+    SocketAddress address{};
     Descriptor socket = accept_from(listener_.get(), address);
     if (socket) {
       add(std::move(socket), address, now, EPOLLIN).expires = now + greeting_limit + first_contact_time();
@@ -211,7 +211,7 @@ void Switchboard::end_turn(Connection& connection) {
   close(connection);
 }
 
-Connection& Switchboard::add(Descriptor socket, const sockaddr_in& address, Instant now,
+Connection& Switchboard::add(Descriptor socket, const SocketAddress& address, Instant now,
                              std::uint32_t events) {
   Connection& connection = *open_.emplace_back(std::make_unique<Connection>());
   connection.socket = std::move(socket);

@@ -86,7 +86,7 @@ class Switchboard {
   void sweep(Instant now);
   void end_turn(Connection& connection);
   bool make_room(std::size_t limit, Instant now);
-  Connection& add(Descriptor socket, const sockaddr_in& address, Instant now, std::uint32_t events);
+  Connection& add(Descriptor socket, const SocketAddress& address, Instant now, std::uint32_t events);
   void watch(int operation, int descriptor, std::uint32_t events, Connection* connection);
   void shake_hands(Connection& connection, Instant now);
   void answer(Connection& connection, Bytes input, Instant now);
@@ -120,7 +120,7 @@ class Switchboard {
   TlsContext tls_;
   Digest identity_;
   std::size_t max_connections_;
-  std::vector<sockaddr_in> addresses_;
+  std::vector<SocketAddress> addresses_;
   std::unordered_map<Channel, Line> lines_;
   std::vector<Channel> wanted_;
   std::vector<std::unique_ptr<Connection>> open_;

@@ -21,13 +21,13 @@ Payload pattern(std::size_t size, std::uint64_t seed) {
 }
 
 Listener::Listener(const std::string& host) : socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
-  sockaddr_in bound = parse_address(host + ":1");
+  sockaddr_in bound = parse_address(host + ":1").v4;
   bound.sin_port = 0;
   socklen_t size = sizeof bound;
   auto* generic = reinterpret_cast<sockaddr*>(&bound);
   require(bind(socket.get(), generic, size) == 0 && getsockname(socket.get(), generic, &size) == 0,
           "bind failed");
-  address = host_of(bound) + ":" + std::to_string(ntohs(bound.sin_port));
+  address = host + ":" + std::to_string(ntohs(bound.sin_port));
 }
 
 void Listener::listen() const { require(::listen(socket.get(), SOMAXCONN) == 0, "listen failed"); }
@@ -36,7 +36,7 @@ int Listener::share() const { return fcntl(socket.get(), F_DUPFD_CLOEXEC, 0); }
 
 Descriptor connect_to(const std::string& address) {
   Descriptor result(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  const sockaddr_in parsed = parse_address(address);
+  const sockaddr_in parsed = parse_address(address).v4;
   require(connect(result.get(), reinterpret_cast<const sockaddr*>(&parsed), sizeof parsed) == 0,
           "connect failed");
   return result;

@@ -27,7 +27,7 @@ void Proxy::reset() {
 }
 
 void Proxy::step() {
-  sockaddr_in address{};
+  SocketAddress address{};
   while (Descriptor caller = accept_from(port_.socket.get(), address)) {
     const Pair& pair = pairs_.emplace_back(Pair{{std::move(caller)}, {connect_to(target_)}});
     reset_on_close(pair.caller.socket);

@@ -34,7 +34,7 @@ Descriptor make_device() {
   check(ioctl(device.get(), TUNSETIFF, &request), "making a tunnel");
   const Descriptor control(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   for (const auto& [which, host] : {std::pair{SIOCSIFADDR, near_host}, std::pair{SIOCSIFDSTADDR, far_host}}) {
-    const sockaddr_in address = parse_address(std::string(host) + ":1");
+    const sockaddr_in address = parse_address(std::string(host) + ":1").v4;
     std::memcpy(&request.ifr_addr, &address, sizeof address);
     check(ioctl(control.get(), which, &request), "setting the tunnel's address");
   }
