@@ -38,10 +38,13 @@ struct TaskKind {
   std::string_view name;
   bool coroutine = false;
   bool forwards = false;  // it returns a future
+  // Set if this is no task but a type that a troth::any holds, which every node must number alike too.
+  const void* type = nullptr;
 };
 
 // Called as the task's code is loaded; see runtime/task/task_kinds.hpp.
 std::uint32_t register_kind(const TaskKind& kind);
+const void* registered_type(std::uint32_t number);
 
 void* allocate(std::size_t bytes);
 void deallocate(void* memory, std::size_t bytes) noexcept;

@@ -203,6 +203,8 @@ void encode(Sink& sink, const T& value) {
     sink.moved(value);
   } else if constexpr (is_a<T, buffer>) {
     sink.array(value);
+  } else if constexpr (is_a<T, any>) {
+    value.write(sink);
   } else if constexpr (Sequence<T> || is_array<T>) {
     using Element = std::remove_cv_t<typename T::value_type>;
     if constexpr (Sequence<T>) detail::encode(sink, std::uint64_t{value.size()});
@@ -482,6 +484,8 @@ T decode_exactly(Reader& reader) {
     return reader.promise<T>();
   } else if constexpr (is_a<T, buffer>) {
     return reader.buffer<T>();
+  } else if constexpr (is_a<T, any>) {
+    return T::read(reader);
   } else if constexpr (Sequence<T>) {
     return decode_sequence<T>(reader);
   } else if constexpr (Sorted<T>) {

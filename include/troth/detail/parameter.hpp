@@ -36,7 +36,7 @@ struct AnyChangeable {
     } else if constexpr (Declared<T>) {
       return !requires { requires value_traits<T>::shareable; };
     } else {
-      return false;
+      return is_a<T, any>;
     }
   }
   template <class T>
@@ -70,6 +70,33 @@ concept Shareable =
     (holds<AnyContainer, T> || sizeof(T) >= least_shared_bytes) && !holds<AnyChangeable, T> &&
     !holds<Any<promise>, T> && !(holds<AnySaved, T> && HoldsReferences<T>)&&!holds<AnyCopiedByMoving, T>;
 
+// Gives the any that T's encoding begins with, if the rest is flat or buffers. That alone can then tell
+// whether a T may be shared.
+template <class T>
+auto leading_any() {
+  if constexpr (is_a<T, any>) {
+    return std::type_identity<T>{};
+  } else if constexpr (Struct<T> && holds<Any<any>, T>) {
+    return []<class First, class... Rest>(TypeList<First, Rest...>) {
+      if constexpr (((is_flat<Rest>() || is_a<Rest, buffer>)&&...)) return leading_any<First>();
+    }(MemberTypes<T>{});
+  }
+}
+template <class T>
+concept LedByAny = !std::is_void_v<decltype(leading_any<T>())>;
+
+// About what a decoded copy of the value takes, or 0 if it is not worth sharing.
+template <class T, bool AsksAny = LedByAny<T>>
+std::size_t shared_bytes(Parcel& value) {
+  if constexpr (AsksAny) {
+    return decltype(leading_any<T>())::type::shared_bytes(value);
+  } else {
+    const std::size_t bytes = holds<AnySaved, T> ? value.total_bytes : value.body_bytes;
+    constexpr std::size_t growth = holds<AnySorted, T> ? 4 : 1;  // roughly, for the nodes of a tree
+    return bytes < least_shared_bytes ? 0 : growth * bytes;
+  }
+}
+
 template <class T>
 concept Viewable = Saved<T> && requires { typename value_traits<T>::view; };
 
@@ -93,7 +120,7 @@ class ArgumentReader {
     const auto passing = decode<Passing>(reader_);
     if constexpr (borrows && Viewable<T>) {
       return view<T>(passing);
-    } else if constexpr (borrows && Shareable<T>) {
+    } else if constexpr (borrows && (Shareable<T> || LedByAny<T>)) {
       if (const T* const shared = passing == Passing::future ? shared_input<T>() : nullptr)
         return OwnOrShared<T>{std::nullopt, shared};
       return OwnOrShared<T>{std::optional<T>(std::in_place, own<T, borrows>(passing))};
@@ -132,14 +159,11 @@ class ArgumentReader {
 
   template <class T>
   const T* shared_input() {
-    const Parcel& value = *inputs_[position_];
-    const std::size_t bytes = holds<AnySaved, T> ? value.total_bytes : value.body_bytes;
-    if (bytes < least_shared_bytes) return nullptr;
-    constexpr std::size_t growth = holds<AnySorted, T> ? 4 : 1;  // roughly, for the nodes of a tree
-    const void* const shared =
-        share_input(position_, growth * bytes, [](Parcel& from) -> std::shared_ptr<const void> {
-          return std::make_shared<T>(decode_value<T>(from, true));
-        });
+    const std::size_t bytes = shared_bytes<T>(*inputs_[position_]);
+    if (bytes == 0) return nullptr;
+    const void* const shared = share_input(position_, bytes, [](Parcel& from) -> std::shared_ptr<const void> {
+      return std::make_shared<T>(decode_value<T>(from, true));
+    });
     if (shared != nullptr) next_input();
     return static_cast<const T*>(shared);
   }

@@ -16,6 +16,8 @@
 #include "troth/detail/members.hpp"
 
 namespace troth {
+template <class Calls>
+class any;
 template <class T>
 class buffer;
 template <class T>

@@ -53,3 +53,10 @@ std::uint32_t troth::detail::register_kind(const TaskKind& kind) {
   runtime::task_kinds().push_back(kind);
   return static_cast<std::uint32_t>(runtime::task_kinds().size() - 1);
 }
+
+const void* troth::detail::registered_type(std::uint32_t number) {
+  if (number == runtime::late_kind) runtime::refuse_late_task({});
+  if (number >= runtime::task_kinds().size() || runtime::task_kinds()[number].type == nullptr)
+    refuse_mismatch();
+  return runtime::task_kinds()[number].type;
+}

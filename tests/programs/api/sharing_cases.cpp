@@ -1,6 +1,7 @@
 // Readers that share one decoded copy, and last readers that update a buffer in place.
 #include <algorithm>
 #include <set>
+#include <troth/any.hpp>
 
 #include "cases.hpp"
 
@@ -77,6 +78,45 @@ CASE(a_value_with_a_mutable_member_is_not_shared) {
   std::vector<future<long>> reads(100);
   for (auto& read : reads) read = spawn<count_read>(on(1), value);
   expect_equal(co_await spawn<sum>(reads), 100);
+}
+
+long number_in(const Counted& counted) { return look_up(counted, 7); }
+long number_in(const Memo& memo) { return count_read(memo); }
+long number_in(const Indexed& value) { return value.numbers[0]; }
+
+struct Numbered {
+  long (*number)(const void*);
+
+  template <class Value>
+  static constexpr Numbered of() {
+    return {[](const void* value) { return number_in(*static_cast<const Value*>(value)); }};
+  }
+};
+
+struct Scaled {
+  troth::any<Numbered> value;
+  long factor;
+};
+
+long read_scaled(const Scaled& scaled) {
+  return scaled.factor * scaled.value.calls().number(scaled.value.get());
+}
+Scaled copy_scaled(const Scaled& scaled) { return scaled; }
+
+future<long> read_often(const troth::any<Numbered>& held) {
+  const future<Scaled> value = spawn<copy_scaled>(on(0), Scaled{held, 2});
+  std::vector<future<long>> reads(1000);
+  for (auto& read : reads) read = spawn<read_scaled>(on(1), value);
+  return spawn<sum>(reads);
+}
+
+CASE(an_any_arrives_whole_and_is_shared_only_as_its_value_would_be) {
+  using Any = troth::any<Numbered>;
+  const long before = co_await spawn<loads_here>(on(1));
+  expect_equal(co_await read_often(Any::of(Counted{table_of(0)})), 14'000);
+  expect(co_await spawn<loads_here>(on(1)) - before < 50);
+  expect_equal(co_await read_often(Any::of(Memo{table_of(0)})), 2000);
+  expect_equal(co_await read_often(Any::of(Indexed{table_of(0), counting(9, 5), ready(1L)})), 10'000);
 }
 
 struct Tile {
