@@ -22,5 +22,12 @@ target_link_libraries(troth_hmatrix PUBLIC troth::troth $<BUILD_INTERFACE:hmatri
 # A program's own Eigen may have another version, vector width or alignment. Under one name the linker would mix
 # the two, and one would free what the other allocated.
 target_compile_definitions(troth_hmatrix PRIVATE Eigen=hmatrix_eigen)
+foreach(scalar double Complex)
+  add_library(hmatrix_solver_${scalar} OBJECT solver.cpp)
+  target_compile_definitions(hmatrix_solver_${scalar} PRIVATE HMATRIX_SCALAR=${scalar})
+  target_link_libraries(hmatrix_solver_${scalar} PRIVATE troth::troth hmatrix_settings)
+  set_target_properties(hmatrix_solver_${scalar} PROPERTIES POSITION_INDEPENDENT_CODE ON)
+  target_sources(troth_hmatrix PRIVATE $<TARGET_OBJECTS:hmatrix_solver_${scalar}>)
+endforeach()
 
 set_target_properties(troth_hmatrix hmatrix_avx512 PROPERTIES POSITION_INDEPENDENT_CODE ON)

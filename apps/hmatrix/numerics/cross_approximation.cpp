@@ -40,13 +40,15 @@ void invert_rows(View<const T> factor, const std::vector<Index>& rows, View<T> m
 }  // namespace
 
 template <class T>
-CrossApproximation<T>::CrossApproximation(const Entries<T>& entries, double tolerance, Check check)
+CrossApproximation<T>::CrossApproximation(const Entries<T>& entries, double tolerance, Check check,
+                                          Index most_rank)
     : entries_(entries), tolerance_(tolerance) {
   pivot_rows_.reserve(usual_rank);
   pivot_columns_.reserve(usual_rank);
+  most_rank = std::min({most_rank, entries.rows(), entries.columns()});
   Index row = entries.rows() / 2;
   // Rows that the checks find worst, and that give no cross, hold nothing but rounding errors.
-  for (int idle = 0; row != no_row && idle < 3 && rank() < std::min(entries.rows(), entries.columns());) {
+  for (int idle = 0; row != no_row && idle < 3 && rank() < most_rank;) {
     const Index before = rank();
     const bool fresh = std::ranges::find(pivot_rows_, row) == pivot_rows_.end();
     row = fresh ? add_cross(row) : no_row;

@@ -4,6 +4,7 @@
 // Here a result must also pass a check, and a failed check resumes from the worst entry that it saw.
 #pragma once
 
+#include <cstdint>
 #include <vector>
 
 #include "hmatrix/numerics/dense.hpp"
@@ -64,7 +65,9 @@ class Entries {
 template <class T>
 class CrossApproximation {
  public:
-  CrossApproximation(const Entries<T>& entries, double tolerance, Check check = Check::sample);
+  // It stops at `most_rank`, whatever its error is then.
+  CrossApproximation(const Entries<T>& entries, double tolerance, Check check = Check::sample,
+                     Index most_rank = PTRDIFF_MAX);
   CrossApproximation(const CrossApproximation&) = delete;
   CrossApproximation& operator=(const CrossApproximation&) = delete;
   ~CrossApproximation();
@@ -74,6 +77,13 @@ class CrossApproximation {
   [[nodiscard]] View<const T> right() const { return right_.column_range(0, rank()); }
   [[nodiscard]] const std::vector<Index>& pivot_rows() const { return pivot_rows_; }
   [[nodiscard]] const std::vector<Index>& pivot_columns() const { return pivot_columns_; }
+
+  // y += left() transpose(right()) x
+  void add_product(View<T> y, View<const T> x) const {
+    const Scratch<T> projection(rank(), x.columns);
+    transpose_multiply(projection, right(), x);
+    multiply(y, left(), projection, Store::add);
+  }
 
   // left() = (the pivot columns) left_mix, and right() = transpose(the pivot rows) right_mix.
   void find_mixes(View<T> left_mix, View<T> right_mix) const;

@@ -114,6 +114,13 @@ void copy(View<T> c, In<T> a, Store mode = Store::assign) {
 }
 
 template <class T>
+void copy_times(View<T> to, In<T> from, double factor) {
+  for (Index j = 0; j < to.columns; ++j) {
+    for (Index i = 0; i < to.rows; ++i) to(i, j) = factor * from(i, j);
+  }
+}
+
+template <class T>
 void transpose(View<T> c, In<T> a) {
   for (Index j = 0; j < c.columns; ++j) {
     for (Index i = 0; i < c.rows; ++i) c(i, j) = a(j, i);

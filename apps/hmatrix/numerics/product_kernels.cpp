@@ -23,6 +23,10 @@ constexpr int inner_columns = 4;
 Mask first_lanes(Index count) { return count >= lanes ? 0xFF : static_cast<Mask>((1U << count) - 1); }
 Vector load(const double* from) { return _mm512_loadu_pd(from); }
 Vector load(const double* from, Mask mask) { return _mm512_maskz_loadu_pd(mask, from); }
+Vector load(const float* from) { return _mm512_maskz_cvtps_pd(0xFF, _mm256_loadu_ps(from)); }
+Vector load(const float* from, Mask mask) {
+  return _mm512_maskz_cvtps_pd(mask, _mm256_maskz_loadu_ps(mask, from));
+}
 void store(double* to, Vector value) { _mm512_storeu_pd(to, value); }
 void store(double* to, Vector value, Mask mask) { _mm512_mask_storeu_pd(to, mask, value); }
 Vector broadcast(double value) { return _mm512_set1_pd(value); }
@@ -54,6 +58,11 @@ Mask first_lanes(Index count) {
 }
 Vector load(const double* from) { return _mm256_loadu_pd(from); }
 Vector load(const double* from, Mask mask) { return _mm256_maskload_pd(from, mask); }
+Vector load(const float* from) { return _mm256_cvtps_pd(_mm_loadu_ps(from)); }
+Vector load(const float* from, Mask mask) {
+  const __m256i halves = _mm256_permutevar8x32_epi32(mask, _mm256_setr_epi32(0, 2, 4, 6, 0, 0, 0, 0));
+  return _mm256_cvtps_pd(_mm_maskload_ps(from, _mm256_castsi256_si128(halves)));
+}
 void store(double* to, Vector value) { _mm256_storeu_pd(to, value); }
 void store(double* to, Vector value, Mask mask) { _mm256_maskstore_pd(to, mask, value); }
 Vector broadcast(double value) { return _mm256_set1_pd(value); }
@@ -72,14 +81,14 @@ Vector times_i(Vector z) { return swap_parts(conjugate(z)); }
 #define HMATRIX_UNROLL _Pragma("GCC unroll 8")
 
 // One tile of `height` vectors by `width` columns. If `ragged`, the last vector is partly past the end.
-template <bool is_complex, int height, int width, bool ragged>
+template <class A, bool is_complex, int height, int width, bool ragged>
 void outer_tile(const Operands& p, Index row, Index column, Store mode) {
   const Mask mask = first_lanes(p.rows - row - (height - 1) * lanes);
-  const auto load_part = [&](const double* from, int i) {
+  const auto load_part = [&](const auto* from, int i) {
     return ragged && i == height - 1 ? load(from + i * lanes, mask) : load(from + i * lanes);
   };
   Vector sums[width][height] = {};
-  const double* a = p.a + row;
+  const A* a = static_cast<const A*>(p.a) + row;
   const double* b = p.b + column * p.b_stride;
   for (Index k = 0; k < p.depth; ++k, a += p.a_stride, b += p.b_step) {
     Vector parts[height];
@@ -106,37 +115,41 @@ void outer_tile(const Operands& p, Index row, Index column, Store mode) {
 }
 
 // Covers the columns from `column` on with tiles no wider than `width`, as evenly as it can.
-template <bool is_complex, int height, bool ragged, int width = outer_columns>
+template <class A, bool is_complex, int height, bool ragged, int width = outer_columns>
 void outer_strip(const Operands& p, Index row, Index column, Store mode) {
   const Index tiles = (p.columns - column + width - 1) / width;
   for (Index wide = p.columns - column - tiles * (width - 1); wide > 0; --wide, column += width) {
-    outer_tile<is_complex, height, width, ragged>(p, row, column, mode);
+    outer_tile<A, is_complex, height, width, ragged>(p, row, column, mode);
   }
   if constexpr (width > 1) {
-    if (column < p.columns) outer_strip<is_complex, height, ragged, width - 1>(p, row, column, mode);
+    if (column < p.columns) outer_strip<A, is_complex, height, ragged, width - 1>(p, row, column, mode);
   }
 }
 
-template <bool is_complex, int height = outer_vectors>
+template <class A, bool is_complex, int height = outer_vectors>
 void outer_rows(const Operands& p, Index row, Store mode) {
   for (; row + height * lanes <= p.rows; row += height * lanes) {
-    outer_strip<is_complex, height, false>(p, row, 0, mode);
+    outer_strip<A, is_complex, height, false>(p, row, 0, mode);
   }
   if (p.rows - row > (height - 1) * lanes) {
-    outer_strip<is_complex, height, true>(p, row, 0, mode);
+    outer_strip<A, is_complex, height, true>(p, row, 0, mode);
   } else if constexpr (height > 1) {
-    outer_rows<is_complex, height - 1>(p, row, mode);
+    outer_rows<A, is_complex, height - 1>(p, row, mode);
   }
 }
 
 void outer(const Operands& p, Field field, Store mode) {
-  field == Field::real ? outer_rows<false>(p, 0, mode) : outer_rows<true>(p, 0, mode);
+  if (p.a_holds_floats) {
+    field == Field::real ? outer_rows<float, false>(p, 0, mode) : outer_rows<float, true>(p, 0, mode);
+  } else {
+    field == Field::real ? outer_rows<double, false>(p, 0, mode) : outer_rows<double, true>(p, 0, mode);
+  }
 }
 
 // Adds one vector's worth of depth to a tile of four rows. A complex column z of `a` stands for two real
 // ones, z and iz, whose products with a column of `b` are the real and imaginary parts of conj(z) . b.
-template <Field field, int height, int width, class Load>
-[[gnu::always_inline]] inline void inner_step(Vector (&sums)[width][4], const double* a, Index a_stride,
+template <Field field, int height, int width, class A, class Load>
+[[gnu::always_inline]] inline void inner_step(Vector (&sums)[width][4], const A* a, Index a_stride,
                                               const double* b, Index b_stride, Load load_part) {
   Vector right[width];
   HMATRIX_UNROLL for (int j = 0; j < width; ++j) right[j] = load_part(b + j * b_stride);
@@ -154,9 +167,9 @@ template <Field field, int height, int width, class Load>
   }
 }
 
-template <Field field, int height, int width>
+template <class A, Field field, int height, int width>
 void inner_tile(const Operands& p, Index row, Index column) {
-  const double* const a = p.a + (field == Field::real ? row : row / 2) * p.a_stride;
+  const A* const a = static_cast<const A*>(p.a) + (field == Field::real ? row : row / 2) * p.a_stride;
   const double* const b = p.b + column * p.b_stride;
   __m256d totals[width];
   HMATRIX_UNROLL for (Index first = 0; first < 8; first += lanes) {
@@ -164,12 +177,12 @@ void inner_tile(const Operands& p, Index row, Index column) {
     Index k = first;
     for (; k + lanes <= p.depth; k += 8) {
       inner_step<field, height>(sums, a + k, p.a_stride, b + k, p.b_stride,
-                                [](const double* at) { return load(at); });
+                                [](const auto* at) { return load(at); });
     }
     if (k < p.depth) {
       const Mask mask = first_lanes(p.depth - k);
       inner_step<field, height>(sums, a + k, p.a_stride, b + k, p.b_stride,
-                                [mask](const double* at) { return load(at, mask); });
+                                [mask](const auto* at) { return load(at, mask); });
     }
     HMATRIX_UNROLL for (int j = 0; j < width; ++j) {
       const __m256d total = add_lanes(sums[j][0], sums[j][1], sums[j][2], sums[j][3]);
@@ -183,24 +196,29 @@ void inner_tile(const Operands& p, Index row, Index column) {
   }
 }
 
-template <Field field, int width = inner_columns>
+template <class A, Field field, int width = inner_columns>
 void inner_strips(const Operands& p, Index column, bool lower) {
   for (; column + width <= p.columns; column += width) {
     Index row = !lower ? 0 : field == Field::real ? column : 2 * column;
-    for (; row + 4 <= p.rows; row += 4) inner_tile<field, 4, width>(p, row, column);
-    if (p.rows - row == 2) inner_tile<field, 2, width>(p, row, column);
+    for (; row + 4 <= p.rows; row += 4) inner_tile<A, field, 4, width>(p, row, column);
+    if (p.rows - row == 2) inner_tile<A, field, 2, width>(p, row, column);
     if constexpr (field == Field::real) {
-      if (p.rows - row == 1) inner_tile<field, 1, width>(p, row, column);
-      if (p.rows - row == 3) inner_tile<field, 3, width>(p, row, column);
+      if (p.rows - row == 1) inner_tile<A, field, 1, width>(p, row, column);
+      if (p.rows - row == 3) inner_tile<A, field, 3, width>(p, row, column);
     }
   }
-  if constexpr (width > 1) inner_strips<field, width - 1>(p, column, lower);
+  if constexpr (width > 1) inner_strips<A, field, width - 1>(p, column, lower);
+}
+
+template <class A>
+void inner_of(const Operands& p, Field field, bool lower) {
+  if (field == Field::real) inner_strips<A, Field::real>(p, 0, lower);
+  if (field == Field::complex) inner_strips<A, Field::complex>(p, 0, lower);
+  if (field == Field::conjugate_a) inner_strips<A, Field::conjugate_a>(p, 0, lower);
 }
 
 void inner(const Operands& p, Field field, bool lower) {
-  if (field == Field::real) inner_strips<Field::real>(p, 0, lower);
-  if (field == Field::complex) inner_strips<Field::complex>(p, 0, lower);
-  if (field == Field::conjugate_a) inner_strips<Field::conjugate_a>(p, 0, lower);
+  p.a_holds_floats ? inner_of<float>(p, field, lower) : inner_of<double>(p, field, lower);
 }
 
 }  // namespace

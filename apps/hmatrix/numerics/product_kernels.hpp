@@ -11,12 +11,13 @@ enum class Store { assign, add, subtract };
 // All sizes and strides count doubles, so a complex number takes two rows.
 struct Operands {
   std::ptrdiff_t rows, columns, depth;
-  const double* a;
+  const void* a;
   std::ptrdiff_t a_stride;
   const double* b;
   std::ptrdiff_t b_step, b_stride;  // between the entries of a column, and between columns
   double* c;
   std::ptrdiff_t c_stride;
+  bool a_holds_floats = false;  // They are widened as they are read, and a_stride counts them.
 };
 
 enum class Field { real, complex, conjugate_a };

@@ -47,7 +47,7 @@ class Archive {
     const auto panels = matrix.for_each_panel([&](std::uint32_t panel, const troth::hints& hints) {
       const Range rows = matrix.rows_of(panel);
       return troth::spawn<hash_entries>(hints, matrix.op_of(panel),
-                                        Block{rows, is_smooth<Op> ? rows : matrix.layout.tree.range({})});
+                                        Block{rows, matrix.smooth ? rows : matrix.layout.tree.range({})});
     });
     return troth::spawn<fingerprint>(matrix.layout, lu.accuracy, matrix.op, matrix.boxes, panels);
   }

@@ -104,19 +104,15 @@ void apply_piece(const Update& update, const Piece& piece, std::span<const Matri
   if (piece.form == Form::pivot && update.side == Side::lower) return;
   Widener<T> widen;
   const View<T> y = rows_in(result, update.rows.begin, piece.rows);
-  const View<const T> a = widen(matrices[piece.first]);
-  if (piece.form == Form::projected) return multiply(y, a, widen(matrices[piece.first + 1]), Store::subtract);
-  if (piece.form == Form::pivot) return apply_pivot(a, update.transposed, y);
+  const Matrix<T>* const a = &matrices[piece.first];
+  if (piece.form == Form::projected) return a->times(y, widen(a[1]), Store::subtract);
+  if (piece.form == Form::pivot) return apply_pivot(widen(*a), update.transposed, y);
   const Index first = piece.columns.begin - piece.operand_begin;
   const View<const T> x = piece.operand == Piece::kResult
                               ? View<const T>(result.row_range(first, piece.columns.size()))
                               : widen(matrices[piece.operand], first, piece.columns.size());
-  if (piece.form == Form::dense && !update.transposed) return multiply(y, a, x, Store::subtract);
-  const View<const T> inner = piece.form == Form::dense ? a : widen(matrices[piece.first + 1]);
-  const Scratch<T> projection(inner.columns, x.columns);
-  transpose_multiply(projection, inner, x);
-  piece.form == Form::dense ? copy(y, projection, Store::subtract)
-                            : multiply(y, a, projection, Store::subtract);
+  if (piece.form == Form::low_rank) return apply_factors(y, a, a + 1, x, Store::subtract);
+  apply_factors(y, update.transposed ? nullptr : a, update.transposed ? a : nullptr, x, Store::subtract);
 }
 
 }  // namespace

@@ -89,22 +89,21 @@ struct Policy : Arithmetic<typename Op::Scalar> {
   using typename Base::Matrix;
   using typename Base::Skeleton;
 
-  static constexpr Check check = is_smooth<Op> ? Check::sample : Check::every_entry;
-
   struct Problem {
     Op op;
     double tolerance;
+    Check check;
   };
 
   static Matrix assemble_dense(const Problem& problem, Block block) {
     return Base::dense_block(problem.op.entries(block), precision_for(problem.tolerance));
   }
   static LowRank<Matrix> assemble_low_rank(const Problem& problem, Block block) {
-    return Base::low_rank_block(problem.op.entries(block), problem.tolerance, check,
+    return Base::low_rank_block(problem.op.entries(block), problem.tolerance, problem.check,
                                 precision_for(problem.tolerance));
   }
   static Skeleton choose_skeleton(const Problem& problem, Block block) {
-    return Base::skeleton_of(problem.op.entries(block), problem.tolerance, check);
+    return Base::skeleton_of(problem.op.entries(block), problem.tolerance, problem.check);
   }
   static Matrix assemble_panel(const Problem& problem, const Skeleton& skeleton, Block block, Factor factor,
                                Range rows) {

@@ -28,6 +28,17 @@ class ExactResidual {
     });
   }
 
+  // A x, likewise.
+  static Vectors<T> product(const Hierarchy<Op>& matrix, const Vectors<T>& x,
+                            Index plain_columns = std::numeric_limits<Index>::max()) {
+    const auto times = [&](double factor) {
+      return matrix.for_each_panel([&](std::uint32_t panel, const troth::hints& hints) {
+        return troth::spawn<scaled<T>>(hints, x[panel], factor);
+      });
+    };
+    return in_full(matrix, times(-1), times(0), plain_columns);
+  }
+
   // |b - A x| / |b| for the worst column, from one row of each short stretch of the tree's order.
   static troth::future<double> of_sample(const Hierarchy<Op>& matrix, const Vectors<T>& x,
                                          const Vectors<T>& b) {
@@ -63,8 +74,7 @@ class ExactResidual {
   }
 
   static Vectors<T> panels_of(const Hierarchy<Op>& matrix, Cluster cluster, const Vectors<T>& whole) {
-    const auto first = whole.begin() + matrix.layout.tree.panel(cluster, 0).index;
-    return {first, first + matrix.layout.tree.panels(cluster)};
+    return panels_in(matrix.layout.tree, {&cluster, 1}, whole);
   }
 
   struct Sum {

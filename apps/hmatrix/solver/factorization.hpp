@@ -31,15 +31,15 @@ struct Factorization {
 };
 
 template <Operator Op>
-typename Policy<Op>::Problem problem_of(const Op& op, double tolerance) {
-  return {op, tolerance};
+typename Policy<Op>::Problem problem_of(const Op& op, double tolerance, bool smooth) {
+  return {op, tolerance, smooth ? Check::sample : Check::every_entry};
 }
 
 template <Operator Op>
 Factorization<Op> factor(const Hierarchy<Op>& matrix, Accuracy accuracy) {
   Factorization<Op> lu{matrix, accuracy, {}};
   lu.factors = factorize(System<Policy<Op>>{
-      lu.plan(), troth::spawn<problem_of<Op>>(matrix.op, accuracy.tolerance), matrix.boxes});
+      lu.plan(), troth::spawn<problem_of<Op>>(matrix.op, accuracy.tolerance, matrix.smooth), matrix.boxes});
   return lu;
 }
 
@@ -50,11 +50,72 @@ struct Solved {
   troth::team team;      // The share of the caller's team that they lie in.
 };
 
+// Which of two systems is meant: that of a matrix, or that of its transpose.
+enum class Sense : std::uint8_t { plain, transposed };
+
+template <Operator Op>
+Vectors<typename Op::Scalar> substitute(const Factorization<Op>& lu, Sense sense,
+                                        Vectors<typename Op::Scalar> b) {
+  return solve(lu.plan(), lu.factors, std::move(b), sense == Sense::plain ? Side::lower : Side::upper);
+}
+
 namespace detail {
 
-// Where refinement does not converge, the factors are too rough for the matrix, and finer ones are made. They
-// are larger, so they get a team of their own.
+// Errors in a solution of the transposed system have no weights.
 template <Operator Op>
+struct Transposed {
+  using Scalar = typename Op::Scalar;
+
+  Op op;
+
+  static Transposed of(const Op& op) { return {op}; }
+  [[nodiscard]] auto entries(Block block) const {
+    return op.entries({block.rows, block.columns, other(block.side)});
+  }
+  [[nodiscard]] static double weight(std::uint32_t /*row*/) { return 1; }
+};
+
+template <Operator Op>
+struct TransposedFactors {
+  using Panels = Vectors<typename Op::Scalar>;
+
+  Factorization<Op> lu;
+
+  static Panels solve(const TransposedFactors& self, Panels b, double /*tolerance*/) {
+    return substitute(self.lu, Sense::transposed, std::move(b));
+  }
+};
+
+// Factors that replace some which were too rough for the matrix. They are larger, so they get a team of their
+// own.
+template <Operator Op>
+struct FinerFactors {
+  troth::future<troth::team> team;
+  troth::future<Factorization<Op>> lu;
+
+  static constexpr double finest = Settings::tolerances.least;
+
+  static bool exist(const Factorization<Op>& rough) { return rough.accuracy.tolerance >= 2 * finest; }
+
+  static FinerFactors start(const Factorization<Op>& rough, Workload workload) {
+    const Accuracy finer{std::max(rough.accuracy.tolerance * 1e-3, finest), rough.accuracy.max_rank};
+    const auto team = Footprint<Op>::team_for(rough.matrix, finer.tolerance, workload);
+    return {team, troth::spawn<enter_team>(team, rough.matrix, finer)};
+  }
+
+  static troth::future<Factorization<Op>> enter_team(troth::team team, const Hierarchy<Op>& matrix,
+                                                     Accuracy accuracy) {
+    return troth::spawn<factor_here>({.team = team}, matrix, accuracy);
+  }
+
+  static Factorization<Op> factor_here(Hierarchy<Op> matrix, Accuracy accuracy) {
+    matrix.hints.fit_to_team();
+    return factor(matrix, accuracy);
+  }
+};
+
+// Where refinement does not converge, finer factors are made.
+template <Operator Op, Sense sense>
 class Attempts {
  public:
   using T = typename Op::Scalar;
@@ -68,39 +129,39 @@ class Attempts {
  private:
   static troth::future<Refined<T>> refine(const Factorization<Op>& lu, double tolerance,
                                           const Vectors<T>& b) {
-    return Refinement<Op, Factorization<Op>>::start(lu.matrix, lu, lu.accuracy.tolerance, tolerance, b);
+    const Hierarchy<Op>& matrix = lu.matrix;
+    if constexpr (sense == Sense::plain) {
+      return Refinement<Op, Factorization<Op>>::start(matrix, lu, lu.accuracy.tolerance, tolerance, b);
+    } else {
+      return Refinement<Transposed<Op>, TransposedFactors<Op>>::start(
+          {matrix.layout,
+           matrix.hints,
+           troth::spawn<Transposed<Op>::of>(matrix.op),
+           matrix.boxes,
+           {},
+           matrix.smooth},
+          {lu}, lu.accuracy.tolerance, tolerance, b);
+    }
   }
 
   static troth::future<Solved<Op>> judge(const Factorization<Op>& lu, troth::team team, double tolerance,
                                          const Vectors<T>& b, const Matrix<T>& panel,
                                          const Refined<T>& refined) {
-    constexpr double finest = Settings::tolerances.least;
-    if (refined.quality.meets(tolerance) || lu.accuracy.tolerance < 2 * finest)
+    if (refined.quality.meets(tolerance) || !FinerFactors<Op>::exist(lu))
       return troth::ready(Solved<Op>{refined, lu, team});
-    const Accuracy finer{std::max(lu.accuracy.tolerance * 1e-3, finest), lu.accuracy.max_rank};
-    return troth::spawn<start_again>(Footprint<Op>::team_for(lu.matrix, finer.tolerance, {panel.columns}),
-                                     lu.matrix, finer, tolerance, b);
-  }
-
-  static troth::future<Solved<Op>> start_again(troth::team team, const Hierarchy<Op>& matrix,
-                                               Accuracy accuracy, double tolerance, const Vectors<T>& b) {
-    return troth::spawn<start>(team, troth::spawn<factor_here>({.team = team}, matrix, accuracy), tolerance,
-                               b);
-  }
-
-  static Factorization<Op> factor_here(Hierarchy<Op> matrix, Accuracy accuracy) {
-    matrix.hints.fit_to_team();
-    return factor(matrix, accuracy);
+    const auto finer = FinerFactors<Op>::start(lu, {panel.columns});
+    return troth::spawn<start>(finer.team, finer.lu, tolerance, b);
   }
 };
 
 }  // namespace detail
 
-// `team` is the share of the caller's that the factors were made in. The caller checks the result's quality.
+// A solve that reads the matrix's entries again; for many solves, see proof.hpp. `team` is the share of the
+// caller's that the factors were made in. The caller checks the result's quality.
 template <Operator Op>
 troth::future<Solved<Op>> solve(const Factorization<Op>& lu, const Vectors<typename Op::Scalar>& b,
                                 troth::team team = {}) {
-  return detail::Attempts<Op>::start(team, lu, lu.accuracy.tolerance, b);
+  return detail::Attempts<Op, Sense::plain>::start(team, lu, lu.accuracy.tolerance, b);
 }
 
 }  // namespace hmatrix

@@ -12,6 +12,7 @@ namespace hmatrix {
 struct Workload {
   std::uint32_t right_hand_sides = 1;
   bool saves = false;
+  bool keeps_operator = false;
 };
 
 template <Operator Op>
@@ -43,6 +44,7 @@ class Footprint {
   static constexpr std::uint32_t sampled_rows = 8;
   // The peak over the matrix's own blocks, for fill-in and the sums on their way. Saving makes one more copy.
   static constexpr double peak = 2;
+  static constexpr double kept = 2.5;
   static constexpr double vectors = 10;  // Loads, solutions, residuals and corrections.
 
   static double entries_in_row(const Layout& layout, const Op& op, const Boxes& boxes, double tolerance,
@@ -71,7 +73,8 @@ class Footprint {
                                            const std::vector<double>& rows) {
     const double factors = std::accumulate(rows.begin(), rows.end(), 0.0) / sampled_rows /
                            (precision_for(tolerance) == Precision::single ? 2 : 1);
-    const double a_row = (peak + (workload.saves ? 1 : 0)) * factors + vectors * workload.right_hand_sides;
+    const double a_row = (peak + (workload.saves ? 1 : 0) + (workload.keeps_operator ? kept : 0)) * factors +
+                         vectors * workload.right_hand_sides;
     return choose_team(unknowns, a_row * sizeof(T) * unknowns);
   }
 };

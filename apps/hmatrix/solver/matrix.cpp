@@ -23,6 +23,16 @@ bool narrow(View<const T> source, float* __restrict out) {
   return largest > std::bit_cast<std::int32_t>(1e-25F) && largest < std::bit_cast<std::int32_t>(1e38F);
 }
 
+template <class T>
+Operands operands_of(View<T> c, const Matrix<T>& a, Index depth, View<const T> b) {
+  Operands operands = detail::describe(c, a.view(), depth, b.data, 1, b.stride);
+  operands.a_holds_floats = a.holds_floats();
+  return operands;
+}
+
+template <class T>
+constexpr Field field_of = is_complex<T> ? Field::complex : Field::real;
+
 }  // namespace
 
 template <class T>
@@ -50,6 +60,16 @@ void Matrix<T>::copy_to(View<T> out, Index first_row) const {
     for (Index i = 0; i < count && j + 1 < out.columns; i += 16) __builtin_prefetch(in + rows * parts<T> + i);
     for (Index i = 0; i < count; ++i) wide[i] = in[i];
   }
+}
+
+template <class T>
+void Matrix<T>::times(View<T> c, View<const T> b, Store mode) const {
+  detail::kernels().outer(operands_of(c, *this, columns, b), field_of<T>, mode);
+}
+
+template <class T>
+void Matrix<T>::transposed_times(View<T> c, View<const T> b) const {
+  detail::kernels().inner(operands_of(c, *this, rows * parts<T>, b), field_of<T>, false);
 }
 
 template struct Matrix<double>;

@@ -46,6 +46,10 @@ struct Matrix {
   // Fills `out` with the rows from `first_row` on.
   void copy_to(View<T> out, Index first_row = 0) const;
 
+  // c = this b, and c = transpose(this) b, with no copy of floats.
+  void times(View<T> c, View<const T> b, Store mode) const;
+  void transposed_times(View<T> c, View<const T> b) const;
+
   // Asks for the first entries. Most matrices are too small for the processor's own prefetching to get going.
   void prefetch() const {
     for (std::size_t at = 0; at < std::min<std::size_t>(bytes.size(), 4096); at += 64)
@@ -59,6 +63,28 @@ struct Matrix {
   [[nodiscard]] View<T> edit() { return {reinterpret_cast<T*>(bytes.mutable_data()), rows, columns}; }
   const T& operator()(Index row, Index column = 0) const { return view()(row, column); }
 };
+
+template <class T>
+Matrix<T> difference(const Matrix<T>& a, const Matrix<T>& b) {
+  auto result = Matrix<T>::copy_of(a.view());
+  copy(result.edit(), b.view(), Store::subtract);
+  return result;
+}
+
+template <class T>
+Matrix<T> scaled(const Matrix<T>& a, double factor) {
+  return Matrix<T>::computed(Precision::full, a.rows, a.columns,
+                             [&](View<T> out) { copy_times(out, a.view(), factor); });
+}
+
+// Adds a block times x to y, or subtracts it. The block is `outer`, or transpose(`inner`), or their product.
+template <class T>
+void apply_factors(View<T> y, const Matrix<T>* outer, const Matrix<T>* inner, In<T> x, Store mode) {
+  if (inner == nullptr) return outer->times(y, x, mode);
+  const Scratch<T> projection(inner->columns, x.columns);
+  inner->transposed_times(projection, x);
+  outer == nullptr ? copy<T>(y, projection, mode) : outer->times(y, projection, mode);
+}
 
 // A tall matrix in the tree's order, with one future for each panel of the root cluster.
 template <class T>

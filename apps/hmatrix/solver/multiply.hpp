@@ -2,12 +2,14 @@
 // So a product may be far more accurate than the factors, and takes no memory to speak of.
 #pragma once
 
-#include <map>
-
 #include "hmatrix/assembly.hpp"
 #include "hmatrix/solver/arithmetic.hpp"
+#include "hmatrix/solver/partition.hpp"
 
 namespace hmatrix {
+
+// Below this the entries' own rounding has full rank.
+inline constexpr double least_block_tolerance = 1e-13;
 
 // A matrix, how it is cut into blocks, and where its tasks run.
 template <Operator Op>
@@ -18,6 +20,7 @@ struct Hierarchy {
   troth::future<Boxes> boxes;
   // Equal to `op`, and one for each machine, where making it there is quicker than sending it. Or none.
   std::vector<troth::future<Op>> copies{};
+  bool smooth = is_smooth<Op>;
 
   [[nodiscard]] std::uint32_t panels() const { return layout.tree.panels({}); }
   [[nodiscard]] Range rows_of(std::uint32_t panel) const {
@@ -35,11 +38,24 @@ struct Hierarchy {
             .place = troth::on_machine(0),
             .team = troth::part(machine_of(row), hints.first_machines)};
   }
+  // The batches of a tall cluster start first, being the longest.
+  [[nodiscard]] troth::hints at(const Batch& batch) const {
+    troth::hints wishes = at(batch.home);
+    if (!layout.tree.is_panel(batch.rows))
+      wishes.priority = hints.first_priority - layout.tree.range(batch.rows).size();
+    return wishes;
+  }
   [[nodiscard]] const troth::future<Op>& op_at(std::uint32_t row) const {
     return copies.empty() ? op : copies[machine_of(row)];
   }
   [[nodiscard]] const troth::future<Op>& op_of(std::uint32_t panel) const {
     return op_at(rows_of(panel).begin);
+  }
+
+  // Whether a product that checks a solution must read every entry, if its blocks would need this tolerance.
+  // Up to 65,536 unknowns that costs no more than the factors did.
+  [[nodiscard]] bool needs_every_entry(double block_tolerance) const {
+    return !smooth || layout.tree.unknowns <= 65536 || block_tolerance < least_block_tolerance;
   }
 
   // The futures that make(panel, hints) returns.
@@ -62,110 +78,49 @@ class OperatorProduct {
   static Vectors<T> start(const Hierarchy<Op>& matrix, const Boxes& boxes, double tolerance,
                           const Vectors<T>& x, const Vectors<T>& b = {}) {
     const Tree& tree = matrix.layout.tree;
-    Blocks blocks;
-    divide(tree, boxes, {}, {}, blocks);
-    const auto operands_of = [&](std::span<const Cluster> columns) {
-      Vectors<T> operands;
-      for (const Cluster cluster : columns) {
-        for (std::uint32_t i = 0; i < tree.panels(cluster); ++i)
-          operands.push_back(x[tree.panel(cluster, i).index]);
-      }
-      return operands;
-    };
     std::vector<std::vector<troth::future<Sources>>> far(matrix.panels());
-    for (const auto& [slot, row] : blocks) {
-      const Range rows = tree.range(row.rows);
-      const std::size_t batch = std::max<std::size_t>(1, rows_per_task / rows.size());
-      for (std::size_t first = 0; first < row.columns.size() && !tree.is_panel(row.rows); first += batch) {
-        const auto columns =
-            std::span(row.columns).subspan(first, std::min(batch, row.columns.size() - first));
-        // The batches of a tall cluster take turns among its machines, and start first, being the longest.
-        const std::uint32_t home =
-            rows.begin + static_cast<std::uint32_t>(first * rows.size() / row.columns.size());
-        troth::hints hints = matrix.at(home);
-        hints.priority = matrix.hints.first_priority - rows.size();
-        const auto sources =
-            troth::spawn<condense>(hints, tree, matrix.op_at(home), tolerance, rows,
-                                   std::vector(columns.begin(), columns.end()), operands_of(columns));
-        for (std::uint32_t i = 0; i < tree.panels(row.rows); ++i)
-          far[tree.panel(row.rows, i).index].push_back(sources);
+    Vectors<T> near;
+    for (const Batch& batch : partition(tree, boxes)) {
+      const troth::hints hints = matrix.at(batch);
+      const Vectors<T> operands = panels_in(tree, batch.columns, x);
+      if (tree.is_panel(batch.rows)) {
+        near.push_back(troth::spawn<apply_near>(hints, tree, matrix.op_at(batch.home), matrix.boxes,
+                                                tolerance, batch, operands));
+        continue;
       }
+      const auto sources = troth::spawn<condense>(hints, tree, matrix.op_at(batch.home), tolerance,
+                                                  tree.range(batch.rows), batch.columns, operands);
+      for (std::uint32_t i = 0; i < tree.panels(batch.rows); ++i)
+        far[tree.panel(batch.rows, i).index].push_back(sources);
     }
     return matrix.for_each_panel([&](std::uint32_t panel, const troth::hints& hints) {
-      const Cluster rows = tree.panel({}, panel);
-      const std::vector<Cluster>& columns = blocks.at(rows.slot()).columns;
-      const auto near = troth::spawn<apply_near>(hints, tree, matrix.op_of(panel), matrix.boxes, tolerance,
-                                                 rows, columns, operands_of(columns));
-      return troth::spawn<apply_far>(hints, matrix.op_of(panel), tree.range(rows), near, far[panel],
-                                     b.empty() ? Vectors<T>{} : Vectors<T>{b[panel]});
+      return troth::spawn<apply_far>(hints, matrix.op_of(panel), matrix.rows_of(panel), near[panel],
+                                     far[panel], b.empty() ? Vectors<T>{} : Vectors<T>{b[panel]});
     });
   }
 
  private:
-  static constexpr std::size_t rows_per_task = 65536;  // Over all of its blocks.
-  // Larger blocks save no work to speak of, and each would be one long task.
-  static constexpr std::uint32_t first_far_level = 5;
-  // No block is updated, so fewer of higher rank cost less here than in the factors.
-  static constexpr double eta = 8;
-
-  // The blocks in a cluster's rows: far ones if it is larger than a panel, and otherwise all the rest.
-  struct Row {
-    Cluster rows;
-    std::vector<Cluster> columns;
-  };
-  using Blocks = std::map<std::size_t, Row>;
-
   // A few columns of the matrix, and the multiples of them that stand for some large blocks times x.
   struct Sources {
     std::vector<std::uint32_t> columns;
     std::vector<T> strengths;  // By column and then right-hand side.
   };
 
-  static bool is_far(const Boxes& boxes, Cluster rows, Cluster columns) {
-    return admissible(boxes[rows.slot()], boxes[columns.slot()], eta);
-  }
-
-  static void divide(const Tree& tree, const Boxes& boxes, Cluster rows, Cluster columns, Blocks& blocks) {
-    if (tree.is_panel(rows) || (rows.level >= first_far_level && is_far(boxes, rows, columns)))
-      return blocks.try_emplace(rows.slot(), Row{rows, {}}).first->second.columns.push_back(columns);
-    for (std::uint32_t i = 0; i < 4; ++i)
-      divide(tree, boxes, rows.child(i / 2), columns.child(i % 2), blocks);
-  }
-
-  // y += A(rows, columns) x
-  static void apply_block(const Tree& tree, const Op& op, const Boxes& boxes, double tolerance, Cluster rows,
-                          Cluster columns, View<const T> x, View<T> y) {
-    const bool far = is_far(boxes, rows, columns);
-    if (!far && !tree.is_leaf(rows)) {
-      const auto half = [&](auto whole, Cluster cluster, std::uint32_t which) {
-        const Range part = tree.range(cluster.child(which));
-        return whole.row_range(part.begin - tree.range(cluster).begin, part.size());
-      };
-      for (std::uint32_t i = 0; i < 4; ++i) {
-        apply_block(tree, op, boxes, tolerance, rows.child(i / 2), columns.child(i % 2),
-                    half(x, columns, i % 2), half(y, rows, i / 2));
-      }
-      return;
-    }
-    const auto entries = op.entries({tree.range(rows), tree.range(columns)});
-    if (far) {
-      const CrossApproximation<T> cross(entries, tolerance);
-      const Scratch<T> projection(cross.rank(), x.columns);
-      transpose_multiply(projection, cross.right(), x);
-      multiply(y, cross.left(), projection, Store::add);
-    } else {
-      const Scratch<T> leaf(y.rows, x.rows);
-      entries.evaluate_all(leaf);
-      multiply(y, leaf, x, Store::add);
-    }
-  }
-
   static Matrix<T> apply_near(const Tree& tree, const Op& op, const Boxes& boxes, double tolerance,
-                              Cluster rows, const std::vector<Cluster>& columns,
-                              const std::vector<Matrix<T>>& operands) {
-    auto result = Matrix<T>::zeros(tree.range(rows).size(), operands.front().columns);
-    for (std::size_t i = 0; i < columns.size(); ++i)
-      apply_block(tree, op, boxes, tolerance, rows, columns[i], operands[i].view(), result.edit());
+                              const Batch& batch, const std::vector<Matrix<T>>& operands) {
+    auto result = Matrix<T>::zeros(tree.range(batch.rows).size(), operands.front().columns);
+    for (const Tile& tile : tiles_of(tree, boxes, batch)) {
+      const auto entries = op.entries(tile.block);
+      const View<const T> x = operands[tile.cluster].view().row_range(tile.column, entries.columns());
+      const View<T> y = result.edit().row_range(tile.row, entries.rows());
+      if (tile.far) {
+        CrossApproximation<T>(entries, tolerance).add_product(y, x);
+      } else {
+        const Scratch<T> leaf(y.rows, x.rows);
+        entries.evaluate_all(leaf);
+        multiply(y, leaf, x, Store::add);
+      }
+    }
     return result;
   }
 

@@ -15,6 +15,8 @@
 
 namespace hmatrix {
 
+inline constexpr std::uint32_t most_steps = 12;
+
 // Each figure is relative, in the 2-norm, and is that of the worst right-hand side.
 struct Quality {
   double error = std::numeric_limits<double>::infinity();     // Of the solution, against a dense solve.
@@ -48,16 +50,11 @@ class Refinement {
 
  private:
   static constexpr double unknown = std::numeric_limits<double>::infinity();
-  static constexpr std::uint32_t most_steps = 12;
-  // Below this the entries' own rounding has full rank.
-  static constexpr double least_block_tolerance = 1e-13;
   static constexpr double correction_tolerance = 1e-2;
   // The residual's blocks leave about a hundredth of the correction. This allows ten times that.
   static constexpr double least_contraction = 0.1;
   // That all four lie within 0.1 of a given plane has a chance of 4e-5.
   static constexpr Index probes = 4;
-  // Up to this many unknowns, reading every entry costs no more than the factors did.
-  static constexpr std::uint32_t most_always_exact = 65536;
 
   struct Work {
     Hierarchy<Op> matrix;
@@ -90,9 +87,8 @@ class Refinement {
     const Vectors<T> b = matrix.for_each_panel([&](std::uint32_t panel, const troth::hints& hints) {
       return troth::spawn<with_zeros>(hints, work.b[panel]);
     });
-    const bool exact = !is_smooth<Op> || matrix.layout.tree.unknowns <= most_always_exact ||
-                       work.block_tolerance < least_block_tolerance ||
-                       work.tolerance < 1000 * least_block_tolerance;
+    const bool exact =
+        matrix.needs_every_entry(work.block_tolerance) || work.tolerance < 1000 * least_block_tolerance;
     // A matrix that floats can invert is too well conditioned for the rounding of doubles to matter.
     const Index plain_columns =
         work.precision == Precision::single ? std::numeric_limits<Index>::max() : probes;

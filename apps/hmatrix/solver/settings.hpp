@@ -15,7 +15,7 @@ struct Accuracy {
   float progress_a_row = 0;
 };
 
-// All but the tolerance only say how the matrix is cut into tasks. That changes the rounding.
+// Those between the first and the last only say how the matrix is cut into tasks. That changes the rounding.
 struct Settings {
   struct Limits {
     double least, most;
@@ -30,6 +30,8 @@ struct Settings {
   std::uint32_t panel_size = 1024;  // The most rows of a low-rank factor in one task.
   std::uint32_t terms = 8;          // The most terms in one truncated sum.
   double eta = 4;  // Clusters are far apart if the smaller's diameter is within eta times their gap.
+  // Whether to prove the factors and keep a finer operator, so that no solve evaluates the kernel.
+  bool many_solves = true;
 
   // Throws if a setting is out of its range.
   void check(std::size_t unknowns) const;

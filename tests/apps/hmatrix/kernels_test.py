@@ -50,7 +50,9 @@ def radial(name: str, points: np.ndarray, length: float, nugget: float) -> np.nd
     return RADIAL[name](distances(points) / length) + nugget * np.eye(len(points))
 
 
-class Kernels(unittest.TestCase):
+class TableCase(unittest.TestCase):
+    WORDS: tuple[str, ...] = ()
+
     def setUp(self) -> None:
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
 
@@ -60,7 +62,7 @@ class Kernels(unittest.TestCase):
             array.tofile(self.folder / name)
         inputs = [f"--input={name}" for name in ("points", "matrix", "loads")]
         start = [BUILD / "bin/troth", "run", "--nodes=1", "--workers=1", *inputs, *cluster.split(), "--"]
-        command = [*(start if cluster else []), PROGRAM, *map(str, arguments)]
+        command = [*(start if cluster else []), PROGRAM, *map(str, arguments), *self.WORDS]
         return subprocess.run(command, cwd=self.folder, capture_output=True, text=True,
                               timeout=300, env={**os.environ, "TROTH_WORKERS": "2"})
 
@@ -77,6 +79,8 @@ class Kernels(unittest.TestCase):
         self.assertLessEqual(float(done.stdout), tolerance)
         self.assertLess(error, tolerance)
 
+
+class Kernels(TableCase):
     def test_every_kernel_on_every_kind_of_points(self) -> None:
         for seed in SEEDS:
             random = np.random.default_rng(seed)
@@ -238,6 +242,80 @@ class Kernels(unittest.TestCase):
         self.check(points, 1 / (1 + distances(points)), 1e-4, 16, 256, "factors")
         done = self.run_program(points, 1 / (2 + distances(points)), points[:, 0], 1e-4, 16, 256, "factors")
         self.assertIn("another matrix", done.stderr)
+
+
+class Once(Kernels):
+    """The same systems, each checked against its entries and not by a proof."""
+
+    WORDS = ("once",)
+
+
+class Further(TableCase):
+    def apply(self, points: np.ndarray, matrix: np.ndarray, columns: np.ndarray,
+              *arguments: object) -> tuple[np.ndarray, float]:
+        done = self.run_program(points, matrix, columns.T, *arguments)
+        self.assertEqual(done.returncode, 0, done.stderr)
+        return np.fromfile(self.folder / "x").reshape(columns.T.shape).T, float(done.stdout)
+
+    def has_read_entries(self) -> bool:
+        return (self.folder / "reads").read_bytes() != b"\0"
+
+    def test_even_the_worst_load_is_within_its_bound_and_reads_no_entry(self) -> None:
+        for seed in SEEDS:
+            random = np.random.default_rng(seed)
+            for name, kind in zip(RADIAL, random.permutation(list(POINTS))):
+                points = POINTS[kind](random, 600)
+                length, nugget = 10 ** random.uniform([-1.5, -3], [0, 0])
+                matrix = radial(name, points, length, nugget) * random.uniform(1, 5, 600)
+                tolerance = random.choice([1e-2, 1e-3, 1e-4, 1e-6])
+                for words, system in (((), matrix), (("adjoint",), matrix.T)):
+                    with self.subTest(seed=seed, case=(name, kind, length, nugget, tolerance, words)):
+                        errors = self.apply(points, matrix, system, tolerance, 16, 256, *words)[0] - np.eye(600)
+                        worst = np.linalg.svd(errors)[2][0]
+                        found, bound = self.apply(points, matrix, system @ worst, tolerance, 16, 256, *words)
+                        self.assertLessEqual(bound, tolerance)
+                        self.assertLess(np.linalg.norm(found - worst), bound)
+                        self.assertFalse(self.has_read_entries())
+
+    def test_a_product_is_within_the_tolerance_even_where_it_cancels_most(self) -> None:
+        random = np.random.default_rng(1)
+        points = square(random, 600)
+        matrix = radial("multiquadric", points, 0.1, 1e-3) * random.uniform(1, 5, 600)
+        operands = np.linalg.svd(matrix)[2][[0, -1]].T
+        exact = matrix @ operands
+        for size, *words in ((1,), (1e200,), (1, "once")):
+            found = self.apply(points, size * matrix, operands, 1e-4, 16, 256, "multiply", *words)[0] / size
+            np.testing.assert_array_less(np.linalg.norm(found - exact, axis=0), 1e-4 * np.linalg.norm(exact, axis=0))
+            self.assertEqual(self.has_read_entries(), bool(words))
+
+    def test_noise_in_a_kernel_is_not_kept(self) -> None:
+        points = square(np.random.default_rng(3), 2000) * [8, 1, 0]
+        self.check(points, radial("exponential", points, 3, 0.1).astype(np.float32).astype(float), 1e-4, 64, 256)
+        self.assertTrue(self.has_read_entries())
+
+    def test_spikes_that_sampling_misses_are_kept(self) -> None:
+        random = np.random.default_rng(3)
+        points = square(random, 1500)
+        matrix = radial("exponential", points, 0.1, 1)
+        matrix[random.integers(1500, size=5), random.integers(1500, size=5)] = 0.3
+        self.check(points, matrix, 1e-4, 32, 256)
+        self.assertFalse(self.has_read_entries())
+
+    def test_no_proof_is_trusted_beyond_the_digits_of_doubles(self) -> None:
+        # Whole numbers, so that the solutions are known exactly. The sums of the second never cancel.
+        random = np.random.default_rng(2)
+        points = square(random, 600)
+        matrix = np.round(2.0**22 * radial("gaussian", points, 0.5, 0)) * random.integers(1, 4, 600) + 32 * np.eye(600)
+        exact = np.c_[random.integers(-9, 10, 600), np.ones(600)]
+        reads = set()
+        for tolerance in 10.0 ** -np.arange(3, 11):
+            for words, system in (((), matrix), (("adjoint",), matrix.T)):
+                with self.subTest(tolerance=tolerance, words=words):
+                    found = self.apply(points, matrix, system @ exact, tolerance, 32, 256, *words)[0]
+                    np.testing.assert_array_less(np.linalg.norm(found - exact, axis=0),
+                                                 tolerance * np.linalg.norm(exact, axis=0))
+                    reads.add(self.has_read_entries())
+        self.assertEqual(reads, {False, True})
 
 
 if __name__ == "__main__":

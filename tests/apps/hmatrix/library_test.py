@@ -44,12 +44,14 @@ class Library(unittest.TestCase):
         distance = np.linalg.norm(self.points[:, None] - self.points, axis=2)
         matrix = (1 + self.points[:, :1] + 1j * self.points[:, 1]) / (distance + 0.05)
         np.fill_diagonal(matrix, 60 + 5j)
-        exact = np.linalg.solve(matrix, self.loads.T)
-        for tolerance, scale in ((1e-2, 1), (1e-4, 1), (1e-4, 1e45), (1e-4, 1e-45), (1e-9, 1)):
-            with self.subTest(tolerance=tolerance, scale=scale):
-                found, error = self.solve(PROGRAM, tolerance, scale)
-                self.assertLessEqual(float(error), tolerance)
-                self.assertLess(np.linalg.norm(found * scale - exact) / np.linalg.norm(exact), float(error) + 1e-12)
+        for mode, system in (("", matrix), ("adjoint", matrix.conj().T)):
+            exact = np.linalg.solve(system, self.loads.T)
+            for tolerance, scale in ((1e-2, 1), (1e-4, 1), (1e-4, 1e45), (1e-4, 1e-45), (1e-9, 1), (1e-12, 1)):
+                with self.subTest(mode, tolerance=tolerance, scale=scale):
+                    found, error = self.solve(PROGRAM, tolerance, scale, mode)
+                    self.assertLessEqual(float(error), tolerance)
+                    self.assertLess(np.linalg.norm(found * scale - exact) / np.linalg.norm(exact),
+                                    float(error) + 1e-12)
 
     def test_a_later_job_gets_the_same_bits_from_saved_factors(self) -> None:
         self.solve(*CLUSTER, "--", PROGRAM, 1e-4, 1, "save")

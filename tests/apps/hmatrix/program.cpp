@@ -1,4 +1,4 @@
-// Solves a complex, unsymmetric system through the library: program TOLERANCE SCALE [save|FILE].
+// Solves a complex, unsymmetric system through the library: program TOLERANCE SCALE [save|adjoint|FILE].
 // `points` has three doubles a point, and `loads` two complex columns.
 #include <cstring>
 #include <hmatrix/solver.hpp>
@@ -34,14 +34,15 @@ troth::future<troth::report> start(const std::vector<std::string>& arguments,
   const hmatrix::Settings settings{
       .tolerance = std::stod(arguments.at(0)), .leaf_size = 32, .panel_size = 256};
   const std::string mode = arguments.size() > 2 ? arguments[2] : "";
-  const auto lu = mode.empty() || mode == "save"
+  const auto lu = mode.empty() || mode == "save" || mode == "adjoint"
                       ? hmatrix::factor(kernel.points.span(), kernel, settings)
                       : hmatrix::load(mode, kernel.points.span(), kernel, settings);
   const auto rows = static_cast<hmatrix::Index>(loads.size() / sizeof(Complex) / 2);
   const auto b = hmatrix::Matrix<Complex>::copy_of({reinterpret_cast<const Complex*>(loads.data()), rows, 2});
   std::vector<troth::future<troth::file>> files;
   if (mode == "save") files.push_back(hmatrix::save(lu, "factors"));
-  return troth::spawn<finish>(hmatrix::solve(lu, b), files);
+  return troth::spawn<finish>(mode == "adjoint" ? hmatrix::solve_adjoint(lu, b) : hmatrix::solve(lu, b),
+                              files);
 }
 
 troth::future<troth::report> root(const std::vector<std::string>& arguments) {

@@ -1,5 +1,7 @@
-// Solves a real system that is given entry by entry: table_program TOLERANCE LEAF PANEL [save|FILE].
-// The inputs are doubles: `points` has three a point, `matrix` its rows, and `loads` its columns.
+// Solves a real system that is given entry by entry: table_program TOLERANCE LEAF PANEL [WORD...] [FILE].
+// The inputs are doubles: `points` has three a point, `matrix` its rows, and `loads` its columns. The words
+// are save, once, adjoint and multiply. The file `reads` says whether an entry was read after the proof.
+#include <atomic>
 #include <cstring>
 #include <hmatrix/solver.hpp>
 
@@ -12,11 +14,15 @@ std::span<const T> as(const Bytes& bytes) {
   return {reinterpret_cast<const T*>(bytes.data()), bytes.size() / sizeof(T)};
 }
 
+std::atomic<bool> proof_has_ended = false;
+std::atomic<bool> has_read_since = false;
+
 struct Table {
   Bytes entries;
   std::size_t size;
 
   double operator()(std::uint32_t row, std::uint32_t column) const {
+    if (proof_has_ended && !has_read_since) has_read_since = true;
     return as<double>(entries)[row * size + column];
   }
 };
@@ -24,33 +30,51 @@ struct Table {
 struct SmoothTable : Table {
   static constexpr bool smooth = true;
 };
-static_assert(hmatrix::is_smooth<hmatrix::KernelMatrix<SmoothTable>> &&
-              !hmatrix::is_smooth<hmatrix::KernelMatrix<Table>>);
+static_assert(hmatrix::KernelCalls<double>::of<SmoothTable>().smooth &&
+              !hmatrix::KernelCalls<double>::of<Table>().smooth);
+
+troth::file file_of(const std::string& name, std::span<const std::byte> contents) {
+  Bytes bytes(contents.size());
+  std::memcpy(bytes.mutable_data(), contents.data(), bytes.size());
+  return {name, std::move(bytes)};
+}
 
 troth::report finish(const hmatrix::Solution<double>& solution, std::vector<troth::file> files) {
-  Bytes bytes(solution.x.bytes.size());
-  std::memcpy(bytes.mutable_data(), solution.x.bytes.data(), bytes.size());
-  files.push_back({"x", std::move(bytes)});
+  const std::array<bool, 1> reads{has_read_since};
+  files.push_back(file_of("x", solution.x.bytes.span()));
+  files.push_back(file_of("reads", std::as_bytes(std::span(reads))));
   return {std::to_string(solution.quality.error * 1e12) + "e-12", std::move(files)};
 }
 
-troth::future<troth::report> start(const std::vector<std::string>& arguments, const Bytes& coordinates,
+hmatrix::Solution<double> as_solution(const hmatrix::Matrix<double>& product) { return {product, {0, 0}}; }
+
+troth::future<hmatrix::Solution<double>> use(const hmatrix::Solver<double>& lu, bool /*proved*/, bool adjoint,
+                                             bool multiplies, const hmatrix::Matrix<double>& b) {
+  proof_has_ended = true;
+  if (multiplies) return troth::spawn<as_solution>(hmatrix::multiply(lu, b));
+  return adjoint ? hmatrix::solve_adjoint(lu, b) : hmatrix::solve(lu, b);
+}
+
+troth::future<troth::report> start(std::vector<std::string> arguments, const Bytes& coordinates,
                                    const Bytes& entries, const Bytes& loads) {
   const auto points = as<hmatrix::Point>(coordinates);
   const Table kernel{entries, points.size()};
+  const auto has = [&](const char* word) { return std::erase(arguments, word) != 0; };
+  const bool saves = has("save");
+  const bool adjoint = has("adjoint");
+  const bool multiplies = has("multiply");
   const hmatrix::Settings settings{.tolerance = std::stod(arguments.at(0)),
                                    .leaf_size = static_cast<std::uint32_t>(std::stoul(arguments.at(1))),
-                                   .panel_size = static_cast<std::uint32_t>(std::stoul(arguments.at(2)))};
-  const std::string mode = arguments.size() > 3 ? arguments[3] : "";
-  const auto lu = mode.empty() || mode == "save" ? hmatrix::factor(points, kernel, settings)
-                                                 : hmatrix::load(mode, points, kernel, settings);
-  const auto b = as<double>(loads);
+                                   .panel_size = static_cast<std::uint32_t>(std::stoul(arguments.at(2))),
+                                   .many_solves = !has("once")};
+  const auto lu = arguments.size() == 3 ? hmatrix::factor(points, kernel, settings)
+                                        : hmatrix::load(arguments[3], points, kernel, settings);
+  const auto numbers = as<double>(loads);
+  const auto b = hmatrix::Matrix<double>::copy_of(
+      {numbers.data(), std::ssize(points), std::ssize(numbers) / std::ssize(points)});
   std::vector<troth::future<troth::file>> files;
-  if (mode == "save") files.push_back(hmatrix::save(lu, "factors"));
-  return troth::spawn<finish>(
-      hmatrix::solve(lu, hmatrix::Matrix<double>::copy_of(
-                             {b.data(), std::ssize(points), std::ssize(b) / std::ssize(points)})),
-      files);
+  if (saves) files.push_back(hmatrix::save(lu, "factors"));
+  return troth::spawn<finish>(troth::spawn<use>(lu, hmatrix::is_proved(lu), adjoint, multiplies, b), files);
 }
 
 troth::future<troth::report> root(const std::vector<std::string>& arguments) {

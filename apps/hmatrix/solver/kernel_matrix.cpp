@@ -1,0 +1,97 @@
+#include "hmatrix/solver/kernel_matrix.hpp"
+
+#include <cmath>
+#include <limits>
+
+namespace hmatrix {
+namespace {
+
+template <class T>
+void evaluate_line(const KernelMatrix<T>& matrix, Index target, Index source, Direction direction,
+                   double scale, View<T> out) {
+  const KernelCalls<T>& calls = matrix.kernel.calls();
+  const void* const arguments =
+      calls.takes_points ? static_cast<const void*>(matrix.points.data()) : matrix.indices.data();
+  calls.evaluate(matrix.kernel.get(), {arguments, target, source, direction, scale}, out);
+}
+
+// The largest of a row's entries on and next to the diagonal, and whether the second counts beside the first.
+template <class T>
+std::pair<double, bool> size_of_row(const KernelMatrix<T>& matrix, Index row) {
+  const auto size_at = [&](Index column) {
+    T entry{};
+    evaluate_line(matrix, row, column, Direction::down, 1, {&entry, 1, 1});
+    return std::abs(entry);
+  };
+  const double own = size_at(row);
+  const double next = size_at((row + 1) % std::ssize(matrix.indices));
+  return {std::max(own, next), next > own * std::numeric_limits<double>::epsilon()};
+}
+
+// The numerics square the entries. This is 1 if that is safe in any row, and otherwise a power of two that
+// brings the largest near 1. An identity row or a penalty says nothing of the entries off the diagonal, so
+// such rows count only if there are no others.
+template <class T>
+double usable_scale(const KernelMatrix<T>& matrix) {
+  for (const bool any_row : {false, true}) {
+    double largest = 0;
+    for (Index row = 0; row < std::ssize(matrix.indices); ++row) {
+      const auto [size, coupled] = size_of_row(matrix, row);
+      if (!coupled && !any_row) continue;
+      if (size > 1e-130 && size < 1e145) return 1;
+      largest = std::max(largest, size);
+    }
+    if (std::isnormal(largest)) return std::ldexp(1.0, -std::ilogb(largest));
+  }
+  return 1;
+}
+
+}  // namespace
+
+template <class T>
+void KernelMatrix<T>::BlockEntries::evaluate(Index row, Index column, Direction direction,
+                                             View<T> out) const {
+  Index target = block_.rows.begin + row;
+  Index source = block_.columns.begin + column;
+  if (block_.side == Side::upper) {
+    std::swap(target, source);
+    if (direction != Direction::diagonal)
+      direction = direction == Direction::down ? Direction::across : Direction::down;
+  }
+  evaluate_line(matrix_, target, source, direction, matrix_.scale, out);
+}
+
+template <class T>
+KernelMatrix<T> KernelMatrix<T>::ordered(const AnyKernel<T>& kernel, const NumberedPoints& points,
+                                         const Clusters& clusters) {
+  troth::buffer<Point> in_order(kernel.calls().takes_points ? points.size() : 0);
+  std::ranges::transform(clusters.order.span().first(in_order.size()), in_order.mutable_data(),
+                         [&](std::uint32_t i) { return points[i].point; });
+  KernelMatrix matrix{kernel, std::move(in_order), clusters.order};
+  matrix.scale = usable_scale(matrix);
+  return matrix;
+}
+
+template <class T>
+void KernelMatrix<T>::check_underflow(Range rows, View<const T> loads) const {
+  if (scale >= 1) return;
+  const auto load_of = [&](Index row) { return loads(indices[row], 0); };
+  const auto effect = [&](Index row, T load) {
+    const double size = size_of_row(*this, row).first;
+    return static_cast<long double>(std::abs(load)) / (size > 0 ? size : 1 / scale);
+  };
+  long double worst = 0;
+  for (Index row = rows.begin; row < rows.end; ++row) {
+    const T lost = load_of(row) - scale * load_of(row) / scale;
+    if (lost != T{}) worst = std::max(worst, effect(row, lost));
+  }
+  for (Index row = 0; row < loads.rows; ++row) {
+    if (worst == 0 || worst <= effect(row, load_of(row)) * std::numeric_limits<double>::epsilon()) return;
+  }
+  throw troth::error("a right-hand side is so small beside the matrix that a double cannot hold their ratio");
+}
+
+template struct KernelMatrix<double>;
+template struct KernelMatrix<Complex>;
+
+}  // namespace hmatrix

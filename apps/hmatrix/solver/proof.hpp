@@ -1,0 +1,248 @@
+// Proves factors and a kept operator once, for every right-hand side, so that no solve evaluates the matrix.
+//
+// Let A be the matrix, K the kept operator and F the factors. A step of refinement with K multiplies the
+// error by G = 1 - F^-1 K, so after a correction d the error is (G + G^2 + ...) d. And the steps lead to K's
+// solution, which differs from A's solution x by (1 + G + G^2 + ...) F^-1 (A - K) x. Random probes bound the
+// norms of both matrices, and those with F^-1 on the right, which are the same for the transposed system.
+// Only A's product with the probes reads entries.
+#pragma once
+
+#include "hmatrix/solver/kept_operator.hpp"
+#include "hmatrix/solver/probes.hpp"
+
+namespace hmatrix {
+
+// A solution's error is within `lag` times its last correction, plus `bias` times itself. The residual of the
+// other system is within the same multiples of its last residual and its right-hand side.
+struct Bounds {
+  double lag = 0;
+  double bias = 0;
+};
+
+template <Operator Op>
+struct Proved {
+  Factorization<Op> lu;  // Finer than those given, if they were too rough.
+  troth::team team;      // The share of the caller's that all of this lies in.
+  double tolerance = 0;
+  KeptOperator<Op> kept{};
+  std::array<Bounds, 2> bounds{};  // By Sense.
+
+  // If not, the kernel or doubles have too few digits for a proof, and each solve must be checked against the
+  // entries.
+  [[nodiscard]] bool holds() const { return !kept.bands.empty(); }
+};
+
+template <Operator Op, class T>
+Vectors<T> minus(const Hierarchy<Op>& matrix, const Vectors<T>& a, const Vectors<T>& b) {
+  return matrix.for_each_panel([&](std::uint32_t k, const troth::hints& hints) {
+    return troth::spawn<difference<T>>(hints, a[k], b[k]);
+  });
+}
+
+namespace detail {
+
+template <Operator Op>
+class Prover {
+ public:
+  static troth::future<Proved<Op>> start(troth::team team, const Factorization<Op>& lu) {
+    // The probes see the errors of all rows together.
+    const double guess = lu.accuracy.tolerance / (3 * std::sqrt(lu.matrix.layout.tree.unknowns));
+    if (10 * guess < least_block_tolerance) return troth::ready(Proved<Op>{lu, team, lu.accuracy.tolerance});
+    return attempt(team, lu, {lu.accuracy.tolerance, guess});
+  }
+
+ private:
+  using T = typename Op::Scalar;
+  using Pair = std::array<Vectors<T>, 2>;  // By Sense.
+  using Norms = std::vector<double>;       // The same.
+
+  static constexpr std::uint32_t most_rounds = 4;
+  static constexpr double least_contraction = 0.25;
+  static constexpr double finer_reference = 30;
+  // K is applied to this multiple of the probes, so that it rounds otherwise than A. The bias then shows the
+  // rounding of a residual, and with the margin it allows eight standard deviations of that.
+  static constexpr double stretch = 0.7;
+  static constexpr double margin = 2;
+
+  struct Trial {
+    double tolerance;
+    double fineness;  // Of K's blocks.
+    Check check = Check::sample;
+    Vectors<T> exact{};  // A's product with the probes, if an earlier trial has read every entry for it.
+  };
+
+  struct Findings {
+    KeptOperator<Op> kept;  // It has no bands if the matrix did not compress.
+    Vectors<T> exact{};
+    Norms leak{};  // Of F^-1 (A - K).
+    // Of some rows, where A's product does not come from every entry.
+    double sampled_residual = 0;
+    Norms first{}, last{}, sum{0, 0};  // Of the powers of G.
+    std::uint32_t rounds = 0;
+
+    [[nodiscard]] bool contracts() const { return std::ranges::max(last) <= least_contraction; }
+  };
+
+  static troth::future<Proved<Op>> attempt(troth::team team, const Factorization<Op>& lu, Trial trial) {
+    trial.fineness = std::max(std::min(trial.fineness, lu.accuracy.tolerance), least_block_tolerance);
+    return troth::spawn<judge>(team, lu, trial,
+                               troth::spawn<examine>({.team = team}, lu, lu.matrix.boxes, trial));
+  }
+
+  static troth::future<Findings> examine(const Factorization<Op>& lu, const Boxes& boxes, Trial trial) {
+    const Hierarchy<Op>& matrix = lu.matrix;
+    const Vectors<T> random = matrix.for_each_panel([&](std::uint32_t k, const troth::hints& hints) {
+      return troth::spawn<Probes<T>::draw>(hints, matrix.rows_of(k).begin, matrix.rows_of(k).size());
+    });
+    const Pair probes{weighed(matrix, random, true), random};
+    const Pair operands = operands_for(lu, probes);
+    const double found = trial.fineness / (reads_all(matrix, trial) ? 1 : finer_reference);
+    const auto [kept, product, compressed] =
+        KeptOperator<Op>::start(matrix, boxes, {trial.fineness, found, trial.check, lu.accuracy.tolerance},
+                                joined(matrix, operands, 1));
+    return troth::spawn<compare>(lu, trial, kept, compressed, probes, operands, product);
+  }
+
+  static bool reads_all(const Hierarchy<Op>& matrix, const Trial& trial) {
+    return trial.check == Check::every_entry || matrix.needs_every_entry(trial.fineness / finer_reference);
+  }
+
+  static troth::future<Findings> compare(const Factorization<Op>& lu, Trial trial,
+                                         const KeptOperator<Op>& kept, const std::vector<bool>& compressed,
+                                         const Pair& probes, const Pair& operands,
+                                         const Vectors<T>& product) {
+    if (!std::ranges::all_of(compressed, std::identity())) return troth::ready(Findings{});
+    const Hierarchy<Op>& matrix = lu.matrix;
+    const bool exact = reads_all(matrix, trial);
+    if (exact && trial.exact.empty())
+      trial.exact = ExactResidual<Op>::product(matrix, joined(matrix, operands, 1));
+    const Pair truth = parted(matrix, exact ? trial.exact : product, 1);
+    const Pair images = times(matrix, kept, operands);
+    const Pair leaks{substitute(lu, Sense::plain, minus(matrix, truth[0], images[0])),
+                     minus(matrix, truth[1], images[1])};
+    const Pair next = stepped(lu, probes, images);
+    return troth::spawn<note_leak>(
+        lu, Findings{kept, trial.exact}, norms_of(matrix, leaks),
+        exact ? troth::ready(0.0) : ExactResidual<Op>::of_sample(matrix, operands[1], truth[1]), next,
+        norms_of(matrix, next));
+  }
+
+  static troth::future<Findings> note_leak(const Factorization<Op>& lu, Findings found, const Norms& leak,
+                                           double sampled_residual, const Pair& probes, const Norms& norms) {
+    found.leak = leak;
+    found.sampled_residual = sampled_residual;
+    found.first = norms;
+    return note_round(lu, std::move(found), probes, norms);
+  }
+
+  static troth::future<Findings> note_round(const Factorization<Op>& lu, Findings found, const Pair& probes,
+                                            const Norms& norms) {
+    const bool halves = found.last.empty() || std::ranges::max(norms) < std::ranges::max(found.last) / 2;
+    found.last = norms;
+    std::ranges::transform(found.sum, norms, found.sum.begin(), std::plus());
+    if (found.contracts() || !halves || ++found.rounds == most_rounds) return troth::ready(std::move(found));
+    const Pair next = stepped(lu, probes, times(lu.matrix, found.kept, operands_for(lu, probes)));
+    return troth::spawn<note_round>(lu, found, next, norms_of(lu.matrix, next));
+  }
+
+  static troth::future<Proved<Op>> judge(troth::team team, const Factorization<Op>& lu, Trial trial,
+                                         const Findings& found) {
+    const auto give_up = [&] { return troth::ready(Proved<Op>{lu, team, trial.tolerance}); };
+    if (found.kept.bands.empty()) return give_up();
+    Proved<Op> proved{lu, team, trial.tolerance, found.kept};
+    double bias = 0;
+    for (std::size_t sense = 0; sense < 2; ++sense) {
+      const double lag = found.sum[sense] / (1 - found.last[sense]);
+      proved.bounds[sense] = {lag, margin * (1 + lag) * found.leak[sense]};
+      bias = worse(bias, proved.bounds[sense].bias);
+    }
+    const double allowed = trial.tolerance / 2;
+    const bool sample_agrees = found.sampled_residual <= allowed;
+    if (found.contracts() && bias <= allowed && sample_agrees) return troth::ready(std::move(proved));
+
+    trial.exact = found.exact;
+    // K should be as much better than F as its blocks are finer. If it is not, sampling has missed something.
+    const double expected = std::ranges::max(found.first) * trial.fineness / lu.accuracy.tolerance;
+    if (trial.check == Check::sample && (!sample_agrees || std::ranges::max(found.leak) > 30 * expected)) {
+      trial.check = Check::every_entry;
+      return attempt(team, lu, trial);
+    }
+    if (found.contracts()) {
+      const double needed = trial.fineness * allowed / bias;
+      if (needed >= least_block_tolerance) {
+        trial.fineness = needed / 4;
+        return attempt(team, lu, trial);
+      }
+      // Finer factors can only take the lag out of the bias.
+      if (!(trial.fineness * allowed / (margin * std::ranges::max(found.leak)) >= 2 * least_block_tolerance))
+        return give_up();
+    }
+    if (!FinerFactors<Op>::exist(lu)) return give_up();
+    trial.exact = {};
+    const auto finer = FinerFactors<Op>::start(lu, {.keeps_operator = true});
+    return troth::spawn<attempt>(finer.team, finer.lu, trial);
+  }
+
+  // G takes the first probes p to p - F^-1 K p, and the second to p - K F^-1 p.
+  static Pair operands_for(const Factorization<Op>& lu, const Pair& probes) {
+    return {probes[0], substitute(lu, Sense::plain, probes[1])};
+  }
+  static Pair times(const Hierarchy<Op>& matrix, const KeptOperator<Op>& kept, const Pair& operands) {
+    return parted(matrix, kept.times(matrix, Sense::plain, joined(matrix, operands, stretch)), 1 / stretch);
+  }
+  static Pair stepped(const Factorization<Op>& lu, const Pair& probes, const Pair& images) {
+    return {minus(lu.matrix, probes[0], substitute(lu, Sense::plain, images[0])),
+            minus(lu.matrix, probes[1], images[1])};
+  }
+
+  static Vectors<T> joined(const Hierarchy<Op>& matrix, const Pair& pair, double factor) {
+    return matrix.for_each_panel([&](std::uint32_t k, const troth::hints& hints) {
+      return troth::spawn<Probes<T>::pair>(hints, pair[0][k], pair[1][k], factor);
+    });
+  }
+
+  static Pair parted(const Hierarchy<Op>& matrix, const Vectors<T>& both, double factor) {
+    const auto half = [&](Index which) {
+      return matrix.for_each_panel([&](std::uint32_t k, const troth::hints& hints) {
+        return troth::spawn<Probes<T>::half>(hints, both[k], which, factor);
+      });
+    };
+    return {half(0), half(1)};
+  }
+
+  static Vectors<T> weighed(const Hierarchy<Op>& matrix, const Vectors<T>& x, bool inversely) {
+    return matrix.for_each_panel([&](std::uint32_t k, const troth::hints& hints) {
+      return troth::spawn<weigh>(hints, matrix.op_of(k), matrix.rows_of(k).begin, x[k], inversely);
+    });
+  }
+
+  static Matrix<T> weigh(const Op& op, std::uint32_t first, const Matrix<T>& x, bool inversely) {
+    return Matrix<T>::computed(Precision::full, x.rows, x.columns, [&](View<T> out) {
+      for (Index j = 0; j < out.columns; ++j) {
+        for (std::uint32_t i = 0; i < x.rows; ++i)
+          out(i, j) = inversely ? x(i, j) / op.weight(first + i) : x(i, j) * op.weight(first + i);
+      }
+    });
+  }
+
+  static std::vector<troth::future<double>> norms_of(const Hierarchy<Op>& matrix, const Pair& images) {
+    std::vector<troth::future<double>> norms;
+    for (const Vectors<T>& each : {weighed(matrix, images[0], false), images[1]}) {
+      norms.push_back(troth::spawn<Probes<T>::bound>(
+          matrix.for_each_panel([&](std::uint32_t k, const troth::hints& hints) {
+            return troth::spawn<Probes<T>::gram>(hints, each[k]);
+          })));
+    }
+    return norms;
+  }
+};
+
+}  // namespace detail
+
+// `team` is the share of the caller's that the factors were made in. It returns at once.
+template <Operator Op>
+troth::future<Proved<Op>> prove(const Factorization<Op>& lu, troth::team team) {
+  return detail::Prover<Op>::start(team, lu);
+}
+
+}  // namespace hmatrix
