@@ -23,6 +23,7 @@ namespace {
 
 constexpr std::size_t max_threads = 64;
 constexpr std::size_t keepers_in_a_round = 12;
+constexpr const char* coordinator_file = "receipts/coordinator";
 constexpr std::size_t hasty_dials = 4;
 constexpr keeper::Timeout hasty_dial_timeout = 300ms;
 
@@ -144,10 +145,13 @@ void refuse_if_elsewhere(const fs::path& dir) {
   }
 }
 
-Client::Client(fs::path dir, Names addresses)
+Client::Client(const fs::path& dir, Names addresses)
+    : Client(credentials_of(dir), dir, std::move(addresses)) {}
+
+Client::Client(const security::Credentials& credentials, fs::path dir, Names addresses)
     : dir_(std::move(dir)),
-      credentials_(credentials_of(dir_).pack()),
-      tls_(credentials_of(dir_)),
+      credentials_(credentials.pack()),
+      tls_(credentials),
       addresses_(std::move(addresses)),
       may_be_copy_(addresses_.empty()) {
   tls_.set_cluster(cluster_of(dir_));
@@ -177,6 +181,7 @@ bool Client::follow_split() {
 void Client::refresh_addresses() {
   std::vector<fs::path> folders = keeper_folders(dir_);
   folders.push_back(dir_);
+  const Names noted = addresses_.empty() ? keeper::read_addresses(dir_ / coordinator_file) : Names();
   std::set<std::string> known(addresses_.begin(), addresses_.end());
   for (const char* file : {keeper::address_file, keeper::peers_file}) {
     for (const fs::path& folder : folders) {
@@ -184,6 +189,18 @@ void Client::refresh_addresses() {
         if (known.insert(address).second) addresses_.push_back(address);
       }
     }
+  }
+  // A note that is old or damaged must lead nowhere else.
+  if (const auto first = std::ranges::find_first_of(addresses_, noted); first != addresses_.end())
+    std::ranges::rotate(addresses_, first);
+}
+
+// That saves the next command a handshake.
+void Client::note_coordinator() {
+  try {
+    if (fs::exists(dir_ / receipts_folder)) keeper::replace_file(dir_ / coordinator_file, dialled_ + "\n");
+  } catch (const std::system_error&) {
+    return;  // the folder may be full, or read-only
   }
 }
 
@@ -267,7 +284,10 @@ std::optional<Json> Client::ask(std::string address, const std::string& type, co
         break;
       }
       --doubts_;
-      if (!answer.contains("redirect")) return answer;
+      if (!answer.contains("redirect")) {
+        if (hop > 0) note_coordinator();
+        return answer;
+      }
       address = answer["redirect"];
       connection_.reset();
     }

@@ -53,6 +53,8 @@ struct MayBeCopy : NoAnswer {
 
 // In a cluster's folder, or on its hosts' disks, this has the folders of keepers that were started over ssh.
 inline constexpr const char* hosts_folder = "hosts";
+// What commands note in the folder through which jobs are submitted.
+inline constexpr const char* receipts_folder = "receipts";
 
 // `dir` itself if a keeper has it, and the folders of its stand-in machines.
 [[nodiscard]] std::vector<fs::path> keeper_folders(const fs::path& dir);
@@ -76,7 +78,7 @@ class Client {
  public:
   // `dir` is a cluster's folder or any of its keepers'. `addresses` are tried before the ones that it names.
   // Without them, a copy of keepers' folders counts as not running, though its addresses reach the originals.
-  explicit Client(fs::path dir, Names addresses = {});
+  explicit Client(const fs::path& dir, Names addresses = {});
 
   // Asks the coordinator. While there is none it keeps trying, for `patience`, and then returns some keeper's
   // answer with "again" saying why. A coordinator that may have been replaced is believed only if no other
@@ -111,11 +113,14 @@ class Client {
     bool any_stranger = false;
   };
 
+  Client(const security::Credentials& credentials, fs::path dir, Names addresses);
+
   // Returns whether `troth rekey` has changed those in the folder.
   bool take_new_credentials();
   // Returns whether `troth forget --force` has made a new cluster of the folder's keepers.
   bool follow_split();
   void refresh_addresses();
+  void note_coordinator();
   void pass_over_silent_keepers(keeper::Timeout timeout);
   // Returns the keeper's answer if it cannot tell, and has to be asked again or names another.
   [[nodiscard]] std::optional<Json> refuse_if_copy();

@@ -6,8 +6,6 @@ namespace troth::cli {
 
 namespace {
 
-constexpr const char* receipts_folder = "receipts";
-
 fs::path receipt_file(const fs::path& dir, const std::string& id) {
   return dir / receipts_folder / keeper::plain_name(id + ".life");
 }

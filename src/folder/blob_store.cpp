@@ -81,7 +81,7 @@ bool download(Connection& source, const Blob& blob, const Sink& sink, bool expec
 }
 
 BlobStore::BlobStore(const fs::path& dir, Tls tls, DiskWatch& disk, CacheBudget budget)
-    : cache_(dir / "cache"), kept_(dir / kept_folder), tls_(std::move(tls)), disk_(disk), budget_(budget) {
+    : cache_(dir / "cache"), kept_(dir / kept_folder), caller_(std::move(tls)), disk_(disk), budget_(budget) {
   make_private_folder(cache_);
   make_private_folder(kept_);
   for (const fs::path& node : read_folder(kept_)) {
@@ -273,7 +273,7 @@ Blob BlobStore::admit(Draft& draft) {
 
 bool BlobStore::fetch_from(const std::string& address, const Blob& blob, bool expected,
                            const std::atomic<bool>& over) {
-  Connection source(tls_, address, expected ? 2 * usual_timeout : usual_timeout);
+  std::unique_ptr<Connection> source = caller_.connect(address, expected ? 2 * usual_timeout : usual_timeout);
   fs::create_directories(cache_);
   Draft draft(cache_);
   const auto arrival = std::make_shared<Arrival>(Arrival{Descriptor(draft.path(), O_RDONLY), address});
@@ -291,7 +291,8 @@ bool BlobStore::fetch_from(const std::string& address, const Blob& blob, bool ex
     arrivals_[blob.hash] = arrival;
     arrived_.notify_all();
   };
-  if (!download(source, blob, append, expected)) return false;
+  if (!download(*source, blob, append, expected)) return false;
+  caller_.keep(address, std::move(source));
   admit(draft);
   return true;
 }
@@ -419,11 +420,23 @@ fs::path BlobStore::keep(const std::string& job, const Blob& blob, unsigned node
   const auto over = stamp.term < term_ ? std::make_shared<std::atomic<bool>>(true) : term_over_;
   lock.unlock();
   if (unsynced || !surely([&] { return is_sound(path, blob.hash); })) {
-    keeping.unlock();
-    const fs::path cached = obtain(blob, "", sources, *over);
-    keeping.lock();
-    make_private_folder(folder);
-    place_copy(cached, blob, node == 0 && !unsynced, path);
+    const fs::path cached = cache_ / blob.hash;
+    // The copy is read back, so a cached file that was sound need not be read before that too.
+    for (bool trusts_cache = true;; trusts_cache = false) {
+      keeping.unlock();
+      if (!trusts_cache || find(blob) != cached) {
+        (void)obtain(blob, "", sources, *over);
+        trusts_cache = false;
+      }
+      keeping.lock();
+      make_private_folder(folder);
+      try {
+        place_copy(cached, blob, node == 0 && !unsynced, path);
+        break;
+      } catch (const std::runtime_error&) {
+        if (!trusts_cache || surely([&] { return !fs::exists(cached) || verify(cached, blob.hash); })) throw;
+      }
+    }
   } else if (!is_synced(path)) {
     sync_kept(path, blob);
   }
@@ -533,6 +546,7 @@ void BlobStore::drop_cached(const Blob& blob) {
 }
 
 void BlobStore::scrub(const std::set<std::string>& in_use) {
+  caller_.prune();
   std::unique_lock lock(mutex_);
   const std::map<std::string, Stamp> kept = stamps_;
   in_use_ = in_use;

@@ -20,7 +20,7 @@
 #include <set>
 
 #include "base/clock.hpp"
-#include "control/connection.hpp"
+#include "control/caller.hpp"
 #include "folder/disk_watch.hpp"
 
 namespace troth::keeper {
@@ -149,7 +149,7 @@ class BlobStore {
 
   const fs::path cache_;
   const fs::path kept_;
-  const Tls tls_;
+  const Caller caller_;
   DiskWatch& disk_;
   const CacheBudget budget_;
   std::atomic<std::uint64_t> damage_ = 0;

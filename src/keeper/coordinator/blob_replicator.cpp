@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <future>
 #include <numeric>
 
 namespace troth::keeper {
@@ -234,6 +235,18 @@ void BlobReplicator::advance() {
   });
 }
 
+// A new job's files can go to the first two candidates at once. A result leaves the cache as it is kept.
+bool BlobReplicator::may_keep_together(const Caller& caller, const Try& progress, const Json& request,
+                                       std::size_t wanted) {
+  if (request.at("accepted") || wanted < 2 || progress.candidates.size() < 2) return false;
+  try {
+    return !progress.disks ||
+           !progress.disks->share(caller, progress.candidates[0].member, progress.candidates[1].member);
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+}
+
 BlobReplicator::Outcome BlobReplicator::place(const Caller& caller, Try& progress, const Json& request,
                                               std::size_t wanted, const Action& doubt_sources) {
   Outcome outcome{.problem = "no second machine is up"};
@@ -242,6 +255,10 @@ BlobReplicator::Outcome BlobReplicator::place(const Caller& caller, Try& progres
   std::vector<std::size_t> order(progress.candidates.size());
   std::set<std::size_t> last_resorts;
   std::iota(order.begin(), order.end(), 0);
+  const auto keep_on = [&](const Candidate& candidate) {
+    return caller.call(candidate.member.address, "keep", request, call_timeout);
+  };
+  std::future<Json> second_answer;
   for (std::size_t turn = 0; turn < order.size() && !progress.abandoned; ++turn) {
     const Candidate& candidate = progress.candidates[progress.asking = order[turn]];
     if (!holders.empty() && turn < progress.candidates.size() &&
@@ -261,7 +278,10 @@ BlobReplicator::Outcome BlobReplicator::place(const Caller& caller, Try& progres
         }
         continue;
       }
-      const Json answer = caller.call(candidate.member.address, "keep", request, call_timeout);
+      if (turn == 0 && may_keep_together(caller, progress, request, wanted))
+        second_answer = std::async(std::launch::async, keep_on, progress.candidates[1]);
+      const Json answer =
+          order[turn] == 1 && second_answer.valid() ? second_answer.get() : keep_on(candidate);
       if (answer.contains("unreached")) {
         // A source that takes no new connections still answers the coordinator, on an old one.
         doubt_sources();

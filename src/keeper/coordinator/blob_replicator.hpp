@@ -86,6 +86,8 @@ class BlobReplicator {
     Instant examined_at = now();
   };
 
+  static bool may_keep_together(const Caller& caller, const Try& progress, const Json& request,
+                                std::size_t wanted);
   static Outcome place(const Caller& caller, Try& progress, const Json& request, std::size_t wanted,
                        const Action& doubt_sources);
   void watch_try();

@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -103,6 +104,18 @@ struct Window {
   }
 };
 
+// Goes towards the next `wanted` in large steps, and stops at `limit` or before.
+[[gnu::no_sanitize_address]] const volatile std::uint8_t* skip_to(std::uint8_t wanted,
+                                                                  const volatile std::uint8_t* at,
+                                                                  const volatile std::uint8_t* limit) {
+  for (; limit - at >= 16; at += 16) {
+    const __m128i bytes = *reinterpret_cast<const volatile __m128i_u*>(at);
+    if (const int found = _mm_movemask_epi8(_mm_cmpeq_epi8(bytes, _mm_set1_epi8(static_cast<char>(wanted)))))
+      return at + std::countr_zero(static_cast<unsigned>(found));
+  }
+  return at;
+}
+
 // Whether accept() takes any window whose byte 0 is `last`.
 [[gnu::no_sanitize_address]] bool occurs(const Segments& program, bool only_code, std::uint8_t last,
                                          bool (*accept)(const Window&)) {
@@ -111,6 +124,7 @@ struct Window {
     const auto* const begin = reinterpret_cast<const volatile std::uint8_t*>(segment.bytes.data());
     const auto* const end = begin + segment.bytes.size();
     for (const volatile std::uint8_t* at = begin + 4; at + 1 < end; ++at) {
+      at = skip_to(last, at, end - 2);
       if (*at == last &&
           accept({segment.address + (at - begin), {at[-4], at[-3], at[-2], at[-1], last, at[1]}}))
         return true;
