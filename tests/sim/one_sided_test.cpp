@@ -70,7 +70,7 @@ class OneSided : public testing::Test {
     ASSERT_FALSE(reader_.domain.has_failed()) << reader_.domain.failure.data();
   }
 
-  Task* take_ready_task() { return reader_.domain.scheduler.take_near(0, 0); }
+  Task* take_ready_task() { return reader_.domain.scheduler.take_near(reader_.flow, 0, 0); }
 
   static void expect_input(Task* task, std::size_t bytes) {
     ASSERT_NE(task, nullptr);

@@ -89,10 +89,11 @@ struct Waiter {
   // Only for prefetching, which then need not wait for the cell. It is odd if the parcel has a second line.
   std::uintptr_t likely_value = 0;
 
-  void expect(const Parcel* value, std::size_t bytes) {
+  static std::uintptr_t hint_for(const Parcel* value, std::size_t bytes) {
     const bool longer = sizeof(Parcel) + bytes > detail::line_bytes;
-    likely_value = reinterpret_cast<std::uintptr_t>(value) + (longer ? 1 : 0);
+    return reinterpret_cast<std::uintptr_t>(value) + (longer ? 1 : 0);
   }
+  void expect(const Parcel* value, std::size_t bytes) { likely_value = hint_for(value, bytes); }
   void prefetch_value() const {
     prefetch(reinterpret_cast<const void*>(likely_value));
     prefetch(reinterpret_cast<const void*>(likely_value + likely_value % 2 * detail::line_bytes));
@@ -165,6 +166,9 @@ T racy_load(const T& field) {
 inline constexpr std::uintptr_t set_state = 1;
 // In any other state: a window waits too, on behalf of other domains.
 inline constexpr std::uintptr_t window_bit = 2;
+// The bits from here up, unless they are 0: the only waiter is a coroutine that may be woken through the
+// BoundQueue of the worker whose number is one less.
+inline constexpr unsigned owner_shift = 48;
 // In `references`: the cell is linked, so only the Directory may free it.
 inline constexpr std::uint32_t linked_bit = 1U << 31;
 
@@ -197,17 +201,19 @@ struct alignas(64) Cell {
   [[nodiscard]] bool is_set() const { return state.load(std::memory_order_acquire) == runtime::set_state; }
 
   static runtime::Waiter* waiters_in(std::uintptr_t state) {
-    // NOLINTNEXTLINE(*-no-int-to-ptr)
-    return reinterpret_cast<runtime::Waiter*>(state & ~(runtime::set_state | runtime::window_bit));
+    constexpr std::uintptr_t marks =
+        runtime::set_state | runtime::window_bit | UINTPTR_MAX << runtime::owner_shift;
+    return reinterpret_cast<runtime::Waiter*>(state & ~marks);  // NOLINT(*-no-int-to-ptr)
   }
 
   // These two return false if the value is already there.
-  bool add_waiter(runtime::Waiter& waiter) {
+  bool add_waiter(runtime::Waiter& waiter, std::uintptr_t owner_mark = 0) {
     // Acquire pairs with the setter's exchange; release publishes the waiter to it.
     std::uintptr_t seen = state.load(std::memory_order_acquire);
     while (seen != runtime::set_state) {
       waiter.next = waiters_in(seen);
-      const std::uintptr_t longer = reinterpret_cast<std::uintptr_t>(&waiter) | (seen & runtime::window_bit);
+      const std::uintptr_t longer = reinterpret_cast<std::uintptr_t>(&waiter) | (seen & runtime::window_bit) |
+                                    (waiter.next == nullptr ? owner_mark : 0);
       if (state.compare_exchange_weak(seen, longer, std::memory_order_acq_rel, std::memory_order_acquire)) {
         return true;
       }

@@ -2,6 +2,7 @@
 // order. It is only for prefetching, and holds no references.
 #pragma once
 
+#include <algorithm>
 #include <new>
 
 #include "runtime/domain/cell.hpp"
@@ -17,6 +18,7 @@ class HandleOrder {
   static HandleOrder& create(Allocator& allocator, std::span<const Handle> handles) {
     auto& order = *new (allocator.allocate(bytes_for(handles.size()))) HandleOrder;
     order.size_ = handles.size();
+    prefetch_for_start(handles.first(std::min(handles.size(), most_at_start)));
     const Cell** end = reinterpret_cast<const Cell**>(&order + 1);
     const auto list = [&](Role role) {
       const Cell** const first = end;
@@ -44,6 +46,16 @@ class HandleOrder {
   }
 
  private:
+  static constexpr std::size_t most_at_start = 256;
+
+  // The start decodes every handle, and copies each promise's origin to the history.
+  static void prefetch_for_start(std::span<const Handle> handles) {
+    for (const Handle& handle : handles) prefetch_to_write<2>(handle.cell);
+    for (const Handle& handle : handles) {
+      if (handle.role == Role::promise && handle.cell != nullptr) prefetch(handle.cell->origin);
+    }
+  }
+
   struct Cursor {
     void pass(const Cell& used) {
       if (next == &used) next = *rest++;

@@ -138,8 +138,8 @@ Task* Scheduler::take_overdue(std::uint32_t node, const Clock& clock) {
   return nullptr;
 }
 
-RunQueue* Scheduler::own_before(std::uint32_t thread, std::int64_t priority) {
-  if (!uses_bound_.load()) return nullptr;
+Scheduler::OwnQueue Scheduler::own_before(std::uint32_t thread, std::int64_t priority) {
+  if (!uses_bound_.load()) return OwnQueue::neither;
   WorkerState& own = threads_[thread];
   const std::int64_t bound = own.bound.top();
   const std::int64_t dealt = own.dealt.top();
@@ -148,8 +148,8 @@ RunQueue* Scheduler::own_before(std::uint32_t thread, std::int64_t priority) {
   if ((deals || dealt == no_priority) && own.dealt_due.load(std::memory_order_relaxed) != Instant::max())
     own.dealt_due.store(Instant::max());
   // An idle worker can take the more urgent task, but not this one.
-  if (bound != no_priority && ((bound <= priority && !deals) || idle_workers() != 0)) return &own.bound;
-  return deals ? &own.dealt : nullptr;
+  if (bound != no_priority && ((bound <= priority && !deals) || idle_workers() != 0)) return OwnQueue::bound;
+  return deals ? OwnQueue::dealt : OwnQueue::neither;
 }
 
 void Scheduler::push(ThreadContext& context, std::uint32_t from, std::uint32_t turn, Task& task) {
@@ -178,19 +178,20 @@ bool Scheduler::comes_first(std::uint32_t thread, std::uint32_t node, const Task
   if (priority != 0 && !uses_priorities()) return false;
   if (priority > threads_[thread].queue.top()) return false;
   if (task.only_worker() != any_worker && task.only_worker() != thread) return false;
-  if (own_before(thread, priority) != nullptr) return false;
+  if (own_before(thread, priority) != OwnQueue::neither) return false;
   if (is_one_node()) return true;
   if (task.node != any_node && task.node != node) return false;
   const std::int64_t tied_top = best_tied(thread, node).top();
   return priority < tied_top || (priority == tied_top && task.tied_to_node());
 }
 
-Task* Scheduler::take_near(std::uint32_t thread, std::uint32_t node) {
+Task* Scheduler::take_near(ThreadContext& context, std::uint32_t thread, std::uint32_t node) {
   RunQueue& own = threads_[thread].queue;
   const std::int64_t own_top = own.top();
   RunQueue& tied = best_tied(thread, node);
   const std::int64_t tied_top = tied.top();
-  if (RunQueue* const first = own_before(thread, std::min(own_top, tied_top))) return first->pop();
+  if (const OwnQueue first = own_before(thread, std::min(own_top, tied_top)); first != OwnQueue::neither)
+    return first == OwnQueue::bound ? threads_[thread].bound.pop(context) : threads_[thread].dealt.pop();
   if (tied_top != no_priority && tied_top <= own_top) return tied.pop();
   return own_top != no_priority ? own.pop() : nullptr;
 }
@@ -218,7 +219,7 @@ Task* Scheduler::take_best(ThreadContext& context, std::uint32_t thread, std::ui
 
   std::array<Task*, RunQueue::largest_theft> room;
   std::span<Task*> stolen = victim != nullptr ? victim->steal(room) : std::span<Task*>();
-  if (stolen.empty()) return take_near(thread, node);
+  if (stolen.empty()) return take_near(context, thread, node);
   // A thief that gets one tiny task for each look backs off, and is then mostly idle.
   if (const TaskSpec& spec = stolen[0]->spec;
       stolen.size() == 1 && spec.priority != 0 && !spec.has_given_priority()) {

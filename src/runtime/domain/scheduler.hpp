@@ -5,8 +5,8 @@
 #pragma once
 
 #include "base/clock.hpp"
+#include "runtime/domain/bound_queue.hpp"
 #include "runtime/domain/kept_spawns.hpp"
-#include "runtime/domain/run_queue.hpp"
 
 namespace troth::runtime {
 
@@ -35,8 +35,7 @@ struct WorkerState {
 
   RunQueue queue;
   RunQueue tied;  // for tasks that may not leave the node
-  // For those that only this worker may run. No thief relieves it, so they take turns.
-  RunQueue bound{RunQueue::Equals::oldest_first};
+  BoundQueue bound;
   // For tasks that it should start. Others of its node do so if it is too long in coming.
   RunQueue dealt{RunQueue::Equals::oldest_first};
   std::atomic<Instant> dealt_due{Instant::max()};  // set by a worker that waits, and cleared by this one
@@ -102,6 +101,14 @@ class Scheduler {
   void push(ThreadContext& context, std::uint32_t from, std::uint32_t turn, Task& task);
   // For a task that only that thread may run.
   [[gnu::noinline]] void push_bound(ThreadContext& context, std::uint32_t thread, Task& task);
+  // The same by BoundQueue::try_wake(). If it returns true, the caller must rouse() the thread.
+  bool try_wake_bound(std::uint32_t thread, Waiter& waiter, const Parcel* value) {
+    if (!uses_bound_.load()) uses_bound_.store(true);
+    return threads_[thread].bound.try_wake(waiter, value);
+  }
+  void rouse(std::uint32_t thread) {
+    if (asleep_.load() != 0) wake_among(thread, 1, 1);
+  }
   // The worker of this one's node that has the fewest coroutines, started or dealt, and their number. It
   // leaves out those that are overdue.
   [[nodiscard]] std::pair<std::uint32_t, std::int64_t> emptiest_worker(std::uint32_t thread,
@@ -114,7 +121,7 @@ class Scheduler {
   // Whether a ready task that the thread has in hand is the one that it would take next if it pushed it.
   bool comes_first(std::uint32_t thread, std::uint32_t node, const Task& task);
   // The best of the thread's own queue and its node's.
-  Task* take_near(std::uint32_t thread, std::uint32_t node);
+  Task* take_near(ThreadContext& context, std::uint32_t thread, std::uint32_t node);
   // The most urgent task of the domain, the nearest among equals. A thread that has work looks at only some
   // of the queues each time.
   Task* take_best(ThreadContext& context, std::uint32_t thread, std::uint32_t turn);
@@ -138,8 +145,9 @@ class Scheduler {
   [[nodiscard]] std::int64_t bound_top(std::uint32_t thread) const {
     return uses_bound_.load() ? threads_[thread].bound.top() : no_priority;
   }
-  // The thread's queue of bound or of dealt tasks, if that comes before another task of this priority.
-  RunQueue* own_before(std::uint32_t thread, std::int64_t priority);
+  // Which of the thread's own queues comes before another task of this priority.
+  enum class OwnQueue : std::uint8_t { neither, bound, dealt };
+  OwnQueue own_before(std::uint32_t thread, std::int64_t priority);
   template <class Admits>
   std::pair<std::uint32_t, std::int64_t> emptiest_of(std::uint32_t thread, const Admits& admits) const;
   // Where the thread should take a tied task from.

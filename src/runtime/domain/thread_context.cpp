@@ -5,6 +5,9 @@
 namespace troth::runtime {
 namespace {
 
+// A loop of new promises would otherwise wait for each cell in turn.
+constexpr std::size_t cells_ahead = 6;
+
 std::size_t parcel_bytes(std::size_t handles, std::size_t buffers, std::size_t body_bytes) {
   return sizeof(Parcel) + handles * sizeof(Handle) + buffers * sizeof(Slice) +
          (body_bytes <= inline_body_bytes ? body_bytes : 0);
@@ -102,6 +105,7 @@ Cell& ThreadContext::take_cell() {
   reserve_cell();
   Cell& cell = *free_cells_.back();
   free_cells_.pop_back();
+  if (free_cells_.size() >= cells_ahead) prefetch_to_write<2>(free_cells_[free_cells_.size() - cells_ahead]);
   ++cell.generation;
   return cell;
 }

@@ -118,7 +118,22 @@ void Dataflow::admit(Task& task, Epoch epoch) {
   task.input_count == 0 ? make_ready(task) : wait(task, task.waiters());
 }
 
+// No other thread can run it, so it needs no guard, and a setter need not count it down.
+void Dataflow::wait_on_own_worker(Task& task, Waiter& waiter) {
+  task.missing.store(1, std::memory_order_relaxed);
+  if (!attach(*waiter.cell, waiter, (std::uintptr_t{thread_number_} + 1) << owner_shift)) {
+    task.missing.store(0, std::memory_order_relaxed);
+    make_ready(task);
+  } else if (waiter.cell->away) {
+    want(*waiter.cell, task.spec.priority);
+  }
+}
+
 void Dataflow::wait(Task& task, std::span<Waiter> waiters) {
+  // A trace needs the time at which each task became ready.
+  if (task.only_worker() == thread_number_ && thread_number_ < UINT16_MAX && task.spec.priority == 0 &&
+      !task.pins_on_wake && !domain().attempt.write_trace)
+    return wait_on_own_worker(task, waiters.front());
   // The task, and so its cells, may go once its last waiter is attached. An extra count puts that off if the
   // last cell is still needed then.
   const bool guarded = waiters.back().cell->away;
@@ -213,8 +228,26 @@ bool Dataflow::announce(Cell& cell, std::size_t value_bytes) {
   return true;
 }
 
+// Returns false if the caller must wake them itself.
+bool Dataflow::leave_to_owner(std::uintptr_t waiters, const Parcel* value) {
+  const auto owner = static_cast<std::uint32_t>((waiters >> owner_shift) - 1);
+  if (owner == any_worker || owner == thread_number_) return false;
+  Scheduler& scheduler = domain().scheduler;
+  if (!scheduler.try_wake_bound(owner, *Cell::waiters_in(waiters), value)) return false;
+  if (!lets_sleep_) scheduler.rouse(owner);
+  return true;
+}
+
+void Dataflow::rouse_sleepers() {
+  if (!std::exchange(lets_sleep_, false)) return;
+  Scheduler& scheduler = domain().scheduler;
+  for (std::uint32_t thread = 0; thread < scheduler.workers(); ++thread) {
+    if (scheduler.has_bound_task(thread)) scheduler.rouse(thread);
+  }
+}
+
 void Dataflow::wake(Cell& cell, std::uintptr_t waiters, Parcel* value) {
-  Waiter* waiter = Cell::waiters_in(waiters);
+  Waiter* waiter = leave_to_owner(waiters, value) ? nullptr : Cell::waiters_in(waiters);
   const bool has_window = (waiters & window_bit) != 0;
   if (waiter != nullptr) prefetch_to_write(waiter);
   while (waiter != nullptr) {

@@ -34,13 +34,16 @@ class Dataflow : public ThreadContext {
   // Queues the task once all of `waiters` have their values, leaving out those that it has pinned.
   void wait(Task& task, std::span<Waiter> waiters);
   // Returns false if the value is already there.
-  bool attach(Cell& cell, Waiter& waiter) {
+  bool attach(Cell& cell, Waiter& waiter, std::uintptr_t owner_mark = 0) {
     if (cell.is_set()) return false;
-    const bool parked = cell.add_waiter(waiter);
+    const bool parked = cell.add_waiter(waiter, owner_mark);
     (parked ? thread_.parked : thread_.overtaken).add(1);
     return parked;
   }
   void make_ready(Task& task);
+  // Between these two, a sleeping worker is not woken for its coroutines, so that it wakes to all of them.
+  void let_sleep() { lets_sleep_ = true; }
+  void rouse_sleepers();
   // Asks for the value of a proxy, unless someone has.
   [[gnu::noinline]] void want(Cell& cell, std::int64_t priority);
 
@@ -69,6 +72,8 @@ class Dataflow : public ThreadContext {
   [[gnu::noinline]] void set_away(Cell& cell, Parcel& value, Epoch epoch, std::int64_t priority);
   [[gnu::noinline]] void publish(Cell& cell, Parcel* value);
   void note_shipped(Peer to, Parcel& parcel);
+  void wait_on_own_worker(Task& task, Waiter& waiter);
+  bool leave_to_owner(std::uintptr_t waiters, const Parcel* value);
   // `value` is null only if no waiter pins it.
   void wake(Cell& cell, std::uintptr_t waiters, Parcel* value);
 
@@ -76,6 +81,7 @@ class Dataflow : public ThreadContext {
   WorkerState& thread_;
   std::uint32_t turn_;
   bool keeps_successor_ = false;
+  bool lets_sleep_ = false;
   Task* successor_ = nullptr;
 };
 

@@ -20,8 +20,9 @@ const T* follow(const Domain& domain, const T* pointer) {
 void prefetch_readers(const Domain& domain, const Few<const Cell*>& proxies) {
   Few<const Waiter*> waiters;
   for (const Cell* const proxy : proxies) {
-    const Waiter* const waiter = Cell::waiters_in(proxy->state.load(std::memory_order_relaxed));
-    if (waiter == nullptr) continue;
+    const std::uintptr_t state = proxy->state.load(std::memory_order_relaxed);
+    const Waiter* const waiter = Cell::waiters_in(state);
+    if (waiter == nullptr || state >> owner_shift != 0) continue;
     prefetch_to_write(waiter);
     waiters.push_back(waiter);
   }

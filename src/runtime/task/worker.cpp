@@ -79,7 +79,7 @@ bool Worker::survey_is_due() {
     if (!surveys && scheduler.comes_first(thread_number(), node_, *successor)) return successor;
     enqueue(*successor);
   }
-  return surveys ? find_anywhere() : scheduler.take_near(thread_number(), node_);
+  return surveys ? find_anywhere() : scheduler.take_near(*this, thread_number(), node_);
 }
 
 Task* Worker::find() {
@@ -93,7 +93,7 @@ Task* Worker::find_anywhere() {
   if (task == nullptr && domain().budget.held_tasks() != 0) {
     trim();
     resume_held();
-    task = scheduler.take_near(thread_number(), node_);
+    task = scheduler.take_near(*this, thread_number(), node_);
   }
   return task != nullptr ? task : scheduler.take_overdue(node_, domain().clock);
 }

@@ -1,0 +1,17 @@
+# Waking another worker's coroutine
+
+**Problem.** `wait-remote` in shared memory took 1.5 µs against an aim of 0.6, where a wait on one worker takes 0.3. Sampled by instruction, 13% of its CPU was the setter's wait for the waiter's line and the task's,
+14% was the lock of the other worker's queue, and about 10% was that worker fetching the same lines back.
+
+**Roofline.** The cell and the value must cross between the cores, and something must tell the other worker. Those are three lines, where there were seven. The first two can be prefetched.
+
+| Option | Outcome |
+|---|---|
+| The poller gathers the coroutines that it wakes, and locks each queue once | Over TCP on 4 × 2: 2.33 µs against 2.22 before and 2.48 in batches of one, all within the noise. Every line still crosses twice. |
+| A setter keeps its wakes back, as it does spawns | Not built. A task that went on for long, or blocked, would need another thread to rescue them. |
+| A list through the waiters | Not built. The setter would write the waiter's line, and the owner would follow the list one miss at a time. |
+| **The cell's state names the waiter's worker, and the setter leaves the waiter's address in that one's ring** | The setter reads nothing of the waiter's. On 4 × 2 it took 0.60 µs (0.49 to 0.65) against 0.89 (0.71 to 1.27), in seven runs each. |
+
+It serves a coroutine of priority 0 that is a cell's only waiter, in a job with no trace. Others, and those that find the 128 places full, are queued as before.
+
+**What went wrong.** The first version hung in some jobs on 8 × 2. A domain looks at those queues only once it has put a task in one, and the ring did not say that it had. The model has no such flag, and so passed.
