@@ -38,11 +38,15 @@ struct Uplink {
   std::atomic<std::int64_t> top_priority{0};
   std::atomic<bool> sealed{false};
   std::atomic<bool> slow{false};                   // round trips are long
+  std::atomic<Duration> longest_round{};           // 0 for no rounds; see node/rounds.hpp
   alignas(64) std::atomic<std::int64_t> loans{0};  // exports that are kept only until their receipts come
   // Tasks and sets whose bulks wait at their senders for room here, by the parity of their epoch.
   std::array<std::atomic<std::uint32_t>, 2> deferred_in{};
   std::atomic<bool> withholds_credit{false};
 
+  [[nodiscard]] bool has_rounds() const {
+    return longest_round.load(std::memory_order_relaxed) != Duration{};
+  }
   [[nodiscard]] std::uint32_t deferred() const { return deferred_in[0].load() + deferred_in[1].load(); }
   [[nodiscard]] std::uint64_t total(rma::Count rma::Port::*count) const;
 };

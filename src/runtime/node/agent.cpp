@@ -131,8 +131,19 @@ void Agent::measure_network(Instant now) {
   domain_.budget.count_backlog(traffic.held_bytes);
   const bool slow = traffic.least_round_trip > rma::long_round_trip;
   if (uplink.slow.load(std::memory_order_relaxed) != slow) uplink.slow.store(slow, std::memory_order_relaxed);
+  if (rounds_.is_due(now)) {
+    // A program that gives priorities has values that must not wait.
+    const bool may_wait = slow && !domain_.peer_loads.has_priorities.load(std::memory_order_relaxed);
+    const Duration longest = rounds_.choose(now, {uplink.total(&rma::Port::puts), traffic.bytes_received},
+                                            may_wait ? traffic.least_round_trip : Duration{});
+    if (uplink.longest_round.load(std::memory_order_relaxed) != longest) {
+      uplink.longest_round.store(longest, std::memory_order_relaxed);
+      domain_.signals.wake_agent();  // its wait was for the old length
+    }
+  }
 
-  const bool all_busy = scheduler.idle_workers() == 0;
+  // In a round, chains have had their wait by the time that they are flushed.
+  const bool all_busy = scheduler.idle_workers() == 0 && !uplink.has_rounds();
   if (all_busy) {
     if (now < next_scan_) return;
     next_scan_ = now + scheduler.workers() * scan_interval_each;

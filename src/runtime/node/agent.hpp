@@ -10,6 +10,7 @@
 #include "runtime/job/machine_survey.hpp"
 #include "runtime/job/supervisor.hpp"
 #include "runtime/node/poller.hpp"
+#include "runtime/node/rounds.hpp"
 
 namespace troth::runtime {
 
@@ -68,6 +69,7 @@ class Agent {
   BudgetWatch budget_watch_;
   NetworkWait network_wait_;
   ClockComparison clocks_;
+  RoundChooser rounds_;
   std::vector<std::uint64_t> last_spawns_;  // how many each worker had kept back by the last tick
   Instant next_tick_;
   Instant next_scan_;  // of the workers' queues

@@ -9,6 +9,12 @@
 #include "runtime/task/offers.hpp"
 
 namespace troth::runtime {
+namespace {
+
+// Nothing that is ready waits while one of this size is handled.
+constexpr std::size_t long_completion_bytes = 16 << 10;
+
+}  // namespace
 
 Poller::Poller(Dataflow& flow, Messenger& messenger, Exchange& exchange, NetworkWait& network_wait)
     : flow_(flow),
@@ -29,16 +35,19 @@ bool Poller::drive() {
   std::atomic<bool>& polling = flow_.thread().polling;
   polling.store(true);
   const std::span<const rma::Completion> completions = driver_->poll();
+  if (domain_.uplink.has_rounds()) flow_.let_sleep();
   try {
     for (std::size_t index = 0; index < completions.size(); ++index) {
       if (index % look_ahead_batch == 0)
         prefetch_for_completions(
             domain_, completions.subspan(index, std::min(look_ahead_batch, completions.size() - index)));
+      if (completions[index].bytes.size() > long_completion_bytes) flow_.rouse_sleepers();
       handle(completions[index]);
     }
   } catch (const Malformed& problem) {
     domain_.fail(std::string("internal error: ") + problem.what());
   }
+  flow_.rouse_sleepers();
   const bool any = !completions.empty();
   driver_->finish();
   // It frees what other threads have sent, and its cache counts as used. A worker trims when it is idle.

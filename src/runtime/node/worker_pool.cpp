@@ -67,10 +67,28 @@ void WorkerPool::end_lookout(const Own& own) {
     lookout_until_.store({}, std::memory_order_relaxed);
 }
 
+bool WorkerPool::is_round_done() const {
+  return domain_.scheduler.sleepers() >= shared_.sleepers_after_round.load(std::memory_order_relaxed);
+}
+
+// Returns false unless the last round is over, and the caller is the one to serve the network.
+bool WorkerPool::begin_round(Instant time) {
+  Instant end = round_ends_at_.load(std::memory_order_relaxed);
+  if (time < end && !is_round_done()) return false;
+  const Duration longest = domain_.uplink.longest_round.load(std::memory_order_relaxed);
+  if (!round_ends_at_.compare_exchange_strong(end, time + longest, std::memory_order_relaxed)) return false;
+  // A round waits only for those that slept before it. Each that runs out of time gives up on one more.
+  std::atomic<std::uint32_t>& awaited = shared_.sleepers_after_round;
+  awaited.store(std::max({domain_.scheduler.sleepers(), awaited.load(std::memory_order_relaxed) - 1, 1U}),
+                std::memory_order_relaxed);
+  return true;
+}
+
 // What has been posted waits behind `task` while the run's tasks are brief on average. A kind that has yet to
 // be timed counts as long.
 void WorkerPool::pace_posts(Own& own, const Task& task) {
   rma::Port& port = own.worker.outlet().port();
+  if (has_rounds()) return port.release();
   const Duration usual(domain_.kinds[task.spec.kind].nanoseconds.load(std::memory_order_relaxed) - 1);
   ++own.run.tasks;
   own.run.slack += brief_task - usual;
@@ -91,16 +109,20 @@ bool WorkerPool::is_run_over(const Own& own, Instant time) const {
   return own.run.tasks >= left && !domain_.uplink.slow.load(std::memory_order_relaxed);
 }
 
-// Returns whether there were any.
-bool WorkerPool::send_posts(Own& own) {
+// Returns whether any went.
+bool WorkerPool::send_posts(Own& own) const {
   rma::Port& port = own.worker.outlet().port();
   port.release();
-  if (!port.has_posts()) return false;
+  if (!port.has_posts() || has_rounds()) return false;
   own.poller->flush();
   return true;
 }
 
 void WorkerPool::use_network(Own& own, Instant time, bool idle) {
+  if (has_rounds()) {
+    if (own.poller && begin_round(time)) own.poller->drive();
+    return;
+  }
   std::atomic<Instant>& pumped_at = shared_.worker_pumped_at;
   const Duration unwatched = time - pumped_at.load(std::memory_order_relaxed);
   if (!own.poller) {
@@ -184,8 +206,9 @@ Task* WorkerPool::search(Own& own) {
   }
   do {
     const bool slow_network = domain_.uplink.slow.load(std::memory_order_relaxed);
-    task = spin(own, crowded_ ? Duration{} : slow_network ? short_spin : long_spin);
-    if (task == nullptr && !crowded_) task = watch_network(own, slow_network);
+    const bool spins = !crowded_ && !has_rounds();
+    task = spin(own, !spins ? Duration{} : slow_network ? short_spin : long_spin);
+    if (task == nullptr && spins) task = watch_network(own, slow_network);
     if (own.poller) end_lookout(own);
   } while (task == nullptr && !fall_asleep(own));
   if (task == nullptr) return nullptr;
@@ -225,10 +248,11 @@ Task* WorkerPool::spin(Own& own, Duration limit) {
   }
 }
 
-// Most of such a watch is spent waiting, so it pays only if some tasks are more urgent than others. It leaves
-// a core for the kernel's packets.
+// Most of such a watch is spent waiting, so it pays only if the program says that some tasks are urgent. It
+// leaves a core for the kernel's packets.
 bool WorkerPool::may_watch_slow_network(std::uint32_t sleepers_needed) const {
-  return agent_ != nullptr && !crowded_ && domain_.scheduler.uses_priorities() &&
+  return agent_ != nullptr && !crowded_ &&
+         domain_.peer_loads.has_priorities.load(std::memory_order_relaxed) &&
          domain_.scheduler.sleepers() >= sleepers_needed && !domain_.budget.is_short();
 }
 
@@ -262,12 +286,13 @@ bool WorkerPool::fall_asleep(Own& own) {
   const bool was_watching = agent_ != nullptr && !domain_.alone() && !scheduler.anyone_searching();
   if (was_watching) shared_.worker_pumped_at.store({}, std::memory_order_relaxed);
   const bool all_at_rest = scheduler.sleepers() + domain_.budget.blocked_tasks() == scheduler.workers();
-  if (all_at_rest || (was_watching && !crowded_)) domain_.signals.wake_agent();
+  if (all_at_rest || (has_rounds() ? is_round_done() : was_watching && !crowded_))
+    domain_.signals.wake_agent();
   return true;
 }
 
 WorkerPool::Rest WorkerPool::make_progress(std::optional<Poller>& poller) {
-  if (poller) poller->drive();
+  if (poller && (!has_rounds() || begin_round(now()) || domain_.has_failed())) poller->drive();
   // A worker that is keeping house may have lost its core, and the network must not wait for it.
   Instant deadline = now() + soon;
   if (const std::unique_lock hold(agent_lock_, std::try_to_lock); hold) {
@@ -275,6 +300,10 @@ WorkerPool::Rest WorkerPool::make_progress(std::optional<Poller>& poller) {
     deadline = agent_->next_deadline();
   }
   const Instant time = now();
+  if (has_rounds() && !domain_.has_failed()) {
+    left_to_workers_.store(false);
+    return {round_ends_at_.load(std::memory_order_relaxed), is_round_done()};
+  }
   // First, so that a worker that stops searching either sees this or is seen to have stopped.
   left_to_workers_.store(true);
   // What arrives could start at once on a free core, so it must not wait for a busy worker to pass by.

@@ -3,7 +3,7 @@
 //
 // Workers of the first node drive the network and keep house between tasks and while they are idle, which
 // costs no wakeup. The progress thread takes over whenever none of them has done so lately, or a core is
-// free.
+// free. While there are rounds it does nearly all of that, and a worker that has run out sleeps at once.
 #pragma once
 
 #include <mutex>
@@ -35,6 +35,7 @@ class WorkerPool {
     alignas(64) std::atomic<Instant> worker_pumped_at;
     alignas(64) std::atomic<bool> agent_rung{false};
     std::atomic<bool> stopping{false};
+    std::atomic<std::uint32_t> sleepers_after_round{1};
   };
   // Tasks that follow one another on a worker, and whose posts go out together.
   struct Run {
@@ -81,6 +82,9 @@ class WorkerPool {
 
  private:
   [[nodiscard]] Instant now() const { return domain_.clock.now(); }
+  [[nodiscard]] bool has_rounds() const { return domain_.uplink.has_rounds(); }
+  [[nodiscard]] bool is_round_done() const;
+  bool begin_round(Instant time);
   Task* search(Own& own);
   Task* spin(Own& own, Duration limit);
   [[nodiscard]] bool may_watch_slow_network(std::uint32_t sleepers_needed) const;
@@ -91,7 +95,7 @@ class WorkerPool {
   void end_lookout(const Own& own);
   void pace_posts(Own& own, const Task& task);
   [[nodiscard]] bool is_run_over(const Own& own, Instant time) const;
-  static bool send_posts(Own& own);
+  bool send_posts(Own& own) const;
   void use_network(Own& own, Instant time, bool idle);
   void hand_over_writing(Instant time);
   void keep_house(Instant time);
@@ -103,6 +107,7 @@ class WorkerPool {
   const bool crowded_;
   Duration gap_ = Agent::tick;  // between the progress thread's looks
   alignas(64) std::atomic<Instant> lookout_until_{};
+  std::atomic<Instant> round_ends_at_{};
   alignas(64) std::atomic<Instant> house_kept_at_{};
   SpinLock agent_lock_;                       // guards *agent_, which no task or value waits for
   std::atomic<bool> left_to_workers_{false};  // the agent's thread is not watching the network
