@@ -59,13 +59,13 @@ class Models(unittest.TestCase):
         self.check("task/models/steal.pml", 5_300_000)
 
     def test_epochs_on_chains(self) -> None:
-        self.check("checkpoint/models/epoch.pml", 6_100_000)
+        self.check("checkpoint/models/epoch.pml", 9_500_000)
 
     def test_a_cell_inside_a_domain(self) -> None:
         self.check("promise/models/cell.pml", 3_800_000)
 
     def test_the_cut_of_a_checkpoint(self) -> None:
-        self.check("checkpoint/models/cut.pml", 500_000)
+        self.check("checkpoint/models/cut.pml", 760_000)
 
 
 if __name__ == "__main__":

@@ -1,11 +1,12 @@
 /* One checkpoint of three domains, taken while they work: cut.hpp, checkpointer.cpp and saver.cpp.
  * tests/unit/models checks it, and that every planted fault fails.
  *
- *   P, in domain 0, spawns T and sets v, whose home is domain 1.
- *   T, in domain 2, is sent v and sets w. Until it starts, domain 0 may steal it.
+ *   P, in domain 0, spawns T, which it may keep back, and later sets v, whose home is domain 1.
+ *   T, in domain 2, is sent v, may overwrite its arguments, and sets w. Until it starts, domain 0 may steal it.
  *   F, in domain 1, runs without waiting, and then forwards v or awaits it, to set u.
  *   v is freed once both have let it go. The job's result holds w and u.
  *
+ * The cut may pass any of them as it runs; see bookmark.hpp.
  * The check knows nothing of epochs: a restore from what was saved must set each needed promise exactly once.
  */
 #define FAULT_NO_ARMING 1             /* the new epoch opens before every domain is armed */
@@ -16,6 +17,10 @@
 #define FAULT_UNSENT_IGNORED 6        /* nor for those posted and not yet sent */
 #define FAULT_FREE_BEFORE_SAVE 7      /* a value of the old epoch is freed before the scan */
 #define FAULT_OVERTAKEN_UNRECORDED 8  /* a task of the old epoch runs in the new one unsaved */
+#define FAULT_PASSED_UNRECORDED 9     /* a running task goes on in the new epoch unsaved */
+#define FAULT_EFFECTS_FORGOTTEN 10    /* its record leaves out what it has done */
+#define FAULT_KEPT_SPAWN_LEFT 11      /* a spawn that it has kept back is not sent for it */
+#define FAULT_PASSED_OVERWRITTEN 12   /* it is saved although it has overwritten its arguments */
 
 #define OLD 1
 #define NEW 2
@@ -36,6 +41,7 @@
 /* Stages of a message. */
 #define POSTED 1
 #define FLYING 2
+#define KEPT 3
 
 typedef Message {
   byte stage;
@@ -50,11 +56,12 @@ byte sent[3], landed[3]; /* of the old epoch */
 
 byte state[3], place[3], task_epoch[3], running_in[3]; /* by task */
 byte value_epoch[3], home[3];                          /* by value; the epoch is 0 while it is unset or freed */
-bit v_set, v_copied, stolen;
+bit v_set, v_copied, stolen, spawned, overwritten;
 byte v_holders = 2;
 Message spawn, set, copy, release;
 
 byte saved_task[3], overtaken[3], saved_value[3];
+bit saved_as_spawned, saved_overwritten;
 
 /* The waves. Each domain is asked, and answers, in its own time. */
 #define ARM 1
@@ -86,13 +93,21 @@ inline finish(t) { value_epoch[t] = running_in[t]; state[t] = ABSENT }
 #define runs_old(t, d) (state[t] == RUNNING && place[t] == d && running_in[t] == OLD)
 #define unsent_old(d) (d == 0 && ((spawn.stage == POSTED && counts(spawn)) || (set.stage == POSTED && counts(set))))
 
+/* pass_running_task */
+#define may_pass(t, d) (runs_old(t, d) && (t != T || !overwritten || fault == FAULT_PASSED_OVERWRITTEN))
+inline pass(t) {
+  overtaken[t] = overtaken[t] + (fault != FAULT_PASSED_UNRECORDED);
+  running_in[t] = NEW
+}
+
 proctype Program() {
 end:
   do
   :: d_step { state[P] == QUEUED -> claim(P) }
+  :: d_step { state[P] == RUNNING && !spawned -> spawned = 1; spawn.stage = KEPT; spawn.effect_epoch = running_in[P] }
+  :: d_step { spawn.stage == KEPT -> spawn.stage = POSTED }
   :: d_step {
-       state[P] == RUNNING -> state[P] = ABSENT;
-       spawn.stage = POSTED; spawn.effect_epoch = running_in[P];
+       state[P] == RUNNING && spawned && spawn.stage != KEPT -> state[P] = ABSENT;
        set.stage = POSTED; set.effect_epoch = running_in[P]
      }
   :: d_step { spawn.stage == POSTED -> fly(spawn, 0); sent[0] = sent[0] + counts(spawn) }
@@ -115,8 +130,9 @@ end:
        spawn.effect_epoch = epoch[2]; fly(spawn, 2); sent[2] = sent[2] + counts(spawn)
      }
   :: d_step { state[T] == QUEUED && v_copied -> claim(T) }
+  :: d_step { state[T] == RUNNING && !overwritten -> overwritten = 1 }
   /* A stolen task's own set goes home as P's does, so here its result moves with it. */
-  :: d_step { state[T] == RUNNING -> home[W] = place[T]; finish(T); fly(release, place[T]) }
+  :: d_step { state[T] == RUNNING -> overwritten = 0; home[W] = place[T]; finish(T); fly(release, place[T]) }
   :: d_step { release.stage == FLYING -> hear(release, 1); v_holders-- }
 
   :: d_step { state[F] == QUEUED -> claim(F) }
@@ -152,10 +168,21 @@ end:
   :: d_step { asked[d] && wave == ARM -> asked[d] = 0; armed[d] = 1; answers++ }
   :: d_step { asked[d] && wave == DRAIN -> asked[d] = 0; armed[d] = 1; epoch[d] = NEW };
      /* Checkpointer::when_drained */
-     d_step {
-       !runs_old(P, d) && !runs_old(T, d) && !runs_old(F, d) && (!unsent_old(d) || fault == FAULT_UNSENT_IGNORED) ->
-       sum_sent = sum_sent + sent[d]; sum_landed = sum_landed + landed[d]; answers++
-     }
+     do
+     :: d_step {
+          may_pass(P, d) -> pass(P);
+          saved_as_spawned = spawned && fault != FAULT_EFFECTS_FORGOTTEN;
+          spawn.stage = (spawn.stage == KEPT && fault != FAULT_KEPT_SPAWN_LEFT -> POSTED : spawn.stage)
+        }
+     :: d_step { may_pass(T, d) -> pass(T); saved_overwritten = overwritten }
+     :: d_step { may_pass(F, d) -> pass(F) }
+     :: d_step {
+          !runs_old(P, d) && !runs_old(T, d) && !runs_old(F, d) && (!unsent_old(d) || fault == FAULT_UNSENT_IGNORED) ->
+          sum_sent = sum_sent + sent[d]; sum_landed = sum_landed + landed[d]; answers++
+        };
+        skip;
+        break
+     od
   :: d_step { asked[d] && wave == SAVE -> asked[d] = 0 };
      /* Saver::scan, a cell at a time. */
      do
@@ -204,9 +231,10 @@ again:
   :: else -> ask(SAVE)
   fi;
 
-  assert(kept(P) + kept(T) + saved_value[W] == 1);
+  assert(kept(P) <= 1 && !saved_overwritten);
+  assert((kept(P) && !saved_as_spawned) + kept(T) + saved_value[W] == 1);
   assert(kept(F) + saved_value[U] == 1);
-  /* If P runs again, nothing that has seen its first run may be left. */
-  assert(kept(P) == 0 || saved_value[V] + saved_value[U] == 0);
+  /* If P runs again, nothing that has seen its first run's v may be left. */
+  assert(kept(P) == 0 || saved_value[V] + saved_value[W] + saved_value[U] == 0);
   assert(kept(P) == 1 || kept(T) + kept(F) == 0 || saved_value[V] == 1)
 }

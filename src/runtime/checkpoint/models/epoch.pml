@@ -16,6 +16,8 @@
 #define FAULT_OFFER_UNCOUNTED 6       /* an offer counts as sent only once it has been claimed */
 #define FAULT_LANDED_TOO_SOON 7       /* a set counts as landed before its completion has run */
 #define FAULT_NO_ARMING 8             /* releases have no epoch, and nobody is armed in advance */
+#define FAULT_PASS_UNNOTICED 9        /* a task that the cut has passed keeps the epoch in which it began */
+#define FAULT_PASSED_IN_AN_EFFECT 10  /* the bookmark stays open while the task sets its value */
 
 #define OLD 1
 #define NEW 2
@@ -30,6 +32,7 @@
 local byte fault, home[3]; /* constant after `init`, so reading them is no race */
 byte epoch[2] = OLD, thread[3] = OLD;
 bit armed[2];
+byte bookmark[2]; /* the worker's task plus 1, while the cut may pass it */
 byte sent[2], landed[2]; /* of the old epoch */
 
 /* By task: where it is queued, as a bit for each domain, and its stamp there. */
@@ -87,6 +90,11 @@ end:
      e = epoch[d];
      thread[d] = e;
      end_task(t, d, e);
+     bookmark[d] = t + 1;
+     d_step {
+       bookmark[d] = (fault == FAULT_PASSED_IN_AN_EFFECT -> t + 1 : 0);
+       e = (fault == FAULT_PASS_UNNOTICED -> e : thread[d])
+     };
      if
      :: home[t] == d -> set_at_home(t, e)
      :: else ->
@@ -95,7 +103,7 @@ end:
         set_sent[t] = e;
         has_v[d] = has_v[d] || t == V
      fi;
-     d_step { v_holders = v_holders - (t != P); t = 0; e = 0 }
+     d_step { v_holders = v_holders - (t != P); bookmark[d] = 0; t = 0; e = 0 }
   od
 }
 
@@ -188,7 +196,11 @@ end:
      :: fault == FAULT_TAKEN_BACK_TOO_SOON && !has_advanced -> has_advanced = 1; take_back()
      :: else
      fi;
-     thread[d] == NEW && (d == 1 || thread[OFFERER] == NEW || fault == FAULT_OFFERER_IS_NOT_AWAITED);
+     if
+     :: d_step { thread[d] == OLD && bookmark[d] != 0 -> kept_task[bookmark[d] - 1]++; thread[d] = NEW }
+     :: thread[d] == NEW
+     fi;
+     (d == 1 || thread[OFFERER] == NEW || fault == FAULT_OFFERER_IS_NOT_AWAITED);
      if
      :: fault != FAULT_TAKEN_BACK_TOO_SOON -> take_back()
      :: else
