@@ -240,6 +240,9 @@ enum class Trouble {
   unreachable,  // `subject` is the machine that does not answer
 };
 
+// The subject of a `bad_part` that no other copy would mend.
+inline constexpr const char* whole_checkpoint = "root";
+
 struct Verdict {
   Trouble trouble = Trouble::none;
   std::string text;

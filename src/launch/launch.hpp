@@ -35,6 +35,8 @@
 //                thread if that was no worker. `task` is the same in every attempt. See backtrace.hpp.
 //   failed       {error, no_memory}   the job's own error, which another attempt would only repeat
 //   unwritten    {error}              this machine's disk did not take the result
+//   stuck        {error}              a task does not end here, and soon did on another machine
+//   diverged     {error}              a task did not repeat what it had done, so only the root is left
 //   done         {text_file, text_blob, files: [{name, path, blob}], tasks, restored_tasks, leaked_promises,
 //                 network_bytes, network_packets, peak_heap_bytes, workers, run_seconds, work_seconds,
 //                 path_seconds, network_seconds, bytes_read, functions: [{name, seconds}]}

@@ -228,6 +228,11 @@ void Job::handle(const Run::Finding& finding) {
     case Trouble::unfit:
       handle_unfit(finding);
       break;
+    case Trouble::bad_part:
+      if (verdict.subject != whole_checkpoint) break;
+      record_.checkpoint = {};
+      record_.checkpoint_seconds = 0;
+      return stop("it starts from its root, since " + verdict.text);
     case Trouble::exited:
     case Trouble::stalled:
       return handle_death(finding, reason);

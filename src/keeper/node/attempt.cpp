@@ -259,6 +259,10 @@ void Attempt::on_message(Domain& domain, const Json& message) {
     complain({domain.started ? own : Trouble::no_start, error});
   } else if (type == "unwritten") {
     complain({Trouble::unfit, "cannot write the result: " + message.at("error").get<std::string>()});
+  } else if (type == "stuck") {
+    complain({Trouble::unfit, message.at("error")});
+  } else if (type == "diverged") {
+    complain({Trouble::bad_part, message.at("error"), whole_checkpoint});
   } else if (type == "done") {
     on_done(message);
   } else if (type == "answer") {
