@@ -26,7 +26,8 @@ std::vector<runtime::Agent::Options> Keeper::begin_attempt(const Members& member
   for (runtime::Agent::Options& each : options) {
     each = {.restores = !committed_.empty(),
             .checkpoint_interval = settings_.checkpoint_interval,
-            .surveys = settings_.surveys};
+            .surveys = settings_.surveys,
+            .patience_with_tasks = settings_.patience_with_tasks};
   }
   if (committed_.empty()) return options;
   ++probes_[Probe::restores];
@@ -87,6 +88,23 @@ void Keeper::salvaged(runtime::DomainIndex domain, const std::vector<std::string
 
 void Keeper::ended(Ending ending) {
   if (!ending_ && !stopped_) ending_ = std::move(ending);
+}
+
+void Keeper::stuck(bool rightly) {
+  if (stopped_) return;
+  if (rightly) ++probes_[Probe::stuck_machines];
+  wants_new_attempt_ = true;
+}
+
+void Keeper::diverged(std::string_view evidence) {
+  const std::string_view fickle = settings_.faults.fickle_task;
+  if (fickle.empty() || evidence.find(fickle) == std::string_view::npos)
+    violation(fmt::format("G4: {}", evidence));
+  if (stopped_) return;
+  ++probes_[Probe::divergences];
+  wants_new_attempt_ = true;
+  committed_.clear();
+  salvaged_.clear();
 }
 
 void Keeper::copy(runtime::DomainIndex domain, Epoch epoch, const std::string& file) {

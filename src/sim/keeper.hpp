@@ -32,6 +32,8 @@ class Keeper {
   // What domains report; see runtime::Host.
   void ended(Ending ending);
   void unreachable() { wants_new_attempt_ = wants_new_attempt_ || dice_.one_in(2); }
+  void stuck(bool rightly);
+  void diverged(std::string_view evidence);
   void copy(runtime::DomainIndex domain, runtime::Epoch epoch, const std::string& file);
   void saved(runtime::DomainIndex domain, runtime::Epoch epoch, const std::vector<std::string>& files);
   void save_failed(runtime::Epoch epoch);

@@ -33,6 +33,8 @@ class Machine final : private runtime::Signals, private runtime::Host, private r
   void checkpoint_settled(runtime::Epoch epoch, bool committed);
   void salvage(runtime::Epoch base);
   void pause_until(Instant time) { process_.paused_until = std::max(process_.paused_until, time); }
+  void hang_mount() { process_.has_hung_mount = true; }
+  [[nodiscard]] bool has_stuck_thread() const { return process_.has_stuck_thread; }
   // For a while, leaves only `room_bytes` before copies are evicted.
   void squeeze(std::size_t room_bytes, Duration time);
   // Ends the threads of a domain whose job is over, and returns how much of its heap nothing accounts for.
@@ -56,12 +58,15 @@ class Machine final : private runtime::Signals, private runtime::Host, private r
 
   void wake_worker(std::uint32_t thread, std::atomic<std::uint32_t>& state) override;
   void wake_agent() override;
+  [[nodiscard]] bool can_fence() const override { return true; }
 
   void finished(const report& result, const runtime::Totals& totals) override {
     around_.keeper.ended({false, result.text, totals});
   }
   void failed(std::string_view error) override { around_.keeper.ended({true, std::string(error)}); }
   void unreachable(runtime::DomainIndex /*peer*/) override { around_.keeper.unreachable(); }
+  void stuck(std::string_view /*evidence*/) override { around_.keeper.stuck(process_.has_hung_mount); }
+  void diverged(std::string_view evidence) override { around_.keeper.diverged(evidence); }
   void saved_file(runtime::Epoch epoch, const std::string& name, std::uint64_t /*bytes*/) override {
     around_.keeper.copy(domain_.index, epoch, name);
   }

@@ -54,8 +54,10 @@ struct Faults {
   std::uint32_t abandon_one_in = 0;
   std::uint32_t full_disk_one_in = 0;
   std::uint32_t damage_one_in = 0;
-  bool refuses_replays = false;  // the program may fill its buffers differently each time
-  bool refuses_spills = false;   // the disk has no room for histories
+  bool refuses_replays = false;    // the program may fill its buffers differently each time
+  bool refuses_spills = false;     // the disk has no room for histories
+  std::uint32_t hung_mounts = 0;   // each attempt has one, until this many have been found
+  std::string_view fickle_task{};  // it may not repeat its effects
 };
 
 // Machines die for good, and the next attempt starts at once. Requires: domains are even.
@@ -89,6 +91,7 @@ struct Settings {
   Preemption preemption;
   bool crowded = false;  // idle workers sleep at once
   bool surveys = true;   // see Agent::Options
+  Duration patience_with_tasks = 10s;
 
   bool monitored = true;  // the guarantees are checked after each step
   launch::TraceSink write_trace;

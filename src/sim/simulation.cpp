@@ -141,6 +141,7 @@ class AttemptRun {
       const Duration time = dice_.up_to(dice_.one_in(3) ? 2s : 20ms);
       any_machine().squeeze(room, time);
     });
+    if (domains() > 1 && job_.probes[Probe::stuck_machines] < faults.hung_mounts) any_machine().hang_mount();
     if (job_.probes[Probe::attempts_ended] >= faults.ended_attempts) return;
     // Most attempts end just after a commit, since only a restore shows whether a cut was right.
     if (!dice_.one_in(3)) {
@@ -237,7 +238,9 @@ class AttemptRun {
 
   // Lets the last completions arrive, and then looks for memory that nobody will free.
   void check_memory() {
-    while (!timeline_.idle()) step();
+    for (; !timeline_.idle(); step()) {
+      if (std::ranges::any_of(machines_, &Machine::has_stuck_thread)) return;
+    }
     for (const auto& machine : machines_) {
       std::uint64_t& peak = job_.probes[Probe::peak_heap_bytes];
       if (settings_.faults.squeezes == 0) peak = std::max(peak, machine->domain().heap.peak_bytes());

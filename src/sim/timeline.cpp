@@ -107,6 +107,11 @@ void Timeline::sleep(Duration time) const {
   running_->suspend();
 }
 
+void Timeline::read_mount() const {
+  for (Process& process = *running_->process; process.has_hung_mount; sleep(std::chrono::hours(1)))
+    process.has_stuck_thread = true;
+}
+
 void Timeline::doze(std::uint32_t id, Duration longest) {
   Process& process = *running_->process;
   process.dozing.at(id) = running_;

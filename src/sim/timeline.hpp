@@ -22,6 +22,8 @@ struct Process {
   double slowness = 1;
   std::function<Instant(Instant)> overrun;  // if set, when a task that is due to end then does
   Instant paused_until;
+  bool has_hung_mount = false;
+  bool has_stuck_thread = false;
   std::uint32_t preempted = 0;  // threads that stopped at an atomic operation, and so may be half way
   std::vector<Fiber*> dozing;   // by thread
 };
@@ -60,6 +62,7 @@ class Timeline final : public Clock {
   Process* step();
   // Whether the last step did nothing, or only took a thread from one doze to the next.
   [[nodiscard]] bool was_idle_step() const { return idle_step_; }
+  void read_mount() const;
 
  private:
   friend struct Fiber;
@@ -101,5 +104,7 @@ class Timeline final : public Clock {
 
 // For a simulated program: the running task computes for this long.
 inline void spend(Duration time) { Timeline::current().compute(time); }
+// It reads a file, which on a machine with a hung mount never returns.
+inline void read_mount() { Timeline::current().read_mount(); }
 
 }  // namespace troth::sim

@@ -83,6 +83,8 @@ void expect_large_copy(void* memory, std::size_t bytes) noexcept;
 
 // Whether the running task is the last that can read this input. If so, it may empty the parcel.
 bool take_input(std::size_t index);
+// If not: it now has references of its own to the input's buffers, so the runtime may yet empty the parcel.
+void spare_input(std::size_t index);
 // The input as `decoder` makes it, in a copy of about `bytes` that other tasks share. Null if it is not worth
 // one.
 using Decoder = std::shared_ptr<const void> (*)(Parcel&);

@@ -153,8 +153,19 @@ class ArgumentReader {
   template <class T, bool Borrows>
   T input() {
     Reader reader(next_input(), false, Borrows);
-    if constexpr (!Borrows && holds<Any<buffer>, T>) reader.set_taking_buffers(take_input(position_ - 1));
+    if constexpr (!Borrows && holds<Any<buffer>, T>) {
+      const bool takes = take_input(position_ - 1);
+      reader.set_taking_buffers(takes);
+      if (!takes) return shared_for_now<T>(reader);
+    }
     return decode<T>(reader);
+  }
+
+  template <class T>
+  T shared_for_now(Reader& reader) const {
+    T value = decode<T>(reader);
+    spare_input(position_ - 1);
+    return value;
   }
 
   template <class T>

@@ -14,6 +14,8 @@ using std::chrono::milliseconds;
 // the commit took.
 constexpr milliseconds shortest_interval{700};
 constexpr milliseconds longest_interval{20000};
+// A cut wakes every worker. If cuts came faster than those fall asleep, no stall would ever be found.
+constexpr milliseconds rest_after_idle_cut{100};
 // A job that ends this soon pays for no checkpoint.
 constexpr milliseconds first_interval{2000};
 // What a longer interval would save may take one part in this many of the cores' time. That is the scan,
@@ -21,11 +23,15 @@ constexpr milliseconds first_interval{2000};
 constexpr std::int64_t cost_share = 60;
 constexpr std::int64_t lone_cost_share = 120;  // one machine fails less often than one of many does
 constexpr double least_busy_share = 0.25;
+// A task that ends this soon is waited for, so that its work is kept. One that has had effects must repeat
+// them exactly if it is saved, so it gets longer.
+constexpr milliseconds wait_for_tasks{250};
+constexpr milliseconds wait_for_begun_tasks{1000};
 // A cut that keeps one part in this many of the budget may hold running tasks up for this long.
 constexpr std::size_t hindering_share = 8;
 constexpr milliseconds longest_hindrance{1000};
 
-enum DrainSum : std::size_t { sent, landed, unsavable };
+enum DrainSum : std::size_t { sent, landed, unsavable, at_work, work_done };
 enum SaveSum : std::size_t { costs, squared_costs };  // in microseconds of each core
 
 }  // namespace
@@ -82,10 +88,25 @@ void Checkpointer::give_up() {
   domain_.cut.keeps_memory.store(false);
 }
 
+void Checkpointer::advance() {
+  domain_.cut.epoch.store(epoch_ + 1);
+  advanced_at_ = domain_.clock.now();
+}
+
+bool Checkpointer::passes(WorkerState& thread) {
+  const Duration waited = domain_.clock.now() - advanced_at_;
+  const auto has_waited = [&](Duration time) {
+    return waited >= std::min(time, fixed_interval_.value_or(time));
+  };
+  return has_waited(wait_for_tasks) &&
+         pass_running_task(context_, thread, epoch_, has_waited(wait_for_begun_tasks));
+}
+
 std::optional<Answer> Checkpointer::when_drained() {
   Domain& domain = domain_;
-  for (const WorkerState& thread : domain.scheduler.worker_threads()) {
+  for (WorkerState& thread : domain.scheduler.worker_threads()) {
     if (thread.epoch.load(std::memory_order_acquire) > epoch_) continue;
+    if (passes(thread)) continue;
     if (thread.state.load() == WorkerState::asleep) domain.scheduler.wake_all();
     return std::nullopt;
   }
@@ -98,7 +119,9 @@ std::optional<Answer> Checkpointer::when_drained() {
     all_sent += transit.sent.at(epoch_ % 2).get();
     all_landed += transit.landed.at(epoch_ % 2).get();
   }
-  return Answer{{all_sent, all_landed, static_cast<std::uint64_t>(domain.cut.unsavable.load())}};
+  return Answer{{all_sent, all_landed, static_cast<std::uint64_t>(domain.cut.unsavable.load()),
+                 domain.scheduler.workers() - domain.scheduler.idle_workers(),
+                 static_cast<std::uint64_t>(domain.total(&WorkerState::work_nanoseconds))}};
 }
 
 // At each end, a copy costs about as much as the writing did, and the network's share besides.
@@ -241,6 +264,9 @@ void Checkpointer::tend(Instant now) {
 void Checkpointer::drain() {
   waves_.ask(Inquiry::drain, {}, [this](const Answer& drained) {
     if (drained.sums[sent] != drained.sums[landed]) return drain();
+    if (std::exchange(work_at_cut_, drained.sums[work_done]) == drained.sums[work_done] &&
+        drained.sums[at_work] == 0)
+      not_before_ = std::max(not_before_, domain_.clock.now() + rest_after_idle_cut);
     const bool wanted = drained.sums[unsavable] == 0;
     if (!wanted) committed_ = false;
     waves_.ask(Inquiry::save, {wanted ? 1U : 0U}, [this](const Answer& saved) {

@@ -55,7 +55,8 @@ class Checkpointer final : public Checkpoints {
   void tend_salvage();
   void end_salvage(const SavedPart& part);
   void arm(Epoch epoch, bool last_committed);
-  void advance() { domain_.cut.epoch.store(epoch_ + 1); }
+  void advance();
+  bool passes(WorkerState& thread);
   std::optional<Answer> when_drained();
   void save(bool wanted);
   Outcome write_part(bool wanted, Manifest manifest);
@@ -77,6 +78,7 @@ class Checkpointer final : public Checkpoints {
   std::atomic<bool> cancelled_{false};
   Epoch epoch_ = 0;  // that is being saved
   Outcome outcome_;
+  Instant advanced_at_;
   Instant gives_up_at_ = Instant::max();
 
   std::uint64_t dealings_at_arm_ = 0;
@@ -90,6 +92,7 @@ class Checkpointer final : public Checkpoints {
   Instant not_before_;
   Instant cut_at_;
   Duration last_cost_{};
+  std::uint64_t work_at_cut_ = 0;
   bool wave_done_ = true;
   std::optional<bool> committed_ = true;
 };

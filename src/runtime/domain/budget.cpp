@@ -83,6 +83,7 @@ void Budget::count_backlog(std::size_t bytes) {
 }
 
 void Budget::fail(std::size_t needed_bytes) {
+  const WithoutTraps without_traps;
   failed_.store(domain_.failure_state.load() == 0 || has_failed());
   constexpr double mebibyte = 1 << 20;
   const bool has_stuck = std::ranges::any_of(

@@ -68,6 +68,8 @@ struct Cut {
   std::atomic<bool> keeps_memory{false};   // from its arming until it is written or given up
   std::atomic<bool> unaffordable{false};   // a task needs that memory
   std::atomic<std::int32_t> unsavable{0};  // histories that were dropped, and spills that were lost
+  // A task that has not repeated what the checkpoint says that it did. It never goes on.
+  std::atomic<const Task*> diverged{nullptr};
 };
 
 // What has been seen of one kind of task. Races between writers only lose a sample.
@@ -87,6 +89,7 @@ struct KindRecord {
   std::atomic<std::uint32_t> output_bytes{0};
   std::atomic<bool> ships_arguments{false};
   std::atomic<bool> asks{false};  // it has made an allocation that was large enough to ask the budget
+  std::atomic<std::uint16_t> owed_logs{0};    // so many more are logged, since one has held up a cut
   std::atomic<std::uint32_t> input_bytes{0};  // of one input; this and the rest are the Placer's
   std::atomic<bool> spawns{false};
   alignas(64) std::array<std::atomic<std::uint32_t>, depths> family_nanoseconds{};

@@ -34,6 +34,14 @@ class FloatMode {
     }
     asm volatile("ldmxcsr %0; fldcw %1" : : "m"(sse_), "m"(x87_) : "memory");
   }
+  // The runtime's mode. It uses no x87 arithmetic, so flags that cannot trap are left for the next apply().
+  static void leave() {
+    std::uint16_t x87 = 0;
+    asm volatile("fnstcw %0" : "=m"(x87));
+    const FloatMode usual;
+    if (x87 != usual.x87_) return usual.apply();
+    asm volatile("ldmxcsr %0" : : "m"(usual.sse_) : "memory");
+  }
 
  private:
   static constexpr std::uint32_t flags = 0x3f;
@@ -53,8 +61,9 @@ class FloatMode {
 // The runtime's own arithmetic must not meet the traps that a program has turned on.
 class WithoutTraps {
  public:
-  WithoutTraps() {
-    asm volatile("stmxcsr %0" : "=m"(before_));
+  WithoutTraps() : WithoutTraps(true) {}
+  explicit WithoutTraps(bool is_needed) {
+    if (is_needed) asm volatile("stmxcsr %0" : "=m"(before_));
     if (has_traps()) [[unlikely]] {
       load(before_ | masks);
     }
@@ -73,7 +82,7 @@ class WithoutTraps {
   [[nodiscard]] bool has_traps() const { return (before_ & masks) != masks; }
   static void load(std::uint32_t mode) { asm volatile("ldmxcsr %0" : : "m"(mode) : "memory"); }
 
-  std::uint32_t before_ = 0;
+  std::uint32_t before_ = masks;
 };
 
 inline constinit FloatMode FloatMode::of_job{};

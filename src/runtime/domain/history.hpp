@@ -53,6 +53,7 @@ struct History {
     made,    // an Address
     number,  // a fact about the cluster
     value,   // a saved image, whose handles are mere addresses and keep nothing alive
+    begun,   // only ever last: the saved image of what an earlier run did next; see task/saved_segment.hpp
   };
   struct Header {
     Event event;
@@ -66,6 +67,8 @@ struct History {
     std::size_t block_bytes = 0;
     std::uint64_t spilled_bytes = 0;  // in this attempt
     std::size_t charged_bytes = 0;    // to the domain's allowance for histories
+    Parcel* begun = nullptr;          // from that event, until the coroutine resumes
+    std::size_t begun_bytes = 0;      // of the event
   };
 
   [[nodiscard]] std::span<Block*> blocks() const {

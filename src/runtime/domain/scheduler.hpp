@@ -5,6 +5,7 @@
 #pragma once
 
 #include "base/clock.hpp"
+#include "runtime/domain/bookmark.hpp"
 #include "runtime/domain/kept_spawns.hpp"
 #include "runtime/domain/run_queue.hpp"
 
@@ -16,6 +17,9 @@ class Signals {
   virtual ~Signals() = default;
   virtual void wake_worker(std::uint32_t thread, std::atomic<std::uint32_t>& state) = 0;
   virtual void wake_agent() = 0;
+  // For BiasedLock.
+  [[nodiscard]] virtual bool can_fence() const { return false; }
+  virtual void fence_all_threads() {}
 };
 
 // A count that one thread changes and others read.
@@ -31,7 +35,8 @@ class Tally {
 
 // The part of a worker that the rest of its domain sees.
 struct WorkerState {
-  enum State : std::uint32_t { running, searching, asleep, blocked };  // blocked: its task waits for memory
+  // One that is blocked has a task that waits for memory. Nothing waits for one that is rehearsing.
+  enum State : std::uint32_t { running, searching, asleep, rehearsing, blocked };
 
   RunQueue queue;
   RunQueue tied;  // for tasks that may not leave the node
@@ -59,6 +64,7 @@ struct WorkerState {
   Tally parked;               // attaches that came before their set
   Tally attached_early;       // attaches at other domains that came before their set
   Tally overtaken;            // attaches that found no value, and then lost the race to the set
+  alignas(64) Bookmark bookmark;
 };
 
 class Scheduler {
@@ -124,8 +130,8 @@ class Scheduler {
   void end_search(std::uint32_t thread);
   // Returns false, and goes on searching, if there is work.
   bool fall_asleep(std::uint32_t thread);
-  // A running worker waits inside its task.
-  void block(std::uint32_t thread);
+  // A running worker waits inside its task, or begins to rehearse.
+  void block(std::uint32_t thread, WorkerState::State state = WorkerState::blocked);
   void wake_all() { wake_among(0, workers_, workers_); }
   void wake_one() { wake_among(0, workers_, 1); }
 

@@ -21,6 +21,8 @@ struct TaskSpec {
   static constexpr std::uint16_t routed = 2;  // it starts where its team and place say
   static constexpr std::uint16_t errand = 4;  // it is none of the program's; see Errand
   static constexpr std::uint16_t roams = 8;   // hints::any_worker
+  // Its arguments end with what an earlier run did; see task/saved_segment.hpp.
+  static constexpr std::uint16_t begun = 128;
 
   std::uint64_t name = 0;  // from its parent's name and its ordinal, so the same in every run
   std::int64_t priority = 0;

@@ -148,6 +148,11 @@ void ThreadContext::set_origin(Cell& cell, std::uint64_t name, std::uint32_t mak
   cell.has_extras = true;
 }
 
+void ThreadContext::free_origin(Cell& cell) {
+  if (Origin* const origin = std::exchange(cell.origin, nullptr))
+    deallocate(origin, offsetof(Origin, label) + origin->label_size);
+}
+
 void ThreadContext::release(Cell& cell) {
   // A count of exactly 1 has no linked_bit, so not even an arriving handle can add to it.
   const std::uint32_t before = cell.references.load(std::memory_order_acquire) == 1
@@ -156,6 +161,7 @@ void ThreadContext::release(Cell& cell) {
   if (before == 1) {
     recycle(cell);
   } else if (before == (linked_bit | 1)) {
+    const WithoutTraps without_traps;
     drop_linked(cell);
   }
 }
@@ -177,6 +183,7 @@ void ThreadContext::release(Block& block) {
 void ThreadContext::release(Parcel& parcel) {
   if (!drop(parcel.references)) return;
   if (parcel.failed) [[unlikely]] {
+    const WithoutTraps without_traps;
     domain_.errors.note_freed(parcel);
   }
   if ((parcel.handle_count | parcel.buffer_count) != 0 || parcel.backing != nullptr)
@@ -223,8 +230,7 @@ void ThreadContext::recycle(Cell& cell) {
   if (retain_for_checkpoint(cell)) return;
   if (cell.away) return_locator(cell);
   if (cell.has_extras) {
-    if (Origin* const origin = std::exchange(cell.origin, nullptr))
-      deallocate(origin, offsetof(Origin, label) + origin->label_size);
+    free_origin(cell);
     cell.saved = {};
     cell.has_extras = false;
   }

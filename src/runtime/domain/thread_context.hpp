@@ -80,6 +80,7 @@ class ThreadContext {
     return std::span(free_cells_).last(std::min(count, free_cells_.size()));
   }
   void set_origin(Cell& cell, std::uint64_t name, std::uint32_t maker, Site site, std::string_view label);
+  void free_origin(Cell& cell);
 
   static void retain(Cell& cell) { cell.references.fetch_add(1, std::memory_order_relaxed); }
   static Parcel* retain(Parcel& parcel) {

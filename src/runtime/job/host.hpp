@@ -92,6 +92,9 @@ class Host {
   virtual void finished(const report& result, const Totals& totals) = 0;
   virtual void failed(std::string_view error) = 0;
   virtual void unreachable(DomainIndex peer) = 0;
+  // These two end the attempt. The next should leave this machine out, or start from the job's root.
+  virtual void stuck(std::string_view evidence) = 0;
+  virtual void diverged(std::string_view evidence) = 0;
 
   // Any thread may call this, for a finished file of a part that is still being written.
   virtual void saved_file(Epoch epoch, const std::string& name, std::uint64_t bytes) = 0;

@@ -37,6 +37,7 @@ Agent::Agent(Domain& domain, Host& host, const MakeTransport& make_transport, co
       budget_watch_(context_),
       network_wait_(domain, messenger_),
       clocks_(domain, messenger_, options.compares_clocks),
+      stuck_tasks_(context_, host_, messenger_, options.patience_with_tasks),
       last_spawns_(domain.scheduler.workers()) {
   if (!options.surveys) survey_.stop();
   advance_coarse_clock(domain, domain.clock.now());  // workers may queue tasks before the first step
@@ -97,6 +98,7 @@ void Agent::step(bool by_worker) {
   if (supervisor_.finishing()) survey_.stop();
   survey_.tend(now);
   clocks_.tend(now);
+  if (restorer_.done()) stuck_tasks_.tend(now);
   messenger_.flush();
 }
 
@@ -167,6 +169,8 @@ void Agent::on_message(Message& message) {
       return survey_.on_message(message);
     case Topic::catches:
       return supervisor_.error_rounds().start_round();
+    case Topic::rehearsal:
+      return stuck_tasks_.on_message(message);
     case Topic::clock:
       return clocks_.on_message(message);
     default:

@@ -147,6 +147,7 @@ std::vector<pid_t> fork_nodes(const launch::Launch& launch, Domain& domain, Wake
     note_node_process();
     write_to_own_log(launch, domain.attempt.topology.node_number({domain.index, node}));
     files.separate();
+    if (wakeups.can_fence()) wakeups.allow_fences();
     Threads threads(domain, wakeups, nullptr, launch.crowded);
     threads.start_workers(node);
     if (libraries != nullptr) libraries->serve(census_socket);
@@ -167,6 +168,7 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt, const Proc
   const Topology::Shape shape = attempt.topology.shape(launch.domain);
   const SteadyClock clock;
   Wakeups wakeups;
+  if (attempt.checkpoints) wakeups.allow_fences();
   const memory::Mapping mapping(Domain::mapping_bytes(launch.memory_bytes, shape, attempt.topology.domains()),
                                 shape.nodes > 1);
   Domain& domain =

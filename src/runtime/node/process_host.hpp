@@ -34,6 +34,8 @@ class ProcessHost final : public Host {
   void finished(const report& result, const Totals& totals) override;
   void failed(std::string_view cause) override;
   void unreachable(DomainIndex peer) override { tell({{"type", "unreachable"}, {"domain", peer}}); }
+  void stuck(std::string_view evidence) override { tell({{"type", "stuck"}, {"error", evidence}}); }
+  void diverged(std::string_view evidence) override { tell({{"type", "diverged"}, {"error", evidence}}); }
   void saved_file(Epoch epoch, const std::string& name, std::uint64_t bytes) override {
     tell({{"type", "checkpoint_file"}, {"epoch", epoch}, {"file", name}, {"bytes", bytes}});
   }

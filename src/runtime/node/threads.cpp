@@ -1,6 +1,7 @@
 #include "runtime/node/threads.hpp"
 
 #include <linux/futex.h>
+#include <linux/membarrier.h>
 #include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/syscall.h>
@@ -8,6 +9,7 @@
 
 #include <system_error>
 
+#include "base/require.hpp"
 #include "runtime/guest/libraries.hpp"
 #include "runtime/inspect/crash.hpp"
 #include "runtime/node/prefaulter.hpp"
@@ -40,6 +42,14 @@ void Wakeups::wake_worker(std::uint32_t /*thread*/, std::atomic<std::uint32_t>& 
 
 void Wakeups::wake_agent() {
   if (!shared_->agent_rung.exchange(true)) eventfd_write(agent_bell_, 1);
+}
+
+void Wakeups::allow_fences() {
+  can_fence_ = syscall(SYS_membarrier, MEMBARRIER_CMD_REGISTER_GLOBAL_EXPEDITED, 0) == 0;
+}
+
+void Wakeups::fence_all_threads() {
+  require(syscall(SYS_membarrier, MEMBARRIER_CMD_GLOBAL_EXPEDITED, 0) == 0, "the kernel has refused a fence");
 }
 
 void Wakeups::await_agent_bell(Instant deadline, int descriptor) {

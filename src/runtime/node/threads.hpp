@@ -17,6 +17,10 @@ class Wakeups final : public Signals {
 
   void wake_worker(std::uint32_t thread, std::atomic<std::uint32_t>& state) override;
   void wake_agent() override;
+  // Call it in each node, before its workers start. A sandbox may refuse, which costs each task a few ns.
+  void allow_fences();
+  [[nodiscard]] bool can_fence() const override { return can_fence_; }
+  void fence_all_threads() override;
   // For the progress thread: returns at `deadline`, after wake_agent(), or once `descriptor` is readable.
   void await_agent_bell(Instant deadline, int descriptor);
 
@@ -25,6 +29,7 @@ class Wakeups final : public Signals {
  private:
   memory::Mapping mapping_;
   WorkerPool::Shared* shared_;
+  bool can_fence_ = false;
   int agent_bell_;
 };
 

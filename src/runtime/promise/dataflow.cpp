@@ -75,7 +75,7 @@ void Dataflow::route(Task& task) const {
   } else if ((task.spec.flags & TaskSpec::routed) != 0 && stays_to_save_memory(domain(), task.spec)) {
     // Its children would inherit these.
     task.spec.place = anywhere();
-    task.spec.flags &= TaskSpec::roams;
+    task.spec.flags &= TaskSpec::roams | TaskSpec::begun;
   } else if ((task.spec.flags & TaskSpec::routed) != 0) {
     start = domain().locate(task.spec.team, task.spec.place);
     // These name a machine. Within it, the core that makes a task ready has more of its inputs in cache.

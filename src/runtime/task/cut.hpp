@@ -4,9 +4,11 @@
 // ride on every message and a domain has one epoch for all its threads, so no segment of e sees an effect of
 // e + 1. Before any domain enters e + 1, all are *armed*: from then until its scan has ended, a domain keeps
 // the values of e that die, and records each task of e just before it runs in e + 1. The scan starts once e
-// has drained everywhere, so what it finds, with those records, is exactly the cut.
+// has drained everywhere, so what it finds, with those records, is exactly the cut. A segment that
+// would hold the drain up is *passed*: it is recorded as it runs, and goes on in e + 1.
 #pragma once
 
+#include "runtime/promise/dataflow.hpp"
 #include "runtime/store/saved_image.hpp"
 
 namespace troth::runtime {
@@ -29,6 +31,9 @@ bool write_task_record(ThreadContext& context, ByteWriter& out, Task& task);
 
 // Ends the keeping of a cut, and frees what was kept for it.
 void disarm(ThreadContext& context);
+
+// For the housekeeper, while `epoch` drains. Returns whether the worker has now left that epoch.
+bool pass_running_task(Dataflow& flow, WorkerState& thread, Epoch epoch, bool even_after_effects);
 
 void save_before_running(ThreadContext& context, Task& task, Epoch keep_through);
 

@@ -21,10 +21,88 @@ void apply_hints(TaskSpec& spec, const hints& wishes) {
 
 }  // namespace
 
+// While the running task adds to its log or its history, no cut passes it.
+class Worker::Entry {
+ public:
+  explicit Entry(Worker& worker) : bookmarker_(worker.bookmarker_), is_held_(bookmarker_.hold()) {
+    if (is_held_ && bookmarker_.is_overdue()) worker.spoil_bookmark();
+  }
+  ~Entry() {
+    if (is_held_) bookmarker_.let_go();
+  }
+  Entry(const Entry&) = delete;
+  Entry& operator=(const Entry&) = delete;
+
+ private:
+  Bookmarker& bookmarker_;
+  const bool is_held_;
+};
+
+// The same for what others can see, which passes on `parcel`.
+class Worker::Effect {
+ public:
+  Effect(Worker& worker, const Parcel& parcel)
+      : worker_(worker), is_simple_(worker.bookmarker_.is_simply_spoiled()) {
+    if (!is_simple_) is_held_ = begin(worker, parcel.total_bytes);
+  }
+  ~Effect() {
+    if (!is_simple_) end(worker_.bookmarker_, is_held_);
+  }
+  Effect(const Effect&) = delete;
+  Effect& operator=(const Effect&) = delete;
+
+ private:
+  [[gnu::noinline]] static bool begin(Worker& worker, std::size_t bytes) {
+    Bookmarker& bookmarker = worker.bookmarker_;
+    if (!bookmarker.hold()) return false;
+    if (!bookmarker.logs_effect(bytes) || bookmarker.is_in_the_way(bytes)) worker.spoil_bookmark();
+    return true;
+  }
+  [[gnu::noinline]] static void end(Bookmarker& bookmarker, bool is_held) {
+    bookmarker.end_effect();
+    if (is_held) bookmarker.let_go();
+  }
+
+  Worker& worker_;
+  const bool is_simple_;
+  bool is_held_ = false;
+};
+
+// Requires: the bookmark is held, or else spoiled already.
+void Worker::spoil_bookmark() {
+  if (!bookmarker_.is_savable()) return;
+  bookmarker_.spoil();
+  for (const std::size_t index : bookmarker_.spare_inputs()) empty_input(index);
+  if (task_->coroutine != nullptr && task_->coroutine->frame != nullptr) drop_arguments(*task_);
+}
+
+void Worker::make_way(std::size_t bytes) {
+  if (!bookmarker_.is_savable() || !bookmarker_.is_in_the_way(bytes)) return;
+  const Entry entry(*this);
+  spoil_bookmark();
+}
+
+void Worker::spare_input(std::size_t index) {
+  if (task_->coroutine != nullptr || !may_move_from(*task_->waiters()[index].cell)) return;
+  if (bookmarker_.is_savable()) return bookmarker_.add_spare_input(index);
+  bookmarker_.withdraw();
+  empty_input(index);
+}
+
+void Worker::uncache(Block& block) {
+  if (recorder_.replaying()) recorder_.uncache(block);
+  if (bookmarker_.is_savable() && !bookmarker_.affords_copy(block.size)) {
+    const Entry entry(*this);
+    spoil_bookmark();
+  }
+  SharedBuffers(*this).make_exclusive(block);
+}
+
 void Worker::note_allocation(std::size_t bytes, bool is_table) {
   release_deferred();
   if (recorder_.replaying()) return recorder_.make_room_to_replay(bytes);
   recorder_.note_taken(bytes);
+  make_way(bytes);
   if (task_ != nullptr) reservation_.spend(*task_, bytes, is_table);
 }
 
@@ -33,8 +111,8 @@ void Worker::record_block(Block& block) {
     recorder_.note_taken(sizeof block + block.size);
     if (recorder_.replaying()) recorder_.make_room_to_replay(block.size);
   }
-  // A replay compares what a coroutine passes on, even the bytes that it never wrote.
-  std::memset(block.data(), 0, block.size);
+  // A replay compares what a task passes on, even the bytes that it never wrote.
+  if (has_history() || bookmarker_.clears(block.size)) std::memset(block.data(), 0, block.size);
 }
 
 // Turns a copy of the running task's spec into its next child's.
@@ -53,8 +131,19 @@ void Worker::derive(TaskSpec& spec, std::uint32_t kind, const hints* wishes, det
   if (spec.place.by != place::rule::anywhere) spec.flags |= TaskSpec::routed;
 }
 
-// Notes a new promise in a coroutine's history. In a replay, swaps it for the one that the first run made.
-Cell& Worker::made(Cell& fresh) { return recorder_.active() ? recorder_.made(fresh) : fresh; }
+// A muted task asks for one reference, and gets the promise that its first run made.
+Cell& Worker::make_recorded_cell(DomainIndex home, std::uint32_t references) {
+  if (bookmarker_.repeats()) return recorder_.made(bookmarker_.next_made());
+  if (is_rehearsing()) retain(*recorder_.prop());
+  Cell& cell = recorder_.made(is_rehearsing() ? *recorder_.prop() : new_cell(home, references));
+  bookmarker_.note_made(cell);
+  return cell;
+}
+
+std::uint32_t Worker::record_fact(std::uint32_t fact) {
+  const Entry entry(*this);
+  return recorder_.number(bookmarker_.fact(fact));
+}
 
 void Worker::refuse_empty_input(std::uint32_t kind, Parcel& arguments) {
   for (Handle& handle : arguments.handles()) {
@@ -69,14 +158,15 @@ Cell* Worker::spawn(std::uint32_t kind, Parcel& arguments, const hints* wishes, 
   for (const Handle& handle : arguments.handles()) {
     if (handle.role == Role::input && handle.cell == nullptr) refuse_empty_input(kind, arguments);
   }
+  const Effect effect(*this, arguments);
   meter_.stamp_spawn(arguments, children_);
   if (recorder_.active()) recorder_.effect(kind, arguments);
   Task& child = allocate_task(task_->spec, arguments);
   derive(child.spec, kind, wishes, where);
   take_handles(child);
-  if (recorder_.replaying()) {
+  if (is_muted()) {
     free_task(child);
-    return &made(new_cell(domain().index, 1));
+    return &make_cell(domain().index, 1);
   }
   route(child);
   placer_.place(*task_, child, wishes);
@@ -89,7 +179,7 @@ Cell* Worker::spawn(std::uint32_t kind, Parcel& arguments, const hints* wishes, 
     }
   }
   reservation_.note_spawn(*task_, children_);
-  Cell& result = made(new_cell(child.start_domain, 2));
+  Cell& result = make_cell(child.start_domain, 2);
   placer_.note_result(child, result);
   child.result = &result;
   child.spawned_in = epoch_;
@@ -104,7 +194,7 @@ Cell* Worker::spawn(std::uint32_t kind, Parcel& arguments, const hints* wishes, 
 
 // This is no effect of the task's: a checkpoint does not keep it, and a replay leaves it out.
 void Worker::prefetch_values(std::span<Cell* const> cells, const hints& wishes) {
-  if (domain().alone() || recorder_.replaying()) return;
+  if (domain().alone() || is_muted()) return;
   TaskSpec spec = task_->spec;
   spec.flags = 0;
   apply_hints(spec, wishes);
@@ -113,11 +203,12 @@ void Worker::prefetch_values(std::span<Cell* const> cells, const hints& wishes) 
 }
 
 Cell* Worker::new_ready(Parcel& value) {
+  const Effect effect(*this, value);
   ++children_;
   meter_.stamp(value);
   if (recorder_.active()) recorder_.effect(0, value);
-  Cell& cell = made(new_cell(domain().index, 1));
-  if (recorder_.replaying()) {
+  Cell& cell = make_cell(domain().index, 1);
+  if (is_muted()) {
     release(value);
     return &cell;
   }
@@ -133,20 +224,23 @@ Cell* Worker::new_ready(Parcel& value) {
 Cell* Worker::new_promise(std::string_view label, place home, detail::SourceLine where) {
   const bool placed =
       !domain().alone() && home.by != place::rule::inherit && home.by != place::rule::anywhere;
-  Cell& cell = made(new_cell(placed ? placer_.home_of(task_->spec.team, home) : domain().index, 1));
+  std::optional<Entry> entry;
+  if (recorder_.active()) entry.emplace(*this);
+  Cell& cell = make_cell(placed ? placer_.home_of(task_->spec.team, home) : domain().index, 1);
   set_origin(cell, child_name(task_->spec.name, children_++), task_->spec.kind, site_of(where), label);
   task_->hold(*cell.origin);
   return &cell;
 }
 
 void Worker::budget_for_set(const Cell& cell, Parcel& value) {
-  if (recorder_.replaying()) return;
+  if (is_muted()) return;
   reservation_.note_value(*task_, value);
   if (value.total_bytes >= Budget::notable_bytes && cell.away) reservation_.await_credit(*task_);
 }
 
 void Worker::set_promise(Cell& cell, Parcel& value) {
   prefetch_to_write(&cell);
+  const Effect effect(*this, value);
   if (task_->coroutine != nullptr && task_->coroutine->handle_order != nullptr)
     task_->coroutine->handle_order->note_set(cell);
   budget_for_set(cell, value);
@@ -155,7 +249,7 @@ void Worker::set_promise(Cell& cell, Parcel& value) {
     recorder_.effect(cell.address);
     recorder_.effect(0, value);
   }
-  if (recorder_.replaying()) return release(value);
+  if (is_muted()) return release(value);
   set(cell, value, epoch_, task_->spec.priority);
   reservation_.wait_outside_lock(*task_);
 }
@@ -177,6 +271,9 @@ void Worker::discard_outcome() {
 }
 
 void Worker::return_value(Parcel& value) {
+  const bool is_notable = value.total_bytes >= Budget::notable_bytes;
+  const WithoutTraps without_traps(is_notable);
+  if (is_notable) make_way(value.total_bytes);
   budget_for_set(*task_->result, value);
   meter_.stamp(value);
   returned_value_ = &value;
@@ -206,7 +303,7 @@ void Worker::return_exception(const std::exception_ptr& thrown) {
   if (const char* const misuse = domain().attempt.misuse_of_input()) message = misuse;
   returned_value_ = new_failure(message);
   meter_.stamp(*returned_value_);
-  domain().errors.note_thrown(*this, *returned_value_);
+  if (!is_rehearsing()) domain().errors.note_thrown(*this, *returned_value_);
 }
 
 }  // namespace troth::runtime

@@ -82,11 +82,16 @@ void Recorder::discard(History& history) {
 
 // Returns false if the history has been dropped, now or before.
 inline bool Recorder::make_room() {
-  if (history_ == nullptr) return false;
+  if (history_ == nullptr || !keeps_events_) return false;
+  if (!may_spill_) return true;
   const std::size_t charged = history_->store != nullptr ? history_->store->charged_bytes : 0;
   const std::size_t step = std::clamp(charged / 4, least_charge_bytes, most_charge_bytes);
   if (bytes_in_memory(*history_) >= charged + step) charge_or_spill();
   return history_ != nullptr;
+}
+
+void Recorder::allow_spills() {
+  if (!std::exchange(may_spill_, true)) make_room();
 }
 
 void Recorder::charge_or_spill() {
@@ -202,6 +207,7 @@ void Recorder::note_padded(Parcel& parcel, Bytes part, std::uint64_t digest) {
 }
 
 void Recorder::effect(std::uint32_t kind, Parcel& parcel) {
+  if (prop_ != nullptr) return forget_padded(parcel);
   if (replaying()) SharedBuffers(context_).list_made(parcel);
   history_->effects = child_name(history_->effects + (std::uint64_t{parcel.total_bytes} << 32), kind);
   // Each of these hashes what lies before a place, and has not been hashed or passed over.
@@ -281,8 +287,9 @@ std::uint32_t Recorder::number(std::uint32_t fact) {
   return saved ? ByteReader(*saved).get<std::uint32_t>() : fact;
 }
 
-Parcel& Recorder::begin_replay(History& history, Resolver& resolver) {
+Parcel& Recorder::begin_replay(History& history, Resolver& resolver, Cell* prop) {
   history_ = &history;
+  prop_ = prop;
   resolver_ = &resolver;
   unplayed_ = ByteReader({});
   next_chunk_ = 0;
@@ -296,12 +303,21 @@ Parcel& Recorder::begin_replay(History& history, Resolver& resolver) {
   return *arguments;
 }
 
+// Its promises must be held from now on, since only those that are held get claimed.
+bool Recorder::take_begun() {
+  if (ByteReader(unplayed_).get<History::Header>().event != Event::begun) return false;
+  store().begun_bytes = unplayed_.rest().size();
+  ByteReader image(unplayed_.take(unplayed_.get<History::Header>().size));
+  store().begun = &read_saved(context_, image, *resolver_);
+  return true;
+}
+
 Parcel* Recorder::next_value(const Cell* promise) {
-  if (diverged_ || !has_unplayed()) return nullptr;
+  if (diverged_ || !has_unplayed() || take_begun()) return nullptr;
   const std::optional<Bytes> saved = next_event(Event::value);
   if (!saved) return nullptr;
   ByteReader image(*saved);
-  if (promise == nullptr) return &read_saved(context_, image, *resolver_);
+  if (promise == nullptr || prop_ != nullptr) return &read_saved(context_, image, *resolver_);
   Parcel& value = read_saved_head(context_, image, *resolver_);
   SharedBuffers(context_).bind_aliases(promise->address, value);
   read_saved_bulk(context_, image, *resolver_, value);
@@ -317,6 +333,7 @@ Replayed Recorder::end_replay() {
   const bool same_buffers = history_->buffers == saved_buffers_;
   history_ = nullptr;
   resolver_ = nullptr;
+  prop_ = nullptr;
   return !same ? Replayed::different : same_buffers ? Replayed::same : Replayed::other_buffers;
 }
 

@@ -17,13 +17,24 @@ class Recorder {
 
   [[nodiscard]] bool active() const { return history_ != nullptr; }
   [[nodiscard]] bool replaying() const { return resolver_ != nullptr; }
+  // Null, except in a rehearsal, where it stands for every new promise.
+  [[nodiscard]] Cell* prop() const { return prop_; }
 
   // Starts a history with the task's arguments and inputs.
   void begin(Task& task);
   // Goes on with a history, from an await that gave `value`.
   void resume(History& history, Parcel& value);
+  // For a plain task: only the two hashes are kept.
+  void hash_into(History& hashes) {
+    history_ = &hashes;
+    keeps_events_ = false;
+  }
+  // In between, the history only grows.
+  void put_off_spills() { may_spill_ = false; }
+  void allow_spills();
   void stop() {
     history_ = nullptr;
+    keeps_events_ = may_spill_ = true;
     padded_.clear();
   }
   void discard(History& history);
@@ -40,7 +51,7 @@ class Recorder {
   std::uint32_t number(std::uint32_t fact);
 
   // Starts to play a restored history, and returns the task's arguments. Its inputs are the first values.
-  Parcel& begin_replay(History& history, Resolver& resolver);
+  Parcel& begin_replay(History& history, Resolver& resolver, Cell* prop = nullptr);
   // The next value, with a reference; or null where the history ends. `promise` is null for the arguments.
   Parcel* next_value(const Cell* promise);
   void make_room_to_replay(std::size_t bytes) { resolver_->make_room(bytes); }
@@ -62,14 +73,18 @@ class Recorder {
   void set_charge(History::Store& store, std::size_t bytes);
   void free_events(History& history);
   bool has_unplayed();
+  bool take_begun();
   std::optional<Bytes> next_event(History::Event expected);
 
   ThreadContext& context_;
   History* history_ = nullptr;
+  bool keeps_events_ = true;
+  bool may_spill_ = true;
   ByteWriter scratch_;
   std::vector<std::pair<const Parcel*, Bytes>> padded_;
 
   Resolver* resolver_ = nullptr;
+  Cell* prop_ = nullptr;
   ByteReader unplayed_{{}};
   std::size_t next_chunk_ = 0;  // the events in memory count as the last
   Block* chunk_ = nullptr;      // that is being played

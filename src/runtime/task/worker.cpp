@@ -239,6 +239,7 @@ void Worker::start(Task& task) {
   } else if (task.spec.kind == forward_kind) {
     returned_value_ = retain(*task.inputs()[0]);
   } else if (!is_coroutine) {
+    if (domain().attempt.checkpoints) bookmarker_.begin(task, meter_.usual_nanoseconds());
     invoke(task);
   } else {
     task.coroutine = new (allocate(sizeof(Coroutine))) Coroutine;
@@ -246,14 +247,15 @@ void Worker::start(Task& task) {
       task.coroutine->handle_order = &HandleOrder::create(*this, task.arguments->handles());
     task.node = node_;
     if (task.spec.keeps_worker()) residents_.add(*task.coroutine, task.arguments->maker);
-    if (domain().attempt.checkpoints) recorder_.begin(task);
+    if (domain().attempt.checkpoints) bookmarker_.begin(task, meter_.usual_nanoseconds());
     invoke(task);
-    drop_arguments(task);
+    if (!bookmarker_.is_savable()) drop_arguments(task);
     if (task.coroutine->frame != nullptr) {
       step_coroutine(*task.coroutine);
       if (!continue_coroutine(task)) return;
     }
   }
+  bookmarker_.end(task.spec.kind);
   finish(task);
 }
 
@@ -270,7 +272,7 @@ void Worker::invoke(Task& task) {
     const WithoutTraps without_traps;
     return_exception(std::current_exception());
   }
-  FloatMode().apply();
+  FloatMode::leave();
   release_deferred();
 }
 
@@ -294,12 +296,15 @@ void Worker::step_coroutine(Coroutine& coroutine) {
     detail::release(std::exchange(coroutine.awaited, nullptr));
   const bool ended = step_frames(*coroutine.frame);
   if (!ended) coroutine.float_mode = FloatMode::of_thread();
-  FloatMode().apply();
+  FloatMode::leave();
   release_deferred();
+  bookmarker_.end(task_->spec.kind);
   if (ended) {
     coroutine.frame = nullptr;
     return;
   }
+  drop_arguments(*task_);
+  recorder_.allow_spills();
   if (recorder_.active()) recorder_.effect(coroutine.waiter.cell->address);
   coroutine.children = children_;
   coroutine.path_nanoseconds = meter_.path();
@@ -329,7 +334,7 @@ bool Worker::should_give_way() const {
     meter_.note_awaited(value);
     reservation_.note_await();
     task.missing.store(0, std::memory_order_relaxed);
-    if (domain().attempt.checkpoints) recorder_.resume(coroutine.history, value);
+    if (domain().attempt.checkpoints) bookmarker_.resume(task, value);
     step_coroutine(coroutine);
     coroutine.awaited = nullptr;
     if (pinned) release(value);
@@ -423,7 +428,7 @@ bool Worker::may_move_from(const Cell& cell) const {
 }
 
 // A coroutine's inputs are in its history, and other promises may have been set to the same parcel.
-bool Worker::take_input(std::size_t index) {
+bool Worker::claim_input(std::size_t index) {
   Cell& cell = *task_->waiters()[index].cell;
   if (task_->coroutine != nullptr || !may_move_from(cell) ||
       cell.value->references.load(std::memory_order_acquire) != 1)
@@ -432,7 +437,17 @@ bool Worker::take_input(std::size_t index) {
   return true;
 }
 
+bool Worker::take_input(std::size_t index) { return !domain().attempt.checkpoints && claim_input(index); }
+
+void Worker::empty_input(std::size_t index) {
+  if (!claim_input(index)) return;
+  for (Slice& slice : task_->inputs()[index]->buffers()) {
+    if (Block* const block = std::exchange(slice, {}).owner) release(*block);
+  }
+}
+
 const void* Worker::share_input(std::size_t index, std::size_t bytes, detail::Decoder decoder) {
+  if (is_rehearsing()) return nullptr;
   return recent_copies_.find(task_->waiters()[index].cell->address, *task_->inputs()[index], bytes, decoder);
 }
 
@@ -464,40 +479,6 @@ void Worker::forward_later(Task& task, Cell& source) {
   Task& pending = new_task(spec, *arguments);
   pending.result = std::exchange(task.result, nullptr);
   admit(pending, epoch_);
-}
-
-std::pair<Task*, Replayed> Worker::replay(const TaskSpec& spec, Cell& result, Coroutine& coroutine,
-                                          Resolver& resolver) {
-  Task& task = new_task(spec, recorder_.begin_replay(coroutine.history, resolver));
-  task.result = &result;
-  task.coroutine = &coroutine;
-  if (spec.keeps_worker()) residents_.add(coroutine, task.arguments->maker);
-  task.node = node_;
-  for (Waiter& waiter : task.waiters()) {
-    Parcel*& input = task.inputs()[&waiter - task.waiters().data()];
-    input = recorder_.next_value(waiter.cell);
-    if (input == nullptr) throw Malformed("a coroutine's history lacks its inputs");
-  }
-  enter(task);
-  invoke(task);
-  for (Parcel* const input : task.inputs()) release(*input);
-  release(*std::exchange(task.arguments, nullptr));
-  if (coroutine.frame != nullptr) step_coroutine(coroutine);
-  while (coroutine.frame != nullptr) {
-    coroutine.awaited = recorder_.next_value(coroutine.waiter.cell);
-    if (coroutine.awaited == nullptr) break;
-    step_coroutine(coroutine);
-  }
-  task_ = nullptr;
-  const Replayed outcome = recorder_.end_replay();
-  return {&task, coroutine.frame != nullptr ? outcome : Replayed::different};
-}
-
-void Worker::resume_replayed(Task& task) {
-  thread().unfinished.add(1);
-  task.result->producer = &task;
-  task.result->task_epoch.store(epoch_, std::memory_order_release);
-  wait(task, {&task.coroutine->waiter, 1});
 }
 
 }  // namespace troth::runtime

@@ -95,6 +95,8 @@ class Planner {
               .words = draw_words(),
               .takes = dice_.up_to(longest_task_) / (dice_.one_in(4) ? 1 : 16),
               .inputs = std::move(inputs)};
+    step.reads_mount = mix(step.salt, 2) % 8 == 0 && step.way != Way::throws;
+    if (mix(step.salt, 3) % 64 == 0) step.takes += 5ms;
     if (step.way == Way::ready) step.inputs.clear();
     if (step.way == Way::echo && step.inputs.empty()) step.way = Way::plain;
     if (step.way == Way::routine || step.way == Way::driver) {

@@ -35,6 +35,7 @@ struct Step {
   std::size_t words = 1;
   std::size_t table_words = 0;  // of a buffer that it makes for other steps to share
   bool shares_table = false;    // its value holds that of its first input
+  bool reads_mount = false;
   Duration takes{};
   std::vector<StepId> inputs;
   std::vector<StepId> body;  // its last step gives the value

@@ -3,6 +3,7 @@
 #include <map>
 #include <numeric>
 
+#include "runtime/task/worker.hpp"
 #include "sim/programs/random_plan.hpp"
 #include "sim/timeline.hpp"
 #include "troth/troth.hpp"
@@ -62,6 +63,14 @@ hints hints_of(StepId id, std::uint64_t turn) {
     drawn.priority = std::int64_t{dice.between(0, 6)} - 3;
   if (dice.one_in(12)) drawn.team = part(row % 3, 3);
   return drawn;
+}
+
+// A task gets stuck only where the runtime promises to find it: it is not pinned, and has its bookmark.
+void take_time(StepId id, std::size_t parts = 1) {
+  spend(plan.steps[id].takes / parts);
+  const runtime::Worker& worker = *runtime::Worker::current();
+  const bool is_pinned = (worker.running()->spec.flags & runtime::TaskSpec::pinned) != 0;
+  if (plan.steps[id].reads_mount && !is_pinned && worker.thread().bookmark.lock.is_free()) read_mount();
 }
 
 // Gathers what a step reads.
@@ -137,7 +146,7 @@ class Reading {
 
 // Inputs are read after the time has passed, so that one freed meanwhile shows.
 Value combine(StepId id, const std::vector<Value>& inputs) {
-  spend(plan.steps[id].takes);
+  take_time(id);
   if (plan.steps[id].way == Way::throws) throw std::runtime_error("the plan says so");
   Reading reading(id);
   for (const Value& input : inputs) reading.add(input);
@@ -150,7 +159,7 @@ task<Value> combine_in_turn(StepId id, Futures inputs) {
   for (future<Value>& input : inputs) {
     try {
       const Value& value = co_await input;
-      spend(plan.steps[id].takes / inputs.size());
+      take_time(id, inputs.size());
       reading.add(value);
     } catch (const error& failure) {
       reading.add_failure(failure);
@@ -166,19 +175,19 @@ future<Value> pass_down(StepId id, const Futures& inputs, std::uint32_t depth) {
   const hints wishes = hints_of(id, depth);
   future<Value> result =
       depth == 1 ? spawn<combine>(wishes, id, inputs) : spawn<pass_down>(wishes, id, inputs, depth - 1);
-  spend(plan.steps[id].takes);
+  take_time(id);
   if (plan.steps[id].way == Way::forwarded) spawn<ignore>(hints_of(id, ~depth), Futures(1, result));
   return result;
 }
 
 future<Value> echo(StepId id, const Futures& inputs) {
-  spend(plan.steps[id].takes);
+  take_time(id);
   return inputs.front();
 }
 
 void fulfil(StepId id, const std::vector<Value>& inputs, promise<Value> duty) {
   duty.set_value(combine(id, inputs));
-  spend(plan.steps[id].takes);
+  take_time(id);
 }
 
 // It goes on after the set, so a replay has to pass over one.
@@ -186,7 +195,7 @@ task<> fulfil_in_turn(StepId id, Futures inputs, promise<Value> duty) {
   Reading reading(id);
   for (const future<Value>& input : inputs) reading.add(co_await input);
   duty.set_value(reading.result());
-  spend(plan.steps[id].takes);
+  take_time(id);
   const Value own = co_await duty.get_future();
   expect(own.head.at(0) == plan.steps[id].digest, "G1: a setter read back another value");
 }
@@ -202,7 +211,7 @@ task<future<Value>> keep(StepId id, Futures inputs) {
 }
 
 void hand_on(StepId id, const Futures& inputs, std::uint32_t depth, promise<Value> duty) {
-  spend(plan.steps[id].takes / 4);
+  take_time(id, 4);
   if (depth > 1) {
     spawn<hand_on>(hints_of(id, depth), id, inputs, depth - 1, std::move(duty));
   } else if (plan.steps[id].way == Way::dropped) {
@@ -220,7 +229,7 @@ Box pack(StepId id, const Futures& inputs, std::uint32_t depth) {
 }
 
 future<Value> unpack(StepId id, const Box& box, std::uint32_t depth) {
-  spend(plan.steps[id].takes);
+  take_time(id);
   const hints wishes = hints_of(id, ~depth);
   return box.inner.valid() ? spawn<unpack>(wishes, id, box.inner, depth + 1)
                            : spawn<combine>(wishes, id, box.contents);
@@ -292,7 +301,7 @@ class Scope {
     Futures inputs;
     for (const StepId input : plan.steps[id].inputs) inputs.push_back(known_.at(input));
     std::erase_if(known_, [&](const auto& entry) { return last_reader_[entry.first] <= id; });
-    if (plan.steps[id].salt % 8 == 0) spend(plan.steps[id].takes);
+    if (plan.steps[id].salt % 8 == 0) take_time(id);
     return known_[id] = start_step(id, inputs);
   }
 

@@ -1,0 +1,7 @@
+add_executable(laggards laggards.cpp)
+target_link_libraries(laggards PRIVATE troth::troth)
+set_target_properties(laggards PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+
+troth_cluster_test(long_tasks -m unittest -v test_long_tasks.LongTaskTest)
+troth_cluster_test(stuck_tasks -m unittest -v test_long_tasks.StuckTaskTest)
+troth_sanitize(long_tasks laggards troth-cli)

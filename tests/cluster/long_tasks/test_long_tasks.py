@@ -1,0 +1,62 @@
+"""Checkpoints go on beside tasks that are long, and a job outlasts one that never returns."""
+
+import os
+import signal
+
+from harness import BIN, ClusterTest, eventually
+
+JOB = "laggards"
+
+
+class LaggardTest(ClusterTest):
+    def submit_laggards(self, mode: str, path: object) -> None:
+        self.environment["TROTH_CHECKPOINT_MS"] = "200"
+        self.troth("up", "--machines", 4, "--nodes", 2, "--workers", 2)
+        self.troth("submit", "--id", JOB, "--", BIN.parent / "tests" / "laggards", mode, self.scratch, path)
+
+    def runs(self, task: str) -> int:
+        notes = self.scratch / task
+        return len(notes.read_text().split()) if notes.exists() else 0
+
+
+class LongTaskTest(LaggardTest):
+    def await_saved(self, tasks: list[str], runs: int) -> None:
+        eventually(f"{tasks} have begun", lambda: all(self.runs(task) >= runs for task in tasks))
+        # The next two may have been cut already.
+        wanted = self.job(JOB)["checkpoints"] + 3
+        eventually("checkpoints go on", lambda: self.job(JOB)["checkpoints"] >= wanted)
+
+    def test_what_long_tasks_have_done_is_kept_and_not_done_again(self) -> None:
+        long, brief = ["idle", "busy", "driver"], ["reader", "child", "first", "second"]
+        self.submit_laggards("long", self.release_file)
+        self.await_saved(long + brief, 1)
+        before = [self.runs(task) for task in brief]
+        self.kill_machines("m3")
+        self.await_saved(long, 2)
+        os.kill(self.machine("m2")["node_pids"][0], signal.SIGKILL)
+        self.await_saved(long, 3)
+        self.release()
+        report = self.wait(JOB)
+        self.assertEqual((report["result"], report["leaked_promises"]), ("11111", 0))
+        self.assertEqual([self.runs(task) for task in brief], before)
+
+    def test_one_that_is_not_deterministic_sends_the_job_to_its_root(self) -> None:
+        self.submit_laggards("fickle", self.release_file)
+        self.await_saved(["fickle"], 1)
+        self.kill_machines("m3")
+        self.await_saved(["fickle"], 2)
+        self.release()
+        report = self.wait(JOB)
+        self.assertEqual(report["result"], "0")
+        self.assertRegex(str(report["history"]), "from its root, since .*fickle.* did not repeat")
+
+
+class StuckTaskTest(LaggardTest):
+    def test_the_job_ends_without_the_machine_on_which_tasks_never_return(self) -> None:
+        self.submit_laggards("stuck", self.folder("m2"))
+        self.await_checkpoint(JOB)
+        self.kill_machines("m3")
+        report = self.wait(JOB)
+        self.assertEqual((report["result"], report["leaked_promises"]), ("435", 0))
+        self.assertRegex(str(report["history"]), "on m2, the task of .*look_up.* is stuck")
+        self.assertGreater(report["restored_tasks"], 0)
