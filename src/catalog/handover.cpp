@@ -211,14 +211,15 @@ Fetched newest_copy(const Handover& plan, std::vector<Inventory> sealed, Peers& 
 
 std::vector<Holder> choose_newcomers(const std::vector<View>& staying, const std::vector<View>& candidates) {
   std::vector<View> able;
-  std::ranges::copy_if(candidates, std::back_inserter(able), &View::has_etcd);
+  std::ranges::copy_if(candidates, std::back_inserter(able),
+                       [](const View& view) { return view.has_etcd && !view.leaving; });
   const std::size_t possible = staying.size() + able.size();
   const bool etcd = possible >= min_etcd_members && std::ranges::all_of(staying, &View::has_etcd);
   std::size_t wanted = 2;
   if (etcd) wanted = possible >= max_etcd_members ? max_etcd_members : min_etcd_members;
   std::vector<Holder> chosen;
   for (const View& view : etcd ? able : candidates) {
-    if (!view.full && staying.size() + chosen.size() < wanted) chosen.push_back(view.offer);
+    if (!view.full && !view.leaving && staying.size() + chosen.size() < wanted) chosen.push_back(view.offer);
   }
   return chosen;
 }

@@ -49,7 +49,7 @@ bool Healer::step() {
   return members &&
          (reconcile(layout, *members) || remove_lost(layout, *members) || promote(layout, *members) ||
           (std::ranges::none_of(*members, [](const auto& each) { return each.second.learner; }) &&
-           recruit(layout)));
+           (remove_leaving(layout, *members) || recruit(layout))));
 }
 
 // Founders may do this at once. They write the same things, and none can after the layout is there. A large
@@ -99,8 +99,21 @@ bool Healer::all_well(const Layout& layout) const {
 
 bool Healer::in_charge(const Layout& layout) const {
   return std::ranges::none_of(layout.holders, [&](const Holder& other) {
-    return other.machine < own_.machine && peers_.is_working(other);
+    return std::pair(is_leaving(other), other.machine) < std::pair(is_leaving(own_), own_.machine) &&
+           peers_.is_working(other);
   });
+}
+
+bool Healer::is_leaving(const Holder& holder) const {
+  return peers_.view_of(holder.machine, Peers::other_silence).value_or(View()).leaving;
+}
+
+std::vector<Holder> Healer::newcomers_among(const std::vector<View>& candidates, const Layout& layout) const {
+  std::vector<View> staying;
+  for (const Holder& holder : layout.holders) {
+    if (!is_leaving(holder)) staying.push_back({.offer = holder, .has_etcd = true});
+  }
+  return choose_newcomers(staying, candidates);
 }
 
 bool may_remove_a_holder(const std::string& machine, const Peers& peers) {
@@ -196,14 +209,36 @@ bool Healer::promote(Layout& layout, const Members& members) {
   return false;
 }
 
+// Requires: every member votes.
+bool Healer::remove_leaving(const Layout& layout, const Members& members) {
+  const auto leaver =
+      std::ranges::find_if(layout.holders, [this](const Holder& each) { return is_leaving(each); });
+  // One that has just been promoted has yet to say that it works.
+  const auto serves = [this](const Holder& each) {
+    const std::optional<View> view = peers_.view_of(each.machine, Peers::holder_silence);
+    return view && view->seat == each.seat && (view->working || view->starting);
+  };
+  if (leaver == layout.holders.end() || is_leaving(own_) || members.size() < min_etcd_members ||
+      !std::ranges::all_of(layout.holders, serves))
+    return false;
+  std::vector<View> able = peers_.outsiders(layout);
+  std::erase_if(able, [](const View& view) { return !view.has_etcd; });
+  if (members.size() <= max_etcd_members && !newcomers_among(able, layout).empty()) return false;
+  // Only etcd's leader obeys this. If it were removed as the leader, the others would wait for an election.
+  (void)call_etcd(network_, leaver->client, "/v3/maintenance/transfer-leadership",
+                  {{"targetID", members.at(own_.peer).id}}, now() + change_limit);
+  if (!change("remove", {{"ID", members.at(leaver->peer).id}})) return false;
+  options_.log(fmt::format("{} is leaving, and no longer holds the catalog", leaver->machine));
+  return true;
+}
+
 bool Healer::recruit(Layout& layout) {
   std::vector<View> candidates = peers_.outsiders(layout);
   std::erase_if(candidates, [&](const View& view) {
     return !view.has_etcd || now() - recruited_[view.offer.machine] < recruiting_pause;
   });
   std::ranges::stable_sort(candidates, {}, [&](const View& view) { return recruited_[view.offer.machine]; });
-  const std::vector<Holder> chosen =
-      choose_newcomers(std::vector(layout.holders.size(), View{.has_etcd = true}), candidates);
+  const std::vector<Holder> chosen = newcomers_among(candidates, layout);
   if (chosen.empty()) return false;
 
   const std::string& machine = chosen.front().machine;

@@ -3,7 +3,8 @@
 // Each voter watches its own member. The working one whose machine has the first name also repairs: it
 // removes a member that is gone, and adds another machine, or the same one with an empty disk, as a learner
 // that is promoted once it has caught up. Each step is chosen from what etcd holds at that moment, so any
-// machine can take over at any point.
+// machine can take over at any point. A machine that is leaving comes last for that. It is replaced in the
+// same way, but removed only once its successor votes.
 #pragma once
 
 #include "catalog/replica.hpp"
@@ -34,6 +35,9 @@ class Healer {
   bool load_records();  // returns whether it tried
   [[nodiscard]] bool seated() const;
   [[nodiscard]] bool in_charge(const Layout& layout) const;
+  [[nodiscard]] bool is_leaving(const Holder& holder) const;
+  [[nodiscard]] std::vector<Holder> newcomers_among(const std::vector<View>& candidates,
+                                                    const Layout& layout) const;
   [[nodiscard]] bool lost(const Holder& holder);
   [[nodiscard]] std::optional<Members> list_members();
 
@@ -41,6 +45,7 @@ class Healer {
   bool reconcile(Layout& layout, const Members& members);
   bool remove_lost(const Layout& layout, const Members& members);
   bool promote(Layout& layout, const Members& members);
+  bool remove_leaving(const Layout& layout, const Members& members);
   bool recruit(Layout& layout);
   bool publish(Layout& layout);
   bool change(const std::string& action, const json& request);

@@ -138,11 +138,12 @@ struct View {
   std::string trouble;    // why its last seat failed, or its last handover
   std::string disputant;  // a machine that it has lately heard dispute the catalog
   std::string concedes;   // the token of an origin, if its copy has nothing that a fork from there lacks
+  bool leaving = false;   // it will soon stop, so another machine should hold the catalog in its place
 
   bool operator==(const View&) const = default;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(View, offer, has_etcd, full, seat, starting, working, doubts,
-                                                trouble, disputant, concedes)
+                                                trouble, disputant, concedes, leaving)
 
 // MessagePack, because keys and values are any bytes.
 inline std::string encode(const json& message) {

@@ -58,6 +58,11 @@ void Replica::note_loading() {
   loaded_ = now();
 }
 
+void Replica::note_leaving() {
+  const std::scoped_lock lock(state_mutex_);
+  view_.leaving = true;
+}
+
 void Replica::note_doubt(Duration time) {
   const std::scoped_lock lock(state_mutex_);
   doubts_until_ = std::max(doubts_until_, now() + time);

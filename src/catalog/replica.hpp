@@ -50,6 +50,7 @@ class Replica {
   void note_working();
   void note_loading();  // its etcd is still new, and has just taken more of the records
   void note_doubt(Duration time);
+  void note_leaving();
   void note_trouble(const std::string& trouble);
 
   // None if there is no copy, or it is damaged.

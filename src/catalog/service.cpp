@@ -97,6 +97,11 @@ class OwnCatalog {
   [[nodiscard]] std::set<std::uint16_t> etcd_ports() const { return replica_.etcd_ports(); }
   Peers& peers() { return peers_; }
 
+  void begin_leaving() {
+    replica_.note_leaving();
+    peers_.hurry();
+  }
+
   [[nodiscard]] Health health() const {
     const Layout layout = peers_.layout();
     Health health{.problem = peers_.aloof() ? "" : steward_.problem()};
@@ -282,6 +287,10 @@ void Service::introduce(const std::string& contact) {
 
 void Service::set_aloof(bool aloof) {
   if (parts_->own) parts_->own->peers().set_aloof(aloof);
+}
+
+void Service::begin_leaving() {
+  if (parts_->own) parts_->own->begin_leaving();
 }
 
 void Service::set_allowance(Timeout allowance) {

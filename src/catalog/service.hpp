@@ -123,6 +123,8 @@ class Service {
   // Every machine greets the holders, so as to follow the catalog and be at hand to replace one. In a large
   // cluster most must not. An aloof machine keeps up only by hear(), but store() works as ever.
   void set_aloof(bool aloof);
+  // This machine will soon stop. It takes no new seat, and gives up the one that it has if others can go on.
+  void begin_leaving();
   // How much longer than usual a silent member is kept.
   void set_allowance(Timeout allowance);
   // Where this service believes the catalog to be, in a form for another's hear(). Old news is harmless.

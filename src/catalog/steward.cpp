@@ -138,9 +138,11 @@ void Steward::consider_handover(const Layout& layout) {
   const std::vector<View> others = peers_.outsiders({.holders = layout.voters()});
   std::vector<Holder> newcomers = choose_newcomers(census.views, others);
   std::string leaving;
-  if (!layout.etcd && census.views.size() == 2 && std::ranges::count(census.views, true, &View::full) == 1) {
+  const bool one_is_full = std::ranges::count(census.views, true, &View::full) == 1;
+  if (const auto goes = std::ranges::find(census.views, true, one_is_full ? &View::full : &View::leaving);
+      !layout.etcd && census.views.size() == 2 && goes != census.views.end()) {
     newcomers = choose_newcomers({View()}, others);
-    if (!newcomers.empty()) leaving = std::ranges::find(census.views, true, &View::full)->offer.machine;
+    if (!newcomers.empty()) leaving = goes->offer.machine;
   }
   const bool growing =
       !layout.etcd && !newcomers.empty() && (census.seated == layout.holders.size() || !leaving.empty());

@@ -8,6 +8,7 @@ namespace {
 
 constexpr std::uint32_t max_workers = 1024;
 constexpr std::uint32_t max_stand_in_machines = 1000;
+constexpr std::uint32_t max_grace_seconds = 86400;
 
 template <typename Value>
 CLI::Option* add_setting(CLI::App& command, Json& settings, const std::string& flag, const char* field,
@@ -77,6 +78,9 @@ void add_machine_options(CLI::App& command, Json& settings) {
           },
           "The rack or zone with which this machine may fail")
       ->type_name("LABEL");
+  add_setting<std::uint32_t>(command, settings, "--grace", "grace_seconds",
+                             "Seconds that a keeper may take after SIGTERM to move everything off (30)")
+      ->check(CLI::Range(0U, max_grace_seconds));
   add_setting<std::string>(command, settings, "--listen", "listen",
                            "HOST[:PORT] to listen on; the default is loopback and any port");
   add_setting<std::string>(command, settings, "--advertise", "advertise",

@@ -190,9 +190,10 @@ void print_status(const Json& status) {
   for (const Json& machine : status.at("machines")) {
     const bool benched = machine.value("sitting_out", false) && machine.at("state") == "up";
     rows.push_back({text_of(machine, "name"),
-                    machine.value("retiring", false) ? "retiring"
-                    : benched                        ? "sitting out"
-                                                     : text_of(machine, "state"),
+                    machine.value("draining", Json()).is_string() ? "draining"
+                    : machine.value("retiring", false)            ? "retiring"
+                    : benched                                     ? "sitting out"
+                                                                  : text_of(machine, "state"),
                     text_of(machine, "nodes"), text_of(machine, "workers"), text_of(machine, "address"),
                     fmt::format("{}", fmt::join(machine.value("jobs", Names()), " "))});
     if (has_labels) rows.back().insert(rows.back().end() - 1, machine.value("failure_domain", ""));
@@ -208,6 +209,8 @@ void print_status(const Json& status) {
   for (const Json& machine : status.at("machines")) {
     if (const std::string fault = machine.value("fault", ""); !fault.empty())
       fmt::print("{}: {}\n", text_of(machine, "name"), fault);
+    if (machine.value("draining", Json()).is_string() && !text_of(machine, "draining").empty())
+      fmt::print("{} cannot stop yet: {}\n", text_of(machine, "name"), text_of(machine, "draining"));
   }
   if (!status.at("jobs").empty()) {
     fmt::print("\n");

@@ -234,7 +234,9 @@ Parcel wrap(const JobOptions& options) {
                  .command = options.command,
                  .machines = options.machines,
                  .checkpoints = !options.no_checkpoints,
-                 .trace = options.trace}};
+                 .trace = options.trace,
+                 .priority = options.priority,
+                 .least_machines = options.least_machines}};
   keeper::Submission& submission = parcel.submission;
   if (!std::regex_match(submission.id, std::regex("[A-Za-z0-9][A-Za-z0-9_-]{0,63}"))) {
     throw std::runtime_error(

@@ -15,6 +15,8 @@ struct JobOptions {
   std::string id;
   std::string resume;  // the name of its lasting checkpoints
   std::uint32_t machines = 0;
+  std::uint32_t least_machines = 0;
+  std::int32_t priority = 0;
   bool no_checkpoints = false;
   bool trace = false;
   bool reads_standard_input = false;

@@ -72,14 +72,16 @@ void in_background(Action work) {
 
 struct Loop::State {
   asio::io_context io{1};
-  asio::signal_set signals{io, SIGTERM, SIGINT};
+  asio::signal_set interrupts{io, SIGINT};
+  asio::signal_set notices{io, SIGTERM};
 };
 
 Loop::Loop() : state_(std::make_unique<State>()) {}
 Loop::~Loop() = default;
 
-void Loop::run() {
-  state_->signals.async_wait([this](error_code, int) { stop(); });
+void Loop::run(Action on_notice) {
+  state_->interrupts.async_wait([this](error_code, int) { stop(); });
+  state_->notices.async_wait([on_notice = std::move(on_notice)](error_code, int) { on_notice(); });
   state_->io.run();
 }
 

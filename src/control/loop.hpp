@@ -43,8 +43,8 @@ class Loop {
   Loop(Loop&&) = delete;
   Loop& operator=(Loop&&) = delete;
 
-  // Returns after stop(), SIGTERM or SIGINT.
-  void run();
+  // Returns after stop() or SIGINT. The first SIGTERM calls `on_notice`.
+  void run(Action on_notice = [] {});
   void stop();
   void post(Action action);
   void after(Duration delay, Action action);

@@ -116,20 +116,6 @@ void Bench::strike(Instant now, Duration least) {
   ++strikes_;
 }
 
-Names unclaimed(Names usable, const std::vector<Claim>& claims, std::size_t index, Yield yield) {
-  std::set<std::string> own;
-  if (index < claims.size()) own.insert(claims[index].machines.begin(), claims[index].machines.end());
-  std::set<std::string> taken;
-  for (std::size_t other = 0; other < claims.size(); ++other) {
-    const bool outranks = claims[other].running || other < index;
-    for (const std::string& name : claims[other].machines) {
-      if (other != index && (outranks || (yield == Yield::to_all && !own.contains(name)))) taken.insert(name);
-    }
-  }
-  std::erase_if(usable, [&](const std::string& name) { return taken.contains(name); });
-  return usable;
-}
-
 Names choose_machines(const Names& previous, const Names& usable, std::size_t wanted) {
   const std::set<std::string> present(usable.begin(), usable.end());
   const std::set<std::string> old(previous.begin(), previous.end());
@@ -277,11 +263,6 @@ std::string prevailing_identity(const Names& identities) {
   return *std::ranges::max_element(identities, {}, [&](const std::string& each) { return counts[each]; });
 }
 
-bool worth_growing(std::size_t machines, std::size_t added, Duration running, Duration start_up) {
-  const double share = static_cast<double>(added) / static_cast<double>(machines + added);
-  return running * share > 2 * start_up + 2s;
-}
-
 void mark_safe(Tally& tally, std::int64_t epoch, std::size_t machine) {
   tally.epoch = epoch;
   tally.safe.assign(machine / word_bits + 1, 0);
@@ -311,6 +292,7 @@ void merge(Tally& into, const Tally& other) {
   into.histories_would_fit |= other.histories_would_fit;
   into.histories_would_not_fit |= other.histories_would_not_fit;
   into.failed_epoch = std::max(into.failed_epoch, other.failed_epoch);
+  into.final_epoch = std::max(into.final_epoch, other.final_epoch);
   into.uncopied_epoch = std::max(into.uncopied_epoch, other.uncopied_epoch);
   if (other.epoch > into.epoch) {
     into.epoch = other.epoch;

@@ -68,20 +68,6 @@ class Bench {
   Instant until_;
 };
 
-// The machines that a job is running on, or else the ones that it last ran on, which have its checkpoint.
-struct Claim {
-  Names machines;
-  bool running = false;
-};
-
-// Whose claims a job respects, besides those of the jobs that run.
-enum class Yield { to_all, to_older };
-
-// Those of `usable` that the job at `index` may take; `claims` are oldest first. Jobs between attempts may
-// claim the same machines, and then the oldest gets them.
-[[nodiscard]] Names unclaimed(Names usable, const std::vector<Claim>& claims, std::size_t index,
-                              Yield yield = Yield::to_all);
-
 // Up to `wanted` of `usable`. Placement follows a machine's position, so a newcomer fills the gap that a lost
 // machine left and the survivors of `previous` keep their order.
 [[nodiscard]] Names choose_machines(const Names& previous, const Names& usable, std::size_t wanted);
@@ -119,11 +105,6 @@ struct Complaint {
 
 // The identity that most machines have; among equals, the earliest machine's.
 [[nodiscard]] std::string prevailing_identity(const Names& identities);
-
-// Whether to restart from a fresh checkpoint in order to use more machines. The time that remains is unknown,
-// and is taken to be as long as the job has run so far.
-[[nodiscard]] bool worth_growing(std::size_t machines, std::size_t added, Duration running,
-                                 Duration start_up);
 
 void mark_safe(Tally& tally, std::int64_t epoch, std::size_t machine);
 [[nodiscard]] bool all_safe(const Tally& tally, std::size_t machines);

@@ -26,7 +26,7 @@ using Names = std::vector<std::string>;
 // The version of every message, catalog record and file that a keeper writes.
 inline constexpr int format_version = 1;
 // Keepers work together only if they have the same. Those of 1 do not stand once a later one has coordinated.
-inline constexpr int keeper_protocol = 3;
+inline constexpr int keeper_protocol = 4;
 
 // A file known by its content.
 struct Blob {
@@ -67,9 +67,12 @@ struct Submission {
   bool lacks_standard_input = false;  // the submitter had one, such as a terminal, that it did not send
   Json origins =
       Json::object();  // of its files; see store/job_inputs.hpp. No part of what makes two jobs the same
+  std::int32_t priority = 0;
+  std::uint32_t least_machines =
+      0;  // with 0 it first waits for all that it takes, and later makes do with any
 };
 TROTH_JSON(Submission, id, command, program, inputs, environment, machines, checkpoints, trace,
-           lacks_standard_input, origins)
+           lacks_standard_input, origins, priority, least_machines)
 
 inline constexpr const char* unsent_input_error =
     "the program read its standard input, which was not sent with the job; redirect it from a file, or give "
@@ -116,6 +119,7 @@ struct JobRecord {
   double submitted_at = 0;       // seconds of the Unix clock
   std::string state = "queued";  // or running, done, failed, cancelled
   std::string error;
+  bool held = false;  // clients are told that as its state, once its attempt has stopped
   std::uint32_t attempts = 0;
   std::uint32_t cores = 0;  // this and the next are of the latest
   std::uint64_t peak_bytes = 0;
@@ -146,9 +150,11 @@ TROTH_JSON(JobRecord, format, submission, life, sequence, submitted_at, state, e
            peak_bytes, checkpoint, checkpointed_on, checkpoint_working, checkpoint_seconds, checkpoint_at,
            checkpoint_effort, earlier_network_bytes, checkpoints, identity, crashes, exits_since_checkpoint,
            earlier_tasks, earlier_cpu_seconds, running, copies, lacking, result, result_figures,
-           start_seconds, figures, history)
+           start_seconds, figures, history, held)
 
-inline bool has_ended(const std::string& state) { return state != "queued" && state != "running"; }
+inline bool has_ended(const std::string& state) {
+  return state != "queued" && state != "running" && state != "held";
+}
 
 // The board's keys are these, followed by a machine's name or a job's id.
 inline constexpr std::string_view member_prefix = "member/";
@@ -159,6 +165,16 @@ inline constexpr std::array job_prefixes{order_prefix, layout_prefix, signal_pre
 inline constexpr std::string_view listing_prefix = "listed/";  // the life of each job that has an order
 // One more key says where the catalog is.
 inline constexpr const char* catalog_key = "catalog";
+// Another has a Leaver for each machine that is retiring, has had notice or has been replaced, by name.
+inline constexpr const char* departures_key = "departures";
+
+struct Leaver {
+  enum class Stage { retiring, draining, free, replaced };  // free: it may stop
+
+  std::string boot;
+  Stage stage = Stage::retiring;
+};
+TROTH_JSON(Leaver, boot, stage)
 
 inline std::string board_key(std::string_view prefix, const std::string& name) {
   return std::string(prefix) + name;
@@ -173,6 +189,7 @@ struct Presence {
 TROTH_JSON(Presence, address, boot, state, failure_domain)
 
 // Tells `machines` to prepare an attempt. A job's checkpoints are kept for as long as it has an order.
+// One with machines of which none works is no attempt: they only give each other parts of the checkpoint.
 struct Order {
   Submission submission;
   std::string life;         // as in JobRecord; letters, digits and '-'
@@ -187,13 +204,13 @@ struct Order {
   Names holders;              // of the program and inputs
   Checkpoint restore;
   std::string stopped_because;  // between attempts, for each keeper's EventLog
+  bool gave_way = false;        // that was no failure
 };
 TROTH_JSON(Order, submission, life, submitted_at, attempt, token, machines, boots, working, holders, restore,
-           stopped_because)
+           stopped_because, gave_way)
 
-// The reasons for stopping an attempt that are no failure.
-inline constexpr const char* stopped_to_retire = "a machine is retiring";
-inline constexpr const char* stopped_to_grow = "more machines can join";
+// How the reason ends for which an attempt gave way with no final cut.
+inline constexpr const char* unsaved_work = ", and its latest work could not be saved in time";
 
 // A part that is too large for the domain which adopts it, and is shared out.
 struct Spread {
@@ -221,8 +238,10 @@ struct Signal {
   bool started_somewhere = false;  // which is said only if others are slow to
   bool failing = false;            // check the program and inputs, before the job is blamed
   bool finishing = false;          // measure the nodes and end them
+  bool paused = false;             // start no task, and make a final cut
 };
-TROTH_JSON(Signal, attempt, committed, abandoned_epoch, started, started_somewhere, failing, finishing)
+TROTH_JSON(Signal, attempt, committed, abandoned_epoch, started, started_somewhere, failing, finishing,
+           paused)
 
 // Why an attempt cannot go on, as one machine sees it. Of several, the earliest here is likeliest the cause.
 enum class Trouble {
@@ -281,6 +300,7 @@ struct Share {
   std::vector<std::uint64_t> part_bytes;  // of memory, for each of `parts`; 0 if the program does not say
   std::uint64_t domain_memory_bytes = 0;
   bool started = false;
+  bool pauses = false;  // its program follows Signal::paused
   std::string identity;
   std::vector<int> pids;
   std::int64_t restored_tasks = -1;  // from the root's machine, once every domain has resumed
@@ -292,7 +312,7 @@ struct Share {
   Usage usage;
 };
 TROTH_JSON(Share, token, prepared, domains, parts, own_parts, part_bytes, domain_memory_bytes, started,
-           identity, pids, restored_tasks, verdict, result, figures, audited, measured, usage)
+           identity, pids, restored_tasks, verdict, result, figures, audited, measured, usage, pauses)
 
 struct Report {
   Member member;
@@ -304,8 +324,10 @@ struct Report {
   std::string fault;      // "" or why the machine can do no work, although its keeper answers
   bool stalling = false;  // see StallWatch
   std::map<std::string, Share> shares;
+  double notice_seconds = 0;  // if it has been told to stop, how long it then had
 };
-TROTH_JSON(Report, member, stakes, parent, serial, damage, keeps_files, fault, stalling, shares)
+TROTH_JSON(Report, member, stakes, parent, serial, damage, keeps_files, fault, stalling, shares,
+           notice_seconds)
 
 // What changes all through an attempt. Relays merge tallies, so the coordinator reads one for each child.
 struct Tally {
@@ -331,10 +353,11 @@ struct Tally {
   std::int64_t uncopied_epoch = -1;  // the latest that failed only when it was to be copied
   bool histories_would_fit = false;  // these two hold for some domain; see launch.hpp
   bool histories_would_not_fit = false;
+  std::int64_t final_epoch = -1;  // cuts from this one on began after the latest pause did
 };
 TROTH_JSON(Tally, attempt, tasks, task_rate, waiting, ready, memory_bytes, peak_bytes, network_bytes,
            cpu_seconds, work_seconds, fraction, note, epoch, safe, failed_epoch, uncopied_epoch,
-           histories_would_fit, histories_would_not_fit)
+           histories_would_fit, histories_would_not_fit, final_epoch)
 
 using Tallies = std::map<std::string, Tally>;  // by the attempt's token
 

@@ -321,6 +321,8 @@ void CheckpointStore::receive(Connection& sender, const Json& request) {
     received_[job][{offered.front().attempt, offered.front().epoch}].push_back(name);
   }
   add(job, token, parts);
+  // The machine that saved and synced an earlier attempt's part may be gone, or going.
+  if (!parts.empty() && parts.front().token != token) sync(job, parts, {});
   sender.send(Json::object());
 }
 

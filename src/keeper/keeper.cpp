@@ -18,6 +18,7 @@
 #include "keeper/membership/election.hpp"
 #include "keeper/membership/lineage.hpp"
 #include "keeper/membership/recall.hpp"
+#include "keeper/notice.hpp"
 #include "keeper/requests.hpp"
 
 namespace troth::keeper {
@@ -149,7 +150,7 @@ class Keeper {
     machine_.stalls.start();
     machine_.disk.start({machine_.work_dir(), machine_.checkpoints.root()});
     tick();
-    machine_.loop.run();
+    machine_.loop.run([this] { notice_.give(); });
     flush_log();
     machine_.groups.end_all();
     catalog_.stop();
@@ -181,6 +182,7 @@ class Keeper {
     if (coordinator_ && tree_.ailing()) look_for_lockout();
     tree_.tick();
     metrics_.tick();
+    notice_.tick();
     machine_.caller.prune();
     if (std::exchange(members_changed_, false)) remember_peers();
     look_for_stop_file();
@@ -238,6 +240,7 @@ class Keeper {
   void on_board(const Names& keys) {
     supervisor_.on_board(keys);
     metrics_.on_board(keys);
+    if (std::ranges::count(keys, departures_key) > 0) notice_.follow_board();
     for (const std::string& key : keys) members_changed_ = members_changed_ || key.starts_with(member_prefix);
     // The file also tells `up` that the cluster has run, even if it stops before the next tick.
     if (members_changed_ && !std::exchange(has_remembered_peers_, true)) remember_peers();
@@ -292,6 +295,7 @@ class Keeper {
   Requests requests_;
   Election election_;
   Recall recall_{machine_, tree_, catalog_};
+  Notice notice_{machine_, tree_, supervisor_, catalog_};
   std::set<std::string> own_peers_;  // addresses at which this cluster has been seen
   bool members_changed_ = false;
   bool has_remembered_peers_ = false;

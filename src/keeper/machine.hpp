@@ -36,6 +36,7 @@ struct Machine {
   std::array<SerialQueue, 8> spawners;   // a node dies with the thread that started it, so these last
   SerialQueue janitor;                   // deletes files
   std::atomic<bool> abstaining = false;  // it will not coordinate, whatever the catalog says
+  std::atomic<bool> leaves = false;      // so it coordinates only if no other does
   std::atomic<bool> restarts = false;    // once its loop has stopped
   bool rekeyed = false;                  // see RunOptions
   std::uint64_t generation = 0;          // of the credentials that it runs with

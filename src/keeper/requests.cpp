@@ -229,7 +229,8 @@ Json Requests::compute(const Json& request) {
   if (type == "sound_among") return {{"names", machine_.blobs.sound_among(request.at("names"))}};
   if (type == "deletions") return {{"lives", read_deletions(machine_.dir() / deletions_file).lives}};
   if (type == "forget") return forget(request);
-  if (!std::set<std::string>{"submit", "wait", "cancel", "lives", "delete", "retire", "status", "inquire"}
+  if (!std::set<std::string>{"submit", "wait", "cancel", "hold", "resume", "lives", "delete", "retire",
+                             "status", "inquire"}
            .contains(type)) {
     throw Refusal(fmt::format("'{}' is not a request", type));
   }

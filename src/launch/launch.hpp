@@ -8,7 +8,8 @@
 // The two then exchange one JSON object a line over `control_fd`. A node exits when it reads end-of-file.
 //
 // Node to keeper, by "type":
-//   started      {pids: [one for each node], identity}  identity: build and numerical fingerprint
+//   started      {pids: [one for each node], identity, pauses}  identity: build and numerical fingerprint.
+//                `pauses` says that it knows `pause`.
 //   progress     {tasks, waiting, ready, memory_bytes, network_bytes, work_seconds, fraction, note,
 //                 nodes, hot}  `fraction` is the most given to troth::progress here, or -1. It is sent
 //                twice a second, from the agent, so it is also the sign of life. `note` is "" or
@@ -25,7 +26,8 @@
 //                machine, and deletes those that no committed or pending part lists.
 //   checkpoint_file {epoch, file, bytes}  a file of that part is finished, and may be copied ahead of it
 //   checkpoint_failed {epoch, error}  such as a full disk
-//   salvaged     the same, as the reply to `salvage`, with no files if that failed
+//   paused       {epoch}  from domain 0, as the reply to `pause`: cuts from this epoch on are final
+//   salvaged     as `checkpoint`, as the reply to `salvage`, with no files if that failed
 //   restored     {tasks}  from domain 0: every domain has resumed, and the checkpoint had finished `tasks`
 //   restore_failed {file, error, unreadable}  a file is missing or corrupt: use its other copy, or else the
 //                root. If it was only `unreadable`, that may pass.
@@ -46,6 +48,8 @@
 // Keeper to node:
 //   committed    {epoch}  to domain 0: the checkpoint is in the catalog, and the next may begin
 //   abandoned    {epoch}  to domain 0: it will not commit, and the next may begin
+//   pause        {}       start no more tasks; and in domain 0, cut as soon as the last checkpoint is settled
+//   go_on        {}       the pause is over
 //   salvage      {epoch}  the attempt is over, and the next starts from that checkpoint. A domain that has
 //                         had no dealings with others since then may write a newer part to replace its own.
 //   ask          {id, what}  the keeper passes it only to `what.domain`, if that is given

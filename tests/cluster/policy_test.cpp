@@ -152,14 +152,6 @@ TEST(Bench, AFlappingMachineSitsOutLongerEachTime) {
   EXPECT_FALSE(bench.holds(time + 1h));
 }
 
-TEST(Claims, JobsThatLastRanOnTheSameMachinesDoNotWaitForEachOther) {
-  const Names all{"a", "b", "c", "d", "e"};
-  const std::vector<Claim> claims{{{"a", "b"}, false}, {{"a", "b", "c", "d"}, false}, {{"d"}, true}, {}};
-  EXPECT_EQ(unclaimed(all, claims, 0), (Names{"a", "b", "e"}));
-  EXPECT_EQ(unclaimed(all, claims, 1), (Names{"c", "e"}));
-  EXPECT_EQ(unclaimed(all, claims, 3), (Names{"e"}));
-}
-
 TEST(ChooseMachines, SurvivorsKeepTheirPlaces) {
   EXPECT_EQ(choose_machines({"c", "a", "b"}, {"b", "c", "d", "e"}, 4), (Names{"c", "d", "b", "e"}));
   EXPECT_EQ(choose_machines({"c", "a", "b"}, {"b", "c"}, 3), (Names{"c", "b"}));
@@ -297,13 +289,6 @@ TEST(Blame, FindsTheMachineCommonToTheBrokenLinks) {
 TEST(Identity, TheMajorityPrevailsAndThenTheRoot) {
   EXPECT_EQ(prevailing_identity({"odd", "usual", "usual"}), "usual");
   EXPECT_EQ(prevailing_identity({"root", "other"}), "root");
-}
-
-TEST(Growth, MustRepayTheRestart) {
-  EXPECT_TRUE(worth_growing(3, 1, 20s, 100ms));
-  EXPECT_FALSE(worth_growing(3, 1, 2s, 100ms));
-  EXPECT_FALSE(worth_growing(999, 1, 60s, 1s));
-  EXPECT_FALSE(worth_growing(3, 0, 1h, 0s));
 }
 
 Tally safe_on(std::size_t machine, std::int64_t epoch, std::uint32_t attempt = 1) {

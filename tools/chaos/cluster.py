@@ -158,7 +158,7 @@ class Cluster:
             leaked=report.get("leaked_promises"),
             copies=[copy["path"] for copy in report.get("result_copies", [])],
             remarks=remarks(report),
-            history=report.get("history") if report["state"] not in ("queued", "running") else None,
+            history=report.get("history") if report["state"] not in ("queued", "running", "held") else None,
             **{key: report.get(key) for key in ("id", "state", "error", "result", "attempts", "checkpoints")},
         )
 

@@ -2,6 +2,7 @@
 
 import custody_scenarios
 import damage_scenarios
+import giving_way_scenarios
 import hermit_scenarios
 import majority_scenarios
 import mixed_scenarios
@@ -21,6 +22,7 @@ MODULES = (
     hermit_scenarios,
     damage_scenarios,
     passing_scenarios,
+    giving_way_scenarios,
 )
 SCENARIOS = {
     name.removeprefix("play_"): scenario

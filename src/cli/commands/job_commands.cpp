@@ -1,6 +1,8 @@
 // submit, wait, result, logs, cancel, why, trace, jobs and delete.
 #include <fmt/format.h>
 
+#include <regex>
+
 #include "cli/commands/logs.hpp"
 #include "cli/delivered_files.hpp"
 #include "cli/options.hpp"
@@ -18,6 +20,7 @@ namespace {
 
 // A service manager may have only just started the keepers again.
 constexpr Duration keeper_start_time = std::chrono::seconds(10);
+constexpr std::int32_t max_priority = 1000000;
 
 struct JobCommandOptions {
   ClusterAddress where;
@@ -33,6 +36,17 @@ struct JobCommandOptions {
 
 Json summary_of(Client& client, const std::string& job) {
   return client.call("wait", first_inquiry(client, job));
+}
+
+void take_machines(const std::string& text, JobOptions& job) {
+  std::smatch found;
+  if (text.size() < 32 &&
+      std::regex_match(text, found, std::regex("(?:0*([1-9][0-9]{0,8}):)?0*([1-9][0-9]{0,8})"))) {
+    job.least_machines = found[1].matched ? static_cast<std::uint32_t>(std::stoul(found[1])) : 0;
+    job.machines = static_cast<std::uint32_t>(std::stoul(found[2]));
+    if (job.least_machines <= job.machines) return;
+  }
+  throw CLI::ValidationError("--machines", "give N or MIN:MAX, from 1 up and with MIN at most MAX");
 }
 
 void run_submit(const JobCommandOptions& options) {
@@ -117,6 +131,31 @@ void run_cancel(const JobCommandOptions& options) {
     remark("troth: job {} had already ended as {}\n", options.job, state);
 }
 
+void run_hold(const JobCommandOptions& options) {
+  Client client = options.where.connect();
+  const Json before = summary_of(client, options.job);
+  const Json request{{"job", options.job}, {"life", before.value("life", "")}, {"current", true}};
+  client.call("hold", request);
+  for (ProgressLine progress;; std::this_thread::sleep_for(std::chrono::milliseconds(50))) {
+    const Json job = client.call("wait", request);
+    if (const std::string state = job.at("state"); keeper::has_ended(state))
+      throw std::runtime_error(fmt::format("job {} has ended as {}", options.job, state));
+    if (!job.at("held"))
+      throw std::runtime_error(fmt::format("job {} has been resumed meanwhile", options.job));
+    if (job.at("state") == "held") {
+      if (const std::string waiting = job.at("waiting"); waiting.ends_with(keeper::unsaved_work))
+        progress.interject("troth: " + waiting);
+      return;
+    }
+    progress.show(describe_progress(job));
+  }
+}
+
+void run_resume(const JobCommandOptions& options) {
+  Client client = options.where.connect();
+  client.call("resume", {{"job", options.job}, {"life", summary_of(client, options.job).value("life", "")}});
+}
+
 void run_why(const JobCommandOptions& options) {
   Client client = options.where.connect();
   explain_job(client, options.job);
@@ -173,8 +212,13 @@ void add_job_commands(CLI::App& app) {
   };
 
   CLI::App* command = add("submit", "Submit a job, and print its id once it is durable", run_submit);
-  command->add_option("--machines", options->submission.machines, "Use only this many, beside other jobs")
-      ->check(CLI::PositiveNumber);
+  command->add_option_function<std::string>(
+      "--machines", [options](const std::string& text) { take_machines(text, options->submission); },
+      "N or MIN:MAX: use only this many, beside other jobs");
+  command
+      ->add_option("--priority", options->submission.priority,
+                   "A greater one goes first, and takes machines from others (0)")
+      ->check(CLI::Range(-max_priority, max_priority));
   command->add_option("--id", options->submission.id,
                       "The job's id; submitting the same job again then gives one job");
   command->add_option("--timeout", options->timeout, "Seconds to wait for the cluster to accept it (60)");
@@ -193,6 +237,8 @@ void add_job_commands(CLI::App& app) {
   };
   add_nodes(add_for_job("logs", "Print what a job's tasks wrote", run_logs));
   add_for_job("cancel", "End a job", run_cancel);
+  add_for_job("hold", "Save a job's work and free its machines, until it is resumed", run_hold);
+  add_for_job("resume", "Let a job that is held go on", run_resume);
   add_for_job("why", "Explain what a job is waiting for", run_why);
 
   command = add_for_job("trace", "Write a job's trace, for Perfetto", run_trace);

@@ -20,8 +20,8 @@ struct RetireOptions {
 
 class Retirement {
  public:
-  Retirement(Client& client, std::string machine, Instant deadline)
-      : client_(client), machine_(std::move(machine)), deadline_(deadline) {}
+  Retirement(Client& client, std::string machine, Names later, Instant deadline)
+      : client_(client), machine_(std::move(machine)), later_(std::move(later)), deadline_(deadline) {}
 
   void run() {
     // It is there from just before the keeper is stopped, so that the command can be repeated.
@@ -73,7 +73,7 @@ class Retirement {
     repeat([&]() -> std::string {
       if (has_stopped(note)) return "";
       try {
-        const Json answer = client_.try_call("retire", {{"machine", machine_}}, 2s);
+        const Json answer = client_.try_call("retire", {{"machine", machine_}, {"others", later_}}, 2s);
         const std::string waiting = answer.value("again", answer.value("waiting", ""));
         return waiting.empty() ? stop_at(answer.at("address"), note) : waiting;
       } catch (const std::runtime_error&) {
@@ -121,7 +121,7 @@ class Retirement {
 
   // `step` returns what it is waiting for, or "".
   void repeat(const std::function<std::string()>& step) {
-    for (;; std::this_thread::sleep_for(200ms)) {
+    for (Duration pause = 10ms;; std::this_thread::sleep_for(pause = std::min<Duration>(2 * pause, 200ms))) {
       std::string waiting;
       try {
         waiting = step();
@@ -138,6 +138,7 @@ class Retirement {
 
   Client& client_;
   const std::string machine_;
+  const Names later_;
   Instant deadline_;
   ProgressLine progress_;
 };
@@ -154,10 +155,11 @@ void add_retire_command(CLI::App& app) {
   command.callback([options] {
     Client client = options->where.connect_directly();
     const Instant deadline = options->timeout > 0 ? now() + to_duration(options->timeout) : Instant::max();
-    // One at a time, since two of them may have the only copies of something.
-    for (const std::string& machine : options->machines) {
-      Retirement(client, machine, deadline).run();
-      fmt::print("{} is retired\n", machine);
+    // Work leaves them all at once, but the catalog can spare only one at a time.
+    const Names& machines = options->machines;
+    for (auto machine = machines.begin(); machine != machines.end(); ++machine) {
+      Retirement(client, *machine, {std::next(machine), machines.end()}, deadline).run();
+      fmt::print("{} is retired\n", *machine);
     }
   });
 }

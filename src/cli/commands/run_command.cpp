@@ -111,7 +111,7 @@ class OwnCluster {
       return job;
     } catch (const Interrupted&) {
       forget_interrupt();
-      if (!checkpoints_) give_up(client, id);
+      checkpoints_ ? drain_keepers(keeper_folders(dir())) : give_up(client, id);
       if (!output) try_to([&] { print_logs(client, id, stderr); });
       throw;
     }

@@ -325,21 +325,29 @@ Json try_to_forget(Client& client, const Names& machines, bool force, Duration p
                          stalled ? patience : std::min<Duration>(patience, 2s));
 }
 
-void stop_keepers(const std::vector<fs::path>& folders) {
+static void end_keepers(const std::vector<fs::path>& folders, int signal, Duration patience) {
   std::vector<std::pair<int, keeper::Descriptor>> keepers;
   for (const fs::path& folder : folders) {
     if (const std::optional<int> pid = keeper::running_keeper(folder)) {
       keepers.emplace_back(*pid, keeper::watch_exit(*pid));
-      ::kill(*pid, SIGTERM);
+      ::kill(*pid, signal);
       ::kill(*pid, SIGCONT);
     }
   }
-  const Instant deadline = now() + 20s;
+  const Instant deadline = now() + patience + 20s;
   for (const auto& [pid, process] : keepers) {
     if (!await_exit(process, deadline)) ::kill(pid, SIGKILL);
     await_exit(process, deadline + 10s);
     ::waitpid(pid, nullptr, WNOHANG);  // in case it is this process's child
   }
+}
+
+void stop_keepers(const std::vector<fs::path>& folders) { end_keepers(folders, SIGINT, 0s); }
+
+void drain_keepers(const std::vector<fs::path>& folders) {
+  if (folders.empty()) return;
+  const Config config = keeper::load_config(folders.front()).value_or(Config{});
+  end_keepers(folders, SIGTERM, std::chrono::seconds(config.grace_seconds));
 }
 
 }  // namespace troth::cli

@@ -62,5 +62,7 @@ void await_machines(
 
 // Ends the keepers that run in these folders, by force if they do not stop when asked.
 void stop_keepers(const std::vector<fs::path>& folders);
+// Gives them notice, so that their jobs make a final cut, and waits for as long as their grace lasts.
+void drain_keepers(const std::vector<fs::path>& folders);
 
 }  // namespace troth::cli

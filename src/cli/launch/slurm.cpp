@@ -106,8 +106,12 @@ class Task {
       status = see_through(job, report);
     } catch (const Finished&) {
       status.reset();
-    } catch (const std::exception&) {
+    } catch (const std::exception& error) {
       if (!meeting_.is_finished()) {
+        if (checkpoints_ && submitted_ && dynamic_cast<const Interrupted*>(&error) != nullptr) {
+          reviver_.reset();
+          drain_keepers({keeper_folder()});
+        }
         // Once the job is in, the others can do without this task.
         if (!submitted_) meeting_.finish(Json::object());
         throw;

@@ -80,7 +80,7 @@ function showFigures({ coordinator, jobs, job_counts: counts }, machines) {
   figure("machines", `${exact(machines.length - absent.length)} of ${exact(machines.length)}`, listed(absent.slice(0, 2), absent.length) || "all answer");
   element("machines").className = absent.length > 0 ? "bad" : "";
 
-  const others = ["queued", "done", "failed", "cancelled"].filter((state) => counts[state] > 0);
+  const others = ["queued", "held", "done", "failed", "cancelled"].filter((state) => counts[state] > 0);
   figure("running", exact(counts.running), others.map((state) => `${exact(counts[state])} ${state}`).join(", ") || "no others");
 }
 

@@ -23,8 +23,7 @@ constexpr std::size_t max_total_submission_bytes = std::size_t{64} << 20;
 constexpr std::size_t page_bytes = std::size_t{8} << 20;  // of a list of jobs
 constexpr std::size_t few_jobs = 500;  // with more, a release is too dear to follow each deletion
 constexpr std::size_t few_running = 64;
-constexpr std::size_t named_jobs = 5;             // in one message
-constexpr Duration one_outage = 2 * tick_period;  // machines that fail together are suspected within this
+constexpr std::size_t named_jobs = 5;  // in one message
 
 Json refusal(const std::string& why) { return {{"refused", why}}; }
 
@@ -137,7 +136,6 @@ Coordinator::Coordinator(Machine& machine, Tree& tree, catalog::Service& catalog
                   ledger_,
                   roster_,
                   [this] { request_advance(); },
-                  [this] { return count_free(); },
                   std::bind_front(&Repairer::sight_result, &repairer_),
                   {Json::parse(leadership.value).get<Leader>().term}},
       deleted_(std::move(stored.deleted)),
@@ -167,7 +165,7 @@ Coordinator::Coordinator(Machine& machine, Tree& tree, catalog::Service& catalog
     last_sequence_ = std::max(last_sequence_, sequence);
     repairer_.note_inherited(job);
     if (job.ended()) continue;
-    queue_[sequence] = &job;
+    queue_.add(job);
     if (job.is_dormant()) continue;
     active_[sequence] = &job;
     board[board_key(order_prefix, id)] = job.idle_order();
@@ -201,7 +199,8 @@ void Coordinator::tick() {
     repairer_.note_unwanted();
     return true;
   });
-  std::erase_if(queue_, [](const auto& entry) { return entry.second->ended(); });
+  departures_.tick();
+  request_advance();
   repairer_.tick();
   resume_put_off();
 }
@@ -220,9 +219,8 @@ void Coordinator::resume_put_off() {
 void Coordinator::erase(const std::string& id) {
   const JobRecord& record = jobs_.at(id)->record();
   submission_bytes_ -= to_text(record.submission).size();
-  queue_.erase(record.sequence);
+  queue_.remove(*jobs_.at(id));
   active_.erase(record.sequence);
-  awaiting_suspects_.erase(record.sequence);
   jobs_.erase(id);
 }
 
@@ -247,80 +245,18 @@ void Coordinator::advance() {
   });
   if (deputies_version_ != roster_.version()) name_deputies();
   const Tallies tallies = leadership_.tree.tallies();
+  departures_.advance();
   for (const auto& [sequence, job] : active_) job->advance(tallies);
   std::erase_if(active_, [this](const auto& entry) {
     if (!entry.second->ended()) return entry.second->is_dormant();
-    queue_.erase(entry.first);
+    queue_.remove(*entry.second);
     repairer_.note_unwanted();
     return true;
   });
   repairer_.advance();
-  schedule();
+  queue_.schedule(departures_.hold_up());
   answer_waiters();
   resume_put_off();
-}
-
-std::size_t Coordinator::count_free() const {
-  const auto needs_few = [](const auto& entry) {
-    return entry.second->wants_machines() && entry.second->record().submission.machines > 0;
-  };
-  if (std::ranges::any_of(queue_, needs_few)) return 0;
-  return unclaimed(roster_.up(false), claims(), active_.size()).size();
-}
-
-std::vector<Claim> Coordinator::claims() const {
-  std::vector<Claim> claims;
-  for (const auto& [sequence, job] : active_) claims.push_back(job->claim());
-  return claims;
-}
-
-// First come, first served. A job that has run before makes do with the machines that are left.
-void Coordinator::schedule() {
-  hold_up_ = {};
-  for (const auto& [sequence, job] : queue_) {
-    if (!hold_up_.reason.empty()) break;
-    if (job->wants_machines() && !offer_machines(*job))
-      hold_up_ = {sequence, "queued behind job " + job->record().submission.id};
-  }
-  if (hold_up_.reason.empty()) return;
-  for (auto later = active_.upper_bound(hold_up_.after); later != active_.end(); ++later) {
-    Job& job = *later->second;
-    if (job.wants_machines() && job.record().attempts > 0) offer_machines(job);
-  }
-}
-
-// A job waits for the suspects that have its checkpoint or its only files, and for any while it could use
-// more machines than are up. In a large cluster there is always one, so it waits for no later ones.
-std::string Coordinator::suspect_awaited_by(const Job& job) {
-  const JobRecord& record = job.record();
-  const Instant began = awaiting_suspects_.try_emplace(record.sequence, now()).first->second;
-  if (!roster_.suspects().empty()) {
-    Names own = job.claim().machines;
-    own.insert(own.end(), record.checkpointed_on.begin(), record.checkpointed_on.end());
-    if (std::ranges::none_of(record.copies, [this](const Copy& copy) { return roster_.is_up(copy.machine); }))
-      std::ranges::transform(record.copies, std::back_inserter(own), &Copy::machine);
-    // Until most have reported to a new coordinator, those that have are no fair choice.
-    const std::size_t enough = std::max<std::size_t>(record.submission.machines, roster_.suspects().size());
-    const bool wants_any = record.submission.machines == 0 || roster_.up(false).size() <= enough;
-    for (const auto& [name, since] : roster_.suspects()) {
-      if (since < began + one_outage && (wants_any || std::ranges::count(own, name) > 0)) return name;
-    }
-  }
-  awaiting_suspects_.erase(record.sequence);
-  return "";
-}
-
-bool Coordinator::offer_machines(Job& job) {
-  const std::uint64_t sequence = job.record().sequence;
-  if (const std::string suspect = suspect_awaited_by(job); !suspect.empty()) {
-    job.set_waiting("checking whether " + suspect + " is alive");
-    return job.record().attempts > 0 && job.record().submission.machines > 0;
-  }
-  const auto place = active_.emplace(sequence, &job).first;
-  const bool others_may =
-      job.start(claims(), static_cast<std::size_t>(std::distance(active_.begin(), place)));
-  if (job.is_dormant()) active_.erase(sequence);
-  return others_may;
 }
 
 void Coordinator::handle(const Json& request, const Reply& reply) {
@@ -347,7 +283,7 @@ void Coordinator::handle(const Json& request, const Reply& reply) {
     }
   }
   if (type == "forget") return forget(request.at("machines"), request.value("force", false), reply);
-  if (type == "retire") return retire(request.at("machine"), reply);
+  if (type == "retire") return retire(request.at("machine"), request.value("others", Names()), reply);
   if (type == "delete" && request.value("set_aside", false)) return remove_set_aside(request, reply);
   handle_for_job(request, reply);
 }
@@ -380,6 +316,10 @@ void Coordinator::handle_for_job(const Json& request, const Reply& reply) {
         reply);
   }
   if (type == "delete") return remove(*job, reply);
+  if (type == "hold" || type == "resume") {
+    const std::string objection = job->set_held(type == "hold");
+    return reply_if_current(objection.empty() ? Json::object() : refusal(objection), reply);
+  }
   if (type == "cancel" && !job->ended()) {
     job->cancel();
     active_[job->record().sequence] = job;
@@ -491,7 +431,7 @@ void Coordinator::forget(const Names& machines, bool force, const Reply& reply) 
   ledger_.confirm([reply] { reply(Json::object()); });
 }
 
-void Coordinator::retire(const std::string& machine, const Reply& reply) {
+void Coordinator::retire(const std::string& machine, const Names& others, const Reply& reply) {
   const Roster::Entry* entry = roster_.find(machine);
   if (entry == nullptr) return reply(refusal("there is no machine " + machine));
   if (entry->state == "down") return reply(refusal(machine + " is down; start it, or use troth forget"));
@@ -508,6 +448,11 @@ void Coordinator::retire(const std::string& machine, const Reply& reply) {
   }
   if (waiting.empty()) waiting = need_of_cluster(leadership_, machine);
   roster_.retire(machine, !waiting.empty());
+  for (const std::string& other : others) {
+    if (other != machine && roster_.is_up(other) &&
+        (roster_.is_retiring(other) || roster_.count_staying() > 1))
+      roster_.retire(other, true);
+  }
   for (const auto& [id, job] : jobs_) {
     if (waiting.empty()) waiting = job->need_of_files(machine);
   }
@@ -577,7 +522,8 @@ void Coordinator::submit(const Json& request, const Reply& reply) {
                                           .checkpoint = resumption.checkpoint,
                                           .identity = resumption.identity},
                                 false);
-    queue_[sequence] = active_[sequence] = job.get();
+    queue_.add(*job);
+    active_[sequence] = job.get();
     submission_bytes_ += to_text(submission).size();
   }
   if (!is_same_job(job->record().submission, submission, own_environment())) {
@@ -647,8 +593,8 @@ std::string Coordinator::catalog_problem() const {
 }
 
 Json Coordinator::summary_of(const Job& job) const {
-  const bool held_up = job.is_dormant() && job.record().sequence > hold_up_.after;
-  Json summary = job.summary(held_up ? hold_up_.reason : "");
+  Json summary = job.summary();
+  queue_.explain(job, summary);
   if (!job.accepted())
     summary.update(
         {{"state", "submitting"}, {"copying", job.is_copying_inputs()}, {"deletions", deleted_.count}});
@@ -682,6 +628,7 @@ Json Coordinator::status(const Json& request) const {
                         {"jobs", jobs},
                         {"fault", entry.fault()},
                         {"retiring", roster_.is_retiring(name)},
+                        {"draining", departures_.describe(name)},
                         {"sitting_out", entry.bench.holds(now())}});
   }
   Json status{{"machines", machines},
@@ -730,7 +677,7 @@ void Coordinator::list_jobs(const Json& request, Json& status) const {
 Json Coordinator::count_jobs() const {
   std::map<std::string, std::size_t> counts{
       {"queued", 0}, {"running", 0}, {"done", 0}, {"failed", 0}, {"cancelled", 0}};
-  for (const auto& [id, job] : jobs_) counts[job->record().state] += job->accepted() ? 1 : 0;
+  for (const auto& [id, job] : jobs_) counts[job->state()] += job->accepted() ? 1 : 0;
   return counts;
 }
 

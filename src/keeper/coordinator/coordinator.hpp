@@ -1,7 +1,7 @@
 // The keeper that currently gives jobs their machines and answers clients. For the loop's thread only.
 #pragma once
 
-#include "keeper/coordinator/repairer.hpp"
+#include "keeper/coordinator/departures.hpp"
 #include "keeper/coordinator/stored_job.hpp"
 
 namespace troth::keeper {
@@ -33,10 +33,11 @@ class Coordinator {
   Coordinator(Coordinator&&) = delete;
   Coordinator& operator=(Coordinator&&) = delete;
 
-  // Takes "submit", "wait", "cancel", "lives", "delete", "forget", "retire" and "status". The first three are
-  // answered when they have come about, or else within a second with how the job stands, and the client then
-  // asks again. A request may arrive late or twice, so one that names a "life" applies to that job alone.
-  // A "job" may be named as in set_aside.hpp. One with a "receipt" is refused if a plain id is in doubt.
+  // Takes "submit", "wait", "cancel", "hold", "resume", "lives", "delete", "forget", "retire" and "status".
+  // The first three are answered when they have come about, or else within a second with how the job stands,
+  // and the client then asks again. A request may arrive late or twice, so one that names a "life" applies to
+  // that job alone. A "job" may be named as in set_aside.hpp. One with a "receipt" is refused if a plain id
+  // is in doubt.
   void handle(const Json& request, const Reply& reply);
   void tick();
   [[nodiscard]] const std::set<std::string>& founders() const { return roster_.founders(); }
@@ -50,20 +51,9 @@ class Coordinator {
     Reply reply;
   };
 
-  // Why the dormant jobs after some place in the queue cannot start, or "".
-  struct HoldUp {
-    std::uint64_t after = 0;
-    std::string reason;
-  };
-
   void request_advance();
   void advance();
   void name_deputies();
-  void schedule();
-  // Returns whether later jobs may start.
-  bool offer_machines(Job& job);
-  // The suspect whose fate the job should wait for, or "".
-  [[nodiscard]] std::string suspect_awaited_by(const Job& job);
   void answer_waiters();
   void erase(const std::string& id);
   void submit(const Json& request, const Reply& reply);
@@ -81,16 +71,15 @@ class Coordinator {
   // Null unless it is accepted. An empty `life` fits any.
   [[nodiscard]] Job* find_job(const std::string& id, const std::string& life) const;
   void forget(const Names& machines, bool force, const Reply& reply);
-  // Answers with what must still happen before the machine can go.
-  void retire(const std::string& machine, const Reply& reply);
+  // Answers with what must still happen before the machine can go. `others` will follow it, so jobs leave
+  // them too.
+  void retire(const std::string& machine, const Names& others, const Reply& reply);
   void reply_if_current(const Json& answer, const Reply& reply);
   // The same for what the catalog has already, which needs no write, and so no room on a disk.
   void reply_from_catalog(const Json& answer, const Reply& reply);
   void remove(Job& job, const Reply& reply);
   void remove_set_aside(const Json& request, const Reply& reply);
   void record_deletion(const std::string& id, const std::string& life, const std::string& result);
-  [[nodiscard]] std::vector<Claim> claims() const;
-  [[nodiscard]] std::size_t count_free() const;
   [[nodiscard]] Json summary_of(const Job& job) const;
   [[nodiscard]] Json status(const Json& request) const;
   void list_jobs(const Json& request, Json& status) const;
@@ -108,12 +97,11 @@ class Coordinator {
   Repairer repairer_;
   const std::string reign_;
   std::size_t submission_bytes_;
-  Action on_deposed_;                    // may be called again
-  std::map<std::uint64_t, Job*> queue_;  // the jobs that have not ended, oldest first
-  // Those of them that are not dormant. Only these cost anything at each report.
-  std::map<std::uint64_t, Job*> active_;
-  HoldUp hold_up_;
-  std::map<std::uint64_t, Instant> awaiting_suspects_;  // by a job's sequence, since when
+  Action on_deposed_;  // may be called again
+  // The jobs that have not ended and are not dormant. Only these cost anything at each report.
+  JobsBySequence active_;
+  JobQueue queue_{roster_, active_};
+  Departures departures_{leadership_, jobs_, active_, repairer_, on_deposed_};
   std::uint64_t last_sequence_ = 0;
   std::map<std::string, Instant>
       asked_at_;  // when a client last asked after each job that is not yet accepted

@@ -50,7 +50,8 @@ Job::Job(Leadership& leadership, JobRecord record, bool accepted)
                                 std::max(0.0, unix_seconds() - record_.submitted_at)))),
       lifetime_(leadership.machine.loop),
       checkpointed_on_(record_.checkpointed_on),
-      placement_(record_.submission.machines, record_.submission.checkpoints, now()) {
+      placement_(record_.submission.machines, record_.submission.checkpoints, now(),
+                 record_.submission.least_machines) {
   const std::string& id = record_.submission.id;
   if (record_.state == "done")
     result_.emplace(leadership,
@@ -75,14 +76,16 @@ Job::Job(Leadership& leadership, JobRecord record, bool accepted)
       entry != nullptr && entry->value("life", "") == record_.life) {
     const Order order = *entry;
     stopped_because = order.stopped_because;
-    latest_ = order.machines;
+    if (order.working > 0) latest_ = order.machines;
     if (!latest_.empty()) {
       if (checkpointed_on_.empty()) placement_.prefer(latest_, order.working);
-      if (checkpointed_on_.empty() && record_.checkpoint.attempt > 0) checkpointed_on_ = latest_;
       last_failure_ = "the coordinator changed";
       if (const Tally tally = leadership.tree.last_total(order.token); tally.attempt == record_.attempts)
         spent = with_spent_of(spent, tally);
     }
+  }
+  if (checkpointed_on_.empty() && record_.checkpoint.attempt > 0) {
+    for (const auto& [name, entry] : leadership.roster.entries()) checkpointed_on_.push_back(name);
   }
   note_spent(spent);
   history().end(stopped_because.empty() ? "the coordinator changed" : stopped_because, unix_seconds());
@@ -148,7 +151,8 @@ void Job::advance(const Tallies& tallies) {
     not_before_ = up == leadership_.roster.entries().size() ? now() : now() + 1s;
   }
   if (!current_ && root_at_ && now() > missed_at_ + Placement::longest_idle_claim) placement_.step_aside();
-  if (!current_ || has_ended(record_.state)) return;
+  if (has_ended(record_.state)) return;
+  if (!current_) return shelter_checkpoint();
   if (const auto own = tallies.find(current_->run.order().token); own != tallies.end()) {
     current_->tally = with_spent_of(current_->tally, own->second);
     current_->progress.note(current_->tally, now());
@@ -346,7 +350,9 @@ void Job::end(const std::string& state, const std::string& error) {
   record_.error = error;
   record_.figures["seconds"] = seconds();
   record_.crashes.clear();
+  record_.held = false;
   current_.reset();
+  mover_.reset();
   record_.checkpointed_on = checkpointed_on_ = Names();
   placement_ = Placement(0, false, {});
   save([this] {
@@ -379,23 +385,13 @@ std::string Job::need_of_files(const std::string& machine) const {
                      record_.submission.id, problem.empty() ? "" : ": " + problem);
 }
 
-std::string Job::need_of_work(const std::string& machine) const {
-  if (ended()) return "";
-  const std::string job = "job " + record_.submission.id;
-  if (current_ && std::ranges::count(current_->run.order().machines, machine) > 0)
-    return job + (record_.submission.checkpoints && !placement_.needs_retiring(leadership_.roster.fleet())
-                      ? " runs there until its next checkpoint"
-                      : " runs there until it ends");
-  if (std::ranges::count(checkpointed_on_, machine) == 0) return "";
-  return job + " has yet to make a checkpoint without it" + (waiting_.empty() ? "" : ": " + waiting_);
-}
-
-Json Job::summary(const std::string& held_up) const {
+Json Job::summary() const {
   const JobRecord whole = with_report(saved_);
   Json summary{{"id", saved_.submission.id},
                {"life", saved_.life},
                {"command", saved_.submission.command},
-               {"state", saved_.state},
+               {"state", state()},
+               {"priority", saved_.submission.priority},
                {"error", saved_.error},
                {"attempts", saved_.attempts},
                {"checkpoints", saved_.checkpoints},
@@ -422,7 +418,9 @@ Json Job::summary(const std::string& held_up) const {
   summary["input_copies"] = saved_.copies;
   summary["last_failure"] = last_failure_;
   if (record_.attempts == saved_.attempts) summary["history"] = record_.history;
-  summary["waiting"] = held_up.empty() ? waiting_ : held_up;
+  summary["waiting"] = waiting_;
+  summary["waits_for"] = waits_for_;
+  summary["held"] = saved_.held;
   if (!inputs_->problem().empty() && (current_ || !inherited_ || inputs_->lost_hash().empty())) {
     summary[current_ || (accepted_ && !inputs_->out_of_reach()) ? "note" : "waiting"] =
         "the program and inputs need two copies: " + inputs_->problem();

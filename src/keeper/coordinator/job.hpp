@@ -12,11 +12,14 @@
 #pragma once
 
 #include "keeper/coordinator/blob_replicator.hpp"
+#include "keeper/coordinator/final_cut.hpp"
 #include "keeper/coordinator/history.hpp"
 #include "keeper/coordinator/job_progress.hpp"
-#include "keeper/coordinator/run.hpp"
+#include "keeper/coordinator/part_mover.hpp"
 
 namespace troth::keeper {
+
+inline constexpr const char* stopped_to_grow = "more machines can join";
 
 class Job {
  public:
@@ -32,13 +35,27 @@ class Job {
   void save_spending();
   void look_for_files_on(const std::string& machine) { inputs_->hint(machine); }
 
-  [[nodiscard]] bool wants_machines() const;
-  // Begins an attempt if it can; the arguments are as for Placement. Returns whether later jobs may start.
-  bool start(const std::vector<Claim>& claims, std::size_t index);
+  // `usual` is as for Placement::ask().
+  [[nodiscard]] Bid bid(const Fleet& fleet, const SharedNames& usual);
+  void follow(const Grant& grant, const Bid& bid, const Fleet& fleet);
   void set_waiting(std::string reason) { waiting_ = std::move(reason); }
-  [[nodiscard]] Claim claim() const;
+  // What the machines that are leaving ask of its attempt, from now on.
+  void set_departure(std::optional<Demand> demand) { current_->departure = std::move(demand); }
+  // Returns "", or why it cannot be.
+  [[nodiscard]] std::string set_held(bool held);
+  [[nodiscard]] bool is_held() const { return record_.held; }
+  [[nodiscard]] bool wants_machines() const;
+  [[nodiscard]] bool lacks_inputs() const { return inputs_->out_of_reach(); }
+  // Null between attempts.
+  [[nodiscard]] const Order* attempt() const { return current_ ? &current_->run.order() : nullptr; }
+  // Whether it could go on without the machines that are retiring, and keep its work.
+  [[nodiscard]] bool can_move() const;
+  // It cannot go on with the machines that are up, whatever other jobs do.
+  [[nodiscard]] bool misses_machines() const;
+  [[nodiscard]] bool is_saving() const { return writes_ > 0; }
 
   [[nodiscard]] bool accepted() const { return accepted_; }
+  [[nodiscard]] std::string state() const { return saved_.held && !current_ ? "held" : saved_.state; }
   [[nodiscard]] bool ended() const { return has_ended(saved_.state); }
   [[nodiscard]] bool is_copying_inputs() const { return inputs_->is_copying(); }
   // Why it will never be accepted, or "".
@@ -61,14 +78,15 @@ class Job {
   // Why the job cannot do without the machine's files yet, or without its work; or "".
   [[nodiscard]] std::string need_of_files(const std::string& machine) const;
   [[nodiscard]] std::string need_of_work(const std::string& machine) const;
+  // Those for which that is not "".
+  [[nodiscard]] Names machines_in_use() const;
   // As for BlobReplicator, of its result or else its inputs.
   [[nodiscard]] std::optional<bool> survives_without(const Names& lost);
   // That of an ended job lacks its figures and history, which summary() has.
   [[nodiscard]] const JobRecord& record() const { return saved_; }
   [[nodiscard]] double ended_at() const { return ended_at_; }
   [[nodiscard]] Order idle_order() const;
-  // `held_up` is why it waits, unless that is "".
-  [[nodiscard]] Json summary(const std::string& held_up) const;
+  [[nodiscard]] Json summary() const;
   void list_kept(const std::string& machine, Names& names) const;
 
  private:
@@ -95,15 +113,20 @@ class Job {
   void handle_unfit(const Run::Finding& finding);
   void begin_attempt(Placement::Choice choice);
   [[nodiscard]] Names candidates() const { return placement_.candidates(leadership_.roster.fleet()); }
-  [[nodiscard]] Names holders_left_out() const;
-  [[nodiscard]] bool leaves_out_holders() const;
+  [[nodiscard]] bool may_begin(const Fleet& fleet);
+  void bid_for_growth(Bid& bid, const Fleet& fleet, const SharedNames& usual) const;
+  [[nodiscard]] std::optional<Demand> demand() const;
+  // Returns whether the attempt has stopped.
+  bool gives_way();
+  void order_attempt();
+  bool awaits_parts();
+  void shelter_checkpoint();
+  void record_holders(const Names& machines);
   void bench(const Names& machines);
   void lay_out();
   void examine_straggler(const std::string& machine, bool Share::*step);
   [[nodiscard]] bool spares_checkpoint();
-  bool hands_over_to_spare();
   bool awaits_checkpoint();
-  void end_wait_for_checkpoint();
   bool check_identities();
   [[nodiscard]] bool should_regain_histories() const;
   void settle_checkpoint();
@@ -111,7 +134,7 @@ class Job {
   void note_running();
   void note_spent(const Tally& tally);
   void note_casualties();
-  void stop(const std::string& reason);
+  void stop(const std::string& reason, bool gave_way = false);
   void end(const std::string& state, const std::string& error);
   void publish(std::string_view prefix, Json value);
   [[nodiscard]] double seconds() const;
@@ -125,10 +148,9 @@ class Job {
     JobProgress progress;
     std::uint32_t domains = 0;  // 0 until it is laid out
     std::string identity;       // "" until every machine has shown the same one
-    Duration start_up{};
+    std::optional<Instant> running_since;
     bool restores = false;
     bool on_trial = false;        // it began from the root, and the job's checkpoint is further on
-    bool tries_program = false;   // it lacks a part, which it may wait for once its nodes have started
     bool failed_to_save = false;  // since its last checkpoint
     Instant examined_at;
     Instant committed_at;
@@ -138,6 +160,11 @@ class Job {
     std::set<std::string> audited;  // the machines that have checked their files since the result was made
     Json figures;
     Tally tally;
+    bool was_given_parts = false;
+    std::string moving_problem;
+    std::optional<Demand> departure;
+    std::optional<Demand> reallotment;
+    FinalCut final_cut;
   };
 
   Leadership& leadership_;
@@ -157,20 +184,22 @@ class Job {
   std::optional<BlobReplicator> inputs_;
   std::optional<BlobReplicator> result_;
   std::unique_ptr<Current> current_;       // apart, so that an ended job keeps no room for it
+  std::unique_ptr<PartMover> mover_;       // for the attempt, or else for shelter_checkpoint()
+  std::uint64_t sheltered_version_ = 0;    // of the roster
+  Instant shelters_at_;                    // at the soonest
   Instant latest_began_ = Instant::min();  // or the least, if an earlier coordinator began it
   Names latest_;                           // the machines of the latest attempt
-  Names checkpointed_on_;                  // the machines that have the latest checkpoint
+  Names checkpointed_on_;                  // the machines that may have parts of the latest checkpoint
   Placement placement_;
   std::vector<Complaint> complaints_;  // the latest few, of earlier attempts
   bool deleting_ = false;
   bool resumes_finishing_ = false;             // an earlier reign may have left copies of its result
-  bool asked_benched_ = false;                 // for the checkpoint that it waits for
-  bool started_without_holders_ = false;       // of that checkpoint, on which it could not
   std::optional<Instant> root_at_;             // when to stop waiting for the rest of the checkpoint
   Instant missed_at_;                          // when that wait began
   std::optional<std::size_t> up_when_missed_;  // how many machines were up when it was found wanting
-  unsigned take_overs_ = 0;    // attempts in a row that gave way to the machine with the checkpoint
-  unsigned handed_over_ = 0;   // attempts since the last checkpoint that fetched it from their spare
+  unsigned searches_ = 0;                      // for the rest of it, during that wait
+  unsigned spoilt_moves_ =
+      0;  // attempts since the last checkpoint that were given parts, and found one damaged
   unsigned false_starts_ = 0;  // attempts in a row that a machine was unfit for
   unsigned wasted_runs_ = 0;   // attempts that had begun to run when a machine proved unfit
   std::map<std::string, unsigned>
@@ -178,6 +207,8 @@ class Job {
   std::uint64_t undone_tasks_ = 0;  // just past where it last went back for its histories
   Instant not_before_;
   std::string waiting_;
+  Names waits_for_;                       // jobs
+  Instant waits_since_ = Instant::max();  // for other jobs
   std::string last_failure_;
   std::string refusal_;  // why a machine was last refused
 };

@@ -17,16 +17,14 @@ using namespace std::chrono_literals;
 
 namespace {
 
-constexpr std::uint32_t max_attempts = 65535;
-constexpr unsigned max_take_overs = 3;  // in a row, in case the spare may not be used
+constexpr unsigned least_searches = 3;  // for a part that a machine which is up may have
 constexpr std::size_t max_crashed_tasks = 100;
 constexpr std::size_t remembered_complaints = 16;
 constexpr Duration complaint_window = 300ms;
 constexpr Duration longest_wait_for_checkpoint = 10min;
 constexpr Duration most_undone_for_histories = 10min;
 constexpr Duration partition_patience = 2min;
-constexpr std::size_t most_recorded_machines = 256;  // of a job that takes all
-constexpr unsigned max_bad_files = 3;                // on one machine, before it counts as unfit
+constexpr unsigned max_bad_files = 3;  // on one machine, before it counts as unfit
 constexpr Duration straggler_patience = 3s;
 constexpr Duration least_bench = 5s;
 constexpr std::uint32_t prompt_retries = 3;  // after nodes die
@@ -56,18 +54,6 @@ std::string code_that_differs(const std::string& identity, const std::string& ot
 
 }  // namespace
 
-bool Job::wants_machines() const {
-  return accepted_ && !current_ && !has_ended(record_.state) && now() >= not_before_;
-}
-
-Claim Job::claim() const {
-  if (current_) {
-    const bool released = current_->audited.size() == current_->run.order().working;
-    return {released ? Names{} : current_->run.working(), true};
-  }
-  return placement_.claim();
-}
-
 // One that the job has been using all the same is not at fault.
 void Job::bench(const Names& machines) {
   for (const std::string& name : machines) {
@@ -86,33 +72,6 @@ Order Job::idle_order() const {
           .restore = record_.checkpoint};
 }
 
-bool Job::start(const std::vector<Claim>& claims, std::size_t index) {
-  // It keeps its place in the queue until it has found its result.
-  if (resumes_finishing_) return result_.has_value();
-  const bool has_run = record_.attempts > 0;
-  if (inputs_->out_of_reach()) {
-    const bool has_waited = inputs_->out_of_reach_for() > Placement::longest_idle_claim;
-    if (has_waited) placement_.step_aside();
-    return has_run || has_waited;
-  }
-  if (false_starts_ > 0 && inputs_->busy()) return true;
-  const Fleet fleet = leadership_.roster.fleet();
-  // Until there is a checkpoint, any kind of machine will do.
-  if (record_.identity.empty() && placement_.candidates(fleet).empty()) placement_.forget_refusals();
-  if (placement_.count_refused() > 0 && placement_.refuses_all(fleet)) {
-    end("failed", "the root's promise cannot be set: " + refusal_);
-  } else if (record_.attempts == max_attempts) {
-    end("failed", "the root's promise is still unset after 65,535 attempts");
-  } else if (Placement::Choice choice = placement_.choose(fleet, claims, index, has_run, now());
-             choice.machines.empty()) {
-    waiting_ = choice.waiting;
-    return !choice.holds_up_the_queue;
-  } else {
-    begin_attempt(std::move(choice));
-  }
-  return true;
-}
-
 void Job::begin_attempt(Placement::Choice choice) {
   Order order = idle_order();
   order.machines = std::move(choice.machines);
@@ -123,6 +82,7 @@ void Job::begin_attempt(Placement::Choice choice) {
     if (leadership_.roster.is_up(copy.machine)) order.holders.push_back(copy.machine);
   }
   up_when_missed_.reset();
+  mover_.reset();
   order.attempt = ++record_.attempts;
   note_casualties();  // some may have been given up since the last attempt stopped
   latest_ = order.machines;
@@ -140,21 +100,20 @@ void Job::begin_attempt(Placement::Choice choice) {
   log_line(
       fmt::format("job {}: attempt {} on {} machines", record_.submission.id, order.attempt, order.working));
   save([this, attempt = order.attempt] {
-    if (!current_ || current_->run.order().attempt != attempt) return;
-    publish(order_prefix, current_->run.order());
-    publish(signal_prefix, current_->signal);
+    if (current_ && current_->run.order().attempt == attempt) order_attempt();
   });
 }
 
 void Job::drive() {
   const Run& run = current_->run;
-  if (handle_trouble()) return;
+  if (handle_trouble() || gives_way() || awaits_parts()) return;
   if (current_->domains == 0) return lay_out();
   if (current_->identity.empty() && !check_identities()) return;
   note_running();
   if (now() > current_->began + straggler_patience) leadership_.roster.check_in_turn(run.order().machines);
   const std::string suspect = leadership_.roster.suspect_among(run.order().machines);
   waiting_ = suspect.empty() ? "" : "checking whether " + suspect + " is alive";
+  if (current_->signal.paused) waiting_ = "saving its work, since " + demand().value_or(Demand()).reason;
 
   const Share& root = *run.share_of(0);
   if (root.result.hash.empty()) return settle_checkpoint();
@@ -231,6 +190,9 @@ void Job::handle(const Run::Finding& finding) {
     case Trouble::exited:
     case Trouble::stalled:
       return handle_death(finding, reason);
+    case Trouble::bad_part:
+      if (current_->was_given_parts) ++spoilt_moves_;
+      break;
     default:
       break;
   }
@@ -278,7 +240,6 @@ void Job::handle_death(const Run::Finding& finding, const std::string& reason) {
 
 void Job::handle_unfit(const Run::Finding& finding) {
   inputs_->doubt(current_->run.working());
-  placement_.want_benched(false);
   // With nowhere else to go, do not spin.
   not_before_ = now() + back_off(false_starts_++);
   if (finding.verdict.trouble == Trouble::no_input) leadership_.roster.examine(finding.machine);
@@ -336,21 +297,13 @@ void Job::lay_out() {
     examine_straggler(late, &Share::prepared);
     return set_waiting("sending the program and inputs to " + late);
   }
-  // A copy that is damaged is found only by its own machine, so in the end that one must take over.
-  const bool from_spare = run.share_of(0)->parts.size() < run.order().restore.parts &&
-                          !run.spare_with_checkpoint().empty() && handed_over_++ < max_take_overs;
-  Layout layout = run.lay_out(security::random_hex(32), from_spare);
+  Layout layout = run.lay_out(security::random_hex(32));
   if (current_->on_trial) {
     layout.restore.clear();
     layout.spreads.clear();
-  } else if (layout.restore.empty() && run.order().restore.attempt > 0) {
-    if (hands_over_to_spare()) return;
-    // What kept the program from starting on the part's holders may keep it from starting here too.
-    current_->tries_program = placement_.faults().count_failed_to_start() > 0 && leaves_out_holders();
-    if (!current_->tries_program && awaits_checkpoint()) return;
+  } else if (layout.restore.empty() && run.order().restore.attempt > 0 && awaits_checkpoint()) {
+    return;
   }
-  placement_.want_benched(false);
-  take_overs_ = 0;
   current_->restores = !layout.restore.empty();
   if (current_->restores) {
     current_->restored_seconds = record_.checkpoint_seconds;
@@ -371,38 +324,13 @@ void Job::examine_straggler(const std::string& machine, bool Share::*step) {
   if (2 * run.count_with(step) >= run.order().working) leadership_.roster.examine(machine);
 }
 
-Names Job::holders_left_out() const {
-  Names names = checkpointed_on_;
-  std::erase_if(names, [this](const std::string& name) {
-    return !leadership_.roster.is_up(name) || std::ranges::count(current_->run.order().machines, name) > 0;
-  });
-  return names;
-}
-
-bool Job::leaves_out_holders() const {
-  return !holders_left_out().empty() || (record_.submission.machines == 0 &&
-                                         current_->run.order().working < leadership_.roster.up(true).size());
-}
-
-bool Job::hands_over_to_spare() {
-  const std::string spare = current_->run.spare_with_checkpoint();
-  if (spare.empty() || placement_.faults().without_suspects({spare}, candidates()).empty() ||
-      take_overs_++ >= max_take_overs)
-    return false;
-  stop(spare + " takes over, since it has the checkpoint");
-  placement_.prefer({"", spare}, 1);
-  return true;
-}
-
 // A part is missing. Its holders may be only cut off, so wait for them for as long as starting over would
 // cost. That takes at most twice as long as knowing whether they will return.
 bool Job::awaits_checkpoint() {
-  // Until the program could start there was no starting over, so that time does not count.
-  if (current_->tries_program && !std::exchange(started_without_holders_, true)) root_at_.reset();
   const Roster& roster = leadership_.roster;
   const std::size_t up = roster.count_up();
   if (!root_at_) {
-    asked_benched_ = false;
+    searches_ = 0;
     missed_at_ = now();
     const std::chrono::duration<double> at_stake(record_.checkpoint_seconds);
     // Three holders far apart seldom die together, so a partition is the likelier cause, and those heal.
@@ -410,13 +338,14 @@ bool Job::awaits_checkpoint() {
     root_at_ = now() +
                std::clamp(std::chrono::duration_cast<Duration>(at_stake), least, longest_wait_for_checkpoint);
   }
-  const bool asked_benched = std::exchange(asked_benched_, true);
-  placement_.want_benched(true);
-  placement_.seek_checkpoint_on(holders_left_out());
-  if (leaves_out_holders() && (!asked_benched || now() < *root_at_)) {
-    if (asked_benched) not_before_ = now() + 1s;
-    placement_.faults().forget_failed_starts();
+  // From now on, order_attempt() asks every machine.
+  const std::string& problem = current_->moving_problem;
+  if (++searches_ == 1 && current_->run.order().working < up) {
     stop("a machine that was left out may have the rest of the checkpoint");
+  } else if (!problem.empty() && (searches_ < least_searches || now() < *root_at_)) {
+    not_before_ = now() + 1s;
+    stop("its checkpoint has not reached its machines, since " + problem);
+    placement_.prefer(checkpointed_on_, checkpointed_on_.size());
   } else if (up < roster.entries().size() && now() < *root_at_) {
     not_before_ = *root_at_;
     up_when_missed_ = up;
@@ -425,16 +354,10 @@ bool Job::awaits_checkpoint() {
                     "{} s, the job starts from its root",
                     std::chrono::ceil<std::chrono::seconds>(*root_at_ - now()).count()));
   } else {
-    placement_.want_benched(false);
     log_line(fmt::format("job {}: a part of the checkpoint has no copy, so it starts from its root",
                          record_.submission.id));
   }
   return !current_;
-}
-
-void Job::end_wait_for_checkpoint() {
-  root_at_.reset();
-  started_without_holders_ = false;
 }
 
 bool Job::check_identities() {
@@ -478,11 +401,8 @@ bool Job::check_identities() {
     }
     return false;
   }
-  if (current_->tries_program && awaits_checkpoint()) return false;
-  current_->tries_program = false;
-  if (current_->restores) end_wait_for_checkpoint();
+  if (current_->restores) root_at_.reset();
   current_->identity = identity;
-  current_->start_up = now() - current_->began;
   if (record_.start_seconds < 0) {
     record_.start_seconds = seconds();
     save();  // the next coordinator must know that the program can start
@@ -502,7 +422,7 @@ bool Job::spares_checkpoint() {
     return false;
   }
   if (placement_.has_enough(leadership_.roster.fleet())) {
-    stop(stopped_to_grow);
+    stop(stopped_to_grow, true);
   } else {
     current_->signal.abandoned_epoch = current_->settled_epoch;
     publish(signal_prefix, current_->signal);
@@ -539,37 +459,29 @@ void Job::settle_checkpoint() {
   current_->settled_epoch = tally.epoch;
   if (spares_checkpoint()) return;
   record_.checkpoint = {order.attempt, tally.epoch, current_->domains, order.token};
-  const bool is_recorded = record_.submission.machines > 0 || order.working <= most_recorded_machines;
-  record_.checkpointed_on = is_recorded ? order.machines : Names();
+  record_holders(order.machines);
   record_.checkpoint_working = order.working;
   record_.checkpoint_seconds =
       current_->restored_seconds + std::chrono::duration<double>(now() - current_->began).count();
   record_.checkpoint_at = unix_seconds();
   current_->committed_at = now();
   record_.checkpoint_effort = current_->progress.total();
-  end_wait_for_checkpoint();
+  root_at_.reset();
   record_.identity = current_->identity;
   record_.exits_since_checkpoint = 0;
   bench(placement_.faults().note_progress());
   placement_.note_fit(order.machines);
   current_->failed_to_save = false;
   bad_files_.clear();
-  false_starts_ = handed_over_ = 0;
+  false_starts_ = spoilt_moves_ = 0;
   ++record_.checkpoints;
 
-  const std::size_t free = leadership_.count_free();
-  std::size_t added = free - std::min(free, placement_.count_refused());
-  if (record_.submission.machines > 0)
-    added = std::min<std::size_t>(added, record_.submission.machines - order.working);
-  const bool grow = worth_growing(order.working, added, now() - current_->began, current_->start_up);
-  save([this, checkpoint = record_.checkpoint, grow] {
+  save([this, checkpoint = record_.checkpoint] {
     if (!current_ || current_->signal.attempt != checkpoint.attempt) return;
     checkpointed_on_ = current_->run.order().machines;
-    const auto retires = [this](const std::string& name) { return leadership_.roster.is_retiring(name); };
-    if (!current_->signal.finishing && std::ranges::any_of(checkpointed_on_, retires) &&
-        !placement_.needs_retiring(leadership_.roster.fleet()))
-      return stop(stopped_to_retire);
-    if (grow && !current_->signal.finishing) return stop(stopped_to_grow);
+    if (const std::optional<Demand> asked = demand();
+        asked && current_->final_cut.ends_with(checkpoint.epoch, current_->tally.final_epoch))
+      return stop(asked->reason, true);
     current_->signal.committed = checkpoint;
     publish(signal_prefix, current_->signal);
   });
@@ -579,6 +491,7 @@ void Job::settle_checkpoint() {
 void Job::note_running() {
   const std::int64_t restored = current_->restores ? current_->run.share_of(0)->restored_tasks : 0;
   if (restored < 0) return;
+  if (!current_->running_since) current_->running_since = now();
   history().note_running(static_cast<std::uint64_t>(restored), unix_seconds());
   current_->progress.note_restored(static_cast<std::uint64_t>(restored));
 }
@@ -594,7 +507,7 @@ void Job::note_casualties() {
   history().note_casualties(std::move(casualties));
 }
 
-void Job::stop(const std::string& reason) {
+void Job::stop(const std::string& reason, bool gave_way) {
   history().end(reason, unix_seconds());
   note_casualties();
   if (!reason.empty())
@@ -602,12 +515,15 @@ void Job::stop(const std::string& reason) {
   last_failure_ = waiting_ = reason;
   note_spent(current_->tally);
   // The order that matters is the one in which the checkpoint was made.
-  if ((current_->domains > 0 && !current_->on_trial && !current_->tries_program) ||
-      !placement_.has_preference())
+  if ((current_->domains > 0 && !current_->on_trial) || !placement_.has_preference())
     placement_.prefer(current_->run.order().machines, current_->run.order().working);
   current_.reset();
   result_.reset();
+  mover_.reset();
+  sheltered_version_ = 0;
+  shelters_at_ = now() + tick_period;  // the next attempt usually begins first
   Order idle = idle_order();
+  idle.gave_way = gave_way;
   idle.stopped_because = reason.substr(0, reason.find('\n'));
   publish(order_prefix, idle);
   publish(layout_prefix, nullptr);

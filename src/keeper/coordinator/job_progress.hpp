@@ -37,13 +37,17 @@ class JobProgress {
     const Effort effort = total();
     summary.update({{"tasks", effort.tasks}, {"progress", nullptr}, {"seconds_left", nullptr}});
     if (effort.fraction >= 0) summary["progress"] = effort.fraction;
-    if (latest_.fraction <= first_.fraction) return;
+    if (const std::optional<double> left = seconds_left(now)) summary["seconds_left"] = *left;
+  }
+
+  [[nodiscard]] std::optional<double> seconds_left(Instant now) const {
+    if (latest_.fraction <= first_.fraction) return std::nullopt;
     const auto seconds = [](Duration time) { return std::chrono::duration<double>(time).count(); };
     const double pace = seconds(latest_.at - first_.at) / (latest_.fraction - first_.fraction);
     // A job that has been silent for longer than it should have needed is not about to end.
     const double silence = seconds(now - latest_.at);
     const double left = pace * (1 - latest_.fraction) - silence;
-    if (left >= 0) summary["seconds_left"] = left;
+    return left >= 0 ? std::optional(left) : std::nullopt;
   }
 
  private:

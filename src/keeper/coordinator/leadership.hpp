@@ -22,8 +22,7 @@ struct Leadership {
   catalog::Service& catalog;
   Ledger& ledger;
   Roster& roster;
-  Action wake;                              // has the coordinator look at everything again
-  std::function<std::size_t()> count_free;  // machines that no job has or waits for
+  Action wake;  // has the coordinator look at everything again
   std::function<Sighting(const std::string& life, const std::string& hash)> sight_result;
   Stamp stamp;
   std::string upgrade;  // as in Deletions

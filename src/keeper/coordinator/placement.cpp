@@ -35,33 +35,31 @@ bool is_far_larger(std::uint64_t bytes, std::uint64_t other) { return bytes > ot
 
 }  // namespace
 
-Placement::Choice Placement::choose(const Fleet& fleet, const std::vector<Claim>& claims, std::size_t index,
-                                    bool has_run, Instant now) {
-  const Names wanted = acceptable(fleet);
-  const std::size_t most = most_ == 0 ? wanted.size() : std::min<std::size_t>(most_, wanted.size());
-  std::size_t needed = has_run ? machines_needed(fleet) : std::max<std::size_t>(most, 1);
-  const bool from_root =
-      wanted.size() < needed && wanted.size() >= least_from_root_ && now >= ran_out_at_ + trial_delay;
-  if (from_root) needed = wanted.size();
-  Names free = unclaimed(wanted, claims, index, Yield::to_all);
-  // The machine that holds a lone machine's second copy, if no other could load that, even if it is busy.
-  if (needed == 1 && previous_.size() > previous_working_ && previous_.front().empty() &&
-      has(wanted, previous_.back()) && !has(free, previous_.back()))
-    free.push_back(previous_.back());
-  if (free.size() < needed) free = unclaimed(wanted, claims, index, Yield::to_older);
+SharedNames Placement::usually_acceptable(const Fleet& fleet) {
+  return std::make_shared<const Names>(Placement(0, false, {}).acceptable(fleet));
+}
 
-  if (free.size() < needed && !has_run) {
-    return {.waiting = fmt::format("queued: it needs {} machines and {} are free", needed, free.size()),
-            .holds_up_the_queue = true};
-  }
-  if (free.size() < needed) {
-    const bool holds = needed > 1 && (wanted.size() >= needed || now < ran_out_at_ + longest_idle_claim);
-    aside_ = !holds && wanted.size() < needed;
-    return {.waiting = describe_wait(fleet, wanted), .holds_up_the_queue = holds};
-  }
+SharedNames Placement::accepted_of(const Fleet& fleet, const SharedNames& usual) const {
+  const bool is_usual = refused_.empty() && unfit_.empty() && !faults_.has_suspects() && !wants_largest_ &&
+                        stay_ == 0 && least_machines_ == 1 && least_ <= usual->size();
+  return is_usual ? usual : std::make_shared<const Names>(acceptable(fleet));
+}
+
+void Placement::ask(Bid& bid, const Fleet& fleet, const SharedNames& usual, Instant now) const {
+  bid.acceptable = accepted_of(fleet, usual);
+  const std::size_t count = bid.acceptable->size();
+  bid.most = most_ == 0 ? count : std::min<std::size_t>(most_, count);
+  bid.least = bid.has_run || has_range_ ? machines_needed(fleet) : std::max<std::size_t>(bid.most, 1);
+  if (count < bid.least && count >= std::max(least_from_root_, least_) && now >= ran_out_at_ + trial_delay)
+    bid.least = count;
+  bid.keeps_place =
+      count >= bid.least ? !bid.has_run || bid.least > 1 : now < ran_out_at_ + longest_idle_claim;
+}
+
+Placement::Choice Placement::choose(const Fleet& fleet, const Names& granted) {
   aside_ = false;
-  Choice choice{choose_machines(previous_, free, most)};
-  choice.from_root = from_root;
+  Choice choice{choose_machines(previous_, granted, granted.size())};
+  choice.from_root = granted.size() < machines_needed(fleet);
   if (stay_ == 0 && faults_.has_suspects() && needs_retiring(fleet))
     stay_ = std::exchange(next_stay_, 2 * next_stay_);
   choice.working = static_cast<std::uint32_t>(choice.machines.size());
@@ -71,12 +69,13 @@ Placement::Choice Placement::choose(const Fleet& fleet, const std::vector<Claim>
   return choice;
 }
 
-Claim Placement::claim() const {
-  Names machines = previous_;
-  machines.resize(aside_ ? 0 : std::min(previous_working_, machines.size()));
-  return {without(machines, [this](const std::string& name) {
+void Placement::claim(Bid& bid) const {
+  bid.machines = previous_;
+  bid.machines.resize(std::min(previous_working_, previous_.size()));
+  std::erase_if(bid.machines, [this](const std::string& name) {
     return faults_.is_suspect(name) || refused_.contains(name) || unfit_.contains(name);
-  })};
+  });
+  bid.claims = !aside_;
 }
 
 void Placement::prefer(Names machines, std::size_t working) {
@@ -84,21 +83,13 @@ void Placement::prefer(Names machines, std::size_t working) {
   previous_working_ = working;
 }
 
-void Placement::want_benched(bool wanted) {
-  wants_benched_ = wanted;
-  leaves_singly_ = leaves_singly_ || wanted;
-}
-
 Names Placement::matching(const Fleet& fleet, bool including_retiring) const {
   const std::set<std::string> large = wants_largest_ ? largest(fleet) : std::set<std::string>();
   Names names;
-  bool one_has_left = wants_benched_;
   for (const Standing& machine : fleet) {
     if (!machine.up || refused_.contains(machine.name) || (wants_largest_ && !large.contains(machine.name)))
       continue;
-    if (including_retiring || !machine.retiring ||
-        (leaves_singly_ && has(previous_, machine.name) && std::exchange(one_has_left, true)))
-      names.push_back(machine.name);
+    if (including_retiring || !machine.retiring) names.push_back(machine.name);
   }
   return names;
 }
@@ -158,19 +149,16 @@ Names Placement::acceptable(const Fleet& fleet) const {
   const auto is_benched = [&](const std::string& name) { return standing_of(name, fleet).benched; };
   Names fit =
       without(pool, [&](const std::string& name) { return is_benched(name) && unfit_.contains(name); });
-  Names rested = wants_benched_ ? fit : without(pool, is_benched);
+  Names rested = without(pool, is_benched);
   return !rested.empty() || needed > 1 ? rested : !fit.empty() ? fit : pool;
 }
 
 // The one that it had, or else the next by name. One that could not take over comes last.
 std::string Placement::spare_for(const std::string& machine, const Fleet& fleet) const {
-  for (const Standing& other : fleet) {
-    if (wants_benched_ && other.up && other.name != machine && has(sought_, other.name)) return other.name;
-  }
   const auto cost = [&](const Standing& other) {
     const bool had = previous_.size() == 2 && previous_.back() == other.name;
-    return std::tuple(other.benched && !(had && wants_benched_), refused_.contains(other.name),
-                      unfit_.contains(other.name), !had, NaturalOrder()(other.name, machine));
+    return std::tuple(other.benched, refused_.contains(other.name), unfit_.contains(other.name), !had,
+                      NaturalOrder()(other.name, machine));
   };
   const Standing* best = nullptr;
   for (const Standing& other : fleet) {
@@ -182,19 +170,21 @@ std::string Placement::spare_for(const std::string& machine, const Fleet& fleet)
   return best == nullptr ? "" : best->name;
 }
 
-std::string Placement::describe_wait(const Fleet& fleet, const Names& wanted) const {
+std::string Placement::describe_wait(const Fleet& fleet, const Names& acceptable) const {
   const std::size_t needed = machines_needed(fleet);
-  if (needed == 1 && !wanted.empty()) {
-    return wanted.size() < matching(fleet, false).size() && faults_.has_suspects()
-               ? "it failed on the machines that are free, and waits for another"
-               : "other jobs have its machines";
+  if (needed == least_ && acceptable.size() >= needed) {
+    return faults_.has_suspects() && acceptable.size() < matching(fleet, false).size()
+               ? "it failed on the machines that are free"
+               : "";
   }
-  std::string need = needed > 1 ? fmt::format("it ran out of memory, and needs at least {} machines", needed)
-                     : wants_largest_ ? "it ran out of memory, and needs a larger machine"
-                     : refused_.empty()
-                         ? "no machine is up that can take it"
+  std::string need =
+      needed > least_  ? fmt::format("it ran out of memory, and needs at least {} machines", needed)
+      : wants_largest_ ? "it ran out of memory, and needs a larger machine"
+      : needed > 1
+          ? fmt::format("its --machines asks for at least {}, and {} can take it", needed, acceptable.size())
+      : refused_.empty() ? "no machine is up that can take it"
                          : "no machine is up whose nodes match the job's in build and arithmetic";
-  if (wanted.size() >= needed) return need + " to be free";
+  if (acceptable.size() >= needed || (needed > 1 && needed == least_)) return need;
   Names away;
   for (const Standing& machine : fleet) {
     if ((!machine.up || machine.benched) && !refused_.contains(machine.name) && away.size() < named_machines)
@@ -250,7 +240,7 @@ std::size_t Placement::machines_possible(const Fleet& fleet) const {
 }
 
 std::size_t Placement::machines_needed(const Fleet& fleet) const {
-  return least_machines_ == 1 ? 1 : std::clamp<std::size_t>(machines_possible(fleet), 1, least_machines_);
+  return least_machines_ <= least_ ? least_ : std::clamp(machines_possible(fleet), least_, least_machines_);
 }
 
 }  // namespace troth::keeper

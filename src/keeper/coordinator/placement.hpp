@@ -1,13 +1,12 @@
-// Which machines a job's next attempt gets, and what the job holds while it waits. Nothing here touches a
-// clock.
+// Which machines would do for a job's next attempt, and how many it needs. allotment.hpp shares them among
+// jobs. Nothing here touches a clock.
 //
 // Invariants, by which every job ends once faults have stopped:
-// 1. A job waits only for jobs that run or are older, so no jobs wait for each other.
-// 2. A job that waits for anything else holds no machine and no later job for more than a minute.
-// 3. A machine on which a job has failed is tried again only when no other is left to try.
+// 1. A job that waits for anything but other jobs holds no machine and no later job for more than a minute.
+// 2. A machine on which a job has failed is tried again only when no other is left to try.
 #pragma once
 
-#include "control/policy.hpp"
+#include "keeper/coordinator/allotment.hpp"
 #include "keeper/coordinator/fault_record.hpp"
 
 namespace troth::keeper {
@@ -15,7 +14,7 @@ namespace troth::keeper {
 // How a machine stands with the coordinator.
 struct Standing {
   std::string name;
-  bool up = false;
+  bool up = false;  // and has had no notice
   bool benched = false;
   bool retiring = false;
   Instant down_since = Instant::max();
@@ -29,34 +28,36 @@ class Placement {
   // A job that needs something which is away keeps the others idle for this long, in case it is back at once.
   static constexpr Duration longest_idle_claim = std::chrono::minutes(1);
 
-  // `most` is the job's --machines, or 0.
-  Placement(std::uint32_t most, bool needs_spare, Instant submitted_at)
-      : most_(most), needs_spare_(needs_spare), submitted_at_(submitted_at) {}
+  // `least` and `most` are the job's --machines, or 0.
+  Placement(std::uint32_t most, bool needs_spare, Instant submitted_at, std::uint32_t least = 0)
+      : least_(std::max(least, 1U)),
+        has_range_(least > 0),
+        most_(most),
+        needs_spare_(needs_spare),
+        submitted_at_(submitted_at) {}
+
+  // Those that a job would take if no other job had any. Most jobs share the `usual` list.
+  [[nodiscard]] static SharedNames usually_acceptable(const Fleet& fleet);
+  [[nodiscard]] SharedNames accepted_of(const Fleet& fleet, const SharedNames& usual) const;
+  // Fills in what a job that waits asks for, given `bid.has_run`.
+  void ask(Bid& bid, const Fleet& fleet, const SharedNames& usual, Instant now) const;
+  // What keeps it from starting on `acceptable`, apart from other jobs; or "".
+  [[nodiscard]] std::string describe_wait(const Fleet& fleet, const Names& acceptable) const;
 
   struct Choice {
-    Names machines;  // as in an Order; none if it cannot start
+    Names machines;  // as in an Order
     std::uint32_t working = 0;
-    std::string waiting;
-    bool from_root = false;           // its checkpoint did not fit on so few, but the job itself may
-    bool holds_up_the_queue = false;  // later jobs should not take the machines that are free
+    bool from_root = false;  // its checkpoint did not fit on so few, but the job itself may
   };
-  // The job's claim is at `index`, or past the end. One that `has_run` makes do with the machines that are
-  // left.
-  [[nodiscard]] Choice choose(const Fleet& fleet, const std::vector<Claim>& claims, std::size_t index,
-                              bool has_run, Instant now);
-  // Between attempts.
-  [[nodiscard]] Claim claim() const;
+  [[nodiscard]] Choice choose(const Fleet& fleet, const Names& granted);
+  // Fills in the machines of a job that is between attempts.
+  void claim(Bid& bid) const;
   // It claims nothing until it next chooses.
   void step_aside() { aside_ = true; }
 
   // Its next attempt should have these machines, in this order.
   void prefer(Names machines, std::size_t working);
   [[nodiscard]] bool has_preference() const { return !previous_.empty(); }
-  // Whether it takes machines that sit out or retire, as it does to look for a checkpoint. From then on it
-  // leaves those that retire one at a time, since several may have both copies of a part.
-  void want_benched(bool wanted);
-  // Meanwhile a lone machine has one of these for its spare.
-  void seek_checkpoint_on(Names holders) { sought_ = std::move(holders); }
 
   // The machines by which the job is judged: if it fails on these, the fault is its own.
   [[nodiscard]] Names candidates(const Fleet& fleet) const;
@@ -101,19 +102,18 @@ class Placement {
   // As many as it takes of the largest, whether up or away, and any that are about as large as all of those.
   [[nodiscard]] std::set<std::string> largest(const Fleet& fleet) const;
   [[nodiscard]] bool may_return(const Standing& machine) const;
-  // Those that it would take if no other job had any.
   [[nodiscard]] Names acceptable(const Fleet& fleet) const;
   [[nodiscard]] std::string spare_for(const std::string& machine, const Fleet& fleet) const;
-  [[nodiscard]] std::string describe_wait(const Fleet& fleet, const Names& wanted) const;
   // Those that are away count if they may well return.
   [[nodiscard]] std::size_t machines_possible(const Fleet& fleet) const;
   [[nodiscard]] std::size_t machines_needed(const Fleet& fleet) const;
 
+  std::size_t least_;
+  bool has_range_;
   std::uint32_t most_;
   bool needs_spare_;  // for checkpoint copies, when it runs on one machine
   Instant submitted_at_;
   Names previous_;
-  Names sought_;
   std::size_t previous_working_ = 0;
   FaultRecord faults_;
   std::set<std::string> refused_;
@@ -127,8 +127,6 @@ class Placement {
   std::size_t stay_ = 0;
   std::size_t next_stay_ = 4;
   bool wants_largest_ = false;
-  bool leaves_singly_ = false;
-  bool wants_benched_ = false;
   bool aside_ = false;
 };
 

@@ -85,7 +85,7 @@ void Roster::on_report(const Report& report) {
   if (is_new_founder || before.member.address != report.member.address ||
       before.member.memory_bytes != report.member.memory_bytes)
     save();
-  if (before.damage != report.damage) ++version_;
+  if (before.damage != report.damage || before.notice_seconds != report.notice_seconds) ++version_;
   const bool restarted = before.member.boot != report.member.boot;
   if (restarted && entry.state == "up") {
     entry.bench.strike(now(), 0s);
@@ -254,7 +254,8 @@ void Roster::conclude_examination(const std::string& name, bool answered) {
 
 void Roster::set_state(const std::string& name, const std::string& state) {
   Entry& entry = entries_[name];
-  if (state == "down" && !entry.report.member.boot.empty()) entry.bench.strike(now(), 0s);
+  if (state == "down" && !entry.report.member.boot.empty() && entry.report.notice_seconds == 0)
+    entry.bench.strike(now(), 0s);
   if (state == "down" && entry.state != state) entry.give_up();
   if (entry.state != state && (entry.has_had_state || state != "up"))
     log_line(fmt::format("{} is {}", name, state));
@@ -311,11 +312,25 @@ bool Roster::let_go(const std::string& name) {
   return departure_.saved;
 }
 
-bool Roster::is_retiring(const std::string& name) const { return retiring_.contains(name); }
+bool Roster::is_retiring(const std::string& name) const {
+  const Entry* entry = find(name);
+  return retiring_.contains(name) || (entry != nullptr && entry->has_notice());
+}
 
 bool Roster::is_leaving(const std::string& name) const {
-  // While its copies have nowhere to go, they count.
-  return is_retiring(name) && (count_staying() > 1 ? up(true).size() > 1 : !retiring_.at(name).lingers);
+  if (!is_retiring(name)) return false;
+  // While its copies have nowhere to go, they count. If one machine stays, it shares them with one that has
+  // notice.
+  const auto stays = [this](const auto& each) {
+    return each.second.state == "up" && !is_retiring(each.first);
+  };
+  const auto first = std::ranges::find_if(entries_, stays);
+  if (first != entries_.end() && std::any_of(std::next(first), entries_.end(), stays)) return true;
+  if (retiring_.contains(name)) return count_staying() <= 1 && !retiring_.at(name).lingers;
+  const auto could_share = [](const auto& each) {
+    return each.second.state == "up" && each.second.has_notice();
+  };
+  return first != entries_.end() && std::any_of(entries_.begin(), entries_.find(name), could_share);
 }
 
 bool Roster::has_lingering() const {
@@ -384,8 +399,8 @@ Fleet Roster::fleet() const {
   Fleet fleet;
   const Instant present = now();
   for (const auto& [name, entry] : entries_)
-    fleet.push_back({name, entry.state == "up", entry.bench.holds(present), is_retiring(name),
-                     entry.down_since, entry.report.member.memory_bytes});
+    fleet.push_back({name, entry.state == "up" && !entry.has_notice(), entry.bench.holds(present),
+                     retiring_.contains(name), entry.down_since, entry.report.member.memory_bytes});
   return fleet;
 }
 

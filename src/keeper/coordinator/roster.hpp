@@ -44,6 +44,7 @@ class Roster {
       given_up = now();
       heard_before_that = heard_at;
     }
+    [[nodiscard]] bool has_notice() const { return report.notice_seconds > 0 && state != "down"; }
     [[nodiscard]] std::string fault() const {
       if (stalls_alone) return "it stands still for most of the time";
       return takes_no_calls ? "it reports, but new connections or large messages do not reach it well"
@@ -81,8 +82,8 @@ class Roster {
   [[nodiscard]] const std::set<std::string>& founders() const { return founders_; }
   [[nodiscard]] const Entry* find(const std::string& name) const;
   [[nodiscard]] bool is_up(const std::string& name) const;
-  [[nodiscard]] std::size_t count_up() const;  // with those that retire
-  [[nodiscard]] bool is_retiring(const std::string& name) const;
+  [[nodiscard]] std::size_t count_up() const;                     // with those that retire
+  [[nodiscard]] bool is_retiring(const std::string& name) const;  // or has notice
   // It is retiring, and its copies no longer count. While it lingers they do, unless two other machines stay.
   [[nodiscard]] bool is_leaving(const std::string& name) const;
   [[nodiscard]] bool has_lingering() const;

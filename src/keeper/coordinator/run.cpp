@@ -55,7 +55,7 @@ std::vector<Run::Finding> Run::findings() const {
   return found;
 }
 
-Layout Run::lay_out(std::string key, bool from_spare) const {
+Layout Run::lay_out(std::string key) const {
   Layout layout{.attempt = order_.attempt, .key = std::move(key)};
   Names saved_by(order_.restore.parts);
   std::map<std::string, std::vector<launch::Part>> held;
@@ -67,7 +67,6 @@ Layout Run::lay_out(std::string key, bool from_spare) const {
       if (part < saved_by.size()) saved_by[part] = order_.machines[position];
     }
   }
-  if (from_spare) held[order_.machines.front()] = share_of(order_.working)->parts;
   if (auto parts = assign_parts(order_.restore.parts, saved_by, layout.domains, held))
     layout.restore = std::move(*parts);
   layout.spreads = spreads_for(layout, saved_by);
@@ -109,13 +108,6 @@ Partners Run::previous_partners() const {
     }
   }
   return partners;
-}
-
-std::string Run::spare_with_checkpoint() const {
-  const std::size_t last = order_.machines.size() - 1;
-  return last >= order_.working && share_of(last)->parts.size() == order_.restore.parts
-             ? order_.machines[last]
-             : "";
 }
 
 Names Run::identities() const {

@@ -26,16 +26,13 @@ class Run {
   // How many of the working machines' shares have it.
   [[nodiscard]] std::size_t count_with(bool Share::*flag) const;
   [[nodiscard]] std::string lost_machine() const;
+  [[nodiscard]] bool has_lost(std::size_t position) const { return entry_of(position) == nullptr; }
 
   // Verdicts that end the job or count against it come first.
   [[nodiscard]] std::vector<Finding> findings() const;
 
   // Requires: every machine has prepared. Restores nothing if a part of the checkpoint has no copy here.
-  // With `from_spare`, a lone machine is to fetch from its spare the parts that it lacks.
-  [[nodiscard]] Layout lay_out(std::string key, bool from_spare) const;
-
-  // Requires the same. The machine that runs no nodes, if there is one and it has every part; or else "".
-  [[nodiscard]] std::string spare_with_checkpoint() const;
+  [[nodiscard]] Layout lay_out(std::string key) const;
 
   // Requires: every working machine has started.
   [[nodiscard]] Names identities() const;

@@ -437,6 +437,7 @@ bool Election::may_stand(bool leader_is_silent) {
   }
   // If no other has taken over by now, they are no better.
   if (machine_.stalls.is_stalling() && now() < lost_at_ + 2 * abstention) return false;
+  if (machine_.leaves && now() < lost_at_ + abstention + allowance_) return false;
   if (!leader_is_silent || catalog_.health().backend == "file") return true;
   // A keeper whose own links are broken hears the same silence, and may still reach the catalog.
   if (!is_cut_off(machine_, witness_addresses(), hasty_timeout * 4 + allowance_)) return true;

@@ -300,6 +300,11 @@ void Tree::resign() {
   root_.reset();
   pulse_ = {};
   send_pulse();
+  if (!machine_.leaves) return;
+  // They would wait for this keeper to find a coordinator, which must be one of them.
+  machine_.loop.after(5 * relay_batch_time, [this, children = children_] {
+    for (const LinkPointer& child : children) drop_child(child);
+  });
 }
 
 void Tree::replace_board(const Json& board) {

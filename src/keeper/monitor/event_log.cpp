@@ -66,7 +66,7 @@ void EventLog::note_order(const std::string& id, const Json* value, double at) {
   if (std::exchange(jobs_[id].token, token) == token) return;
   const std::uint32_t attempt = value->at("attempt");
   const std::uint32_t machines = value->at("working");
-  if (!token.empty()) {
+  if (machines > 0) {
     add({at,
          "attempt",
          {id},
@@ -75,7 +75,7 @@ void EventLog::note_order(const std::string& id, const Json* value, double at) {
                      value->at("restore").at("attempt") > 0 ? ", from a checkpoint" : "")});
   } else if (const std::string reason = value->value("stopped_because", ""); !reason.empty()) {
     add({at,
-         reason == stopped_to_grow || reason == stopped_to_retire ? "attempt" : "stop",
+         value->value("gave_way", false) ? "attempt" : "stop",
          {id},
          1,
          fmt::format("attempt {} stopped: {}", attempt, reason).substr(0, max_text_bytes)});

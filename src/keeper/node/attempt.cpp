@@ -200,6 +200,12 @@ void Attempt::follow(const Signal& signal) {
       root.send({{"type", "abandoned"}, {"epoch", signal.abandoned_epoch}});
     }
   }
+  if (signal.paused != before.paused && copier_) {
+    copier_->hurry(signal.paused);
+    for (const Domain& domain : domains_) {
+      if (domain.process) domain.process->send({{"type", signal.paused ? "pause" : "go_on"}});
+    }
+  }
   if (signal.failing && !before.failing) {
     audit(Occasion::failure, [this] {
       share_.audited = true;
@@ -242,6 +248,8 @@ void Attempt::on_message(Domain& domain, const Json& message) {
     on_checkpoint(domain, message);
   } else if (type == "checkpoint_failed") {
     on_checkpoint_end(message.at("epoch"), message.at("error"));
+  } else if (type == "paused") {
+    checkpoint_.final_epoch = message.at("epoch");
   } else if (type == "restored") {
     share_.restored_tasks = message.at("tasks");
     events_.on_share();
@@ -285,6 +293,7 @@ void Attempt::on_crashed(const Domain& domain, const Json& message) {
 
 void Attempt::on_started(Domain& domain, const Json& message) {
   domain.started = true;
+  share_.pauses = message.value("pauses", false);
   domain.pids = message.at("pids").get<std::vector<int>>();
   sampler_.add_domain(domain.pids, domain.slot.first_node);
   if (domain.pids.size() < domain.slot.nodes) {

@@ -29,12 +29,6 @@ void Attempt::fetch_shared_parts() {
         std::ranges::count(prepared_->parts, spread.part, &SavedPart::domain) == 0)
       sources[spread.part] = address_of_(machine_of(spread.domains.front()));
   }
-  if (position_ < order_.working && order_.machines.size() > order_.working) {
-    for (std::uint32_t part = 0; part < layout_.restore.size(); ++part) {
-      if (std::ranges::count(prepared_->parts, part, &SavedPart::domain) == 0)
-        sources[part] = address_of_(order_.machines.back());
-    }
-  }
   if (sources.empty()) return start_domains();
   const auto conclude = lifetime_.bind([this](const std::vector<SavedPart>& parts, const std::string& error) {
     if (!error.empty())

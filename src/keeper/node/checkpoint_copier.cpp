@@ -23,11 +23,12 @@ struct CheckpointCopier::State {
   std::weak_ptr<Connection> current;
   std::map<std::string, std::shared_ptr<FileStreams>> streams;  // by address
   bool cancelled = false;
+  const std::shared_ptr<CopyPace> pace = std::make_shared<CopyPace>();
 
   // Requires: the mutex.
   FileStreams& streams_to(const std::string& address) {
     std::shared_ptr<FileStreams>& found = streams[address];
-    if (!found) found = std::make_shared<FileStreams>(machine, job, token, address);
+    if (!found) found = std::make_shared<FileStreams>(machine, job, token, address, pace);
     return *found;
   }
 
@@ -91,7 +92,7 @@ struct CheckpointCopier::State {
       partner = connect(address);
       lacking = CheckpointStore::offer(*partner, job, token, parts);
     }
-    partner->pace(launch::copy_pace(total_bytes(lacking)));
+    partner->pace(pace->of(total_bytes(lacking)));
     machine.checkpoints.send_offered(*partner, job, lacking);
   }
 
@@ -133,6 +134,8 @@ void CheckpointCopier::begin(const SavedPart& piece) {
   for (std::size_t next = 0; next < std::min(state_->wanted, state_->partners.size()); ++next)
     state_->streams_to(state_->partners[next]).add(piece, false);
 }
+
+void CheckpointCopier::hurry(bool hurries) { state_->pace->hurries = hurries; }
 
 void CheckpointCopier::secure(std::vector<SavedPart> parts, Then then) {
   queue_.post([state = state_, parts = std::move(parts), then = std::move(then)] {

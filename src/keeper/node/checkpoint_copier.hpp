@@ -26,6 +26,8 @@ class CheckpointCopier {
   // Records the parts, which are of one attempt, here and on the partners. Calls `then` from its thread.
   // They are on this machine's disk by then.
   void secure(std::vector<SavedPart> parts, Then then);
+  // A job that is paused has no use for the network, so its copies need no pace.
+  void hurry(bool hurries);
 
  private:
   struct State;

@@ -15,7 +15,7 @@ constexpr std::uint64_t repair_slowness = 4;
 
 std::size_t FileStreams::streams_wanted() const {
   const std::uint32_t workers = machine_.shape.nodes * machine_.shape.workers;
-  return std::min<std::size_t>((launch::copy_pace(burst_bytes_) - 1) / launch::stream_pace + 1,
+  return std::min<std::size_t>((pace_->of(burst_bytes_) - 1) / launch::stream_pace + 1,
                                std::clamp(workers, 2U, most_streams));
 }
 
@@ -104,7 +104,7 @@ void FileStreams::send(std::shared_ptr<Connection>& partner, const SavedPart& pi
     connections_.push_back(partner);
     partner->set_timeout(bulk_timeout);
   }
-  partner->pace(launch::copy_pace(burst_bytes_) / streams_wanted());
+  partner->pace(pace_->of(burst_bytes_) / streams_wanted());
   const std::uint64_t later_bytes = unsent_bytes_ - total_bytes(piece.files);
   lock.unlock();
   machine_.checkpoints.send_ahead(*partner, job_, token_, piece, later_bytes);

@@ -9,11 +9,27 @@
 
 namespace troth::keeper {
 
+struct CopyPace {
+  static constexpr std::uint64_t full_speed = std::uint64_t{1} << 40;
+
+  // In bytes a second, for this much of a checkpoint.
+  [[nodiscard]] std::uint64_t of(std::uint64_t bytes) const {
+    return hurries ? full_speed : launch::copy_pace(bytes);
+  }
+
+  std::atomic<bool> hurries = false;
+};
+
 // Any thread may use it. Its own threads keep it until they have been idle for a while.
 class FileStreams : public std::enable_shared_from_this<FileStreams> {
  public:
-  FileStreams(Machine& machine, std::string job, std::string token, std::string address)
-      : machine_(machine), job_(std::move(job)), token_(std::move(token)), address_(std::move(address)) {}
+  FileStreams(Machine& machine, std::string job, std::string token, std::string address,
+              std::shared_ptr<const CopyPace> pace)
+      : machine_(machine),
+        job_(std::move(job)),
+        token_(std::move(token)),
+        address_(std::move(address)),
+        pace_(std::move(pace)) {}
 
   // Queues the files of `piece`, and does not block. A repair is of a checkpoint that has lost a copy.
   void add(const SavedPart& piece, bool is_repair);
@@ -35,6 +51,7 @@ class FileStreams : public std::enable_shared_from_this<FileStreams> {
   const std::string job_;
   const std::string token_;
   const std::string address_;
+  const std::shared_ptr<const CopyPace> pace_;
 
   std::mutex mutex_;
   std::condition_variable changed_;

@@ -111,6 +111,11 @@ void Supervisor::begin(Job& job, Order order) {
                                                         .on_checkpoint = [this] { send_tallies(true); }});
 }
 
+void Supervisor::report_notice(Duration grace) {
+  report_.notice_seconds = std::chrono::duration<double>(grace).count();
+  reporter_.request();
+}
+
 void Supervisor::send_report() {
   ++report_.serial;
   report_.damage = machine_.blobs.damage();

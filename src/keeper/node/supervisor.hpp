@@ -12,6 +12,8 @@ class Supervisor {
 
   void on_board(const Names& changed_keys);
   void tick();
+  // This keeper will stop within that time.
+  void report_notice(Duration grace);
   // Null if this machine has no share in it.
   [[nodiscard]] Attempt* attempt_of(const std::string& job);
   [[nodiscard]] Activity activity() const;

@@ -24,6 +24,7 @@ constexpr double least_busy_share = 0.25;
 // A cut that keeps one part in this many of the budget may hold running tasks up for this long.
 constexpr std::size_t hindering_share = 8;
 constexpr milliseconds longest_hindrance{1000};
+constexpr milliseconds longest_paused_drain{1500};
 
 enum DrainSum : std::size_t { sent, landed, unsavable };
 enum SaveSum : std::size_t { costs, squared_costs };  // in microseconds of each core
@@ -201,8 +202,30 @@ void Checkpointer::settled(Epoch epoch, bool committed) {
   schedule();
 }
 
+Epoch Checkpointer::pause(bool paused) {
+  final_epoch_ = paused ? std::optional(epoch_ + 1) : std::nullopt;
+  pause_lapses_at_ = Instant::max();
+  domain_.scheduler.pause(paused);
+  return epoch_ + 1;
+}
+
+// A drain may be waiting for a task that needs others to run, for their memory or a lock.
+void Checkpointer::tend_pause(Instant now) {
+  pause_lapses_at_ =
+      stage() == Stage::draining ? std::min(pause_lapses_at_, now + longest_paused_drain) : Instant::max();
+  if (const bool holds = now < pause_lapses_at_; holds != domain_.scheduler.is_paused())
+    domain_.scheduler.pause(holds);
+}
+
+Instant Checkpointer::next_cut() const {
+  const bool is_final_due = final_epoch_ > epoch_ && next_ != Instant::max();
+  return is_final_due ? Instant() : std::max(next_, not_before_);
+}
+
 Instant Checkpointer::next_deadline() const {
-  return salvage_ == Salvage::unasked ? std::min(next_cut(), gives_up_at_) : Instant::max();
+  if (salvage_ != Salvage::unasked) return Instant::max();
+  return std::min(
+      {next_cut(), gives_up_at_, domain_.scheduler.is_paused() ? pause_lapses_at_ : Instant::max()});
 }
 
 // A cut that waits for a long task keeps all that dies meanwhile, and its records grow by doubling.
@@ -225,6 +248,7 @@ bool Checkpointer::is_in_the_way() const {
 
 void Checkpointer::tend(Instant now) {
   if (salvage_ != Salvage::unasked) return tend_salvage();
+  if (final_epoch_) tend_pause(now);
   const bool drains = stage() == Stage::draining;
   gives_up_at_ = drains && is_in_the_way() ? std::min(gives_up_at_, now + longest_hindrance) : Instant::max();
   if (drains && (now >= gives_up_at_ || is_unaffordable())) give_up();

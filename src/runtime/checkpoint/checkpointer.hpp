@@ -2,6 +2,9 @@
 // `drain` opens the next epoch, and repeats until every segment, task and set of the old one has ended or
 // landed. `save` writes each domain's part. The keepers then copy the parts and commit them.
 //
+// For a *final cut*, every domain is paused and domain 0 cuts as soon as it can, so that the checkpoint has
+// all the work of the attempt.
+//
 // When an attempt is over, a domain may *salvage* its work: take the same three steps alone. That needs it to
 // have sent and received no counted message from when it was armed for the last committed checkpoint until
 // its own cut has drained. All that it did meanwhile is then unknown to the others, and nothing that they did
@@ -29,6 +32,8 @@ class Checkpointer final : public Checkpoints {
   void cancel() override { cancelled_.store(true); }
   void give_up() override;
   void salvage(Epoch base);
+  // In domain 0, returns the least epoch that a cut which begins from now on can have.
+  Epoch pause(bool paused);
 
   // For domain 0.
   void start();
@@ -49,9 +54,10 @@ class Checkpointer final : public Checkpoints {
 
   [[nodiscard]] std::uint64_t dealings() const;
   [[nodiscard]] bool has_dealt() const;
-  [[nodiscard]] Instant next_cut() const { return std::max(next_, not_before_); }
+  [[nodiscard]] Instant next_cut() const;
   [[nodiscard]] bool is_unaffordable() const;
   [[nodiscard]] bool is_in_the_way() const;
+  void tend_pause(Instant now);
   void tend_salvage();
   void end_salvage(const SavedPart& part);
   void arm(Epoch epoch, bool last_committed);
@@ -78,6 +84,9 @@ class Checkpointer final : public Checkpoints {
   Epoch epoch_ = 0;  // that is being saved
   Outcome outcome_;
   Instant gives_up_at_ = Instant::max();
+
+  std::optional<Epoch> final_epoch_;  // while it is paused
+  Instant pause_lapses_at_ = Instant::max();
 
   std::uint64_t dealings_at_arm_ = 0;
   Epoch quiet_since_ = 0;  // they have been the same at every arming from this one on

@@ -252,7 +252,7 @@ bool Scheduler::fall_asleep(std::uint32_t thread) {
   rests_.fetch_add(1);
   threads_[thread].state.store(WorkerState::asleep);
   searching_.fetch_sub(1);
-  if (!has_task_for(thread)) return true;
+  if (!has_task_for(thread) || paused_.load()) return true;
   claim_sleeper(thread);
   return false;
 }

@@ -135,6 +135,11 @@ class Scheduler {
   void block(std::uint32_t thread);
   void wake_all() { wake_among(0, workers_, workers_); }
   void wake_one() { wake_among(0, workers_, 1); }
+  // While it is paused, a worker that has ended its task sleeps, whatever is ready.
+  void pause(bool paused) {
+    if (paused_.exchange(paused) && !paused) wake_all();
+  }
+  [[nodiscard]] bool is_paused() const { return paused_.load(std::memory_order_relaxed); }
 
  private:
   [[nodiscard]] std::span<WorkerState> threads_of(std::uint32_t node) const {
@@ -162,6 +167,7 @@ class Scheduler {
   std::uint32_t per_node_;
   std::atomic<bool> uses_priorities_{false};
   std::atomic<bool> uses_bound_{false};
+  std::atomic<bool> paused_{false};
   alignas(64) std::atomic<std::uint32_t> asleep_{0};
   std::atomic<std::uint32_t> rests_{0};  // how often a worker has fallen asleep or blocked
   alignas(64) std::atomic<std::uint32_t> searching_{0};

@@ -43,6 +43,8 @@ class Agent {
   [[nodiscard]] std::string explain() const;
   // For domain 0: the keeper's word on the checkpoint that it was last offered.
   void checkpoint_settled(Epoch epoch, bool committed) { checkpointer_.settled(epoch, committed); }
+  // As in Checkpointer. Requires: every domain has been restored.
+  Epoch pause(bool paused) { return checkpointer_.pause(paused); }
   // The attempt is over, and the next will start from checkpoint `base` of this one. Call it at most once.
   void salvage(Epoch base) { checkpointer_.salvage(base); }
 

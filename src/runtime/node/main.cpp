@@ -159,6 +159,24 @@ std::vector<pid_t> fork_nodes(const launch::Launch& launch, Domain& domain, Wake
   return nodes;
 }
 
+// Slurm and systemd send SIGTERM to every process, and the keeper needs the nodes for a final cut. Unlike
+// SIG_IGN, a handler is not passed on to the programs that tasks start.
+void leave_notice_to_keeper() {
+  struct sigaction action {};
+  if (sigaction(SIGTERM, nullptr, &action) != 0 || action.sa_handler != SIG_DFL) return;
+  action.sa_flags = SA_SIGINFO | SA_RESTART;
+  action.sa_sigaction = [](int number, siginfo_t* info, void*) {
+    // The job may mean to end itself, or a child that it has forked.
+    const int saved = errno;
+    const bool is_from_job = info->si_pid != 0 && getpgid(info->si_pid) == getpgrp();
+    errno = saved;
+    if (!is_from_job) return;
+    (void)std::signal(number, SIG_DFL);
+    (void)raise(number);
+  };
+  sigaction(SIGTERM, &action, nullptr);
+}
+
 void run_domain(const launch::Launch& launch, const Attempt& attempt, const Processes& processes) {
   const bool forks = processes.forks;
   prepare_standard_streams(launch);
@@ -175,6 +193,7 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt, const Proc
   report_crashes(launch.control_fd);
   std::unique_ptr<LibraryCensus> libraries;
   if (launch.control_fd >= 0) {
+    leave_notice_to_keeper();
     watch_libraries();  // what is loaded by now is part of the domain's identity
     libraries = std::make_unique<LibraryCensus>(
         fmt::format("{} in attempt {}", launch.domains.at(launch.domain).machine, launch.attempt));

@@ -101,7 +101,7 @@ void ProcessHost::tell(const nlohmann::json& message) {
 void ProcessHost::watch(Threads& threads, const std::vector<pid_t>& nodes, const std::string& identity) {
   threads_ = &threads;
   if (has_keeper()) {
-    tell({{"type", "started"}, {"pids", nodes}, {"identity", identity}});
+    tell({{"type", "started"}, {"pids", nodes}, {"identity", identity}, {"pauses", true}});
   }
   if (!has_keeper()) ending_ = eventfd(0, EFD_CLOEXEC);
   listener_ = std::thread([this, nodes] { listen(nodes); });
@@ -149,6 +149,10 @@ void ProcessHost::obey(const nlohmann::json& order) {
   if (type == "committed" || type == "abandoned") {
     threads_->with_agent(
         [&](Agent& agent) { agent.checkpoint_settled(order.at("epoch"), type == "committed"); });
+  } else if (type == "pause" || type == "go_on") {
+    Epoch epoch = 0;
+    threads_->with_agent([&](Agent& agent) { epoch = agent.pause(type == "pause"); });
+    if (type == "pause" && domain_.index == 0) tell({{"type", "paused"}, {"epoch", epoch}});
   } else if (type == "salvage") {
     threads_->with_agent([&](Agent& agent) { agent.salvage(order.at("epoch")); });
   } else if (type == "ask") {

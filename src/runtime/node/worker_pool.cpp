@@ -162,6 +162,8 @@ bool WorkerPool::work(Own& own) {
   Instant next_pump;
   std::int64_t clocked_work = 0;
   for (;;) {
+    if (domain_.scheduler.is_paused() && sleeps_for_pause(own)) [[unlikely]]
+      return !shared_.stopping.load();
     Task* task = own.searching ? nullptr : worker.find_near();
     if (task == nullptr) task = search(own);
     if (task == nullptr) return !shared_.stopping.load();
@@ -188,6 +190,15 @@ bool WorkerPool::work(Own& own) {
       if (ends_run) own.run = {pumped};
     }
   }
+}
+
+// Returns false if the pause has ended meanwhile.
+bool WorkerPool::sleeps_for_pause(Own& own) {
+  own.worker.share_successor();
+  own.worker.follow_epoch();
+  if (own.poller) send_posts(own);
+  if (!std::exchange(own.searching, true)) domain_.scheduler.begin_search(own.thread);
+  return fall_asleep(own);
 }
 
 // Returns null once the worker is to sleep. The search then goes on when it wakes.

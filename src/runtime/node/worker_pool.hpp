@@ -85,6 +85,7 @@ class WorkerPool {
   [[nodiscard]] bool has_rounds() const { return domain_.uplink.has_rounds(); }
   [[nodiscard]] bool is_round_done() const;
   bool begin_round(Instant time);
+  [[gnu::noinline]] bool sleeps_for_pause(Own& own);
   Task* search(Own& own);
   Task* spin(Own& own, Duration limit);
   [[nodiscard]] bool may_watch_slow_network(std::uint32_t sleepers_needed) const;

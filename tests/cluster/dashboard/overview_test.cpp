@@ -37,8 +37,9 @@ TEST(EventLog, TellsOnlyWhatChanged) {
 TEST(EventLog, AnAttemptThatStopsToGrowHasNotFailed) {
   EventLog event_log;
   event_log.note_coordinator("m0", 1, 1);
-  for (const Json order : {Order{.token = "a"}, Order{.stopped_because = stopped_to_grow},
-                           Order{.token = "b"}, Order{.stopped_because = "m1 was lost"}})
+  for (const Json order : {Order{.token = "a", .working = 1},
+                           Order{.stopped_because = "more machines can join", .gave_way = true},
+                           Order{.token = "b", .working = 1}, Order{.stopped_because = "m1 was lost"}})
     event_log.note_entry("order/j", &order, 2);
   const Json events = event_log.to_json()["events"];
   EXPECT_EQ(events.at(1)["kind"], "attempt");

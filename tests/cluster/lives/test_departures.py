@@ -47,11 +47,11 @@ class DepartureTest(CallerCase):
         self.up()
         hello = {"type": "hello", "format": 1, "name": "old", "boot": "b", "address": "127.0.0.1:1", "contact": ""}
         self.assertIn("another version", self.call(self.coordinator(), hello).get("expelled", ""))
-        self.assertIn("another version", self.call(self.coordinator(), {**hello, "protocol": 2}).get("expelled", ""))
+        self.assertIn("another version", self.call(self.coordinator(), {**hello, "protocol": 3}).get("expelled", ""))
         attach = {**hello, "type": "attach", "term": 0, "version": {}}
         self.assertIn("another version", self.call(self.coordinator(), attach).get("expelled", ""))
         # Such a keeper does not stand unless the coordinator's record is of format 1.
-        self.assertRegex((self.folder("m0") / "catalog/records").read_bytes(), rb'"format":3,"generation"')
+        self.assertRegex((self.folder("m0") / "catalog/records").read_bytes(), rb'"format":4,"generation"')
 
     def test_a_keeper_does_not_follow_an_earlier_version_that_is_elected_after_the_greeting(self) -> None:
         self.up()

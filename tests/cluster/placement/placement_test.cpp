@@ -16,9 +16,11 @@ struct Job {
   Kind kind;
   std::uint32_t most;
   std::size_t fits_on;
+  bool saves;
   Placement placement;
   Placement::Choice attempt;
   Instant verdict_at;
+  Instant since;
   unsigned attempts = 0;
   std::uint32_t failures = 0;
   std::string state = "queued";
@@ -38,8 +40,9 @@ class World {
     for (std::size_t count = 1 + below(10); count > 0; --count) {
       const auto kind = static_cast<Kind>(below(static_cast<std::size_t>(Kind::count)));
       const auto most = static_cast<std::uint32_t>(below(4));
-      jobs.push_back(
-          {kind, most, kind == Kind::large ? 2 + below(4) : 1, Placement(most, below(2) == 0, now_)});
+      const std::size_t fits_on = kind == Kind::large ? 2 + below(4) : 1;
+      const bool saves = below(2) == 0;
+      jobs.push_back({kind, most, fits_on, saves, Placement(most, saves, now_)});
     }
   }
 
@@ -84,20 +87,39 @@ class World {
   }
 
   void schedule() {
-    bool held = false;
-    for (std::size_t index = 0; index < jobs.size(); ++index) {
-      Job& job = jobs[index];
-      if (is_over(job) || job.attempt.working > 0 || (held && job.attempts == 0)) continue;
-      std::vector<Claim> claims;
-      for (const Job& each : jobs) {
-        claims.push_back(each.attempt.working > 0 ? Claim{working(each), true}
-                         : is_over(each)          ? Claim{}
-                                                  : each.placement.claim());
+    const Fleet all = fleet();
+    std::vector<Bid> bids;
+    for (const Job& job : jobs) {
+      Bid& bid = bids.emplace_back(Bid{.job = std::to_string(bids.size()),
+                                       .gives_way = job.saves,
+                                       .has_run = job.attempts > 0,
+                                       .since = job.since});
+      if (is_over(job)) {
+        bid.stance = Bid::Stance::rests;
+      } else if (job.attempt.working > 0) {
+        bid.stance = Bid::Stance::runs;
+        bid.machines = working(job);
+      } else {
+        job.placement.ask(bid, all, Placement::usually_acceptable(all), now_);
+        job.placement.claim(bid);
       }
-      job.attempt = job.placement.choose(fleet(), claims, index, job.attempts > 0, now_);
-      held = held || job.attempt.holds_up_the_queue;
-      job.attempts += job.attempt.working > 0 ? 1 : 0;
+    }
+    Names names;
+    for (const Standing& machine : all) names.push_back(machine.name);
+    for (std::size_t index = 0; const Grant& grant : allot(names, bids)) follow(jobs[index++], grant, all);
+  }
+
+  void follow(Job& job, const Grant& grant, const Fleet& all) {
+    if (grant.action == Grant::Action::start) {
+      job.attempt = job.placement.choose(all, grant.machines);
+      ++job.attempts;
+      job.since = now_;
       job.verdict_at = now_ + 1s * below(8);
+    } else if (grant.action == Grant::Action::wait) {
+      job.placement.step_aside();
+    } else if (grant.action == Grant::Action::give_way) {
+      job.attempt = {};
+      job.since = now_;
     }
   }
 
@@ -115,6 +137,7 @@ class World {
     if (full == machines.end() || !job.placement.has_preference())
       job.placement.prefer(machines, job.attempt.working);
     job.attempt = {};
+    job.since = now_;
   }
 
   std::string outcome(Job& job, const std::string& machine) {
@@ -183,7 +206,8 @@ TEST(Placement, AMachineThatWasUnfitIsTriedAgainBeforeAJobIsBlamedButNotForEver)
     placement.note_unfit("m1");
     ASSERT_TRUE(placement.faults().note_crash("task", 3, "m0", placement.candidates(fleet)));
     ASSERT_EQ(placement.awaits_sound_machine(fleet, first + after), waits);
-    EXPECT_EQ(placement.choose(fleet, {}, 0, true, first + after).machines.front(), waits ? "m1" : "m0");
+    EXPECT_EQ(placement.accepted_of(fleet, Placement::usually_acceptable(fleet))->front(),
+              waits ? "m1" : "m0");
   }
 }
 

@@ -1,0 +1,38 @@
+# One final cut for notice, retiring, growing, holding and priorities
+
+## The problem
+
+SIGTERM was a crash. Notice to two partners of eight sent a job to its root, and notice to three holders stalled the catalog. Retiring four machines took 19 s and four or five attempts.
+A job of half a second waited 25 s behind a long one. Growing and retiring stopped at an ordinary commit, and dropped all that had been done since its cut.
+
+## Options
+
+Only the chosen ones were built, so the comparisons are reasoned.
+
+| Question | Chosen | Against the others |
+|---|---|---|
+| When do workers stop? | When their keeper hears of it | Stopping at the next epoch would repeat not even one task, but first waits for a commit with the cores busy. A pause lapses after 1.5 s of draining, since a blocked task may need others to run. |
+| How does the checkpoint leave a machine? | It is committed where it is, and its parts are then sent to whichever machines need them | Copying the final cut straight to machines that stay does nothing when the cut fails, or for a job that is held. It would also make an urgent job wait for a whole copy and not only the newest files. |
+| How does a machine know to accept parts? | An order in which no machine works | A request from the coordinator could arrive after the next attempt had begun, and delete its files. The board has an order already. |
+| A coordinator with notice | Cuts every job, starts none, and resigns | Restarting jobs first costs a second attempt, with work lost, at the election. Adopting running attempts would spare the jobs on other machines, and is not built. |
+| The catalog | Adds a member, and then removes one | Stopping holders in turn, as `retire` does, leaves it one short each time |
+| Backfill | Later jobs start at once, and give way when the earlier can start | Reservations need run times, which nobody knows |
+| Starvation | A turn of a minute for the oldest waiter | Priorities that grow with age let a job that has queued for an hour outrank an urgent one for good |
+
+Sending parts replaced the hand-over to a spare, fetching from a spare, taking benched machines back to look for a checkpoint, trying the program first, and leaving retiring machines one at a time.
+
+## Figures
+
+Stand-in machines on four cores of a shared host, one run each.
+
+| Case | Before | After |
+|---|---|---|
+| Notice to two partners of eight | From the root | They stop in 2.1 s; the job runs again 0.9 s after the signal |
+| Notice to three holders, the coordinator among them | Stalls until `forget` | They stop in 9.8 s; one new attempt |
+| Four of seven idle machines, with three holders | Stalls until `forget` | 5.3 s, and every result is kept |
+| Retiring four of eight | 19 s, 4 or 5 attempts | 3.8 s, one new attempt |
+
+## Wrong guesses
+
+- I expected an election to follow a resignation at once. It took 3 s, which the second row includes: keepers wait that long for a parent that has lost the coordinator. One that resigns now drops its children.
+- Removing a member only while all were known to work let the catalog grow to nine, since a new member says so only later.

@@ -1,0 +1,69 @@
+// Machines that leave: those that have had notice, those that are being retired, and those that are dead. For
+// the loop's thread only.
+//
+// Machines that leave together are drained together. Each job makes one final cut and starts again without
+// them, while the Repairer copies their files and the catalog replaces its members. A new coordinator ends
+// every attempt, so one that is leaving has every job make its cut, starts none, and resigns.
+//
+// Nothing here is needed for safety, or is in the catalog: a machine that goes too soon has only failed. The
+// next coordinator learns of notice from the reports, and of retirements from the board.
+#pragma once
+
+#include "keeper/coordinator/job_queue.hpp"
+#include "keeper/coordinator/repairer.hpp"
+
+namespace troth::keeper {
+
+class Departures {
+ public:
+  // Requires: the tree still has the last coordinator's board.
+  Departures(Leadership& leadership, const Jobs& jobs, const JobsBySequence& active, const Repairer& repairer,
+             Action resign);
+
+  // Tells the jobs that run what is asked of them.
+  void advance();
+  // Lets go of the machines that nothing needs any more.
+  void tick();
+  // Why no attempt may begin, or "".
+  [[nodiscard]] const std::string& hold_up() const { return hold_up_; }
+  // Null if the machine has had no notice, and otherwise what it still waits for.
+  [[nodiscard]] Json describe(const std::string& machine) const;
+
+ private:
+  struct Leaving {
+    std::string boot;
+    std::optional<Instant> cut_by;  // if it has had notice
+    std::string need = "it has just had notice";
+  };
+  using Needs = std::map<std::string, std::string>;  // by machine
+
+  void take_census();
+  [[nodiscard]] std::optional<Demand> demand_of(const Job& job) const;
+  [[nodiscard]] bool should_resign() const;
+  [[nodiscard]] bool have_jobs_stopped() const;
+  [[nodiscard]] Names holders() const;
+  [[nodiscard]] bool stays(const std::string& machine) const;
+  // Fills in why each of those machines cannot go.
+  void find_needs(Needs& needs) const;
+  void release_drained();
+  void drop_dead();
+
+  Leadership& leadership_;
+  const Jobs& jobs_;
+  const JobsBySequence& active_;
+  const Repairer& repairer_;
+  const Action resign_;
+  const bool may_resign_;  // not if it was elected although it was leaving
+  std::uint64_t census_version_ = 0;
+  std::map<std::string, Leaving> leaving_;
+  std::size_t staying_ = 0;  // that are not down
+  Instant gathered_at_;      // until then, more machines may be about to join those that leave
+  Instant gathers_until_;    // at the latest
+  std::string hold_up_;
+  std::set<std::string> known_;
+  std::set<std::string>
+      replaced_;  // those for which a new machine has joined while they were away or leaving
+  Instant next_drop_;
+};
+
+}  // namespace troth::keeper

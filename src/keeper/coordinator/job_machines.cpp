@@ -1,0 +1,265 @@
+// A job's machines: asking for them, giving them up, and having its checkpoint on the right ones.
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <random>
+
+#include "keeper/coordinator/job.hpp"
+
+namespace troth::keeper {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+constexpr std::uint32_t max_attempts = 65535;
+constexpr std::size_t most_recorded_machines = 256;  // of a job that takes all
+// Only the machine that loads a copy finds it damaged, so its source may be too. Each source has had a turn
+// by then.
+constexpr unsigned most_spoilt_moves = 4;
+constexpr Duration shelter_retry = 2s;
+
+Duration from_seconds(double seconds) {
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(std::min(seconds, 1e9)));
+}
+
+std::string describe_obstacles(const Grant& grant, const Bid& bid) {
+  if (grant.jobs.empty()) return "";
+  const std::string jobs =
+      fmt::format("{} {}", grant.jobs.size() == 1 ? "job" : "jobs", fmt::join(grant.jobs, ", "));
+  if (grant.available >= bid.least) return fmt::format("waiting for {} to give way", jobs);
+  if (grant.available == 0) return "queued behind " + jobs;
+  return fmt::format("queued behind {}: it needs {} machines, and can have {}", jobs, bid.least,
+                     grant.available);
+}
+
+}  // namespace
+
+bool Job::wants_machines() const {
+  return accepted_ && !current_ && !has_ended(record_.state) && !record_.held && now() >= not_before_;
+}
+
+bool Job::may_begin(const Fleet& fleet) {
+  if (!wants_machines() || resumes_finishing_) return false;
+  if (inputs_->out_of_reach_for() > Placement::longest_idle_claim) placement_.step_aside();
+  if (inputs_->out_of_reach() || (false_starts_ > 0 && inputs_->busy())) return false;
+  // Until there is a checkpoint, any kind of machine will do.
+  if (placement_.count_refused() > 0 && record_.identity.empty() && placement_.candidates(fleet).empty())
+    placement_.forget_refusals();
+  if (placement_.count_refused() > 0 && placement_.refuses_all(fleet)) {
+    end("failed", "the root's promise cannot be set: " + refusal_);
+  } else if (record_.attempts == max_attempts) {
+    end("failed", "the root's promise is still unset after 65,535 attempts");
+  }
+  return !has_ended(record_.state);
+}
+
+Bid Job::bid(const Fleet& fleet, const SharedNames& usual) {
+  const Submission& submission = record_.submission;
+  Bid bid{.job = submission.id,
+          .priority = submission.priority,
+          .stance = Bid::Stance::rests,
+          .gives_way = submission.checkpoints,
+          .has_run = record_.attempts > 0,
+          .since = record_.attempts > 0 ? waits_since_ : Instant::min()};
+  if (current_) {
+    bid.stance = Bid::Stance::runs;
+    bid.since = current_->began;
+    if (current_->audited.size() < current_->run.order().working) bid.machines = current_->run.working();
+    bid.gives_way = bid.gives_way && !current_->signal.finishing;
+    if (bid.gives_way) bid_for_growth(bid, fleet, usual);
+    return bid;
+  }
+  if (may_begin(fleet)) {
+    bid.stance = Bid::Stance::waits;
+    placement_.ask(bid, fleet, usual, now());
+  }
+  if (!record_.held) placement_.claim(bid);
+  return bid;
+}
+
+void Job::bid_for_growth(Bid& bid, const Fleet& fleet, const SharedNames& usual) const {
+  if (!current_->running_since || current_->on_trial || current_->failed_to_save) return;
+  Growth growth{.machines = bid.machines.size(),
+                .restart = *current_->running_since - current_->began,
+                .running = now() - *current_->running_since};
+  growth.in_all = growth.running + from_seconds(current_->restored_seconds);
+  if (const auto left = current_->progress.seconds_left(now())) growth.left = from_seconds(*left);
+  bid.most = std::min<std::size_t>(fleet.size(),
+                                   record_.submission.machines == 0 ? SIZE_MAX : record_.submission.machines);
+  // Once it is paused, most of the price has been paid.
+  bid.least = current_->signal.paused ? growth.machines + 1 : least_to_grow_to(growth).value_or(SIZE_MAX);
+  if (bid.least <= bid.most) bid.acceptable = placement_.accepted_of(fleet, usual);
+}
+
+void Job::follow(const Grant& grant, const Bid& bid, const Fleet& fleet) {
+  waits_for_.clear();
+  if (current_) {
+    const bool was_asked = std::exchange(current_->reallotment, std::nullopt).has_value();
+    if (grant.action == Grant::Action::give_way)
+      current_->reallotment = {"it gives way to job " + grant.jobs.front()};
+    // Machines often come several at a time, and so do urgent jobs.
+    if (grant.action == Grant::Action::grow)
+      current_->reallotment = {.reason = stopped_to_grow,
+                               .delay = 2s,
+                               .patience = FinalCut::longest_patience / 3,
+                               .forced = false};
+    if (current_->reallotment && !was_asked) leadership_.wake();
+  } else if (grant.action == Grant::Action::start) {
+    begin_attempt(placement_.choose(fleet, grant.machines));
+  } else if (grant.action == Grant::Action::wait) {
+    Names reasons{placement_.describe_wait(fleet, *bid.acceptable), describe_obstacles(grant, bid)};
+    std::erase(reasons, "");
+    waiting_ = fmt::format("{}", fmt::join(reasons, "; "));
+    waits_for_ = grant.jobs;
+    placement_.step_aside();
+  }
+  waits_since_ = wants_machines() ? std::min(waits_since_, now()) : Instant::max();
+}
+
+std::string Job::set_held(bool held) {
+  const std::string& id = record_.submission.id;
+  if (has_ended(record_.state)) return fmt::format("job {} has ended", id);
+  if (held && current_ && !record_.submission.checkpoints)
+    return fmt::format("job {} runs with --no-checkpoints, so it would lose all its work", id);
+  if (std::exchange(record_.held, held) == held) return "";
+  if (!current_) {
+    waiting_.clear();
+    waits_for_.clear();
+  }
+  placement_.step_aside();
+  save();
+  return "";
+}
+
+std::optional<Demand> Job::demand() const {
+  const Share* const root = current_->run.share_of(0);
+  if (current_->signal.finishing || (root != nullptr && !root->result.hash.empty())) return std::nullopt;
+  const std::optional<Demand> hold =
+      record_.held ? std::optional(Demand{.reason = "it is held", .patience = FinalCut::longest_patience})
+                   : std::nullopt;
+  for (const std::optional<Demand>& each : {current_->departure, current_->reallotment, hold}) {
+    if (each && each->forced) return each;
+  }
+  return current_->departure ? current_->departure : current_->reallotment;
+}
+
+bool Job::gives_way() {
+  const std::optional<Demand> asked = demand();
+  const Share* const root = current_->run.share_of(0);
+  // A program that cannot pause may not say when it has been restored either.
+  const bool pauses = root == nullptr || root->pauses;
+  const FinalCut::Facts facts{
+      .now = now(),
+      .has_worked = (current_->running_since || (!pauses && root->started)) && !current_->on_trial,
+      .saves = record_.submission.checkpoints,
+      .pauses = pauses,
+      .at_stake = now() - std::max(current_->began, current_->committed_at),
+      .settled_epoch = current_->settled_epoch};
+  const FinalCut::Step step = current_->final_cut.decide(asked ? &*asked : nullptr, facts);
+  if (asked && step == FinalCut::Step::stop) {
+    stop(asked->reason + (facts.has_worked ? unsaved_work : ""), true);
+    return true;
+  }
+  const bool paused = step == FinalCut::Step::pause;
+  if (std::exchange(current_->signal.paused, paused) != paused) publish(signal_prefix, current_->signal);
+  return false;
+}
+
+bool Job::can_move() const {
+  return record_.submission.checkpoints && !placement_.needs_retiring(leadership_.roster.fleet());
+}
+
+bool Job::misses_machines() const {
+  return record_.attempts > 0 && !has_ended(record_.state) &&
+         (root_at_ || !placement_.has_enough(leadership_.roster.fleet()));
+}
+
+Names Job::machines_in_use() const {
+  Names names = record_.checkpoint.attempt > 0 ? checkpointed_on_ : Names();
+  if (current_) std::ranges::copy(current_->run.order().machines, std::back_inserter(names));
+  return names;
+}
+
+std::string Job::need_of_work(const std::string& machine) const {
+  if (ended()) return "";
+  const std::string job = "job " + record_.submission.id;
+  if (current_ && std::ranges::count(current_->run.order().machines, machine) > 0)
+    return job + (can_move() ? " runs there until it has saved its work" : " runs there until it ends");
+  if (record_.checkpoint.attempt == 0 || std::ranges::count(checkpointed_on_, machine) == 0) return "";
+  return job + " has its checkpoint there" + (waiting_.empty() ? "" : ": " + waiting_);
+}
+
+void Job::record_holders(const Names& machines) {
+  const bool is_recorded = record_.submission.machines > 0 || machines.size() <= most_recorded_machines;
+  record_.checkpointed_on = is_recorded ? machines : Names();
+}
+
+// Other machines that may have parts of the checkpoint give them first.
+void Job::order_attempt() {
+  const Order& order = current_->run.order();
+  if (order.restore.attempt > 0 && !current_->on_trial && !mover_) {
+    const std::set<std::string> known(checkpointed_on_.begin(), checkpointed_on_.end());
+    std::ranges::copy_if(order.machines, std::back_inserter(checkpointed_on_),
+                         [&](const std::string& name) { return !known.contains(name); });
+    const std::set<std::string> working(order.machines.begin(), order.machines.begin() + order.working);
+    Names others;
+    for (const auto& [name, entry] : leadership_.roster.entries()) {
+      if (entry.state == "up" && !working.contains(name) && (root_at_ || known.contains(name)))
+        others.push_back(name);
+    }
+    if (!others.empty() && spoilt_moves_ < most_spoilt_moves) {
+      mover_ = std::make_unique<PartMover>(
+          leadership_, idle_order(), PartMover::Charge{others, current_->run.working(), 1, spoilt_moves_});
+      return publish(order_prefix, mover_->order());
+    }
+  }
+  mover_.reset();
+  publish(order_prefix, order);
+  publish(signal_prefix, current_->signal);
+}
+
+bool Job::awaits_parts() {
+  if (!mover_) return false;
+  waiting_ = "bringing its checkpoint to its machines";
+  if (!mover_->advance()) return true;
+  current_->was_given_parts = mover_->has_moved_any();
+  current_->moving_problem = mover_->problem();
+  order_attempt();
+  return true;
+}
+
+// A job that does not run keeps two copies of each part on machines that stay, whatever others come and go.
+void Job::shelter_checkpoint() {
+  const Roster& roster = leadership_.roster;
+  if (mover_) {
+    if (!mover_->advance()) return;
+    if (const std::string problem = mover_->problem(); !problem.empty()) {
+      log_line(fmt::format("job {}: its checkpoint lacks a copy: {}", record_.submission.id, problem));
+      sheltered_version_ = 0;
+      shelters_at_ = now() + shelter_retry;
+    }
+    if (const Names needed = mover_->needed(); std::exchange(checkpointed_on_, needed) != needed) {
+      record_holders(needed);
+      save();
+    }
+    mover_.reset();
+    return leadership_.wake();
+  }
+  if (!accepted_ || record_.checkpoint.attempt == 0 || sheltered_version_ == roster.version() ||
+      writes_ > 0 || now() < shelters_at_ || std::ranges::count(checkpointed_on_, roster.any_suspect()) > 0)
+    return;
+  sheltered_version_ = roster.version();
+  Names staying = roster.up(true);
+  if (staying.empty()) return;
+  // Those that replace a holder are others at each try, and for each job.
+  std::ranges::shuffle(staying, std::minstd_rand(std::random_device()()));
+  const Names targets =
+      choose_machines(checkpointed_on_, staying, std::max<std::size_t>(checkpointed_on_.size(), 2));
+  mover_ =
+      std::make_unique<PartMover>(leadership_, idle_order(), PartMover::Charge{checkpointed_on_, targets, 2});
+  publish(order_prefix, mover_->order());
+}
+
+}  // namespace troth::keeper

@@ -1,0 +1,160 @@
+#include "keeper/coordinator/part_mover.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace troth::keeper {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+constexpr Duration inventory_patience = 6s;  // a salvage comes first
+constexpr std::size_t most_moves = 128;
+constexpr std::size_t tries_for_a_part = 4;
+
+Order moving_order(Order order, const Roster& roster, const PartMover::Charge& charge) {
+  order.token = security::random_hex(8);
+  std::set<std::string> listed;
+  for (const Names* names : {&charge.targets, &charge.sources}) {
+    for (const std::string& name : *names) {
+      if (!roster.is_up(name) || !listed.insert(name).second) continue;
+      order.machines.push_back(name);
+      order.boots.push_back(roster.find(name)->report.member.boot);
+    }
+  }
+  return order;
+}
+
+}  // namespace
+
+PartMover::PartMover(Leadership& leadership, Order order, Charge charge)
+    : leadership_(leadership),
+      charge_(std::move(charge)),
+      targets_(charge_.targets.begin(), charge_.targets.end()),
+      run_(leadership.roster, moving_order(std::move(order), leadership.roster, charge_)),
+      lifetime_(leadership.machine.loop),
+      parts_(run_.order().restore.parts) {}
+
+bool PartMover::advance() {
+  const std::string silent = hear_machines();
+  const bool is_patient =
+      !silent.empty() && now() < began_ + inventory_patience + 4 * leadership_.tree.allowance();
+  if (!silent.empty() && !is_patient) problem_ = silent + " does not say which parts it has";
+  if (!is_patient || !targets_.contains(silent)) begin_moves();
+  return moves_ == 0 && (!is_patient || is_complete());
+}
+
+std::string PartMover::hear_machines() {
+  std::string silent;
+  for (std::size_t position = 0; position < order().machines.size(); ++position) {
+    const std::string& name = order().machines[position];
+    const Share* const share = run_.share_of(position);
+    if (share != nullptr && share->prepared) {
+      if (!heard_.insert(name).second) continue;
+      for (const launch::Part& part : share->parts) {
+        if (part.domain >= parts_.size()) continue;
+        parts_[part.domain].holders.push_back(name);
+        if (std::ranges::count(share->own_parts, part.domain) > 0) parts_[part.domain].saver = name;
+      }
+    } else if (share != nullptr && share->verdict.trouble != Trouble::none) {
+      problem_ = fmt::format("on {}, {}", name, share->verdict.text);
+    } else if (run_.has_lost(position)) {
+      problem_ = name + " was lost";
+      if (heard_.erase(name) == 0) continue;
+      for (Part& part : parts_) std::erase(part.holders, name);
+    } else if (silent.empty()) {
+      silent = name;
+    }
+  }
+  return silent;
+}
+
+// A part goes to the target that would otherwise load the fewest.
+void PartMover::begin_moves() {
+  std::map<std::string, std::size_t, NaturalOrder> loads;
+  for (const std::string& target : targets_) {
+    if (heard_.contains(target)) loads[target] = 0;
+  }
+  for (const Part& part : parts_) {
+    if (loads.contains(part.taker)) ++loads[part.taker];
+    for (const std::string& name : part.holders) {
+      if (loads.contains(name) && (name == part.saver || !loads.contains(part.saver))) ++loads[name];
+    }
+  }
+  for (std::uint32_t index = 0; index < parts_.size() && moves_ < most_moves; ++index) {
+    const Part& part = parts_[index];
+    const std::size_t failures = part.failed_takers.size();
+    if (part.holders.empty() || !part.taker.empty() || failures >= tries_for_a_part || is_placed(part))
+      continue;
+    const auto target = std::ranges::min_element(loads, {}, [&](const auto& each) {
+      return std::tuple(std::ranges::count(part.holders, each.first),
+                        std::ranges::count(part.failed_takers, each.first), each.second);
+    });
+    if (target == loads.end() || std::ranges::count(part.holders, target->first) > 0) continue;
+    ++target->second;
+    // Each begins with its own part, so that partners share the sending.
+    const auto first =
+        static_cast<std::size_t>(std::ranges::find(part.holders, part.saver) - part.holders.begin());
+    move(index, part.holders[(first + charge_.turn + failures) % part.holders.size()], target->first);
+  }
+}
+
+void PartMover::move(std::uint32_t part, const std::string& source, const std::string& target) {
+  const auto address_of = [this](const std::string& name) {
+    return leadership_.roster.find(name)->report.member.address;
+  };
+  ++moves_;
+  parts_[part].taker = target;
+  const auto conclude = lifetime_.bind([this, part, source, target](const std::string& error) {
+    --moves_;
+    Part& moved = parts_[part];
+    moved.taker.clear();
+    (error.empty() && heard_.contains(target) ? moved.holders : moved.failed_takers).push_back(target);
+    has_moved_any_ = has_moved_any_ || error.empty();
+    if (!error.empty()) problem_ = fmt::format("{} cannot give a part to {}: {}", source, target, error);
+    leadership_.wake();
+  });
+  const Json request{{"job", order().submission.id},
+                     {"attempt", order().token},
+                     {"checkpoint", order().restore},
+                     {"part", part},
+                     {"address", address_of(target)}};
+  in_background([caller = leadership_.machine.caller, address = address_of(source), request, conclude] {
+    try {
+      caller.call(address, "give_part", request);
+      conclude(std::string());
+    } catch (const std::exception& error) {
+      conclude(std::string(error.what()));
+    }
+  });
+}
+
+bool PartMover::is_placed(const Part& part) const {
+  const auto is_target = [this](const std::string& name) { return targets_.contains(name); };
+  return std::cmp_greater_equal(std::ranges::count_if(part.holders, is_target),
+                                std::min(charge_.copies, targets_.size()));
+}
+
+bool PartMover::is_complete() const {
+  return std::ranges::all_of(parts_, [this](const Part& part) { return is_placed(part); });
+}
+
+Names PartMover::needed() const {
+  std::set<std::string> wanted;
+  for (const Part& part : parts_) {
+    std::ranges::copy_if(part.holders, std::inserter(wanted, wanted.end()), [&](const std::string& name) {
+      return targets_.contains(name) || !is_placed(part);
+    });
+  }
+  const bool complete = is_complete();
+  Names names;
+  for (const std::string& name : charge_.sources) {
+    if (wanted.erase(name) > 0 || (!complete && !heard_.contains(name))) names.push_back(name);
+  }
+  names.insert(names.end(), wanted.begin(), wanted.end());
+  return names;
+}
+
+}  // namespace troth::keeper

@@ -1,0 +1,63 @@
+// Copies the parts of a job's checkpoint to chosen machines: those of its next attempt, or those that will
+// keep it while it does not run. For the loop's thread only.
+//
+// The machines get an order in which none works, and report which parts they have. The next order ends it,
+// and makes them refuse what is still on its way. So a mover may be dropped at any time, and deletes nothing.
+#pragma once
+
+#include "keeper/coordinator/leadership.hpp"
+#include "keeper/coordinator/run.hpp"
+
+namespace troth::keeper {
+
+class PartMover {
+ public:
+  struct Charge {
+    Names sources;  // that may have parts
+    Names targets;
+    std::size_t copies = 1;  // of each part, among the targets
+    std::size_t turn = 0;    // another one prefers other sources
+  };
+
+  // `order` is the job's between attempts. Requires: the targets are up.
+  PartMover(Leadership& leadership, Order order, Charge charge);
+
+  // To be published.
+  [[nodiscard]] const Order& order() const { return run_.order(); }
+  // Returns true once it has done what it can.
+  [[nodiscard]] bool advance();
+  // "", or why a machine that is up may have a part that the targets still lack.
+  [[nodiscard]] std::string problem() const { return is_complete() ? "" : problem_; }
+  [[nodiscard]] bool has_moved_any() const { return has_moved_any_; }
+  // The targets that have parts, and the sources that may have some which those lack.
+  [[nodiscard]] Names needed() const;
+
+ private:
+  struct Part {
+    Names holders;
+    std::string saver;
+    std::string taker;  // to which it is on its way, or ""
+    Names failed_takers;
+  };
+
+  // Returns a machine that has yet to say what it has, or "". A target comes first.
+  std::string hear_machines();
+  void begin_moves();
+  void move(std::uint32_t part, const std::string& source, const std::string& target);
+  [[nodiscard]] bool is_placed(const Part& part) const;
+  [[nodiscard]] bool is_complete() const;
+
+  Leadership& leadership_;
+  const Charge charge_;
+  const std::set<std::string, NaturalOrder> targets_;
+  const Run run_;
+  const Instant began_ = now();
+  Lifetime lifetime_;
+  std::vector<Part> parts_;
+  std::set<std::string> heard_;
+  std::size_t moves_ = 0;  // under way
+  bool has_moved_any_ = false;
+  std::string problem_;
+};
+
+}  // namespace troth::keeper

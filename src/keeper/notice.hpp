@@ -1,0 +1,31 @@
+// A keeper's side of its machine's departure; coordinator/departures.hpp has the other. SIGTERM is notice:
+// the keeper reports it, and works on until the coordinator lets it go or its grace is over. For the loop's
+// thread only.
+#pragma once
+
+#include "catalog/service.hpp"
+#include "keeper/node/supervisor.hpp"
+
+namespace troth::keeper {
+
+class Notice {
+ public:
+  Notice(Machine& machine, const Tree& tree, Supervisor& supervisor, catalog::Service& catalog)
+      : machine_(machine), tree_(tree), supervisor_(supervisor), catalog_(catalog) {}
+
+  void give();
+  void follow_board();
+  void tick();
+
+ private:
+  void stop_after(Duration delay, const std::string& why);
+
+  Machine& machine_;
+  const Tree& tree_;
+  Supervisor& supervisor_;
+  catalog::Service& catalog_;
+  bool given_ = false;
+  Instant hopes_until_;  // for a coordinator that reaches the catalog
+};
+
+}  // namespace troth::keeper
