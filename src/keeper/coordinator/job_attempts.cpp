@@ -188,6 +188,7 @@ void Job::handle(const Run::Finding& finding) {
       handle_unfit(finding);
       break;
     case Trouble::bad_part:
+      if (current_->was_given_parts) ++spoilt_moves_;
       if (verdict.subject != whole_checkpoint) break;
       record_.checkpoint = {};
       record_.checkpoint_seconds = 0;
@@ -195,9 +196,6 @@ void Job::handle(const Run::Finding& finding) {
     case Trouble::exited:
     case Trouble::stalled:
       return handle_death(finding, reason);
-    case Trouble::bad_part:
-      if (current_->was_given_parts) ++spoilt_moves_;
-      break;
     default:
       break;
   }
