@@ -69,7 +69,7 @@ class CensusTaker {
     const auto half_with = [&](hmatrix::Cluster cluster, hmatrix::Range range) {
       return cluster.child(range.begin < tree.range(cluster.child(1)).begin ? 0 : 1);
     };
-    const auto parent_box = [&](hmatrix::Cluster cluster) { return boxes[(cluster.slot() - 1) / 2]; };
+    const auto parent = [](hmatrix::Cluster of) { return hmatrix::Cluster{of.level - 1, of.index / 2}; };
     std::vector<Block> blocks;
     hmatrix::Panels<K> panels;
     for (const auto& leaf : leaves) {
@@ -80,8 +80,7 @@ class CensusTaker {
       }
       const bool low_rank = leaf.form == Form::low_rank;
       blocks.push_back(
-          {id, low_rank,
-           low_rank && admissible(parent_box(id.rows), parent_box(id.columns), plan.layout.eta)});
+          {id, low_rank, low_rank && plan.layout.is_far(boxes.span(), parent(id.rows), parent(id.columns))});
       panels.push_back(leaf.left);
     }
     return troth::spawn<count>(tree, blocks, panels);

@@ -40,7 +40,8 @@ struct Settings {
     return {.tree = make_tree(unknowns, leaf_size, panel_size),
             .eta = eta,
             .low_rank_terms = static_cast<std::uint8_t>(terms),
-            .splits_solves = true};
+            .splits_solves = true,
+            .contacts = 4};
   }
 };
 
