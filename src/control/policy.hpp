@@ -6,7 +6,7 @@
 #include <set>
 
 #include "base/clock.hpp"
-#include "control/records.hpp"
+#include "control/failure_domains.hpp"
 
 namespace troth::keeper {
 
@@ -19,19 +19,41 @@ inline constexpr std::chrono::milliseconds tick_period{300};
 // to a peer can take seconds when all start sending at once. Up to 64 machines it is nothing.
 [[nodiscard]] std::chrono::milliseconds allowance_for(std::size_t machines);
 
+// How much of that a machine gets before it is given up, unless the cluster has shown that it needs more.
+[[nodiscard]] unsigned spare_ticks(Duration allowance);
+
 // Judges one link. It counts the observer's own ticks and not the time, so an observer that was paused or
 // starved suspects nobody for it. Its patience grows with the gaps that the link has recently survived.
 class Silence {
  public:
   void heard();
   // Returns whether the other side should now be suspected.
-  [[nodiscard]] bool tick(Duration allowance = {});
+  [[nodiscard]] bool tick(unsigned extra_ticks = 0);
   [[nodiscard]] unsigned quiet_ticks() const { return quiet_; }
+  // True after just one tick of a silence: the one that uses up half of the patience.
+  [[nodiscard]] bool has_become_late() const { return quiet_ == patience() / 2 + 1; }
 
  private:
+  [[nodiscard]] unsigned patience() const;
+
   unsigned quiet_ = 0;
   unsigned longest_gap_ = 0;
   unsigned gap_age_ = 0;
+};
+
+// How long the machines of a cluster have lately taken to answer a call, all in the caller's own ticks.
+class Sluggishness {
+ public:
+  void note(const std::string& machine, std::uint64_t asked, std::uint64_t answered);
+  // For how long to wait for an answer. One slow machine says nothing about the others, but two do.
+  [[nodiscard]] std::uint64_t patience(std::uint64_t now) const;
+
+ private:
+  struct Answer {
+    std::uint64_t took = 0;
+    std::uint64_t at = 0;
+  };
+  std::map<std::string, Answer> slowest_;
 };
 
 // Keeps a machine out of new attempts, for longer each time that it fails soon after the last.
@@ -44,13 +66,6 @@ class Bench {
  private:
   unsigned strikes_ = 0;
   Instant until_;
-};
-
-// Puts "m2" before "m10".
-struct NaturalOrder {
-  bool operator()(const std::string& left, const std::string& right) const {
-    return left.size() != right.size() ? left.size() < right.size() : left < right;
-  }
 };
 
 // The machines that a job is running on, or else the ones that it last ran on, which have its checkpoint.
@@ -83,11 +98,14 @@ using launch::partners_wanted;
 using Partners = std::vector<std::vector<std::uint32_t>>;
 
 // A machine keeps the partners that it had, so that a failure elsewhere does not make everybody copy
-// everything again. Others are far away in the order, because neighbours tend to share a rack and fail
-// together. Partners form closed groups, which leaves the fewest sets of machines whose loss takes a part.
-[[nodiscard]] Partners choose_partners(Partners previous);
-// The same, with distance measured in the order of names, which positions leave when machines come and go.
-[[nodiscard]] Partners choose_partners(const Names& machines, const Partners& previous);
+// everything again. No part has all of its copies under one label, if there are several, or close together
+// in the order. Partners form closed groups, which leaves the fewest sets of machines whose loss takes a
+// part. `failure_domains` are by position too, or none.
+[[nodiscard]] Partners choose_partners(Partners previous, const Names& failure_domains = {});
+// The same, with distance measured in the order of labels and names, which positions leave when machines come
+// and go.
+[[nodiscard]] Partners choose_partners(const Names& machines, const Partners& previous,
+                                       Names failure_domains = {});
 
 struct Complaint {
   std::string from;

@@ -77,6 +77,7 @@ catalog::Options catalog_options(Machine& machine, bool founder) {
       .dir = machine.dir() / catalog_folder,
       .machine = machine.self.name,
       .address = machine.advertised_host,
+      .translated_to = is_own_address(machine.advertised_host) ? "" : machine.listen_host,
       .ports = {config.ports.first, config.ports.last},
       .start = founder ? catalog::Start::create : otherwise,
       .expected_machines = std::max(config.founding_machines, 1U),
@@ -357,6 +358,7 @@ void run_keeper(const fs::path& dir, Config config, RunOptions options) {
   machine.self.kernel = kernel;
   if (config.launched) machine.self.launched_on = boost::asio::ip::host_name();
   machine.self.one_disk = config.one_disk;
+  machine.self.failure_domain = config.failure_domain;
   machine.rekeyed = options.rekeyed;
   machine.generation = generation;
   if (config.last_address != machine.self.address) refuse_clone(tls, dir, config);

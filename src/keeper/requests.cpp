@@ -17,6 +17,7 @@
 #include "keeper/membership/election.hpp"
 #include "keeper/membership/lineage.hpp"
 #include "keeper/membership/link_check.hpp"
+#include "keeper/passage.hpp"
 #include "launch/result_room.hpp"
 
 namespace troth::keeper {
@@ -63,18 +64,20 @@ void Requests::serve(Descriptor socket) {
 // The caller has shown one of the cluster's certificates. It need not know who coordinates, so this keeper
 // asks.
 void Requests::serve_dashboard(Connection& caller) {
-  const auto find_overview = [this] {
-    Json answer = overview();
+  const auto find_overview = [this](const Json& request) {
+    Json answer = overview(request);
     if (answer.contains("redirect"))
-      answer = Connection(machine_.tls, answer["redirect"].get<std::string>()).call("overview");
+      answer = Connection(machine_.tls, answer["redirect"].get<std::string>()).call("overview", request);
     return overview_text(answer);
   };
   caller.send_bytes(
       dashboard::answer_request({.overview = find_overview}, [&] { return caller.receive_some(); }));
 }
 
-Json Requests::overview() {
-  Json status = coordinate({{"type", "status"}, {"most_jobs", shown_jobs}});
+Json Requests::overview(const Json& request) {
+  Json question{{"type", "status"}, {"most_jobs", shown_jobs}};
+  if (request.contains("page")) question["page"] = request["page"];
+  Json status = coordinate(question);
   if (!status.contains("machines")) return status;
   return overview_of(status, on_loop([&](const Reply& reply) { metrics_.look(reply); }));
 }
@@ -112,6 +115,13 @@ bool Requests::answer(const std::shared_ptr<Connection>& connection, const Json&
   if (const std::string clash = type == "attach" || type == "hello" ? name_clash(request) : "";
       !clash.empty()) {
     connection->send({{"expelled", clash}});
+    return false;
+  }
+  if (type == "pass") {
+    const std::string to = request.at("to");
+    if (machine_.loop.ask([&] { return tree_.states_at(to).empty(); }))
+      throw Refusal("no member is at " + to);
+    pass_to(*connection, to);
     return false;
   }
   if (type == "prove_folder") {
@@ -196,7 +206,7 @@ Json Requests::compute(const Json& request) {
   if (type == "hello") return hello(request);
   if (type == "member") return machine_.self;
   if (type == "seek_proof") return {{"found", is_on_disk_of(machine_.dir(), request.at("file"))}};
-  if (type == "overview") return overview();
+  if (type == "overview") return overview(request);
   if (type == "give_part") return give_part(request);
   if (type == "keep") return keep(request);
   if (type == "release") return release(request);
