@@ -53,7 +53,8 @@ class CensusTaker {
                                      const Node& node) {
     if (node.form != Form::subdivided)
       return troth::spawn<list>(plan, boxes, id, hmatrix::Leaves<K>{node.as_leaf()});
-    if (plan.tree().is_panel(id.rows)) return troth::spawn<list>(plan, boxes, id, node.leaves);
+    if (plan.tree().is_panel(id.rows))
+      return troth::spawn<list>(plan, boxes, id, hmatrix::SureLeaves<K>::of(node.leaves));
     std::vector<troth::future<Census>> parts;
     for (std::uint32_t each = 0; each < 4; ++each) {
       if (!node.children[each].node.valid()) continue;

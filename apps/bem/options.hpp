@@ -32,7 +32,7 @@ struct Options {
   hmatrix::Settings settings;
   std::uint32_t patch_size = 8192;
   std::uint32_t machines = 0;  // For one H-LU. With 0, it chooses.
-  std::uint32_t strip = hmatrix::usual_strip;
+  std::uint32_t strip = 0;     // Likewise.
   bool save_factors = false;
   std::vector<std::string> factor_files;  // One for each system, or none.
   std::string out;

@@ -59,7 +59,6 @@ Work prepare(const Problem& problem, const SystemPlan& plan, const hmatrix::Sett
   Whole matrix{settings.layout(problem.unknowns), plan.hints,
                troth::spawn<layer_of>(problem.surface.geometry, plan.wavenumber), problem.surface.boxes};
   matrix.hints.fit_to_team();
-  matrix.hints.local_sums = settings.panel_size;
   const std::uint32_t machines = matrix.hints.first_machines;
   if (method == Method::patches && machines > 1 && matrix.panels() >= machines) {
     matrix.copies.resize(machines);
@@ -188,7 +187,8 @@ Factored with_census(const Work& work, const hmatrix::Factorization<Layer<T>>& l
   return {work, lu, counts ? CensusTaker<T>::start(lu) : troth::future<Census>()};
 }
 
-troth::future<Factored> start_factors(const Problem& problem, const SystemPlan& plan) {
+troth::future<Factored> start_factors(hmatrix::Crew crew, const Problem& problem, SystemPlan plan) {
+  fit_to_crew(plan.hints, problem.settings.layout(problem.unknowns).tree, crew);
   const Work work = prepare(problem, plan, problem.settings, Method::hlu);
   hmatrix::Accuracy accuracy = problem.settings.accuracy();
   accuracy.progress_before = static_cast<float>(plan.progress_before);
@@ -197,21 +197,23 @@ troth::future<Factored> start_factors(const Problem& problem, const SystemPlan& 
   return troth::spawn<with_census>(work, Archive::load(work.matrix, accuracy, plan.load_from));
 }
 
-troth::future<Solution> solve_by_hlu(troth::team team, const Problem& problem, const SystemPlan& plan) {
-  return troth::spawn<use_factors>(team, troth::spawn<start_factors>({.team = team}, problem, plan));
+troth::future<Solution> solve_by_hlu(hmatrix::Crew crew, const Problem& problem, const SystemPlan& plan) {
+  return troth::spawn<use_factors>(crew.team,
+                                   troth::spawn<start_factors>({.team = crew.team}, crew, problem, plan));
 }
 
 troth::future<Solution> start_hlu(const Problem& problem, const SystemPlan& plan) {
-  if (problem.machines != 0)
-    return troth::spawn<solve_by_hlu>({.team = hmatrix::first_machines(problem.machines)}, troth::team{},
-                                      problem, plan);
+  if (problem.machines != 0) {
+    const troth::hints given{.team = hmatrix::first_machines(problem.machines)};
+    return troth::spawn<solve_by_hlu>(given, troth::spawn<hmatrix::whole_crew>(given), problem, plan);
+  }
   const Whole matrix{
       problem.settings.layout(problem.unknowns), plan.hints,
       troth::spawn<layer_of>({.team = hmatrix::first_machines(1)}, problem.surface.geometry, plan.wavenumber),
       problem.surface.boxes};
   const hmatrix::Workload workload{problem.columns, !plan.save_to.empty() || !plan.load_from.empty()};
   return troth::spawn<solve_by_hlu>(
-      hmatrix::Footprint<Layer<T>>::team_for(matrix, problem.settings.tolerance, workload), problem, plan);
+      hmatrix::Footprint<Layer<T>>::crew_for(matrix, problem.settings.tolerance, workload), problem, plan);
 }
 
 struct Attempt {

@@ -17,15 +17,15 @@ struct Conversion {
   bool conjugates = false;
 };
 
-troth::future<Factorization<Op>> factor_in_team(Hierarchy<Op> matrix, Accuracy accuracy,
+troth::future<Factorization<Op>> factor_in_team(Crew crew, Hierarchy<Op> matrix, Accuracy accuracy,
                                                 const std::string& file) {
-  matrix.hints.fit_to_team();
+  fit_to_crew(matrix.hints, matrix.layout.tree, crew);
   return file.empty() ? troth::ready(factor(matrix, accuracy)) : Archive<Op>::load(matrix, accuracy, file);
 }
 
-troth::future<Factorization<Op>> enter_team(troth::team team, const Hierarchy<Op>& matrix, Accuracy accuracy,
+troth::future<Factorization<Op>> enter_team(Crew crew, const Hierarchy<Op>& matrix, Accuracy accuracy,
                                             const std::string& file) {
-  return troth::spawn<factor_in_team>({.team = team}, matrix, accuracy, file);
+  return troth::spawn<factor_in_team>({.team = crew.team}, crew, matrix, accuracy, file);
 }
 
 Proved<Op> unproved(const Factorization<Op>& lu, troth::team team) {
@@ -148,14 +148,15 @@ Solver<T> detail::Compiled<T>::start(std::span<const Point> points, const AnyKer
   const Layout layout = settings.layout(unknowns);
   const auto clusters = cluster(layout.tree, {shared});
   const Hierarchy<Op> matrix{.layout = layout,
-                             .hints = {.local_sums = settings.panel_size, .shared_strip = usual_strip},
+                             .hints = {},
                              .op = troth::spawn<Op::ordered>(kernel, shared, clusters),
                              .boxes = boxes_of(clusters),
                              .smooth = kernel.calls().smooth};
   // Whether the factors will be saved is not known yet.
-  const auto team = Footprint<Op>::team_for(matrix, settings.tolerance,
+  const auto crew = Footprint<Op>::crew_for(matrix, settings.tolerance,
                                             {.saves = true, .keeps_operator = settings.many_solves});
-  const auto lu = troth::spawn<enter_team>(team, matrix, settings.accuracy(), file);
+  const auto team = team_of(crew);
+  const auto lu = troth::spawn<enter_team>(crew, matrix, settings.accuracy(), file);
   return {lu, settings.many_solves ? troth::spawn<prove<Op>>(lu, team) : troth::spawn<unproved>(lu, team),
           clusters, team};
 }

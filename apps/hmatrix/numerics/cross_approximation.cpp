@@ -41,8 +41,8 @@ void invert_rows(View<const T> factor, const std::vector<Index>& rows, View<T> m
 
 template <class T>
 CrossApproximation<T>::CrossApproximation(const Entries<T>& entries, double tolerance, Check check,
-                                          Index most_rank)
-    : entries_(entries), tolerance_(tolerance) {
+                                          Index most_rank, bool for_factors)
+    : entries_(entries), tolerance_(tolerance), for_factors_(for_factors) {
   pivot_rows_.reserve(usual_rank);
   pivot_columns_.reserve(usual_rank);
   most_rank = std::min({most_rank, entries.rows(), entries.columns()});

@@ -7,7 +7,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "hmatrix/numerics/dense.hpp"
+#include "hmatrix/numerics/truncation.hpp"
 
 namespace hmatrix {
 
@@ -61,13 +61,15 @@ class Entries {
   Index columns_;
 };
 
+inline constexpr Index any_rank = PTRDIFF_MAX;
+
 // The block is about left() transpose(right()). A thread may have only one at a time.
 template <class T>
 class CrossApproximation {
  public:
-  // It stops at `most_rank`, whatever its error is then.
+  // It stops at `most_rank`, whatever its error is then. `for_factors` applies tolerance_at().
   CrossApproximation(const Entries<T>& entries, double tolerance, Check check = Check::sample,
-                     Index most_rank = PTRDIFF_MAX);
+                     Index most_rank = any_rank, bool for_factors = false);
   CrossApproximation(const CrossApproximation&) = delete;
   CrossApproximation& operator=(const CrossApproximation&) = delete;
   ~CrossApproximation();
@@ -99,11 +101,13 @@ class CrossApproximation {
   [[nodiscard]] Index check_rough_lines() const;
   Index check_every_entry();
   [[nodiscard]] double allowed() const {
-    return std::max(tolerance_ * tolerance_ * squared_norm_, least_square);
+    return std::max(squared(for_factors_ ? tolerance_at(tolerance_, rank()) : tolerance_) * squared_norm_,
+                    least_square);
   }
 
   const Entries<T>& entries_;
   double tolerance_;
+  bool for_factors_;
   double squared_norm_ = 0;
   Index suspect_tile_ = 0;
   View<T> left_;

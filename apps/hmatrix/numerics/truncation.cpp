@@ -103,10 +103,12 @@ Index truncate_grams(double tolerance, In<T> left_gram, In<T> right_gram, View<T
     lengths(j, 0) = std::max(0.0, real_dot<T>(factor.column(j), weighted.column(j)));
     noise += 1e-14 * std::real(left_gram(j, j)) * std::real(right_gram(j, j));
   }
-  const double allowed = std::max({noise, tolerance * tolerance * sum(lengths), least_square});
+  const auto allowed = [&, whole = sum(lengths)](Index rank) {
+    return std::max({noise, squared(tolerance_at(tolerance, rank)) * whole, least_square});
+  };
 
   Index rank = 0;
-  for (; rank < size && sum(lengths) > allowed; ++rank) {
+  for (; rank < size && sum(lengths) > allowed(rank); ++rank) {
     const Index pivot = std::max_element(lengths.data, lengths.data + size) - lengths.data;
     const View<T> basis = left.column(rank);
     const View<T> dual = right.column(rank);
@@ -192,10 +194,11 @@ Index compress(double tolerance, View<T> matrix, View<T> left, View<T> right, In
   const Index most = std::min(matrix.rows, matrix.columns);
   const Scratch<double> lengths(matrix.columns, 1);
   const Scratch<T> drift(most, 1);
-  double allowed = 0;
+  double whole = 0;
   for (Index rank = 0;; ++rank) {
     for (Index j = 0; j < matrix.columns; ++j) lengths(j, 0) = squared_norm(matrix.column(j));
-    if (rank == 0) allowed = std::max(tolerance * tolerance * sum(lengths), least_square);
+    if (rank == 0) whole = sum(lengths);
+    const double allowed = std::max(squared(tolerance_at(tolerance, rank)) * whole, least_square);
     if (rank == most || !(sum(lengths) > allowed)) return rank;
     const Index pivot = std::max_element(lengths.data, lengths.data + matrix.columns) - lengths.data;
     if (pivots != nullptr) pivots[rank] = pivot;

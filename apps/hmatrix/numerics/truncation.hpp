@@ -18,6 +18,13 @@ inline Summary summary_for(double tolerance) {
   return tolerance >= 1e-5 ? Summary::gram : Summary::triangular;
 }
 
+// Where a block of the factors is cut. One of low rank falls off so steeply that it ends well within the
+// tolerance anyway. Those that touch (Layout::contacts) do not, and would be most of the error.
+inline double tolerance_at(double tolerance, Index rank) {
+  if (summary_for(tolerance) != Summary::gram) return tolerance;
+  return tolerance / std::clamp(static_cast<double>(rank) / 8, 1.0, 2.0);
+}
+
 // One term's share of a factor. The factor is zero in these columns outside these rows.
 template <class T>
 struct Part {

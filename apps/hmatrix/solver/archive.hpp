@@ -86,8 +86,9 @@ class Archive {
 
   static troth::future<Listing> save_block(const Plan<K>& plan, BlockId id, const Node<K>& node) {
     if (plan.tree().is_panel(id.rows)) {
-      return troth::ready(record_of(id, node.form == Form::subdivided ? troth::spawn<pack_leaves>(node.leaves)
-                                                                      : pack_leaves({node.as_leaf()})));
+      return troth::ready(record_of(id, node.form == Form::subdivided
+                                            ? troth::spawn<pack_leaves>(SureLeaves<K>::of(node.leaves))
+                                            : pack_leaves({node.as_leaf()})));
     }
     if (node.form == Form::low_rank) {
       Panels<K> panels = node.left;

@@ -126,13 +126,13 @@ Matrix<T> Arithmetic<T>::dense_block(const Entries<T>& entries, Precision precis
 template <class T>
 LowRank<Matrix<T>> Arithmetic<T>::low_rank_block(const Entries<T>& entries, double tolerance, Check check,
                                                  Precision precision) {
-  const CrossApproximation<T> cross(entries, tolerance, check);
+  const CrossApproximation<T> cross(entries, tolerance, check, any_rank, true);
   return {Matrix::copy_of(cross.left(), precision), Matrix::copy_of(cross.right(), precision)};
 }
 
 template <class T>
 auto Arithmetic<T>::skeleton_of(const Entries<T>& entries, double tolerance, Check check) -> Skeleton {
-  const CrossApproximation<T> cross(entries, tolerance, check);
+  const CrossApproximation<T> cross(entries, tolerance, check, any_rank, true);
   const Index rank = cross.rank();
   Skeleton skeleton{{cross.pivot_columns(), cross.pivot_rows()},
                     {Matrix::uninitialized(rank, rank), Matrix::uninitialized(rank, rank)}};

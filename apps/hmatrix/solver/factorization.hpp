@@ -13,6 +13,35 @@ inline BlockId quadrant_of(const BlockId& id, std::uint32_t each) {
   return {id.rows.child(each / 2), id.columns.child(each % 2), id.side};
 }
 
+// What a list of leaves turns out to be once its guesses are decided, in an order that no hint changes.
+template <class K>
+class SureLeaves {
+ public:
+  static troth::future<Leaves<K>> of(const troth::future<Leaves<K>>& leaves) {
+    return troth::spawn<add_lists>(Leaves<K>{}, std::vector{leaves});
+  }
+
+ private:
+  static troth::future<Leaves<K>> add_lists(Leaves<K> leaves, const std::vector<Leaves<K>>& lists) {
+    for (const Leaves<K>& list : lists) leaves.insert(leaves.end(), list.begin(), list.end());
+    std::vector<troth::future<Node<K>>> outcomes;
+    std::erase_if(leaves, [&](const Leaf<K>& leaf) {
+      if (leaf.outcome.valid()) outcomes.push_back(leaf.outcome);
+      return leaf.outcome.valid();
+    });
+    if (!outcomes.empty()) return troth::spawn<add_outcomes>(std::move(leaves), outcomes);
+    std::ranges::sort(leaves, {},
+                      [](const Leaf<K>& leaf) { return std::pair(leaf.columns.begin, leaf.rows.begin); });
+    return troth::ready(std::move(leaves));
+  }
+
+  static troth::future<Leaves<K>> add_outcomes(Leaves<K> leaves, const std::vector<Node<K>>& outcomes) {
+    std::vector<troth::future<Leaves<K>>> lists;
+    for (const Node<K>& node : outcomes) append_leaves(node, leaves, lists);
+    return troth::spawn<add_lists>(std::move(leaves), lists);
+  }
+};
+
 // It holds only futures, so it is cheap to pass to tasks. The factors are freed with its last copy.
 template <Operator Op>
 struct Factorization {
@@ -99,17 +128,17 @@ struct FinerFactors {
 
   static FinerFactors start(const Factorization<Op>& rough, Workload workload) {
     const Accuracy finer{std::max(rough.accuracy.tolerance * 1e-3, finest), rough.accuracy.max_rank};
-    const auto team = Footprint<Op>::team_for(rough.matrix, finer.tolerance, workload);
-    return {team, troth::spawn<enter_team>(team, rough.matrix, finer)};
+    const auto crew = Footprint<Op>::crew_for(rough.matrix, finer.tolerance, workload);
+    return {team_of(crew), troth::spawn<enter_team>(crew, rough.matrix, finer)};
   }
 
-  static troth::future<Factorization<Op>> enter_team(troth::team team, const Hierarchy<Op>& matrix,
+  static troth::future<Factorization<Op>> enter_team(Crew crew, const Hierarchy<Op>& matrix,
                                                      Accuracy accuracy) {
-    return troth::spawn<factor_here>({.team = team}, matrix, accuracy);
+    return troth::spawn<factor_here>({.team = crew.team}, crew, matrix, accuracy);
   }
 
-  static Factorization<Op> factor_here(Hierarchy<Op> matrix, Accuracy accuracy) {
-    matrix.hints.fit_to_team();
+  static Factorization<Op> factor_here(Crew crew, Hierarchy<Op> matrix, Accuracy accuracy) {
+    fit_to_crew(matrix.hints, matrix.layout.tree, crew);
     return factor(matrix, accuracy);
   }
 };

@@ -1,8 +1,7 @@
-// How much memory a solve will take, from the blocks that some rows meet. It only chooses machines.
+// How much memory and work a solve will take, from the blocks that some rows meet. It only chooses machines.
 #pragma once
 
-#include <numeric>
-
+#include "hmatrix/numerics/excerpt.hpp"
 #include "hmatrix/solver/multiply.hpp"
 #include "hmatrix/solver/team.hpp"
 
@@ -18,19 +17,18 @@ struct Workload {
 template <Operator Op>
 class Footprint {
  public:
-  // The share of the current team in which to factor the matrix.
-  static troth::future<troth::team> team_for(const Hierarchy<Op>& matrix, double tolerance,
-                                             Workload workload) {
-    if (troth::machines() == 1) return troth::ready(troth::team{});
+  static troth::future<Crew> crew_for(const Hierarchy<Op>& matrix, double tolerance, Workload workload) {
+    if (troth::machines() == 1) return troth::ready(Crew{});
     const std::uint32_t unknowns = matrix.layout.tree.unknowns;
-    std::vector<troth::future<double>> rows;
+    std::vector<troth::future<Row>> rows;
     for (std::uint32_t i = 0; i < sampled_rows; ++i) {
       const auto row = static_cast<std::uint32_t>((i + fraction(i + 1)) * unknowns / sampled_rows);
       // The operator is large, and goes to no machine that may not be used.
-      rows.push_back(troth::spawn<entries_in_row>({.team = first_machines(1)}, matrix.layout, matrix.op,
-                                                  matrix.boxes, tolerance, row));
+      rows.push_back(troth::spawn<measure_row>({.team = first_machines(1)}, matrix.layout, matrix.op,
+                                               matrix.boxes, tolerance, row));
     }
-    return troth::spawn<choose>(unknowns, tolerance, workload, rows);
+    return troth::spawn<choose>(unknowns, tolerance, workload, !matrix.smooth,
+                                matrix.needs_every_entry(tolerance / 100), rows);
   }
 
   // Whether right-hand sides that the team was not chosen for would crowd one of its machines.
@@ -47,8 +45,16 @@ class Footprint {
   static constexpr double kept = 2.5;
   static constexpr double vectors = 10;  // Loads, solutions, residuals and corrections.
 
-  static double entries_in_row(const Layout& layout, const Op& op, const Boxes& boxes, double tolerance,
-                               std::uint32_t row) {
+  // Sums and products go as the square of a row's entries. This is for real ones.
+  static constexpr double seconds_a_squared_entry = 1.6e-11;
+
+  struct Row {
+    double entries = 0;     // That are kept.
+    double evaluating = 0;  // Seconds, for one entry.
+  };
+
+  static Row measure_row(const Layout& layout, const Op& op, const Boxes& boxes, double tolerance,
+                         std::uint32_t row) {
     const Tree& tree = layout.tree;
     double entries = 0;
     std::vector<Cluster> near{Cluster{}};
@@ -61,21 +67,39 @@ class Footprint {
             continue;
           }
           const auto block = op.entries({tree.range(rows), tree.range(columns)});
-          entries += static_cast<double>(2 * CrossApproximation<T>(block, tolerance).rank());
+          entries += static_cast<double>(2 * CrossApproximation<T>(Excerpt<T>(block), tolerance).rank());
         }
       }
     }
     for (const Cluster columns : near) entries += tree.range(columns).size();
-    return entries;
+    const Range panel = tree.range(tree.panel({}, 0));
+    const Scratch<T> line(panel.size(), 1);
+    const auto block = op.entries({panel, {row, row + 1}});
+    block.evaluate_all(line);  // The first time brings it into the cache.
+    const double start = thread_seconds();
+    block.evaluate_all(line);
+    return {entries, (thread_seconds() - start) / panel.size()};
   }
 
-  static troth::future<troth::team> choose(std::uint32_t unknowns, double tolerance, Workload workload,
-                                           const std::vector<double>& rows) {
-    const double factors = std::accumulate(rows.begin(), rows.end(), 0.0) / sampled_rows /
-                           (precision_for(tolerance) == Precision::single ? 2 : 1);
-    const double a_row = (peak + (workload.saves ? 1 : 0) + (workload.keeps_operator ? kept : 0)) * factors +
+  static troth::future<Crew> choose(std::uint32_t unknowns, double tolerance, Workload workload,
+                                    bool assembly_reads_all, bool check_reads_all,
+                                    const std::vector<Row>& rows) {
+    double entries = 0;
+    for (const Row& row : rows) entries += row.entries / sampled_rows;
+    const double evaluating = std::ranges::min(rows, {}, &Row::evaluating).evaluating;
+    const bool single = precision_for(tolerance) == Precision::single;
+    const double a_row = (peak + (workload.saves ? 1 : 0) + (workload.keeps_operator ? kept : 0)) * entries /
+                             (single ? 2 : 1) +
                          vectors * workload.right_hand_sides;
-    return choose_team(unknowns, a_row * sizeof(T) * unknowns);
+    const double arithmetic = (is_complex<T> ? 3 : 1) * seconds_a_squared_entry * entries * entries;
+    // Cross approximation reads about twice what it keeps, and a check's finer blocks twice that.
+    const double assembly = evaluating * (2 * entries + (assembly_reads_all ? unknowns : 0));
+    const double check = evaluating * (check_reads_all ? unknowns : 4 * entries) +
+                         arithmetic * (workload.keeps_operator ? 1 : 0.2);
+    return choose_crew({.unknowns = unknowns,
+                        .bytes = a_row * sizeof(T) * unknowns,
+                        .factoring = (assembly + arithmetic) * unknowns,
+                        .residuals = check * unknowns});
   }
 };
 

@@ -77,7 +77,9 @@ class Refinement {
     work.x = matrix.for_each_panel([&](std::uint32_t panel, const troth::hints& hints) {
       return troth::spawn<with_probes>(hints, matrix.op_of(panel), matrix.rows_of(panel).begin, x[panel]);
     });
-    return troth::spawn<find_correction>(work, matrix.boxes, x.back());
+    // Between machines, each crossing of the back substitution would wait behind a long task of the residual.
+    return troth::spawn<find_correction>(work, matrix.boxes,
+                                         matrix.hints.first_machines > 1 ? x.front() : x.back());
   }
 
   static troth::future<Refined<T>> find_correction(Work work, const Boxes& boxes,

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "hmatrix/kernels.hpp"
+#include "hmatrix/numerics/truncation.hpp"
 
 namespace hmatrix {
 
@@ -41,7 +42,8 @@ struct Settings {
             .eta = eta,
             .low_rank_terms = static_cast<std::uint8_t>(terms),
             .splits_solves = true,
-            .contacts = 4};
+            // At a finer tolerance most would fail their rank tests.
+            .contacts = static_cast<std::uint8_t>(summary_for(tolerance) == Summary::gram ? 4 : 0)};
   }
 };
 

@@ -1,10 +1,12 @@
-// How many machines one H-LU should use. Each pivot waits for the one before, so where a trip takes longer
-// than the work between two pivots, a second machine only slows the first. None of this can change a result.
+// How many machines one H-LU should use. Each pivot waits for the one before, so machines partly take turns
+// at the factors, and share only the residuals evenly. None of this can change a result.
 #pragma once
 
 #include <algorithm>
 #include <cstdint>
 #include <troth/troth.hpp>
+
+#include "hmatrix/hints.hpp"
 
 namespace hmatrix {
 
@@ -13,11 +15,41 @@ inline troth::team first_machines(std::uint32_t count) {
   return troth::part(0, std::max(1U, troth::machines() / count));
 }
 
-// Times a few trips to the team's second machine, and gives the share of the team in which to factor a
-// matrix: as many machines as gain time, or as hold `bytes` if that is more.
-troth::future<troth::team> choose_team(std::uint32_t unknowns, double bytes);
+// The processor time of the calling thread.
+double thread_seconds();
 
-// Strips of L and W share a machine, and the chain of pivots crosses once a strip.
-inline constexpr std::uint32_t usual_strip = 4096;
+// What a system will need. Times are seconds of one core.
+struct Demand {
+  std::uint32_t unknowns = 0;
+  double bytes = 0;
+  double factoring = 0;
+  double residuals = 0;
+};
+
+// What a team offers.
+struct Supply {
+  std::uint32_t machines = 1;
+  std::uint32_t cores = 1;  // Of each machine, like the bytes.
+  double bytes = 0;
+  double round_trip = 0;  // Seconds.
+};
+
+// The fewest machines that hold the system and solve it about as soon as any number would.
+std::uint32_t machines_for(const Demand& demand, const Supply& supply);
+
+// Where a system is factored.
+struct Crew {
+  troth::team team{};    // A share of the current one.
+  bool is_near = false;  // Whether trips between its machines are quick.
+};
+
+// If the network matters, this first times a few trips to the team's second machine.
+troth::future<Crew> choose_crew(const Demand& demand);
+// The same, for all of the current team.
+troth::future<Crew> whole_crew();
+troth::future<troth::team> team_of(const troth::future<Crew>& crew);
+
+// Call it in the crew's team. It keeps a strip that has been chosen already.
+void fit_to_crew(Hints& hints, const Tree& tree, const Crew& crew);
 
 }  // namespace hmatrix

@@ -111,6 +111,7 @@ TEST(ProductKernels, Avx2AndAvx512GiveTheSameBits) {
   std::mt19937 random(2);
   const Dense<double> a = Dense<double>::Random(200, 200);
   const Dense<double> b = Dense<double>::Random(200, 200);
+  const std::vector<float> floats(a.data(), a.data() + a.size());
   for (int trial = 0; trial < 3000; ++trial) {
     const auto field = static_cast<Field>(trial % 3);
     const Index parts = field == Field::real ? 1 : 2;
@@ -118,6 +119,10 @@ TEST(ProductKernels, Avx2AndAvx512GiveTheSameBits) {
     std::array<Dense<double>, 2> results{Dense<double>::Ones(100, 50), Dense<double>::Ones(100, 50)};
     Operands p{parts * size(), size(), parts * size(), a.data() + size(), 200, b.data() + size(), parts, 200,
                nullptr,        100};
+    if (trial % 4 >= 2) {
+      p.a = floats.data() + size();
+      p.a_holds_floats = true;
+    }
     for (const int which : {0, 1}) {
       const ProductKernels& kernels = which == 0 ? avx2_kernels : avx512_kernels;
       p.c = results[which].data();

@@ -1,6 +1,7 @@
 """troth-bem as a user runs it, checked with numpy and meshio: solver_test.py FOLDER_OF_PROGRAMS."""
 
 import base64
+import filecmp
 import json
 import os
 import shutil
@@ -370,6 +371,13 @@ class Files(SolverCase):
         # Factors that were misread would be made again, with more digits.
         self.assertGreater(float(self.solve(f"{job} --factors old.hlu")["error"]), 1e-7)
 
+    def test_factors_that_divide_all_touching_blocks_still_solve(self) -> None:
+        # Release 4e8ca06 saved the file from this job, and printed this error.
+        shutil.copy(Path(__file__).with_name("format-2.hlu"), self.folder / "old.hlu")
+        job = "--seafloor 200 --leaf-size 16 --tolerance 1e-2"
+        self.assertAlmostEqual(float(self.solve(f"{job} --factors old.hlu")["error"]) / 2.4e-4, 1, delta=0.1)
+        self.assert_close(np.load(self.folder / "solution.npy"), self.densities(job), 1e-3)
+
     def test_the_picture_covers_the_matrix_once(self) -> None:
         self.solve("--seafloor 20000")
         covered = np.zeros((256, 256))
@@ -422,6 +430,14 @@ class Reproducibility(SolverCase):
                     report = self.succeed(PROGRAMS / "troth", "run", *shape.split(), "--workers", 1, "--json",
                                           "--", SOLVER, *job.split(), "--machines=3", "--strip=512")
                     self.assertEqual(fields(json.loads(report)["result"]), alone)
+
+    def test_machines_that_guess_at_ranks_write_the_same_files(self) -> None:
+        job = f"{self.JOBS[0]} --save-factors"
+        self.assertGreater(int(self.solve(f"{job} --out alone")["from_splits"]), 0)
+        self.succeed(PROGRAMS / "troth", "run", "--machines", 3, "--nodes", 1, "--workers", 1,
+                     "--", SOLVER, *job.split(), "--machines=3")
+        for name in ("factors.hlu", "blocks.svg"):
+            self.assertTrue(filecmp.cmp(self.folder / name, self.folder / "alone" / name, shallow=False), name)
 
     def test_the_result_is_the_same_on_an_emulated_avx2_processor(self) -> None:
         self.save(sphere(3))

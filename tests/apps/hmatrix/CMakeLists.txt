@@ -21,3 +21,4 @@ endforeach()
 add_test(NAME hmatrix_fast_math COMMAND ${CMAKE_CXX_COMPILER} -std=c++20 -ffast-math -fsyntax-only
   "-I$<JOIN:$<TARGET_PROPERTY:hmatrix_table_program,INCLUDE_DIRECTORIES>,;-I>" ${CMAKE_CURRENT_SOURCE_DIR}/table_program.cpp COMMAND_EXPAND_LISTS)
 set_tests_properties(hmatrix_fast_math PROPERTIES PASS_REGULAR_EXPRESSION "hmatrix cannot check a solution")
+troth_test(hmatrix_team_test SOURCES team_test.cpp LIBRARIES troth::hmatrix UNSANITIZED)
