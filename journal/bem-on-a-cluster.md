@@ -35,7 +35,7 @@ off the chain, and the factors are freed by a tree of tasks. Together they made 
 ## Sizing the team
 
 The first rule took machines for up to 32 cores if a trip took under 0.5 ms. So a machine of 64 cores never had a partner, whatever the work, and 131,072 unknowns were spread over 2 × 4, which is slower than one of the two.
-In [a trial](../experiments/solver-team), eight sampled rows give the ranks and time the kernel. From them come the seconds of factoring, F, and of residuals, R. For N rows on m machines of c cores, `solver/team.cpp` expects
+In a first trial, eight sampled rows give the ranks and time the kernel. From them come the seconds of factoring, F, and of residuals, R. For N rows on m machines of c cores, it expected
 
     max((0.4 + 1/m) F/c, 3 µs N) + R/(m c) + N (4 µs + trip/64) + the cost of joining m machines
 
@@ -51,7 +51,7 @@ and F/c + R/c on one. In the first term m counts no more than one machine for fo
 | | 4 × 8 with trips of 2 ms; one of them | 25; 10.6 | 24.4; 12.5 |
 
 On a heavily loaded host, three alternating runs on 2 × 4 took 5.14, 5.18 and 4.00 s with both machines, and 4.05, 2.98 and 3.43 s with the one that the trial chooses.
-But on 8 × 1, 65,536 unknowns took 5.1 to 5.5 s against 4.4 to 5.3, and 24,000 took 1.7 times the CPU. No shape may get slower, so the first rule stays until a quiet host has fitted the constants.
+But on 8 × 1, 65,536 unknowns took 5.1 to 5.5 s against 4.4 to 5.3, and 24,000 took 1.7 times the CPU. No shape may get slower, so it waited for [narrower strips](#fewer-tasks-and-narrow-strips).
 
 ## Why 8 × 1 is idle
 
@@ -71,6 +71,49 @@ Most of a strip's work lies in its own diagonal block, and one machine does all 
 
 1 × 8 takes 1.4 s simulated and 2.3 s measured. The simulator charged 2.5 ns a byte and nothing for the protocol's operations, and the host was loaded. With RDMA's costs, small blocks kept with their rows took 2.3 s.
 So narrower strips should be tried again once an operation costs much less than today's 5 µs. The simulator also showed the runtime leaving out three of eight equal machines when strips were narrow.
+
+## Fewer tasks and narrow strips
+
+The target was 8 × 1 within 1.5 times 1 × 8 at 131,072 unknowns. **It is missed.** The ratio fell from 3.4 to about 2.6, as both shapes gained.
+The final code was timed only on a host with a load of 200, which flatters the ratio. In three alternating rounds against e4c967f, 8 × 1 took 5.8, 5.6 and 6.5 s for 9.9, 8.8 and 8.9,
+2 × 4 took 5.3, 4.4 and 4.3 for 7.4, 8.0 and 6.1, and 1 × 8 took 4.2, 3.7 and 3.1 for 6.1, 4.2 and 3.8.
+
+**What each change gained.** Median seconds of three runs on a quiet host of 32 threads, with four such jobs side by side, which slows all of them:
+
+| | 1 × 8 | 8 × 1 | GB sent |
+|---|---|---|---|
+| Strips of 4,096, with floats read in place, and the residual begun after the back substitution | 2.89 | 9.97 | 0.8 |
+| Blocks that touch in at most four pairs of leaves are compressed: 286k tasks for 785k | 2.07 | 7.59 | 0.6 |
+| Strips of 1,024 | | 6.20 | 1.4 |
+| Prefetching | | 6.65 | 1.4 |
+| Strips of 512, and of 4,096 for blocks over a panel | | 5.95 | 1.6 |
+| Unfolding a panel ahead, with tasks pinned | | 5.39 | 1.6 |
+
+By themselves, on strips of 1,024, unfolding ahead gave 5.84 and pinning 6.50, so only the first was kept. In traces, waiting for the back substitution cut the tail from 1.1 s to 0.6.
+2 × 4 took 3.41 s with strips of 4,096 and 2.99 with 2,048, and 4 × 2 took 4.40, and 4.35 with 1,024. So a strip has 512 rows for each core, up to 4,096, and 4,096 on a slow network.
+
+| Lost, against 6.65 s | Seconds |
+|---|---|
+| Large blocks earlier or later; unfolding first; rows weighted 3, 6 or 7 eighths | 6.4 to 6.6 |
+| Blocks near the diagonal first | 6.3 |
+| Leaves of 128; panels of 2,048; 16 terms | 6.3; 5.9; 6.3. Each would also refuse saved factors. |
+| W four machines on from L | 6.2, with a fifth more bytes |
+| Strips of 256, against 5.95 for 512 | 5.5, but also 5.5 with unfolding ahead |
+| Compressing whole neighbouring panels into one value (24 pairs of leaves), on a loaded host | 1 × 8 took 2.5 s for 1.4, and 8 × 1 took 5.9 for 4.7 |
+| Several prefaulting threads, on 1 × 32 at 524,288 unknowns and a noisy host | 8.33, 8.94, 7.32 against 8.28, 7.91, 7.69 |
+
+A whole subtree as one value and one task was only costed. Factoring a diagonal panel, solving its neighbour and updating the next would take about 11 ms on one core, which triples the path on every shape.
+
+**Accuracy.** With touching blocks compressed, two of three sets of random soundings needed a second correction. The guess that sampling had missed the contacts was wrong: reading every entry changed nothing.
+A block of high rank ends just within its tolerance, and one of low rank far within. Cutting high ranks four times more finely cost all of the gain. Twice keeps one correction, and takes 7.3 CPU seconds for 10.1 on the
+seafloor, 5.4 for 5.9 on a sphere, and the same as before on soundings. Below a tolerance of 1e-5 nothing is changed.
+
+**The roofline and the profile.** In a trace of 3.6 s, sending the program took 0.26 s, clustering 0.1, the factors 2.55 and the check and result 0.65. Workers were 39% in tasks, 21% on the network and 40% idle, and the kernel took 8 s,
+much of it for the first touch of 2 GB. So even with no idleness the job needs 2.2 s, which is 1.6 times the 1.35 s that 1 × 8 took. The target needs both a third of the bytes and a chain that never queues, and each placement trades one for the other.
+
+**The team.** The model of `solver/team.cpp` was fitted by hand to the runs above. A share of 0.15 to 0.3 of the factoring is done in turns, by the strip's width, and sharing adds 0.6 to the work.
+24,000 unknowns took 2.00, 1.59 and 1.40 s on one, two and eight machines of one core, and 8,000 took 0.52, 0.69 and 0.82. One machine of 16 cores still beats two on the seafloor, and the model says so.
+Large machines share a costly or undeclared kernel. Nothing was timed on machines of 64 cores.
 
 ## Patches
 

@@ -19,6 +19,9 @@ class FaultTest(ClusterTest):
     def test_so_do_patches(self) -> None:
         self.lose_a_machine(*LARGE, "--method", "patches", "--patch-size", "2048")
 
+    def test_so_does_the_library_with_a_kernel_of_its_own(self) -> None:
+        self.lose_a_machine(BIN / "kriging", "16000")
+
     def lose_a_machine(self, *command: str | Path) -> None:
         self.up(3)
         self.environment["TROTH_CHECKPOINT_MS"] = "200"

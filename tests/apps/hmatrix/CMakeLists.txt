@@ -12,9 +12,12 @@ set_target_properties(hmatrix_program hmatrix_table_program hmatrix_smooth_progr
 
 # Debian's interpreter has Debian's numpy, which another Python on the PATH may not.
 find_program(BEM_PYTHON python3 HINTS /usr/bin)
-foreach(name library kernels)
+set(files library kernels kernels kernels)
+set(groups Library Kernels Once Further)
+foreach(file group IN ZIP_LISTS files groups)
+  string(TOLOWER ${group} name)
   add_test(NAME hmatrix_${name} COMMAND ${with_own_tmpdir}
-           ${BEM_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/${name}_test.py ${PROJECT_BINARY_DIR})
+           ${BEM_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/${file}_test.py ${PROJECT_BINARY_DIR} ${group})
   set_tests_properties(hmatrix_${name} PROPERTIES ENVIRONMENT OPENBLAS_NUM_THREADS=1)
 endforeach()
 

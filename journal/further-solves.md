@@ -1,0 +1,51 @@
+# A further solve without the kernel, and a library compiled in advance
+
+**Problem.** An inversion factors once and solves hundreds of times. Each solve approximated the whole matrix again to check itself, or read every entry up to 65,536 points.
+That was 20 to 40 substitutions. And each edit of a kernel took 28 s to compile.
+
+**The roofline.** A checked solve is two substitutions and one product, and all three only stream memory. The operator has about 2.5 times the factors' bytes, so the floor is about 4.5 substitutions
+once neither fits a cache. Small systems do better, since their substitution is mostly tasks.
+
+## The proof
+
+| Option | Why not, or what it gave |
+|---|---|
+| Check the first solve, and trust the factors for the rest | Another load can have a far larger error. Not built. |
+| Prove a fixed number of steps for every load | The worst load would set the cost of all. Not built. |
+| Bound the norms by the largest image of four probes, as refinement does | At the same confidence that is 10 times the Frobenius norm. Floats could then not hold the operator. |
+| **Bound them by the 2-norm of the images of 16 probes** | About 0.7 times the Frobenius norm, since the images are nearly orthogonal. |
+| Prove the adjoint with products of the transpose | A second reading of every entry. The same norm is that of (A − K) F⁻¹, which needs only 16 more columns of the first. |
+| Prove at the second solve | A task cannot know that it is the second, so `factor` proves, and `many_solves = false` declines. |
+
+At 100,000 points and a tolerance of 1e-4, blocks of 1e-7 gave a lag of 0.013 and a bias of 3.9e-5. The kriging example needed 1e-13, which a second trial finds from the first's bias.
+A wrong guess was that a small dense matrix needs no care: there K and A round alike, their difference is zero, and the proof would miss the rounding of a residual. So K is applied to 0.7 times the probes.
+A kernel computed in floats has full rank at such tolerances, so ranks are capped, and the proof is given up past the cap.
+
+Coulomb's kernel on a sphere, one core of a shared host, single runs. The last column has [touching blocks compressed](bem-on-a-cluster.md#fewer-tasks-and-narrow-strips) too, and was taken under heavy load, as was hmat-oss at 100,000.
+
+| Seconds at 10,000; 100,000 points | hmat-oss | Before | With the proof | Today |
+|---|---|---|---|---|
+| Factor and first solve | 2.0; 48 | 1.30; 13.0 | 1.19; 17.6 | 0.80; 13.9 |
+| One more load | 0.009; 0.13 | 0.38; 2.3 | 0.026; 0.30 | 0.017; 0.31 |
+| 100 more | 0.052; 1.3 | 0.70; 6.8 | 0.29; 4.0 | 0.19; 3.6 |
+| A bare substitution | | 0.009; 0.10 | 0.006; 0.095 | 0.007; 0.061 |
+| Peak GB, with the 100 loads | | 0.18; 1.3 | 0.26; 2.7 | 0.23; 2.6 |
+
+A quarter of the 17.6 s was the first touch of fresh memory. The kriging example at 30,000 points fell from 17 s to 8 on two cores, because its kernel's loops are now vectorised, and rose from 0.5 GB to 1.3.
+
+| Tried for a quicker product | Result |
+|---|---|
+| Reading floats in place, and not through a widened copy | Kept. It is the whole gain of the substitution in the third column. |
+| η of 16 and 40 for the operator | The same memory within 1%, and a larger bias |
+| Prefetching 1, 4 or 32 kB of the next block | No gain |
+| 16-bit tails, or shared bases for each cluster | Not built. They are the way to a smaller operator. |
+
+The one reading of every entry up to 65,536 points stays, in the proof, since it catches a kernel that is wrongly declared smooth. So only a first solve still has a step there: `troth-bem` takes 6.8 CPU seconds at 65,536 and 4.4 at 69,696.
+
+## Compiling
+
+| Option | Why not, or what it gave |
+|---|---|
+| Compile only the dozen tasks that read the kernel | An estimated 0.3 s each, over the 2.6 s of any program |
+| Pack the kernel into bytes | A kernel with a large vector would be decoded by every task, and a replay would compare its padding |
+| **`troth::any`, which writes and reads through the kernel's own codec** | 2.9 s to compile the example and 0.6 to link it. The kernel is borrowed and shared as before. |
