@@ -11,6 +11,7 @@
 #include "runtime/job/stuck_tasks.hpp"
 #include "runtime/job/supervisor.hpp"
 #include "runtime/node/poller.hpp"
+#include "runtime/node/rounds.hpp"
 
 namespace troth::runtime {
 
@@ -70,6 +71,7 @@ class Agent {
   BudgetWatch budget_watch_;
   NetworkWait network_wait_;
   ClockComparison clocks_;
+  RoundChooser rounds_;
   StuckTasks stuck_tasks_;
   std::vector<std::uint64_t> last_spawns_;  // how many each worker had kept back by the last tick
   Instant next_tick_;
