@@ -178,7 +178,7 @@ class Keeper {
     machine_.disk.tick();
     supervisor_.tick();
     if (coordinator_) coordinator_->tick();
-    if (coordinator_) recall_.tick(coordinator_->founders());
+    if (coordinator_) recall_.tick(coordinator_->founders(), coordinator_->dropped());
     if (coordinator_ && tree_.ailing()) look_for_lockout();
     tree_.tick();
     metrics_.tick();

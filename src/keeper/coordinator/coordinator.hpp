@@ -41,6 +41,7 @@ class Coordinator {
   void handle(const Json& request, const Reply& reply);
   void tick();
   [[nodiscard]] const std::set<std::string>& founders() const { return roster_.founders(); }
+  [[nodiscard]] const NamedAddresses& dropped() const { return roster_.dropped(); }
 
  private:
   struct Waiter {

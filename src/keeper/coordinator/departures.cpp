@@ -214,7 +214,7 @@ void Departures::drop_dead() {
     if (!need.empty()) continue;
     log_line(fmt::format("{} leaves the list, since it has been {}", name,
                          replaced_.contains(name) ? "replaced" : "down for an hour"));
-    roster.forget(name);
+    roster.drop(name);
   }
 }
 

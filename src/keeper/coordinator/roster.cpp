@@ -19,6 +19,7 @@ constexpr Duration examination_period = 2s;
 constexpr Duration turn_period = 1s;
 constexpr Duration flapping_window = 20s;
 constexpr int max_examinations = 16;
+constexpr std::size_t remembered_dropped = 256;
 constexpr std::size_t remembered_forgotten = 2048;
 // A coordinator that has lost everyone needs its CPU to find out that it is deposed.
 constexpr std::size_t max_probes = 256;
@@ -45,6 +46,7 @@ Roster::Roster(Machine& machine, Tree& tree, Ledger& ledger, const Json& saved, 
   if (const std::string name = saved.is_null() ? "" : saved.value("departing", ""); !name.empty())
     departure_ = {name, now() + retirement_lease, true};
   const Json budgets = saved.contains("budgets") ? saved["budgets"] : Json::object();
+  if (saved.contains("dropped")) saved["dropped"].get_to(dropped_);
   if (saved.contains("founders")) saved["founders"].get_to(founders_);
   if (saved.contains("forgotten")) saved["forgotten"].get_to(forgotten_);
   const Timeout allowance = allowance_for(addresses.size());
@@ -337,7 +339,16 @@ bool Roster::has_lingering() const {
   return std::ranges::any_of(retiring_, [](const auto& each) { return each.second.lingers; });
 }
 
+void Roster::drop(const std::string& name) {
+  std::string address = entries_.at(name).report.member.address;
+  forget(name);
+  if (dropped_.size() == remembered_dropped) dropped_.erase(dropped_.begin());
+  dropped_.emplace_back(name, std::move(address));
+  save();
+}
+
 void Roster::forget(const std::string& name) {
+  std::erase_if(dropped_, [&](const auto& each) { return each.first == name; });
   retiring_.erase(name);
   if (departure_.name == name) departure_ = {};
   entries_.erase(name);
@@ -366,7 +377,8 @@ void Roster::save() {
     budgets[name] = entry.report.member.memory_bytes;
   }
   const Json members{{"format", format_version}, {"addresses", addresses},  {"budgets", budgets},
-                     {"founders", founders_},    {"forgotten", forgotten_}, {"departing", departure_.name}};
+                     {"founders", founders_},    {"forgotten", forgotten_}, {"departing", departure_.name},
+                     {"dropped", dropped_}};
   ledger_.write(members_key, to_text(members), [this, addresses, departing = departure_.name] {
     departure_.saved = !departing.empty() && departing == departure_.name;
     for (auto& [name, entry] : entries_) entry.saved = entry.saved || addresses.contains(name);

@@ -74,12 +74,15 @@ class Roster {
   [[nodiscard]] bool let_go(const std::string& name);
   // Requires: the machine is not up.
   void forget(const std::string& name);
+  // The same without the operator's word, so the machine may yet return, and is listed in dropped().
+  void drop(const std::string& name);
   // Whether it is a member, or among those that were last forgotten.
   [[nodiscard]] bool has_had(const std::string& name) const;
 
   [[nodiscard]] const Entries& entries() const { return entries_; }
   // Every Member::founds_at that has been reported, also by machines that have since been forgotten.
   [[nodiscard]] const std::set<std::string>& founders() const { return founders_; }
+  [[nodiscard]] const NamedAddresses& dropped() const { return dropped_; }
   [[nodiscard]] const Entry* find(const std::string& name) const;
   [[nodiscard]] bool is_up(const std::string& name) const;
   [[nodiscard]] std::size_t count_up() const;                     // with those that retire
@@ -127,7 +130,8 @@ class Roster {
   Sluggishness sluggishness_;
   std::uint64_t ticks_ = 0;
   std::set<std::string> founders_;
-  Names forgotten_;  // oldest first
+  NamedAddresses dropped_;  // the latest, oldest first
+  Names forgotten_;         // oldest first
   struct Retirement {
     Instant until;
     bool lingers = false;

@@ -14,10 +14,10 @@ constexpr Duration straying_patience = 5s;
 
 }  // namespace
 
-void Recall::tick(const std::set<std::string>& founders) {
+void Recall::tick(const std::set<std::string>& founders, const NamedAddresses& dropped) {
   for (const std::string& founder : founders) call_if_due(founder, true);
   if (!machine_.config.join.empty()) call_if_due(machine_.config.join.front(), false);
-  if (!machine_.uses_site_etcd()) call_next_absent();
+  if (!machine_.uses_site_etcd()) call_next_absent(dropped);
 }
 
 void Recall::say_hello(Connection& keeper, bool forgotten) const {
@@ -35,7 +35,8 @@ bool Recall::is_astray(const std::string& name, const std::string& address) cons
          !answer.at("hears_coordinator");
 }
 
-void Recall::call_next_absent() {
+// Each round of the machines that are down ends with one that has left the list.
+void Recall::call_next_absent(const NamedAddresses& dropped) {
   if (now() < next_absent_.load()) return;
   next_absent_ = now() + absent_pause;
   const auto& board = tree_.board().get_ref<const Json::object_t&>();
@@ -43,10 +44,12 @@ void Recall::call_next_absent() {
     return each.first.starts_with(member_prefix) && each.second.at("state") == "down";
   });
   last_absent_ = entry == board.end() ? "" : entry->first;
-  if (entry == board.end()) return;
+  if (entry == board.end() && dropped.empty()) return;
+  const auto absent = entry == board.end() ? dropped[dropped_turn_++ % dropped.size()]
+                                           : std::pair(last_absent_.substr(last_absent_.find('/') + 1),
+                                                       entry->second.at("address").get<std::string>());
   next_absent_ = Instant::max();
-  in_background([this, name = last_absent_.substr(last_absent_.find('/') + 1),
-                 address = entry->second.at("address").get<std::string>()] {
+  in_background([this, name = absent.first, address = absent.second] {
     Duration pause = absent_pause;
     const std::shared_ptr<void> ending(nullptr, [&](void*) { next_absent_ = now() + pause; });
     try {

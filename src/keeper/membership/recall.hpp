@@ -18,11 +18,11 @@ class Recall {
       : machine_(machine), tree_(tree), catalog_(catalog) {}
 
   // `founders` are those that the catalog has, which an earlier version did not record.
-  void tick(const std::set<std::string>& founders);
+  void tick(const std::set<std::string>& founders, const NamedAddresses& dropped);
 
  private:
   void call_if_due(const std::string& founder, bool even_if_forgotten);
-  void call_next_absent();
+  void call_next_absent(const NamedAddresses& dropped);
   // These block.
   [[nodiscard]] bool is_astray(const std::string& name, const std::string& address) const;
   void say_hello(Connection& keeper, bool forgotten) const;
@@ -31,6 +31,7 @@ class Recall {
   Tree& tree_;
   catalog::Service& catalog_;
   std::map<std::string, std::atomic<Instant>> next_calls_;
+  std::size_t dropped_turn_ = 0;
   std::string last_absent_;  // its key on the board
   std::atomic<Instant> next_absent_{};
 };

@@ -23,6 +23,8 @@ inline constexpr const char* other_version_problem =
 // In a cluster of this size, a keeper that holds no part of the catalog seldom stands for election.
 inline constexpr std::size_t crowd_size = 12;
 
+using NamedAddresses = std::vector<std::pair<std::string, std::string>>;
+
 // How the link to a machine was lost.
 enum class Loss { closed, silent, indirect };
 
