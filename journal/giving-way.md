@@ -37,4 +37,5 @@ Stand-in machines on four cores of a shared host, one run each.
 - I expected an election to follow a resignation at once. It took 3 s, which the second row includes: keepers wait that long for a parent that has lost the coordinator. One that resigns now drops its children.
 - Removing a member only while all were known to work let the catalog grow to nine, since a new member says so only later.
 - A machine that had left the list was no longer called, so it could not return once all that it knew had gone. An old test found that.
+- A job can end during its allocation's final cut. That deleted its checkpoint, with nobody left to take the result, and the next allocation may also begin before the cut is over.
 - After `down` and `up`, a held job claimed its last machines as any job between attempts does, and no other job ran.

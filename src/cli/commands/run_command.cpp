@@ -104,6 +104,7 @@ class OwnCluster {
       Json job = await_delivery(
           client, id, [&] { losses.look(lost_machines()); },
           [this] { return hosts_ && hosts_->awaits_silent_host(); });
+      if (checkpoints_) check_interrupt();  // which would keep the result from being delivered
       if (lacked_standard_input(job)) return job;  // and another follows
       if (checkpoints_) checkpoints_->note_ended(job.at("state"));
       lease_.spare_only(result_paths(job));
@@ -111,7 +112,7 @@ class OwnCluster {
       return job;
     } catch (const Interrupted&) {
       forget_interrupt();
-      checkpoints_ ? drain_keepers(keeper_folders(dir())) : give_up(client, id);
+      checkpoints_ ? checkpoints_->make_final_cut(keeper_folders(dir())) : give_up(client, id);
       if (!output) try_to([&] { print_logs(client, id, stderr); });
       throw;
     }

@@ -6,6 +6,7 @@
 #include <regex>
 
 #include "cli/launch/job_fingerprint.hpp"
+#include "cli/launch/local_cluster.hpp"
 #include "cli/output.hpp"
 #include "folder/checkpoint_store.hpp"
 #include "launch/resuming.hpp"
@@ -20,6 +21,8 @@ using keeper::SavedPart;
 
 constexpr const char* lock_file = "lock";
 constexpr const char* job_file = "job";
+constexpr const char* draining_file = "draining";
+constexpr std::chrono::seconds draining_patience{60};
 constexpr int tries_to_read = 10;
 
 struct RunNote {
@@ -160,6 +163,11 @@ void remove_run(const fs::path& run, keeper::Descriptor& lock) {
 }
 
 std::optional<Resumption> take_over(const fs::path& own, const std::string& job) {
+  // Slurm may start the next allocation while the last is still making its final cut.
+  const auto drains = [](const fs::path& run) { return fs::exists(run / draining_file); };
+  for (const Instant limit = keeper::now() + draining_patience;
+       keeper::now() < limit && std::ranges::any_of(runs_beside(own).held, drains); check_interrupt())
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
   auto [abandoned, running] = runs_beside(own);
   std::vector<Holding> holdings;
   for (const auto& [run, held] : abandoned) {
@@ -249,6 +257,12 @@ LastingCheckpoints::~LastingCheckpoints() {
   }
   remove_run(folder_, lock_);
   ::rmdir(folder_.parent_path().c_str());
+}
+
+void LastingCheckpoints::make_final_cut(const std::vector<fs::path>& keepers) const {
+  std::error_code ignored;
+  fs::create_directory(folder_ / draining_file, ignored);
+  drain_keepers(keepers);
 }
 
 Json LastingCheckpoints::settings() const {

@@ -110,7 +110,7 @@ class Task {
       if (!meeting_.is_finished()) {
         if (checkpoints_ && submitted_ && dynamic_cast<const Interrupted*>(&error) != nullptr) {
           reviver_.reset();
-          drain_keepers({keeper_folder()});
+          checkpoints_->make_final_cut({keeper_folder()});
         }
         // Once the job is in, the others can do without this task.
         if (!submitted_) meeting_.finish(Json::object());
@@ -301,6 +301,7 @@ class Task {
       hand_in(client);
       job = await_delivery(client, parcel_->submission.id, check);
     }
+    if (checkpoints_) check_interrupt();  // which would keep the result from being delivered
     // This keeper may hold a copy that the reporter is fetching. If that task dies, report after all.
     if (!meeting_.claim_report()) {
       for (const Instant deadline = now() + meeting_limit; now() < deadline;) meeting_.pause();

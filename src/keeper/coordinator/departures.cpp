@@ -65,6 +65,7 @@ void Departures::take_census() {
     if (notice > 0 && !own.cut_by)
       own.cut_by = now() + std::chrono::duration_cast<Duration>(std::chrono::duration<double>(notice / 2));
   }
+  if (staying_ == 0) gathered_at_ = {};
   for (auto next = absent.begin(); next != absent.end() && newcomers > 0; ++next, --newcomers)
     replaced_.insert(next->second);
 }
