@@ -46,6 +46,7 @@ bool Healer::step() {
 
   // Read after the layout, and from the same member, so it is no older.
   const std::optional<Members> members = list_members();
+  if (members && make_room(layout, *members)) return true;
   return members &&
          (reconcile(layout, *members) || remove_lost(layout, *members) || promote(layout, *members) ||
           (std::ranges::none_of(*members, [](const auto& each) { return each.second.learner; }) &&
@@ -225,6 +226,30 @@ bool Healer::publish(Layout& layout) {
   if (outcome.status != Status::ok) return false;
   layout.revision = outcome.version;
   peers_.adopt(layout);
+  return true;
+}
+
+// The place is then filled like that of a lost holder, so a move that is dropped halfway leaves no trace.
+bool Healer::make_room(const Layout& layout, const Members& members) {
+  const Move move = peers_.suggested();
+  const Holder* const leaver = layout.find(move.leaves);
+  const std::optional<View> newcomer = peers_.view_of(move.joins, Peers::other_silence);
+  if (leaver == nullptr || leaver->machine == own_.machine || !members.contains(leaver->peer) || !newcomer ||
+      layout.find(move.joins) != nullptr || members.size() != layout.holders.size() ||
+      members.size() % 2 == 0 || !all_well(layout) ||
+      peers_.ask(newcomer->offer, "examine", nullptr, now() + change_limit).value != json(true))
+    return false;
+  // Only etcd's leader obeys this. If it were removed as the leader, the others would wait for an election.
+  (void)call_etcd(network_, leaver->client, "/v3/maintenance/transfer-leadership",
+                  {{"targetID", members.at(own_.peer).id}}, now() + change_limit);
+  // One that has only just failed still counts as well.
+  for (const Answer& answer : peers_.ask(layout.holders, "greet", nullptr, now() + probe_limit)) {
+    if (!answer.value) return false;
+  }
+  if (!change("remove", {{"ID", members.at(leaver->peer).id}})) return false;
+  recruited_.erase(move.joins);
+  options_.log(
+      fmt::format("{} gives its place to {}, which is further from the others", move.leaves, move.joins));
   return true;
 }
 

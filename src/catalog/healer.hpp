@@ -43,6 +43,7 @@ class Healer {
   bool promote(Layout& layout, const Members& members);
   bool recruit(Layout& layout);
   bool publish(Layout& layout);
+  bool make_room(const Layout& layout, const Members& members);
   bool change(const std::string& action, const json& request);
 
   const Holder own_;

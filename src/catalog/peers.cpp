@@ -171,7 +171,7 @@ std::vector<View> Peers::outsiders(const Layout& layout) const {
   std::vector<View> views;
   for (const auto& [machine, acquaintance] : machines_) {
     if (machine != own && layout.find(machine) == nullptr && alive(machine, other_silence)) {
-      views.push_back(acquaintance.view);
+      views.insert(machine == suggested_.joins ? views.begin() : views.end(), acquaintance.view);
     }
   }
   return views;
@@ -200,6 +200,17 @@ bool Peers::aloof() const {
   return aloof_ && layout_.find(own) == nullptr;
 }
 
+void Peers::suggest(const Move& move) {
+  const std::scoped_lock lock(mutex_);
+  suggested_ = move;
+  if (move.joins == options_.machine || layout_.find(options_.machine) != nullptr) pace_.quicken();
+}
+
+Move Peers::suggested() const {
+  const std::scoped_lock lock(mutex_);
+  return suggested_;
+}
+
 bool Peers::misses_last_alone(const std::string& own) const {
   const std::string& alone = layout_.last_alone.machine;
   return !alone.empty() && alone != own && layout_.find(own) != nullptr &&
@@ -224,7 +235,7 @@ std::vector<std::string> Peers::due_greetings() {
   };
 
   const bool holding = layout_.find(own.machine) != nullptr;
-  if (aloof_ && !holding && !hurried_) return due;
+  if (aloof_ && !holding && !hurried_ && suggested_.joins != own.machine) return due;
   // Those who hold nothing share one pace between them. All at once, they would starve the holders.
   const int crowd =
       holding ? 1 : static_cast<int>(std::clamp<std::size_t>(contacts_.size() / few_contacts, 1, 10));

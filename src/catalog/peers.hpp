@@ -64,7 +64,7 @@ class Peers {
   [[nodiscard]] bool is_working(const Holder& holder) const;
   [[nodiscard]] bool refuses_connections(const std::string& machine) const;
 
-  // Live machines that are not in `layout`, other than this one, in order of name.
+  // Live machines that are not in `layout`, other than this one, in order of name after a suggested one.
   [[nodiscard]] std::vector<View> outsiders(const Layout& layout) const;
 
   // Sends the greetings that are due. Call it often.
@@ -79,6 +79,8 @@ class Peers {
   [[nodiscard]] Duration allowance() const { return allowance_; }
   void set_aloof(bool aloof);
   [[nodiscard]] bool aloof() const;
+  void suggest(const Move& move);
+  [[nodiscard]] Move suggested() const;
 
   // Asks all at once. Only the machine named will act on it, whoever has its address now.
   [[nodiscard]] std::vector<Answer> ask(const std::vector<Holder>& machines, const std::string& verb,
@@ -144,6 +146,7 @@ class Peers {
   std::set<std::string> introduced_;           // and not yet greeted
   bool hurried_ = false;
   bool aloof_ = false;
+  Move suggested_;
   Instant last_search_;
 };
 

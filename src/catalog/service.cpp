@@ -297,6 +297,10 @@ void Service::hear(const std::string& news) {
   parts_->own ? parts_->own->peers().adopt(json::parse(news).get<Layout>()) : parts_->site->hear(news);
 }
 
+void Service::suggest(const Move& move) {
+  if (parts_->own) parts_->own->peers().suggest(move);
+}
+
 Health Service::health() const {
   if (parts_->own) return parts_->own->health();
   return {"site etcd", parts_->options.site_etcd.endpoints, parts_->site->problem()};

@@ -88,6 +88,12 @@ struct Health {
   bool healing = false;                // there are some, or a machine is about to join or leave the holders
 };
 
+// A machine that should hold the catalog in another's place.
+struct Move {
+  std::string joins;
+  std::string leaves;
+};
+
 // Names the last era that a service's folder knows of, or is "". No other catalog has an era of that name,
 // and a later era's sorts after it.
 [[nodiscard]] std::string last_era(const security::Credentials& credentials,
@@ -128,6 +134,9 @@ class Service {
   // Where this service believes the catalog to be, in a form for another's hear(). Old news is harmless.
   [[nodiscard]] std::string news() const;
   void hear(const std::string& news);
+
+  // It is made once the first holder and the newcomer have both been told, and while all holders work.
+  void suggest(const Move& move);
 
   [[nodiscard]] Health health() const;
   // Whether `machine` is one of Health::holders, and had that contact() when it became one.

@@ -164,6 +164,9 @@ inline std::string board_key(std::string_view prefix, const std::string& name) {
   return std::string(prefix) + name;
 }
 
+// The key of a machine that is to join the catalog's holders, and one that is to leave them.
+inline constexpr const char* catalog_move_key = "catalog_move";
+
 struct Presence {
   std::string address;
   std::string boot;

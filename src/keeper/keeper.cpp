@@ -241,6 +241,9 @@ class Keeper {
     for (const std::string& key : keys) members_changed_ = members_changed_ || key.starts_with(member_prefix);
     // The file also tells `up` that the cluster has run, even if it stops before the next tick.
     if (members_changed_ && !std::exchange(has_remembered_peers_, true)) remember_peers();
+    if (std::ranges::count(keys, catalog_move_key) == 0) return;
+    const Json* const move = tree_.find(catalog_move_key);
+    catalog_.suggest(move == nullptr ? catalog::Move() : catalog::Move{move->at(0), move->at(1)});
   }
 
   // The next few machines by name, live ones first, so that no one machine is everybody's witness.

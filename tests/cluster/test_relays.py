@@ -112,12 +112,13 @@ class RelayTest(ClusterTest):
                 f"{name} is replaced",
                 lambda: name not in (holders := self.status()["catalog"]["holders"]) and len(holders) == 5,
             )
-        holders = self.status()["catalog"]["holders"]
         notebooks = [self.dir / "machines" / each["name"] / "catalog/peers" for each in self.under_relays()]
-        eventually(
-            "they have heard",
-            lambda: all(name.encode() in notebook.read_bytes() for notebook in notebooks for name in holders),
-        )
+
+        def have_heard() -> bool:
+            holders = self.status()["catalog"]["holders"]
+            return all(name.encode() in notebook.read_bytes() for notebook in notebooks for name in holders)
+
+        eventually("they have heard", have_heard)
         job = self.run_empty_job()["id"]
         self.troth("down")
         self.up(MACHINES, "--memory", "256M")

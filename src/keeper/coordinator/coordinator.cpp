@@ -184,6 +184,7 @@ Coordinator::~Coordinator() { leadership_.tree.resign(); }
 void Coordinator::tick() {
   roster_.tick();
   name_deputies();
+  holder_spreader_.tick();
   // Submissions go to the coordinator's disk, and everything waits for its loop.
   const Roster::Entry* own = roster_.find(leadership_.machine.self.name);
   if (own != nullptr && !own->fault().empty() && own->state == "down" && !roster_.up(true).empty())

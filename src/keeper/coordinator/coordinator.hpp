@@ -1,6 +1,7 @@
 // The keeper that currently gives jobs their machines and answers clients. For the loop's thread only.
 #pragma once
 
+#include "keeper/coordinator/holder_spreader.hpp"
 #include "keeper/coordinator/repairer.hpp"
 #include "keeper/coordinator/stored_job.hpp"
 
@@ -103,6 +104,7 @@ class Coordinator {
   Ledger ledger_;
   Roster roster_;
   Leadership leadership_;
+  HolderSpreader holder_spreader_{leadership_};
   Jobs jobs_;
   Deletions deleted_;
   Repairer repairer_;

@@ -4,7 +4,7 @@ import os
 import shutil
 import signal
 import unittest
-from typing import Any
+from typing import Any, Callable
 
 from harness import ClusterTest, eventually
 
@@ -54,7 +54,7 @@ class RackTest(ClusterTest):
         self.await_checkpoint(running)
         self.lose_rack_of(self.status()["coordinator"], signal.SIGSTOP)
         self.assert_resumes(running)
-        self.assertEqual([self.wait(job)["result"] for job in (done, queued)], ["kept", "queued"])
+        self.assertEqual((self.wait(queued)["result"], self.troth("result", done)), ("queued", "kept\n"))
         eventually("the result is in two racks again", lambda: self.count_labels(self.job(done)["result_copies"]) == 2)
 
     def test_copies_move_apart_when_labels_put_them_together(self) -> None:
@@ -63,6 +63,35 @@ class RackTest(ClusterTest):
         self.assertEqual({copy["machine"] for copy in report["result_copies"]}, {"m0", "m2"})
         self.relabel("abac")
         eventually("they have", lambda: self.count_labels(self.job(report["id"])["result_copies"]) == 2)
+
+    def await_holders(self, are_spread: Callable[[list[int]], bool]) -> None:
+        def have_moved() -> bool:
+            catalog = self.status()["catalog"]
+            numbers = sorted(int(name[1:]) for name in catalog["holders"])
+            return len(numbers) == 5 and not catalog["healing"] and are_spread(numbers)
+
+        eventually("the catalog's holders are spread", have_moved)
+
+    def test_the_catalog_leaves_the_rack_in_which_it_was_founded(self) -> None:
+        self.up(5)
+        self.troth("down")
+        self.up(15, "--failure-domains", 3, "--memory", "256M")
+        job = self.submit_held()
+        self.await_holders(lambda numbers: all(first // 5 != third // 5 for first, third in zip(numbers, numbers[2:])))
+        self.await_checkpoint(job)
+        self.lose_rack_of("m0", signal.SIGKILL)
+        self.assert_resumes(job)
+
+    def test_with_no_labels_a_cluster_outlives_the_machines_that_came_first(self) -> None:
+        self.up(5, "--memory", "256M")
+        self.up(18, "--memory", "256M")
+        done = self.wait(self.submit("--say", "kept", options=("--machines", 1)))["id"]
+        job = self.submit_held()
+        self.await_holders(lambda numbers: numbers[2] >= 6 and numbers[4] >= 12)
+        self.await_checkpoint(job)
+        self.lose([f"m{number}" for number in range(6)], signal.SIGKILL)
+        self.assert_resumes(job)
+        self.assertEqual(self.troth("result", done), "kept\n")
 
     def test_a_bad_label_is_refused(self) -> None:
         for label in ("<b>", "two words", "x" * 101):
