@@ -100,6 +100,22 @@ Names spare_order(const std::string& machine, const Locations& all, std::optiona
   return order;
 }
 
+Names across_domains(Names machines, const Locations& all, std::size_t count, const Names& first) {
+  const std::set<std::string> kept(first.begin(), first.end());
+  std::ranges::stable_partition(machines, [&](const std::string& name) { return kept.contains(name); });
+  std::map<std::string, std::size_t> counts;
+  Names order;
+  Names later;
+  for (std::string& name : machines) {
+    const bool fits =
+        order.size() < count &&
+        (2 * counts[all.at(place_in(all, name)).failure_domain]++ < count || kept.contains(name));
+    (fits ? order : later).push_back(std::move(name));
+  }
+  std::ranges::move(later, std::back_inserter(order));
+  return order;
+}
+
 Names spread_holders(const Names& holders, const Locations& all, const std::set<std::string>& unable) {
   const bool has_one_label = std::ranges::all_of(
       all, [&](const Location& each) { return each.failure_domain == all.front().failure_domain; });

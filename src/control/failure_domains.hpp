@@ -32,6 +32,11 @@ using Locations = std::vector<Location>;  // in NaturalOrder
 [[nodiscard]] Names spare_order(const std::string& machine, const Locations& all,
                                 std::optional<std::size_t> turn = {});
 
+// `machines`, in such an order that no label has over half of the first `count`, if there are others. Those
+// that are in `first` come first whatever their labels.
+[[nodiscard]] Names across_domains(Names machines, const Locations& all, std::size_t count,
+                                   const Names& first);
+
 // As many machines as `holders`, of which one failure takes as few as `all` allows. They are `holders` if no
 // label and no third of the names has most of those. The first of `holders` stays, and none of `unable`
 // comes.

@@ -22,6 +22,7 @@ constexpr std::size_t max_jobs = 20000;
 constexpr std::size_t max_total_submission_bytes = std::size_t{64} << 20;
 constexpr std::size_t page_bytes = std::size_t{8} << 20;  // of a list of jobs
 constexpr std::size_t few_jobs = 500;  // with more, a release is too dear to follow each deletion
+constexpr std::size_t most_commits_a_second = 500;  // each writes its job's whole record
 constexpr std::size_t few_running = 64;
 constexpr std::size_t named_jobs = 5;             // in one message
 constexpr Duration one_outage = 2 * tick_period;  // machines that fail together are suspected within this
@@ -185,6 +186,7 @@ void Coordinator::tick() {
   roster_.tick();
   name_deputies();
   holder_spreader_.tick();
+  leadership_.commit_gap = Duration(1s) * active_.size() / most_commits_a_second;
   // Submissions go to the coordinator's disk, and everything waits for its loop.
   const Roster::Entry* own = roster_.find(leadership_.machine.self.name);
   if (own != nullptr && !own->fault().empty() && own->state == "down" && !roster_.up(true).empty())

@@ -536,6 +536,7 @@ void Job::settle_checkpoint() {
     publish(signal_prefix, current_->signal);
   }
   if (tally.epoch <= current_->settled_epoch || !all_safe(tally, order.working)) return;
+  if (now() < current_->committed_at + leadership_.commit_gap) return;
   current_->settled_epoch = tally.epoch;
   if (spares_checkpoint()) return;
   record_.checkpoint = {order.attempt, tally.epoch, current_->domains, order.token};
@@ -557,7 +558,7 @@ void Job::settle_checkpoint() {
   false_starts_ = handed_over_ = 0;
   ++record_.checkpoints;
 
-  const std::size_t free = leadership_.count_free();
+  const std::size_t free = order.working == record_.submission.machines ? 0 : leadership_.count_free();
   std::size_t added = free - std::min(free, placement_.count_refused());
   if (record_.submission.machines > 0)
     added = std::min<std::size_t>(added, record_.submission.machines - order.working);

@@ -29,6 +29,7 @@ struct Leadership {
   std::string upgrade;  // as in Deletions
   std::shared_ptr<DiskPairs> disks = std::make_shared<DiskPairs>();
   CopyRota rota;
+  Duration commit_gap{};  // the least time between two checkpoints of one job
 
   [[nodiscard]] Stamp next_stamp() {
     ++stamp.serial;

@@ -22,6 +22,12 @@ const Standing& standing_of(const std::string& name, const Fleet& fleet) {
   return *std::ranges::lower_bound(fleet, name, NaturalOrder(), &Standing::name);
 }
 
+Locations locations_of(const Fleet& fleet) {
+  Locations all;
+  for (const Standing& machine : fleet) all.push_back({machine.name, machine.failure_domain});
+  return all;
+}
+
 template <class Predicate>
 Names without(Names names, const Predicate& is_left_out) {
   std::erase_if(names, is_left_out);
@@ -60,7 +66,7 @@ Placement::Choice Placement::choose(const Fleet& fleet, const std::vector<Claim>
     return {.waiting = describe_wait(fleet, wanted), .holds_up_the_queue = holds};
   }
   aside_ = false;
-  Choice choice{choose_machines(previous_, free, most)};
+  Choice choice{choose_machines(previous_, across_domains(free, locations_of(fleet), most, previous_), most)};
   choice.from_root = from_root;
   if (stay_ == 0 && faults_.has_suspects() && needs_retiring(fleet))
     stay_ = std::exchange(next_stay_, 2 * next_stay_);
@@ -162,21 +168,22 @@ Names Placement::acceptable(const Fleet& fleet) const {
   return !rested.empty() || needed > 1 ? rested : !fit.empty() ? fit : pool;
 }
 
-// The one that it had, or else the next by name. One that could not take over comes last.
+// One in another failure domain: the one that it had, or else one far away. One that could not take over
+// comes last.
 std::string Placement::spare_for(const std::string& machine, const Fleet& fleet) const {
   for (const Standing& other : fleet) {
     if (wants_benched_ && other.up && other.name != machine && has(sought_, other.name)) return other.name;
   }
+  const std::string& label = standing_of(machine, fleet).failure_domain;
   const auto cost = [&](const Standing& other) {
     const bool had = previous_.size() == 2 && previous_.back() == other.name;
     return std::tuple(other.benched && !(had && wants_benched_), refused_.contains(other.name),
-                      unfit_.contains(other.name), !had, NaturalOrder()(other.name, machine));
+                      unfit_.contains(other.name), other.failure_domain == label, !had);
   };
   const Standing* best = nullptr;
-  for (const Standing& other : fleet) {
-    if (!other.up || other.retiring || other.name == machine ||
-        (other.benched && unfit_.contains(other.name)))
-      continue;
+  for (const std::string& name : spare_order(machine, locations_of(fleet))) {
+    const Standing& other = standing_of(name, fleet);
+    if (!other.up || other.retiring || (other.benched && unfit_.contains(other.name))) continue;
     if (best == nullptr || cost(other) < cost(*best)) best = &other;
   }
   return best == nullptr ? "" : best->name;

@@ -20,6 +20,7 @@ struct Standing {
   bool retiring = false;
   Instant down_since = Instant::max();
   std::uint64_t memory_bytes = 0;
+  std::string failure_domain;
 };
 // Every machine of the cluster, in NaturalOrder.
 using Fleet = std::vector<Standing>;

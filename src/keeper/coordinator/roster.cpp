@@ -385,7 +385,7 @@ Fleet Roster::fleet() const {
   const Instant present = now();
   for (const auto& [name, entry] : entries_)
     fleet.push_back({name, entry.state == "up", entry.bench.holds(present), is_retiring(name),
-                     entry.down_since, entry.report.member.memory_bytes});
+                     entry.down_since, entry.report.member.memory_bytes, entry.report.member.failure_domain});
   return fleet;
 }
 

@@ -99,6 +99,14 @@ TEST(SpareOrder, TurnsGoRoundTheBest) {
   EXPECT_EQ(firsts, (std::set<std::string>{"m3", "m4", "m5"}));
 }
 
+TEST(AcrossDomains, NoLabelGetsOverHalfUnlessItHadThemOrIsAlone) {
+  const Locations all = cluster_of(6, [](std::size_t number) { return number < 4 ? "a" : "b"; });
+  const Names six{"m0", "m1", "m2", "m3", "m4", "m5"};
+  EXPECT_EQ(across_domains(six, all, 3, {}), (Names{"m0", "m1", "m4", "m2", "m3", "m5"}));
+  EXPECT_EQ(across_domains(six, all, 4, {"m1", "m2", "m3"}), (Names{"m1", "m2", "m3", "m4", "m0", "m5"}));
+  EXPECT_EQ(across_domains(six, cluster_of(6), 3, {}), six);
+}
+
 TEST(CopyRota, ATurnEndsAfterManyJobsOrMuchData) {
   CopyRota rota;
   const std::vector<Blob> program{{"program", 6 << 20}};

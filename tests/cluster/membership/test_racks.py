@@ -9,7 +9,7 @@ from typing import Any, Callable
 from harness import ClusterTest, eventually
 
 
-class RackTest(ClusterTest):
+class RackLab(ClusterTest):
     def labels(self) -> dict[str, str]:
         return {each["name"]: each["failure_domain"] for each in self.status()["machines"]}
 
@@ -38,12 +38,16 @@ class RackTest(ClusterTest):
             keeper.communicate()
         self.troth("ready", "--machines", len(labels))
 
-    def assert_resumes(self, job: str) -> None:
-        self.await_checkpoint(job, attempt=2)
+    def assert_resumes(self, *jobs: str) -> None:
+        for job in jobs:
+            self.await_checkpoint(job, attempt=2)
         self.release()
-        self.wait(job)
-        self.assertNotIn(0, [first for attempt, first in self.first_rounds(job).items() if attempt > 1])
+        for job in jobs:
+            self.wait(job)
+            self.assertNotIn(0, [first for attempt, first in self.first_rounds(job).items() if attempt > 1])
 
+
+class RackTest(RackLab):
     def test_the_coordinators_rack_falls_silent(self) -> None:
         self.up(9, "--failure-domains", 3)
         self.assertEqual(list(self.labels().values()), [f"rack{index // 3}" for index in range(9)])
@@ -57,6 +61,14 @@ class RackTest(ClusterTest):
         self.assertEqual((self.wait(queued)["result"], self.troth("result", done)), ("queued", "kept\n"))
         eventually("the result is in two racks again", lambda: self.count_labels(self.job(done)["result_copies"]) == 2)
 
+    def test_small_jobs_keep_their_checkpoints_when_a_rack_goes(self) -> None:
+        self.up(9, "--failure-domains", 3)
+        jobs = [self.submit_held(options=("--machines", count)) for count in (1, 2)]
+        for job in jobs:
+            self.await_checkpoint(job)
+        self.lose_rack_of("m0", signal.SIGKILL)
+        self.assert_resumes(*jobs)
+
     def test_copies_move_apart_when_labels_put_them_together(self) -> None:
         self.up(4)
         report = self.wait(self.submit("--say", "kept"))
@@ -64,6 +76,8 @@ class RackTest(ClusterTest):
         self.relabel("abac")
         eventually("they have", lambda: self.count_labels(self.job(report["id"])["result_copies"]) == 2)
 
+
+class HolderTest(RackLab):
     def await_holders(self, are_spread: Callable[[list[int]], bool]) -> None:
         def have_moved() -> bool:
             catalog = self.status()["catalog"]
