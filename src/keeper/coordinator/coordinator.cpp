@@ -23,7 +23,7 @@ constexpr std::size_t max_total_submission_bytes = std::size_t{64} << 20;
 constexpr std::size_t page_bytes = std::size_t{8} << 20;  // of a list of jobs
 constexpr std::size_t few_jobs = 500;  // with more, a release is too dear to follow each deletion
 constexpr std::size_t most_commits_a_second = 500;  // each writes its job's whole record
-constexpr std::size_t few_running = 64;
+constexpr Duration rest_for_each_job = 15us;
 constexpr std::size_t named_jobs = 5;             // in one message
 constexpr Duration one_outage = 2 * tick_period;  // machines that fail together are suspected within this
 
@@ -241,13 +241,10 @@ void Coordinator::name_deputies() {
 
 void Coordinator::request_advance() { advancer_.request(std::max(rests_until_ - now(), Duration())); }
 
-// This looks at every running job. With many, each look serves many reports, and all take a fifth of the
-// loop.
+// This looks at every running job, so with many of them each look serves many reports.
 void Coordinator::advance() {
-  const std::shared_ptr<void> resting(nullptr, [this, began = now()](void*) {
-    rests_until_ =
-        active_.size() < few_running ? now() : now() + std::min<Duration>(4 * (now() - began), tick_period);
-  });
+  const std::shared_ptr<void> resting(
+      nullptr, [this](void*) { rests_until_ = now() + rest_for_each_job * std::ssize(active_); });
   if (deputies_version_ != roster_.version()) name_deputies();
   const Tallies tallies = leadership_.tree.tallies();
   for (const auto& [sequence, job] : active_) job->advance(tallies);

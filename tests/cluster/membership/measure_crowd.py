@@ -6,7 +6,8 @@ reports its progress at every tick, and has a checkpoint ready a second after th
 
 import asyncio
 import json
-import os
+import pathlib
+import re
 import shutil
 import ssl
 import struct
@@ -16,6 +17,7 @@ from typing import Any
 
 from harness import ClusterTest, cpu_seconds
 
+RECORDS = pathlib.Path(__file__).resolve().parents[3] / "src/control/records.hpp"
 RELAYS = 28
 TICK_SECONDS = 0.3
 WINDOW_SECONDS = 15
@@ -115,7 +117,7 @@ async def measure(cluster: ClusterTest, count: int) -> None:
         send(link[1], {"type": kind, "format": 1, **fields})
         return await receive(link[0])
 
-    protocol = int(os.environ.get("KEEPER_PROTOCOL", 3))
+    protocol = int(re.findall(r"keeper_protocol = (\d+)", RECORDS.read_text())[0])
     tasks = []
     for relay in range(RELAYS):
         names = [f"played{number}" for number in range(relay, count, RELAYS)]
@@ -136,7 +138,7 @@ async def measure(cluster: ClusterTest, count: int) -> None:
                 pass
 
     began, before = time.monotonic(), cpu_seconds(coordinator["keeper_pid"])
-    await asyncio.gather(*(submit(range(first, count, 16)) for first in range(16)))
+    await asyncio.gather(*(submit(range(first, count, 64)) for first in range(64)))
     spent = cpu_seconds(coordinator["keeper_pid"]) - before
     print(f"submitted in {time.monotonic() - began:.1f} s, at {1000 * spent / count:.1f} ms of the coordinator's each")
     await asyncio.sleep(5)
