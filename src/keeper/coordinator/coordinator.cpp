@@ -23,7 +23,7 @@ constexpr std::size_t max_total_submission_bytes = std::size_t{64} << 20;
 constexpr std::size_t page_bytes = std::size_t{8} << 20;  // of a list of jobs
 constexpr std::size_t few_jobs = 500;  // with more, a release is too dear to follow each deletion
 constexpr std::size_t most_commits_a_second = 500;  // each writes its job's whole record
-constexpr Duration rest_for_each_job = 15us;
+constexpr Duration rest_for_each_job = 30us;
 constexpr std::size_t named_jobs = 5;             // in one message
 constexpr Duration one_outage = 2 * tick_period;  // machines that fail together are suspected within this
 

@@ -24,7 +24,7 @@ void Audiences::set_deputies(const Names& machines, const JobBoards& boards) {
   }
 }
 
-std::vector<Dispatch> Audiences::take_due(const JobBoards& boards, bool at_tick) {
+std::vector<Dispatch> Audiences::take_due(const JobBoards& boards, bool briefing) {
   std::vector<Dispatch> due;
   for (const auto& [job, unsent] : std::exchange(unsent_, {})) {
     const std::string order_key = board_key(order_prefix, job);
@@ -46,7 +46,7 @@ std::vector<Dispatch> Audiences::take_due(const JobBoards& boards, bool at_tick)
     audiences_.erase(job);
     signalled_.erase(job);
   }
-  for (const std::string& job : at_tick ? std::exchange(signalled_, {}) : std::set<std::string>())
+  for (const std::string& job : briefing ? std::exchange(signalled_, {}) : std::set<std::string>())
     due.push_back({{deputies_.begin(), deputies_.end()}, boards.part(job, {board_key(signal_prefix, job)})});
   return due;
 }

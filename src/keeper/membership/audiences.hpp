@@ -25,8 +25,8 @@ class Audiences {
   void set_deputies(const Names& machines, const JobBoards& boards);
   [[nodiscard]] const std::set<std::string>& deputies() const { return deputies_; }
 
-  // Deputies get orders at once, signals only `at_tick`, and no layouts.
-  [[nodiscard]] std::vector<Dispatch> take_due(const JobBoards& boards, bool at_tick);
+  // Deputies get orders at once, signals only at a `briefing`, and no layouts.
+  [[nodiscard]] std::vector<Dispatch> take_due(const JobBoards& boards, bool briefing);
 
  private:
   struct Unsent {
@@ -38,7 +38,7 @@ class Audiences {
   std::map<std::string, std::set<std::string>> jobs_of_;    // the same, by machine
   std::set<std::string> deputies_;
   std::map<std::string, Unsent> unsent_;
-  std::set<std::string> signalled_;  // jobs, since the last tick
+  std::set<std::string> signalled_;  // jobs, since the last briefing
 };
 
 }  // namespace troth::keeper

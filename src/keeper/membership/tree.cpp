@@ -13,6 +13,7 @@ constexpr unsigned cut_off_patience_ticks = 10;
 constexpr unsigned fresh_ticks = 3;
 constexpr std::chrono::milliseconds relay_batch_time{10};
 constexpr std::chrono::milliseconds waiting_room_period{50};
+constexpr std::size_t jobs_for_each_further_tick = 200;  // between two briefings of the deputies
 constexpr unsigned notable_gap_ticks = 4;
 
 void stream_to(Loop& loop, Connection& connection, const std::function<void(const Json&)>& hear) {
@@ -365,7 +366,7 @@ void Tree::send_down() {
   on_board_(keys);
 }
 
-void Tree::send_news(bool at_tick) {
+void Tree::send_news(bool briefing) {
   if (!root_) return;
   // An order is of no use without the addresses of its machines.
   if (const auto& unsent = unsent_board_.get_ref<const Json::object_t&>(); !unfollowed_keys_.empty()) {
@@ -373,11 +374,11 @@ void Tree::send_news(bool at_tick) {
     if (first != unsent.end() && first->first.starts_with(member_prefix)) send_down();
   }
   Json parcels = Json::array();
-  for (const Dispatch& dispatch : audiences_.take_due(job_boards_, at_tick)) {
+  for (const Dispatch& dispatch : audiences_.take_due(job_boards_, briefing)) {
     parcels.push_back({{"text", to_text(dispatch.news)}});
     if (2 * dispatch.to.size() <= members_) parcels.back()["to"] = dispatch.to;
   }
-  if (at_tick) {
+  if (briefing) {
     Totals totals;
     for (const auto& [token, tally] : tallies())
       totals[token] = {tally.attempt, tally.tasks, tally.cpu_seconds, tally.network_bytes};
@@ -488,7 +489,7 @@ void Tree::tick() {
   if (parent_ && parent_->silence.tick(extra_ticks)) parent_->loss = Loss::silent;
   const bool cut_off = cut_off_ticks_ > cut_off_patience_ticks + 6 * allowance() / tick_period;
   if (parent_ && (parent_->loss == Loss::silent || cut_off)) leave_parent();
-  send_news(true);
+  send_news(++ticks_ % (1 + pulse_.attempts / jobs_for_each_further_tick) == 0);
   if (root_ && sent_version_ != version_) send_down();
   send_up();
   send_pulse();

@@ -146,7 +146,7 @@ class Tree {
   // A parcel has the "text" of some JobNews, and goes "to" those machines, or without that to all.
   void hear_parcels(const Json& parcels, Stamp version);
   void pass_on(const Json& parcels, Stamp version);
-  void send_news(bool at_tick);
+  void send_news(bool briefing);
   [[nodiscard]] Json changed_tallies();
   void request_up();
   void send_up();
@@ -165,6 +165,7 @@ class Tree {
   Pulse last_rooted_pulse_;
   double rooted_at_ = 0;
   unsigned cut_off_ticks_ = 0;
+  std::uint64_t ticks_ = 0;
 
   Json board_ = Json::object();
   std::size_t members_ = 0;

@@ -26,9 +26,9 @@ class JobNewsTest : public testing::Test {
 
   // The keys that each machine is sent.
   using Mail = std::map<std::string, std::set<std::string>>;
-  Mail mail(bool at_tick = false) {
+  Mail mail(bool briefing = false) {
     Mail sent;
-    for (const Dispatch& dispatch : audiences_.take_due(boards_, at_tick)) {
+    for (const Dispatch& dispatch : audiences_.take_due(boards_, briefing)) {
       for (const std::string& machine : dispatch.to) {
         for (const auto& [key, value] : dispatch.news.entries.items()) sent[machine].insert(key);
       }
@@ -63,7 +63,7 @@ TEST_F(JobNewsTest, EntriesOfTwoLivesAreNeverMixed) {
   EXPECT_EQ(boards_.find("job", "order/job"), nullptr);
 }
 
-TEST_F(JobNewsTest, ADeputyGetsOrdersAtOnceAndSignalsAtTheTick) {
+TEST_F(JobNewsTest, ADeputyGetsOrdersAtOnceAndSignalsAtABriefing) {
   audiences_.set_deputies({"deputy"}, boards_);
   audiences_.add("job", "worker");
   publish("order/job", 1);
