@@ -1,0 +1,24 @@
+# What an empty job costs
+
+**Problem.** An empty job took 95 to 260 ms from `submit` to the end of `wait`, and a cluster finished about 25 a second. The aims were 30 ms and 100 a second.
+
+The rate is bound by CPU. These are milliseconds of CPU for one job with a program of 17 MB, on four stand-ins, from profiles of 30 jobs in a row. etcd adds about 29.
+
+| | Before | After | Change |
+|---|---|---|---|
+| Handshakes, both ends | 41 | 13 | A command notes where the coordinator is, and a keeper's fetches reuse connections: five became two |
+| Loading credentials | 10 | 6 | Once for each command, not twice |
+| Keepers reading the program | 11 | 7 | A kept copy is read back, and no longer read before that too |
+| A node's scan of its own code | 8 | 1 | Sixteen bytes at a time |
+| All of commands, keepers and nodes | 145 | 86 | |
+
+The two copies of a new job's files are also made at once.
+
+**What is left.** Two commands must start, load OpenSSL and shake hands, which is 45 ms on a host whose policy asks for P-384. That alone is over the aim, and
+overriding a site's policy is not ours to do. After that come six writes to the catalog and over a dozen syncs, each waiting for the one before.
+
+| Not built | Why |
+|---|---|
+| Resuming TLS sessions | It needs secrets kept between commands, and still pays for the curve unless forward secrecy is given up |
+| Accepting a job and starting its attempt in one write | It saves about 4 ms, and ties the queue to the copies |
+| Trusting a program's last check | A disk may have changed it since, and that could change a result |
