@@ -22,3 +22,11 @@ overriding a site's policy is not ours to do. After that come six writes to the 
 | Resuming TLS sessions | It needs secrets kept between commands, and still pays for the curve unless forward secrecy is given up |
 | Accepting a job and starting its attempt in one write | It saves about 4 ms, and ties the queue to the copies |
 | Trusting a program's last check | A disk may have changed it since, and that could change a result |
+
+| Stand-ins; cores | Before, two runs | After |
+|---|---|---|
+| 1; 4, shared | 89, 66 ms; 22, 26 a second | 72, 64 ms; 26, 29 a second |
+| 4; 4, shared | 135, 144 ms; 27, 24 a second | 124, 100 ms; 24, 31 a second |
+| 16; 8 | 240, 244 ms | 181, 212 ms |
+
+Both aims are missed.

@@ -200,6 +200,12 @@ void Attempt::follow(const Signal& signal) {
       root.send({{"type", "abandoned"}, {"epoch", signal.abandoned_epoch}});
     }
   }
+  if (signal.paused != before.paused && copier_) {
+    copier_->hurry(signal.paused);
+    for (const Domain& domain : domains_) {
+      if (domain.process) domain.process->send({{"type", signal.paused ? "pause" : "go_on"}});
+    }
+  }
   if (signal.failing && !before.failing) {
     audit(Occasion::failure, [this] {
       share_.audited = true;
@@ -242,6 +248,8 @@ void Attempt::on_message(Domain& domain, const Json& message) {
     on_checkpoint(domain, message);
   } else if (type == "checkpoint_failed") {
     on_checkpoint_end(message.at("epoch"), message.at("error"));
+  } else if (type == "paused") {
+    checkpoint_.final_epoch = message.at("epoch");
   } else if (type == "restored") {
     share_.restored_tasks = message.at("tasks");
     events_.on_share();
@@ -259,6 +267,10 @@ void Attempt::on_message(Domain& domain, const Json& message) {
     complain({domain.started ? own : Trouble::no_start, error});
   } else if (type == "unwritten") {
     complain({Trouble::unfit, "cannot write the result: " + message.at("error").get<std::string>()});
+  } else if (type == "stuck") {
+    complain({Trouble::unfit, message.at("error")});
+  } else if (type == "diverged") {
+    complain({Trouble::bad_part, message.at("error"), whole_checkpoint});
   } else if (type == "done") {
     on_done(message);
   } else if (type == "answer") {
@@ -285,6 +297,7 @@ void Attempt::on_crashed(const Domain& domain, const Json& message) {
 
 void Attempt::on_started(Domain& domain, const Json& message) {
   domain.started = true;
+  share_.pauses = message.value("pauses", false);
   domain.pids = message.at("pids").get<std::vector<int>>();
   sampler_.add_domain(domain.pids, domain.slot.first_node);
   if (domain.pids.size() < domain.slot.nodes) {

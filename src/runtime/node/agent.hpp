@@ -8,6 +8,7 @@
 #include "runtime/checkpoint/checkpointer.hpp"
 #include "runtime/checkpoint/restorer.hpp"
 #include "runtime/job/machine_survey.hpp"
+#include "runtime/job/stuck_tasks.hpp"
 #include "runtime/job/supervisor.hpp"
 #include "runtime/node/poller.hpp"
 #include "runtime/node/rounds.hpp"
@@ -25,6 +26,7 @@ class Agent {
     std::optional<Duration> checkpoint_interval;  // by default it follows the cost
     bool compares_clocks = false;                 // for the trace
     bool surveys = true;  // a survey wakes every agent, which would hide a lost wakeup from a test
+    Duration patience_with_tasks = std::chrono::seconds(10);  // see StuckTasks
 
     void load(const PartToLoad& part, bool own) { parts.insert(own ? parts.begin() : parts.end(), part); }
   };
@@ -43,6 +45,8 @@ class Agent {
   [[nodiscard]] std::string explain() const;
   // For domain 0: the keeper's word on the checkpoint that it was last offered.
   void checkpoint_settled(Epoch epoch, bool committed) { checkpointer_.settled(epoch, committed); }
+  // As in Checkpointer. Requires: every domain has been restored.
+  Epoch pause(bool paused) { return checkpointer_.pause(paused); }
   // The attempt is over, and the next will start from checkpoint `base` of this one. Call it at most once.
   void salvage(Epoch base) { checkpointer_.salvage(base); }
 
@@ -70,6 +74,7 @@ class Agent {
   NetworkWait network_wait_;
   ClockComparison clocks_;
   RoundChooser rounds_;
+  StuckTasks stuck_tasks_;
   std::vector<std::uint64_t> last_spawns_;  // how many each worker had kept back by the last tick
   Instant next_tick_;
   Instant next_scan_;  // of the workers' queues
