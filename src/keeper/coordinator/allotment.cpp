@@ -15,8 +15,13 @@ constexpr Duration cheap_restart = 5s;
 
 class Allotter {
  public:
-  Allotter(const Names& machines, const std::vector<Bid>& bids)
-      : names_(machines), bids_(bids), seats_(machines.size()), open_(machines.size()), grants_(bids.size()) {
+  Allotter(const Names& machines, const Names& labels, const std::vector<Bid>& bids)
+      : names_(machines),
+        labels_(labels),
+        bids_(bids),
+        seats_(machines.size()),
+        open_(machines.size()),
+        grants_(bids.size()) {
     std::iota(open_.begin(), open_.end(), 0);
     for (std::size_t index = 0; index < bids.size(); ++index) {
       const Bid& bid = bids[index];
@@ -77,18 +82,23 @@ class Allotter {
     const Bid& bid = bids_[index];
     std::erase_if(open_, [this](std::size_t seat) { return seats_[seat].taker != nobody; });
     const std::set<std::string_view> familiar(bid.machines.begin(), bid.machines.end());
-    std::vector<std::tuple<Cost, bool, std::size_t, std::size_t, std::size_t>> offers;
+    std::vector<std::tuple<Cost, bool, bool, std::size_t, std::size_t, std::size_t>> offers;
     for (const std::size_t each : open_) {
       const Seat& seat = seats_[each];
       if (const Cost cost = cost_of(seat, index);
           cost < limit && std::ranges::binary_search(*bid.acceptable, names_[each], NaturalOrder()))
-        offers.emplace_back(cost, !familiar.contains(names_[each]), ~seat.holder, ~seat.position, each);
+        offers.emplace_back(cost, !familiar.contains(names_[each]), false, ~seat.holder, ~seat.position,
+                            each);
     }
+    std::ranges::sort(offers);
+    std::map<std::string_view, std::size_t> counts;
+    for (auto& [cost, is_new, crowds_its_label, holder, position, seat] : offers)
+      crowds_its_label = 2 * counts[labels_[seat]]++ >= bid.most;
     std::ranges::sort(offers);
     std::vector<std::size_t> picked;
     for (const auto& offer : offers) {
       if (picked.size() >= (std::get<Cost>(offer) < Cost::claimed ? bid.most : bid.least)) break;
-      picked.push_back(std::get<4>(offer));
+      picked.push_back(std::get<5>(offer));
     }
     std::ranges::sort(picked);
     return picked;
@@ -155,6 +165,7 @@ class Allotter {
   }
 
   const Names& names_;
+  const Names& labels_;
   const std::vector<Bid>& bids_;
   std::vector<Seat> seats_;
   std::vector<std::size_t> open_;  // every seat with no taker, and some that have one
@@ -164,8 +175,9 @@ class Allotter {
 
 }  // namespace
 
-std::vector<Grant> allot(const Names& machines, const std::vector<Bid>& bids) {
-  return Allotter(machines, bids).run();
+std::vector<Grant> allot(const Names& machines, const std::vector<Bid>& bids, Names labels) {
+  labels.resize(machines.size());
+  return Allotter(machines, labels, bids).run();
 }
 
 std::optional<std::size_t> least_to_grow_to(const Growth& growth) {

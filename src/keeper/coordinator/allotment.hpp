@@ -46,8 +46,9 @@ struct Grant {
 };
 
 // One for each of `bids`, which are in order of rank. `machines` has every one that is in a bid, in
-// NaturalOrder.
-[[nodiscard]] std::vector<Grant> allot(const Names& machines, const std::vector<Bid>& bids);
+// NaturalOrder, and `labels` their failure domains. None gets over half of a job if others cost no more.
+[[nodiscard]] std::vector<Grant> allot(const Names& machines, const std::vector<Bid>& bids,
+                                       Names labels = {});
 
 // The fewest machines for which an attempt on `machines` should start again, or none if no number would do.
 // `restart` is how long the attempt took to start. Unless the program tells, the time `left` is taken to be

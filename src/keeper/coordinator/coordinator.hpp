@@ -2,6 +2,7 @@
 #pragma once
 
 #include "keeper/coordinator/departures.hpp"
+#include "keeper/coordinator/holder_spreader.hpp"
 #include "keeper/coordinator/stored_job.hpp"
 
 namespace troth::keeper {
@@ -93,6 +94,7 @@ class Coordinator {
   Ledger ledger_;
   Roster roster_;
   Leadership leadership_;
+  HolderSpreader holder_spreader_{leadership_};
   Jobs jobs_;
   Deletions deleted_;
   Repairer repairer_;

@@ -459,6 +459,7 @@ void Job::settle_checkpoint() {
     publish(signal_prefix, current_->signal);
   }
   if (tally.epoch <= current_->settled_epoch || !all_safe(tally, order.working)) return;
+  if (!current_->signal.paused && now() < current_->committed_at + leadership_.commit_gap) return;
   current_->settled_epoch = tally.epoch;
   if (spares_checkpoint()) return;
   record_.checkpoint = {order.attempt, tally.epoch, current_->domains, order.token};

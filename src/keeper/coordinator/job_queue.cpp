@@ -95,7 +95,9 @@ void JobQueue::schedule(const std::string& hold_up) {
     bids.push_back(job->bid(fleet, usual));
   if (jobs.front()->record().sequence == turn_.holder()) bids.front().priority = INT32_MAX;
   await_suspects(jobs, bids);
-  const std::vector<Grant> grants = allot(machines, bids);
+  Names labels;
+  std::ranges::transform(fleet, std::back_inserter(labels), &Standing::failure_domain);
+  const std::vector<Grant> grants = allot(machines, bids, std::move(labels));
 
   std::vector<Turn::Rival> rivals;
   first_waiting_.clear();

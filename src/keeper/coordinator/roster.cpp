@@ -412,7 +412,8 @@ Fleet Roster::fleet() const {
   const Instant present = now();
   for (const auto& [name, entry] : entries_)
     fleet.push_back({name, entry.state == "up" && !entry.has_notice(), entry.bench.holds(present),
-                     retiring_.contains(name), entry.down_since, entry.report.member.memory_bytes});
+                     retiring_.contains(name), entry.down_since, entry.report.member.memory_bytes,
+                     entry.report.member.failure_domain});
   return fleet;
 }
 
