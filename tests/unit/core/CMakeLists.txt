@@ -1,5 +1,6 @@
 troth_test(logical_machines_test SOURCES logical_machines_test.cpp LIBRARIES troth::troth)
 troth_test(bindings_test SOURCES bindings_test.cpp LIBRARIES troth::troth)
+troth_test(biased_lock_test SOURCES biased_lock_test.cpp LIBRARIES troth::troth troth_memory)
 troth_test(lateness_probe_test SOURCES lateness_probe_test.cpp LIBRARIES troth::troth)
 troth_test(queues_test SOURCES queues_test.cpp LIBRARIES troth::troth troth_memory)
 troth_test(machine_choice_test SOURCES machine_choice_test.cpp LIBRARIES troth::troth)
