@@ -33,3 +33,29 @@ A run that does not repeat sends the job to its root, since bytes that a correct
 
 The new seeds also found an older fault. Each cut wakes every worker, and with a fixed interval of a few milliseconds two of them handed the network's watch to each other for ever.
 Their domain was never at rest, so a stall for memory was never broken. A cut that finds no work done since the last is now followed by 0.1 s without one.
+
+## What it gives
+
+On eight stand-in machines, the job had 19 checkpoints beside its task of 15 s. With a kill every 10 s its attempts resumed with 1,658, 3,074, 4,490 and then all 5,066 of the other tasks, as they do with no long task.
+The long task itself ended only when the kills did, since each restarts every machine. With a hung mount on one machine of three, a job ended in 16 s, in its second attempt.
+
+## What it costs
+
+Only jobs with checkpoints keep bookmarks. Two savings were made against that cost, both from a profile of `empty`:
+
+- Over half of `new_parcel` was reading the floating-point mode, to mask traps. Calls that do no arithmetic now leave it alone.
+- The x87 flags were read before and after each task, at 3.7% each. They are now read after one only if it has changed the x87 mode.
+
+| ns a task on one worker, with checkpoints, in turn | Before | After |
+|---|---|---|
+| `empty`, quiet machine: the biased lock and the first saving | 140, 139, 140 | 155, 155, 184 |
+| `empty`, busy machine: and a short path for brief tasks with no buffers, and the second saving | 132, 130, 122, 141 | 123, 125, 103, 106 |
+| The same, very busy | 140, 120, 143, 122 | 114, 137, 142, 165 |
+| `coroutine`, busy | 288, 275, 344, 341 | 327, 325, 310, 305 |
+| `wait-local`, very busy | 268, 283, 307, 256 | 267, 341, 256, 318 |
+| `coroutine` with no checkpoints, busy | 255, 270, 278, 262 | 221, 238, 233, 242 |
+
+The last form was not timed on a quiet machine, nor were its parts timed alone. A coroutine with checkpoints may be up to a tenth slower: it takes one more reference at each await.
+
+`empty` is still far from 0.7 of oneTBB's. Its atomic updates are 19% of the samples, and the floating-point mode about 10%. Without any of either it would be at 0.85, and the rest is flat.
+So the target needs fewer objects for each task: it now has a record, a parcel of arguments, a cell and a parcel for its value.
