@@ -50,3 +50,17 @@ It steers by two counters in each seat, which add one store to an attach that fi
 promises slowed from 10 to about 100 µs a wait when the host was loaded, so that job was dropped uncounted at about 15
 million waits and TCP was run again with rounds of 4,096. The runs between threads and over shared memory used the runtime
 from before the budget was rewritten.
+
+## On 1,500 simulated machines
+
+On one host, 1,500 nodes share 32 cores, and the cipher alone [costs as much as](scale-and-segments/remote-wait.md#a-hot-value-on-1500-nodes-of-one-host) the whole plain broadcast. So the aim of three times is **missed** there, and was not run again.
+`troth-sim hot --workers 2` gives each its own cores. These are one seed each, for 256 KiB and 8,000 readers. The plain broadcast is worked out from the model, as four levels of eight copies with no jitter, and was not run.
+
+| Last wake, ms | Plain | Early readers | Late, spawned by a tree | Late, spawned by one loop |
+|---|---|---|---|---|
+| `ethernet` | about 1.4 | 1.7 | 1.9 | 8.2, **missed** |
+| `virtual` | about 27 | 28 | 37 | 34 |
+
+The miss is the loop's: one machine sends 1,500 packets of tasks, at 5 µs each. Sending placed tasks down the overlay would cure it, at three more hops for each. That was not built, since a program can spawn by a tree.
+
+With one worker, early readers seemed to take 20 and 333 ms. A value of 1 KiB took as long. The likely cause is that the simulator charges a busy machine for all its packets when its task ends, and the producer's task lasts 2 s.

@@ -63,12 +63,44 @@ The H-LU holds. Simulated on 8 × 4 with 32,768 unknowns and two seeds, it took 
 - We expected to remove the index for homes in leased windows too, by keeping the cell's slot in the window. Releases do use that. But `troth why` and the result's writer ask by address alone, so those homes kept their entries.
 - Prefetching a coroutine's next handles as it resumed only moved the stall: `Worker::run` became 7% of all CPU, in a row of five dependent loads. Spreading that row over the next four tasks of the queue made it under 4%.
 
-## What is left
+## Why fuller packets do not come
 
-The aim is **missed**. With the transport's new batching, one run's CPU was: kernel 28%, promises 17%, TLS, copies and the job's start 15%, idle polling 14%, tasks 12%, chains 7%, and the benchmark's own misses 4%.
-No function of ours has over 1.6%. So promises and tasks, are now about 1 µs, and most of the rest is paid by the packet: only 12 to 16 waits share one.
+The aim over loopback is **missed**, at 3.45 µs. In the timed pass on 4 × 2, the kernel has 24% of the CPU, promises 20%, tasks 20%, idle polling 15%, chains 8% and TLS 4%. No instruction has over 2%.
 
-- **Larger packets** come first. The bare wire puts 63 waits in one.
-- **Fewer bytes.** A subscribed value is about 96, of which 24 name the promise and 32 are its shape. A maker could be told just its slot.
-- **A lazy export.** A subscribed value is still written out for other readers, and that is freed cold.
-- **In shared memory** a wait is a row of lines that the other core wrote: the cell, the waiter, the task and the queue. Wakes would have to be handed over in batches.
+We had expected larger packets to come first. Counting each flush by its cause showed why they do not. A rally has one value under way, and its coroutines keep their workers, so the values pile up at whichever worker is slowest just then.
+The others run dry after 10 to 18 tasks, must send what they have, at 7.5 µs a packet, and spin. That made over half of the packets. A task takes about 1.0 µs and handling its value 0.6. So with no idle time and 32 waits in each packet, which is half of what a node has for one peer,
+a wait would still take 2.0 µs.
+
+| 8 × 2 on a quiet host, nine runs in turn | Median, µs | Range | Waits a packet |
+|---|---|---|---|
+| e4c967f | 3.73 | 3.31 to 4.62 | 19 |
+| **With [the ring of wakes](wakes-between-workers.md), and prefetches for new cells and a coroutine's start** | 3.45 | 3.17 to 3.81 | 20 |
+| The prefetches alone | 3.42 | 3.16 to 4.12 | 21 |
+| The second row, and a flush takes the other workers' held chains along | 3.54 | 3.26 to 4.01 | 20 |
+| Or a run has at least 32 tasks | 3.76 | 2.92 to 3.96 | 21 |
+| Or one slow task does not end a run | 3.53 | 3.00 to 4.06 | 21 |
+| Or those three, and a poll every 50 µs | 3.32 | 2.99 to 3.81 | 24 |
+| Or a busy worker leaves the network to an idle one | 3.58 | 3.11 to 4.17 | 20 |
+| Or all but one idle worker sleep after 20 µs | 3.52 | 3.24 to 4.13 | 21 |
+
+None of the last six is outside the second's range, so they are only in `experiments/remote-wait.patch`. Where sleeping is cheap beside the trip, [rounds](rounds.md) do fill the packets.
+
+These were sized from the profile, and not built. Together they would save about a tenth.
+
+| Design | It could save | It would cost |
+|---|---|---|
+| A lazy export of a subscribed value | 2% | A second reader would wait for code above the home's agent. |
+| A subscribed value of 50 bytes, and not 96 | 2%, of TLS and copies | A second encoding of a value's shape |
+| A release that rides with the delivery | 4% | See above. |
+
+## On many workers
+
+On 2 × 16 a wait takes 6.0 to 6.5 µs, with 16 in a packet, and none of the changes above moves that by a tenth. Each worker sends its own packets, and nearly every line that a poll writes is another core's to read. That was not profiled.
+
+| Feared at 64 workers | Now |
+|---|---|
+| One epoll set | Only the [lookout](chains-and-batches.md#who-polls), and workers whose last poll brought something, call it. |
+| The housekeeper's scan | It comes less often as workers are added, and had under 0.1% of the samples on 2 × 16. |
+| One thread that saves | [Several do](younger-cuts.md). |
+| Nodes that never drive a socket | Still so. The default is one node for a machine. |
+| NUMA | Not built, since no machine that we have has two nodes, and so nothing could show a gain or a loss. Any worker reuses any block, so a first touch says little about its later readers. Interleaving the heap is the first thing to try. |

@@ -12,6 +12,14 @@
 | A list through the waiters | Not built. The setter would write the waiter's line, and the owner would follow the list one miss at a time. |
 | **The cell's state names the waiter's worker, and the setter leaves the waiter's address in that one's ring** | The setter reads nothing of the waiter's. On 4 × 2 it took 0.60 µs (0.49 to 0.65) against 0.89 (0.71 to 1.27), in seven runs each. |
 
+| A quiet host, in turn: median µs, and range | e4c967f | New prefetches alone | With the ring |
+|---|---|---|---|
+| 8 × 2, nine runs | 1.61 (1.37 to 1.74) | 1.55 (1.27 to 1.66) | 1.12 (1.02 to 1.21) |
+| 2 × 16, six runs | 1.97 (1.90 to 2.07) | | 1.52 (1.41 to 1.65) |
+
+Prefetching the ring as the setter resumes gave 1.08, which is within the range, and was left out. The aim is **missed** on 8 × 2. Runs of one build on 4 × 2 differ by a factor of two, probably with whether the host's cores share a cache.
+The three lines that must cross, and the cell's return to be freed, would take most of 0.6 µs by themselves.
+
 It serves a coroutine of priority 0 that is a cell's only waiter, in a job with no trace. Others, and those that find the 128 places full, are queued as before.
 
 **What went wrong.** The first version hung in some jobs on 8 × 2. A domain looks at those queues only once it has put a task in one, and the ring did not say that it had. The model has no such flag, and so passed.
