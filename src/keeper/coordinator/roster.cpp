@@ -19,6 +19,7 @@ constexpr Duration examination_period = 2s;
 constexpr Duration turn_period = 1s;
 constexpr Duration flapping_window = 20s;
 constexpr int max_examinations = 16;
+constexpr std::size_t remembered_dropped = 256;
 constexpr std::size_t remembered_forgotten = 2048;
 // A coordinator that has lost everyone needs its CPU to find out that it is deposed.
 constexpr std::size_t max_probes = 256;
@@ -45,6 +46,7 @@ Roster::Roster(Machine& machine, Tree& tree, Ledger& ledger, const Json& saved, 
   if (const std::string name = saved.is_null() ? "" : saved.value("departing", ""); !name.empty())
     departure_ = {name, now() + retirement_lease, true};
   const Json budgets = saved.contains("budgets") ? saved["budgets"] : Json::object();
+  if (saved.contains("dropped")) saved["dropped"].get_to(dropped_);
   if (saved.contains("founders")) saved["founders"].get_to(founders_);
   if (saved.contains("forgotten")) saved["forgotten"].get_to(forgotten_);
   const Timeout allowance = allowance_for(addresses.size());
@@ -85,7 +87,7 @@ void Roster::on_report(const Report& report) {
   if (is_new_founder || before.member.address != report.member.address ||
       before.member.memory_bytes != report.member.memory_bytes)
     save();
-  if (before.damage != report.damage) ++version_;
+  if (before.damage != report.damage || before.notice_seconds != report.notice_seconds) ++version_;
   const bool restarted = before.member.boot != report.member.boot;
   if (restarted && entry.state == "up") {
     entry.bench.strike(now(), 0s);
@@ -254,7 +256,8 @@ void Roster::conclude_examination(const std::string& name, bool answered) {
 
 void Roster::set_state(const std::string& name, const std::string& state) {
   Entry& entry = entries_[name];
-  if (state == "down" && !entry.report.member.boot.empty()) entry.bench.strike(now(), 0s);
+  if (state == "down" && !entry.report.member.boot.empty() && entry.report.notice_seconds == 0)
+    entry.bench.strike(now(), 0s);
   if (state == "down" && entry.state != state) entry.give_up();
   if (entry.state != state && (entry.has_had_state || state != "up"))
     log_line(fmt::format("{} is {}", name, state));
@@ -311,18 +314,41 @@ bool Roster::let_go(const std::string& name) {
   return departure_.saved;
 }
 
-bool Roster::is_retiring(const std::string& name) const { return retiring_.contains(name); }
+bool Roster::is_retiring(const std::string& name) const {
+  const Entry* entry = find(name);
+  return retiring_.contains(name) || (entry != nullptr && entry->has_notice());
+}
 
 bool Roster::is_leaving(const std::string& name) const {
-  // While its copies have nowhere to go, they count.
-  return is_retiring(name) && (count_staying() > 1 ? up(true).size() > 1 : !retiring_.at(name).lingers);
+  if (!is_retiring(name)) return false;
+  // While its copies have nowhere to go, they count. If one machine stays, it shares them with one that has
+  // notice.
+  const auto stays = [this](const auto& each) {
+    return each.second.state == "up" && !is_retiring(each.first);
+  };
+  const auto first = std::ranges::find_if(entries_, stays);
+  if (first != entries_.end() && std::any_of(std::next(first), entries_.end(), stays)) return true;
+  if (retiring_.contains(name)) return count_staying() <= 1 && !retiring_.at(name).lingers;
+  const auto could_share = [](const auto& each) {
+    return each.second.state == "up" && each.second.has_notice();
+  };
+  return first != entries_.end() && std::any_of(entries_.begin(), entries_.find(name), could_share);
 }
 
 bool Roster::has_lingering() const {
   return std::ranges::any_of(retiring_, [](const auto& each) { return each.second.lingers; });
 }
 
+void Roster::drop(const std::string& name) {
+  std::string address = entries_.at(name).report.member.address;
+  forget(name);
+  if (dropped_.size() == remembered_dropped) dropped_.erase(dropped_.begin());
+  dropped_.emplace_back(name, std::move(address));
+  save();
+}
+
 void Roster::forget(const std::string& name) {
+  std::erase_if(dropped_, [&](const auto& each) { return each.first == name; });
   retiring_.erase(name);
   if (departure_.name == name) departure_ = {};
   entries_.erase(name);
@@ -351,7 +377,8 @@ void Roster::save() {
     budgets[name] = entry.report.member.memory_bytes;
   }
   const Json members{{"format", format_version}, {"addresses", addresses},  {"budgets", budgets},
-                     {"founders", founders_},    {"forgotten", forgotten_}, {"departing", departure_.name}};
+                     {"founders", founders_},    {"forgotten", forgotten_}, {"departing", departure_.name},
+                     {"dropped", dropped_}};
   ledger_.write(members_key, to_text(members), [this, addresses, departing = departure_.name] {
     departure_.saved = !departing.empty() && departing == departure_.name;
     for (auto& [name, entry] : entries_) entry.saved = entry.saved || addresses.contains(name);
@@ -384,8 +411,8 @@ Fleet Roster::fleet() const {
   Fleet fleet;
   const Instant present = now();
   for (const auto& [name, entry] : entries_)
-    fleet.push_back({name, entry.state == "up", entry.bench.holds(present), is_retiring(name),
-                     entry.down_since, entry.report.member.memory_bytes});
+    fleet.push_back({name, entry.state == "up" && !entry.has_notice(), entry.bench.holds(present),
+                     retiring_.contains(name), entry.down_since, entry.report.member.memory_bytes});
   return fleet;
 }
 
