@@ -104,7 +104,7 @@ class OwnCluster {
       Json job = await_delivery(
           client, id, [&] { losses.look(lost_machines()); },
           [this] { return hosts_ && hosts_->awaits_silent_host(); });
-      if (checkpoints_) check_interrupt();  // which would keep the result from being delivered
+      if (checkpoints_) check_interrupt();         // which would keep the result from being delivered
       if (lacked_standard_input(job)) return job;  // and another follows
       if (checkpoints_) checkpoints_->note_ended(job.at("state"));
       lease_.spare_only(result_paths(job));
