@@ -49,7 +49,7 @@ class BadInputTest(ClusterTest):
         request = {"type": "attach", "format": 1, "name": "new", "address": "a:1", "boot": "b", "term": 0}
         for yields, expected in ((True, "reserved"), (False, "attached")):
             with self.dial() as connection, connection.makefile("rb") as stream:
-                body = json.dumps({**request, "protocol": 3, "version": {}, "yields": yields}).encode()
+                body = json.dumps({**request, "protocol": 4, "version": {}, "yields": yields}).encode()
                 connection.sendall(struct.pack(">I", len(body)) + body)
                 self.assertEqual(set(read_frame(stream)), {"boot", expected})
 
