@@ -28,6 +28,7 @@ The next coordinator needs the running orders and totals, and the dashboard its 
 |---|---|---|
 | Addressed news, and tallies only when they change | 1,000 | 0.87, of which 57% counted the free machines at each commit |
 | No such count, at most 500 commits a second in all, and a rest between looks at the jobs | 2,000 | 0.86 |
+| Twice the rest, and totals sent less often, together with the queue that has priorities | 2,000 | 0.84 |
 
-After that the rest was doubled, and deputies are told signals and totals less often as jobs grow. The price of the ration is that each of 2,000 jobs commits every 4 s.
+Each is one run on a loaded host. Starting a job among 2,000 costs the coordinator 22 ms. The price of the ration is that each of 2,000 jobs commits every 4 s.
 Letting a job's own machine commit was not built: it would move the same writes to 2,000 clients of etcd.
