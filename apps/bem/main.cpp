@@ -187,16 +187,18 @@ troth::future<troth::report> start_systems(const Options& options, const Inputs&
   const std::vector<std::uint32_t> turns = deal_turns(systems);
   const std::uint32_t in_turn = (systems + troth::machines() - 1) / troth::machines();
   for (std::uint32_t index = 0; index < systems; ++index) {
-    const auto [hints, team] =
+    auto [hints, team] =
         hmatrix::hints_for_system(true, turns[index], systems, unknowns, {.shared_strip = options.strip});
+    team.group = team.group && !options.save_factors;  // those would all be copied to one machine
     const double frequency = options.frequencies.empty() ? 0 : options.frequencies[index];
     SystemPlan plan{frequency, 2 * std::numbers::pi * frequency / options.sound_speed, hints, index == 0};
     if (options.save_factors) plan.save_to = factor_file(options, index);
     if (!options.factor_files.empty()) plan.load_from = options.factor_files[index];
-    // The first machine's systems, one after another, stand for all.
-    if (turns[index] < in_turn) {
+    // They run in turn, as many at a time as there are machines, and the first of each round stands for all.
+    if (turns[index] % troth::machines() == 0) {
+      const std::uint32_t round = turns[index] / troth::machines();
       plan.progress_share = 1.0 / in_turn;
-      plan.progress_before = turns[index] * plan.progress_share;
+      plan.progress_before = round * plan.progress_share;
     }
     solutions.push_back(troth::spawn<start_system>(team, problem, plan));
   }

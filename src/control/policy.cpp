@@ -282,6 +282,8 @@ void merge(Tally& into, const Tally& other) {
   into.task_rate += other.task_rate;
   into.waiting += other.waiting;
   into.ready += other.ready;
+  // Only one machine counts them, but it may be heard through two relays.
+  if (other.groups.done + other.groups.out > into.groups.done + into.groups.out) into.groups = other.groups;
   into.memory_bytes += other.memory_bytes;
   into.peak_bytes += other.peak_bytes;
   into.network_bytes += other.network_bytes;

@@ -102,6 +102,34 @@ struct Effort {
 };
 TROTH_JSON(Effort, tasks, work_seconds, fraction)
 
+// A job's groups, as its dispatcher counts them.
+struct GroupTally {
+  std::uint64_t out = 0;  // that the trunk waits for
+  std::uint64_t running = 0;
+  std::uint64_t tasks = 0;  // these three are of those that run
+  std::uint64_t ready = 0;
+  std::uint64_t memory_bytes = 0;
+  std::uint64_t done = 0;
+  std::uint64_t restarts = 0;
+  std::uint64_t moved = 0;
+  std::uint64_t checkpoints = 0;
+  std::uint64_t tasks_rerun = 0;
+
+  // These only grow.
+  static constexpr std::array events{&GroupTally::done, &GroupTally::restarts, &GroupTally::moved,
+                                     &GroupTally::checkpoints, &GroupTally::tasks_rerun};
+
+  bool operator==(const GroupTally&) const = default;
+  void operator+=(const GroupTally& more) {
+    for (const auto count : {&GroupTally::out, &GroupTally::running, &GroupTally::tasks, &GroupTally::ready,
+                             &GroupTally::memory_bytes})
+      this->*count += more.*count;
+    for (const auto count : events) this->*count += more.*count;
+  }
+};
+TROTH_JSON(GroupTally, out, running, tasks, ready, memory_bytes, done, restarts, moved, checkpoints,
+           tasks_rerun)
+
 struct Copy {
   std::string machine;
   std::uint32_t node = 0;
@@ -143,14 +171,17 @@ struct JobRecord {
   Json result_figures;        // what `figures` are to be, while `result` is being copied
   double start_seconds = -1;  // from submission until an attempt first ran on every machine
   Json figures = Json::object();
-  Json history = Json::array();              // see History
+  Json history = Json::array();  // see History
+  std::uint32_t narrowings = 0;  // attempts that only went on with fewer machines, which clients do not count
+  GroupTally groups;             // the events of attempts that have ended
+  std::string ungrouped;         // why it has none any longer, or ""
   std::optional<std::size_t> stored_pieces;  // of `submission`, if it was read from the catalog; not saved
 };
 TROTH_JSON(JobRecord, format, submission, life, sequence, submitted_at, state, error, attempts, cores,
            peak_bytes, checkpoint, checkpointed_on, checkpoint_working, checkpoint_seconds, checkpoint_at,
            checkpoint_effort, earlier_network_bytes, checkpoints, identity, crashes, exits_since_checkpoint,
            earlier_tasks, earlier_cpu_seconds, running, copies, lacking, result, result_figures,
-           start_seconds, figures, history, held)
+           start_seconds, figures, history, narrowings, groups, ungrouped, held)
 
 inline bool has_ended(const std::string& state) {
   return state != "queued" && state != "running" && state != "held";
@@ -161,7 +192,9 @@ inline constexpr std::string_view member_prefix = "member/";
 inline constexpr std::string_view order_prefix = "order/";
 inline constexpr std::string_view layout_prefix = "layout/";
 inline constexpr std::string_view signal_prefix = "signal/";
-inline constexpr std::array job_prefixes{order_prefix, layout_prefix, signal_prefix};  // see job_boards.hpp
+inline constexpr std::string_view crew_prefix = "crew/";
+// See job_boards.hpp.
+inline constexpr std::array job_prefixes{order_prefix, layout_prefix, signal_prefix, crew_prefix};
 inline constexpr std::string_view listing_prefix = "listed/";  // the life of each job that has an order
 // One more key says where the catalog is.
 inline constexpr const char* catalog_key = "catalog";
@@ -191,6 +224,18 @@ struct Presence {
 };
 TROTH_JSON(Presence, address, boot, state, failure_domain)
 
+// The machines on which a job may run groups.
+struct Crew {
+  std::map<std::string, std::string> boots;  // by name
+  Names leaving;                             // their groups are to move
+  bool operator==(const Crew&) const = default;
+};
+TROTH_JSON(Crew, boots, leaving)
+
+// A group's attempts and checkpoints go by its job's id, this, and its own id.
+inline constexpr char group_mark = '%';
+inline std::string job_of(const std::string& id) { return id.substr(0, id.find(group_mark)); }
+
 // Tells `machines` to prepare an attempt. A job's checkpoints are kept for as long as it has an order.
 // One with machines of which none works is no attempt: they only give each other parts of the checkpoint.
 struct Order {
@@ -208,9 +253,13 @@ struct Order {
   Checkpoint restore;
   std::string stopped_because;  // between attempts, for each keeper's EventLog
   bool gave_way = false;        // that was no failure
+  bool is_trunk = false;        // it may have groups
+  // These two are for a group, whose order each machine makes for itself.
+  Names bundles;                  // as in a Launch
+  std::uint64_t bytes_taken = 0;  // of the budget, by the trunk
 };
 TROTH_JSON(Order, submission, life, submitted_at, attempt, token, machines, boots, working, holders, restore,
-           stopped_because, gave_way)
+           stopped_because, is_trunk, gave_way)
 
 // How the reason ends for which an attempt gave way with no final cut.
 inline constexpr const char* unsaved_work = ", and its latest work could not be saved in time";
@@ -257,6 +306,7 @@ enum class Trouble {
   no_input,     // the program or an input could not be fetched
   bad_part,     // a checkpoint file was damaged, and has been deleted
   unfit,        // this machine cannot run the job now, as when its disk is full
+  ungrouped,    // the job must go on without groups
   exited,       // a node died
   stalled,      // a node is stopped or silent
   unreachable,  // `subject` is the machine that does not answer
@@ -309,6 +359,7 @@ struct Share {
   bool pauses = false;  // its program follows Signal::paused
   std::string identity;
   std::vector<int> pids;
+  std::vector<int> group_pids;
   std::int64_t restored_tasks = -1;  // from the root's machine, once every domain has resumed
   Verdict verdict;
   Blob result;
@@ -318,7 +369,8 @@ struct Share {
   Usage usage;
 };
 TROTH_JSON(Share, token, prepared, domains, parts, own_parts, part_bytes, domain_memory_bytes, started,
-           identity, pids, restored_tasks, verdict, result, figures, audited, measured, usage, pauses)
+           identity, pids, group_pids, restored_tasks, verdict, result, figures, audited, measured, usage,
+           pauses)
 
 struct Report {
   Member member;
@@ -359,11 +411,12 @@ struct Tally {
   std::int64_t uncopied_epoch = -1;  // the latest that failed only when it was to be copied
   bool histories_would_fit = false;  // these two hold for some domain; see launch.hpp
   bool histories_would_not_fit = false;
+  GroupTally groups;
   std::int64_t final_epoch = -1;  // cuts from this one on began after the latest pause did
 };
 TROTH_JSON(Tally, attempt, tasks, task_rate, waiting, ready, memory_bytes, peak_bytes, network_bytes,
            cpu_seconds, work_seconds, fraction, note, epoch, safe, failed_epoch, uncopied_epoch,
-           histories_would_fit, histories_would_not_fit, final_epoch)
+           histories_would_fit, histories_would_not_fit, groups, final_epoch)
 
 using Tallies = std::map<std::string, Tally>;  // by the attempt's token
 

@@ -126,7 +126,7 @@ class Keeper {
         supervisor_(machine, tree_),
         metrics_(machine.loop, tree_, supervisor_),
         why_query_(machine, tree_, supervisor_),
-        requests_(machine, tree_, why_query_, metrics_, catalog_, coordinator_),
+        requests_(machine, tree_, supervisor_, why_query_, metrics_, catalog_, coordinator_),
         election_(machine, tree_, catalog_,
                   [this](const auto& leadership, const auto& records) { reign(leadership, records); }) {
     machine.etcd_ports = catalog_.etcd_ports();

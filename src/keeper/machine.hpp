@@ -48,7 +48,9 @@ struct Machine {
   }
   [[nodiscard]] bool uses_site_etcd() const { return !config.etcd_endpoints.empty(); }
   [[nodiscard]] fs::path dir() const { return self.dir; }
-  [[nodiscard]] fs::path logs_of(const std::string& job) const { return dir() / "logs" / plain_name(job); }
+  [[nodiscard]] fs::path logs_of(const std::string& job) const {
+    return dir() / "logs" / plain_name(job_of(job));
+  }
   [[nodiscard]] fs::path work_dir() const { return dir() / "work"; }
 };
 

@@ -128,6 +128,10 @@ bool Requests::answer(const std::shared_ptr<Connection>& connection, const Json&
     prove_folder(*connection, machine_.dir());
     return false;
   }
+  if (type == "crew") {
+    supervisor_.serve_dispatcher(connection, request);
+    return false;
+  }
   if (type == "attach") {
     tree_.serve_child(connection, request);
     return false;
@@ -145,6 +149,8 @@ bool Requests::answer(const std::shared_ptr<Connection>& connection, const Json&
     connection->send(Json::object());
   } else if (type == "copy") {
     machine_.checkpoints.receive(*connection, request);
+  } else if (type == "fetch_bundle") {
+    BundleFolder::serve(machine_, *connection, request);
   } else if (type == "result_text") {
     send_result_text(*connection, request);
   } else if (type == "logs") {
@@ -329,7 +335,9 @@ Json Requests::give_part(const Json& request) {
   const SavedPart part = machine_.checkpoints.find(job, request.at("checkpoint"), request.at("part"));
   Connection asker(machine_.tls, request.at("address").get<std::string>());
   asker.set_timeout(bulk_timeout);
-  machine_.checkpoints.send(asker, job, request.at("attempt"), {part});
+  // A group that challenges another takes its checkpoint under its own name.
+  machine_.checkpoints.send_offered(
+      asker, job, CheckpointStore::offer(asker, request.value("as", job), request.at("attempt"), {part}));
   return {{"part", part}};
 }
 

@@ -15,10 +15,11 @@ namespace troth::keeper {
 class Requests {
  public:
   // `coordinator` is empty unless this keeper is it, and belongs to the loop.
-  Requests(Machine& machine, Tree& tree, WhyQuery& why_query, MetricsCollector& metrics,
-           catalog::Service& catalog, std::unique_ptr<Coordinator>& coordinator)
+  Requests(Machine& machine, Tree& tree, Supervisor& supervisor, WhyQuery& why_query,
+           MetricsCollector& metrics, catalog::Service& catalog, std::unique_ptr<Coordinator>& coordinator)
       : machine_(machine),
         tree_(tree),
+        supervisor_(supervisor),
         why_query_(why_query),
         metrics_(metrics),
         catalog_(catalog),
@@ -52,6 +53,7 @@ class Requests {
 
   Machine& machine_;
   Tree& tree_;
+  Supervisor& supervisor_;
   WhyQuery& why_query_;
   MetricsCollector& metrics_;
   catalog::Service& catalog_;

@@ -132,13 +132,16 @@ struct Launch {
   // Has a pipe for each node. The first of a domain has its own as stdout and stderr, and the others open
   // theirs.
   std::string log_dir;
-  std::uint64_t trace_bytes = 0;  // a trace ends once it is this long; 0 is no limit
-  std::string checkpoint_dir;     // one for the job on this machine; "" turns checkpoints off
-  std::vector<Part> restore;      // the first part and this machine's; empty starts from the root task
+  std::uint64_t trace_bytes = 0;     // a trace ends once it is this long; 0 is no limit
+  std::string checkpoint_dir;        // one for the job on this machine; "" turns checkpoints off
+  std::vector<Part> restore;         // the first part and this machine's; empty starts from the root task
+  bool is_trunk = false;             // it may offer groups; see groups.hpp
+  std::vector<std::string> bundles;  // of a group: the tasks and the values of each request, in turn
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Launch, job, attempt, key, domain, domains, control_fd,
                                                 listener_fd, memory_bytes, crowded, inputs, input_checksums,
-                                                result_dir, log_dir, trace_bytes, checkpoint_dir, restore)
+                                                result_dir, log_dir, trace_bytes, checkpoint_dir, restore,
+                                                is_trunk, bundles)
 
 // Version 1 had no header, and one event of Chrome's format on each line.
 inline constexpr int trace_version = 2;

@@ -14,6 +14,7 @@ std::vector<runtime::Agent::Options> Keeper::begin_attempt(const Members& member
   settled_ = std::move(settled);
   decided_through_ = 0;
   pending_.clear();
+  requests_.clear();
   copying_.clear();
   copied_at_ = {};
   committed_epoch_.reset();
@@ -105,6 +106,11 @@ void Keeper::diverged(std::string_view evidence) {
   wants_new_attempt_ = true;
   committed_.clear();
   salvaged_.clear();
+}
+
+void Keeper::groups_failed() {
+  probes_[Probe::ungrouped] = 1;
+  wants_new_attempt_ = true;
 }
 
 void Keeper::copy(runtime::DomainIndex domain, Epoch epoch, const std::string& file) {

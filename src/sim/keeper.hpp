@@ -27,10 +27,16 @@ class Keeper {
   // Decides nothing more in this attempt. Returns the epoch of its last commit, if it had one.
   std::optional<runtime::Epoch> stop_attempt();
   [[nodiscard]] std::size_t salvage_answers() const { return salvage_answers_; }
+  [[nodiscard]] bool allows_groups() const { return settings_.groups && probes_[Probe::ungrouped] == 0; }
+  std::vector<launch::GroupRequest> take_requests() { return std::exchange(requests_, {}); }
   std::shared_ptr<Storage> storage() { return {std::shared_ptr<void>(), &storage_}; }
 
   // What domains report; see runtime::Host.
   void ended(Ending ending);
+  void offer_groups(const std::vector<launch::GroupRequest>& requests) {
+    requests_.insert(requests_.end(), requests.begin(), requests.end());
+  }
+  void groups_failed();
   void unreachable() { wants_new_attempt_ = wants_new_attempt_ || dice_.one_in(2); }
   void stuck(bool rightly);
   void diverged(std::string_view evidence);
@@ -63,6 +69,7 @@ class Keeper {
   // The attempt's.
   Members members_;
   Settled settled_;
+  std::vector<launch::GroupRequest> requests_;
   runtime::Epoch decided_through_ = 0;
   std::map<runtime::DomainIndex, Part> pending_;
   std::map<runtime::DomainIndex, Copying> copying_;

@@ -173,8 +173,10 @@ void Machine::pump() {
     for (const auto& [epoch, committed] : std::exchange(verdicts_, {}))
       agent.checkpoint_settled(epoch, committed);
     if (const auto base = std::exchange(salvage_base_, std::nullopt)) agent.salvage(*base);
+    for (const launch::GroupResult& result : std::exchange(group_results_, {})) agent.group_returned(result);
   };
-  while ((!verdicts_.empty() || salvage_base_) && !pools_[0]->try_with_agent(obey_keeper))
+  while ((!verdicts_.empty() || salvage_base_ || !group_results_.empty()) &&
+         !pools_[0]->try_with_agent(obey_keeper))
     around_.timeline.sleep(20us);
   auto [deadline, watches_network] = pools_[0]->make_progress(*poller_);
   pumping_ = false;
@@ -190,6 +192,11 @@ void Machine::pump() {
 
 void Machine::checkpoint_settled(runtime::Epoch epoch, bool committed) {
   verdicts_.emplace_back(epoch, committed);
+  wake_agent();
+}
+
+void Machine::group_returned(const launch::GroupResult& result) {
+  group_results_.push_back(result);
   wake_agent();
 }
 

@@ -32,6 +32,7 @@ class Machine final : private runtime::Signals, private runtime::Host, private r
 
   void checkpoint_settled(runtime::Epoch epoch, bool committed);
   void salvage(runtime::Epoch base);
+  void group_returned(const launch::GroupResult& result);
   void pause_until(Instant time) { process_.paused_until = std::max(process_.paused_until, time); }
   void hang_mount() { process_.has_hung_mount = true; }
   [[nodiscard]] bool has_stuck_thread() const { return process_.has_stuck_thread; }
@@ -63,7 +64,14 @@ class Machine final : private runtime::Signals, private runtime::Host, private r
   void finished(const report& result, const runtime::Totals& totals) override {
     around_.keeper.ended({false, result.text, totals});
   }
-  void failed(std::string_view error) override { around_.keeper.ended({true, std::string(error)}); }
+  void failed(std::string_view error) override {
+    if (domain_.may_fit_without_groups()) return groups_failed(error);
+    around_.keeper.ended({true, std::string(error)});
+  }
+  void offer_groups(const std::vector<launch::GroupRequest>& requests) override {
+    around_.keeper.offer_groups(requests);
+  }
+  void groups_failed(std::string_view /*why*/) override { around_.keeper.groups_failed(); }
   void unreachable(runtime::DomainIndex /*peer*/) override { around_.keeper.unreachable(); }
   void stuck(std::string_view /*evidence*/) override { around_.keeper.stuck(process_.has_hung_mount); }
   void diverged(std::string_view evidence) override { around_.keeper.diverged(evidence); }
@@ -107,6 +115,7 @@ class Machine final : private runtime::Signals, private runtime::Host, private r
   std::uint32_t overdue_turns_ = 0;
   std::vector<std::pair<runtime::Epoch, bool>> verdicts_;
   std::optional<runtime::Epoch> salvage_base_;
+  std::vector<launch::GroupResult> group_results_;
   Instant probed_to_;  // for lateness
   Instant probes_until_;
   bool squeezed_ = false;

@@ -6,6 +6,7 @@
 #include "sim/options.hpp"
 #include "sim/programs/hot.hpp"
 #include "sim/programs/random_tasks.hpp"
+#include "sim/programs/systems.hpp"
 #include "sim/sweep.hpp"
 
 namespace troth::sim {
@@ -22,6 +23,14 @@ Run add_random(CLI::App& command) {
     Settings settings = hostile_settings(seed, !*faultless);
     settings.attrition = *attrition;
     return simulate(settings, random_program(seed, settings.domains));
+  };
+}
+
+Run add_groups(CLI::App& /*command*/) {
+  return [](std::uint64_t seed) {
+    Settings settings = hostile_settings(seed, true);
+    settings.groups = true;
+    return simulate(settings, systems_program(seed));
   };
 }
 
@@ -87,6 +96,7 @@ int run(int argc, char** argv) {
     runs[&command] = add_options(command);
   };
   add("random", "Random programs on random clusters, with faults", add_random);
+  add("groups", "Random systems that are marked as groups, with faults", add_groups);
   add("hot", "One value with thousands of readers", add_hot);
   CLI11_PARSE(app, argc, argv);
 

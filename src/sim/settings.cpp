@@ -49,6 +49,7 @@ Settings hostile_settings(std::uint64_t seed, bool with_faults) {
   // A rehearsal needs room.
   if (with_faults && !cramped) settings.faults.hung_mounts = dice.among({0U, 0U, 0U, 1U, 2U});
   settings.faults.fickle_task = "fulfil";
+  settings.groups = dice.one_in(3);
   return settings;
 }
 

@@ -97,6 +97,7 @@ struct Settings {
   launch::TraceSink write_trace;
 
   bool checkpoints = false;
+  bool groups = false;  // or else that hint is ignored; see dispatcher.hpp
   std::optional<Duration> checkpoint_interval;
   double disk_bytes_per_nanosecond = 1;
   Duration commit_time = 1ms;

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <sys/prctl.h>
 
+#include "runtime/budget/lock_waiters.hpp"
+#include "sim/dispatcher.hpp"
 #include "sim/monitor.hpp"
 
 namespace troth::sim {
@@ -21,11 +23,18 @@ constexpr std::uint64_t runtime_tasks = 2;
 constexpr std::size_t kept_bytes = 4096;
 constexpr std::size_t kept_bytes_for_each_task = 64;
 
+struct Job;
+std::optional<Duration> run_group(Job& trunk, const Settings& settings,
+                                  const std::vector<std::string>& files);
+
 // What lasts from one attempt to the next.
 struct Job {
   const Settings& settings;
   const Program& program;
-  Probes probes;
+  std::shared_ptr<Bundles> bundles = std::make_shared<Bundles>();
+  std::vector<std::string> group_files{};  // only if it is a group
+  Probes probes{};
+  Dispatcher dispatcher{settings, probes, *bundles, std::bind_front(run_group, std::ref(*this))};
   Dice dice{mix(settings.seed, 4)};
   Keeper keeper{settings, probes};
   Members members;
@@ -33,19 +42,32 @@ struct Job {
   Instant now{std::chrono::microseconds((std::int64_t{1} << 32) - dice.scaled(1'000'000'000))};
 };
 
+runtime::Attempt attempt_of(Job& job, std::uint32_t number) {
+  runtime::Attempt attempt{.topology = topology_of(job.members),
+                           .number = number,
+                           .entry = job.program.entry,
+                           .arguments = job.program.arguments,
+                           .checkpoints = job.settings.checkpoints,
+                           .write_trace = job.settings.write_trace,
+                           .disk = job.keeper.storage(),
+                           .bundles = job.bundles};
+  if (job.keeper.allows_groups()) attempt.kind = runtime::Attempt::Kind::trunk;
+  if (job.group_files.empty()) {
+    job.bundles->files.clear();
+  } else {
+    job.bundles->remove(launch::group_result_file);
+    runtime::make_group(attempt, job.group_files);
+  }
+  return attempt;
+}
+
 class AttemptRun {
  public:
   AttemptRun(Job& job, std::uint32_t number)
       : job_(job),
         settings_(job.settings),
         dice_(job.dice),
-        attempt_{.topology = topology_of(job.members),
-                 .number = number,
-                 .entry = job.program.entry,
-                 .arguments = job.program.arguments,
-                 .checkpoints = settings_.checkpoints,
-                 .write_trace = settings_.write_trace,
-                 .disk = job.keeper.storage()},
+        attempt_(attempt_of(job, number)),
         timeline_(job.now, settings_.preemption, dice_.any()),
         network_(timeline_, settings_.network, dice_.any(), domains(),
                  [this](rma::Peer from, rma::Peer to, const rma::Notice& notice, rma::Bytes head) {
@@ -75,6 +97,7 @@ class AttemptRun {
         count_work();
         return false;
       }
+      if (!dispatch_groups()) continue;
       if (timeline_.idle()) report_hang("nothing more will happen");
       step();
     }
@@ -88,6 +111,17 @@ class AttemptRun {
   [[nodiscard]] std::uint32_t domains() const { return attempt_.topology.domains(); }
   Machine& any_machine() { return *machines_[dice_.below(domains())]; }
   void end_after(std::uint64_t steps) { last_step_ = std::min(last_step_, steps_ + steps); }
+
+  // Returns false if that has ended the attempt.
+  bool dispatch_groups() {
+    const auto answers = job_.dispatcher.answer(job_.keeper.take_requests(), timeline_.now());
+    if (!answers) job_.keeper.groups_failed();
+    for (const Dispatcher::Answer& answer : answers.value_or(std::vector<Dispatcher::Answer>())) {
+      last_answer_ = std::max(last_answer_, answer.at);
+      timeline_.at(answer.at, [this, answer] { machines_[0]->group_returned(answer.result); });
+    }
+    return answers.has_value();
+  }
 
   // Machines hear at different times that the attempt is over, and some never do.
   void salvage() {
@@ -220,7 +254,8 @@ class AttemptRun {
       finished += machine->domain().total(&runtime::WorkerState::finished);
       workers += machine->workers().size();
     }
-    if (finished != progress_.finished) progress_ = {finished, timeline_.now(), steps_};
+    if (finished != progress_.finished || timeline_.now() <= last_answer_)
+      progress_ = {finished, timeline_.now(), steps_};
     restoring_ = restoring_ && finished == 0;
     if (timeline_.now() - progress_.time > longest_stall ||
         steps_ - progress_.step > longest_stall_steps * (workers + 10)) {
@@ -270,8 +305,33 @@ class AttemptRun {
   std::uint64_t last_step_ = UINT64_MAX;
   std::int64_t commits_left_ = 0;
   bool restoring_ = false;
+  Instant last_answer_;  // of a group
   Progress progress_{.time = timeline_.now()};
 };
+
+// Returns how long it took.
+Duration run_attempts(Job& job) {
+  const Instant began = job.now;
+  for (std::uint32_t number = 1;; ++number) {
+    job.members = draw_members(job.settings, job.dice, number, job.members);
+    if (AttemptRun(job, number).run()) break;
+  }
+  job.probes[Probe::simulated_us] -= (began - Instant{}) / 1us;
+  return job.probes[Probe::simulated_us] * 1us;
+}
+
+std::optional<Duration> run_group(Job& trunk, const Settings& settings,
+                                  const std::vector<std::string>& files) {
+  Job group{settings, trunk.program, trunk.bundles, files};
+  const Duration time = run_attempts(group);
+  runtime::note_runtime_thread();  // it was last one of the group's workers
+  for (const Probe probe : {Probe::tasks_rerun, Probe::restores, Probe::saved_bytes})
+    trunk.probes[probe] += group.probes[probe];
+  if (group.keeper.ending()->failed) return std::nullopt;
+  trunk.probes[Probe::tasks_rerun] -= group.keeper.ending()->totals.tasks + 1;
+  // In a hostile run the trunk would spend all its steps on checkpoints, while a group sat out a partition.
+  return settings.uneven ? std::min<Duration>(time, settings.fault_window) : time;
+}
 
 void check_ending(Job& job, const Keeper::Ending& ending) {
   const Program& program = job.program;
@@ -314,14 +374,9 @@ Probes simulate(const Settings& settings, const Program& program) {
   // Huge pages would make each of thousands of domains cost megabytes.
   prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
   Job job{settings, program};
-  const Instant began = job.now;
-  for (std::uint32_t number = 1;; ++number) {
-    job.members = draw_members(settings, job.dice, number, job.members);
-    if (AttemptRun(job, number).run()) break;
-  }
+  run_attempts(job);
   check_ending(job, *job.keeper.ending());
   job.probes[Probe::runs] = 1;
-  job.probes[Probe::simulated_us] -= (began - Instant{}) / 1us;
   return job.probes;
 }
 

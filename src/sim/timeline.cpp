@@ -83,7 +83,7 @@ Timeline::Timeline(Instant start, const Preemption& preemption, std::uint64_t se
   }
 }
 
-Timeline::~Timeline() { current_ = nullptr; }
+Timeline::~Timeline() { current_ = outer_; }
 
 void Timeline::fiber_main() {
   Fiber& fiber = *current_->running_;

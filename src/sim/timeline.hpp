@@ -84,6 +84,7 @@ class Timeline final : public Clock {
   void maybe_preempt(const void* site);
 
   static inline Timeline* current_ = nullptr;
+  Timeline* const outer_ = current_;  // a group is simulated between two steps of its trunk
 
   Instant now_;
   std::uint64_t scheduled_ = 0;

@@ -1,6 +1,7 @@
 troth_test(keeper_test UNSANITIZED SOURCES addresses_test.cpp job_environment_test.cpp policy_test.cpp
            sampler_test.cpp stored_job_test.cpp
            LIBRARIES troth_keeper)
+troth_test(group_plan_test UNSANITIZED SOURCES group_plan_test.cpp LIBRARIES troth_keeper)
 
 foreach(program IN ITEMS hoarder late_reader loners places replayer)
   add_executable(${program} ${program}.cpp)
@@ -14,6 +15,8 @@ endforeach()
 troth_cluster_test(cluster_node_faults -m unittest -v test_recovery.NodeFaultTest)
 troth_cluster_test(cluster_machine_faults -m unittest -v test_recovery.MachineFaultTest)
 troth_cluster_test(cluster_double_faults -m unittest -v test_recovery.DoubleFaultTest)
+troth_cluster_test(cluster_group_losses -m unittest -v test_groups.GroupLossTest)
+troth_cluster_test(cluster_groups -m unittest -v test_groups.GroupMoveTest test_groups.OneJobTest)
 troth_cluster_test(cluster_partitions test_isolated.py PartitionTest)
 troth_cluster_test(cluster_half_broken test_isolated.py HalfBrokenTest)
 troth_cluster_test(cluster_full_disks test_isolated.py FullDiskTest)

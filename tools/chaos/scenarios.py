@@ -3,6 +3,7 @@
 import custody_scenarios
 import damage_scenarios
 import giving_way_scenarios
+import group_scenarios
 import hermit_scenarios
 import majority_scenarios
 import mixed_scenarios
@@ -20,6 +21,7 @@ MODULES = (
     spread_scenarios,
     watched_scenarios,
     hermit_scenarios,
+    group_scenarios,
     damage_scenarios,
     passing_scenarios,
     giving_way_scenarios,

@@ -114,13 +114,18 @@ class Allotter {
       if (seat->taker == nobody) {
         own.push_back(seat);
       } else if (runs(index)) {
-        grant = {.action = Grant::Action::give_way, .jobs = {bids_[seat->taker].job}};
+        grant.action = Grant::Action::give_way;
+        grant.jobs = {bids_[seat->taker].job};
+        grant.machines.push_back(name);
       }
     }
     if (bid.acceptable && grant.action == Grant::Action::none) {
       if (const std::vector<std::size_t> picked = pick(index, Cost::claimed); picked.size() >= bid.least) {
         grant.action = Grant::Action::grow;
-        for (const std::size_t seat : picked) own.push_back(&seats_[seat]);
+        for (const std::size_t seat : picked) {
+          own.push_back(&seats_[seat]);
+          if (!runs(seats_[seat].holder)) grant.machines.push_back(names_[seat]);
+        }
       }
     }
     for (Seat* const seat : own) seat->taker = index;

@@ -40,7 +40,7 @@ struct Grant {
   enum class Action { none, start, wait, grow, give_way };
 
   Action action = Action::none;
-  Names machines;             // to start on, in NaturalOrder
+  Names machines;             // to start on, in NaturalOrder; or idle ones to grow to; or those to give up
   Names jobs;                 // a few that it waits for, or the one to which it gives way
   std::size_t available = 0;  // to one that waits, once others have given way
 };

@@ -613,7 +613,8 @@ Json Coordinator::status(const Json& request) const {
     Names jobs;
     for (const auto& [id, share] : entry.state == "down" ? Report().shares : entry.report.shares) {
       pids.insert(pids.end(), share.pids.begin(), share.pids.end());
-      if (!share.domains.empty()) jobs.push_back(id);
+      pids.insert(pids.end(), share.group_pids.begin(), share.group_pids.end());
+      if (!share.domains.empty() || !share.group_pids.empty()) jobs.push_back(id);
     }
     machines.push_back({{"name", name},
                         {"state", entry.state},

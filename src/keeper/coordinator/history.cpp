@@ -41,6 +41,8 @@ void History::end(const std::string& reason, double at) {
        {"ended_because", reason.substr(0, std::min(reason.find('\n'), max_reason_bytes))}});
 }
 
+void History::reopen() { entries_.back().update({{"ended_at", nullptr}, {"ended_because", nullptr}}); }
+
 void History::note_casualties(std::vector<Casualty> casualties) {
   if (entries_.empty()) return;
   std::erase_if(casualties, [](const Casualty& each) { return each.is_earlier; });

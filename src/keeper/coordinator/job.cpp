@@ -34,6 +34,8 @@ Tally with_spent_of(const Tally& earlier, Tally tally) {
   tally.network_bytes = std::max(tally.network_bytes, earlier.network_bytes);
   tally.cpu_seconds = std::max(tally.cpu_seconds, earlier.cpu_seconds);
   tally.work_seconds = std::max(tally.work_seconds, earlier.work_seconds);
+  for (const auto count : GroupTally::events)
+    tally.groups.*count = std::max(tally.groups.*count, earlier.groups.*count);
   tally.fraction = std::max(tally.fraction, earlier.fraction);
   return tally;
 }
@@ -76,6 +78,7 @@ Job::Job(Leadership& leadership, JobRecord record, bool accepted)
       entry != nullptr && entry->value("life", "") == record_.life) {
     const Order order = *entry;
     stopped_because = order.stopped_because;
+    if (const Json* crew = leadership.tree.find(board_key(crew_prefix, id))) crew_.inherit(crew->get<Crew>());
     if (order.working > 0) latest_ = order.machines;
     if (!latest_.empty()) {
       if (checkpointed_on_.empty()) placement_.prefer(latest_, order.working);
@@ -95,6 +98,8 @@ Job::Job(Leadership& leadership, JobRecord record, bool accepted)
 void Job::note_spent(const Tally& tally) {
   record_.peak_bytes = tally.peak_bytes;
   record_.earlier_tasks += tally.tasks;
+  for (const auto count : GroupTally::events)
+    record_.groups.*count = std::max(record_.groups.*count, tally.groups.*count);
   record_.earlier_cpu_seconds += tally.cpu_seconds;
   record_.earlier_network_bytes += tally.network_bytes;
   if (tally.fraction >= 0)
@@ -144,6 +149,7 @@ void Job::publish(std::string_view prefix, Json value) {
 
 void Job::advance(const Tallies& tallies) {
   if (!has_ended(record_.state)) guard_inputs();
+  if (!has_ended(record_.state)) tend_crew();
   if (const std::size_t up = up_when_missed_ ? leadership_.roster.count_up() : 0;
       up > up_when_missed_.value_or(0)) {
     up_when_missed_ = up;
@@ -246,6 +252,7 @@ Json Job::spent_figures() const {
           {"cpu_seconds", record_.earlier_cpu_seconds},
           {"network_bytes", record_.earlier_network_bytes},
           {"cores", record_.cores},
+          {"groups", group_figures({})},
           {"peak_bytes", record_.peak_bytes},
           {"machines", record_.history.empty() ? Json(0) : record_.history.back().at("machines")},
           {"start_seconds", record_.start_seconds < 0 ? Json() : Json(record_.start_seconds)}};
@@ -308,17 +315,22 @@ void Job::finish() {
 
 Json Job::final_figures() const {
   Json figures = current_->figures;
-  const Usage usage = current_->run.usage();
+  Usage usage = current_->run.usage();
   const auto restored = figures.value("restored_tasks", std::uint64_t{0});
-  figures["tasks_rerun"] = record_.earlier_tasks - std::min(record_.earlier_tasks, restored);
+  const auto groups = figures.value("groups", GroupTally());
+  figures["groups"] = group_figures(groups);
+  figures["tasks_rerun"] = record_.earlier_tasks - std::min(record_.earlier_tasks, restored) +
+                           std::max(record_.groups.tasks_rerun, groups.tasks_rerun);
   figures["cpu_seconds"] = record_.earlier_cpu_seconds + usage.cpu_seconds;
   figures["peak_bytes"] = usage.private_bytes + std::clamp(figures.value("peak_heap_bytes", std::uint64_t{0}),
                                                            usage.least_shared_bytes, usage.most_shared_bytes);
   figures["start_seconds"] = record_.start_seconds;
   figures["network_bytes"] = record_.earlier_network_bytes + figures.value("network_bytes", std::uint64_t{0});
-  figures["cores"] = current_->run.cores();
-  figures["machines"] = current_->run.order().working;
-  judge_efficiency(figures, usage, current_->progress.at_start().work_seconds);
+  figures["cores"] = current_->run.cores(own_machines());
+  figures["machines"] = own_machines().size();
+  double restored_work = current_->progress.at_start().work_seconds;
+  if (!figures["groups"].is_null()) span_all_attempts(figures, usage, std::exchange(restored_work, 1e-9));
+  judge_efficiency(figures, usage, restored_work);
   return figures;
 }
 
@@ -353,11 +365,13 @@ void Job::end(const std::string& state, const std::string& error) {
   record_.held = false;
   current_.reset();
   mover_.reset();
+  crew_ = {};
+  published_crew_.reset();
   record_.checkpointed_on = checkpointed_on_ = Names();
   placement_ = Placement(0, false, {});
   save([this] {
     inputs_.reset();
-    for (const std::string_view prefix : {order_prefix, layout_prefix, signal_prefix})
+    for (const std::string_view prefix : {order_prefix, layout_prefix, signal_prefix, crew_prefix})
       publish(prefix, nullptr);
   });
 }
@@ -393,7 +407,7 @@ Json Job::summary() const {
                {"state", state()},
                {"priority", saved_.submission.priority},
                {"error", saved_.error},
-               {"attempts", saved_.attempts},
+               {"attempts", saved_.attempts - saved_.narrowings},
                {"checkpoints", saved_.checkpoints},
                {"submitted_at", saved_.submitted_at},
                {"seconds", seconds()},
@@ -429,12 +443,14 @@ Json Job::summary() const {
   const Tally tally = current_ ? current_->tally : Tally();
   summary.update({{"network_bytes", record_.earlier_network_bytes + tally.network_bytes},
                   {"cpu_seconds", record_.earlier_cpu_seconds + tally.cpu_seconds}});
+  summary["groups"] = group_figures(tally.groups);
   if (!current_) return summary;
   summary.update({{"tasks_waiting", tally.waiting},
                   {"tasks_ready", tally.ready},
                   {"memory_bytes", tally.memory_bytes},
-                  {"cores", current_->run.cores()},
-                  {"machines", current_->run.order().working}});
+                  {"cores", current_->run.cores(own_machines())},
+                  {"tasks", current_->progress.total().tasks + tally.groups.tasks},
+                  {"machines", own_machines().size()}});
   if (!tally.note.empty()) summary["note"] = tally.note;
   if (current_->signal.finishing && !result_->problem().empty()) {
     summary["waiting"] = "the result needs two copies: " + result_->problem();

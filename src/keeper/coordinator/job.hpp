@@ -14,12 +14,14 @@
 #include "keeper/coordinator/blob_replicator.hpp"
 #include "keeper/coordinator/final_cut.hpp"
 #include "keeper/coordinator/history.hpp"
+#include "keeper/coordinator/job_crew.hpp"
 #include "keeper/coordinator/job_progress.hpp"
 #include "keeper/coordinator/part_mover.hpp"
 
 namespace troth::keeper {
 
 inline constexpr const char* stopped_to_grow = "more machines can join";
+inline constexpr const char* stopped_to_narrow = "it leaves its machines to its groups";
 
 class Job {
  public:
@@ -122,6 +124,23 @@ class Job {
   bool awaits_parts();
   void shelter_checkpoint();
   void record_holders(const Names& machines);
+  // These are in job_groups.cpp.
+  [[nodiscard]] bool allows_groups() const;
+  [[nodiscard]] JobCrew::Look crew_look() const;
+  [[nodiscard]] Names own_machines() const;  // the attempt's and the crew's
+  void tend_crew();
+  void publish_crew();
+  void bid_for_crew(Bid& bid, const Fleet& fleet, const SharedNames& usual);
+  // Returns whether that is enough, so that the attempt can go on.
+  bool crew_follows(const Grant& grant);
+  // Returns those on which the trunk is to start.
+  Names seat_crew(const Names& machines);
+  [[nodiscard]] std::optional<Demand> demand_of_crew() const;
+  void ungroup(const std::string& why);
+  void enter_in_history(const Order& order);
+  [[nodiscard]] Json group_figures(const GroupTally& latest) const;
+  void span_all_attempts(Json& figures, Usage& usage, double restored_work_seconds) const;
+
   void bench(const Names& machines);
   void lay_out();
   void examine_straggler(const std::string& machine, bool Share::*step);
@@ -191,6 +210,10 @@ class Job {
   Names latest_;                           // the machines of the latest attempt
   Names checkpointed_on_;                  // the machines that may have parts of the latest checkpoint
   Placement placement_;
+  JobCrew crew_;
+  std::optional<Crew> published_crew_;
+  std::uint64_t crew_version_ = 0;     // of the roster
+  std::set<std::string> reclaimed_;    // of the crew, by other jobs
   std::vector<Complaint> complaints_;  // the latest few, of earlier attempts
   bool deleting_ = false;
   bool resumes_finishing_ = false;             // an earlier reign may have left copies of its result

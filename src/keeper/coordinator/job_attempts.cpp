@@ -69,13 +69,15 @@ Order Job::idle_order() const {
           .life = saved_.life,
           .submitted_at = saved_.submitted_at,
           .attempt = saved_.attempts,
-          .restore = record_.checkpoint};
+          .restore = record_.checkpoint,
+          .is_trunk = allows_groups()};
 }
 
 void Job::begin_attempt(Placement::Choice choice) {
   Order order = idle_order();
   order.machines = std::move(choice.machines);
   order.working = choice.working;
+  order.is_trunk = order.is_trunk && (order.working > 1 || crew_.exists());
   for (const std::string& name : order.machines)
     order.boots.push_back(leadership_.roster.find(name)->report.member.boot);
   for (const Copy& copy : record_.copies) {
@@ -87,7 +89,7 @@ void Job::begin_attempt(Placement::Choice choice) {
   note_casualties();  // some may have been given up since the last attempt stopped
   latest_ = order.machines;
   latest_began_ = now();
-  history().begin(order.attempt, order.working, unix_seconds());
+  enter_in_history(order);
   order.token = security::random_hex(8);
   record_.state = "running";
   current_ = std::make_unique<Current>(Current{Run(leadership_.roster, order),
@@ -95,7 +97,7 @@ void Job::begin_attempt(Placement::Choice choice) {
                                                {.attempt = order.attempt, .committed = order.restore},
                                                JobProgress(record_.checkpoint_effort)});
   current_->on_trial = choice.from_root;
-  record_.cores = current_->run.cores();
+  record_.cores = current_->run.cores(own_machines());
   waiting_ = "starting an attempt";
   log_line(
       fmt::format("job {}: attempt {} on {} machines", record_.submission.id, order.attempt, order.working));
@@ -176,6 +178,8 @@ void Job::handle(const Run::Finding& finding) {
   switch (verdict.trouble) {
     case Trouble::failed:
       return end("failed", verdict.text);
+    case Trouble::ungrouped:
+      return ungroup(verdict.text);
     case Trouble::no_memory:
       return handle_no_memory(verdict);
     case Trouble::crashed:
@@ -279,6 +283,10 @@ void Job::handle_failed_start(const std::string& reason) {
 // The job is at fault only if it does not fit as it would have run with no fault: on all of its machines, and
 // from its root. A checkpoint may lie unevenly, if it was made or loaded while a machine was away.
 void Job::handle_no_memory(const Verdict& verdict) {
+  if (crew_.wants_narrow_trunk()) {
+    crew_.widen_trunk();
+    return stop("on one of its machines, " + verdict.text);
+  }
   const std::size_t working = current_->run.order().working;
   const Fleet fleet = leadership_.roster.fleet();
   const bool too_few = placement_.note_no_memory(working, fleet, now(), current_->restores);

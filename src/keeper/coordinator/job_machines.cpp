@@ -69,6 +69,7 @@ Bid Job::bid(const Fleet& fleet, const SharedNames& usual) {
     if (current_->audited.size() < current_->run.order().working) bid.machines = current_->run.working();
     bid.gives_way = bid.gives_way && !current_->signal.finishing;
     if (bid.gives_way) bid_for_growth(bid, fleet, usual);
+    if (crew_.exists() && !bid.machines.empty()) bid_for_crew(bid, fleet, usual);
     return bid;
   }
   if (may_begin(fleet)) {
@@ -76,6 +77,7 @@ Bid Job::bid(const Fleet& fleet, const SharedNames& usual) {
     placement_.ask(bid, fleet, usual, now());
   }
   if (!record_.held) placement_.claim(bid);
+  if (crew_.exists()) bid_for_crew(bid, fleet, usual);
   return bid;
 }
 
@@ -97,6 +99,7 @@ void Job::follow(const Grant& grant, const Bid& bid, const Fleet& fleet) {
   waits_for_.clear();
   if (current_) {
     const bool was_asked = std::exchange(current_->reallotment, std::nullopt).has_value();
+    if (crew_.exists() && crew_follows(grant)) return;
     if (grant.action == Grant::Action::give_way)
       current_->reallotment = {"it gives way to job " + grant.jobs.front()};
     // Machines often come several at a time, and so do urgent jobs.
@@ -107,7 +110,7 @@ void Job::follow(const Grant& grant, const Bid& bid, const Fleet& fleet) {
                                .forced = false};
     if (current_->reallotment && !was_asked) leadership_.wake();
   } else if (grant.action == Grant::Action::start) {
-    begin_attempt(placement_.choose(fleet, grant.machines));
+    begin_attempt(placement_.choose(fleet, seat_crew(grant.machines)));
   } else if (grant.action == Grant::Action::wait) {
     Names reasons{placement_.describe_wait(fleet, *bid.acceptable), describe_obstacles(grant, bid)};
     std::erase(reasons, "");
@@ -136,13 +139,16 @@ std::string Job::set_held(bool held) {
 std::optional<Demand> Job::demand() const {
   const Share* const root = current_->run.share_of(0);
   if (current_->signal.finishing || (root != nullptr && !root->result.hash.empty())) return std::nullopt;
+  if (crew_.is_vacating()) return current_->departure;
   const std::optional<Demand> hold =
       record_.held ? std::optional(Demand{.reason = "it is held", .patience = FinalCut::longest_patience})
                    : std::nullopt;
   for (const std::optional<Demand>& each : {current_->departure, current_->reallotment, hold}) {
     if (each && each->forced) return each;
   }
-  return current_->departure ? current_->departure : current_->reallotment;
+  return current_->departure     ? current_->departure
+         : current_->reallotment ? current_->reallotment
+                                 : demand_of_crew();
 }
 
 bool Job::gives_way() {
@@ -178,6 +184,7 @@ bool Job::misses_machines() const {
 
 Names Job::machines_in_use() const {
   Names names = record_.checkpoint.attempt > 0 ? checkpointed_on_ : Names();
+  std::ranges::copy(crew_.machines(), std::back_inserter(names));
   if (current_) std::ranges::copy(current_->run.order().machines, std::back_inserter(names));
   return names;
 }
@@ -187,6 +194,7 @@ std::string Job::need_of_work(const std::string& machine) const {
   const std::string job = "job " + record_.submission.id;
   if (current_ && std::ranges::count(current_->run.order().machines, machine) > 0)
     return job + (can_move() ? " runs there until it has saved its work" : " runs there until it ends");
+  if (crew_.exists() && crew_.record()->boots.contains(machine)) return job + " runs a group there";
   if (record_.checkpoint.attempt == 0 || std::ranges::count(checkpointed_on_, machine) == 0) return "";
   return job + " has its checkpoint there" + (waiting_.empty() ? "" : ": " + waiting_);
 }

@@ -125,9 +125,9 @@ Usage Run::usage() const {
   return total;
 }
 
-std::uint32_t Run::cores() const {
+std::uint32_t Run::cores(const Names& machines) const {
   std::map<std::string, std::uint32_t> by_host;
-  for (const std::string& name : working()) {
+  for (const std::string& name : machines) {
     if (const Roster::Entry* entry = roster_.find(name)) {
       const Member& member = entry->report.member;
       by_host[member.host] = std::min(member.cores, by_host[member.host] + member.nodes * member.workers);

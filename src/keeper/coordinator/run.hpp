@@ -38,7 +38,7 @@ class Run {
   [[nodiscard]] Names identities() const;
 
   [[nodiscard]] Usage usage() const;
-  [[nodiscard]] std::uint32_t cores() const;
+  [[nodiscard]] std::uint32_t cores(const Names& machines) const;
 
  private:
   [[nodiscard]] const Roster::Entry* entry_of(std::size_t position) const;

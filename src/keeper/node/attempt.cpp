@@ -215,6 +215,10 @@ void Attempt::follow(const Signal& signal) {
   if (signal.finishing && !before.finishing) finish();
 }
 
+void Attempt::tell_root(const Json& message) const {
+  if (!domains_.empty() && domains_.front().process) domains_.front().process->send(message);
+}
+
 // The kernel reads a program's pages from the disk as it runs, so the program is checked again at the end.
 void Attempt::finish() {
   sampler_.finish(lifetime_.bind([this](const Usage& usage) {
@@ -271,6 +275,10 @@ void Attempt::on_message(Domain& domain, const Json& message) {
     complain({Trouble::unfit, message.at("error")});
   } else if (type == "diverged") {
     complain({Trouble::bad_part, message.at("error"), whole_checkpoint});
+  } else if (type == "groups_failed") {
+    complain({Trouble::ungrouped, message.at("error")});
+  } else if (type == "groups" || (type == "done" && !order_.bundles.empty())) {
+    events_.on_groups(message, prepared_->folder / "result");
   } else if (type == "done") {
     on_done(message);
   } else if (type == "answer") {
@@ -476,7 +484,8 @@ Tally Attempt::tally() const {
 
 void Attempt::add_to(Activity& activity) const {
   if (domains_.empty() || signal_.finishing) return;
-  activity.machines.push_back({machine_.self.name, order_.submission.id, domains_.front().slot.first_node});
+  activity.machines.push_back(
+      {machine_.self.name, job_of(order_.submission.id), domains_.front().slot.first_node});
   for (const Domain& domain : domains_) {
     domain.activity.add_to(activity, layout_.domains[domain.slot.domain].nodes,
                            machine_.shape.domain_memory_bytes);

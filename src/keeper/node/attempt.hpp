@@ -15,6 +15,8 @@ class Attempt {
   struct Events {
     Action on_share;
     Action on_checkpoint;  // the tally has news that should not wait for the next tick
+    // A trunk's `groups`, or a group's `done`, and the folder of its files.
+    std::function<void(const Json&, const fs::path&)> on_groups;
   };
   using Addresses = std::function<std::string(const std::string& machine)>;
 
@@ -33,6 +35,12 @@ class Attempt {
   // For an attempt that is over: lets the domains save what they have done since `restore`. Returns false if
   // none could. Otherwise `then` follows, and may destroy this.
   bool salvage(const Checkpoint& restore, const Action& then);
+
+  void tell_root(const Json& message) const;
+  // For a lone machine, once it is laid out: the addresses that get its checkpoints from now on.
+  void use_partners(Names addresses) { copier_->use_partners(std::move(addresses)); }
+  // A verdict against the job stands only if this machine's files are sound, which takes a while to find out.
+  void complain(Verdict verdict);
 
   // Puts a question to every domain. `then` gets the answers, each with its "domain" and first "node". One
   // that did not come in time is marked "silent".
@@ -91,8 +99,6 @@ class Attempt {
   void on_exit(Domain& domain, int status);
   void close_question(std::uint64_t id);
   void finish();
-  // A verdict against the job stands only if this machine's files are sound, which takes a while to find out.
-  void complain(Verdict verdict);
   void report(Verdict verdict);
   // Checks the files again. Unless it is for a checkpoint, the logs are complete by `then` too.
   void audit(Occasion occasion, const Action& then);

@@ -22,6 +22,7 @@ struct CheckpointCopier::State {
   std::mutex mutex;
   std::weak_ptr<Connection> current;
   std::map<std::string, std::shared_ptr<FileStreams>> streams;  // by address
+  std::optional<Names> only;  // the partners that are still wanted, if those can change
   bool cancelled = false;
   const std::shared_ptr<CopyPace> pace = std::make_shared<CopyPace>();
 
@@ -79,6 +80,7 @@ struct CheckpointCopier::State {
   void send_once(const std::string& address, const std::vector<SavedPart>& parts) {
     std::unique_lock lock(mutex);
     require_wanted();
+    if (only && std::ranges::count(*only, address) == 0) throw std::runtime_error("its partner has changed");
     FileStreams& ahead = streams_to(address);
     lock.unlock();
     ahead.wait();
@@ -120,6 +122,22 @@ CheckpointCopier::~CheckpointCopier() {
   state_->cancelled = true;
   if (const auto connection = state_->current.lock()) connection->interrupt();
   for (const auto& [address, streams] : state_->streams) streams->cancel();
+}
+
+void CheckpointCopier::use_partners(Names partners) {
+  const std::lock_guard lock(state_->mutex);
+  const auto dropped = std::erase_if(state_->streams, [&](const auto& entry) {
+    const bool stays = std::ranges::count(partners, entry.first) > 0;
+    if (!stays) entry.second->cancel();
+    return !stays;
+  });
+  if (const auto connection = state_->current.lock(); connection && dropped != 0) connection->interrupt();
+  state_->only = partners;
+  queue_.post([state = state_, partners = std::move(partners)] {
+    const std::lock_guard held(state->mutex);
+    state->wanted = partners.size();
+    state->partners = partners;
+  });
 }
 
 void CheckpointCopier::begin(const SavedPart& piece) {

@@ -21,6 +21,8 @@ class CheckpointCopier {
   // `error` is "" or what went wrong. After `damage`, no later checkpoint of this attempt could be whole.
   using Then = std::function<void(std::string error, bool damage)>;
 
+  // All of these get the next parts. A copy to any other is broken off.
+  void use_partners(Names partners);
   // `piece` is a part that is still being written, with only the files that have just been finished.
   void begin(const SavedPart& piece);
   // Records the parts, which are of one attempt, here and on the partners. Calls `then` from its thread.

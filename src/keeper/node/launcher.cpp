@@ -185,7 +185,8 @@ Launcher::Launcher(Machine& machine, const Order& order, const Layout& layout,
       .domains = layout.domains,
       .control_fd = 3,
       .listener_fd = 4,
-      .memory_bytes = machine.shape.domain_memory_bytes,
+      .memory_bytes = machine.shape.domain_memory_bytes - std::min(order.bytes_taken / machine.shape.domains,
+                                                                   machine.shape.domain_memory_bytes / 8 * 7),
       .crowded = machine.shape.crowded,
       .inputs = prepared_->inputs,
       .input_checksums = prepared_->input_checksums,
@@ -193,7 +194,9 @@ Launcher::Launcher(Machine& machine, const Order& order, const Layout& layout,
       .log_dir = prepared_->folder / "output",
       .trace_bytes = prepared_->trace_bytes,
       .checkpoint_dir = submission_.checkpoints ? machine.checkpoints.files_of(submission_.id) : "",
-      .restore = parts_for(layout, machine, *prepared_)};
+      .restore = parts_for(layout, machine, *prepared_),
+      .is_trunk = order.is_trunk,
+      .bundles = order.bundles};
   common.erase("domain");
   common_ = to_text(common).substr(1);
 }

@@ -56,7 +56,8 @@ class OutputCapture::Pump {
     Stream& stream = streams_.at(node);
     reading.unlock();
     const std::string before = std::exchange(stream.name, launch::log_name(attempt_, node, last));
-    ::renameat(folder_.get(), before.c_str(), folder_.get(), stream.name.c_str());
+    // An earlier group may have written a log of that name.
+    ::renameat2(folder_.get(), before.c_str(), folder_.get(), stream.name.c_str(), RENAME_NOREPLACE);
   }
 
   std::string tail(std::uint32_t node) {

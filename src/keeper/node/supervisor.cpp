@@ -22,7 +22,7 @@ Supervisor::Supervisor(Machine& machine, Tree& tree)
       tree_(tree),
       report_{.member = machine.self},
       reporter_(machine.loop, [this] { send_report(); }) {
-  for (const std::string& id : machine.checkpoints.jobs()) stakes_.insert(id);
+  for (const std::string& id : machine.checkpoints.jobs()) stakes_.insert(job_of(id));
   send_report();
 }
 
@@ -55,11 +55,17 @@ void Supervisor::follow(const std::string& id) {
     reporter_.request();
     machine_.janitor.post([&machine = machine_, id] {
       if (!keeps_ended_checkpoints(machine)) machine.checkpoints.remove(id);
+      Hand::remove_checkpoints(machine, id);
       drop_empty_logs(machine.logs_of(id));
     });
     return;
   }
   Job& job = jobs_[id];
+  if (!job.groups) {
+    job.groups = std::make_unique<JobGroups>(
+        machine_, tree_, id, [&job] { return job.share.get(); }, [this] { reporter_.request(); });
+  }
+  job.groups->follow_board();
   if (job.share && job.share->share().started) job.identity = job.share->share().identity;
   if (order->at("token") != job.token) {
     note_committed(id, order->at("restore"));
@@ -111,9 +117,11 @@ void Supervisor::begin(Job& job, Order order) {
   if (slot == order.boots.end()) return;
   const auto position = static_cast<std::size_t>(slot - order.boots.begin());
   const auto address_of = [this](const std::string& name) { return tree_.presence_of(name).address; };
-  job.share = std::make_unique<Attempt>(machine_, std::move(order), position, address_of,
-                                        Attempt::Events{.on_share = [this] { reporter_.request(); },
-                                                        .on_checkpoint = [this] { send_tallies(true); }});
+  job.share = std::make_unique<Attempt>(
+      machine_, std::move(order), position, address_of,
+      Attempt::Events{.on_share = [this] { reporter_.request(); },
+                      .on_checkpoint = [this] { send_tallies(true); },
+                      .on_groups = std::bind_front(&JobGroups::on_requests, job.groups.get())});
 }
 
 void Supervisor::report_notice(Duration grace) {
@@ -131,6 +139,7 @@ void Supervisor::send_report() {
   report_.shares.clear();
   for (const auto& [id, job] : jobs_) {
     if (job.share) report_.shares[id] = job.share->share();
+    job.groups->add_to(report_);
   }
   send_tallies(false);
   tree_.set_report(report_);
@@ -139,7 +148,7 @@ void Supervisor::send_report() {
 void Supervisor::send_tallies(bool urgent) {
   Tallies tallies;
   for (const auto& [id, job] : jobs_) {
-    if (job.share) tallies[job.token] = job.share->tally();
+    if (job.share) job.groups->add_to(tallies[job.token] = job.share->tally());
   }
   tree_.set_tallies(std::move(tallies), urgent);
 }
@@ -147,6 +156,7 @@ void Supervisor::send_tallies(bool urgent) {
 void Supervisor::tick() {
   for (auto& [id, job] : jobs_) {
     if (job.share) job.share->tick();
+    job.groups->tick();
   }
   send_tallies(false);
   // Whatever made the coordinator doubt this machine, a fresh report sets it right.
@@ -177,8 +187,28 @@ Activity Supervisor::activity() const {
   Activity activity;
   for (const auto& [id, job] : jobs_) {
     if (job.share) job.share->add_to(activity);
+    if (const Attempt* const group = job.groups->attempt()) group->add_to(activity);
   }
   return activity;
+}
+
+void Supervisor::serve_dispatcher(const std::shared_ptr<Connection>& connection, const Json& request) {
+  const auto groups = [this, id = request.at("job").get<std::string>()] {
+    const auto job = jobs_.find(id);
+    return job != jobs_.end() ? job->second.groups.get() : nullptr;
+  };
+  const auto admit = [&] {
+    if (groups() == nullptr || !groups()->admit(connection, request)) return false;
+    if (stakes_.insert(request.at("job").get<std::string>()).second) reporter_.request();
+    return true;
+  };
+  if (!machine_.loop.ask(admit)) throw Refusal("this machine is not in that crew");
+  connection->send(Json::object());
+  connection->stream([&](const Json& message) {
+    machine_.loop.post([=] {
+      if (groups() != nullptr) groups()->hear(connection, message);
+    });
+  });
 }
 
 Attempt* Supervisor::attempt_of(const std::string& job) {

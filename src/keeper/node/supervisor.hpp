@@ -1,8 +1,7 @@
 // Makes this machine do what the board says, and reports how that stands. For the loop's thread only.
 #pragma once
 
-#include "keeper/membership/tree.hpp"
-#include "keeper/node/attempt.hpp"
+#include "keeper/groups/job_groups.hpp"
 
 namespace troth::keeper {
 
@@ -14,6 +13,8 @@ class Supervisor {
   void tick();
   // This keeper will stop within that time.
   void report_notice(Duration grace);
+  // From a server thread: answers a dispatcher's "crew", and serves it until it goes.
+  void serve_dispatcher(const std::shared_ptr<Connection>& connection, const Json& request);
   // Null if this machine has no share in it.
   [[nodiscard]] Attempt* attempt_of(const std::string& job);
   [[nodiscard]] Activity activity() const;
@@ -25,6 +26,7 @@ class Supervisor {
     std::set<std::string> blobs;
     std::unique_ptr<Attempt> share;
     std::unique_ptr<Attempt> salvaging;  // the last share, which the next must wait for
+    std::unique_ptr<JobGroups> groups;
   };
 
   void follow(const std::string& id);

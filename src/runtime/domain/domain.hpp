@@ -45,6 +45,9 @@ struct Attempt {
   std::uint32_t host_cores = UINT32_MAX;  // of this domain's host, which may have fewer than it has workers
   std::shared_ptr<Disk> disk;             // for checkpoints
   std::shared_ptr<DecodedCaches> decoded = std::make_shared<DecodedCaches>();  // each process's own
+  // The trunk of a job may send groups away, and a group may not. Both need a folder for their bundles.
+  enum class Kind : std::uint8_t { whole, trunk, group } kind = Kind::whole;
+  std::shared_ptr<Disk> bundles{};
   // The job's error if the standard input has been read as it may not be, or else null.
   const char* (*misuse_of_input)() = []() -> const char* { return nullptr; };
 
@@ -105,6 +108,10 @@ struct Domain {
   // Ends the job with an error. It allocates nothing, and the first message wins.
   void fail(std::string_view message);
   [[nodiscard]] bool has_failed() const { return failure_state.load(std::memory_order_acquire) == 2; }
+  // Withheld tasks keep their arguments, and all in one domain.
+  [[nodiscard]] bool may_fit_without_groups() const {
+    return budget.has_failed() && withheld_tasks.load() != 0;
+  }
   [[nodiscard]] bool alone() const { return attempt.topology.domains() == 1; }
   // Then the promise's cell is in the slot that its address names, for as long as there is any handle to it.
   [[nodiscard]] bool made_and_houses(const Address& address) const {
@@ -141,9 +148,14 @@ struct Domain {
   alignas(64) std::atomic<std::uint32_t> microseconds{0};  // a coarse clock, which the agent advances
   Tally network_bytes;
   ErrorLedger errors;
-  std::atomic<double> progress{-1};  // the most that a task has claimed
+  std::atomic<double> progress{-1};            // the most that a task has claimed
+  std::atomic<std::size_t> withheld_tasks{0};  // see job/groups.hpp
   std::atomic<int> failure_state{0};
   std::array<char, 4096> failure{};
 };
+
+inline bool is_withheld(const Domain& domain, const TaskSpec& spec) {
+  return (spec.flags & TaskSpec::group) != 0 && domain.attempt.kind == Attempt::Kind::trunk;
+}
 
 }  // namespace troth::runtime

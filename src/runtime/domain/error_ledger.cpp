@@ -124,6 +124,21 @@ void ErrorLedger::note_sent(Parcel& failure) {
   if ((failure.marks & is_loose) != 0) failure.marks |= was_sent;
 }
 
+void ErrorLedger::hand_over(ThreadContext& context, Parcel& failure, std::vector<std::uint64_t>& unread) {
+  const std::lock_guard hold(lock_);
+  Entry& entry = entry_of(context, id_of(failure));
+  if (entry.caught > 0) return;
+  unread.insert(std::ranges::lower_bound(unread, entry.id), entry.id);
+  add(entry, 0, 1);
+}
+
+void ErrorLedger::note_returned(ThreadContext& context, Parcel& failure,
+                                std::span<const std::uint64_t> unread) {
+  const std::uint64_t id = id_of(failure);
+  if (const std::lock_guard hold(lock_); entries_.count(id) != 0) return;
+  if (std::ranges::binary_search(unread, id)) note_thrown(context, failure);
+}
+
 void ErrorLedger::note_freed(const Parcel& failure) {
   if (failure.marks != is_loose) return;
   const std::string text = abridged(message_of(failure), kept_bytes);

@@ -41,6 +41,10 @@ class ErrorLedger {
   void note_caught(ThreadContext& context, detail::Parcel& failure, int change);
   // To another domain.
   void note_sent(detail::Parcel& failure);
+  // In a group's result. The first counts it as read here, and adds it to `unread` unless it had been. The
+  // second is for the trunk, which takes those over.
+  void hand_over(ThreadContext& context, detail::Parcel& failure, std::vector<std::uint64_t>& unread);
+  void note_returned(ThreadContext& context, detail::Parcel& failure, std::span<const std::uint64_t> unread);
   // It allocates nothing from the heap.
   void note_freed(const detail::Parcel& failure);
   // For a promise that was dropped unset while it had a future. It is no exception, so it is never counted.

@@ -29,6 +29,7 @@ struct Team {
 
   [[nodiscard]] Team divided(team share) const;
   [[nodiscard]] bool is_whole() const { return first == 0 && last == UINT32_MAX; }
+  friend bool operator==(const Team&, const Team&) = default;
 };
 
 // What a checkpoint keeps of a logical machine.

@@ -23,6 +23,7 @@ struct TaskSpec {
   static constexpr std::uint16_t roams = 8;   // hints::any_worker
   // Its arguments end with what an earlier run did; see task/saved_segment.hpp.
   static constexpr std::uint16_t begun = 128;
+  static constexpr std::uint16_t group = 256;  // see job/groups.hpp
 
   std::uint64_t name = 0;  // from its parent's name and its ordinal, so the same in every run
   std::int64_t priority = 0;

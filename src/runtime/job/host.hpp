@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/clock.hpp"
+#include "launch/groups.hpp"
 #include "runtime/domain/bytes.hpp"
 #include "runtime/domain/cell.hpp"
 #include "runtime/domain/service.hpp"
@@ -17,6 +18,9 @@
 #include "troth/job.hpp"
 
 namespace troth::runtime {
+
+using launch::GroupRequest;
+using launch::GroupResult;
 
 // Exceptions that no task caught, in a job that succeeded all the same.
 struct UnreadErrors {
@@ -31,6 +35,10 @@ struct RemoteOperations {
   std::uint64_t gets = 0;
   // Those handed to code that may have to answer: the Messenger's, and a relay's first attach.
   std::uint64_t messages = 0;
+
+  void operator+=(const RemoteOperations& more) {
+    *this = {atomics + more.atomics, puts + more.puts, gets + more.gets, messages + more.messages};
+  }
 };
 
 struct Totals {
@@ -95,6 +103,11 @@ class Host {
   // These two end the attempt. The next should leave this machine out, or start from the job's root.
   virtual void stuck(std::string_view evidence) = 0;
   virtual void diverged(std::string_view evidence) = 0;
+
+  // In domain 0 of a trunk. Each request is answered by Agent::group_returned(). After the second, the job
+  // must go on in a new attempt that has no groups.
+  virtual void offer_groups(const std::vector<GroupRequest>& /*requests*/) {}
+  virtual void groups_failed(std::string_view /*why*/) {}
 
   // Any thread may call this, for a finished file of a part that is still being written.
   virtual void saved_file(Epoch epoch, const std::string& name, std::uint64_t bytes) = 0;

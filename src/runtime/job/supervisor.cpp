@@ -17,6 +17,7 @@ constexpr std::chrono::milliseconds patient_gap{100};
 constexpr std::chrono::microseconds eager_gap{200};
 constexpr std::chrono::milliseconds checkpoint_respite{500};
 constexpr std::chrono::milliseconds writing_gap{5};
+constexpr std::chrono::microseconds groups_gap{50'000};
 constexpr std::size_t most_named = 6;
 
 enum IdleSum : std::size_t { sent, received, unfinished, held, blocked, draining, threw, finished };
@@ -33,9 +34,7 @@ Dealings dealings_of_all(const Words& each) {
   for (ByteReader in(std::as_bytes(std::span(each))); !in.rest().empty();) {
     const auto [burden, operations] = in.get<Dealings>();
     all.burden.include(burden);
-    for (const auto count : {&RemoteOperations::atomics, &RemoteOperations::puts, &RemoteOperations::gets,
-                             &RemoteOperations::messages})
-      all.operations.*count += operations.*count;
+    all.operations += operations;
   }
   return all;
 }
@@ -188,6 +187,7 @@ Answer Supervisor::totals() {
 void Supervisor::tend(Instant now) {
   stall_breaker_.tend(now);
   if (!started_) return;
+  if (groups_.tend() && next_wave_ != Instant::max()) next_wave_ = std::min(next_wave_, now + eager_gap);
   const bool was_writing = writer_.has_pieces_left();
   writer_.tend();
   if (was_writing && !writer_.has_pieces_left()) {
@@ -207,7 +207,7 @@ void Supervisor::tend(Instant now) {
   }
   if (now >= next_look_) {
     next_look_ = Instant::max();
-    if (!writer_.has_started()) look_for_work(std::nullopt);
+    if (!is_writing()) look_for_work(std::nullopt);
   }
   if (now < next_wave_) return;
   next_wave_ = Instant::max();
@@ -220,7 +220,8 @@ void Supervisor::on_idle(const Answer& answer) {
   const bool first_sign = balanced && !balanced_at_;
   balanced_at_ = balanced && !quiet ? std::optional(answer.sums[sent]) : std::nullopt;
   if (quiet) return on_quiet(answer);
-  const bool eager = (finishing() && !writer_.has_pieces_left()) || answer.sums[held] != 0;
+  const bool eager =
+      (finishing() && !writer_.has_pieces_left()) || answer.sums[held] != 0 || groups_.awaits_quiet();
   next_wave_ = domain_.clock.now();
   if (!first_sign) next_wave_ += eager ? Duration(eager_gap) : Duration(patient_gap);
 }
@@ -233,6 +234,11 @@ void Supervisor::on_quiet(const Answer& answer) {
     if (answer.sums[blocked] == 0) return look_again();
     // The cut waits for a blocked task, which may be waiting for the memory that the cut keeps.
     return waves_.ask(Inquiry::give_up, {}, [look_again](const Answer&) { look_again(); });
+  }
+  if (groups_.any()) {
+    answer.sums[held] != 0 ? groups_.make_way() : groups_.on_quiet();
+    next_wave_ = domain_.clock.now() + (groups_.any() && !groups_.awaits_quiet() ? groups_gap : eager_gap);
+    return;
   }
   if (answer.sums[held] != 0) return stall_breaker_.start([this] { next_wave_ = {}; });
   if (const std::uint64_t stuck = answer.sums[unfinished]; stuck != 0 || (!finishing() && !root_->is_set())) {
@@ -247,7 +253,7 @@ void Supervisor::on_quiet(const Answer& answer) {
     next_wave_ = {};
     return;
   }
-  if (!writer_.has_started()) start_writing();
+  if (!is_writing()) start_writing();
   if (writer_.has_pieces_left() || std::exchange(awaits_frees_, false)) {
     next_wave_ = domain_.clock.now() + writing_gap;
     return writer_.tend();
@@ -258,10 +264,18 @@ void Supervisor::on_quiet(const Answer& answer) {
 
 void Supervisor::start_writing() {
   checkpoints_.cancel();
+  if (is_group()) {
+    awaits_frees_ = true;
+    if (ending_.write_values(*root_)) drop_result();
+    return;
+  }
   writer_.start(*result_);
   path_ = Duration(result_->path_nanoseconds);
-  if (!writer_.has_pieces_left()) return;
-  // It would keep the pieces. No checkpoint can miss it, since they have been cancelled.
+  if (writer_.has_pieces_left()) drop_result();
+}
+
+// It would keep what its futures lead to. No checkpoint can miss it, since they have been cancelled.
+void Supervisor::drop_result() {
   context_.unpin(*root_, *std::exchange(result_, nullptr));
   context_.release(*std::exchange(root_, nullptr));
 }
@@ -272,22 +286,23 @@ void Supervisor::finish(const UnreadErrors& unread) {
       return domain_.fail(conflict);
     const auto& sums = total.sums;
     const Dealings dealings = dealings_of_all(total.items);
-    const Totals totals{sums[0] + restored_tasks_,
-                        restored_tasks_,
-                        sums[1],
-                        sums[2],
-                        sums[3],
-                        sums[4],
-                        sums[5],
-                        Duration(sums[6]),
-                        path_,
-                        dealings.burden,
-                        Duration(sums[7]),
-                        domain_.clock.now() - started_at_,
-                        unread,
-                        total.columns,
-                        dealings.operations};
-    writer_.finish(totals);
+    Totals totals{sums[0] + restored_tasks_,
+                  restored_tasks_,
+                  sums[1],
+                  sums[2],
+                  sums[3],
+                  sums[4],
+                  sums[5],
+                  Duration(sums[6]),
+                  path_,
+                  dealings.burden,
+                  Duration(sums[7]),
+                  domain_.clock.now() - started_at_,
+                  unread,
+                  total.columns,
+                  dealings.operations};
+    groups_.add_to(totals);
+    is_group() ? ending_.finish(totals, total.libraries) : writer_.finish(totals);
   });
 }
 

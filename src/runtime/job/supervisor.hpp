@@ -5,6 +5,8 @@
 // deadlocked.
 #pragma once
 
+#include "runtime/job/group_run.hpp"
+#include "runtime/job/groups.hpp"
 #include "runtime/job/host.hpp"
 #include "runtime/job/result_writer.hpp"
 #include "runtime/job/stall_breaker.hpp"
@@ -51,12 +53,15 @@ class Supervisor {
 
   void tend(Instant now);
   ErrorRounds& error_rounds() { return error_rounds_; }
+  Groups& groups() { return groups_; }
   [[nodiscard]] Instant next_deadline() const {
     return std::min({next_wave_, next_look_, stall_breaker_.next_deadline()});
   }
-  [[nodiscard]] bool finishing() const { return result_ != nullptr || writer_.has_started(); }
+  [[nodiscard]] bool finishing() const { return result_ != nullptr || is_writing(); }
 
  private:
+  [[nodiscard]] bool is_group() const { return domain_.attempt.kind == Attempt::Kind::group; }
+  [[nodiscard]] bool is_writing() const { return writer_.has_started() || ending_.has_values(); }
   [[nodiscard]] bool is_idle() const;
   std::optional<Answer> when_idle();
   [[nodiscard]] Answer work() const;
@@ -65,6 +70,7 @@ class Supervisor {
   void on_idle(const Answer& answer);
   void on_quiet(const Answer& answer);
   void start_writing();
+  void drop_result();
   void finish(const UnreadErrors& unread);
 
   Domain& domain_;
@@ -79,6 +85,8 @@ class Supervisor {
   StallBreaker stall_breaker_;
   ResultWriter writer_;
   ErrorRounds error_rounds_;
+  Groups groups_{context_, host_};
+  GroupEnding ending_{context_, host_};
   Duration path_{};
   Cell* root_ = nullptr;
   Parcel* result_ = nullptr;

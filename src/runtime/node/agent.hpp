@@ -49,6 +49,7 @@ class Agent {
   Epoch pause(bool paused) { return checkpointer_.pause(paused); }
   // The attempt is over, and the next will start from checkpoint `base` of this one. Call it at most once.
   void salvage(Epoch base) { checkpointer_.salvage(base); }
+  void group_returned(GroupResult result) { supervisor_.groups().returned(std::move(result)); }
 
  private:
   void on_message(Message& message);

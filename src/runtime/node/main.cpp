@@ -88,6 +88,9 @@ Attempt attempt_of(const launch::Launch& launch, std::vector<std::string> argume
   attempt.disk = std::make_shared<LocalDisk>(launch.checkpoint_dir, launch::spare_disk_bytes);
   attempt.misuse_of_input = misuse_of_standard_input;
   attempt.host_cores = usable_cores();
+  attempt.bundles = std::make_shared<LocalDisk>(launch.result_dir, launch::spare_disk_bytes);
+  if (launch.is_trunk) attempt.kind = Attempt::Kind::trunk;
+  if (!launch.bundles.empty()) make_group(attempt, launch.bundles);
   return attempt;
 }
 

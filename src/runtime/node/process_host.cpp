@@ -155,6 +155,8 @@ void ProcessHost::obey(const nlohmann::json& order) {
     if (type == "pause" && domain_.index == 0) tell({{"type", "paused"}, {"epoch", epoch}});
   } else if (type == "salvage") {
     threads_->with_agent([&](Agent& agent) { agent.salvage(order.at("epoch")); });
+  } else if (type == "group_returned") {
+    threads_->with_agent([&](Agent& agent) { agent.group_returned(order); });
   } else if (type == "ask") {
     nlohmann::json answer = inspector_.answer(order.at("what"));
     answer.update({{"type", "answer"}, {"id", order.at("id")}});
@@ -287,6 +289,7 @@ void ProcessHost::tell_done(const report& result, const Totals& totals) {
 
 void ProcessHost::failed(std::string_view cause) {
   if (reported_failure_.exchange(true)) return;
+  if (domain_.may_fit_without_groups()) return groups_failed(cause);
   const std::string error = std::string(cause) + (domain_.budget.has_failed() ? memory_census(domain_) : "");
   if (!has_keeper()) leave(error);
   tell({{"type", "failed"}, {"error", error}, {"no_memory", domain_.budget.has_failed()}});

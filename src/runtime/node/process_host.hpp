@@ -36,6 +36,10 @@ class ProcessHost final : public Host {
   void unreachable(DomainIndex peer) override { tell({{"type", "unreachable"}, {"domain", peer}}); }
   void stuck(std::string_view evidence) override { tell({{"type", "stuck"}, {"error", evidence}}); }
   void diverged(std::string_view evidence) override { tell({{"type", "diverged"}, {"error", evidence}}); }
+  void offer_groups(const std::vector<GroupRequest>& requests) override {
+    tell({{"type", "groups"}, {"requests", requests}});
+  }
+  void groups_failed(std::string_view why) override { tell({{"type", "groups_failed"}, {"error", why}}); }
   void saved_file(Epoch epoch, const std::string& name, std::uint64_t bytes) override {
     tell({{"type", "checkpoint_file"}, {"epoch", epoch}, {"file", name}, {"bytes", bytes}});
   }

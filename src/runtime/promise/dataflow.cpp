@@ -72,6 +72,8 @@ void Dataflow::route(Task& task) const {
   Location start{domain().index, any_node};
   if (domain().alone() && domain().scheduler.is_one_node()) {
     start.node = 0;
+  } else if (is_withheld(domain(), task.spec)) {
+    start.domain = 0;
   } else if ((task.spec.flags & TaskSpec::routed) != 0 && stays_to_save_memory(domain(), task.spec)) {
     // Its children would inherit these.
     task.spec.place = anywhere();
@@ -111,10 +113,18 @@ void Dataflow::note_shipped(Peer to, Parcel& parcel) {
 }
 
 void Dataflow::admit(Task& task, Epoch epoch) {
+  // A task that may have begun must not be withheld by a later attempt.
+  if ((task.spec.flags & TaskSpec::group) != 0 && !is_withheld(domain(), task.spec)) [[unlikely]] {
+    task.spec.flags &= ~TaskSpec::group;
+  }
   thread_.unfinished.add(1);
   task.result->producer = &task;
   // Release publishes the task to a checkpoint's scan.
   task.result->task_epoch.store(epoch, std::memory_order_release);
+  if (is_withheld(domain(), task.spec)) [[unlikely]] {
+    domain().withheld_tasks.fetch_add(1);
+    return;
+  }
   task.input_count == 0 ? make_ready(task) : wait(task, task.waiters());
 }
 

@@ -152,6 +152,10 @@ void store_shape(std::byte* room, Parcel& parcel) {
   if (parcel.body_bytes <= inline_body_bytes) std::memcpy(room, parcel.body, parcel.body_bytes);
 }
 
+void erase_time_from_shape(std::byte* stored) {
+  std::memset(stored + offsetof(Shape, path_nanoseconds), 0, sizeof(Shape::path_nanoseconds));
+}
+
 Parcel& read_shape(ThreadContext& context, ByteReader& in) {
   const auto shape = in.get<Shape>();
   if (shape.handles > in.rest().size() || shape.buffers > in.rest().size()) {

@@ -87,6 +87,7 @@ inline void write_shape(ByteWriter& out, Parcel& parcel) {
   store_shape(out.extend(shape_bytes(parcel)), parcel);
 }
 Parcel& read_shape(ThreadContext& context, ByteReader& in);
+void erase_time_from_shape(std::byte* stored);
 void write_origin(ByteWriter& out, const Origin& origin);
 void read_origin(ThreadContext& context, ByteReader& in, Cell& cell);
 

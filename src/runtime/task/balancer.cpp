@@ -31,12 +31,7 @@ bool Balancer::is_idle() const {
 // To a checkpoint, a stolen task ends here and is spawned anew, in the epoch that this returns.
 Epoch Balancer::let_go(std::span<Task* const> tasks) {
   const Epoch epoch = domain_.cut.epoch.load();
-  for (Task* const task : tasks) {
-    save_if_overtaken(flow_, *task, epoch);
-    task->result->task_epoch.store(0, std::memory_order_relaxed);
-    task->result->producer = nullptr;
-    flow_.thread().unfinished.add(-1);
-  }
+  for (Task* const task : tasks) let_go_of(flow_, *task, epoch);
   return epoch;
 }
 

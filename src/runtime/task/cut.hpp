@@ -45,4 +45,12 @@ inline void save_if_overtaken(ThreadContext& context, Task& task, Epoch epoch) {
   }
 }
 
+// For the housekeeper: a task that has not begun is no longer this domain's, from `epoch` on.
+inline void let_go_of(Dataflow& flow, Task& task, Epoch epoch) {
+  save_if_overtaken(flow, task, epoch);
+  task.result->task_epoch.store(0, std::memory_order_relaxed);
+  task.result->producer = nullptr;
+  flow.thread().unfinished.add(-1);
+}
+
 }  // namespace troth::runtime

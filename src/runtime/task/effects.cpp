@@ -17,6 +17,7 @@ void apply_hints(TaskSpec& spec, const hints& wishes) {
   if (wishes.place.by != place::rule::inherit) spec.place = wishes.place;
   if (wishes.pinned) spec.flags |= TaskSpec::pinned;
   if (wishes.any_worker) spec.flags |= TaskSpec::roams;
+  if (wishes.group) spec.flags |= TaskSpec::group;
 }
 
 }  // namespace
@@ -74,6 +75,11 @@ void Worker::spoil_bookmark() {
   bookmarker_.spoil();
   for (const std::size_t index : bookmarker_.spare_inputs()) empty_input(index);
   if (task_->coroutine != nullptr && task_->coroutine->frame != nullptr) drop_arguments(*task_);
+}
+
+void Worker::forbid_passing() {
+  const Entry entry(*this);
+  spoil_bookmark();
 }
 
 void Worker::make_way(std::size_t bytes) {

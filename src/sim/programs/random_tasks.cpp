@@ -62,6 +62,7 @@ hints hints_of(StepId id, std::uint64_t turn) {
   if (plan.steps.back().salt % 3 != 0 && dice.one_in(2))
     drawn.priority = std::int64_t{dice.between(0, 6)} - 3;
   if (dice.one_in(12)) drawn.team = part(row % 3, 3);
+  drawn.group = dice.one_in(2 + plan.steps.back().salt % 16);
   return drawn;
 }
 

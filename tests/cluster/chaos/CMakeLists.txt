@@ -13,6 +13,7 @@ chaos_test(chaos_quick random:1-4 named_errors replay_differs input_lost clock_r
 
 chaos_test(chaos_spread lanes unplaced watched)
 
+chaos_test(chaos_groups groups_briefly:1-2)
 chaos_test(chaos_hermits hermits_keep_work hermits_briefly:1-2)
 
 chaos_test(chaos_giving_way notice hold preemption)

@@ -48,6 +48,9 @@ troth::task<troth::report> clock_readings(Shape shape);
 // `width` hermits work alone for `rounds` stints, and exchange clock readings between them. The job does not
 // end while the file `gate` exists.
 troth::future<troth::report> hermits(Shape shape, const std::string& gate);
+// `width` groups take `rounds` steps each, and wait half way while `gate` exists. Unless `trouble` is empty,
+// the second is to "crash", "throw" or "deadlock" there.
+troth::future<troth::report> systems(Shape shape, const std::string& trouble, const std::string& gate);
 // One coroutine that awaits `width` words each round.
 troth::task<troth::report> driver(Shape shape);
 // One coroutine that awaits through helpers, `width` words and a few small values each round.

@@ -17,6 +17,9 @@ troth::future<troth::report> root(const std::vector<std::string>& args) {
   if (kind == "tree") return troth::spawn<chaos::trees>(shape);
   if (kind == "clock") return troth::spawn<chaos::clock_readings>(shape);
   if (kind == "hermits") return troth::spawn<chaos::hermits>(shape, word(6));
+  if (kind == "systems") return troth::spawn<chaos::systems>(shape, std::string(), word(6));
+  if (kind.starts_with("systems-"))
+    return troth::spawn<chaos::systems>(shape, kind.substr(kind.find('-') + 1), word(6));
   if (kind == "driver") return troth::spawn<chaos::driver>(shape);
   if (kind == "saga") return troth::spawn<chaos::saga>(shape);
   if (kind == "hoard") return troth::spawn<chaos::hoard>(shape);

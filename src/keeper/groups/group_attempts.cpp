@@ -1,0 +1,251 @@
+// One group's attempts: when one starts, commits a checkpoint, and ends.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "keeper/groups/group_plan.hpp"
+#include "keeper/node/packed_layout.hpp"
+
+namespace troth::keeper {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+constexpr unsigned most_group_failures = 2;
+constexpr std::uint32_t most_group_attempts = 65000;
+
+}  // namespace
+
+void GroupPlan::Pace::note(std::uint64_t tasks, Instant now) {
+  if (then != Instant() && now < then + window) return;
+  if (then != Instant())
+    rate = static_cast<double>(tasks - std::min(tasks, tasks_then)) / ((now - then) / 1.0s);
+  tasks_then = tasks;
+  then = now;
+}
+
+void GroupPlan::publish(Group& group) {
+  const GroupOrder& order = group.order;
+  Names told = order.machines;
+  told.insert(told.end(), order.partners.begin(), order.partners.end());
+  if (order.held_as == order.id) told.insert(told.end(), order.holders.begin(), order.holders.end());
+  for (const std::string& name : group.told) {
+    if (const auto hand = hands_.find(name); hand != hands_.end()) hand->second.orders.erase(order.id);
+    untold_.insert(name);
+  }
+  for (const std::string& name : told) {
+    if (const auto hand = hands_.find(name); hand != hands_.end()) hand->second.orders.insert(order.id);
+    untold_.insert(name);
+  }
+  group.told = std::move(told);
+}
+
+// It makes do with fewer machines. Those that it had keep their positions, and holders come next.
+void GroupPlan::start(Group& group, Names& idle, std::size_t width, Instant now) {
+  GroupOrder& order = group.order;
+  const Names& preferred = group.last_machines.size() > 1 ? group.last_machines : order.holders;
+  order.machines = preferred.empty() ? Names(idle.begin(), idle.begin() + std::min<long>(width, idle.size()))
+                                     : choose_machines(preferred, idle, width);
+  for (const std::string& name : order.machines) {
+    hands_.at(name).runs = order.id;
+    idle.erase(std::ranges::find(idle, name));
+  }
+  order.token = draw_();
+  order.layout = nullptr;
+  order.signal = {.attempt = order.signal.attempt + 1, .committed = order.signal.committed};
+  if (order.signal.attempt == most_group_attempts) failure_ = "a group has had too many attempts";
+  group.stage = Stage::running;
+  group.attempt_began = now;
+  group.tally = {};
+  group.pace = {};
+  group.restored_tasks = group.committed_tasks = 0;
+  group.settled_epoch = -1;
+  order.partners.clear();
+  mend_partners(group);
+  publish(group);
+}
+
+void GroupPlan::mend_partners(Group& group) {
+  GroupOrder& order = group.order;
+  if (order.machines.size() != 1) return;
+  const Names before = order.partners;
+  std::erase_if(order.partners, [this](const std::string& name) {
+    return !is_heard(name) || (hands_.at(name).leaving && !staying_.empty());
+  });
+  const std::size_t wanted = partners_wanted(staying_.size());
+  if (order.partners.size() < wanted) {
+    const std::string& own = order.machines.front();
+    Locations all;
+    for (const auto& [name, hand] : hands_) {
+      if (name == own || (hand.heard && !hand.leaving)) all.push_back({name, hand.report.failure_domain});
+    }
+    const Names best = spare_order(own, all);
+    for (std::size_t step = 0; step < best.size() && order.partners.size() < wanted; ++step) {
+      // The very best are neighbours, so a second comes from further down the list.
+      const std::size_t place = order.partners.size() * best.size() / 3 + group.partner_shift + step;
+      const std::string& other = best[place % best.size()];
+      if (std::ranges::count(order.partners, other) == 0) order.partners.push_back(other);
+    }
+  }
+  if (order.partners != before) publish(group);
+}
+
+bool GroupPlan::all_have(const Group& group, bool Share::*step) const {
+  return std::ranges::all_of(group.order.machines, [&](const std::string& name) {
+    const Share& share = hands_.at(name).report.share;
+    return share.token == group.order.token && share.*step;
+  });
+}
+
+bool GroupPlan::handle_trouble(Group& group, Instant now) {
+  const GroupOrder& order = group.order;
+  const auto is_lost = [&](const std::string& name) {
+    return !is_heard(name) || hands_.at(name).runs != order.id;
+  };
+  bool stops = std::ranges::any_of(order.machines, is_lost);
+  for (const std::string& name : stops ? Names() : order.machines) {
+    Hand& hand = hands_.at(name);
+    const Share& share = hand.report.share;
+    if (share.token != order.token) continue;
+    if (share.started && share.identity != identity_) hand.refused = stops = true;
+    const Trouble trouble = share.verdict.trouble;
+    if (trouble == Trouble::none || std::exchange(stops, true)) continue;
+    if (share.verdict.subject == whole_checkpoint) group.order.signal.committed = {};
+    const bool may_be_own =
+        trouble == Trouble::failed || trouble == Trouble::no_memory || trouble == Trouble::crashed;
+    if (may_be_own ? ++group.failures >= most_group_failures : ++group.mishaps >= most_mishaps)
+      failure_ = fmt::format("on {}, {}", name, share.verdict.text);
+    hand.bench.strike(now, may_be_own || trouble == Trouble::exited ? 0s : 2s);
+    if (const auto other = hands_.find(share.verdict.subject);
+        trouble == Trouble::unreachable && other != hands_.end())
+      other->second.bench.strike(now, 2s);
+  }
+  if (!stops) return false;
+  ++past_.groups.restarts;
+  stop(group);
+  return true;
+}
+
+void GroupPlan::drive(Group& group, Instant now) {
+  GroupOrder& order = group.order;
+  if (order.is_finished) return finish(group, now);
+  if (handle_trouble(group, now)) return;
+  mend_partners(group);
+  if (order.layout.is_null()) {
+    if (all_have(group, &Share::prepared)) lay_out(group);
+    return;
+  }
+  if (!all_have(group, &Share::started)) return;
+  // Only the others need to know.
+  if (!std::exchange(order.signal.started, true) && order.machines.size() > 1) publish(group);
+  group.tally = {};
+  for (const std::string& name : order.machines) merge(group.tally, hands_.at(name).report.tally);
+  const Share& root = hands_.at(order.machines.front()).report.share;
+  group.restored_tasks = static_cast<std::uint64_t>(std::max<std::int64_t>(root.restored_tasks, 0));
+  if (group.tally.tasks != 0) group.pace.note(group.tally.tasks, hands_.at(order.machines.front()).heard_at);
+  if (root.result.hash.empty()) return settle_checkpoint(group);
+  if (!std::exchange(order.signal.finishing, true)) publish(group);
+  if (!all_have(group, &Share::measured)) return;
+  order.result = root.result;
+  finish(group, now);
+}
+
+// If a part has no copy left, this group alone goes back to its start.
+void GroupPlan::lay_out(Group& group) {
+  GroupOrder& order = group.order;
+  Layout layout{.attempt = order.signal.attempt, .key = draw_() + draw_() + draw_() + draw_()};
+  std::map<std::string, std::vector<launch::Part>> held;
+  Names failure_domains;
+  Names saved_by(order.signal.committed.parts);
+  for (const std::string& name : order.machines) {
+    const Share& share = hands_.at(name).report.share;
+    layout.domains.insert(layout.domains.end(), share.domains.begin(), share.domains.end());
+    held[name] = share.parts;
+    failure_domains.push_back(hands_.at(name).report.failure_domain);
+    for (const std::uint32_t part : share.own_parts) {
+      if (part < saved_by.size()) saved_by[part] = name;
+    }
+  }
+  if (auto parts = assign_parts(order.signal.committed.parts, saved_by, layout.domains, held))
+    layout.restore = std::move(*parts);
+  layout.partners = choose_partners(order.machines, Partners(order.machines.size()), failure_domains);
+  order.layout = pack_layout(layout);
+  publish(group);
+}
+
+void GroupPlan::settle_checkpoint(Group& group) {
+  GroupOrder& order = group.order;
+  const Tally& tally = group.tally;
+  const bool leaves = std::ranges::any_of(
+      order.machines, [this](const std::string& name) { return hands_.at(name).leaving; });
+  // It cannot be paused while it is being restored, and has nothing to save by then.
+  if (leaves && tally.tasks == 0 && !order.signal.paused) return stop(group);
+  if (std::exchange(order.signal.paused, leaves) != leaves) publish(group);
+  if (tally.failed_epoch > group.settled_epoch) {
+    order.signal.abandoned_epoch = group.settled_epoch = tally.failed_epoch;
+    if (tally.uncopied_epoch == tally.failed_epoch) {
+      order.partners.clear();
+      ++group.partner_shift;
+      mend_partners(group);
+    }
+    publish(group);
+  }
+  if (tally.epoch <= group.settled_epoch || !all_safe(tally, order.machines.size())) return;
+  // A commit would delete the files that its challenger is fetching.
+  if (const auto rival = groups_.find(group.rival);
+      rival != groups_.end() && rival->second.is_challenger && rival->second.order.layout.is_null())
+    return;
+  group.settled_epoch = tally.epoch;
+  const auto parts = static_cast<std::uint32_t>(order.layout.at("addresses").size());
+  order.signal.committed = {order.signal.attempt, tally.epoch, parts, order.token};
+  order.holders = order.machines;
+  order.holders.insert(order.holders.end(), order.partners.begin(), order.partners.end());
+  order.held_as = order.id;
+  group.committed_tasks = tally.tasks;
+  group.mishaps = 0;
+  ++past_.groups.checkpoints;
+  if (!leaves || tally.final_epoch < 0 || tally.epoch < tally.final_epoch) return publish(group);
+  ++past_.groups.moved;
+  stop(group);
+}
+
+void GroupPlan::free_machines(Group& group) {
+  for (const std::string& name : group.order.machines) {
+    if (const auto hand = hands_.find(name); hand != hands_.end() && hand->second.runs == group.order.id)
+      hand->second.runs.clear();
+  }
+  past_.cpu_seconds += group.tally.cpu_seconds;
+  past_.fraction = std::max(past_.fraction, group.tally.fraction);
+  group.order.layout = nullptr;
+  group.order.partners.clear();
+}
+
+// Its first machine keeps the result until the trunk has saved it.
+void GroupPlan::finish(Group& group, Instant now) {
+  GroupOrder& order = group.order;
+  if (order.signal.attempt == 1 && !group.is_adopted) {
+    usual_.seconds += (now - group.began) / 1.0s;
+    usual_.bundles += static_cast<double>(order.bundles.size());
+    usual_.tasks +=
+        static_cast<double>(hands_.at(order.machines.front()).report.share.figures.value("tasks", 0UL));
+  }
+  past_.groups.done += count_wanted(order.bundles);
+  free_machines(group);
+  order.machines.resize(1);
+  order.holders.clear();
+  order.is_finished = true;
+  group.stage = Stage::fetching;
+  finished_.push_back({order.id, order.machines.front(), order.result});
+  publish(group);
+}
+
+void GroupPlan::stop(Group& group) {
+  free_machines(group);
+  past_.groups.tasks_rerun += group.tally.tasks - std::min(group.tally.tasks, group.committed_tasks);
+  group.last_machines = std::exchange(group.order.machines, {});
+  group.stage = Stage::waiting;
+  publish(group);
+}
+
+}  // namespace troth::keeper

@@ -1,0 +1,365 @@
+#include "keeper/groups/group_plan.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace troth::keeper {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+constexpr Duration census_time = 3s;
+constexpr unsigned commits_to_keep_result = 3;
+// Starting a group's nodes takes about a tenth of a second.
+constexpr double least_batch_seconds = 4;
+constexpr std::size_t largest_batch = 256;
+// A group lags at this share of the usual pace, and its challenger must be this many times as quick.
+constexpr double lagging_pace = 0.6;
+constexpr double winning_pace = 1.25;
+constexpr Duration patience_without_example = 30s;
+constexpr Duration longest_challengers_start = 2min;
+
+}  // namespace
+
+GroupPlan::GroupPlan(std::string identity, std::function<std::string()> draw, bool may_inherit, Instant now)
+    : identity_(std::move(identity)),
+      draw_(std::move(draw)),
+      census_until_(now + (may_inherit ? census_time : census_time / 6)) {}
+
+void GroupPlan::want(const std::vector<Request>& requests) {
+  if (std::exchange(wants_are_stale_, false)) wanted_.clear();
+  // Teams may overlap, and groups cannot.
+  double shares = 0;
+  for (const Request& request : requests) shares += request.share;
+  for (Request request : requests) {
+    request.share /= std::max(shares, 1.0);
+    if (!wanted_.try_emplace(request.bundle.key(), ++last_turn_, request).second)
+      failure_ = "two groups are alike in every byte";
+  }
+  knows_wants_ = true;
+  is_sorted_out_ = false;
+}
+
+void GroupPlan::end_trunk_attempt() {
+  wants_are_stale_ = true;
+  for (auto& [key, entry] : wanted_) entry.second.serial = 0;
+  for (auto& [id, group] : groups_) group.commits_left = commits_to_keep_result;
+}
+
+void GroupPlan::note_trunk_commit() {
+  if (wants_are_stale_ || !knows_wants_) return;
+  Names spent;
+  for (auto& [id, group] : groups_) {
+    if (group.stage == Stage::done && count_wanted(group.order.bundles) == 0 && group.commits_left-- <= 1)
+      spent.push_back(id);
+  }
+  for (const std::string& id : spent) drop(id);
+}
+
+void GroupPlan::set_crew(const Crew& crew) {
+  auto before = std::exchange(hands_, {});
+  for (const auto& [name, boot] : crew.boots) {
+    Hand& hand = hands_[name];
+    if (const auto old = before.find(name); old != before.end() && old->second.boot == boot)
+      hand = std::move(old->second);
+    hand.boot = boot;
+    hand.leaving = std::ranges::count(crew.leaving, name) > 0;
+  }
+}
+
+void GroupPlan::hear(const std::string& machine, HandReport report, Instant now) {
+  Hand& hand = hands_.at(machine);
+  for (const GroupOrder& order : std::exchange(report.orders, {})) adopt(machine, order, now);
+  hand.heard = true;
+  hand.heard_at = now;
+  hand.report = std::move(report);
+  hand.peak_bytes = std::max(hand.peak_bytes, hand.report.tally.peak_bytes);
+}
+
+void GroupPlan::lose(const std::string& machine) { hands_.at(machine).heard = false; }
+
+bool GroupPlan::is_heard(const std::string& machine) const {
+  const auto hand = hands_.find(machine);
+  return hand != hands_.end() && hand->second.heard;
+}
+
+std::size_t GroupPlan::count_wanted(const std::vector<Bundle>& bundles) const {
+  return static_cast<std::size_t>(std::ranges::count_if(
+      bundles, [this](const Bundle& bundle) { return wanted_.contains(bundle.key()); }));
+}
+
+// An earlier dispatcher's group goes on as if this one had ordered it. Its machines may have had different
+// versions of the order.
+void GroupPlan::adopt(const std::string& machine, const GroupOrder& order, Instant now) {
+  if (order.identity != identity_ || order.bundles.empty()) return;
+  const auto is_queued = [this](const Bundle& bundle) {
+    return std::ranges::count(queue_, bundle.key()) > 0;
+  };
+  // A holder that has returned must be told to keep what it has.
+  if (is_in_charge_ && groups_.contains(order.id)) return publish(groups_.at(order.id));
+  if (is_in_charge_ && !std::ranges::all_of(order.bundles, is_queued)) return;
+  const auto age = [](const GroupOrder& each) {
+    // One from a disk has no token.
+    return std::tuple(each.is_finished, each.signal.attempt, !each.token.empty(), each.machines.empty(),
+                      each.signal.finishing, each.signal.committed, each.signal.abandoned_epoch,
+                      each.signal.started, !each.layout.is_null());
+  };
+  Group& group = groups_[order.id];
+  if (group.order.id.empty() || age(order) > age(group.order)) {
+    const Checkpoint& committed = order.signal.committed;
+    group = {.order = order,
+             .stage = order.machines.empty() ? Stage::waiting : Stage::running,
+             .told = std::move(group.told),
+             .began = now,
+             .attempt_began = now,
+             .settled_epoch = std::max(order.signal.abandoned_epoch,
+                                       committed.token == order.token ? committed.epoch : -1),
+             .is_adopted = true};
+  }
+  if (std::ranges::count(order.machines, machine) > 0 && !order.is_finished)
+    hands_.at(machine).runs = order.id;
+  publish(group);
+  is_sorted_out_ = false;
+}
+
+// Drops the groups that the trunk has no use for, and queues what no group has.
+void GroupPlan::sort_out() {
+  is_sorted_out_ = true;
+  Names useless;
+  std::map<std::string, const Group*> taken;
+  for (const Stage stage : {Stage::done, Stage::fetching, Stage::running, Stage::waiting}) {
+    for (const auto& [id, group] : groups_) {
+      if (group.stage != stage) continue;
+      const std::vector<Bundle>& bundles = group.order.bundles;
+      const std::size_t wanted = count_wanted(bundles);
+      const auto is_taken = [&, &id = id](const Bundle& bundle) {
+        const auto other = taken.find(bundle.key());
+        return other != taken.end() && other->second->rival != id;
+      };
+      // The trunk may yet go back to before it had a result.
+      if (wanted == 0 && stage >= Stage::fetching) continue;
+      if (wanted < bundles.size() || std::ranges::any_of(bundles, is_taken)) {
+        useless.push_back(id);
+      } else {
+        for (const Bundle& bundle : bundles) taken[bundle.key()] = &group;
+      }
+    }
+  }
+  for (const std::string& id : useless) drop(id);
+  std::map<std::uint64_t, std::string> by_turn;
+  for (const auto& [key, entry] : wanted_) {
+    if (!taken.contains(key)) by_turn[entry.first] = key;
+  }
+  queue_.clear();
+  for (auto& [turn, key] : by_turn) queue_.push_back(std::move(key));
+}
+
+void GroupPlan::advance(Instant now) {
+  staying_.clear();
+  bool all_heard = true;
+  for (const auto& [name, hand] : hands_) {
+    if (hand.heard && !hand.leaving) staying_.push_back(name);
+    all_heard = all_heard && hand.heard;
+  }
+  if (all_heard && !hands_.empty()) census_until_ = std::min(census_until_, now);
+  if (now < census_until_ || !knows_wants_ || !failure_.empty()) return;
+  is_in_charge_ = true;
+  std::set<std::string> losers;
+  for (auto& [id, group] : groups_) {
+    if (group.stage == Stage::running) drive(group, now);
+  }
+  for (const auto& [id, group] : groups_) {
+    if (group.is_challenger) losers.insert(judge_race(group, now));
+  }
+  losers.erase("");
+  for (const std::string& id : losers) {
+    past_.groups.moved += groups_.at(id).is_challenger ? 0 : 1;
+    drop(id);
+  }
+  if (!is_sorted_out_) sort_out();
+  assign(now);
+}
+
+std::size_t GroupPlan::width_of(const Bundle& bundle) const {
+  const double machines = wanted_.at(bundle.key()).second.share * static_cast<double>(hands_.size());
+  return std::max<std::size_t>(1, static_cast<std::size_t>(machines + 0.01));
+}
+
+// Enough to fill the machine's cores and to pay for the start, but fewer as the queue runs out.
+std::size_t GroupPlan::batch_size(const Hand& hand, std::size_t width) const {
+  const double for_time = usual_.seconds > 0 ? least_batch_seconds * usual_.bundles / usual_.seconds : 1;
+  const std::size_t fair = (queue_.size() * width + hands_.size() - 1) / hands_.size();
+  const double enough = std::clamp<double>(std::max<double>(for_time, hand.report.workers), 1, largest_batch);
+  return std::min(fair, static_cast<std::size_t>(enough));
+}
+
+GroupPlan::Group& GroupPlan::add_group(std::vector<Bundle> bundles, Instant now) {
+  const std::string id = draw_();
+  return groups_[id] = {
+             .order = {.id = id, .bundles = std::move(bundles), .identity = identity_, .held_as = id},
+             .began = now};
+}
+
+void GroupPlan::assign(Instant now) {
+  Names idle;
+  for (const std::string& name : staying_) {
+    Hand& hand = hands_.at(name);
+    const auto group = groups_.find(hand.runs);
+    // An order that it brought along may have been out of date.
+    if (group == groups_.end() || group->second.stage != Stage::running ||
+        std::ranges::count(group->second.order.machines, name) == 0)
+      hand.runs.clear();
+    if (hand.runs.empty() && !hand.refused && !hand.bench.holds(now)) idle.push_back(name);
+  }
+  for (auto& [id, group] : groups_) {
+    if (idle.empty()) return;
+    if (group.stage == Stage::waiting) start(group, idle, width_of(group.order.bundles.front()), now);
+  }
+  while (!queue_.empty() && !idle.empty()) {
+    const auto next = [this] { return wanted_.at(queue_.front()).second.bundle; };
+    const std::size_t width = width_of(next());
+    const auto is_busy = [this](const std::string& name) { return !hands_.at(name).runs.empty(); };
+    if (2 * idle.size() < width && std::ranges::any_of(staying_, is_busy)) return;
+    std::vector<Bundle> bundles;
+    for (const std::size_t size = batch_size(hands_.at(idle.front()), width);
+         bundles.size() < size && !queue_.empty() && width_of(next()) == width; queue_.pop_front())
+      bundles.push_back(next());
+    start(add_group(std::move(bundles), now), idle, width, now);
+  }
+  std::multimap<double, Group*> by_pace;
+  for (auto& [id, group] : groups_) {
+    if (!idle.empty() && lags(group, now)) by_pace.emplace(group.pace.rate.value_or(0), &group);
+  }
+  for (const auto& [rate, group] : by_pace) {
+    if (idle.size() >= group->order.machines.size()) challenge(*group, idle, now);
+  }
+}
+
+bool GroupPlan::lags(const Group& group, Instant now) const {
+  if (group.stage != Stage::running || !group.rival.empty() || now < group.next_race ||
+      now < group.attempt_began + 2 * Pace::window)
+    return false;
+  const double rate = group.pace.rate.value_or(0);
+  if (usual_.seconds == 0) return rate == 0 && now > group.began + patience_without_example;
+  const double due = usual_.seconds / usual_.bundles * static_cast<double>(group.order.bundles.size());
+  return now - group.began > due / 2 * 1s && rate < lagging_pace * usual_.tasks / usual_.seconds;
+}
+
+// The group may be of a slower kind, or its machine may be slow. Only a second run can tell.
+void GroupPlan::challenge(Group& group, Names& idle, Instant now) {
+  Group& challenger = add_group(group.order.bundles, group.began);
+  challenger.order.signal = group.order.signal;
+  challenger.order.holders = group.order.holders;
+  challenger.order.held_as = group.order.held_as;
+  challenger.is_challenger = true;
+  challenger.rival = group.order.id;
+  group.rival = challenger.order.id;
+  challenger.next_race = group.next_race = now + (now - group.began);
+  start(challenger, idle, group.order.machines.size(), now);
+}
+
+std::string GroupPlan::judge_race(const Group& challenger, Instant now) const {
+  const Group& first = groups_.at(challenger.rival);
+  if (first.stage >= Stage::fetching || challenger.stage == Stage::waiting) return challenger.order.id;
+  if (challenger.stage >= Stage::fetching) return first.order.id;
+  if (!challenger.pace.rate)
+    return now > challenger.attempt_began + longest_challengers_start ? challenger.order.id : "";
+  // Both may be in a long task.
+  if (*challenger.pace.rate < winning_pace * first.pace.rate.value_or(0) &&
+      challenger.tasks() < first.tasks())
+    return challenger.order.id;
+  const bool has_checkpoint = challenger.order.held_as == challenger.order.id;
+  return has_checkpoint && challenger.tasks() > first.tasks() ? first.order.id : "";
+}
+
+void GroupPlan::drop(const std::string& id) {
+  Group& group = groups_.at(id);
+  if (group.stage == Stage::running) stop(group);
+  if (const auto rival = groups_.find(group.rival); rival != groups_.end()) {
+    rival->second.rival.clear();
+    rival->second.is_challenger = false;
+  } else if (count_wanted(group.order.bundles) != 0) {
+    is_sorted_out_ = false;
+  }
+  group.order.machines = group.order.partners = group.order.holders = {};
+  publish(group);
+  groups_.erase(id);
+}
+
+void GroupPlan::note_fetched(const std::string& id, bool fetched, Instant now) {
+  const auto found = groups_.find(id);
+  if (found == groups_.end() || found->second.stage != Stage::fetching) return;
+  Group& group = found->second;
+  if (fetched) {
+    group.stage = Stage::done;
+    group.commits_left = commits_to_keep_result;
+    unfetched_in_a_row_ = 0;
+    return;
+  }
+  if (const auto hand = hands_.find(group.order.machines.front()); hand != hands_.end())
+    hand->second.bench.strike(now, 1s);
+  if (++unfetched_in_a_row_ > most_mishaps + hands_.size())
+    failure_ = "the groups' results cannot be fetched";
+  drop(id);
+}
+
+std::vector<GroupPlan::Answer> GroupPlan::take_answers() {
+  std::vector<Answer> answers;
+  for (auto& [id, group] : groups_) {
+    const std::vector<Bundle>& bundles = group.order.bundles;
+    if (wants_are_stale_ || group.stage != Stage::done || count_wanted(bundles) < bundles.size()) continue;
+    Answer& answer = answers.emplace_back(Answer{.result = group.order.result});
+    for (const Bundle& bundle : bundles)
+      answer.serials.push_back(wanted_.extract(bundle.key()).mapped().second.serial);
+    group.commits_left = commits_to_keep_result;
+  }
+  return answers;
+}
+
+std::map<std::string, std::vector<GroupOrder>> GroupPlan::take_orders() {
+  std::map<std::string, std::vector<GroupOrder>> all;
+  if (!is_in_charge_) return all;
+  for (const std::string& name : std::exchange(untold_, {})) {
+    if (is_heard(name)) all[name] = orders_for(name);
+  }
+  return all;
+}
+
+std::vector<GroupOrder> GroupPlan::orders_for(const std::string& machine) const {
+  std::vector<GroupOrder> orders;
+  for (const std::string& id : hands_.at(machine).orders) orders.push_back(groups_.at(id).order);
+  return orders;
+}
+
+Tally GroupPlan::tally() const {
+  Tally total = past_;
+  for (const auto& [id, group] : groups_) {
+    if (group.stage != Stage::running) continue;
+    const Tally& own = group.tally;
+    merge(total, {.task_rate = own.task_rate,
+                  .waiting = own.waiting,
+                  .ready = own.ready,
+                  .memory_bytes = own.memory_bytes,
+                  .cpu_seconds = own.cpu_seconds,
+                  .fraction = own.fraction,
+                  .note = own.note});
+    total.groups += {.running = 1,
+                     .tasks = group.is_challenger ? 0 : group.tasks(),
+                     .ready = own.ready,
+                     .memory_bytes = own.memory_bytes};
+  }
+  for (const auto& [name, hand] : hands_) total.peak_bytes += hand.peak_bytes;
+  total.groups.out = wanted_.size();
+  return total;
+}
+
+std::set<std::string> GroupPlan::hashes_in_use() const {
+  std::set<std::string> hashes;
+  for (const auto& [key, entry] : wanted_)
+    hashes.insert({entry.second.bundle.tasks.hash, entry.second.bundle.values.hash});
+  for (const auto& [id, group] : groups_) hashes.insert(group.order.result.hash);
+  return hashes;
+}
+
+}  // namespace troth::keeper

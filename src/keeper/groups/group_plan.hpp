@@ -1,0 +1,169 @@
+// Decides where a job's groups run, commits their checkpoints, and starts again those that fail or lag. It
+// touches no clock, disk or network.
+//
+// Invariants:
+// 1. The trunk gets a result only for the very bundles that it asks for, from nodes like its own, and only
+//    once every machine that made it has checked its copy of the program.
+// 2. A fault stops only the group that runs on that machine.
+// 3. It never judges the job. If a group keeps failing, the job goes on without groups.
+#pragma once
+
+#include "control/policy.hpp"
+#include "keeper/groups/group_records.hpp"
+
+namespace troth::keeper {
+
+class GroupPlan {
+ public:
+  struct Request {
+    std::uint64_t serial = 0;  // 0 once the attempt that made it is over
+    Bundle bundle;
+    double share = 1;
+  };
+  struct Finished {
+    std::string id;
+    std::string machine;
+    Blob result;
+  };
+  struct Answer {
+    std::vector<std::uint64_t> serials;
+    Blob result;
+  };
+
+  // `draw` gives a new random word each time. If it `may_inherit`, the crew may be running an earlier plan's
+  // groups.
+  GroupPlan(std::string identity, std::function<std::string()> draw, bool may_inherit, Instant now);
+
+  // The trunk. The first requests of an attempt replace all earlier ones.
+  void want(const std::vector<Request>& requests);
+  void end_trunk_attempt();
+  void note_trunk_commit();
+
+  // The machines. One that was lost counts again once it is heard.
+  void set_crew(const Crew& crew);
+  void hear(const std::string& machine, HandReport report, Instant now);
+  void lose(const std::string& machine);
+  void repeat_orders(const std::string& machine) { untold_.insert(machine); }
+
+  void advance(Instant now);
+  // For each machine whose orders have changed, all of them.
+  [[nodiscard]] std::map<std::string, std::vector<GroupOrder>> take_orders();
+  // Results to fetch. Each is given to the trunk only after note_fetched().
+  [[nodiscard]] std::vector<Finished> take_finished() { return std::exchange(finished_, {}); }
+  void note_fetched(const std::string& id, bool fetched, Instant now);
+  [[nodiscard]] std::vector<Answer> take_answers();
+  // "", or why the job must go on without groups.
+  [[nodiscard]] const std::string& failure() const { return failure_; }
+
+  // Of the groups that run, except that the CPU, the peak and the counts are of all so far.
+  [[nodiscard]] Tally tally() const;
+  [[nodiscard]] std::set<std::string> hashes_in_use() const;
+
+ private:
+  static constexpr unsigned most_mishaps = 20;
+
+  struct Hand {
+    std::string boot;
+    bool heard = false;
+    bool leaving = false;
+    bool refused = false;  // its nodes are not like the trunk's
+    Bench bench;
+    HandReport report;
+    Instant heard_at;
+    std::string runs;              // a group's id
+    std::set<std::string> orders;  // ids
+    std::uint64_t peak_bytes = 0;
+  };
+  // Tasks a second, over the last few.
+  struct Pace {
+    static constexpr Duration window = std::chrono::milliseconds(1500);
+
+    void note(std::uint64_t tasks, Instant now);
+
+    std::optional<double> rate;
+    std::uint64_t tasks_then = 0;
+    Instant then;
+  };
+  struct Group {
+    enum class Stage : std::uint8_t { waiting, running, fetching, done };
+
+    GroupOrder order;
+    Stage stage = Stage::waiting;
+    Names told;  // who has its order
+    Names last_machines;
+    Instant began;
+    Instant attempt_began;
+    Instant next_race;
+    Tally tally;  // of the attempt
+    std::uint64_t restored_tasks = 0;
+    std::uint64_t committed_tasks = 0;  // of the attempt's
+    Pace pace;
+    std::int64_t settled_epoch = -1;
+    bool is_adopted = false;
+    std::size_t partner_shift = 0;
+    unsigned failures = 0;  // that the job may be to blame for
+    unsigned mishaps = 0;   // others, since its last checkpoint
+    std::string rival;      // a group with the same bundles
+    bool is_challenger = false;
+    unsigned commits_left = 0;  // of the trunk's, until that surely has the result
+
+    [[nodiscard]] std::uint64_t tasks() const { return restored_tasks + tally.tasks; }
+  };
+  using Stage = Group::Stage;
+
+  // group_plan.cpp: what is wanted, and who is given it.
+  void adopt(const std::string& machine, const GroupOrder& order, Instant now);
+  void sort_out();
+  void assign(Instant now);
+  [[nodiscard]] std::size_t width_of(const Bundle& bundle) const;
+  [[nodiscard]] std::size_t batch_size(const Hand& hand, std::size_t width) const;
+  [[nodiscard]] Group& add_group(std::vector<Bundle> bundles, Instant now);
+  [[nodiscard]] bool lags(const Group& group, Instant now) const;
+  void challenge(Group& group, Names& idle, Instant now);
+  // Returns the loser's id, or "".
+  [[nodiscard]] std::string judge_race(const Group& challenger, Instant now) const;
+  void drop(const std::string& id);
+  [[nodiscard]] std::vector<GroupOrder> orders_for(const std::string& machine) const;
+  [[nodiscard]] bool is_heard(const std::string& machine) const;
+  [[nodiscard]] std::size_t count_wanted(const std::vector<Bundle>& bundles) const;
+
+  // group_attempts.cpp: one group's attempts.
+  void start(Group& group, Names& idle, std::size_t width, Instant now);
+  void drive(Group& group, Instant now);
+  bool handle_trouble(Group& group, Instant now);
+  void lay_out(Group& group);
+  void settle_checkpoint(Group& group);
+  void mend_partners(Group& group);
+  void finish(Group& group, Instant now);
+  void stop(Group& group);
+  void free_machines(Group& group);
+  void publish(Group& group);
+  [[nodiscard]] bool all_have(const Group& group, bool Share::*step) const;
+
+  const std::string identity_;
+  const std::function<std::string()> draw_;
+  Instant census_until_;  // nothing is assigned before all have said what they run, or before this
+  std::map<std::string, Hand, NaturalOrder> hands_;
+  Names staying_;  // that are heard
+  std::map<std::string, Group> groups_;
+  std::map<std::string, std::pair<std::uint64_t, Request>> wanted_;  // by key, with its turn
+  std::uint64_t last_turn_ = 0;
+  bool knows_wants_ = false;
+  bool is_in_charge_ = false;  // it has begun to give orders
+  bool wants_are_stale_ = false;
+  std::deque<std::string> queue_;  // keys that no group has
+  bool is_sorted_out_ = true;
+  std::set<std::string> untold_;  // machines
+  std::vector<Finished> finished_;
+  std::size_t unfetched_in_a_row_ = 0;
+  std::string failure_;
+  Tally past_;  // of attempts that are over
+  // Of the groups that have finished.
+  struct {
+    double seconds = 0;
+    double bundles = 0;
+    double tasks = 0;
+  } usual_;
+};
+
+}  // namespace troth::keeper

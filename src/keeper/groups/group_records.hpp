@@ -1,0 +1,48 @@
+// What a job's dispatcher and the machines of its crew tell each other; see docs/groups.md.
+//
+// As with the board, each side sends the whole of what it wants or knows. None of it is in the catalog: a
+// group's result depends only on its bundles, so any run of it will do, whoever ordered it.
+#pragma once
+
+#include "control/records.hpp"
+
+namespace troth::keeper {
+
+// One request of the trunk's, which is the same in each of its attempts.
+struct Bundle {
+  Blob tasks;
+  Blob values;
+
+  [[nodiscard]] std::string key() const { return tasks.hash + values.hash; }
+};
+TROTH_JSON(Bundle, tasks, values)
+
+// It goes to the machines that run the group, and to those that hold or are to hold its checkpoint.
+struct GroupOrder {
+  std::string id;
+  std::vector<Bundle> bundles;
+  std::string identity;  // of the trunk's nodes
+  std::string token;     // of the attempt, whose number and checkpoint are in `signal`
+  Names machines;        // none between attempts
+  Names partners;        // who get a lone machine's copies; several machines keep each other's
+  Names holders;         // of the committed checkpoint
+  std::string held_as;   // the id under which they have it
+  Json layout;           // packed; null until every machine has prepared
+  Signal signal;
+  bool is_finished = false;  // its one machine then only keeps `result`
+  Blob result;
+};
+TROTH_JSON(GroupOrder, id, bundles, identity, token, machines, partners, holders, held_as, layout, signal,
+           is_finished, result)
+
+// A machine runs one group of a job at a time.
+struct HandReport {
+  std::uint32_t workers = 1;
+  std::string failure_domain;
+  Share share;
+  Tally tally;
+  std::vector<GroupOrder> orders;  // only in the first on a link: those that it has from earlier ones
+};
+TROTH_JSON(HandReport, workers, failure_domain, share, tally, orders)
+
+}  // namespace troth::keeper

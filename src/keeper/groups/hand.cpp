@@ -1,0 +1,283 @@
+#include "keeper/groups/hand.hpp"
+
+#include <algorithm>
+
+#include "launch/groups.hpp"
+
+namespace troth::keeper {
+
+namespace {
+
+constexpr std::chrono::minutes idle_bundle_life{1};
+
+// Beside a group's checkpoint: whose it is, so that a later dispatcher can use it.
+fs::path note_of(const Machine& machine, const std::string& store) {
+  return machine.checkpoints.root() / store / "group";
+}
+
+Names stores_of(const Machine& machine, const std::string& job) {
+  Names stores = machine.checkpoints.jobs();
+  std::erase_if(stores, [&](const std::string& store) { return !store.starts_with(job + group_mark); });
+  return stores;
+}
+
+std::vector<GroupOrder> orders_on_disk(Machine& machine, const Order& job) {
+  std::vector<GroupOrder> orders;
+  for (const std::string& store : stores_of(machine, job.submission.id)) {
+    try {
+      const Json note = Json::parse(read_whole_file(note_of(machine, store)));
+      if (note.at("life") != job.life) throw std::runtime_error("it is another job's");
+      orders.push_back(note.at("order"));
+    } catch (const std::exception&) {
+      machine.checkpoints.remove(store);
+    }
+  }
+  return orders;
+}
+
+// Each machine of a group fetches its share of the parts. One that nobody gives is simply missing.
+void fetch_group_parts(const Machine& machine, Json request, const std::vector<std::uint32_t>& parts,
+                       const Names& sources) {
+  for (const std::uint32_t part : parts) {
+    request["part"] = part;
+    for (const std::string& source : sources) {
+      try {
+        (void)machine.caller.call(source, "give_part", request);
+        break;
+      } catch (const std::exception&) {
+        continue;
+      }
+    }
+  }
+}
+
+}  // namespace
+
+Hand::Hand(Machine& machine, Order job, Surroundings around)
+    : machine_(machine),
+      job_(std::move(job)),
+      around_(std::move(around)),
+      folder_(machine, job_.life, BundleFolder::Owner::hand),
+      reporter_(machine.loop, [this] { send_report(); }),
+      lifetime_(machine.loop) {
+  const auto then = lifetime_.bind([this](const std::vector<GroupOrder>& orders) {
+    for (const GroupOrder& order : orders) orders_[order.id] = order;
+    has_read_disk_ = true;
+    reporter_.request();
+  });
+  machine.janitor.post([&machine, job = job_, then] { then(orders_on_disk(machine, job)); });
+}
+
+Hand::~Hand() {
+  if (dispatcher_) dispatcher_->interrupt();
+  machine_.janitor.post([folder = folder_] { folder.remove(); });
+}
+
+void Hand::remove_checkpoints(Machine& machine, const std::string& job) {
+  for (const std::string& store : stores_of(machine, job)) machine.checkpoints.remove(store);
+}
+
+bool Hand::admit(const std::shared_ptr<Connection>& dispatcher, const Json& request) {
+  if (request.at("attempt") < dispatcher_attempt_) return false;
+  if (const auto last = std::exchange(dispatcher_, dispatcher)) last->interrupt();
+  dispatcher_attempt_ = request.at("attempt");
+  dispatcher_address_ = request.at("address");
+  has_told_orders_ = false;
+  reporter_.request();
+  return true;
+}
+
+void Hand::hear(const std::shared_ptr<Connection>& dispatcher, const Json& message) {
+  if (dispatcher != dispatcher_) return;
+  report_ticks_ = message.at("report_ticks");
+  follow(message.at("orders"));
+}
+
+void Hand::follow(const std::vector<GroupOrder>& orders) {
+  const auto own = std::ranges::find_if(orders, [this](const GroupOrder& order) {
+    return !order.is_finished && std::ranges::count(order.machines, machine_.self.name) > 0;
+  });
+  if (own == orders.end() || own->token != share_.token) end_attempt();
+  std::map<std::string, GroupOrder> before = std::exchange(orders_, {});
+  for (const GroupOrder& order : orders) {
+    orders_[order.id] = order;
+    if (order.is_finished) continue;
+    hold(order, before[order.id]);
+    before.erase(order.id);
+  }
+  for (const auto& [id, order] : before) {
+    if (order.is_finished) continue;
+    machine_.janitor.post([&machine = machine_, store = store_of(id)] { machine.checkpoints.remove(store); });
+  }
+  if (own == orders.end()) return;
+  running_.empty() ? prepare(*own) : pass_on_order();
+}
+
+void Hand::hold(const GroupOrder& order, const GroupOrder& before) {
+  const bool is_new = order.token != before.token;
+  if (!is_new && order.signal.committed == before.signal.committed &&
+      order.signal.abandoned_epoch == before.signal.abandoned_epoch)
+    return;
+  const GroupOrder idle{
+      .id = order.id,
+      .bundles = order.bundles,
+      .identity = order.identity,
+      .holders = order.holders,
+      .held_as = order.held_as,
+      .signal = {.attempt = order.signal.committed.attempt, .committed = order.signal.committed}};
+  machine_.janitor.post([&machine = machine_, store = store_of(order.id), token = order.token,
+                         signal = order.signal, is_new, note = Json{{"life", job_.life}, {"order", idle}}] {
+    is_new ? (void)machine.checkpoints.begin_attempt(store, token, signal.committed)
+           : machine.checkpoints.collect(store, signal);
+    if (signal.committed.attempt != 0) replace_file(note_of(machine, store), to_text(note));
+  });
+}
+
+void Hand::prepare(const GroupOrder& order) {
+  running_ = order.id;
+  share_ = {.token = order.token};
+  if (!order.layout.is_null()) {
+    share_.verdict = {Trouble::exited, "the group's nodes here have ended"};
+    return reporter_.request();
+  }
+  const auto then =
+      lifetime_.bind([this, token = order.token](const Names& bundles, const std::string& error) {
+        if (token != share_.token || attempt_) return;
+        if (error.empty()) return begin(bundles);
+        share_.verdict = {Trouble::unfit, "cannot fetch a bundle: " + error};
+        reporter_.request();
+      });
+  const Checkpoint& restore = order.signal.committed;
+  std::vector<std::uint32_t> parts;
+  for (std::uint32_t part = 0; part < restore.parts; ++part) {
+    if (order.machines[part * order.machines.size() / restore.parts] == machine_.self.name)
+      parts.push_back(part);
+  }
+  // It sends only what is lacking, so this machine comes first. Otherwise the one that may be slow comes
+  // last.
+  Names sources;
+  for (const std::string& holder : order.holders) sources.insert(sources.begin(), around_.address_of(holder));
+  std::ranges::stable_partition(sources,
+                                [this](const std::string& each) { return each == machine_.self.address; });
+  const Json request{{"job", store_of(order.held_as)},
+                     {"as", store_of(order.id)},
+                     {"attempt", order.token},
+                     {"checkpoint", restore},
+                     {"address", machine_.self.address}};
+  const auto fetch = [&machine = machine_, folder = folder_, bundles = order.bundles,
+                      from = dispatcher_address_, request, parts, sources, then] {
+    Names paths;
+    try {
+      for (const Bundle& bundle : bundles)
+        paths.insert(paths.end(), {folder.obtain(bundle.tasks, from), folder.obtain(bundle.values, from)});
+      fetch_group_parts(machine, request, parts, sources);
+      then(paths, std::string());
+    } catch (const std::exception& error) {
+      then(paths, std::string(error.what()));
+    }
+  };
+  std::set<std::string> hashes;
+  for (const Bundle& bundle : order.bundles) hashes.insert({bundle.tasks.hash, bundle.values.hash});
+  for (const auto& [id, other] : orders_) hashes.insert(other.result.hash);
+  // The janitor has begun the attempt in the store by then.
+  machine_.janitor.post([folder = folder_, hashes, fetch] {
+    folder.keep_only(hashes, fs::file_time_type::clock::now() - idle_bundle_life);
+    in_background(fetch);
+  });
+}
+
+void Hand::begin(const Names& bundles) {
+  const GroupOrder& group = orders_.at(running_);
+  Order order{.submission = job_.submission,
+              .life = job_.life,
+              .submitted_at = job_.submitted_at,
+              .attempt = group.signal.attempt,
+              .token = group.token,
+              .machines = group.machines,
+              .boots = Names(group.machines.size()),
+              .working = static_cast<std::uint32_t>(group.machines.size()),
+              .holders = around_.holders(),
+              .restore = group.signal.committed,
+              .bundles = bundles,
+              .bytes_taken = around_.trunk_bytes()};
+  order.submission.id = store_of(group.id);
+  const Action report = [this] { reporter_.request(); };
+  const Action on_share = [this] {
+    reporter_.request();
+    if (attempt_->share().started && !attempt_->share().measured) around_.on_share();
+  };
+  attempt_ = std::make_unique<Attempt>(
+      machine_, std::move(order),
+      std::ranges::find(group.machines, machine_.self.name) - group.machines.begin(), around_.address_of,
+      Attempt::Events{.on_share = on_share,
+                      .on_checkpoint = report,
+                      .on_groups = std::bind_front(&Hand::take_result, this)});
+}
+
+void Hand::pass_on_order() {
+  const GroupOrder& order = orders_.at(running_);
+  if (!attempt_ || order.layout.is_null()) return;
+  attempt_->follow_layout(order.layout);
+  attempt_->follow(order.signal);
+  if (order.machines.size() > 1 || std::exchange(partners_, order.partners) == order.partners) return;
+  Names addresses;
+  std::ranges::transform(order.partners, std::back_inserter(addresses), around_.address_of);
+  attempt_->use_partners(addresses);
+}
+
+void Hand::take_result(const Json& message, const fs::path& folder) {
+  const auto then = lifetime_.bind([this, token = share_.token, tasks = message.at("tasks")](
+                                       const Blob& result, const std::string& error) {
+    if (token != share_.token) return;
+    share_.result = result;
+    share_.figures = {{"tasks", tasks}};
+    if (!error.empty()) share_.verdict = {Trouble::unfit, "cannot keep a group's result: " + error};
+    reporter_.request();
+  });
+  in_background([bundles = folder_, file = folder / launch::group_result_file, then] {
+    try {
+      then(bundles.take(file), std::string());
+    } catch (const std::exception& error) {
+      then(Blob(), std::string(error.what()));
+    }
+  });
+}
+
+void Hand::end_attempt() {
+  if (attempt_) around_.on_share();
+  attempt_.reset();
+  partners_.reset();
+  running_.clear();
+  share_ = {};
+}
+
+void Hand::tick() {
+  if (++ticks_ % report_ticks_ == 0) reporter_.request();
+  if (!attempt_) return;
+  attempt_->tick();
+  // Its budget was what the trunk had left when it began.
+  const std::uint64_t trunk = around_.trunk_bytes();
+  const std::uint64_t budget = machine_.self.memory_bytes;
+  if (trunk > budget / 8 && trunk + attempt_->tally().memory_bytes > budget)
+    share_.verdict = {Trouble::unfit, "the rest of the job needs this machine's memory"};
+}
+
+void Hand::send_report() {
+  if (!dispatcher_ || !has_read_disk_) return;
+  HandReport report{.workers = std::min(machine_.self.cores, machine_.self.nodes * machine_.self.workers),
+                    .failure_domain = machine_.self.failure_domain,
+                    .share = share_};
+  if (attempt_) {
+    report.share = attempt_->share();
+    report.share.result = share_.result;
+    report.share.figures = share_.figures;
+    if (share_.verdict.trouble != Trouble::none) report.share.verdict = share_.verdict;
+    report.tally = attempt_->tally();
+  }
+  if (!std::exchange(has_told_orders_, true)) {
+    for (const auto& [id, order] : orders_) report.orders.push_back(order);
+  }
+  dispatcher_->post(encode_frame(report));
+}
+
+}  // namespace troth::keeper

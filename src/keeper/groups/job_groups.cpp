@@ -1,0 +1,94 @@
+#include "keeper/groups/job_groups.hpp"
+
+namespace troth::keeper {
+
+Order JobGroups::order() const {
+  const Json* const entry = tree_.find(board_key(order_prefix, job_));
+  return entry != nullptr ? entry->get<Order>() : Order();
+}
+
+std::optional<Crew> JobGroups::crew(const Order& order) const {
+  if (const Json* const named = tree_.find(board_key(crew_prefix, job_))) return named->get<Crew>();
+  if (order.working == 0) return std::nullopt;
+  Crew own;
+  for (std::size_t position = 0; position < order.working; ++position)
+    own.boots[order.machines[position]] = order.boots[position];
+  return own;
+}
+
+// A call to a machine that has been given up would only time out.
+Attempt::Addresses JobGroups::addresses() const {
+  return [&tree = tree_](const std::string& name) {
+    const Presence presence = tree.presence_of(name);
+    return presence.state == "down" ? "" : presence.address;
+  };
+}
+
+void JobGroups::follow_board() {
+  if (!hand_ && !dispatcher_) return;
+  const Order now = order();
+  const std::optional<Crew> machines = crew(now);
+  const bool has_groups = now.is_trunk && now.life == life_;
+  if (hand_ && (!has_groups || (machines && !machines->boots.contains(machine_.self.name)))) {
+    hand_.reset();
+    on_share_();
+  }
+  if (!has_groups || (now.working > 0 && now.machines.front() != machine_.self.name)) dispatcher_.reset();
+  if (!dispatcher_) return;
+  const Json* const signal = tree_.find(board_key(signal_prefix, job_));
+  dispatcher_->follow(now, signal != nullptr ? signal->get<Signal>().committed : Checkpoint());
+  if (machines) dispatcher_->follow(*machines);
+}
+
+void JobGroups::tick() {
+  if (hand_) hand_->tick();
+  if (dispatcher_) dispatcher_->tick();
+}
+
+void JobGroups::on_requests(const Json& message, const fs::path& folder) {
+  const std::string& identity = trunk_()->share().identity;
+  if (!dispatcher_ || dispatcher_->identity() != identity) {
+    const Order now = order();
+    life_ = now.life;
+    dispatcher_.reset();
+    dispatcher_ = std::make_unique<Dispatcher>(machine_, now, identity, addresses(), trunk_);
+    follow_board();
+  }
+  if (dispatcher_) dispatcher_->take_requests(message, folder);
+}
+
+bool JobGroups::admit(const std::shared_ptr<Connection>& dispatcher, const Json& request) {
+  const Order now = order();
+  const std::optional<Crew> machines = crew(now);
+  if (request.at("life") != now.life || request.at("boot") != machine_.self.boot || !now.is_trunk ||
+      !machines || !machines->boots.contains(machine_.self.name))
+    return false;
+  life_ = now.life;
+  if (!hand_) {
+    const auto trunk_bytes = [this] { return trunk_() != nullptr ? trunk_()->tally().memory_bytes : 0; };
+    const auto holders = [this] {
+      Order latest = order();
+      if (!latest.machines.empty()) latest.holders.push_back(latest.machines.front());
+      return latest.holders;
+    };
+    hand_ = std::make_unique<Hand>(machine_, now,
+                                   Hand::Surroundings{addresses(), trunk_bytes, holders, on_share_});
+  }
+  return hand_->admit(dispatcher, request);
+}
+
+void JobGroups::hear(const std::shared_ptr<Connection>& dispatcher, const Json& message) {
+  if (hand_) hand_->hear(dispatcher, message);
+}
+
+void JobGroups::add_to(Tally& tally) {
+  if (dispatcher_) dispatcher_->add_to(tally);
+}
+
+// A share with no token is no attempt's, and shows only that the job has nodes here.
+void JobGroups::add_to(Report& report) const {
+  if (dispatcher_ && report.shares.contains(job_)) dispatcher_->add_to(report.shares[job_]);
+  if (attempt() != nullptr) report.shares[job_].group_pids = attempt()->share().pids;
+}
+
+}  // namespace troth::keeper

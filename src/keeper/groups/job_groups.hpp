@@ -1,0 +1,51 @@
+// All that one machine does for one job's groups. It makes a Hand when a dispatcher calls, and a Dispatcher
+// when the trunk here asks for groups. For the loop's thread only.
+#pragma once
+
+#include "keeper/groups/dispatcher.hpp"
+#include "keeper/groups/hand.hpp"
+#include "keeper/membership/tree.hpp"
+
+namespace troth::keeper {
+
+class JobGroups {
+ public:
+  // `trunk` gives this machine's share of the trunk's attempt, or null.
+  JobGroups(Machine& machine, const Tree& tree, std::string job, std::function<Attempt*()> trunk,
+            Action on_share)
+      : machine_(machine),
+        tree_(tree),
+        job_(std::move(job)),
+        trunk_(std::move(trunk)),
+        on_share_(std::move(on_share)) {}
+
+  void follow_board();
+  void tick();
+  void on_requests(const Json& message, const fs::path& folder);
+  // These two are as for a Hand.
+  [[nodiscard]] bool admit(const std::shared_ptr<Connection>& dispatcher, const Json& request);
+  void hear(const std::shared_ptr<Connection>& dispatcher, const Json& message);
+
+  // Null unless a group runs here.
+  [[nodiscard]] const Attempt* attempt() const { return hand_ ? hand_->attempt() : nullptr; }
+  // To what this machine says of the trunk.
+  void add_to(Tally& tally);
+  void add_to(Report& report) const;
+
+ private:
+  [[nodiscard]] Order order() const;
+  // Until the coordinator has named a crew, it is the trunk's machines. Between attempts there is then none.
+  [[nodiscard]] std::optional<Crew> crew(const Order& order) const;
+  [[nodiscard]] Attempt::Addresses addresses() const;
+
+  Machine& machine_;
+  const Tree& tree_;
+  const std::string job_;
+  const std::function<Attempt*()> trunk_;
+  const Action on_share_;
+  std::string life_;
+  std::unique_ptr<Hand> hand_;
+  std::unique_ptr<Dispatcher> dispatcher_;
+};
+
+}  // namespace troth::keeper

@@ -1,0 +1,110 @@
+#include "runtime/job/bundle.hpp"
+
+#include "runtime/domain/names.hpp"
+#include "runtime/promise/image.hpp"
+
+namespace troth::runtime {
+namespace {
+
+constexpr std::size_t reach_share = 8;  // of the budget
+constexpr unsigned most_gathering_rounds = 64;
+
+}  // namespace
+
+Reach::Reach(ThreadContext& context, std::span<Cell* const> roots) : context_(context) {
+  const auto note = [this](Cell& cell) {
+    if (numbers_.emplace(&cell, cells_.size()).second) cells_.push_back(&cell);
+  };
+  for (Cell* const root : roots) note(*root);
+  while (values_.size() < cells_.size() && can_travel_) {
+    Cell& cell = *cells_[values_.size()];
+    Parcel* const value = values_.emplace_back(ThreadContext::pin(cell));
+    if (value == nullptr) {
+      missing_.push_back(&cell);
+      continue;
+    }
+    has_failures_ = has_failures_ || value->failed;
+    bytes_ += sizeof(Cell) + sizeof(Parcel) + value->total_bytes + value->buffer_count * sizeof(Block);
+    can_travel_ = bytes_ <= context.domain().budget.limit() / reach_share;
+    for (const Handle& handle : value->handles()) {
+      if (handle.cell == nullptr) continue;
+      can_travel_ = can_travel_ && handle.role < Role::promise;
+      note(*handle.cell);
+    }
+  }
+}
+
+// Backwards, since an earlier value may hold the only handle to a later one's cell.
+Reach::~Reach() {
+  for (std::size_t index = values_.size(); index-- > 0;) {
+    if (values_[index] != nullptr) context_.unpin(*cells_[index], *values_[index]);
+  }
+}
+
+bool Gathering::ask(Dataflow& flow, const Reach& reach) {
+  if (rounds_ >= most_gathering_rounds || !reach.can_travel()) return false;
+  const std::size_t before = asked_.size();
+  for (Cell* const cell : reach.missing()) {
+    if (cell->away && asked_.insert(hash_of(cell->address)).second) flow.want(*cell, 0);
+  }
+  return asked_.size() != before;
+}
+
+void BundleWriter::put(Parcel& parcel, const Numbering& number_of) {
+  ByteWriter head;
+  write_head(head, parcel, [&](const Cell& cell) { head.put(number_of(cell)); });
+  if (!keeps_times_) erase_time_from_shape(head.extend(0) - head.size());
+  put(head);
+  visit_bulk(parcel, [&](std::size_t /*offset*/, const Slice& slice) {
+    const auto [entry, is_new] = slices_.emplace(std::pair(slice.data, slice.size), slices_.size());
+    out_.add(std::as_bytes(std::span(&entry->second, 1)), is_new ? Bytes(slice.data, slice.size) : Bytes());
+  });
+}
+
+void BundleWriter::put(const Reach& reach) {
+  ByteWriter count;
+  count.put(std::uint64_t{reach.values().size()});
+  put(count);
+  for (Parcel* const value : reach.values())
+    put(*value, [&](const Cell& cell) { return reach.number_of(cell); });
+}
+
+BundleReader::~BundleReader() {
+  for (Block* const block : blocks_) flow_.release(*block);
+}
+
+ByteReader BundleReader::record() {
+  record_.resize(in_.begin());
+  in_.read(record_);
+  in_.end();
+  return ByteReader(record_);
+}
+
+Parcel& BundleReader::parcel(std::span<Cell* const> cells) {
+  ByteReader head = record();
+  Parcel& parcel = read_head(flow_, head, [&]() -> Cell& {
+    const auto number = head.get<std::uint32_t>();
+    if (number >= cells.size()) throw Malformed("a bundle names a promise that it lacks");
+    ThreadContext::retain(*cells[number]);
+    return *cells[number];
+  });
+  rebind_slices(parcel, [&](std::size_t /*offset*/, Slice& slice) {
+    in_.begin();
+    const auto number = in_.get<std::uint32_t>();
+    if (number == blocks_.size())
+      in_.read({blocks_.emplace_back(flow_.new_block(slice.size))->data(), slice.size});
+    in_.end();
+    Block* const block = ThreadContext::retain(*blocks_.at(number));
+    slice = {block, block->data(), block->size};
+  });
+  return parcel;
+}
+
+std::vector<Cell*> BundleReader::values(Epoch epoch) {
+  std::vector<Cell*> cells(record().get<std::uint64_t>());
+  for (Cell*& cell : cells) cell = &flow_.new_cell(flow_.domain().index, 1);
+  for (Cell* const cell : cells) flow_.set(*cell, parcel(cells), epoch, 0);
+  return cells;
+}
+
+}  // namespace troth::runtime

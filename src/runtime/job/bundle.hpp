@@ -1,0 +1,99 @@
+// A *bundle* is a file of tasks or values with all that their futures lead to. It numbers its promises
+// afresh and names nothing outside itself, so it means the same in any attempt of any group of the job.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <set>
+
+#include "runtime/promise/dataflow.hpp"
+#include "runtime/store/record_file.hpp"
+
+namespace troth::runtime {
+
+// The values that some futures lead to, as far as this domain has them. They are pinned while it lasts.
+class Reach {
+ public:
+  Reach(ThreadContext& context, std::span<Cell* const> roots);
+  ~Reach();
+  Reach(const Reach&) = delete;
+  Reach& operator=(const Reach&) = delete;
+
+  // In the order in which they were found, which depends on nothing but the values. Null for one that is
+  // missing.
+  [[nodiscard]] std::span<Parcel* const> values() const { return values_; }
+  [[nodiscard]] std::uint32_t number_of(const Cell& cell) const { return numbers_.at(&cell); }
+  [[nodiscard]] std::span<Cell* const> missing() const { return missing_; }
+  [[nodiscard]] bool has_failures() const { return has_failures_; }
+  // About what they take of the budget of whoever reads them.
+  [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
+  // They hold no right to set a promise, and are small enough to gather in one domain.
+  [[nodiscard]] bool can_travel() const { return can_travel_; }
+
+ private:
+  ThreadContext& context_;
+  std::vector<Cell*> cells_;
+  std::vector<Parcel*> values_;
+  std::vector<Cell*> missing_;
+  boost::unordered_flat_map<const Cell*, std::uint32_t> numbers_;
+  std::uint64_t bytes_ = 0;
+  bool has_failures_ = false;
+  bool can_travel_ = true;
+};
+
+// Brings missing values from other domains, a level for each time that the job is quiet.
+class Gathering {
+ public:
+  // Returns whether it asked for any that it had not asked for before. If not, they are unset or do not fit.
+  bool ask(Dataflow& flow, const Reach& reach);
+  void end_round() { ++rounds_; }
+
+ private:
+  std::set<std::uint64_t> asked_;
+  unsigned rounds_ = 0;
+};
+
+// It throws what the disk does.
+class BundleWriter {
+ public:
+  using Numbering = std::function<std::uint32_t(const Cell&)>;
+
+  // Without times, equal tasks and values give equal files.
+  BundleWriter(Disk& disk, const std::string& name, bool keeps_times)
+      : out_(disk, {name}), keeps_times_(keeps_times) {}
+
+  void put(const ByteWriter& record) { out_.add(record.bytes()); }
+  void put(Parcel& parcel, const Numbering& number_of);
+  // Requires: none is missing.
+  void put(const Reach& reach);
+  void flush() { out_.flush(); }
+
+ private:
+  RecordWriter out_;
+  const bool keeps_times_;
+  std::map<std::pair<const std::byte*, std::size_t>, std::uint32_t> slices_;  // each is written once
+};
+
+// It reads in the order of writing. If it throws, what it had made is never freed, so the attempt must end.
+class BundleReader {
+ public:
+  BundleReader(Dataflow& flow, const std::string& name)
+      : flow_(flow), file_{.name = name, .bytes = UINT64_MAX}, in_(*flow.domain().attempt.bundles, file_) {}
+  ~BundleReader();
+  BundleReader(const BundleReader&) = delete;
+  BundleReader& operator=(const BundleReader&) = delete;
+
+  // It lasts until the next is read.
+  ByteReader record();
+  Parcel& parcel(std::span<Cell* const> cells);
+  // New promises with the values of a Reach, by number, each with a reference.
+  std::vector<Cell*> values(Epoch epoch);
+
+ private:
+  Dataflow& flow_;
+  const RecordFile file_;
+  RecordReader in_;
+  std::vector<std::byte> record_;
+  std::vector<Block*> blocks_;
+};
+
+}  // namespace troth::runtime

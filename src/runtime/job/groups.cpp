@@ -1,0 +1,302 @@
+#include "runtime/job/groups.hpp"
+
+#include <fmt/format.h>
+
+#include <boost/pending/disjoint_sets.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "runtime/job/group_run.hpp"
+#include "runtime/task/cut.hpp"
+
+namespace troth::runtime {
+namespace {
+
+constexpr std::size_t most_groups_out = 16384;
+// Results all come to one domain, where the tasks themselves would have left them on many.
+constexpr std::size_t results_share = 2;  // of the budget
+constexpr std::size_t slight_result_bytes = 4096;
+
+// Which of some tasks makes each promise. A task is tied to one of its own team whose future it is given.
+class Ties {
+ public:
+  explicit Ties(std::span<Task* const> tasks) : tasks_(tasks) {
+    for (const Task* const task : tasks) makers_.emplace(task->result, makers_.size());
+  }
+
+  [[nodiscard]] std::optional<std::uint32_t> maker_for(const Task& reader, const Cell* cell) const {
+    const auto found = makers_.find(cell);
+    if (found == makers_.end() || tasks_[found->second]->spec.team != reader.spec.team) return std::nullopt;
+    return found->second;
+  }
+  // Calls visit(reader, maker) with their positions.
+  template <class Visit>
+  void each(const Visit& visit) const {
+    for (std::uint32_t reader = 0; reader < tasks_.size(); ++reader) {
+      for (const Handle& handle : tasks_[reader]->arguments->handles()) {
+        if (const auto maker = maker_for(*tasks_[reader], handle.cell)) visit(reader, *maker);
+      }
+    }
+  }
+  [[nodiscard]] std::vector<Cell*> from_outside(std::span<Task* const> readers) const {
+    std::vector<Cell*> cells;
+    for (const Task* const reader : readers) {
+      for (const Handle& handle : reader->arguments->handles()) {
+        if (handle.cell != nullptr && !maker_for(*reader, handle.cell)) cells.push_back(handle.cell);
+      }
+    }
+    return cells;
+  }
+
+ private:
+  std::span<Task* const> tasks_;
+  boost::unordered_flat_map<const Cell*, std::uint32_t> makers_;
+};
+
+std::vector<std::vector<Task*>> tied_sets(std::span<Task* const> tasks) {
+  boost::disjoint_sets_with_storage<> sets(tasks.size());
+  Ties(tasks).each([&](std::size_t reader, std::size_t maker) { sets.union_set(reader, maker); });
+  std::vector<std::vector<Task*>> all;
+  std::map<std::size_t, std::size_t> positions;
+  for (std::size_t index = 0; index < tasks.size(); ++index) {
+    const auto [entry, is_new] = positions.emplace(sets.find_set(index), all.size());
+    (is_new ? all.emplace_back() : all[entry->second]).push_back(tasks[index]);
+  }
+  return all;
+}
+
+std::int64_t given_priority(const TaskSpec& spec) { return spec.has_given_priority() ? spec.priority : 0; }
+
+// Without what depends on the trunk's machines, so that a later attempt asks for the very same.
+TaskSpec spec_in_group(TaskSpec spec) {
+  spec.priority = given_priority(spec);
+  if (spec.place.by == place::rule::anywhere) spec.place = anywhere();
+  spec.team = {};
+  spec.flags &= ~TaskSpec::group;
+  spec.depth = spec.rank_bits = 0;
+  return spec;
+}
+
+}  // namespace
+
+// It changes whenever a withheld task may have come, or got a value.
+std::int64_t Groups::progress() const {
+  return domain_.total(&WorkerState::finished) +
+         static_cast<std::int64_t>(domain_.withheld_tasks.load() << 40) +
+         static_cast<std::int64_t>(domain_.uplink.total(&rma::Port::finished)) +
+         domain_.total(&WorkerState::parked);
+}
+
+std::vector<Task*> Groups::unoffered_tasks() const {
+  boost::unordered_flat_set<const Task*> offered;
+  for (const auto& [serial, group] : out_) offered.insert(group.tasks.begin(), group.tasks.end());
+  std::vector<Task*> tasks;
+  domain_.cells.each([&](const Cell& cell) {
+    Task* const task = cell.task_epoch.load() != 0 ? cell.producer : nullptr;
+    if (task != nullptr && (task->spec.flags & TaskSpec::group) != 0 && !offered.contains(task))
+      tasks.push_back(task);
+  });
+  std::ranges::sort(tasks, {},
+                    [](const Task* task) { return std::pair(given_priority(task->spec), task->spec.name); });
+  return tasks;
+}
+
+bool Groups::keep_ready(std::vector<Task*>& tasks) {
+  enum class State : std::uint8_t { ready, waits, stays };
+  const Ties ties(tasks);
+  bool asked = false;
+  std::map<std::vector<Cell*>, State> known;
+  const auto state_of = [&](Task* task) {
+    const auto sets = [](const Handle& handle) {
+      return handle.cell != nullptr && handle.role >= Role::promise;
+    };
+    if (std::ranges::any_of(task->arguments->handles(), sets)) return State::stays;
+    const auto [entry, is_new] = known.try_emplace(ties.from_outside({&task, 1}));
+    if (!is_new) return entry->second;
+    const Reach reach(flow_, entry->first);
+    asked = gathering_.ask(flow_, reach) || asked;
+    // This domain's ledger would not learn that a group had caught an error.
+    if (!reach.can_travel() || reach.has_failures()) return entry->second = State::stays;
+    return entry->second = reach.missing().empty() ? State::ready : State::waits;
+  };
+  std::vector<Task*> staying;
+  std::vector<std::uint32_t> waiting;
+  for (std::uint32_t index = 0; index < tasks.size(); ++index) {
+    const State state = state_of(tasks[index]);
+    if (state == State::stays) staying.push_back(tasks[index]);
+    if (state == State::waits) waiting.push_back(index);
+  }
+  if (asked || !staying.empty()) {
+    gathering_.end_round();
+    run_here(staying);
+    return false;
+  }
+  std::multimap<std::uint32_t, std::uint32_t> readers;
+  ties.each([&](std::uint32_t reader, std::uint32_t maker) { readers.emplace(maker, reader); });
+  while (!waiting.empty()) {
+    const std::uint32_t maker = waiting.back();
+    waiting.pop_back();
+    if (std::exchange(tasks[maker], nullptr) == nullptr) continue;
+    for (auto [reader, end] = readers.equal_range(maker); reader != end; ++reader)
+      waiting.push_back(reader->second);
+  }
+  std::erase(tasks, nullptr);
+  return true;
+}
+
+GroupRequest Groups::write(Group& group, std::map<std::vector<Cell*>, std::string>& value_files) {
+  const Ties ties(group.tasks);
+  // Nothing runs, and a handle can be had only from one who has it.
+  std::vector<std::uint32_t> handles(group.tasks.size(), 1);
+  ties.each([&](std::uint32_t /*reader*/, std::uint32_t maker) { ++handles[maker]; });
+  for (const Task* const task : group.tasks) {
+    const std::uint32_t all = task->result->references.load() & ~linked_bit;
+    group.is_read.push_back(task->result->away || all != handles[group.is_read.size()]);
+  }
+
+  Disk& disk = *domain_.attempt.bundles;
+  const std::uint64_t serial = ++last_serial_;
+  const auto [values, is_new] =
+      value_files.emplace(ties.from_outside(group.tasks), fmt::format("{}.values", serial));
+  const Reach reach(flow_, values->first);
+  if (!reach.missing().empty() || !reach.can_travel())
+    throw std::runtime_error("a group's arguments do not fit on one machine");
+  if (is_new) {
+    BundleWriter out(disk, values->second, false);
+    out.put(reach);
+    out.flush();
+  }
+
+  const std::string name = fmt::format("{}.tasks", serial);
+  BundleWriter out(disk, name, false);
+  std::vector<BundledTask> list;
+  for (const Task* const task : group.tasks)
+    list.push_back({spec_in_group(task->spec), group.is_read[list.size()] ? 1U : 0U});
+  ByteWriter record;
+  record.put_all(list);
+  out.put(record);
+  for (const Task* const task : group.tasks) {
+    out.put(*task->arguments, [&](const Cell& cell) {
+      const auto maker = ties.maker_for(*task, &cell);
+      return maker ? static_cast<std::uint32_t>(reach.values().size()) + *maker : reach.number_of(cell);
+    });
+  }
+  out.flush();
+  const Team team = group.tasks.front()->spec.team;
+  return {serial, name, values->second, (1.0 + team.last - team.first) / 0x1p32};
+}
+
+void Groups::on_quiet() {
+  if (has_given_up_ || (!out_.empty() && !awaits_quiet())) return;
+  planned_at_ = progress();
+  if (out_.size() > most_groups_out / 2) return;
+  const std::vector<Task*> withheld = unoffered_tasks();
+  std::vector<Task*> ready = withheld;
+  if (!keep_ready(ready)) {
+    planned_at_ = -1;
+    return;
+  }
+  gathering_ = {};
+  std::vector<std::vector<Task*>> sets = tied_sets(ready);
+  // What they wait for may come only once they have run.
+  if (sets.empty() && out_.empty()) return run_here(withheld);
+  // A group that is alone is as good as the job. After a restore it may be the last of many, and under way.
+  if (sets.size() == 1 && last_serial_ == 0 && domain_.attempt.number == 1) return run_here(ready);
+  sets.resize(std::min(sets.size(), most_groups_out - out_.size()));
+  std::vector<GroupRequest> requests;
+  std::map<std::vector<Cell*>, std::string> value_files;
+  try {
+    for (std::vector<Task*>& tasks : sets) {
+      Group group{std::move(tasks)};
+      requests.push_back(write(group, value_files));
+      tasks_out_ += group.tasks.size();
+      out_.emplace(last_serial_, std::move(group));
+    }
+  } catch (const std::exception& problem) {
+    return give_up(problem.what());
+  }
+  if (!requests.empty()) host_.offer_groups(requests);
+}
+
+void Groups::make_way() {
+  if (has_given_up_) return;
+  out_.empty() ? run_here(unoffered_tasks()) : give_up("the rest of the job is short of memory");
+}
+
+// To a checkpoint, as with a theft, each task ends here and is spawned anew.
+void Groups::run_here(std::span<Task* const> tasks) {
+  const Epoch epoch = follow_epoch();
+  for (Task* const task : tasks) {
+    let_go_of(flow_, *task, epoch);
+    domain_.withheld_tasks.fetch_sub(1);
+    task->spec.flags &= ~TaskSpec::group;
+    task->saved = {};
+    flow_.route(*task);
+    flow_.submit(*task, epoch);
+  }
+}
+
+// As a worker does, since this thread counts the groups' tasks.
+Epoch Groups::follow_epoch() {
+  if (const Epoch now = domain_.cut.epoch.load(); std::exchange(epoch_, now) != now)
+    flow_.thread().finished_before_cut.set(flow_.thread().finished.get());
+  return epoch_;
+}
+
+bool Groups::tend() {
+  follow_epoch();
+  try {
+    for (; !results_.empty() && !has_given_up_; results_.pop_front()) open(results_.front());
+  } catch (const std::exception& problem) {
+    give_up(problem.what());
+  }
+  const std::size_t withheld = domain_.withheld_tasks.load();
+  return std::exchange(last_withheld_, withheld) != withheld;
+}
+
+void Groups::open(const GroupResult& result) {
+  const Epoch epoch = follow_epoch();
+  std::size_t wanted = 0;
+  for (const std::uint64_t serial : result.serials)
+    wanted += std::ranges::count(out_.at(serial).is_read, true);
+  BundleReader in(flow_, result.file);
+  ByteReader head = in.record();
+  const auto bytes = head.get<std::uint64_t>();
+  const Budget& budget = domain_.budget;
+  if (bytes > slight_result_bytes * result.serials.size() &&
+      budget.firm() + bytes > budget.limit() / results_share)
+    throw std::runtime_error("the groups' results do not fit on one machine");
+  const std::vector<Cell*> cells = in.values(epoch);
+  const GroupAccount account = GroupAccount::decode(in.record());
+  const std::span<Handle> outputs = cells.at(0)->value->handles();
+  if (outputs.size() != wanted) throw Malformed("a result is of another group");
+
+  for (const Cell* const cell : cells) {
+    if (cell->value->failed) domain_.errors.note_returned(flow_, *cell->value, account.unread_failures);
+  }
+  host_.inherit_libraries(account.libraries);
+  auto output = outputs.begin();
+  for (const std::uint64_t serial : result.serials) {
+    const Group group = std::move(out_.extract(serial).mapped());
+    for (Task* const task : group.tasks) let_go_of(flow_, *task, epoch);
+    for (std::size_t index = 0; Task* const task : group.tasks) {
+      if (group.is_read[index++])
+        flow_.set(*task->result, *ThreadContext::retain(*output++->cell->value), epoch, task->spec.priority);
+      flow_.free_task(*task);
+    }
+    tasks_out_ -= group.tasks.size();
+    domain_.withheld_tasks.fetch_sub(group.tasks.size());
+  }
+  for (Cell* const cell : cells) flow_.release(*cell);
+  flow_.thread().finished.add(static_cast<std::int64_t>(account.totals.tasks));
+  flow_.thread().work_nanoseconds.add(account.totals.work.count());
+  add_up(totals_, account.totals);
+}
+
+void Groups::add_to(Totals& totals) const { add_up(totals, totals_); }
+
+void Groups::give_up(std::string_view why) {
+  has_given_up_ = true;
+  host_.groups_failed(why);
+}
+
+}  // namespace troth::runtime

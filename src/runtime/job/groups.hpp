@@ -1,0 +1,67 @@
+// The trunk's side of groups; see docs/groups.md. It is for domain 0, where marked tasks are *withheld*: they
+// are saved like any other task, but wait for nothing and never run.
+//
+// Once the job is quiet, they are written to bundles and offered to the keeper. When a group's result comes,
+// its tasks end and all of its values appear, in one epoch. So to a checkpoint a whole group is one task, and
+// it does not matter how often it was run, or which run answered.
+#pragma once
+
+#include <deque>
+
+#include "runtime/job/bundle.hpp"
+#include "runtime/job/host.hpp"
+
+namespace troth::runtime {
+
+class Groups {
+ public:
+  Groups(Dataflow& flow, Host& host) : flow_(flow), domain_(flow.domain()), host_(host) {}
+
+  [[nodiscard]] bool any() const { return domain_.withheld_tasks.load() != 0; }
+  // Whether on_quiet() has something new to look at.
+  [[nodiscard]] bool awaits_quiet() const {
+    return !has_given_up_ && domain_.withheld_tasks.load() != tasks_out_ && progress() != planned_at_;
+  }
+  // These two require a quiet job. The second is for one that waits for memory, which the withheld tasks may
+  // be keeping.
+  void on_quiet();
+  void make_way();
+
+  void returned(GroupResult result) { results_.push_back(std::move(result)); }
+  // Returns whether tasks have been withheld, or have ended, since the last call.
+  bool tend();
+  // Adds what the groups of this attempt did, apart from their tasks and work, which the domain has counted.
+  void add_to(Totals& totals) const;
+
+ private:
+  struct Group {
+    std::vector<Task*> tasks;     // by name
+    std::vector<bool> is_read{};  // outside the group
+  };
+
+  [[nodiscard]] std::int64_t progress() const;
+  [[nodiscard]] std::vector<Task*> unoffered_tasks() const;
+  // Keeps those that could go now. Returns false if some must first run here, or values are on their way.
+  bool keep_ready(std::vector<Task*>& tasks);
+  GroupRequest write(Group& group, std::map<std::vector<Cell*>, std::string>& value_files);
+  void run_here(std::span<Task* const> tasks);
+  void open(const GroupResult& result);
+  void give_up(std::string_view why);
+  Epoch follow_epoch();
+
+  Dataflow& flow_;
+  Domain& domain_;
+  Host& host_;
+  Gathering gathering_;
+  std::map<std::uint64_t, Group> out_;  // by serial
+  std::uint64_t last_serial_ = 0;
+  std::size_t tasks_out_ = 0;
+  std::size_t last_withheld_ = 0;
+  std::int64_t planned_at_ = -1;  // progress()
+  std::deque<GroupResult> results_;
+  Totals totals_;
+  Epoch epoch_ = 1;
+  bool has_given_up_ = false;
+};
+
+}  // namespace troth::runtime

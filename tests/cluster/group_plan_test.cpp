@@ -1,0 +1,247 @@
+// The dispatcher's decisions, against seeded machines that only count.
+#include "keeper/groups/group_plan.hpp"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace troth::keeper::pretend {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration step_time = 100ms;
+constexpr double tasks_a_step = 100;
+
+// As a Hand and its Attempt would, a step at a time.
+struct Machine {
+  int boot = 0;
+  double speed = 1;
+  Instant dead_until;
+  Instant silent_until;  // the coordinator does not know before this
+  std::string identity = "same";
+  Trouble trouble = Trouble::none;
+  std::map<std::string, GroupOrder> orders;
+  bool has_told_orders = false;
+  HandReport report;
+  double tasks = 0;
+  int steps = 0;
+};
+
+class Cluster {
+ public:
+  Cluster(unsigned seed, int size, int systems, Duration each)
+      : dice_(seed), systems_(systems), work_(tasks_a_step * static_cast<double>(each / step_time)) {
+    for (int index = 0; index < size; ++index) machines["m" + std::to_string(index)];
+    replace_dispatcher();
+  }
+
+  Machine& any() { return std::next(machines.begin(), static_cast<long>(dice_() % machines.size()))->second; }
+  bool one_in(unsigned count) { return dice_() % count == 0; }
+
+  void kill(Machine& machine, Duration unnoticed, Duration away) {
+    if (now >= machine.dead_until) machine = {machine.boot + 1, machine.speed, now + away, now + unnoticed};
+  }
+  void replace_dispatcher() {
+    plan.emplace(
+        "same", [this] { return std::to_string(++drawn_); }, true, now);
+    for (auto& [name, machine] : machines) machine.has_told_orders = false;
+    crew_ = {};
+    restart_trunk();
+  }
+  void restart_trunk() {
+    answered_ = saved_;
+    plan->end_trunk_attempt();
+    std::vector<GroupPlan::Request> requests;
+    for (std::uint64_t serial = 1; serial <= systems_; ++serial) {
+      if (!saved_.contains(serial))
+        requests.push_back({serial, {{std::to_string(serial)}, {" "}}, 1.0 / static_cast<double>(systems_)});
+    }
+    plan->want(requests);
+  }
+
+  // Returns how many seconds the job took.
+  double run(const std::function<void()>& disturb = [] {}) {
+    const Instant began = now;
+    while (answered_.size() < systems_ && plan->failure().empty() && now < began + 1h) {
+      disturb();
+      step();
+    }
+    EXPECT_LT(now, began + 1h);
+    return (now - began) / 1.0s;
+  }
+
+  Instant now = Instant() + 1h;
+  std::map<std::string, Machine> machines;
+  std::optional<GroupPlan> plan;
+  int interrupted = 0;  // attempts that a live machine was told to drop
+
+ private:
+  void step() {
+    now += step_time;
+    Crew crew;
+    for (auto& [name, machine] : machines) {
+      if (now >= machine.dead_until) crew.boots[name] = std::to_string(machine.boot);
+      if (now < machine.silent_until) crew.boots[name] = std::to_string(machine.boot - 1);
+    }
+    if (std::exchange(crew_, crew) != crew) plan->set_crew(crew);
+    for (auto& [name, machine] : machines) {
+      if (now < machine.dead_until) continue;
+      work(name, machine);
+      HandReport report = machine.report;
+      if (!std::exchange(machine.has_told_orders, true)) {
+        for (const auto& [id, order] : machine.orders) report.orders.push_back(order);
+        plan->repeat_orders(name);
+      }
+      plan->hear(name, report, now);
+    }
+    plan->advance(now);
+    for (const auto& [name, orders] : plan->take_orders()) {
+      if (now < machines[name].dead_until) continue;
+      machines[name].orders.clear();
+      for (const GroupOrder& order : orders) machines[name].orders[order.id] = order;
+    }
+    for (const GroupPlan::Finished& each : plan->take_finished())
+      plan->note_fetched(each.id, machines[each.machine].orders.contains(each.id), now);
+    for (const GroupPlan::Answer& answer : plan->take_answers()) {
+      std::string expected;
+      for (const std::uint64_t serial : answer.serials) {
+        expected += std::to_string(serial) + " ";
+        EXPECT_TRUE(answered_.insert(serial).second);
+      }
+      EXPECT_EQ(answer.result.hash, expected + "same");
+    }
+    if (!one_in(10)) return;
+    saved_ = answered_;
+    plan->note_trunk_commit();
+  }
+
+  void work(const std::string& name, Machine& machine) {
+    const auto own = std::ranges::find_if(machine.orders, [&](const auto& entry) {
+      return !entry.second.is_finished && std::ranges::count(entry.second.machines, name) > 0;
+    });
+    Share& share = machine.report.share;
+    if (own == machine.orders.end() || own->second.token != share.token) {
+      interrupted += share.started && share.result.hash.empty() ? 1 : 0;
+      machine.report = {};
+      if (own != machine.orders.end()) prepare(name, machine, own->second);
+    } else if (!own->second.layout.is_null()) {
+      compute(name, machine, own->second);
+    }
+  }
+
+  void prepare(const std::string& name, Machine& machine, const GroupOrder& order) {
+    Share& share = machine.report.share;
+    share = {.token = order.token, .prepared = true, .domains = {{.machine = name}}};
+    share.verdict.trouble = machine.trouble;
+    machine.tasks = machine.steps = 0;
+    const auto has_copy = [&](const std::string& holder) {
+      return machines[holder].orders.contains(order.held_as);
+    };
+    if (std::ranges::none_of(order.holders, has_copy)) return;
+    for (std::uint32_t part = 0; part < order.signal.committed.parts; ++part) share.parts.push_back({part});
+  }
+
+  void compute(const std::string& name, Machine& machine, const GroupOrder& order) {
+    Share& share = machine.report.share;
+    Tally& tally = machine.report.tally;
+    const Checkpoint& committed = order.signal.committed;
+    if (!std::exchange(share.started, true))
+      share.restored_tasks =
+          order.layout.at("loaders").empty() ? 0 : cuts_.at({committed.token, committed.epoch});
+    share.identity = machine.identity;
+    share.measured = order.signal.finishing;
+    if (!share.result.hash.empty()) return;
+    machine.tasks += machine.speed * tasks_a_step;
+    tally.attempt = order.signal.attempt;
+    tally.tasks = static_cast<std::uint64_t>(machine.tasks);
+    const auto all = share.restored_tasks + static_cast<std::int64_t>(tally.tasks * order.machines.size());
+    const auto position =
+        static_cast<std::size_t>(std::ranges::find(order.machines, name) - order.machines.begin());
+    const std::int64_t settled = committed.token == order.token ? committed.epoch : 0;
+    if (++machine.steps % 30 == 0 && tally.epoch <= settled) {
+      mark_safe(tally, settled + 1, position);
+      cuts_[{order.token, settled + 1}] = all;
+    }
+    if (position != 0 || static_cast<double>(all) < work_ * static_cast<double>(order.bundles.size())) return;
+    for (const Bundle& bundle : order.bundles) share.result.hash += bundle.key();
+    share.result.hash += machine.identity;
+    share.figures = {{"tasks", all}};
+  }
+
+  std::mt19937 dice_;
+  const std::size_t systems_;
+  const double work_;  // tasks in a system
+  int drawn_ = 0;
+  Crew crew_;
+  std::map<std::pair<std::string, std::int64_t>, std::int64_t> cuts_;  // their tasks, by token and epoch
+  std::set<std::uint64_t> answered_;
+  std::set<std::uint64_t> saved_;  // in the trunk's checkpoint
+};
+
+TEST(GroupPlan, AnswersEachRequestOnceWithItsOwnResultWhateverFails) {
+  for (unsigned seed = 1; seed <= 400 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Cluster cluster(seed, static_cast<int>(2 + seed % 11), seed % 2 == 0 ? 3 : 25, 300ms * (1 + seed % 50));
+    cluster.any().speed = 0.2;
+    cluster.run([&] {
+      if (cluster.one_in(100)) cluster.kill(cluster.any(), cluster.one_in(2) ? 3s : 0s, 4s);
+      if (cluster.one_in(200)) cluster.restart_trunk();
+      if (cluster.one_in(200)) cluster.replace_dispatcher();
+    });
+    EXPECT_EQ(cluster.plan->failure(), "");
+  }
+}
+
+TEST(GroupPlan, NoLossInterruptsASurvivorWhileThereIsWorkForAll) {
+  for (unsigned seed = 1; seed <= 50; ++seed) {
+    Cluster cluster(seed, 10, 100, 20s);
+    const Instant until = cluster.now + 150s;
+    cluster.run([&] {
+      if (cluster.now > until) return;
+      ASSERT_EQ(cluster.interrupted, 0) << seed;
+      if (cluster.one_in(50)) cluster.kill(cluster.any(), 2s, 4s);
+      if (cluster.one_in(300)) cluster.replace_dispatcher();
+    });
+  }
+}
+
+TEST(GroupPlan, AGroupThatCrawlsOrIsStuckEndsOnAnotherMachine) {
+  for (const double speed : {0.1, 0.0}) {
+    Cluster cluster(1, 6, 6, 30s);
+    cluster.machines["m3"].speed = speed;
+    EXPECT_LT(cluster.run(), 63);
+    EXPECT_EQ(cluster.plan->tally().groups.moved, 1U);
+    EXPECT_EQ(cluster.interrupted, 1);
+  }
+}
+
+TEST(GroupPlan, LeavesOutAMachineThatIsUnfitOrOfAnotherKind) {
+  Cluster cluster(1, 4, 12, 10s);
+  cluster.machines["m1"].identity = "other";
+  cluster.machines["m2"].trouble = Trouble::unfit;
+  EXPECT_LT(cluster.run(), 70);
+  EXPECT_EQ(cluster.plan->failure(), "");
+}
+
+TEST(GroupPlan, GivesUpAGroupThatFailsWhereverItRuns) {
+  Cluster cluster(1, 3, 3, 10s);
+  for (auto& [name, machine] : cluster.machines) machine.trouble = Trouble::crashed;
+  EXPECT_LT(cluster.run(), 5);
+  EXPECT_NE(cluster.plan->failure(), "");
+}
+
+TEST(GroupPlan, KeepsManyMachinesBusyWhileOneFallsSilentEveryTenSeconds) {
+  Cluster cluster(1, 250, 1000, 22s);
+  double speeds = 0;
+  for (int index = 0; auto& [name, machine] : cluster.machines)
+    speeds += machine.speed = 0.7 + 0.0016 * index++;
+  const double seconds = cluster.run([&] {
+    if (cluster.now.time_since_epoch() % 10s == 0s) cluster.kill(cluster.any(), 3s, 1h);
+  });
+  const double efficiency = 1000 * 22 / speeds / seconds;
+  EXPECT_GT(efficiency, 0.7);
+}
+
+}  // namespace
+}  // namespace troth::keeper::pretend

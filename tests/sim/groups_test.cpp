@@ -1,0 +1,84 @@
+// Tasks that are marked as groups: see runtime/job/groups.hpp.
+#include "scenario.hpp"
+#include "sim/programs/systems.hpp"
+
+namespace troth::sim {
+namespace marked {
+
+using Count = std::uint64_t;
+
+Count toil(Count milliseconds) {
+  spend(milliseconds * 1ms);
+  return 1;
+}
+
+template <Count Systems>
+future<Count> toilers(const Arguments& /*unused*/) {
+  std::vector<future<Count>> ones;
+  for (Count each = 0; each < Systems; ++each)
+    ones.push_back(spawn<toil>({.team = part(each, Systems), .group = true}, Count{900}));
+  return spawn<add_up>(ones);
+}
+
+// A block is made by one marked task, and read by another that is marked only if `ReadInGroup`.
+template <std::size_t Bytes, bool ReadInGroup>
+future<Count> makers(const Arguments& /*unused*/) {
+  std::vector<future<Count>> words;
+  for (Count each = 0; each < 4; ++each) {
+    const future<Block> block = spawn<filled>({.team = part(each, 4), .group = true}, Bytes, each);
+    words.push_back(spawn<word_of>({.team = part(each, 4), .group = ReadInGroup}, block));
+  }
+  return spawn<add_up>(words);
+}
+
+// Together the arguments are twice what the machines hold, so the readers must run as they are made.
+future<Count> feed(Count left, future<Count> sum) {
+  if (left == 0) return sum;
+  const auto word = spawn<word_of>({.team = part(left % 4, 4), .group = true}, filled(1 << 20, 1));
+  return spawn<feed>(left - 1, spawn<add_up>(std::vector{sum, word}));
+}
+future<Count> feeder(const Arguments& /*unused*/) { return spawn<feed>(Count{256}, ready(Count{0})); }
+
+const Settings four{.domains = 4, .memory_bytes = 32 << 20, .checkpoints = true, .groups = true};
+
+TEST(Groups, RandomSystemsNeverMixTwoRunsWhateverFails) {
+  const Probes probes = run_seeds(1, 150, [](std::uint64_t seed) {
+    Settings settings = hostile_settings(seed, true);
+    settings.domains = std::min(settings.domains, 20U);
+    settings.groups = true;
+    return simulate(settings, systems_program(seed));
+  });
+  EXPECT_GT(probes[Probe::groups_run], probes[Probe::runs]);
+  EXPECT_GT(probes[Probe::groups_kept], 0U);
+}
+
+TEST(Groups, ATrunkThatIsRestoredOnFewerMachinesAsksForTheSameGroups) {
+  Settings settings = four;
+  settings.checkpoint_interval = 100ms;
+  settings.loss = {.at = 500ms};
+  const Probes probes = run_seeds(1, settings, program_of<toilers<4>>(4, 6));
+  EXPECT_EQ(probes[Probe::groups_run], 4U);
+  EXPECT_EQ(probes[Probe::groups_kept], 4U);
+}
+
+TEST(Groups, ALoneOneRunsInTheJobItself) {
+  EXPECT_EQ(run_seeds(1, four, program_of<toilers<1>>(1, 3))[Probe::groups_run], 0U);
+}
+
+TEST(Groups, AValueThatOnlyItsOwnTeamReadsNeverLeavesTheGroup) {
+  const Probes probes = run_seeds(1, four, program_of<makers<(12 << 20), true>>(6, 10));
+  EXPECT_EQ(probes[Probe::groups_run], 4U);
+  EXPECT_EQ(probes[Probe::ungrouped], 0U);
+  EXPECT_LT(probes[Probe::peak_heap_bytes], 12U << 20);
+}
+
+TEST(Groups, ResultsThatOneMachineCannotHoldAreMadeWithoutGroups) {
+  EXPECT_EQ(run_seeds(1, four, program_of<makers<(12 << 20), false>>(6, 10))[Probe::ungrouped], 1U);
+}
+
+TEST(Groups, WithheldTasksDoNotRunAJobOutOfMemory) {
+  EXPECT_EQ(run_seeds(1, four, program_of<feeder>(256, 2 + 3 * 256))[Probe::out_of_memory], 0U);
+}
+
+}  // namespace marked
+}  // namespace troth::sim
