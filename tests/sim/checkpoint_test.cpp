@@ -43,6 +43,8 @@ void pass_on(Count value, Count /*gate*/, promise<Count> duty) { duty.set_value(
 
 // By the time that it returns the future, its only other reader has run in the next epoch.
 future<Count> return_a_read_value(Count previous, promise<Count> duty) {
+  // This fills its log, so no cut can pass it and it stays in the old epoch.
+  for (int facts = 0; facts < 1 << 16; ++facts) cores();
   future<Count> value = ready(previous + 1);
   spawn<pass_on>(value, spawn<take_a_while>(), std::move(duty));
   spend(8ms);
