@@ -12,8 +12,6 @@ constexpr microseconds long_spin{500};
 constexpr microseconds short_spin{20};
 // A message to a sleeping domain costs two wakeups, which on a fast network is many times the trip itself.
 constexpr microseconds watch_time{5000};
-// Beside a slow one, the next urgent value may be several trips away.
-constexpr microseconds slow_watch_time{20'000};
 // A watcher asks this often whether its core can still be spared.
 constexpr microseconds watch_turn{250};
 // The count of searchers is one cache line for all, which a wait this short is better off without.
@@ -219,18 +217,15 @@ Task* WorkerPool::search(Own& own) {
     const bool slow_network = domain_.uplink.slow.load(std::memory_order_relaxed);
     const bool spins = !crowded_ && !has_rounds();
     task = spin(own, !spins ? Duration{} : slow_network ? short_spin : long_spin);
-    if (task == nullptr && spins) task = watch_network(own, slow_network);
+    if (task == nullptr && spins && !slow_network) task = watch_network(own);
     if (own.poller) end_lookout(own);
   } while (task == nullptr && !fall_asleep(own));
   if (task == nullptr) return nullptr;
   own.searching = false;
   scheduler.end_search(own.thread);
   // The agent's thread may have left the network to this worker. On a fast one the call would cost too much.
-  if (domain_.uplink.slow.load(std::memory_order_relaxed) && left_to_workers_.load() && has_free_core()) {
-    // A sleeper that takes up the watch saves the next value both of its wakeups. One of another node cannot.
-    const bool hands_on = scheduler.is_one_node() && may_watch_slow_network(2);
-    hands_on ? scheduler.wake_one() : domain_.signals.wake_agent();
-  }
+  if (domain_.uplink.slow.load(std::memory_order_relaxed) && left_to_workers_.load() && has_free_core())
+    domain_.signals.wake_agent();
   return task;
 }
 
@@ -259,23 +254,11 @@ Task* WorkerPool::spin(Own& own, Duration limit) {
   }
 }
 
-// Most of such a watch is spent waiting, so it pays only if the program says that some tasks are urgent. It
-// leaves a core for the kernel's packets.
-bool WorkerPool::may_watch_slow_network(std::uint32_t sleepers_needed) const {
-  return agent_ != nullptr && !crowded_ &&
-         domain_.peer_loads.has_priorities.load(std::memory_order_relaxed) &&
-         domain_.scheduler.sleepers() >= sleepers_needed && !domain_.budget.is_short();
-}
-
 // One idle worker of the first node spins on for a while, unless the agent needs rest to relieve memory.
-Task* WorkerPool::watch_network(Own& own, bool slow) {
-  const auto may_watch = [&] {
-    if (!slow) return !domain_.budget.is_short();
-    // With no task here that waits, a watch would only delay the job's end.
-    return may_watch_slow_network(1) && domain_.total(&WorkerState::unfinished) != 0;
-  };
+Task* WorkerPool::watch_network(Own& own) {
+  const auto may_watch = [&] { return !domain_.budget.is_short(); };
   if (!own.poller || !may_watch() || watching_.exchange(true)) return nullptr;
-  const Instant give_up = now() + (slow ? slow_watch_time : watch_time);
+  const Instant give_up = now() + watch_time;
   Task* task = nullptr;
   while (task == nullptr && may_watch() && now() < give_up) task = spin(own, watch_turn);
   watching_.store(false);

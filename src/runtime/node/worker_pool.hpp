@@ -88,8 +88,7 @@ class WorkerPool {
   [[gnu::noinline]] bool sleeps_for_pause(Own& own);
   Task* search(Own& own);
   Task* spin(Own& own, Duration limit);
-  [[nodiscard]] bool may_watch_slow_network(std::uint32_t sleepers_needed) const;
-  Task* watch_network(Own& own, bool slow);
+  Task* watch_network(Own& own);
   bool fall_asleep(Own& own);
   [[nodiscard]] bool has_free_core() const;
   bool is_lookout(Own& own, Instant time);
