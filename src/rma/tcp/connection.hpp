@@ -5,7 +5,7 @@
 
 #include "base/clock.hpp"
 #include "rma/tcp/channel.hpp"
-#include "rma/tcp/tcp_acks.hpp"
+#include "rma/tcp/socket.hpp"
 #include "rma/tcp/tls.hpp"
 
 namespace troth::rma {
@@ -31,7 +31,6 @@ struct Connection {
 
   Descriptor socket;
   std::optional<TlsStream> tls;
-  TcpAcks tcp_acks;
   bool dialled = false;
   Channel channel = 0;   // if is_known()
   Peer third = no_peer;  // that passes its bytes on

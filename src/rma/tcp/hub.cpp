@@ -154,7 +154,6 @@ void Hub::note_heard(Lane& lane, std::size_t bytes, Instant now) {
     smooth(round_trip_, *sample);
     smooth(least_round_trip_, lanes.round_trip());
   }
-  delay_tcp_acks_on(lane, now);
   if (inbox.unacknowledged() == 0) return;
   const bool is_lazy = paths_are_long() && !inbox.is_ack_awaited() && !short_of_connections_.load(relaxed);
   const Instant ack_at = now + (is_lazy ? lazy_ack_delay : ack_delay);
@@ -163,15 +162,9 @@ void Hub::note_heard(Lane& lane, std::size_t bytes, Instant now) {
 
 bool Hub::paths_are_long() const { return least_round_trip_.load(relaxed) > long_round_trip; }
 
-void Hub::delay_tcp_acks_on(Lane& lane, Instant now) {
-  if (Connection* const connection = lane.link.connection(); connection != nullptr && paths_are_long())
-    connection->tcp_acks.delay(connection->socket.get(), now);
-}
-
 void Hub::note_written(Lane& lane, std::size_t bytes, Instant now) {
   lane.link.connection()->last_used.store(now, relaxed);
   if (bytes == 0) return;
-  delay_tcp_acks_on(lane, now);
   bytes_sent_.fetch_add(bytes, relaxed);
   packets_sent_.fetch_add(1, relaxed);
 }
@@ -319,7 +312,7 @@ void Hub::tick(Instant now, Agent& agent) {
     bool hangs_up = false;
     bool stays = true;
     if (watched.lock.try_lock()) {
-      tune_socket(watched, now);
+      note_rate(watched, now);
       hangs_up = count_silence(watched, now, agent);
       note_silence(watched, now);
       stays = watched.watched;
@@ -330,8 +323,7 @@ void Hub::tick(Instant now, Agent& agent) {
   });
 }
 
-void Hub::tune_socket(Lane& lane, Instant now) {
-  delay_tcp_acks_on(lane, now);
+void Hub::note_rate(Lane& lane, Instant now) {
   if (lane.link.connection() != nullptr && lane.clear_at.load(relaxed) > now - tick_time)
     lane.rate.store(pacing_rate(lane.link.socket()), relaxed);
 }

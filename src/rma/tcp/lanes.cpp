@@ -15,6 +15,8 @@ constexpr std::uint32_t missed_choice = 2;
 constexpr std::uint64_t first_round_trip_bytes = 96 << 10;
 // Up to here, one packet is better than two.
 constexpr std::size_t unsplit_bytes = 24 << 10;
+// Up to here, a burst is no sooner for being spread, and costs more packets.
+constexpr std::size_t unspread_bytes = 256 << 10;
 // An estimate that is too low is held against a lane for no more round trips than this.
 constexpr int most_booked_trips = 4;
 // The lanes of a pair share a path, which more than this many were not seen to fill any better.
@@ -139,7 +141,8 @@ Lane& Lanes::choose_on_long_path(std::size_t bytes, std::int64_t priority, Insta
   const bool main_can =
       main_time <= round_trip() / 2 && !main.full.load(relaxed) && (passes_bulk || !bulk_is_busy);
   Lane* chosen = &main;
-  if (main_time > time_for(main, unsplit_bytes) && (!main_can || main_wait > Duration())) {
+  if (main_time > time_for(main, bulk_is_busy ? unsplit_bytes : unspread_bytes) &&
+      (!main_can || main_wait > Duration())) {
     if (fitting != nullptr) {
       chosen = fitting;
     } else if (soonest != nullptr && (!main_can || main_wait >= wait_on(*soonest, now))) {

@@ -49,9 +49,7 @@ void Link::read(std::size_t budget, Scratch& scratch, Agent& agent, const Clock&
     const Bytes input = Bytes(scratch.received).first(static_cast<std::size_t>(size));
     // A time from before the call could precede the bytes' arrival, and make a round trip seem too short.
     if (const auto error = open(input, scratch, agent, clock.now()); !error.empty()) return fail(error);
-    connection_->tcp_acks.note_read(input.size());
-    if (input.size() < scratch.received.size())
-      return connection_->tcp_acks.note_drained(socket(), connection_->tls->reader().is_mid_record());
+    if (input.size() < scratch.received.size()) return;
   }
 }
 
@@ -131,7 +129,6 @@ std::size_t Link::send(Bytes bytes, bool more) {
   const std::size_t sent = result > 0 ? static_cast<std::size_t>(result) : 0;
   // After an error too, epoll reports the connection, and what the peer sent is read before it is closed.
   blocked = sent < bytes.size();
-  if (sent != 0) connection_->tcp_acks.note_sent();
   return sent;
 }
 

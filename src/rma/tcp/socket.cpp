@@ -81,16 +81,6 @@ Descriptor accept_from(int listener, SocketAddress& address) {
   return result;
 }
 
-void delay_tcp_acks(int socket) {
-  const int quick = 0;
-  setsockopt(socket, IPPROTO_TCP, TCP_QUICKACK, &quick, sizeof quick);
-}
-
-void send_tcp_ack(int socket) {
-  const int once = 2;
-  setsockopt(socket, IPPROTO_TCP, TCP_QUICKACK, &once, sizeof once);
-}
-
 std::uint64_t pacing_rate(int socket) { return info_of(socket).tcpi_pacing_rate; }
 
 bool is_resending(int socket) {

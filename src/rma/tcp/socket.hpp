@@ -41,11 +41,6 @@ std::string host_of(const SocketAddress& address);
 Descriptor dial(const SocketAddress& address);
 Descriptor accept_from(int listener, SocketAddress& address);
 
-// Has TCP's acks wait up to 40 ms for a write to ride on.
-void delay_tcp_acks(int socket);
-// Sends the ack that is waiting, if all input has been read, and goes on delaying the rest.
-void send_tcp_ack(int socket);
-
 // The bytes a second at which the kernel lets the connection send, from what it has measured.
 std::uint64_t pacing_rate(int socket);
 // Whether the kernel has timed out waiting for the other machine's, and has had no answer since.

@@ -34,8 +34,9 @@ class FourLanes : public testing::Test {
 
 TEST_F(FourLanes, ALightBurstSharesTheMainOnesPacket) { EXPECT_EQ(post(10, 2000), Choices(10, main_lane)); }
 
-TEST_F(FourLanes, ABurstFillsOneAfterAnotherAndKeepsTheMainOneShort) {
-  EXPECT_EQ(post(7, 32'000), (Choices{0, 1, 1, 2, 2, 3, 3}));
+TEST_F(FourLanes, ALongBurstFillsOneAfterAnotherAndThenKeepsOffTheMainOne) {
+  EXPECT_EQ(post(8, 32'000), Choices(8, main_lane));
+  EXPECT_EQ(post(6, 32'000), (Choices{1, 1, 2, 2, 3, 3}));
   EXPECT_EQ(std::ranges::count(post(100, 32'000), main_lane), 0);
   now += 1ms;
   EXPECT_NE(post(1, 32'000), Choices{main_lane});
@@ -45,14 +46,17 @@ TEST_F(FourLanes, ABurstFillsOneAfterAnotherAndKeepsTheMainOneShort) {
 
 TEST_F(FourLanes, FasterOnesAreFewer) {
   set_rate(400'000'000);
-  EXPECT_EQ(post(7, 32'000), (Choices{0, 1, 1, 1, 1, 1, 1}));
+  post(8, 32'000);
+  EXPECT_EQ(post(6, 32'000), Choices(6, 1));
 }
 
 TEST_F(FourLanes, AChainDoesNotFollowALessUrgentOne) {
+  post(7, 32'000, 9);
   EXPECT_EQ(post(2, 32'000, 9), (Choices{0, 1}));
   EXPECT_EQ(post(1, 32'000, 5), Choices{2});
   EXPECT_EQ(post(1, 32'000, 1), Choices{3});
   post(100, 32'000, 9);
+  now += 3ms;
   EXPECT_EQ(post(2, 32'000, 0), (Choices{0, 0}));
 }
 
