@@ -39,6 +39,7 @@ class Bindings {
   [[nodiscard]] place resolve(const LogicalMachines& machines, Team team, place where) {
     return where.by < place::rule::due_soon ? where : bind(machines, team, where);
   }
+  [[nodiscard]] bool has_seats() const { return seated_[0].load(std::memory_order_relaxed) != 0; }
 
   // The rest is for the agent. With no seats, a tier's places are dealt to all machines.
   void seat(Tier tier, std::span<const std::uint16_t> logical_machines);

@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <cstring>
+#include <set>
 
 namespace troth::runtime {
 namespace {
@@ -61,7 +62,8 @@ MachineSurvey::MachineSurvey(Domain& domain, Host& host, Messenger& messenger, W
       round_trips_(domain, messenger),
       interval_(std::max(shortest_interval, interval_each_domain * domain.attempt.topology.domains())),
       measured_at_(domain.clock.now()),
-      surveys_to_rebind_(restores ? 0 : first_surveys) {
+      surveys_to_rebind_(restores ? 0 : first_surveys),
+      resumes_(restores) {
   time_.seen = measured_at_.time_since_epoch().count();
   waves.on(Inquiry::machines,
            {[this](const Words& question) { on_question(question); }, [this] { return own_answer(); }});
@@ -165,12 +167,33 @@ void MachineSurvey::on_answer(const Answer& answer) {
   next_wave_ = has_news_ || (had_news && !verdicts_.empty()) ? domain_.clock.now() : next_reports_;
 }
 
+// A fresh ranking would give what is due soon to machines that are busy with restored places of the other
+// tier.
+void MachineSurvey::resume_seats() {
+  std::set<std::uint32_t> holders;
+  for (const Binding& binding : domain_.bindings.all()) {
+    if (static_cast<Tier>(binding.tier) == Tier::later) holders.insert(binding.logical);
+  }
+  std::vector<DomainIndex> later;
+  for (DomainIndex index = 0; index < domain_.attempt.topology.domains(); ++index) {
+    if (holders.contains(domain_.logical_machines.occupied_by(index))) later.push_back(index);
+  }
+  choice_->resume(std::move(later));
+}
+
 void MachineSurvey::choose(std::span<const MachineReport> reports, const Answer& answer) {
   next_reports_ = domain_.clock.now() + interval_;
   probing_ = answer.sums[domains_that_place] != 0 && answer.sums[domains_that_worked] != 0;
   if (!probing_) return;
-  has_news_ = choice_->update(reports);
-  if (surveys_to_rebind_ == 0 || !domain_.bindings.in_use() || --surveys_to_rebind_ != 0) return;
+  const bool resumes = std::exchange(resumes_, false) && domain_.bindings.in_use();
+  if (resumes) resume_seats();
+  has_news_ = choice_->update(reports) || resumes;
+  if (surveys_to_rebind_ == 0 || !domain_.bindings.in_use()) return;
+  if (--surveys_to_rebind_ != 0) {
+    // Seats are hard to lose, so none is given on a first impression.
+    choice_->unseat_all();
+    return;
+  }
   rebinds_ = !choice_->seats(Tier::soon).empty();
   has_news_ = has_news_ || rebinds_;
 }

@@ -42,6 +42,7 @@ class MachineSurvey {
   [[nodiscard]] MachineReport own_report();
   [[nodiscard]] Answer own_answer();
   void on_answer(const Answer& answer);
+  void resume_seats();
   void choose(std::span<const MachineReport> reports, const Answer& answer);
 
   Domain& domain_;
@@ -63,6 +64,7 @@ class MachineSurvey {
   Instant next_reports_;
   std::vector<Binding> verdicts_;  // since the last wave
   int surveys_to_rebind_;
+  bool resumes_;          // the first choice after a restore is still to come
   bool rebinds_ = false;  // with the next wave
   bool probing_ = true;
   bool has_news_ = false;  // the choice has changed since the last wave

@@ -29,15 +29,20 @@ constexpr std::size_t fewest_machines_to_choose = 9;
 constexpr double soon_part = 3.0 / 8;
 constexpr double later_part = 4.0 / 8;
 // Work comes in bursts and its messages take CPU too, so cores run short well before they are always busy.
-constexpr double most_busy_to_begin = 0.4;
-constexpr double most_busy_to_go_on = 0.5;
-constexpr double most_busy_in_tier = 0.55;
+constexpr double most_busy_to_begin = 0.5;
+constexpr double most_busy_to_go_on = 0.6;
+constexpr double most_busy_soon = 0.55;
+// This tier can grow only by the noisiest machines.
+constexpr double most_busy_later = 0.7;
 constexpr double least_lateness_weight = 1.0 / 16;
+constexpr int reports_after_resuming = 4;
 // Machines are alike unless the noisiest few are later than the quietest by this part.
 constexpr double unlike_to_begin = 0.4;
 constexpr double unlike_to_go_on = 0.15;
 // Neighbouring places should share their peers' connections and copies, so a seat is not lost to noise.
-constexpr double tenure = 0.9;
+constexpr double later_tenure = 0.9;
+// A machine that moves up keeps its places that are due later, and their load.
+constexpr double soon_tenure = 0.75 * later_tenure;
 
 double median(std::vector<double> values, double otherwise) {
   if (values.empty()) return otherwise;
@@ -67,6 +72,17 @@ std::vector<DomainIndex> reseat(std::span<const DomainIndex> before, std::span<c
 
 MachineChoice::MachineChoice(std::size_t machines)
     : machines_(machines), shares_(machines), has_room_(machines >= fewest_machines_to_choose) {}
+
+void MachineChoice::resume(std::vector<DomainIndex> later) {
+  std::vector<DomainIndex> soon;
+  for (DomainIndex index = 0; index < machines_.size(); ++index) {
+    if (std::ranges::count(later, index) == 0) soon.push_back(index);
+  }
+  if (later.empty() || static_cast<double>(soon.size()) < soon_part * static_cast<double>(machines_.size()))
+    return;
+  seats_ = {std::move(soon), std::move(later)};
+  reports_needed_ = reports_after_resuming;
+}
 
 bool MachineChoice::update(std::span<const MachineReport> reports) {
   ++updates_;
@@ -148,24 +164,24 @@ MachineChoice::Seats MachineChoice::choose_seats(std::span<const MachineReport> 
   std::vector<double> scores(machines_.size());
   std::vector<DomainIndex> ranked;
   for (DomainIndex index = 0; index < machines_.size(); ++index) {
-    if (machines_[index].lateness == 0) return {};
+    if (machines_[index].lateness_reports < reports_needed_) return seats_;
     scores[index] = machines_[index].lateness;
     if (!machines_[index].dropped) ranked.push_back(index);
   }
-  for (const DomainIndex index : seats(Tier::soon)) scores[index] *= tenure * tenure;
-  for (const DomainIndex index : seats(Tier::later)) scores[index] *= tenure;
+  for (const DomainIndex index : seats(Tier::soon)) scores[index] *= soon_tenure;
+  for (const DomainIndex index : seats(Tier::later)) scores[index] *= later_tenure;
   std::ranges::stable_sort(ranked, {}, [&](DomainIndex index) { return scores[index]; });
 
   // A tier that is too busy grows by a machine at a time, and shrinks again with room to spare.
-  const auto size_for = [&](std::span<const DomainIndex> tier, double part) {
+  const auto size_for = [&](std::span<const DomainIndex> tier, double part, double most_busy) {
     const double busy = mean_of(tier, [&](DomainIndex index) { return reports[index].busy / whole; });
     const auto needed =
-        static_cast<std::size_t>(std::ceil(busy * static_cast<double>(tier.size()) / most_busy_in_tier));
+        static_cast<std::size_t>(std::ceil(busy * static_cast<double>(tier.size()) / most_busy));
     const auto least = static_cast<std::size_t>(std::ceil(part * static_cast<double>(machines_.size())));
     return std::min(std::max(least, needed + 1 == tier.size() ? tier.size() : needed), ranked.size());
   };
-  const std::size_t soon = size_for(seats_[0], soon_part);
-  const std::size_t later = size_for(seats_[1], later_part);
+  const std::size_t soon = size_for(seats_[0], soon_part, most_busy_soon);
+  const std::size_t later = size_for(seats_[1], later_part, most_busy_later);
   const std::size_t end = std::min(soon + later, ranked.size());
 
   const auto lateness = [&](DomainIndex index) { return machines_[index].lateness; };
@@ -202,6 +218,8 @@ bool MachineChoice::choose_shares(std::span<const MachineReport> reports) {
 // making.
 std::uint8_t MachineChoice::share_for_speed(std::size_t index, const MachineReport& report,
                                             double usual_speed, double usual_busy) const {
+  // A stand-in could be of any tier.
+  if (has_tiers()) return 0;
   constexpr int step = PlaceShare::whole / 10;
   const int before = shares_[index].is_dropped() ? 0 : shares_[index].declined;
   const double ratio = report.cores / machines_[index].slowness / usual_speed;

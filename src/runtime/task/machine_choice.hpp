@@ -33,6 +33,9 @@ class MachineChoice {
  public:
   explicit MachineChoice(std::size_t machines);
 
+  // Begins with these seats for what is due later, and the others for what is due soon, if those are enough.
+  void resume(std::vector<DomainIndex> later);
+  void unseat_all() { seats_ = {}; }
   // Takes a report for each machine. Returns true if a share or a seat changed.
   bool update(std::span<const MachineReport> reports);
   [[nodiscard]] std::span<const PlaceShare> shares() const { return shares_; }
@@ -68,6 +71,7 @@ class MachineChoice {
   std::vector<PlaceShare> shares_;
   Seats seats_;
   bool has_room_;
+  int reports_needed_ = 1;  // of each machine's lateness, before a seat changes
   double updates_ = 0;
 };
 

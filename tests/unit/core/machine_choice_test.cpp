@@ -70,7 +70,7 @@ TEST(MachineChoice, SeatsTheQuietestForWhatIsDueSoonAndTheNoisiestForNothing) {
 
 TEST(MachineChoice, SeatsNobodyWhereMachinesAreAlikeOrAllNeeded) {
   EXPECT_FALSE(has_seats_after(alike(32, mostly_idle)));
-  EXPECT_FALSE(has_seats_after(graded(32, PlaceShare::whole / 2)));
+  EXPECT_FALSE(has_seats_after(graded(32, PlaceShare::whole / 2 + 1)));
   EXPECT_FALSE(has_seats_after(graded(8, mostly_idle)));
   std::vector<MachineReport> reports = graded(32, mostly_idle);
   reports[3].memory_used = 150;
@@ -93,6 +93,17 @@ TEST(MachineChoice, SeatsFollowMachinesThatChange) {
   reports[2].late_nanoseconds = 100'000;
   for (int survey = 0; survey < 100; ++survey) choice.update(reports);
   EXPECT_TRUE(seated(choice, Tier::soon).contains(2));
+}
+
+TEST(MachineChoice, AfterARestoreWhatIsDueSoonKeepsOffMachinesThatHoldTheRest) {
+  std::vector<MachineReport> reports = alike(16, mostly_idle);
+  for (DomainIndex index = 8; index < 16; ++index)
+    reports[index].late_nanoseconds = index < 14 ? 170'000 : 900'000;
+  MachineChoice choice(reports.size());
+  choice.resume({0, 1, 2, 3, 4, 5, 6, 7});
+  for (int survey = 0; survey < 8; ++survey) choice.update(reports);
+  EXPECT_EQ(seated(choice, Tier::soon), from_to(8, 14));
+  EXPECT_EQ(seated(choice, Tier::later), from_to(0, 8));
 }
 
 TEST(MachineChoice, ABusyTierGetsMoreSeats) {
