@@ -27,6 +27,8 @@ constexpr double least_busy_share = 0.25;
 // them exactly if it is saved, so it gets longer.
 constexpr milliseconds wait_for_tasks{250};
 constexpr milliseconds wait_for_begun_tasks{1000};
+// A job that follows the quiet machines waits for a chain, which a checkpoint delays however idle they are.
+constexpr double seated_paid_share = 0.5;
 // A cut that keeps one part in this many of the budget may hold running tasks up for this long.
 constexpr std::size_t hindering_share = 8;
 constexpr milliseconds longest_hindrance{1000};
@@ -188,6 +190,7 @@ void Checkpointer::save(bool wanted) {
 double Checkpointer::paid_share() const {
   const Domain& domain = domain_;
   if (domain.alone()) return 1;
+  if (domain.bindings.has_seats()) return seated_paid_share;
   const double busy_workers =
       1.0 * domain.scheduler.workers() * domain.peer_loads.busy.load(std::memory_order_relaxed);
   const double busy = std::clamp(busy_workers / domain.cores(), least_busy_share, 1.0);

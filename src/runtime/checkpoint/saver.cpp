@@ -1,5 +1,7 @@
 #include "runtime/checkpoint/saver.hpp"
 
+#include <fmt/format.h>
+
 #include <numeric>
 
 #include "runtime/checkpoint/in_parallel.hpp"
@@ -14,6 +16,7 @@ constexpr std::uint64_t bytes_each_writer = std::uint64_t{8} << 20;
 constexpr std::uint64_t least_announced_bytes = std::uint64_t{256} << 10;
 // One core in this many is taken even from busy workers, or a large machine would outrun its checkpoints.
 constexpr std::uint32_t busy_cores_share = 4;
+constexpr std::uint32_t seated_cores_share = 8;
 // Bytes that die within this time of being saved would often be missed by a longer interval.
 constexpr std::chrono::seconds youth{8};
 
@@ -21,6 +24,8 @@ constexpr std::chrono::seconds youth{8};
 
 std::size_t Saver::threads_for(std::size_t pieces) const {
   const std::uint32_t cores = domain_.cores();
+  // Such a job needs its idle cores in bursts, which cannot wait.
+  if (domain_.bindings.has_seats()) pieces = std::min<std::size_t>(pieces, cores / seated_cores_share);
   const std::uint32_t busy = domain_.scheduler.workers() - domain_.scheduler.idle_workers();
   const std::uint32_t free = std::max(cores - std::min(cores, busy), cores / busy_cores_share);
   return std::max<std::size_t>(1, std::min<std::size_t>(free, pieces));
