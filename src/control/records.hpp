@@ -354,13 +354,14 @@ struct Tally {
   std::vector<std::uint64_t> safe;
   std::int64_t failed_epoch = -1;
   std::int64_t uncopied_epoch = -1;  // the latest that failed only when it was to be copied
+  double longest_task_seconds = 0;   // of those that are running
   bool histories_would_fit = false;  // these two hold for some domain; see launch.hpp
   bool histories_would_not_fit = false;
   std::int64_t final_epoch = -1;  // cuts from this one on began after the latest pause did
 };
 TROTH_JSON(Tally, attempt, tasks, task_rate, waiting, ready, memory_bytes, peak_bytes, network_bytes,
            cpu_seconds, work_seconds, fraction, note, epoch, safe, failed_epoch, uncopied_epoch,
-           histories_would_fit, histories_would_not_fit, final_epoch)
+           histories_would_fit, histories_would_not_fit, final_epoch, longest_task_seconds)
 
 using Tallies = std::map<std::string, Tally>;  // by the attempt's token
 

@@ -18,6 +18,7 @@
 //                workers' time in tasks since the last report. hot: [PROMISE and {readers}], a sample of
 //                those with the most readers here. While coroutines' histories are missing, which stops
 //                checkpoints, one of `histories_would_fit` and `histories_would_not_fit` is true.
+//                `longest_task_seconds` is how long the oldest running task has run.
 //   checkpoint   {epoch, manifest, files: [names], memory_bytes}  this domain's part of a checkpoint is
 //   written
 //                in checkpoint_dir, and takes about that much of the budget of whoever loads it.

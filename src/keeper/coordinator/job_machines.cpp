@@ -84,6 +84,8 @@ void Job::bid_for_growth(Bid& bid, const Fleet& fleet, const SharedNames& usual)
   Growth growth{.machines = bid.machines.size(),
                 .restart = *current_->running_since - current_->began,
                 .running = now() - *current_->running_since};
+  // A final cut saves a running task as not yet begun.
+  growth.restart += from_seconds(current_->tally.longest_task_seconds);
   growth.in_all = growth.running + from_seconds(current_->restored_seconds);
   if (const auto left = current_->progress.seconds_left(now())) growth.left = from_seconds(*left);
   bid.most = std::min<std::size_t>(fleet.size(),

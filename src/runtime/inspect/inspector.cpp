@@ -52,6 +52,7 @@ Json Inspector::observe_nodes() {
   const double interval = std::max(1e-6, seconds(now - std::exchange(observed_at_, now)));
   const std::int64_t finished = domain_.total(&WorkerState::finished);
   task_rate_ = static_cast<double>(finished - std::exchange(finished_, finished)) / interval;
+  longest_task_seconds_ = 0;
 
   const Topology::Shape shape = domain_.attempt.topology.shape(domain_.index);
   Json nodes = Json::array();
@@ -67,7 +68,9 @@ Json Inspector::observe_nodes() {
       tasks += thread.finished.get();
       ready += thread.queue.size() + thread.tied.size() + thread.bound.size() + thread.dealt.size();
       if (seen.task == before.task && seen.work_nanoseconds == before.work_nanoseconds) {
-        busy += peek_.running_on(thread) ? 1 : 0;
+        if (!peek_.running_on(thread)) continue;
+        busy += 1;
+        longest_task_seconds_ = std::max(longest_task_seconds_, seconds(now - before.unchanged_since));
         continue;
       }
       busy += std::min(1.0, seconds(Duration(seen.work_nanoseconds - before.work_nanoseconds)) / interval);

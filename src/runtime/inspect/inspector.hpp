@@ -15,6 +15,8 @@ class Inspector {
   // For each progress report. How long a task has run is known only from these calls.
   nlohmann::json observe_nodes();
   nlohmann::json hot_promises();
+  // Of the tasks that are running, or since a coroutine's last await.
+  [[nodiscard]] double longest_task_seconds() const { return longest_task_seconds_; }
 
   nlohmann::json answer(const nlohmann::json& question);
 
@@ -43,6 +45,7 @@ class Inspector {
   Instant moved_at_;  // when a task was last seen to have ended or suspended
   std::int64_t finished_ = 0;
   double task_rate_ = 0;
+  double longest_task_seconds_ = 0;
   std::vector<const Cell*> hot_;
   std::uint64_t turn_ = 0;
 };

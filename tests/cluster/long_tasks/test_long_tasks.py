@@ -6,13 +6,14 @@ import signal
 from harness import BIN, ClusterTest, eventually
 
 JOB = "laggards"
+LAGGARDS = BIN.parent / "tests" / "laggards"
 
 
 class LaggardTest(ClusterTest):
     def submit_laggards(self, mode: str, path: object) -> None:
         self.environment["TROTH_CHECKPOINT_MS"] = "200"
         self.troth("up", "--machines", 4, "--nodes", 2, "--workers", 2)
-        self.troth("submit", "--id", JOB, "--", BIN.parent / "tests" / "laggards", mode, self.scratch, path)
+        self.troth("submit", "--id", JOB, "--", LAGGARDS, mode, self.scratch, path)
 
     def runs(self, task: str) -> int:
         notes = self.scratch / task
@@ -23,7 +24,10 @@ class LongTaskTest(LaggardTest):
     def await_saved(self, tasks: list[str], runs: int) -> None:
         eventually(f"{tasks} have begun", lambda: all(self.runs(task) >= runs for task in tasks))
         # The next two may have been cut already.
-        wanted = self.job(JOB)["checkpoints"] + 3
+        self.await_checkpoints(3)
+
+    def await_checkpoints(self, more: int) -> None:
+        wanted = self.job(JOB)["checkpoints"] + more
         eventually("checkpoints go on", lambda: self.job(JOB)["checkpoints"] >= wanted)
 
     def test_what_long_tasks_have_done_is_kept_and_not_done_again(self) -> None:
@@ -49,6 +53,21 @@ class LongTaskTest(LaggardTest):
         report = self.wait(JOB)
         self.assertEqual(report["result"], "0")
         self.assertRegex(str(report["history"]), "from its root, since .*fickle.* did not repeat")
+
+    def test_a_job_does_not_give_up_a_long_task_to_grow(self) -> None:
+        self.up(2)
+        other = self.submit_held(options=("--machines", 1))
+        gate = self.scratch / "gate"
+        self.troth("submit", "--id", JOB, "--machines", "1:2", "--", LAGGARDS, "fickle", self.scratch, gate)
+        self.await_saved(["fickle"], 1)
+        # Checkpoints are at least 0.7 s apart. So the task is no longer cheap to repeat, and then the machine
+        # has been free for longer than a job waits to grow.
+        self.await_checkpoints(12)
+        self.release()
+        self.wait(other)
+        self.await_checkpoints(8)
+        gate.touch()
+        self.assertEqual((self.wait(JOB)["result"], self.runs("fickle")), ("0", 1))
 
 
 class StuckTaskTest(LaggardTest):
