@@ -257,8 +257,15 @@ void Job::shelter_checkpoint() {
   if (staying.empty()) return;
   // Those that replace a holder are others at each try, and for each job.
   std::ranges::shuffle(staying, std::minstd_rand(std::random_device()()));
-  const Names targets =
+  Names targets =
       choose_machines(checkpointed_on_, staying, std::max<std::size_t>(checkpointed_on_.size(), 2));
+  const std::string& label = roster.find(targets.front())->report.member.failure_domain;
+  const auto is_apart = [&](const std::string& name) {
+    return roster.find(name)->report.member.failure_domain != label;
+  };
+  if (const auto apart = std::ranges::find_if(staying, is_apart);
+      apart != staying.end() && std::ranges::none_of(targets, is_apart))
+    targets.push_back(*apart);
   mover_ =
       std::make_unique<PartMover>(leadership_, idle_order(), PartMover::Charge{checkpointed_on_, targets, 2});
   publish(order_prefix, mover_->order());

@@ -32,10 +32,14 @@ Order moving_order(Order order, const Roster& roster, const PartMover::Charge& c
 PartMover::PartMover(Leadership& leadership, Order order, Charge charge)
     : leadership_(leadership),
       charge_(std::move(charge)),
-      targets_(charge_.targets.begin(), charge_.targets.end()),
       run_(leadership.roster, moving_order(std::move(order), leadership.roster, charge_)),
       lifetime_(leadership.machine.loop),
-      parts_(run_.order().restore.parts) {}
+      parts_(run_.order().restore.parts) {
+  for (const std::string& name : charge_.targets) {
+    targets_[name] = leadership.roster.find(name)->report.member.failure_domain;
+    wants_two_domains_ |= charge_.copies > 1 && targets_.at(name) != targets_.at(charge_.targets.front());
+  }
+}
 
 bool PartMover::advance() {
   const std::string silent = hear_machines();
@@ -74,7 +78,7 @@ std::string PartMover::hear_machines() {
 // A part goes to the target that would otherwise load the fewest.
 void PartMover::begin_moves() {
   std::map<std::string, std::size_t, NaturalOrder> loads;
-  for (const std::string& target : targets_) {
+  for (const std::string& target : charge_.targets) {
     if (heard_.contains(target)) loads[target] = 0;
   }
   for (const Part& part : parts_) {
@@ -88,11 +92,14 @@ void PartMover::begin_moves() {
     const std::size_t failures = part.failed_takers.size();
     if (part.holders.empty() || !part.taker.empty() || failures >= tries_for_a_part || is_placed(part))
       continue;
+    const std::multiset<std::string> domains = failure_domains_of(part);
+    const auto is_near = [&](const std::string& name) { return domains.contains(targets_.at(name)); };
     const auto target = std::ranges::min_element(loads, {}, [&](const auto& each) {
       return std::tuple(std::ranges::count(part.holders, each.first),
-                        std::ranges::count(part.failed_takers, each.first), each.second);
+                        std::ranges::count(part.failed_takers, each.first), is_near(each.first), each.second);
     });
     if (target == loads.end() || std::ranges::count(part.holders, target->first) > 0) continue;
+    if (domains.size() >= charge_.copies && is_near(target->first)) continue;
     ++target->second;
     // Each begins with its own part, so that partners share the sending.
     const auto first =
@@ -131,10 +138,18 @@ void PartMover::move(std::uint32_t part, const std::string& source, const std::s
   });
 }
 
+std::multiset<std::string> PartMover::failure_domains_of(const Part& part) const {
+  std::multiset<std::string> domains;
+  for (const std::string& name : part.holders) {
+    if (const auto target = targets_.find(name); target != targets_.end()) domains.insert(target->second);
+  }
+  return domains;
+}
+
 bool PartMover::is_placed(const Part& part) const {
-  const auto is_target = [this](const std::string& name) { return targets_.contains(name); };
-  return std::cmp_greater_equal(std::ranges::count_if(part.holders, is_target),
-                                std::min(charge_.copies, targets_.size()));
+  const std::multiset<std::string> domains = failure_domains_of(part);
+  return domains.size() >= std::min(charge_.copies, targets_.size()) &&
+         (!wants_two_domains_ || *domains.begin() != *domains.rbegin());
 }
 
 bool PartMover::is_complete() const {

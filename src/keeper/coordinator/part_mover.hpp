@@ -15,7 +15,7 @@ class PartMover {
   struct Charge {
     Names sources;  // that may have parts
     Names targets;
-    std::size_t copies = 1;  // of each part, among the targets
+    std::size_t copies = 1;  // of each part, among the targets, and not all in one failure domain
     std::size_t turn = 0;    // another one prefers other sources
   };
 
@@ -44,12 +44,15 @@ class PartMover {
   std::string hear_machines();
   void begin_moves();
   void move(std::uint32_t part, const std::string& source, const std::string& target);
+  // Those of the targets that have it, one for each.
+  [[nodiscard]] std::multiset<std::string> failure_domains_of(const Part& part) const;
   [[nodiscard]] bool is_placed(const Part& part) const;
   [[nodiscard]] bool is_complete() const;
 
   Leadership& leadership_;
   const Charge charge_;
-  const std::set<std::string, NaturalOrder> targets_;
+  std::map<std::string, std::string, NaturalOrder> targets_;  // with their failure domains
+  bool wants_two_domains_ = false;
   const Run run_;
   const Instant began_ = now();
   Lifetime lifetime_;

@@ -194,6 +194,16 @@ class HoldTest(RaceCase):
         self.troth("resume", job)
         self.assert_nothing_repeated(job)
 
+    def test_a_held_jobs_checkpoint_is_copied_to_a_second_failure_domain(self) -> None:
+        self.up(3, "--failure-domain", "old")
+        job = self.race()
+        self.troth("hold", job)
+        self.add("m3")
+        parts = self.folder("m3") / "checkpoints" / job / "parts"
+        eventually("the machine with no label has every part", lambda: len(list(parts.glob("1-*"))) == 3)
+        self.troth("resume", job)
+        self.assert_nothing_repeated(job)
+
     def test_what_can_be_held(self) -> None:
         self.up()
         unsaved = self.submit_held(options=("--no-checkpoints",))
