@@ -2,6 +2,7 @@
 #pragma once
 
 #include "keeper/coordinator/departures.hpp"
+#include "keeper/coordinator/holder_spreader.hpp"
 #include "keeper/coordinator/stored_job.hpp"
 
 namespace troth::keeper {
@@ -41,6 +42,7 @@ class Coordinator {
   void handle(const Json& request, const Reply& reply);
   void tick();
   [[nodiscard]] const std::set<std::string>& founders() const { return roster_.founders(); }
+  [[nodiscard]] const NamedAddresses& dropped() const { return roster_.dropped(); }
 
  private:
   struct Waiter {
@@ -92,6 +94,7 @@ class Coordinator {
   Ledger ledger_;
   Roster roster_;
   Leadership leadership_;
+  HolderSpreader holder_spreader_{leadership_};
   Jobs jobs_;
   Deletions deleted_;
   Repairer repairer_;
