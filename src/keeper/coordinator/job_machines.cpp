@@ -86,6 +86,8 @@ void Job::bid_for_growth(Bid& bid, const Fleet& fleet, const SharedNames& usual)
   Growth growth{.machines = bid.machines.size(),
                 .restart = *current_->running_since - current_->began,
                 .running = now() - *current_->running_since};
+  // A final cut saves a running task as not yet begun.
+  growth.restart += from_seconds(current_->tally.longest_task_seconds);
   growth.in_all = growth.running + from_seconds(current_->restored_seconds);
   if (const auto left = current_->progress.seconds_left(now())) growth.left = from_seconds(*left);
   bid.most = std::min<std::size_t>(fleet.size(),
@@ -263,8 +265,15 @@ void Job::shelter_checkpoint() {
   if (staying.empty()) return;
   // Those that replace a holder are others at each try, and for each job.
   std::ranges::shuffle(staying, std::minstd_rand(std::random_device()()));
-  const Names targets =
+  Names targets =
       choose_machines(checkpointed_on_, staying, std::max<std::size_t>(checkpointed_on_.size(), 2));
+  const std::string& label = roster.find(targets.front())->report.member.failure_domain;
+  const auto is_apart = [&](const std::string& name) {
+    return roster.find(name)->report.member.failure_domain != label;
+  };
+  if (const auto apart = std::ranges::find_if(staying, is_apart);
+      apart != staying.end() && std::ranges::none_of(targets, is_apart))
+    targets.push_back(*apart);
   mover_ =
       std::make_unique<PartMover>(leadership_, idle_order(), PartMover::Charge{checkpointed_on_, targets, 2});
   publish(order_prefix, mover_->order());
