@@ -87,9 +87,12 @@ troth::file make_vtu(const SolutionShape& shape, const troth::future<Drawing>& d
                      const Pieces& systems) {
   const std::string shown = field_names(shape, 0, systems.size()).front();
   troth::file file{"solution.vtu", {}, {drawing, troth::ready(to_buffer(vtu_fields_header(shown)))}};
-  for (std::size_t system = 0; system < systems.size(); ++system)
-    file.pieces.push_back(
-        troth::spawn<vtu_fields>(field_names(shape, system, systems.size()), systems[system]));
+  // A piece stays where its task starts, and a sweep's may be too many for one machine.
+  const auto count = static_cast<std::uint32_t>(systems.size());
+  for (std::uint32_t system = 0; system < count; ++system) {
+    file.pieces.push_back(troth::spawn<vtu_fields>({.team = troth::part(system, count)},
+                                                   field_names(shape, system, count), systems[system]));
+  }
   file.pieces.push_back(troth::ready(to_buffer(vtu_footer)));
   return file;
 }

@@ -153,6 +153,15 @@ class OneJobTest(GroupTest):
         for trouble, words in (("throw", "singular; thrown for"), ("crash", "SIGABRT"), ("deadlock", "'ouroboros'")):
             self.assertIn(words, self.wait(self.submit_systems(3, f"systems-{trouble}"), "failed")["error"])
 
+    def test_a_sweep_whose_files_exceed_one_budget_spreads_them(self) -> None:
+        rows = (",".join(f"{1.5 + row * side % 7}" for side in range(100)) for row in range(256))
+        (self.scratch / "loads.csv").write_text("\n".join(rows) + "\n")
+        self.up(4, "--memory", "128M")
+        self.troth("ready", "--machines", 4)
+        sweep = ("--seafloor", 256, "--rhs", "loads.csv", "--frequencies", "10:400:150")
+        job = self.troth("submit", "--", BIN / "troth-bem", *sweep).strip()
+        self.assertIn("systems=150 ", self.wait(job)["result"])
+
     def test_cancelling_ends_every_group(self) -> None:
         job, _ = self.hold_systems(3, 3)
         nodes = {pid for each in self.status()["machines"] for pid in each["node_pids"]}
