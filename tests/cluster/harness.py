@@ -9,6 +9,7 @@ import signal
 import subprocess
 import tempfile
 import time
+import traceback
 import unittest
 from typing import Any, Callable, TypeVar
 
@@ -21,8 +22,17 @@ Value = TypeVar("Value")
 
 
 def eventually(what: str, check: Callable[[], Value]) -> Value:
+    def look() -> Any:
+        try:
+            return check()
+        except FileNotFoundError as error:
+            # Path.glob() raises this if a folder goes while it looks. That look has shown nothing.
+            if any(frame.name in ("glob", "rglob") for frame in traceback.extract_tb(error.__traceback__)):
+                return None
+            raise
+
     deadline = time.monotonic() + PATIENCE_SECONDS
-    while not (value := check()):
+    while not (value := look()):
         if time.monotonic() > deadline:
             raise AssertionError(f"gave up waiting until {what}")
         time.sleep(0.05)

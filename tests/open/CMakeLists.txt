@@ -5,7 +5,6 @@ foreach(source IN LISTS programs)
   target_link_libraries(${program} PRIVATE troth::troth)
   set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 endforeach()
-target_link_libraries(faint_column PRIVATE troth::hmatrix)
 
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS known.tsv)
 file(READ known.tsv rows)

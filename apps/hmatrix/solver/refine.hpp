@@ -67,6 +67,8 @@ class Refinement {
     Quality quality{};
     double last_correction = unknown;
     double last_probe = unknown;
+    double largest_probe = 0;
+    bool has_grown = false;  // A probe has been larger than it began.
     double quick_probe = 1;  // What the least contraction in each step would have left.
   };
 
@@ -91,9 +93,10 @@ class Refinement {
     });
     const bool exact =
         matrix.needs_every_entry(work.block_tolerance) || work.tolerance < 1000 * least_block_tolerance;
-    // A matrix that floats can invert is too well conditioned for the rounding of doubles to matter.
+    // A matrix that floats can invert is too well conditioned for the rounding of doubles to matter, unless
+    // its columns differ greatly in scale. That makes the probes grow.
     const Index plain_columns =
-        work.precision == Precision::single ? std::numeric_limits<Index>::max() : probes;
+        work.precision == Precision::single && !work.has_grown ? std::numeric_limits<Index>::max() : probes;
     const Vectors<T> residual =
         exact ? ExactResidual<Op>::in_full(matrix, work.x, b, plain_columns)
               : OperatorProduct<Op>::start(matrix, boxes, work.block_tolerance, work.x, b);
@@ -128,9 +131,20 @@ class Refinement {
     const bool halves = probe <= std::ldexp(2 * least_contraction, -static_cast<int>(quality.steps));
     quality.error =
         halves ? correction * (quick ? std::max(2 * contraction, least_contraction) : 1) : unknown;
+    // If errors grow before they shrink, two steps can leave the same one by chance, and so a small
+    // correction. Then the error is within that growth times the correction, or within what is left of a
+    // probe.
+    const double growth = work.largest_probe = worse(work.largest_probe, probe);
+    work.has_grown =
+        growth > std::sqrt(work.matrix.rows_of(static_cast<std::uint32_t>(work.b.size()) - 1).end);
+    if (work.has_grown) {
+      const double rounding = growth * std::numeric_limits<double>::epsilon();
+      quality.error = worse(quality.error, std::min(probe, growth * correction) + rounding);
+    }
     if (quality.error <= work.tolerance) return finish(work);
 
-    const bool converging = halves ? correction < work.last_correction / 2 : probe < work.last_probe / 2;
+    const bool converging =
+        halves && !work.has_grown ? correction < work.last_correction / 2 : probe < work.last_probe / 2;
     if (!converging || quality.steps == most_steps) return troth::ready(Refined<T>{{}, quality});
     work.last_correction = correction;
     work.last_probe = probe;

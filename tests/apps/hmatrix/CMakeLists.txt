@@ -25,3 +25,8 @@ add_test(NAME hmatrix_fast_math COMMAND ${CMAKE_CXX_COMPILER} -std=c++20 -ffast-
   "-I$<JOIN:$<TARGET_PROPERTY:hmatrix_table_program,INCLUDE_DIRECTORIES>,;-I>" ${CMAKE_CURRENT_SOURCE_DIR}/table_program.cpp COMMAND_EXPAND_LISTS)
 set_tests_properties(hmatrix_fast_math PROPERTIES PASS_REGULAR_EXPRESSION "hmatrix cannot check a solution")
 troth_test(hmatrix_team_test SOURCES team_test.cpp LIBRARIES troth::hmatrix UNSANITIZED)
+
+add_executable(faint_column faint_column.cpp)
+target_link_libraries(faint_column PRIVATE troth::hmatrix)
+set_target_properties(faint_column PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+add_test(NAME hmatrix_scaling COMMAND ${BEM_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/scaling_test.py $<TARGET_FILE:faint_column>)

@@ -59,6 +59,7 @@ class RackTest(RackLab):
         self.lose_rack_of(self.status()["coordinator"], signal.SIGSTOP)
         self.assert_resumes(running)
         self.assertEqual((self.wait(queued)["result"], self.troth("result", done)), ("queued", "kept\n"))
+        self.assertEqual(self.wait(done)["result"], "kept")
         eventually("the result is in two racks again", lambda: self.count_labels(self.job(done)["result_copies"]) == 2)
 
     def test_small_jobs_keep_their_checkpoints_when_a_rack_goes(self) -> None:
