@@ -1,16 +1,20 @@
-// submit, wait, result, logs, cancel, why, trace, jobs and delete.
+// submit, wait, result, logs, cancel, why, trace, jobs and delete, and a session of them.
 #include <fmt/format.h>
 
+#include <iostream>
 #include <regex>
 
 #include "cli/commands/logs.hpp"
 #include "cli/delivered_files.hpp"
+#include "cli/launch/lease.hpp"
+#include "cli/launch/remote_cluster.hpp"
 #include "cli/options.hpp"
 #include "cli/output.hpp"
 #include "cli/receipts.hpp"
 #include "cli/stored_results.hpp"
 #include "cli/trace/trace.hpp"
 #include "cli/trace/why.hpp"
+#include "control/checks.hpp"
 #include "control/unfinished_files.hpp"
 #include "folder/set_aside.hpp"
 
@@ -49,10 +53,28 @@ void take_machines(const std::string& text, JobOptions& job) {
   throw CLI::ValidationError("--machines", "give N or MIN:MAX, from 1 up and with MIN at most MAX");
 }
 
+void add_submit_options(CLI::App& command, JobCommandOptions& options) {
+  command.add_option_function<std::string>(
+      "--machines", [&options](const std::string& text) { take_machines(text, options.submission); },
+      "N or MIN:MAX: use only this many, beside other jobs");
+  command
+      .add_option("--priority", options.submission.priority,
+                  "A greater one goes first, and takes machines from others (0)")
+      ->check(CLI::Range(-max_priority, max_priority));
+  command.add_option("--id", options.submission.id,
+                     "The job's id; submitting the same job again then gives one job");
+  command.add_option("--timeout", options.timeout, "Seconds to wait for the cluster to accept it (60)");
+  add_job_options(command, options.submission);
+}
+
+Duration time_to_accept(const JobCommandOptions& options) {
+  return to_duration(options.timeout > 0 ? options.timeout : 60);
+}
+
 void run_submit(const JobCommandOptions& options) {
   const Parcel parcel = wrap(options.submission);
   Client client = options.where.connect();
-  submit(client, parcel, to_duration(options.timeout > 0 ? options.timeout : 60));
+  submit(client, parcel, time_to_accept(options));
   fmt::print("{}\n", parcel.submission.id);
 }
 
@@ -193,6 +215,145 @@ void run_delete(const JobCommandOptions& options) {
     remark("troth: logs remain on {} for now: {}\n", machine, failure);
 }
 
+// Serves the Python package: one line of JSON in, and one out. It keeps its connection, so that a request
+// costs no process and no handshake.
+class ClientSession {
+ public:
+  void serve() {
+    keeper::remove_unfinished_files_on_signals();
+    for (std::string line; std::getline(std::cin, line);) print_json(reply_to(line));
+  }
+
+ private:
+  Json reply_to(const std::string& line) {
+    try {
+      return {{"answer", answer(Json::parse(line))}};
+    } catch (const CLI::ParseError& error) {
+      return {{"cause", "usage"}, {"error", error.what()}};
+    } catch (const NoAnswer& error) {
+      return {{"cause", "unreachable"}, {"error", error.what()}};
+    } catch (const std::exception& error) {
+      return {{"cause", "refused"}, {"error", error.what()}};
+    }
+  }
+
+  Json answer(const Json& request) {
+    const std::string type = request.at("type");
+    JobCommandOptions options{.where = {request.value("dir", ""), request.value("connect", Names())},
+                              .job = request.value("job", "")};
+    options.jobs = {options.job};
+    if (type == "start") return start(options.where.dir, request.at("words"));
+    if (type == "submit") return submit_job(options, request);
+    if (type == "look") return look(client(options), options.job);
+    if (type == "status") return status(client(options), request.at("jobs"));
+    if (type == "find") return summary_of(client(options), options.job);
+    if (type == "result") return write_files(options, request.at("out"));
+    static const std::map<std::string, void (*)(const JobCommandOptions&)> commands{
+        {"cancel", run_cancel}, {"hold", run_hold}, {"resume", run_resume}, {"delete", run_delete}};
+    if (!commands.contains(type))
+      throw std::runtime_error("this troth command is too old for the request '" + type + "'");
+    commands.at(type)(options);
+    return nullptr;
+  }
+
+  Client& client(const JobCommandOptions& options) {
+    if (!client_) client_.emplace(options.where.connect());
+    return *client_;
+  }
+
+  static void parse(CLI::App& command, const Names& words) {
+    command_line() = words;
+    command.parse(Names(words.rbegin(), words.rend()));
+  }
+
+  // The cluster lasts as long as the session.
+  Json start(const fs::path& dir, const Names& words) {
+    ClusterOptions options{.dir = dir};
+    CLI::App command;
+    add_cluster_options(command, options);
+    parse(command, words);
+    if (is_remote(options))
+      throw CLI::ValidationError("--hosts", "start such a cluster with troth up, and join it");
+    const Lease& lease = lease_.emplace(dir, options.disk);
+    options.dir = lease.dir();
+    start_cluster(options, lease.leash());
+    return options.dir;
+  }
+
+  Json submit_job(JobCommandOptions& options, const Json& request) {
+    CLI::App command;
+    add_submit_options(command, options);
+    parse(command, request.at("words"));
+    const Json& named = request.at("inputs");
+    for (const Json& input : named) options.submission.inputs.push_back(input.at("path"));
+    Parcel parcel = wrap(options.submission);
+    name_inputs(parcel.submission, named);
+    submit(client(options), parcel, time_to_accept(options));
+    const std::string& id = parcel.submission.id;
+    try {
+      return summary_of(client(options), id);
+    } catch (const std::runtime_error&) {
+      // The job is durable, so an error here would have the caller submit a second.
+      return {{"id", id}, {"life", read_receipt(options.where.dir, id)}, {"state", "queued"}};
+    }
+  }
+
+  // A user's file stays listed by its path too, so that no result replaces it. A null name is the standard
+  // input.
+  static void name_inputs(keeper::Submission& submission, const Json& named) {
+    const auto by_path = submission.inputs;
+    for (const Json& input : named) {
+      const std::string path = input.at("path");
+      const Json& name = input.at("name");
+      if (input.at("temporary")) submission.inputs.erase(path);
+      if (name.is_null()) submission.lacks_standard_input = false;
+      submission.inputs[name.is_null() ? launch::standard_input : name.get<std::string>()] = by_path.at(path);
+    }
+    if (const std::string excess = keeper::excess_of(submission); !excess.empty())
+      throw std::runtime_error(excess);
+  }
+
+  static Json status(Client& client, bool with_jobs) {
+    constexpr Duration patience = std::chrono::seconds(3);
+    if (!with_jobs) return client.try_call("status", {{"jobs", false}}, patience);
+    Json whole = status_with_jobs(client, patience, true);
+    whole.erase("again");
+    explain_catalog(client.dir(), whole);
+    return whole;
+  }
+
+  // Has no "report" while the cluster can decide nothing.
+  static Json look(Client& client, const std::string& job) {
+    using namespace std::chrono_literals;
+    Json report;
+    try {
+      report = client.try_call("wait", glance_at(client, job), 2s);
+    } catch (const NoAnswer&) {
+      // A job outlives a restart of every keeper.
+      client.allow_to_start(60s);
+      report = client.try_call("wait", glance_at(client, job), 60s);
+    }
+    if (report.contains("again"))
+      return {{"ended", false}, {"line", "waiting: " + report["again"].get<std::string>()}};
+    const bool ended = keeper::has_ended(report.at("state"));
+    if (ended) report = await_job(client, job, std::nullopt);
+    return {{"ended", ended}, {"line", describe_progress(report)}, {"report", report}};
+  }
+
+  // Returns each path as numbers, since it may hold any bytes.
+  static Json write_files(const JobCommandOptions& options, const std::string& out) {
+    const keeper::Unpacked result = obtain_result(options, out);
+    if (!result.spared.empty()) announce_files(result);
+    Json paths = Json::array();
+    for (const fs::path& file : result.files)
+      paths.push_back(std::vector<std::uint8_t>(file.native().begin(), file.native().end()));
+    return paths;
+  }
+
+  std::optional<Lease> lease_;
+  std::optional<Client> client_;
+};
+
 }  // namespace
 
 void add_job_commands(CLI::App& app) {
@@ -212,17 +373,7 @@ void add_job_commands(CLI::App& app) {
   };
 
   CLI::App* command = add("submit", "Submit a job, and print its id once it is durable", run_submit);
-  command->add_option_function<std::string>(
-      "--machines", [options](const std::string& text) { take_machines(text, options->submission); },
-      "N or MIN:MAX: use only this many, beside other jobs");
-  command
-      ->add_option("--priority", options->submission.priority,
-                   "A greater one goes first, and takes machines from others (0)")
-      ->check(CLI::Range(-max_priority, max_priority));
-  command->add_option("--id", options->submission.id,
-                      "The job's id; submitting the same job again then gives one job");
-  command->add_option("--timeout", options->timeout, "Seconds to wait for the cluster to accept it (60)");
-  add_job_options(*command, options->submission);
+  add_submit_options(*command, *options);
 
   command = add_for_job("wait", "Wait for a job to end; succeeds only if it is done", run_wait);
   command->add_flag("--json", options->json, "Print one JSON object");
@@ -258,6 +409,8 @@ void add_job_commands(CLI::App& app) {
   command = add("delete", "Delete ended jobs, with their results and logs", run_delete);
   CLI::Option* all = command->add_flag("--all", options->all, "Every job that has ended");
   command->add_option("jobs", options->jobs, "Their ids, or ID@LIFE")->excludes(all);
+
+  app.add_subcommand("session")->group("")->callback([] { ClientSession().serve(); });
 }
 
 }  // namespace troth::cli
