@@ -1,0 +1,12 @@
+"""Starts or joins a Troth cluster, and runs its jobs as `concurrent.futures` futures.
+
+    with troth.Cluster() as cluster:
+        x = cluster.submit("troth-bem", "bay.msh", "--rhs", b).result().array("solution.npy")
+"""
+
+from ._cluster import Cluster
+from ._errors import Closed, Error, JobFailed, Refused, Unreachable, UsageError
+from ._job import Job
+from ._result import Result
+
+__all__ = ["Closed", "Cluster", "Error", "Job", "JobFailed", "Refused", "Result", "Unreachable", "UsageError"]

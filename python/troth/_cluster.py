@@ -1,0 +1,178 @@
+"""A cluster, in the manner of an executor."""
+
+import collections
+import concurrent.futures
+import os
+import tempfile
+import threading
+import time
+import weakref
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+from ._errors import Closed, UsageError
+from ._job import Job, Watcher
+from ._result import Result, remove_with
+from ._session import Link, Session, find_command
+from ._submission import Argument, Content, FileName, Inputs, option_words, word
+
+
+class Cluster:
+    """Starts a cluster, which stops at `shutdown` or when this process ends. `Cluster.join` uses one that runs.
+
+    Without `dir` it has a temporary folder. The keywords are options of `troth up`, and `options` takes any other,
+    as words. `command` is the `troth` program. Any thread may use a cluster and its jobs.
+    """
+
+    def __init__(self, dir: FileName | None = None, *, machines: int | None = None, nodes: int | None = None,
+                 workers: int | None = None, transport: str | None = None, memory: int | str | None = None,
+                 failure_domains: int | None = None, options: Sequence[str] = (), command: FileName = "troth") -> None:
+        program = find_command(os.fspath(command))
+        words = option_words(machines=machines, nodes=nodes, workers=workers, transport=transport, memory=memory,
+                             failure_domains=failure_domains)
+        owner = Session(program)
+        try:
+            folder = Path(owner.call({"type": "start", "dir": "" if dir is None else str(Path(dir).absolute()),
+                                      "words": [*words, *options]}))
+        except BaseException:
+            owner.close()
+            raise
+        link = Link(program, folder, ())
+        if dir is None:
+            # Results hold the link, so their files can be read after the cluster has stopped.
+            remove_with(link, folder)
+        self._open(link, owner)
+
+    @classmethod
+    def join(cls, dir: FileName, *, connect: str | Sequence[str] = (), command: FileName = "troth") -> "Cluster":
+        """Uses a running cluster, as `--dir` and `--connect` do. It and its jobs go on after `shutdown`."""
+        addresses = [connect] if isinstance(connect, str) else connect
+        link = Link(find_command(os.fspath(command)), Path(dir).absolute(), addresses)
+        link.call("status", jobs=False)
+        cluster = cls.__new__(cls)
+        cluster._open(link, None)
+        return cluster
+
+    def _open(self, link: Link, owner: Session | None) -> None:
+        self._link = link
+        self._owner = owner
+        self._watcher = Watcher()
+        self._lock = threading.Lock()
+        self._unfinished: set[concurrent.futures.Future[Result]] = set()
+        self._is_closing = False
+        # This keeps the cluster for its jobs until it is called. At exit, it runs before the folder's removal.
+        self._close_once = weakref.finalize(self, self._close)
+
+    @property
+    def dir(self) -> Path:
+        """What to give the `troth` command as `--dir`."""
+        return self._link.folder
+
+    def submit(self, program: FileName, /, *arguments: Argument,
+               inputs: Mapping[str, Content] | Iterable[FileName] = (), stdin: Content | None = None,
+               env: Mapping[str, str] | None = None, priority: int = 0, machines: int | tuple[int, int] | None = None,
+               id: str | None = None, options: Sequence[str] = ()) -> Job:
+        """Returns once the job is durable. The keywords are options of `troth submit`, and `options` takes any other.
+
+        An argument that names a file, or is an array, is stored with the job. So are `inputs`, which are paths, or
+        a mapping from the names that the program reads to paths, bytes or arrays.
+        """
+        if self._is_closing:
+            raise Closed("this Cluster has been shut down")
+        if callable(program):
+            raise TypeError("a job is a Troth program, given by its name or path, and not a Python function")
+        words = option_words(priority=priority, id=id,
+                             machines=":".join(map(str, machines)) if isinstance(machines, tuple) else machines)
+        for name, value in (env or {}).items():
+            if "=" in name:
+                raise UsageError(f"{name!r} cannot be the name of a variable")
+            words.append(f"--env={name}={word(value)}")
+        with tempfile.TemporaryDirectory(prefix="troth-inputs-") as scratch:
+            files = Inputs(Path(scratch))
+            if not isinstance(inputs, Mapping):
+                paths: Iterable[FileName] = [inputs] if isinstance(inputs, (str, os.PathLike)) else inputs
+                inputs = {word(path): path for path in paths}
+            for key, content in inputs.items():
+                files.add(word(key), content)
+            if stdin is not None:
+                files.add(None, stdin)
+            words += [*options, "--", word(program)]
+            words += [files.word_for(position, argument) for position, argument in enumerate(arguments, 1)]
+            if any("\0" in each for each in [*words, *map(word, inputs)]):
+                raise UsageError("arguments, variables and names cannot hold a null character")
+            job = self._watch(self._link.call("submit", words=words, inputs=files.named))
+        with self._lock:
+            self._unfinished.add(job)
+        job.add_done_callback(self._forget)
+        return job
+
+    def map(self, program: FileName | Sequence[Argument], /, *iterables: Iterable[Argument],
+            timeout: float | None = None, **keywords: Any) -> Iterator[Result]:
+        """Submits a job for each set of arguments at once, and yields the results in order.
+
+        `program` may be a list that has its first arguments too, and the keywords are those of `submit`. When the
+        iteration ends early, the jobs that are left are cancelled.
+        """
+        deadline = None if timeout is None else time.monotonic() + timeout
+        first: Sequence[Argument] = [program] if isinstance(program, (str, os.PathLike)) else program
+        jobs = collections.deque(self.submit(word(first[0]), *first[1:], *rest, **keywords) for rest in zip(*iterables))
+
+        def results() -> Iterator[Result]:
+            try:
+                while jobs:
+                    yield jobs[0].result(None if deadline is None else deadline - time.monotonic())
+                    jobs.popleft()
+            finally:
+                for job in reversed(jobs):
+                    job.cancel()
+
+        return results()
+
+    def job(self, id: str) -> Job:
+        """A job that was submitted earlier, by anyone."""
+        return self._watch(self._link.call("find", job=id))
+
+    def status(self) -> dict[str, Any]:
+        """What `troth status --json` prints."""
+        return dict(self._link.call("status", jobs=True))
+
+    def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
+        """Waits for the jobs that were submitted here, and stops the cluster if it was started here.
+
+        The futures of jobs that have not ended by then raise `Closed`.
+        """
+        self._is_closing = True
+        with self._lock:
+            jobs = [] if self._link.is_inherited() else list(self._unfinished)
+        try:
+            if cancel_futures:
+                for job in jobs:
+                    job.cancel()
+            if wait:
+                concurrent.futures.wait(jobs)
+        finally:
+            self._close_once()
+        self._watcher.join()
+
+    def __enter__(self) -> "Cluster":
+        return self
+
+    def __exit__(self, kind: type[BaseException] | None, *details: object) -> None:
+        self.shutdown(wait=kind is None)
+
+    def _watch(self, report: dict[str, Any]) -> Job:
+        job = Job(self._link, report)
+        self._watcher.add(job)
+        return job
+
+    def _forget(self, job: concurrent.futures.Future[Result]) -> None:
+        with self._lock:
+            self._unfinished.discard(job)
+
+    def _close(self) -> None:
+        if self._link.is_inherited():
+            return
+        self._link.close()
+        if self._owner is not None:
+            self._owner.close()

@@ -1,0 +1,201 @@
+"""A job as a future, and the thread that settles such futures."""
+
+import concurrent.futures
+import contextlib
+import shutil
+import sys
+import threading
+import time
+from collections.abc import Callable
+from typing import Any
+
+from ._errors import Closed, JobFailed, Unreachable
+from ._result import Result
+from ._session import Link
+
+SHORTEST_PAUSE_SECONDS = 0.002
+LONGEST_PAUSE_SECONDS = 0.1
+PROGRESS_SECONDS = 0.2
+LOGGED_PROGRESS_SECONDS = 3
+
+
+class Job(concurrent.futures.Future[Result]):
+    """A future of a job's result. `report` is the latest that the cluster has said of it.
+
+    The base class counts it as pending until it ends, since unlike a thread it can be cancelled while it runs.
+    """
+
+    def __init__(self, link: Link, report: dict[str, Any]) -> None:
+        super().__init__()
+        self.id: str = report["id"]
+        self.report = report
+        # With its life, the name cannot come to mean a later job that has the same id.
+        self._name = f"{self.id}@{report['life']}" if report.get("life") and "@" not in self.id else self.id
+        self._link = link
+        self._line: str = report["state"]
+        self._lock = threading.Lock()
+        self._has_ended = False
+
+    def __repr__(self) -> str:
+        return f"<troth.Job {self.id}: {self._line}>"
+
+    @property
+    def state(self) -> str:
+        """`queued`, `running`, `held`, `done`, `failed` or `cancelled`."""
+        return str(self.report["state"])
+
+    @property
+    def progress(self) -> float | None:
+        """From 0 to 1, or None if the program gives none."""
+        return 1.0 if self.state == "done" else self.report.get("progress")
+
+    def running(self) -> bool:
+        return not self.done() and self.state == "running"
+
+    def result(self, timeout: float | None = None, *, progress: "bool | Callable[[Job], object]" = False) -> Result:
+        """Waits for the job. `progress` shows a line on stderr, or is called with the job, in this thread."""
+        if not progress:
+            return super().result(timeout)
+        deadline = time.monotonic() + (float("inf") if timeout is None else timeout)
+        with contextlib.closing(ProgressLine()) as line:
+            while True:
+                concurrent.futures.wait([self], min(PROGRESS_SECONDS, deadline - time.monotonic()))
+                is_last = self.done() or time.monotonic() >= deadline
+                if callable(progress):
+                    progress(self)
+                else:
+                    line.show(self._line)
+                if is_last:
+                    return super().result(0)
+
+    def cancel(self) -> bool:
+        """Ends the job, even if it is running. Returns False if it has ended in another way."""
+        if not self.done():
+            self._change("cancel")
+            # The watcher may have seen the end first, and not yet have settled the future.
+            with contextlib.suppress(concurrent.futures.CancelledError):
+                self.exception()
+        return self.cancelled()
+
+    def hold(self) -> None:
+        """Saves the job's work and frees its machines, until `resume`."""
+        self._change("hold")
+
+    def resume(self) -> None:
+        """Lets a job that is held go on."""
+        self._change("resume")
+
+    def delete(self) -> None:
+        """Removes a job that has ended from the cluster, with its result and logs."""
+        self._refresh()
+        self._link.call("delete", job=self._name)
+
+    def logs(self) -> str:
+        """What the tasks have printed."""
+        self._link.call("find", job=self._name)
+        return self._link.output_of("logs", self.id)
+
+    def why(self) -> str:
+        """What the job is waiting for."""
+        self._link.call("find", job=self._name)
+        return self._link.output_of("why", self.id)
+
+    def _change(self, kind: str) -> None:
+        self._link.call(kind, job=self._name)
+        self._refresh()
+
+    def _refresh(self) -> None:
+        # The lock spans the call, so that an older report never replaces a newer. Callbacks run outside it.
+        with self._lock:
+            if self._has_ended:
+                return
+            answer = self._link.call("look", job=self._name)
+            self._line = answer["line"]
+            self.report = answer.get("report", self.report)
+            if not answer["ended"]:
+                return
+            self._has_ended = True
+        if self.state == "done":
+            self.set_result(Result(self._link, self._name, self.report))
+        elif self.state == "cancelled":
+            super().cancel()
+            self.set_running_or_notify_cancel()
+        else:
+            self.set_exception(JobFailed(self.report))
+
+    def _abandon(self, error: Exception) -> None:
+        with self._lock:
+            if self._has_ended:
+                return
+            self._has_ended = True
+        self.set_exception(error)
+
+
+class ProgressLine:
+    """On `sys.stderr`, which in a notebook is not the descriptor that the command writes to."""
+
+    def __init__(self) -> None:
+        self._next = 0.0
+
+    def show(self, text: str) -> None:
+        text = "".join(letter if letter.isprintable() else " " for letter in text)
+        if sys.stderr.isatty():
+            print(f"\r{text[:shutil.get_terminal_size().columns - 1]}\033[K", end="", file=sys.stderr, flush=True)
+        elif time.monotonic() >= self._next:
+            print(text, file=sys.stderr, flush=True)
+            self._next = time.monotonic() + LOGGED_PROGRESS_SECONDS
+
+    def close(self) -> None:
+        if sys.stderr.isatty():
+            self.show("")
+
+
+class Watcher:
+    """One thread for any number of jobs, which runs only while some have not ended."""
+
+    def __init__(self) -> None:
+        self._changed = threading.Condition()
+        self._jobs: list[Job] = []
+        self._added_at = 0.0
+        self._thread: threading.Thread | None = None
+
+    def add(self, job: Job) -> None:
+        with self._changed:
+            if not self._jobs:
+                self._thread = threading.Thread(target=self._run, name="troth-watcher", daemon=True)
+                self._thread.start()
+            self._jobs.append(job)
+            self._added_at = time.monotonic()
+            self._changed.notify()
+
+    def join(self) -> None:
+        """Waits until every future is settled, and its callbacks have run."""
+        with self._changed:
+            self._changed.notify()
+            thread = self._thread
+        if thread is not None and thread is not threading.current_thread():
+            thread.join()
+
+    def _run(self) -> None:
+        while True:
+            with self._changed:
+                jobs = list(self._jobs)
+            self._refresh(jobs)
+            with self._changed:
+                self._jobs = [job for job in self._jobs if not job.done()]
+                if not self._jobs:
+                    return
+                # A short job is seen to end soon, and a long queue does not keep the coordinator busy.
+                by_age = min((time.monotonic() - self._added_at) / 20, LONGEST_PAUSE_SECONDS)
+                self._changed.wait(max(by_age, SHORTEST_PAUSE_SECONDS * len(self._jobs)))
+
+    @staticmethod
+    def _refresh(jobs: list[Job]) -> None:
+        for job in jobs:
+            try:
+                job._refresh()
+            except (Unreachable, Closed) as error:
+                for each in jobs:
+                    each._abandon(type(error)(f"job {each.id} was not seen to end: {error}"))
+            except Exception as error:
+                job._abandon(error)

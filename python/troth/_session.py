@@ -1,0 +1,158 @@
+"""The way to a cluster: `troth session` processes, which hold the connections and all the rules for using them."""
+
+import contextlib
+import json
+import os
+import shutil
+import socket
+import subprocess
+import threading
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+from ._errors import Closed, Error, Refused, Unreachable, UsageError
+
+CAUSES = {"usage": UsageError, "unreachable": Unreachable, "refused": Refused}
+
+
+def find_command(name: str) -> str:
+    found = shutil.which(name)
+    if found is None:
+        raise Error(f"there is no command '{name}'; put Troth's bin folder on PATH, or give command=PATH")
+    return os.path.abspath(found)
+
+
+def surroundings() -> object:
+    """What a process that started now would inherit, and a job may depend on."""
+    folder = os.stat(".")
+    return folder.st_dev, folder.st_ino, dict(os.environb)
+
+
+class Session:
+    """One process, which answers one request at a time."""
+
+    def __init__(self, command: str) -> None:
+        self.surroundings = surroundings()
+        self._command = command
+        self._socket, other_end = socket.socketpair()
+        with other_end:
+            # The application may have set a default timeout.
+            self._socket.setblocking(True)
+            other_end.setblocking(True)
+            # Ctrl-C at a prompt or in a notebook must not stop the cluster.
+            self._process = subprocess.Popen([command, "session"], stdin=other_end.fileno(),
+                                             stdout=other_end.fileno(), start_new_session=True)
+        self._replies = self._socket.makefile("rb")
+
+    def call(self, request: dict[str, Any]) -> Any:
+        try:
+            line = json.dumps(request, ensure_ascii=False).encode() + b"\n"
+        except UnicodeEncodeError:
+            raise UsageError("arguments, variables and file names must be UTF-8") from None
+        try:
+            self._socket.sendall(line, socket.MSG_NOSIGNAL)
+            line = self._replies.readline()
+        except ConnectionError:
+            line = b""
+        except BaseException:
+            # Its late reply would be taken for that of the next request.
+            self.interrupt()
+            raise
+        if not line.endswith(b"\n"):
+            raise Error(f"'{self._command} session' ended with status {self._process.wait()}; "
+                        "it was killed, or is older than this package")
+        reply = json.loads(line)
+        if "error" in reply:
+            raise CAUSES[reply["cause"]](reply["error"])
+        return reply["answer"]
+
+    def is_alive(self) -> bool:
+        return self._process.poll() is None
+
+    def interrupt(self) -> None:
+        self._process.terminate()
+        self._hang_up()
+
+    def close(self) -> None:
+        self._hang_up()
+        self._replies.close()
+        self._socket.close()
+
+    def _hang_up(self) -> None:
+        # Unlike a close, this is heard even if a forked child has the socket too.
+        with contextlib.suppress(OSError):
+            self._socket.shutdown(socket.SHUT_WR)
+        self._process.wait()
+
+
+class Link:
+    """Lends a session to each call, so that a slow upload or `hold` keeps no other thread waiting."""
+
+    def __init__(self, command: str, folder: Path, connect: Sequence[str]) -> None:
+        self.folder = folder
+        self._command = command
+        self._connect = list(connect)
+        self._pid = os.getpid()
+        self._lock = threading.Lock()
+        self._idle: list[Session] = []
+        self._busy: dict[Session, str] = {}
+        self._closed = False
+
+    def is_inherited(self) -> bool:
+        return os.getpid() != self._pid
+
+    def call(self, kind: str, **fields: Any) -> Any:
+        if self.is_inherited():
+            raise Closed("a Cluster does not work after a fork; use Cluster.join(cluster.dir) in the child")
+        with self._lock:
+            self._require_open(kind)
+            session = self._take_session(kind)
+            self._busy[session] = kind
+        answered = False
+        try:
+            answer = session.call({"type": kind, "dir": str(self.folder), "connect": self._connect, **fields})
+            answered = True
+            return answer
+        except Error:
+            self._require_open(kind)
+            raise
+        finally:
+            with self._lock:
+                del self._busy[session]
+                # After a failure its connection may be in the middle of a transfer.
+                if answered and not self._closed:
+                    self._idle.append(session)
+                else:
+                    session.close()
+
+    def output_of(self, verb: str, *words: str) -> str:
+        """Runs a command that only prints."""
+        where = [f"--dir={self.folder}", *(f"--connect={address}" for address in self._connect)]
+        ended = subprocess.run([self._command, verb, *where, *words], stdin=subprocess.DEVNULL, capture_output=True,
+                               encoding="utf-8", errors="replace")
+        if ended.returncode != 0:
+            raise Refused(ended.stderr.strip().removeprefix("troth: "))
+        return ended.stdout
+
+    def close(self) -> None:
+        with self._lock:
+            self._closed = True
+            while self._idle:
+                self._idle.pop().close()
+            for session, kind in self._busy.items():
+                if kind != "result":
+                    session.interrupt()
+
+    def _require_open(self, kind: str) -> None:
+        # A result can be read from the folders of a cluster that has stopped.
+        if self._closed and kind != "result":
+            raise Closed("this Cluster has been shut down") from None
+
+    def _take_session(self, kind: str) -> Session:
+        while self._idle:
+            session = self._idle.pop()
+            if session.is_alive() and (kind != "submit" or session.surroundings == surroundings()):
+                return session
+            session.close()
+        return Session(self._command)

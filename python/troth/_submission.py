@@ -1,0 +1,60 @@
+"""Turns Python values into the words and files that the command takes."""
+
+import numbers
+import os
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, TypeAlias, Union
+
+if TYPE_CHECKING:
+    from numpy.typing import NDArray
+
+FileName: TypeAlias = Union[str, os.PathLike[str]]
+Content: TypeAlias = Union[FileName, bytes, "NDArray[Any]"]
+Argument: TypeAlias = Union[FileName, float, "NDArray[Any]"]
+
+
+def option_words(**values: object) -> list[str]:
+    """`--name=value` for each value, `--name` for True, and nothing for None or False."""
+    given = {"--" + name.replace("_", "-"): value for name, value in values.items()
+             if value is not None and value is not False}
+    return [flag if value is True else f"{flag}={word(value)}" for flag, value in given.items()]
+
+
+def word(value: object) -> str:
+    return os.fsdecode(value) if isinstance(value, os.PathLike) else str(value)
+
+
+class Inputs:
+    """A job's inputs that have names of their own. Those that are in memory are written to `scratch`."""
+
+    def __init__(self, scratch: Path) -> None:
+        self.named: list[dict[str, object]] = []
+        self._scratch = scratch
+
+    def add(self, name: str | None, content: object) -> None:
+        """With no name, it is the standard input."""
+        if name == "" or any(each["name"] == name for each in self.named):
+            raise ValueError(f"each input needs a name of its own, which {name!r} is not")
+        if isinstance(content, (str, os.PathLike)):
+            self.named.append({"name": name, "path": word(content), "temporary": False})
+            return
+        path = self._scratch / f"{len(self.named)}.npy"
+        if isinstance(content, (bytes, bytearray, memoryview)):
+            path.write_bytes(content)
+        elif hasattr(content, "__array__"):
+            import numpy
+
+            numpy.save(path, numpy.asanyarray(content), allow_pickle=False)
+        else:
+            raise TypeError(f"an input is a path, bytes or an array, not {type(content).__name__}")
+        self.named.append({"name": name, "path": str(path), "temporary": True})
+
+    def word_for(self, position: int, argument: object) -> str:
+        """An array becomes an input, and the program is given its name."""
+        if isinstance(argument, (str, os.PathLike, numbers.Number)):
+            return word(argument)
+        if not hasattr(argument, "__array__"):
+            raise TypeError(f"an argument is text, a path, a number or an array, not {type(argument).__name__}")
+        name = f"argument-{position}.npy"
+        self.add(name, argument)
+        return name
