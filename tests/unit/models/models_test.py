@@ -52,6 +52,9 @@ class Models(unittest.TestCase):
     def test_a_subscription(self) -> None:
         self.check("promise/models/subscribe.pml", 300)
 
+    def test_an_eviction(self) -> None:
+        self.check("promise/models/evict.pml", 500_000)
+
     def test_wakes_for_one_worker(self) -> None:
         self.check("task/models/wakes.pml", 120_000)
 
