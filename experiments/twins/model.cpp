@@ -17,7 +17,9 @@ using troth::sim::Dice;
 using troth::sim::mix;
 
 std::map<std::string, std::string> options;
-double option(const char* name, double usual) { return options.contains(name) ? std::stod(options[name]) : usual; }
+double option(const char* name, double usual) {
+  return options.contains(name) ? std::stod(options[name]) : usual;
+}
 
 struct Kernel {
   Job job;
@@ -36,21 +38,24 @@ struct Graph : hlu::BinaryGraph {
     for (const hlu::SitedTask& task : tasks) {
       const hmatrix::Site& site = task.site;
       const hmatrix::Range rows = header.tree.range(site.block.rows);
-      Kernel k{site.job, int(rows.begin), int(header.tree.range(site.block.columns).begin), int(rows.size()),
-               int(site.block.side), int(site.side), int(site.row), int(site.column), int(site.progress)};
+      Kernel k{site.job,         int(rows.begin),      int(header.tree.range(site.block.columns).begin),
+               int(rows.size()), int(site.block.side), int(site.side),
+               int(site.row),    int(site.column),     int(site.progress)};
       k.ms = task.steps * 1.233e-6;
       k.priority = k.job == Job::solve_backwards ? 3 * unknowns - k.progress
                    : k.job != Job::solve         ? k.block_row + k.block_column
                    : k.size == unknowns          ? 2 * k.progress + 16384
                                                  : k.block_row + k.progress;
-      if (k.job == Job::sum && k.size == 64 && k.block_row == k.block_column) pivots[k.block_row / 64] = kernels.size();
+      if (k.job == Job::sum && k.size == 64 && k.block_row == k.block_column)
+        pivots[k.block_row / 64] = kernels.size();
       kernels.push_back(k);
     }
     for (int t = 0; t < size(); ++t) {
       for (const int value : inputs_of(t)) {
         const int maker = values[value].task;
         const Kernel& from = kernels[maker];
-        kernels[t].after = std::max(kernels[t].after, pivots[from.block_row / 64] == maker ? from.block_row + 64 : from.after);
+        kernels[t].after = std::max(kernels[t].after,
+                                    pivots[from.block_row / 64] == maker ? from.block_row + 64 : from.after);
       }
     }
     find_slack(option("pace", 2.5));
@@ -71,7 +76,8 @@ struct Graph : hlu::BinaryGraph {
     const auto forward = [&] {
       for (int t = 0; t < size(); ++t) {
         early[t] = pinned[t] >= 0 ? pinned[t] : -1e9;
-        for (const int v : inputs_of(t)) early[t] = std::max(early[t], early[values[v].task] + kernels[values[v].task].ms);
+        for (const int v : inputs_of(t))
+          early[t] = std::max(early[t], early[values[v].task] + kernels[values[v].task].ms);
       }
     };
     pinned[pivots[0]] = 0;
@@ -90,10 +96,12 @@ struct Graph : hlu::BinaryGraph {
 class Model {
  public:
   Model(const Graph& graph, uint64_t seed) : g(graph), seed(seed), dice(seed) {
-    for (int m = 0; m < M; ++m) machines.push_back({.slowness = 1 + 0.4 * dice.fraction()}), ranked.push_back(m);
+    for (int m = 0; m < M; ++m)
+      machines.push_back({.slowness = 1 + 0.4 * dice.fraction()}), ranked.push_back(m);
     if (option("ranked", 1)) {
       std::ranges::sort(ranked, {}, [&](int m) {
-        return stalls.own_share(seed, m) * (stalls.is_noisy(seed, m, instant(1000)) ? stalls.noisy_factor : 1);
+        return stalls.own_share(seed, m) *
+               (stalls.is_noisy(seed, m, instant(1000)) ? stalls.noisy_factor : 1);
       });
     }
     lay_out();
@@ -108,12 +116,24 @@ class Model {
       events.pop();
       now = event.at;
       switch (event.type) {
-        case kFinish: finish(event.id); break;
-        case kCore: ++machines[event.id].free, touched.push_back(event.id); break;
-        case kPort: machines[event.id].sending = false, send(event.id); break;
-        case kPipe: send(event.id); break;
-        case kLand: land(event.id, event.from); break;
-        case kArrive: arrive(event.id, event.from); break;
+        case kFinish:
+          finish(event.id);
+          break;
+        case kCore:
+          ++machines[event.id].free, touched.push_back(event.id);
+          break;
+        case kPort:
+          machines[event.id].sending = false, send(event.id);
+          break;
+        case kPipe:
+          send(event.id);
+          break;
+        case kLand:
+          land(event.id, event.from);
+          break;
+        case kArrive:
+          arrive(event.id, event.from);
+          break;
       }
     }
   }
@@ -125,7 +145,8 @@ class Model {
       const Run& run = runs[r];
       running += run.end - run.start, queued += run.start - run.ready;
       if (place_of(g.kernels[run.kernel]) < 0) queued_wide += run.start - run.ready;
-      if (run.cause >= 0 && runs[run.cause].machine != run.machine) flying += run.ready - runs[run.cause].end, ++flights;
+      if (run.cause >= 0 && runs[run.cause].machine != run.machine)
+        flying += run.ready - runs[run.cause].end, ++flights;
     }
     vector<double> all{runs[last_run].end, bytes / 1e6, work, running, queued, flying, flights, queued_wide};
     for (double& each : all) each /= g.pivots.size();
@@ -139,7 +160,8 @@ class Model {
     int type, id, from = -1;
     bool operator<(const Event& other) const { return at > other.at; }
   };
-  using Queue = std::priority_queue<std::tuple<float, int, int>, vector<std::tuple<float, int, int>>, std::greater<>>;
+  using Queue =
+      std::priority_queue<std::tuple<float, int, int>, vector<std::tuple<float, int, int>>, std::greater<>>;
   struct Machine {
     double slowness, debt = 0, receiving_until = 0;
     int free = option("cores", 8);
@@ -147,12 +169,25 @@ class Model {
     Queue ready;
     vector<int> busy_pipes;
   };
-  struct Pipe { Queue queue; double free_at = 0, last_arrival = 0; };
-  struct Run { int kernel, machine, missing, cause = -1; double ready = 0, start = 0, end = 0; };
-  struct Need { int value, machine; float priority; bool met = false; vector<int> readers; };
+  struct Pipe {
+    Queue queue;
+    double free_at = 0, last_arrival = 0;
+  };
+  struct Run {
+    int kernel, machine, missing, cause = -1;
+    double ready = 0, start = 0, end = 0;
+  };
+  struct Need {
+    int value, machine;
+    float priority;
+    bool met = false;
+    vector<int> readers;
+  };
 
   static troth::Instant instant(double ms) { return troth::Instant(troth::Duration(int64_t(ms * 1e6))); }
-  double after_stall(int m, double at) const { return std::max(at, stalls.passes_at(seed, m, instant(at)).time_since_epoch().count() * 1e-6); }
+  double after_stall(int m, double at) const {
+    return std::max(at, stalls.passes_at(seed, m, instant(at)).time_since_epoch().count() * 1e-6);
+  }
   static int seat(int turn, int seats) { return (turn + mix(seats, turn / seats) % seats) % seats; }
 
   // As hmatrix::Hints. A narrow place is from 0 up, and a wide one from -1 down.
@@ -160,24 +195,31 @@ class Model {
     const auto wide = [&](int side, int row) { return -1 - (2 * (row / wide_strip) + side); };
     const auto narrow = [&](int side, int row, int column) {
       if (row > column + distant) return wide(side, row);
-      return roles * (row / strip) + (row / strip == column / strip ? 0 : roles % 2 + side + 2 * (row % strip * (roles / 2) / strip));
+      return roles * (row / strip) +
+             (row / strip == column / strip ? 0 : roles % 2 + side + 2 * (row % strip * (roles / 2) / strip));
     };
     if (k.job == Job::other) return narrow(k.side, k.row, k.column);
-    if (k.job == Job::sum ? k.size <= 512 : k.size == 64 || (k.size <= 128 && k.block_row - k.block_column <= 2048))
+    if (k.job == Job::sum ? k.size <= 512
+                          : k.size == 64 || (k.size <= 128 && k.block_row - k.block_column <= 2048))
       return narrow(k.block_side, k.block_row, k.block_column);
     return k.size <= strip ? narrow(k.side, k.row, k.column) : wide(k.side, k.row);
   }
-  int machine_of(int place) const { return ranked[place >= 0 ? seat(place, soon) : wide_from + seat(-1 - place, used - wide_from)]; }
+  int machine_of(int place) const {
+    return ranked[place >= 0 ? seat(place, soon) : wide_from + seat(-1 - place, used - wide_from)];
+  }
 
   // The first is the one that runs it today.
   vector<int> machines_of(const Kernel& k) const {
     const int place = place_of(k);
     vector<int> all{machine_of(place)};
-    const auto add = [&](int m) { if (std::ranges::find(all, m) == all.end()) all.push_back(m); };
+    const auto add = [&](int m) {
+      if (std::ranges::find(all, m) == all.end()) all.push_back(m);
+    };
     const bool is_due = k.job <= Job::solve && k.size <= strip && k.block_row - k.after < lead;
     if (place >= 0 && (k.slack < hedge || is_due))
       add(ranked[twins != 0 ? soon + seat(place, twins) : (seat(place, soon) + soon / 2) % soon]);
-    const bool in_tile = k.job <= Job::solve && k.size <= strip && k.block_row / strip == k.block_column / strip;
+    const bool in_tile =
+        k.job <= Job::solve && k.size <= strip && k.block_row / strip == k.block_column / strip;
     if (in_tile && k.block_row / strip * strip - k.after < fresh) {
       for (int back = 1; back <= readers; ++back) add(machine_of(roles * (k.block_row / strip + 2) - back));
     }
@@ -205,12 +247,14 @@ class Model {
       }
     }
     first_run.push_back(runs.size());
-    std::ranges::stable_sort(roots, std::greater<>(), [&](int r) { return g.kernels[runs[r].kernel].block_column; });
+    std::ranges::stable_sort(roots, std::greater<>(),
+                             [&](int r) { return g.kernels[runs[r].kernel].block_column; });
   }
 
   // Assembly runs only so far ahead of the pivot.
   void release(int row) {
-    for (; !roots.empty() && g.kernels[runs[roots.back()].kernel].block_column <= row + 8192; roots.pop_back())
+    for (; !roots.empty() && g.kernels[runs[roots.back()].kernel].block_column <= row + 8192;
+         roots.pop_back())
       satisfy(roots.back(), -1);
   }
   void satisfy(int r, int by) {
@@ -241,7 +285,8 @@ class Model {
   }
 
   bool runs_on(int t, int m) const {
-    return std::any_of(&runs[first_run[t]], &runs[0] + first_run[t + 1], [&](const Run& run) { return run.machine == m; });
+    return std::any_of(&runs[first_run[t]], &runs[0] + first_run[t + 1],
+                       [&](const Run& run) { return run.machine == m; });
   }
   void finish(int r) {
     const int t = runs[r].kernel, m = runs[r].machine;
@@ -267,7 +312,9 @@ class Model {
     if (machine.sending) return;
     int* best = nullptr;
     for (int& p : machine.busy_pipes) {
-      if (pipes[p].free_at - buffer <= now && (best == nullptr || pipes[p].queue.top() < pipes[*best].queue.top())) best = &p;
+      if (pipes[p].free_at - buffer <= now &&
+          (best == nullptr || pipes[p].queue.top() < pipes[*best].queue.top()))
+        best = &p;
     }
     if (best == nullptr) return;
     Pipe& pipe = pipes[*best];
@@ -284,14 +331,16 @@ class Model {
     machine.sending = true, pipe.free_at = std::max(pipe.free_at, now) + size * pipe_ms;
     events.push({now + 0.012 + size * port_ms, kPort, m});
     events.push({std::max(now, pipe.free_at - buffer), kPipe, m});
-    const double arrival = after_stall(m, now) + pipe.free_at - now + latency - jitter * std::log(1 - dice.fraction());
+    const double arrival =
+        after_stall(m, now) + pipe.free_at - now + latency - jitter * std::log(1 - dice.fraction());
     pipe.last_arrival = std::max(pipe.last_arrival, arrival);
     for (const auto& [n, r] : packet) events.push({after_stall(to, pipe.last_arrival), kLand, n, r});
   }
   void land(int n, int r) {
     Machine& machine = machines[needs[n].machine];
     charge(needs[n].machine, size_of(n));
-    events.push({machine.receiving_until = std::max(machine.receiving_until, now) + size_of(n) * port_ms, kArrive, n, r});
+    events.push({machine.receiving_until = std::max(machine.receiving_until, now) + size_of(n) * port_ms,
+                 kArrive, n, r});
   }
   void arrive(int n, int r) {
     if (std::exchange(needs[n].met, true)) return;
@@ -301,17 +350,23 @@ class Model {
   const Graph& g;
   const uint64_t seed;
   Dice dice;
-  const int M = 32, soon = option("soon", 12), twins = option("twins", 0), wide_from = option("wide_from", soon);
+  const int M = 32, soon = option("soon", 12), twins = option("twins", 0),
+            wide_from = option("wide_from", soon);
   const int used = option("used", 28), strip = option("strip", 256), lead = option("lead", -1e9);
   const int wide_strip = option("wide", 4096), distant = option("distant", 8192), roles = option("roles", 2);
   const int fresh = option("fresh", -1e9), readers = option("readers", roles / 2 * 2);
   const double hedge = option("hedge", -1), beside = option("beside", -1), onward = option("onward", -1);
   const bool all_send = option("all_send", 1), cancels = option("cancels", 0);
-  const double latency = option("latency", 0.75), jitter = option("jitter", 0.75), shrink = option("shrink", 1);
-  const double pipe_ms = 1e-3 / option("pipe", 100), port_ms = 1e-3 / option("port", 800), buffer = 262144 * pipe_ms;
+  const double latency = option("latency", 0.75), jitter = option("jitter", 0.75),
+               shrink = option("shrink", 1);
+  const double pipe_ms = 1e-3 / option("pipe", 100), port_ms = 1e-3 / option("port", 800),
+               buffer = 262144 * pipe_ms;
   const double cpu = option("cpu", 4) * 1e-6, message = option("message_us", 35) * 1e-3;
-  const troth::sim::Stalls stalls{.share = option("stalls", 0.012), .spread = 4, .mean = std::chrono::microseconds(2500),
-                                  .noisy_factor = 5, .spell = std::chrono::seconds(8)};
+  const troth::sim::Stalls stalls{.share = option("stalls", 0.012),
+                                  .spread = 4,
+                                  .mean = std::chrono::microseconds(2500),
+                                  .noisy_factor = 5,
+                                  .spell = std::chrono::seconds(8)};
   vector<Machine> machines;
   vector<int> ranked, first_run, roots, touched;
   vector<Pipe> pipes = vector<Pipe>(M * M);
@@ -338,6 +393,8 @@ int main(int argc, char** argv) {
     std::printf("%.2f ", figures[0]);
     for (size_t i = 0; i < mean.size(); ++i) mean[i] += figures[i] / seeds;
   }
-  std::printf("| %.3f ms, %.1f MB, %.0f core-ms a pivot | chain: runs %.2f, queues %.2f (%.2f wide), flies %.2f in %.2f flights\n", mean[0],
-              mean[1], mean[2], mean[3], mean[4], mean[7], mean[5], mean[6]);
+  std::printf(
+      "| %.3f ms, %.1f MB, %.0f core-ms a pivot | chain: runs %.2f, queues %.2f (%.2f wide), flies %.2f in "
+      "%.2f flights\n",
+      mean[0], mean[1], mean[2], mean[3], mean[4], mean[7], mean[5], mean[6]);
 }

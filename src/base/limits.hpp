@@ -1,6 +1,8 @@
 // How much of its machine this process may use.
 #pragma once
 
+#include <linux/magic.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -28,7 +30,7 @@ class ControlGroups {
   [[nodiscard]] std::uint64_t memory_bytes() const {
     std::uint64_t least = UINT64_MAX;
     for (const std::filesystem::path& group : folders("memory")) {
-      for (const char* const name : {"memory.max", "memory.limit_in_bytes"}) {
+      for (const char* const name : {"memory.max", "memory.high", "memory.limit_in_bytes"}) {
         if (std::uint64_t bytes = 0; std::ifstream(group / name) >> bytes) least = std::min(least, bytes);
       }
     }
@@ -105,6 +107,12 @@ struct SlurmAllotment {
 [[nodiscard]] inline std::uint64_t usable_memory_bytes() {
   return std::min({static_cast<std::uint64_t>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE)),
                    ControlGroups().memory_bytes(), SlurmAllotment::memory_bytes()});
+}
+
+// Whether the files in a folder take memory that the kernel cannot free.
+[[nodiscard]] inline bool lies_in_memory(const std::filesystem::path& folder) {
+  struct statfs found {};
+  return statfs(folder.c_str(), &found) == 0 && (found.f_type == TMPFS_MAGIC || found.f_type == RAMFS_MAGIC);
 }
 
 // The rest is for the kernel, the keeper, and the pages of checkpoints on their way to disk.

@@ -29,6 +29,7 @@
 //   paused       {epoch}  from domain 0, as the reply to `pause`: cuts from this epoch on are final
 //   salvaged     as `checkpoint`, as the reply to `salvage`, with no files if that failed
 //   restored     {tasks}  from domain 0: every domain has resumed, and the checkpoint had finished `tasks`
+//   value_lost   {error}      a value that went to this disk cannot be read back, so the attempt cannot go on
 //   restore_failed {file, error, unreadable}  a file is missing or corrupt: use its other copy, or else the
 //                root. If it was only `unreadable`, that may pass.
 //   unreachable  {domain}             that domain has not answered this one for too long
@@ -94,6 +95,8 @@ inline constexpr std::array thread_count_variables{"OMP_NUM_THREADS", "OPENBLAS_
 
 // Checkpoints leave this much of a disk to the catalog and to results.
 inline constexpr std::uint64_t spare_disk_bytes = std::uint64_t{256} << 20;
+// In the name of each file of evicted values.
+inline constexpr std::string_view evicted_mark = "-cold-";
 
 struct Domain {
   std::string address;  // "a.b.c.d:port" of its agent

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <vector>
+#include "launch/launch.hpp"
 
 namespace troth::launch {
 
@@ -25,6 +26,11 @@ inline void make_room_for_result(const std::filesystem::path& folder, std::uint6
     for (const fs::path& path : fs::directory_iterator(checkpoint_dir)) {
       struct stat file {};
       if (::stat(path.c_str(), &file) != 0 || file.st_dev != disk.st_dev) continue;
+      // Pieces of the result may have been evicted to these.
+      if (path.filename().string().find(evicted_mark) != std::string::npos) {
+        held_bytes -= file.st_nlink > 1 ? static_cast<std::uint64_t>(file.st_size) : 0;
+        continue;
+      }
       files.push_back(path);
       held_bytes += static_cast<std::uint64_t>(file.st_size);
     }

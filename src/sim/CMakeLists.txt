@@ -2,7 +2,7 @@
 file(GLOB runtime CONFIGURE_DEPENDS ../runtime/domain/*.cpp ../runtime/promise/*.cpp ../runtime/store/*.cpp
   ../runtime/budget/*.cpp ../runtime/task/*.cpp ../runtime/job/*.cpp ../runtime/checkpoint/*.cpp
   ../runtime/node/agent.cpp ../runtime/node/poller.cpp ../runtime/node/worker_pool.cpp ../memory/*.cpp ../rma/*.cpp)
-list(FILTER runtime EXCLUDE REGEX /local_disk.cpp$)
+list(FILTER runtime EXCLUDE REGEX _disk.cpp$)
 add_library(troth_preemptible STATIC ${runtime})
 target_compile_options(troth_preemptible PUBLIC -include${CMAKE_CURRENT_SOURCE_DIR}/preemption.hpp)
 target_compile_definitions(troth_preemptible PRIVATE TROTH_SIMULATED)

@@ -162,6 +162,12 @@ void Keeper::settle_later(Epoch epoch, bool commit) {
               });
 }
 
+void Keeper::value_lost(std::string_view error) {
+  if (!storage_.has_damage()) violation(fmt::format("G4: a sound value was not read back: {}", error));
+  ++probes_[Probe::lost_values];
+  wants_new_attempt_ = true;
+}
+
 void Keeper::restore_failed(const std::string& file, std::string_view error) {
   if (!storage_.is_damaged(file) && !settings_.faults.refuses_replays)
     violation(fmt::format("G4: sound file {} was refused: {}", file, error));

@@ -38,6 +38,7 @@ class Keeper {
   void saved(runtime::DomainIndex domain, runtime::Epoch epoch, const std::vector<std::string>& files);
   void save_failed(runtime::Epoch epoch);
   void salvaged(runtime::DomainIndex domain, const std::vector<std::string>& files);
+  void value_lost(std::string_view error);
   void restore_failed(const std::string& file, std::string_view error);
 
  private:

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "runtime/store/block_store.hpp"
 #include "runtime/task/cut.hpp"
 
 namespace troth::sim {
@@ -239,6 +240,26 @@ void Machine::squeeze(std::size_t room_bytes, Duration time) {
   });
 }
 
+void Machine::chill() {
+  around_.timeline.start_thread(process_, {}, [this] {
+    const auto gap = dice_.among<Duration>({20us, 200us, 2ms});
+    for (std::uint32_t rounds = dice_.between(1, 30); rounds > 0 && !around_.keeper.ending(); --rounds) {
+      bool has_turn = false;
+      pools_[0]->try_with_agent([&](const runtime::Agent& agent) {
+        has_turn = agent.has_restored() && !domain_.store.is_busy.exchange(true);
+      });
+      if (has_turn) {
+        runtime::ThreadContext context(domain_);
+        runtime::Evictor(domain_).evict(context, SIZE_MAX);
+        if (dice_.one_in(4)) runtime::BlockStore(context).compact();
+        domain_.store.is_busy.store(false);
+      }
+      wake_agent();
+      spend(dice_.up_to(gap));
+    }
+  });
+}
+
 std::size_t Machine::shut_down() {
   for (const auto& worker : workers_) worker->flush_trace();
   owns_.clear();
@@ -251,9 +272,11 @@ std::size_t Machine::shut_down() {
     runtime::ThreadContext context(domain_);
     runtime::Directory(context).clear();
     for (runtime::Cell& cell : domain_.cells.touched()) {
+      runtime::stop_resting(domain_, cell);
       if (cell.value != nullptr) context.release(*std::exchange(cell.value, nullptr));
     }
     runtime::disarm(context);
+    runtime::BlockStore(context).forget_saved_unless([](std::uint32_t /*id*/) { return false; });
     domain_.windows.free_lists(context);
   }
   return domain_.heap.used_bytes();

@@ -37,6 +37,8 @@ class Machine final : private runtime::Signals, private runtime::Host, private r
   [[nodiscard]] bool has_stuck_thread() const { return process_.has_stuck_thread; }
   // For a while, leaves only `room_bytes` before copies are evicted.
   void squeeze(std::size_t room_bytes, Duration time);
+  // For a while, evicts whatever rests, in the place of the steward and whatever the budget.
+  void chill();
   // Ends the threads of a domain whose job is over, and returns how much of its heap nothing accounts for.
   std::size_t shut_down();
 
@@ -82,6 +84,7 @@ class Machine final : private runtime::Signals, private runtime::Host, private r
   void restore_failed(const std::string& file, std::string_view error) override {
     around_.keeper.restore_failed(file, error);
   }
+  void value_lost(std::string_view error) override { around_.keeper.value_lost(error); }
   runtime::Lateness take_lateness(Duration time) override;
   void in_background(std::function<void()> work) override;
   void in_parallel(std::size_t count, const std::function<void(std::size_t)>& work) override;

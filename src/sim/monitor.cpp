@@ -72,9 +72,11 @@ void Monitor::check_value(Cell& cell, Shadow& shadow) {
   }
   check_handles(*cell.value);
   if (!cell.away && cell.value_epoch.load() == 0) {
-    return expect(cell.references.load() <= 1 && !cell.link.open && cell.value->references.load() <= 1,
+    return expect(cell.references.load() <= 1 && !cell.link.open &&
+                      cell.value->references.load() <= (runtime::is_evictable(*cell.value) ? 2 : 1),
                   "G1: a value that another could read was taken to be updated in place");
   }
+  if (runtime::is_cold(*cell.value)) return;
   const std::uint64_t seen = fingerprint(*cell.value);
   if (shadow.fingerprint == 0) {
     shadow.fingerprint = fingerprints_.emplace(cell.address, seen).first->second;
@@ -96,7 +98,7 @@ void Monitor::check_lifetime(const Cell& cell, Shadow& shadow) {
 void Monitor::check(const Machine& machine) {
   const runtime::Domain& domain = machine.domain();
   Watch& watch = watches_[domain.index];
-  if (machine.half_way() || domain.failure_state.load() != 0) return;
+  if (machine.half_way() || domain.failure_state.load() != 0 || domain.store.is_damaged.load()) return;
   if (watch.steps_to_skip-- > 0) return;
   const std::span<Cell> cells = domain.cells.touched();
   watch.shadows.resize(cells.size());

@@ -49,6 +49,8 @@ Settings hostile_settings(std::uint64_t seed, bool with_faults) {
   // A rehearsal needs room.
   if (with_faults && !cramped) settings.faults.hung_mounts = dice.among({0U, 0U, 0U, 1U, 2U});
   settings.faults.fickle_task = "fulfil";
+  settings.faults.chills = dice.among({0U, 0U, 2U, 4 * settings.domains});
+  if (with_faults) settings.faults.rotten_files = dice.among({0U, 0U, 2U});
   return settings;
 }
 

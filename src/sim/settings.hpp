@@ -58,6 +58,8 @@ struct Faults {
   bool refuses_spills = false;     // the disk has no room for histories
   std::uint32_t hung_mounts = 0;   // each attempt has one, until this many have been found
   std::string_view fickle_task{};  // it may not repeat its effects
+  std::uint32_t chills = 0;        // for each attempt: a domain evicts all that it can, again and again
+  std::uint32_t rotten_files = 0;  // of evicted values, at most
 };
 
 // Machines die for good, and the next attempt starts at once. Requires: domains are even.

@@ -110,6 +110,8 @@ class AttemptRun {
   void count_work() {
     for (const auto& machine : machines_) {
       job_.probes[Probe::tasks_rerun] += machine->domain().total(&runtime::WorkerState::finished);
+      job_.probes[Probe::evicted_bytes] += machine->domain().store.evicted_bytes.load();
+      job_.probes[Probe::read_back_bytes] += machine->domain().store.read_bytes.load();
       job_.probes[Probe::work_us] += machine->domain().total(&runtime::WorkerState::work_nanoseconds) / 1000;
     }
   }
@@ -142,6 +144,10 @@ class AttemptRun {
       any_machine().squeeze(room, time);
     });
     if (domains() > 1 && job_.probes[Probe::stuck_machines] < faults.hung_mounts) any_machine().hang_mount();
+    for (std::uint32_t count = faults.chills; count > 0; --count) {
+      timeline_.at(timeline_.now() + dice_.up_to(settings_.fault_window) / dice_.among({1, 8}),
+                   [this] { any_machine().chill(); });
+    }
     if (job_.probes[Probe::attempts_ended] >= faults.ended_attempts) return;
     // Most attempts end just after a commit, since only a restore shows whether a cut was right.
     if (!dice_.one_in(3)) {
@@ -166,6 +172,7 @@ class AttemptRun {
   Duration tap(rma::Peer from, rma::Peer to, const rma::Notice& notice, rma::Bytes head) {
     const Sighting seen = sight(from, to, notice);
     if (seen.topic == Topic::redirect) ++job_.probes[Probe::redirects];
+    if (seen.topic == Topic::recall) ++job_.probes[Probe::recalls];
     if (seen.topic == Topic::recheck) ++job_.probes[Probe::rechecks];
     if (seen.topic == Topic::subscribed_value) ++job_.probes[Probe::subscriptions];
     if (seen.topic == Topic::progress) ++job_.probes[Probe::pipelined_waits];

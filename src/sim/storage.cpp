@@ -1,11 +1,20 @@
 #include "sim/storage.hpp"
 
+#include "launch/launch.hpp"
 #include "sim/timeline.hpp"
 #include "sim/verdict.hpp"
 
 namespace troth::sim {
 
 using runtime::Bytes;
+
+namespace {
+
+bool is_of_evicted_values(const std::string& name) {
+  return name.find(launch::evicted_mark) != std::string::npos;
+}
+
+}  // namespace
 
 void Storage::take_time(std::size_t bytes) const {
   spend(20us + Duration(static_cast<std::int64_t>(static_cast<double>(bytes) /
@@ -19,6 +28,11 @@ void Storage::append(const std::string& name, Bytes bytes) {
                     (settings_.faults.refuses_spills && name.ends_with(".spill"));
   if (full) bytes = bytes.first(dice_.below(bytes.size()));
   std::vector<std::byte>& file = files_[name];
+  if (file.empty() && is_of_evicted_values(name) && rotten_files_ < settings_.faults.rotten_files &&
+      dice_.one_in(4)) {
+    ++rotten_files_;
+    damage(name);
+  }
   file.insert(file.end(), bytes.begin(), bytes.end());
   if (full) throw std::runtime_error("No space left on device");
 }
@@ -39,6 +53,8 @@ std::size_t Storage::read(const std::string& name, std::uint64_t offset, std::sp
 }
 
 void Storage::link(const std::string& name, const std::string& new_name) {
+  if (is_of_evicted_values(new_name) && !files_.contains(name)) throw std::runtime_error("No such file");
+  if (is_of_evicted_values(new_name) && is_damaged(name)) damage(new_name);
   expect(files_.contains(name), "G4: a history's file was removed while it was needed");
   files_[new_name] = files_[name];
 }

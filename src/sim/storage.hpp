@@ -27,6 +27,7 @@ class Storage final : public runtime::Disk {
   void remove_if(const std::function<bool(const std::string&)>& doomed);
   // Until repair(), the file reads as missing, cut short or with a bit flipped.
   void damage(const std::string& name);
+  [[nodiscard]] bool has_damage() const { return !damaged_.empty(); }
   void repair() { damaged_.clear(); }
   [[nodiscard]] bool is_damaged(const std::string& name) const { return damaged_.contains(name); }
 
@@ -35,6 +36,7 @@ class Storage final : public runtime::Disk {
 
   const Settings& settings_;
   Dice dice_;
+  std::uint32_t rotten_files_ = 0;
   std::map<std::string, std::vector<std::byte>> files_;
   std::set<std::string> sealed_;
   std::set<std::string> damaged_;

@@ -13,9 +13,6 @@ class EasedTest(ProgramTest):
     def test_two_thousand_peers_leave_four_mebibytes(self) -> None:
         self.assert_passes("rma_test", "LargeCluster.DISABLED_TwoThousandPeersLeaveFourMebibytes")
 
-    def test_the_only_workers_loop_waits_for_slow_readers_on_another_machine(self) -> None:
-        self.assert_passes("sim_test", "Arrival.DISABLED_TheOnlyWorkersLoopWaitsForSlowReadersOnAnotherMachine")
-
     def test_a_new_job_ends_in_time_beside_a_coordinator_on_a_thin_link(self) -> None:
         with tempfile.TemporaryDirectory() as logs:
             output = output_of(BIN / "troth-chaos", "--out", logs, "thin_link:1")

@@ -4,8 +4,5 @@ from programs import ProgramTest
 
 
 class OrderTest(ProgramTest):
-    def test_stages_whose_two_inputs_are_both_held_may_be_read_backwards(self) -> None:
-        self.assert_passes("sim_test", "Order.DISABLED_TheBlockThatIsNeededIsFoundThroughAStageThatLacksTwoInputs")
-
     def test_the_first_gather_of_its_kind_leaves_room_for_a_slow_task(self) -> None:
         self.assert_passes("sim_test", "Standstill.DISABLED_TheFirstGatherOfItsKindLeavesRoomForASlowTask")

@@ -210,6 +210,7 @@ task<Word> block_a_drowsy_worker(Arguments /*unused*/) {
 TEST(Memory, AWorkerThatSeemedAsleepAndThenBlocksWakesTheAgent) {
   // The worker must stay preempted until the last stray message has come.
   Settings settings{.domains = 2, .memory_bytes = budget_bytes, .preemption = {16, 1s}};
+  settings.faults.refuses_spills = true;  // or an eviction would wake it
   for (const bool surveys : {false, true}) {
     settings.surveys = surveys;
     const Probes probes = run_seeds(1500, settings, program_of<block_a_drowsy_worker>(2, 5));

@@ -337,7 +337,7 @@ future<Word> feed_another_machine_from_the_only_worker(const Arguments& /*unused
   return spawn<add_up>(words);
 }
 
-TEST(Arrival, DISABLED_TheOnlyWorkersLoopWaitsForSlowReadersOnAnotherMachine) {
+TEST(Arrival, TheOnlyWorkersLoopWaitsForSlowReadersOnAnotherMachine) {
   expect_fits<feed_another_machine_from_the_only_worker<20, 4 * mebibyte>>(cluster_of(2, 1), 20);
   expect_fits<feed_another_machine_from_the_only_worker<1000, 64 * kibibyte>>(cluster_of(2, 1), 1000);
 }
@@ -596,8 +596,7 @@ TEST(Order, TheBlockThatIsNeededIsFoundThroughStagesWithASecondInput) {
   expect_fits<read_stages_backwards<50, 1, 300 * kibibyte>>(cluster_of(1, 3), 50);
 }
 
-// tests/open runs this.
-TEST(Order, DISABLED_TheBlockThatIsNeededIsFoundThroughAStageThatLacksTwoInputs) {
+TEST(Order, TheBlockThatIsNeededIsFoundThroughAStageThatLacksTwoInputs) {
   expect_fits<read_stages_backwards<200, 1, 4 * kibibyte, true>>(cluster_of(1, 3), 200);
 }
 

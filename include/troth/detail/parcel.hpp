@@ -32,12 +32,14 @@ struct alignas(64) Block {
   std::atomic<std::uint32_t> spilled_in{0};
   std::atomic<Listing*> listed{nullptr};  // where arrivals can find it, and add a reference
   std::atomic<std::uint64_t> sent_to{0};
+  std::atomic<Block*> stub{nullptr};  // for its copy on the disk, whose readers can add a reference too
 
   std::byte* data() { return reinterpret_cast<std::byte*>(this + 1); }
   // The caller's reference is the only one, and no other can appear.
   [[nodiscard]] bool is_exclusive() const {
     return references.load(std::memory_order_acquire) == 1 &&
-           listed.load(std::memory_order_relaxed) == nullptr;
+           listed.load(std::memory_order_relaxed) == nullptr &&
+           stub.load(std::memory_order_relaxed) == nullptr;
   }
   // Its only holder is about to change its bytes, so no copy elsewhere stands for it any longer.
   void renew() {

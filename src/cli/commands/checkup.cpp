@@ -227,9 +227,6 @@ void require_fit(const fs::path& disk, const keeper::Config& config, std::size_t
   if (!obstacles.empty()) throw std::runtime_error(obstacles.front().fact + "; " + obstacles.front().remedy);
 }
 
-bool is_in_memory(const fs::path& folder) {
-  const auto type = file_system_of(folder).f_type;
-  return type == TMPFS_MAGIC || type == RAMFS_MAGIC;
-}
+bool is_in_memory(const fs::path& folder) { return lies_in_memory(nearest_existing(folder)); }
 
 }  // namespace troth::cli

@@ -267,7 +267,7 @@ void Attempt::on_message(Domain& domain, const Json& message) {
     complain({domain.started ? own : Trouble::no_start, error});
   } else if (type == "unwritten") {
     complain({Trouble::unfit, "cannot write the result: " + message.at("error").get<std::string>()});
-  } else if (type == "stuck") {
+  } else if (type == "stuck" || type == "value_lost") {
     complain({Trouble::unfit, message.at("error")});
   } else if (type == "diverged") {
     complain({Trouble::bad_part, message.at("error"), whole_checkpoint});

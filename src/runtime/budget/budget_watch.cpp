@@ -27,16 +27,19 @@ void BudgetWatch::tend(Instant now) {
   // First, since the memory is freed before this falls.
   const bool is_kept = domain_.cut.keeps_memory.load();
   const std::size_t used = budget.used();
+  const std::uint64_t evicted = domain_.store.evicted_bytes.load(relaxed);
   if (used < budget.limit() / 2 && budget.ceiling_is_raised() && budget.held_tasks() == 0)
     budget.restore_ceiling();
   if (used <= budget.limit()) {
     over_budget_since_ = Instant::max();
-    return;
+    return room_.renew();
   }
+  if (std::exchange(evicted_bytes_, evicted) != evicted) room_.renew();
   // What a checkpoint keeps comes back soon: it is written or given up.
-  over_budget_since_ = is_kept ? now : std::min(over_budget_since_, now);
+  const bool room_is_coming = (!domain_.links.restoring.load() && room_.ask(1)) || is_kept;
+  over_budget_since_ = room_is_coming ? now : std::min(over_budget_since_, now);
   const std::size_t allowed =
-      std::max(budget.limit() / 8, small_overdraft_bytes) + (is_kept ? budget.limit() : 0);
+      std::max(budget.limit() / 8, small_overdraft_bytes) + (room_is_coming ? budget.limit() : 0);
   const bool too_far = used - budget.limit() > allowed;
   if (too_far || now - over_budget_since_ > longest_overdraft) budget.fail(used);
 }

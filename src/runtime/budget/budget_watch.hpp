@@ -1,6 +1,7 @@
 // Looks at a domain's memory at every tick, on behalf of the small allocations, which do not ask the budget.
 #pragma once
 
+#include "runtime/budget/steward.hpp"
 #include "runtime/domain/thread_context.hpp"
 
 namespace troth::runtime {
@@ -17,6 +18,8 @@ class BudgetWatch {
  private:
   ThreadContext& context_;
   Domain& domain_;
+  RoomRequest room_{domain_};
+  std::uint64_t evicted_bytes_ = 0;
   bool was_short_ = false;
   Instant next_reclaim_;
   Instant over_budget_since_ = Instant::max();

@@ -3,6 +3,8 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "runtime/budget/lock_waiters.hpp"
+#include "runtime/budget/steward.hpp"
+#include "runtime/promise/copy_cache.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -26,6 +28,7 @@ bool ships(Task& task) {
 std::size_t freed_bytes(Task& task) {
   if (task.arguments == nullptr) return 0;
   std::size_t bytes = 0;
+  const ParcelLock hold(*task.arguments);
   for (const Slice& slice : task.arguments->buffers()) {
     // One reference is the parcel's, and a running task has decoded another.
     if (slice.owner != nullptr && slice.owner->references.load(std::memory_order_relaxed) <= 2)
@@ -91,30 +94,35 @@ class LockWatch {
 // Gives up when memory has neither been freed nor had a chance to be for too long.
 class Patience {
  public:
-  explicit Patience(const Domain& domain) : domain_(domain), since_(domain.clock.now()) {}
+  explicit Patience(Domain& domain) : domain_(domain), since_(domain.clock.now()), room_(domain) {}
 
-  void renew() { since_ = domain_.clock.now(); }
-  bool has_run_out() {
+  void renew() {
+    since_ = domain_.clock.now();
+    room_.renew();
+  }
+  // It also asks for values to be evicted, if `bytes` do not fit.
+  bool has_run_out(std::size_t bytes) {
     const std::size_t used = domain_.budget.used();
     const Instant now = domain_.clock.now();
     const auto runs = [](const WorkerState& thread) {
       return thread.state.load() == WorkerState::running && !thread.locked_out.load();
     };
     if (used < std::exchange(used_, used) || std::ranges::any_of(domain_.scheduler.worker_threads(), runs))
-      since_ = now;
-    return now - since_ > longest_standstill;
+      renew();
+    return !room_.ask(bytes) && now - since_ > longest_standstill;
   }
 
  private:
   const Domain& domain_;
   Instant since_;
+  RoomRequest room_;
   std::size_t used_ = 0;
 };
 
 }  // namespace
 
-std::size_t foreign_input_bytes(Task& task) {
-  std::size_t bytes = 0;
+std::size_t absent_input_bytes(Domain& domain, Task& task) {
+  std::size_t bytes = cold_bytes_of(domain.store, task);
   boost::unordered_flat_set<std::uint64_t> counted;  // values and buffers that several inputs may share
   for (const Waiter& waiter : task.awaited()) {
     const Cell& cell = *waiter.cell;
@@ -164,17 +172,47 @@ bool Reservation::admit(Task& task) {
 bool Reservation::admit_again(Task& task) {
   give_back();
   const std::size_t expected = expected_bytes(task);
-  return request(task, {use_of(domain_, task, expected), foreign_input_bytes(task) + expected});
+  return request(task, {use_of(domain_, task, expected), absent_input_bytes(domain_, task) + expected});
 }
 
 bool Reservation::falls_short(Task& task) const {
-  return unspent_bytes_ < std::min<std::size_t>(foreign_input_bytes(task) + expected_bytes(task), UINT32_MAX);
+  return unspent_bytes_ <
+         std::min<std::size_t>(absent_input_bytes(domain_, task) + expected_bytes(task), UINT32_MAX);
 }
 
 void Reservation::spend_on_inputs(Task& task) {
-  const std::size_t bytes = std::min(foreign_input_bytes(task), unspent_bytes_);
+  const std::size_t bytes = std::min(absent_input_bytes(domain_, task), unspent_bytes_);
   unspent_bytes_ -= bytes;
   spent_bytes_ += bytes;
+}
+
+bool Reservation::read_back(Task& task) {
+  Budget& budget = domain_.budget;
+  const std::size_t bytes = cold_bytes_of(domain_.store, task);
+  if (bytes == 0) return false;
+  if (task.pins_on_wake ? falls_short(task) : bytes > 1 && !budget.is_plentiful({Use::consume, bytes}))
+    return false;
+  if (task.pins_on_wake && !domain_.alone()) CopyCache(context_).make_room(0);
+  BlockStore store(context_);
+  bool complete = true;
+  for (Waiter& waiter : task.awaited()) {
+    const Cell& cell = *waiter.cell;
+    Parcel*& value = task.value_for(waiter);
+    if (value == nullptr && !cell.away && cell.is_set() &&
+        (!is_evictable(*cell.value) || store.pin(*cell.value)))
+      value = cell.value;
+    complete = complete && value != nullptr;
+  }
+  if (complete && task.arguments != nullptr && is_evictable(*task.arguments) && store.pin(*task.arguments)) {
+    pin_arguments(domain_, task);
+    context_.release(*task.arguments);
+  }
+  // The heap counts them now.
+  const std::size_t landed =
+      std::min(unspent_bytes_, bytes - std::min(bytes, cold_bytes_of(domain_.store, task)));
+  unspent_bytes_ -= landed;
+  if (landed != 0) budget.give_back(landed);
+  return complete;
 }
 
 void Reservation::give_back() {
@@ -322,7 +360,7 @@ void Reservation::block(Task& task, Need need) {
       continue;
     }
     // The ready tasks may be the consumers, so a worker must get to them. The lock lets only one go.
-    const bool hopeless = patience.has_run_out();
+    const bool hopeless = !has_room() && patience.has_run_out(need.bytes);
     out_of_patience_ = hopeless;
     go_on_if([&] { return scheduler.is_starved(thread_) && (hopeless || has_room()); });
   }
@@ -343,7 +381,7 @@ void Reservation::await_eviction(std::size_t bytes) {
   for (Patience patience(domain_); !hopeless && budget.used() + bytes > budget.limit();) {
     domain_.clock.sleep(nap);
     locks.tend();
-    hopeless = patience.has_run_out();
+    hopeless = patience.has_run_out(bytes);
     if (hopeless && domain_.cut.keeps_memory.load()) {
       domain_.cut.unaffordable.store(true);
       domain_.signals.wake_agent();

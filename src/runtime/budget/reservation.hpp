@@ -5,8 +5,8 @@
 
 namespace troth::runtime {
 
-// The size of the inputs that a task is about to read and that have their homes in other domains.
-std::size_t foreign_input_bytes(Task& task);
+// The size of what a task is about to read, and that is cold or has its home in another domain.
+std::size_t absent_input_bytes(Domain& domain, Task& task);
 
 class Reservation {
  public:
@@ -36,6 +36,9 @@ class Reservation {
   // Whether its kind has since turned out to write more than that allowed for.
   [[nodiscard]] bool falls_short(Task& task) const;
   void spend_on_inputs(Task& task);
+  // Reads back and pins what the task needs from the disk, if there is room or it has reserved some. Returns
+  // true if it then has everything.
+  [[gnu::noinline]] bool read_back(Task& task);
   // The task goes back to waiting, and takes its reservation along.
   void leave_with(Task& task) {
     task.reserved_bytes = static_cast<std::uint32_t>(std::exchange(unspent_bytes_, 0));

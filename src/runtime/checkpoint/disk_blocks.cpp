@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <ranges>
+#include "runtime/store/block_store.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -21,7 +22,7 @@ void DiskBlocks::add(ThreadContext& context, const BlockName& name, std::uint32_
   }
   *entries_.extend(context) = {.name = name,
                                .offset = place.offset,
-                               .size_bits = static_cast<std::uint8_t>(std::bit_width(bytes)),
+                               .bytes = static_cast<std::uint32_t>(bytes),
                                .index = place.index,
                                .file = id};
 }
@@ -53,21 +54,29 @@ Block* DiskBlocks::find_made(ThreadContext& context, RecordReader& in, const Blo
   return SharedBuffers(context).adopt_made(XXH3_128bits_digest(&hash), bytes, name);
 }
 
-Block& DiskBlocks::read(ThreadContext& context, const Entry& entry) const {
+Block& DiskBlocks::make_stub(ThreadContext& context, const Entry& entry) {
+  StoreFile*& used = files_.items()[entry.file].used;
+  std::unique_lock hold(lock_);
+  if (used == nullptr) used = BlockStore(context).use_saved(entry.file);
+  hold.unlock();
+  return Stubs(context).create(entry.name, entry.bytes, *used, block_place({entry.offset, entry.index}));
+}
+
+Block& DiskBlocks::read(ThreadContext& context, const Entry& entry, bool may_be_cold) {
   const File& file = files_.items()[entry.file];
   const RecordFile records = file.record_file();
   const auto open = [&] {
     RecordReader in(*context.domain().attempt.disk, records, {entry.offset, entry.index});
-    in.begin();
-    if (in.get<RecordKind>() != RecordKind::block || in.get<BlockName>() != entry.name)
-      throw Malformed("a block's name is damaged");
+    in.expect(block_head_bytes + entry.bytes);
+    begin_block_record(in, entry.name);
     return in;
   };
   Block& block = *blaming(records.name, [&] {
-    if (prefers_made_ && SharedBuffers(context).may_have_made(entry.size_bits)) {
+    if (prefers_made_ && SharedBuffers(context).may_have_made(std::bit_width(entry.bytes))) {
       RecordReader in = open();
       if (Block* const made = find_made(context, in, entry.name)) return made;
     }
+    if (may_be_cold && !is_spilled(entry)) return &make_stub(context, entry);
     RecordReader in = open();
     return &read_block_contents(context, in, entry.name);
   });
@@ -84,7 +93,18 @@ DiskBlocks::Entry& DiskBlocks::entry_of(const BlockName& name) const {
   return *found;
 }
 
+Block& DiskBlocks::find_or_stub(ThreadContext& context, const BlockName& name) {
+  return find(context, name, true);
+}
+
 Block& DiskBlocks::find(ThreadContext& context, const BlockName& name) {
+  Block& found = find(context, name, false);
+  if (!is_stub(found)) return found;
+  context.release(found);  // its entry still holds it
+  return BlockStore(context).read(found);
+}
+
+Block& DiskBlocks::find(ThreadContext& context, const BlockName& name, bool may_be_cold) {
   Entry& entry = entry_of(name);
   std::unique_lock hold(lock_);
   // There may be no room for two.
@@ -95,14 +115,14 @@ Block& DiskBlocks::find(ThreadContext& context, const BlockName& name) {
   }
   if (entry.block != nullptr) return *ThreadContext::retain(*entry.block);
 
-  sweep_before(context, std::size_t{1} << entry.size_bits);
+  sweep_before(context, std::size_t{1} << std::bit_width(entry.bytes));
   entry.is_being_read = 1;
   const Entry wanted = entry;
   hold.unlock();
   Block* block = nullptr;
   std::exception_ptr problem;
   try {
-    block = &read(context, wanted);
+    block = &read(context, wanted, may_be_cold);
   } catch (...) {
     problem = std::current_exception();
   }
@@ -173,6 +193,9 @@ Spill& DiskBlocks::spill(ThreadContext& context, const BlockName& name) {
 void DiskBlocks::clear(ThreadContext& context) {
   for (const Entry& entry : entries_.items()) {
     if (entry.block != nullptr) context.release(*entry.block);
+  }
+  for (const File& file : files_.items()) {
+    if (file.used != nullptr) Stubs(context).stop_using(*file.used);
   }
   files_.free(context);
   spills_.free(context);

@@ -6,7 +6,7 @@
 #pragma once
 
 #include "runtime/checkpoint/archive.hpp"
-#include "runtime/checkpoint/damaged_file.hpp"
+#include "runtime/store/damaged_file.hpp"
 #include "runtime/store/spill.hpp"
 
 namespace troth::runtime {
@@ -24,6 +24,8 @@ class DiskBlocks {
   }
   // These return a reference, and throw Malformed or DamagedFile.
   Block& find(ThreadContext& context, const BlockName& name);
+  // It leaves a block of a data file on the disk, unless it is in memory already.
+  Block& find_or_stub(ThreadContext& context, const BlockName& name);
   Spill& spill(ThreadContext& context, const BlockName& name);
   // Drops the blocks of spills that nobody else holds, if that is worth while before `bytes` are allocated.
   void sweep(ThreadContext& context, std::size_t bytes);
@@ -44,12 +46,13 @@ class DiskBlocks {
     std::uint32_t records = 0;
     BlockName spill;
     Spill* adopted = nullptr;
+    StoreFile* used = nullptr;
   };
   struct Entry {
     BlockName name;
-    Block* block = nullptr;  // with a reference
-    std::uint64_t offset : 56 = 0;
-    std::uint64_t size_bits : 8 = 0;
+    Block* block = nullptr;  // or its stub, with a reference
+    std::uint64_t offset = 0;
+    std::uint32_t bytes = 0;
     std::uint32_t index = 0;
     std::uint32_t file : 30 = 0;
     std::uint32_t was_swept : 1 = 0;
@@ -61,7 +64,9 @@ class DiskBlocks {
   }
   [[nodiscard]] Entry& entry_of(const BlockName& name) const;
   static Block* find_made(ThreadContext& context, RecordReader& in, const BlockName& name);
-  Block& read(ThreadContext& context, const Entry& entry) const;
+  Block& find(ThreadContext& context, const BlockName& name, bool may_be_cold);
+  Block& read(ThreadContext& context, const Entry& entry, bool may_be_cold);
+  Block& make_stub(ThreadContext& context, const Entry& entry);
   // Requires: lock_.
   void sweep_before(ThreadContext& context, std::size_t bytes);
 

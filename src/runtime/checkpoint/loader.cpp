@@ -3,13 +3,14 @@
 #include <bit>
 
 #include "runtime/checkpoint/in_parallel.hpp"
+#include "runtime/store/block_store.hpp"
 
 namespace troth::runtime {
 namespace {
 
 // Such blocks are read one by one as they are wanted. An index of smaller ones would itself take too much of
 // the budget, so those are found by reading their files again.
-constexpr std::size_t least_indexed_bytes = Budget::notable_bytes;
+constexpr std::size_t least_indexed_bytes = least_evicted_bytes;
 // A long record may be mostly handles, of promises that have no record of their own.
 constexpr std::size_t record_bytes_each_cell = 256;
 
@@ -38,6 +39,10 @@ class Loader::ThreadResolver final : public Resolver {
   Block& block(const BlockName& name) override {
     Block* const block = loader_.in_memory(name);
     return block != nullptr ? *block : loader_.replays_->blocks().find(context_, name);
+  }
+  Block& block_or_stub(const BlockName& name) override {
+    Block* const block = loader_.in_memory(name);
+    return block != nullptr ? *block : loader_.replays_->blocks().find_or_stub(context_, name);
   }
 
  private:
@@ -110,6 +115,7 @@ void Loader::read(const std::vector<PartToLoad>& parts) {
   loaded_.cells = &RestoredCells::create(context, loaded_.homes);
   replays_ = new (context.allocate(sizeof(Replays))) Replays(*loaded_.cells);
   in_parallel(host_, files_.size(), [&](std::size_t index) { survey(files_[index]); });
+  check_unnamed_blocks();
 }
 
 // `visit` ends each record.
@@ -130,21 +136,27 @@ void Loader::survey(File& file) {
   const DataFile& data = archive_.files.at(file.id);
   ThreadContext context(domain_);
   ByteWriter room;
+  std::vector<BlockPlace> places;
   file.taken.resize(data.is_spill() ? 0 : data.records);
   each_live_record(file, [&](RecordReader& in, RecordKind kind, RecordPlace place) {
     if (kind == RecordKind::block) {
       const auto name = in.get<BlockName>();
       const std::size_t bytes = in.left();
-      // Even a block that is never wanted is checked, since a damaged name would hide it.
-      in.end();
-      if (!data.is_spill() && bytes < least_indexed_bytes) {
+      const bool may_stay_cold = !data.is_spill() && bytes >= least_indexed_bytes;
+      may_stay_cold ? in.skip() : in.end();
+      if (!data.is_spill() && !may_stay_cold) {
         file.has_small_blocks = true;
         return;
+      }
+      if (may_stay_cold) {
+        places.push_back(block_place(place));
+        file.unchecked.emplace_back(name, place);
       }
       const std::lock_guard hold(lock_);
       return replays_->blocks().add(context, name, file.id, data, place, bytes);
     }
     const Record record(kind, read_rest(in, room), {});
+    std::ranges::copy(record.blocks(), std::back_inserter(file.named));
     if (std::ranges::none_of(record.addresses,
                              [&](const Address& address) { return file.part->takes(kind, address); }))
       return;
@@ -157,6 +169,35 @@ void Loader::survey(File& file) {
       std::ranges::copy(record.blocks(), std::back_inserter(file.needed));
     }
   });
+  BlockStore(context).note_saved(file.id, data, places, true);
+}
+
+// The survey has taken the kind and the name of each large block on trust. A damaged name would hide the
+// block, and a damaged kind would hide a value or a task. Either way, no sound record names it, or another
+// block has that name too.
+void Loader::check_unnamed_blocks() {
+  boost::unordered_flat_set<BlockName> unnamed;
+  std::vector<BlockName> repeated;
+  for (const File& file : files_) {
+    for (const auto& [name, place] : file.unchecked) {
+      if (!unnamed.insert(name).second) repeated.push_back(name);
+    }
+  }
+  for (File& file : files_) {
+    for (const BlockName& name : std::exchange(file.named, {})) unnamed.erase(name);
+  }
+  unnamed.insert(repeated.begin(), repeated.end());
+  for (File& file : files_) {
+    const DataFile& data = archive_.files.at(file.id);
+    for (const auto& block : std::exchange(file.unchecked, {})) {
+      if (!unnamed.contains(block.first)) continue;
+      blaming(data.name, [&] {
+        RecordReader in(*domain_.attempt.disk, data, block.second);
+        in.begin();
+        in.end();
+      });
+    }
+  }
 }
 
 boost::unordered_flat_set<BlockName> Loader::take_names(std::vector<BlockName> File::*list) {
@@ -266,7 +307,8 @@ void Loader::rebuild_value(Worker& worker, Resolver& resolver, Record& record, c
   const bool shares_with_replay = std::ranges::any_of(record.addresses, [&](const Address& address) {
     return SharedBuffers(worker).bind_aliases(address, value);
   });
-  read_saved_bulk(worker, record.in, resolver, value);
+  read_saved_bulk(worker, record.in, resolver, value,
+                  std::ranges::count(record.addresses, root_address) == 0);
   // If two domains kept one record, a third that came to load both their parts would find it twice. And a
   // replay's blocks may not be those that the record names.
   const bool keeps_record = std::ranges::all_of(record.addresses, is_taken) && !shares_with_replay;

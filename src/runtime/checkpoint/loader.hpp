@@ -1,5 +1,6 @@
 // Rebuilds a domain's values and tasks from its parts of a checkpoint, and has its coroutines replayed. It
 // runs off the agent's thread, which goes on answering meanwhile. Every byte is checked as it is read.
+// The large blocks of values and tasks are not read: they start cold.
 //
 // A replay makes its coroutine's buffers a second time, so only histories' blocks are read before that.
 // Records would take as much memory as what they stand for, so they are not kept, but read again for each
@@ -52,6 +53,8 @@ class Loader {
     bool has_small_blocks = false;
     std::vector<BlockName> needed{};  // if its part is shared out
     std::vector<BlockName> of_histories{};
+    std::vector<BlockName> named{};  // by any of its records
+    std::vector<std::pair<BlockName, RecordPlace>> unchecked{};
     std::vector<Task*> tasks{};
   };
   using Rebuild = std::function<void(Worker&, Resolver&, Record&, File&)>;
@@ -60,6 +63,7 @@ class Loader {
   void each_live_record(const File& file,
                         const std::function<void(RecordReader&, RecordKind, RecordPlace)>& visit);
   void survey(File& file);
+  void check_unnamed_blocks();
   boost::unordered_flat_set<BlockName> take_names(std::vector<BlockName> File::*list);
   void read_small_blocks(const std::function<bool(const File&, const BlockName&)>& wants);
   void keep_in_memory(ThreadContext& context, const BlockName& name, Block& block);

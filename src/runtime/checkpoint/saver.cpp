@@ -1,8 +1,11 @@
 #include "runtime/checkpoint/saver.hpp"
 
+#include <fmt/format.h>
+
 #include <numeric>
 
 #include "runtime/checkpoint/in_parallel.hpp"
+#include "runtime/store/block_store.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -78,9 +81,14 @@ void Saver::save_spill(ThreadContext& context, Spill& spill) {
   live_bytes_[spill.saved_file] = spill.bytes;
 }
 
+void Saver::forget_dropped_files(ThreadContext& context) const {
+  BlockStore(context).forget_saved_unless([this](std::uint32_t id) { return archive_.files.contains(id); });
+}
+
 bool Saver::scan() {
   for (auto& [id, file] : archive_.files) std::ranges::fill(file.live, 0);
   ThreadContext context(domain_);
+  forget_dropped_files(context);
   Spills(context).seal();
   const std::size_t firm = domain_.budget.firm();
   const std::size_t threads = threads_for(domain_.cells.resident_bytes() / sizeof(Cell) / cells_each_scanner);
@@ -175,6 +183,7 @@ SavedPart Saver::write(Manifest manifest, const std::atomic<bool>& cancelled) {
       file.write(own);
       const RecordFile& written = file.out.file();
       static_cast<RecordFile&>(archive_.files.at(file.id)) = written;
+      BlockStore(own).note_saved(file.id, written, std::exchange(file.places, {}), false);
       if (written.bytes >= least_announced_bytes) host_.saved_file(scan_.epoch, written.name, written.bytes);
     }
   });
@@ -189,6 +198,7 @@ SavedPart Saver::write(Manifest manifest, const std::atomic<bool>& cancelled) {
   names.push_back(manifest.write(disk, fmt::format("{:08x}-{}", domain_.space, scan_.epoch)));
   note_young_files();
   retire_sparse_files();
+  forget_dropped_files(context);
   return {names, memory_bytes_};
 }
 

@@ -32,6 +32,7 @@ class Saver {
   void save_spill(ThreadContext& context, Spill& spill);
   void note_young_files();
   void retire_sparse_files();
+  void forget_dropped_files(ThreadContext& context) const;
 
   Domain& domain_;
   Host& host_;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "runtime/store/block_store.hpp"
 #include "runtime/task/cut.hpp"
 
 namespace troth::runtime {
@@ -37,7 +38,8 @@ void NewFile::write(ThreadContext& context) {
       rest = rest.subspan(record.bytes);
       continue;
     }
-    write_block_record(out, context.name_of(*record.block), {record.block->data(), record.block->size});
+    if (record.block->size >= least_evicted_bytes) places.push_back(block_place(out.place()));
+    BlockStore(context).copy(*record.block, out);
     context.release(*std::exchange(record.block, nullptr));
   }
   out.flush();
@@ -117,6 +119,7 @@ void Scanner::save_block(NewFile*& open, Block& block) {
 // The cells have one parcel. A record that they all are in will do, even if others in it have died.
 void Scanner::save_value(std::span<Cell* const> cells) {
   Parcel& value = *cells.front()->value;
+  const ParcelLock hold(value);
   visit_named_blocks(value, [&](Block& block) { save_block(open_values_, block); });
   found_.memory_bytes += (cells.size() - 1) * sizeof(Cell);
   const SavedAt old = cells.front()->saved;
@@ -142,8 +145,11 @@ void Scanner::save_shared_value(std::span<Cell* const> cells) {
 // Each loop's cache misses overlap.
 void Scanner::scan_values() {
   for (const Cell* const cell : found_values_) prefetch<2>(cell->value);
-  for (const Cell* const cell : found_values_)
-    visit_named_blocks(*cell->value, [](Block& block) { prefetch(&block); });
+  for (const Cell* const cell : found_values_) {
+    if (cell->value->total_bytes <= copied_slice_bytes) continue;
+    prefetch(racy_load(cell->value->backing));
+    for (const Slice& slice : cell->value->buffers()) prefetch(racy_load(slice.owner));
+  }
   for (Cell* const cell : found_values_) {
     // Every cell of the cut keeps its reference until the scan has ended.
     const bool is_alone = cell->value->references.load(relaxed) == 1;
@@ -163,6 +169,8 @@ void Scanner::scan_task(Cell& cell) {
   const Epoch stamp = cell.task_epoch.load(std::memory_order_acquire);
   if (stamp == 0 || stamp > scan_.epoch) return;
   Task& task = *cell.producer;
+  std::optional<ParcelLock> hold_arguments;
+  if (task.coroutine == nullptr) hold_arguments.emplace(*task.arguments);
   found_.has_coroutines = found_.has_coroutines || task.coroutine != nullptr;
   // A history's blocks outlive the records of its task.
   visit_named_blocks(

@@ -32,6 +32,7 @@ struct NewFile {
   std::uint64_t bytes = 0;  // without the records' sizes and checksums
   std::vector<ByteWriter> copies{};
   std::vector<Record> unwritten{};
+  std::vector<BlockPlace> places{};  // of the written blocks that may be evicted
 };
 
 // What the scanners of one checkpoint share. No file enters or leaves the archive while they run.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "launch/launch.hpp"
 #include "runtime/domain/domain.hpp"
 
 namespace troth::runtime {
@@ -22,6 +23,25 @@ constexpr std::size_t least_slack_bytes = std::size_t{2} << 20;
 constexpr std::size_t backlog_step = 64 << 10;
 // More would keep no link busier.
 constexpr std::size_t most_backlog_bytes = std::size_t{256} << 20;
+
+constexpr double mebibyte = 1 << 20;
+
+std::string why_not_evicted(const Domain& domain) {
+  const Disk* const disk = domain.attempt.disk.get();
+  if (disk != nullptr && disk->is_in_memory())
+    return fmt::format(". No value was evicted, since {} is itself in memory", disk->place());
+  const double cold = static_cast<double>(domain.store.cold_bytes.load()) / mebibyte;
+  if (const std::uint64_t lacked = domain.store.lacked_disk_bytes.load(); disk != nullptr && lacked != 0) {
+    return fmt::format(
+        ". Another {:.1f} MiB is on the disk, and {} has no room for more: the job needs at least {:.1f} MiB "
+        "free "
+        "there",
+        cold, disk->place(), static_cast<double>(lacked + launch::spare_disk_bytes) / mebibyte);
+  }
+  if (cold == 0) return "";
+  return fmt::format(". Another {:.1f} MiB is on the disk, and the rest is in use or in pieces under 2 KiB",
+                     cold);
+}
 
 }  // namespace
 
@@ -85,7 +105,6 @@ void Budget::count_backlog(std::size_t bytes) {
 void Budget::fail(std::size_t needed_bytes) {
   const WithoutTraps without_traps;
   failed_.store(domain_.failure_state.load() == 0 || has_failed());
-  constexpr double mebibyte = 1 << 20;
   const bool has_stuck = std::ranges::any_of(
       domain_.scheduler.worker_threads(), [](const WorkerState& thread) { return thread.bound.size() != 0; });
   const char* const remedy = has_stuck
@@ -94,9 +113,9 @@ void Budget::fail(std::size_t needed_bytes) {
                                  : "";
   domain_.fail(fmt::format(
       "out of memory: live data needs {} bytes ({:.1f} MiB), and the budget is {} bytes ({:.1f} MiB); "
-      "raise --memory or add machines{}",
+      "raise --memory or add machines{}{}",
       needed_bytes, static_cast<double>(needed_bytes) / mebibyte, limit_,
-      static_cast<double>(limit_) / mebibyte, remedy));
+      static_cast<double>(limit_) / mebibyte, remedy, why_not_evicted(domain_)));
 }
 
 // The windows of up to eight senders fit between a home's ceiling and its limit, with half to spare.
@@ -139,6 +158,20 @@ bool Budget::leaves_room(std::size_t bytes, std::uint32_t steps) const {
   const std::size_t after = firm() + reserved() + bytes;
   const std::size_t spare = spare_values * bytes * (steps_to_limit - steps) / steps_to_limit;
   return after <= ceiling_after(steps) && after + spare <= limit_;
+}
+
+std::size_t Budget::level_for_held() {
+  std::size_t level = limit_;
+  if (held_tasks() == 0) return level;
+  const std::lock_guard hold(lock_);
+  for (const Use use : {Use::consume, Use::produce, Use::ship}) {
+    const TaskHeap& held = held_.at(static_cast<std::size_t>(use));
+    if (held.size() == 0) continue;
+    const std::size_t bytes = held.at(0).reserved_bytes;
+    const std::size_t spare = std::max(limit_ - tight(), use == Use::consume ? 0 : spare_values * bytes);
+    level = std::min(level, limit_ - std::min(limit_, bytes + spare));
+  }
+  return level;
 }
 
 // Small values must not take all the room that appears from an earlier large one, unless tasks pile up.

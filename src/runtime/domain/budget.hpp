@@ -38,14 +38,16 @@ class Budget {
   // Its record, its arguments and the cells of its result and of an input.
   static constexpr std::size_t small_task_bytes = 512;
 
-  Budget(std::size_t limit_bytes, Domain& domain) : limit_(limit_bytes), domain_(domain), ceiling_(tight()) {}
+  Budget(std::size_t limit_bytes, Domain& domain)
+      : limit_(limit_bytes), domain_(domain), tight_(limit_ / 4 * 3), ceiling_(tight()) {}
 
   [[nodiscard]] std::size_t limit() const { return limit_; }
   [[nodiscard]] std::size_t used() const;
   [[nodiscard]] std::size_t firm() const;
   // The producers' usual ceiling. Beyond it, caches of every kind shrink.
-  [[nodiscard]] std::size_t tight() const { return limit_ / 4 * 3; }
+  [[nodiscard]] std::size_t tight() const { return tight_.load(std::memory_order_relaxed); }
   [[nodiscard]] bool is_short() const { return held_tasks() != 0 || used() > tight(); }
+  [[nodiscard]] std::size_t ceiling() const { return ceiling_after(yielded_to_all()); }
   // Beyond this, copies are evicted.
   [[nodiscard]] std::size_t copy_ceiling() const { return (ceiling() + limit_) / 2; }
   [[nodiscard]] std::size_t reserved() const { return reserved_.load(std::memory_order_relaxed); }
@@ -64,6 +66,8 @@ class Budget {
   [[nodiscard]] bool has_room_for_arrival(std::size_t bytes) const {
     return used() + bytes <= (copy_ceiling() + limit_) / 2;
   }
+  // The most that may be firm or reserved, if the first held task of each use is to have room.
+  [[nodiscard]] std::size_t level_for_held();
   // Blocked tasks count as held too.
   [[nodiscard]] std::size_t held_tasks() const { return held_count_.load(std::memory_order_relaxed); }
   [[nodiscard]] std::uint32_t blocked_tasks() const { return blocked_count_.load(); }
@@ -123,6 +127,12 @@ class Budget {
   void follow_trickle(std::int64_t unfinished);
   void restore_ceiling() { ceiling_.store(tight(), std::memory_order_relaxed); }
 
+  // While values can be evicted for them, consumers need little room of their own. It restores the ceiling.
+  void rely_on_eviction(bool relies) {
+    tight_.store(relies ? limit_ / 16 * 15 : limit_ / 4 * 3, std::memory_order_relaxed);
+    restore_ceiling();
+  }
+  [[nodiscard]] bool relies_on_eviction() const { return tight() != limit_ / 4 * 3; }
   // Decoded copies lie outside the heap, which keeps less resident to make up for them; see
   // domain/decoded_cache.hpp.
   void count_decoded(std::int64_t bytes) { decoded_.fetch_add(bytes, std::memory_order_relaxed); }
@@ -144,7 +154,6 @@ class Budget {
   [[nodiscard]] std::uint32_t yielded_to_all() const {
     return yielded() == steps_to_limit ? steps_to_limit - 1 : 0;
   }
-  [[nodiscard]] std::size_t ceiling() const { return ceiling_after(yielded_to_all()); }
   [[nodiscard]] std::size_t ceiling_after(std::uint32_t steps) const {
     return raised(ceiling_.load(std::memory_order_relaxed), steps);
   }
@@ -162,6 +171,7 @@ class Budget {
 
   const std::size_t limit_;
   Domain& domain_;
+  std::atomic<std::size_t> tight_;
   std::atomic<std::size_t> ceiling_;
   std::atomic<std::size_t> trickle_floor_{0};
   std::atomic<std::uint32_t> yielded_{0};

@@ -4,7 +4,7 @@
 // 1. Waiting and setting each make one atomic update to `state`, so whichever comes second sees the first.
 // 2. Every local handle, waiting task and attach holds one count in `references`.
 // 3. A home's value stays until the cell is freed. A proxy's is a copy that may be evicted, so it is
-//    read under `lock`.
+//    read under `lock`. A large value's bytes may go to the disk unless it is pinned; see resting.hpp.
 // 4. No address is issued twice: a slot's generation grows at each reuse, and each attempt has new spaces.
 #pragma once
 

@@ -45,7 +45,7 @@ std::size_t Domain::mapping_bytes(std::size_t budget_bytes, Topology::Shape shap
   // The heap has slack beyond the budget, so that the budget's clear error comes before a full heap.
   const std::size_t heap_bytes = 2 * budget_bytes + (std::size_t{256} << 20);
   const std::size_t cells = cell_count(budget_bytes);
-  return heap_bytes + cells * sizeof(Cell) +
+  return heap_bytes + cells * (sizeof(Cell) + sizeof(std::uintptr_t)) +
          thread_count(shape) * (sizeof(WorkerState) + sizeof(rma::Port) + Profile::words() * sizeof(Tally)) +
          Windows::words_for(domains, cells) * sizeof(Window::Word);
 }
@@ -76,6 +76,8 @@ Domain& Domain::create(std::span<std::byte> zeroed, const Attempt& attempt, Doma
       carve<Window::Word>(rest, has_relays ? Windows::relay_windows * Windows::relay_words : 0);
   const auto cells = carve<Cell>(rest, cell_count(budget_bytes));
   const auto cell_pages = carve<CellTable::Page>(rest, cells.size() / CellTable::batch);
+  const auto resting = carve<std::atomic<std::uintptr_t>>(rest, cells.size());
+  madvise(resting.data(), resting.size_bytes(), MADV_NOHUGEPAGE);
   // The windows of homes come last, since most of them are never touched.
   const std::size_t home_words = Windows::words_for(attempt.topology.domains(), cells.size());
   const std::size_t heap_bytes = (rest.size() - home_words * sizeof(Window::Word)) / page * page;
@@ -96,6 +98,7 @@ Domain& Domain::create(std::span<std::byte> zeroed, const Attempt& attempt, Doma
       .cells = CellTable(cells, cell_pages),
       .scheduler = Scheduler(threads, shape.nodes, signals),
       .budget = Budget(budget_bytes, *domain),
+      .store = {.resting = resting},
       .windows = Windows(index, homes, relays, leases),
       .links = {.index = LinkIndex(cells.data()),
                 .owed = owed,

@@ -21,6 +21,7 @@
 #include "runtime/domain/logical_machines.hpp"
 #include "runtime/domain/outlet.hpp"
 #include "runtime/domain/peer_loads.hpp"
+#include "runtime/domain/resting.hpp"
 #include "runtime/domain/scheduler.hpp"
 #include "runtime/domain/windows.hpp"
 #include "troth/job.hpp"
@@ -133,6 +134,7 @@ struct Domain {
   Cut cut;
   alignas(64) BufferTable buffers;
   alignas(64) Histories histories;
+  Store store;
   std::atomic<std::uint64_t> block_serials{1};
   PeerLoads peer_loads;
   Windows windows;

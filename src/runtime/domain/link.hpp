@@ -18,6 +18,8 @@ namespace troth::runtime {
 // A copy this small takes less memory than its proxy. It is never evicted, and never takes the lists' lock.
 inline constexpr std::uint32_t tiny_value_bytes = 256;
 
+struct Export;
+
 // The rest of a Link, which a tiny value with one reader never needs. The link's lock guards it, and the
 // lists' lock guards its hook.
 struct LinkDetails
@@ -43,6 +45,11 @@ struct LinkDetails
   std::atomic<std::uint64_t> lacked_name{0};  // a hash
   Spread spread;                              // once it has gone to a second place
   Service service;                            // beyond the first copy or the set
+
+  // A home's; see promise/cold_window.hpp.
+  std::uint32_t ended_reads = 0;
+  Export* warm_head = nullptr;
+  Export* cold_head = nullptr;
 };
 
 using LinkList = boost::intrusive::list<LinkDetails, boost::intrusive::constant_time_size<false>>;

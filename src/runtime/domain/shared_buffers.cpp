@@ -37,7 +37,7 @@ BufferName name_of(ThreadContext& context, const Slice& slice) {
       return listing->name;
   }
   if (slice.size == slice.owner->size) return {context.name_of(*slice.owner), BufferName::whole};
-  return {context.name_of(*slice.owner), static_cast<std::uint64_t>(slice.data - slice.owner->data())};
+  return {context.name_of(*slice.owner), offset_in_block(slice)};
 }
 
 NamedBuffers aliases_of(const Address& promise, Parcel& value) {
@@ -57,13 +57,6 @@ BufferName name_by_contents(const XXH128_hash_t& hash, std::uint64_t number) {
 bool is_by_contents(const BufferName& name) { return name.is_alias() && name.offset >= by_contents; }
 
 std::uint64_t hash_of(const BufferName& name) { return child_name(hash_value(name.block), name.offset); }
-
-bool retain_if_alive(Block& block) {
-  std::uint32_t count = block.references.load(std::memory_order_relaxed);
-  while (count != 0 && !block.references.compare_exchange_weak(count, count + 1, std::memory_order_acquire)) {
-  }
-  return count != 0;
-}
 
 }  // namespace
 
@@ -186,7 +179,7 @@ void SharedBuffers::list(Parcel& parcel, const NamedBuffers& names) {
 }
 
 void SharedBuffers::list(Block& block) {
-  if (block.size < least_lasting_name_bytes) return;
+  if (block.size < least_lasting_name_bytes || is_stub(block)) return;
   const Listing* const latest = block.listed.load(std::memory_order_acquire);
   if (latest != nullptr && !is_by_contents(latest->name)) return;
   const std::lock_guard hold(table_.lock);

@@ -10,7 +10,7 @@ constexpr std::size_t cells_ahead = 6;
 
 std::size_t parcel_bytes(std::size_t handles, std::size_t buffers, std::size_t body_bytes) {
   return sizeof(Parcel) + handles * sizeof(Handle) + buffers * sizeof(Slice) +
-         (body_bytes <= inline_body_bytes ? body_bytes : 0);
+         Rest::bytes_for(buffers, body_bytes) + (body_bytes <= inline_body_bytes ? body_bytes : 0);
 }
 
 // The holder of the only reference needs no atomic update: nobody else can be taking another.
@@ -77,6 +77,8 @@ Parcel* ThreadContext::new_bare_parcel(const detail::ParcelShape& shape) {
   parcel->body_bytes = static_cast<std::uint32_t>(shape.body_bytes);
   parcel->total_bytes = total_bytes_of(shape);
   parcel->body = reinterpret_cast<std::byte*>(parcel->buffers().data() + shape.buffers);
+  if (Rest::bytes_for(shape.buffers, shape.body_bytes) != 0)
+    parcel->body = reinterpret_cast<std::byte*>(new (parcel->body) Rest + 1);
   return parcel;
 }
 
@@ -180,6 +182,7 @@ void ThreadContext::release(Block& block) {
   if (!block.is_exclusive()) {
     if (block.references.fetch_sub(1, std::memory_order_acq_rel) != 1) return;
     if (block.listed.load(std::memory_order_relaxed) != nullptr) SharedBuffers(*this).unlist(block);
+    if (block.stub.load(std::memory_order_relaxed) != nullptr) return Stubs(*this).destroy(block);
   }
   deallocate(&block, sizeof(Block) + block.size);
 }
@@ -232,7 +235,11 @@ bool ThreadContext::retain_for_checkpoint(Cell& cell) {
 
 void ThreadContext::recycle(Cell& cell) {
   if (retain_for_checkpoint(cell)) return;
-  if (cell.away) return_locator(cell);
+  if (cell.away) {
+    return_locator(cell);
+  } else if (cell.value_bytes.load(std::memory_order_relaxed) >= least_evicted_bytes) {
+    stop_resting(domain_, cell);
+  }
   if (cell.has_extras) {
     free_origin(cell);
     cell.saved = {};
@@ -253,9 +260,17 @@ void ThreadContext::recycle(Cell& cell) {
   if (value != nullptr) release(*value);
 }
 
-Parcel* ThreadContext::pin(Cell& cell) {
+void ThreadContext::count_turnover(std::size_t bytes) {
+  const std::size_t step = domain_.budget.limit() / 64 + 1;
+  if ((turnover_bytes_ += bytes) < step) return;
+  domain_.store.turnover.fetch_add(static_cast<std::uint32_t>(turnover_bytes_ / step), relaxed);
+  turnover_bytes_ %= step;
+}
+
+Parcel* ThreadContext::pin(Cell& cell) const {
   if (!cell.is_set()) return nullptr;
-  if (!cell.away) return cell.value;
+  if (!cell.away)
+    return !is_evictable(*cell.value) || try_pin(domain_.store, *cell.value) ? cell.value : nullptr;
   const std::lock_guard hold(cell.lock);
   return cell.value != nullptr ? retain(*cell.value) : nullptr;
 }

@@ -5,10 +5,6 @@
 
 namespace troth::runtime {
 
-// Smaller bodies lie inside their parcel and are copied into messages. Larger ones have a block, sent as it
-// is.
-inline constexpr std::size_t inline_body_bytes = 512;
-
 // More cache misses than this do not overlap.
 inline constexpr std::size_t look_ahead_batch = 16;
 
@@ -107,11 +103,17 @@ class ThreadContext {
   // Requires: nothing refers to the cell, and it has no link.
   void recycle(Cell& cell);
 
-  // The cell's value, or null. The caller holds the cell until it calls unpin().
-  static Parcel* pin(Cell& cell);
+  // The cell's value, or null if it is unset, evicted or cold. The caller holds the cell until it calls
+  // unpin().
+  Parcel* pin(Cell& cell) const;
+  // Whether a pin on that value is a reference.
+  static bool counts_pins(const Cell& cell, const Parcel& value) { return cell.away || is_evictable(value); }
   void unpin(const Cell& cell, Parcel& value) {
-    if (cell.away) release(value);
+    if (counts_pins(cell, value)) release(value);
   }
+
+  // See Store::turnover.
+  void count_turnover(std::size_t bytes);
 
  private:
   Cell& take_cell();
@@ -129,6 +131,7 @@ class ThreadContext {
   bool freeing_ = false;
   std::uint8_t deferred_count_ = 0;
   std::array<Cell*, look_ahead_batch> deferred_{};
+  std::size_t turnover_bytes_ = 0;
   std::uint64_t next_serial_ = 0;
   std::uint64_t end_of_serials_ = 0;
   Outlet outlet_;

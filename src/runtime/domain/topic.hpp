@@ -32,7 +32,9 @@ enum class Topic : std::uint8_t {
   surrendered,  // pages of them that their holder can spare
   blank,        // the same, once they have been emptied
   pulled,
-  progress,     // a relay has more of a value
+  progress,    // a relay has more of a value
+  read_ended,  // this and the next are for a value that may be cold; see promise/cold_window.hpp
+  recall,
   taken,        // a pull has ended, so its source can go
   landed,       // a thief has an offer's tasks, so their image can go
   fetch_ahead,  // promises that tasks here will read

@@ -26,7 +26,7 @@ class ThreadContext;
 enum class Field : std::uint8_t {
   waiting,   // a list of RemoteReader, closed once `source` is there
   source,    // the Export that a reader is sent
-  bulk,      // the Export that it then pulls, if the value is large
+  bulk,      // the Export that has the bulk, which is the same unless the value is large
   lent,      // the sum of the readers' random numbers; see Shares
   attaches,  // a count, beneath the generation at a home
 

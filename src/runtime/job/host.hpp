@@ -33,6 +33,12 @@ struct RemoteOperations {
   std::uint64_t messages = 0;
 };
 
+struct Evictions {
+  std::uint64_t evicted_bytes = 0;
+  std::uint64_t written_bytes = 0;  // for that alone, and not for a checkpoint
+  std::uint64_t read_bytes = 0;
+};
+
 struct Totals {
   std::uint64_t tasks = 0;
   std::uint64_t restored_tasks = 0;
@@ -49,6 +55,7 @@ struct Totals {
   UnreadErrors unread_errors;
   std::vector<std::uint64_t> profile;  // see domain/profile.hpp
   RemoteOperations operations;
+  Evictions evictions;
 };
 
 struct SavedPart {
@@ -110,6 +117,9 @@ class Host {
     restore_failed(file, error);
   }
 
+  // A value that this attempt evicted cannot be read back.
+  virtual void value_lost(std::string_view error) = 0;
+
   // Those that this domain's tasks have opened so far, and those of the parts that it loaded. Any thread may
   // call these.
   virtual OpenedLibraries opened_libraries() { return {}; }
@@ -120,6 +130,8 @@ class Host {
 
   // Runs `work` off the agent's thread, and then wakes the agent. The agent starts one at a time.
   virtual void in_background(std::function<void()> work) = 0;
+  // The same for the store, whose work must not wait for a checkpoint.
+  virtual void beside_background(std::function<void()> work) { in_background(std::move(work)); }
   // Calls `work` with every index below `count`, on as many threads as the domain has workers. They are
   // like workers' threads, and last as long: a coroutine's frame may keep the address of a thread's `errno`.
   virtual void in_parallel(std::size_t count, const std::function<void(std::size_t)>& work) = 0;

@@ -5,6 +5,7 @@
 
 #include "runtime/domain/error_ledger.hpp"
 #include "runtime/promise/directory.hpp"
+#include "runtime/store/block_store.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -99,6 +100,17 @@ void ResultWriter::fetch(Piece piece) {
   context_.admit(task, domain.cut.epoch.load());
 }
 
+// Returns false if the piece is damaged, which ends the attempt.
+bool ResultWriter::append(const Piece& piece) {
+  ThreadContext context(context_.domain());
+  Parcel& value = *piece.cell->value;
+  if (is_evictable(value) && !BlockStore(context).pin(value)) return false;
+  const Slice& bytes = value.buffers().front();
+  host_.append_to_result(*report_, piece.file, {bytes.data, bytes.size});
+  context.unpin(*piece.cell, value);
+  return true;
+}
+
 void ResultWriter::tend() {
   if (!has_pieces_left()) return;
   Domain& domain = context_.domain();
@@ -117,11 +129,8 @@ void ResultWriter::tend() {
       is_busy_.store(true);
       host_.in_background([this, bytes = bytes_in_window_ + unfetched_bytes_] {
         prepare_files(bytes);
-        for (const Piece& piece : writing_) {
-          const Slice& bytes = piece.cell->value->buffers().front();
-          host_.append_to_result(*report_, piece.file, {bytes.data, bytes.size});
-        }
-        is_busy_.store(false);
+        if (std::ranges::all_of(writing_, [this](const Piece& piece) { return append(piece); }))
+          is_busy_.store(false);
       });
     }
   }

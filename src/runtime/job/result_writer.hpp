@@ -39,6 +39,7 @@ class ResultWriter {
   void measure();
   [[nodiscard]] bool has_room_for(const Piece& piece) const;
   void fetch(Piece piece);
+  bool append(const Piece& piece);
   void prepare_files(std::uint64_t piece_bytes);
 
   Worker& context_;

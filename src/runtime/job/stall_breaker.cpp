@@ -92,6 +92,7 @@ Words best_of(std::vector<Demand> demands) {
 std::size_t share_of_inputs(Task& task) {
   if (task.arguments == nullptr) return 0;
   std::size_t bytes = 0;
+  const ParcelLock hold(*task.arguments);
   for (const Slice& slice : task.arguments->buffers()) {
     if (slice.owner != nullptr) bytes += slice.size / slice.owner->references.load(std::memory_order_relaxed);
   }
@@ -114,9 +115,9 @@ const WorkerState* blocked_in(const Domain& domain, const Task& task) {
 }
 
 // What the task is known to need. Before it has started, its output is only a guess.
-std::size_t certain_bytes(Task& task) {
+std::size_t certain_bytes(Domain& domain, Task& task) {
   if (task.blocked.load()) return task.reserved_bytes;
-  return task.pins_on_wake ? foreign_input_bytes(task) : 0;
+  return task.pins_on_wake ? absent_input_bytes(domain, task) : 0;
 }
 
 }  // namespace
@@ -223,7 +224,7 @@ StallBreaker::Rank StallBreaker::rank(Task& task, Need::Use use) const {
   // The coroutines that wait for its worker may be the consumers.
   const WorkerState* const worker = blocked_in(domain_, task);
   if (worker != nullptr && worker->bound.size() != 0) lacks = std::min(lacks, lack_of_a_sharer + 1);
-  bool too_large = budget.firm() + certain_bytes(task) > budget.limit();
+  bool too_large = budget.firm() + certain_bytes(domain_, task) > budget.limit();
   if (!too_large && budget.firm() + task.reserved_bytes > budget.limit()) {
     // That is only a guess. To find out may block a worker, which is better than making what nobody can read.
     too_large = lacks >= no_steps || budget.blocked_tasks() + 1 >= domain_.scheduler.workers();
@@ -241,8 +242,10 @@ std::optional<StallBreaker::Rank> StallBreaker::choose(
     const std::function<bool(const Rank&, Need, bool)>& may_go) {
   offered_ = nullptr;
   offered_landing_.reset();
+  largest_need_bytes_ = 0;
   std::optional<Rank> best;
   const auto is_best = [&](const Rank& own, Need need, bool blocked) {
+    largest_need_bytes_ = std::max(largest_need_bytes_, need.bytes);
     if ((best && own >= *best) || !may_go(own, need, blocked)) return false;
     best = own;
     offered_bytes_ = need.bytes;
@@ -264,7 +267,9 @@ Answer StallBreaker::offer() {
   // The threads of a domain with room keep their caches, which grow with these very waves.
   Answer answer{{budget.is_short() ? budget.firm() : 0}};
   const bool is_idle = is_idle_();
-  if (const auto best = choose([&](const Rank&, Need, bool) { return is_idle; }))
+  const auto best = choose([&](const Rank&, Need, bool) { return is_idle; });
+  // The one that is needed may rank last only because it does not fit.
+  if (best && !awaits_room(largest_need_bytes_))
     answer.items = {(*best)[0], (*best)[1], (*best)[2], (*best)[3], domain_.index, offered_bytes_};
   return answer;
 }
@@ -272,7 +277,13 @@ Answer StallBreaker::offer() {
 // A blocked task may hold a lock. Any other deserves more than the rest only if it lets a reader run.
 void StallBreaker::tend(Instant now) {
   if (!standstill_.tend(now)) return;
+  const Budget& budget = domain_.budget;
+  const bool evicts = !domain_.attempt.disk->is_in_memory() && domain_.store.lacked_disk_bytes.load() == 0;
   const auto may_go = [&](const Rank& own, Need need, bool blocked) {
+    // What it makes can be evicted, if a slow task turns out to need the room.
+    if (evicts && blocked && need.use == Need::Use::produce &&
+        budget.firm() + budget.reserved() + need.bytes <= budget.limit() - budget.limit() / 16)
+      return true;
     return standstill_.is_over() || ((blocked || own[1] < no_steps) && need.use != Need::Use::send &&
                                      domain_.budget.has_yielded_room_for(need.bytes));
   };
@@ -327,22 +338,33 @@ void StallBreaker::force(bool chosen, bool raise, std::size_t spare_bytes) {
   if (chosen) force_offered();
 }
 
+// Whether values are being evicted so that this much will fit by the next stall.
+bool StallBreaker::awaits_room(std::size_t bytes) {
+  const Budget& budget = domain_.budget;
+  const std::uint64_t events =
+      budget.advances() + domain_.total(&WorkerState::finished) + domain_.store.evicted_bytes.load();
+  if (std::exchange(events_at_request_, events) != events) room_.renew();
+  return budget.firm() + bytes > budget.limit() && room_.ask(std::max<std::size_t>(bytes, 1));
+}
+
+bool StallBreaker::finds_room(std::size_t bytes) {
+  Budget& budget = domain_.budget;
+  const std::size_t needed = budget.firm() + bytes;
+  if (needed > budget.limit() && !awaits_room(bytes)) budget.fail(needed);
+  return needed <= budget.limit();
+}
+
 void StallBreaker::force_offered() {
   Budget& budget = domain_.budget;
   if (offered_landing_) {
-    const std::size_t needed = budget.firm() + offered_landing_->bytes;
     bool is_deferred = false;
     pulls_.each_deferred(
         [&](const Pulls::Landing& each) { is_deferred |= each.number == offered_landing_->number; });
-    return is_deferred && needed > budget.limit() ? budget.fail(needed)
-                                                  : pulls_.force(context_, offered_landing_->number);
+    if (is_deferred && finds_room(offered_landing_->bytes)) pulls_.force(context_, offered_landing_->number);
+    return;
   }
   Task* const task = budget.force([&](Task& held, Need::Use use) {
-    if (&held != offered_) return false;
-    if (use == Need::Use::send) return true;
-    const std::size_t needed = budget.firm() + certain_bytes(held);
-    if (needed > budget.limit()) budget.fail(needed);
-    return needed <= budget.limit();
+    return &held == offered_ && (use == Need::Use::send || finds_room(certain_bytes(domain_, held)));
   });
   if (task != nullptr) context_.make_ready(*task);
 }

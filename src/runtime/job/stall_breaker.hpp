@@ -11,6 +11,7 @@
 #pragma once
 
 #include "runtime/budget/standstill.hpp"
+#include "runtime/budget/steward.hpp"
 #include "runtime/job/waves.hpp"
 #include "runtime/promise/pulls.hpp"
 #include "runtime/task/worker.hpp"
@@ -42,6 +43,9 @@ class StallBreaker {
   std::optional<Rank> choose(const std::function<bool(const Rank&, Need, bool blocked)>& may_go);
   Answer offer();
   void force(bool chosen, bool raise, std::size_t spare_bytes);
+  bool awaits_room(std::size_t bytes);
+  // It fails the job if they never will fit.
+  bool finds_room(std::size_t bytes);
   void force_offered();
   void complete_a_gather();
   bool should_raise(std::uint64_t firm_bytes);
@@ -52,10 +56,13 @@ class StallBreaker {
   Pulls& pulls_;
   std::function<bool()> is_idle_;
   Standstill standstill_{domain_};
+  RoomRequest room_{domain_};
+  std::uint64_t events_at_request_ = 0;
   std::map<std::array<std::uint64_t, 2>, std::uint64_t> demanded_;  // lack_after(), by address
   const Task* offered_ = nullptr;
   std::optional<Pulls::Landing> offered_landing_;  // in its place
   std::size_t offered_bytes_ = 0;
+  std::size_t largest_need_bytes_ = 0;       // of all that choose() last saw
   std::size_t least_firm_bytes_ = SIZE_MAX;  // at the stalls since its ceiling last rose
 
   // Domain 0's, since the ceilings last rose.

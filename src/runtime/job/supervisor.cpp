@@ -21,21 +21,24 @@ constexpr std::size_t most_named = 6;
 
 enum IdleSum : std::size_t { sent, received, unfinished, held, blocked, draining, threw, finished };
 
-// What a domain did for its peers.
+// What a domain did for its peers, and with its disk.
 struct Dealings {
   Burden burden;
   RemoteOperations operations;
+  Evictions evictions;
 };
 using DealingsWords = std::array<std::uint64_t, sizeof(Dealings) / sizeof(std::uint64_t)>;
 
 Dealings dealings_of_all(const Words& each) {
   Dealings all;
   for (ByteReader in(std::as_bytes(std::span(each))); !in.rest().empty();) {
-    const auto [burden, operations] = in.get<Dealings>();
+    const auto [burden, operations, evictions] = in.get<Dealings>();
     all.burden.include(burden);
     for (const auto count : {&RemoteOperations::atomics, &RemoteOperations::puts, &RemoteOperations::gets,
                              &RemoteOperations::messages})
       all.operations.*count += operations.*count;
+    for (const auto count : {&Evictions::evicted_bytes, &Evictions::written_bytes, &Evictions::read_bytes})
+      all.evictions.*count += evictions.*count;
   }
   return all;
 }
@@ -127,7 +130,8 @@ std::optional<Answer> Supervisor::when_idle() {
   const Checkpoints::Stage stage = checkpoints_.stage();
   const bool room_is_coming = domain.budget.held_tasks() != 0 && messenger_.lending();
   const bool idle = is_idle() && stage != Checkpoints::Stage::saving && exchange_.idle() &&
-                    !balancer_.offers().any() && !room_is_coming && domain.failure_state.load() == 0;
+                    !balancer_.offers().any() && !room_is_coming && !domain.store.is_active() &&
+                    domain.failure_state.load() == 0;
   if (!idle) return std::nullopt;
   const std::uint64_t deferred = domain.uplink.deferred();
   return Answer{{messenger_.sent(), messenger_.received(),
@@ -174,7 +178,9 @@ Answer Supervisor::totals() {
   const auto dealings = std::bit_cast<DealingsWords>(
       Dealings{domain.links.burden.get(),
                {uplink.total(&rma::Port::atomics), uplink.total(&rma::Port::puts),
-                uplink.total(&rma::Port::gets), messenger_.messages() + exchange_.relays_opened()}});
+                uplink.total(&rma::Port::gets), messenger_.messages() + exchange_.relays_opened()},
+               {domain.store.evicted_bytes.load(), domain.store.written_bytes.load(),
+                domain.store.read_bytes.load()}});
   return {{static_cast<std::uint64_t>(domain.total(&WorkerState::finished)), leaked, traffic.bytes_sent,
            traffic.packets_sent, domain.heap.peak_bytes(), balancer_.stolen(),
            static_cast<std::uint64_t>(domain.total(&WorkerState::work_nanoseconds)),
@@ -195,7 +201,7 @@ void Supervisor::tend(Instant now) {
     if (next_wave_ != Instant::max()) next_wave_ = now;
   }
   if (!finishing()) {
-    result_ = ThreadContext::pin(*root_);
+    result_ = context_.pin(*root_);
     if (result_ == nullptr && root_->away) context_.want(*root_, 0);
     if (result_ != nullptr) {
       if (result_->failed) return domain_.fail(abridged(message_of(*result_), domain_.failure.size() - 1));
@@ -286,7 +292,8 @@ void Supervisor::finish(const UnreadErrors& unread) {
                         domain_.clock.now() - started_at_,
                         unread,
                         total.columns,
-                        dealings.operations};
+                        dealings.operations,
+                        dealings.evictions};
     writer_.finish(totals);
   });
 }

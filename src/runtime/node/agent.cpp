@@ -35,6 +35,9 @@ Agent::Agent(Domain& domain, Host& host, const MakeTransport& make_transport, co
       restorer_(context_, host_, messenger_, claims_, waves_, checkpointer_.archive(), supervisor_),
       survey_(domain, host_, messenger_, waves_, options.restores),
       budget_watch_(context_),
+      steward_(
+          domain, [&host](std::function<void()> work) { host.beside_background(std::move(work)); },
+          options.restores),
       network_wait_(domain, messenger_),
       clocks_(domain, messenger_, options.compares_clocks),
       stuck_tasks_(context_, host_, messenger_, options.patience_with_tasks),
@@ -95,6 +98,7 @@ void Agent::step(bool by_worker) {
     checkpointer_.tend(now);
     moved = waves_.tend();
   }
+  if (restorer_.done()) tend_store(now);
   if (supervisor_.finishing()) survey_.stop();
   survey_.tend(now);
   clocks_.tend(now);
@@ -109,7 +113,7 @@ Instant Agent::next_deadline() const {
   return std::min({transport != nullptr ? transport->next_deadline() : Instant::max(),
                    rma::next_flush(domain_.uplink.ports), exchange_.next_deadline(),
                    supervisor_.next_deadline(), checkpointer_.next_deadline(), balancer_.next_deadline(),
-                   survey_.next_deadline()});
+                   survey_.next_deadline(), steward_.next_deadline()});
 }
 
 std::string Agent::explain() const {
@@ -197,6 +201,15 @@ void Agent::release_last_spawns() {
     const std::uint64_t a_tick_ago = std::exchange(last_spawns_[i], threads[i].kept.added());
     for (Task* const kept : threads[i].kept.take(a_tick_ago, room)) context_.submit(*kept, kept->spawned_in);
   }
+}
+
+void Agent::tend_store(Instant now) {
+  steward_.tend(context_, now);
+  if (!domain_.store.is_damaged.load() || std::exchange(reported_damage_, true)) return;
+  const auto& [file, why, is_unreadable] = domain_.store.damage;
+  if (file.front() == 0) return host_.value_lost(why.data());
+  is_unreadable ? host_.restore_unreadable(file.data(), why.data())
+                : host_.restore_failed(file.data(), why.data());
 }
 
 void Agent::resume_held() {

@@ -5,6 +5,7 @@
 
 #include "runtime/budget/budget_watch.hpp"
 #include "runtime/budget/credit.hpp"
+#include "runtime/budget/steward.hpp"
 #include "runtime/checkpoint/checkpointer.hpp"
 #include "runtime/checkpoint/restorer.hpp"
 #include "runtime/job/machine_survey.hpp"
@@ -41,6 +42,7 @@ class Agent {
   void pump(bool by_worker = false);
   // When pump() is next wanted, if the network stays silent and every worker sleeps.
   [[nodiscard]] Instant next_deadline() const;
+  [[nodiscard]] bool has_restored() const { return restorer_.done(); }
   // Says what this domain is doing, or waiting for.
   [[nodiscard]] std::string explain() const;
   // For domain 0: the keeper's word on the checkpoint that it was last offered.
@@ -56,6 +58,7 @@ class Agent {
   void measure_network(Instant now);
   void release_last_spawns();
   void resume_held();
+  void tend_store(Instant now);
 
   Domain& domain_;
   Host& host_;
@@ -71,6 +74,7 @@ class Agent {
   Restorer restorer_;
   MachineSurvey survey_;
   BudgetWatch budget_watch_;
+  Steward steward_;
   NetworkWait network_wait_;
   ClockComparison clocks_;
   RoundChooser rounds_;
@@ -79,6 +83,7 @@ class Agent {
   Instant next_tick_;
   Instant next_scan_;  // of the workers' queues
   bool reported_failure_ = false;
+  bool reported_damage_ = false;
 };
 
 }  // namespace troth::runtime

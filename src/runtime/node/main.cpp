@@ -22,6 +22,7 @@
 #include "runtime/inspect/crash.hpp"
 #include "runtime/inspect/output_files.hpp"
 #include "runtime/node/process_host.hpp"
+#include "runtime/store/scratch_disk.hpp"
 #include "runtime/task/process_domain.hpp"
 #include "runtime/task/task_kinds.hpp"
 
@@ -73,6 +74,16 @@ launch::Launch read_launch() {
           .crowded = shape.nodes * shape.workers > cores,
           .result_dir = make_out_folder(out)};
 }
+
+// Not /tmp, which is often in memory.
+std::shared_ptr<Disk> disk_of(const launch::Launch& launch) {
+  if (!launch.checkpoint_dir.empty())
+    return std::make_shared<LocalDisk>(launch.checkpoint_dir, launch::spare_disk_bytes);
+  const char* const chosen = std::getenv("TMPDIR");
+  return std::make_shared<ScratchDisk>(
+      std::filesystem::absolute(chosen != nullptr && *chosen != 0 ? chosen : "/var/tmp"),
+      launch::spare_disk_bytes);
+}
 // NOLINTEND(concurrency-mt-unsafe)
 
 Attempt attempt_of(const launch::Launch& launch, std::vector<std::string> arguments, detail::Entry entry) {
@@ -85,7 +96,7 @@ Attempt attempt_of(const launch::Launch& launch, std::vector<std::string> argume
   if (launch.control_fd < 0) attempt.direct_inputs = inputs_of_command(attempt.arguments);
   attempt.input_checksums = launch.input_checksums;
   attempt.write_trace = open_trace(launch, attempt.topology);
-  attempt.disk = std::make_shared<LocalDisk>(launch.checkpoint_dir, launch::spare_disk_bytes);
+  attempt.disk = disk_of(launch);
   attempt.misuse_of_input = misuse_of_standard_input;
   attempt.host_cores = usable_cores();
   return attempt;

@@ -76,6 +76,7 @@ ProcessHost::ProcessHost(const launch::Launch& launch, Domain& domain, LibraryCe
 
 ProcessHost::~ProcessHost() {
   background_.wait();
+  store_work_.wait();
   if (listener_.joinable()) listener_.join();
   if (ending_ >= 0) close(ending_);
 }
@@ -172,6 +173,8 @@ void ProcessHost::tell_progress() {
     note = "checkpoints wait for each coroutine to end whose history outgrew its room on the disk";
   } else if (const std::size_t held = domain_.budget.held_tasks(); held != 0) {
     note = fmt::format("{} tasks are held back until memory is free", held);
+  } else if (const std::uint64_t cold = domain_.store.cold_bytes.load() >> 20; cold != 0) {
+    note = fmt::format("{} MiB of a machine's values are on its disk", cold);
   }
   const auto ready = static_cast<std::int64_t>(domain_.scheduler.ready_tasks());
   tell({{"type", "progress"},
@@ -264,6 +267,9 @@ void ProcessHost::tell_done(const report& result, const Totals& totals) {
         {"network_bytes", totals.network_bytes},
         {"network_packets", totals.network_packets},
         {"peak_heap_bytes", totals.peak_heap_bytes},
+        {"evicted_bytes", totals.evictions.evicted_bytes},
+        {"eviction_written_bytes", totals.evictions.written_bytes},
+        {"read_back_bytes", totals.evictions.read_bytes},
         {"stolen_tasks", totals.stolen_tasks},
         {"most_home_copies_sent", totals.burden.home.copies_sent},
         {"most_home_operations", totals.burden.home.operations},
@@ -326,6 +332,19 @@ void ProcessHost::restore_failed(const std::string& file, std::string_view error
 
 void ProcessHost::restore_unreadable(const std::string& file, std::string_view error) {
   tell({{"type", "restore_failed"}, {"file", file}, {"error", error}, {"unreadable", true}});
+}
+
+void ProcessHost::value_lost(std::string_view error) {
+  const std::string text = fmt::format("a value that was evicted to the disk cannot be read back: {}", error);
+  if (!has_keeper()) leave(text);
+  tell({{"type", "value_lost"}, {"error", text}});
+}
+
+void ProcessHost::beside_background(std::function<void()> work) {
+  store_work_.start([this, work = std::move(work)] {
+    work();
+    domain_.signals.wake_agent();
+  });
 }
 
 void ProcessHost::in_background(std::function<void()> work) {

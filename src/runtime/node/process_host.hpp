@@ -54,6 +54,8 @@ class ProcessHost final : public Host {
     if (const std::string error = error_if_changed(earlier); !error.empty()) domain_.fail(error);
   }
   Lateness take_lateness(Duration time) override { return lateness_.take(time); }
+  void value_lost(std::string_view error) override;
+  void beside_background(std::function<void()> work) override;
   void in_background(std::function<void()> work) override;
   void in_parallel(std::size_t count, const std::function<void(std::size_t)>& work) override;
 
@@ -80,6 +82,7 @@ class ProcessHost final : public Host {
   std::mutex telling_;
   HelperThreads helpers_;  // the background's
   BackgroundWork background_;
+  BackgroundWork store_work_;
   LatenessProbe lateness_;
   std::thread listener_;
   int ending_ = -1;              // wakes the listener

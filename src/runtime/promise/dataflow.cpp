@@ -113,6 +113,7 @@ void Dataflow::note_shipped(Peer to, Parcel& parcel) {
 void Dataflow::admit(Task& task, Epoch epoch) {
   thread_.unfinished.add(1);
   task.result->producer = &task;
+  if (is_evictable(*task.arguments)) let_rest(*this, *task.result, *task.arguments, false);
   // Release publishes the task to a checkpoint's scan.
   task.result->task_epoch.store(epoch, std::memory_order_release);
   task.input_count == 0 ? make_ready(task) : wait(task, task.waiters());
@@ -162,6 +163,7 @@ void Dataflow::wait(Task& task, std::span<Waiter> waiters) {
 
 void Dataflow::make_ready(Task& task) {
   task.ready_at = domain().microseconds.load(std::memory_order_relaxed);
+  if (domain().store.is_used.load(std::memory_order_relaxed)) read_ahead_for(*this, task);
   Task* queued = &task;
   if (keeps_successor_ && (successor_ == nullptr || task.spec.priority <= successor_->spec.priority)) {
     std::swap(queued, successor_);
@@ -189,6 +191,7 @@ void Dataflow::set(Cell& cell, Parcel& value, Epoch epoch, std::int64_t priority
   note_size(cell, value);
   cell.value_epoch.store(epoch, std::memory_order_release);
   wake(cell, cell.state.exchange(set_state, std::memory_order_acq_rel), &value);
+  if (is_evictable(value)) let_rest(*this, cell, value, true);
 }
 
 void Dataflow::fill(Cell& cell, Parcel& value, bool ends_attach) {
@@ -258,7 +261,7 @@ void Dataflow::wake(Cell& cell, std::uintptr_t waiters, Parcel* value) {
     prefetch(&task);
     prefetch_to_write(&task.missing);
     waiter->expect(value, value != nullptr ? value->total_bytes : 0);
-    if (task.pins_on_wake) task.value_for(*waiter) = cell.away ? retain(*value) : value;
+    if (task.pins_on_wake) task.value_for(*waiter) = counts_pins(cell, *value) ? retain(*value) : value;
     if (count_down(task, 1)) {
       const auto position = task.coroutine != nullptr ? 1 : waiter - task.waiters().data() + 1;
       task.missing.store(static_cast<std::uint32_t>(position), std::memory_order_relaxed);

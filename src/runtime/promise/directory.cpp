@@ -1,6 +1,7 @@
 #include "runtime/promise/directory.hpp"
 
 #include "base/require.hpp"
+#include "runtime/promise/cold_window.hpp"
 #include "runtime/promise/copy_cache.hpp"
 #include "runtime/promise/look_ahead.hpp"
 #include "runtime/promise/publisher.hpp"
@@ -118,9 +119,9 @@ void Directory::revive(Link& link) {
   }
 }
 
-// For a promise that was made here: its first cell, with a reference, unless that has none left.
-Cell* Directory::retain_in_slot(const Address& address) {
-  Cell* const cell = domain_.cells.at(address.slot);
+// The promise's cell in that slot, with a reference, unless it has none left.
+Cell* Directory::retain_in_slot(const Address& address, std::uint32_t slot) {
+  Cell* const cell = domain_.cells.at(slot);
   if (cell == nullptr || !retain_if_linked(*cell)) return nullptr;
   if (cell->address == address) return cell;
   context_.release(*cell);
@@ -400,16 +401,23 @@ void Directory::retire(LockedLink link) {
 
 void Directory::destroy(LockedLink link) { context_.recycle(unlink(std::move(link))); }
 
+std::uint32_t Directory::served_attaches(Window window) const {
+  const auto direct = static_cast<std::uint32_t>(window[Field::attaches].load());
+  return std::min(direct, overlay().direct_readers()) +
+         static_cast<std::uint32_t>(window[Field::tree_attaches].load());
+}
+
 void Directory::close_window(Cell& cell) {
   const Window window = domain_.windows[WindowId::at_home(cell.locator)];
   const auto count_in = [&](Field field) { return static_cast<std::uint32_t>(window[field].load()); };
   const std::uint32_t direct = count_in(Field::attaches);
   const std::uint32_t by_tree = count_in(Field::tree_attaches);
-  const std::uint32_t copies = std::min(direct, overlay().direct_readers()) + by_tree;
+  const std::uint32_t copies = served_attaches(window);
   Service service = service_of(cell.link);
   if (cell.link.subscriber != 0) service.add({.operations = 1, .copies_sent = 1});
   service.add({direct + by_tree + copies + count_in(Field::releases), copies});
   links_.burden.home.include(service);
+  if (cell.link.details.load(relaxed) != nullptr) ColdWindow(context_, cell.link).discard();
   if (cell.value != nullptr) Publisher(context_).withdraw(window, *cell.value);
   domain_.windows.vacate(context_, cell.locator);
 }
@@ -440,6 +448,7 @@ void Directory::free_details(Link& link) {
 void Directory::clear() {
   domain_.cells.each([&](Cell& cell) {
     if (!cell.link.open) return;
+    ColdWindow(context_, cell.link).discard();
     if (!cell.away && cell.locator)
       Publisher(context_).free_exports(domain_.windows[WindowId::at_home(cell.locator)]);
     if (cell.link.indexed) links_.index.remove(context_, cell);

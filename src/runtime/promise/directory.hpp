@@ -46,6 +46,12 @@ class Directory {
   LockedLink find(const Address& address) { return links_.index.find(address); }
   // The size of a promise's value, if this is its home. Requires: some domain keeps a handle meanwhile.
   static std::optional<std::uint32_t> bytes_at_home(const Domain& domain, const Address& address);
+  // The home that has this window, with a reference; or null if the promise has been freed.
+  Cell* retain_home(const Address& address, std::uint32_t window_slot) {
+    return retain_in_slot(address, domain_.windows.cell_slot_at(window_slot));
+  }
+  // How many attaches a home's window has not turned away.
+  [[nodiscard]] std::uint32_t served_attaches(Window window) const;
   // These find or make the promise's cell, and give it a reference. A restore has no Locator to give.
   LockedLink resolve(const Address& address, Locator locator);
   LockedLink resolve(const Address& address, Locator locator, bool away);
@@ -98,7 +104,8 @@ class Directory {
  private:
   static LockedLink new_link(LockedLink link);
   void open_window(Link& link);
-  Cell* retain_in_slot(const Address& address);
+  Cell* retain_in_slot(const Address& address) { return retain_in_slot(address, address.slot); }
+  Cell* retain_in_slot(const Address& address, std::uint32_t slot);
   LockedLink resolve_own(const Address& address);
   std::uint8_t pass_on(const Handle& handle, std::uint64_t share, Peer to);
   bool subscribe(Link& link, Role role, Peer to);

@@ -2,6 +2,7 @@
 
 #include "runtime/promise/attach.hpp"
 #include "runtime/promise/carried.hpp"
+#include "runtime/promise/cold_window.hpp"
 #include "runtime/promise/copy_cache.hpp"
 #include "runtime/promise/publisher.hpp"
 #include "runtime/promise/releases.hpp"
@@ -29,8 +30,14 @@ Cell& attached_proxy(const Domain& domain, const Message& message) {
   return cells[message.subject];
 }
 
-void end_attach(Dataflow& flow, Cell& proxy, Parcel& value, const Attach& attach) {
+// A home that has had to read the value back is short of memory.
+void finish_reading(Dataflow& flow, Cell& proxy, const Parcel& value, const Attach& attach, bool was_cold) {
+  if (is_evictable(value) && attach.source == proxy.locator.domain) end_read(flow, proxy, was_cold);
   leave_source(flow, proxy, attach);
+}
+
+void end_attach(Dataflow& flow, Cell& proxy, Parcel& value, const Attach& attach, bool was_cold = false) {
+  finish_reading(flow, proxy, value, attach, was_cold);
   flow.fill(proxy, value, true);
   CopyCache(flow).note_copy(proxy);
   flow.release(proxy);
@@ -54,6 +61,7 @@ bool end_attach_with_own_copy(Cell& proxy) {
 
 void on_recheck(Dataflow& flow, const Message& message) {
   Cell& proxy = attached_proxy(flow.domain(), message);
+  if (message.words[0] != 0) end_read(flow, proxy, false);
   end_attach_with_own_copy(proxy) ? flow.release(proxy) : attach_again(flow, proxy, nobody);
 }
 
@@ -130,7 +138,8 @@ void Exchange::on_value(Dataflow& flow, Message& message) {
     details.lacked_bytes.store(shared.lacked_bytes, std::memory_order_relaxed);
     details.lacked_name.store(shared.lacked_name, std::memory_order_relaxed);
   }
-  if (header.pulled == 0 && !message.head_only) {
+  const bool is_cold = header.cold != 0;
+  if (header.pulled == 0 && !message.head_only && !is_cold) {
     take_bulk(flow, value, message.in.rest(), message.block);
     return end_attach(flow, proxy, value, attach);
   }
@@ -141,7 +150,7 @@ void Exchange::on_value(Dataflow& flow, Message& message) {
                         !CopyCache(flow).has_room_for(needed);
   if (end_attach_with_own_copy(proxy) || (declines && flow.announce(proxy, value.total_bytes))) {
     directory.lock(proxy)->evicted = declines;
-    leave_source(flow, proxy, attach);
+    finish_reading(flow, proxy, value, attach, false);
     flow.release(value);
     return flow.release(proxy);
   }
@@ -149,9 +158,12 @@ void Exchange::on_value(Dataflow& flow, Message& message) {
       message.from == proxy.locator.domain
           ? Pulls::Source{message.from, WindowId::at_home(proxy.locator), proxy.locator.generation}
           : Pulls::Source{message.from, WindowId::at_relay(proxy.address, message.from), {}, progress};
-  if (message.head_only) source.follow_head(head_bytes);
+  if (header.pulled == 0) source.follow_head(head_bytes);
+  if (is_cold) source.available = 0;
   pulls_.start(flow, source, value, proxy, attach.priority,
-               [&proxy, &value, attach](Dataflow& lander) { end_attach(lander, proxy, value, attach); });
+               [&proxy, &value, attach, is_cold](Dataflow& lander) {
+                 end_attach(lander, proxy, value, attach, is_cold);
+               });
 }
 
 void Exchange::on_relay_opened(Dataflow& flow, const Message& message) {
@@ -192,6 +204,9 @@ void Exchange::on_message(Dataflow& flow, Message& message) {
     case Topic::pulled:
     case Topic::progress:
       return pulls_.on_message(flow, message);
+    case Topic::read_ended:
+    case Topic::recall:
+      return on_cold_notice(flow, message);
     case Topic::landed:
       return on_receipt(flow, message.words[0]);
     case Topic::taken:

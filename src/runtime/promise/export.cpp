@@ -54,6 +54,16 @@ void Export::destroy(ThreadContext& context) {
   context.deallocate(this, allocated_bytes);
 }
 
+std::vector<Block*> Export::rebind(Parcel& bulk) {
+  std::vector<Block*> owners;
+  auto* piece = const_cast<rma::Piece*>(rma::pieces_of(source).data());  // NOLINT(*-const-cast)
+  visit_bulk(bulk, [&](std::size_t /*offset*/, const Slice& slice) {
+    owners.push_back(const_cast<Block*>(static_cast<const Block*>(piece->owner)));  // NOLINT(*-const-cast)
+    *piece++ = {ThreadContext::retain(*slice.owner), slice.data, slice.size};
+  });
+  return owners;
+}
+
 void send_image(ThreadContext& context, Peer to, Topic topic, Bytes head, Parcel* parcel,
                 rma::Delivery delivery) {
   const std::size_t bulk = parcel != nullptr ? bulk_bytes(*parcel) : 0;

@@ -14,6 +14,8 @@ struct Export {
   static Export& create(ThreadContext& context, Bytes head, Parcel* bulk,
                         std::span<Parcel* const> carried = {});
   void destroy(ThreadContext& context);
+  // Points its pieces at the slices that the same bulk has now. Returns the references that they had.
+  std::vector<Block*> rebind(Parcel& bulk);
   [[nodiscard]] Bytes head() const {
     return {reinterpret_cast<const std::byte*>(this + 1), source.inline_bytes};
   }

@@ -49,6 +49,25 @@ void separate_small_parts(ThreadContext& context, Parcel& parcel) {
   });
 }
 
+Parcel& copy_of(ThreadContext& context, Parcel& parcel) {
+  ByteWriter shape;
+  const ParcelLock hold(parcel);
+  write_shape(shape, parcel);
+  shape.extend(parcel.handle_count);  // as a head has
+  ByteReader in(shape.bytes());
+  Parcel& copy = read_shape(context, in);
+  std::ranges::copy(parcel.handles(), copy.handles().begin());
+  for (const Handle& handle : copy.handles()) {
+    if (handle.cell != nullptr) ThreadContext::retain(*handle.cell);
+  }
+  std::vector<Slice> slices;
+  visit_bulk(parcel, [&](std::size_t /*offset*/, const Slice& slice) { slices.push_back(slice); });
+  auto next = slices.begin();
+  bind_slices(copy,
+              [&](std::size_t /*offset*/, Slice& slice) { ThreadContext::retain(*(slice = *next++).owner); });
+  return copy;
+}
+
 std::size_t unbound_bytes(Parcel& parcel) {
   std::size_t end = 0;
   visit_bulk(parcel, [&](std::size_t /*offset*/, const Slice& slice) {

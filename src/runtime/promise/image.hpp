@@ -69,6 +69,9 @@ struct BulkRun {
 };
 using BulkRuns = boost::container::small_vector<BulkRun, 1>;
 
+// Another parcel with the same head, and with the slices that this one has now.
+Parcel& copy_of(ThreadContext& context, Parcel& parcel);
+
 // The size of the parts of the bulk that have no bytes yet.
 std::size_t unbound_bytes(Parcel& parcel);
 // Points those parts at new blocks, and returns what must be copied into them.

@@ -1,6 +1,7 @@
 #include "runtime/promise/publisher.hpp"
 
 #include "runtime/promise/carried.hpp"
+#include "runtime/promise/cold_window.hpp"
 #include "runtime/promise/subscriptions.hpp"
 
 namespace troth::runtime {
@@ -41,7 +42,7 @@ void Publisher::offer_all() {
     homes.pop_back();
     // The window holds no reference. Whoever sets the cell has one, and a cell that is freed unset has no
     // waker.
-    if (!cell.add_window()) publish_at_home(cell, *cell.value);
+    if (!cell.add_window()) publish_resting(cell, *cell.value);
     context_.release(cell);
   }
   outlet.leaves_dormant = false;
@@ -59,10 +60,22 @@ void Publisher::on_set(Cell& cell, Parcel& value) {
   catch_up();
 }
 
-void Publisher::publish_at_home(Cell& cell, Parcel& value) {
+void Publisher::publish_resting(Cell& cell, Parcel& value) {
+  if (context_.pin(cell) != nullptr) {
+    publish_at_home(cell, value);
+    return context_.unpin(cell, value);
+  }
+  // A reader may warm the slices at any time.
+  Parcel& still = copy_of(context_, value);
+  publish_at_home(cell, still, true);
+  context_.release(still);
+}
+
+void Publisher::publish_at_home(Cell& cell, Parcel& value, bool is_cold) {
   const Window window = domain_.windows[WindowId::at_home(cell.locator)];
   publish(window, value, SharedBuffers(context_).give_names(value, true),
-          cell.value_epoch.load(std::memory_order_relaxed), cell.link.peer, UINT64_MAX);
+          cell.value_epoch.load(std::memory_order_relaxed), cell.link.peer, UINT64_MAX,
+          is_cold ? &cell : nullptr);
   if (cell.link.subscriber != 0) send_to_subscriber(context_, cell, *window.pointer<Export>(Field::source));
 }
 
@@ -94,20 +107,22 @@ void Publisher::refuse_at_relay(Cell& proxy) {
 }
 
 void Publisher::publish(Window window, Parcel& value, const NamedBuffers& names, Epoch epoch, Peer setter,
-                        std::uint64_t progress) {
+                        std::uint64_t progress, Cell* cold_home) {
   window.prefetch();
   Outlet& outlet = context_.outlet();
   const std::size_t bulk = bulk_bytes(value);
   const bool pulled = bulk > pushed_bulk_bytes;
   ByteWriter& head = outlet.begin_head();
-  head.put(ValueHeader{epoch, pulled ? 1U : 0U});
+  head.put(ValueHeader{epoch, std::uint16_t{pulled}});
   Shares none(0);
   Directory directory(context_);
   const Carried carried = write_carrying(directory, head, value, names, none, nobody, epoch);
-  const Export& image =
+  Export& whole =
       Export::create(context_, head.bytes(), pulled ? nullptr : &value, {carried.data(), carried.size()});
+  const Export& image =
+      cold_home != nullptr ? ColdWindow(context_, *LockedLink(*cold_home)).hide(whole) : whole;
   window.point(Field::source, &image);
-  if (pulled) window.point(Field::bulk, &Export::create(context_, {}, &value));
+  if (bulk != 0) window.point(Field::bulk, pulled ? &Export::create(context_, {}, &value) : &whole);
 
   // A reader keeps the window until it has the value, so these bytes need no receipt.
   std::uint64_t ordinal = 0;
@@ -115,7 +130,7 @@ void Publisher::publish(Window window, Parcel& value, const NamedBuffers& names,
     rma::Chain chain;
     // The setter has a copy, unless it has evicted it. If there are handles it must still take their shares.
     if (reader.domain == setter && bulk != 0 && value.handle_count == 0) {
-      chain.notify({tag_of(Topic::recheck, reader.subject)});
+      chain.notify({tag_of(Topic::recheck, reader.subject), {is_evictable(value) ? 1U : 0U}});
     } else {
       chain.deliver({tag_of(Topic::value, reader.subject), {ordinal++, pulled ? progress : 0}}, image.source,
                     value_extent);
@@ -141,9 +156,10 @@ void Publisher::withdraw(Window window, Parcel& value) {
 }
 
 void Publisher::free_exports(Window window) {
-  for (const Field field : {Field::source, Field::bulk}) {
-    if (auto* const image = window.pointer<Export>(field)) image->destroy(context_);
-  }
+  auto* const image = window.pointer<Export>(Field::source);
+  auto* const bulk = window.pointer<Export>(Field::bulk);
+  if (bulk != nullptr && bulk != image) bulk->destroy(context_);
+  if (image != nullptr) image->destroy(context_);
 }
 
 }  // namespace troth::runtime

@@ -18,7 +18,8 @@ namespace troth::runtime {
 // What a value's image begins with.
 struct ValueHeader {
   Epoch epoch = 0;           // no older than the value
-  std::uint32_t pulled = 0;  // 1 if the bulk does not follow
+  std::uint16_t pulled = 0;  // 1 if the bulk does not follow
+  std::uint16_t cold = 0;    // 1 if it must first be recalled; see cold_window.hpp
 };
 
 // A reader that has no room for a bulk that is pushed to it keeps the head, and may pull the rest later.
@@ -51,9 +52,10 @@ class Publisher {
 
  private:
   void offer_all();
-  void publish_at_home(Cell& cell, Parcel& value);
+  void publish_resting(Cell& cell, Parcel& value);
+  void publish_at_home(Cell& cell, Parcel& value, bool is_cold = false);
   void publish(Window window, Parcel& value, const NamedBuffers& names, Epoch epoch, Peer setter,
-               std::uint64_t progress);
+               std::uint64_t progress, Cell* cold_home = nullptr);
 
   ThreadContext& context_;
   Domain& domain_;

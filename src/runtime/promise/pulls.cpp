@@ -1,5 +1,6 @@
 #include "runtime/promise/pulls.hpp"
 
+#include "runtime/promise/cold_window.hpp"
 #include "runtime/promise/copy_cache.hpp"
 #include "runtime/promise/publisher.hpp"
 
@@ -151,6 +152,7 @@ void Pulls::request(ThreadContext& context, std::uint32_t id, Pull& pull) {
     rma::Chain chain;
     if (pull.requested + size > source.available) {
       if (std::exchange(pull.following, true)) return;
+      if (source.window.table == WindowId::homes) return recall(context, *pull.proxy, id, pull.priority);
       // Progress between the look and the enlisting is missed, but the next is not, and the last closes the
       // list.
       const RemoteReader me{pull.priority, id, context.domain().index};
@@ -165,7 +167,7 @@ void Pulls::request(ThreadContext& context, std::uint32_t id, Pull& pull) {
     // If the weights ever balanced by coincidence, this makes it an error rather than another promise's
     // bytes.
     if (source.generation) chain.get(source.window[Field::attaches], source.generation);
-    chain.fetch(chain.get(source.window[source.field]), {tag_of(Topic::pulled, id), {pull.requested, size}},
+    chain.fetch(chain.get(source.window[Field::bulk]), {tag_of(Topic::pulled, id), {pull.requested, size}},
                 {.offset = source.offset + pull.requested, .size = size},
                 {run.into + (pull.requested - run.offset), size});
     context.outlet().post(source.peer, chain, {.priority = pull.priority});

@@ -30,13 +30,11 @@ class Pulls {
     WindowId window;
     rma::Generation generation;
     std::uint64_t available = UINT64_MAX;
-    Field field = Field::bulk;
-    std::uint64_t offset = 0;  // of the bulk, in that field's export
+    std::uint64_t offset = 0;  // of the bulk, in its export
 
     // For a bulk that was pushed with its head, and found no room.
     void follow_head(std::size_t head_bytes) {
       available = UINT64_MAX;
-      field = Field::source;
       offset = round_up(head_bytes, bulk_alignment);
     }
   };

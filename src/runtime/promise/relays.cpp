@@ -19,7 +19,7 @@ Cell& Relays::on_opened(ThreadContext& context, const Message& message) {
   window.point(Field::proxy, &proxy);
   // A copy may be evicted between the two looks.
   while (!proxy.add_window()) {
-    Parcel* const value = ThreadContext::pin(proxy);
+    Parcel* const value = context.pin(proxy);
     if (value == nullptr) continue;
     Publisher(context).on_set(proxy, *value);
     context.unpin(proxy, *value);

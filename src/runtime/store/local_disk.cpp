@@ -28,19 +28,31 @@ void LocalDisk::append(const std::string& name, Bytes bytes) {
       .write_all({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
 }
 
-std::size_t LocalDisk::read(const std::string& name, std::uint64_t offset, std::span<std::byte> into) {
-  const OpenFile file(folder_ / name, O_RDONLY);
+std::size_t read_at(int descriptor, std::uint64_t offset, std::span<std::byte> into,
+                    const std::filesystem::path& path) {
   std::size_t size = 0;
   while (size < into.size()) {
     const ssize_t count =
-        pread(file.descriptor(), &into[size], into.size() - size, static_cast<off_t>(offset + size));
+        pread(descriptor, &into[size], into.size() - size, static_cast<off_t>(offset + size));
     if (count == 0) break;
     const int cause = errno;
     if (count < 0 && cause != EINTR)
-      throw std::system_error(cause, std::generic_category(), "cannot read " + (folder_ / name).string());
+      throw std::system_error(cause, std::generic_category(), "cannot read " + path.string());
     size += static_cast<std::size_t>(std::max<ssize_t>(count, 0));
   }
   return size;
+}
+
+std::size_t LocalDisk::read(const std::string& name, std::uint64_t offset, std::span<std::byte> into) {
+  const std::filesystem::path path = folder_ / name;
+  return read_at(OpenFile(path, O_RDONLY).descriptor(), offset, into, path);
+}
+
+void LocalDisk::expect_read(const std::string& name, std::uint64_t offset, std::size_t bytes) noexcept {
+  const int descriptor = open((folder_ / name).c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return;
+  posix_fadvise(descriptor, static_cast<off_t>(offset), static_cast<off_t>(bytes), POSIX_FADV_WILLNEED);
+  close(descriptor);
 }
 
 // Not every file system has hard links.

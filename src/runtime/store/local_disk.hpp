@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "base/limits.hpp"
 #include "runtime/domain/disk.hpp"
 
 namespace troth::runtime {
@@ -13,6 +14,10 @@ enum class Pages { at_once, on_demand };
 // Maps a whole file for reading. Throws std::system_error.
 std::shared_ptr<const Bytes> map_file(const std::filesystem::path& path, Pages pages = Pages::at_once);
 
+// As Disk::read(). The path is for the error.
+std::size_t read_at(int descriptor, std::uint64_t offset, std::span<std::byte> into,
+                    const std::filesystem::path& path);
+
 class LocalDisk final : public Disk {
  public:
   // append() fails rather than leave less than `spare_bytes` free.
@@ -21,8 +26,11 @@ class LocalDisk final : public Disk {
 
   void append(const std::string& name, Bytes bytes) override;
   std::size_t read(const std::string& name, std::uint64_t offset, std::span<std::byte> into) override;
+  void expect_read(const std::string& name, std::uint64_t offset, std::size_t bytes) noexcept override;
   void link(const std::string& name, const std::string& new_name) override;
   void remove(const std::string& name) override;
+  [[nodiscard]] bool is_in_memory() const override { return lies_in_memory(folder_); }
+  [[nodiscard]] std::string place() const override { return folder_; }
   [[nodiscard]] std::uint64_t room() const override {
     return std::max<std::uint64_t>(std::filesystem::space(folder_).available, spare_bytes_) - spare_bytes_;
   }

@@ -34,13 +34,33 @@ RecordWriter::RecordWriter(Disk& disk, RecordFile file) : disk_(disk), file_(std
   if (file_.bytes == 0) staged_.append(std::as_bytes(std::span(tag)));
 }
 
-void RecordWriter::add(Bytes head, Bytes bulk) {
+void RecordWriter::begin(std::uint64_t size) {
   const std::uint64_t seed = file_.seed + file_.records++;
-  staged_.put(checked_size(head.size() + bulk.size(), seed));
+  staged_.put(checked_size(size, seed));
   begin_checksum(checksum_, seed);
+}
+
+void RecordWriter::add(Bytes head, Bytes bulk) {
+  begin(head.size() + bulk.size());
   emit(head);
   emit(bulk);
-  staged_.put(std::uint64_t{XXH3_64bits_digest(&checksum_)});
+  end();
+}
+
+// The new record gets its checksum only once the old one has proved sound.
+std::exception_ptr RecordWriter::add_from(Bytes head, RecordReader& in) {
+  begin(head.size() + in.left());
+  for (std::vector<std::byte> some(head.begin(), head.end()); !some.empty(); in.read(some)) {
+    try {
+      emit(some);
+    } catch (const std::exception&) {
+      return std::current_exception();
+    }
+    some.resize(std::min<std::uint64_t>(in.left(), step_bytes));
+  }
+  in.end();
+  end();
+  return nullptr;
 }
 
 void RecordWriter::emit(Bytes bytes) {
@@ -77,6 +97,10 @@ RecordReader::RecordReader(Disk& disk, const RecordFile& file, RecordPlace from)
   if (!std::ranges::equal(found, tag)) throw Malformed("it is damaged, or of an unknown version");
 }
 
+void RecordReader::expect(std::size_t size) {
+  if (size < 2 * unbuffered_bytes) expected_bytes_ = size + 2 * sizeof(std::uint64_t);
+}
+
 void RecordReader::fetch(std::span<std::byte> into) {
   while (!into.empty()) {
     std::size_t count = std::min(into.size(), buffered_.size());
@@ -86,7 +110,8 @@ void RecordReader::fetch(std::span<std::byte> into) {
     } else {
       const bool direct = into.size() >= unbuffered_bytes;
       // It starts small, for those who want only one record.
-      if (!direct) buffer_.resize(std::clamp(4 * buffer_.size(), first_buffer_bytes, step_bytes));
+      const std::size_t grown = std::clamp(4 * buffer_.size(), first_buffer_bytes, step_bytes);
+      if (!direct) buffer_.resize(expected_bytes_ != 0 ? expected_bytes_ : grown);
       const std::size_t got = disk_.read(file_.name, offset_, direct ? into : buffer_);
       if (got == 0) throw Malformed("it is cut short");
       offset_ += got;

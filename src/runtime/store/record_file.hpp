@@ -27,6 +27,8 @@ struct RecordPlace {
   std::uint32_t index = 0;
 };
 
+class RecordReader;
+
 class RecordWriter {
  public:
   // It goes on after the records that `file` has.
@@ -34,11 +36,18 @@ class RecordWriter {
 
   // Both parts make one record. A large `bulk` is written from where it lies.
   void add(Bytes head, Bytes bulk = {});
+  // The bulk is the rest of the record that `in` has begun, which it ends. Throws what `in` does, and then
+  // the file must not be used. Returns what its own disk threw, if anything.
+  [[nodiscard]] std::exception_ptr add_from(Bytes head, RecordReader& in);
+  // Of the next record.
+  [[nodiscard]] RecordPlace place() const { return {file_.bytes + staged_.size(), file_.records}; }
   // Call it after the last record. More may follow.
   void flush();
   [[nodiscard]] const RecordFile& file() const { return file_; }
 
  private:
+  void begin(std::uint64_t size);
+  void end() { staged_.put(std::uint64_t{XXH3_64bits_digest(&checksum_)}); }
   void emit(Bytes bytes);
   void write_staged();
 
@@ -55,6 +64,8 @@ class RecordReader {
   RecordReader(Disk& disk, const RecordFile& file, RecordPlace from = {});
 
   [[nodiscard]] RecordPlace place() const { return {offset_ - buffered_.size(), index_}; }
+  // Only the next record is wanted, and it has this size. Requires: nothing has been read.
+  void expect(std::size_t size);
   // Returns the size of the next record, which is already checked.
   std::uint64_t begin();
   [[nodiscard]] std::uint64_t left() const { return left_; }
@@ -78,6 +89,7 @@ class RecordReader {
   std::uint64_t offset_;  // of what follows the buffered bytes
   std::uint32_t index_;
   std::uint64_t left_ = 0;
+  std::size_t expected_bytes_ = 0;
   std::vector<std::byte> buffer_;
   Bytes buffered_;
   XXH3_state_t checksum_{};

@@ -7,7 +7,7 @@ void write_saved(ThreadContext& context, ByteWriter& out, Parcel& parcel) {
   visit_bulk(parcel, [&](std::size_t /*offset*/, const Slice& slice) {
     if (slice.size <= copied_slice_bytes) return out.append({slice.data, slice.size});
     out.put(context.name_of(*slice.owner));
-    out.put(static_cast<std::uint64_t>(slice.data - slice.owner->data()));
+    out.put(std::uint64_t{offset_in_block(slice)});
   });
 }
 
@@ -15,7 +15,8 @@ Parcel& read_saved_head(ThreadContext& context, ByteReader& in, Resolver& resolv
   return read_head(context, in, [&]() -> Cell& { return resolver.cell(in.get<Address>()); });
 }
 
-void read_saved_bulk(ThreadContext& context, ByteReader& in, Resolver& resolver, Parcel& parcel) {
+void read_saved_bulk(ThreadContext& context, ByteReader& in, Resolver& resolver, Parcel& parcel,
+                     bool may_be_cold) {
   rebind_slices(parcel, [&](std::size_t /*offset*/, Slice& slice) {
     if (slice.size <= copied_slice_bytes) {
       const Bytes bytes = in.take(slice.size);
@@ -27,10 +28,11 @@ void read_saved_bulk(ThreadContext& context, ByteReader& in, Resolver& resolver,
     const auto name = in.get<BlockName>();
     const auto offset = in.get<std::uint64_t>();
     if (slice.owner != nullptr) return;
-    Block& block = resolver.block(name);
+    Block& block = may_be_cold && is_evictable(parcel) ? resolver.block_or_stub(name) : resolver.block(name);
+    if (is_stub(block)) ParcelLock(parcel).set_cold(true);
     if (offset > block.size || slice.size > block.size - offset)
       throw Malformed("a buffer lies outside its block");
-    slice = {&block, block.data() + offset, slice.size};
+    slice = {&block, pointer_into(block, offset), slice.size};
   });
 }
 
@@ -40,10 +42,20 @@ Parcel& read_saved(ThreadContext& context, ByteReader& in, Resolver& resolver) {
   return parcel;
 }
 
-void write_block_record(RecordWriter& out, const BlockName& name, Bytes contents) {
-  std::array<std::byte, 1 + sizeof name> head{static_cast<std::byte>(RecordKind::block)};
+std::array<std::byte, block_head_bytes> block_head(const BlockName& name) {
+  std::array<std::byte, block_head_bytes> head{static_cast<std::byte>(RecordKind::block)};
   std::memcpy(&head[1], &name, sizeof name);
-  out.add(head, contents);
+  return head;
+}
+
+void begin_block_record(RecordReader& in, const BlockName& name) {
+  in.begin();
+  if (in.get<RecordKind>() != RecordKind::block || in.get<BlockName>() != name)
+    throw Malformed("a block's name is damaged");
+}
+
+void write_block_record(RecordWriter& out, const BlockName& name, Bytes contents) {
+  out.add(block_head(name), contents);
 }
 
 Block& read_block_contents(ThreadContext& context, RecordReader& in, const BlockName& name) {

@@ -27,6 +27,8 @@ class Resolver {
   virtual ~Resolver() = default;
   virtual Cell& cell(const Address& address) = 0;
   virtual Block& block(const BlockName& name) = 0;
+  // The same, or its stub.
+  virtual Block& block_or_stub(const BlockName& name) { return block(name); }
   // Before a replay allocates this much.
   virtual void make_room(std::size_t /*bytes*/) {}
   // A replay would write to this block in place, if it were its only holder.
@@ -46,8 +48,17 @@ void write_saved(ThreadContext& context, ByteWriter& out, Parcel& parcel);
 Parcel& read_saved(ThreadContext& context, ByteReader& in, Resolver& resolver);
 // Its two halves. A buffer that is only named may be bound between them, and its block is then not read.
 Parcel& read_saved_head(ThreadContext& context, ByteReader& in, Resolver& resolver);
-void read_saved_bulk(ThreadContext& context, ByteReader& in, Resolver& resolver, Parcel& parcel);
+void read_saved_bulk(ThreadContext& context, ByteReader& in, Resolver& resolver, Parcel& parcel,
+                     bool may_be_cold = true);
 
+inline constexpr std::size_t block_head_bytes = sizeof(RecordKind) + sizeof(BlockName);
+std::array<std::byte, block_head_bytes> block_head(const BlockName& name);
+inline BlockPlace block_place(RecordPlace place) {
+  if (place.offset > UINT32_MAX) throw std::length_error("a file of blocks is too long");
+  return {place.index, static_cast<std::uint32_t>(place.offset)};
+}
+// Reads as far as the first byte of the block that has this name.
+void begin_block_record(RecordReader& in, const BlockName& name);
 void write_block_record(RecordWriter& out, const BlockName& name, Bytes contents);
 // Requires: `in` has been read as far as the block's name, which is `name`. It ends the record.
 Block& read_block_contents(ThreadContext& context, RecordReader& in, const BlockName& name);

@@ -96,6 +96,7 @@ void Worker::uncache(Block& block) {
     spoil_bookmark();
   }
   SharedBuffers(*this).make_exclusive(block);
+  Stubs(*this).make_exclusive(block);
 }
 
 void Worker::note_allocation(std::size_t bytes, bool is_table) {
@@ -218,6 +219,7 @@ Cell* Worker::new_ready(Parcel& value) {
   cell.value_bytes.store(static_cast<std::uint32_t>(value.total_bytes), std::memory_order_relaxed);
   cell.state.store(set_state, std::memory_order_relaxed);
   cell.value_epoch.store(epoch_, std::memory_order_release);
+  if (is_evictable(value)) let_rest(*this, cell, value, true);
   return &cell;
 }
 

@@ -20,6 +20,7 @@ std::uint64_t bytes_to_move(const Domain& domain, Task& task, const Guess& unset
     return holders <= takers ? bytes : bytes * takers / holders;
   };
   std::uint64_t bytes = task.arguments->body_bytes;
+  const ParcelLock hold(*task.arguments);
   for (const Slice& slice : task.arguments->buffers()) {
     if (slice.owner != nullptr)
       bytes += share(slice.size, slice.owner->references.load(std::memory_order_relaxed));

@@ -115,8 +115,9 @@ std::size_t StealPolicy::count_team_roots() const {
 
 Task* StealPolicy::take_team_root(const std::function<bool(Task&)>& admits) {
   Task* taken = nullptr;
-  visit_team_roots(
-      [&](Task& root) { return taken == nullptr && admits(root) && (taken = &root) != nullptr; });
+  visit_team_roots([&](Task& root) {
+    return taken == nullptr && admits(root) && pin_arguments(domain_, root) && (taken = &root) != nullptr;
+  });
   return taken;
 }
 
@@ -151,7 +152,7 @@ std::vector<Task*> StealPolicy::take_batch(std::uint32_t idle_workers, std::size
       if (verdict == Verdict::stays || (verdict != Verdict::goes && taken.size() >= largest_trial))
         return false;
       if (verdict == Verdict::is_lent && loan <= Duration{} && taken.size() >= idle_workers) return false;
-      if (admits && !admits(task)) return false;
+      if ((admits && !admits(task)) || !pin_arguments(domain_, task)) return false;
       const Duration work = std::max<Duration>(work_of(task), message_time);
       share -= work;
       loan -= work;

@@ -116,6 +116,11 @@ bool Worker::pin_all(Task& task, std::span<Waiter> waiters) {
     if (value == nullptr) value = pin(*waiter.cell);
     complete = complete && value != nullptr;
   }
+  const bool has_large_arguments = task.arguments != nullptr && is_evictable(*task.arguments);
+  if (!complete || has_large_arguments) [[unlikely]] {
+    complete =
+        (reservation_.read_back(task) || complete) && (!has_large_arguments || pin_arguments(domain(), task));
+  }
   if (task.pins_on_wake && reservation_.falls_short(task)) complete = task.pins_on_wake = false;
   if (complete) {
     if (std::exchange(task.pins_on_wake, false)) reservation_.spend_on_inputs(task);
@@ -125,9 +130,10 @@ bool Worker::pin_all(Task& task, std::span<Waiter> waiters) {
   return complete;
 }
 
-// A coroutine's value is not yet set, or else a copy has been evicted.
+// A coroutine's value is not yet set, or else something has been evicted.
 void Worker::wait_again(Task& task) {
-  if (!task.pins_on_wake && foreign_input_bytes(task) != 0) {
+  if (domain().store.is_damaged.load()) return;  // the attempt is over
+  if (!task.pins_on_wake && absent_input_bytes(domain(), task) != 0) {
     // It pins nothing until there is room for everything, or many such tasks would fill memory between them.
     for (Waiter& waiter : task.awaited()) {
       if (Parcel* const value = std::exchange(task.value_for(waiter), nullptr)) unpin(*waiter.cell, *value);
@@ -290,10 +296,11 @@ void Worker::drop_arguments(Task& task) {
 // Runs one segment. If the coroutine is not done after it, `waiter` has what it awaits.
 void Worker::step_coroutine(Coroutine& coroutine) {
   coroutine.float_mode.apply();
+  const bool is_held = coroutine.awaited != nullptr &&
+                       (recorder_.replaying() || counts_pins(*coroutine.waiter.cell, *coroutine.awaited));
   give_awaited(*coroutine.frame, coroutine.awaited);
-  // In the first run the segment could drop the value, and so free its memory or write to it.
-  if (recorder_.replaying() && coroutine.awaited != nullptr)
-    detail::release(std::exchange(coroutine.awaited, nullptr));
+  // The segment could drop the value, and so free its memory or write to it.
+  if (is_held) release(*std::exchange(coroutine.awaited, nullptr));
   const bool ended = step_frames(*coroutine.frame);
   if (!ended) coroutine.float_mode = FloatMode::of_thread();
   FloatMode::leave();
@@ -329,7 +336,6 @@ bool Worker::should_give_way() const {
     claim(task, true);
     // The segment may drop the future, and a home's value with it, but only after it has decoded the value.
     Parcel& value = *coroutine.awaited;
-    const bool pinned = coroutine.waiter.cell->away;
     meter_.depend_on(value.path_nanoseconds);
     meter_.note_awaited(value);
     reservation_.note_await();
@@ -337,7 +343,6 @@ bool Worker::should_give_way() const {
     if (domain().attempt.checkpoints) bookmarker_.resume(task, value);
     step_coroutine(coroutine);
     coroutine.awaited = nullptr;
-    if (pinned) release(value);
     if (coroutine.frame != nullptr && should_give_way()) {
       wait(task, {&coroutine.waiter, 1});
       return false;
@@ -431,7 +436,7 @@ bool Worker::may_move_from(const Cell& cell) const {
 bool Worker::claim_input(std::size_t index) {
   Cell& cell = *task_->waiters()[index].cell;
   if (task_->coroutine != nullptr || !may_move_from(cell) ||
-      cell.value->references.load(std::memory_order_acquire) != 1)
+      cell.value->references.load(std::memory_order_acquire) != (is_evictable(*cell.value) ? 2 : 1))
     return false;
   cell.value_epoch.store(0, std::memory_order_relaxed);
   return true;
@@ -459,6 +464,7 @@ bool Worker::pass_value_on(Task& task, Cell& source) {
     source.value_epoch.store(0, std::memory_order_relaxed);
     source.value = nullptr;
     recycle(source);
+    if (is_evictable(*value)) release(*value);  // the pin
     set(*task.result, *value, epoch_, task.spec.priority);
     return true;
   }

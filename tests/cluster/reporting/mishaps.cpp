@@ -146,12 +146,13 @@ struct Box {
   std::vector<future<Box>> neighbours;
 };
 
-Box child_of(future<Box> parent) { return {troth::buffer<char>(1 << 20), {std::move(parent)}}; }
+// Too small to be evicted.
+Box child_of(future<Box> parent) { return {troth::buffer<char>(2000), {std::move(parent)}}; }
 long count_one(const Box& /*child*/) { return 1; }
 
 task<long> link_to_parents() {
   long count = 0;
-  while (count < 1000) {
+  while (count < 500'000) {
     troth::promise<Box> parent;
     const future<Box> child = spawn<child_of>(parent.get_future());
     parent.set_value(Box{{}, {child}});

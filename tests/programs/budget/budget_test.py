@@ -94,7 +94,7 @@ class OneWorker(BudgetTest):
         self.assert_fits("shifting", 40 * MIB, 5)
 
     def test_the_error_names_what_holds_the_memory(self) -> None:
-        outcome = self.run_job(self.shape, [PRESSURE, "cycles", MIB, 1])
+        outcome = self.run_job(self.shape, [PRESSURE, "cycles", KIB, 1])
         self.assertRegex(outcome.text, r"out of memory.*promise 'ring'.*cycle")
 
 
@@ -126,9 +126,10 @@ class TwoWorkers(BudgetTest):
     def test_a_loop_feeds_started_coroutines_that_may_change_workers(self) -> None:
         self.assertEqual(self.result_of(self.shape, [READERS, "late", "any_worker"]), "1000")
 
-    def test_a_loop_that_shuts_out_its_readers_is_told_the_hint(self) -> None:
-        outcome = self.run_job(Limited(nodes=1, workers=1, transport="shm"), [READERS, "late"])
-        self.assertRegex(outcome.text, r"out of memory: .*\{\.any_worker = true\}")
+    def test_a_loop_that_shuts_out_its_readers_evicts_their_inputs(self) -> None:
+        for workers in (1, 2):
+            shape = Limited(nodes=1, workers=workers, transport="shm")
+            self.assertEqual(self.result_of(shape, [READERS, "late"]), "1000")
 
     def test_a_coroutine_with_one_child_at_a_time_is_not_held(self) -> None:
         result = self.result_of(self.shape, [PRESSURE, "one_child_at_a_time", 52 * MIB, 20_000])
@@ -161,13 +162,13 @@ class TwoWorkers(BudgetTest):
     def test_a_loop_waits_though_a_thread_of_its_own_wants_its_lock(self) -> None:
         self.assert_fits("watched_loop", MIB, 100)
 
-    def test_a_loop_under_its_consumers_lock_ends_or_fails(self) -> None:
+    def test_a_loop_under_its_consumers_lock_ends(self) -> None:
         self.assert_fits("locked_loop", MIB, 58)
-        self.needed_by("locked_loop", MIB, 100)
+        self.assert_fits("locked_loop", MIB, 100)
 
-    def test_a_loop_under_a_lock_that_names_no_holder_ends_or_fails(self) -> None:
+    def test_a_loop_under_a_lock_that_names_no_holder_ends(self) -> None:
         self.assert_fits("shared_lock", MIB, 58)
-        self.needed_by("shared_lock", MIB, 100)
+        self.assert_fits("shared_lock", MIB, 100)
 
     def test_a_producer_is_not_held_under_a_spin_lock(self) -> None:
         began = time.monotonic()
