@@ -144,7 +144,8 @@ void Worker::wait_again(Task& task) {
     return make_ready(task);
   }
   if (task.pins_on_wake) reservation_.leave_with(task);
-  wait(task, task.awaited());
+  // It may have lacked only its arguments, which another thread has since read back.
+  task.awaited().empty() ? make_ready(task) : wait(task, task.awaited());
 }
 
 // Begins a segment. The epoch is read after the inputs, so it is at least as new as each of them.
