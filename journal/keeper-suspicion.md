@@ -73,3 +73,13 @@ that have its checkpoint, and for any while it could use more machines, but neve
 That was not the whole cause. Each job's files went to machines that were drawn afresh, so at that rate about one job in eight would meet one that was silent
 and not yet suspected (calculated). One machine now takes the second copies of up to 128 small sets of files in a row.
 On 48 stand-ins the counts were then 55, 92, 81 and 141, as the host's other load came and went. One job of the 369 met a silent machine.
+
+## Measured after both
+
+| Stand-ins | Given up after, before | Now |
+|---|---|---|
+| 100, on 4 cores beside 8 busy loops | | 1.5, 1.5, 1.5 s |
+| 500, on 32 cores | 4.7, 4.8, 4.6 s | 2.5, 2.5, 2.4 s |
+| 1,000, after a job on all of them | 8.0, 7.9 s | 2.8, 2.8 s |
+
+No healthy machine was given up. An H-LU with a machine silent every 10 s was not timed again.

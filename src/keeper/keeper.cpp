@@ -126,7 +126,7 @@ class Keeper {
         supervisor_(machine, tree_),
         metrics_(machine.loop, tree_, supervisor_),
         why_query_(machine, tree_, supervisor_),
-        requests_(machine, tree_, why_query_, metrics_, catalog_, coordinator_),
+        requests_(machine, tree_, supervisor_, why_query_, metrics_, catalog_, coordinator_),
         election_(machine, tree_, catalog_,
                   [this](const auto& leadership, const auto& records) { reign(leadership, records); }) {
     machine.etcd_ports = catalog_.etcd_ports();
@@ -178,7 +178,7 @@ class Keeper {
     machine_.disk.tick();
     supervisor_.tick();
     if (coordinator_) coordinator_->tick();
-    if (coordinator_) recall_.tick(coordinator_->founders());
+    if (coordinator_) recall_.tick(coordinator_->founders(), coordinator_->dropped());
     if (coordinator_ && tree_.ailing()) look_for_lockout();
     tree_.tick();
     metrics_.tick();
@@ -244,6 +244,9 @@ class Keeper {
     for (const std::string& key : keys) members_changed_ = members_changed_ || key.starts_with(member_prefix);
     // The file also tells `up` that the cluster has run, even if it stops before the next tick.
     if (members_changed_ && !std::exchange(has_remembered_peers_, true)) remember_peers();
+    if (std::ranges::count(keys, catalog_move_key) == 0) return;
+    const Json* const move = tree_.find(catalog_move_key);
+    catalog_.suggest(move == nullptr ? catalog::Move() : catalog::Move{move->at(0), move->at(1)});
   }
 
   // The next few machines by name, live ones first, so that no one machine is everybody's witness.

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "hmatrix/kernels.hpp"
+#include "hmatrix/numerics/truncation.hpp"
 
 namespace hmatrix {
 
@@ -40,7 +41,9 @@ struct Settings {
     return {.tree = make_tree(unknowns, leaf_size, panel_size),
             .eta = eta,
             .low_rank_terms = static_cast<std::uint8_t>(terms),
-            .splits_solves = true};
+            .splits_solves = true,
+            // At a finer tolerance most would fail their rank tests.
+            .contacts = static_cast<std::uint8_t>(summary_for(tolerance) == Summary::gram ? 4 : 0)};
   }
 };
 

@@ -40,14 +40,15 @@ struct Grant {
   enum class Action { none, start, wait, grow, give_way };
 
   Action action = Action::none;
-  Names machines;             // to start on, in NaturalOrder
+  Names machines;             // to start on, in NaturalOrder; or idle ones to grow to; or those to give up
   Names jobs;                 // a few that it waits for, or the one to which it gives way
   std::size_t available = 0;  // to one that waits, once others have given way
 };
 
 // One for each of `bids`, which are in order of rank. `machines` has every one that is in a bid, in
-// NaturalOrder.
-[[nodiscard]] std::vector<Grant> allot(const Names& machines, const std::vector<Bid>& bids);
+// NaturalOrder, and `labels` their failure domains. None gets over half of a job if others cost no more.
+[[nodiscard]] std::vector<Grant> allot(const Names& machines, const std::vector<Bid>& bids,
+                                       Names labels = {});
 
 // The fewest machines for which an attempt on `machines` should start again, or none if no number would do.
 // `restart` is how long the attempt took to start. Unless the program tells, the time `left` is taken to be

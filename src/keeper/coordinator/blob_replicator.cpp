@@ -130,9 +130,12 @@ std::vector<BlobReplicator::Candidate> BlobReplicator::candidates(const Names& h
   const auto takes_none = [&](const std::string& name) { return !roster.is_up(name) || is_leaving(name); };
   Names names = having;
   std::erase_if(names, takes_none);
+  // A few machines are all in touch anyway, and should each have their share of even a few jobs.
+  const std::size_t place = roster.entries().size() <= max_candidates
+                                ? std::hash<std::string>()(charge_.job)
+                                : leadership_.rota.place_for(charge_.job, charge_.blobs);
   // Each try that fails goes on to other machines, and in the end to worse ones.
-  Names others = spare_order(names.empty() ? "" : names.front(), roster.locations(),
-                             leadership_.rota.place_for(charge_.job, charge_.blobs));
+  Names others = spare_order(names.empty() ? "" : names.front(), roster.locations(), place);
   for (std::size_t step = 0, most = names.size() + max_candidates;
        step < others.size() && (must_ask_all_ || names.size() < most); ++step) {
     std::string& name = others[(turn_ + step) % others.size()];

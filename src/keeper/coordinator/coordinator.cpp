@@ -22,7 +22,8 @@ constexpr std::size_t max_jobs = 20000;
 constexpr std::size_t max_total_submission_bytes = std::size_t{64} << 20;
 constexpr std::size_t page_bytes = std::size_t{8} << 20;  // of a list of jobs
 constexpr std::size_t few_jobs = 500;  // with more, a release is too dear to follow each deletion
-constexpr std::size_t few_running = 64;
+constexpr std::size_t most_commits_a_second = 500;  // each writes its job's whole record
+constexpr Duration rest_for_each_job = 30us;
 constexpr std::size_t named_jobs = 5;  // in one message
 
 Json refusal(const std::string& why) { return {{"refused", why}}; }
@@ -182,6 +183,8 @@ Coordinator::~Coordinator() { leadership_.tree.resign(); }
 void Coordinator::tick() {
   roster_.tick();
   name_deputies();
+  holder_spreader_.tick();
+  leadership_.commit_gap = Duration(1s) * active_.size() / most_commits_a_second;
   // Submissions go to the coordinator's disk, and everything waits for its loop.
   const Roster::Entry* own = roster_.find(leadership_.machine.self.name);
   if (own != nullptr && !own->fault().empty() && own->state == "down" && !roster_.up(true).empty())
@@ -236,13 +239,10 @@ void Coordinator::name_deputies() {
 
 void Coordinator::request_advance() { advancer_.request(std::max(rests_until_ - now(), Duration())); }
 
-// This looks at every running job. With many, each look serves many reports, and all take a fifth of the
-// loop.
+// This looks at every running job, so with many of them each look serves many reports.
 void Coordinator::advance() {
-  const std::shared_ptr<void> resting(nullptr, [this, began = now()](void*) {
-    rests_until_ =
-        active_.size() < few_running ? now() : now() + std::min<Duration>(4 * (now() - began), tick_period);
-  });
+  const std::shared_ptr<void> resting(
+      nullptr, [this](void*) { rests_until_ = now() + rest_for_each_job * std::ssize(active_); });
   if (deputies_version_ != roster_.version()) name_deputies();
   const Tallies tallies = leadership_.tree.tallies();
   departures_.advance();
@@ -613,7 +613,8 @@ Json Coordinator::status(const Json& request) const {
     Names jobs;
     for (const auto& [id, share] : entry.state == "down" ? Report().shares : entry.report.shares) {
       pids.insert(pids.end(), share.pids.begin(), share.pids.end());
-      if (!share.domains.empty()) jobs.push_back(id);
+      pids.insert(pids.end(), share.group_pids.begin(), share.group_pids.end());
+      if (!share.domains.empty() || !share.group_pids.empty()) jobs.push_back(id);
     }
     machines.push_back({{"name", name},
                         {"state", entry.state},
